@@ -1,0 +1,9 @@
+version: "2"
+linters:
+  default: standard
+  enable: [bodyclose, errorlint, gocritic, misspell, nilerr, revive, unconvert, unparam]
+  exclusions:
+    generated: lax
+    presets: [std-error-handling, common-false-positives]
+formatters:
+  enable: [gofmt, goimports]

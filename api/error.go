@@ -1,0 +1,61 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+)
+
+// The codes of an Error.
+const (
+	CodeInvalidQuery    = "invalid_query"
+	CodeInvalidRequest  = "invalid_request"
+	CodeUnauthenticated = "unauthenticated"
+	CodeForbidden       = "forbidden"
+	CodeNotFound        = "not_found"
+	CodeBaseMismatch    = "base_mismatch"
+	CodeSnapshotExpired = "snapshot_expired"
+	CodeTooLarge        = "too_large"
+	CodeTooBroad        = "too_broad"
+	CodeMissingBlobs    = "missing_blobs"
+	CodeRateLimited     = "rate_limited"
+	CodeUnavailable     = "unavailable"
+)
+
+var statusOfCode = map[string]int{
+	CodeInvalidQuery:    http.StatusBadRequest,
+	CodeInvalidRequest:  http.StatusBadRequest,
+	CodeUnauthenticated: http.StatusUnauthorized,
+	CodeForbidden:       http.StatusForbidden,
+	CodeNotFound:        http.StatusNotFound,
+	CodeBaseMismatch:    http.StatusConflict,
+	CodeSnapshotExpired: http.StatusGone,
+	CodeTooLarge:        http.StatusRequestEntityTooLarge,
+	CodeTooBroad:        http.StatusUnprocessableEntity,
+	CodeMissingBlobs:    http.StatusUnprocessableEntity,
+	CodeRateLimited:     http.StatusTooManyRequests,
+	CodeUnavailable:     http.StatusServiceUnavailable,
+}
+
+// Error is a refusal. Its hint says what to do next.
+type Error struct {
+	Code    string `json:"code"`
+	Message string `json:"message"`
+	Hint    string `json:"hint"`
+	// Blobs lists the ids to upload, with CodeMissingBlobs.
+	Blobs []string `json:"blobs,omitempty"`
+}
+
+// Errorf makes an Error with a formatted message.
+func Errorf(code, hint, format string, args ...any) *Error {
+	return &Error{Code: code, Hint: hint, Message: fmt.Sprintf(format, args...)}
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Status returns the HTTP status that goes with the error's code.
+func (e *Error) Status() int {
+	if status, ok := statusOfCode[e.Code]; ok {
+		return status
+	}
+	return http.StatusServiceUnavailable
+}

@@ -1,0 +1,136 @@
+package access
+
+import (
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// Table holds each repository's Word at every epoch from its horizon on.
+// It is safe for concurrent use, and reading an unchanged Word takes no lock.
+type Table struct {
+	words  column // by repository
+	owners column // by reader list
+	// recent counts the changes in history by a hash of the repository. A zero
+	// count, read after the Word, shows that the Word holds at every kept epoch.
+	recent         [1 << 16]atomic.Int32
+	epoch, horizon atomic.Uint64
+
+	mu      sync.RWMutex
+	history []change            // oldest first
+	byRepo  map[uint32][]change // the same changes
+}
+
+// change records that a repository had the Word before until epoch.
+type change struct {
+	epoch  uint64
+	repo   uint32
+	before Word
+}
+
+// NewTable returns an empty table at epoch 0.
+func NewTable() *Table { return &Table{byRepo: map[uint32][]change{}} }
+
+// Epoch returns the last epoch applied.
+func (t *Table) Epoch() uint64 { return t.epoch.Load() }
+
+// Apply takes the access changes and the snapshot horizon of an update. Updates
+// must come in order; one that is already applied does nothing.
+func (t *Table) Apply(u *wire.Update) {
+	if u.Epoch <= t.Epoch() {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if u.Epoch <= t.Epoch() {
+		return
+	}
+	for _, l := range u.Lists {
+		t.owners.set(l.List, l.Owner)
+	}
+	for _, c := range u.Access {
+		t.remember(change{u.Epoch, c.Repo, Word(t.words.get(c.Repo))})
+		t.words.set(c.Repo, c.Word)
+	}
+	t.forget(u.SnapshotHorizon)
+	t.epoch.Store(u.Epoch)
+}
+
+func (t *Table) remember(c change) {
+	t.history = append(t.history, c)
+	t.byRepo[c.repo] = append(t.byRepo[c.repo], c)
+	t.recent[uint16(c.repo)].Add(1)
+}
+
+func (t *Table) forget(horizon uint64) {
+	t.horizon.Store(max(t.horizon.Load(), horizon))
+	for len(t.history) > 0 && t.history[0].epoch <= horizon {
+		repo := t.history[0].repo
+		t.history = t.history[1:]
+		if rest := t.byRepo[repo][1:]; len(rest) > 0 {
+			t.byRepo[repo] = rest
+		} else {
+			delete(t.byRepo, repo)
+		}
+		t.recent[uint16(repo)].Add(-1)
+	}
+}
+
+// Word returns a repository's Word at an epoch in [Horizon, Epoch].
+func (t *Table) Word(repo uint32, epoch uint64) Word {
+	w := Word(t.words.get(repo))
+	if t.recent[uint16(repo)].Load() == 0 {
+		return w
+	}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for _, c := range t.byRepo[repo] {
+		if c.epoch > epoch {
+			return c.before
+		}
+	}
+	return w
+}
+
+// BestPopularity returns the highest popularity that a repository has at any kept epoch.
+func (t *Table) BestPopularity(repo uint32) uint8 {
+	best := Word(t.words.get(repo)).Popularity()
+	if t.recent[uint16(repo)].Load() == 0 {
+		return best
+	}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for _, c := range t.byRepo[repo] {
+		best = max(best, c.before.Popularity())
+	}
+	return best
+}
+
+// Owner returns the id of the owner of the repository that has this Word.
+func (t *Table) Owner(w Word) uint32 {
+	if w.IsPublic() {
+		return uint32(w & MaxID)
+	}
+	return t.owners.get(w.List())
+}
+
+// ChangedAfter lists the repositories whose Word changed after an epoch that is
+// not behind Horizon, in order and without repeats.
+func (t *Table) ChangedAfter(epoch uint64) []uint32 {
+	t.mu.RLock()
+	from := sort.Search(len(t.history), func(i int) bool { return t.history[i].epoch > epoch })
+	repos := make([]uint32, 0, len(t.history)-from)
+	for _, c := range t.history[from:] {
+		repos = append(repos, c.repo)
+	}
+	t.mu.RUnlock()
+	slices.Sort(repos)
+	return slices.Compact(repos)
+}
+
+// Horizon returns the oldest epoch that the table can answer for. It moves on, so
+// a reader checks it after reading: what it read was right if it still holds.
+func (t *Table) Horizon() uint64 { return t.horizon.Load() }

@@ -1,0 +1,79 @@
+// Package access says who may read each repository, at any recent epoch, in
+// four bytes a repository. Catalogs and shard processes each keep a Table.
+package access
+
+import "github.com/RoaringBitmap/roaring/v2"
+
+// Word is all that a search needs to know of a repository. It holds the owner
+// of a public one, and the reader list of a private one; a list belongs to one
+// owner. The zero Word is a repository that doesn't exist.
+type Word uint32
+
+const (
+	publicBit       = 1 << 31
+	forkBit         = 1 << 30
+	archivedBit     = 1 << 29
+	popularityShift = 27
+
+	// MaxID is the largest id of an owner or a reader list. Ids start at 1.
+	MaxID = 1<<popularityShift - 1
+	// MaxPopularity is the class of the most starred public repositories.
+	MaxPopularity = 3
+)
+
+// Public makes the Word of a public repository.
+func Public(owner, stars uint32) Word {
+	var popularity uint32
+	for _, least := range [MaxPopularity]uint32{10, 100, 1000} {
+		if stars >= least {
+			popularity++
+		}
+	}
+	return Word(publicBit | popularity<<popularityShift | owner)
+}
+
+// Private makes the Word of a private repository. Its stars don't count.
+func Private(list uint32) Word { return Word(list) }
+
+// With sets the fork and archived flags.
+func (w Word) With(fork, archived bool) Word {
+	if fork {
+		w |= forkBit
+	}
+	if archived {
+		w |= archivedBit
+	}
+	return w
+}
+
+// IsPublic reports whether anyone may read the repository.
+func (w Word) IsPublic() bool { return w&publicBit != 0 }
+
+// IsFork reports the repository's setting.
+func (w Word) IsFork() bool { return w&forkBit != 0 }
+
+// IsArchived reports the repository's setting.
+func (w Word) IsArchived() bool { return w&archivedBit != 0 }
+
+// Popularity runs from 0 to MaxPopularity.
+func (w Word) Popularity() uint8 { return uint8(w >> popularityShift & MaxPopularity) }
+
+// List returns a private repository's reader list, and 0 for any other.
+func (w Word) List() uint32 {
+	if w.IsPublic() {
+		return 0
+	}
+	return uint32(w & MaxID)
+}
+
+// Reader is a caller's rights at one epoch.
+type Reader struct {
+	Admin bool
+	// Lists holds the reader lists that name the caller. It may be nil.
+	Lists *roaring.Bitmap
+}
+
+// CanRead reports whether the caller may read a repository.
+func (r Reader) CanRead(w Word) bool {
+	return w.IsPublic() || w != 0 && (r.Admin || r.Lists != nil && r.Lists.Contains(w.List()))
+}
