@@ -1,0 +1,96 @@
+package api
+
+// TokenRequest is the body of POST /api/v1/tokens.
+type TokenRequest struct {
+	User       string `json:"user"`
+	TTLSeconds int64  `json:"ttl_seconds,omitzero"`
+}
+
+// Token is a bearer token that reads as one user.
+type Token struct {
+	Token string `json:"token"`
+}
+
+// Team is the body of PUT /api/v1/teams/{name}.
+type Team struct {
+	Members []string `json:"members"`
+}
+
+// Session is the answer of GET /api/v1/session: who the caller is.
+type Session struct {
+	// User is empty for the admin and for an anonymous caller.
+	User  string `json:"user"`
+	Admin bool   `json:"admin"`
+}
+
+// Status is the answer of GET /api/v1/status, for the admin. Bytes are of one replica.
+type Status struct {
+	Shards ShardStatus `json:"shards"`
+	Repos  int64       `json:"repos"`
+	Blobs  int64       `json:"blobs"`
+	// ContentBytes is the size of the unique content, and IndexBytes all that is stored for it.
+	ContentBytes  int64       `json:"content_bytes"`
+	IndexBytes    int64       `json:"index_bytes"`
+	PendingPushes int64       `json:"pending_pushes"`
+	Lag           Lag         `json:"lag"`
+	Machines      []Machine   `json:"machines"`
+	SlowQueries   []SlowQuery `json:"slow_queries,omitempty"`
+}
+
+// ShardStatus counts shards by their state.
+type ShardStatus struct {
+	Total   int `json:"total"`
+	Serving int `json:"serving"`
+	// Replicated counts the shards with all their replicas serving.
+	Replicated int `json:"replicated"`
+	// Merging counts those with background work to do.
+	Merging int `json:"merging"`
+}
+
+// Machine is a shard process, and the machine that it runs on.
+type Machine struct {
+	Name     string `json:"name"`
+	Machine  string `json:"machine"`
+	Address  string `json:"address"`
+	Up       bool   `json:"up"`
+	Draining bool   `json:"draining"`
+	// Shards counts the replicas placed on it, and Serving those that are caught up.
+	Shards  int `json:"shards"`
+	Serving int `json:"serving"`
+}
+
+// SlowQuery is one of the slowest recent searches on the gateway that answered.
+type SlowQuery struct {
+	Query  string  `json:"query"`
+	TookMS float64 `json:"took_ms"`
+}
+
+// DrainRequest is the body of POST /api/v1/drain. Shards move off a draining machine.
+type DrainRequest struct {
+	Machine  string `json:"machine"`
+	Draining bool   `json:"draining"`
+}
+
+// VerifyReport is the answer of POST /api/v1/verify, which compares every
+// repository's stored tree with what the shards hold.
+type VerifyReport struct {
+	Snapshot string `json:"snapshot"`
+	Repos    int64  `json:"repos"`
+	Files    int64  `json:"files"`
+	// With shards missing, the comparison proves nothing.
+	Shards     Shards     `json:"shards"`
+	Mismatches []Mismatch `json:"mismatches"`
+}
+
+// Mismatch is a repository whose files on the shards aren't those of its stored tree.
+type Mismatch struct {
+	Repo         string `json:"repo"`
+	Commit       string `json:"commit"`
+	StoredFiles  int64  `json:"stored_files"`
+	IndexedFiles int64  `json:"indexed_files"`
+}
+
+// ErrorResponse is the body of every answer whose status isn't 200.
+type ErrorResponse struct {
+	Error *Error `json:"error"`
+}

@@ -1,0 +1,68 @@
+package api
+
+import (
+	"strings"
+	"unicode/utf8"
+)
+
+// PushHeader is the first line of POST /api/v1/push.
+type PushHeader struct {
+	Repo string `json:"repo"`
+	// Commit is opaque to Spur.
+	Commit string `json:"commit"`
+	// Base must be the last acknowledged commit, or "" for none yet. Only a
+	// full push may leave it out, and then overwrites whatever is there.
+	Base *string `json:"base,omitzero"`
+	// Full says that the lines are the whole tree, not changes to Base.
+	Full bool `json:"full"`
+	// Files counts the lines that follow, so that a cut-off body is refused.
+	Files int `json:"files"`
+}
+
+// PushLine is one file of a push. It has Path or PathBase64, and exactly one of the other fields.
+type PushLine struct {
+	Path       string `json:"path,omitempty"`
+	PathBase64 []byte `json:"path_base64,omitempty"`
+
+	Content *string `json:"content,omitzero"`
+	// ContentBase64 is present when it isn't nil, even if it is empty.
+	ContentBase64 []byte `json:"content_base64,omitzero"`
+	// Blob is the id of content that is searchable now, or came earlier in this push.
+	Blob      string `json:"blob,omitempty"`
+	Symlink   bool   `json:"symlink,omitzero"`
+	Oversized bool   `json:"oversized,omitzero"`
+	Delete    bool   `json:"delete,omitzero"`
+}
+
+// PushResponse acknowledges a push: it is durable.
+type PushResponse struct {
+	Repo   string `json:"repo"`
+	Commit string `json:"commit"`
+	// Searchable says that every later search sees the push.
+	Searchable bool `json:"searchable"`
+}
+
+// MaxBlobList bounds a BlobList sent to the server, to about 4 MB of JSON.
+const MaxBlobList = 100_000
+
+// BlobList is both the body and the answer of POST /api/v1/blobs/missing.
+type BlobList struct {
+	Blobs []string `json:"blobs"`
+}
+
+// EncodePath returns the "path" and "path_base64" of a path's bytes. The
+// second is nil if the path is UTF-8.
+func EncodePath(raw string) (readable string, exact []byte) {
+	if utf8.ValidString(raw) {
+		return raw, nil
+	}
+	return strings.ToValidUTF8(raw, "\uFFFD"), []byte(raw)
+}
+
+// DecodePath undoes EncodePath.
+func DecodePath(readable string, exact []byte) string {
+	if len(exact) > 0 {
+		return string(exact)
+	}
+	return readable
+}

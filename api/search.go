@@ -1,0 +1,181 @@
+package api
+
+import "cmp"
+
+// The defaults and limits of a SearchRequest.
+const (
+	DefaultLimit        = 50
+	DefaultMaxLines     = 10
+	DefaultMaxLocations = 5
+	DefaultTimeoutMS    = 1000
+
+	MaxLimit     = 1000
+	MaxLines     = 10_000
+	MaxLocations = 10_000
+	MaxTimeoutMS = 10_000
+	// MaxContext is two screens of text. For more, read the file.
+	MaxContext = 100
+)
+
+// The reasons why an answer is partial. Each excuses only its own omission.
+const (
+	// ReasonLimit means that the page is full; the cursor continues it.
+	ReasonLimit = "limit"
+	// ReasonLines means that a file has more matching lines than MaxLines.
+	ReasonLines = "lines"
+	// ReasonLocations means that a file has more locations than MaxLocations.
+	ReasonLocations = "locations"
+	// ReasonShardsMissing is given exactly when Shards.Missing is above 0.
+	ReasonShardsMissing = "shards_missing"
+	// ReasonBudget means that the search stopped early. It comes with a hint.
+	ReasonBudget = "budget"
+	// ReasonOversizedFiles means that files too large to search were in scope.
+	ReasonOversizedFiles = "oversized_files"
+)
+
+// SearchRequest is the body of POST /api/v1/search. A zero number means its default.
+type SearchRequest struct {
+	Query string `json:"query"`
+	// Limit counts distinct file contents.
+	Limit        int `json:"limit,omitzero"`
+	MaxLines     int `json:"max_lines,omitzero"`
+	MaxLocations int `json:"max_locations,omitzero"`
+	// Context is how many lines to show on each side of a matching one.
+	Context   int `json:"context,omitzero"`
+	TimeoutMS int `json:"timeout_ms,omitzero"`
+	// Cursor continues an earlier answer to the same query.
+	Cursor string `json:"cursor,omitempty"`
+}
+
+// Normalize fills in the defaults, and returns an *Error if a number is out of range.
+func (r *SearchRequest) Normalize() error {
+	for _, field := range []struct {
+		name            string
+		value           *int
+		fallback, limit int
+	}{
+		{"limit", &r.Limit, DefaultLimit, MaxLimit},
+		{"max_lines", &r.MaxLines, DefaultMaxLines, MaxLines},
+		{"max_locations", &r.MaxLocations, DefaultMaxLocations, MaxLocations},
+		{"context", &r.Context, 0, MaxContext},
+		{"timeout_ms", &r.TimeoutMS, DefaultTimeoutMS, MaxTimeoutMS},
+	} {
+		if *field.value < 0 || *field.value > field.limit {
+			return Errorf(CodeInvalidRequest, "Leave it out for the default. To get every match, use export.",
+				"%s is %d, but must be between %d and %d", field.name, *field.value, min(field.fallback, 1), field.limit)
+		}
+		*field.value = cmp.Or(*field.value, field.fallback)
+	}
+	return nil
+}
+
+// SearchResponse is one page of results. Apart from what PartialReasons names,
+// it is complete for every readable repository at Snapshot.
+type SearchResponse struct {
+	Results        []Result `json:"results"`
+	Partial        bool     `json:"partial"`
+	PartialReasons []string `json:"partial_reasons"`
+	// OversizedFiles is the count that goes with ReasonOversizedFiles.
+	OversizedFiles int    `json:"oversized_files,omitzero"`
+	Hint           string `json:"hint,omitempty"`
+	// Cursor is empty on the last page.
+	Cursor   string `json:"cursor"`
+	Snapshot string `json:"snapshot"`
+	// Commits covers the repositories in Results, and the readable ones that repo: names.
+	Commits map[string]string `json:"commits"`
+	Shards  Shards            `json:"shards"`
+	Lag     Lag               `json:"lag"`
+	Stats   Stats             `json:"stats"`
+}
+
+// Result is one distinct file content, wherever it occurs.
+type Result struct {
+	Blob string `json:"blob"`
+	// Language is that of the first location.
+	Language string `json:"language"`
+	// Locations are those that the caller can read and that satisfy the query, best first.
+	Locations []Location `json:"locations"`
+	// Lines is empty for a match on the path alone.
+	Lines []Line `json:"lines"`
+	// Lossy says that the file has invalid bytes, which read as U+FFFD.
+	Lossy bool `json:"lossy,omitzero"`
+	// MoreLines and MoreLocations say that this result is one that was cut short.
+	MoreLines     bool `json:"more_lines,omitzero"`
+	MoreLocations bool `json:"more_locations,omitzero"`
+}
+
+// Location is a path in a repository at a commit.
+type Location struct {
+	Repo   string `json:"repo"`
+	Commit string `json:"commit"`
+	Path   string `json:"path"`
+	// PathBase64 holds the exact bytes of a path that isn't UTF-8.
+	PathBase64 []byte `json:"path_base64,omitempty"`
+}
+
+// Line is a matching line.
+type Line struct {
+	// Number counts from 1.
+	Number int    `json:"number"`
+	Text   string `json:"text"`
+	// Offset is where Text starts in a line that was cut to a window.
+	Offset int `json:"offset"`
+	// Ranges are the matches, as sorted byte ranges [start, end) in Text.
+	Ranges [][2]int `json:"ranges"`
+	Before []string `json:"before,omitempty"`
+	After  []string `json:"after,omitempty"`
+}
+
+// Shards counts the shards of the cluster, and those that an answer lacks.
+type Shards struct {
+	Total   int `json:"total"`
+	Missing int `json:"missing"`
+}
+
+// Lag counts the repositories with a push that is over 10 seconds old and not yet searchable.
+type Lag struct {
+	Repos      int     `json:"repos"`
+	MaxSeconds float64 `json:"max_seconds"`
+	// Behind lists the 100 furthest behind.
+	Behind []Behind `json:"behind"`
+}
+
+// Behind is the age of a repository's oldest push that isn't searchable.
+type Behind struct {
+	Repo    string  `json:"repo"`
+	Seconds float64 `json:"seconds"`
+}
+
+// Stats says what a search cost.
+type Stats struct {
+	TookMS float64 `json:"took_ms"`
+}
+
+// ExportRequest is the body of POST /api/v1/export.
+type ExportRequest struct {
+	Query string `json:"query"`
+}
+
+// ExportFile is a line of an export: one location, with all its matching lines.
+type ExportFile struct {
+	Repo       string `json:"repo"`
+	Commit     string `json:"commit"`
+	Path       string `json:"path"`
+	PathBase64 []byte `json:"path_base64,omitempty"`
+	Blob       string `json:"blob"`
+	Lines      []Line `json:"lines"`
+	Lossy      bool   `json:"lossy,omitzero"`
+}
+
+// ExportDone is the closing line of an export. An export without one failed.
+type ExportDone struct {
+	Done           bool     `json:"done"`
+	Files          int      `json:"files"`
+	Partial        bool     `json:"partial"`
+	PartialReasons []string `json:"partial_reasons"`
+	OversizedFiles int      `json:"oversized_files,omitzero"`
+	Hint           string   `json:"hint,omitempty"`
+	Snapshot       string   `json:"snapshot"`
+	Shards         Shards   `json:"shards"`
+	Lag            Lag      `json:"lag"`
+}
