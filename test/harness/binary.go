@@ -1,0 +1,72 @@
+// Package harness runs the real spur binary for tests.
+//
+// Up starts a whole cluster under `spur up`. Everything lives in the test's temporary folder, on a
+// loopback address of its own, and ends with the test. A failed test prints the end of each log,
+// and a panic or a data race in any process fails the test.
+package harness
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/gofrs/flock"
+	"github.com/stretchr/testify/require"
+)
+
+// Binary returns the path of the spur binary, built from the working tree. With SPUR_TEST_RACE
+// set, it is built with the race detector.
+func Binary(t testing.TB) string {
+	t.Helper()
+	path, err := build()
+	require.NoError(t, err)
+	return path
+}
+
+var build = sync.OnceValues(func() (string, error) {
+	module, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return "", fmt.Errorf("finding the module: %w", err)
+	}
+	root := filepath.Dir(strings.TrimSpace(string(module)))
+	if err := dependOnSources(root); err != nil {
+		return "", err
+	}
+	dir, flags := filepath.Join(root, "bin", "test"), []string{"build", "-buildvcs=false"}
+	if os.Getenv("SPUR_TEST_RACE") != "" {
+		dir, flags = dir+"-race", append(flags, "-race")
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return "", err
+	}
+	// Test packages run side by side. The first links the binary, and the rest find it current.
+	lock := flock.New(filepath.Join(dir, "lock"))
+	if err := lock.Lock(); err != nil {
+		return "", err
+	}
+	defer lock.Close()
+	path := filepath.Join(dir, "spur")
+	compile := exec.Command("go", append(flags, "-o", path, "./cmd/spur")...)
+	compile.Dir = root
+	if output, err := compile.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building spur: %w\n%s", err, output)
+	}
+	return path, nil
+})
+
+// dependOnSources lists the binary's source folders. `go test` notes what a test has listed, so it
+// won't reuse a cached pass after a change to code that the test only runs and doesn't import.
+func dependOnSources(root string) error {
+	for _, dir := range []string{"api", "client", "cmd", "internal"} {
+		err := filepath.WalkDir(filepath.Join(root, dir), func(_ string, _ fs.DirEntry, err error) error { return err })
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

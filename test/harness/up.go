@@ -1,0 +1,139 @@
+package harness
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+)
+
+// Cluster is a running `spur up`.
+type Cluster struct {
+	URL        string
+	Dir        string // its --data
+	AdminToken string
+	Admin      *contract.Client
+
+	t   testing.TB
+	log string
+	up  *child
+}
+
+// Up runs `spur up` with these further flags and paths, and returns once every shard serves.
+// It doesn't wait for paths to be indexed.
+func Up(t testing.TB, args ...string) *Cluster {
+	t.Helper()
+	dir := workDir(t)
+	c := &Cluster{URL: "http://" + FreeAddress(t), Dir: filepath.Join(dir, "data"), t: t, log: filepath.Join(dir, "up.log")}
+	t.Cleanup(c.Crash)
+	c.Start(args...)
+	return c
+}
+
+// Start runs `spur up` again on the same folder and address, after Stop or Crash.
+func (c *Cluster) Start(args ...string) {
+	c.t.Helper()
+	own := []string{"up", "--data", c.Dir, "--listen", strings.TrimPrefix(c.URL, "http://")}
+	c.up = startChild(c.t, "up", c.log, nil, append(own, args...)...)
+	Eventually(c.t, "/readyz", func(ctx context.Context) error {
+		require.True(c.t, c.up.running(), "spur up ended before it was ready")
+		return (&contract.Client{URL: c.URL}).Ready(ctx)
+	})
+	token, err := os.ReadFile(filepath.Join(c.Dir, "admin-token"))
+	require.NoError(c.t, err)
+	c.AdminToken = strings.TrimSpace(string(token))
+	c.Admin = &contract.Client{URL: c.URL, Token: c.AdminToken}
+	AwaitSettled(c.t, c.Admin)
+}
+
+// Stop sends `spur up` a signal and waits for it to end. It returns the error of its exit status.
+func (c *Cluster) Stop(signal syscall.Signal) error {
+	c.t.Helper()
+	c.up.signal(c.t, signal)
+	select {
+	case <-c.up.exited:
+	case <-time.After(Patience):
+		require.FailNow(c.t, "spur up ignores "+signal.String())
+	}
+	return c.up.err
+}
+
+// Crash kills `spur up` and all of its processes with no warning.
+func (c *Cluster) Crash() {
+	c.t.Helper()
+	if c.up == nil || !c.up.running() {
+		return
+	}
+	// Frozen, the supervisor starts nothing that the list lacks.
+	c.up.Pause(c.t)
+	processes, _ := c.readProcesses()
+	processes = slices.DeleteFunc(processes, func(p Process) bool { return p.PID <= 0 })
+	for _, p := range processes {
+		p.signal(c.t, syscall.SIGKILL)
+	}
+	c.up.killGroup()
+	for _, p := range processes {
+		p.awaitState(c.t, "Z")
+	}
+}
+
+// Log returns what `spur up` has printed.
+func (c *Cluster) Log() string {
+	log, _ := os.ReadFile(c.log)
+	return string(log)
+}
+
+// Processes returns the processes with one of these roles, or all of them if none is given.
+func (c *Cluster) Processes(roles ...string) []Process {
+	c.t.Helper()
+	processes, err := c.readProcesses()
+	require.NoError(c.t, err)
+	return slices.DeleteFunc(processes, func(p Process) bool { return len(roles) > 0 && !slices.Contains(roles, p.Role) })
+}
+
+func (c *Cluster) readProcesses() (processes []Process, err error) {
+	list, err := os.ReadFile(filepath.Join(c.Dir, "processes.json"))
+	if err == nil {
+		err = json.Unmarshal(list, &processes)
+	}
+	return processes, err
+}
+
+// AwaitRestart returns the process that `spur up` starts in place of a killed one.
+func (c *Cluster) AwaitRestart(dead Process) (next Process) {
+	c.t.Helper()
+	Eventually(c.t, dead.Name+" to restart", func(context.Context) error {
+		for _, next = range c.Processes(dead.Role) {
+			if next.Name == dead.Name && next.PID > 0 && next.PID != dead.PID {
+				return nil
+			}
+		}
+		return fmt.Errorf("processes.json has no new %s", dead.Name)
+	})
+	return next
+}
+
+// AwaitSettled waits until every shard serves and no push is pending, and returns that status.
+func AwaitSettled(t testing.TB, admin *contract.Client) (status *contract.Status) {
+	t.Helper()
+	Eventually(t, "the cluster to settle", func(ctx context.Context) (err error) {
+		if status, err = admin.Status(ctx); err != nil {
+			return err
+		}
+		if status.Shards.Total == 0 || status.Shards.Serving < status.Shards.Total || status.PendingPushes > 0 {
+			return fmt.Errorf("its status is %+v", *status)
+		}
+		return nil
+	})
+	return status
+}

@@ -1,0 +1,51 @@
+package harness
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Patience bounds every wait for something that must happen in the end. It is far above any time
+// that the contract names, so that running out of it means a hang and not a busy machine.
+const Patience = 3 * time.Minute
+
+const pollEvery = 50 * time.Millisecond
+
+// Eventually calls try until it returns nil, and fails the test with its last error after Patience.
+func Eventually(t testing.TB, what string, try func(ctx context.Context) error) {
+	t.Helper()
+	const oneTry = 30 * time.Second
+	deadline := time.Now().Add(Patience)
+	for {
+		ctx, cancel := context.WithTimeout(context.Background(), oneTry)
+		err := try(ctx)
+		cancel()
+		if err == nil {
+			return
+		}
+		require.True(t, time.Now().Before(deadline), "gave up waiting for %s: %v", what, err)
+		time.Sleep(pollEvery)
+	}
+}
+
+// FreeAddress returns a loopback address that nothing listens on. Linux answers on all of
+// 127.0.0.0/8 but dials from 127.0.0.1, so a random host there keeps the port free while its
+// owner is down.
+func FreeAddress(t testing.TB) string {
+	t.Helper()
+	host := "127.0.0.1"
+	if runtime.GOOS == "linux" {
+		host = fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
+	}
+	listener, err := net.Listen("tcp", host+":0")
+	require.NoError(t, err)
+	defer listener.Close()
+	return listener.Addr().String()
+}
