@@ -1,0 +1,78 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"net/http"
+	"net/url"
+
+	"github.com/spur-search/spur/api"
+)
+
+// Repo returns a repository's settings and commits. One that the caller can't
+// read is api.CodeNotFound, like one that doesn't exist.
+func (c *Client) Repo(ctx context.Context, name string) (*api.Repo, error) {
+	return call[api.Repo](ctx, c, request{method: http.MethodGet, path: "repos/" + name}, nil)
+}
+
+// Repos yields every repository, a page at a time. It ends after an error.
+func (c *Client) Repos(ctx context.Context) iter.Seq2[api.Repo, error] {
+	return func(yield func(api.Repo, error) bool) {
+		for req := (request{method: http.MethodGet, path: "repos"}); ; {
+			page, err := call[api.RepoList](ctx, c, req, nil)
+			if err != nil {
+				yield(api.Repo{}, err)
+				return
+			}
+			for _, repo := range page.Repos {
+				if !yield(repo, nil) {
+					return
+				}
+			}
+			if page.Cursor == "" {
+				return
+			}
+			req.query = url.Values{"cursor": {page.Cursor}}
+		}
+	}
+}
+
+// PutRepo creates a repository, or replaces all its settings.
+func (c *Client) PutRepo(ctx context.Context, name string, settings api.RepoSettings) error {
+	return c.do(ctx, request{method: http.MethodPut, path: "repos/" + name}, settings)
+}
+
+// PatchRepo changes the settings that the patch names, or renames the repository.
+func (c *Client) PatchRepo(ctx context.Context, name string, patch api.RepoPatch) error {
+	return c.do(ctx, request{method: http.MethodPatch, path: "repos/" + name, once: patch.Name != nil}, patch)
+}
+
+// DeleteRepo deletes a repository. A later one of that name starts empty.
+func (c *Client) DeleteRepo(ctx context.Context, name string) error {
+	return c.do(ctx, request{method: http.MethodDelete, path: "repos/" + name, once: true}, nil)
+}
+
+// PutTeam replaces a team's members.
+func (c *Client) PutTeam(ctx context.Context, name string, members []string) error {
+	return c.do(ctx, request{method: http.MethodPut, path: "teams/" + name}, api.Team{Members: members})
+}
+
+// CreateToken makes a token that reads as the given user.
+func (c *Client) CreateToken(ctx context.Context, token api.TokenRequest) (*api.Token, error) {
+	return call[api.Token](ctx, c, request{method: http.MethodPost, path: "tokens"}, token)
+}
+
+// Status describes the cluster.
+func (c *Client) Status(ctx context.Context) (*api.Status, error) {
+	return call[api.Status](ctx, c, request{method: http.MethodGet, path: "status"}, nil)
+}
+
+// Verify compares every repository's stored tree with what the shards hold.
+func (c *Client) Verify(ctx context.Context) (*api.VerifyReport, error) {
+	return call[api.VerifyReport](ctx, c, request{method: http.MethodPost, path: "verify"}, nil)
+}
+
+// Drain starts or stops moving shards off a machine.
+func (c *Client) Drain(ctx context.Context, drain api.DrainRequest) error {
+	return c.do(ctx, request{method: http.MethodPost, path: "drain"}, drain)
+}

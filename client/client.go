@@ -1,0 +1,216 @@
+// Package client calls Spur's HTTP API.
+//
+// A refusal by the server is returned as an *api.Error, whose hint says what
+// to do next. Calls are retried after the server's Retry-After, or a short
+// backoff, wherever repeating them can't have a second effect.
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+	"github.com/go-json-experiment/json"
+
+	"github.com/spur-search/spur/api"
+)
+
+const (
+	// defaultRetryFor outlasts the election of a new leader or the restart of a process.
+	defaultRetryFor = 15 * time.Second
+	// idleConns keeps a connection for each of a parallel caller's goroutines.
+	idleConns = 64
+	// maxErrorBody holds the ids of a million missing blobs.
+	maxErrorBody = 64 << 20
+)
+
+// Config says which server to call, and as whom.
+type Config struct {
+	// Server is a URL such as http://127.0.0.1:7070.
+	Server string
+	// Token is a bearer token. Without one, the client reads public repositories only.
+	Token string
+	// Transport replaces the default transport, for example to trust a private CA.
+	Transport http.RoundTripper
+	// RetryFor bounds the wait after a call first fails. Zero means 15 seconds;
+	// a negative value means no retries.
+	RetryFor time.Duration
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	server   *url.URL
+	token    string
+	http     *http.Client
+	retryFor time.Duration
+}
+
+// New checks the configuration. It makes no connection.
+func New(config Config) (*Client, error) {
+	server, err := url.Parse(strings.TrimRight(config.Server, "/"))
+	if err != nil || (server.Scheme != "http" && server.Scheme != "https") || server.Host == "" {
+		return nil, fmt.Errorf("the server %q is not a URL such as http://127.0.0.1:7070", config.Server)
+	}
+	transport := config.Transport
+	if transport == nil {
+		transport = &http.Transport{
+			Proxy:               http.ProxyFromEnvironment,
+			MaxIdleConnsPerHost: idleConns,
+			IdleConnTimeout:     time.Minute,
+			TLSHandshakeTimeout: 10 * time.Second,
+		}
+	}
+	return &Client{
+		server:   server,
+		token:    config.Token,
+		retryFor: cmp.Or(config.RetryFor, defaultRetryFor),
+		http: &http.Client{
+			Transport: transport,
+			// Spur never redirects, and following one would hand the token to another server.
+			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		},
+	}, nil
+}
+
+// HasCode reports whether err is a refusal with the given code, such as api.CodeNotFound.
+func HasCode(err error, code string) bool {
+	refusal, ok := errors.AsType[*api.Error](err)
+	return ok && refusal.Code == code
+}
+
+// request is one call to the API.
+type request struct {
+	method, path string
+	query        url.Values
+	header       http.Header
+	// body, if set, starts the body afresh for each attempt.
+	body func() io.Reader
+	// once marks a call that must not be repeated if it may have landed.
+	once bool
+}
+
+// call sends in, unless it is nil, as JSON, and decodes the answer.
+func call[Out any](ctx context.Context, c *Client, req request, in any) (*Out, error) {
+	body, err := c.open(ctx, req, in)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	out := new(Out)
+	if err := json.UnmarshalRead(body, out); err != nil {
+		return nil, fmt.Errorf("reading the answer to %s %s: %w", req.method, req.path, err)
+	}
+	return out, nil
+}
+
+// do is call for an answer that says nothing but its status.
+func (c *Client) do(ctx context.Context, req request, in any) error {
+	body, err := c.open(ctx, req, in)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	_, _ = io.Copy(io.Discard, body) // Only so that the connection is used again.
+	return nil
+}
+
+// open returns the body of a 200 answer, trying again while that is safe.
+func (c *Client) open(ctx context.Context, req request, in any) (io.ReadCloser, error) {
+	if in != nil {
+		encoded, err := json.Marshal(in)
+		if err != nil {
+			return nil, err
+		}
+		req.header = http.Header{"Content-Type": {"application/json"}}
+		req.body = func() io.Reader { return bytes.NewReader(encoded) }
+	}
+	waits := backoff.NewExponentialBackOff()
+	waits.InitialInterval = 50 * time.Millisecond
+	var waited time.Duration
+	for {
+		body, after, err := c.attempt(ctx, req)
+		if err == nil || !retryable(err, req.once) {
+			return body, err
+		}
+		wait := max(after, waits.NextBackOff())
+		if waited += wait; waited > c.retryFor {
+			return nil, err
+		}
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+			return nil, err
+		}
+	}
+}
+
+func (c *Client) attempt(ctx context.Context, req request) (body io.ReadCloser, retryAfter time.Duration, err error) {
+	target := *c.server
+	target.Path += "/api/v1/" + req.path
+	target.RawQuery = req.query.Encode()
+	var content io.Reader
+	if req.body != nil {
+		content = req.body()
+	}
+	out, err := http.NewRequestWithContext(ctx, req.method, target.String(), content)
+	if err != nil {
+		return nil, 0, err
+	}
+	if req.header != nil {
+		out.Header = req.header.Clone()
+	}
+	if c.token != "" {
+		out.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	resp, err := c.http.Do(out)
+	if err != nil {
+		return nil, 0, err
+	}
+	if resp.StatusCode == http.StatusOK {
+		return resp.Body, 0, nil
+	}
+	defer resp.Body.Close()
+	seconds, _ := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 16) // Absent or odd: back off as usual.
+	return nil, time.Duration(seconds) * time.Second, c.refusal(resp)
+}
+
+// refusal reads the error from an answer, which may be a proxy's and not Spur's.
+func (c *Client) refusal(resp *http.Response) error {
+	var answer api.ErrorResponse
+	if json.UnmarshalRead(io.LimitReader(resp.Body, maxErrorBody), &answer) == nil && answer.Error != nil {
+		return answer.Error
+	}
+	if resp.StatusCode >= http.StatusInternalServerError {
+		return api.Errorf(api.CodeUnavailable, "Try again shortly.", "%s answered %s", c.server.Redacted(), resp.Status)
+	}
+	return fmt.Errorf("%s answered %s; is that a Spur server?", c.server.Redacted(), resp.Status)
+}
+
+// retryable reports whether a failed call may be sent again. A 429 changed
+// nothing; after a 503 or a broken connection a write may have landed. A
+// server that can't be dialled is reported at once: mostly it isn't running.
+func retryable(err error, once bool) bool {
+	if HasCode(err, api.CodeRateLimited) {
+		return true
+	}
+	if once {
+		return false
+	}
+	if _, local := errors.AsType[sourceError](err); local {
+		return false
+	}
+	if network, ok := errors.AsType[*net.OpError](err); ok {
+		return network.Op != "dial"
+	}
+	return HasCode(err, api.CodeUnavailable) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+}

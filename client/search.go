@@ -1,0 +1,65 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/spur-search/spur/api"
+)
+
+// ErrCutOff marks an export that ended without its closing line.
+var ErrCutOff = errors.New("the export was cut off")
+
+// Search returns one page of results. Check Partial before taking it as complete.
+func (c *Client) Search(ctx context.Context, search api.SearchRequest) (*api.SearchResponse, error) {
+	return call[api.SearchResponse](ctx, c, request{method: http.MethodPost, path: "search"}, search)
+}
+
+// Export calls each for every location that matches, at one snapshot, and stops
+// at its first error. Unless Export returns the closing line, files are missing.
+func (c *Client) Export(ctx context.Context, query string, each func(*api.ExportFile) error) (*api.ExportDone, error) {
+	body, err := c.open(ctx, request{method: http.MethodPost, path: "export"}, api.ExportRequest{Query: query})
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	for lines := jsontext.NewDecoder(body); ; {
+		var line struct {
+			api.ExportFile
+			api.ExportDone
+			api.ErrorResponse
+		}
+		switch err := json.UnmarshalDecode(lines, &line); {
+		case err != nil:
+			return nil, fmt.Errorf("%w: %w", ErrCutOff, err)
+		case line.Error != nil:
+			return nil, fmt.Errorf("%w: %w", ErrCutOff, line.Error)
+		case line.Done:
+			return &line.ExportDone, nil
+		}
+		if err := each(&line.ExportFile); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// File streams a file's text at a snapshot, or at the newest one if snapshot is "".
+// The caller closes it.
+func (c *Client) File(ctx context.Context, repo, path, snapshot string) (io.ReadCloser, error) {
+	return c.open(ctx, request{method: http.MethodGet, path: "file", query: locate(repo, path, snapshot)}, nil)
+}
+
+func locate(repo, path, snapshot string) url.Values {
+	query := url.Values{"repo": {repo}, "path": {path}}
+	if snapshot != "" {
+		query.Set("snapshot", snapshot)
+	}
+	return query
+}
