@@ -1,0 +1,277 @@
+package query
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/search/linguist"
+)
+
+// Parse parses a query. Its errors are *api.Error, with the code invalid_query.
+func Parse(src string) (*Query, error) {
+	if len(src) > MaxLength {
+		return nil, api.Errorf(api.CodeInvalidQuery, "Search for a shorter part of it, or split it into several queries.",
+			"the query has %d bytes, and the limit is %d", len(src), MaxLength)
+	}
+	if !utf8.ValidString(src) {
+		return nil, invalid(src, firstInvalid(src), `Send the query as UTF-8. /\x{FFFD}/ finds a file's invalid bytes.`, "the query is not UTF-8")
+	}
+	tokens, err := lex(src)
+	if err != nil {
+		return nil, err
+	}
+	p := parser{src: src, tokens: tokens}
+	if err := p.readCase(); err != nil {
+		return nil, err
+	}
+	root, err := p.or()
+	if err != nil {
+		return nil, err
+	}
+	if root == nil {
+		return nil, p.nothingToSearch(0)
+	}
+	q := &Query{Terms: p.terms, Root: root}
+	q.Hint = q.advice()
+	return q, nil
+}
+
+func firstInvalid(s string) int {
+	for i, r := range s {
+		if r == utf8.RuneError && !strings.HasPrefix(s[i:], string(utf8.RuneError)) {
+			return i
+		}
+	}
+	return len(s)
+}
+
+// parser descends through OR, AND and NOT. Its methods return a nil *Expr for
+// a part that holds only case:, which is a setting and not a term.
+type parser struct {
+	src       string
+	tokens    []token
+	terms     []Term
+	exactCase bool
+	depth     int
+	nots      int
+	program   int
+}
+
+// readCase runs first, since case: applies to the terms before it too.
+func (p *parser) readCase() error {
+	seen := false
+	for i, t := range p.tokens {
+		if t.kind != tokenCase {
+			continue
+		}
+		if t.negated || i > 0 && p.tokens[i-1].kind == tokenNot {
+			return invalid(p.src, t.at, "Leave it out to ignore case.", "case: can't be negated")
+		}
+		if t.value != "yes" && t.value != "no" {
+			return invalid(p.src, t.at, "Write case:yes for exact case, or put the word in quotes to search for it.", "case: takes yes or no")
+		}
+		if seen && p.exactCase != (t.value == "yes") {
+			return invalid(p.src, t.at, "case: applies to the whole query. Use /(?-i)Regex/ for exact case in one term.", "case:yes and case:no are both given")
+		}
+		seen, p.exactCase = true, t.value == "yes"
+	}
+	return nil
+}
+
+func (p *parser) take() token {
+	t := p.tokens[0]
+	if t.kind != tokenEnd {
+		p.tokens = p.tokens[1:]
+	}
+	return t
+}
+
+func (p *parser) or() (*Expr, error) {
+	var result *Expr
+	for {
+		kid, err := p.and()
+		if err != nil {
+			return nil, err
+		}
+		result = join(Or, result, kid)
+		if p.tokens[0].kind != tokenOr {
+			return result, nil
+		}
+		p.take()
+	}
+}
+
+func (p *parser) and() (*Expr, error) {
+	var result *Expr
+	for {
+		kid, err := p.unary()
+		if err != nil {
+			return nil, err
+		}
+		result = join(And, result, kid)
+		switch p.tokens[0].kind {
+		case tokenEnd, tokenClose, tokenOr:
+			return result, nil
+		case tokenAnd:
+			p.take()
+		}
+	}
+}
+
+// join combines two expressions, either of which may be nil, and keeps the tree flat.
+func join(op Op, left, right *Expr) *Expr {
+	switch {
+	case left == nil:
+		return right
+	case right == nil:
+		return left
+	case left.Op != op:
+		left = &Expr{Op: op, Kids: []*Expr{left}}
+	}
+	if right.Op == op {
+		left.Kids = append(left.Kids, right.Kids...)
+	} else {
+		left.Kids = append(left.Kids, right)
+	}
+	return left
+}
+
+func (p *parser) unary() (*Expr, error) {
+	switch t := p.take(); t.kind {
+	case tokenTerm:
+		return p.leaf(t)
+	case tokenCase:
+		return nil, nil
+	case tokenNot, tokenOpen:
+		if p.depth == MaxDepth {
+			return nil, invalid(p.src, t.at, "Use fewer parentheses and NOTs.", "the query nests more than %d deep", MaxDepth)
+		}
+		p.depth++
+		defer func() { p.depth-- }()
+		if t.kind == tokenNot {
+			return p.not(t)
+		}
+		return p.group(t)
+	case tokenAnd, tokenOr:
+		return nil, invalid(p.src, t.at, fmt.Sprintf(`Put a term on each side of it, or write "%s" to search for the word.`, t.value),
+			"%s has no term before it", t.value)
+	default:
+		if strings.TrimSpace(p.src) == "" {
+			return nil, p.nothingToSearch(t.at)
+		}
+		return nil, invalid(p.src, t.at, "Add a term, or put the operator or parenthesis in quotes to search for it.", "a term is missing")
+	}
+}
+
+func (p *parser) nothingToSearch(at int) error {
+	return invalid(p.src, at, `Give a word, a "quoted phrase", a /regex/ or a qualifier such as path:main.go.`, "there is nothing to search for")
+}
+
+func (p *parser) not(t token) (*Expr, error) {
+	p.nots++
+	kid, err := p.unary()
+	p.nots--
+	if err != nil {
+		return nil, err
+	}
+	if kid == nil {
+		return nil, p.nothingToSearch(t.at)
+	}
+	return &Expr{Op: Not, Kids: []*Expr{kid}}, nil
+}
+
+func (p *parser) group(open token) (*Expr, error) {
+	inner, err := p.or()
+	if err != nil {
+		return nil, err
+	}
+	if p.take().kind != tokenClose {
+		return nil, invalid(p.src, open.at, `Close it, or put the term in quotes, as in "(x", to search for a parenthesis.`, "the parenthesis is never closed")
+	}
+	return inner, nil
+}
+
+func (p *parser) leaf(t token) (*Expr, error) {
+	if len(p.terms) == MaxTerms {
+		return nil, invalid(p.src, t.at, "Split it into several queries, or use org: in place of many repo: terms.", "the query has more than %d terms", MaxTerms)
+	}
+	term, err := p.term(t)
+	if err != nil {
+		return nil, err
+	}
+	term.Positive = p.nots == 0 && !t.negated
+	leaf := &Expr{Op: Leaf, Term: len(p.terms)}
+	p.terms = append(p.terms, term)
+	if t.negated {
+		return &Expr{Op: Not, Kids: []*Expr{leaf}}, nil
+	}
+	return leaf, nil
+}
+
+func (p *parser) term(t token) (Term, error) {
+	switch {
+	case t.value == "" && t.qualifier == "":
+		return Term{}, p.nothingToSearch(t.at)
+	case t.value == "":
+		return Term{}, invalid(p.src, t.at, fmt.Sprintf(`Put the value right after the colon, or write "%s:" to search for that text.`, t.qualifier),
+			"%s: has no value", t.qualifier)
+	}
+	switch t.qualifier {
+	case "":
+		return p.patternTerm(Text, t)
+	case "content":
+		return p.patternTerm(Content, t)
+	case "path":
+		return p.patternTerm(Path, t)
+	default:
+		return p.nameTerm(t)
+	}
+}
+
+func (p *parser) patternTerm(kind Kind, t token) (Term, error) {
+	var pattern *Pattern
+	var err error
+	switch {
+	case t.form == slashed:
+		pattern, err = regexPattern(t.value, p.exactCase)
+	case t.form == bare && kind == Path && isGlob(t.value):
+		pattern, err = globPattern(t.value, p.exactCase)
+	default:
+		pattern = literalPattern(t.value, p.exactCase)
+	}
+	if err != nil {
+		return Term{}, invalidRegex(p.src, t, err)
+	}
+	if p.program += programSize(pattern.Regexp); p.program > MaxProgram {
+		return Term{}, invalid(p.src, t.at, "Use smaller repeat counts, or + in place of {n,m}.",
+			"the query's patterns compile to more than %d instructions", MaxProgram)
+	}
+	return Term{Kind: kind, Pattern: pattern}, nil
+}
+
+func (p *parser) nameTerm(t token) (Term, error) {
+	if t.form == slashed {
+		return Term{}, invalid(p.src, t.at, "Give the exact name. Join several with OR.", "%s: takes no regex", t.qualifier)
+	}
+	name := strings.ToLower(t.value)
+	switch t.qualifier {
+	case "repo":
+		return Term{Kind: Repo, Name: name}, nil
+	case "org", "user":
+		return Term{Kind: Org, Name: name}, nil
+	case "is":
+		if kind := slices.Index(kindNames[:], name); kind >= int(Vendored) {
+			return Term{Kind: Kind(kind)}, nil
+		}
+		return Term{}, invalid(p.src, t.at, "Use is:vendored, is:generated, is:fork or is:archived.", "is: doesn't know %q", t.value)
+	default:
+		if language, ok := linguist.Language(name); ok {
+			return Term{Kind: Language, Name: language}, nil
+		}
+		return Term{}, invalid(p.src, t.at, `Use a name or alias from GitHub Linguist, such as lang:go, lang:c++ or lang:"emacs lisp". For an extension, use path:*.ext.`,
+			"%q is not a known language", t.value)
+	}
+}

@@ -1,0 +1,209 @@
+package query
+
+import (
+	"regexp"
+	"regexp/syntax"
+	"strings"
+	"unicode/utf8"
+)
+
+// Pattern is a literal, a regex or a glob, as a regex.
+type Pattern struct {
+	// Regexp holds the case rule in its flags. Its repeats are not yet written out.
+	Regexp *syntax.Regexp
+	// Multiline means that the pattern applies to the whole text, not to each line alone.
+	Multiline bool
+
+	form   form
+	source string
+	// plain: see Query.Plain.
+	plain bool
+}
+
+// form is how a value was written.
+type form uint8
+
+const (
+	bare form = iota
+	quoted
+	slashed
+	globbed
+)
+
+// minPlain is the shortest literal that the index can look up.
+const minPlain = 3
+
+var quoteEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
+
+// String gives the pattern in the query language, without its case rule.
+func (p *Pattern) String() string {
+	switch p.form {
+	case slashed:
+		return "/" + p.source + "/"
+	case globbed:
+		return p.source
+	default:
+		return `"` + quoteEscaper.Replace(p.source) + `"`
+	}
+}
+
+// parseFlags makes ^ and $ work per line.
+func parseFlags(exactCase bool) syntax.Flags {
+	flags := syntax.Perl &^ syntax.OneLine
+	if !exactCase {
+		flags |= syntax.FoldCase
+	}
+	return flags
+}
+
+// literalPattern builds the syntax tree directly, which is ten times quicker than parsing.
+func literalPattern(literal string, exactCase bool) *Pattern {
+	re := &syntax.Regexp{Op: syntax.OpLiteral, Flags: parseFlags(exactCase), Rune: []rune(literal)}
+	return &Pattern{Regexp: re, form: quoted, source: literal, plain: len(re.Rune) >= minPlain}
+}
+
+func regexPattern(source string, exactCase bool) (*Pattern, error) {
+	re, err := syntax.Parse(source, parseFlags(exactCase))
+	if err != nil {
+		return nil, err
+	}
+	return &Pattern{Regexp: re, Multiline: spansLines(source), form: slashed, source: source, plain: onlyLiterals(source)}, nil
+}
+
+// isGlob reports whether an unquoted path: value is more than a substring.
+func isGlob(value string) bool {
+	return strings.ContainsAny(value, "*?") || strings.HasPrefix(value, "/")
+}
+
+// globPattern translates a glob. One with no wildcard is a prefix, and need not reach the end.
+func globPattern(glob string, exactCase bool) (*Pattern, error) {
+	var b strings.Builder
+	rest, anchored := strings.CutPrefix(glob, "/")
+	if anchored {
+		b.WriteString(`\A`)
+	}
+	for folderStart := true; rest != ""; {
+		piece, expr := nextGlobPiece(rest, folderStart)
+		b.WriteString(expr)
+		rest, folderStart = rest[len(piece):], strings.HasSuffix(piece, "/")
+	}
+	if strings.ContainsAny(glob, "*?") {
+		b.WriteString(`\z`)
+	}
+	re, err := syntax.Parse(b.String(), parseFlags(exactCase)|syntax.DotNL)
+	if err != nil {
+		return nil, err
+	}
+	// A path may hold a newline, and a glob is about the whole path.
+	return &Pattern{Regexp: re, Multiline: true, form: globbed, source: glob}, nil
+}
+
+func nextGlobPiece(glob string, folderStart bool) (piece, expr string) {
+	switch {
+	case folderStart && strings.HasPrefix(glob, "**/"):
+		return "**/", `(?:.*/)?`
+	case strings.HasPrefix(glob, "**"):
+		return "**", `.*`
+	case glob[0] == '*':
+		return "*", `[^/]*`
+	case glob[0] == '?':
+		return "?", `[^/]`
+	}
+	if end := strings.IndexAny(glob, "*?"); end >= 0 {
+		glob = glob[:end]
+	}
+	return glob, regexp.QuoteMeta(glob)
+}
+
+// spansLines reports whether a valid regex holds the escape \n or sets the s flag.
+func spansLines(source string) bool {
+	for i, classEnd := 0, 0; i < len(source); i++ {
+		rest := source[i:]
+		switch {
+		case strings.HasPrefix(rest, `\n`):
+			return true
+		case strings.HasPrefix(rest, `\Q`):
+			verbatim, _, _ := strings.Cut(rest, `\E`)
+			i += len(verbatim) + 1
+		case rest[0] == '\\':
+			i++
+		case i < classEnd:
+		case rest[0] == '[':
+			classEnd = i + classLength(rest)
+		case strings.HasPrefix(rest, "(?"):
+			flags := rest[2:]
+			if set := flags[:len(flags)-len(strings.TrimLeft(flags, "imsU"))]; strings.Contains(set, "s") {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// classLength measures the character class that opens s. It is 0 if the class never closes.
+func classLength(s string) int {
+	first := 1
+	if strings.HasPrefix(s, "[^") {
+		first = 2
+	}
+	for i := first; i < len(s); i++ {
+		switch {
+		case s[i] == '\\':
+			i++
+		case strings.HasPrefix(s[i:], "[:"):
+			if end := strings.Index(s[i+2:], ":]"); end >= 0 {
+				i += end + 3
+			}
+		case s[i] == ']' && i > first:
+			return i + 1
+		}
+	}
+	return 0
+}
+
+// onlyLiterals reports whether a regex is literals of minPlain or more characters joined
+// by |, in at most one pair of parentheses. It reads the source, because the parser
+// factors common prefixes out of an alternation.
+func onlyLiterals(source string) bool {
+	if inner, ok := strings.CutSuffix(source, ")"); ok && strings.HasPrefix(inner, "(") {
+		source = strings.TrimPrefix(inner[1:], "?:")
+	}
+	length, escaped := 0, false
+	for _, r := range source {
+		switch {
+		case escaped && syntax.IsWordChar(r):
+			return false
+		case escaped:
+			length, escaped = length+1, false
+		case r == '\\':
+			escaped = true
+		case r == '|' && length >= minPlain:
+			length = 0
+		case r < utf8.RuneSelf && strings.ContainsRune(`|.+*?()[{^$`, r):
+			return false
+		default:
+			length++
+		}
+	}
+	return length >= minPlain
+}
+
+// programSize bounds from above the instructions that re compiles to. The regex parser
+// limits nested repeats to 1,000 in all, so it can't overflow.
+func programSize(re *syntax.Regexp) int {
+	size := 1
+	if re.Op == syntax.OpLiteral {
+		size = len(re.Rune)
+	}
+	for _, sub := range re.Sub {
+		size += programSize(sub)
+	}
+	switch re.Op {
+	case syntax.OpRepeat:
+		return size * max(re.Min, re.Max, 1)
+	case syntax.OpAlternate:
+		return size + len(re.Sub)
+	default:
+		return size
+	}
+}

@@ -1,0 +1,179 @@
+// Package query parses Spur's query language (docs/query-language.md).
+//
+// Parsing is pure, and its cost is bounded by the limits below. Every refusal is an
+// *api.Error that says where the fault is and what to do. A Query is immutable, so
+// goroutines may share it.
+package query
+
+import (
+	"strconv"
+	"strings"
+)
+
+// Limits on one query. Every shard process parses, plans and compiles each query,
+// so these bound the work that one request can cause before any budget applies.
+const (
+	// MaxLength, in bytes, leaves room for an alternation of several hundred identifiers.
+	MaxLength = 8192
+	// MaxTerms leaves room for an OR over all the repositories of a team.
+	MaxTerms = 256
+	// MaxDepth bounds the nesting of parentheses and NOT, and so every recursion over an Expr.
+	MaxDepth = 32
+	// MaxProgram bounds the instructions of all regexes together, with repeats written out.
+	// The worst-case cost of matching one character is proportional to it.
+	MaxProgram = 10000
+)
+
+// Kind says what a term tests.
+type Kind uint8
+
+// The kinds of term.
+const (
+	Text Kind = iota // the content or the path
+	Content
+	Path
+	Repo
+	Org
+	Language
+	Vendored
+	Generated
+	Fork
+	Archived
+)
+
+var kindNames = [...]string{"text", "content", "path", "repo", "org", "language", "vendored", "generated", "fork", "archived"}
+
+func (k Kind) String() string { return kindNames[k] }
+
+// Term is one test of a file at a location.
+type Term struct {
+	Kind Kind
+	// Pattern is set for Text, Content and Path.
+	Pattern *Pattern
+	// Name is in lower case for Repo and Org, and is Linguist's own name for Language.
+	Name string
+	// Positive is true if the term is under no NOT. Only such terms contribute lines.
+	Positive bool
+}
+
+// String gives the term in the query language.
+func (t Term) String() string {
+	switch t.Kind {
+	case Text:
+		return t.Pattern.String()
+	case Content, Path:
+		return t.Kind.String() + ":" + t.Pattern.String()
+	case Repo, Org, Language:
+		if strings.ContainsAny(t.Name, ` "\()`) {
+			return t.Kind.String() + ":" + strconv.Quote(t.Name)
+		}
+		return t.Kind.String() + ":" + t.Name
+	default:
+		return "is:" + t.Kind.String()
+	}
+}
+
+// Op is the operator of an Expr.
+type Op uint8
+
+// The operators. And and Or have two or more kids, and Not has one.
+const (
+	Leaf Op = iota
+	And
+	Or
+	Not
+)
+
+// Expr is a boolean expression over a query's terms.
+type Expr struct {
+	Op   Op
+	Kids []*Expr
+	// Term indexes Query.Terms, for a Leaf. Each term has exactly one leaf.
+	Term int
+}
+
+// Query is a parsed query.
+type Query struct {
+	// Terms are in the order that they were written.
+	Terms []Term
+	Root  *Expr
+	// Hint is advice on a query that is valid but can't be what was meant.
+	Hint string
+}
+
+// Tri is a truth value that may be unknown.
+type Tri uint8
+
+// The order matters: And is the minimum and Or the maximum.
+const (
+	No Tri = iota
+	Maybe
+	Yes
+)
+
+// Eval evaluates the query from what is known of its terms. It asks only about terms
+// that can still change the answer, from left to right.
+func (q *Query) Eval(term func(term int) Tri) Tri { return q.Root.Eval(term) }
+
+// Eval is Query.Eval for a part of a query.
+func (e *Expr) Eval(term func(term int) Tri) Tri {
+	switch e.Op {
+	case Leaf:
+		return term(e.Term)
+	case Not:
+		return Yes - e.Kids[0].Eval(term)
+	case And:
+		result := Yes
+		for _, kid := range e.Kids {
+			if result = min(result, kid.Eval(term)); result == No {
+				break
+			}
+		}
+		return result
+	default:
+		result := No
+		for _, kid := range e.Kids {
+			if result = max(result, kid.Eval(term)); result == Yes {
+				break
+			}
+		}
+		return result
+	}
+}
+
+// Plain reports whether the query is only literals of three or more characters, joined
+// by AND, OR or |, with any qualifiers. Such a query is never refused or cut short.
+func (q *Query) Plain() bool {
+	found := false
+	for _, t := range q.Terms {
+		if t.Kind != Text && t.Kind != Content {
+			continue
+		}
+		if !t.Positive || !t.Pattern.plain {
+			return false
+		}
+		found = true
+	}
+	return found
+}
+
+// String gives the query as it was understood, with every operator written out.
+func (q *Query) String() string { return q.format(q.Root, true) }
+
+func (q *Query) format(e *Expr, top bool) string {
+	switch e.Op {
+	case Leaf:
+		return q.Terms[e.Term].String()
+	case Not:
+		return "NOT " + q.format(e.Kids[0], false)
+	}
+	parts := make([]string, len(e.Kids))
+	for i, kid := range e.Kids {
+		parts[i] = q.format(kid, false)
+	}
+	joined := strings.Join(parts, map[Op]string{And: " AND ", Or: " OR "}[e.Op])
+	if top {
+		return joined
+	}
+	return "(" + joined + ")"
+}
