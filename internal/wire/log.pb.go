@@ -1186,7 +1186,9 @@ type BundleRef struct {
 	// The gateway that wrote it, and may still have it in memory.
 	Holder string `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
 	// Marks this push's operations in a bundle that several pushes share.
-	Tag           uint32 `protobuf:"varint,4,opt,name=tag,proto3" json:"tag,omitempty"`
+	Tag uint32 `protobuf:"varint,4,opt,name=tag,proto3" json:"tag,omitempty"`
+	// The object's length, so that a small one can be read in one request.
+	Size          uint64 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1245,6 +1247,13 @@ func (x *BundleRef) GetHolder() string {
 func (x *BundleRef) GetTag() uint32 {
 	if x != nil {
 		return x.Tag
+	}
+	return 0
+}
+
+func (x *BundleRef) GetSize() uint64 {
+	if x != nil {
+		return x.Size
 	}
 	return 0
 }
@@ -2693,12 +2702,13 @@ const file_log_proto_rawDesc = "" +
 	"\vobject_size\x18\x04 \x01(\x04R\n" +
 	"objectSize\x12!\n" +
 	"\findex_length\x18\x05 \x01(\rR\vindexLength\x12\x18\n" +
-	"\aentries\x18\x06 \x01(\x04R\aentries\"r\n" +
+	"\aentries\x18\x06 \x01(\x04R\aentries\"\x86\x01\n" +
 	"\tBundleRef\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12#\n" +
 	"\rheader_length\x18\x02 \x01(\rR\fheaderLength\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\tR\x06holder\x12\x10\n" +
-	"\x03tag\x18\x04 \x01(\rR\x03tag\"^\n" +
+	"\x03tag\x18\x04 \x01(\rR\x03tag\x12\x12\n" +
+	"\x04size\x18\x05 \x01(\x04R\x04size\"^\n" +
 	"\bMoveTree\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x1f\n" +
 	"\vpush_number\x18\x02 \x01(\x04R\n" +

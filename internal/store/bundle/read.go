@@ -1,0 +1,152 @@
+// Package bundle owns the objects that carry pushes to shards. A bundle is a
+// table of slices, then one slice for each shard that it touches, in shard
+// order, so the slices of a range of shards are one byte range. The table and
+// each slice have their own checksum. See docs/formats/bundle.md.
+package bundle
+
+import (
+	"context"
+	"fmt"
+	"math"
+
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/store/frame"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// magic opens a bundle. Its last byte is the format's version.
+const magic = "SPURBDL\x01"
+
+const (
+	// maxSlice bounds a decoded slice: a full bundle and one file of the largest size, with room to spare.
+	maxSlice = 256 << 20
+	// wholeRead is the size up to which one request for a whole bundle beats two for its parts.
+	wholeRead = 256 << 10
+)
+
+// Source is where bundles are read from: an objstore.Store, or a gateway's Recent.
+type Source interface {
+	Get(ctx context.Context, name string, offset, length int64) ([]byte, error)
+}
+
+// ReadSlices returns the slices of the shards in [first, last] as they are
+// stored, with their checksums verified. It makes at most two requests.
+func ReadSlices(ctx context.Context, source Source, ref *wire.BundleRef, first, last uint32) (map[uint32][]byte, error) {
+	slices, err := readSlices(ctx, source, ref, first, last)
+	if err != nil {
+		return nil, fmt.Errorf("bundle %s: %w", ref.GetObject(), err)
+	}
+	return slices, nil
+}
+
+func readSlices(ctx context.Context, source Source, ref *wire.BundleRef, first, last uint32) (map[uint32][]byte, error) {
+	offset := int64(ref.GetHeaderLength())
+	length := offset
+	if ref.GetSize() <= wholeRead {
+		length = max(length, int64(ref.GetSize()))
+	}
+	head, err := readExactly(ctx, source, ref, 0, length)
+	if err != nil {
+		return nil, err
+	}
+	table, err := parseTable(head[:offset])
+	if err != nil {
+		return nil, err
+	}
+	var wanted []row
+	length = 0
+	for _, row := range table {
+		if row.shard < first {
+			offset += row.length
+		} else if row.shard <= last {
+			wanted = append(wanted, row)
+			length += row.length
+		}
+	}
+	var body []byte
+	if offset+length <= int64(len(head)) {
+		body = head[offset:]
+	} else if length > 0 {
+		if body, err = readExactly(ctx, source, ref, offset, length); err != nil {
+			return nil, err
+		}
+	}
+	return cut(body, wanted)
+}
+
+func readExactly(ctx context.Context, source Source, ref *wire.BundleRef, offset, length int64) ([]byte, error) {
+	data, err := source.Get(ctx, ref.GetObject(), offset, length)
+	if err == nil && int64(len(data)) != length {
+		return nil, fmt.Errorf("%w: it is cut off", frame.ErrDamaged)
+	}
+	return data, err
+}
+
+// cut checks each slice now, so that a relay never caches or passes on a damaged one.
+func cut(body []byte, rows []row) (map[uint32][]byte, error) {
+	slices := make(map[uint32][]byte, len(rows))
+	for _, row := range rows {
+		slice := body[:row.length:row.length]
+		if _, err := frame.Unseal(slice); err != nil {
+			return nil, fmt.Errorf("shard %d: %w", row.shard, err)
+		}
+		slices[row.shard], body = slice, body[row.length:]
+	}
+	return slices, nil
+}
+
+// row is one line of a bundle's table.
+type row struct {
+	shard  uint32
+	length int64
+}
+
+func parseTable(header []byte) ([]row, error) {
+	body, err := frame.Unseal(header)
+	if err != nil {
+		return nil, err
+	}
+	r := frame.Reader{Rest: body}
+	if string(r.Bytes(len(magic))) != magic {
+		return nil, fmt.Errorf("%w: it isn't a bundle of a version that this release reads", frame.ErrDamaged)
+	}
+	var table []row
+	for next := 0; len(r.Rest) > 0; {
+		shard := next + r.Uvarint(math.MaxInt32-next)
+		table = append(table, row{uint32(shard), int64(r.Uvarint(maxSlice))})
+		next = shard + 1
+	}
+	return table, r.Err()
+}
+
+// DecodeSlice opens one of ReadSlices' values. Every blob id in the result has
+// its 20 bytes.
+func DecodeSlice(data []byte) (*wire.Slice, error) {
+	body, err := frame.Unseal(data)
+	if err != nil {
+		return nil, fmt.Errorf("slice: %w", err)
+	}
+	raw, err := frame.Expand(body, maxSlice)
+	if err != nil {
+		return nil, fmt.Errorf("slice: %w", err)
+	}
+	slice := new(wire.Slice)
+	if err := slice.UnmarshalVT(raw); err != nil || !idsAreWhole(slice) {
+		return nil, fmt.Errorf("slice: %w: it doesn't parse", frame.ErrDamaged)
+	}
+	return slice, nil
+}
+
+func idsAreWhole(slice *wire.Slice) bool {
+	for _, op := range slice.Ops {
+		if len(op.Blob) != len(blob.ID{}) {
+			return false
+		}
+	}
+	for _, b := range slice.Blobs {
+		if len(b.Id) != len(blob.ID{}) {
+			return false
+		}
+	}
+	return true
+}

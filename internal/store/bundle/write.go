@@ -1,0 +1,94 @@
+package bundle
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/store/frame"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// recordOverhead is about what an operation or a blob takes in memory, beyond its path or content.
+const recordOverhead = 128
+
+// Builder gathers one bundle. It keeps the memory that it is handed, and isn't safe for concurrent use.
+type Builder struct {
+	shards uint32
+	slices map[uint32]*wire.Slice
+	blobs  map[blob.ID]struct{}
+	size   int
+}
+
+// NewBuilder begins an empty bundle for a cluster of so many shards.
+func NewBuilder(shards uint32) *Builder {
+	return &Builder{shards: shards, slices: map[uint32]*wire.Slice{}, blobs: map[blob.ID]struct{}{}}
+}
+
+// AddOp puts op in the slice of its blob's shard.
+func (b *Builder) AddOp(op *wire.Op) {
+	slice := b.slice(blob.ID(op.Blob))
+	slice.Ops = append(slice.Ops, op)
+	b.size += recordOverhead + len(op.Path)
+}
+
+// AddBlob puts content in the slice of its shard, unless it is there already.
+func (b *Builder) AddBlob(id blob.ID, content []byte) {
+	if _, ok := b.blobs[id]; ok {
+		return
+	}
+	b.blobs[id] = struct{}{}
+	slice := b.slice(id)
+	slice.Blobs = append(slice.Blobs, &wire.Blob{Id: id[:], Content: content})
+	b.size += recordOverhead + len(content)
+}
+
+// Absorb moves all that other holds into b, and marks its operations with tag.
+func (b *Builder) Absorb(other *Builder, tag uint32) {
+	for _, slice := range other.slices {
+		for _, op := range slice.Ops {
+			op.Tag = tag
+			b.AddOp(op)
+		}
+		for _, content := range slice.Blobs {
+			b.AddBlob(blob.ID(content.Id), content.Content)
+		}
+	}
+}
+
+func (b *Builder) slice(id blob.ID) *wire.Slice {
+	shard := id.Shard(b.shards)
+	if b.slices[shard] == nil {
+		b.slices[shard] = new(wire.Slice)
+	}
+	return b.slices[shard]
+}
+
+// Size is about the bytes that the bundle takes before compression. It is zero only if it is empty.
+func (b *Builder) Size() int { return b.size }
+
+// Shards lists, in order, the shards that have a slice.
+func (b *Builder) Shards() []uint32 { return slices.Sorted(maps.Keys(b.slices)) }
+
+// Encode returns the bundle's bytes, and a reference to them that lacks only their name and holder.
+func (b *Builder) Encode() ([]byte, *wire.BundleRef) {
+	header := []byte(magic)
+	body := make([]byte, 0, b.size/3) // Source code shrinks to about a third.
+	var raw []byte
+	next := uint32(0)
+	for _, shard := range b.Shards() {
+		slice := b.slices[shard]
+		size := slice.SizeVT()
+		raw = slices.Grow(raw[:0], size)[:size]
+		_, _ = slice.MarshalToSizedBufferVT(raw) // It can't fail: a slice has only bytes and numbers.
+		start := len(body)
+		body = frame.Seal(frame.Compress(body, raw), start)
+		header = binary.AppendUvarint(header, uint64(shard-next))
+		header = binary.AppendUvarint(header, uint64(len(body)-start))
+		next = shard + 1
+	}
+	header = frame.Seal(header, 0)
+	data := slices.Concat(header, body)
+	return data, &wire.BundleRef{HeaderLength: uint32(len(header)), Size: uint64(len(data))}
+}
