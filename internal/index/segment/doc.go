@@ -1,0 +1,51 @@
+package segment
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/spur-search/spur/internal/blob"
+)
+
+// Key orders the docs of a segment: by tier, then by blob id.
+type Key struct {
+	Tier uint8
+	ID   blob.ID
+}
+
+// Compare returns -1, 0 or 1 as k sorts before, with or after other.
+func (k Key) Compare(other Key) int {
+	if k.Tier != other.Tier {
+		return cmp.Compare(k.Tier, other.Tier)
+	}
+	return bytes.Compare(k.ID[:], other.ID[:])
+}
+
+// Flags say how a doc's text was decoded.
+type Flags uint8
+
+// The flags.
+const (
+	Binary Flags = 1 << iota // the content is not text, and isn't stored
+	Lossy                    // invalid bytes were replaced
+)
+
+// Info is all of a doc but its text.
+type Info struct {
+	Key
+	Flags   Flags
+	RawSize uint32 // bytes before decoding
+}
+
+// Doc is one blob, as given to Build or Writer.Add.
+type Doc struct {
+	Info
+	Text []byte
+}
+
+// Source names one doc of a merge's output.
+type Source struct {
+	Segment int    // index into the inputs
+	Doc     uint32 // doc number there
+	Tier    uint8  // its tier in the output
+}

@@ -1,0 +1,100 @@
+package segment
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// End is what Seek returns when no doc is left.
+const End = math.MaxUint32
+
+// Iterator yields doc numbers of one segment in increasing order.
+type Iterator interface {
+	// Seek returns the first doc at or after doc, or End. Its argument must never decrease.
+	Seek(doc uint32) uint32
+	// Estimate guesses how many docs the iterator has in all. Zero means surely none.
+	Estimate() int
+}
+
+// And yields the docs that all of kids yield. There must be at least one.
+// It keeps and reorders the slice.
+func And(kids ...Iterator) Iterator {
+	if len(kids) == 1 {
+		return kids[0]
+	}
+	slices.SortStableFunc(kids, func(a, b Iterator) int { return cmp.Compare(a.Estimate(), b.Estimate()) })
+	return &and{kids: kids}
+}
+
+// Or yields the docs that any of kids yields. It keeps the slice.
+func Or(kids ...Iterator) Iterator {
+	if len(kids) == 1 {
+		return kids[0]
+	}
+	return &or{kids: kids, at: make([]uint32, len(kids))}
+}
+
+type and struct {
+	kids []Iterator // rarest first
+	past uint32     // one more than the last answer
+}
+
+func (a *and) Estimate() int { return a.kids[0].Estimate() }
+
+func (a *and) Seek(doc uint32) uint32 {
+	if doc < a.past {
+		return a.past - 1
+	}
+	for i := 0; i < len(a.kids); i++ {
+		found := a.kids[i].Seek(doc)
+		if found == End {
+			a.past, a.kids = 0, nothing
+			return End
+		}
+		if found != doc && i > 0 {
+			i = -1
+		}
+		doc = found
+	}
+	a.past = doc + 1
+	return doc
+}
+
+type or struct {
+	kids []Iterator
+	at   []uint32 // each kid's last answer
+}
+
+func (o *or) Estimate() (n int) {
+	for _, kid := range o.kids {
+		n += kid.Estimate()
+	}
+	return n
+}
+
+func (o *or) Seek(doc uint32) uint32 {
+	least := uint32(End)
+	for i, at := range o.at {
+		if at < doc || at == 0 {
+			at = o.kids[i].Seek(doc)
+			o.at[i] = at
+		}
+		least = min(least, at)
+	}
+	return least
+}
+
+// below yields every number under itself.
+type below uint32
+
+var nothing = []Iterator{below(0)}
+
+func (b below) Estimate() int { return int(b) }
+
+func (b below) Seek(doc uint32) uint32 {
+	if doc < uint32(b) {
+		return doc
+	}
+	return End
+}
