@@ -1,0 +1,161 @@
+// Package checkpoint copies a folder's files to the object store and back. A
+// checkpoint names only its parent's objects and fresh ones, and a download
+// gives exactly the bytes that were uploaded, or nothing.
+// docs/formats/checkpoint.md describes what is stored.
+package checkpoint
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// Kind marks the names of checkpoints' objects, and is the format's version.
+	Kind = "part1"
+	// partSize is the size of every part but a file's last. A 10 GB shard then
+	// lists 640 parts, which is 30 KB of a log entry.
+	partSize = 16 << 20
+	// parallelParts hides the store's latency, in at most 64 MiB a call.
+	parallelParts = 4
+	// rememberFrom is the size from which a checksum is remembered. A small file
+	// may be rewritten within one tick of the clock, and is cheap to read again.
+	rememberFrom = 1 << 20
+)
+
+// Uploader uploads the checkpoints of one folder. It remembers the checksums of
+// its last upload, so that unchanged files aren't read again.
+type Uploader struct {
+	Store objstore.Store
+
+	mu   sync.Mutex
+	last map[string]summed
+}
+
+type summed struct {
+	info     os.FileInfo
+	checksum []byte
+}
+
+// upload is the state of one call.
+type upload struct {
+	store   objstore.Store
+	newName func() string
+	puts    *errgroup.Group
+	last    map[string]summed
+	seen    map[string]summed
+	parent  map[string]*wire.CheckpointFile
+}
+
+// Upload stores files, which are named relative to dir and must not change
+// during the call. It reuses what parent (which may be nil) already holds.
+// begun is as for objstore.NewName, and epoch is the position that the files hold.
+func (u *Uploader) Upload(ctx context.Context, cluster string, begun, epoch uint64, dir string, files []string, parent *wire.Checkpoint) (*wire.Checkpoint, error) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	puts, ctx := errgroup.WithContext(ctx)
+	puts.SetLimit(parallelParts - 1) // One more part is being read.
+	call := upload{
+		store: u.Store, puts: puts, last: u.last, seen: map[string]summed{}, parent: map[string]*wire.CheckpointFile{},
+		newName: func() string { return objstore.NewName(cluster, Kind, begun) },
+	}
+	for _, file := range parent.GetFiles() {
+		call.parent[file.Name] = file
+	}
+	result := &wire.Checkpoint{Id: rand.Text(), Parent: parent.GetId(), Epoch: epoch}
+	for _, name := range files {
+		file, err := call.file(ctx, dir, name)
+		if err != nil {
+			return nil, fmt.Errorf("upload %s: %w", name, errors.Join(puts.Wait(), err))
+		}
+		result.Files = append(result.Files, file)
+	}
+	if err := puts.Wait(); err != nil {
+		return nil, fmt.Errorf("upload a checkpoint: %w", err)
+	}
+	u.last = call.seen
+	return result, nil
+}
+
+func (u *upload) file(ctx context.Context, dir, name string) (*wire.CheckpointFile, error) {
+	if !filepath.IsLocal(name) {
+		return nil, errors.New("the name must be relative, and inside the folder")
+	}
+	source, err := os.Open(filepath.Join(dir, name))
+	if err != nil {
+		return nil, err
+	}
+	defer source.Close()
+	info, err := source.Stat()
+	if err != nil {
+		return nil, err
+	}
+	file, err := u.reuse(name, source, info)
+	if file == nil && err == nil {
+		file, err = u.send(ctx, name, source, info.Size())
+	}
+	if err != nil {
+		return nil, err
+	}
+	if info.Size() >= rememberFrom {
+		u.seen[name] = summed{info, file.Checksum}
+	}
+	return file, nil
+}
+
+// reuse returns the parent's record of the file, or nil if the file differs.
+func (u *upload) reuse(name string, source *os.File, info os.FileInfo) (*wire.CheckpointFile, error) {
+	old := u.parent[name]
+	if old == nil || old.Size != uint64(info.Size()) {
+		return nil, nil
+	}
+	known, ok := u.last[name]
+	if !ok || !os.SameFile(known.info, info) || known.info.Size() != info.Size() || !known.info.ModTime().Equal(info.ModTime()) {
+		var err error
+		if known.checksum, err = checksum(source, info.Size()); err != nil {
+			return nil, err
+		}
+	}
+	if !bytes.Equal(known.checksum, old.Checksum) {
+		return nil, nil
+	}
+	return old, nil
+}
+
+// send starts the upload of each part. The checksum is of the very bytes sent.
+func (u *upload) send(ctx context.Context, name string, source *os.File, size int64) (*wire.CheckpointFile, error) {
+	file := &wire.CheckpointFile{Name: name, Size: uint64(size)}
+	hash := sha256.New()
+	for offset := int64(0); offset < size; offset += partSize {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		part, object := make([]byte, min(partSize, size-offset)), u.newName()
+		if _, err := source.ReadAt(part, offset); err != nil {
+			return nil, err
+		}
+		hash.Write(part)
+		file.Parts = append(file.Parts, object)
+		u.puts.Go(func() error { return u.store.Put(ctx, object, part) })
+	}
+	file.Checksum = hash.Sum(nil)
+	return file, nil
+}
+
+func checksum(file io.ReaderAt, size int64) ([]byte, error) {
+	hash := sha256.New()
+	_, err := io.Copy(hash, io.NewSectionReader(file, 0, size))
+	return hash.Sum(nil), err
+}

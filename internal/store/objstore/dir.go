@@ -1,0 +1,144 @@
+package objstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/google/renameio/v2"
+
+	"github.com/spur-search/spur/internal/store/durable"
+)
+
+const (
+	// folders keeps each folder's listing small.
+	folders = 256
+	// abandonedAfter is the age at which a temporary file is removed. A writer
+	// that was only paused then fails its rename, so a wrong clock loses nothing.
+	abandonedAfter = 10 * time.Minute
+)
+
+// dirStore keeps an object at root/XX/name, where XX is from the name's hash.
+type dirStore struct {
+	root string
+	// made marks the folders whose own names this process knows to be on disk.
+	made [folders]atomic.Bool
+}
+
+// OpenDir opens the store in a folder, creating it if need be.
+func OpenDir(path string) (Store, error) {
+	s := &dirStore{root: path}
+	if err := durable.MkdirAll(s.temporary()); err != nil {
+		return nil, fmt.Errorf("open the object store: %w", err)
+	}
+	s.removeAbandoned()
+	return s, nil
+}
+
+func (s *dirStore) temporary() string { return filepath.Join(s.root, "tmp") }
+
+func (s *dirStore) folder(i uint64) string { return filepath.Join(s.root, fmt.Sprintf("%02x", i)) }
+
+func folderOf(name string) uint64 { return xxhash.Sum64String(name) % folders }
+
+func (s *dirStore) path(name string) string { return filepath.Join(s.folder(folderOf(name)), name) }
+
+// makeFolder syncs the root even if the folder exists, since the process that
+// made it may not have done so yet.
+func (s *dirStore) makeFolder(i uint64) error {
+	if s.made[i].Load() {
+		return nil
+	}
+	if err := os.Mkdir(s.folder(i), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	err := durable.Sync(s.root)
+	s.made[i].Store(err == nil)
+	return err
+}
+
+func (s *dirStore) Put(ctx context.Context, name string, data []byte) error {
+	if err := errors.Join(ctx.Err(), CheckPut(name, data)); err != nil {
+		return err
+	}
+	if err := s.makeFolder(folderOf(name)); err != nil {
+		return err
+	}
+	path := s.path(name)
+	if err := renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(s.temporary())); err != nil {
+		return err
+	}
+	// The object is durable once its name is.
+	return durable.Sync(filepath.Dir(path))
+}
+
+func (s *dirStore) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if err := errors.Join(ctx.Err(), checkName(name)); err != nil {
+		return nil, err
+	}
+	file, err := os.Open(s.path(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s: %w", name, ErrNotFound)
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if length, err = RangeLength(name, info.Size(), offset, length); err != nil {
+		return nil, err
+	}
+	data := make([]byte, length)
+	if _, err := file.ReadAt(data, offset); err != nil {
+		return nil, err
+	}
+	return data, nil
+}
+
+// Delete doesn't sync: an object that returns after a power cut is collected again.
+func (s *dirStore) Delete(ctx context.Context, name string) error {
+	if err := errors.Join(ctx.Err(), checkName(name)); err != nil {
+		return err
+	}
+	if err := os.Remove(s.path(name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (s *dirStore) List(ctx context.Context, each func(name string) error) error {
+	s.removeAbandoned() // Garbage collection lists regularly, so this does too.
+	for i := range uint64(folders) {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		entries, err := os.ReadDir(s.folder(i))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		for _, entry := range entries {
+			if err := each(entry.Name()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// removeAbandoned removes what crashed writers left. What it can't remove waits for its next call.
+func (s *dirStore) removeAbandoned() {
+	entries, _ := os.ReadDir(s.temporary())
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > abandonedAfter {
+			_ = os.Remove(filepath.Join(s.temporary(), entry.Name()))
+		}
+	}
+}

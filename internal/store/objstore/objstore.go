@@ -1,0 +1,89 @@
+// Package objstore keeps immutable, uniquely named objects in a folder or on an
+// S3 server. An object whose Put has returned survives a power cut, and a
+// reader never sees part of one.
+package objstore
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+// MaxObject is the size limit, which lets every object be one request held in memory.
+const MaxObject = 64 << 20
+
+var (
+	// ErrNotFound means that the store has no such object.
+	ErrNotFound = errors.New("object not found")
+	// ErrRange means that the object lacks some of the bytes asked for.
+	ErrRange = errors.New("range is outside the object")
+)
+
+// Store is safe for concurrent use, also by many processes.
+type Store interface {
+	// Put stores data, and doesn't keep the slice. It may be repeated with the same data.
+	Put(ctx context.Context, name string, data []byte) error
+	// Get returns exactly length bytes from offset, or with length -1 all from offset on.
+	Get(ctx context.Context, name string, offset, length int64) ([]byte, error)
+	// Delete succeeds for an absent object too.
+	Delete(ctx context.Context, name string) error
+	// List names, in any order, every object that exists throughout the call.
+	// It stops at each's first error. each may call the store.
+	List(ctx context.Context, each func(name string) error) error
+}
+
+// randomLength is 80 bits of base 32. Names need differ only within one epoch.
+const randomLength = 16
+
+// NewName returns a name that was never used. begun is an epoch read before the
+// object was begun, by which garbage collection tells its age. cluster and kind
+// hold only letters, digits, "-" and "_".
+func NewName(cluster, kind string, begun uint64) string {
+	return fmt.Sprintf("%s.%s.%d.%s", cluster, kind, begun, strings.ToLower(rand.Text()[:randomLength]))
+}
+
+// ParseName undoes NewName. ok is false for a name that NewName can't have made.
+func ParseName(name string) (cluster, kind string, begun uint64, ok bool) {
+	fields := strings.Split(name, ".")
+	if len(fields) != 4 || len(fields[3]) != randomLength {
+		return "", "", 0, false
+	}
+	begun, err := strconv.ParseUint(fields[2], 10, 64)
+	return fields[0], fields[1], begun, err == nil
+}
+
+// safeName admits what is safe as a file name and in a URL.
+var safeName = regexp.MustCompile(`^[\w-][\w.-]*$`)
+
+// maxName is below every file system's limit.
+const maxName = 200
+
+func checkName(name string) error {
+	if len(name) > maxName || !safeName.MatchString(name) {
+		return fmt.Errorf("invalid object name %q", name)
+	}
+	return nil
+}
+
+// CheckPut refuses a name or a size that no Store takes.
+func CheckPut(name string, data []byte) error {
+	if len(data) > MaxObject {
+		return fmt.Errorf("object %s has %d bytes, over the limit of %d", name, len(data), MaxObject)
+	}
+	return checkName(name)
+}
+
+// RangeLength returns how many bytes a Get reads from an object of the given size.
+func RangeLength(name string, size, offset, length int64) (int64, error) {
+	if offset < 0 || offset > size || length < -1 || length > size-offset {
+		return 0, fmt.Errorf("%s has %d bytes, asked for %d at %d: %w", name, size, length, offset, ErrRange)
+	}
+	if length == -1 {
+		return size - offset, nil
+	}
+	return length, nil
+}
