@@ -13,8 +13,9 @@ import (
 	"strings"
 )
 
-// MaxObject is the size limit, which lets every object be one request held in memory.
-const MaxObject = 64 << 20
+// MaxObject is the size limit, which lets every object be one request held in
+// memory. The bundle of one incompressible 100 MiB file must fit.
+const MaxObject = 160 << 20
 
 var (
 	// ErrNotFound means that the store has no such object.

@@ -1,0 +1,133 @@
+package log
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math"
+	"sync/atomic"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+
+	"github.com/spur-search/spur/internal/cluster/rpc"
+)
+
+// Etcd is the Log in an etcd cluster. It calls etcd's gRPC API on one connection
+// for each member, because etcd's own client keeps sending to a paused member.
+type Etcd struct {
+	members []*grpc.ClientConn
+	// preferred is the member that last answered first.
+	preferred atomic.Int32
+	// seen is a recent head's epoch. It tells Follow that its watch is late.
+	seen atomic.Uint64
+}
+
+// NewEtcd returns the log held by the members at addrs, of which there must be
+// at least one. It doesn't wait for them.
+func NewEtcd(pool *rpc.Pool, addrs []string) *Etcd {
+	l := &Etcd{}
+	for _, addr := range addrs {
+		l.members = append(l.members, pool.Conn(addr))
+	}
+	return l
+}
+
+// Head returns the newest position.
+func (l *Etcd) Head(ctx context.Context) (Position, error) {
+	response, err := l.get(ctx, headKey)
+	if err != nil {
+		return Position{}, err
+	}
+	head, err := decodeHead(response.Kvs)
+	l.seen.Store(head.Epoch)
+	return head, err
+}
+
+// Anchor returns the newest anchor.
+func (l *Etcd) Anchor(ctx context.Context) ([]byte, error) {
+	response, err := l.get(ctx, anchorKey)
+	if err != nil || len(response.Kvs) == 0 {
+		return nil, err
+	}
+	return response.Kvs[0].Value, nil
+}
+
+func (l *Etcd) get(ctx context.Context, key []byte) (*pb.RangeResponse, error) {
+	return hedge(ctx, l, readHedge, func(ctx context.Context, member *grpc.ClientConn) (*pb.RangeResponse, error) {
+		return pb.NewKVClient(member).Range(ctx, &pb.RangeRequest{Key: key})
+	})
+}
+
+// Append adds an entry if the head is still after.
+func (l *Etcd) Append(ctx context.Context, after Position, payload, anchor []byte) (Entry, error) {
+	if err := CheckAppend(payload, anchor); err != nil {
+		return Entry{}, err
+	}
+	entry := after.Next(payload)
+	key, value := entryKey(entry.Epoch), encodeEntry(entry)
+	txn := &pb.TxnRequest{
+		Compare: []*pb.Compare{headIs(after)},
+		Success: []*pb.RequestOp{put(headKey, encodeHead(entry.Position)), put(key, value)},
+		Failure: []*pb.RequestOp{read(key, nil)},
+	}
+	if anchor != nil {
+		txn.Success = append(txn.Success, put(anchorKey, anchor))
+	}
+	var attempts atomic.Int32
+	response, err := hedge(ctx, l, writeHedge, func(ctx context.Context, member *grpc.ClientConn) (*pb.TxnResponse, error) {
+		attempts.Add(1)
+		return pb.NewKVClient(member).Txn(ctx, txn)
+	})
+	if err != nil {
+		return Entry{}, err
+	}
+	if !response.Succeeded {
+		stored := response.Responses[0].GetResponseRange().GetKvs()
+		if len(stored) == 0 && attempts.Load() > 1 {
+			return Entry{}, errors.New("can't tell whether the entry was appended and then trimmed")
+		}
+		if len(stored) == 0 || !bytes.Equal(stored[0].Value, value) {
+			return Entry{}, ErrConflict
+		}
+	}
+	l.seen.Store(entry.Epoch)
+	return entry, nil
+}
+
+// headIs compares the head's value. That the next entry is absent would be
+// true again once it was trimmed.
+func headIs(p Position) *pb.Compare {
+	if p == (Position{}) {
+		return &pb.Compare{Key: headKey, Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{}}
+	}
+	return &pb.Compare{Key: headKey, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: encodeHead(p)}}
+}
+
+func put(key, value []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: value}}}
+}
+
+func read(key, end []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key, RangeEnd: end}}}
+}
+
+// Trim drops the entries up to and including an epoch. It compacts all of
+// etcd's history, without which deleted keys keep their space.
+func (l *Etcd) Trim(ctx context.Context, through uint64) error {
+	entries := &pb.DeleteRangeRequest{Key: entryKey(0), RangeEnd: entryKey(min(through, math.MaxUint64-1) + 1)}
+	_, err := hedge(ctx, l, writeHedge, func(ctx context.Context, member *grpc.ClientConn) (struct{}, error) {
+		client := pb.NewKVClient(member)
+		deleted, err := client.DeleteRange(ctx, entries)
+		if err != nil {
+			return struct{}{}, err
+		}
+		_, err = client.Compact(ctx, &pb.CompactionRequest{Revision: deleted.Header.GetRevision()})
+		if errors.Is(err, rpctypes.ErrGRPCCompacted) {
+			err = nil
+		}
+		return struct{}{}, err
+	})
+	return err
+}

@@ -1,0 +1,151 @@
+package log
+
+import (
+	"context"
+	"math"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc"
+)
+
+const (
+	// pageEntries bounds a read to 32 MiB.
+	pageEntries = 32
+	// lateCheck is how often a watch is compared with the heads that this client
+	// has seen. One that stays behind for a whole period is dropped.
+	lateCheck = 50 * time.Millisecond
+	// silenceLimit drops a watch on a member that is paused or cut off. The
+	// catalog's leader appends at least every 300 ms.
+	silenceLimit = 450 * time.Millisecond
+)
+
+// Follow passes on each entry later than after. Only linearizable reads decide
+// anything. A watch is a shortcut between them, and is dropped at the first
+// doubt, since etcd's watches have been known to lose events.
+func (l *Etcd) Follow(ctx context.Context, after Position, each func(Entry) error) error {
+	f := &follower{log: l, at: after, each: each}
+	for ctx.Err() == nil {
+		page, err := f.readPage(ctx)
+		if err != nil {
+			continue // The read has already waited callLimit.
+		}
+		head, err := f.deliverPage(page)
+		if err == nil && f.at == head {
+			err = f.watch(ctx, page.Header.GetRevision())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+type follower struct {
+	log  *Etcd
+	at   Position
+	each func(Entry) error
+}
+
+func (f *follower) readPage(ctx context.Context) (*pb.TxnResponse, error) {
+	next := f.at.Epoch + 1
+	txn := &pb.TxnRequest{Success: []*pb.RequestOp{read(headKey, nil), read(entryKey(next), entryKey(next+pageEntries))}}
+	return hedge(ctx, f.log, 2*readHedge, func(ctx context.Context, member *grpc.ClientConn) (*pb.TxnResponse, error) {
+		return pb.NewKVClient(member).Txn(ctx, txn)
+	})
+}
+
+// deliverPage passes on a page's entries, and returns the head that was read with them.
+func (f *follower) deliverPage(page *pb.TxnResponse) (Position, error) {
+	head, err := decodeHead(page.Responses[0].GetResponseRange().GetKvs())
+	if err != nil {
+		return head, err
+	}
+	stored := page.Responses[1].GetResponseRange().GetKvs()
+	if len(stored) == 0 {
+		return head, CheckNext(f.at, head, nil)
+	}
+	for _, kv := range stored {
+		entry, err := decodeEntry(kv)
+		if err != nil {
+			return head, err
+		}
+		next := &entry
+		if entry.Epoch != f.at.Epoch+1 {
+			next = nil
+		}
+		if err := CheckNext(f.at, head, next); err != nil {
+			return head, err
+		}
+		if err := f.deliver(entry); err != nil {
+			return head, err
+		}
+	}
+	return head, nil
+}
+
+func (f *follower) deliver(entry Entry) error {
+	f.at = entry.Position
+	return f.each(entry)
+}
+
+// watch passes on the entries written after a revision for as long as they come
+// promptly and continue the chain. Its only errors are each's.
+func (f *follower) watch(ctx context.Context, revision int64) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	events := make(chan *mvccpb.Event)
+	go receive(ctx, f.log.members[f.log.preferred.Load()], revision, events)
+	check := time.NewTicker(lateCheck)
+	defer check.Stop()
+	heard, due := time.Now(), uint64(0)
+	for {
+		select {
+		case event := <-events:
+			entry, ok := f.continues(event)
+			if !ok {
+				return nil
+			}
+			if err := f.deliver(entry); err != nil {
+				return err
+			}
+			heard, due = time.Now(), 0
+		case <-check.C:
+			if f.at.Epoch < due || time.Since(heard) > silenceLimit {
+				return nil
+			}
+			due = f.log.seen.Load()
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (f *follower) continues(event *mvccpb.Event) (Entry, bool) {
+	entry, err := decodeEntry(event.Kv)
+	return entry, err == nil && entry.Epoch == f.at.Epoch+1 && entry.Parent == f.at.Hash
+}
+
+// receive sends a watch's events until it fails. A failure shows as silence.
+func receive(ctx context.Context, member *grpc.ClientConn, revision int64, events chan<- *mvccpb.Event) {
+	stream, err := pb.NewWatchClient(member).Watch(ctx)
+	if err != nil {
+		return
+	}
+	err = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
+		Key: entryKey(0), RangeEnd: entryKey(math.MaxUint64), StartRevision: revision + 1,
+		Filters: []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NODELETE},
+	}}})
+	for err == nil {
+		var response *pb.WatchResponse
+		response, err = stream.Recv()
+		for _, event := range response.GetEvents() {
+			select {
+			case events <- event:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}
+}

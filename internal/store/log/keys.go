@@ -1,0 +1,61 @@
+package log
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+// What etcd holds. Numbers are big-endian.
+//
+//	/spur/head                      format(1) epoch(8) hash(32)
+//	/spur/entries/<epoch, 16 hex>   format(1) epoch(8) hash(32) parent(32) payload
+//	/spur/anchor                    the caller's bytes
+const (
+	format      = 1
+	headSize    = 1 + 8 + 32
+	entryHeader = headSize + 32
+)
+
+var (
+	headKey   = []byte("/spur/head")
+	anchorKey = []byte("/spur/anchor")
+)
+
+func entryKey(epoch uint64) []byte { return fmt.Appendf(nil, "/spur/entries/%016x", epoch) }
+
+func encodeHead(p Position) []byte {
+	return append(binary.BigEndian.AppendUint64([]byte{format}, p.Epoch), p.Hash[:]...)
+}
+
+func encodeEntry(e Entry) []byte {
+	return append(append(encodeHead(e.Position), e.Parent[:]...), e.Payload...)
+}
+
+// decodeHead takes the result of reading headKey.
+func decodeHead(found []*mvccpb.KeyValue) (Position, error) {
+	if len(found) == 0 {
+		return Position{}, nil
+	}
+	return decodePosition(found[0], headSize)
+}
+
+func decodePosition(kv *mvccpb.KeyValue, minSize int) (Position, error) {
+	if len(kv.Value) < minSize || kv.Value[0] != format {
+		return Position{}, fmt.Errorf("%w: %s isn't in format %d", ErrDamaged, kv.Key, format)
+	}
+	return Position{binary.BigEndian.Uint64(kv.Value[1:]), [32]byte(kv.Value[9:])}, nil
+}
+
+func decodeEntry(kv *mvccpb.KeyValue) (Entry, error) {
+	position, err := decodePosition(kv, entryHeader)
+	if err != nil {
+		return Entry{}, err
+	}
+	entry := Position{position.Epoch - 1, [32]byte(kv.Value[headSize:])}.Next(kv.Value[entryHeader:])
+	if entry.Position != position {
+		return Entry{}, fmt.Errorf("%w: %s fails its hash", ErrDamaged, kv.Key)
+	}
+	return entry, nil
+}
