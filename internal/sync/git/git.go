@@ -1,0 +1,149 @@
+// Package git runs git's plumbing commands on one repository.
+//
+// A command never asks a question, runs no hook, and reaches no remote unless
+// its caller allows a protocol. Its error carries what git wrote to stderr.
+package git
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// exitGrace is how long git has to remove its lock files once told to stop.
+const exitGrace = 5 * time.Second
+
+// Repo is a git directory: a bare repository, or a work tree's .git.
+type Repo struct {
+	Dir string
+	// Protocols is GIT_ALLOW_PROTOCOL. Empty allows none, so that a partial
+	// clone fails on an absent object instead of fetching them one by one.
+	Protocols string
+	// Env is added to the environment of each command.
+	Env []string
+}
+
+// Find returns the repository at path. It doesn't look in the folders above.
+func Find(path string) (Repo, bool) {
+	if dotGit := filepath.Join(path, ".git"); exists(dotGit) {
+		return Repo{Dir: dotGit}, true
+	}
+	for _, name := range []string{"HEAD", "objects", "refs"} {
+		if !exists(filepath.Join(path, name)) {
+			return Repo{}, false
+		}
+	}
+	return Repo{Dir: path}, true
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+// Command is a git process.
+type Command struct {
+	*exec.Cmd
+	verb   string
+	stderr bytes.Buffer
+}
+
+// Command prepares git with the given arguments. It is stopped when ctx ends.
+func (r Repo) Command(ctx context.Context, args ...string) *Command {
+	global := []string{"--git-dir=" + r.Dir, "--no-replace-objects", "-c", "core.fsmonitor=", "-c", "core.hooksPath=" + os.DevNull}
+	cmd := &Command{Cmd: exec.CommandContext(ctx, "git", slices.Concat(global, args)...), verb: args[0]}
+	cmd.Env = slices.Concat(cmd.Environ(), r.Env, []string{"GIT_TERMINAL_PROMPT=0", "GIT_ALLOW_PROTOCOL=" + r.Protocols})
+	cmd.Stderr = &cmd.stderr
+	// In a session of its own, git has no terminal for ssh to prompt on, and its helpers stop with it.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM) }
+	cmd.WaitDelay = exitGrace
+	return cmd
+}
+
+// Wait waits for the process to end.
+func (c *Command) Wait() error { return c.explain(c.Cmd.Wait()) }
+
+func (c *Command) explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	if errors.Is(err, exec.ErrNotFound) {
+		return fmt.Errorf("install git to read git repositories: %w", err)
+	}
+	return fmt.Errorf("git %s: %.1000s", c.verb, cmp.Or(strings.Join(strings.Fields(c.stderr.String()), " "), err.Error()))
+}
+
+// Run runs a command and returns its output, without the last newline.
+func (r Repo) Run(ctx context.Context, args ...string) (string, error) {
+	cmd := r.Command(ctx, args...)
+	out, err := cmd.Output()
+	return strings.TrimSuffix(string(out), "\n"), cmd.explain(err)
+}
+
+// Head returns the commit of the default branch, or "" if the repository has no branch yet.
+func (r Repo) Head(ctx context.Context) (string, error) {
+	commit, headErr := r.Run(ctx, "rev-parse", "--verify", "HEAD^{commit}")
+	if headErr == nil {
+		return commit, nil
+	}
+	// Only a branch that isn't born yet may be passed over. A damaged
+	// repository must never look like an empty one, or its files would go.
+	head, err := r.Run(ctx, "symbolic-ref", "HEAD")
+	if err != nil {
+		return "", err
+	}
+	refs, err := r.Run(ctx, "for-each-ref", "--format=%(objectname) %(refname)", "refs/heads")
+	if err != nil {
+		return "", err
+	}
+	branches := ParseRefs(refs)
+	if _, born := branches[head]; born {
+		return "", headErr
+	}
+	branch, err := DefaultBranch(branches)
+	return branches[branch], err
+}
+
+// ParseRefs reads lines of an object id and a name into a map by name.
+func ParseRefs(listing string) map[string]string {
+	refs := map[string]string{}
+	for line := range strings.Lines(listing) {
+		if fields := strings.Fields(line); len(fields) == 2 && IsID(fields[0]) {
+			refs[fields[1]] = fields[0]
+		}
+	}
+	return refs
+}
+
+// DefaultBranch chooses among branches where HEAD names none of them, as when
+// "main" is pushed to a new bare repository that expected "master". It returns
+// "" if there are none.
+func DefaultBranch(branches map[string]string) (string, error) {
+	for _, usual := range []string{"refs/heads/main", "refs/heads/master"} {
+		if _, ok := branches[usual]; ok {
+			return usual, nil
+		}
+	}
+	if len(branches) > 1 {
+		return "", errors.New("HEAD names no branch; choose one with: git symbolic-ref HEAD refs/heads/BRANCH")
+	}
+	for only := range branches {
+		return only, nil
+	}
+	return "", nil
+}
+
+// IsID reports whether s is a whole SHA-1 or SHA-256 object id, and so can't be taken for an option.
+func IsID(s string) bool {
+	return (len(s) == 40 || len(s) == 64) && strings.Trim(s, "0123456789abcdef") == ""
+}

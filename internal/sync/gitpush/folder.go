@@ -1,0 +1,190 @@
+package gitpush
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"os"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/spur-search/spur/internal/blob"
+)
+
+const (
+	// timestampGrain is the coarsest of common file systems'. A file written this
+	// recently can be written again without its time changing.
+	timestampGrain = 2 * time.Second
+	// restlessFor is how recently a file was written to count as one that may keep changing.
+	restlessFor = time.Minute
+)
+
+// errChanged means that a folder changed between being listed and being sent.
+var errChanged = errors.New("it changed while it was being read")
+
+// folder is a plain folder. Its commit is a hash of its paths and contents, so
+// that an unchanged folder needs no push, from whichever machine.
+type folder struct {
+	root string
+	// entries is the last listing, in a fixed order. It also saves hashing unchanged files again.
+	entries []entry
+	// restless is set once a file has changed under a push. The next push takes
+	// recently written files as they come, or a busy log would stop it for good.
+	restless bool
+}
+
+type entry struct {
+	file
+	size     int64
+	modified time.Time
+	// settled says that any later write changes the file's time.
+	settled bool
+}
+
+func (f *folder) head(ctx context.Context) (string, error) {
+	entries, err := f.list(ctx)
+	if err == nil {
+		err = f.identify(ctx, entries)
+	}
+	if err != nil {
+		return "", err
+	}
+	f.entries, f.restless = entries, false
+	sum := sha256.New()
+	for _, e := range entries {
+		fmt.Fprintf(sum, "%d %s %s\x00", e.kind, e.id, e.path)
+		if e.kind == regular && e.id == (blob.ID{}) {
+			fmt.Fprint(sum, time.Now().UnixNano()) // Nobody knows what it will hold, so no later listing may match.
+		}
+	}
+	return fmt.Sprintf("folder-%.16x", sum.Sum(nil)), nil
+}
+
+func (f *folder) list(ctx context.Context) ([]entry, error) {
+	var entries []entry
+	began := time.Now()
+	// The trailing separator follows a root that is itself a link.
+	err := filepath.WalkDir(f.root+string(filepath.Separator), func(path string, d fs.DirEntry, err error) error {
+		var info fs.FileInfo
+		if err == nil {
+			info, err = d.Info()
+		}
+		relative, _ := filepath.Rel(f.root, path) // The walk stays under the root.
+		switch {
+		case errors.Is(err, fs.ErrNotExist) && relative != ".":
+			return nil
+		case err != nil:
+			return err
+		case d.IsDir() && (d.Name() == ".git" || isSpurData(path)):
+			return fs.SkipDir
+		case d.Name() == ".git" || (!info.Mode().IsRegular() && d.Type() != fs.ModeSymlink):
+			return ctx.Err()
+		}
+		e := entry{
+			file: file{path: filepath.ToSlash(relative)},
+			size: info.Size(), modified: info.ModTime(), settled: began.Sub(info.ModTime()) > timestampGrain,
+		}
+		if d.Type() == fs.ModeSymlink {
+			e.kind = symlink
+		} else if e.size > blob.MaxSize {
+			e.kind = oversized
+		}
+		entries = append(entries, e)
+		return nil
+	})
+	return entries, err
+}
+
+// isSpurData recognises the data folder of `spur up`, which holds the admin
+// token, and would grow with each push of itself.
+func isSpurData(dir string) bool {
+	for _, name := range []string{"admin-token", "processes.json"} {
+		if _, err := os.Lstat(filepath.Join(dir, name)); err != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// identify fills in the blob ids, on all cores.
+func (f *folder) identify(ctx context.Context, entries []entry) error {
+	before := make(map[string]*entry, len(f.entries))
+	for i := range f.entries {
+		before[f.entries[i].path] = &f.entries[i]
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range entries {
+		e := &entries[i]
+		switch old := before[e.path]; {
+		case e.kind != regular, f.restless && time.Since(e.modified) < restlessFor:
+		case old != nil && old.settled && old.id != (blob.ID{}) && old.size == e.size && old.modified.Equal(e.modified):
+			e.id = old.id
+		default:
+			group.Go(func() (err error) {
+				if err = ctx.Err(); err == nil {
+					_, e.id, err = f.load(e.path)
+				}
+				return err
+			})
+		}
+	}
+	return group.Wait()
+}
+
+func (f *folder) load(path string) ([]byte, blob.ID, error) {
+	full := filepath.Join(f.root, filepath.FromSlash(path))
+	content, err := os.ReadFile(full)
+	if errors.Is(err, fs.ErrNotExist) || len(content) > blob.MaxSize {
+		return nil, blob.ID{}, fmt.Errorf("%s: %w", full, errChanged)
+	} else if err != nil {
+		return nil, blob.ID{}, err
+	}
+	id, err := blob.Hash(content)
+	if err != nil {
+		return nil, blob.ID{}, fmt.Errorf("%s: %w", full, err)
+	}
+	return content, id, nil
+}
+
+// changes always gives the whole tree, where an unchanged file costs only its id.
+func (f *folder) changes(_ context.Context, _, commit string) change {
+	entries := f.entries
+	return change{commit: commit, full: true, files: func(yield func(file, error) bool) {
+		for _, e := range entries {
+			if !yield(e.file, nil) {
+				return
+			}
+		}
+	}}
+}
+
+func (f *folder) read(_ context.Context, files iter.Seq2[file, error], wanted func(file) bool) iter.Seq2[loaded, error] {
+	return func(yield func(loaded, error) bool) {
+		for file, err := range files {
+			next := loaded{file: file}
+			if err == nil && wanted(file) {
+				next.content, err = f.reread(file)
+			}
+			if !yield(next, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// reread returns a file's content, provided that it is still what the commit stands for.
+func (f *folder) reread(file file) ([]byte, error) {
+	content, id, err := f.load(file.path)
+	if err == nil && file.id != (blob.ID{}) && id != file.id {
+		f.entries, f.restless = nil, true
+		return nil, fmt.Errorf("%s: %w", filepath.Join(f.root, file.path), errChanged)
+	}
+	return content, err
+}

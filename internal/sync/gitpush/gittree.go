@@ -1,0 +1,235 @@
+package gitpush
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/sync/git"
+)
+
+const (
+	// pipeBuffer matches a pipe's capacity on Linux.
+	pipeBuffer = 64 << 10
+	// readAhead is how many files git may be asked for before their turn, so that it never waits for a request.
+	readAhead = 256
+)
+
+// gitTree is the default branch of a git repository.
+type gitTree struct{ repo git.Repo }
+
+func (g gitTree) head(ctx context.Context) (string, error) { return g.repo.Head(ctx) }
+
+func (g gitTree) changes(ctx context.Context, base, commit string) change {
+	// The difference is between two trees, so it serves after a force-push too.
+	// A trial run shows that all of the old tree is still here.
+	diff := []string{"diff-tree", "-r", "-z", "--no-renames", "--ignore-submodules=none", base, commit}
+	if git.IsID(base) && len(base) == len(commit) {
+		if cmd := g.repo.Command(ctx, diff...); cmd.Run() == nil {
+			return change{commit: commit, files: g.list(ctx, diff, nextDifference)}
+		}
+	}
+	return change{commit: commit, full: true, files: g.list(ctx, []string{"ls-tree", "-r", "-z", "--full-tree", commit}, nextEntry)}
+}
+
+// list yields the files that next reads from a command's output. Submodules are other repositories' business.
+func (g gitTree) list(ctx context.Context, args []string, next func(*bufio.Reader) (file, bool, error)) iter.Seq2[file, error] {
+	return func(yield func(file, error) bool) {
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		cmd := g.repo.Command(ctx, args...)
+		out, err := start(cmd)
+		if err != nil {
+			yield(file{}, err)
+			return
+		}
+		for {
+			f, keep, err := next(out)
+			if errors.Is(err, io.EOF) {
+				break
+			}
+			if (keep || err != nil) && (!yield(f, err) || err != nil) {
+				stop()
+				_ = cmd.Wait() // It was stopped on purpose.
+				return
+			}
+		}
+		if err := cmd.Wait(); err != nil {
+			yield(file{}, err)
+		}
+	}
+}
+
+func start(cmd *git.Command) (*bufio.Reader, error) {
+	out, err := cmd.StdoutPipe()
+	if err != nil {
+		return nil, err
+	}
+	return bufio.NewReaderSize(out, pipeBuffer), cmd.Start()
+}
+
+func field(out *bufio.Reader) (string, error) {
+	s, err := out.ReadString(0)
+	return strings.TrimSuffix(s, "\x00"), err
+}
+
+// nextEntry reads "MODE TYPE OBJECT\tPATH\0".
+func nextEntry(out *bufio.Reader) (file, bool, error) {
+	record, err := field(out)
+	if err != nil {
+		return file{}, false, err
+	}
+	header, path, _ := strings.Cut(record, "\t")
+	words := strings.Fields(header)
+	if len(words) != 3 {
+		return file{}, false, fmt.Errorf("git ls-tree wrote %.100q", record)
+	}
+	return gitFile(path, words[0], words[2]), isFile(words[0]), nil
+}
+
+// nextDifference reads ":OLDMODE MODE OLDOBJECT OBJECT STATUS\0PATH\0".
+func nextDifference(out *bufio.Reader) (file, bool, error) {
+	header, err := field(out)
+	if err != nil {
+		return file{}, false, err
+	}
+	path, err := field(out)
+	words := strings.Fields(strings.TrimPrefix(header, ":"))
+	if err != nil || len(words) != 5 {
+		return file{}, false, fmt.Errorf("git diff-tree wrote %.200q", header)
+	}
+	if !isFile(words[1]) {
+		return file{path: path, kind: deleted}, isFile(words[0]), nil
+	}
+	return gitFile(path, words[1], words[3]), true, nil
+}
+
+const linkMode = "120000"
+
+func isFile(mode string) bool { return strings.HasPrefix(mode, "100") || mode == linkMode }
+
+func gitFile(path, mode, object string) file {
+	if mode == linkMode {
+		return file{path: path, kind: symlink}
+	}
+	id, _ := blob.Parse(object) // A SHA-256 name gives the zero id.
+	return file{path: path, id: id, object: object}
+}
+
+// request is a file whose turn is coming. If asked, git has been asked for its content.
+type request struct {
+	file
+	asked bool
+	err   error
+}
+
+func (g gitTree) read(ctx context.Context, files iter.Seq2[file, error], wanted func(file) bool) iter.Seq2[loaded, error] {
+	return func(yield func(loaded, error) bool) {
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		cmd := g.repo.Command(ctx, "cat-file", "--batch")
+		in, err := cmd.StdinPipe()
+		var out *bufio.Reader
+		if err == nil {
+			out, err = start(cmd)
+		}
+		if err != nil {
+			yield(loaded{}, err)
+			return
+		}
+		requests := make(chan request, readAhead)
+		go ask(ctx, in, files, wanted, requests)
+		err = (&objectReader{out: out, tooLarge: map[string]bool{}}).answer(requests, yield)
+		if err == nil {
+			err = ctx.Err() // Otherwise the list may have ended early.
+		}
+		if !errors.Is(err, io.EOF) {
+			stop()
+		}
+		// Git's own words matter only if it ended by itself.
+		if died := cmd.Wait(); died != nil && errors.Is(err, io.EOF) {
+			err = died
+		}
+		stop()
+		for range requests { //nolint:revive // Waits for ask to return.
+		}
+		if err != nil && !errors.Is(err, errStopped) {
+			yield(loaded{}, err)
+		}
+	}
+}
+
+// ask writes git a request for each wanted file, and queues every file for its turn.
+func ask(ctx context.Context, git io.Writer, files iter.Seq2[file, error], wanted func(file) bool, requests chan<- request) {
+	defer close(requests)
+	for f, err := range files {
+		r := request{file: f, asked: err == nil && wanted(f), err: err}
+		select {
+		case requests <- r:
+		case <-ctx.Done():
+			return
+		}
+		if r.asked {
+			_, _ = io.WriteString(git, f.object+"\n") // If git has died, the reader finds out.
+		}
+	}
+}
+
+// errStopped means that the consumer of an iterator wants no more.
+var errStopped = errors.New("stopped")
+
+// objectReader reads the output of git cat-file --batch.
+type objectReader struct {
+	out    *bufio.Reader
+	buffer []byte
+	// tooLarge remembers the objects that later files can't refer to.
+	tooLarge map[string]bool
+}
+
+func (o *objectReader) answer(requests <-chan request, yield func(loaded, error) bool) error {
+	for r := range requests {
+		f := loaded{file: r.file}
+		if r.asked {
+			f.content, r.err = o.next(r.file)
+		}
+		if r.err != nil {
+			return r.err
+		}
+		if o.tooLarge[f.object] {
+			f.kind = oversized
+		}
+		if !yield(f, nil) {
+			return errStopped
+		}
+	}
+	return nil
+}
+
+// next reads "OBJECT blob SIZE\nCONTENT\n". It returns io.EOF if git has died.
+func (o *objectReader) next(f file) ([]byte, error) {
+	header, err := o.out.ReadString('\n')
+	if err != nil {
+		return nil, err
+	}
+	size, err := strconv.Atoi(strings.TrimSpace(strings.TrimPrefix(header, f.object+" blob ")))
+	if err != nil || size < 0 {
+		return nil, fmt.Errorf("git lacks the content of %q; the repository is damaged, or a partial clone", f.path)
+	}
+	if size > blob.MaxSize {
+		o.tooLarge[f.object] = true
+		_, err := o.out.Discard(size + 1)
+		return nil, err
+	}
+	o.buffer = slices.Grow(o.buffer[:0], size+1)[:size+1]
+	if _, err := io.ReadFull(o.out, o.buffer); err != nil {
+		return nil, io.EOF
+	}
+	return o.buffer[:size], nil
+}

@@ -1,0 +1,66 @@
+package gitpush
+
+import (
+	"context"
+	"io"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+	"github.com/schollz/progressbar/v3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/cli/terminal"
+)
+
+const (
+	// barSteps is a source's length on the progress bar. The last tenth is the wait for the server.
+	barSteps = 1000
+)
+
+// Workers is how many sources to push at once. Small pushes mostly wait for the
+// server, so there are more than cores; each may hold a file of 100 MiB, so not many more.
+func Workers() int { return min(max(2*runtime.GOMAXPROCS(0), 8), 32) }
+
+// PushAll pushes the sources side by side, and tells done of each, one at a
+// time. One that fails doesn't stop the others. It draws a progress bar on
+// screen, if that is a terminal.
+func PushAll(ctx context.Context, c *client.Client, sources []*Source, options Options, screen io.Writer, done func(*Source, Result, error)) {
+	if len(sources) == 0 {
+		return
+	}
+	if !terminal.Is(screen) {
+		screen = io.Discard
+	}
+	bar := progressbar.NewOptions(barSteps*len(sources),
+		progressbar.OptionSetWriter(screen),
+		progressbar.OptionSetDescription("Indexing "+english.Plural(len(sources), "repository", "repositories")),
+		progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionSetPredictTime(false), progressbar.OptionClearOnFinish())
+	var reporting sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(Workers())
+	for _, source := range sources {
+		group.Go(func() error {
+			steps, options := 0, options
+			advance := func(to int) {
+				if to > steps {
+					reporting.Lock()
+					defer reporting.Unlock()
+					_ = bar.Add(to - steps) // A terminal that has gone is no reason to stop.
+					steps = to
+				}
+			}
+			options.Progress = func(share float64) { advance(int(share * 0.9 * barSteps)) }
+			result, err := Push(ctx, c, source, options)
+			advance(barSteps)
+			reporting.Lock()
+			defer reporting.Unlock()
+			_ = bar.Clear()
+			done(source, result, err)
+			return nil
+		})
+	}
+	_ = group.Wait() // Failures went to done.
+}

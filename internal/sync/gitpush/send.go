@@ -1,0 +1,134 @@
+package gitpush
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"maps"
+	"unicode/utf8"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/blob"
+)
+
+const (
+	// askBatch is how many blobs the server is asked about at once: 430 KB of JSON.
+	askBatch = 10_000
+	// maxTextContent is the largest content sent as a JSON string. Escapes can make
+	// that six times as long, and base64 only a third longer.
+	maxTextContent = 8 << 20
+)
+
+type idSet = map[blob.ID]struct{}
+
+// send goes over the files twice, so that it never holds their list: first to
+// count them and learn which blobs the cluster has, then to stream them.
+func (p *pusher) send(ctx context.Context, base string, change change) (Result, error) {
+	count, held, err := p.survey(ctx, change.files)
+	if err != nil {
+		return Result{}, err
+	}
+	var result Result
+	lines := func(yield func(api.PushLine, error) bool) {
+		result = Result{Repo: p.source.Name, Commit: change.commit, Changed: true, Full: change.full}
+		for file, err := range p.source.tree.read(ctx, change.files, firstSight(held)) {
+			if !yield(result.line(file), err) {
+				return
+			}
+			if p.options.Progress != nil {
+				p.options.Progress(float64(result.Files) / float64(count))
+			}
+		}
+	}
+	answer, err := p.client.Push(ctx, client.Push{
+		Header: api.PushHeader{Repo: p.source.Name, Commit: change.commit, Base: &base, Full: change.full, Files: count},
+		Lines:  lines,
+		Wait:   p.options.Wait,
+	})
+	if err != nil {
+		return Result{}, err
+	}
+	result.Searchable = answer.Searchable
+	return result, nil
+}
+
+// survey counts the files, and returns those of their blobs that the cluster holds.
+func (p *pusher) survey(ctx context.Context, files iter.Seq2[file, error]) (count int, held idSet, err error) {
+	held, batch := idSet{}, map[string]blob.ID{}
+	ask := func() error {
+		ids := make([]string, 0, len(batch))
+		for name := range batch {
+			ids = append(ids, name)
+		}
+		missing, err := p.client.MissingBlobs(ctx, ids)
+		for _, name := range missing {
+			delete(batch, name)
+		}
+		for _, id := range batch {
+			held[id] = struct{}{}
+		}
+		clear(batch)
+		return err
+	}
+	for file, err := range files {
+		if err != nil {
+			return 0, nil, err
+		}
+		count++
+		if file.kind == regular && file.id != (blob.ID{}) && !p.uploadAll {
+			batch[file.id.String()] = file.id
+		}
+		if len(batch) == askBatch {
+			if err := ask(); err != nil {
+				return 0, nil, err
+			}
+		}
+	}
+	return count, held, ask()
+}
+
+// firstSight wants a file's content unless the cluster holds it or it came earlier in the push.
+func firstSight(held idSet) func(file) bool {
+	seen := maps.Clone(held)
+	return func(f file) bool {
+		if _, ok := seen[f.id]; ok || f.kind != regular {
+			return false
+		}
+		if f.id != (blob.ID{}) {
+			seen[f.id] = struct{}{}
+		}
+		return true
+	}
+}
+
+// line counts a file, and puts it as the API wants it.
+func (r *Result) line(f loaded) api.PushLine {
+	r.Files++
+	var line api.PushLine
+	if utf8.ValidString(f.path) {
+		line.Path = f.path
+	} else {
+		line.PathBase64 = []byte(f.path)
+	}
+	switch {
+	case f.kind == deleted:
+		line.Delete = true
+	case f.kind == symlink:
+		line.Symlink = true
+	case f.kind == oversized:
+		line.Oversized = true
+		r.Oversized++
+	case f.content == nil:
+		line.Blob = f.id.String()
+	default:
+		r.Uploaded++
+		r.Bytes += int64(len(f.content))
+		if len(f.content) <= maxTextContent && bytes.IndexByte(f.content, 0) < 0 && utf8.Valid(f.content) {
+			line.Content = new(string(f.content))
+		} else {
+			line.ContentBase64 = f.content
+		}
+	}
+	return line
+}
