@@ -1,0 +1,191 @@
+package ingest
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"strings"
+	"sync"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/limits"
+)
+
+const (
+	// chunkBytes of lines are parsed as one piece of work. A body that fits in one chunk is a small push.
+	chunkBytes = 1 << 20
+	// chunkLines keeps a chunk of short lines from taking much more memory, once parsed, than one of long lines.
+	chunkLines = 4096
+	// longLine is the length past which a line needs a turn of its own.
+	longLine = 4 << 20
+	// headerBytes is several times the longest valid header.
+	headerBytes = 16 << 10
+	// spareBlankLines, beyond one for each file, are skipped. More would let a compressed body run on forever.
+	spareBlankLines = 1024
+)
+
+// A decompressor's buffers cost more to make than a small push costs to process.
+var (
+	readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 64<<10) }}
+	gzips   = sync.Pool{New: func() any { return new(gzip.Reader) }}
+	zstds   = sync.Pool{New: func() any {
+		// With these options it can't fail, and it starts no goroutine.
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(limits.ZstdWindowBytes))
+		return d
+	}}
+	chunks = sync.Pool{New: func() any { return new(chunk) }}
+)
+
+// lineReader cuts a body into its header and chunks of lines, and holds it to the header's count of files.
+type lineReader struct {
+	in        *bufio.Reader
+	recycle   func()
+	longLines *semaphore.Weighted
+	// line is the number of the last line read, and files how many the header promised.
+	line, files, seen int
+	done              bool
+}
+
+// chunk is consecutive lines of a body.
+type chunk struct {
+	text  bytes.Buffer
+	lines []span
+	// turn is set while it holds a turn for a long line.
+	turn *semaphore.Weighted
+}
+
+// span is where a line lies in its chunk.
+type span struct{ number, start, end int }
+
+func openBody(body io.Reader, encoding string, longLines *semaphore.Weighted) (*lineReader, error) {
+	r := &lineReader{longLines: longLines, recycle: func() {}}
+	var err error
+	switch strings.ToLower(encoding) {
+	case "", "identity":
+	case "gzip", "x-gzip":
+		z := gzips.Get().(*gzip.Reader)
+		err, body, r.recycle = z.Reset(body), z, func() { gzips.Put(z) }
+	case "zstd":
+		z := zstds.Get().(*zstd.Decoder)
+		err, body, r.recycle = z.Reset(body), z, func() { _ = z.Reset(nil); zstds.Put(z) }
+	default:
+		return nil, api.Errorf(api.CodeInvalidRequest, "Use gzip, zstd or none.", "the Content-Encoding %.40q isn't supported", encoding)
+	}
+	if err != nil {
+		return nil, unreadable(err)
+	}
+	r.in = readers.Get().(*bufio.Reader)
+	r.in.Reset(body)
+	return r, nil
+}
+
+func (r *lineReader) close() {
+	r.recycle()
+	r.in.Reset(nil)
+	readers.Put(r.in)
+}
+
+func unreadable(err error) error {
+	if errors.Is(err, zstd.ErrWindowSizeExceeded) || errors.Is(err, zstd.ErrDecoderSizeExceeded) {
+		return api.Errorf(api.CodeTooLarge, "Compress at a lower level.", "the body's zstd window is over %d MiB", limits.ZstdWindowBytes>>20)
+	}
+	return api.Errorf(api.CodeInvalidRequest, "Check the Content-Encoding, and send the whole push again.", "the body can't be read: %v", err)
+}
+
+// header reads the first line, and waits for nothing after it.
+func (r *lineReader) header() (*api.PushHeader, error) {
+	line, err := r.in.ReadSlice('\n')
+	if len(line) > headerBytes {
+		return nil, badLine(1, headerHint, "it is too long to be the header")
+	}
+	if r.done = errors.Is(err, io.EOF); err != nil && !r.done {
+		return nil, unreadable(err)
+	}
+	header, err := parseHeader(line)
+	if err != nil {
+		return nil, err
+	}
+	r.line, r.files = 1, header.Files
+	return header, nil
+}
+
+// next returns the next chunk, which the caller must release. Once done is set there are no more.
+func (r *lineReader) next(ctx context.Context) (*chunk, error) {
+	c := chunks.Get().(*chunk)
+	var err error
+	for err == nil && !r.done && c.text.Len() < chunkBytes && len(c.lines) < chunkLines {
+		err = r.readLine(ctx, c)
+	}
+	if err == nil && (r.seen > r.files || r.done && r.seen < r.files) {
+		err = r.miscounted()
+	}
+	if err != nil {
+		c.release()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (r *lineReader) miscounted() error {
+	const hint = `Set "files" to the number of lines after the header, and send the whole push again.`
+	if !r.done {
+		return api.Errorf(api.CodeInvalidRequest, hint, "the header says %d files, but more lines follow", r.files)
+	}
+	return api.Errorf(api.CodeInvalidRequest, hint, "the header says %d files, but the body has %d", r.files, r.seen)
+}
+
+func (r *lineReader) readLine(ctx context.Context, c *chunk) error {
+	start := c.text.Len()
+	r.line++
+	for more := true; more; {
+		part, err := r.in.ReadSlice('\n')
+		more, r.done = errors.Is(err, bufio.ErrBufferFull), errors.Is(err, io.EOF)
+		if err != nil && !more && !r.done {
+			return unreadable(err)
+		}
+		if err := r.allow(ctx, c, c.text.Len()-start+len(part)); err != nil {
+			return err
+		}
+		c.text.Write(part)
+	}
+	if len(bytes.TrimSpace(c.text.Bytes()[start:])) > 0 {
+		c.lines = append(c.lines, span{r.line, start, c.text.Len()})
+		r.seen++
+	} else if r.line > 2*r.files+spareBlankLines {
+		return badLine(r.line, "Leave blank lines out.", "there are too many blank lines")
+	}
+	return nil
+}
+
+// allow lets a line grow to length.
+func (r *lineReader) allow(ctx context.Context, c *chunk, length int) error {
+	if length > limits.LineBytes {
+		return api.Errorf(api.CodeTooLarge, `Use "content_base64" for a file with many escapes, and "oversized": true for one over 100 MiB.`,
+			"line %d is over %d MiB", r.line, limits.LineBytes>>20)
+	}
+	if length > longLine && c.turn == nil {
+		ctx, cancel := context.WithTimeout(ctx, limits.PushQueueTime)
+		defer cancel()
+		if r.longLines.Acquire(ctx, 1) != nil {
+			return busy("this gateway is busy with other large files")
+		}
+		c.turn = r.longLines
+	}
+	return nil
+}
+
+func (c *chunk) release() {
+	if c.turn != nil {
+		c.turn.Release(1)
+		return // Its buffer is too large to keep.
+	}
+	c.text.Reset()
+	c.lines = c.lines[:0]
+	chunks.Put(c)
+}

@@ -1,0 +1,98 @@
+package ingest
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+const (
+	// groupInterval holds a busy gateway to 25 groups, and so 50 writes, a second.
+	groupInterval = 40 * time.Millisecond
+	// groupBytes closes a group early. By then a write's cost is in its bytes.
+	groupBytes = 8 << 20
+	// crowdMemory is how long a moment of many concurrent pushes makes later ones wait for company.
+	crowdMemory = time.Second
+)
+
+// grouper lets concurrent small pushes share their objects.
+//
+// A group is stored groupInterval after the one before it, or as soon as waiting
+// can gain nothing: when it has as many members as there have lately been pushes
+// in progress at once. So a lone push never waits, nor does a client that sends
+// one after another, while a stream from many clients makes few writes.
+type grouper struct {
+	store func(context.Context, []*part) error
+
+	mu   sync.Mutex
+	open *group
+	// closed is when the last group was.
+	closed time.Time
+	// active counts pushes between join and leave. crowd is its peak, last reached at crowded.
+	active, crowd int
+	crowded       time.Time
+}
+
+type group struct {
+	parts []*part
+	bytes int
+	// err is set before stored is closed.
+	stored chan struct{}
+	err    error
+}
+
+// join returns once p is stored. Whatever it returns, the caller must call leave when its push has ended.
+func (g *grouper) join(ctx context.Context, p *part) error {
+	joined := g.add(p)
+	select {
+	case <-joined.stored:
+		return joined.err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (g *grouper) leave() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.active--
+}
+
+func (g *grouper) add(p *part) *group {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := time.Now()
+	if g.active++; g.active >= g.crowd || now.Sub(g.crowded) > crowdMemory {
+		g.crowd, g.crowded = g.active, now
+	}
+	if g.open == nil {
+		g.open = &group{stored: make(chan struct{})}
+	}
+	joined := g.open
+	joined.parts, joined.bytes = append(joined.parts, p), joined.bytes+p.size()
+
+	wait := g.closed.Add(groupInterval).Sub(now)
+	if wait <= 0 || len(joined.parts) >= g.crowd || joined.bytes >= groupBytes {
+		g.close(joined)
+	} else if len(joined.parts) == 1 {
+		time.AfterFunc(wait, func() {
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			g.close(joined)
+		})
+	}
+	return joined
+}
+
+// close starts storing a group, unless that has happened. The caller holds mu.
+func (g *grouper) close(full *group) {
+	if g.open != full {
+		return
+	}
+	g.open, g.closed = nil, time.Now()
+	go func() {
+		// No member's context applies, since one that leaves must not fail the others. store has its own timeout.
+		full.err = g.store(context.Background(), full.parts)
+		close(full.stored)
+	}()
+}

@@ -1,0 +1,127 @@
+// Package ingest turns a push into exact operations, stores them, and has the
+// catalog accept it.
+//
+// A push is resolved once, against the repository as it was before the body was
+// read. It lands only through one Accept, sent after every object that it names
+// is stored, so a push that is refused or interrupted changes nothing: what it
+// stored is garbage that the catalog collects. Memory is bounded whatever the
+// size of a push and however many arrive.
+package ingest
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/limits"
+	"github.com/spur-search/spur/internal/store/bundle"
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/store/tree"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// Catalog is the part of catalog.Client that pushes use.
+type Catalog interface {
+	Begin(context.Context, *wire.BeginRequest) (*wire.BeginResponse, error)
+	GetRepo(context.Context, *wire.GetRepoRequest) (*wire.GetRepoResponse, error)
+	Submit(context.Context, *wire.Command) (*wire.Result, error)
+	AwaitPush(context.Context, *wire.AwaitPushRequest) (*wire.Empty, error)
+	HoldPin(context.Context, *wire.PinRequest) error
+}
+
+// Blobs says which blobs are searchable at an epoch. A searcher.Searcher is one.
+type Blobs interface {
+	Lookup(ctx context.Context, cluster *wire.Cluster, epoch uint64, ids []blob.ID, text bool) (found map[blob.ID]*wire.Found, complete bool)
+}
+
+// Config is what an Ingester works with.
+type Config struct {
+	Catalog Catalog
+	Blobs   Blobs
+	Store   objstore.Store
+	Trees   *tree.Store
+	// Recent gets each bundle once it is stored. Holder is the address at which relays reach it.
+	Recent *bundle.Recent
+	Holder string
+}
+
+// catalogTimeout outlasts the election of a new leader several times over.
+const catalogTimeout = 15 * time.Second
+
+var admin = &wire.Credentials{Admin: true}
+
+// Ingester takes pushes. It is safe for concurrent use.
+type Ingester struct {
+	cfg    Config
+	groups grouper
+	// The bounds on memory, in the order in which a push takes them. See admit.go.
+	pushes, memory, longLines, uploads *semaphore.Weighted
+}
+
+// New returns an Ingester.
+func New(cfg Config) *Ingester {
+	in := &Ingester{
+		cfg:       cfg,
+		pushes:    semaphore.NewWeighted(limits.Pushes),
+		memory:    semaphore.NewWeighted(memoryBudget),
+		longLines: semaphore.NewWeighted(longLinesAtOnce),
+		uploads:   semaphore.NewWeighted(uploadBudget),
+	}
+	in.groups.store = in.store
+	return in
+}
+
+// Push reads one push from body, whose Content-Encoding is encoding, and
+// returns once it is durable; with wait, once it is searchable too, or
+// limits.PushWaitTime has passed. The caller has checked that the admin sent it.
+func (in *Ingester) Push(ctx context.Context, body io.Reader, encoding string, wait bool) (*api.PushResponse, error) {
+	header, landed, err := in.land(ctx, body, encoding)
+	if err != nil {
+		return nil, err
+	}
+	answer := &api.PushResponse{Repo: header.Repo, Commit: header.Commit}
+	if wait {
+		ctx, cancel := context.WithTimeout(ctx, limits.PushWaitTime)
+		defer cancel()
+		// The push is durable, so nothing that goes wrong here may turn the answer into an error.
+		_, err := in.cfg.Catalog.AwaitPush(ctx, &wire.AwaitPushRequest{Repo: landed.Repo, PushNumber: landed.PushNumber})
+		answer.Searchable = err == nil
+	}
+	return answer, nil
+}
+
+func (in *Ingester) land(ctx context.Context, body io.Reader, encoding string) (*api.PushHeader, *wire.Result, error) {
+	if !in.pushes.TryAcquire(1) {
+		return nil, nil, busy("this gateway has %d pushes in progress", limits.Pushes)
+	}
+	defer in.pushes.Release(1)
+	lines, err := openBody(body, encoding, in.longLines)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer lines.close()
+	header, err := lines.header()
+	if err != nil {
+		return nil, nil, err
+	}
+	before, err := in.getRepo(ctx, header.Repo)
+	if err != nil {
+		return nil, nil, err
+	}
+	p, err := in.newPush(header, before)
+	if err != nil {
+		return nil, nil, err
+	}
+	landed, err := p.run(ctx, lines)
+	return header, landed, err
+}
+
+func (in *Ingester) getRepo(ctx context.Context, name string) (*wire.GetRepoResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	return in.cfg.Catalog.GetRepo(ctx, &wire.GetRepoRequest{Credentials: admin, Name: name})
+}

@@ -1,0 +1,149 @@
+package ingest
+
+import (
+	"bytes"
+	"context"
+	"hash/maphash"
+	"iter"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/spur-search/spur/internal/store/tree"
+)
+
+const (
+	// probeCost is about how many entries a scan reads in the time of one point lookup.
+	probeCost = 500
+	// probesAtOnce hides the store's latency for a usual push, without flooding it for a large one.
+	probesAtOnce = 8
+)
+
+// oldTree answers the two questions that a push has for the stored tree. While
+// lines stream in, in any order: is this file there already? Afterwards, in
+// path order: what was at each path?
+//
+// A push that is small beside the tree probes it, path by path. Any other
+// sweeps it, and keeps a fingerprint of each file for the first question.
+// Fingerprints can collide, so the answer to the second is checked against them.
+type oldTree struct {
+	tree  tree.Tree
+	sweep bool
+
+	seed         maphash.Seed
+	fingerprints []uint64
+
+	mu     sync.Mutex
+	probed []tree.Entry
+}
+
+func newOldTree(t tree.Tree, full bool, files int) *oldTree {
+	return &oldTree{tree: t, sweep: full || files*probeCost >= t.Entries(), seed: maphash.MakeSeed()}
+}
+
+func (o *oldTree) large() bool { return o.sweep && o.tree.Entries() >= largeTree }
+
+func (o *oldTree) memory() int { return 8 * o.tree.Entries() }
+
+func (o *oldTree) fingerprint(e tree.Entry) uint64 {
+	return maphash.Bytes(o.seed, e.Path) ^ maphash.Comparable(o.seed, e.Blob)*3
+}
+
+// prepare must come before markUnchanged.
+func (o *oldTree) prepare(ctx context.Context) error {
+	if !o.sweep {
+		return nil
+	}
+	o.fingerprints = make([]uint64, 0, o.tree.Entries())
+	for entry, err := range o.tree.Scan(ctx) {
+		if err != nil {
+			return err
+		}
+		o.fingerprints = append(o.fingerprints, o.fingerprint(entry))
+	}
+	slices.Sort(o.fingerprints)
+	return nil
+}
+
+// markUnchanged answers the first question. It is safe for concurrent use.
+func (o *oldTree) markUnchanged(ctx context.Context, files []file) error {
+	if o.sweep || len(files) == 0 {
+		for i, f := range files {
+			_, files[i].unchanged = slices.BinarySearch(o.fingerprints, o.fingerprint(f.Entry))
+		}
+		return nil
+	}
+	// The first goes alone, so that the rest find the runs' indexes in the cache.
+	if err := o.probe(ctx, &files[0]); err != nil {
+		return err
+	}
+	var probes errgroup.Group
+	probes.SetLimit(probesAtOnce)
+	for i := 1; i < len(files); i++ {
+		probes.Go(func() error { return o.probe(ctx, &files[i]) })
+	}
+	return probes.Wait()
+}
+
+func (o *oldTree) probe(ctx context.Context, f *file) error {
+	old, found, err := o.tree.Get(ctx, f.Path)
+	if found {
+		f.unchanged = old.Blob == f.Blob
+		old.Path = f.Path // Its own path would keep a whole block in memory.
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.probed = append(o.probed, old)
+	}
+	return err
+}
+
+// sorted answers the second question: it yields at least the stored files at the push's paths.
+func (o *oldTree) sorted(ctx context.Context) iter.Seq2[tree.Entry, error] {
+	if o.sweep {
+		return o.tree.Scan(ctx)
+	}
+	slices.SortFunc(o.probed, func(a, b tree.Entry) int { return bytes.Compare(a.Path, b.Path) })
+	return func(yield func(tree.Entry, error) bool) {
+		for _, entry := range o.probed {
+			if !yield(entry, nil) {
+				return
+			}
+		}
+	}
+}
+
+// pair walks the stored files and a push's entries together, in path order.
+// Where only one side has a path, each gets the zero Entry for the other.
+func pair(olds, news iter.Seq2[tree.Entry, error], each func(old, next tree.Entry) error) error {
+	pull, stop := iter.Pull2(olds)
+	defer stop()
+	old, err, more := pull()
+	for next, newErr := range news {
+		if newErr != nil {
+			return newErr
+		}
+		for ; more && err == nil && bytes.Compare(old.Path, next.Path) < 0; old, err, more = pull() {
+			if err := each(old, tree.Entry{}); err != nil {
+				return err
+			}
+		}
+		if err != nil {
+			return err
+		}
+		var match tree.Entry
+		if more && bytes.Equal(old.Path, next.Path) {
+			match = old
+			old, err, more = pull()
+		}
+		if err := each(match, next); err != nil {
+			return err
+		}
+	}
+	for ; more && err == nil; old, err, more = pull() {
+		if err := each(old, tree.Entry{}); err != nil {
+			return err
+		}
+	}
+	return err
+}

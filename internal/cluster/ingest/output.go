@@ -1,0 +1,253 @@
+package ingest
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/limits"
+	"github.com/spur-search/spur/internal/store/bundle"
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/store/tree"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// bundleBytes closes a bundle. It leaves each of 2,000 shards a slice of 12 KB, enough to compress well.
+	bundleBytes = 24 << 20
+	// uploadsPerPush leaves part of uploadBudget to other pushes.
+	uploadsPerPush = 4
+	// shareBytes is the most that a push may add to a group. Above it, a request of its own is a small part of its cost.
+	shareBytes = 2 << 20
+	// shareAge keeps a slow push out of groups, whose objects would take its old epoch.
+	shareAge = 10 * time.Second
+)
+
+// part is a bundle, a run or both, on their way from one push to the store.
+type part struct {
+	// before is the push's read of the catalog.
+	before *wire.GetRepoResponse
+	// Either may be nil. Once it is stored it is dropped, and the field below it says where it lies.
+	bundle    *bundle.Builder
+	bundleRef *wire.BundleRef
+	run       *tree.Encoded
+	runRef    *wire.Run
+}
+
+func (p *part) size() (bytes int) {
+	if p.bundle != nil {
+		bytes += p.bundle.Size()
+	}
+	if p.run != nil {
+		bytes += p.run.Size()
+	}
+	return bytes
+}
+
+// output gathers a push's operations and runs. It stores each part that fills
+// up in the background, and the last one with other pushes' if it is small.
+type output struct {
+	in      *Ingester
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	uploads errgroup.Group
+	begun   time.Time
+
+	open    *part
+	parts   []*part
+	shards  roaring.Bitmap
+	bytes   int
+	grouped bool
+}
+
+func (in *Ingester) newOutput(ctx context.Context, before *wire.GetRepoResponse) *output {
+	o := &output{in: in, begun: time.Now(), open: &part{before: before}}
+	o.ctx, o.cancel = context.WithCancelCause(ctx)
+	o.uploads.SetLimit(uploadsPerPush)
+	return o
+}
+
+// close stops the uploads of a push that has failed. It must follow the push's Accept, if there is one.
+func (o *output) close() {
+	o.cancel(nil)
+	_ = o.uploads.Wait()
+	if o.grouped {
+		o.in.groups.leave()
+	}
+}
+
+func (o *output) add(f file) error {
+	if !f.reference {
+		o.builder().AddBlob(f.Blob, f.content)
+	}
+	return o.addOp(&wire.Op{Blob: bytes.Clone(f.Blob[:]), Path: f.Path, Oversized: f.Oversized})
+}
+
+func (o *output) remove(old tree.Entry) error {
+	// A scanned path shares its memory with a whole block's.
+	return o.addOp(&wire.Op{Blob: bytes.Clone(old.Blob[:]), Path: bytes.Clone(old.Path), Oversized: old.Oversized, Remove: true})
+}
+
+func (o *output) builder() *bundle.Builder {
+	if o.open.bundle == nil {
+		o.open.bundle = bundle.NewBuilder(o.open.before.Cluster.GetShards())
+	}
+	return o.open.bundle
+}
+
+func (o *output) addOp(op *wire.Op) error {
+	if o.builder().AddOp(op); o.open.size() < bundleBytes {
+		return nil
+	}
+	return o.upload()
+}
+
+func (o *output) addRun(run *tree.Encoded) error {
+	if o.open.run != nil {
+		if err := o.upload(); err != nil {
+			return err
+		}
+	}
+	o.open.run = run
+	return nil
+}
+
+// seal closes the open part and begins another.
+func (o *output) seal() *part {
+	sealed := o.open
+	if sealed.bundle != nil {
+		o.shards.AddMany(sealed.bundle.Shards())
+		o.bytes += sealed.bundle.Size()
+	}
+	o.parts, o.open = append(o.parts, sealed), &part{before: sealed.before}
+	return sealed
+}
+
+// upload starts storing the open part. It blocks while too much is on its way, and so slows the client.
+func (o *output) upload() error {
+	sealed := o.seal()
+	if o.bytes > limits.PushBytes {
+		return api.Errorf(api.CodeTooLarge, splitHint, "a push may bring at most %d GiB of new content", limits.PushBytes>>30)
+	}
+	weight := int64(min(sealed.size(), uploadBudget))
+	if o.in.uploads.Acquire(o.ctx, weight) != nil {
+		return context.Cause(o.ctx)
+	}
+	o.uploads.Go(func() error {
+		defer o.in.uploads.Release(weight)
+		err := o.in.store(o.ctx, []*part{sealed})
+		if err != nil {
+			o.cancel(err)
+		}
+		return err
+	})
+	return nil
+}
+
+// flush starts storing the last part, unless it is one for a group.
+func (o *output) flush() error {
+	if size := o.open.size(); size == 0 || size <= shareBytes && time.Since(o.begun) < shareAge {
+		return nil
+	}
+	return o.upload()
+}
+
+// finish returns once everything is stored, and names it all in accept.
+func (o *output) finish(accept *wire.Accept) (err error) {
+	if o.grouped = o.open.size() > 0; o.grouped {
+		if err := o.in.groups.join(o.ctx, o.seal()); err != nil {
+			return err
+		}
+	}
+	if err := o.uploads.Wait(); err != nil {
+		return err
+	}
+	for _, part := range o.parts {
+		if part.bundleRef != nil {
+			accept.Bundles = append(accept.Bundles, part.bundleRef)
+		}
+		if part.runRef != nil {
+			accept.Commit.Tree = append(accept.Commit.Tree, part.runRef)
+		}
+	}
+	o.shards.RunOptimize()
+	accept.Bytes = uint64(o.bytes)
+	if accept.Shards, err = o.shards.ToBytes(); err == nil && accept.SizeVT() > limits.CommandBytes {
+		return api.Errorf(api.CodeTooLarge, splitHint, "the push needs %d bundles, more than one log entry can name", len(accept.Bundles))
+	}
+	return err
+}
+
+// store writes the parts' bundles as one object and their runs as another, side by side.
+func (in *Ingester) store(ctx context.Context, parts []*part) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout(parts))
+	defer cancel()
+	// The name's epoch must be one that every part's push read before the object was begun.
+	cluster, begun := parts[0].before.Cluster.GetId(), parts[0].before.Head
+	var bundles, runs []*part
+	for _, part := range parts {
+		begun = min(begun, part.before.Head)
+		if part.bundle != nil {
+			bundles = append(bundles, part)
+		}
+		if part.run != nil {
+			runs = append(runs, part)
+		}
+	}
+	writes, ctx := errgroup.WithContext(ctx)
+	if len(bundles) > 0 {
+		writes.Go(func() error { return in.storeBundle(ctx, objstore.NewName(cluster, "bundle", begun), bundles) })
+	}
+	if len(runs) > 0 {
+		writes.Go(func() error { return in.storeRuns(ctx, objstore.NewName(cluster, "tree", begun), runs) })
+	}
+	if err := writes.Wait(); err != nil {
+		return fmt.Errorf("the object store didn't take the push: %w", err)
+	}
+	return nil
+}
+
+// storeTimeout gives a store that is down time to fail over, and a slow one a second for each MiB.
+func storeTimeout(parts []*part) time.Duration {
+	timeout := 20 * time.Second
+	for _, part := range parts {
+		timeout += time.Duration(part.size()>>20) * time.Second
+	}
+	return timeout
+}
+
+func (in *Ingester) storeBundle(ctx context.Context, name string, parts []*part) error {
+	shared := parts[0].bundle
+	for tag, part := range parts {
+		if tag > 0 {
+			shared.Absorb(part.bundle, uint32(tag))
+		}
+		part.bundle = nil
+	}
+	data, ref := shared.Encode()
+	if err := in.cfg.Store.Put(ctx, name, data); err != nil {
+		return err
+	}
+	in.cfg.Recent.Add(name, data)
+	for tag, part := range parts {
+		part.bundleRef = &wire.BundleRef{Object: name, HeaderLength: ref.HeaderLength, Size: ref.Size, Holder: in.cfg.Holder, Tag: uint32(tag)}
+	}
+	return nil
+}
+
+func (in *Ingester) storeRuns(ctx context.Context, name string, parts []*part) error {
+	runs := make([]*tree.Encoded, len(parts))
+	for i, part := range parts {
+		runs[i], part.run = part.run, nil
+	}
+	refs, err := in.cfg.Trees.Write(ctx, name, runs)
+	for i, ref := range refs {
+		parts[i].runRef = ref
+	}
+	return err
+}

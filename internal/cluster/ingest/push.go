@@ -1,0 +1,272 @@
+package ingest
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"runtime"
+	"time"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/limits"
+	"github.com/spur-search/spur/internal/store/tree"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// pinAfter spares a usual push the cost of a pin. Horizons are minutes behind.
+	pinAfter = time.Second
+	// maxParsers can parse and hash faster than one goroutine can read.
+	maxParsers = 8
+
+	splitHint = "Send part of the tree as a full push, and the rest as changes to it."
+)
+
+// push is one push on its way in.
+type push struct {
+	in     *Ingester
+	header *api.PushHeader
+	// before is the only read of the repository that the push is ever resolved against.
+	before *wire.GetRepoResponse
+	last   *wire.Commit
+	// repeat says that the push names the last acknowledged commit. It is then only compared, and stores nothing.
+	repeat bool
+
+	old        *oldTree
+	changes    tree.Changes
+	references *references
+	out        *output
+	// adds and removes count operations.
+	adds, removes int
+}
+
+func (in *Ingester) newPush(header *api.PushHeader, before *wire.GetRepoResponse) (*push, error) {
+	last := before.Repo.GetAcknowledged()
+	p := &push{
+		in: in, header: header, before: before, last: last, repeat: header.Commit == last.GetId(),
+		old:        newOldTree(in.cfg.Trees.Open(last.GetTree()), header.Full, header.Files),
+		references: in.newReferences(before.Cluster, before.Epoch),
+	}
+	if !p.repeat && p.base() != last.GetId() && (header.Base != nil || !header.Full) {
+		return nil, api.Errorf(api.CodeBaseMismatch, "Send the changes from the last acknowledged commit, or a full push.",
+			"the base is %.80q, but the last acknowledged commit of %s is %q", p.base(), header.Repo, last.GetId())
+	}
+	return p, nil
+}
+
+func (p *push) base() string {
+	if p.header.Base == nil {
+		return ""
+	}
+	return *p.header.Base
+}
+
+// run takes the push from its first file to its acknowledgement.
+func (p *push) run(ctx context.Context, lines *lineReader) (*wire.Result, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go p.pin(ctx)
+	p.out = p.in.newOutput(ctx, p.before)
+	defer p.out.close()
+
+	commit, err := p.resolve(ctx, lines)
+	if twice := new(tree.DuplicateError); errors.As(err, &twice) {
+		return nil, api.Errorf(api.CodeInvalidRequest, "Give each path once.", "%v", twice)
+	} else if err != nil {
+		return nil, err
+	}
+	if p.repeat {
+		return &wire.Result{Repo: p.before.Repo.Id, PushNumber: p.last.Number}, p.checkRepeat(commit.Digest)
+	}
+	accept := &wire.Accept{
+		Name: p.header.Repo, Repo: p.before.Repo.GetId(), PushNumber: p.last.GetNumber(),
+		Commit: commit, Lean: p.references.lean,
+	}
+	if err := p.out.finish(accept); err != nil {
+		return nil, err
+	}
+	ctx, cancel = context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	// Every object is stored. When this succeeds the push is durable, and safe to acknowledge.
+	return p.in.cfg.Catalog.Submit(ctx, &wire.Command{Kind: &wire.Command_Accept{Accept: accept}})
+}
+
+// pin keeps the horizons from passing what a long push has read and stored, until ctx ends.
+// Without it the push is still safe: the catalog refuses one that a horizon has passed.
+func (p *push) pin(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pinAfter):
+		}
+		if p.in.cfg.Catalog.HoldPin(ctx, &wire.PinRequest{Snapshot: p.before.Epoch, Objects: p.before.Head}) == nil {
+			return
+		}
+	}
+}
+
+// resolve reads the body, gives every operation and new run to p.out, and
+// returns the new commit with the runs that it keeps of the old one.
+func (p *push) resolve(ctx context.Context, lines *lineReader) (*wire.Commit, error) {
+	first, err := lines.next(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if !lines.done || first.text.Len() > chunkBytes || p.old.large() {
+		release, err := p.admit(ctx)
+		if err != nil {
+			first.release()
+			return nil, err
+		}
+		defer release()
+	}
+	if err := p.old.prepare(ctx); err != nil {
+		first.release()
+		return nil, err
+	}
+	if err := p.readFiles(ctx, first, lines); err != nil {
+		return nil, err
+	}
+	p.references.lookUp(ctx)
+	p.references.known, p.old.fingerprints = nil, nil // What follows has better use for their memory.
+
+	commit := &wire.Commit{Id: p.header.Commit, Tree: p.last.GetTree()}
+	if commit.Digest, err = p.removeOld(ctx); err != nil {
+		return nil, err
+	}
+	if err := p.references.refusal(); err != nil || p.repeat || p.adds+p.removes == 0 {
+		return commit, err
+	}
+	start := p.old.tree
+	if p.header.Full {
+		start = p.in.cfg.Trees.Open(nil)
+	}
+	if commit.Tree, err = start.Apply(ctx, &p.changes, p.out.addRun); err != nil {
+		return nil, err
+	}
+	return commit, p.out.flush()
+}
+
+// parsed is a chunk's files, once done is closed.
+type parsed struct {
+	done  chan struct{}
+	files []file
+	err   error
+}
+
+// readFiles parses chunks on several cores, and takes their files in the body's order.
+func (p *push) readFiles(ctx context.Context, c *chunk, lines *lineReader) (err error) {
+	var queue []*parsed
+	for {
+		depth := min(runtime.GOMAXPROCS(0), maxParsers)
+		if lines.done || c.turn != nil {
+			depth = 0 // One long line at a time bounds what a push holds.
+		}
+		queue = append(queue, p.startParsing(ctx, c))
+		for ; len(queue) > depth; queue[0], queue = nil, queue[1:] {
+			if err := p.take(ctx, queue[0]); err != nil {
+				return err
+			}
+		}
+		if lines.done {
+			return nil
+		}
+		if c, err = lines.next(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (p *push) startParsing(ctx context.Context, c *chunk) *parsed {
+	work := &parsed{done: make(chan struct{})}
+	go func() {
+		defer close(work.done)
+		defer c.release()
+		if work.files, work.err = c.parse(); work.err == nil {
+			work.err = p.old.markUnchanged(ctx, work.files)
+		}
+	}()
+	return work
+}
+
+// take emits the adds of a chunk, each with its content.
+func (p *push) take(ctx context.Context, work *parsed) error {
+	if <-work.done; work.err != nil {
+		return work.err
+	}
+	for _, f := range work.files {
+		if err := p.changes.Add(f.Entry); err != nil {
+			return err
+		}
+		if f.Deleted {
+			continue
+		}
+		if f.reference && !f.unchanged && !p.repeat {
+			p.references.need(ctx, f.Blob)
+		} else {
+			p.references.have(f.Blob)
+		}
+		if !f.unchanged {
+			if p.adds++; p.storing() {
+				if err := p.out.add(f); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	if p.changes.Size() > limits.PushPathBytes {
+		return api.Errorf(api.CodeTooLarge, splitHint, "the push's paths take over %d MiB when packed", limits.PushPathBytes>>20)
+	}
+	if len(p.references.missing) >= api.MaxBlobList {
+		return p.references.refusal()
+	}
+	return nil
+}
+
+// storing is false for a push that is read to its end only to give the right answer.
+func (p *push) storing() bool { return !p.repeat && len(p.references.missing) == 0 }
+
+// removeOld emits the removes, and returns the push's digest: a byte that says
+// whether it is full, then a hash of its files that doesn't depend on their
+// order or on how their content was given.
+func (p *push) removeOld(ctx context.Context) ([]byte, error) {
+	hash := sha256.New()
+	var record []byte
+	adds := 0
+	err := pair(p.old.sorted(ctx), p.changes.Sorted(ctx), func(old, next tree.Entry) error {
+		if next.Path != nil {
+			record = append(append(append(record[:0], next.Path...), 0), next.Blob[:]...)
+			hash.Write(record)
+		}
+		present := next.Path != nil && !next.Deleted
+		if present && old.Path != nil && old.Blob == next.Blob || next.Path == nil && !p.header.Full {
+			return nil
+		}
+		adds += count(present)
+		if old.Path == nil {
+			return nil
+		}
+		if p.removes++; !p.storing() {
+			return nil
+		}
+		return p.out.remove(old)
+	})
+	if err == nil && adds != p.adds {
+		// The seed is random, so a retry succeeds. At 2 M files it happens to one push in millions.
+		err = fmt.Errorf("two files have the same fingerprint: %d adds, not %d", p.adds, adds)
+	}
+	return hash.Sum([]byte{byte(count(p.header.Full))}), err
+}
+
+// checkRepeat lets a push name the last acknowledged commit only if it would leave every file as it is.
+func (p *push) checkRepeat(digest []byte) error {
+	sameLines := bytes.HasSuffix(p.last.Digest, digest[1:])
+	if p.adds+p.removes == 0 && (sameLines || p.header.Full || p.base() == p.header.Commit) {
+		return nil
+	}
+	return api.Errorf(api.CodeInvalidRequest, "Give each new state of the tree its own commit.",
+		"%s is at commit %q already, with other files", p.header.Repo, p.header.Commit)
+}

@@ -1,0 +1,95 @@
+package ingest
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// lookupBatch makes a request to shards of about 400 KB.
+	lookupBatch = 16 << 10
+	// lookupTimeout is how long a shard may stay silent before its blobs count as missing.
+	lookupTimeout = 5 * time.Second
+)
+
+// references checks that each blob that a push only names has content somewhere.
+type references struct {
+	blobs   Blobs
+	cluster *wire.Cluster
+	epoch   uint64
+
+	// known holds the blobs that need no lookup, or no second one.
+	known   map[blob.ID]struct{}
+	queue   []blob.ID
+	missing []string
+	// lean is epoch once the push depends on what a shard had then.
+	lean uint64
+}
+
+func (in *Ingester) newReferences(cluster *wire.Cluster, epoch uint64) *references {
+	return &references{blobs: in.cfg.Blobs, cluster: cluster, epoch: epoch, known: map[blob.ID]struct{}{}}
+}
+
+// have notes a blob whose content is in a bundle, or at a path that this push
+// leaves alone. That location outlives the push's publication, since only a
+// later push can remove it, so the blob can't be collected in between.
+func (r *references) have(id blob.ID) { r.known[id] = struct{}{} }
+
+// need notes a blob that must be known by now or searchable.
+func (r *references) need(ctx context.Context, id blob.ID) {
+	if _, ok := r.known[id]; ok {
+		return
+	}
+	r.have(id)
+	if r.queue = append(r.queue, id); len(r.queue) == lookupBatch {
+		r.lookUp(ctx)
+	}
+}
+
+// lookUp empties the queue. A silent shard's blobs are missing: uploading is always safe.
+func (r *references) lookUp(ctx context.Context) {
+	if len(r.queue) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	found, _ := r.blobs.Lookup(ctx, r.cluster, r.epoch, r.queue, false)
+	for _, id := range r.queue {
+		if _, ok := found[id]; !ok {
+			r.missing = append(r.missing, id.String())
+		}
+	}
+	r.queue, r.lean = nil, r.epoch
+}
+
+// refusal returns nil unless a blob was found missing.
+func (r *references) refusal() error {
+	if len(r.missing) == 0 {
+		return nil
+	}
+	refusal := api.Errorf(api.CodeMissingBlobs, "Send the push again, with the content of the listed blobs.",
+		"%d blobs are neither searchable nor given earlier in this push", len(r.missing))
+	refusal.Blobs = slices.Clip(r.missing)
+	return refusal
+}
+
+// Missing returns those of ids whose content a push must carry, each once, in their order.
+func (in *Ingester) Missing(ctx context.Context, ids []blob.ID) ([]string, error) {
+	beginCtx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	now, err := in.cfg.Catalog.Begin(beginCtx, &wire.BeginRequest{Credentials: admin})
+	if err != nil {
+		return nil, err
+	}
+	r := in.newReferences(now.Cluster, now.View.GetContentEpoch())
+	for _, id := range ids {
+		r.need(ctx, id)
+	}
+	r.lookUp(ctx)
+	return r.missing, ctx.Err()
+}

@@ -1,0 +1,51 @@
+// Package limits is the one table of what the public API accepts, and the checks
+// of names against it. Input past a limit gets a quick refusal with a hint. A
+// test holds docs/limits.md to these values.
+package limits
+
+import "time"
+
+// Names. They are keys in the catalog and appear in every result, so they are short.
+const (
+	RepoNameBytes = 255
+	// NameBytes bounds a user's or a team's name, and a commit.
+	NameBytes = 255
+)
+
+// Requests other than pushes.
+const (
+	// RequestBytes holds the longest blob list. The next three keep a command within one log entry.
+	RequestBytes = 8 << 20
+	CommandBytes = 500 << 10
+	Readers      = 10_000
+	TeamMembers  = 50_000
+	// HeaderBytes holds a GET search with the longest query and cursor.
+	HeaderBytes = 256 << 10
+	// TokenLife is the longest that a user's token may last.
+	TokenLife = 10 * 365 * 24 * time.Hour
+	// FolderEntries is more than anyone scrolls through.
+	FolderEntries = 5_000
+	// RepoPage is the most repositories on one page of the list.
+	RepoPage = 1_000
+)
+
+// Pushes.
+const (
+	// PushFiles and PushPathBytes keep what a gateway holds of one push under a gigabyte.
+	PushFiles     = 5_000_000
+	PushPathBytes = 384 << 20
+	// PushBytes is the new content of one push. Its bundles' names must fit in one log entry.
+	PushBytes = 80 << 30
+	// LineBytes holds the largest file even if JSON's escapes triple it.
+	LineBytes = 320 << 20
+	// ZstdWindowBytes is the memory that a compressed body may ask for. Every level up to 21 fits.
+	ZstdWindowBytes = 64 << 20
+	// Pushes is how many a gateway works on at once.
+	Pushes = 1_024
+	// PushQueueTime is how long a large push waits for its turn before it gets 429.
+	PushQueueTime = 30 * time.Second
+	// PushWaitTime is how long wait=true waits for a push to be searchable.
+	PushWaitTime = 60 * time.Second
+	// StallTime is how long a client may neither send nor receive in the middle of a body.
+	StallTime = 2 * time.Minute
+)

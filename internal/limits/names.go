@@ -1,0 +1,35 @@
+package limits
+
+import (
+	"regexp"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/spur-search/spur/api"
+)
+
+// repoName is ASCII, so that no two names look alike and case has one meaning.
+var repoName = regexp.MustCompile(`^[\w.+@~-]+/[\w.+@~-]+$`)
+
+// CheckRepoName returns an *api.Error unless name is a valid owner/name.
+func CheckRepoName(name string) error {
+	owner, short, _ := strings.Cut(name, "/")
+	if len(name) > RepoNameBytes || !repoName.MatchString(name) || isDots(owner) || isDots(short) {
+		return api.Errorf(api.CodeInvalidRequest, "Write it as owner/name, with ASCII letters, digits and . _ - + @ ~ only.",
+			"%.80q is not a repository name of at most %d bytes", name, RepoNameBytes)
+	}
+	return nil
+}
+
+// isDots reports a segment that a URL can't carry.
+func isDots(segment string) bool { return segment == "." || segment == ".." }
+
+// CheckName returns an *api.Error unless name can stand for a user, a team or a commit. what says which.
+func CheckName(what, name string) error {
+	if name == "" || len(name) > NameBytes || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
+		return api.Errorf(api.CodeInvalidRequest, "Use text that isn't empty and has no control characters.",
+			"%s is %.80q, but must be text of 1 to %d bytes", what, name, NameBytes)
+	}
+	return nil
+}

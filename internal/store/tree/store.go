@@ -1,0 +1,139 @@
+package tree
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/spur-search/spur/internal/lru"
+	"github.com/spur-search/spur/internal/store/frame"
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// wholeRead is the size up to which a run is read in one request and cached
+	// whole: about 10,000 files. A request costs the store far more than these bytes.
+	wholeRead = 256 << 10
+	// readAhead is how much of a larger run a scan asks for at once.
+	readAhead = 4 << 20
+)
+
+// Store reads and writes trees through one cache. It is safe for concurrent use.
+type Store struct {
+	objects objstore.Store
+	cache   *lru.Cache[place, *piece]
+}
+
+// place is where a run starts in its object, and which of its blocks is meant.
+type place struct {
+	object string
+	offset uint64
+	block  int
+}
+
+// theIndex is the place.block of a run's index.
+const theIndex = -1
+
+// piece is what is cached: a run's index, with the run's bytes if it is small, or else one block's bytes.
+type piece struct {
+	blocks []block
+	data   []byte
+}
+
+// NewStore returns a Store whose cache holds at most cacheBytes.
+func NewStore(objects objstore.Store, cacheBytes int) *Store {
+	return &Store{objects: objects, cache: lru.New[place, *piece](cacheBytes)}
+}
+
+// Write stores runs, of one tree or of many, as one object, and returns where
+// each lies. They go into the cache too, since the next push will read them.
+func (s *Store) Write(ctx context.Context, name string, runs []*Encoded) ([]*wire.Run, error) {
+	data := slices.Clip(runs[0].data)
+	for _, run := range runs[1:] {
+		data = append(data, run.data...)
+	}
+	if err := s.objects.Put(ctx, name, data); err != nil {
+		return nil, err
+	}
+	refs := make([]*wire.Run, len(runs))
+	offset := uint64(0)
+	for i, run := range runs {
+		refs[i] = &wire.Run{Object: name, Offset: offset, Length: uint64(len(run.data)), ObjectSize: uint64(len(data)),
+			IndexLength: uint32(run.indexLength), Entries: uint64(run.entries)}
+		offset += refs[i].Length
+		index := &piece{blocks: run.blocks}
+		if len(run.data) <= wholeRead {
+			index.data = run.data
+		}
+		s.keep(refs[i], theIndex, index)
+	}
+	return refs, nil
+}
+
+func (s *Store) keep(ref *wire.Run, block int, p *piece) {
+	const blockRowBytes = 40
+	size := cap(p.data)
+	for _, b := range p.blocks {
+		size += blockRowBytes + len(b.last)
+	}
+	s.cache.Add(place{ref.Object, ref.Offset, block}, p, size)
+}
+
+// index returns a run's index, checked.
+func (s *Store) index(ctx context.Context, ref *wire.Run) (*piece, error) {
+	if p, ok := s.cache.Get(place{ref.Object, ref.Offset, theIndex}); ok {
+		return p, nil
+	}
+	if uint64(ref.IndexLength) > ref.Length || ref.Length > objstore.MaxObject {
+		return nil, fmt.Errorf("%w: impossible lengths", frame.ErrDamaged)
+	}
+	size := int(ref.Length) - int(ref.IndexLength)
+	from := size
+	if ref.Length <= wholeRead {
+		from = 0
+	}
+	data, err := s.read(ctx, ref, from, int(ref.Length))
+	if err != nil {
+		return nil, err
+	}
+	p := new(piece)
+	if p.blocks, err = decodeIndex(data[size-from:], size); err != nil {
+		return nil, err
+	}
+	if from == 0 {
+		p.data = data
+		// One bad read must not stay in the cache and fail every later push.
+		for _, b := range p.blocks {
+			if _, err := frame.Unseal(data[b.start:b.end]); err != nil {
+				return nil, err
+			}
+		}
+	}
+	s.keep(ref, theIndex, p)
+	return p, nil
+}
+
+// block returns the bytes of one block of a large run, checked.
+func (s *Store) block(ctx context.Context, ref *wire.Run, i int, b block) ([]byte, error) {
+	if p, ok := s.cache.Get(place{ref.Object, ref.Offset, i}); ok {
+		return p.data, nil
+	}
+	data, err := s.read(ctx, ref, b.start, b.end)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := frame.Unseal(data); err != nil {
+		return nil, err
+	}
+	s.keep(ref, i, &piece{data: data})
+	return data, nil
+}
+
+func (s *Store) read(ctx context.Context, ref *wire.Run, start, end int) ([]byte, error) {
+	data, err := s.objects.Get(ctx, ref.Object, int64(ref.Offset)+int64(start), int64(end-start))
+	if err == nil && len(data) != end-start {
+		return nil, fmt.Errorf("%w: it is cut off", frame.ErrDamaged)
+	}
+	return data, err
+}

@@ -1,0 +1,114 @@
+// Package tree stores each repository's map from path to blob id, which is how
+// a gateway knows exactly what a push changes.
+//
+// A tree is a short stack of immutable sorted runs in the object store, where a
+// newer run overrides an older one. A change adds a run and merges it with the
+// small ones below it, so its cost follows the size of the change and not of
+// the tree. Everything read is checked against a checksum. See docs/formats/tree.md.
+package tree
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"slices"
+
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// MaxPath is the longest path in bytes. It is Linux's own limit.
+const MaxPath = 4096
+
+// Entry is a file, or the deletion of one. Its Path must not be changed.
+type Entry struct {
+	Path      []byte
+	Blob      blob.ID
+	Oversized bool
+	Deleted   bool
+}
+
+// Tree is one repository's files at one commit. It is safe for concurrent use.
+type Tree struct {
+	store *Store
+	runs  []*wire.Run
+}
+
+// Open returns the tree that runs make up, oldest first. It reads nothing.
+func (s *Store) Open(runs []*wire.Run) Tree { return Tree{s, runs} }
+
+// Entries is how many entries a Scan reads: at least the number of files.
+func (t Tree) Entries() int {
+	total := 0
+	for _, run := range t.runs {
+		total += int(run.Entries)
+	}
+	return total
+}
+
+func (t Tree) cursors(scanning bool) []*cursor {
+	cursors := make([]*cursor, len(t.runs))
+	for i, run := range t.runs {
+		cursors[i] = &cursor{store: t.store, ref: run, scanning: scanning}
+	}
+	return cursors
+}
+
+// Get finds the file at path. It reads at most one block of each run.
+func (t Tree) Get(ctx context.Context, path []byte) (file Entry, found bool, err error) {
+	for _, c := range slices.Backward(t.cursors(false)) {
+		if err := c.seek(ctx, path); err != nil {
+			return Entry{}, false, err
+		}
+		if len(c.entries) > 0 && bytes.Equal(c.entries[0].Path, path) {
+			return c.entries[0], !c.entries[0].Deleted, nil
+		}
+	}
+	return Entry{}, false, nil
+}
+
+// Scan yields every file in path order. The sequence ends after an error.
+func (t Tree) Scan(ctx context.Context) iter.Seq2[Entry, error] {
+	return merge(ctx, t.cursors(true), func(e Entry, _ int) (bool, error) { return !e.Deleted, nil })
+}
+
+// Child is a file or a folder in a folder.
+type Child struct {
+	Name   []byte
+	Folder bool
+	// Blob is set for a file.
+	Blob blob.ID
+}
+
+// List returns the first limit children of a folder, which is empty for the
+// root. It jumps over what subfolders hold.
+func (t Tree) List(ctx context.Context, folder []byte, limit int) ([]Child, error) {
+	var prefix []byte
+	if len(folder) > 0 {
+		prefix = slices.Concat(folder, []byte("/"))
+	}
+	m := newMerger(t.cursors(false))
+	if err := m.seek(ctx, prefix); err != nil {
+		return nil, err
+	}
+	var children []Child
+	for len(children) < limit && len(m) > 0 && bytes.HasPrefix(m[0].entries[0].Path, prefix) {
+		entry, _, err := m.take(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if entry.Deleted {
+			continue
+		}
+		name, _, nested := bytes.Cut(entry.Path[len(prefix):], []byte("/"))
+		if !nested {
+			children = append(children, Child{Name: name, Blob: entry.Blob})
+			continue
+		}
+		children = append(children, Child{Name: bytes.Clone(name), Folder: true})
+		if err := m.seek(ctx, slices.Concat(prefix, name, []byte{'/' + 1})); err != nil {
+			return nil, err
+		}
+	}
+	return children, nil
+}
