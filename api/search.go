@@ -1,6 +1,9 @@
 package api
 
-import "cmp"
+import (
+	"cmp"
+	"fmt"
+)
 
 // The defaults and limits of a SearchRequest.
 const (
@@ -138,6 +141,17 @@ type Lag struct {
 	MaxSeconds float64 `json:"max_seconds"`
 	// Behind lists the 100 furthest behind.
 	Behind []Behind `json:"behind"`
+}
+
+// String says in one line how far behind the index is.
+func (l Lag) String() string {
+	switch {
+	case len(l.Behind) == 0:
+		return "no repository is behind"
+	case l.Repos == 1:
+		return fmt.Sprintf("the index of %s is %.0f s behind its pushes", l.Behind[0].Repo, l.MaxSeconds)
+	}
+	return fmt.Sprintf("the index of %d repositories is behind their pushes, by up to %.0f s (%s)", l.Repos, l.MaxSeconds, l.Behind[0].Repo)
 }
 
 // Behind is the age of a repository's oldest push that isn't searchable.

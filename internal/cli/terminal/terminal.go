@@ -19,7 +19,8 @@ func Is(w io.Writer) bool {
 }
 
 // Safe spells out control characters other than the tab, invalid bytes, and the
-// marks that reorder text, as \x1b or \u202e. All else stays as it is.
+// marks that reorder text, as \x1b or \u202e. All else stays as it is. A line of
+// JSON keeps its value, since JSON leaves unescaped only those spelled with \u.
 func Safe(s string) string {
 	var out strings.Builder
 	copied := 0
@@ -29,7 +30,7 @@ func Safe(s string) string {
 		}
 		_, size := utf8.DecodeRuneInString(s[i:])
 		switch {
-		case size == 1:
+		case size == 1 && r != unicode.MaxASCII:
 			fmt.Fprintf(&out, `%s\x%02x`, s[copied:i], s[i])
 		case unicode.In(r, unicode.Cc, unicode.Bidi_Control):
 			fmt.Fprintf(&out, `%s\u%04x`, s[copied:i], r)

@@ -1,0 +1,170 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/client"
+)
+
+// parent returns a command that only holds others.
+func parent(name, short string, children ...*cobra.Command) *cobra.Command {
+	// Without Args and RunE, cobra would answer a mistyped subcommand with help and exit status 0.
+	cmd := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
+	for _, child := range children {
+		child.ValidArgsFunction = cobra.NoFileCompletions
+		cmd.AddCommand(child)
+	}
+	return cmd
+}
+
+func repoCommand() *cobra.Command {
+	rename := calling(&cobra.Command{Use: "rename OLD NEW", Short: "Rename a repository, keeping its files and settings", Args: cobra.ExactArgs(2)},
+		func(cmd *cobra.Command, c *client.Client, args []string) error {
+			return c.PatchRepo(cmd.Context(), args[0], api.RepoPatch{Name: &args[1]})
+		})
+	remove := calling(&cobra.Command{Use: "delete OWNER/NAME", Short: "Delete a repository's files and settings from the index", Args: cobra.ExactArgs(1)},
+		func(cmd *cobra.Command, c *client.Client, args []string) error {
+			return c.DeleteRepo(cmd.Context(), args[0])
+		})
+	return parent("repo", "List and change repositories", repoListCommand(), repoShowCommand(), repoCreateCommand(), repoSetCommand(), rename, remove)
+}
+
+func repoListCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "List every repository", Args: cobra.NoArgs}
+	asJSON := cmd.Flags().Bool("json", false, "print a line of JSON for each repository")
+	return calling(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
+		table := newTable(cmd.OutOrStdout())
+		for repo, err := range c.Repos(cmd.Context()) {
+			if err == nil && *asJSON {
+				err = printJSON(cmd.OutOrStdout(), repo)
+			} else if err == nil {
+				table.row(repo.Name, visibility(repo), short(repo.IndexedCommit), indexing(repo))
+			}
+			if err != nil {
+				return errors.Join(table.flush(), err)
+			}
+		}
+		return table.flush()
+	})
+}
+
+func visibility(repo api.Repo) string {
+	if repo.Public {
+		return "public"
+	}
+	return "private"
+}
+
+func indexing(repo api.Repo) string {
+	if repo.IndexedCommit == repo.AcknowledgedCommit {
+		return "up to date"
+	}
+	return fmt.Sprintf("%.0f s behind %s", repo.LagSeconds, short(repo.AcknowledgedCommit))
+}
+
+func repoShowCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "show OWNER/NAME", Short: "Show a repository's settings, and how far it is indexed", Args: cobra.ExactArgs(1)}
+	asJSON := cmd.Flags().Bool("json", false, "print the API's answer")
+	return calling(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
+		repo, err := c.Repo(cmd.Context(), args[0])
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(cmd.OutOrStdout(), repo)
+		}
+		table := newTable(cmd.OutOrStdout())
+		table.row("name", repo.Name)
+		table.row("access", strings.Join(append([]string{visibility(*repo)}, repo.Readers...), ", "))
+		table.row("stars", repo.Stars)
+		table.row("fork", repo.Fork)
+		table.row("archived", repo.Archived)
+		table.row("indexed", short(repo.IndexedCommit)+", "+indexing(*repo))
+		return table.flush()
+	})
+}
+
+func settingsFlags(flags *pflag.FlagSet) *api.RepoSettings {
+	var s api.RepoSettings
+	flags.BoolVar(&s.Public, "public", false, "let anyone read it")
+	flags.StringSliceVar(&s.Readers, "readers", nil, "all who may read it, such as user:ann,team:acme/eng")
+	flags.IntVar(&s.Stars, "stars", 0, "its popularity, which ranks public repositories")
+	flags.BoolVar(&s.Fork, "fork", false, "it matches is:fork")
+	flags.BoolVar(&s.Archived, "archived", false, "it matches is:archived")
+	return &s
+}
+
+func repoCreateCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "create OWNER/NAME", Short: "Create an empty repository", Args: cobra.ExactArgs(1)}
+	settings := settingsFlags(cmd.Flags())
+	return calling(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
+		// The API's PUT would replace the settings of one that exists, readers included.
+		if _, err := c.Repo(cmd.Context(), args[0]); err == nil {
+			return &api.Error{Message: args[0] + " exists already", Hint: "Change its settings with 'spur repo set'."}
+		} else if !client.HasCode(err, api.CodeNotFound) {
+			return err
+		}
+		return c.PutRepo(cmd.Context(), args[0], *settings)
+	})
+}
+
+func repoSetCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "set OWNER/NAME",
+		Short:   "Change the given settings of a repository, and no others",
+		Example: "  spur repo set acme/api --public=false --readers user:ann,team:acme/eng",
+		Args:    cobra.ExactArgs(1),
+	}
+	s := settingsFlags(cmd.Flags())
+	cmd.MarkFlagsOneRequired("public", "readers", "stars", "fork", "archived")
+	return calling(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
+		return c.PatchRepo(cmd.Context(), args[0], api.RepoPatch{
+			Public:   changed(cmd, "public", s.Public),
+			Readers:  changed(cmd, "readers", s.Readers),
+			Stars:    changed(cmd, "stars", s.Stars),
+			Fork:     changed(cmd, "fork", s.Fork),
+			Archived: changed(cmd, "archived", s.Archived),
+		})
+	})
+}
+
+func teamCommand() *cobra.Command {
+	set := calling(&cobra.Command{Use: "set TEAM USER...", Short: "Replace a team's members", Example: "  spur team set acme/eng ann bob", Args: cobra.MinimumNArgs(2)},
+		func(cmd *cobra.Command, c *client.Client, args []string) error {
+			return c.PutTeam(cmd.Context(), args[0], args[1:])
+		})
+	empty := calling(&cobra.Command{Use: "clear TEAM", Short: "Remove all of a team's members", Args: cobra.ExactArgs(1)},
+		func(cmd *cobra.Command, c *client.Client, args []string) error {
+			return c.PutTeam(cmd.Context(), args[0], nil)
+		})
+	return parent("team", "Change who is in a team", set, empty)
+}
+
+func tokenCommand() *cobra.Command {
+	create := &cobra.Command{
+		Use:     "create USER",
+		Short:   "Print a new token that reads as USER",
+		Example: "  SPUR_TOKEN=$(spur token create ann) spur search password",
+		Args:    cobra.ExactArgs(1),
+	}
+	ttl := create.Flags().Duration("ttl", 30*24*time.Hour, "how long the token lasts")
+	return parent("token", "Make tokens for users", calling(create, func(cmd *cobra.Command, c *client.Client, args []string) error {
+		if *ttl < time.Second {
+			return errors.New("--ttl must be at least 1s")
+		}
+		token, err := c.CreateToken(cmd.Context(), api.TokenRequest{User: args[0], TTLSeconds: int64(ttl.Seconds())})
+		if err != nil {
+			return err
+		}
+		table := newTable(cmd.OutOrStdout())
+		table.row(token.Token)
+		return table.flush()
+	}))
+}

@@ -1,0 +1,130 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+	"github.com/spf13/cobra"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/client"
+)
+
+// drainPoll is short beside the time that moving a shard takes.
+const drainPoll = 500 * time.Millisecond
+
+func statusCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "status", Short: "Show the cluster's shards, size and lag", Args: cobra.NoArgs}
+	asJSON := cmd.Flags().Bool("json", false, "print the API's answer")
+	return calling(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
+		status, err := c.Status(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(cmd.OutOrStdout(), status)
+		}
+		return printStatus(cmd.OutOrStdout(), status)
+	})
+}
+
+func printStatus(w io.Writer, s *api.Status) error {
+	table := newTable(w)
+	table.row("shards", fmt.Sprintf("%d of %d serving, %d fully replicated", s.Shards.Serving, s.Shards.Total, s.Shards.Replicated))
+	table.row("repositories", humanize.Comma(s.Repos))
+	table.row("content", fmt.Sprintf("%s in %s distinct files", humanize.Bytes(uint64(s.ContentBytes)), humanize.Comma(s.Blobs)))
+	table.row("index", humanize.Bytes(uint64(s.IndexBytes))+" for each replica")
+	table.row("pushes", fmt.Sprintf("%d pending; %s", s.PendingPushes, s.Lag))
+	table.row()
+	table.row("PROCESS", "MACHINE", "STATE", "SHARDS SERVING")
+	for _, m := range s.Machines {
+		state := "up"
+		if !m.Up {
+			state = "down"
+		}
+		if m.Draining {
+			state += ", draining"
+		}
+		table.row(m.Name, m.Machine, state, fmt.Sprintf("%d of %d", m.Serving, m.Shards))
+	}
+	return table.flush()
+}
+
+func verifyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "verify",
+		Short: "Compare every repository's stored tree with what the shards hold",
+		Long: `Compare every repository's stored tree with what the shards hold, at one snapshot.
+
+The exit status is 0 if they agree, 1 if they differ, and 2 if shards are missing.`,
+		Args: cobra.NoArgs,
+	}
+	asJSON := cmd.Flags().Bool("json", false, "print the API's answer")
+	return calling(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
+		found, err := c.Verify(cmd.Context())
+		if err == nil && *asJSON {
+			err = printJSON(cmd.OutOrStdout(), found)
+		}
+		if err != nil {
+			return err
+		}
+		if found.Shards.Missing > 0 {
+			return fmt.Errorf("%d of %d shards are missing, so nothing can be concluded", found.Shards.Missing, found.Shards.Total)
+		}
+		if !*asJSON {
+			err = printVerified(cmd.OutOrStdout(), found)
+		}
+		if err == nil && len(found.Mismatches) > 0 {
+			return exitNegative
+		}
+		return err
+	})
+}
+
+func printVerified(w io.Writer, found *api.VerifyReport) error {
+	table := newTable(w)
+	for _, m := range found.Mismatches {
+		table.row(m.Repo, short(m.Commit), fmt.Sprintf("differs: %d files stored, %d on the shards", m.StoredFiles, m.IndexedFiles))
+	}
+	table.row(fmt.Sprintf("Compared %s files in %s: %s.", humanize.Comma(found.Files),
+		english.Plural(int(found.Repos), "repository", "repositories"), english.Plural(len(found.Mismatches), "mismatch", "")))
+	return table.flush()
+}
+
+func drainCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:               "drain MACHINE",
+		Short:             "Move all shards off a machine, while answers stay complete",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	undo := cmd.Flags().Bool("undo", false, "let the machine take shards again")
+	wait := cmd.Flags().Bool("wait", false, "return once the machine holds no shard, and can be switched off")
+	cmd.MarkFlagsMutuallyExclusive("undo", "wait")
+	return calling(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
+		err := c.Drain(cmd.Context(), api.DrainRequest{Machine: args[0], Draining: !*undo})
+		if err != nil || !*wait {
+			return err
+		}
+		return awaitDrained(cmd.Context(), c, args[0])
+	})
+}
+
+func awaitDrained(ctx context.Context, c *client.Client, machine string) error {
+	for {
+		status, err := c.Status(ctx)
+		if err != nil || !slices.ContainsFunc(status.Machines, func(m api.Machine) bool { return m.Machine == machine && m.Shards > 0 }) {
+			return err
+		}
+		select {
+		case <-time.After(drainPoll):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

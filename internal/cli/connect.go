@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"cmp"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/cli/local"
+)
+
+// calling completes a command that calls a server.
+func calling(cmd *cobra.Command, run func(cmd *cobra.Command, c *client.Client, args []string) error) *cobra.Command {
+	server := cmd.Flags().String("server", "", "the server's `URL` (default: $SPUR_SERVER, or the 'spur up' running here); the token is read from $SPUR_TOKEN")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		config, err := locate(cmd, cmp.Or(*server, os.Getenv("SPUR_SERVER")))
+		if err != nil {
+			return err
+		}
+		c, err := client.New(config)
+		if err != nil {
+			return err
+		}
+		return run(cmd, c, args)
+	}
+	return cmd
+}
+
+// locate chooses the server and the token. The admin token of `spur up` is
+// used only together with its URL, so it can't reach a server that the user names.
+func locate(cmd *cobra.Command, server string) (client.Config, error) {
+	token, hasToken := os.LookupEnv("SPUR_TOKEN")
+	if server != "" {
+		return client.Config{Server: server, Token: token}, nil
+	}
+	var running []local.Cluster
+	dir, err := local.Dir()
+	if err == nil {
+		running, err = local.Running(dir)
+	}
+	if err != nil || len(running) == 0 {
+		return client.Config{}, &api.Error{
+			Message: "no server is named, and no 'spur up' is running here",
+			Hint:    "Start one with 'spur up PATH', or give --server URL or set SPUR_SERVER.",
+		}
+	}
+	newest := running[0]
+	if len(running) > 1 {
+		notef(cmd.ErrOrStderr(), "%d clusters are running here; using the newest, %s", len(running), newest.URL)
+	}
+	if !hasToken {
+		token, err = newest.Token()
+	}
+	return client.Config{Server: newest.URL, Token: token}, err
+}

@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cli/terminal"
+)
+
+// The colours are grep's.
+const (
+	colorName   = "\x1b[35m"
+	colorNumber = "\x1b[32m"
+	colorMatch  = "\x1b[1;31m"
+	colorOff    = "\x1b[m"
+)
+
+// style says what is printed of a file.
+type style struct {
+	namesOnly, counts bool
+	context           int
+}
+
+// printer writes files as grep does: NAME:NUMBER:TEXT, once for each copy. On
+// a terminal, the names of identical files stand together above their lines.
+type printer struct {
+	*bufio.Writer
+	style
+	color, headings bool
+	started         bool
+}
+
+func newPrinter(w io.Writer, s style, color string) (*printer, error) {
+	p := &printer{Writer: bufio.NewWriter(w), style: s, headings: terminal.Is(w)}
+	switch color {
+	case "auto":
+		p.color = p.headings && os.Getenv("NO_COLOR") == "" && os.Getenv("TERM") != "dumb"
+	case "always":
+		p.color = true
+	case "never":
+	default:
+		return nil, fmt.Errorf("--color is %q, but must be auto, always or never", color)
+	}
+	return p, nil
+}
+
+func (p *printer) flush() error { return outputError(p.Flush()) }
+
+func (p *printer) paint(color, text string) string {
+	if !p.color || text == "" {
+		return terminal.Safe(text)
+	}
+	return color + terminal.Safe(text) + colorOff
+}
+
+func (p *printer) file(locations []api.Location, lines []api.Line) error {
+	headed := p.headings && !p.namesOnly && !p.counts
+	if headed && p.started {
+		p.WriteString("\n")
+	}
+	for _, at := range locations {
+		name := p.paint(colorName, at.Repo+"/"+api.DecodePath(at.Path, at.PathBase64))
+		switch {
+		case p.counts:
+			fmt.Fprintf(p, "%s:%d\n", name, len(lines))
+		case p.namesOnly || headed || len(lines) == 0:
+			fmt.Fprintln(p, name)
+		default:
+			if p.context > 0 && p.started {
+				p.WriteString("--\n")
+			}
+			p.lines(name, lines)
+		}
+		p.started = true
+	}
+	if headed {
+		p.lines("", lines)
+	}
+	_, err := p.WriteString("") // A bufio.Writer keeps its first error.
+	return outputError(err)
+}
+
+// lines prints each line once, though the contexts of neighbours overlap.
+func (p *printer) lines(name string, lines []api.Line) {
+	last := 0
+	row := func(number int, separator, text string) {
+		if number <= last {
+			return
+		}
+		if p.context > 0 && last > 0 && number > last+1 {
+			p.WriteString("--\n")
+		}
+		if name != "" {
+			p.WriteString(name + separator)
+		}
+		p.WriteString(p.paint(colorNumber, strconv.Itoa(number)) + separator + text + "\n")
+		last = number
+	}
+	for i, line := range lines {
+		for j, text := range line.Before {
+			row(line.Number-len(line.Before)+j, "-", terminal.Safe(text))
+		}
+		row(line.Number, ":", p.marked(line))
+		for j, text := range line.After {
+			if number := line.Number + 1 + j; i+1 == len(lines) || number < lines[i+1].Number {
+				row(number, "-", terminal.Safe(text))
+			}
+		}
+	}
+}
+
+// marked returns a line's text with its matches in colour.
+func (p *printer) marked(line api.Line) string {
+	var text []byte
+	if line.Offset > 0 {
+		text = append(text, "…"...)
+	}
+	done := 0
+	for _, r := range line.Ranges {
+		if p.color && done <= r[0] && r[0] <= r[1] && r[1] <= len(line.Text) {
+			text = append(text, terminal.Safe(line.Text[done:r[0]])...)
+			text = append(text, p.paint(colorMatch, line.Text[r[0]:r[1]])...)
+			done = r[1]
+		}
+	}
+	return string(text) + terminal.Safe(line.Text[done:])
+}

@@ -1,0 +1,106 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+	"github.com/spf13/cobra"
+
+	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/cli/terminal"
+	"github.com/spur-search/spur/internal/sync/gitpush"
+)
+
+type pushFlags struct {
+	repo               string
+	public, wait, json bool
+}
+
+func pushCommand() *cobra.Command {
+	var p pushFlags
+	cmd := &cobra.Command{
+		Use:   "push PATH...",
+		Short: "Index git repositories or plain folders",
+		Long: `Send each PATH to the server: a git repository's HEAD, a plain folder's files,
+or every repository under a folder. Only what the server lacks is uploaded.
+
+A repository is named after the last two parts of its path, and starts private.`,
+		Example: `  spur push --repo acme/api --wait .
+  spur push --public ~/src`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	cmd.Flags().StringVar(&p.repo, "repo", "", "push the one PATH as the repository `OWNER/NAME`")
+	cmd.Flags().BoolVar(&p.public, "public", false, "let anyone read it; --public=false makes it private; other settings stay")
+	cmd.Flags().BoolVar(&p.wait, "wait", false, "return once it is searchable, not once it is stored")
+	cmd.Flags().BoolVar(&p.json, "json", false, "print a line of JSON for each repository")
+	return calling(cmd, p.run)
+}
+
+func (p *pushFlags) run(cmd *cobra.Command, c *client.Client, paths []string) error {
+	found, err := p.find(paths)
+	if err != nil {
+		return err
+	}
+	notef(cmd.ErrOrStderr(), "%s", found.LooseNotice())
+	options := gitpush.Options{Wait: p.wait, Public: changed(cmd, "public", p.public)}
+	var status error
+	gitpush.PushAll(cmd.Context(), c, found.Sources, options, cmd.ErrOrStderr(), func(source *gitpush.Source, result gitpush.Result, err error) {
+		if err == nil {
+			err = p.print(cmd, result)
+		}
+		if err != nil && cmd.Context().Err() == nil {
+			report(cmd.ErrOrStderr(), fmt.Errorf("%s: %w", source.Name, err))
+			status = exitError
+		}
+	})
+	return cmp.Or(cmd.Context().Err(), status)
+}
+
+func (p *pushFlags) find(paths []string) (gitpush.Found, error) {
+	if p.repo == "" {
+		return gitpush.Discover(paths)
+	}
+	if len(paths) > 1 {
+		return gitpush.Found{}, errors.New("--repo names one repository, so give one PATH")
+	}
+	source, err := gitpush.Open(paths[0])
+	if err != nil {
+		return gitpush.Found{}, err
+	}
+	source.Name = p.repo
+	return gitpush.Found{Sources: []*gitpush.Source{source}}, nil
+}
+
+func (p *pushFlags) print(cmd *cobra.Command, result gitpush.Result) error {
+	if p.json {
+		return printJSON(cmd.OutOrStdout(), result)
+	}
+	what := fmt.Sprintf("%s, %d uploaded (%s)", english.Plural(result.Files, "file", ""), result.Uploaded, humanize.Bytes(uint64(result.Bytes)))
+	switch {
+	case result.Commit == "":
+		what = "no commits yet"
+	case !result.Changed:
+		what = "up to date"
+	case !result.Full:
+		what = "changed " + what
+	}
+	if result.Oversized > 0 {
+		what += fmt.Sprintf(", %d over 100 MiB and found by path only", result.Oversized)
+	}
+	_, err := fmt.Fprintln(cmd.OutOrStdout(), terminal.Safe(fmt.Sprintf("%s %s: %s", result.Repo, short(result.Commit), what)))
+	return outputError(err)
+}
+
+// short abbreviates a commit.
+func short(commit string) string { return fmt.Sprintf("%.14s", cmp.Or(commit, "-")) }
+
+// changed returns a flag's value, or nil if the user didn't give it.
+func changed[T any](cmd *cobra.Command, flag string, value T) *T {
+	if !cmd.Flags().Changed(flag) {
+		return nil
+	}
+	return &value
+}
