@@ -17,13 +17,13 @@ import (
 
 // Spec sizes a corpus. It holds about Repos × MeanFiles × 8 KB, a fifth of it unique.
 type Spec struct {
-	Seed      uint64 `json:"seed"`
-	Repos     int    `json:"repos"`
-	MeanFiles int    `json:"mean_files"`
+	Seed      uint64
+	Repos     int
+	MeanFiles int
 	// MonorepoFiles is the size of one more repository, if it isn't 0.
-	MonorepoFiles int `json:"monorepo_files"`
+	MonorepoFiles int
 	// MonorepoFileBytes is the mean size of that repository's files.
-	MonorepoFileBytes int `json:"monorepo_file_bytes"`
+	MonorepoFileBytes int
 }
 
 // Corpus is immutable and safe for concurrent use.

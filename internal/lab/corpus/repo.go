@@ -136,6 +136,9 @@ func (r *Repo) Fork() bool { return r.Origin != r.Index }
 // Language returns the language of most of the repository's own files.
 func (r *Repo) Language() string { return languages[r.own.language].name }
 
+// OwnLen returns how many of the files, from the first on, are the project's own source.
+func (r *Repo) OwnLen() int { return r.own.files }
+
 // Len returns the number of files at revision 0.
 func (r *Repo) Len() int {
 	n := r.own.files + len(r.extras)

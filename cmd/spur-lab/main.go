@@ -1,0 +1,38 @@
+// Command spur-lab tests and measures Spur clusters from outside, through the public API.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/spur-search/spur/api"
+)
+
+func main() {
+	root := &cobra.Command{
+		Use:           "spur-lab",
+		Short:         "Test and measure Spur clusters",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.SetOut(os.Stdout)
+	root.AddCommand(
+		corpusCommand(),
+	)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := root.ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "spur-lab:", err)
+		if refusal, ok := errors.AsType[*api.Error](err); ok {
+			fmt.Fprintln(os.Stderr, refusal.Hint)
+		}
+		os.Exit(1)
+	}
+}

@@ -1,0 +1,159 @@
+package load
+
+import (
+	"context"
+	"crypto/sha1"
+	"encoding/hex"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+	"unicode/utf8"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/lab/corpus"
+)
+
+// minReferredBytes is how much duplicate content pays for asking shards whether they have it.
+const minReferredBytes = 16 << 10
+
+// Host is a cluster, and the corpus that is in it or is going in.
+type Host struct {
+	*Cluster
+	Corpus *corpus.Corpus
+
+	// uploaded counts the content bytes sent, retries included.
+	uploaded atomic.Int64
+}
+
+// BlobID returns git's id for content. It is computed here, and not by the code under test.
+func BlobID(content []byte) string {
+	sum := sha1.New()
+	fmt.Fprintf(sum, "blob %d\x00", len(content))
+	sum.Write(content)
+	return hex.EncodeToString(sum.Sum(nil))
+}
+
+// Push is a commit of generated files.
+type Push struct {
+	Header api.PushHeader
+	Files  iter.Seq[corpus.File]
+	// Refer holds the ids of the blobs to name instead of sending.
+	Refer map[corpus.Blob]string
+	Wait  bool
+}
+
+// Pushed is an acknowledgement.
+type Pushed struct {
+	Searchable bool
+	// Uploaded is when the last line of the attempt that succeeded was written.
+	Uploaded time.Time
+}
+
+// Push sends a commit until it is acknowledged or refused for good.
+func (h *Host) Push(ctx context.Context, push Push) (Pushed, error) {
+	var pushed Pushed
+	lines := func(yield func(api.PushLine, error) bool) {
+		var content []byte
+		for file := range push.Files {
+			line := api.PushLine{Path: file.Path, Delete: file.Deleted, Blob: push.Refer[file.Blob]}
+			if !line.Delete && line.Blob == "" {
+				content = h.Corpus.Append(content[:0], file.Blob)
+				h.uploaded.Add(int64(len(content)))
+				if utf8.Valid(content) {
+					line.Content = new(string(content))
+				} else {
+					line.ContentBase64 = content
+				}
+			}
+			if !yield(line, nil) {
+				return
+			}
+		}
+		pushed.Uploaded = time.Now()
+	}
+	err := h.Admin(ctx, func(ctx context.Context, server *client.Client) error {
+		answer, err := server.Push(ctx, client.Push{Header: push.Header, Lines: lines, Wait: push.Wait})
+		pushed.Searchable = err == nil && answer.Searchable
+		return err
+	})
+	return pushed, err
+}
+
+// Revise returns the push that takes a repository to a revision, from the one before.
+func Revise(repo *corpus.Repo, revision int) Push {
+	files, count := repo.Change(revision)
+	return Push{Files: files, Header: api.PushHeader{
+		Repo: repo.Name, Commit: corpus.Commit(revision), Base: new(corpus.Commit(revision - 1)),
+		Full: repo.Name == corpus.MonorepoName, Files: count,
+	}}
+}
+
+// Revision returns the last revision of a repository that was acknowledged.
+func (h *Host) Revision(ctx context.Context, name string) (int, error) {
+	state, err := h.Repo(ctx, name)
+	if err != nil {
+		return 0, err
+	}
+	if state.AcknowledgedCommit == "" {
+		return 0, fmt.Errorf("%s isn't loaded; run spur-lab corpus load to its end", name)
+	}
+	return corpus.Revision(state.AcknowledgedCommit)
+}
+
+// Import creates a repository and pushes its revision 0, naming duplicates instead of sending them where it can.
+func (h *Host) Import(ctx context.Context, repo *corpus.Repo, wait bool) (Pushed, error) {
+	if err := h.PutRepo(ctx, repo.Name, repo.Settings()); err != nil {
+		return Pushed{}, err
+	}
+	push := Push{
+		Header: api.PushHeader{Repo: repo.Name, Commit: corpus.Commit(0), Base: new(""), Full: true, Files: repo.Len()},
+		Files:  repo.Files(), Refer: h.duplicates(repo), Wait: wait,
+	}
+	// A fork's origin is nearly always there, so it isn't worth asking first.
+	for ask := !repo.Fork(); ; ask = true {
+		if ask {
+			if err := h.dropMissing(ctx, push.Refer); err != nil {
+				return Pushed{}, err
+			}
+		}
+		pushed, err := h.Push(ctx, push)
+		if !client.HasCode(err, api.CodeMissingBlobs) || len(push.Refer) == 0 {
+			return pushed, err
+		}
+		if ask { // Shards have gone silent since they were asked.
+			clear(push.Refer)
+		}
+	}
+}
+
+func (h *Host) duplicates(repo *corpus.Repo) map[corpus.Blob]string {
+	ids, bytes := map[corpus.Blob]string{}, 0
+	var content []byte
+	for file := range repo.Files() {
+		if file.Shared && file.Blob.Size > 0 {
+			content = h.Corpus.Append(content[:0], file.Blob)
+			ids[file.Blob] = BlobID(content)
+			bytes += len(content)
+		}
+	}
+	if bytes < minReferredBytes {
+		return nil
+	}
+	return ids
+}
+
+func (h *Host) dropMissing(ctx context.Context, ids map[corpus.Blob]string) error {
+	return h.Admin(ctx, func(ctx context.Context, server *client.Client) error {
+		missing, err := server.MissingBlobs(ctx, slices.Collect(maps.Values(ids)))
+		slices.Sort(missing)
+		maps.DeleteFunc(ids, func(_ corpus.Blob, id string) bool {
+			_, found := slices.BinarySearch(missing, id)
+			return found
+		})
+		return err
+	})
+}
