@@ -42,10 +42,3 @@ type Doc struct {
 	Info
 	Text []byte
 }
-
-// Source names one doc of a merge's output.
-type Source struct {
-	Segment int    // index into the inputs
-	Doc     uint32 // doc number there
-	Tier    uint8  // its tier in the output
-}

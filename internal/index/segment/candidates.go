@@ -1,0 +1,150 @@
+package segment
+
+import (
+	"github.com/spur-search/spur/internal/index/segment/postings"
+	"github.com/spur-search/spur/internal/search/planner"
+)
+
+// firstSpan is how many blocks are evaluated after a jump. The span grows while
+// a caller reads on in order, so both a probe of one doc and a full scan are cheap.
+const firstSpan = 64
+
+// Candidates is an Iterator over the docs that may match a query.
+type Candidates struct {
+	Iterator
+	segment *Segment
+	lines   *blockScan // nil if every block of a candidate is one too
+	doc     uint32
+	blocks  []uint32
+}
+
+// Candidates starts a search. A plan of All yields every doc, even one with no text.
+func (s *Segment) Candidates(q *Query) *Candidates {
+	c := &Candidates{segment: s, doc: End}
+	if q.multiline {
+		c.Iterator = s.docsWith(q.root)
+	} else {
+		c.Iterator = s.scanBlocks(q.root)
+		c.lines, _ = c.Iterator.(*blockScan)
+	}
+	return c
+}
+
+// Seek moves to the first candidate at or after doc and returns it, or End.
+// Its argument must never decrease.
+func (c *Candidates) Seek(doc uint32) uint32 {
+	if found := c.Iterator.Seek(doc); found != c.doc {
+		c.doc, c.blocks = found, c.blocks[:0]
+	}
+	return c.doc
+}
+
+// Blocks returns the current doc's blocks that may hold a matching line, in order:
+// all of them if the query is multiline. The slice is valid until the next Seek.
+func (c *Candidates) Blocks() []uint32 {
+	if len(c.blocks) > 0 || c.doc == End {
+		return c.blocks
+	}
+	block, end := c.segment.Blocks(c.doc)
+	for ; block < end; block++ {
+		if c.lines != nil {
+			if block, _ = c.lines.nextBlock(block, end); block == End {
+				break
+			}
+		}
+		c.blocks = append(c.blocks, block)
+	}
+	return c.blocks
+}
+
+// docsWith yields the docs that satisfy a clause with their blocks taken together.
+func (s *Segment) docsWith(c *clause) Iterator {
+	if len(c.kids) == 0 {
+		return s.scanBlocks(c)
+	}
+	kids := make([]Iterator, len(c.kids))
+	for i, kid := range c.kids {
+		kids[i] = s.docsWith(kid)
+	}
+	if c.op == planner.And {
+		return And(kids...)
+	}
+	return Or(kids...)
+}
+
+// scanBlocks yields the docs that satisfy a clause within one block.
+func (s *Segment) scanBlocks(c *clause) Iterator {
+	if c.op == planner.All {
+		return below(s.docs)
+	}
+	set, ok := allOf(nil), c.op != planner.None
+	if !s.small() {
+		set, ok = s.bind(c)
+	}
+	if !ok {
+		return below(0)
+	}
+	return &blockScan{segment: s, clause: c, set: set, span: firstSpan}
+}
+
+// blockScan evaluates postings a window at a time, and then the filters of the blocks that are left.
+type blockScan struct {
+	segment *Segment
+	clause  *clause
+	set     allOf
+	past    uint64 // one more than Seek's last answer
+	done    uint32 // the window's end; no block before it is evaluated again
+	span    uint32
+	window  postings.Window
+}
+
+func (b *blockScan) Estimate() int { return min(b.set.most(), int(b.segment.docs)) }
+
+func (b *blockScan) Seek(doc uint32) uint32 {
+	if uint64(doc) < b.past {
+		return uint32(b.past - 1)
+	}
+	s, found := b.segment, uint32(End)
+	if doc < s.docs {
+		if block, entry := b.nextBlock(s.firstBlock(doc), s.blocks); block != End {
+			if found = entry.doc(); found < doc || found >= s.docs {
+				s.fail("block %d is in doc %d", block, found)
+			}
+		}
+	}
+	b.past = uint64(found) + 1
+	return found
+}
+
+// nextBlock returns the first candidate block from from up to end, or End.
+func (b *blockScan) nextBlock(from, end uint32) (uint32, blockEntry) {
+	for from < end {
+		if from >= b.done {
+			b.evaluate(from)
+		}
+		block, ok := b.window.Next(from)
+		if !ok {
+			from = b.done
+			continue
+		}
+		if block >= end {
+			break
+		}
+		entry := b.segment.blockEntry(block)
+		if entry&hasFilter == 0 || b.clause.admits(b.segment.filter(entry)) {
+			return block, entry
+		}
+		from = block + 1
+	}
+	return End, 0
+}
+
+func (b *blockScan) evaluate(from uint32) {
+	if from-b.done < b.span {
+		b.span = min(2*b.span, postings.WindowSize)
+	} else {
+		b.span = firstSpan
+	}
+	b.done = b.window.Fill(from, min(from+b.span, b.segment.blocks))
+	b.set.intersect(&b.window)
+}

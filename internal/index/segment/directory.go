@@ -1,0 +1,94 @@
+package segment
+
+import (
+	"encoding/binary"
+
+	"github.com/spur-search/spur/internal/index/segment/grams"
+	"github.com/spur-search/spur/internal/index/segment/postings"
+)
+
+// The directory finds a slot's list. Slots are grouped in buckets, and a bucket's
+// entry is a run of varints: the offset of its first list, then each list's slot
+// within the bucket and its count. Lists' sizes follow from their counts.
+const (
+	// Buckets hold 8 slots in a full segment, and more where most slots are unused.
+	minBucketShift, maxBucketShift = 3, 8
+	listsPerBucket                 = 8
+)
+
+func bucketCount(shift uint32) uint32 { return grams.Slots >> shift }
+
+// listPlace says where a slot's list is.
+type listPlace struct {
+	slot, count uint32
+	at          uint64 // within the lists
+}
+
+// appendDirectory encodes the directory and then its buckets, and describes them in f.
+func appendDirectory(dst []byte, lists []listPlace, f *footer) []byte {
+	shift := uint32(minBucketShift)
+	for shift < maxBucketShift && int(bucketCount(shift))*listsPerBucket > 2*len(lists) {
+		shift++
+	}
+	start := len(dst)
+	buckets := le.AppendUint32(make([]byte, 0, 4*bucketCount(shift)+4), 0)
+	for bucket := range bucketCount(shift) {
+		for first := true; len(lists) > 0 && lists[0].slot>>shift == bucket; first, lists = false, lists[1:] {
+			if first {
+				dst = binary.AppendUvarint(dst, lists[0].at)
+			}
+			dst = binary.AppendUvarint(append(dst, byte(lists[0].slot-bucket<<shift)), uint64(lists[0].count))
+		}
+		buckets = le.AppendUint32(buckets, uint32(len(dst)-start))
+	}
+	f.bucketShift, f.directoryBytes = shift, uint64(len(dst)-start)
+	return append(dst, buckets...)
+}
+
+// bucketReader walks the lists of one bucket.
+type bucketReader struct {
+	listPlace
+	firstSlot uint32
+	rest      []byte
+}
+
+func (s *Segment) readBucket(bucket uint32) (r bucketReader) {
+	bounds := s.read(s.bucketsAt+uint64(bucket)*4, 8)
+	from, to := le.Uint32(bounds), le.Uint32(bounds[4:])
+	if from != to {
+		r.firstSlot = bucket << s.bucketShift
+		r.at, r.rest = s.uvarint(s.read(s.directoryAt+uint64(from), uint64(to-from)))
+	}
+	return r
+}
+
+// next moves to the bucket's next list, and says whether there is one.
+func (r *bucketReader) next(s *Segment) bool {
+	if len(r.rest) == 0 {
+		return false
+	}
+	if r.count > 0 {
+		r.at += uint64(postings.Size(r.count, s.blocks))
+	}
+	count, rest := s.uvarint(r.rest[1:])
+	if count == 0 || count > uint64(s.blocks) {
+		s.fail("a list of %d blocks", count)
+	}
+	r.slot, r.count, r.rest = r.firstSlot+uint32(r.rest[0]), uint32(count), rest
+	return true
+}
+
+func (s *Segment) findList(slot uint32) (listPlace, bool) {
+	for r := s.readBucket(slot >> s.bucketShift); r.next(s); {
+		if r.slot >= slot {
+			return r.listPlace, r.slot == slot
+		}
+	}
+	return listPlace{}, false
+}
+
+func (s *Segment) openList(place listPlace) postings.List {
+	size := uint64(postings.Size(place.count, s.blocks))
+	data := s.read(s.listsAt+place.at, size)
+	return postings.Open(data[:size+postings.Slack], place.count, s.blocks) // The footer is slack enough.
+}

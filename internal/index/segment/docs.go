@@ -1,0 +1,112 @@
+package segment
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"sort"
+
+	"github.com/spur-search/spur/internal/blob"
+)
+
+// maxGuesses is how often a search for an id interpolates before it bisects.
+// Ids are hashes, so four guesses narrow a million docs to a handful.
+const maxGuesses = 5
+
+func (s *Segment) docRow(doc uint32) *[docSize]byte {
+	if doc >= s.docs {
+		s.fail("no doc %d", doc)
+	}
+	return (*[docSize]byte)(s.read(s.docsAt+uint64(doc)*docSize, docSize))
+}
+
+func rowKey(row *[docSize]byte) Key { return Key{Tier: row[0], ID: blob.ID(row[1:])} }
+
+func appendDocRow(dst []byte, info Info, firstBlock uint32) []byte {
+	row := [docSize]byte{0: info.Tier, docFlags: byte(info.Flags)}
+	copy(row[1:], info.ID[:])
+	le.PutUint32(row[docRawSize:], info.RawSize)
+	le.PutUint32(row[docFirstBlock:], firstBlock)
+	return append(dst, row[:]...)
+}
+
+// Key returns a doc's key.
+func (s *Segment) Key(doc uint32) Key { return rowKey(s.docRow(doc)) }
+
+// Info returns all of a doc but its text.
+func (s *Segment) Info(doc uint32) Info {
+	row := s.docRow(doc)
+	return Info{Key: rowKey(row), Flags: Flags(row[docFlags]), RawSize: le.Uint32(row[docRawSize:])}
+}
+
+// Blocks returns the range of a doc's blocks. An empty text has none.
+func (s *Segment) Blocks(doc uint32) (first, end uint32) {
+	first, end = s.firstBlock(doc), s.firstBlock(doc+1)
+	if first > end || end > s.blocks {
+		s.fail("doc %d has blocks %d to %d", doc, first, end)
+	}
+	return first, end
+}
+
+func (s *Segment) firstBlock(doc uint32) uint32 {
+	if doc == s.docs {
+		return s.blocks
+	}
+	return le.Uint32(s.docRow(doc)[docFirstBlock:])
+}
+
+// tier returns the range of docs in the i-th tier in use.
+func (s *Segment) tier(i uint32) (first, end uint32) {
+	start := func(i uint32) uint32 {
+		if i == s.tiers {
+			return s.docs
+		}
+		return le.Uint32(s.read(s.tiersAt+uint64(i)*4, 4))
+	}
+	return start(i), start(i + 1)
+}
+
+// Find returns the doc that has an id. If several tiers have it, that is the lowest tier's.
+func (s *Segment) Find(id blob.ID) (doc uint32, ok bool) {
+	for i := range s.tiers {
+		first, end := s.tier(i)
+		if doc := s.seekID(first, end, id); doc < end && s.Key(doc).ID == id {
+			return doc, true
+		}
+	}
+	return 0, false
+}
+
+// SeekKey returns the first doc whose key is not less than key, or Len.
+func (s *Segment) SeekKey(key Key) uint32 {
+	for i := range s.tiers {
+		first, end := s.tier(i)
+		if tier := s.docRow(first)[0]; tier == key.Tier {
+			return s.seekID(first, end, key.ID)
+		} else if tier > key.Tier {
+			return first
+		}
+	}
+	return s.docs
+}
+
+// seekID returns the first doc in a range of one tier whose id is not less than id.
+func (s *Segment) seekID(first, end uint32, id blob.ID) uint32 {
+	want := binary.BigEndian.Uint64(id[:])
+	low, high := uint64(0), uint64(math.MaxUint64) // Those of the range lie between these.
+	for guesses := 0; guesses < maxGuesses && first < end; guesses++ {
+		hi, lo := bits.Mul64(want-low, uint64(end-first-1))
+		step, _ := bits.Div64(hi, lo, high-low)
+		guess := first + uint32(step)
+		if found := binary.BigEndian.Uint64(s.docRow(guess)[1:]); found < want {
+			first, low = guess+1, found
+		} else if found > want {
+			end, high = guess, found
+		} else if s.Key(guess).ID == id {
+			return guess
+		}
+	}
+	return first + uint32(sort.Search(int(end)-int(first), func(i int) bool {
+		return string(s.docRow(first + uint32(i))[1:1+len(id)]) >= string(id[:])
+	}))
+}

@@ -1,0 +1,111 @@
+package segment
+
+import "fmt"
+
+// The byte layout. docs/formats/segment.md describes it in full.
+//
+//	records    each block's text, after its filter if it has one
+//	docs       docSize each: tier, id, flags, raw size, first block
+//	blocks     8 bytes each: the record's offset, whether it has a filter, the doc
+//	tiers      4 bytes each: the first doc of each tier in use
+//	lists      postings, in slot order
+//	directory  for each bucket of slots, the slots and lengths of its lists
+//	buckets    4 bytes each: offsets into the directory
+//	checksums  4 bytes for each page of all the above
+//	footer
+const (
+	version    = 1
+	magic      = "spurseg\n"
+	footerSize = 72
+
+	docSize                             = 32
+	docFlags, docRawSize, docFirstBlock = 21, 24, 28
+
+	// A block's entry has room for a 64 GB segment of 134 M docs.
+	offsetBits = 36
+	maxOffset  = 1<<offsetBits - 1
+	maxDocs    = 1 << (63 - offsetBits)
+	maxBlocks  = 1 << 31
+)
+
+// blockEntry is one row of the table of blocks.
+type blockEntry uint64
+
+const hasFilter blockEntry = 1 << offsetBits
+
+func (e blockEntry) offset() uint64 { return uint64(e & maxOffset) }
+func (e blockEntry) doc() uint32    { return uint32(e >> (offsetBits + 1)) }
+
+// footer holds the counts and sizes from which every section's place follows.
+type footer struct {
+	docs, blocks, tiers uint32
+	// A bucket of the directory has 1<<bucketShift slots. Zero marks a small
+	// segment, which has no postings and no compression, and a filter on each block.
+	bucketShift                            uint32
+	recordBytes, listBytes, directoryBytes uint64
+	rawBytes, textBytes                    uint64
+}
+
+func (f *footer) small() bool { return f.bucketShift == 0 }
+
+func (f *footer) fields() ([4]*uint32, [5]*uint64) {
+	return [...]*uint32{&f.docs, &f.blocks, &f.tiers, &f.bucketShift},
+		[...]*uint64{&f.recordBytes, &f.listBytes, &f.directoryBytes, &f.rawBytes, &f.textBytes}
+}
+
+func (f *footer) append(dst []byte) []byte {
+	start := len(dst)
+	dst = le.AppendUint32(append(dst, magic...), version)
+	counts, sizes := f.fields()
+	for _, count := range counts {
+		dst = le.AppendUint32(dst, *count)
+	}
+	for _, size := range sizes {
+		dst = le.AppendUint64(dst, *size)
+	}
+	return le.AppendUint32(dst, checksum(dst[start:]))
+}
+
+// sections are the offsets at which the parts after the records start.
+type sections struct{ docsAt, blocksAt, tiersAt, listsAt, directoryAt, bucketsAt uint64 }
+
+// readFooter checks the footer and finds the sections. It reads nothing else, so
+// the time to open a segment doesn't grow with its size.
+func (s *Segment) readFooter() error {
+	size := uint64(len(s.data))
+	if size < footerSize {
+		s.fail("too short")
+	}
+	raw := s.data[size-footerSize:]
+	if string(raw[:len(magic)]) != magic || checksum(raw[:footerSize-4]) != le.Uint32(raw[footerSize-4:]) {
+		s.fail("bad footer")
+	}
+	if found := le.Uint32(raw[len(magic):]); found != version {
+		return fmt.Errorf("%s is a segment of version %d, and this program reads version %d", s.name, found, version)
+	}
+	raw = raw[len(magic)+4:]
+	counts, sizes := s.fields()
+	for _, count := range counts {
+		*count, raw = le.Uint32(raw), raw[4:]
+	}
+	for _, size := range sizes {
+		*size, raw = le.Uint64(raw), raw[8:]
+	}
+	s.docsAt = s.recordBytes
+	s.blocksAt = s.docsAt + uint64(s.docs)*docSize
+	s.tiersAt = s.blocksAt + uint64(s.blocks)*8
+	s.listsAt = s.tiersAt + uint64(s.tiers)*4
+	s.directoryAt = s.listsAt + s.listBytes
+	s.bucketsAt = s.directoryAt + s.directoryBytes
+	s.sums = s.bucketsAt
+	if !s.small() {
+		s.sums += (uint64(bucketCount(s.bucketShift)) + 1) * 4
+	}
+	if max(s.recordBytes, s.listBytes, s.directoryBytes) > size || s.sums+pagesIn(s.sums)*4+footerSize != size {
+		s.fail("the footer doesn't describe %d bytes", size)
+	}
+	if s.docs > maxDocs || s.blocks > maxBlocks || s.bucketShift > maxBucketShift {
+		s.fail("the footer's counts are out of range")
+	}
+	return nil
+}

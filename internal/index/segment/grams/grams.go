@@ -1,0 +1,70 @@
+// Package grams turns text into the keys that a segment indexes it under.
+//
+// It guarantees one thing: if a line of a block contains a literal, then the block
+// has every slot of the literal, and its Filter admits the literal. Callers fold
+// the case of both first, with planner.Fold.
+//
+// A slot is a trigram, or the hash of a 6-gram. A 6-gram is indexed only where
+// trigrams say little, which is when all four of its own are frequent, and then
+// only if one bit of its hash is clear, which halves the cost.
+//
+// Everything here, frequent.bin included, is part of the segment format.
+package grams
+
+import _ "embed" // for frequent.bin
+
+const (
+	// Trigrams is the number of trigram slots, which come first.
+	Trigrams = 1 << 18
+	// Slots is the number of all slots.
+	Slots = Trigrams + sixgrams
+
+	sixgrams = 1 << 18
+	newline  = 0
+)
+
+// frequentBits has a bit for each trigram slot. The train command writes it.
+//
+//go:embed frequent.bin
+var frequentBits string
+
+func frequent(trigram uint32) bool { return frequentBits[trigram>>3]>>(trigram&7)&1 != 0 }
+
+// codes maps bytes to 6 bits, so that a trigram is its own slot and the tables
+// that slots index stay in the processor's cache.
+var codes = func() (table [256]uint8) {
+	const (
+		alone = "\nabcdefghijklmnopqrstuvwxyz0123456789_.,;:()[]{}<>=-+*/\"'&"
+		// Bytes that start UTF-8 sequences share the last codes, those of scarce
+		// punctuation, so other scripts seldom collide with code.
+		scarce = 5
+	)
+	for b := range table {
+		table[b] = uint8(1 + b%63)
+		if b >= 0xc0 {
+			table[b] = uint8(64 - scarce + b%scarce)
+		}
+	}
+	for code, b := range []byte(alone) {
+		table[b] = uint8(code)
+	}
+	for i, group := range [1 + scarce]string{" \t", "#`", "\\~", "%^", "!@|", "$?"} {
+		for _, b := range []byte(group) {
+			table[b] = uint8(len(alone) + i)
+		}
+	}
+	return table
+}()
+
+// hashLast hashes the last n codes of a history. The high bits are the good ones.
+func hashLast(history uint64, n uint) uint64 {
+	x := history & (1<<(6*n) - 1)
+	return x * 0x9e3779b97f4a7c15
+}
+
+// sixgram hashes a history to a number that is a slot, less Trigrams, for half of all 6-grams.
+func sixgram(history uint64) uint32 { return uint32(hashLast(history, 6) >> (64 - 19)) }
+
+func spansLines(trigram uint32) bool {
+	return trigram&63 == newline || trigram>>6&63 == newline || trigram>>12 == newline
+}

@@ -1,0 +1,135 @@
+package segment
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/spur-search/spur/internal/index/segment/grams"
+)
+
+// Source names one doc of a merge's output.
+type Source struct {
+	Segment int    // index into the inputs
+	Doc     uint32 // doc number there
+	Tier    uint8  // its tier in the output
+}
+
+// dropped stands for the new number of a block that a merge leaves out.
+const dropped = math.MaxUint32
+
+// Merge makes a segment of the docs in order, whose new keys must increase. It
+// goes in a new file, synced as by Finish, or in memory if path is empty. Inputs'
+// docs that order doesn't name are dropped. The caller keeps its references.
+//
+// Blocks are copied still compressed and postings are renumbered, a list at a
+// time; only small inputs are indexed afresh. It takes about 25 bytes of memory
+// for each block and 40 for each doc.
+func Merge(ctx context.Context, path string, inputs []*Segment, order []Source) (merged *Segment, err error) {
+	small, text, size := true, uint64(0), 0
+	sources := make([]*listSource, len(inputs))
+	for i, s := range inputs {
+		small, text, size = small && s.small(), text+s.textBytes, size+len(s.data)
+		sources[i] = &listSource{from: s.forScan(), renumber: slices.Repeat([]uint32{dropped}, int(s.blocks))}
+	}
+	w, err := newWriter(path, small && text <= smallText, size)
+	if err != nil {
+		return nil, err
+	}
+	defer w.Abort()
+	w.reserve(inputs)
+	err = Guard(func() error {
+		for _, next := range order {
+			if next.Segment < 0 || next.Segment >= len(inputs) || next.Doc >= inputs[next.Segment].docs {
+				return fmt.Errorf("no doc %d in input %d of a merge", next.Doc, next.Segment)
+			}
+			if err := w.copyDoc(ctx, sources[next.Segment], next); err != nil {
+				return err
+			}
+		}
+		sources = slices.DeleteFunc(sources, func(source *listSource) bool { return source.from.small() })
+		for _, source := range sources {
+			source.advance()
+		}
+		merged, err = w.finish(ctx, sources)
+		return err
+	})
+	return merged, err
+}
+
+// reserve sizes the tables once: growing them would take twice the memory.
+func (w *Writer) reserve(inputs []*Segment) {
+	var docs, blocks int
+	for _, s := range inputs {
+		docs, blocks = docs+int(s.docs), blocks+int(s.blocks)
+	}
+	w.docTable, w.blockTable = make([]byte, 0, docs*docSize), make([]byte, 0, blocks*8)
+}
+
+func (w *Writer) copyDoc(ctx context.Context, source *listSource, next Source) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	from := source.from
+	info := from.Info(next.Doc)
+	info.Tier = next.Tier
+	if err := w.startDoc(info); err != nil {
+		return err
+	}
+	for block, end := from.Blocks(next.Doc); block < end; block++ {
+		if source.renumber[block] != dropped {
+			return fmt.Errorf("blob %s is named twice in a merge", info.ID)
+		}
+		source.renumber[block] = w.blocks
+		start, stop := from.extent(block, block+1)
+		stored, r := from.read(start, stop-start), from.record(block)
+		if from.small() && w.indexer != nil {
+			w.addBlock(r.body, int(r.firstLine))
+		} else {
+			w.startBlock(from.blockEntry(block)&hasFilter, r.size)
+			w.out.write(stored)
+		}
+	}
+	return w.check()
+}
+
+// listSource reads one input's postings in slot order.
+type listSource struct {
+	from     *Segment
+	renumber []uint32 // the output's number for each block
+	// The next list. After the last, its slot is grams.Slots.
+	bucketReader
+	nextBucket uint32
+}
+
+func (l *listSource) advance() {
+	for !l.next(l.from) {
+		if l.nextBucket == bucketCount(l.from.bucketShift) {
+			l.slot = grams.Slots
+			return
+		}
+		l.bucketReader = l.from.readBucket(l.nextBucket)
+		l.nextBucket++
+	}
+}
+
+// take appends the next list's new block numbers, unordered, and moves on.
+func (l *listSource) take(dst []uint32) []uint32 {
+	list, kept, slot := l.from.openList(l.listPlace), len(dst), l.slot
+	dst = list.AppendAll(dst)
+	renumber := l.renumber
+	for _, block := range dst[kept:] {
+		if int(block) >= len(renumber) {
+			l.from.fail("slot %d lists block %d", slot, block)
+		}
+		if block = renumber[block]; block != dropped {
+			dst[kept] = block
+			kept++
+		}
+	}
+	if l.advance(); l.slot <= slot {
+		l.from.fail("slot %d is out of order", l.slot)
+	}
+	return dst[:kept]
+}

@@ -1,0 +1,106 @@
+// Package postings encodes sorted sets of block numbers and intersects them in place.
+//
+// A list has no header. Its form and its size follow from two numbers that the
+// caller stores: how many values it has, and the universe that they are below.
+// A dense list is a bitmap. Any other is in Elias-Fano form:
+//
+//	skips  uint32 each: for j = 1, 2, ..., how many values are in buckets below 256 j
+//	lows   the low L bits of each value, where L = floor(log2(universe / count))
+//	highs  for each bucket (value >> L), a 1 for each of its values and then a 0
+//
+// Bits count from the low end of each byte. Reading garbage gives garbage values,
+// but it always ends and never panics.
+package postings
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+const (
+	// Slack is how many readable bytes must follow a list, so that it can be read by words.
+	Slack = 8
+	// A list with one value in every denseGap or more is a bitmap. Sizes are level
+	// at 4; up to 8 the bitmap's speed is worth its bytes.
+	denseGap = 8
+	// skipBuckets bounds a seek's scan to one cache line, for under 0.25 bits a value.
+	skipBuckets = 256
+)
+
+// shape locates the parts of an Elias-Fano list, in bits from its start.
+type shape struct {
+	width            uint // of a value's low part
+	lows, highs, end uint
+}
+
+func dense(count, universe uint32) bool { return uint64(count)*denseGap >= uint64(universe) }
+
+func shapeOf(count, universe uint32) shape {
+	width := uint(bits.Len32(universe) - bits.Len32(count))
+	if uint64(count)<<width > uint64(universe) {
+		width--
+	}
+	lastBucket := uint(universe-1) >> width
+	lows := lastBucket / skipBuckets * 32
+	highs := lows + uint(count)*width
+	return shape{width: width, lows: lows, highs: highs, end: highs + uint(count) + lastBucket + 1}
+}
+
+// Size returns the bytes that a list of count values takes. Count must not be zero.
+func Size(count, universe uint32) int {
+	if dense(count, universe) {
+		return (int(universe) + 7) / 8
+	}
+	return int(shapeOf(count, universe).end+7) / 8
+}
+
+// Append encodes values, which must be increasing, below universe and not empty.
+func Append(dst []byte, values []uint32, universe uint32) []byte {
+	count := uint32(len(values))
+	size := Size(count, universe)
+	dst = slices.Grow(dst, size+Slack)
+	out := dst[len(dst) : len(dst)+size+Slack]
+	clear(out)
+	if dense(count, universe) {
+		for _, v := range values {
+			out[v>>3] |= 1 << (v & 7)
+		}
+	} else {
+		s := shapeOf(count, universe)
+		s.putSkips(out, values)
+		s.putLows(out, values)
+		s.putHighs(out, values)
+	}
+	return dst[:len(dst)+size]
+}
+
+func (s shape) putSkips(out []byte, values []uint32) {
+	below := 0
+	for j := range s.lows / 32 {
+		n, _ := slices.BinarySearch(values[below:], uint32((j+1)*skipBuckets<<s.width))
+		below += n
+		binary.LittleEndian.PutUint32(out[j*4:], uint32(below))
+	}
+}
+
+func (s shape) putLows(out []byte, values []uint32) {
+	at, width := s.lows/8, s.width&63
+	var pending uint64
+	var filled uint
+	for _, v := range values {
+		pending |= uint64(v) & (1<<width - 1) << (filled & 63)
+		filled += width
+		binary.LittleEndian.PutUint64(out[at:], pending)
+		at += filled / 8
+		pending >>= filled & 56
+		filled &= 7
+	}
+}
+
+func (s shape) putHighs(out []byte, values []uint32) {
+	for i, v := range values {
+		at := s.highs + uint(v)>>(s.width&63) + uint(i)
+		out[at>>3] |= 1 << (at & 7)
+	}
+}

@@ -1,0 +1,182 @@
+package segment
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/spur-search/spur/internal/index/segment/grams"
+	"github.com/spur-search/spur/internal/index/segment/postings"
+	"github.com/spur-search/spur/internal/search/planner"
+)
+
+// A literal looks up between minSlots and maxSlots lists, if it has that many,
+// and a conjunction intersects its maxLists rarest. Probing a list costs a
+// hundredth of reading a block, so it pays to use several.
+var minSlots, maxSlots, maxLists = 8, 16, 12
+
+// Query is a plan turned into grams. It suits every segment.
+type Query struct {
+	root      *clause
+	multiline bool
+}
+
+// clause is a Plan with grams for literals.
+type clause struct {
+	op      planner.Op
+	literal grams.Literal
+	kids    []*clause
+}
+
+// Compile prepares a plan. Multiline says that its literals may be on different lines.
+func Compile(plan *planner.Plan, multiline bool) *Query {
+	return &Query{root: compile(plan), multiline: multiline}
+}
+
+func compile(plan *planner.Plan) *clause {
+	c := &clause{op: plan.Op}
+	if plan.Op == planner.Literal {
+		c.literal = grams.ForLiteral(plan.Literal)
+		slots := c.literal.Slots
+		c.literal.Slots = slots[:min(len(slots), max(minSlots, c.literal.Telling), maxSlots)]
+	}
+	for _, kid := range plan.Kids {
+		c.kids = append(c.kids, compile(kid))
+	}
+	return c
+}
+
+// admits says whether a block with this filter may satisfy the clause.
+func (c *clause) admits(filter grams.Filter) bool {
+	switch c.op {
+	case planner.Literal:
+		return filter.Admits(&c.literal)
+	case planner.And:
+		return !slices.ContainsFunc(c.kids, func(kid *clause) bool { return !kid.admits(filter) })
+	case planner.Or:
+		return slices.ContainsFunc(c.kids, func(kid *clause) bool { return kid.admits(filter) })
+	}
+	return c.op == planner.All
+}
+
+// blockSet is a part of a query, bound to one segment's postings.
+type blockSet interface {
+	// intersect clears the blocks of w that aren't in the set. Windows come in order.
+	intersect(w *postings.Window)
+	// most bounds the number of blocks in the set.
+	most() int
+}
+
+// listSet is one slot's blocks. Its list is opened on first use, since rarer ones often rule out everything.
+type listSet struct {
+	segment *Segment // nil once list is open
+	place   listPlace
+	list    postings.List
+}
+
+func (l *listSet) most() int { return int(l.place.count) }
+
+func (l *listSet) intersect(w *postings.Window) {
+	if l.segment != nil {
+		l.list, l.segment = l.segment.openList(l.place), nil
+	}
+	l.list.Intersect(w)
+}
+
+// allOf is an intersection, rarest first. With no parts it is every block.
+type allOf []blockSet
+
+func (a allOf) most() int {
+	if len(a) == 0 {
+		return maxBlocks
+	}
+	return a[0].most()
+}
+
+func (a allOf) intersect(w *postings.Window) {
+	for _, set := range a {
+		if set.intersect(w); w.Empty() {
+			return
+		}
+	}
+}
+
+// anyOf is a union.
+type anyOf struct {
+	parts          []allOf
+	missing, trial postings.Window
+}
+
+func (a *anyOf) most() (n int) {
+	for _, part := range a.parts {
+		n += part.most()
+	}
+	return n
+}
+
+func (a *anyOf) intersect(w *postings.Window) {
+	a.missing.Copy(w)
+	for _, part := range a.parts {
+		a.trial.Copy(&a.missing)
+		part.intersect(&a.trial)
+		if a.missing.Subtract(&a.trial); a.missing.Empty() {
+			return
+		}
+	}
+	w.Subtract(&a.missing)
+}
+
+// binder gathers the parts of one conjunction.
+type binder struct {
+	places []listPlace
+	unions allOf
+}
+
+// bind finds a clause's lists. It returns false if no block can satisfy it.
+func (s *Segment) bind(c *clause) (allOf, bool) {
+	b, ok := s.gather(binder{places: make([]listPlace, 0, 32)}, c)
+	if !ok {
+		return nil, false
+	}
+	slices.SortFunc(b.places, func(a, b listPlace) int { return cmp.Or(cmp.Compare(a.count, b.count), cmp.Compare(a.slot, b.slot)) })
+	places := slices.Compact(b.places)
+	lists := make([]listSet, min(len(places), maxLists))
+	sets := make(allOf, len(lists), len(lists)+len(b.unions))
+	for i := range lists {
+		lists[i].segment, lists[i].place = s, places[i]
+		sets[i] = &lists[i]
+	}
+	if len(b.unions) > 0 {
+		sets = append(sets, b.unions...)
+		slices.SortStableFunc(sets, func(a, b blockSet) int { return cmp.Compare(a.most(), b.most()) })
+	}
+	return sets, true
+}
+
+func (s *Segment) gather(b binder, c *clause) (_ binder, ok bool) {
+	switch c.op {
+	case planner.Literal:
+		for _, slot := range c.literal.Slots {
+			place, ok := s.findList(slot)
+			if !ok {
+				return b, false
+			}
+			b.places = append(b.places, place)
+		}
+	case planner.And:
+		for _, kid := range c.kids {
+			if b, ok = s.gather(b, kid); !ok {
+				return b, false
+			}
+		}
+	case planner.Or:
+		union := new(anyOf)
+		for _, kid := range c.kids {
+			if part, ok := s.bind(kid); ok {
+				union.parts = append(union.parts, part)
+			}
+		}
+		b.unions = append(b.unions, union)
+		return b, len(union.parts) > 0
+	}
+	return b, c.op != planner.None
+}

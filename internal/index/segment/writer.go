@@ -1,0 +1,203 @@
+package segment
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/spur-search/spur/internal/index/segment/grams"
+	"github.com/spur-search/spur/internal/index/segment/postings"
+	"github.com/spur-search/spur/internal/search/planner"
+)
+
+// smallText is the most text in a small segment. Its 128 filters are probed in
+// about the time of a few directory lookups, and it builds ten times as fast.
+const smallText = 256 << 10
+
+var errTooLarge = errors.New("too much for one segment")
+
+// Writer builds a segment. It holds about twice the text in memory until Finish,
+// so a large segment is made by merging.
+type Writer struct {
+	path string
+	out  *output
+	footer
+	last                            Key
+	docTable, blockTable, tierTable []byte
+	indexer                         *indexer // nil for a small segment
+	folded                          []byte
+}
+
+// Build makes a segment in memory. The docs' keys must increase.
+func Build(docs []Doc) (*Segment, error) {
+	size := 0
+	for _, doc := range docs {
+		size += len(doc.Text)
+	}
+	w, err := newWriter("", size <= smallText, size+size/3+len(docs)*2*docSize+2*footerSize)
+	if err != nil {
+		return nil, err
+	}
+	defer w.Abort()
+	for _, doc := range docs {
+		if err := w.Add(doc); err != nil {
+			return nil, err
+		}
+	}
+	return w.Finish()
+}
+
+// Create starts a segment in a file that must not exist yet.
+func Create(path string) (*Writer, error) { return newWriter(path, false, flushSize) }
+
+func newWriter(path string, small bool, sizeHint int) (*Writer, error) {
+	out, err := newOutput(path, sizeHint)
+	if err != nil {
+		return nil, err
+	}
+	w := &Writer{path: path, out: out}
+	if !small {
+		w.indexer = indexers.Get().(*indexer)
+	}
+	return w, nil
+}
+
+// Add appends a doc, whose key must be greater than the last one's. It doesn't keep the text.
+func (w *Writer) Add(doc Doc) error {
+	if err := w.startDoc(doc.Info); err != nil {
+		return err
+	}
+	for text, line := doc.Text, 1; len(text) > 0; {
+		block := text[:cutBlock(text)]
+		w.addBlock(block, line)
+		text, line = text[len(block):], line+bytes.Count(block, []byte{'\n'})
+	}
+	return w.check()
+}
+
+func (w *Writer) check() error {
+	if w.docs > maxDocs || w.blocks > maxBlocks || w.out.size() > maxOffset || w.indexer != nil && w.indexer.full() {
+		return errTooLarge
+	}
+	return w.out.err
+}
+
+func (w *Writer) startDoc(info Info) error {
+	if w.docs > 0 && info.Compare(w.last) <= 0 {
+		return fmt.Errorf("blob %s in tier %d is out of order in a new segment", info.ID, info.Tier)
+	}
+	if w.docs == 0 || info.Tier != w.last.Tier {
+		w.tierTable = le.AppendUint32(w.tierTable, w.docs)
+		w.tiers++
+	}
+	w.docTable = appendDocRow(w.docTable, info, w.blocks)
+	w.last = info.Key
+	w.docs++
+	w.rawBytes += uint64(info.RawSize)
+	return nil
+}
+
+// startBlock enters a block of the last doc, whose stored form is to be written next.
+func (w *Writer) startBlock(filter blockEntry, textSize int) {
+	w.blockTable = le.AppendUint64(w.blockTable, uint64(w.docs-1)<<(offsetBits+1)|uint64(filter)|w.out.size())
+	w.blocks++
+	w.textBytes += uint64(textSize)
+}
+
+func (w *Writer) addBlock(text []byte, firstLine int) {
+	w.folded = planner.Fold(w.folded[:0], text)
+	buffer := w.out.buffer
+	if w.indexer == nil || len(text) > longBlock {
+		w.startBlock(hasFilter, len(text))
+		buffer = grams.AppendFilter(le.AppendUint32(buffer, uint32(grams.FilterSize(len(w.folded)))), w.folded)
+	} else {
+		w.startBlock(0, len(text))
+	}
+	start := len(buffer)
+	buffer = binary.AppendUvarint(le.AppendUint32(buffer, 0), uint64(firstLine))
+	buffer = binary.AppendUvarint(buffer, uint64(len(text)))
+	if w.indexer == nil {
+		buffer = append(buffer, text...)
+	} else {
+		buffer = w.indexer.encoder.Append(buffer, text)
+		w.indexer.add(w.blocks-1, w.folded)
+	}
+	le.PutUint32(buffer[start:], checksum(buffer[start+4:]))
+	w.out.buffer = buffer
+	w.out.spill()
+}
+
+// Finish completes and opens the segment. It syncs the file, but not its folder.
+// If it fails, the file is removed.
+func (w *Writer) Finish() (*Segment, error) {
+	defer w.Abort()
+	return w.finish(context.Background(), nil)
+}
+
+// Abort removes the file. After Finish it does nothing.
+func (w *Writer) Abort() {
+	w.out.discard()
+	if w.indexer != nil {
+		w.indexer.release()
+		w.indexer = nil
+	}
+}
+
+// finish writes all that follows the records, taking postings from the indexer and from sources.
+func (w *Writer) finish(ctx context.Context, sources []*listSource) (*Segment, error) {
+	if err := w.check(); err != nil {
+		return nil, err
+	}
+	w.recordBytes = w.out.size()
+	w.out.write(w.docTable)
+	w.out.write(w.blockTable)
+	w.out.write(w.tierTable)
+	w.docTable, w.blockTable = nil, nil
+	if w.indexer != nil {
+		if err := w.writeLists(ctx, sources); err != nil {
+			return nil, err
+		}
+	}
+	if err := w.out.close(&w.footer); err != nil {
+		return nil, err
+	}
+	if w.path == "" {
+		return loadBytes(w.out.buffer)
+	}
+	return Open(w.path)
+}
+
+func (w *Writer) writeLists(ctx context.Context, sources []*listSource) error {
+	const slotsPerCheck = 256 // Even in a full shard, some tens of milliseconds.
+	start := w.out.size()
+	sorter := postings.NewSorter(w.blocks)
+	var places []listPlace
+	var blocks []uint32
+	for slot := range uint32(grams.Slots) {
+		if slot%slotsPerCheck == 0 {
+			if err := errors.Join(ctx.Err(), w.out.err); err != nil {
+				return err
+			}
+		}
+		blocks = w.indexer.appendList(blocks[:0], slot)
+		fresh := len(blocks)
+		for _, source := range sources {
+			if source.slot == slot {
+				blocks = source.take(blocks)
+			}
+		}
+		if len(blocks) > fresh {
+			blocks = sorter.Sort(blocks)
+		}
+		if len(blocks) > 0 {
+			places = append(places, listPlace{slot, uint32(len(blocks)), w.out.size() - start})
+			w.out.buffer = postings.Append(w.out.buffer, blocks, w.blocks)
+			w.out.spill()
+		}
+	}
+	w.listBytes = w.out.size() - start
+	w.out.buffer = appendDirectory(w.out.buffer, places, &w.footer)
+	return nil
+}
