@@ -2,9 +2,21 @@ package match
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
+	"unicode/utf8"
 
 	"github.com/spur-search/spur/internal/wire"
 )
+
+const (
+	// MaxLine is the most bytes of a line that a result shows.
+	MaxLine = 1024
+	// windowLead is how much of a longer line is shown before its first match.
+	windowLead = 256
+)
+
+var newline = []byte{'\n'}
 
 // Chunk is a run of a file's whole lines. The last one may lack its newline.
 type Chunk struct {
@@ -19,15 +31,8 @@ type Options struct {
 	MaxLines uint32
 	// AfterLine skips the lines up to and including this one.
 	AfterLine uint32
-	// Yield, if set, is called now and then inside a huge chunk. Its error ends Add.
+	// Yield, if set, is called as in MatchYield. Its error ends Add.
 	Yield func() error
-}
-
-// Collector builds the lines of one file after another, for one goroutine.
-type Collector struct {
-	matchers []*Matcher
-	options  Options
-	result   Result
 }
 
 // Result is what a Collector found in a file. It shares no memory with the chunks.
@@ -35,47 +40,198 @@ type Result struct {
 	Lines []*wire.Line
 	// More means that a matching line was left out for MaxLines.
 	More bool
-	// Definition means that a match in Lines looks like the name in a definition.
+	// Definition means that a match in Lines covers the name in a definition.
 	Definition bool
+}
+
+// Collector builds the lines of one file after another, for one goroutine. Its zero value
+// is ready. Once its buffers have grown, a file costs four allocations.
+type Collector struct {
+	matchers []*Matcher
+	options  Options
+	work     meter
+	result   Result
+
+	// scans are those that have a match still to report in the current chunk.
+	scans []scan
+	spans []span
+	// The lines so far. Their text and ranges lie end to end.
+	lines  []pendingLine
+	text   []byte
+	ranges []uint32
+}
+
+type span struct{ start, end int }
+
+type pendingLine struct {
+	number, offset     uint32
+	textEnd, rangesEnd int
 }
 
 // Start begins a file. The matchers are those of the positive Text and Content terms.
 func (c *Collector) Start(matchers []*Matcher, options Options) {
 	c.matchers, c.options, c.result = matchers, options, Result{}
+	c.work = meter{yield: options.Yield}
+	c.lines, c.text, c.ranges = c.lines[:0], c.text[:0], c.ranges[:0]
 }
 
-// Add searches a chunk. Chunks come in order, and may have gaps between them. If a
-// pattern is Multiline, the only chunk is the whole text. Once full is true, further chunks change nothing.
+// Add searches a chunk. Chunks come in order, and may have gaps between them. If a pattern
+// is Multiline, the only chunk is the whole text. Once full is true, further chunks change nothing.
 func (c *Collector) Add(chunk Chunk) (full bool, err error) {
-	number := chunk.FirstLine - 1
-	for line := range bytes.Lines(chunk.Text) {
-		if number++; number <= c.options.AfterLine {
-			continue
-		}
-		out := &wire.Line{Number: number, Text: bytes.Clone(bytes.TrimSuffix(line, []byte("\n")))}
-		for _, m := range c.matchers {
-			for _, r := range m.re.FindAllIndex(out.Text, -1) {
-				out.Ranges = append(out.Ranges, uint32(r[0]), uint32(r[1]))
-			}
-		}
-		if out.Ranges == nil {
-			continue
-		}
-		if len(c.result.Lines) == int(c.options.MaxLines) {
+	if c.result.More {
+		return true, nil
+	}
+	c.beginScans(chunk)
+	// Line number starts at offset counted.
+	number, counted := chunk.FirstLine, 0
+	for len(c.scans) > 0 && c.work.err == nil {
+		first := c.firstMatch()
+		var line span
+		line.start, line.end = lineAround(chunk.Text, counted, first.start)
+		number += uint32(bytes.Count(chunk.Text[counted:line.start], newline))
+		counted = line.start
+		wanted := number > c.options.AfterLine
+		if wanted && len(c.lines) == int(c.options.MaxLines) {
 			c.result.More = true
 			break
 		}
-		c.result.Lines = append(c.result.Lines, out)
+		window := windowAround(chunk.Text, line, first)
+		if c.takeSpans(line, window); wanted {
+			c.addLine(chunk.Text[window.start:window.end], number, window.start-line.start)
+		}
 	}
-	return c.result.More, nil
+	for len(c.scans) > 0 {
+		c.dropScan(0)
+	}
+	return c.result.More, c.work.err
+}
+
+func (c *Collector) beginScans(chunk Chunk) {
+	skipped := 0
+	if c.options.AfterLine >= chunk.FirstLine {
+		skipped = lineOffset(chunk, c.options.AfterLine+1)
+	}
+	for _, m := range c.matchers {
+		c.scans = append(c.scans, scan{})
+		s := &c.scans[len(c.scans)-1]
+		if s.begin(m, chunk.Text, &c.work); !m.pattern.Multiline {
+			s.from = min(skipped, len(s.text))
+			if skipped == len(chunk.Text) {
+				s.last, s.from = -1, len(s.text)
+			}
+		}
+		if !s.next(&c.work) {
+			c.dropScan(len(c.scans) - 1)
+		}
+	}
+}
+
+// lineOffset returns where a line starts in a chunk, or the chunk's length if it ends sooner.
+func lineOffset(chunk Chunk, line uint32) int {
+	rest := chunk.Text
+	for number := chunk.FirstLine; number < line && len(rest) > 0; number++ {
+		_, rest, _ = bytes.Cut(rest, newline)
+	}
+	return len(chunk.Text) - len(rest)
+}
+
+func (c *Collector) dropScan(i int) {
+	last := len(c.scans) - 1
+	c.scans[i], c.scans[last] = c.scans[last], c.scans[i]
+	c.scans[last].release()
+	c.scans = c.scans[:last]
+}
+
+func compareSpans(a, b span) int { return cmp.Or(a.start-b.start, a.end-b.end) }
+
+func (c *Collector) firstMatch() span {
+	first := span{c.scans[0].start, c.scans[0].end}
+	for i := 1; i < len(c.scans); i++ {
+		if match := (span{c.scans[i].start, c.scans[i].end}); compareSpans(match, first) < 0 {
+			first = match
+		}
+	}
+	return first
+}
+
+// windowAround cuts a long line, between characters. It holds all of the match if that fits.
+func windowAround(text []byte, line, match span) span {
+	if line.end-line.start <= MaxLine {
+		return line
+	}
+	lead := min(windowLead, max(MaxLine-(match.end-match.start), 0))
+	start := min(max(match.start-lead, line.start), line.end-MaxLine)
+	for start < match.start && !utf8.RuneStart(text[start]) {
+		start++
+	}
+	end := min(start+MaxLine, line.end)
+	for end < line.end && end > match.start && !utf8.RuneStart(text[end]) {
+		end--
+	}
+	return span{start, end}
+}
+
+// takeSpans moves every scan past a line, and leaves in c.spans what the window shows of their matches.
+func (c *Collector) takeSpans(line, window span) {
+	c.spans = c.spans[:0]
+	for i := len(c.scans) - 1; i >= 0; i-- {
+		s := &c.scans[i]
+		for s.start <= line.end {
+			shown := s.start < window.end || s.start == line.end && window.end == line.end
+			if shown {
+				c.spans = append(c.spans, span{s.start - window.start, min(s.end, window.end) - window.start})
+			}
+			if s.end > line.end+1 { // the match goes on, into the next line
+				s.start = line.end + 1
+				break
+			}
+			if !shown && !s.m.pattern.Multiline {
+				s.from = line.end + 1
+			}
+			if !s.next(&c.work) {
+				c.dropScan(i)
+				break
+			}
+		}
+	}
+}
+
+// addLine records a line with c.spans, merged where they overlap. Spans that only touch stay apart.
+func (c *Collector) addLine(text []byte, number uint32, offset int) {
+	if len(c.spans) > 1 {
+		slices.SortFunc(c.spans, compareSpans)
+	}
+	first := len(c.ranges)
+	current := c.spans[0]
+	for _, next := range c.spans[1:] {
+		if next.start < current.end || next == current {
+			current.end = max(current.end, next.end)
+			continue
+		}
+		c.ranges = append(c.ranges, uint32(current.start), uint32(current.end))
+		current = next
+	}
+	c.ranges = append(c.ranges, uint32(current.start), uint32(current.end))
+	c.text = append(c.text, text...)
+	c.lines = append(c.lines, pendingLine{number, uint32(offset), len(c.text), len(c.ranges)})
+	c.result.Definition = c.result.Definition || offset == 0 && coversDefinition(text, c.ranges[first:])
 }
 
 // Finish ends the file.
-func (c *Collector) Finish() Result { return c.result }
-
-// AddContext gives each of a file's lines up to n lines before and after it. chunkAt
-// returns the chunk that holds a line, or an empty one if the file ends sooner. A chunk
-// need only stay valid until the next call.
-func AddContext(lines []*wire.Line, n uint32, chunkAt func(line uint32) (Chunk, error)) error {
-	return nil
+func (c *Collector) Finish() Result {
+	if len(c.lines) == 0 {
+		return c.result
+	}
+	text, ranges := bytes.Clone(c.text), slices.Clone(c.ranges)
+	lines := make([]wire.Line, len(c.lines))
+	c.result.Lines = make([]*wire.Line, len(c.lines))
+	var previous pendingLine
+	for i, p := range c.lines {
+		line := &lines[i]
+		line.Number, line.Offset = p.number, p.offset
+		line.Text = text[previous.textEnd:p.textEnd:p.textEnd]
+		line.Ranges = ranges[previous.rangesEnd:p.rangesEnd:p.rangesEnd]
+		c.result.Lines[i], previous = line, p
+	}
+	return c.result
 }

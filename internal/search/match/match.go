@@ -1,42 +1,106 @@
 // Package match finds a pattern's matches in text, and turns them into lines.
+//
+// Its matches are exactly those of Go's regexp.FindAllIndex, on each line alone or on the
+// whole text. A literal is found by a vector search. For a regex, the same search jumps to
+// the lines that hold a required substring, and lazy DFAs of bounded size do the rest.
 package match
 
 import (
-	"bytes"
-	"regexp"
+	"sync"
+	"sync/atomic"
+	"unicode/utf8"
 
+	"github.com/spur-search/spur/internal/search/planner"
 	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/search/text"
 )
+
+// maxIdle bounds the DFAs that a Matcher keeps in each direction. Further goroutines
+// build their own and drop them.
+const maxIdle = 16
 
 // Matcher matches one pattern. It is safe for concurrent use.
 type Matcher struct {
-	re        *regexp.Regexp
-	multiline bool
+	pattern *query.Pattern
+	// needles, if any, occur in every line that matches, or in the text if it is Multiline.
+	needles *needles
+	// literal means that there is one needle, and its finds are the matches.
+	literal bool
+
+	// Most shards hold no candidate for most regexes, so programs are compiled on first use.
+	forward, backward direction
+	alphabet          *alphabet
 }
 
-// Compile prepares a pattern.
+// direction holds a program and its idle DFAs. A sync.Pool would cost more to set up than
+// most queries spend here, and would build a DFA again on each core that a query moves to.
+type direction struct {
+	once sync.Once
+	prog *program
+	idle [maxIdle]atomic.Pointer[dfa]
+}
+
+// Compile prepares a pattern. It is cheap, as the DFAs are built while they are used.
 func Compile(p *query.Pattern) *Matcher {
-	return &Matcher{regexp.MustCompile(p.Regexp.String()), p.Multiline}
+	if needle := literalNeedle(p.Regexp); needle != nil {
+		return &Matcher{pattern: p, needles: needle, literal: true}
+	}
+	return &Matcher{pattern: p, needles: requiredNeedles(planner.For(p))}
 }
 
 // Match reports whether the pattern matches a run of whole lines of decoded text, or
 // for a Multiline pattern, the whole text.
 func (m *Matcher) Match(text []byte) bool {
-	if m.multiline {
-		return len(text) > 0 && m.re.Match(text)
-	}
-	for line := range bytes.Lines(text) {
-		if m.re.Match(bytes.TrimSuffix(line, []byte("\n"))) {
-			return true
-		}
-	}
-	return false
+	matched, _ := m.MatchYield(text, nil)
+	return matched
 }
 
-// MatchYield is Match for a text that may be huge. It calls yield now and then, and stops with its error.
+// MatchYield is Match for a text that may be huge, or a pattern that may be slow. It calls
+// yield after about every quarter of a millisecond of work, and stops with its error.
 func (m *Matcher) MatchYield(text []byte, yield func() error) (bool, error) {
-	return m.Match(text), yield()
+	work := meter{yield: yield}
+	var s scan
+	s.begin(m, text, &work)
+	matched := s.any(&work)
+	s.release()
+	return matched && work.err == nil, work.err
 }
 
 // MatchPath reports whether the pattern matches a path, which need not be UTF-8.
-func (m *Matcher) MatchPath(path []byte) bool { return m.Match(path) }
+func (m *Matcher) MatchPath(path []byte) bool {
+	if !utf8.Valid(path) {
+		path = text.Repair(path)
+	}
+	return m.Match(path)
+}
+
+func (m *Matcher) takeForward() *dfa {
+	m.forward.once.Do(func() {
+		m.forward.prog = compileProgram(m.pattern.Regexp, false)
+		m.alphabet = newAlphabet(m.forward.prog.Prog, m.pattern.Multiline)
+	})
+	return m.forward.take(m.alphabet)
+}
+
+// takeBackward must follow takeForward, whose alphabet it shares.
+func (m *Matcher) takeBackward() *dfa {
+	m.backward.once.Do(func() { m.backward.prog = compileProgram(m.pattern.Regexp, true) })
+	return m.backward.take(m.alphabet)
+}
+
+func (dir *direction) take(alphabet *alphabet) *dfa {
+	for i := range dir.idle {
+		if d := dir.idle[i].Load(); d != nil && dir.idle[i].CompareAndSwap(d, nil) {
+			return d
+		}
+	}
+	return newDFA(dir.prog, alphabet)
+}
+
+func (dir *direction) giveBack(d *dfa) {
+	for i := 0; d != nil && i < len(dir.idle); i++ {
+		if dir.idle[i].CompareAndSwap(nil, d) {
+			return
+		}
+	}
+}

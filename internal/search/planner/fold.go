@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"unicode"
+	"unicode/utf8"
 )
 
 // The only characters outside ASCII whose case variants are inside it.
@@ -22,7 +24,7 @@ func Fold(dst, text []byte) []byte {
 	start := len(dst)
 	dst = slices.Grow(dst, len(text))[:start+len(text)]
 	out := dst[start:]
-	if ascii := lowerASCII(out, text); ascii || !bytes.Contains(out, kelvin) && !bytes.Contains(out, longS) {
+	if ascii := lowerASCII(out, text); ascii || !FoldShortens(out) {
 		return dst
 	}
 	out = bytes.ReplaceAll(bytes.ReplaceAll(out, kelvin, []byte("k")), longS, []byte("s"))
@@ -50,4 +52,27 @@ func lowerASCII(dst, src []byte) bool {
 		dst[i] = c
 	}
 	return seen&high == 0
+}
+
+// foldRune is Fold for one character.
+func foldRune(r rune) rune {
+	switch {
+	case 'A' <= r && r <= 'Z':
+		return r + 'a' - 'A'
+	case r == '\u212A':
+		return 'k'
+	case r == '\u017F':
+		return 's'
+	default:
+		return r
+	}
+}
+
+// OneSpelling reports whether all of r's case variants fold to the same character.
+func OneSpelling(r rune) bool { return foldRune(r) < utf8.RuneSelf || unicode.SimpleFold(r) == r }
+
+// FoldShortens reports whether text holds the Kelvin sign or the long s. If not, folding
+// it is only ASCII lower-casing, and keeps every offset.
+func FoldShortens(text []byte) bool {
+	return bytes.Contains(text, kelvin) || bytes.Contains(text, longS)
 }

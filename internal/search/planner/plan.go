@@ -3,10 +3,9 @@
 package planner
 
 import (
+	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/spur-search/spur/internal/search/query"
 )
 
 // Op is the operator of a Plan.
@@ -55,8 +54,111 @@ func (p *Plan) String() string {
 	return strings.Join(parts, "|")
 }
 
-// For plans a pattern.
-func For(*query.Pattern) *Plan { return &Plan{Op: All} }
+var (
+	all  = &Plan{Op: All}
+	none = &Plan{Op: None}
+)
 
-// Explain describes how a query was understood and what it asks of the index.
-func Explain(q *query.Query) string { return q.String() + "\n" }
+// join is the And or the Or of plans. It flattens, and drops what the rest makes redundant.
+func join(op Op, plans ...*Plan) *Plan {
+	neutral, absorbing := all, none
+	if op == Or {
+		neutral, absorbing = none, all
+	}
+	var kids []*Plan
+	for _, p := range plans {
+		switch p.Op {
+		case absorbing.Op:
+			return absorbing
+		case neutral.Op:
+		case op:
+			kids = append(kids, p.Kids...)
+		default:
+			kids = append(kids, p)
+		}
+	}
+	switch kids = dropRedundant(op, kids); len(kids) {
+	case 0:
+		return neutral
+	case 1:
+		return kids[0]
+	default:
+		return &Plan{Op: op, Kids: kids}
+	}
+}
+
+// maxCompared bounds the quadratic search for redundancy. Leaving some in is only slower.
+const maxCompared = 32
+
+// dropRedundant keeps the strongest kids of an And, and the weakest of an Or.
+func dropRedundant(op Op, kids []*Plan) []*Plan {
+	if len(kids) > maxCompared {
+		return kids
+	}
+	covers := func(a, b *Plan) bool {
+		if op == And {
+			return implies(a, b)
+		}
+		return implies(b, a)
+	}
+	kept := kids[:0]
+	for _, kid := range kids {
+		if !slices.ContainsFunc(kept, func(k *Plan) bool { return covers(k, kid) }) {
+			kept = append(slices.DeleteFunc(kept, func(k *Plan) bool { return covers(kid, k) }), kid)
+		}
+	}
+	return kept
+}
+
+// implies is true only if all text that satisfies a satisfies b. It sees the plain cases:
+// a longer literal, and operators that differ only by such literals.
+func implies(a, b *Plan) bool {
+	switch {
+	case a == b:
+		return true
+	case a.Op == Literal && b.Op == Literal:
+		return strings.Contains(a.Literal, b.Literal)
+	case a.Op == Or && b.Op == Literal:
+		return !slices.ContainsFunc(a.Kids, func(kid *Plan) bool { return !implies(kid, b) })
+	default:
+		return a.Op == b.Op && slices.EqualFunc(a.Kids, b.Kids, implies)
+	}
+}
+
+// prune weakens a plan until it has at most budget literals, and returns how many it has.
+func prune(p *Plan, budget int) (*Plan, int) {
+	if size := countUpTo(p, budget+1); size <= budget {
+		return p, size
+	}
+	if p.Op == Literal {
+		return all, 0
+	}
+	kids, used := make([]*Plan, len(p.Kids)), 0
+	for i, kid := range p.Kids {
+		share := budget - used
+		if p.Op == Or {
+			share /= len(p.Kids) - i // every branch must keep something
+		}
+		var size int
+		if kids[i], size = prune(kid, share); size == 0 && p.Op == Or {
+			return all, 0
+		}
+		used += size
+	}
+	return join(p.Op, kids...), used
+}
+
+// countUpTo counts literals, and stops once it has seen limit.
+func countUpTo(p *Plan, limit int) int {
+	if p.Op == Literal {
+		return 1
+	}
+	count := 0
+	for _, kid := range p.Kids {
+		if count >= limit {
+			break
+		}
+		count += countUpTo(kid, limit-count)
+	}
+	return count
+}

@@ -1,0 +1,230 @@
+package match
+
+import (
+	"encoding/binary"
+	"regexp/syntax"
+)
+
+// A table entry is the offset of the next state's row, with flags. 0 means not yet computed.
+const (
+	// entrySpecial goes with either other flag, so the fast loop tests only int32(entry) > 0.
+	entrySpecial = 1 << 31
+	// entryMatch means that a match ends just before the character that was read.
+	entryMatch = 1 << 30
+	// entryDead means that reading on can find nothing more.
+	entryDead = 1 << 29
+	entryRow  = entryDead - 1
+)
+
+const (
+	// A DFA may use baseMemory, and memoryPerInst for each instruction. That holds every
+	// state of an ordinary regex or a long alternation. One with exponentially many states,
+	// such as a.{20}b, forgets them all when it is full, and runs at the speed of an NFA.
+	baseMemory    = 512 << 10
+	memoryPerInst = 256
+	// stateOverhead is a state's map entry and string header.
+	stateOverhead = 64
+	// visitWork is the cost of following one instruction, in the meter's units.
+	visitWork = 8
+)
+
+// dfa is built lazily, as text needs it. It serves one goroutine at a time.
+//
+// A state is a header byte, then the instructions that the NFA's threads wait at, best
+// first. Their assertions are followed only once the next character is known. When a
+// thread matches, the worse ones are dropped, which gives Go's leftmost-first match.
+type dfa struct {
+	prog     *program
+	alphabet *alphabet
+	table    []uint32
+	// states[i] has its row at i*len(alphabet.examples). State 0 is unused.
+	states []string
+	rows   map[string]uint32
+	starts [contextCount]uint32
+	memory int
+
+	// Scratch space for one transition. visited[pc] == generation marks an instruction.
+	visited    []uint64
+	generation uint64
+	stack      []uint32
+	next       []byte
+}
+
+// A state's header is its context, with searching if a match may still start later.
+const searching = 0x80
+
+func newDFA(prog *program, alphabet *alphabet) *dfa {
+	const likelyStates = 24
+	d := &dfa{
+		prog: prog, alphabet: alphabet, visited: make([]uint64, len(prog.Inst)),
+		table:  make([]uint32, 0, likelyStates*len(alphabet.examples)),
+		states: make([]string, 0, likelyStates), rows: make(map[string]uint32, likelyStates),
+		stack: make([]uint32, 0, 16), next: make([]byte, 0, 64),
+	}
+	d.forget()
+	return d
+}
+
+func (d *dfa) forget() {
+	d.table = append(d.table[:0], make([]uint32, len(d.alphabet.examples))...)
+	clear(d.states)
+	d.states = append(d.states[:0], "")
+	clear(d.rows)
+	d.starts, d.memory = [contextCount]uint32{}, 0
+}
+
+// intern returns a state's row.
+func (d *dfa) intern(state []byte) uint32 {
+	if row, ok := d.rows[string(state)]; ok {
+		return row
+	}
+	row, key, width := uint32(len(d.table)), string(state), len(d.alphabet.examples)
+	d.table = append(d.table, make([]uint32, width)...)
+	d.states = append(d.states, key)
+	d.rows[key] = row
+	d.memory += 4*width + len(key) + stateOverhead
+	return row
+}
+
+// start returns the first state, given the column of the character that is behind it.
+func (d *dfa) start(behind uint32) uint32 {
+	ctx := d.prog.contextAfter(d.alphabet.examples[behind])
+	if d.starts[ctx] == 0 {
+		state := append(d.next[:0], byte(ctx)|searching)
+		if d.prog.backward {
+			state = binary.LittleEndian.AppendUint32(append(d.next[:0], byte(ctx)), uint32(d.prog.Start))
+		}
+		d.starts[ctx] = d.intern(state)
+	}
+	return d.starts[ctx]
+}
+
+// step returns the entry for a state and a column. It makes every other row invalid.
+func (d *dfa) step(row, column uint32, work *meter) uint32 {
+	if entry := d.table[row+column]; entry != 0 {
+		return entry
+	}
+	return d.compute(row, column, work)
+}
+
+func (d *dfa) compute(row, column uint32, work *meter) uint32 {
+	state := d.states[int(row)/len(d.alphabet.examples)]
+	if d.memory > baseMemory+memoryPerInst*len(d.prog.Inst) {
+		d.forget()
+		row = d.intern([]byte(state))
+	}
+	r := d.alphabet.examples[column]
+	d.next = append(d.next[:0], byte(d.prog.contextAfter(r)))
+	var entry uint32
+	if matched := d.advance(state, r, work); matched {
+		entry = entrySpecial | entryMatch
+	} else {
+		d.next[0] |= state[0] & searching
+	}
+	if len(d.next) == 1 && d.next[0]&searching == 0 {
+		entry |= entrySpecial | entryDead
+	} else {
+		entry |= d.intern(d.next)
+	}
+	d.table[row+column] = entry
+	if !work.charge(0) {
+		return entrySpecial | entryDead
+	}
+	return entry
+}
+
+// advance appends to d.next the threads that survive r, which is -1 at an end. It reports
+// whether a thread matched before r.
+func (d *dfa) advance(state string, r rune, work *meter) (matched bool) {
+	d.generation++
+	holds := syntax.EmptyOpContext(contextExamples[state[0]&^searching], r)
+	stack := d.stack[:0]
+	if state[0]&searching != 0 {
+		stack = append(stack, uint32(d.prog.Start))
+	}
+	for i := len(state) - 4; i > 0; i -= 4 {
+		stack = append(stack, binary.LittleEndian.Uint32([]byte(state[i:i+4])))
+	}
+	for len(stack) > 0 {
+		pc := stack[len(stack)-1]
+		stack = stack[:len(stack)-1]
+		if d.visited[pc] == d.generation {
+			continue
+		}
+		d.visited[pc] = d.generation
+		work.spent += visitWork
+		switch inst := &d.prog.Inst[pc]; inst.Op {
+		case syntax.InstFail:
+		case syntax.InstMatch:
+			if matched = true; !d.prog.backward {
+				stack = stack[:0]
+			}
+		case syntax.InstAlt, syntax.InstAltMatch:
+			stack = append(stack, inst.Arg, inst.Out)
+		case syntax.InstNop, syntax.InstCapture:
+			stack = append(stack, inst.Out)
+		case syntax.InstEmptyWidth:
+			if syntax.EmptyOp(inst.Arg)&^holds == 0 {
+				stack = append(stack, inst.Out)
+			}
+		default:
+			if r >= 0 && accepts(inst, r) {
+				d.next = binary.LittleEndian.AppendUint32(d.next, inst.Out)
+			}
+		}
+	}
+	d.stack = stack
+	return matched
+}
+
+// matchEnd returns where the leftmost-first match in text[from:] ends, or -1. If any
+// match will do, it returns the first place where one ends.
+func (d *dfa) matchEnd(text []byte, from int, anyMatch bool, work *meter) int {
+	behind, _ := d.alphabet.last(text[:from])
+	row, end := d.start(behind), -1
+	for at := from; ; {
+		var skipped int
+		row, skipped = d.skip(row, text[at:min(len(text), at+yieldEvery)])
+		at += skipped
+		column, width := d.alphabet.first(text[at:])
+		entry := d.step(row, column, work)
+		if entry&entryMatch != 0 {
+			end = at
+		}
+		if !work.charge(skipped+visitWork) || entry&entryDead != 0 || width == 0 || anyMatch && end >= 0 {
+			return end
+		}
+		row, at = entry&entryRow, at+width
+	}
+}
+
+// skip is the fast loop. It follows known transitions without flags, and counts the bytes read.
+func (d *dfa) skip(row uint32, text []byte) (uint32, int) {
+	table, columns := d.table, &d.alphabet.byByte
+	for i, c := range text {
+		entry := table[row+uint32(columns[c])]
+		if int32(entry) <= 0 {
+			return row, i
+		}
+		row = entry
+	}
+	return row, len(text)
+}
+
+// matchStart returns the start of the longest match in text[from:] that ends at end.
+// There must be one.
+func (d *dfa) matchStart(text []byte, from, end int, work *meter) int {
+	behind, _ := d.alphabet.first(text[end:])
+	row, start := d.start(behind), end
+	for at := end; ; {
+		column, width := d.alphabet.last(text[:at])
+		entry := d.step(row, column, work)
+		if entry&entryMatch != 0 {
+			start = at
+		}
+		if !work.charge(2) || entry&entryDead != 0 || at <= from {
+			return start
+		}
+		row, at = entry&entryRow, at-width
+	}
+}

@@ -1,0 +1,27 @@
+package match
+
+// yieldEvery is the work between calls of a yield function, in units of about one byte
+// scanned by the DFA. It comes to a quarter of a millisecond.
+const yieldEvery = 128 << 10
+
+// meter lets a caller pause or stop a long search. Once it has an error, every search
+// under it returns "no match" at once, and the caller must report err instead.
+type meter struct {
+	yield func() error
+	spent int
+	err   error
+}
+
+// charge records work, and reports whether to go on.
+func (m *meter) charge(work int) bool {
+	if m.spent += work; m.spent >= yieldEvery {
+		m.pause()
+	}
+	return m.err == nil
+}
+
+func (m *meter) pause() {
+	if m.spent = 0; m.yield != nil && m.err == nil {
+		m.err = m.yield()
+	}
+}

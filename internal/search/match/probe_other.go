@@ -1,0 +1,5 @@
+//go:build !amd64
+
+package match
+
+func (p *probe) next(text []byte, from, to int) int { return p.nextPortable(text, from, to) }

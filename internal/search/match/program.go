@@ -1,0 +1,91 @@
+package match
+
+import (
+	"regexp/syntax"
+	"slices"
+)
+
+// program is a compiled regex, for reading text in one direction. It is immutable.
+type program struct {
+	*syntax.Prog
+	// A forward program looks for the end of the leftmost-first match. A backward one
+	// starts at that end, and looks for the furthest start.
+	backward bool
+	// asserts means that the program has ^, $, \b or the like, so its states must
+	// remember the character before.
+	asserts bool
+}
+
+func compileProgram(re *syntax.Regexp, backward bool) *program {
+	if backward {
+		re = reversed(re)
+	}
+	prog, _ := syntax.Compile(re.Simplify()) // its error is always nil
+	asserts := slices.ContainsFunc(prog.Inst, func(inst syntax.Inst) bool { return inst.Op == syntax.InstEmptyWidth })
+	return &program{Prog: prog, backward: backward, asserts: asserts}
+}
+
+// reversed returns a regex that matches re's matches read from right to left.
+func reversed(re *syntax.Regexp) *syntax.Regexp {
+	out := &syntax.Regexp{Op: re.Op, Flags: re.Flags, Rune: re.Rune, Min: re.Min, Max: re.Max, Cap: re.Cap}
+	out.Sub = make([]*syntax.Regexp, len(re.Sub))
+	for i, sub := range re.Sub {
+		out.Sub[len(re.Sub)-1-i] = reversed(sub)
+	}
+	switch re.Op {
+	case syntax.OpLiteral:
+		out.Rune = slices.Clone(re.Rune)
+		slices.Reverse(out.Rune)
+	case syntax.OpBeginLine:
+		out.Op = syntax.OpEndLine
+	case syntax.OpEndLine:
+		out.Op = syntax.OpBeginLine
+	case syntax.OpBeginText:
+		out.Op = syntax.OpEndText
+	case syntax.OpEndText:
+		out.Op = syntax.OpBeginText
+	}
+	return out
+}
+
+// context is all that an assertion can know of the character before a position.
+type context uint8
+
+const (
+	afterOther context = iota
+	afterWord
+	afterNewline
+	atStart
+	contextCount
+)
+
+var contextExamples = [contextCount]rune{' ', 'a', '\n', -1}
+
+func (p *program) contextAfter(r rune) context {
+	switch {
+	case !p.asserts:
+		return afterOther
+	case r < 0:
+		return atStart
+	case r == '\n':
+		return afterNewline
+	case syntax.IsWordChar(r):
+		return afterWord
+	default:
+		return afterOther
+	}
+}
+
+// accepts reports whether an instruction that reads a character takes r.
+func accepts(inst *syntax.Inst, r rune) bool {
+	switch inst.Op {
+	case syntax.InstRune1:
+		return r == inst.Rune[0]
+	case syntax.InstRuneAny:
+		return true
+	case syntax.InstRuneAnyNotNL:
+		return r != '\n'
+	default:
+		return inst.MatchRune(r)
+	}
+}
