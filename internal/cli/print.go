@@ -57,59 +57,44 @@ func (p *printer) paint(color, text string) string {
 	return color + terminal.Safe(text) + colorOff
 }
 
-func (p *printer) file(locations []api.Location, lines []api.Line) error {
+func (p *printer) file(result api.Result) error {
 	headed := p.headings && !p.namesOnly && !p.counts
 	if headed && p.started {
 		p.WriteString("\n")
 	}
-	for _, at := range locations {
+	for _, at := range result.Locations {
 		name := p.paint(colorName, at.Repo+"/"+api.DecodePath(at.Path, at.PathBase64))
 		switch {
 		case p.counts:
-			fmt.Fprintf(p, "%s:%d\n", name, len(lines))
-		case p.namesOnly || headed || len(lines) == 0:
+			fmt.Fprintf(p, "%s:%d\n", name, len(result.Lines))
+		case p.namesOnly || headed || len(result.Lines) == 0:
 			fmt.Fprintln(p, name)
 		default:
 			if p.context > 0 && p.started {
 				p.WriteString("--\n")
 			}
-			p.lines(name, lines)
+			p.rows(name, result)
 		}
 		p.started = true
 	}
 	if headed {
-		p.lines("", lines)
+		p.rows("", result)
 	}
 	_, err := p.WriteString("") // A bufio.Writer keeps its first error.
 	return outputError(err)
 }
 
-// lines prints each line once, though the contexts of neighbours overlap.
-func (p *printer) lines(name string, lines []api.Line) {
+func (p *printer) rows(name string, result api.Result) {
 	last := 0
-	row := func(number int, separator, text string) {
-		if number <= last {
-			return
-		}
-		if p.context > 0 && last > 0 && number > last+1 {
+	for row := range result.Rows() {
+		if p.context > 0 && last > 0 && row.Number > last+1 {
 			p.WriteString("--\n")
 		}
 		if name != "" {
-			p.WriteString(name + separator)
+			p.WriteString(name + row.Separator())
 		}
-		p.WriteString(p.paint(colorNumber, strconv.Itoa(number)) + separator + text + "\n")
-		last = number
-	}
-	for i, line := range lines {
-		for j, text := range line.Before {
-			row(line.Number-len(line.Before)+j, "-", terminal.Safe(text))
-		}
-		row(line.Number, ":", p.marked(line))
-		for j, text := range line.After {
-			if number := line.Number + 1 + j; i+1 == len(lines) || number < lines[i+1].Number {
-				row(number, "-", terminal.Safe(text))
-			}
-		}
+		p.WriteString(p.paint(colorNumber, strconv.Itoa(row.Number)) + row.Separator() + p.marked(row.Line) + "\n")
+		last = row.Number
 	}
 }
 

@@ -135,7 +135,7 @@ func (s *searchFlags) page(cmd *cobra.Command, c *client.Client, out *printer) (
 		err = printJSON(out, answer)
 	} else {
 		for _, result := range answer.Results {
-			err = errors.Join(err, out.file(result.Locations, result.Lines))
+			err = errors.Join(err, out.file(result))
 		}
 	}
 	reasons := answer.PartialReasons
@@ -158,7 +158,8 @@ func (s *searchFlags) export(cmd *cobra.Command, c *client.Client, out *printer)
 		if s.json {
 			return printJSON(out, file)
 		}
-		return out.file([]api.Location{{Repo: file.Repo, Path: file.Path, PathBase64: file.PathBase64}}, file.Lines)
+		at := api.Location{Repo: file.Repo, Path: file.Path, PathBase64: file.PathBase64}
+		return out.file(api.Result{Locations: []api.Location{at}, Lines: file.Lines})
 	})
 	if err != nil {
 		return outcome{}, err

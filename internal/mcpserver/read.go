@@ -1,0 +1,83 @@
+package mcpserver
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/modelcontextprotocol/go-sdk/mcp"
+)
+
+const readDescription = `Read numbered lines of a file that search found. The last line of the answer says whether the file goes on.`
+
+const (
+	// defaultLines holds most source files whole.
+	defaultLines = 500
+	// maxLine keeps one minified line from filling the answer.
+	maxLine = 4096
+)
+
+type readInput struct {
+	Repo      string `json:"repo" jsonschema:"the repository, as owner/name"`
+	Path      string `json:"path" jsonschema:"the file's path in the repository"`
+	StartLine int    `json:"start_line,omitempty" jsonschema:"the first line to return, counting from 1; default 1"`
+	EndLine   int    `json:"end_line,omitempty" jsonschema:"the last line to return; default 499 after start_line"`
+	Snapshot  string `json:"snapshot,omitempty" jsonschema:"from a search in the last 5 minutes, to read the file as that search saw it; default the newest"`
+}
+
+func (t tools) readFile(ctx context.Context, _ *mcp.CallToolRequest, in readInput) (*mcp.CallToolResult, any, error) {
+	first := cmp.Or(in.StartLine, 1)
+	last := cmp.Or(in.EndLine, first+defaultLines-1)
+	if first < 1 || last < first {
+		return failure(errors.New("start_line must be 1 or more, and end_line no less than start_line"))
+	}
+	file, err := t.client.File(ctx, in.Repo, in.Path, in.Snapshot)
+	if err != nil {
+		return failure(err)
+	}
+	defer file.Close()
+	text, err := excerpt(bufio.NewReaderSize(file, maxLine), first, last)
+	if err != nil {
+		return failure(err)
+	}
+	return answer(text)
+}
+
+func excerpt(file *bufio.Reader, first, last int) (string, error) {
+	var out strings.Builder
+	for number := 1; ; number++ {
+		line, err := nextLine(file)
+		switch {
+		case errors.Is(err, io.EOF) && number == 1:
+			return "The file has no text: it is empty, binary or a symbolic link.\n", nil
+		case errors.Is(err, io.EOF):
+			return out.String() + fmt.Sprintf("The file ends at line %d.\n", number-1), nil
+		case err != nil:
+			return "", err
+		case number > last || out.Len() > maxAnswer:
+			return out.String() + fmt.Sprintf("The file goes on; continue with start_line=%d.\n", number), nil
+		case number >= first:
+			fmt.Fprintf(&out, "%d:%s\n", number, line)
+		}
+	}
+}
+
+// nextLine reads a whole line, and returns as much of it as the reader's buffer holds.
+func nextLine(file *bufio.Reader) (string, error) {
+	start, err := file.ReadSlice('\n')
+	line := strings.TrimSuffix(string(start), "\n")
+	if errors.Is(err, bufio.ErrBufferFull) {
+		line = strings.ToValidUTF8(line, "") + "… [the rest of this line is left out]"
+	}
+	for errors.Is(err, bufio.ErrBufferFull) {
+		_, err = file.ReadSlice('\n')
+	}
+	if errors.Is(err, io.EOF) && line != "" {
+		return line, nil
+	}
+	return line, err
+}
