@@ -1,0 +1,33 @@
+package roles
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/spur-search/spur/internal/store/etcd"
+)
+
+func etcdCommand() *cobra.Command {
+	var config etcd.Config
+	cmd := role{
+		use: "etcd", short: "Run one member of the etcd that holds the log", port: etcdPort, data: true,
+		long: "A member that restarts doesn't vote until both others have answered it, so an old\nor empty disk can't lose acknowledged writes. --listen is the port for catalogs.",
+		run: func(ctx context.Context, p *process) error {
+			if len(config.Members) == 0 {
+				config.Members = map[string]string{config.Name: hostPort(loopback, etcdPeerPort)}
+			}
+			config.PeerListen = cmp.Or(config.PeerListen, config.Members[config.Name])
+			config.Dir, config.Listen, config.Trust, config.Log = p.Data, p.Listen, p.Trust, p.Log
+			return etcd.Run(ctx, config)
+		},
+	}.command()
+	flags := cmd.Flags()
+	flags.StringVar(&config.Name, "name", "etcd", "this member's `name`")
+	flags.StringToStringVar(&config.Members, "members", nil, "all three members, as `NAME=HOST:PEERPORT,...` (default this one alone)")
+	flags.StringVar(&config.PeerListen, "peer-listen", "", "`address` for the other members, if not the one in --members")
+	flags.DurationVar(&config.ElectionTimeout, "election-timeout", etcd.DefaultElectionTimeout, "silence after which a leader is replaced")
+	flags.BoolVar(&config.Unchecked, "unchecked", false, "start without the others' consent, for one start only; with an old disk this can lose acknowledged writes")
+	return cmd
+}

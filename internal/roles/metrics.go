@@ -1,0 +1,65 @@
+package roles
+
+import (
+	"crypto/subtle"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/spf13/pflag"
+)
+
+// metricsTimeout drops a connection that sends no request.
+const metricsTimeout = time.Minute
+
+type metricsFlags struct{ listen, tokenFile string }
+
+func (f *metricsFlags) add(flags *pflag.FlagSet) {
+	flags.StringVar(&f.listen, "metrics-listen", "", "`address` for Prometheus's /metrics (default none)")
+	flags.StringVar(&f.tokenFile, "debug-token-file", "", "`file` with the token for /debug/pprof/ on that address, which is off without one")
+}
+
+// serve serves the default Prometheus registry, and profiles to holders of the token.
+func (f *metricsFlags) serve() (stop func(), err error) {
+	if f.listen == "" {
+		return func() {}, nil
+	}
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.Handler())
+	if f.tokenFile != "" {
+		token, err := readToken(f.tokenFile)
+		if err != nil {
+			return nil, err
+		}
+		mux.Handle("/debug/pprof/", withToken(token, pprof.Index))
+		mux.Handle("/debug/pprof/profile", withToken(token, pprof.Profile))
+		mux.Handle("/debug/pprof/trace", withToken(token, pprof.Trace))
+	}
+	listener, err := net.Listen("tcp", f.listen)
+	if err != nil {
+		return nil, err
+	}
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: metricsTimeout, IdleTimeout: metricsTimeout}
+	go func() { _ = server.Serve(listener) }() // It ends at Close.
+	return func() { _ = server.Close() }, nil
+}
+
+// withToken takes the token as a bearer token, or as the password in a URL,
+// which is all that `go tool pprof` can send.
+func withToken(token string, next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		_, given, ok := r.BasicAuth()
+		if !ok {
+			given = strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+		}
+		if subtle.ConstantTimeCompare([]byte(given), []byte(token)) != 1 {
+			w.Header().Set("WWW-Authenticate", `Basic realm="spur"`)
+			http.Error(w, "send the token of --debug-token-file", http.StatusUnauthorized)
+			return
+		}
+		next(w, r)
+	}
+}

@@ -1,0 +1,171 @@
+package roles
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/spur-search/spur/internal/cluster/rpc"
+	"github.com/spur-search/spur/internal/store/objstore"
+)
+
+// stopGrace lets calls in flight finish. Streams never do, so it is short.
+const stopGrace = 500 * time.Millisecond
+
+// role describes a command that runs one process of a cluster.
+type role struct {
+	use, short, long string
+	// port is the default of --listen.
+	port int
+	// data adds --data, and store the object store's flags.
+	data, store bool
+	// run returns when its context ends. It usually ends with process.serve.
+	run func(context.Context, *process) error
+}
+
+// process is what a role is given to run with.
+type process struct {
+	Log   *slog.Logger
+	Trust *rpc.Trust
+	Pool  *rpc.Pool
+	// Server is where the role registers its services, before it calls serve.
+	Server *grpc.Server
+	// Listen is where serve listens, and Addr is how other processes reach it.
+	Listen, Addr string
+	// Data is a folder that exists, and that this process has locked.
+	Data  string
+	Store objstore.Store
+}
+
+// roleFlags are the flags that all roles share.
+type roleFlags struct {
+	secretFile, listen, advertise, data string
+	supervised                          bool
+	logs                                logFlags
+	metrics                             metricsFlags
+	store                               storeFlags
+}
+
+// command returns the role's command, to which the caller adds its own flags.
+func (r role) command() *cobra.Command {
+	var f roleFlags
+	cmd := newCommand(r.use, r.short, r.long)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		ctx, cancel := context.WithCancel(cmd.Context())
+		defer cancel()
+		if f.supervised {
+			go func() {
+				_, _ = io.Copy(io.Discard, os.Stdin) // It ends when the supervisor does.
+				cancel()
+			}()
+		}
+		err := r.start(ctx, &f, f.logs.logger(cmd.ErrOrStderr()))
+		if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+			return nil
+		}
+		return err
+	}
+	flags := cmd.Flags()
+	addSecretFlag(cmd, &f.secretFile)
+	flags.StringVar(&f.listen, "listen", hostPort(loopback, r.port), "`address` for calls from other Spur processes")
+	flags.StringVar(&f.advertise, "advertise", "", "`address` by which they reach it, if not --listen")
+	flags.BoolVar(&f.supervised, "supervised", false, "stop when standard input closes")
+	flags.Lookup("supervised").Hidden = true
+	f.logs.add(flags)
+	f.metrics.add(flags)
+	if r.data {
+		flags.StringVar(&f.data, "data", "", "`folder` for this process alone")
+		markRequired(cmd, "data")
+	}
+	if r.store {
+		f.store.add(flags)
+		markRequired(cmd, "store")
+	}
+	return cmd
+}
+
+func (r role) start(ctx context.Context, f *roleFlags, log *slog.Logger) (err error) {
+	slog.SetDefault(log)
+	p := &process{Log: log, Listen: f.listen, Data: f.data}
+	if p.Addr, err = advertised(f.listen, f.advertise); err != nil {
+		return err
+	}
+	if p.Trust, err = rpc.LoadTrust(f.secretFile); err != nil {
+		return err
+	}
+	if r.data {
+		lock, err := lockFolder(ctx, f.data)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+	}
+	if r.store {
+		if p.Store, err = f.store.open(); err != nil {
+			return err
+		}
+	}
+	stopMetrics, err := f.metrics.serve()
+	if err != nil {
+		return err
+	}
+	defer stopMetrics()
+	p.Pool, p.Server = p.Trust.NewPool(), p.Trust.NewServer()
+	defer p.Pool.Close()
+	return r.run(ctx, p)
+}
+
+// advertised returns the address to give other processes.
+func advertised(listen, advertise string) (string, error) {
+	if advertise != "" {
+		return advertise, checkAddress("--advertise", advertise)
+	}
+	if err := checkAddress("--listen", listen); err != nil {
+		return "", err
+	}
+	host, port, _ := net.SplitHostPort(listen)
+	if host != "" && !net.ParseIP(host).IsUnspecified() {
+		return listen, nil
+	}
+	host, err := os.Hostname()
+	return net.JoinHostPort(host, port), err
+}
+
+// serve runs the gRPC server and the tasks until ctx ends or a task fails, and
+// then waits for them all. The server stops last, so a task that is draining
+// can still be called.
+func (p *process) serve(ctx context.Context, tasks ...func(context.Context) error) error {
+	listener, err := net.Listen("tcp", p.Listen)
+	if err != nil {
+		return err
+	}
+	p.Log.Info("serving", "listen", listener.Addr().String())
+	group, ctx := errgroup.WithContext(ctx)
+	failed := make(chan error, 1)
+	go func() { failed <- p.Server.Serve(listener) }()
+	group.Go(func() error {
+		select {
+		case err := <-failed:
+			return fmt.Errorf("serve on %s: %w", p.Listen, err)
+		case <-ctx.Done():
+			return nil
+		}
+	})
+	for _, task := range tasks {
+		group.Go(func() error { return task(ctx) })
+	}
+	err = group.Wait()
+	force := time.AfterFunc(stopGrace, p.Server.Stop)
+	defer force.Stop()
+	p.Server.GracefulStop()
+	return err
+}

@@ -1,0 +1,80 @@
+package roles
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/pflag"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+
+	"github.com/spur-search/spur/internal/cluster/rpc"
+	"github.com/spur-search/spur/internal/store/log"
+	"github.com/spur-search/spur/internal/store/objstore"
+)
+
+const s3Scheme = "s3://"
+
+// storeFlags say where the object store is.
+type storeFlags struct {
+	location, region string
+	endpoints        []string
+}
+
+func (f *storeFlags) add(flags *pflag.FlagSet) {
+	flags.StringVar(&f.location, "store", "", "the object store: a `folder`, or s3://BUCKET with keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	flags.StringSliceVar(&f.endpoints, "s3-endpoints", nil, "`URLs` of the S3 servers, one for each host")
+	flags.StringVar(&f.region, "s3-region", "us-east-1", "the bucket's `region`")
+}
+
+func (f *storeFlags) open() (objstore.Store, error) {
+	bucket, isS3 := strings.CutPrefix(f.location, s3Scheme)
+	switch {
+	case !isS3 && strings.Contains(f.location, "://"):
+		return nil, fmt.Errorf("--store: %q is neither a folder nor s3://BUCKET", f.location)
+	case !isS3 && len(f.endpoints) > 0:
+		return nil, errors.New("--s3-endpoints needs --store s3://BUCKET")
+	case !isS3:
+		return objstore.OpenDir(f.location)
+	}
+	return objstore.OpenS3(objstore.S3Config{
+		Endpoints: f.endpoints, Bucket: bucket, Region: f.region,
+		AccessKey: os.Getenv("AWS_ACCESS_KEY_ID"), SecretKey: os.Getenv("AWS_SECRET_ACCESS_KEY"),
+	})
+}
+
+// etcdFlags say where etcd is. By default it is `spur etcd`, which shares the cluster secret.
+type etcdFlags struct {
+	addrs addresses
+	plain bool
+	tls   transport.TLSInfo
+}
+
+func (f *etcdFlags) add(flags *pflag.FlagSet) {
+	flags.Var(&f.addrs, "etcd", "client addresses of all etcd members")
+	flags.BoolVar(&f.plain, "etcd-plain", false, "for an existing etcd that has no TLS")
+	flags.StringVar(&f.tls.TrustedCAFile, "etcd-ca-file", "", "for an existing etcd: the PEM `file` of its authority")
+	flags.StringVar(&f.tls.CertFile, "etcd-cert-file", "", "for an existing etcd: the PEM `file` of a client certificate")
+	flags.StringVar(&f.tls.KeyFile, "etcd-key-file", "", "for an existing etcd: the PEM `file` of that certificate's key")
+}
+
+// open returns the log. Its connections last as long as the process.
+func (f *etcdFlags) open(p *process) (log.Log, error) {
+	ownTLS := f.tls.TrustedCAFile != "" || !f.tls.Empty()
+	switch {
+	case len(f.addrs) == 0:
+		return nil, errors.New("--etcd is required")
+	case f.plain && ownTLS:
+		return nil, errors.New("--etcd-plain can't go with etcd's TLS files")
+	case f.plain:
+		return log.NewEtcd(rpc.NewPool(nil), f.addrs), nil
+	case !ownTLS:
+		return log.NewEtcd(p.Pool, f.addrs), nil
+	}
+	config, err := f.tls.ClientConfig()
+	if err != nil {
+		return nil, fmt.Errorf("read etcd's TLS files: %w", err)
+	}
+	return log.NewEtcd(rpc.NewPool(config), f.addrs), nil
+}

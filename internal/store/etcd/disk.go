@@ -1,0 +1,92 @@
+package etcd
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.uber.org/zap"
+
+	"github.com/spur-search/spur/internal/store/durable"
+)
+
+// tail is the last entry of a Raft log. An empty or unreadable log has the zero tail.
+type tail struct {
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
+}
+
+// used reports whether the log has seen a leader. Term 1 only lists the members.
+func (t tail) used() bool { return t.Term > 1 }
+
+// disk is a member's folder as it was when the process began.
+type disk struct {
+	dir  string
+	tail tail
+	// suspect means that the log is unreadable, or that the last start never
+	// finished, which is how a damaged database shows.
+	suspect bool
+}
+
+func readDisk(dir string, log *slog.Logger) disk {
+	d := disk{dir: dir}
+	_, err := os.Stat(d.marker())
+	d.suspect = err == nil
+	if !d.empty() {
+		if d.tail, err = readTail(datadir.ToWALDir(dir)); err != nil {
+			log.Error("the Raft log is damaged", "error", err)
+			d.suspect = true
+		}
+	}
+	return d
+}
+
+func readTail(dir string) (tail, error) {
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
+	if err != nil {
+		return tail{}, err
+	}
+	snapshot := &walpb.Snapshot{}
+	if len(snapshots) > 0 {
+		snapshot = snapshots[len(snapshots)-1]
+	}
+	reader, err := wal.OpenForRead(zap.NewNop(), dir, snapshot)
+	if err != nil {
+		return tail{}, err
+	}
+	defer reader.Close()
+	_, _, entries, err := reader.ReadAll()
+	if err != nil {
+		return tail{}, err
+	}
+	if len(entries) == 0 {
+		return tail{snapshot.GetTerm(), snapshot.GetIndex()}, nil
+	}
+	last := entries[len(entries)-1]
+	return tail{last.GetTerm(), last.GetIndex()}, nil
+}
+
+func (d disk) empty() bool { return !wal.Exist(datadir.ToWALDir(d.dir)) }
+
+func (d disk) marker() string { return filepath.Join(d.dir, "starting") }
+
+func (d disk) markStarting() error { return durable.WriteFile(d.marker(), nil) }
+
+// markStarted also syncs the folders that etcd made, which it doesn't do itself.
+func (d disk) markStarted() error {
+	return errors.Join(os.Remove(d.marker()), durable.Sync(datadir.ToSnapDir(d.dir)),
+		durable.Sync(datadir.ToMemberDir(d.dir)), durable.Sync(d.dir))
+}
+
+// wipe is safe only while both other members hold every committed entry. If it
+// is cut short, the marker has it repeated.
+func (d disk) wipe() error {
+	if err := d.markStarting(); err != nil {
+		return err
+	}
+	return os.RemoveAll(datadir.ToMemberDir(d.dir))
+}

@@ -1,0 +1,82 @@
+package etcd
+
+import (
+	"errors"
+	"net/url"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+
+	"github.com/spur-search/spur/internal/cluster/rpc"
+	"github.com/spur-search/spur/internal/store/durable"
+)
+
+const (
+	// heartbeats is how many fit in an election timeout. It also sets how many
+	// different timeouts a member can draw, and two equal draws split the vote.
+	heartbeats = 20
+	// quota is etcd's advised maximum: hours of log at peak, if trimming stalls.
+	quota = 8 << 30
+	// raftEntries is how many entries, of up to 1 MiB, etcd holds in memory
+	// between snapshots, and again for slow followers.
+	raftEntries = 1000
+)
+
+// start runs etcd with no listeners of its own. founding tells a member with an
+// empty disk whether the cluster is new.
+func (m *member) start(founding bool) (*etcdserver.EtcdServer, error) {
+	config := embed.NewConfig()
+	config.Name, config.Dir = m.Name, m.Dir
+	config.ListenPeerUrls, config.ListenClientUrls = nil, nil
+	config.AdvertisePeerUrls = []url.URL{{Scheme: "https", Host: m.Members[m.Name]}}
+	config.AdvertiseClientUrls = []url.URL{{Scheme: "https", Host: m.Listen}}
+	var members []string
+	for name, addr := range m.Members {
+		members = append(members, name+"=https://"+addr)
+	}
+	config.InitialCluster, config.InitialClusterToken = strings.Join(members, ","), "spur"
+	if !founding {
+		config.ClusterState = embed.ClusterStateFlagExisting
+	}
+	config.TickMs = uint(m.ElectionTimeout / heartbeats / time.Millisecond)
+	config.ElectionMs = config.TickMs * heartbeats
+	config.QuotaBackendBytes = quota
+	config.SnapshotCount, config.SnapshotCatchUpEntries = raftEntries, raftEntries
+	config.MaxWalFiles = 2
+	config.EnableGRPCGateway = false
+	config.LogLevel = "error" // Its warnings come many times a second while a peer is down.
+	var err error
+	if config.PeerTLSInfo, err = writeTLS(m.Trust, filepath.Join(m.Dir, "tls")); err != nil {
+		return nil, err
+	}
+	if err := m.disk.markStarting(); err != nil {
+		return nil, err
+	}
+	etcd, err := embed.StartEtcd(config)
+	if err != nil {
+		return nil, err
+	}
+	m.running.Store(&running{etcd.Server, etcdhttp.NewPeerHandler(etcd.GetLogger(), etcd.Server)})
+	return etcd.Server, nil
+}
+
+// writeTLS stores what etcd needs to dial its peers.
+func writeTLS(trust *rpc.Trust, dir string) (transport.TLSInfo, error) {
+	info := transport.TLSInfo{
+		CertFile:      filepath.Join(dir, "certificate.pem"),
+		KeyFile:       filepath.Join(dir, "key.pem"),
+		TrustedCAFile: filepath.Join(dir, "authorities.pem"),
+		ServerName:    rpc.ServerName,
+	}
+	certificate, key, authorities, err := trust.PEM()
+	if err != nil {
+		return info, err
+	}
+	return info, errors.Join(durable.MkdirAll(dir), durable.WriteFile(info.CertFile, certificate),
+		durable.WriteFile(info.KeyFile, key), durable.WriteFile(info.TrustedCAFile, authorities))
+}

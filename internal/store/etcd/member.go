@@ -1,0 +1,163 @@
+// Package etcd runs one embedded etcd member, behind the cluster's mutual TLS.
+//
+// A stock member trusts its disk, so one restored from an old copy can help to
+// elect a leader that lacks acknowledged writes. This one is held back at every
+// start, until its vote is safe whatever its disk has lost: see admission.go.
+// No acknowledged write is lost while only one member at a time loses its disk.
+package etcd
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
+
+	"github.com/spur-search/spur/internal/cluster/rpc"
+)
+
+const (
+	// DefaultElectionTimeout makes a lost leader stall reads for 0.4 to 0.8 s.
+	DefaultElectionTimeout = 400 * time.Millisecond
+	// handOverLimit bounds a stopping leader's wait for a successor, which may be stopping too.
+	handOverLimit = 500 * time.Millisecond
+	// window is fixed for the reason given in package rpc, and holds a few of the largest entries.
+	window = 4 << 20
+)
+
+// Config describes a member.
+type Config struct {
+	Name string
+	Dir  string
+	// Members maps each name to its peer address. It has 1 or 3 entries, the same on all.
+	Members map[string]string
+	// Listen is the address for clients. PeerListen is where this member's peer address leads.
+	Listen, PeerListen string
+	Trust              *rpc.Trust
+	// ElectionTimeout should be well above an fsync plus a round trip.
+	ElectionTimeout time.Duration
+	// Unchecked is the operator's word that this disk is current.
+	Unchecked bool
+	Log       *slog.Logger
+}
+
+func (c *Config) validate() error {
+	if _, ok := c.Members[c.Name]; !ok {
+		return fmt.Errorf("the name %q isn't among the members", c.Name)
+	}
+	if len(c.Members) != 1 && len(c.Members) != 3 {
+		return fmt.Errorf("there must be 1 or 3 members, not %d", len(c.Members))
+	}
+	for name, addr := range c.Members {
+		if _, _, err := net.SplitHostPort(addr); err != nil {
+			return fmt.Errorf("member %s: %w", name, err)
+		}
+	}
+	if c.ElectionTimeout < heartbeats*time.Millisecond {
+		return fmt.Errorf("the election timeout %s is too short", c.ElectionTimeout)
+	}
+	return nil
+}
+
+type member struct {
+	Config
+	disk disk
+	// admitted is set once this member has stopped waiting.
+	admitted atomic.Bool
+	running  atomic.Pointer[running]
+	peers    *http.Client
+}
+
+type running struct {
+	*etcdserver.EtcdServer
+	raft http.Handler
+}
+
+// Run serves until ctx ends. The client port stays closed until the member is
+// in step with a leader, so clients pass it by at once.
+func Run(ctx context.Context, config Config) error {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	m := &member{Config: config, disk: readDisk(config.Dir, config.Log)}
+	m.peers = &http.Client{Transport: &http.Transport{TLSClientConfig: config.Trust.TLS(), DisableKeepAlives: true}}
+	if len(m.Members) > 1 {
+		stop, err := m.servePeers()
+		if err != nil {
+			return err
+		}
+		defer stop()
+	}
+	server, err := m.join(ctx)
+	if err != nil {
+		return err
+	}
+	defer stopServer(server)
+	select {
+	case <-server.ReadyNotify():
+	case <-server.StopNotify():
+		return errStopped
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if err := m.disk.markStarted(); err != nil {
+		return err
+	}
+	return m.serveClients(ctx, server)
+}
+
+var errStopped = errors.New("etcd stopped by itself; the lines above say why")
+
+// servePeers owns the peer port, which must answer before etcd runs.
+func (m *member) servePeers() (stop func(), err error) {
+	// Raft's streams rely on these timeouts to give up on a silent peer.
+	listener, err := transport.NewTimeoutListener(m.PeerListen, "http", nil, rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout)
+	if err != nil {
+		return nil, err
+	}
+	server := &http.Server{Handler: m.peerHandler(), ErrorLog: slog.NewLogLogger(m.Log.Handler(), slog.LevelDebug)}
+	go func() { _ = server.Serve(tls.NewListener(listener, m.Trust.TLS())) }() // It ends at Close.
+	return func() { _ = server.Close() }, nil
+}
+
+// serveClients serves gRPC alone. Beside HTTP, as embed has it, each call would
+// go through net/http's slower HTTP/2.
+func (m *member) serveClients(ctx context.Context, server *etcdserver.EtcdServer) error {
+	listener, err := net.Listen("tcp", m.Listen)
+	if err != nil {
+		return err
+	}
+	clients := v3rpc.Server(server, m.Trust.TLS(), nil,
+		grpc.StaticStreamWindowSize(window), grpc.StaticConnWindowSize(window),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 10 * time.Second, Timeout: 10 * time.Second}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}))
+	defer clients.Stop()
+	failed := make(chan error, 1)
+	go func() { failed <- clients.Serve(listener) }()
+	m.Log.Info("serving", "listen", listener.Addr().String())
+	select {
+	case err := <-failed:
+		return err
+	case <-server.StopNotify():
+		return errStopped
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func stopServer(server *etcdserver.EtcdServer) {
+	limit := time.AfterFunc(handOverLimit, server.HardStop)
+	defer limit.Stop()
+	server.Stop()
+}

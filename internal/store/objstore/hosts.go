@@ -1,0 +1,169 @@
+package objstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+)
+
+const (
+	// readPatience and writePatience are how long an attempt has before another
+	// host is asked too. They are about twice a small Garage's p99.
+	readPatience  = 300 * time.Millisecond
+	writePatience = time.Second
+	// slowRate is the bytes a second below which a transfer counts as late.
+	slowRate = 4 << 20
+	// giveUpFactor is how many times its patience an attempt may run, on top of
+	// giveUpAfter. A late attempt is left to run, since in an overloaded store
+	// all are late and cancelling them would waste its work.
+	giveUpFactor = 4
+	giveUpAfter  = 8 * time.Second
+	// maxParallel keeps hedging from more than doubling an overloaded store's work.
+	maxParallel = 2
+	// spareAttempts is how many more attempts a request gets than there are hosts.
+	spareAttempts = 2
+	// retryPause comes before a host is asked a second time.
+	retryPause = 200 * time.Millisecond
+	// shunFor is how long a host that failed or was overtaken is asked last.
+	shunFor = 5 * time.Second
+)
+
+func transferTime(size int64) time.Duration { return time.Duration(size) * time.Second / slowRate }
+
+// host is one endpoint, with its own pool of connections.
+type host struct {
+	*minio.Core
+	shunnedUntil atomic.Pointer[time.Time]
+}
+
+func (h *host) shun() { h.shunnedUntil.Store(new(time.Now().Add(shunFor))) }
+
+type hosts struct{ list []*host }
+
+// order returns the hosts in a random order, with the shunned ones last.
+func (h *hosts) order() []*host {
+	var good, shunned []*host
+	for _, i := range rand.Perm(len(h.list)) {
+		if until := h.list[i].shunnedUntil.Load(); until != nil && time.Now().Before(*until) {
+			shunned = append(shunned, h.list[i])
+		} else {
+			good = append(good, h.list[i])
+		}
+	}
+	return append(good, shunned...)
+}
+
+// attempt is one try at a request, on one host.
+type attempt struct {
+	*host
+	ctx context.Context
+	// late asks for another attempt beside this one, and giveUp ends this one.
+	late, giveUp *time.Timer
+}
+
+// extend gives the attempt more time, once it knows how much it must transfer.
+func (a *attempt) extend(patience time.Duration) {
+	patience += readPatience
+	if a.late.Stop() {
+		a.late.Reset(patience)
+	}
+	a.giveUp.Reset(giveUpAfter + giveUpFactor*patience)
+}
+
+type outcome[T any] struct {
+	attempt *attempt
+	value   T
+	err     error
+}
+
+// request is the state of one call of try.
+type request[T any] struct {
+	do       func(*attempt) (T, error)
+	patience time.Duration
+	// queue holds the hosts yet to be asked. One that fails goes to its end.
+	queue    []*host
+	running  []*attempt
+	left     int
+	outcomes chan outcome[T]
+	late     chan struct{}
+}
+
+// try returns the first success of do on any host. It gives ErrNotFound only if
+// every host says so, because a replaced host denies objects until it is refilled.
+func try[T any](ctx context.Context, h *hosts, patience time.Duration, do func(*attempt) (T, error)) (none T, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	limit := len(h.list) + spareAttempts
+	r := &request[T]{do: do, patience: patience, queue: h.order(), left: limit,
+		outcomes: make(chan outcome[T], limit), late: make(chan struct{}, limit)}
+	var failure error
+	denials := 0
+	for r.start(ctx); len(r.running) > 0; r.start(ctx) {
+		select {
+		case <-r.late:
+		case <-ctx.Done():
+			return none, ctx.Err()
+		case result := <-r.outcomes:
+			switch r.finish(result); {
+			case ctx.Err() != nil:
+				return none, ctx.Err()
+			case result.err == nil || errors.Is(result.err, ErrRange):
+				return result.value, result.err
+			case minio.ToErrorResponse(result.err).Code == minio.NoSuchKey:
+				denials++
+			default:
+				failure = fmt.Errorf("%s: %w", result.attempt.EndpointURL().Host, result.err)
+				result.attempt.shun()
+				r.queue = append(r.queue, result.attempt.host)
+			}
+		}
+	}
+	if denials == len(h.list) {
+		return none, ErrNotFound
+	}
+	return none, failure
+}
+
+// start begins another attempt, if the limits allow one.
+func (r *request[T]) start(ctx context.Context) {
+	if r.left == 0 || len(r.queue) == 0 || len(r.running) == maxParallel {
+		return
+	}
+	var pause time.Duration
+	if r.left--; r.left < spareAttempts {
+		pause = retryPause
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	a := &attempt{host: r.queue[0], ctx: ctx}
+	a.late = time.AfterFunc(pause+r.patience, func() { r.late <- struct{}{} })
+	a.giveUp = time.AfterFunc(giveUpAfter+giveUpFactor*r.patience, func() { cancel(errors.New("no answer in time")) })
+	r.queue, r.running = r.queue[1:], append(r.running, a)
+	go func() {
+		time.Sleep(pause)
+		value, err := r.do(a)
+		if err != nil && ctx.Err() != nil {
+			err = context.Cause(ctx)
+		}
+		a.late.Stop()
+		a.giveUp.Stop()
+		cancel(nil)
+		r.outcomes <- outcome[T]{a, value, err}
+	}()
+}
+
+// finish takes an attempt off the list. A success shuns the hosts that it overtook.
+func (r *request[T]) finish(result outcome[T]) {
+	i := slices.Index(r.running, result.attempt)
+	if result.err == nil {
+		for _, overtaken := range r.running[:i] {
+			overtaken.shun()
+		}
+	}
+	r.running = slices.Delete(r.running, i, i+1)
+}

@@ -1,0 +1,237 @@
+package objstore
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+)
+
+const (
+	// idleConnections is how many stay open to each host, enough for a relay's busiest moment.
+	idleConnections = 32
+	idleTimeout     = time.Minute
+	dialTimeout     = 2 * time.Second
+	// listPage is S3's largest.
+	listPage = 1000
+	// checksumKey names the metadata that holds the whole object's XXH64.
+	checksumKey = "Xxh64"
+)
+
+// S3Config says where a bucket is. Nothing is looked up anywhere else.
+type S3Config struct {
+	// Endpoints are the URLs of hosts that all serve the bucket.
+	Endpoints            []string
+	Bucket, Region       string
+	AccessKey, SecretKey string
+}
+
+// s3Store spreads requests over hosts, and gets past one that is down, silent
+// or has yet to be refilled.
+type s3Store struct {
+	bucket string
+	hosts  *hosts
+}
+
+// OpenS3 opens an existing bucket, without waiting for it.
+func OpenS3(config S3Config) (Store, error) {
+	if err := s3utils.CheckValidBucketName(config.Bucket); err != nil {
+		return nil, fmt.Errorf("bucket %q: %w", config.Bucket, err)
+	}
+	if len(config.Endpoints) == 0 {
+		return nil, errors.New("an S3 store needs at least one endpoint")
+	}
+	if config.AccessKey == "" || config.SecretKey == "" {
+		return nil, errors.New("an S3 store needs an access key and a secret key")
+	}
+	s := &s3Store{bucket: config.Bucket, hosts: &hosts{}}
+	for _, endpoint := range config.Endpoints {
+		client, err := newClient(endpoint, config)
+		if err != nil {
+			return nil, fmt.Errorf("S3 endpoint %q: %w", endpoint, err)
+		}
+		s.hosts.list = append(s.hosts.list, &host{Core: client})
+	}
+	return s, nil
+}
+
+func newClient(endpoint string, config S3Config) (*minio.Core, error) {
+	address, err := url.Parse(endpoint)
+	if err != nil || address.Scheme != "http" && address.Scheme != "https" || strings.Trim(address.Path, "/") != "" {
+		return nil, errors.New("it should be http://HOST:PORT or https://HOST")
+	}
+	return minio.NewCore(address.Host, &minio.Options{
+		Creds:      credentials.NewStaticV4(config.AccessKey, config.SecretKey, ""),
+		Secure:     address.Scheme == "https",
+		Region:     config.Region,
+		MaxRetries: 1, // A retry goes to another host.
+		Transport: &http.Transport{
+			DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+			MaxIdleConnsPerHost: idleConnections,
+			IdleConnTimeout:     idleTimeout,
+			DisableCompression:  true,
+		},
+	})
+}
+
+func checksum(data []byte) string { return strconv.FormatUint(xxhash.Sum64(data), 16) }
+
+// Put may land more than once, which is harmless since the bytes are the same.
+// The server checks them against the signed SHA-256.
+func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
+	if err := CheckPut(name, data); err != nil {
+		return err
+	}
+	// net/http may go on reading the body of an attempt that lost, after we return.
+	data = bytes.Clone(data)
+	digest, sum := sha256.Sum256(data), checksum(data)
+	_, err := try(ctx, s.hosts, writePatience+transferTime(int64(len(data))), func(a *attempt) (minio.UploadInfo, error) {
+		options := minio.PutObjectOptions{UserMetadata: map[string]string{checksumKey: sum}, DisableContentSha256: true}
+		return a.PutObject(a.ctx, s.bucket, name, bytes.NewReader(data), int64(len(data)), "", hex.EncodeToString(digest[:]), options)
+	})
+	return describe("put", name, err)
+}
+
+func (s *s3Store) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if err := checkName(name); err != nil {
+		return nil, err
+	}
+	if _, err := RangeLength(name, MaxObject, offset, length); err != nil {
+		return nil, err
+	}
+	data, err := try(ctx, s.hosts, readPatience, func(a *attempt) ([]byte, error) { return s.get(a, name, offset, length) })
+	return data, describe("get", name, err)
+}
+
+func (s *s3Store) get(a *attempt, name string, offset, length int64) ([]byte, error) {
+	if length == 0 {
+		return nil, s.checkEmptyRange(a, name, offset, length)
+	}
+	var options minio.GetObjectOptions
+	if length > 0 {
+		options.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
+	} else if offset > 0 {
+		options.Set("Range", fmt.Sprintf("bytes=%d-", offset))
+	}
+	body, info, header, err := a.GetObject(a.ctx, s.bucket, name, options)
+	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+		return nil, s.checkEmptyRange(a, name, offset, length)
+	} else if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	size, err := objectSize(header, offset, info.Size)
+	if err != nil {
+		return nil, err
+	}
+	if length, err = RangeLength(name, size, offset, length); err != nil {
+		return nil, err
+	}
+	if info.Size != length || length > MaxObject {
+		return nil, fmt.Errorf("asked for %d bytes and was offered %d", length, info.Size)
+	}
+	a.extend(transferTime(length))
+	data := make([]byte, length)
+	if _, err := io.ReadFull(body, data); err != nil {
+		return nil, fmt.Errorf("the body was cut short: %w", err)
+	}
+	if want := info.UserMetadata[checksumKey]; length == size && want != "" && want != checksum(data) {
+		return nil, errors.New("the body fails its checksum")
+	}
+	return data, nil
+}
+
+// objectSize returns the whole object's size, and checks that the body starts at offset.
+func objectSize(header http.Header, offset, bodySize int64) (int64, error) {
+	var first, last int64
+	size, served := bodySize, header.Get("Content-Range")
+	if served != "" {
+		if _, err := fmt.Sscanf(served, "bytes %d-%d/%d", &first, &last, &size); err != nil {
+			return 0, fmt.Errorf("bad Content-Range %q", served)
+		}
+	}
+	if first != offset {
+		return 0, fmt.Errorf("asked for offset %d and was offered %d", offset, first)
+	}
+	return size, nil
+}
+
+// checkEmptyRange judges a range that holds no bytes, which HTTP can't ask for.
+func (s *s3Store) checkEmptyRange(a *attempt, name string, offset, length int64) error {
+	info, err := a.StatObject(a.ctx, s.bucket, name, minio.StatObjectOptions{})
+	if err != nil {
+		return err
+	}
+	if length, err = RangeLength(name, info.Size, offset, length); err == nil && length > 0 {
+		return errors.New("a valid range was refused")
+	}
+	return err
+}
+
+func (s *s3Store) Delete(ctx context.Context, name string) error {
+	if err := checkName(name); err != nil {
+		return err
+	}
+	_, err := try(ctx, s.hosts, writePatience, func(a *attempt) (struct{}, error) {
+		return struct{}{}, a.RemoveObject(a.ctx, s.bucket, name, minio.RemoveObjectOptions{})
+	})
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	return describe("delete", name, err)
+}
+
+// List asks for each page afresh, so it outlives the loss of a host.
+func (s *s3Store) List(ctx context.Context, each func(name string) error) error {
+	for after := ""; ; {
+		names, err := try(ctx, s.hosts, writePatience, func(a *attempt) ([]string, error) { return s.page(a, after) })
+		if err != nil {
+			return describe("list", s.bucket, err)
+		}
+		for _, name := range names {
+			if err := each(name); err != nil {
+				return err
+			}
+		}
+		if len(names) < listPage {
+			return nil
+		}
+		after = names[len(names)-1]
+	}
+}
+
+func (s *s3Store) page(a *attempt, after string) ([]string, error) {
+	var names []string
+	options := minio.ListObjectsOptions{StartAfter: after, MaxKeys: listPage, Recursive: true}
+	for object := range a.ListObjectsIter(a.ctx, s.bucket, options) {
+		if object.Err != nil {
+			return nil, object.Err
+		}
+		if names = append(names, object.Key); len(names) == listPage {
+			break
+		}
+	}
+	// A cancelled listing just ends, and must not pass for the last page.
+	return names, a.ctx.Err()
+}
+
+func describe(verb, name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("object store: %s %s: %w", verb, name, err)
+}
