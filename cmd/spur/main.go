@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/spur-search/spur/internal/cli"
+	"github.com/spur-search/spur/internal/roles"
 )
 
 // version is set by the linker in a release.
@@ -22,5 +23,5 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal asks for an orderly end; a second one ends the process at once.
 	context.AfterFunc(ctx, stop)
-	os.Exit(cli.Run(ctx, cli.New(version)))
+	os.Exit(cli.Run(ctx, cli.New(version, roles.Commands()...)))
 }

@@ -83,8 +83,7 @@ func (m *member) join(ctx context.Context) (*etcdserver.EtcdServer, error) {
 	complained := time.Now()
 	for {
 		how, err := m.admit(ctx)
-		if err == nil {
-			m.admitted.Store(true)
+		if m.admitted.Store(err == nil); err == nil {
 			m.Log.Info("starting", "rejoining", how == rejoin, "term", m.disk.tail.Term, "index", m.disk.tail.Index)
 			return m.start(how == elect)
 		}
@@ -110,6 +109,8 @@ func (m *member) admit(ctx context.Context) (verdict, error) {
 	if how != rejoin {
 		return how, err
 	}
+	// From here on, no other member may count on this one to go on waiting.
+	m.admitted.Store(true)
 	leader := others[slices.IndexFunc(others, func(s state) bool { return s.Leads })]
 	if err := m.call(ctx, leader.Name, handOverPath, nil); err != nil {
 		return 0, fmt.Errorf("change the leader: %w", err)
