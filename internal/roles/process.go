@@ -13,6 +13,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/spur-search/spur/internal/cluster/rpc"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -68,11 +70,7 @@ func (r role) command() *cobra.Command {
 				cancel()
 			}()
 		}
-		err := r.start(ctx, &f, f.logs.logger(cmd.ErrOrStderr()))
-		if ctx.Err() != nil && errors.Is(err, context.Canceled) {
-			return nil
-		}
-		return err
+		return unlessStopped(ctx, r.start(ctx, &f, f.logs.logger(cmd.ErrOrStderr())))
 	}
 	flags := cmd.Flags()
 	addSecretFlag(cmd, &f.secretFile)
@@ -91,6 +89,14 @@ func (r role) command() *cobra.Command {
 		markRequired(cmd, "store")
 	}
 	return cmd
+}
+
+// unlessStopped drops the error that only says that the command was told to stop.
+func unlessStopped(ctx context.Context, err error) error {
+	if ctx.Err() != nil && (errors.Is(err, context.Canceled) || errors.Is(err, context.Cause(ctx)) || status.Code(err) == codes.Canceled) {
+		return nil
+	}
+	return err
 }
 
 func (r role) start(ctx context.Context, f *roleFlags, log *slog.Logger) (err error) {

@@ -8,6 +8,8 @@ import "github.com/spf13/cobra"
 // Commands returns the commands. Each stops gracefully when its context ends.
 func Commands() []*cobra.Command {
 	return []*cobra.Command{
+		upCommand(),
+		machineCommand(),
 		etcdCommand(),
 	}
 }

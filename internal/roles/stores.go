@@ -28,6 +28,14 @@ func (f *storeFlags) add(flags *pflag.FlagSet) {
 	flags.StringVar(&f.region, "s3-region", "us-east-1", "the bucket's `region`")
 }
 
+// args returns the flags that name the same store.
+func (f *storeFlags) args() []string {
+	if len(f.endpoints) == 0 {
+		return []string{"--store", f.location}
+	}
+	return []string{"--store", f.location, "--s3-endpoints", strings.Join(f.endpoints, ","), "--s3-region", f.region}
+}
+
 func (f *storeFlags) open() (objstore.Store, error) {
 	bucket, isS3 := strings.CutPrefix(f.location, s3Scheme)
 	switch {

@@ -1,0 +1,118 @@
+package roles
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/cli/local"
+	"github.com/spur-search/spur/internal/roles/supervisor"
+	"github.com/spur-search/spur/internal/sync/gitpush"
+)
+
+const (
+	readyPoll = 25 * time.Millisecond
+	// readyTimeout bounds one question, and slowStart the silence before the user is told to look.
+	readyTimeout = 2 * time.Second
+	slowStart    = 20 * time.Second
+	// startFailures is how often one child may fail before the cluster is first ready.
+	startFailures = 3
+)
+
+// startup watches for a child that can't start at all.
+type startup struct {
+	mu       sync.Mutex
+	failures map[string]int
+	hopeless chan error
+}
+
+func newStartup() *startup {
+	return &startup{failures: map[string]int{}, hopeless: make(chan error, 1)}
+}
+
+func (s *startup) noteExit(exit supervisor.Exit) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !exit.Failed {
+		return
+	}
+	if s.failures[exit.Name]++; s.failures[exit.Name] == startFailures && len(s.hopeless) == 0 {
+		s.hopeless <- fmt.Errorf("%s can't start. Its last words:\n%s", exit.Name, exit.Output)
+	}
+}
+
+// attend is what the user sees of `spur up`: it waits for the cluster, indexes
+// the paths and prints the link.
+func (u *up) attend(ctx context.Context, start *startup) error {
+	cluster := local.Cluster{URL: urlOf(u.listen), TokenFile: u.tokenFile}
+	tokens, err := cluster.Token()
+	if err != nil {
+		return err
+	}
+	token := strings.Fields(tokens)[0]
+	defer u.announce(cluster)()
+	if err := u.awaitReady(ctx, cluster.URL, start); err != nil {
+		return err
+	}
+	printLink := func() {
+		fmt.Fprintf(u.cmd.OutOrStdout(), "Spur is ready. Open this link, or run `spur search QUERY`. Ctrl-C stops it.\n\n    %s/#token=%s\n\n",
+			cluster.URL, url.QueryEscape(token))
+	}
+	if len(u.paths) == 0 {
+		printLink()
+		<-ctx.Done()
+		return nil
+	}
+	admin, err := client.New(client.Config{Server: cluster.URL, Token: token})
+	if err != nil {
+		return err
+	}
+	return gitpush.Follow(ctx, gitpush.FollowConfig{Client: admin, Paths: u.paths, Progress: u.cmd.ErrOrStderr(), Log: u.log, Indexed: printLink})
+}
+
+// announce lets the command line find the cluster, which runs without that too.
+func (u *up) announce(cluster local.Cluster) (withdraw func()) {
+	dir, err := local.Dir()
+	if err == nil {
+		withdraw, err = local.Announce(dir, cluster)
+	}
+	if err != nil {
+		u.log.Warn("other spur commands will need --server and SPUR_TOKEN", "error", err)
+		return func() {}
+	}
+	return withdraw
+}
+
+func (u *up) awaitReady(ctx context.Context, server string, start *startup) error {
+	slow := time.After(slowStart)
+	for !ready(ctx, server) {
+		select {
+		case <-time.After(readyPoll):
+		case <-slow:
+			u.log.Warn("the cluster is still starting", "logs", filepath.Join(u.data, "logs"))
+		case err := <-start.hopeless:
+			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// direct uses no proxy, and keeps no connection for a stopping gateway to wait on.
+var direct = &http.Client{Timeout: readyTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
+
+func ready(ctx context.Context, server string) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, server+"/readyz", nil)
+	if err != nil {
+		return false
+	}
+	response, err := direct.Do(request)
+	return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+}

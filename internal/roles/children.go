@@ -1,0 +1,133 @@
+package roles
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"github.com/spur-search/spur/internal/roles/supervisor"
+)
+
+// Flags that a supervisor passes on to its children, if they were given.
+var (
+	passedToAll      = []string{"log-level", "log-json"}
+	passedToEtcd     = []string{"election-timeout"}
+	passedToCatalogs = []string{"snapshot-age", "object-age", "checkpoint-every", "rebuild-after",
+		"etcd-plain", "etcd-ca-file", "etcd-cert-file", "etcd-key-file"}
+	passedToShards = []string{"checkpoint-every"}
+)
+
+// shape is the numbers that a catalog needs to begin a cluster.
+type shape struct {
+	Shards   int `json:"shards"`
+	Replicas int `json:"replicas"`
+	Nodes    int `json:"nodes"`
+}
+
+// maxShards is 32 times the design's size. It catches a slip of the finger
+// before it is fixed for the cluster's life.
+const maxShards = 1 << 16
+
+func (s shape) validate() error {
+	if s.Shards < 1 || s.Shards > maxShards {
+		return fmt.Errorf("--shards must be from 1 to %d", maxShards)
+	}
+	if s.Replicas < 1 || s.Nodes < 1 {
+		return fmt.Errorf("there must be at least 1 replica and 1 shard process, not %d and %d", s.Replicas, s.Nodes)
+	}
+	return nil
+}
+
+// endpoint is where a child listens, and how others reach it.
+type endpoint struct{ listen, advertise, metrics string }
+
+// family builds the command lines of a supervisor's children. Add them in the
+// order of the methods below, so that each stops before what it depends on.
+type family struct {
+	program, dir, secretFile, debugTokenFile string
+	// flags are the supervisor's own.
+	flags *pflag.FlagSet
+	store storeFlags
+	// The addresses of the whole cluster's etcd members, catalogs and relays.
+	etcd, catalogs, relays addresses
+
+	children []supervisor.Child
+}
+
+func (f *family) addEtcd(name string, at endpoint, peerListen string, members []string) {
+	args := []string{"--name", name, "--members", strings.Join(members, ","), "--peer-listen", peerListen}
+	f.add(supervisor.Child{Role: "etcd", Name: name, Dir: filepath.Join(f.dir, name), Durable: true},
+		at, sideThreads, args, f.pass(passedToEtcd))
+}
+
+func (f *family) addCatalog(name string, at endpoint, s shape) {
+	args := []string{"--etcd", f.etcd.String(), "--shards", strconv.Itoa(s.Shards),
+		"--replicas", strconv.Itoa(s.Replicas), "--min-nodes", strconv.Itoa(s.Nodes)}
+	f.add(supervisor.Child{Role: "catalog", Name: name, Dir: filepath.Join(f.dir, name)},
+		at, sideThreads, args, f.store.args(), f.pass(passedToCatalogs))
+}
+
+func (f *family) addRelay(name string, at endpoint) {
+	f.add(supervisor.Child{Role: "relay", Name: name}, at, sideThreads, []string{"--catalogs", f.catalogs.String()}, f.store.args())
+}
+
+// addShard takes the number of shard processes that share this computer's cores.
+func (f *family) addShard(name, machine string, at endpoint, siblings int) {
+	args := []string{"--name", name, "--machine", machine, "--catalogs", f.catalogs.String(), "--relays", f.relays.String()}
+	// With two threads, a search runs while another waits on a page of a mapped file.
+	threads := max(2, runtime.GOMAXPROCS(0)/siblings)
+	f.add(supervisor.Child{Role: "shard", Name: name, Dir: filepath.Join(f.dir, name)},
+		at, threads, args, f.store.args(), f.pass(passedToShards))
+}
+
+// addGateway makes the gateway a relay too, if its address is among the relays'.
+func (f *family) addGateway(name string, at endpoint, http, tokenFile string) {
+	args := []string{"--http", http, "--admin-token-file", tokenFile, "--catalogs", f.catalogs.String()}
+	if !slices.Contains(f.relays, at.advertise) {
+		args = append(args, "--relays", f.relays.String())
+	}
+	f.add(supervisor.Child{Role: "gateway", Name: name, URL: urlOf(http)}, at, runtime.GOMAXPROCS(0), args, f.store.args())
+}
+
+// sideThreads is for the roles that mostly wait. Each further thread adds to
+// the CPU that Go's scheduler spends on every wake-up.
+var sideThreads = min(runtime.GOMAXPROCS(0), 4)
+
+func (f *family) add(child supervisor.Child, at endpoint, threads int, args ...[]string) {
+	child.Addr, child.Metrics, child.Env = at.advertise, at.metrics, f.environment(threads)
+	child.Args = []string{f.program, child.Role, "--supervised", "--secret-file", f.secretFile,
+		"--listen", at.listen, "--advertise", at.advertise, "--metrics-listen", at.metrics, "--debug-token-file", f.debugTokenFile}
+	if child.Dir != "" {
+		child.Args = append(child.Args, "--data", child.Dir)
+	}
+	child.Args = slices.Concat(child.Args, slices.Concat(args...), f.pass(passedToAll))
+	f.children = append(f.children, child)
+}
+
+func (f *family) pass(names []string) (args []string) {
+	for _, name := range names {
+		if f.flags.Changed(name) {
+			args = append(args, "--"+name+"="+f.flags.Lookup(name).Value.String())
+		}
+	}
+	return args
+}
+
+// environment is the supervisor's, less the variables of its own flags, which
+// may mean something else to a child. So SPUR_* reaches the children's other flags.
+func (f *family) environment(threads int) []string {
+	own := map[string]bool{}
+	f.flags.VisitAll(func(flag *pflag.Flag) { own[variableOf(flag.Name)] = true })
+	inherited := slices.DeleteFunc(os.Environ(), func(setting string) bool {
+		name, _, _ := strings.Cut(setting, "=")
+		return own[name]
+	})
+	// A later setting wins, so the operator's own GOMAXPROCS does.
+	return append([]string{"GOMAXPROCS=" + strconv.Itoa(threads)}, inherited...)
+}

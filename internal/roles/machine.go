@@ -1,0 +1,154 @@
+package roles
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/spur-search/spur/internal/cluster/rpc"
+)
+
+// metricsOffset leads from a process's port to the port of its metrics.
+const metricsOffset = 1000
+
+// machine is one run of `spur machine`.
+type machine struct {
+	superviseFlags
+	shape
+	host, bind, secretFile, tokenFile, http string
+	etcdHosts, catalogHosts, relayHosts     []string
+	ownEtcd                                 etcdFlags
+	gateway                                 bool
+	shardProcesses                          int
+}
+
+func machineCommand() *cobra.Command {
+	var m machine
+	cmd := newCommand("machine", "Run and supervise one machine's share of a cluster",
+		"Give every machine the same lists of hosts. It runs an etcd member, a catalog or a\n"+
+			"relay if its --host is in that list. docs/operations.md goes through it step by step.")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return unlessStopped(cmd.Context(), m.run(cmd.Context(), cmd))
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&m.host, "host", "", "the `name` or IP address by which the others reach this machine")
+	flags.StringVar(&m.bind, "bind", "", "the IP `address` to listen on, if not --host's")
+	flags.StringSliceVar(&m.etcdHosts, "etcd-hosts", nil, "the 1 or 3 `hosts` that run etcd, unless --etcd names an existing one")
+	flags.StringSliceVar(&m.catalogHosts, "catalog-hosts", nil, "the `hosts` that run a catalog")
+	flags.StringSliceVar(&m.relayHosts, "relay-hosts", nil, "the `hosts` that run a relay")
+	flags.IntVar(&m.shardProcesses, "shard-processes", 1, "number of shard processes on this machine")
+	flags.BoolVar(&m.gateway, "gateway", false, "run a gateway on this machine")
+	flags.StringVar(&m.http, "http", hostPort(loopback, httpPort), "the gateway's `address` for the web page and the API")
+	flags.StringVar(&m.tokenFile, "admin-token-file", "", "the gateway's `file` with the admin token")
+	flags.IntVar(&m.Shards, "shards", 0, "number of shards, fixed when the cluster begins; a catalog needs it")
+	flags.IntVar(&m.Replicas, "replicas", 2, "copies of each shard, fixed when the cluster begins")
+	flags.IntVar(&m.Nodes, "min-nodes", 2, "shard processes to wait for before shards are first placed")
+	addSecretFlag(cmd, &m.secretFile)
+	m.superviseFlags.add(flags, "")
+	m.ownEtcd.add(flags)
+	markRequired(cmd, "data", "host", "store", "catalog-hosts", "relay-hosts")
+	return cmd
+}
+
+func (m *machine) run(ctx context.Context, cmd *cobra.Command) error {
+	if err := m.validate(); err != nil {
+		return err
+	}
+	lock, err := m.lock(ctx)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	family, err := m.newFamily(cmd.Flags(), m.secretFile)
+	if err != nil {
+		return err
+	}
+	if m.plan(family); len(family.children) == 0 {
+		return fmt.Errorf("%s has nothing to run: it is in no list of hosts, and has no --gateway or --shard-processes", m.host)
+	}
+	log := m.logs.logger(cmd.ErrOrStderr())
+	var names []string
+	for _, child := range family.children {
+		if _, err := tryListen(child.Metrics); err != nil {
+			return fmt.Errorf("%s can't listen: %w; check --host and --bind, and for another spur on this address", child.Name, err)
+		}
+		names = append(names, child.Name)
+	}
+	log.Info("starting", "processes", strings.Join(names, " "), "data", m.data)
+	return m.supervisor(family, lock, log).Run(ctx)
+}
+
+// hostPattern admits DNS names and IP addresses. A host also names folders.
+var hostPattern = regexp.MustCompile(`^(\w[\w.-]*|[0-9a-fA-F]*:[0-9a-fA-F]*:[0-9a-fA-F:.]*)$`)
+
+func (m *machine) validate() error {
+	for _, hosts := range [][]string{{m.host}, m.etcdHosts, m.catalogHosts, m.relayHosts} {
+		for i, host := range hosts {
+			if !hostPattern.MatchString(host) || slices.Contains(hosts[:i], host) {
+				return fmt.Errorf("%q is listed twice, or isn't a host's name or IP address (with no port)", host)
+			}
+		}
+	}
+	runsCatalog := slices.Contains(m.catalogHosts, m.host)
+	switch {
+	case m.shardProcesses < 0 || m.shardProcesses > maxProcesses:
+		return fmt.Errorf("--shard-processes must be from 0 to %d", maxProcesses)
+	case !slices.Contains([]int{0, 1, 3}, len(m.etcdHosts)):
+		return errors.New("--etcd-hosts must list 1 or 3 hosts")
+	case runsCatalog && (len(m.etcdHosts) == 0) == (len(m.ownEtcd.addrs) == 0):
+		return errors.New("give either --etcd-hosts, or --etcd for an existing etcd")
+	case m.gateway && m.tokenFile == "":
+		return errors.New("--gateway needs --admin-token-file")
+	}
+	if m.gateway {
+		if _, err := readToken(m.tokenFile); err != nil {
+			return err
+		}
+	}
+	if _, err := rpc.LoadTrust(m.secretFile); err != nil || !runsCatalog {
+		return err
+	}
+	return m.shape.validate()
+}
+
+func (m *machine) plan(f *family) {
+	f.etcd = append(m.ownEtcd.addrs, withPort(m.etcdHosts, etcdPort)...)
+	f.catalogs, f.relays = withPort(m.catalogHosts, catalogPort), withPort(m.relayHosts, relayPort)
+	if slices.Contains(m.etcdHosts, m.host) {
+		var members []string
+		for _, host := range m.etcdHosts {
+			members = append(members, "etcd-"+host+"="+hostPort(host, etcdPeerPort))
+		}
+		f.addEtcd("etcd-"+m.host, m.endpoint(etcdPort), m.endpoint(etcdPeerPort).listen, members)
+	}
+	if slices.Contains(m.catalogHosts, m.host) {
+		f.addCatalog("catalog", m.endpoint(catalogPort), m.shape)
+	}
+	if slices.Contains(m.relayHosts, m.host) {
+		f.addRelay("relay", m.endpoint(relayPort))
+	}
+	for i, name := range numbered("shard-"+m.host, m.shardProcesses) {
+		f.addShard(name, m.host, m.endpoint(shardPort+i), m.shardProcesses)
+	}
+	if m.gateway {
+		f.addGateway("gateway", m.endpoint(gatewayPort), m.http, m.tokenFile)
+	}
+}
+
+func (m *machine) endpoint(port int) endpoint {
+	bind := cmp.Or(m.bind, m.host)
+	return endpoint{hostPort(bind, port), hostPort(m.host, port), hostPort(bind, port+metricsOffset)}
+}
+
+func withPort(hosts []string, port int) (addrs addresses) {
+	for _, host := range hosts {
+		addrs = append(addrs, hostPort(host, port))
+	}
+	return addrs
+}

@@ -1,0 +1,137 @@
+package roles
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"github.com/spf13/pflag"
+
+	"github.com/spur-search/spur/internal/store/durable"
+)
+
+const (
+	settingsFile   = "up.json"
+	settingsFormat = 1
+	// maxProcesses of one role on one machine leaves room below a system's usual limits.
+	maxProcesses = 900
+)
+
+// settings is what `spur up` remembers in its folder.
+type settings struct {
+	Format int `json:"format"`
+	shape
+	EtcdMembers int `json:"etcd_members"`
+	Catalogs    int `json:"catalogs"`
+	Relays      int `json:"relays"`
+	Gateways    int `json:"gateways"`
+	// Store is empty for the folder's own.
+	Store       string         `json:"store"`
+	S3Endpoints []string       `json:"s3_endpoints,omitempty"`
+	S3Region    string         `json:"s3_region"`
+	Ports       map[string]int `json:"ports"`
+}
+
+func (s *settings) add(flags *pflag.FlagSet) {
+	flags.IntVar(&s.Shards, "shards", 4, "number of shards, fixed at the first run")
+	flags.IntVar(&s.Nodes, "nodes", 4, "number of shard processes")
+	flags.IntVar(&s.Replicas, "replicas", 2, "copies of each shard, at most --nodes, fixed at the first run")
+	flags.IntVar(&s.EtcdMembers, "etcd-members", 1, "number of etcd members, 1 or 3, fixed at the first run")
+	flags.IntVar(&s.Catalogs, "catalogs", 1, "number of catalogs")
+	flags.IntVar(&s.Relays, "relays", 0, "number of relays; with none, each gateway is one")
+	flags.IntVar(&s.Gateways, "gateways", 1, "number of gateways; the first has --listen")
+}
+
+// settle completes the flags' settings with those of the last run in dir, if there was one.
+func (s *settings) settle(dir string, flags *pflag.FlagSet) error {
+	path := filepath.Join(dir, settingsFile)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		s.Replicas = min(s.Replicas, s.Nodes)
+		return s.validate()
+	} else if err != nil {
+		return err
+	}
+	var last settings
+	if json.Unmarshal(text, &last) != nil || last.Format != settingsFormat {
+		return fmt.Errorf("%s is damaged, or from a newer spur; remove it, and give the flags of the first run", path)
+	}
+	if err := s.inherit(&last, flags); err != nil {
+		return fmt.Errorf("%s holds a cluster with %w; leave that flag out, or give another --data", dir, err)
+	}
+	return s.validate()
+}
+
+// inherit takes from last whatever no flag set. Its error names a setting that can't change.
+func (s *settings) inherit(last *settings, flags *pflag.FlagSet) error {
+	inherit(flags, "shards", &s.Shards, last.Shards)
+	inherit(flags, "nodes", &s.Nodes, last.Nodes)
+	inherit(flags, "replicas", &s.Replicas, last.Replicas)
+	inherit(flags, "etcd-members", &s.EtcdMembers, last.EtcdMembers)
+	inherit(flags, "catalogs", &s.Catalogs, last.Catalogs)
+	inherit(flags, "relays", &s.Relays, last.Relays)
+	inherit(flags, "gateways", &s.Gateways, last.Gateways)
+	inherit(flags, "store", &s.Store, last.Store)
+	inherit(flags, "s3-endpoints", &s.S3Endpoints, last.S3Endpoints)
+	inherit(flags, "s3-region", &s.S3Region, last.S3Region)
+	switch {
+	case s.Shards != last.Shards:
+		return fmt.Errorf("--shards %d, which can't change", last.Shards)
+	case s.Nodes < last.Replicas:
+		return fmt.Errorf("%d replicas, which need as many --nodes", last.Replicas)
+	case s.Replicas != last.Replicas && min(s.Replicas, s.Nodes) != last.Replicas:
+		return fmt.Errorf("--replicas %d, which can't change", last.Replicas)
+	case s.EtcdMembers != last.EtcdMembers:
+		return fmt.Errorf("--etcd-members %d, which can't change", last.EtcdMembers)
+	case s.Store != last.Store:
+		return fmt.Errorf("--store %q, which can't change", last.Store)
+	}
+	s.Replicas, s.Ports = last.Replicas, last.Ports
+	return nil
+}
+
+func inherit[T any](flags *pflag.FlagSet, name string, value *T, last T) {
+	if !flags.Changed(name) {
+		*value = last
+	}
+}
+
+func (s *settings) validate() error {
+	switch {
+	case s.EtcdMembers != 1 && s.EtcdMembers != 3:
+		return errors.New("--etcd-members must be 1 or 3")
+	case s.Catalogs < 1 || s.Gateways < 1 || s.Relays < 0:
+		return errors.New("--catalogs and --gateways must be at least 1, and --relays at least 0")
+	case max(s.Nodes, s.Catalogs, s.Relays, s.Gateways) > maxProcesses:
+		return fmt.Errorf("one machine runs at most %d processes of a role", maxProcesses)
+	}
+	return s.shape.validate()
+}
+
+func (s *settings) save(dir string) error {
+	s.Format = settingsFormat
+	text, err := json.MarshalIndent(s, "", "  ")
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(dir, settingsFile), append(text, '\n'))
+}
+
+// defaultData is under the user's data folder, or empty if the user has no home.
+func defaultData() string {
+	if dir := os.Getenv("XDG_DATA_HOME"); filepath.IsAbs(dir) {
+		return filepath.Join(dir, "spur")
+	}
+	home, err := os.UserHomeDir()
+	if err != nil {
+		return ""
+	}
+	if runtime.GOOS == "darwin" {
+		return filepath.Join(home, "Library", "Application Support", "spur")
+	}
+	return filepath.Join(home, ".local", "share", "spur")
+}

@@ -1,0 +1,72 @@
+package roles
+
+import (
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/spur-search/spur/internal/roles/supervisor"
+	"github.com/spur-search/spur/internal/store/etcd"
+)
+
+// superviseFlags are the flags that `up` and `machine` share.
+type superviseFlags struct {
+	data         string
+	restartAfter time.Duration
+	store        storeFlags
+	logs         logFlags
+}
+
+func (f *superviseFlags) add(flags *pflag.FlagSet, defaultData string) {
+	flags.StringVar(&f.data, "data", defaultData, "`folder` for data, tokens and logs")
+	flags.DurationVar(&f.restartAfter, "restart-after", 2*time.Second, "pause before a process that died is restarted")
+	addElectionFlag(flags, new(time.Duration))
+	new(timingFlags).add(flags)
+	f.store.add(flags)
+	f.logs.add(flags)
+}
+
+func addElectionFlag(flags *pflag.FlagSet, timeout *time.Duration) {
+	flags.DurationVar(timeout, "election-timeout", etcd.DefaultElectionTimeout, "silence after which etcd's leader is replaced")
+}
+
+// lock takes the data folder, whose path it makes absolute.
+func (f *superviseFlags) lock(ctx context.Context) (*os.File, error) {
+	lock, err := lockFolder(ctx, f.data)
+	if err == nil {
+		f.data, err = filepath.Abs(f.data)
+	}
+	return lock, err
+}
+
+// newFamily checks the store's flags, so that a mistake is one error and not every child's.
+func (f *superviseFlags) newFamily(flags *pflag.FlagSet, secretFile string) (*family, error) {
+	if _, err := f.store.open(); err != nil {
+		return nil, err
+	}
+	program, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	debugTokenFile, err := ensureToken(f.data, "debug-token", rand.Text)
+	return &family{program: program, dir: f.data, secretFile: secretFile, debugTokenFile: debugTokenFile, flags: flags, store: f.store}, err
+}
+
+func (f *superviseFlags) supervisor(family *family, lock *os.File, log *slog.Logger) *supervisor.Supervisor {
+	return &supervisor.Supervisor{Dir: f.data, Children: family.children, RestartAfter: f.restartAfter, Lock: lock, Log: log}
+}
+
+// urlOf returns a URL by which this machine reaches a gateway's HTTP address.
+func urlOf(addr string) string {
+	host, port, _ := net.SplitHostPort(addr)
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host = loopback
+	}
+	return "http://" + net.JoinHostPort(host, port)
+}

@@ -1,0 +1,182 @@
+package roles
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/spur-search/spur/internal/cluster/rpc"
+	"github.com/spur-search/spur/internal/sync/gitpush"
+)
+
+// up is one run of `spur up`.
+type up struct {
+	superviseFlags
+	settings
+	listen, tokenFile string
+	paths             []string
+
+	cmd *cobra.Command
+	log *slog.Logger
+}
+
+func upCommand() *cobra.Command {
+	var u up
+	cmd := newCommand("up [PATH...]", "Start a cluster on this machine, and index what is at each PATH",
+		"A PATH is a git repository, a plain folder or a folder of repositories. New commits\n"+
+			"are followed. Each role is its own process, and is restarted if it dies. Run again\n"+
+			"on the same --data, the cluster has all that it had, in the same shape.")
+	cmd.Args = cobra.ArbitraryArgs
+	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
+		u.cmd, u.paths, u.log = cmd, paths, u.logs.logger(cmd.ErrOrStderr())
+		return unlessStopped(cmd.Context(), u.run(cmd.Context()))
+	}
+	cmd.Flags().StringVar(&u.listen, "listen", hostPort(loopback, httpPort), "`address` of the web page and the API")
+	u.superviseFlags.add(cmd.Flags(), defaultData())
+	u.settings.add(cmd.Flags())
+	return cmd
+}
+
+func (u *up) run(ctx context.Context) error {
+	if len(u.paths) > 0 {
+		if _, err := gitpush.Discover(u.paths); err != nil {
+			return err
+		}
+	}
+	lock, err := u.lock(ctx)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := u.settleFlags(); err != nil {
+		return err
+	}
+	ports := &ports{last: u.Ports, taken: map[string]int{}}
+	defer ports.release()
+	family, err := u.plan(ports)
+	if err != nil {
+		return err
+	}
+	u.Ports = ports.taken
+	if err := u.save(u.data); err != nil {
+		return err
+	}
+	ports.handOver()
+
+	supervisor, start := u.supervisor(family, lock, u.log), newStartup()
+	supervisor.OnExit = start.noteExit
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return supervisor.Run(ctx) })
+	group.Go(func() error { return u.attend(ctx, start) })
+	return group.Wait()
+}
+
+// settleFlags reconciles the flags with the last run's settings.
+func (u *up) settleFlags() (err error) {
+	u.Store, u.S3Endpoints, u.S3Region = u.store.location, u.store.endpoints, u.store.region
+	if u.Store != "" && !strings.Contains(u.Store, "://") {
+		if u.Store, err = filepath.Abs(u.Store); err != nil {
+			return err
+		}
+	}
+	if err := u.settle(u.data, u.cmd.Flags()); err != nil {
+		return err
+	}
+	u.store = storeFlags{location: u.Store, endpoints: u.S3Endpoints, region: u.S3Region}
+	if u.Store == "" {
+		u.store.location = filepath.Join(u.data, "objects")
+	}
+	return nil
+}
+
+// plan makes the tokens, picks the ports and lists the children.
+func (u *up) plan(ports *ports) (*family, error) {
+	if err := u.pickListen(ports); err != nil {
+		return nil, err
+	}
+	secretFile, err := ensureToken(u.data, "cluster-secret", rpc.NewSecret)
+	if err != nil {
+		return nil, err
+	}
+	if u.tokenFile, err = ensureToken(u.data, "admin-token", func() string { return "spur_" + rand.Text() }); err != nil {
+		return nil, err
+	}
+	f, err := u.newFamily(u.cmd.Flags(), secretFile)
+	if err != nil {
+		return nil, err
+	}
+	if err := u.planEtcd(f, ports); err != nil {
+		return nil, err
+	}
+	for _, name := range numbered("catalog", u.Catalogs) {
+		f.catalogs = append(f.catalogs, ports.address(name))
+		f.addCatalog(name, ports.endpoint(name), u.shape)
+	}
+	gateways, relays := numbered("gateway", u.Gateways), numbered("relay", u.Relays)
+	for _, name := range relays {
+		f.addRelay(name, ports.endpoint(name))
+	}
+	if len(relays) == 0 {
+		relays = gateways
+	}
+	for _, name := range relays {
+		f.relays = append(f.relays, ports.address(name))
+	}
+	for _, name := range numbered("shard", u.Nodes) {
+		f.addShard(name, name, ports.endpoint(name), u.Nodes)
+	}
+	f.addGateway(gateways[0], ports.endpoint(gateways[0]), u.listen, u.tokenFile)
+	for _, name := range gateways[1:] {
+		f.addGateway(name, ports.endpoint(name), ports.address(name+"-http"), u.tokenFile)
+	}
+	return f, ports.err
+}
+
+func (u *up) planEtcd(f *family, ports *ports) error {
+	var members []string
+	names := numbered("etcd", u.EtcdMembers)
+	for _, name := range names {
+		f.etcd = append(f.etcd, ports.address(name))
+		members = append(members, name+"="+ports.address(name+"-peer"))
+		if len(names) > 1 && ports.moved(name+"-peer") {
+			return errors.Join(ports.err, fmt.Errorf("port %d is taken, and %s can't move from it; stop what listens there", ports.last[name+"-peer"], name))
+		}
+	}
+	for _, name := range names {
+		f.addEtcd(name, ports.endpoint(name), ports.address(name+"-peer"), members)
+	}
+	return nil
+}
+
+// pickListen checks --listen. It finds a port if asked for 0, or if the default is taken.
+func (u *up) pickListen(ports *ports) error {
+	listen, err := tryListen(u.listen)
+	_, port, _ := net.SplitHostPort(u.listen)
+	switch {
+	case err != nil && u.cmd.Flags().Changed("listen"):
+		return fmt.Errorf("--listen: %w; give another address", err)
+	case err != nil:
+		listen = ports.address("http")
+		u.log.Warn("the usual address is taken", "usual", u.listen, "instead", listen)
+	case port == "0" && u.listen == hostPort(loopback, 0):
+		listen = ports.address("http")
+	}
+	u.listen = listen
+	return nil
+}
+
+func numbered(role string, n int) []string {
+	names := make([]string, n)
+	for i := range names {
+		names[i] = fmt.Sprintf("%s-%d", role, i)
+	}
+	return names
+}
