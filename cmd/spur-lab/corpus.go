@@ -68,23 +68,27 @@ func corpusLoadCommand() *cobra.Command {
 	cmd.Flags().IntVar(&bulk.Concurrency, "concurrency", 256, "repositories in flight at once")
 	wait := cmd.Flags().Bool("wait", true, "then wait until the cluster has no push left to index")
 	return onCorpus(cmd, func(cmd *cobra.Command, c *corpus.Corpus, _ []string) error {
-		cluster, err := t.connect(cmd.Context())
-		if err != nil {
-			return err
-		}
-		defer cluster.Close()
-		start := time.Now()
-		bulk.Progress = cmd.OutOrStdout()
-		if err := bulk.Run(cmd.Context(), &load.Host{Cluster: cluster, Corpus: c}); err != nil || !*wait {
-			return err
-		}
-		status, err := cluster.Settle(cmd.Context(), false)
-		if err == nil {
-			cmd.Printf("searchable after %.0f s: %d repositories, %d blobs, %.0f MB of content in %.0f MB\n",
-				time.Since(start).Seconds(), status.Repos, status.Blobs, float64(status.ContentBytes)/1e6, float64(status.IndexBytes)/1e6)
-		}
-		return err
+		return t.load(cmd, c, &bulk, *wait)
 	})
+}
+
+func (t *target) load(cmd *cobra.Command, c *corpus.Corpus, bulk *load.Bulk, wait bool) error {
+	cluster, err := t.connect(cmd.Context())
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	start := time.Now()
+	bulk.Progress = cmd.OutOrStdout()
+	if err := bulk.Run(cmd.Context(), &load.Host{Cluster: cluster, Corpus: c}); err != nil || !wait {
+		return err
+	}
+	status, err := cluster.Settle(cmd.Context(), false)
+	if err == nil {
+		cmd.Printf("searchable after %.0f s: %d repositories, %d blobs, %.0f MB of content in %.0f MB\n",
+			time.Since(start).Seconds(), status.Repos, status.Blobs, float64(status.ContentBytes)/1e6, float64(status.IndexBytes)/1e6)
+	}
+	return err
 }
 
 func corpusWriteCommand() *cobra.Command {

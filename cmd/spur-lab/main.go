@@ -24,6 +24,7 @@ func main() {
 	root.SetOut(os.Stdout)
 	root.AddCommand(
 		corpusCommand(),
+		benchCommand(),
 	)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)

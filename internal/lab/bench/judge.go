@@ -1,0 +1,148 @@
+package bench
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/lab/queries"
+)
+
+// maxLineBytes is the longest line that the API returns whole.
+const maxLineBytes = 1024
+
+// judge checks the files of one answer, which may come in pages.
+type judge struct {
+	truth  *Truth
+	regexp *regexp.Regexp
+	want   map[*text][]line
+	seen   map[place]bool
+	texts  map[*text]bool
+}
+
+func (t *Truth) judge(q queries.Query) *judge {
+	return &judge{truth: t, regexp: q.Regexp(), want: t.matches[q], seen: map[place]bool{}, texts: map[*text]bool{}}
+}
+
+// locate checks that a matching blob is at a place, and that the answer hasn't said so before.
+func (j *judge) locate(blob string, at place) error {
+	t := j.truth.at[at]
+	switch {
+	case t == nil || t.blob != blob:
+		return fmt.Errorf("%q doesn't hold the blob %q", at, blob)
+	case j.want[t] == nil:
+		return fmt.Errorf("%q doesn't match", at)
+	case j.seen[at]:
+		return fmt.Errorf("%q is returned twice", at)
+	}
+	j.seen[at], j.texts[t] = true, true
+	return nil
+}
+
+// lines checks that got is the first maxLines matching lines of a blob that has been located.
+func (j *judge) lines(blob string, got []api.Line, maxLines int) error {
+	t := j.truth.byBlob[blob]
+	want := j.want[t][:min(len(j.want[t]), maxLines)]
+	if len(got) != len(want) {
+		return fmt.Errorf("%q has %d lines, not %d", t.places[0], len(got), len(want))
+	}
+	for i, w := range want {
+		// Decoders differ on how many U+FFFD stand for a run of invalid bytes.
+		if got[i].Number != w.number || !t.lossy && !j.sameLine(got[i], w.text) {
+			return fmt.Errorf("%q has line %d %.200q %v, not line %d %.200q", t.places[0], got[i].Number, got[i].Text, got[i].Ranges, w.number, w.text)
+		}
+	}
+	return nil
+}
+
+func (j *judge) sameLine(got api.Line, want []byte) bool {
+	if len(want) > maxLineBytes {
+		end := got.Offset + len(got.Text)
+		return got.Offset >= 0 && end <= len(want) && got.Text == string(want[got.Offset:end]) &&
+			len(got.Ranges) > 0 && got.Offset+got.Ranges[0][0] == j.regexp.FindIndex(want)[0]
+	}
+	var ranges [][2]int
+	for _, match := range j.regexp.FindAllIndex(want, -1) {
+		ranges = append(ranges, [2]int(match))
+	}
+	return got.Offset == 0 && got.Text == string(want) && slices.Equal(joinTouching(got.Ranges), joinTouching(ranges))
+}
+
+// joinTouching removes the one freedom that the contract leaves in ranges.
+func joinTouching(ranges [][2]int) [][2]int {
+	var joined [][2]int
+	for _, r := range ranges {
+		if n := len(joined); n > 0 && joined[n-1][1] == r[0] {
+			joined[n-1][1] = r[1]
+		} else {
+			joined = append(joined, r)
+		}
+	}
+	return joined
+}
+
+// cutShort treats running out of budget as the refusal that it amounts to.
+func cutShort(page *api.SearchResponse) error {
+	switch {
+	case page.Shards.Missing > 0:
+		return fmt.Errorf("%d shards are missing", page.Shards.Missing)
+	case slices.Contains(page.PartialReasons, api.ReasonBudget):
+		return api.Errorf(api.CodeTooBroad, page.Hint, "the page ran out of budget with %d files", len(page.Results))
+	}
+	return nil
+}
+
+// page checks a page of a search whose request was normalized.
+func (j *judge) page(req api.SearchRequest, page *api.SearchResponse) error {
+	if err := cutShort(page); err != nil {
+		return err
+	}
+	if want := min(req.Limit, len(j.want)-len(j.texts)); len(page.Results) != want {
+		return fmt.Errorf("the page has %d files, not %d", len(page.Results), want)
+	}
+	for _, result := range page.Results {
+		t := j.truth.byBlob[result.Blob]
+		if t == nil || j.texts[t] || len(result.Locations) != min(len(t.places), req.MaxLocations) {
+			return fmt.Errorf("the blob %q is unknown, repeated, or has the wrong number of locations: %q", result.Blob, result.Locations)
+		}
+		for _, at := range result.Locations {
+			if err := j.locate(result.Blob, place{at.Repo, api.DecodePath(at.Path, at.PathBase64)}); err != nil {
+				return err
+			}
+		}
+		if err := j.lines(result.Blob, result.Lines, req.MaxLines); err != nil {
+			return err
+		}
+	}
+	if len(j.texts) < len(j.want) && !slices.Contains(page.PartialReasons, api.ReasonLimit) {
+		return fmt.Errorf("%d files are left out, and the page doesn't say so", len(j.want)-len(j.texts))
+	}
+	return nil
+}
+
+// exported checks a line of an export.
+func (j *judge) exported(file *api.ExportFile) error {
+	if err := j.locate(file.Blob, place{file.Repo, api.DecodePath(file.Path, file.PathBase64)}); err != nil {
+		return err
+	}
+	return j.lines(file.Blob, file.Lines, len(j.want[j.truth.byBlob[file.Blob]]))
+}
+
+// exportDone checks that an export left nothing out.
+func (j *judge) exportDone(done *api.ExportDone) error {
+	if !done.Done || done.Partial {
+		return fmt.Errorf("the export is incomplete: %q", done.PartialReasons)
+	}
+	for t := range j.want {
+		for _, at := range t.places {
+			if !j.seen[at] {
+				return fmt.Errorf("%q is left out", at)
+			}
+		}
+	}
+	if done.Files != len(j.seen) {
+		return fmt.Errorf("the closing line counts %d files, not %d", done.Files, len(j.seen))
+	}
+	return nil
+}

@@ -1,0 +1,181 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/go-json-experiment/json"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/lab/load"
+	"github.com/spur-search/spur/internal/lab/queries"
+)
+
+// Run is a closed loop over a list of queries. It ends only between passes, so
+// a slow server and a fast one answer the same mix.
+type Run struct {
+	Queries []queries.Query
+	Export  bool
+	Clients int
+	AtLeast time.Duration
+}
+
+// Result is what a run measured.
+type Result struct {
+	Elapsed time.Duration
+	Waits   []time.Duration // sorted
+	// CPU is by the name of the process.
+	CPU map[string]time.Duration
+	// Wrong has an error for each query that was ever refused, cut short or answered wrongly.
+	Wrong map[queries.Query]error
+}
+
+// Rate returns the queries a second.
+func (r *Result) Rate() float64 { return float64(len(r.Waits)) / r.Elapsed.Seconds() }
+
+// CPUPerQuery returns the mean, summed over the processes, in milliseconds.
+func (r *Result) CPUPerQuery() float64 {
+	var sum time.Duration
+	for _, used := range r.CPU {
+		sum += used
+	}
+	return load.Milliseconds(sum) / float64(len(r.Waits))
+}
+
+// answerKey identifies what a server said to a query.
+type answerKey struct {
+	query queries.Query
+	hash  uint64
+}
+
+// runner is the state that a run's clients share.
+type runner struct {
+	Run
+	server *Server
+	http   *http.Client
+	start  time.Time
+
+	mu      sync.Mutex
+	sent    int
+	result  Result
+	answers map[answerKey][]byte
+}
+
+// On times the run on a server, and then checks each distinct answer.
+func (r Run) On(ctx context.Context, server *Server, truth *Truth) (*Result, error) {
+	transport := &http.Transport{MaxIdleConnsPerHost: r.Clients, DisableCompression: true}
+	defer transport.CloseIdleConnections()
+	r.Queries = slices.Clone(r.Queries)
+	rand.New(rand.NewPCG(1, 1)).Shuffle(len(r.Queries), func(i, j int) { r.Queries[i], r.Queries[j] = r.Queries[j], r.Queries[i] })
+	run := &runner{
+		Run: r, server: server, http: &http.Client{Transport: transport}, answers: map[answerKey][]byte{},
+		result: Result{CPU: map[string]time.Duration{}, Wrong: map[queries.Query]error{}},
+	}
+	if err := run.addCPU(-1); err != nil {
+		return nil, err
+	}
+	run.start = time.Now()
+	if err := load.Each(ctx, r.Clients, load.Range(r.Clients), run.client); err != nil {
+		return nil, fmt.Errorf("%s: %w", server.Name, err)
+	}
+	run.result.Elapsed = time.Since(run.start)
+	if err := run.addCPU(1); err != nil {
+		return nil, err
+	}
+	slices.Sort(run.result.Waits)
+	return &run.result, load.Each(ctx, runtime.GOMAXPROCS(0), maps.Keys(run.answers), func(_ context.Context, key answerKey) error {
+		if err := server.Protocol.check(truth, key.query, r.Export, run.answers[key]); err != nil {
+			run.mu.Lock()
+			defer run.mu.Unlock()
+			run.result.Wrong[key.query] = err
+		}
+		return nil
+	})
+}
+
+func (r *runner) addCPU(sign time.Duration) error {
+	for _, process := range r.server.Processes {
+		usage, err := process.Usage()
+		if err != nil {
+			return fmt.Errorf("reading the CPU time of %s: %w", process.Name, err)
+		}
+		r.result.CPU[process.Name] += sign * usage.CPU
+	}
+	return nil
+}
+
+func (r *runner) next() (queries.Query, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	at := r.sent % len(r.Queries)
+	if at == 0 && r.sent > 0 && time.Since(r.start) >= r.AtLeast {
+		return queries.Query{}, false
+	}
+	r.sent++
+	return r.Queries[at], true
+}
+
+func (r *runner) client(ctx context.Context, _ int) error {
+	var answer bytes.Buffer
+	for q, ok := r.next(); ok; q, ok = r.next() {
+		began := time.Now()
+		status, err := r.ask(ctx, q, &answer)
+		if err != nil {
+			return err
+		}
+		wait := time.Since(began)
+		key := answerKey{q, xxhash.Sum64(r.server.Protocol.stable(answer.Bytes()))}
+
+		r.mu.Lock()
+		r.result.Waits = append(r.result.Waits, wait)
+		if status != http.StatusOK {
+			r.result.Wrong[q] = refusal(status, answer.Bytes())
+		} else if _, seen := r.answers[key]; !seen {
+			r.answers[key], answer = answer.Bytes(), bytes.Buffer{}
+		}
+		r.mu.Unlock()
+	}
+	return nil
+}
+
+func refusal(status int, answer []byte) error {
+	var body api.ErrorResponse
+	if json.Unmarshal(answer, &body) == nil && body.Error != nil {
+		return body.Error
+	}
+	return fmt.Errorf("status %d: %.300q", status, answer)
+}
+
+// ask reads an answer without decoding it, which would take more CPU than the search.
+func (r *runner) ask(ctx context.Context, q queries.Query, answer *bytes.Buffer) (status int, err error) {
+	path, request := r.server.Protocol.request(q, r.Export)
+	body, err := json.Marshal(request)
+	if err != nil {
+		return 0, err
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, r.server.URL+path, bytes.NewReader(body))
+	if err != nil {
+		return 0, err
+	}
+	req.Header.Set("Content-Type", "application/json")
+	if r.server.Token != "" {
+		req.Header.Set("Authorization", "Bearer "+r.server.Token)
+	}
+	resp, err := r.http.Do(req)
+	if err != nil {
+		return 0, err
+	}
+	defer resp.Body.Close()
+	answer.Reset()
+	_, err = answer.ReadFrom(resp.Body)
+	return resp.StatusCode, err
+}
