@@ -2,6 +2,7 @@ package segment
 
 import (
 	"flag"
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/lab/corpus"
@@ -25,6 +27,7 @@ import (
 var (
 	corpusDir   = flag.String("corpus", "", "the folder that benchmarks index (default: Go's source)")
 	shardCount  = flag.Uint("shards", 1, "how many shards benchmarks split the corpus over")
+	generated   = flag.Int("generate", 0, "search this many generated repositories instead; 100000 is a full shard")
 	segmentsDir = flag.String("segments", "", "a folder that keeps the benchmarks' segments between runs")
 )
 
@@ -126,13 +129,55 @@ func corpusSegment(b *testing.B) *Segment {
 	if *segmentsDir == "" {
 		path = filepath.Join(b.TempDir(), path)
 	}
-	if _, err := os.Stat(path); err != nil {
+	if _, err := os.Stat(path); err != nil && *generated > 0 {
+		generateSegment(b, path)
+	} else if err != nil {
 		require.NoError(b, build(b, mustCorpus(b)).WriteFile(path))
 	}
 	s, err := Open(path)
 	require.NoError(b, err)
 	b.Cleanup(s.Release)
 	return s
+}
+
+func generateSegment(b *testing.B, path string) {
+	source, err := corpus.GoSource()
+	require.NoError(b, err)
+	model, err := corpus.Learn(source)
+	require.NoError(b, err)
+	host, err := corpus.New(model, corpus.Spec{Seed: 1, Repos: *generated, MeanFiles: 60})
+	require.NoError(b, err)
+	const partCount, workers = 64, 8
+	parts, seen := make([][]corpus.Blob, partCount), map[corpus.Blob]bool{}
+	for i := range *generated {
+		for file := range host.Repo(i).Files() {
+			if !seen[file.Blob] {
+				seen[file.Blob] = true
+				parts[len(seen)%partCount] = append(parts[len(seen)%partCount], file.Blob)
+			}
+		}
+	}
+	built := make([]*Segment, partCount)
+	var group errgroup.Group
+	group.SetLimit(workers)
+	for i, part := range parts {
+		group.Go(func() (err error) {
+			docs := make([]Doc, len(part))
+			for j, recipe := range part {
+				raw := host.Append(nil, recipe)
+				docs[j] = Doc{Info{RawSize: uint32(len(raw))}, text.Decode(raw).Bytes}
+				docs[j].ID, _ = blob.Hash(fmt.Append(nil, i, j))
+			}
+			sortDocs(docs)
+			built[i], err = Build(docs)
+			return err
+		})
+	}
+	require.NoError(b, group.Wait())
+	start := time.Now()
+	s := mergeAll(b, path, built)
+	b.Logf("merged %d docs, %d MB, into %d MB in %v", s.Len(), s.RawBytes()/1e6, s.Size()/1e6, time.Since(start))
+	s.Release()
 }
 
 // search is a query made ready, so that benchmarks time only the segment and the verifier.

@@ -6,14 +6,26 @@ import (
 	"github.com/pierrec/lz4/v4"
 )
 
-// MaxRatio bounds how many bytes of text one compressed byte can give.
-const MaxRatio = 255
+const (
+	// MaxRatio bounds how many bytes of text one compressed byte can give.
+	MaxRatio = 255
+	// slack is how far past the end of its buffers decodeFast may go.
+	slack = 64
+)
 
 // Decode appends the text of a compressed block, and says whether the block was
-// well formed and gave exactly size bytes. It may write anywhere in dst's spare capacity.
+// well formed and gave exactly size bytes. It may write anywhere in dst's spare
+// capacity, and is faster if block has some spare capacity, which it only reads.
 func Decode(dst, block []byte, size int) ([]byte, bool) {
-	dst = slices.Grow(dst, size)
-	end := len(dst) + size
-	n, err := lz4.UncompressBlockWithDict(block, dst[len(dst):end], dictionary)
-	return dst[:end], err == nil && n == size
+	start := len(dst)
+	dst = slices.Grow(dst, size+slack)[:start+size]
+	if len(block) > 0 && cap(block)-len(block) >= slack && decodeFast(dst[start:], block) {
+		return dst, true
+	}
+	return dst, decodePortable(dst[start:], block)
+}
+
+func decodePortable(dst, block []byte) bool {
+	n, err := lz4.UncompressBlockWithDict(block, dst, dictionary)
+	return err == nil && n == len(dst)
 }
