@@ -2,6 +2,8 @@ package etcd
 
 import (
 	"errors"
+	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -43,6 +45,25 @@ func readDisk(dir string, log *slog.Logger) disk {
 		}
 	}
 	return d
+}
+
+// claim records which member of which cluster the folder is for, and refuses
+// another's. etcd would go by the folder and ignore the flags, and so a member
+// started as if alone would vote unchecked.
+func claim(config *Config) error {
+	identity := "alone"
+	if len(config.Members) > 1 {
+		identity = fmt.Sprintf("%s of %s", config.Name, config.memberList())
+	}
+	path := filepath.Join(config.Dir, "identity")
+	recorded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return durable.WriteFile(path, []byte(identity))
+	}
+	if err == nil && string(recorded) != identity {
+		err = fmt.Errorf("%s was made for the member %q, not %q; members can't be changed, so give the same ones or another folder", config.Dir, recorded, identity)
+	}
+	return err
 }
 
 func readTail(dir string) (tail, error) {

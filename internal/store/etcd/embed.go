@@ -2,8 +2,10 @@ package etcd
 
 import (
 	"errors"
+	"maps"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -35,11 +37,7 @@ func (m *member) start(founding bool) (*etcdserver.EtcdServer, error) {
 	config.ListenPeerUrls, config.ListenClientUrls = nil, nil
 	config.AdvertisePeerUrls = []url.URL{{Scheme: "https", Host: m.Members[m.Name]}}
 	config.AdvertiseClientUrls = []url.URL{{Scheme: "https", Host: m.Listen}}
-	var members []string
-	for name, addr := range m.Members {
-		members = append(members, name+"=https://"+addr)
-	}
-	config.InitialCluster, config.InitialClusterToken = strings.Join(members, ","), "spur"
+	config.InitialCluster, config.InitialClusterToken = m.memberList(), "spur"
 	if !founding {
 		config.ClusterState = embed.ClusterStateFlagExisting
 	}
@@ -63,6 +61,14 @@ func (m *member) start(founding bool) (*etcdserver.EtcdServer, error) {
 	}
 	m.running.Store(&running{etcd.Server, etcdhttp.NewPeerHandler(etcd.GetLogger(), etcd.Server)})
 	return etcd.Server, nil
+}
+
+func (c *Config) memberList() string {
+	var members []string
+	for _, name := range slices.Sorted(maps.Keys(c.Members)) {
+		members = append(members, name+"=https://"+c.Members[name])
+	}
+	return strings.Join(members, ",")
 }
 
 // writeTLS stores what etcd needs to dial its peers.

@@ -39,7 +39,8 @@ const (
 // Config describes a member.
 type Config struct {
 	Name string
-	Dir  string
+	// Dir must exist.
+	Dir string
 	// Members maps each name to its peer address. It has 1 or 3 entries, the same on all.
 	Members map[string]string
 	// Listen is the address for clients. PeerListen is where this member's peer address leads.
@@ -88,6 +89,9 @@ type running struct {
 // in step with a leader, so clients pass it by at once.
 func Run(ctx context.Context, config Config) error {
 	if err := config.validate(); err != nil {
+		return err
+	}
+	if err := claim(&config); err != nil {
 		return err
 	}
 	m := &member{Config: config, disk: readDisk(config.Dir, config.Log)}

@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -96,14 +97,33 @@ func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
 	if err := CheckPut(name, data); err != nil {
 		return err
 	}
-	// net/http may go on reading the body of an attempt that lost, after we return.
-	data = bytes.Clone(data)
-	digest, sum := sha256.Sum256(data), checksum(data)
-	_, err := try(ctx, s.hosts, writePatience+transferTime(int64(len(data))), func(a *attempt) (minio.UploadInfo, error) {
+	digest, sum, size := sha256.Sum256(data), checksum(data), int64(len(data))
+	body := &loan{data: data}
+	defer body.end()
+	_, err := try(ctx, s.hosts, writePatience+transferTime(size), func(a *attempt) (minio.UploadInfo, error) {
 		options := minio.PutObjectOptions{UserMetadata: map[string]string{checksumKey: sum}, DisableContentSha256: true}
-		return a.PutObject(a.ctx, s.bucket, name, bytes.NewReader(data), int64(len(data)), "", hex.EncodeToString(digest[:]), options)
+		return a.PutObject(a.ctx, s.bucket, name, io.NewSectionReader(body, 0, size), size, "", hex.EncodeToString(digest[:]), options)
 	})
 	return describe("put", name, err)
+}
+
+// loan is a caller's slice, which net/http may go on reading for an attempt that
+// lost, even after Put has returned.
+type loan struct {
+	mu   sync.Mutex
+	data []byte
+}
+
+func (l *loan) ReadAt(p []byte, offset int64) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return bytes.NewReader(l.data).ReadAt(p, offset)
+}
+
+func (l *loan) end() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.data = nil
 }
 
 func (s *s3Store) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {

@@ -1,0 +1,157 @@
+package objstore_test
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	mathrand "math/rand/v2"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/store/objstore/memstore"
+)
+
+func TestContract(t *testing.T) {
+	stores := map[string]func(*testing.T) objstore.Store{
+		"memory": func(*testing.T) objstore.Store { return memstore.New() },
+		"folder": func(t *testing.T) objstore.Store { return openDir(t, t.TempDir()) },
+		"fakeS3": func(t *testing.T) objstore.Store { return newFakeS3(t, 3).store },
+		"realS3": openRealS3,
+	}
+	rules := map[string]func(*testing.T, objstore.Store, string){
+		"ranges": testRanges, "absent": testAbsent, "large": testLarge, "list": testList, "refusals": testRefusals,
+	}
+	for name, open := range stores {
+		for rule, test := range rules {
+			t.Run(name+"/"+rule, func(t *testing.T) {
+				t.Parallel()
+				test(t, open(t), rand.Text()) // A real bucket is shared, so each test has its own cluster id.
+			})
+		}
+	}
+}
+
+func openDir(t *testing.T, path string) objstore.Store {
+	store, err := objstore.OpenDir(path)
+	require.NoError(t, err)
+	return store
+}
+
+func openRealS3(t *testing.T) objstore.Store {
+	if os.Getenv("SPUR_TEST_S3_ENDPOINTS") == "" {
+		t.Skip("needs an S3 server: run under .ci/with-garage")
+	}
+	store, err := objstore.OpenS3(objstore.S3Config{
+		Endpoints: strings.Split(os.Getenv("SPUR_TEST_S3_ENDPOINTS"), ","), Bucket: os.Getenv("SPUR_TEST_S3_BUCKET"), Region: "us-east-1",
+		AccessKey: os.Getenv("SPUR_TEST_S3_ACCESS_KEY"), SecretKey: os.Getenv("SPUR_TEST_S3_SECRET_KEY"),
+	})
+	require.NoError(t, err)
+	return store
+}
+
+func testRanges(t *testing.T, store objstore.Store, cluster string) {
+	for _, content := range []string{"", "abc"} {
+		name, data := objstore.NewName(cluster, "test", 1), []byte(content)
+		require.NoError(t, store.Put(t.Context(), name, data))
+		require.NoError(t, store.Put(t.Context(), name, data), "a Put may be repeated")
+		clear(data)
+		size := int64(len(content))
+		for offset := int64(-1); offset <= size+1; offset++ {
+			for length := int64(-2); length <= size+1; length++ {
+				end := offset + length
+				if length == -1 {
+					end = size
+				}
+				got, err := store.Get(t.Context(), name, offset, length)
+				if offset < 0 || end < offset || end > size {
+					require.ErrorIs(t, err, objstore.ErrRange, "%d at %d of %q", length, offset, content)
+					continue
+				}
+				require.NoError(t, err, "%d at %d of %q", length, offset, content)
+				require.Equal(t, content[offset:end], string(got))
+			}
+		}
+	}
+}
+
+func testAbsent(t *testing.T, store objstore.Store, cluster string) {
+	name := objstore.NewName(cluster, "test", 1)
+	require.NoError(t, store.Put(t.Context(), name, []byte("x")))
+	require.NoError(t, store.Delete(t.Context(), name))
+	require.NoError(t, store.Delete(t.Context(), name))
+	for _, length := range []int64{-1, 0, 1} {
+		_, err := store.Get(t.Context(), name, 0, length)
+		require.ErrorIs(t, err, objstore.ErrNotFound)
+	}
+}
+
+func testLarge(t *testing.T, store objstore.Store, cluster string) {
+	name, data := objstore.NewName(cluster, "test", 1), make([]byte, 20<<20)
+	_, _ = mathrand.NewChaCha8([32]byte{}).Read(data)
+	require.NoError(t, store.Put(t.Context(), name, data))
+	for _, offset := range []int64{0, 5<<20 + 1} {
+		got, err := store.Get(t.Context(), name, offset, -1)
+		require.NoError(t, err)
+		require.True(t, string(data[offset:]) == string(got), "other bytes from offset %d", offset)
+	}
+}
+
+// testList deletes as it goes, as garbage collection does, over more than one page of S3's.
+func testList(t *testing.T, store objstore.Store, cluster string) {
+	stored := map[string]int{}
+	var calls errgroup.Group
+	calls.SetLimit(32)
+	for i := range uint64(1100) {
+		name := objstore.NewName(cluster, "test", i)
+		stored[name] = 1
+		calls.Go(func() error { return store.Put(t.Context(), name, []byte(name)) })
+	}
+	require.NoError(t, calls.Wait())
+
+	enough := errors.New("enough")
+	require.ErrorIs(t, store.List(t.Context(), func(string) error { return enough }), enough)
+
+	for _, want := range []map[string]int{stored, {}} {
+		listed := map[string]int{}
+		require.NoError(t, store.List(t.Context(), func(name string) error {
+			if strings.HasPrefix(name, cluster) {
+				listed[name]++
+				calls.Go(func() error { return store.Delete(t.Context(), name) })
+			}
+			return nil
+		}))
+		require.NoError(t, calls.Wait())
+		require.Equal(t, want, listed)
+	}
+}
+
+func testRefusals(t *testing.T, store objstore.Store, cluster string) {
+	for _, name := range []string{"", ".", "..", "../x", "a/b", "a b", "a\n", strings.Repeat("a", 201)} {
+		require.ErrorContains(t, store.Put(t.Context(), name, nil), "invalid object name")
+	}
+	name := objstore.NewName(cluster, "test", 1)
+	require.ErrorContains(t, store.Put(t.Context(), name, make([]byte, objstore.MaxObject+1)), "over the limit")
+
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.ErrorIs(t, store.Put(ended, name, nil), context.Canceled)
+	require.ErrorIs(t, store.List(ended, func(string) error { return nil }), context.Canceled)
+	_, err := store.Get(ended, name, 0, -1)
+	require.ErrorIs(t, err, context.Canceled)
+}
+
+func TestNames(t *testing.T) {
+	name := objstore.NewName("c-1", "bundle", 42)
+	require.NotEqual(t, name, objstore.NewName("c-1", "bundle", 42))
+	cluster, kind, begun, ok := objstore.ParseName(name)
+	require.Equal(t, []any{"c-1", "bundle", uint64(42), true}, []any{cluster, kind, begun, ok})
+	for _, foreign := range []string{"", "notes.txt", "backup.tar.1.gz", "c.k.x.aaaaaaaaaaaaaaaa", name + ".old"} {
+		_, _, _, ok := objstore.ParseName(foreign)
+		require.False(t, ok, foreign)
+	}
+}

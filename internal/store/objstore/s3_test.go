@@ -1,0 +1,224 @@
+package objstore_test
+
+import (
+	"bytes"
+	"encoding/xml"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/store/objstore"
+)
+
+// fakeS3 is one bucket behind several hosts, each of which can be given a fault.
+type fakeS3 struct {
+	store objstore.Store
+	hosts []*fakeHost
+
+	mu      sync.Mutex
+	objects map[string]fakeObject
+}
+
+type fakeObject struct {
+	data     []byte
+	checksum string
+}
+
+type fakeHost struct {
+	fault    atomic.Pointer[fault]
+	requests atomic.Int64
+}
+
+// fault answers a request, given the healthy answer.
+type fault func(w http.ResponseWriter, r *http.Request, healthy http.HandlerFunc)
+
+const checksumHeader = "X-Amz-Meta-Xxh64"
+
+func newFakeS3(t *testing.T, hosts int) *fakeS3 {
+	s := &fakeS3{objects: map[string]fakeObject{}}
+	config := objstore.S3Config{Bucket: "bucket", Region: "us-east-1", AccessKey: "access", SecretKey: "secret"}
+	for range hosts {
+		host := &fakeHost{}
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			host.requests.Add(1)
+			if fault := host.fault.Load(); fault != nil {
+				(*fault)(w, r, s.serve)
+			} else {
+				s.serve(w, r)
+			}
+		}))
+		t.Cleanup(server.Close)
+		s.hosts, config.Endpoints = append(s.hosts, host), append(config.Endpoints, server.URL)
+	}
+	var err error
+	s.store, err = objstore.OpenS3(config)
+	require.NoError(t, err)
+	return s
+}
+
+func (s *fakeS3) serve(w http.ResponseWriter, r *http.Request) {
+	body, err := io.ReadAll(r.Body)
+	name := strings.TrimPrefix(r.URL.Path, "/bucket/")
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	object, exists := s.objects[name]
+	switch {
+	case err != nil:
+		refuse(w, http.StatusBadRequest, "IncompleteBody")
+	case name == "":
+		s.list(w, r.FormValue("start-after"))
+	case r.Method == http.MethodPut:
+		s.objects[name] = fakeObject{body, r.Header.Get(checksumHeader)}
+	case r.Method == http.MethodDelete:
+		delete(s.objects, name)
+		w.WriteHeader(http.StatusNoContent)
+	case !exists:
+		refuse(w, http.StatusNotFound, "NoSuchKey")
+	case len(object.data) == 0 && r.Header.Get("Range") != "":
+		refuse(w, http.StatusRequestedRangeNotSatisfiable, "InvalidRange")
+	default:
+		w.Header().Set(checksumHeader, object.checksum)
+		http.ServeContent(w, r, "", time.Unix(1, 0), bytes.NewReader(object.data))
+	}
+}
+
+func (s *fakeS3) list(w io.Writer, after string) {
+	var page struct{ Contents []struct{ Key string } }
+	for _, name := range slices.Sorted(maps.Keys(s.objects)) {
+		if name > after && len(page.Contents) < 1000 {
+			page.Contents = append(page.Contents, struct{ Key string }{name})
+		}
+	}
+	_ = xml.NewEncoder(w).EncodeElement(page, xml.StartElement{Name: xml.Name{Local: "ListBucketResult"}})
+}
+
+func refuse(w http.ResponseWriter, status int, code string) {
+	w.WriteHeader(status)
+	fmt.Fprintf(w, "<Error><Code>%s</Code><Message>%s</Message></Error>", code, code)
+}
+
+func refusing(status int, code string) fault {
+	return func(w http.ResponseWriter, _ *http.Request, _ http.HandlerFunc) { refuse(w, status, code) }
+}
+
+func silent(_ http.ResponseWriter, r *http.Request, _ http.HandlerFunc) {
+	_, _ = io.Copy(io.Discard, r.Body)
+	<-r.Context().Done()
+}
+
+// rewriting sends the healthy headers, and then whatever send makes of the healthy body.
+func rewriting(send func(w http.ResponseWriter, r *http.Request, body []byte)) fault {
+	return func(w http.ResponseWriter, r *http.Request, healthy http.HandlerFunc) {
+		recorded := httptest.NewRecorder()
+		healthy(recorded, r)
+		maps.Copy(w.Header(), recorded.Header())
+		w.WriteHeader(recorded.Code)
+		send(w, r, recorded.Body.Bytes())
+	}
+}
+
+var readFaults = map[string]fault{
+	"failing":      refusing(http.StatusServiceUnavailable, "SlowDown"),
+	"not refilled": refusing(http.StatusNotFound, "NoSuchKey"),
+	"silent":       silent,
+	"cut short":    rewriting(func(w http.ResponseWriter, _ *http.Request, body []byte) { _, _ = w.Write(body[:len(body)/2]) }),
+	"garbled":      rewriting(func(w http.ResponseWriter, _ *http.Request, body []byte) { _, _ = w.Write(bytes.ToUpper(body)) }),
+	"silent in the body": rewriting(func(w http.ResponseWriter, r *http.Request, _ []byte) {
+		_ = http.NewResponseController(w).Flush()
+		<-r.Context().Done()
+	}),
+}
+
+func TestGetSurvivesABadHost(t *testing.T) {
+	for name, fault := range readFaults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newFakeS3(t, 3)
+			require.NoError(t, s.store.Put(t.Context(), "object", []byte("content")))
+			bad := s.hosts[0]
+			bad.fault.Store(&fault)
+			for before := bad.requests.Load(); bad.requests.Load() == before; {
+				got, err := s.store.Get(t.Context(), "object", 0, -1)
+				require.NoError(t, err)
+				require.Equal(t, "content", string(got))
+			}
+		})
+	}
+}
+
+func TestPutSurvivesABadHost(t *testing.T) {
+	for _, name := range []string{"failing", "silent"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newFakeS3(t, 2)
+			s.hosts[0].fault.Store(new(readFaults[name]))
+			for s.hosts[0].requests.Load() == 0 {
+				object := objstore.NewName("c", "test", 1)
+				require.NoError(t, s.store.Put(t.Context(), object, []byte("content")))
+				s.mu.Lock()
+				require.Equal(t, "content", string(s.objects[object].data))
+				s.mu.Unlock()
+			}
+		})
+	}
+}
+
+func TestGetNeverReturnsBadBytes(t *testing.T) {
+	ignoringRange := fault(func(w http.ResponseWriter, r *http.Request, healthy http.HandlerFunc) {
+		r.Header.Del("Range")
+		healthy(w, r)
+	})
+	for want, c := range map[string]struct {
+		fault          fault
+		offset, length int64
+	}{
+		"cut short":     {readFaults["cut short"], 1, 4},
+		"checksum":      {readFaults["garbled"], 0, -1},
+		"was offered 0": {ignoringRange, 1, -1},
+		"was offered 7": {ignoringRange, 0, 3},
+		"AccessDenied":  {refusing(http.StatusForbidden, "AccessDenied"), 0, -1},
+		"NoSuchBucket":  {refusing(http.StatusNotFound, "NoSuchBucket"), 0, -1},
+	} {
+		t.Run(want, func(t *testing.T) {
+			t.Parallel()
+			s := newFakeS3(t, 1)
+			require.NoError(t, s.store.Put(t.Context(), "object", []byte("content")))
+			s.hosts[0].fault.Store(&c.fault)
+			_, err := s.store.Get(t.Context(), "object", c.offset, c.length)
+			require.ErrorContains(t, err, want)
+			require.NotErrorIs(t, err, objstore.ErrNotFound)
+		})
+	}
+}
+
+func TestNotFoundNeedsEveryHost(t *testing.T) {
+	s := newFakeS3(t, 3)
+	s.hosts[2].fault.Store(new(readFaults["failing"]))
+	_, err := s.store.Get(t.Context(), "object", 0, -1)
+	require.ErrorContains(t, err, "SlowDown")
+	require.NotErrorIs(t, err, objstore.ErrNotFound)
+}
+
+func TestOpenS3ExplainsBadSettings(t *testing.T) {
+	for want, spoil := range map[string]func(*objstore.S3Config){
+		"at least one endpoint": func(c *objstore.S3Config) { c.Endpoints = nil },
+		"http://HOST:PORT":      func(c *objstore.S3Config) { c.Endpoints = []string{"localhost:3900"} },
+		"secret key":            func(c *objstore.S3Config) { c.SecretKey = "" },
+		`bucket "a/b"`:          func(c *objstore.S3Config) { c.Bucket = "a/b" },
+	} {
+		config := objstore.S3Config{Endpoints: []string{"http://localhost:3900"}, Bucket: "bucket", AccessKey: "a", SecretKey: "s"}
+		spoil(&config)
+		_, err := objstore.OpenS3(config)
+		require.ErrorContains(t, err, want)
+	}
+}
