@@ -9,8 +9,8 @@ import (
 
 // The first columns of a DFA's table.
 const (
-	// columnMultibyte is never filled in, so a byte outside ASCII leaves the fast loop.
-	columnMultibyte = iota
+	// Column 0 is never filled in. Bytes outside ASCII are in it, and so leave the fast loop.
+	_ = iota
 	// columnEnd is the end of the text, or of the line for a pattern that works per line.
 	columnEnd
 	firstRuneColumn

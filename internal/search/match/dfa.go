@@ -90,9 +90,9 @@ func (d *dfa) intern(state []byte) uint32 {
 func (d *dfa) start(behind uint32) uint32 {
 	ctx := d.prog.contextAfter(d.alphabet.examples[behind])
 	if d.starts[ctx] == 0 {
-		state := append(d.next[:0], byte(ctx)|searching)
+		state := []byte{byte(ctx) | searching}
 		if d.prog.backward {
-			state = binary.LittleEndian.AppendUint32(append(d.next[:0], byte(ctx)), uint32(d.prog.Start))
+			state = binary.LittleEndian.AppendUint32([]byte{byte(ctx)}, uint32(d.prog.Start))
 		}
 		d.starts[ctx] = d.intern(state)
 	}

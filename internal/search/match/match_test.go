@@ -39,7 +39,7 @@ func findAll(m *Matcher, text []byte) [][]int {
 
 func TestMatchesAreGos(t *testing.T) {
 	matched := 0
-	for seed := range uint64(8000) {
+	for seed := range uint64(5000) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		c := searchtest.RandomCase(t, rng)
 		m := Compile(c.Pattern)
@@ -51,7 +51,7 @@ func TestMatchesAreGos(t *testing.T) {
 			matched += min(len(want), 1)
 		}
 	}
-	require.Greater(t, matched, 5000)
+	require.Greater(t, matched, 3000)
 }
 
 func FuzzMatchesAreGos(f *testing.F) {

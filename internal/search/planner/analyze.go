@@ -36,8 +36,7 @@ func For(p *query.Pattern) *Plan {
 	if plan.Op == All {
 		plan = analyzer{multiline: p.Multiline, maxSet: wideSet}.analyze(p.Regexp).plan()
 	}
-	plan, _ = prune(plan, MaxLiterals)
-	return plan
+	return bound(plan)
 }
 
 // facts are true of the folded form of every match of a regex.

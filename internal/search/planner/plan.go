@@ -87,13 +87,18 @@ func join(op Op, plans ...*Plan) *Plan {
 	}
 }
 
-// maxCompared bounds the quadratic search for redundancy. Leaving some in is only slower.
+// maxCompared bounds the quadratic search for redundancy. Above it, only repeated literals go.
 const maxCompared = 32
 
 // dropRedundant keeps the strongest kids of an And, and the weakest of an Or.
 func dropRedundant(op Op, kids []*Plan) []*Plan {
 	if len(kids) > maxCompared {
-		return kids
+		seen := make(map[string]bool, len(kids))
+		return slices.DeleteFunc(kids, func(kid *Plan) bool {
+			repeated := kid.Op == Literal && seen[kid.Literal]
+			seen[kid.Literal] = true
+			return repeated
+		})
 	}
 	covers := func(a, b *Plan) bool {
 		if op == And {
@@ -123,6 +128,33 @@ func implies(a, b *Plan) bool {
 	default:
 		return a.Op == b.Op && slices.EqualFunc(a.Kids, b.Kids, implies)
 	}
+}
+
+// bound weakens a plan until it has at most MaxLiterals.
+func bound(p *Plan) *Plan {
+	pruned, size := prune(p, MaxLiterals)
+	if size == 0 && p.Op != pruned.Op {
+		pruned, _ = prune(shorten(p), MaxLiterals)
+	}
+	return pruned
+}
+
+// shorten cuts each literal to the fewest characters that can be looked up. Spellings
+// that differ only further on become one.
+func shorten(p *Plan) *Plan {
+	if p.Op == Literal {
+		for end := range p.Literal {
+			if end >= MinLiteral {
+				return &Plan{Op: Literal, Literal: p.Literal[:end]}
+			}
+		}
+		return p
+	}
+	kids := make([]*Plan, len(p.Kids))
+	for i, kid := range p.Kids {
+		kids[i] = shorten(kid)
+	}
+	return join(p.Op, kids...)
 }
 
 // prune weakens a plan until it has at most budget literals, and returns how many it has.

@@ -16,6 +16,10 @@ func invalid(src string, at int, hint, format string, args ...any) error {
 	return api.Errorf(api.CodeInvalidQuery, hint, "column %d: %s", column, fmt.Sprintf(format, args...))
 }
 
+func tooDeep(src string, at int) error {
+	return invalid(src, at, "Use fewer parentheses and NOTs.", "the query nests more than %d deep", MaxDepth)
+}
+
 // invalidRegex explains why the regex in t doesn't parse.
 func invalidRegex(src string, t token, err error) error {
 	var fault *syntax.Error
@@ -46,7 +50,7 @@ func invalidRegex(src string, t token, err error) error {
 func strayOperators(source string) []int {
 	stray := make([]bool, len(source))
 	var open []int
-	repeatable := false
+	repeatable, unclosed := false, false
 	for i := 0; i < len(source); i++ {
 		c, wasRepeatable := source[i], repeatable
 		repeatable = true
@@ -54,9 +58,13 @@ func strayOperators(source string) []int {
 		case '\\':
 			i++
 		case '[':
-			length := classLength(source[i:])
-			stray[i] = length == 0
-			i += max(length-1, 0)
+			if !unclosed {
+				end := i + classLength(source[i:])
+				if unclosed = end > len(source); !unclosed {
+					i = end - 1
+				}
+			}
+			stray[i] = unclosed
 		case '(':
 			open, repeatable = append(open, i), false
 		case ')':

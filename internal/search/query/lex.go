@@ -45,13 +45,22 @@ type lexer struct {
 
 func isSpace(c byte) bool { return c == ' ' || c == '\t' || c == '\n' || c == '\r' }
 
+// lex applies the limits as it goes, since each token may look ahead to the end.
 func lex(src string) ([]token, error) {
 	l := lexer{src: src}
 	tokens := make([]token, 0, 4)
-	for {
+	for terms := 0; ; {
 		t, err := l.next()
-		if err != nil {
+		if t.kind == tokenTerm || t.kind == tokenCase {
+			terms++
+		}
+		switch {
+		case err != nil:
 			return nil, err
+		case l.groups > MaxDepth:
+			return nil, tooDeep(src, t.at)
+		case terms > MaxTerms:
+			return nil, invalid(src, t.at, "Split it into several queries, or use org: in place of many repo: terms.", "the query has more than %d terms", MaxTerms)
 		}
 		tokens = append(tokens, t)
 		if t.kind == tokenEnd {

@@ -6,8 +6,9 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/go-enry/go-enry/v2"
+
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/search/linguist"
 )
 
 // Parse parses a query. Its errors are *api.Error, with the code invalid_query.
@@ -58,6 +59,7 @@ type parser struct {
 	depth     int
 	nots      int
 	program   int
+	wide      int
 }
 
 // readCase runs first, since case: applies to the terms before it too.
@@ -147,7 +149,7 @@ func (p *parser) unary() (*Expr, error) {
 		return nil, nil
 	case tokenNot, tokenOpen:
 		if p.depth == MaxDepth {
-			return nil, invalid(p.src, t.at, "Use fewer parentheses and NOTs.", "the query nests more than %d deep", MaxDepth)
+			return nil, tooDeep(p.src, t.at)
 		}
 		p.depth++
 		defer func() { p.depth-- }()
@@ -195,9 +197,6 @@ func (p *parser) group(open token) (*Expr, error) {
 }
 
 func (p *parser) leaf(t token) (*Expr, error) {
-	if len(p.terms) == MaxTerms {
-		return nil, invalid(p.src, t.at, "Split it into several queries, or use org: in place of many repo: terms.", "the query has more than %d terms", MaxTerms)
-	}
 	term, err := p.term(t)
 	if err != nil {
 		return nil, err
@@ -236,6 +235,9 @@ func (p *parser) patternTerm(kind Kind, t token) (Term, error) {
 	var err error
 	switch {
 	case t.form == slashed:
+		if p.wide += wideClasses(t.value); p.wide > MaxWideClasses {
+			return Term{}, invalid(p.src, t.at, `Write a class once and repeat it, as in \pL{5}.`, "the query has more than %d Unicode classes", MaxWideClasses)
+		}
 		pattern, err = regexPattern(t.value, p.exactCase)
 	case t.form == bare && kind == Path && isGlob(t.value):
 		pattern, err = globPattern(t.value, p.exactCase)
@@ -268,7 +270,7 @@ func (p *parser) nameTerm(t token) (Term, error) {
 		}
 		return Term{}, invalid(p.src, t.at, "Use is:vendored, is:generated, is:fork or is:archived.", "is: doesn't know %q", t.value)
 	default:
-		if language, ok := linguist.Language(name); ok {
+		if language, ok := enry.GetLanguageByAlias(name); ok {
 			return Term{Kind: Language, Name: language}, nil
 		}
 		return Term{}, invalid(p.src, t.at, `Use a name or alias from GitHub Linguist, such as lang:go, lang:c++ or lang:"emacs lisp". For an extension, use path:*.ext.`,

@@ -140,7 +140,8 @@ func spansLines(source string) bool {
 	return false
 }
 
-// classLength measures the character class that opens s. It is 0 if the class never closes.
+// classLength measures the character class that opens s. One that never closes
+// is longer than s, so that no caller measures the same text twice.
 func classLength(s string) int {
 	first := 1
 	if strings.HasPrefix(s, "[^") {
@@ -151,14 +152,14 @@ func classLength(s string) int {
 		case s[i] == '\\':
 			i++
 		case strings.HasPrefix(s[i:], "[:"):
-			if end := strings.Index(s[i+2:], ":]"); end >= 0 {
+			if end := strings.Index(s[i+2:min(i+len("[:^xdigit:]"), len(s))], ":]"); end >= 0 {
 				i += end + 3
 			}
 		case s[i] == ']' && i > first:
 			return i + 1
 		}
 	}
-	return 0
+	return len(s) + 1
 }
 
 // onlyLiterals reports whether a regex is literals of minPlain or more characters joined
@@ -206,4 +207,22 @@ func programSize(re *syntax.Regexp) int {
 	default:
 		return size
 	}
+}
+
+// wideClasses counts, before parsing, a regex's \p classes and its ranges that end beyond ASCII.
+func wideClasses(source string) int {
+	count := 0
+	for i, classEnd := 0, 0; i+1 < len(source); i++ {
+		switch c, rest := source[i], source[i+1:]; {
+		case c == '\\':
+			if i++; rest[0] == 'p' || rest[0] == 'P' {
+				count++
+			}
+		case c == '[' && i >= classEnd:
+			classEnd = i + classLength(source[i:])
+		case c == '-' && i < classEnd && (rest[0] >= utf8.RuneSelf || strings.HasPrefix(rest, `\x{`)):
+			count++
+		}
+	}
+	return count
 }

@@ -22,6 +22,9 @@ const (
 	// MaxProgram bounds the instructions of all regexes together, with repeats written out.
 	// The worst-case cost of matching one character is proportional to it.
 	MaxProgram = 10000
+	// MaxWideClasses bounds \p classes and ranges beyond ASCII. To ignore case, Go's parser
+	// visits each of their characters, which takes up to a few milliseconds for one.
+	MaxWideClasses = 16
 )
 
 // Kind says what a term tests.

@@ -1,0 +1,182 @@
+package query
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+)
+
+func mustParse(t *testing.T, src string) *Query {
+	q, err := Parse(src)
+	require.NoError(t, err, src)
+	return q
+}
+
+func requireParses(t *testing.T, cases [][2]string) {
+	for _, c := range cases {
+		require.Equal(t, c[1], mustParse(t, c[0]).String(), c[0])
+	}
+}
+
+func TestOperators(t *testing.T) {
+	requireParses(t, [][2]string{
+		{"a \t b\n", `"a" AND "b"`},
+		{`a b OR c AND NOT d e`, `("a" AND "b") OR ("c" AND NOT "d" AND "e")`},
+		{`a (b OR c)`, `"a" AND ("b" OR "c")`},
+		{`((a OR b))(c OR d)`, `("a" OR "b") AND ("c" OR "d")`},
+		{`( a )`, `"a"`},
+		{`NOT(a b)`, `NOT ("a" AND "b")`},
+		{`a and or not "OR" ORDER NOTE`, `"a" AND "and" AND "or" AND "not" AND "OR" AND "ORDER" AND "NOTE"`},
+		{`url NOT x:y`, `"url" AND NOT "x:y"`},
+		{`("a b" OR /c\)d/)`, `"a b" OR /c\)d/`},
+		{`(path:a OR lang:go) -is:fork -x`, `(path:"a" OR language:Go) AND NOT is:fork AND "-x"`},
+	})
+}
+
+func TestPastedCodeIsLiterals(t *testing.T) {
+	requireParses(t, [][2]string{
+		{`log("hi");`, `"log(\"hi\");"`},
+		{`f(a, b)`, `"f(a," AND "b)"`},
+		{`(f(a, b) OR g())`, `("f(a," AND "b)") OR "g()"`},
+		{`(open( OR close)`, `"open(" OR "close"`},
+		{`f("a", "b");`, `"f(\"a\"," AND "\"b\");"`},
+		{`log("hello ");`, `"log(\"hello" AND "\");"`},
+		{`std::vector<int> path::Path http://x`, `"std::vector<int>" AND "path::Path" AND "http://x"`},
+		{`(int)x () => a)`, `"(int)x" AND "()" AND "=>" AND "a)"`},
+		{`/usr/bin a|b`, `"/usr/bin" AND "a|b"`},
+		{`// TODO`, `"//" AND "TODO"`},
+		{`/* x */`, `"/*" AND "x" AND "*/"`},
+		{`a / b`, `"a" AND "/" AND "b"`},
+		{`"a\"b\\c\nd" a\\b\"c\n`, `"a\"b\\c\\nd" AND "a\\b\"c\\n"`},
+		{`User:x file:y`, `"User:x" AND "file:y"`},
+	})
+}
+
+func TestQualifiers(t *testing.T) {
+	requireParses(t, [][2]string{
+		{`content:"a b" content:/a b/ content:path:x`, `content:"a b" AND content:/a b/ AND content:"path:x"`},
+		{`path:/a\/b/ path:/src/*.go path:"*"`, `path:/a\/b/ AND path:/src/*.go AND path:"*"`},
+		{`repo:Acme/API org:Acme user:Bob`, `repo:acme/api AND org:acme AND org:bob`},
+		{`lang:golang OR language:C++ OR lang:"emacs lisp" OR lang:js`, `language:Go OR language:C++ OR language:"Emacs Lisp" OR language:JavaScript`},
+		{`is:vendored is:generated is:fork is:archived`, `is:vendored AND is:generated AND is:fork AND is:archived`},
+		{`a OR (case:yes) /[/]/`, `"a" OR /[/]/`},
+	})
+}
+
+func TestCaseAppliesToEveryPattern(t *testing.T) {
+	for src, ignored := range map[string]bool{`a /b/ path:/c`: true, `a case:no`: true, `a /b/ case:yes path:/c`: false} {
+		for _, term := range mustParse(t, src).Terms {
+			require.Equal(t, ignored, strings.Contains(term.Pattern.Regexp.String(), "(?i"), src)
+		}
+	}
+}
+
+func TestPositive(t *testing.T) {
+	var got []bool
+	for _, term := range mustParse(t, `a NOT (b OR NOT c) -content:d e`).Terms {
+		got = append(got, term.Positive)
+	}
+	require.Equal(t, []bool{true, false, false, false, true}, got)
+}
+
+func TestMultiline(t *testing.T) {
+	for src, want := range map[string]bool{
+		`/a\nb/`: true, `/[^\n]/`: true, `/(?s)a/`: true, `/(?is:a)/`: true, `/\\\n/`: true, `/\Qa\E\n/`: true, `/[a](?s)/`: true,
+		`/a\s+b/`: false, `/a\\nb/`: false, `/(?i-s)a/`: false, `/\Q\n(?s)\E/`: false, `/[(?s)]/`: false, `/(?P<s>a)/`: false, `a\nb`: false,
+	} {
+		require.Equal(t, want, mustParse(t, src).Terms[0].Pattern.Multiline, src)
+	}
+}
+
+func TestPlain(t *testing.T) {
+	for src, want := range map[string]bool{
+		`abc`: true, `abc def OR "g h"`: true, `/abc|abd|x\.y/`: true, `/(abc|def)/ -path:/x.*/ lang:go`: true, `content:世界語`: true,
+		`ab`: false, `世界`: false, `/abc|de/`: false, `/abc.*/`: false, `/\wabc/`: false, `abc NOT def`: false, `lang:go`: false,
+	} {
+		require.Equal(t, want, mustParse(t, src).Plain(), src)
+	}
+}
+
+func TestEval(t *testing.T) {
+	q := mustParse(t, `a AND NOT b OR c`)
+	for _, c := range [][4]Tri{{Yes, No, No, Yes}, {Yes, Maybe, No, Maybe}, {Maybe, Yes, No, No}, {Maybe, Maybe, Yes, Yes}, {No, No, Maybe, Maybe}} {
+		require.Equal(t, c[3], q.Eval(func(term int) Tri { return c[term] }), c)
+	}
+}
+
+func TestAdvice(t *testing.T) {
+	require.Contains(t, mustParse(t, `x repo:a/x repo:a/y`).Hint, "(repo:a/x OR repo:a/y)")
+	require.Contains(t, mustParse(t, `x OR (lang:go lang:c)`).Hint, "OR")
+	require.Contains(t, mustParse(t, `repo:api`).Hint, "repo:owner/api")
+	for _, src := range []string{`repo:a/x OR repo:a/y`, `repo:a/x repo:A/X`, `repo:a/x -repo:a/y org:a`} {
+		require.Empty(t, mustParse(t, src).Hint, src)
+	}
+}
+
+func TestRefusals(t *testing.T) {
+	for _, c := range []struct{ src, message, hint string }{
+		{` `, "nothing to search for", "word"},
+		{`""`, "nothing to search for", "word"},
+		{`case:yes`, "nothing to search for", "word"},
+		{`é /\w+Error(/`, "column 12: bad regex: missing closing )", `/\w+Error\(/`},
+		{`path:/a)[/`, "column 8", `/a\)\[/`},
+		{`/*.go/`, "column 2", `/\*.go/`},
+		{`/c++/`, "column 4", `/c+\+/`},
+		{`/a(?=b)/`, "column 3", "lookahead"},
+		{`/(a)\1/`, "column 5", "backreferences"},
+		{`/a{1001}/`, "repeat count", "1000"},
+		{`a "b`, "column 3: the quotation mark is never closed", `\"`},
+		{`a (b OR c`, "column 3: the parenthesis is never closed", "quotes"},
+		{`a OR`, "column 5: a term is missing", "Add a term"},
+		{`AND a`, "column 1: AND has no term before it", `"AND"`},
+		{`path: a`, "path: has no value", `"path:"`},
+		{`is:nice`, `"nice"`, "is:fork"},
+		{`lang:klingon`, "not a known language", "Linguist"},
+		{`repo:/a.*/`, "takes no regex", "exact"},
+		{`a case:maybe`, "yes or no", "case:yes"},
+		{`a NOT case:yes`, "negated", "Leave"},
+		{`a case:yes case:no`, "both", "(?-i)"},
+		{"ab\xFF", "column 3: the query is not UTF-8", "UTF-8"},
+		{strings.Repeat("a", MaxLength+1), "limit is 8192", "shorter"},
+		{strings.Repeat("a ", MaxTerms+1), "more than 256 terms", "Split"},
+		{strings.Repeat("( ", MaxDepth+1), "nests", "fewer"},
+		{strings.Repeat("NOT ", MaxDepth+1) + "a", "nests", "fewer"},
+		{strings.Repeat("/a{1000}/ ", 6), "instructions", "repeat"},
+		{"/" + strings.Repeat(`\pL`, MaxWideClasses+1) + "/", "Unicode classes", "repeat"},
+		{strings.Repeat(`/[a-\x{FFFF}]/ /[a-世]/ `, MaxWideClasses/2+1), "Unicode classes", "repeat"},
+	} {
+		_, err := Parse(c.src)
+		var refusal *api.Error
+		require.ErrorAs(t, err, &refusal, c.src)
+		require.Equal(t, api.CodeInvalidQuery, refusal.Code)
+		require.Contains(t, refusal.Message, c.message, c.src)
+		require.Contains(t, refusal.Hint, c.hint, c.src)
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	for _, src := range []string{`(f(a, b) OR "c\"") -path:/x/**`, `/\w+Error(/ lang:go`, `NOT(/[[:alpha:]/]\Q/) case:yes`} {
+		f.Add(src)
+	}
+	f.Fuzz(func(t *testing.T, src string) {
+		q, err := Parse(src)
+		if err != nil {
+			var refusal *api.Error
+			require.ErrorAs(t, err, &refusal)
+			require.NotEmpty(t, refusal.Hint)
+			return
+		}
+		leaves := 0
+		q.Eval(func(term int) Tri {
+			require.Equal(t, leaves, term, "each term has one leaf, in order")
+			require.Equal(t, q.Terms[term].Kind <= Path, q.Terms[term].Pattern != nil)
+			leaves++
+			return Maybe
+		})
+		require.Len(t, q.Terms, leaves)
+		require.NotEmpty(t, q.String())
+	})
+}
