@@ -25,6 +25,9 @@ func main() {
 	root.AddCommand(
 		corpusCommand(),
 		benchCommand(),
+		loadCommand(),
+		reportCommand(),
+		plotCommand(),
 	)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)

@@ -28,6 +28,8 @@ type Search struct {
 	// Repo, Org, Language and Path are qualifiers, where they aren't "".
 	Repo, Org, Language, Path string
 	Token                     string
+	// Limit is the size of the page, or 0 for the default.
+	Limit int
 	// Readable says whether the caller may read a repository.
 	Readable func(*corpus.Repo) Right
 	// Want, if set, returns every location that matches, given the commits that the answer reports.
@@ -58,7 +60,7 @@ func (s *Search) Request() api.SearchRequest {
 			text += " " + q[0] + ":" + q[1]
 		}
 	}
-	return api.SearchRequest{Query: text}
+	return api.SearchRequest{Query: text, Limit: s.Limit}
 }
 
 // LinesMatch checks that each line of an answer matches.

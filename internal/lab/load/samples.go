@@ -13,6 +13,8 @@ import (
 
 // The classes of sample, beside those of package queries.
 const (
+	// ClassOrdinary stands for every search that isn't a weak regex.
+	ClassOrdinary = "ordinary"
 	// ClassPlanted, ClassRevision and ClassAccess are ordinary searches whose whole answer is known.
 	ClassPlanted  = "planted"
 	ClassRevision = "after_push"

@@ -1,0 +1,204 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/lab/corpus"
+	"github.com/spur-search/spur/internal/lab/queries"
+)
+
+const (
+	// leadTime is how long before it is due a request is prepared, so that preparing isn't timed.
+	leadTime = 100 * time.Millisecond
+	// A request that takes this long has failed. A search should answer within a second.
+	searchTimeout = 15 * time.Second
+	writeTimeout  = 2 * time.Minute
+	// maxWrongKept is enough examples to debug from.
+	maxWrongKept = 20
+	// setupConcurrency is how many tokens are asked for at once.
+	setupConcurrency = 64
+)
+
+// Traffic is what to play. Rates are a second, over all parts together.
+type Traffic struct {
+	Duration                        time.Duration
+	Searches, Pushes, AccessChanges float64
+	// RampTo, if it isn't 0, is the rate that Searches climbs to by the end.
+	RampTo float64
+	// WeakShare is how many weak regexes are added for each ordinary search.
+	WeakShare float64
+	// Flood is on how many connections one user sends weak regexes without pause. Only part 0 does.
+	Flood int
+}
+
+// Peak is a large code host's busiest hour.
+var Peak = Traffic{Duration: time.Minute, Searches: 400, Pushes: 500, AccessChanges: 20}
+
+// Player plays one client machine's part of the traffic. It writes only to
+// the repositories of its part, so parts never need to agree on anything.
+type Player struct {
+	*Host
+	part     Part
+	progress io.Writer
+	random   *rand.Rand
+	sampler  *queries.Sampler
+	popular  []queries.Query
+	tokens   []string // by user
+
+	mu        sync.Mutex
+	busy      map[string]bool // what is being written
+	revisions map[int]int     // by repository, where known
+	run       Run
+}
+
+// Run is what was played.
+type Run struct {
+	Samples []Sample
+	// Wrong describes the first wrong answers, and Failures the first requests that nobody answered.
+	Wrong, Failures []string
+}
+
+// Err fails a run with a wrong answer.
+func (r Run) Err() error {
+	if len(r.Wrong) > 0 {
+		return fmt.Errorf("wrong answers, such as %s", r.Wrong[0])
+	}
+	return nil
+}
+
+// NewPlayer signs the users in, and surveys the corpus for queries.
+func NewPlayer(ctx context.Context, host *Host, part Part, seed uint64, progress io.Writer) (*Player, error) {
+	p := &Player{
+		Host: host, part: part, progress: progress, random: rand.New(rand.NewPCG(seed, uint64(part.index))),
+		tokens: make([]string, host.Corpus.Users()), busy: map[string]bool{}, revisions: map[int]int{},
+	}
+	// What is popular is the same for every part and every run.
+	random, source := rand.New(rand.NewPCG(host.Corpus.Seed, 0)), queries.FromCorpus(host.Corpus)
+	var err error
+	if p.sampler, err = queries.NewSampler(random, source); err != nil {
+		return nil, err
+	}
+	p.popular = p.sampler.Sample(random, source, popularQueries)
+	return p, Each(ctx, setupConcurrency, Range(len(p.tokens)), func(ctx context.Context, user int) (err error) {
+		p.tokens[user], err = host.Token(ctx, corpus.UserName(user))
+		return err
+	})
+}
+
+// event prepares a request, waits until it is due, makes it and records it.
+type event func(ctx context.Context, random *rand.Rand, due time.Time)
+
+// Play plays until the traffic's time is up or ctx ends, and then waits for the
+// requests in flight. It has one caller at a time.
+func (p *Player) Play(ctx context.Context, t Traffic) Run {
+	start := time.Now().Add(leadTime)
+	ctx, cancel := context.WithDeadline(ctx, start.Add(t.Duration))
+	defer cancel()
+	searches := func(at time.Duration) float64 {
+		if t.RampTo == 0 {
+			return t.Searches
+		}
+		return t.Searches + (t.RampTo-t.Searches)*at.Seconds()/t.Duration.Seconds()
+	}
+	var all sync.WaitGroup
+	play := func(class string, e event, rate func(time.Duration) float64) {
+		random := fork(p.random)
+		all.Go(func() { p.arrivals(ctx, random, start, class, e, rate) })
+	}
+	play(ClassOrdinary, p.ordinarySearch, searches)
+	play(queries.RegexWeak, p.weakSearch, func(at time.Duration) float64 { return t.WeakShare * searches(at) })
+	play(ClassPush, p.push, func(time.Duration) float64 { return t.Pushes })
+	play(ClassSettings, p.grantAndRevoke, func(time.Duration) float64 { return t.AccessChanges / 2 })
+	for i := 0; i < t.Flood && p.part.index == 0; i++ {
+		random := fork(p.random)
+		all.Go(func() { p.flood(ctx, random) })
+	}
+	all.Go(func() { p.showProgress(ctx, start) })
+	all.Wait()
+
+	run := p.run
+	p.run = Run{}
+	slices.SortFunc(run.Samples, func(a, b Sample) int { return a.Due.Compare(b.Due) })
+	return run
+}
+
+func fork(random *rand.Rand) *rand.Rand {
+	return rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))
+}
+
+// arrivals starts events at Poisson times, whatever becomes of the earlier ones.
+func (p *Player) arrivals(ctx context.Context, random *rand.Rand, start time.Time, class string, e event, rate func(time.Duration) float64) {
+	var inFlight sync.WaitGroup
+	defer inFlight.Wait()
+	slots := make(chan struct{}, maxInFlight)
+	end, _ := ctx.Deadline()
+	for due := start; ; {
+		perSecond := rate(due.Sub(start)) / float64(p.part.count())
+		if perSecond <= 0 {
+			return
+		}
+		due = due.Add(time.Duration(random.ExpFloat64() / perSecond * float64(time.Second)))
+		// A client that has fallen behind still owes every request that was due before the end.
+		if due.After(end) || !sleep(ctx, time.Until(due)-leadTime) && errors.Is(ctx.Err(), context.Canceled) {
+			return
+		}
+		select {
+		case slots <- struct{}{}:
+			random, due := fork(random), due
+			inFlight.Go(func() {
+				e(context.WithoutCancel(ctx), random, due)
+				<-slots
+			})
+		default:
+			p.record(Sample{Due: due, Class: class, Outcome: OutcomeDropped}, nil)
+		}
+	}
+}
+
+// finish records a request that was due then and has ended now.
+func (p *Player) finish(class string, due time.Time, err error) {
+	p.record(Sample{Due: due, Class: class, Wait: time.Since(due), Outcome: outcomeOf(err)}, err)
+}
+
+func outcomeOf(err error) string {
+	if refusal, ok := errors.AsType[*api.Error](err); ok {
+		return refusal.Code
+	} else if err != nil {
+		return OutcomeFailed
+	}
+	return OutcomeOK
+}
+
+func (p *Player) record(s Sample, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.run.Samples = append(p.run.Samples, s)
+	examples := &p.run.Failures
+	if s.Outcome == OutcomeWrong {
+		examples = &p.run.Wrong
+	}
+	if err != nil && len(*examples) < maxWrongKept && (!s.weak() || s.Outcome == OutcomeWrong) {
+		*examples = append(*examples, fmt.Sprintf("%s %s: %v", s.Due.Format(time.TimeOnly), s.Class, err))
+	}
+}
+
+func (p *Player) showProgress(ctx context.Context, start time.Time) {
+	for shown := 0; sleep(ctx, progressEvery); {
+		p.mu.Lock()
+		recent := p.run.Samples[shown:]
+		shown += len(recent)
+		p.mu.Unlock()
+		searches, pushes := Summarize(recent, ClassOrdinary), Summarize(recent, ClassPush)
+		fmt.Fprintf(p.progress, "%5.0f s  %.0f searches/s  p50 %s ms  p99 %s ms  %d bad  %.0f pushes/s  p99 to acknowledge %s ms, to search %s ms\n",
+			time.Since(start).Seconds(), float64(searches.Count())/progressEvery.Seconds(), Number(searches.MS(0.5)), Number(searches.MS(0.99)), searches.Bad,
+			float64(pushes.Count())/progressEvery.Seconds(), Number(Summarize(recent, ClassAcknowledged).MS(0.99)), Number(Summarize(recent, ClassSearchable).MS(0.99)))
+	}
+}
