@@ -82,6 +82,9 @@ func New(config Config) (*Client, error) {
 	}, nil
 }
 
+// Server returns the server's URL, without any password.
+func (c *Client) Server() string { return c.server.Redacted() }
+
 // HasCode reports whether err is a refusal with the given code, such as api.CodeNotFound.
 func HasCode(err error, code string) bool {
 	refusal, ok := errors.AsType[*api.Error](err)
@@ -191,9 +194,9 @@ func (c *Client) refusal(resp *http.Response) error {
 		return answer.Error
 	}
 	if resp.StatusCode >= http.StatusInternalServerError {
-		return api.Errorf(api.CodeUnavailable, "Try again shortly.", "%s answered %s", c.server.Redacted(), resp.Status)
+		return api.Errorf(api.CodeUnavailable, "Try again shortly.", "%s answered %s", c.Server(), resp.Status)
 	}
-	return fmt.Errorf("%s answered %s; is that a Spur server?", c.server.Redacted(), resp.Status)
+	return fmt.Errorf("%s answered %s; is that a Spur server?", c.Server(), resp.Status)
 }
 
 // retryable reports whether a failed call may be sent again. A 429 changed

@@ -28,9 +28,15 @@ type Repo struct {
 	// Protocols is GIT_ALLOW_PROTOCOL. Empty allows none, so that a partial
 	// clone fails on an absent object instead of fetching them one by one.
 	Protocols string
-	// Env is added to the environment of each command.
-	Env []string
+	// Config holds settings such as "gc.auto=0", and Env more environment, for each command.
+	// Other users can read the first, so secrets belong in the second.
+	Config, Env []string
 }
+
+// Error is the failure of a git command.
+type Error struct{ verb, said string }
+
+func (e *Error) Error() string { return fmt.Sprintf("git %s: %.1000s", e.verb, e.said) }
 
 // Find returns the repository at path. It doesn't look in the folders above.
 func Find(path string) (Repo, bool) {
@@ -59,7 +65,10 @@ type Command struct {
 
 // Command prepares git with the given arguments. It is stopped when ctx ends.
 func (r Repo) Command(ctx context.Context, args ...string) *Command {
-	global := []string{"--git-dir=" + r.Dir, "--no-replace-objects", "-c", "core.fsmonitor=", "-c", "core.hooksPath=" + os.DevNull}
+	global := []string{"--git-dir=" + r.Dir, "--no-replace-objects"}
+	for _, setting := range append([]string{"core.fsmonitor=", "core.hooksPath=" + os.DevNull}, r.Config...) {
+		global = append(global, "-c", setting)
+	}
 	cmd := &Command{Cmd: exec.CommandContext(ctx, "git", slices.Concat(global, args)...), verb: args[0]}
 	cmd.Env = slices.Concat(cmd.Environ(), r.Env, []string{"GIT_TERMINAL_PROMPT=0", "GIT_ALLOW_PROTOCOL=" + r.Protocols})
 	cmd.Stderr = &cmd.stderr
@@ -80,7 +89,7 @@ func (c *Command) explain(err error) error {
 	if errors.Is(err, exec.ErrNotFound) {
 		return fmt.Errorf("install git to read git repositories: %w", err)
 	}
-	return fmt.Errorf("git %s: %.1000s", c.verb, cmp.Or(strings.Join(strings.Fields(c.stderr.String()), " "), err.Error()))
+	return &Error{c.verb, cmp.Or(strings.Join(strings.Fields(c.stderr.String()), " "), err.Error())}
 }
 
 // Run runs a command and returns its output, without the last newline.

@@ -182,6 +182,9 @@ func ask(ctx context.Context, git io.Writer, files iter.Seq2[file, error], wante
 	}
 }
 
+// ErrNoContent means that a git repository lacks a file of its own HEAD.
+var ErrNoContent = errors.New("git lacks its content; the repository is damaged, or a partial clone")
+
 // errStopped means that the consumer of an iterator wants no more.
 var errStopped = errors.New("stopped")
 
@@ -220,7 +223,7 @@ func (o *objectReader) next(f file) ([]byte, error) {
 	}
 	size, err := strconv.Atoi(strings.TrimSpace(strings.TrimPrefix(header, f.object+" blob ")))
 	if err != nil || size < 0 {
-		return nil, fmt.Errorf("git lacks the content of %q; the repository is damaged, or a partial clone", f.path)
+		return nil, fmt.Errorf("%q: %w", f.path, ErrNoContent)
 	}
 	if size > blob.MaxSize {
 		o.tooLarge[f.object] = true

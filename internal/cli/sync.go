@@ -1,0 +1,134 @@
+package cli
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/net/netutil"
+
+	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/sync/mirror"
+)
+
+const (
+	// webhookConns bounds the bodies, of up to 25 MiB each, that are held before their signatures can be checked.
+	webhookConns = 32
+	// webhookTimeout is when hosts give up on a delivery.
+	webhookTimeout = 10 * time.Second
+	// defaultMaxDelete allows for ordinary tidying, but not for a list cut in half.
+	defaultMaxDelete = 10
+)
+
+type syncFlags struct {
+	config             mirror.Config
+	every              time.Duration
+	once               bool
+	listen, secretFile string
+}
+
+func syncCommand() *cobra.Command {
+	var s syncFlags
+	cmd := &cobra.Command{
+		Use:   "sync SOURCE...",
+		Short: "Keep the index in step with git URLs or a folder of bare repositories",
+		Long: `Mirror the default branch of each repository, and keep it in step.
+
+A SOURCE is a git URL, a folder of repositories, or a file with one URL a line,
+each followed by OWNER/NAME if wished. Files and folders are read again for each pass.
+
+A repository that leaves its file or folder is deleted from the index. One whose
+remote is down, or refuses the credentials, stays as it is.`,
+		Example: `  spur sync --once --public https://github.com/golang/go
+  spur sync /srv/git
+  spur sync --webhook-listen :7071 --webhook-secret-file secret urls.txt`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	flags := cmd.Flags()
+	flags.DurationVar(&s.every, "every", time.Minute, "how often to poll")
+	flags.BoolVar(&s.once, "once", false, "make one pass, wait until it is searchable, and exit")
+	flags.BoolVar(&s.config.Public, "public", false, "make each repository public when it is first mirrored")
+	flags.StringVar(&s.config.Data, "data", "", "the `DIR` for clones, and the record of what was mirrored (default: spur/sync in the user's cache folder)")
+	flags.IntVar(&s.config.MaxDelete, "max-delete", defaultMaxDelete, "delete nothing if more than `N` repositories have left at once")
+	flags.StringVar(&s.listen, "webhook-listen", "", "take GitHub, GitLab and Gitea webhooks at this `ADDRESS`")
+	flags.StringVar(&s.secretFile, "webhook-secret-file", "", "the `FILE` with the webhooks' secret")
+	cmd.MarkFlagsRequiredTogether("webhook-listen", "webhook-secret-file")
+	cmd.MarkFlagsMutuallyExclusive("once", "every")
+	cmd.MarkFlagsMutuallyExclusive("once", "webhook-listen")
+	return calling(cmd, s.run)
+}
+
+func (s *syncFlags) run(cmd *cobra.Command, c *client.Client, sources []string) error {
+	if s.every <= 0 || s.config.MaxDelete < 0 {
+		return errors.New("--every must be above 0, and --max-delete at least 0")
+	}
+	if s.config.Data == "" {
+		cache, err := os.UserCacheDir()
+		if err != nil {
+			return fmt.Errorf("give --data: %w", err)
+		}
+		s.config.Data = filepath.Join(cache, "spur", "sync")
+	}
+	s.config.Client, s.config.Sources, s.config.Wait = c, sources, s.once
+	s.config.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+	m, err := mirror.Open(cmd.Context(), s.config)
+	if err != nil {
+		return err
+	}
+	defer m.Close()
+	if s.once {
+		return m.Once()
+	}
+	if s.listen != "" {
+		server, err := s.serveWebhooks(m)
+		if err != nil {
+			return err
+		}
+		defer server.Close()
+	}
+	m.Run(s.every)
+	return nil
+}
+
+func (s *syncFlags) serveWebhooks(m *mirror.Mirror) (*http.Server, error) {
+	secret, err := os.ReadFile(s.secretFile)
+	if err != nil {
+		return nil, err
+	}
+	if secret = bytes.TrimSpace(secret); len(secret) == 0 {
+		return nil, fmt.Errorf("%s is empty; make a secret with: openssl rand -hex 32", s.secretFile)
+	}
+	listener, err := net.Listen("tcp", s.listen)
+	if err != nil {
+		return nil, err
+	}
+	server := &http.Server{Handler: m.Webhooks(secret), ReadTimeout: webhookTimeout, WriteTimeout: webhookTimeout}
+	server.SetKeepAlivesEnabled(false) // Idle connections would use up the limit.
+	s.config.Log.Info("taking webhooks", "url", "http://"+listener.Addr().String())
+	go func() {
+		if err := server.Serve(netutil.LimitListener(listener, webhookConns)); !errors.Is(err, http.ErrServerClosed) {
+			s.config.Log.Error("webhooks have stopped; polling goes on", "error", err)
+		}
+	}()
+	return server, nil
+}
+
+func hookCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "hook",
+		Short:   "Print a git post-receive hook that pushes to Spur",
+		Example: "  spur hook > /srv/git/acme/api.git/hooks/post-receive\n  chmod +x /srv/git/acme/api.git/hooks/post-receive",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			_, err := fmt.Fprint(cmd.OutOrStdout(), mirror.PostReceiveHook)
+			return outputError(err)
+		},
+	}
+}

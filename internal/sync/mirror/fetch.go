@@ -1,0 +1,126 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spur-search/spur/internal/sync/git"
+)
+
+const (
+	// branch is where a clone keeps the remote's default branch, whatever its name there.
+	branch = "refs/heads/main"
+	// fetchTimeout allows for the first fetch of a very large repository on a slow line.
+	fetchTimeout = time.Hour
+	// listTimeout is for listing refs, which is quick on any remote that is up.
+	listTimeout = time.Minute
+)
+
+// clone is a cache of one commit of a remote: a bare repository of depth 1.
+type clone struct {
+	git.Repo
+	url string
+}
+
+func (t target) clone() clone {
+	config, env := t.remote.credentials()
+	return clone{url: t.remote.url, Repo: git.Repo{
+		Dir:       filepath.Join(t.from.dir, t.key()+cloneSuffix),
+		Protocols: "http:https:ssh:git:file",
+		Config:    append(config, "http.lowSpeedLimit=1", "http.lowSpeedTime=60", "gc.autoDetach=false", "gc.pruneExpire=now"),
+		Env:       env,
+	}}
+}
+
+// update makes the clone's branch the remote's default one. If the remote
+// doesn't answer, the clone stays as it is.
+func (c clone) update(ctx context.Context) error {
+	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
+		return err
+	}
+	ref, commit, err := c.remoteHead(ctx)
+	if err != nil {
+		return err
+	}
+	if local, err := c.Head(ctx); err == nil && local == commit {
+		return nil
+	}
+	if _, ok := git.Find(c.Dir); ok && commit != "" && c.fetch(ctx, ref) == nil {
+		return nil
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	// Starting afresh also mends a clone that is damaged, or locked by a git that was killed.
+	if err := c.create(ctx, commit); err != nil || commit == "" {
+		return err
+	}
+	return c.fetch(ctx, ref)
+}
+
+// remoteHead returns the default branch and its commit, or "" if the remote has no branch.
+func (c clone) remoteHead(ctx context.Context) (ref, commit string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	listing, err := c.Run(ctx, "ls-remote", "--", c.url, "HEAD", "refs/heads/*")
+	if err != nil {
+		return "", "", err
+	}
+	refs := git.ParseRefs(listing)
+	if commit, ok := refs["HEAD"]; ok {
+		return "HEAD", commit, nil
+	}
+	if len(refs) == 0 {
+		return "", "", c.confirmEmpty(ctx)
+	}
+	ref, err = git.DefaultBranch(refs)
+	return ref, refs[ref], err
+}
+
+// confirmEmpty checks that it is a git server that lists no branch. Git reads
+// a proxy's bare "200 OK" as an empty repository too, but traces no packets for it.
+func (c clone) confirmEmpty(ctx context.Context) error {
+	trace := filepath.Join(c.Dir, "packets")
+	defer os.Remove(trace)
+	if err := os.WriteFile(trace, nil, 0o600); err != nil {
+		return err
+	}
+	c.Env = append(c.Env, "GIT_TRACE_PACKET="+trace)
+	listing, err := c.Run(ctx, "ls-remote", "--heads", "--", c.url)
+	if err != nil {
+		return err
+	}
+	if packets, err := os.Stat(trace); err != nil || packets.Size() == 0 || listing != "" {
+		return errors.New("the remote lists no branch, but doesn't answer as a git server with an empty repository does")
+	}
+	return nil
+}
+
+func (c clone) create(ctx context.Context, commit string) error {
+	if err := os.RemoveAll(c.Dir); err != nil {
+		return err
+	}
+	format := "sha1"
+	if len(commit) == 64 {
+		format = "sha256"
+	}
+	_, err := c.Run(ctx, "init", "--quiet", "--bare", "--template=", "--initial-branch=main", "--object-format="+format)
+	return err
+}
+
+func (c clone) fetch(ctx context.Context, ref string) error {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	// The old commit must outlive the fetch, as the base of the next push; tidy comes after that.
+	_, err := c.Run(ctx, "fetch", "--quiet", "--depth=1", "--no-tags", "--no-auto-gc", "--no-recurse-submodules", "--", c.url, "+"+ref+":"+branch)
+	return err
+}
+
+// tidy drops old commits once enough have gathered, so a clone stays near the size of one.
+func (c clone) tidy(ctx context.Context) error {
+	_, err := c.Run(ctx, "gc", "--auto", "--quiet")
+	return err
+}

@@ -1,0 +1,87 @@
+package mirror
+
+import (
+	"errors"
+	"net/url"
+	"path"
+	"regexp"
+	"strings"
+
+	"github.com/spur-search/spur/internal/sync/gitpush"
+)
+
+// remote is a git URL, with its credentials kept apart so that they reach no log, error, file or argument list.
+type remote struct {
+	url string
+	// host has no port, and path no ".git" or outer slashes. Both are as webhooks name a repository.
+	host, path string
+	login      *url.Userinfo
+}
+
+// scpLike is git's short form for ssh, [user@]host:path.
+var scpLike = regexp.MustCompile(`^(?:[\w.-]+@)?(\w[\w.-]*):([^:@\s]+)$`)
+
+// errNotURL doesn't repeat the text, which may hold a password.
+var errNotURL = errors.New("expected a git URL, such as https://host/owner/name.git, git@host:owner/name.git or /srv/git/name.git; " +
+	"in a password, write / ? # and % as %2F %3F %23 and %25")
+
+func parseRemote(text string) (remote, error) {
+	r := remote{url: text}
+	if short := scpLike.FindStringSubmatch(text); short != nil && !strings.Contains(text, "://") {
+		r.host, r.path = short[1], short[2]
+	} else if strings.HasPrefix(text, "/") {
+		r.path = text
+	} else if err := r.parseURL(text); err != nil {
+		return remote{}, err
+	}
+	r.host = strings.ToLower(r.host)
+	r.path = strings.Trim(strings.TrimSuffix(strings.TrimRight(r.path, "/"), ".git"), "/")
+	if r.path == "" || strings.ContainsAny(r.path, `,;"`) { // The second is a spreadsheet's row.
+		return remote{}, errNotURL
+	}
+	return r, nil
+}
+
+func (r *remote) parseURL(text string) error {
+	u, err := url.Parse(text)
+	if err != nil || u.RawQuery != "" || u.Fragment != "" || strings.Contains(u.Path, "@") || (u.Host == "") != (u.Scheme == "file") {
+		return errNotURL
+	}
+	switch password, hasPassword := u.User.Password(); u.Scheme {
+	case "http", "https":
+		if strings.ContainsAny(u.User.Username()+password, "\r\n\x00") {
+			return errNotURL
+		}
+		r.login, u.User = u.User, nil
+	case "ssh", "git", "file":
+		if hasPassword {
+			return errors.New("only an http or https URL can hold a password")
+		}
+	default:
+		return errNotURL
+	}
+	r.url, r.host, r.path = u.String(), u.Hostname(), u.Path
+	return nil
+}
+
+// name is the last two parts of the path, or the host and its only part.
+func (r remote) name() string {
+	folder, base := path.Split(r.path)
+	if folder == "" {
+		return gitpush.Name(r.host, base)
+	}
+	return gitpush.Name(path.Base(folder), base)
+}
+
+// credentials returns the settings and environment by which git learns the
+// login, for this remote's host alone and without storing it.
+func (r remote) credentials() (config, env []string) {
+	if r.login == nil {
+		return nil, nil
+	}
+	u, _ := url.Parse(r.url) // It has been parsed before.
+	password, _ := r.login.Password()
+	const helper = `!f() { printf 'username=%s\npassword=%s\n' "$SPUR_GIT_USER" "$SPUR_GIT_PASSWORD"; }; f`
+	return []string{"credential.helper=", "credential." + u.Scheme + "://" + u.Host + ".helper=" + helper},
+		[]string{"SPUR_GIT_USER=" + r.login.Username(), "SPUR_GIT_PASSWORD=" + password}
+}

@@ -1,0 +1,102 @@
+package mirror
+
+import (
+	"context"
+	"sync"
+)
+
+type job func(context.Context, target) error
+
+// scheduler runs one job at a time for each repository, so there is at most a
+// goroutine for each. Polls and webhooks have slots of their own: remotes that
+// hang in a pass can't delay another's webhook.
+type scheduler struct {
+	ctx                  context.Context
+	stop                 context.CancelFunc
+	pollSlots, hookSlots chan struct{}
+	failed               func(target, error)
+
+	mu sync.Mutex
+	// busy has the key of each repository with a job, and the job to run after it, if any.
+	busy map[string]func()
+	idle sync.Cond
+}
+
+func newScheduler(ctx context.Context, slots int, failed func(target, error)) *scheduler {
+	s := &scheduler{pollSlots: make(chan struct{}, slots), hookSlots: make(chan struct{}, slots), failed: failed, busy: map[string]func(){}}
+	s.ctx, s.stop = context.WithCancel(ctx)
+	s.idle.L = &s.mu
+	return s
+}
+
+// poll starts the job once a slot is free, unless the repository is busy; the next pass will do then.
+func (s *scheduler) poll(t target, do job) {
+	s.pollSlots <- struct{}{}
+	if !s.start(t.key(), func() { s.run(t, do, s.pollSlots) }, false) {
+		<-s.pollSlots
+	}
+}
+
+// urge runs the job soon. A job that is under way may have missed the news, so
+// this one follows it; any number of such calls share one run.
+func (s *scheduler) urge(t target, do job) {
+	s.start(t.key(), func() {
+		s.hookSlots <- struct{}{}
+		s.run(t, do, s.hookSlots)
+	}, true)
+}
+
+// run runs a job, and frees the slot that it holds.
+func (s *scheduler) run(t target, do job, slots chan struct{}) {
+	defer func() { <-slots }()
+	if s.ctx.Err() != nil {
+		return
+	}
+	if err := do(s.ctx, t); err != nil && s.ctx.Err() == nil {
+		s.failed(t, err)
+	}
+}
+
+func (s *scheduler) start(key string, work func(), orFollow bool) (started bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, busy := s.busy[key]; busy {
+		if orFollow {
+			s.busy[key] = work
+		}
+		return false
+	}
+	s.busy[key] = nil
+	go func() {
+		for ; work != nil; work = s.next(key) {
+			work()
+		}
+	}()
+	return true
+}
+
+func (s *scheduler) next(key string) func() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	work := s.busy[key]
+	if s.busy[key] = nil; work == nil {
+		delete(s.busy, key)
+		s.idle.Broadcast()
+	}
+	return work
+}
+
+// wait returns once no job is left, with an error if they were cut short.
+func (s *scheduler) wait() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for len(s.busy) > 0 {
+		s.idle.Wait()
+	}
+	return s.ctx.Err()
+}
+
+func (s *scheduler) close() {
+	s.stop()
+	_ = s.wait() // They were cut short on purpose.
+}
