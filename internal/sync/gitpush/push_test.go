@@ -1,0 +1,300 @@
+package gitpush_test
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/sync/gitpush"
+	"github.com/spur-search/spur/internal/sync/synctest"
+)
+
+type files = synctest.Files
+
+func tryPush(t *testing.T, s *synctest.Server, name, path string, options gitpush.Options) (gitpush.Result, error) {
+	source, err := gitpush.Open(path)
+	if err != nil {
+		return gitpush.Result{}, err
+	}
+	source.Name = name
+	return gitpush.Push(t.Context(), s.Client, source, options)
+}
+
+func push(t *testing.T, s *synctest.Server, name, path string) gitpush.Result {
+	t.Helper()
+	result, err := tryPush(t, s, name, path, gitpush.Options{})
+	require.NoError(t, err)
+	return result
+}
+
+func TestSendsOnlyWhatTheServerLacks(t *testing.T) {
+	s, repo := synctest.NewServer(t), synctest.Init(t, t.TempDir())
+	first := repo.Commit(files{"a": "same", "dir/b": "same", "c": "other"})
+	require.Equal(t, gitpush.Result{Repo: "o/r", Commit: first, Changed: true, Full: true, Files: 3, Uploaded: 2, Bytes: 9, Searchable: true},
+		push(t, s, "o/r", repo.Path))
+	require.False(t, push(t, s, "o/r", repo.Path).Changed)
+
+	repo.Git("mv", "c", "moved")
+	second := repo.Commit(files{"a": "new"})
+	repo.Write(files{"uncommitted": "x"})
+	require.Equal(t, gitpush.Result{Repo: "o/r", Commit: second, Changed: true, Files: 3, Uploaded: 1, Bytes: 3, Searchable: true},
+		push(t, s, "o/r", repo.Path))
+	require.Zero(t, push(t, s, "o/fork", repo.Path).Uploaded)
+	for _, name := range []string{"o/r", "o/fork"} {
+		require.Equal(t, files{"a": "new", "dir/b": "same", "moved": "other"}, s.Files(name))
+	}
+}
+
+func TestOddFilesArriveExactly(t *testing.T) {
+	want := files{
+		"empty": "", "latin1": "caf\xe9\n", "binary": "\x00\x01", "bom": "\xef\xbb\xbfa\r\nb\r\n", "utf16": "\xff\xfep\x00",
+		"tab\tand\nnewline": "1", "-dash": "2", `"quoted"`: "3", " space ": "4", "日本/語": "5", "u2028": "a\u2028b<&>\x1b",
+	}
+	if runtime.GOOS == "linux" { // Others refuse such a name.
+		want["r\xe9s.txt"] = "hello\n"
+	}
+	for _, kind := range []string{"sha1", "sha256", "plain"} {
+		t.Run(kind, func(t *testing.T) {
+			s, dir, want := synctest.NewServer(t), synctest.Folder(t, t.TempDir(), want), maps.Clone(want)
+			require.NoError(t, os.Symlink("/etc", dir.Join("link")))
+			require.NoError(t, syscall.Mkfifo(dir.Join("fifo"), 0o600))
+			want["link"] = synctest.Symlink
+			if kind != "plain" {
+				synctest.Init(t, dir.Path, "--object-format="+kind).Commit(nil)
+			}
+			push(t, s, "o/r", dir.Path)
+			require.Equal(t, want, s.Files("o/r"))
+
+			want["empty"] = "filled"
+			if dir.Write(files{"empty": "filled"}); kind != "plain" {
+				dir.Commit(nil)
+			}
+			require.Equal(t, 1, push(t, s, "o/r", dir.Path).Uploaded)
+			require.Equal(t, want, s.Files("o/r"))
+		})
+	}
+}
+
+func TestOversizedFiles(t *testing.T) {
+	s, dir := synctest.NewServer(t), synctest.Folder(t, t.TempDir(), files{"big": "", "z": "after"})
+	require.NoError(t, os.Truncate(dir.Join("big"), blob.MaxSize+1))
+	push(t, s, "o/plain", dir.Path)
+	require.Equal(t, files{"big": synctest.Oversized, "z": "after"}, s.Files("o/plain"))
+
+	repo := synctest.Init(t, dir.Path)
+	repo.Commit(files{"z": "in step again"})
+	repo.Git("update-index", "--add", "--cacheinfo", "100644,"+repo.Git("rev-parse", "HEAD:big")+",copy")
+	repo.Git("commit", "--message=Copy")
+	require.Equal(t, 2, push(t, s, "o/git", dir.Path).Oversized)
+	require.Equal(t, files{"big": synctest.Oversized, "copy": synctest.Oversized, "z": "in step again"}, s.Files("o/git"))
+}
+
+// Each path turns into a file, a link, a submodule, a folder or nothing, and history is rewritten.
+func TestRandomHistories(t *testing.T) {
+	const seed = 1
+	t.Logf("seed %d", seed)
+	random := rand.New(rand.NewPCG(seed, 0))
+	s, repo := synctest.NewServer(t), synctest.Init(t, t.TempDir())
+	objects := map[string]string{}
+	for _, content := range []string{"", "x", "y"} {
+		repo.Write(files{"scratch": content})
+		objects[content] = repo.Git("hash-object", "-w", "scratch")
+	}
+	for step := range 30 {
+		repo.Git("read-tree", "--empty")
+		want, args := files{}, []string{"update-index", "--add"}
+		for _, path := range []string{"a", "b", "c", "d"} {
+			content := []string{"", "x", "y"}[random.IntN(3)]
+			mode, object := []string{"100644", "100755", "120000", "160000"}[random.IntN(4)], objects[content]
+			if random.IntN(3) == 0 {
+				path += "/inner"
+			}
+			switch {
+			case random.IntN(5) == 0:
+				continue
+			case mode == "120000":
+				want[path] = synctest.Symlink
+			case mode == "160000":
+				object = strings.Repeat("1", 40)
+			default:
+				want[path] = content
+			}
+			args = append(args, "--cacheinfo", mode+","+object+","+path)
+		}
+		repo.Git(args...)
+		repo.Git("update-ref", "HEAD", repo.Git("commit-tree", "-m", fmt.Sprint(step), repo.Git("write-tree")))
+		require.Equal(t, step == 0, push(t, s, "o/r", repo.Path).Full)
+		require.Equal(t, want, s.Files("o/r"), "step %d", step)
+	}
+}
+
+func TestKindsOfClone(t *testing.T) {
+	origin, root := synctest.Init(t, t.TempDir()), t.TempDir()
+	origin.Commit(files{"old": "1", "kept": "2"})
+	origin.Git("rm", "old")
+	origin.Commit(files{"new": "3"})
+	origin.Git("config", "uploadpack.allowFilter", "true")
+	origin.Git("branch", "before", "HEAD~")
+	url := "file://" + origin.Path
+	origin.Git("worktree", "add", "--detach", filepath.Join(root, "before"), "before")
+	origin.Git("worktree", "add", "--detach", filepath.Join(root, "worktree"))
+	origin.Git("clone", "--bare", url, filepath.Join(root, "bare"))
+	origin.Git("clone", "--depth=1", url, filepath.Join(root, "shallow"))
+	origin.Git("clone", "--filter=tree:0", url, filepath.Join(root, "treeless"))
+	for kind, lacksBase := range map[string]bool{"worktree": false, "bare": false, "shallow": true, "treeless": true} {
+		s := synctest.NewServer(t)
+		push(t, s, "o/r", filepath.Join(root, "before"))
+		require.Equal(t, lacksBase, push(t, s, "o/r", filepath.Join(root, kind)).Full, kind)
+		require.Equal(t, files{"kept": "2", "new": "3"}, s.Files("o/r"), kind)
+	}
+}
+
+func TestEmptyRepository(t *testing.T) {
+	s, bare := synctest.NewServer(t), synctest.Init(t, t.TempDir(), "--bare")
+	require.Empty(t, push(t, s, "o/r", bare.Path).Commit)
+	require.Equal(t, files{}, s.Files("o/r"))
+
+	work := synctest.Init(t, t.TempDir())
+	work.Commit(files{"a": "1"})
+	work.Git("push", bare.Path, "main:trunk") // Not the branch that HEAD names.
+	push(t, s, "o/r", bare.Path)
+	require.Equal(t, files{"a": "1"}, s.Files("o/r"))
+
+	work.Git("push", bare.Path, "main:other")
+	_, err := tryPush(t, s, "o/r", bare.Path, gitpush.Options{})
+	require.ErrorContains(t, err, "symbolic-ref")
+
+	work.Git("push", bare.Path, ":other", ":trunk")
+	require.True(t, push(t, s, "o/r", bare.Path).Changed)
+	require.False(t, push(t, s, "o/r", bare.Path).Changed)
+	require.Equal(t, files{}, s.Files("o/r"))
+}
+
+func TestDamagedRepositoryChangesNothing(t *testing.T) {
+	object := func(repo synctest.Dir, name string) string {
+		id := repo.Git("rev-parse", name)
+		return repo.Join(".git/objects/" + id[:2] + "/" + id[2:])
+	}
+	for name, damage := range map[string]func(synctest.Dir) error{
+		"no blob":      func(r synctest.Dir) error { return os.Remove(object(r, "HEAD:dir/b")) },
+		"no tree":      func(r synctest.Dir) error { return os.Remove(object(r, "HEAD:dir")) },
+		"no commit":    func(r synctest.Dir) error { return os.Remove(object(r, "HEAD")) },
+		"emptied ref":  func(r synctest.Dir) error { return os.Truncate(r.Join(".git/refs/heads/main"), 0) },
+		"emptied HEAD": func(r synctest.Dir) error { return os.Truncate(r.Join(".git/HEAD"), 0) },
+		"cut blob": func(r synctest.Dir) error {
+			path := object(r, "HEAD:dir/b")
+			whole, _ := os.ReadFile(path)
+			_ = os.Remove(path) // It is read-only.
+			return os.WriteFile(path, whole[:len(whole)/2], 0o600)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, repo := synctest.NewServer(t), synctest.Init(t, t.TempDir())
+			repo.Commit(files{"a": "1"})
+			push(t, s, "o/r", repo.Path)
+			repo.Commit(files{"a": "2", "dir/b": fmt.Sprint(rand.New(rand.NewPCG(1, 1)).Perm(10_000)), "z": "4"})
+			require.NoError(t, damage(repo))
+			_, err := tryPush(t, s, "o/r", repo.Path, gitpush.Options{})
+			require.ErrorContains(t, err, "git")
+			require.Equal(t, files{"a": "1"}, s.Files("o/r"))
+		})
+	}
+}
+
+// once runs interfere just before the server reads its next push.
+func once(s *synctest.Server, interfere func()) {
+	var done sync.Mutex
+	s.BeforePush = func() {
+		if done.TryLock() {
+			interfere()
+		}
+	}
+}
+
+func TestOvertakenPushDoesNotUndoTheNewerOne(t *testing.T) {
+	s, repo := synctest.NewServer(t), synctest.Init(t, t.TempDir())
+	repo.Commit(files{"a": "old"})
+	var newer string
+	once(s, func() {
+		newer = repo.Commit(files{"a": "new"})
+		push(t, s, "o/r", repo.Path)
+	})
+	result := push(t, s, "o/r", repo.Path)
+	require.Equal(t, newer, result.Commit)
+	require.Equal(t, files{"a": "new"}, s.Files("o/r"))
+}
+
+func TestBlobThatGoesAwayIsUploaded(t *testing.T) {
+	s, repo := synctest.NewServer(t), synctest.Init(t, t.TempDir())
+	repo.Commit(files{"a": "shared"})
+	push(t, s, "o/other", repo.Path)
+	once(s, func() { require.NoError(t, s.Client.DeleteRepo(t.Context(), "o/other")) })
+	require.Equal(t, 1, push(t, s, "o/r", repo.Path).Uploaded)
+	require.Equal(t, files{"a": "shared"}, s.Files("o/r"))
+}
+
+func TestOpaqueBaseIsNotGivenToGit(t *testing.T) {
+	s, repo := synctest.NewServer(t), synctest.Init(t, t.TempDir())
+	repo.Commit(files{"a": "1"})
+	for _, base := range []string{"HEAD", "--output=" + repo.Join("written")} {
+		_, err := s.Client.Push(t.Context(), client.Push{Header: api.PushHeader{Repo: "o/r", Commit: base, Full: true}})
+		require.NoError(t, err)
+		require.True(t, push(t, s, "o/r", repo.Path).Full)
+		require.Equal(t, files{"a": "1"}, s.Files("o/r"))
+	}
+	require.NoFileExists(t, repo.Join("written"))
+}
+
+func TestPublicChangesOnlyThatSetting(t *testing.T) {
+	s, dir := synctest.NewServer(t), synctest.Folder(t, t.TempDir(), files{"a": "1"})
+	require.NoError(t, s.Client.PutRepo(t.Context(), "o/r", api.RepoSettings{Readers: []string{"user:ann"}, Stars: 7}))
+	for _, step := range []struct {
+		flag *bool
+		want bool
+	}{{nil, false}, {new(true), true}, {nil, true}, {new(false), false}} {
+		_, err := tryPush(t, s, "o/r", dir.Path, gitpush.Options{Public: step.flag})
+		require.NoError(t, err)
+		repo, err := s.Client.Repo(t.Context(), "o/r")
+		require.NoError(t, err)
+		require.Equal(t, []any{step.want, []string{"user:ann"}, 7}, []any{repo.Public, repo.Readers, repo.Stars})
+	}
+}
+
+func TestFolderLeavesOutGitAndSpurData(t *testing.T) {
+	s := synctest.NewServer(t)
+	dir := synctest.Folder(t, t.TempDir(), files{
+		".env.example": "1", "sub/.git/config": "2", "sub/code": "3", "data/admin-token": "secret", "data/processes.json": "[]",
+	})
+	push(t, s, "o/r", dir.Path)
+	require.Equal(t, files{".env.example": "1", "sub/code": "3"}, s.Files("o/r"))
+	require.False(t, push(t, s, "o/r", dir.Path).Changed)
+}
+
+func TestFileThatKeepsChangingDoesNotStopAFolder(t *testing.T) {
+	s, dir := synctest.NewServer(t), synctest.Folder(t, t.TempDir(), files{"a": "1", "log": "0"})
+	source, err := gitpush.Open(dir.Path)
+	require.NoError(t, err)
+	writes := 0
+	_, err = gitpush.Push(t.Context(), s.Client, source, gitpush.Options{Progress: func(float64) {
+		writes++
+		dir.Write(files{"log": fmt.Sprint(writes)})
+	}})
+	require.NoError(t, err)
+	require.Equal(t, "1", s.Files(source.Name)["a"])
+
+	dir.Write(files{"log": "0"})
+	push(t, s, source.Name, dir.Path)
+	require.Equal(t, files{"a": "1", "log": "0"}, s.Files(source.Name))
+}

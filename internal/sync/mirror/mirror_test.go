@@ -1,0 +1,264 @@
+package mirror_test
+
+import (
+	"io/fs"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/sync/mirror"
+	"github.com/spur-search/spur/internal/sync/synctest"
+)
+
+type files = synctest.Files
+
+// world is a git host on loopback, a list of its URLs, and a Spur to mirror them to.
+type world struct {
+	t          *testing.T
+	spur       *synctest.Server
+	host, home synctest.Dir
+	url        string
+	// serve answers in place of the git host's own backend.
+	serve   atomic.Pointer[http.Handler]
+	backend http.Handler
+	config  mirror.Config
+}
+
+func newWorld(t *testing.T) *world {
+	t.Parallel()
+	w := &world{t: t, spur: synctest.NewServer(t), host: synctest.Folder(t, t.TempDir(), nil), home: synctest.Folder(t, t.TempDir(), nil)}
+	w.backend = synctest.Backend(t, w.host.Path)
+	w.answerWith(w.backend.ServeHTTP)
+	server := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) { (*w.serve.Load()).ServeHTTP(rw, r) }))
+	t.Cleanup(server.Close)
+	w.url = server.URL
+	log, err := os.Create(w.home.Join("log"))
+	require.NoError(t, err)
+	t.Cleanup(func() { log.Close() })
+	w.config = mirror.Config{
+		Client: w.spur.Client, Sources: []string{w.home.Join("urls")}, Data: w.home.Join("data"),
+		MaxDelete: 1, Log: slog.New(slog.NewTextHandler(log, nil)),
+	}
+	return w
+}
+
+func (w *world) answerWith(handler http.HandlerFunc) { w.serve.Store(new(http.Handler(handler))) }
+
+// repo makes a repository on the host, with one commit if there are files.
+func (w *world) repo(name string, content files, flags ...string) synctest.Dir {
+	repo := synctest.Init(w.t, w.host.Join(name), flags...)
+	if content != nil {
+		repo.Commit(content)
+	}
+	return repo
+}
+
+func (w *world) list(names ...string) {
+	w.home.Write(files{"urls": "# Ours\n" + w.url + "/" + strings.Join(names, "\n"+w.url+"/")})
+}
+
+func (w *world) open() *mirror.Mirror {
+	w.t.Helper()
+	m, err := mirror.Open(w.t.Context(), w.config)
+	require.NoError(w.t, err)
+	w.t.Cleanup(m.Close)
+	return m
+}
+
+// once is a whole run of `spur sync --once`.
+func (w *world) once() error {
+	m, err := mirror.Open(w.t.Context(), w.config)
+	if err != nil {
+		return err
+	}
+	defer m.Close()
+	return m.Once()
+}
+
+func (w *world) log() string {
+	log, _ := os.ReadFile(w.home.Join("log"))
+	return string(log)
+}
+
+func (w *world) syncsTo(name string, want files) {
+	w.t.Helper()
+	err := w.once()
+	require.NoError(w.t, err, w.log())
+	require.Equal(w.t, want, w.spur.Files(name))
+}
+
+func TestFollowsARemoteThroughItsLife(t *testing.T) {
+	for _, format := range []string{"sha1", "sha256"} {
+		t.Run(format, func(t *testing.T) {
+			w := newWorld(t)
+			repo := w.repo("acme/api", nil, "--object-format="+format)
+			w.list("acme/api")
+			w.syncsTo("acme/api", files{})
+
+			first := repo.Commit(files{"a": "1", "b": "2"})
+			w.syncsTo("acme/api", files{"a": "1", "b": "2"})
+			second := repo.Commit(files{"c": "3"})
+			w.syncsTo("acme/api", files{"a": "1", "b": "2", "c": "3"})
+			require.Contains(t, w.log(), second+" files=1 ", "only the difference is sent")
+
+			repo.Git("reset", "--hard", first)
+			repo.Commit(files{"a": "forced"})
+			w.syncsTo("acme/api", files{"a": "forced", "b": "2"})
+
+			repo.Git("switch", "--orphan", "trunk")
+			repo.Commit(files{"t": "4"})
+			w.syncsTo("acme/api", files{"t": "4"})
+
+			repo.Git("switch", "--orphan", "unborn")
+			w.syncsTo("acme/api", files{"a": "forced", "b": "2"})
+
+			repo.Git("branch", "-D", "main", "trunk")
+			w.syncsTo("acme/api", files{})
+		})
+	}
+}
+
+func TestRemoteThatIsDownDeletesNothing(t *testing.T) {
+	w := newWorld(t)
+	repo := w.repo("acme/api", files{"a": "1"})
+	w.list("acme/api")
+	w.syncsTo("acme/api", files{"a": "1"})
+	repo.Commit(files{"a": "2"})
+	for name, fault := range map[string]http.HandlerFunc{
+		"404":      http.NotFound,
+		"401":      func(rw http.ResponseWriter, _ *http.Request) { rw.WriteHeader(http.StatusUnauthorized) },
+		"503":      func(rw http.ResponseWriter, _ *http.Request) { rw.WriteHeader(http.StatusServiceUnavailable) },
+		"bare 200": func(http.ResponseWriter, *http.Request) {},
+		"a page":   func(rw http.ResponseWriter, _ *http.Request) { _, _ = rw.Write([]byte("<p>Back soon</p>")) },
+		"hangs up": func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+		"lists, then fails": func(rw http.ResponseWriter, r *http.Request) {
+			if r.ContentLength > 0 && peekFor(r, "command=fetch") {
+				panic(http.ErrAbortHandler)
+			}
+			w.backend.ServeHTTP(rw, r)
+		},
+	} {
+		w.answerWith(fault)
+		require.Error(t, w.once(), name)
+		require.Equal(t, files{"a": "1"}, w.spur.Files("acme/api"), name)
+	}
+	w.answerWith(w.backend.ServeHTTP)
+	w.syncsTo("acme/api", files{"a": "2"})
+}
+
+func TestDeletesOnlyItsOwnThatLeftTheList(t *testing.T) {
+	w := newWorld(t)
+	for _, name := range []string{"o/a", "o/b", "o/c", "o/d"} {
+		w.repo(name, files{"f": name})
+	}
+	require.NoError(t, w.spur.Client.PutRepo(t.Context(), "o/theirs", api.RepoSettings{}))
+	w.list("o/a", "o/b", "o/c", "o/d", "o/theirs")
+	require.Error(t, w.once(), "the host has no o/theirs")
+	w.list("o/a", "o/b", "o/c")
+	w.syncsTo("o/d", nil)
+	require.NotNil(t, w.spur.Files("o/theirs"))
+
+	m := w.open()
+	require.ErrorContains(t, w.once(), "another 'spur sync'")
+	for _, list := range []string{"", w.url + "/o/a\n", w.url + "/o/a\n" + w.url + "/o/b\nnonsense\n"} {
+		w.home.Write(files{"urls": list})
+		require.Error(t, m.Once(), list)
+		require.NotNil(t, w.spur.Files("o/c"), list)
+	}
+	require.NoError(t, os.Remove(w.home.Join("urls")))
+	require.Error(t, m.Once())
+	require.NotNil(t, w.spur.Files("o/c"))
+}
+
+func TestFolderOfBareRepositories(t *testing.T) {
+	w := newWorld(t)
+	work := synctest.Init(t, t.TempDir())
+	work.Commit(files{"a": "1"})
+	for _, name := range []string{"o/a.git", "o/b.git"} {
+		work.Git("clone", "--bare", work.Path, w.host.Join(name))
+	}
+	w.host.Write(files{"o/notes/x": "not a repository"})
+	w.config.Sources = []string{w.host.Path}
+	w.syncsTo("o/b", files{"a": "1"})
+	require.Nil(t, w.spur.Files("o/notes"))
+
+	work.Commit(files{"a": "2"})
+	work.Git("push", w.host.Join("o/a.git"), "main")
+	w.syncsTo("o/a", files{"a": "2"})
+
+	// Unmounted.
+	require.NoError(t, os.Rename(w.host.Join("o"), w.home.Join("o")))
+	require.ErrorContains(t, w.once(), "holds no git repositories")
+	require.NoError(t, os.Rename(w.home.Join("o"), w.host.Join("o")))
+
+	// Damaged, and then deleted.
+	require.NoError(t, os.Remove(w.host.Join("o/b.git/HEAD")))
+	w.syncsTo("o/b", files{"a": "1"})
+	require.NoError(t, os.RemoveAll(w.host.Join("o/b.git")))
+	w.syncsTo("o/b", nil)
+}
+
+func TestPublicAppliesOnlyToTheFirstPush(t *testing.T) {
+	w := newWorld(t)
+	repo := w.repo("o/r", files{"a": "1"})
+	w.config.Sources, w.config.Public = []string{w.url + "/o/r"}, true
+	for _, want := range []bool{true, false} {
+		require.NoError(t, w.once())
+		got, err := w.spur.Client.Repo(t.Context(), "o/r")
+		require.NoError(t, err)
+		require.Equal(t, want, got.Public)
+		require.NoError(t, w.spur.Client.PatchRepo(t.Context(), "o/r", api.RepoPatch{Public: new(false)}))
+		repo.Commit(files{"a": "2"})
+	}
+}
+
+func TestDamagedCloneMendsItself(t *testing.T) {
+	w := newWorld(t)
+	repo := w.repo("o/r", files{"a": "1"})
+	w.list("o/r")
+	w.syncsTo("o/r", files{"a": "1"})
+	clones, err := filepath.Glob(w.home.Join("data/*/o/r.git"))
+	require.NoError(t, err)
+	for _, junk := range []string{"shallow.lock", "HEAD", "refs/heads/main"} {
+		require.NoError(t, os.WriteFile(filepath.Join(clones[0], junk), []byte("junk"), 0o600))
+		repo.Commit(files{"a": junk})
+		w.syncsTo("o/r", files{"a": junk})
+	}
+}
+
+func TestCredentialsAreUsedButNeverWritten(t *testing.T) {
+	w := newWorld(t)
+	w.repo("o/r", files{"a": "1"})
+	w.answerWith(func(rw http.ResponseWriter, r *http.Request) {
+		if user, password, _ := r.BasicAuth(); user+":"+password == "ann:hunter2/$x" || user+":"+password == "hunter2token:" {
+			w.backend.ServeHTTP(rw, r)
+			return
+		}
+		rw.Header().Set("WWW-Authenticate", `Basic realm="git"`)
+		rw.WriteHeader(http.StatusUnauthorized)
+	})
+	for login, works := range map[string]bool{"ann:hunter2%2F$x": true, "hunter2token": true, "ann:hunter2wrong": false, "ann:hunter2/$x": false, "ann:hunter2#": false} {
+		w.home.Write(files{"urls": strings.Replace(w.url, "//", "//"+login+"@", 1) + "/o/r"})
+		if err := w.once(); works {
+			require.NoError(t, err, w.log())
+		} else {
+			require.Error(t, err)
+			require.NotContains(t, err.Error(), "hunter2")
+		}
+	}
+	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
+	require.NoError(t, os.Remove(w.home.Join("urls")))
+	require.NoError(t, filepath.WalkDir(w.home.Path, func(path string, _ fs.DirEntry, err error) error {
+		content, _ := os.ReadFile(path) // A folder has none.
+		require.NotContains(t, path+string(content), "hunter2")
+		return err
+	}))
+}

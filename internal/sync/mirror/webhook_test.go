@@ -1,0 +1,128 @@
+package mirror_test
+
+import (
+	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/sync/mirror"
+)
+
+const secret = "s3cret"
+
+func sign(key, body string) string {
+	mac := hmac.New(sha256.New, []byte(key))
+	mac.Write([]byte(body))
+	return fmt.Sprintf("%x", mac.Sum(nil))
+}
+
+// peekFor reports whether the request's body holds s, and leaves it to be read again.
+func peekFor(r *http.Request, s string) bool {
+	body, _ := io.ReadAll(r.Body)
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	return bytes.Contains(body, []byte(s))
+}
+
+func post(m *mirror.Mirror, body string, headers ...string) int {
+	r, w := httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body)), httptest.NewRecorder()
+	for i := 0; i < len(headers); i += 2 {
+		r.Header.Set(headers[i], headers[i+1])
+	}
+	m.Webhooks([]byte(secret)).ServeHTTP(w, r)
+	return w.Code
+}
+
+// deliver posts a webhook, and waits for the work that it starts.
+func deliver(m *mirror.Mirror, body string, headers ...string) int {
+	defer m.AwaitJobs()
+	return post(m, body, headers...)
+}
+
+const githubPush = `{"ref": "refs/heads/main", "repository": {"full_name": "Acme/API"}}`
+
+func TestPushWebhooks(t *testing.T) {
+	w := newWorld(t)
+	repo := w.repo("acme/api", files{"a": "0"})
+	w.repo("acme/not-api", files{"a": "0"})
+	w.list("acme/api", "acme/not-api")
+	m := w.open()
+	form := "payload=" + url.QueryEscape(githubPush)
+	for name, hook := range map[string]struct {
+		body, header string
+		value        func(key string) string
+	}{
+		"GitHub":      {githubPush, "X-Hub-Signature-256", func(key string) string { return "sha256=" + sign(key, githubPush) }},
+		"GitHub form": {form, "X-Hub-Signature-256", func(key string) string { return "sha256=" + sign(key, form) }},
+		"Gitea":       {githubPush, "X-Gitea-Signature", func(key string) string { return sign(key, githubPush) }},
+		"GitLab":      {`{"object_kind": "push", "project": {"path_with_namespace": "acme/api"}}`, "X-Gitlab-Token", func(key string) string { return key }},
+	} {
+		repo.Commit(files{"a": name})
+		require.Equal(t, http.StatusUnauthorized, deliver(m, hook.body), name)
+		for _, wrong := range []string{"", "wrong"} {
+			require.Equal(t, http.StatusUnauthorized, deliver(m, hook.body, hook.header, hook.value(wrong)), name)
+		}
+		require.NotEqual(t, files{"a": name}, w.spur.Files("acme/api"))
+		require.Equal(t, http.StatusOK, deliver(m, hook.body, hook.header, hook.value(secret)), name)
+		require.Equal(t, files{"a": name}, w.spur.Files("acme/api"))
+	}
+	require.Nil(t, w.spur.Files("acme/not-api"))
+	require.Equal(t, http.StatusOK, deliver(m, `{"zen": "A ping"}`, "X-Gitlab-Token", secret))
+	require.Equal(t, http.StatusBadRequest, deliver(m, `{`, "X-Gitlab-Token", secret))
+	require.Equal(t, http.StatusRequestEntityTooLarge, deliver(m, strings.Repeat(" ", 25<<20+1), "X-Gitlab-Token", secret))
+}
+
+func TestWebhookDuringAPushIsNotLost(t *testing.T) {
+	w := newWorld(t)
+	repo := w.repo("acme/api", files{"a": "1"})
+	w.list("acme/api")
+	m := w.open()
+	w.spur.BeforePush = sync.OnceFunc(func() {
+		repo.Commit(files{"a": "2"})
+		post(m, githubPush, "X-Gitea-Signature", sign(secret, githubPush))
+	})
+	require.NoError(t, m.Once())
+	require.Equal(t, files{"a": "2"}, w.spur.Files("acme/api"))
+}
+
+func TestDeletionWebhooks(t *testing.T) {
+	github := func(kind string) func(*mirror.Mirror, string) {
+		return func(m *mirror.Mirror, site string) {
+			body := fmt.Sprintf(`{"action": "deleted", "repository": {"full_name": "o/r", "html_url": "%s/o/r"}}`, site)
+			deliver(m, body, "X-GitHub-Event", kind, "X-Hub-Signature-256", "sha256="+sign(secret, body))
+		}
+	}
+	for name, announce := range map[string]func(m *mirror.Mirror, site string){
+		"GitHub": github("repository"),
+		"GitLab": func(m *mirror.Mirror, site string) {
+			deliver(m, `{"event_name": "project_destroy", "path_with_namespace": "o/r"}`, "X-Gitlab-Instance", site, "X-Gitlab-Token", secret)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			repo := w.repo("o/r", files{"a": "1"})
+			w.list("o/r")
+			m := w.open()
+			require.NoError(t, m.Once())
+			announce(m, w.url)
+			require.NotNil(t, w.spur.Files("o/r"), "the remote still answers")
+
+			require.NoError(t, os.RemoveAll(repo.Path))
+			announce(m, "https://elsewhere.example")
+			github("issue_comment")(m, w.url)
+			require.NotNil(t, w.spur.Files("o/r"), "neither is news of this repository's deletion")
+			announce(m, w.url)
+			require.Nil(t, w.spur.Files("o/r"))
+		})
+	}
+}

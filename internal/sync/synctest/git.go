@@ -1,0 +1,80 @@
+// Package synctest has what tests of pushing need: real git repositories and
+// servers, and a model of the push API that a test can interfere with.
+package synctest
+
+import (
+	"net/http"
+	"net/http/cgi"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Files maps paths to contents.
+type Files = map[string]string
+
+// Dir is a folder, mostly a git work tree.
+type Dir struct {
+	Path string
+	t    testing.TB
+}
+
+// Folder makes a plain folder with these files.
+func Folder(t testing.TB, path string, files Files) Dir {
+	t.Helper()
+	d := Dir{path, t}
+	require.NoError(t, os.MkdirAll(path, 0o755))
+	d.Write(files)
+	return d
+}
+
+// Init makes a repository with no commit, on the branch main.
+func Init(t testing.TB, path string, flags ...string) Dir {
+	t.Helper()
+	d := Folder(t, path, nil)
+	d.Git(append([]string{"init", "--initial-branch=main"}, flags...)...)
+	return d
+}
+
+// Git runs git in the folder, free of the user's settings, and returns its output.
+func (d Dir) Git(args ...string) string {
+	d.t.Helper()
+	cmd := exec.Command("git", append([]string{"-c", "user.name=Test", "-c", "user.email=test@example.com"}, args...)...)
+	cmd.Dir, cmd.Env = d.Path, append(os.Environ(), "GIT_CONFIG_GLOBAL="+os.DevNull, "GIT_CONFIG_NOSYSTEM=1")
+	out, err := cmd.CombinedOutput()
+	require.NoError(d.t, err, "git %v: %s", args, out)
+	return strings.TrimSpace(string(out))
+}
+
+// Join returns the path of something in the folder.
+func (d Dir) Join(name string) string { return filepath.Join(d.Path, name) }
+
+// Write creates or replaces files.
+func (d Dir) Write(files Files) {
+	d.t.Helper()
+	for name, content := range files {
+		require.NoError(d.t, os.MkdirAll(filepath.Dir(d.Join(name)), 0o755))
+		require.NoError(d.t, os.WriteFile(d.Join(name), []byte(content), 0o644))
+	}
+}
+
+// Commit writes the files, commits the whole work tree, and returns the commit.
+func (d Dir) Commit(files Files) string {
+	d.t.Helper()
+	d.Write(files)
+	d.Git("add", "--all")
+	d.Git("commit", "--allow-empty", "--message=Change")
+	return d.Git("rev-parse", "HEAD")
+}
+
+// Backend serves the repositories under root with git's own HTTP server.
+func Backend(t testing.TB, root string) http.Handler {
+	t.Helper()
+	git, err := exec.LookPath("git")
+	require.NoError(t, err)
+	return &cgi.Handler{Path: git, Args: []string{"http-backend"}, Env: []string{"GIT_PROJECT_ROOT=" + root, "GIT_HTTP_EXPORT_ALL=1"}}
+}
