@@ -26,6 +26,8 @@ func main() {
 		corpusCommand(),
 		benchCommand(),
 		loadCommand(),
+		checkCommand(),
+		recheckCommand(),
 		reportCommand(),
 		plotCommand(),
 	)

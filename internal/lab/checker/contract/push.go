@@ -53,34 +53,48 @@ func (p Push) Body() []byte {
 		Count int `json:"files"`
 	}{p, len(p.Files)})
 	for _, file := range p.Files {
-		_ = lines.Encode(file.line())
+		_ = lines.Encode(file)
 	}
 	return body.Bytes()
 }
 
-func (f File) line() map[string]any {
-	line := map[string]any{}
-	setBytes := func(field, value string) {
-		if utf8.ValidString(value) {
-			line[field] = value
-		} else {
-			line[field+"_base64"] = []byte(value)
-		}
+type fileLine struct {
+	Path          string  `json:"path,omitempty"`
+	PathBase64    []byte  `json:"path_base64,omitempty"`
+	Content       *string `json:"content,omitempty"`
+	ContentBase64 []byte  `json:"content_base64,omitempty"`
+	Blob          string  `json:"blob,omitempty"`
+	Symlink       bool    `json:"symlink,omitempty"`
+	Delete        bool    `json:"delete,omitempty"`
+	Oversized     bool    `json:"oversized,omitempty"`
+}
+
+// MarshalJSON returns the file's line in a push.
+func (f File) MarshalJSON() ([]byte, error) {
+	line := fileLine{Path: f.Path, Blob: f.Blob, Symlink: f.Symlink, Delete: f.Delete, Oversized: f.Oversized}
+	if !utf8.ValidString(f.Path) {
+		line.Path, line.PathBase64 = "", []byte(f.Path)
 	}
-	setBytes("path", f.Path)
 	switch {
-	case f.Blob != "":
-		line["blob"] = f.Blob
-	case f.Symlink:
-		line["symlink"] = true
-	case f.Delete:
-		line["delete"] = true
-	case f.Oversized:
-		line["oversized"] = true
+	case f.Blob != "" || f.Symlink || f.Delete || f.Oversized:
+	case utf8.ValidString(f.Content):
+		line.Content = &f.Content
 	default:
-		setBytes("content", f.Content)
+		line.ContentBase64 = []byte(f.Content)
 	}
-	return line
+	return json.Marshal(line)
+}
+
+// UnmarshalJSON reads what MarshalJSON wrote.
+func (f *File) UnmarshalJSON(data []byte) error {
+	var line fileLine
+	err := json.Unmarshal(data, &line)
+	*f = File{Path: line.Path + string(line.PathBase64), Content: string(line.ContentBase64),
+		Blob: line.Blob, Symlink: line.Symlink, Delete: line.Delete, Oversized: line.Oversized}
+	if line.Content != nil {
+		f.Content += *line.Content
+	}
+	return err
 }
 
 // Push sends a push once.

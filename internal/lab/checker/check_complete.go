@@ -1,0 +1,89 @@
+package checker
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+)
+
+// completeness checks that the walk left out nothing that its reasons don't excuse. A repository with
+// no result shows no commit, so any that it may be at can explain the answer. It returns those that do.
+func (w *walk) completeness() map[*repository][]*commit {
+	last := w.pages[len(w.pages)-1].Answer
+	fitting, silent := map[*repository][]*commit{}, map[int]bool{}
+	for _, repo := range w.alive(w.whole) {
+		indexed := w.indexed(repo, last.Snapshot, w.first)
+		if fitting[repo] = indexed; w.canRead(w.User, repo, w.whole) != certain {
+			continue
+		}
+		w.namedCommit(repo, indexed)
+		if last.Has(contract.ReasonBudget) {
+			continue
+		}
+		fits := slices.DeleteFunc(slices.Clone(indexed), func(c *commit) bool { return len(w.omissions(c, last).unexcused) > 0 })
+		if len(fits) == 0 {
+			c := indexed[0]
+			w.broke(RuleComplete, "with the reasons %v it lacks %q of %s at %s, and none of %d later commits explains that",
+				last.Reasons, w.omissions(c, last).unexcused, repo.name.during(w.whole), c.id, len(indexed)-1)
+			continue
+		}
+		if fitting[repo] = fits; len(fits) == 1 {
+			maps.Copy(silent, w.omissions(fits[0], last).shards)
+		}
+	}
+	// Each page may have missed other shards, and a later one needn't count them again.
+	counted := 0
+	for _, p := range w.pages {
+		counted += p.Answer.Shards.Missing
+	}
+	if len(silent) > counted {
+		w.broke(RuleComplete, "it counts %d missing shards, and lacks files from %v", counted, slices.Sorted(maps.Keys(silent)))
+	}
+	return fitting
+}
+
+type omissions struct {
+	unexcused []string     // paths
+	shards    map[int]bool // that must have been missing
+}
+
+// omissions finds the matches at a commit that the walk didn't return.
+func (w *walk) omissions(c *commit, last *contract.Page) omissions {
+	found, variants := omissions{shards: map[int]bool{}}, w.variants(c.repo)
+	for path, blob := range c.tree {
+		excused, returned := w.blobs[blob]
+		switch {
+		case w.places[place{c.repo, path}] || excused:
+		case !returned && last.Has(contract.ReasonLimit):
+		case w.matches(variants, path, blob) != certain:
+		// An export may lose a shard between two of a blob's locations.
+		case (!returned || w.Export) && last.Has(contract.ReasonMissing):
+			found.shards[shardOf(blob, last.Shards.Total)] = true
+		default:
+			found.unexcused = append(found.unexcused, path)
+		}
+	}
+	return found
+}
+
+// shardOf is the one thing that the checker knows of the design: shards divide the last 32 bits of
+// a blob's id into equal ranges.
+func shardOf(blob string, shards int) int {
+	low, _ := strconv.ParseUint(blob[max(0, len(blob)-8):], 16, 32)
+	return int(low * uint64(shards) >> 32)
+}
+
+// namedCommit checks that commits covers a readable repository that the query names.
+func (w *walk) namedCommit(repo *repository, indexed []*commit) {
+	if w.Export || hasCommit(indexed, "") {
+		return
+	}
+	for _, name := range w.Query.Root.NamedRepos() {
+		if name = strings.ToLower(name); repo.named(name, w.first) == certain && w.pages[0].Answer.Commits[name] == "" {
+			w.broke(RuleForm, "commits lacks %s, which the query names", name)
+		}
+	}
+}

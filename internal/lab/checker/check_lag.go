@@ -1,0 +1,74 @@
+package checker
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+)
+
+const (
+	// lagAfter is the age past which a push that an answer lacks must be reported.
+	lagAfter = 10 * time.Second
+	// mostBehind is how many repositories a report lists.
+	mostBehind = 100
+	// slack allows for rounding in the ages that the cluster reports. It never delays the duty to report.
+	slack = time.Second
+)
+
+func addsUp(lag contract.Lag) bool {
+	furthest := 0.0
+	for _, behind := range lag.Behind {
+		furthest = max(furthest, behind.Seconds)
+	}
+	return len(lag.Behind) == min(lag.Repos, mostBehind) && lag.MaxSeconds == furthest
+}
+
+// overdue returns how long the push after c had certainly been acknowledged when the call began, if
+// that is long enough to report, and otherwise 0.
+func (j judge) overdue(c *commit) time.Duration {
+	if next := c.next(); next != nil && j.call.Start-next.known > lagAfter {
+		return j.call.Start - next.known
+	}
+	return 0
+}
+
+// lag checks a page's report against the commits at which each repository may be.
+func (w *walk) lag(lag contract.Lag, fitting map[*repository][]*commit) {
+	for repo, commits := range fitting {
+		// The newest commit is the one that asks least of the report.
+		overdue := w.overdue(commits[len(commits)-1])
+		if overdue == 0 || w.canRead(w.User, repo, w.whole) != certain || w.admits(repo) != certain {
+			continue
+		}
+		i := slices.IndexFunc(lag.Behind, func(b contract.Behind) bool { return repo.named(b.Repo, w.call.window) != impossible })
+		switch {
+		case i < 0 && lag.Repos <= len(lag.Behind):
+			w.broke(RuleLag, "%s lacks a push that was acknowledged %v before, and isn't reported", repo.name.during(w.whole), overdue)
+		case i >= 0 && lag.Behind[i].Seconds < (overdue-slack).Seconds():
+			w.broke(RuleLagExact, "%+v is reported for a push that was acknowledged %v before", lag.Behind[i], overdue)
+		}
+	}
+	for _, behind := range lag.Behind {
+		if strings.HasPrefix(behind.Repo, w.Namespace) {
+			w.isBehind(behind, fitting)
+		}
+	}
+}
+
+func (w *walk) admits(repo *repository) certainty {
+	return across(repo.name.during(w.whole), func(name string) certainty { return sure(w.matcher.Admits(name)) })
+}
+
+// isBehind checks that a reported repository is readable and in scope, and lacks a push of that age.
+func (w *walk) isBehind(behind contract.Behind, fitting map[*repository][]*commit) {
+	age := max(lagAfter, time.Duration(behind.Seconds*float64(time.Second)))
+	lacksOne := func(c *commit) bool { return len(c.successors(w.call.End-age+slack)) > 0 }
+	meant := w.mayName(behind.Repo)
+	if len(meant) > 0 && !slices.ContainsFunc(meant, func(repo *repository) bool {
+		return w.admits(repo) != impossible && slices.ContainsFunc(fitting[repo], lacksOne)
+	}) {
+		w.broke(RuleLagExact, "%+v is reported, and is out of scope or lacks no push that old", behind)
+	}
+}

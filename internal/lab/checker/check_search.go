@@ -1,0 +1,228 @@
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/internal/lab/checker/oracle"
+)
+
+// walk is a search being checked: all of its pages, or an export.
+type walk struct {
+	judge
+	*search
+	matcher *oracle.Matcher
+	pages   []page
+	first   window // in which the snapshot was taken
+	whole   window
+
+	limit, maxLines, maxLocations int
+
+	places map[place]bool
+	// blobs holds those returned, and whether the answer excuses some of their locations.
+	blobs map[string]bool
+}
+
+type place struct {
+	repo *repository
+	path string
+}
+
+func (j judge) search(s *search) error {
+	matcher, err := oracle.Compile(s.Query)
+	if err != nil || len(s.Pages) == 0 {
+		return fmt.Errorf("the record's search for %s is damaged: %w", s.Request.Query, err)
+	}
+	w := &walk{judge: j, search: s, matcher: matcher, pages: s.answered(), places: map[place]bool{}, blobs: map[string]bool{}}
+	for i, p := range s.Pages {
+		w.turnTo(p, i)
+		w.refusal("too_broad", "snapshot_expired")
+		w.expiry(s.Pages[0].Start)
+	}
+	if len(w.pages) == 0 {
+		return nil
+	}
+	w.first, w.whole = w.pages[0].window, window{w.pages[0].Start, w.pages[len(w.pages)-1].End}
+	w.limit, w.maxLines, w.maxLocations = cmp.Or(s.Request.Limit, 50), cmp.Or(s.Request.MaxLines, 10), cmp.Or(s.Request.MaxLocations, 5)
+	if s.Export {
+		w.limit, w.maxLines, w.maxLocations = math.MaxInt, math.MaxInt, math.MaxInt
+	}
+	for i, p := range w.pages {
+		w.turnTo(p, i)
+		w.form(p)
+		if i > 0 {
+			w.continues(w.pages[i-1].Answer, p.Answer)
+		}
+		w.shownCommits(p)
+		w.results(p.Answer)
+	}
+	w.turnTo(w.pages[0], 0)
+	fitting := w.completeness()
+	for i, p := range w.pages {
+		w.turnTo(p, i)
+		w.lag(p.Answer.Lag, fitting)
+	}
+	return nil
+}
+
+func (w *walk) turnTo(p page, i int) {
+	kind := fmt.Sprintf("page %d of", i+1)
+	if w.Export {
+		kind = "export of"
+	}
+	w.judge = w.on(p.call, "%s %q as %s", kind, w.Request.Query, w.User)
+}
+
+// form checks that a page's fields agree with each other.
+func (w *walk) form(p page) {
+	a := p.Answer
+	atBound := func(r contract.Result) bool { return len(r.Locations) == w.maxLocations }
+	for complaint, broken := range map[string]bool{
+		"partial doesn't go with its reasons":    a.Partial != (len(a.Reasons) > 0),
+		"shards_missing doesn't go with a count": a.Has(contract.ReasonMissing) != (a.Shards.Missing > 0),
+		"the shard counts are impossible":        a.Shards.Total < 1 || a.Shards.Missing < 0 || a.Shards.Missing > a.Shards.Total,
+		"limit doesn't go with a cursor":         a.Has(contract.ReasonLimit) != (a.Cursor != ""),
+		"limit doesn't go with a full page":      len(a.Results) > w.limit || a.Has(contract.ReasonLimit) && len(a.Results) < w.limit,
+		"locations is given and none were cut":   a.Has(contract.ReasonLocations) && !slices.ContainsFunc(a.Results, atBound),
+		"budget comes with no hint":              a.Has(contract.ReasonBudget) && a.Hint == "",
+		"there is no snapshot":                   a.Snapshot == "",
+		"the closing line miscounts its files":   p.Export != nil && p.Export.Closing.Files != len(p.Export.Files),
+		"lag's totals don't go with its list":    !addsUp(a.Lag),
+	} {
+		if broken {
+			w.broke(RuleForm, "%s: %d results with %+v", complaint, len(a.Results), a.Coverage)
+		}
+	}
+}
+
+func (w *walk) continues(before, after *contract.Page) {
+	if after.Snapshot != before.Snapshot {
+		w.broke(RuleCursor, "the snapshot changed from %s to %s", before.Snapshot, after.Snapshot)
+	}
+	for _, reason := range []string{contract.ReasonMissing, contract.ReasonBudget} {
+		if before.Has(reason) && !after.Has(reason) {
+			w.broke(RuleCursor, "%s was on the page before, and is gone", reason)
+		}
+	}
+}
+
+// shownCommits checks each repository that a page names, and the commit that it gives for it.
+func (w *walk) shownCommits(p page) {
+	for name, id := range p.commits() {
+		c := w.commits[id]
+		switch {
+		case id == "":
+			w.mayName(name)
+			continue
+		case c == nil || c.sent > w.first.End:
+			w.broke(RuleAtomic, "%s is at %s, which was refused or not yet sent", name, id)
+			continue
+		}
+		if w.canReadAs(w.User, c.repo, name, p.window) == impossible {
+			w.broke(RuleAccess, "it shows %s, whose names were %q and readers %q", name, c.repo.name.during(p.window), c.repo.readers.during(p.window))
+		}
+		if other := w.pinned[repoAt{c.repo, p.Answer.Snapshot}]; other != c && other != nil {
+			w.broke(RuleOneCommit, "%s is at both %s and %s in snapshot %s", name, id, other.id, p.Answer.Snapshot)
+		}
+		if floor := c.repo.lastShown(w.first.Start); c.depth < floor.depth {
+			w.broke(RuleMonotonic, "%s is at %s, though the later %s was shown at %v", name, id, floor.id, floor.shown)
+		}
+		if listed := p.Answer.Commits[name]; !w.Export && listed != id {
+			w.broke(RuleOneCommit, "%s has a file from %s, and commits says %q", name, id, listed)
+		}
+	}
+}
+
+// mayName returns the repositories that the page may mean by a name, and requires that there is one.
+func (w *walk) mayName(name string) []*repository {
+	repos := slices.DeleteFunc(w.alive(w.call.window), func(repo *repository) bool {
+		return w.canReadAs(w.User, repo, name, w.call.window) == impossible
+	})
+	if len(repos) == 0 {
+		w.broke(RuleAccess, "it names %s, which the caller can't read", name)
+	}
+	return repos
+}
+
+func (w *walk) results(a *contract.Page) {
+	cut := false
+	for _, result := range a.Results {
+		if _, again := w.blobs[result.Blob]; again && !w.Export {
+			w.broke(RuleCursor, "%s is returned twice", result.Blob)
+		}
+		w.blobs[result.Blob] = a.Has(contract.ReasonLocations) && len(result.Locations) == w.maxLocations
+		if len(result.Locations) == 0 || len(result.Locations) > w.maxLocations {
+			w.broke(RuleForm, "%s has %d locations", result.Blob, len(result.Locations))
+			continue
+		}
+		for _, location := range result.Locations {
+			w.location(location, result.Blob)
+		}
+		cut = w.content(result, a) || cut
+	}
+	if cut != a.Has(contract.ReasonLines) && !a.Has(contract.ReasonBudget) {
+		w.broke(RuleComplete, "lines were left out: %t, and the reasons are %v", cut, a.Reasons)
+	}
+}
+
+func (w *walk) location(location contract.Location, blob string) {
+	c, path := w.commits[location.Commit], location.RawPath()
+	if c == nil || c.tree[path] != blob {
+		w.broke(RuleInCommit, "%s at %q has no file %s with the content %s", location.Repo, location.Commit, path, blob)
+		return
+	}
+	if w.places[place{c.repo, path}] {
+		w.broke(RuleCursor, "%s %s is returned twice", location.Repo, path)
+	}
+	w.places[place{c.repo, path}] = true
+	if w.matches(w.variants(c.repo), path, blob) == impossible {
+		w.broke(RuleMatch, "%s %s doesn't match", location.Repo, path)
+	}
+}
+
+// content checks a result's lines and language, and reports whether max_lines left some lines out.
+func (w *walk) content(result contract.Result, a *contract.Page) (cut bool) {
+	text, best := w.texts[result.Blob], result.Locations[0]
+	if text == nil {
+		w.broke(RuleInCommit, "the content %s was never uploaded", result.Blob)
+		return false
+	}
+	want, shown := w.matcher.Lines(text), w.maxLines
+	if a.Has(contract.ReasonBudget) {
+		shown = min(shown, len(result.Lines))
+	}
+	if err := oracle.CompareLines(result.Lines, want[:min(len(want), shown)]); err != nil {
+		w.broke(RuleMatch, "%s %s: %v", best.Repo, best.Path, err)
+	}
+	language := oracle.Language(best.Path)
+	if !w.Export && (language != "" && result.Language != language || len(want) > 0 && result.Lossy != text.Lossy) {
+		w.broke(RuleMatch, "%s %s has language %q and lossy %t", best.Repo, best.Path, result.Language, result.Lossy)
+	}
+	return len(want) > shown
+}
+
+// variants returns a Doc for each name and settings that a repository may have had during the walk.
+func (w *walk) variants(repo *repository) (docs []oracle.Doc) {
+	for _, name := range repo.name.during(w.whole) {
+		for _, archived := range repo.archived.during(w.whole) {
+			if doc := (oracle.Doc{Repo: name, Archived: archived}); name != "" && !slices.Contains(docs, doc) {
+				docs = append(docs, doc)
+			}
+		}
+	}
+	return docs
+}
+
+func (w *walk) matches(variants []oracle.Doc, path, blob string) certainty {
+	text := w.texts[blob]
+	return across(variants, func(doc oracle.Doc) certainty {
+		if text == nil {
+			return possible
+		}
+		doc.Path, doc.Text = path, text
+		return sure(w.matcher.Matches(doc))
+	})
+}

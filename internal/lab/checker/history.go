@@ -1,0 +1,237 @@
+package checker
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"net/http"
+	"slices"
+
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/internal/lab/checker/oracle"
+)
+
+// history is all that a record says about the cluster's state over time. Once read it is not
+// changed, so answers can be checked against it in parallel.
+type history struct {
+	header
+	footer  *footer
+	repos   []*repository
+	byID    map[int]*repository
+	teams   map[string]register[[]string]
+	commits map[string]*commit
+	texts   map[string]*oracle.Text // by blob id
+	// snapshots holds the window of a first page that gave each one.
+	snapshots map[string]window
+	// pinned holds the first commit that any answer gave for a repository at a snapshot.
+	pinned map[repoAt]*commit
+}
+
+type repoAt struct {
+	repo     *repository
+	snapshot string
+}
+
+// readHistory goes through the record twice, since an answer can show a push that is recorded later.
+func readHistory(path string) (*history, error) {
+	h := &history{
+		byID: map[int]*repository{}, teams: map[string]register[[]string]{}, commits: map[string]*commit{},
+		texts: map[string]*oracle.Text{contract.BlobID(""): {}}, snapshots: map[string]window{}, pinned: map[repoAt]*commit{},
+	}
+	if err := scanRecord(path, h.addEvent, "header", "write", "footer"); err != nil {
+		return nil, err
+	}
+	if h.footer == nil {
+		return nil, fmt.Errorf("%s has no closing line, so it may lack writes that its answers show", path)
+	}
+	for _, repo := range h.repos {
+		for _, a := range repo.name {
+			if a.value == "" && a.End != never && repo.named("", window{a.End + 1, never}) == certain {
+				repo.lifetime.End = min(repo.lifetime.End, a.End)
+			}
+		}
+	}
+	return h, scanRecord(path, h.addEvent, "search", "read")
+}
+
+func (h *history) addEvent(e *event) error {
+	switch {
+	case e.Header != nil:
+		h.header = *e.Header
+	case h.Version != recordVersion:
+		return fmt.Errorf("its version is %d, and this program reads version %d", h.Version, recordVersion)
+	case e.Footer != nil:
+		h.footer = e.Footer
+	case e.Write != nil:
+		return h.addWrite(e.Write)
+	case e.Search != nil:
+		h.addSearch(e.Search)
+	case e.Read != nil && e.Read.Repo != nil:
+		h.commits[e.Read.Repo.Acknowledged].markKnown(e.Read.End)
+		h.addSighting(e.Read.Repo.Indexed, e.Read.Snapshot, e.Read.window, e.Read.Snapshot == "")
+	}
+	return nil
+}
+
+func (h *history) repository(w *write) *repository {
+	if h.byID[w.Repo] == nil {
+		repo := &repository{lifetime: window{never, never}}
+		repo.root = &commit{repo: repo}
+		h.byID[w.Repo], h.repos = repo, append(h.repos, repo)
+	}
+	repo := h.byID[w.Repo]
+	repo.lifetime.Start = min(repo.lifetime.Start, w.Start)
+	return repo
+}
+
+func (h *history) addWrite(w *write) error {
+	effect := w.window
+	if w.unknown() {
+		effect.End = never
+	}
+	if w.Kind == writeTeam {
+		if !w.void() {
+			h.teams[w.Name] = append(h.teams[w.Name], assignment[[]string]{effect, w.Members})
+		}
+		return nil
+	}
+	repo := h.repository(w)
+	if w.Kind == writeDelete {
+		w.Change.Name = new("")
+	}
+	switch {
+	case w.Kind == writePush:
+		return h.addPush(w, repo, effect)
+	case w.void() && !repo.confirms(w):
+		return nil
+	case w.Kind == writePut:
+		w.Change.Name = &w.Name
+	}
+	repo.name.assign(effect, w.Change.Name)
+	repo.public.assign(effect, w.Change.Public)
+	repo.readers.assign(effect, w.Change.Readers)
+	repo.archived.assign(effect, w.Change.Archived)
+	return nil
+}
+
+// confirms reports whether this is the retry of a rename or a deletion, whose 404 says that the
+// attempt without an answer has landed.
+func (r *repository) confirms(w *write) bool {
+	return w.is(http.StatusNotFound) && w.Change.Name != nil &&
+		slices.ContainsFunc(r.name, func(a assignment[string]) bool { return a.End == never && a.value == *w.Change.Name })
+}
+
+func (h *history) addPush(w *write, repo *repository, effect window) error {
+	if w.Push == nil || w.Push.Base == nil {
+		return errors.New("a push has no base")
+	}
+	base := repo.root
+	if *w.Push.Base != "" {
+		if base = h.commits[*w.Push.Base]; base == nil {
+			return fmt.Errorf("the base of %s was never pushed", w.Push.Commit)
+		}
+	}
+	c := h.commits[w.Push.Commit]
+	if c == nil {
+		c = newCommit(w, base, h.texts)
+		h.commits[c.id] = c
+	}
+	for _, file := range w.Files {
+		blobOf(file, h.texts) // a retry may carry a content that the first attempt only named
+	}
+	if w.void() {
+		return nil
+	}
+	if base == repo.root {
+		repo.name.assign(effect, &w.Name)
+	}
+	c.sent = min(c.sent, w.Start)
+	if w.Ack != nil {
+		if c.markKnown(w.End); w.Ack.Searchable {
+			c.markShown(w.End)
+		}
+	}
+	return nil
+}
+
+func (h *history) addSearch(s *search) {
+	for i, p := range s.answered() {
+		if _, seen := h.snapshots[p.Answer.Snapshot]; !seen && i == 0 {
+			h.snapshots[p.Answer.Snapshot] = p.window
+		}
+		for _, id := range p.commits() {
+			h.addSighting(id, p.Answer.Snapshot, p.window, i == 0)
+		}
+	}
+}
+
+// addSighting notes that an answer showed a commit as indexed. A fresh one wasn't tied to an older snapshot.
+func (h *history) addSighting(id, snapshot string, w window, fresh bool) {
+	c := h.commits[id]
+	if c == nil {
+		return
+	}
+	c.markShown(w.End)
+	if at := (repoAt{c.repo, snapshot}); snapshot != "" && h.pinned[at] == nil {
+		h.pinned[at] = c
+	}
+	if fresh {
+		c.lastCurrent = max(c.lastCurrent, w.Start)
+	}
+}
+
+// alive returns the repositories that may exist during a window.
+func (h *history) alive(w window) (repos []*repository) {
+	for _, repo := range h.repos {
+		if repo.lifetime.Start <= w.End && w.Start <= repo.lifetime.End {
+			repos = append(repos, repo)
+		}
+	}
+	return repos
+}
+
+// indexed returns the commits at which a repository may be in a snapshot that was taken during w.
+func (h *history) indexed(repo *repository, snapshot string, w window) []*commit {
+	if c := h.pinned[repoAt{repo, snapshot}]; c != nil {
+		return []*commit{c}
+	}
+	return repo.lastShown(w.Start).onwards(w.End)
+}
+
+// answered returns the pages that have an answer. An export reads as one page with a result for
+// each location.
+func (s *search) answered() (pages []page) {
+	for _, p := range s.Pages {
+		if p.Export != nil {
+			p.Answer = &contract.Page{Coverage: p.Export.Closing.Coverage}
+			for _, file := range p.Export.Files {
+				result := contract.Result{Blob: file.Blob, Locations: []contract.Location{file.Location}, Lines: file.Lines}
+				p.Answer.Results = append(p.Answer.Results, result)
+			}
+		}
+		if p.Answer != nil {
+			pages = append(pages, p)
+		}
+	}
+	return pages
+}
+
+// commits yields each repository's name and commit that the page shows, once.
+func (p page) commits() iter.Seq2[string, string] {
+	return func(yield func(name, id string) bool) {
+		pairs := map[[2]string]bool{}
+		for name, id := range p.Answer.Commits {
+			pairs[[2]string{name, id}] = true
+		}
+		for _, result := range p.Answer.Results {
+			for _, location := range result.Locations {
+				pairs[[2]string{location.Repo, location.Commit}] = true
+			}
+		}
+		for pair := range pairs {
+			if !yield(pair[0], pair[1]) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,239 @@
+package checker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/internal/lab/checker/oracle"
+)
+
+// Config says where a Load goes and how heavy it is.
+type Config struct {
+	Gateways   []string // base URLs
+	AdminToken string
+	Record     string // the file to create
+	Seed       uint64 // fixes each client's choices, though not how clients interleave
+	Repos      int    // how many are written to at once, each by a client of its own
+	Searchers  int    // clients for each gateway
+	// Pause is a client's mean rest between two steps.
+	Pause time.Duration
+	// SnapshotAge is how long the cluster promises to keep a snapshot.
+	SnapshotAge time.Duration
+}
+
+const (
+	// callTimeout outlasts the longest timeout_ms, so that giving up is never the client's haste.
+	callTimeout = 12 * time.Second
+	// longTimeout is for exports, and for pushes that may wait 60 seconds.
+	longTimeout = 70 * time.Second
+	// retryAfter is short, so that a retry often races its first attempt.
+	retryAfter = 100 * time.Millisecond
+	// Few users and teams, so that most changes of access matter to the next search.
+	userCount, teamCount = 4, 3
+)
+
+// Load is a running set of clients. They keep to repositories, users and teams whose names begin
+// with a namespace of the run's own, so other load on the cluster doesn't disturb the check.
+type Load struct {
+	config   Config
+	header   header
+	recorder *recorder
+	users    []string
+	tokens   map[string]string
+	shared   []string // contents that many repositories hold
+
+	running context.Context
+	stop    context.CancelFunc
+	clients sync.WaitGroup
+
+	serial, pushes, searches atomic.Int64
+
+	mu    sync.Mutex
+	slots []string       // the latest name in each writer's hands, then the one before
+	live  map[int]string // every repository that wasn't deleted
+	teams [teamCount]string
+}
+
+// Start begins the load. It runs until Finish, which the caller must call.
+func Start(ctx context.Context, config Config) (*Load, error) {
+	if len(config.Gateways) == 0 || config.Repos < 1 || config.Searchers < 1 || config.Pause <= 0 {
+		return nil, errors.New("a check needs a gateway, a repository, a searcher and a pause above zero")
+	}
+	now := time.Now()
+	l := &Load{config: config, live: map[int]string{}, header: header{
+		Version: recordVersion, Namespace: "chk" + strconv.FormatInt(now.UnixMicro(), 36), Seed: config.Seed,
+		Started: now, Gateways: config.Gateways, SnapshotAge: config.SnapshotAge,
+	}}
+	if err := l.signIn(ctx); err != nil {
+		return nil, err
+	}
+	var err error
+	if l.recorder, err = newRecorder(config.Record, &l.header); err != nil {
+		return nil, err
+	}
+	l.running, l.stop = context.WithCancel(context.WithoutCancel(ctx))
+	l.startClients()
+	return l, nil
+}
+
+func (l *Load) signIn(ctx context.Context) error {
+	const ttlSeconds = 7 * 24 * 3600 // longer than any run
+	ctx, cancel := context.WithTimeout(ctx, longTimeout)
+	defer cancel()
+	l.tokens = map[string]string{admin: l.config.AdminToken, anonymous: ""}
+	host := &contract.Client{URL: l.config.Gateways[0], Token: l.config.AdminToken}
+	for i := range userCount {
+		user := fmt.Sprintf("%s-u%d", l.header.Namespace, i)
+		token, err := host.NewToken(ctx, user, ttlSeconds)
+		if err != nil {
+			return fmt.Errorf("making a token at %s: %w", host.URL, err)
+		}
+		l.users, l.tokens[user] = append(l.users, user), token
+	}
+	return nil
+}
+
+func (l *Load) startClients() {
+	var stream uint64
+	next := func() client {
+		stream++
+		return client{l, oracle.NewGenerator(l.config.Seed, stream)}
+	}
+	setup := next()
+	for range sharedContents {
+		l.shared = append(l.shared, setup.newContent())
+	}
+	for range 2 * l.config.Repos {
+		l.slots = append(l.slots, setup.newName())
+	}
+	for i := range l.teams {
+		l.teams[i] = setup.newName()
+	}
+	for slot := range l.config.Repos {
+		c := next()
+		l.clients.Go(func() { c.keepRepositories(slot) })
+	}
+	for slot := range l.teams {
+		c := next()
+		l.clients.Go(func() { c.keepTeams(slot) })
+	}
+	for gateway := range l.config.Gateways {
+		prober := next()
+		l.clients.Go(func() { prober.keepProbing(gateway) })
+		for range l.config.Searchers {
+			c := next()
+			l.clients.Go(func() { c.keepSearching(gateway) })
+		}
+	}
+}
+
+// Progress returns how many pushes have been acknowledged, and how many pages answered.
+func (l *Load) Progress() (pushes, searches int64) { return l.pushes.Load(), l.searches.Load() }
+
+// Finish stops the load, makes the closing pass and closes the record. The pass waits until ctx ends
+// for the cluster to heal; that it didn't is for Check to report.
+func (l *Load) Finish(ctx context.Context) error {
+	l.stop()
+	l.clients.Wait()
+	end := footer{window: window{Start: l.now()}}
+	if err := (client{l, oracle.NewGenerator(l.config.Seed, 0)}).closingPass(ctx); err != nil {
+		end.Unsettled = err.Error()
+	}
+	end.End = l.now()
+	l.recorder.add(event{Footer: &end})
+	return l.recorder.close()
+}
+
+func (l *Load) now() time.Duration { return time.Since(l.header.Started) }
+
+func (l *Load) owners() [2]string {
+	return [2]string{l.header.Namespace + "-a", l.header.Namespace + "-b"}
+}
+
+// client is one goroutine of a Load.
+type client struct {
+	*Load
+	oracle.Generator
+}
+
+// sleep reports whether the load is still running afterwards.
+func (c client) sleep(d time.Duration) bool {
+	select {
+	case <-c.running.Done():
+	case <-time.After(d):
+	}
+	return c.running.Err() == nil
+}
+
+func (c client) rest() bool { return c.sleep(time.Duration(c.ExpFloat64() * float64(c.config.Pause))) }
+
+func (c client) anyGateway() int { return c.IntN(len(c.config.Gateways)) }
+
+func (c client) anyCaller() string {
+	return oracle.Pick(c.Generator, append([]string{admin, anonymous}, c.users...)...)
+}
+
+func (c client) newName() string {
+	return fmt.Sprintf("%s/n%d", c.owners()[c.IntN(2)], c.serial.Add(1))
+}
+
+// timed makes one request. Stopping the load doesn't cancel it, which would only lose its outcome.
+func (c client) timed(gateway int, user string, timeout time.Duration, request func(context.Context, *contract.Client) error) call {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	outcome := call{Gateway: gateway}
+	outcome.Start = c.now()
+	err := request(ctx, &contract.Client{URL: c.config.Gateways[gateway], Token: c.tokens[user]})
+	outcome.End = c.now()
+	outcome.setError(err)
+	return outcome
+}
+
+// send makes and records one attempt at a write.
+func (c client) send(gateway int, w write) call {
+	timeout := callTimeout
+	if w.Wait {
+		timeout = longTimeout
+	}
+	w.call = c.timed(gateway, admin, timeout, func(ctx context.Context, host *contract.Client) (err error) {
+		switch w.Kind {
+		case writePut:
+			_, err = host.JSON(ctx, http.MethodPut, "/api/v1/repos/"+w.Name, w.Change)
+		case writePatch:
+			_, err = host.JSON(ctx, http.MethodPatch, "/api/v1/repos/"+w.Name, w.Change)
+		case writeDelete:
+			err = host.DeleteRepo(ctx, w.Name)
+		case writeTeam:
+			err = host.PutTeam(ctx, w.Name, w.Members...)
+		case writePush:
+			push := *w.Push
+			push.Files, push.Wait = w.Files, w.Wait
+			w.Ack, err = host.Push(ctx, push)
+		}
+		return err
+	})
+	if w.Ack != nil {
+		c.pushes.Add(1)
+	}
+	c.recorder.add(event{Write: &w})
+	return w.call
+}
+
+// insist repeats a write until it has a lasting answer or the load stops. stray says that some
+// attempt may still land.
+func (c client) insist(w write) (last call, stray bool) {
+	for {
+		last = c.send(c.anyGateway(), w)
+		stray = stray || last.unknown()
+		if !last.transient() || !c.sleep(retryAfter) {
+			return last, stray
+		}
+	}
+}

@@ -1,0 +1,191 @@
+package checker
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/internal/lab/checker/oracle"
+)
+
+const (
+	// probeEvery is the resolution of the report's longest stall and longest wait.
+	probeEvery = 100 * time.Millisecond
+	// mostPages ends a walk whose cursor never does.
+	mostPages = 40
+	// longestHold is how long a client may sit on a cursor: past the 10 seconds after which lag is due.
+	longestHold = 15 * time.Second
+)
+
+func (l *Load) everything() oracle.Node {
+	return oracle.Or(oracle.Term(oracle.OpOrg, l.owners()[0]), oracle.Term(oracle.OpOrg, l.owners()[1]))
+}
+
+// markers is a search that shows the commit of each repository that the user can read.
+func (l *Load) markers(user string) search {
+	root := oracle.And(l.everything(), oracle.Term(oracle.OpPath, markerPath))
+	return search{User: user, Query: oracle.Query{Root: root}, Request: contract.Search{Limit: 1000}}
+}
+
+func (c client) keepProbing(gateway int) {
+	for c.sleep(probeEvery) {
+		c.search(gateway, c.markers(admin), 1)
+	}
+}
+
+// lookAt reads a repository as anyone, in any way, on any gateway.
+func (c client) lookAt(name string) {
+	if c.OneIn(3) {
+		c.read(c.anyGateway(), read{User: c.anyCaller(), Name: name, Path: oracle.Pick(c.Generator, "", markerPath)})
+		return
+	}
+	scope := oracle.Pick(c.Generator, oracle.Term(oracle.OpRepo, name), c.markers("").Query.Root)
+	c.search(c.anyGateway(), search{User: c.anyCaller(), Query: oracle.Query{Root: scope}}, 1)
+}
+
+func (c client) keepSearching(gateway int) {
+	for c.rest() {
+		c.mu.Lock()
+		names := slices.Clone(c.slots)
+		c.mu.Unlock()
+		pages := mostPages
+		if c.OneIn(3) {
+			pages = 1
+		}
+		s := c.search(gateway, c.newSearch(names), pages)
+		if first := s.Pages[0].Answer; first != nil && c.OneIn(2) {
+			c.followUp(first, oracle.Pick(c.Generator, names...))
+		}
+	}
+}
+
+func (c client) newSearch(names []string) search {
+	repo := func() oracle.Node { return oracle.Term(oracle.OpRepo, oracle.Pick(c.Generator, names...)) }
+	ours := oracle.Term(oracle.OpContent, c.header.Namespace)
+	scope := oracle.Pick(c.Generator, ours, ours, c.everything(), oracle.Term(oracle.OpOrg, c.owners()[c.IntN(2)]), oracle.Or(repo(), repo(), repo()))
+	query := c.Query(c.IntN(3), names)
+	if query.Root = oracle.And(scope, query.Root); c.OneIn(4) {
+		query.Root = scope
+	}
+	return search{User: c.anyCaller(), Query: query, Export: c.OneIn(8), Request: contract.Search{
+		Limit:        oracle.Pick(c.Generator, 5, 20, 50, 1000),
+		MaxLines:     oracle.Pick(c.Generator, 2, 10, 1000),
+		MaxLocations: oracle.Pick(c.Generator, 1, 5, 1000, 1000),
+		TimeoutMS:    oracle.Pick(c.Generator, 1000, 5000),
+	}}
+}
+
+// followUp reads a result's file, or any repository's state, perhaps at the page's snapshot and
+// perhaps as another caller.
+func (c client) followUp(from *contract.Page, name string) {
+	r := read{User: c.anyCaller(), Name: name, Snapshot: oracle.Pick(c.Generator, from.Snapshot, from.Snapshot, "")}
+	if len(from.Results) > 0 && c.OneIn(2) {
+		for _, location := range oracle.Pick(c.Generator, from.Results...).Locations {
+			r.Name, r.Path = location.Repo, location.RawPath()
+		}
+	}
+	c.read(c.anyGateway(), r)
+}
+
+// search records up to this many pages. Later ones go to any gateway, and a failed one is tried again.
+func (c client) search(gateway int, s search, pages int) search {
+	s.Request.Query = s.Query.String()
+	request := s.Request
+	for {
+		p := c.page(gateway, s, request)
+		s.Pages = append(s.Pages, p)
+		if p.Answer != nil {
+			request.Cursor = p.Answer.Cursor
+		}
+		if request.Cursor == "" || len(s.Pages) == pages || !p.ok() && !p.transient() {
+			break
+		}
+		if c.OneIn(300) {
+			c.sleep(time.Duration(c.Int64N(int64(longestHold))))
+		}
+		gateway = c.anyGateway()
+	}
+	c.recorder.add(event{Search: &s})
+	return s
+}
+
+func (c client) page(gateway int, s search, request contract.Search) (p page) {
+	if s.Export {
+		p.call = c.timed(gateway, s.User, longTimeout, func(ctx context.Context, caller *contract.Client) (err error) {
+			p.Export, err = caller.Export(ctx, request.Query)
+			return err
+		})
+		return p
+	}
+	p.call = c.timed(gateway, s.User, callTimeout, func(ctx context.Context, caller *contract.Client) (err error) {
+		p.Answer, err = caller.Search(ctx, request)
+		return err
+	})
+	if p.ok() {
+		c.searches.Add(1)
+	}
+	return p
+}
+
+func (c client) read(gateway int, r read) read {
+	r.call = c.timed(gateway, r.User, callTimeout, func(ctx context.Context, caller *contract.Client) (err error) {
+		if r.Path == "" {
+			r.Repo, err = caller.Repo(ctx, r.Name, r.Snapshot)
+			return err
+		}
+		text, err := caller.File(ctx, r.Name, r.Path, r.Snapshot)
+		r.Text = []byte(text)
+		return err
+	})
+	c.recorder.add(event{Read: &r})
+	return r
+}
+
+// closingPass waits until every push is searchable, then has every caller export every file. Those
+// answers have no excuse left, so they are held to exactly the last acknowledged commits.
+func (c client) closingPass(ctx context.Context) error {
+	for _, name := range slices.Sorted(maps.Values(c.live)) {
+		err := persist(ctx, func() error {
+			r := c.read(c.anyGateway(), read{User: admin, Name: name})
+			if r.is(http.StatusNotFound) || r.ok() && r.Repo.Indexed == r.Repo.Acknowledged {
+				return nil
+			}
+			return fmt.Errorf("%s isn't indexed: %+v %s", name, r.Repo, r.outcome())
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for _, user := range slices.Sorted(maps.Keys(c.tokens)) {
+		all := oracle.Or(c.everything(), oracle.Term(oracle.OpContent, c.header.Namespace))
+		err := persist(ctx, func() error {
+			p := c.search(c.anyGateway(), search{User: user, Query: oracle.Query{Root: all}, Export: true}, 1).Pages[0]
+			if !p.ok() {
+				return fmt.Errorf("an export fails: %s", p.outcome())
+			}
+			if end := p.Export.Closing; end.Has(contract.ReasonMissing) || end.Has(contract.ReasonBudget) {
+				return fmt.Errorf("an export is partial: %v", end.Reasons)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// persist returns nil once try does, or try's last error when ctx ends.
+func persist(ctx context.Context, try func() error) error {
+	for {
+		err := try()
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		time.Sleep(retryAfter)
+	}
+}

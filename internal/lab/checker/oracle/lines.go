@@ -1,0 +1,91 @@
+package oracle
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+)
+
+// longestLine is the most bytes that a line may have and still be returned whole.
+const longestLine = 1024
+
+// Lines returns every line that a term under no NOT matches, whole, with its ranges in order.
+func (m *Matcher) Lines(text *Text) []contract.Line {
+	ranges := map[int][][2]int{}
+	for _, term := range m.positive {
+		if term.inContent(text) {
+			term.eachMatch(text, func(line int, span [2]int) { ranges[line] = append(ranges[line], span) })
+		}
+	}
+	var lines []contract.Line
+	for _, i := range slices.Sorted(maps.Keys(ranges)) {
+		lines = append(lines, contract.Line{Number: i + 1, Text: text.Lines[i], Ranges: union(ranges[i])})
+	}
+	return lines
+}
+
+// union also joins ranges that only touch, which the API leaves open.
+func union(ranges [][2]int) (joined [][2]int) {
+	byStart := func(a, b [2]int) int { return cmp.Compare(a[0], b[0]) }
+	for _, next := range slices.SortedFunc(slices.Values(ranges), byStart) {
+		if last := len(joined) - 1; last >= 0 && next[0] <= joined[last][1] {
+			joined[last][1] = max(joined[last][1], next[1])
+		} else {
+			joined = append(joined, next)
+		}
+	}
+	return joined
+}
+
+// CompareLines returns the first way in which got isn't a right rendering of want, or nil.
+func CompareLines(got, want []contract.Line) error {
+	for i := range min(len(got), len(want)) {
+		if err := compareLine(got[i], want[i]); err != nil {
+			return fmt.Errorf("got line %d %.200q at offset %d with %v, want line %d %.200q with %v: %w",
+				got[i].Number, got[i].Text, got[i].Offset, head(got[i].Ranges), want[i].Number, want[i].Text, head(want[i].Ranges), err)
+		}
+	}
+	if len(got) != len(want) {
+		return fmt.Errorf("got %d lines, want %d", len(got), len(want))
+	}
+	return nil
+}
+
+func head(ranges [][2]int) [][2]int { return ranges[:min(len(ranges), 8)] }
+
+func compareLine(got, want contract.Line) error {
+	start, end := got.Offset, got.Offset+len(got.Text)
+	first := want.Ranges[0]
+	switch {
+	case got.Number != want.Number:
+		return errors.New("it is another line")
+	case start < 0 || start > len(want.Text) || !strings.HasPrefix(want.Text[start:], got.Text):
+		return errors.New("the text differs")
+	case len(want.Text) <= longestLine && got.Text != want.Text:
+		return errors.New("a short line was cut")
+	case len(got.Text) > longestLine:
+		return errors.New("a long line wasn't cut")
+	case first[0] < start || first[0] > end:
+		return errors.New("the window misses the first match")
+	}
+	for i, span := range got.Ranges {
+		if span[0] > span[1] || i > 0 && span[0] < got.Ranges[i-1][1] {
+			return errors.New("the ranges overlap or are out of order")
+		}
+	}
+	var inWindow [][2]int
+	for _, span := range want.Ranges {
+		inWindow = append(inWindow, [2]int{span[0] - start, min(span[1], end) - start})
+	}
+	// A window may or may not mark a match that begins just where it ends.
+	outside := func(span [2]int) bool { return end < len(want.Text) && span[0] >= len(got.Text) }
+	if !slices.Equal(slices.DeleteFunc(union(got.Ranges), outside), slices.DeleteFunc(inWindow, outside)) {
+		return errors.New("the ranges differ")
+	}
+	return nil
+}

@@ -1,0 +1,242 @@
+// Package checker holds a running cluster to Spur's promises, from the outside.
+//
+// A Load plays pushes, changes of access and searches, and records all that it sends and gets
+// back. Check reads the record and nothing else. It knows only when each call began and ended, so it
+// allows every order that those times allow, and takes a write without an answer to land at any
+// later time or never. A violation is therefore a fault of the cluster, whatever failed meanwhile.
+//
+// Nothing here imports the system's own code. docs/promises.md lists the rules.
+package checker
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/internal/lab/checker/oracle"
+)
+
+const recordVersion = 1
+
+// event is one line of a record. Exactly one field is set.
+type event struct {
+	Header *header `json:"header,omitempty"`
+	Write  *write  `json:"write,omitempty"`
+	Search *search `json:"search,omitempty"`
+	Read   *read   `json:"read,omitempty"`
+	Footer *footer `json:"footer,omitempty"`
+}
+
+type header struct {
+	Version     int           `json:"version"`
+	Namespace   string        `json:"namespace"`
+	Seed        uint64        `json:"seed"`
+	Started     time.Time     `json:"started"`
+	Gateways    []string      `json:"gateways"`
+	SnapshotAge time.Duration `json:"snapshot_age"`
+}
+
+type footer struct {
+	window           // of the closing pass
+	Unsettled string `json:"unsettled,omitempty"` // why it gave up
+}
+
+// window is a span on the monotonic clock, counted from header.Started.
+type window struct {
+	Start time.Duration `json:"start"`
+	End   time.Duration `json:"end"`
+}
+
+const never = time.Duration(math.MaxInt64)
+
+// call is one request and its outcome. It succeeded if it has neither Refusal nor Failure.
+type call struct {
+	window
+	Gateway   int               `json:"gateway"`
+	Refusal   *contract.Refusal `json:"refusal,omitempty"`
+	Failure   string            `json:"failure,omitempty"`
+	Unsent    bool              `json:"unsent,omitempty"` // it failed before there was a connection
+	Malformed bool              `json:"malformed,omitempty"`
+}
+
+func (c *call) setError(err error) {
+	if refusal, ok := errors.AsType[*contract.Refusal](err); ok {
+		c.Refusal = refusal
+	} else if err != nil {
+		network, ok := errors.AsType[*net.OpError](err)
+		c.Failure, c.Unsent, c.Malformed = err.Error(), ok && network.Op == "dial", errors.Is(err, contract.ErrMalformed)
+	}
+}
+
+func (c *call) ok() bool { return c.Refusal == nil && c.Failure == "" }
+
+func (c *call) is(status int) bool { return c.Refusal != nil && c.Refusal.Status == status }
+
+// void reports whether a write is known to have changed nothing.
+func (c *call) void() bool {
+	return c.Unsent || c.Refusal != nil && c.Refusal.Status < http.StatusInternalServerError
+}
+
+// unknown reports whether a write may yet land, or may have.
+func (c *call) unknown() bool { return !c.ok() && !c.void() }
+
+// transient reports whether the same request may fare better later.
+func (c *call) transient() bool { return c.unknown() || c.Unsent || c.is(http.StatusTooManyRequests) }
+
+func (c *call) outcome() string {
+	if c.Refusal != nil {
+		return c.Refusal.Error()
+	}
+	return c.Failure
+}
+
+// The kinds of write.
+const (
+	writePut    = "put"
+	writePatch  = "patch"
+	writeDelete = "delete"
+	writeTeam   = "team"
+	writePush   = "push"
+)
+
+type write struct {
+	call
+	Kind string `json:"kind"`
+	// Repo numbers the repository that the client meant. It lasts through renames, and a later
+	// repository of the same name has another.
+	Repo    int             `json:"repo,omitempty"`
+	Name    string          `json:"name"` // of the repository or the team
+	Change  change          `json:"change,omitzero"`
+	Members []string        `json:"members,omitempty"`
+	Push    *contract.Push  `json:"push,omitempty"`
+	Files   []contract.File `json:"files,omitempty"`
+	Wait    bool            `json:"wait,omitempty"`
+	Ack     *contract.Ack   `json:"ack,omitempty"`
+}
+
+// change is the body of a patch, or of a put, which sets all but Name.
+type change struct {
+	Name     *string   `json:"name,omitempty"`
+	Public   *bool     `json:"public,omitempty"`
+	Readers  *[]string `json:"readers,omitempty"`
+	Archived *bool     `json:"archived,omitempty"`
+	Stars    *int      `json:"stars,omitempty"`
+}
+
+// The callers that aren't ordinary users.
+const (
+	admin     = "admin"
+	anonymous = "anonymous"
+)
+
+// search is a first page and the later ones that the client followed, or an export.
+type search struct {
+	User    string          `json:"user"`
+	Query   oracle.Query    `json:"query"`
+	Request contract.Search `json:"request"`
+	Export  bool            `json:"export,omitempty"`
+	Pages   []page          `json:"pages"`
+}
+
+type page struct {
+	call
+	Answer *contract.Page   `json:"answer,omitempty"`
+	Export *contract.Export `json:"export,omitempty"`
+}
+
+// read asks for a file's text or, with no Path, for a repository's state.
+type read struct {
+	call
+	User     string         `json:"user"`
+	Name     string         `json:"name"`
+	Path     string         `json:"path,omitempty"`
+	Snapshot string         `json:"snapshot,omitempty"`
+	Repo     *contract.Repo `json:"repo,omitempty"`
+	Text     []byte         `json:"text,omitempty"`
+}
+
+// recorder writes events as JSON Lines under zstd, whose frame carries a checksum.
+type recorder struct {
+	mu   sync.Mutex
+	file *os.File
+	zstd *zstd.Encoder
+	err  error
+}
+
+// newRecorder refuses to replace a file, which may be the only evidence of a rare fault.
+func newRecorder(path string, first *header) (*recorder, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	compressor, err := zstd.NewWriter(file, zstd.WithEncoderConcurrency(2))
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	r := &recorder{file: file, zstd: compressor}
+	r.add(event{Header: first})
+	return r, nil
+}
+
+func (r *recorder) add(e event) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.err == nil {
+		r.err = json.NewEncoder(r.zstd).Encode(e)
+	}
+}
+
+func (r *recorder) close() error { return errors.Join(r.err, r.zstd.Close(), r.file.Close()) }
+
+// longestEvent bounds a line of a record. An export of all of a check's files is far smaller.
+const longestEvent = 256 << 20
+
+// scanRecord streams the events of the given kinds, so a record may be larger than memory.
+func scanRecord(path string, each func(*event) error, kinds ...string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	decompressor, err := zstd.NewReader(file)
+	if err != nil {
+		return err
+	}
+	defer decompressor.Close()
+	if err := scanLines(decompressor, each, kinds); err != nil {
+		return fmt.Errorf("reading the record %s: %w", path, err)
+	}
+	return nil
+}
+
+func scanLines(from io.Reader, each func(*event) error, kinds []string) error {
+	lines := bufio.NewScanner(from)
+	lines.Buffer(nil, longestEvent)
+	for lines.Scan() {
+		for _, kind := range kinds {
+			if !bytes.HasPrefix(lines.Bytes(), []byte(`{"`+kind)) {
+				continue
+			}
+			var e event
+			if err := json.Unmarshal(lines.Bytes(), &e); err != nil {
+				return errors.Join(lines.Err(), err)
+			}
+			if err := each(&e); err != nil {
+				return err
+			}
+		}
+	}
+	return lines.Err()
+}
