@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/storage/wal"
 
 	"github.com/spur-search/spur/internal/cluster/rpc"
 	"github.com/spur-search/spur/internal/store/durable"
@@ -28,6 +29,9 @@ const (
 	// between snapshots, and again for slow followers.
 	raftEntries = 1000
 )
+
+// etcd allocates two segments ahead, which at its default is 128 MB for an empty cluster.
+func init() { wal.SegmentSizeBytes = 16 << 20 }
 
 // start runs etcd with no listeners of its own. founding tells a member with an
 // empty disk whether the cluster is new.

@@ -1,0 +1,179 @@
+package rpc_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/rpc"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// relay answers with Last bytes of the value First, and then with err.
+type relay struct {
+	wire.UnimplementedRelayServer
+	err error
+}
+
+func (r relay) ReadSlices(_ context.Context, request *wire.SlicesRequest) (*wire.SlicesResponse, error) {
+	return &wire.SlicesResponse{Slices: map[uint32][]byte{0: bytes.Repeat([]byte{byte(request.First)}, int(request.Last))}}, r.err
+}
+
+func (r relay) Follow(_ *wire.FollowRequest, stream grpc.ServerStreamingServer[wire.Updates]) error {
+	if err := stream.Send(&wire.Updates{}); err != nil {
+		return err
+	}
+	return r.err
+}
+
+func trust(t testing.TB, secrets ...string) *rpc.Trust {
+	trust, err := rpc.NewTrust(secrets...)
+	require.NoError(t, err)
+	return trust
+}
+
+func serve(t testing.TB, server *grpc.Server, answer error) (addr string) {
+	wire.RegisterRelayServer(server, relay{err: answer})
+	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	return listener.Addr().String()
+}
+
+func dial(t testing.TB, config *tls.Config, addr string) *grpc.ClientConn {
+	pool := rpc.NewPool(config)
+	t.Cleanup(pool.Close)
+	require.Same(t, pool.Conn(addr), pool.Conn(addr))
+	return pool.Conn(addr)
+}
+
+func connect(t testing.TB, answer error) *grpc.ClientConn {
+	cluster := trust(t, rpc.NewSecret())
+	return dial(t, cluster.TLS(), serve(t, cluster.NewServer(), answer))
+}
+
+func call(t testing.TB, conn *grpc.ClientConn) error {
+	_, err := wire.NewRelayClient(conn).ReadSlices(t.Context(), &wire.SlicesRequest{})
+	return err
+}
+
+func TestOnlyNeighbouringStepsOfARotationConnect(t *testing.T) {
+	before, after := rpc.NewSecret(), rpc.NewSecret()
+	steps := [][]string{{before}, {before, after}, {after, before}, {after}}
+	for i, server := range steps {
+		addr := serve(t, trust(t, server...).NewServer(), nil)
+		for j, client := range steps {
+			err := call(t, dial(t, trust(t, client...).TLS(), addr))
+			require.Equal(t, max(i-j, j-i) <= 1, err == nil, "server at step %d, client at step %d: %v", i, j, err)
+		}
+	}
+}
+
+func TestAClientWithoutACertificateIsRefused(t *testing.T) {
+	cluster := trust(t, rpc.NewSecret())
+	addr, anonymous := serve(t, cluster.NewServer(), nil), cluster.TLS()
+	anonymous.Certificates = nil
+	require.Error(t, call(t, dial(t, anonymous, addr)))
+	require.Error(t, call(t, dial(t, nil, addr)))
+}
+
+func TestClocksDontMatter(t *testing.T) {
+	cluster := trust(t, rpc.NewSecret())
+	addr := serve(t, cluster.NewServer(), nil)
+	for _, year := range []int{1970, 2500} {
+		config := cluster.TLS()
+		config.Time = func() time.Time { return time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC) }
+		require.NoError(t, call(t, dial(t, config, addr)))
+	}
+}
+
+func TestLoadTrust(t *testing.T) {
+	path, secret := filepath.Join(t.TempDir(), "secret"), rpc.NewSecret()
+	for text, want := range map[string]string{"\n": "no cluster secret", secret + "\nhunter2\n": "at least 16 characters"} {
+		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+		_, err := rpc.LoadTrust(path)
+		require.ErrorContains(t, err, want)
+		require.NotContains(t, err.Error(), secret)
+	}
+	require.NoError(t, os.WriteFile(path, []byte("\n "+secret+"\r\n"), 0o600))
+	loaded, err := rpc.LoadTrust(path)
+	require.NoError(t, err)
+	require.NoError(t, call(t, dial(t, loaded.TLS(), serve(t, trust(t, secret).NewServer(), nil))))
+}
+
+func TestErrorsCrossIntact(t *testing.T) {
+	refusal := &api.Error{Code: api.CodeMissingBlobs, Message: "no such blob: “é”\n", Hint: "upload it", Blobs: []string{"a", "b"}}
+	for answer, check := range map[error]func(error){
+		fmt.Errorf("wrapped: %w", refusal):   func(err error) { require.Equal(t, refusal, err) },
+		status.Error(codes.Aborted, "other"): func(err error) { require.Equal(t, codes.Aborted, status.Code(err)) },
+		context.DeadlineExceeded:             func(err error) { require.Equal(t, codes.DeadlineExceeded, status.Code(err)) },
+		nil:                                  func(err error) { require.Contains(t, []error{nil, io.EOF}, err) },
+	} {
+		conn := connect(t, answer)
+		check(call(t, conn))
+		stream, err := wire.NewRelayClient(conn).Follow(t.Context(), &wire.FollowRequest{})
+		require.NoError(t, err)
+		_, err = stream.Recv()
+		require.NoError(t, err)
+		_, err = stream.Recv()
+		check(err)
+	}
+}
+
+// Answers are compared only at the end, by when their pooled buffers have been used again.
+func TestMessagesOfAnySizeKeepTheirBytes(t *testing.T) {
+	client := wire.NewRelayClient(connect(t, nil))
+	sizes := []int{0, 1, 2000, 2000, 100_000, 100_000, 20 << 20}
+	var answers [][]byte
+	for i, size := range sizes {
+		response, err := client.ReadSlices(t.Context(), &wire.SlicesRequest{First: uint32(i), Last: uint32(size)})
+		require.NoError(t, err)
+		answers = append(answers, response.Slices[0])
+	}
+	for i, answer := range answers {
+		require.Equal(t, sizes[i], bytes.Count(answer, []byte{byte(i)}))
+	}
+}
+
+func TestMessagesWithoutGeneratedMethodsWorkToo(t *testing.T) {
+	response, err := grpc_health_v1.NewHealthClient(connect(t, nil)).Check(t.Context(), &grpc_health_v1.HealthCheckRequest{})
+	require.NoError(t, err)
+	require.Equal(t, grpc_health_v1.HealthCheckResponse_SERVING, response.Status)
+}
+
+// BenchmarkCall compares a small call with the same under gRPC's defaults. With
+// -cpu 1, its time is the CPU of both ends.
+func BenchmarkCall(b *testing.B) {
+	creds := credentials.NewTLS(trust(b, rpc.NewSecret()).TLS())
+	stock, err := grpc.NewClient("passthrough:///"+serve(b, grpc.NewServer(grpc.Creds(creds)), nil), grpc.WithTransportCredentials(creds))
+	require.NoError(b, err)
+	defer stock.Close()
+	for name, conn := range map[string]*grpc.ClientConn{"stock": stock, "tuned": connect(b, nil)} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				if err := call(b, conn); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,221 @@
+package etcd_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/store/log"
+	"github.com/spur-search/spur/test/harness"
+)
+
+func TestFirstStartWaitsForAllThree(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t)
+	c.members[2].spawn()
+	c.members[1].spawn()
+	c.members[1].awaitOutput("every member must answer")
+	c.start(c.members[0])
+	c.await(c.members...)
+	c.write(5)
+	c.requireNothingLost()
+	for _, m := range c.members {
+		m.Stop()
+	}
+}
+
+// rollBackBehindALostMember leaves 50 acknowledged writes on one member alone:
+// the second was down when they were made, and the third is then rolled back.
+func rollBackBehindALostMember(t *testing.T) (c *trio, current, lagging, rolledBack *member) {
+	c = startTrio(t)
+	// Ties go to the first name, so the last is the hardest place for the good disk.
+	lagging, rolledBack, current = c.members[0], c.members[1], c.members[2]
+	c.write(5)
+	c.requireNothingLost()
+	old := rolledBack.Backup(t)
+	lagging.Crash()
+	c.write(50)
+	c.crashAll()
+	rolledBack.setDisk(old)
+	return c, current, lagging, rolledBack
+}
+
+func TestAnOldDiskAndALaggingOneElectNobody(t *testing.T) {
+	t.Parallel()
+	c, current, lagging, rolledBack := rollBackBehindALostMember(t)
+	lagging.spawn()
+	rolledBack.spawn()
+	_, err := c.log.Head(t.Context())
+	require.Error(t, err)
+	rolledBack.awaitOutput("held back from voting")
+
+	c.start(current)
+	c.await(lagging, rolledBack)
+	c.write(5)
+	c.requireNothingLost()
+}
+
+// This is what a stock etcd does, and shows that the test above can fail.
+func TestUncheckedTheyLoseFiftyOfFiftyAndReadersStop(t *testing.T) {
+	t.Parallel()
+	c, _, lagging, rolledBack := rollBackBehindALostMember(t)
+	lagging.spawn("--unchecked")
+	rolledBack.spawn("--unchecked")
+	c.await(lagging, rolledBack)
+	require.Equal(t, 50, c.lost(lagging))
+
+	lastRead := c.acknowledged[len(c.acknowledged)-1]
+	require.ErrorIs(t, c.log.Follow(t.Context(), lastRead, nil), log.ErrForked)
+	c.write(60)
+	require.ErrorIs(t, c.log.Follow(t.Context(), lastRead, nil), log.ErrForked)
+}
+
+func TestAnOldDiskWaitsWhileAnotherMemberIsDown(t *testing.T) {
+	t.Parallel()
+	c := startTrio(t)
+	running, rolledBack, down := c.members[0], c.members[1], c.members[2]
+	c.write(5)
+	old := rolledBack.Backup(t)
+	c.write(50)
+	down.Crash()
+	rolledBack.Crash()
+	rolledBack.setDisk(old)
+	rolledBack.spawn()
+	rolledBack.awaitOutput("held back from voting")
+
+	c.start(down)
+	c.await(running, rolledBack)
+	c.requireNothingLost()
+}
+
+func TestAMemberRejoinsWhateverItsDiskLost(t *testing.T) {
+	overwrite := func(pattern string) func(*testing.T, *member, string) {
+		return func(t *testing.T, m *member, _ string) {
+			files, err := filepath.Glob(filepath.Join(m.dir, pattern))
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(files[0], bytes.Repeat([]byte("damage!!"), 4096), 0o600))
+		}
+	}
+	for name, spoil := range map[string]func(t *testing.T, m *member, old string){
+		"old":         func(_ *testing.T, m *member, old string) { m.setDisk(old) },
+		"empty":       func(t *testing.T, m *member, _ string) { m.setDisk(t.TempDir()) },
+		"damaged log": overwrite("member/wal/*.wal"),
+		"damaged database": func(t *testing.T, m *member, old string) {
+			overwrite("member/snap/db")(t, m, old)
+			require.NotZero(t, harness.Run(t, "", m.args...).ExitCode, "the first start finds the damage")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startTrio(t)
+			c.write(5)
+			old := c.members[0].Backup(t)
+			c.write(2100) // Past the entries that a leader keeps, so it must send a snapshot.
+			c.members[0].Crash()
+			spoil(t, c.members[0], old)
+			stop := c.keepWriting()
+			c.start(c.members[0])
+			stop()
+			c.requireNothingLost()
+
+			c.members[1].Crash()
+			c.write(5) // Only if it votes again.
+		})
+	}
+}
+
+func TestTwoLostDisksNeedTheOperator(t *testing.T) {
+	t.Parallel()
+	c := startTrio(t)
+	c.write(5)
+	c.requireNothingLost()
+	c.crashAll()
+	first, second, survivor := c.members[0], c.members[1], c.members[2]
+	first.setDisk(t.TempDir())
+	second.setDisk(t.TempDir())
+	for _, m := range c.members {
+		m.spawn()
+	}
+	first.awaitOutput("two members have lost their disks")
+
+	first.Crash()
+	first.spawn("--unchecked")
+	c.await(survivor, first, second)
+	c.write(5)
+	c.requireNothingLost()
+}
+
+// Each round crashes some members at staggered times under writes, and takes at most one disk back.
+func TestRandomCrashesAndRollbacksLoseNothing(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 0))
+			pause := func() { time.Sleep(time.Duration(random.IntN(200)) * time.Millisecond) }
+			c := startTrio(t)
+			stop := c.keepWriting()
+			for range 8 {
+				var down []*member
+				for _, i := range random.Perm(3)[:1+random.IntN(3)] {
+					down = append(down, c.members[i])
+				}
+				victim, disk := down[random.IntN(len(down))], t.TempDir()
+				if random.IntN(3) > 0 {
+					disk = victim.Backup(t)
+				}
+				for _, m := range down {
+					pause()
+					m.Crash()
+				}
+				victim.setDisk(disk)
+				require.NoError(t, os.RemoveAll(disk))
+				for _, i := range random.Perm(len(down)) {
+					pause()
+					down[i].spawn()
+				}
+				c.await(c.members...)
+			}
+			stop()
+			c.requireNothingLost()
+		})
+	}
+}
+
+func TestCallsAndFollowersPassAPausedMember(t *testing.T) {
+	t.Parallel()
+	c := startTrio(t)
+	followed := make(chan log.Position, 100)
+	go func() {
+		_ = c.log.Follow(t.Context(), log.Position{}, func(entry log.Entry) error { followed <- entry.Position; return nil })
+	}()
+	for _, m := range c.members {
+		m.Pause(t)
+		c.write(5)
+		harness.Eventually(t, "the follower", func(context.Context) error {
+			for len(followed) > 0 {
+				if <-followed == c.acknowledged[len(c.acknowledged)-1] {
+					return nil
+				}
+			}
+			return fmt.Errorf("it is behind while %s is paused", m.name)
+		})
+		m.Resume(t)
+	}
+	c.requireNothingLost()
+}
+
+func TestAFolderIsRefusedToAnotherMember(t *testing.T) {
+	t.Parallel()
+	c := startTrio(t)
+	c.crashAll()
+	output := harness.Run(t, "", append(c.members[0].args, "--name", "b")...)
+	require.NotZero(t, output.ExitCode)
+	require.Contains(t, output.Stderr, "members can't be changed")
+}
