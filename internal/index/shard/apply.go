@@ -1,0 +1,249 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/shard/locations"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// Step is what one log entry means to a shard. Its lists take effect in the order given here.
+type Step struct {
+	Position
+	Horizon uint64
+	// Accepted and Published name only pushes that touch this shard.
+	Accepted []*wire.Push
+	// Access holds every change in the entry. The table must have applied them.
+	Access    []*wire.AccessChange
+	Published []uint64
+}
+
+// Apply takes the next step, whole or not at all. Each push that it publishes must be fully
+// staged. A step that is not past Position does nothing.
+func (s *Shard) Apply(step Step) error {
+	s.write.Lock()
+	defer s.write.Unlock()
+	if s.current == nil {
+		return ErrClosed
+	}
+	if step.Epoch <= s.progress.Epoch {
+		return nil
+	}
+	if len(step.Access) == 0 && len(step.Published) == 0 {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.advance(step)
+		return nil
+	}
+	c := change{Shard: s, step: step}
+	defer func() { letGo(c.made) }()
+	if err := locations.Guard(c.prepare); err != nil {
+		return fmt.Errorf("epoch %d: %w", step.Epoch, err)
+	}
+	c.commit()
+	return nil
+}
+
+// advance moves progress and pending on. The caller holds write and mu.
+func (s *Shard) advance(step Step) {
+	s.progress.Position = step.Position
+	s.progress.Horizon = max(s.progress.Horizon, step.Horizon)
+	for _, push := range step.Accepted {
+		s.pending[push.Seq] = push
+		s.progress.LastPush = max(s.progress.LastPush, push.Seq)
+	}
+	for _, seq := range step.Published {
+		delete(s.pending, seq)
+	}
+	for _, c := range step.Access {
+		for seq, push := range s.pending {
+			if c.Word == 0 && push.Repo == c.Repo {
+				delete(s.pending, seq)
+			}
+		}
+	}
+}
+
+// change works out a step's version without touching the shard, whose write lock is held.
+type change struct {
+	*Shard
+	step Step
+
+	loose []locations.Event // not yet in added
+	added []run             // in order
+	made  []run             // those that the change itself built
+
+	contents []content
+	runs     []run // nil if the version stays
+}
+
+func (c *change) prepare() error {
+	for i, a := range c.step.Access {
+		c.changeAccess(a, c.step.Access[i+1:])
+	}
+	for _, seq := range c.step.Published {
+		if err := c.publish(seq); err != nil {
+			return fmt.Errorf("push %d: %w", seq, err)
+		}
+	}
+	if err := c.seal(); err != nil || len(c.added) == 0 {
+		return err
+	}
+	c.contents = slices.Clone(c.current.contents)
+	for _, r := range c.added {
+		for id := range r.BestTiers() {
+			if _, _, ok := c.current.find(id); !ok {
+				return errNoContent(id)
+			}
+		}
+		for i := range c.contents {
+			c.contents[i] = c.contents[i].promote(r.Run)
+		}
+	}
+	c.runs = slices.Concat(c.current.runs, c.added)
+	return c.mergeNewest()
+}
+
+// changeAccess gives each live location of a repository an event with its new Word,
+// which for a deletion is a tombstone.
+func (c *change) changeAccess(a *wire.AccessChange, later []*wire.AccessChange) {
+	word, checked := access.Word(a.Word), false
+	owner := c.table.Owner(word)
+	for at := range c.current.stack.LiveIn(latest, func(r *locations.Run) []uint32 { return r.With(locations.ByRepo, a.Repo) }) {
+		if !checked && slices.ContainsFunc(later, func(b *wire.AccessChange) bool { return b.Repo == a.Repo }) {
+			return
+		}
+		if checked = true; at.Word() != word {
+			e := at.Event()
+			e.Word, e.Owner, e.Epoch = word, owner, c.step.Epoch
+			c.loose = append(c.loose, e)
+		}
+	}
+}
+
+// pendingPush returns a push if it is still pending after the step's changes of access.
+func (c *change) pendingPush(seq uint64) *wire.Push {
+	push := c.pending[seq]
+	if i := slices.IndexFunc(c.step.Accepted, func(p *wire.Push) bool { return p.Seq == seq }); i >= 0 {
+		push = c.step.Accepted[i]
+	}
+	if push == nil || c.deletes(push.Repo) {
+		return nil
+	}
+	return push
+}
+
+func (c *change) deletes(repo uint32) bool {
+	return slices.ContainsFunc(c.step.Access, func(a *wire.AccessChange) bool { return a.Repo == repo && a.Word == 0 })
+}
+
+func (c *change) publish(seq uint64) error {
+	if c.pendingPush(seq) == nil {
+		return nil
+	}
+	p := c.staged[seq]
+	if p == nil {
+		return fmt.Errorf("%w: published but never staged", ErrDamaged)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	word, owner := c.wordAt(p.repo, c.step.Epoch)
+	add := func(e locations.Event) {
+		if e.Epoch = c.step.Epoch; e.Word != 0 {
+			e.Word, e.Owner = word, owner
+		}
+		c.loose = append(c.loose, e)
+	}
+	for _, r := range p.runs {
+		if word != p.word {
+			for e := range r.Events() {
+				add(e)
+			}
+			continue
+		}
+		if err := c.seal(); err != nil {
+			return err
+		}
+		r.SetStamp(c.step.Epoch)
+		c.added = append(c.added, r)
+	}
+	for _, e := range p.loose {
+		add(e)
+	}
+	for _, e := range p.unclassified {
+		if !newClassifier(c.current, e.Blob).classify(&e) {
+			return errNoContent(e.Blob)
+		}
+		add(e)
+	}
+	return nil
+}
+
+// seal turns the loose events into a run.
+func (c *change) seal() error {
+	if len(c.loose) == 0 {
+		return nil
+	}
+	r, err := c.buildRun(context.Background(), c.loose)
+	if err != nil {
+		return err
+	}
+	c.loose, c.added, c.made = nil, append(c.added, r), append(c.made, r)
+	return nil
+}
+
+// mergeNewest keeps the newest runs few, whatever Maintain is busy with, in a few milliseconds at most.
+func (c *change) mergeNewest() error {
+	// Every search looks in every run, so runs this small aren't worth keeping apart.
+	const tiny = 32
+	from, events := len(c.runs)-1, c.runs[len(c.runs)-1].Len()
+	for ; from > 0; from-- {
+		older := c.runs[from-1]
+		if older.claimed || older.Len() > max(tiny, 2*events) || events+older.Len() > maxLooseEvents {
+			break
+		}
+		events += older.Len()
+	}
+	if from == len(c.runs)-1 {
+		return nil
+	}
+	merged, err := c.mergeRuns(context.Background(), c.runs[from:], c.progress.Horizon, from == 0, false)
+	if err != nil {
+		return err
+	}
+	c.auditDue = c.auditDue || expired(c.runs[from:], c.progress.Horizon) > 0
+	c.runs, c.made = append(c.runs[:from], merged), append(c.made, merged)
+	return nil
+}
+
+func (c *change) commit() {
+	if c.runs == nil {
+		c.mu.Lock()
+		c.advance(c.step)
+		c.mu.Unlock()
+	} else {
+		c.changed = c.now()
+		c.install(c.contents, c.runs, func() {
+			c.advance(c.step)
+			if horizon := c.table.Horizon(); horizon > c.step.Epoch {
+				c.progress.Floor = max(c.progress.Floor, horizon)
+			}
+		})
+	}
+	for _, seq := range c.step.Published {
+		if c.staged[seq] != nil && !c.deletes(c.staged[seq].repo) {
+			c.unstage(seq)
+		}
+	}
+	for _, a := range c.step.Access {
+		for seq, p := range c.staged {
+			if a.Word == 0 && p.repo == a.Repo {
+				c.unstage(seq)
+				c.auditDue = true
+			}
+		}
+	}
+}

@@ -1,0 +1,128 @@
+package shard
+
+import (
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/search/match"
+	"github.com/spur-search/spur/internal/search/planner"
+	"github.com/spur-search/spur/internal/search/query"
+)
+
+// cachedQueries carries a query from its probe to its fetch, a sixth of a second at peak.
+// Each may hold DFAs, so there are no more. It holds no results.
+const cachedQueries = 64
+
+var compiledQueries, _ = lru.New[string, *compiled](cachedQueries) // It fails only for a size under 1.
+
+// compiled is a query made ready to run. All shards and requests of a process share it.
+type compiled struct {
+	*query.Query
+	patterns []pattern // by term
+	// contentTerms are the terms that read content, and lineTerms those of them that give lines.
+	contentTerms, lineTerms []int
+	// readsRepo means that some term tells apart two repositories that have a blob at one path.
+	readsRepo bool
+}
+
+type pattern struct {
+	// unplanned means that the index can rule nothing out.
+	unplanned bool
+	// A path is always indexed as one line.
+	inContent, inPaths *segment.Query
+	// Most shards have no candidate for most queries, and need no matcher.
+	matcher func() *match.Matcher
+}
+
+func compile(source string) (*compiled, error) {
+	if c, ok := compiledQueries.Get(source); ok {
+		return c, nil
+	}
+	q, err := query.Parse(source)
+	if err != nil {
+		return nil, err
+	}
+	c := &compiled{Query: q, patterns: make([]pattern, len(q.Terms))}
+	for i, term := range q.Terms {
+		if term.Pattern != nil {
+			c.patterns[i] = compilePattern(term.Pattern)
+		}
+		if readsContent(term.Kind) {
+			c.contentTerms = append(c.contentTerms, i)
+			if term.Positive {
+				c.lineTerms = append(c.lineTerms, i)
+			}
+		}
+		c.readsRepo = c.readsRepo || readsRepo(term.Kind)
+	}
+	compiledQueries.Add(source, c)
+	return c, nil
+}
+
+func compilePattern(source *query.Pattern) pattern {
+	plan := planner.For(source)
+	p := pattern{
+		unplanned: plan.Op == planner.All,
+		inPaths:   segment.Compile(plan, false),
+		matcher:   sync.OnceValue(func() *match.Matcher { return match.Compile(source) }),
+	}
+	if p.inContent = p.inPaths; source.Multiline {
+		p.inContent = segment.Compile(plan, true)
+	}
+	return p
+}
+
+func readsContent(kind query.Kind) bool { return kind == query.Text || kind == query.Content }
+
+func readsRepo(kind query.Kind) bool {
+	return kind == query.Repo || kind == query.Org || kind == query.Fork || kind == query.Archived
+}
+
+// needsContent reports whether any term under e reads content.
+func (c *compiled) needsContent(e *query.Expr) bool {
+	if e.Op == query.Leaf {
+		return readsContent(c.Terms[e.Term].Kind)
+	}
+	for _, kid := range e.Kids {
+		if c.needsContent(kid) {
+			return true
+		}
+	}
+	return false
+}
+
+// iterate combines the iterators that leaf gives into one that yields a superset of where e
+// holds. Nil, from leaf or as the result, stands for everything.
+func iterate(e *query.Expr, leaf func(term int) segment.Iterator) segment.Iterator {
+	switch e.Op {
+	case query.Leaf:
+		return leaf(e.Term)
+	case query.Not:
+		return nil
+	}
+	kids := make([]segment.Iterator, 0, len(e.Kids))
+	for _, kid := range e.Kids {
+		if it := iterate(kid, leaf); it != nil {
+			kids = append(kids, it)
+		} else if e.Op == query.Or {
+			return nil
+		}
+	}
+	switch {
+	case len(kids) == 0:
+		return nil
+	case e.Op == query.Or:
+		return segment.Or(kids...)
+	default:
+		return segment.And(kids...)
+	}
+}
+
+func tri(holds bool) query.Tri {
+	if holds {
+		return query.Yes
+	}
+	return query.No
+}

@@ -1,0 +1,309 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/shard/locations"
+	"github.com/spur-search/spur/internal/search/query"
+)
+
+// file evaluates the query on one blob at a time, of the shard that the request is reading.
+// It is the locations.Filter that makes the whole query hold at one location.
+type file struct {
+	*request
+	id    blob.ID
+	spans locations.Spans
+	// truth says, for each term that reads content, whether the content matches.
+	truth []query.Tri
+
+	// Where the content is, once located.
+	cursors *cursors
+	doc     uint32
+	probed  bool
+
+	// What Test asks for.
+	audience audience
+	exact    bool // read content if need be; otherwise accept what may match
+}
+
+// audience is whose locations count.
+type audience uint8
+
+const (
+	reader       audience = iota // the caller at the access epoch
+	ranker                       // the caller at the content epoch
+	readerUnseen                 // the first, but not the second
+)
+
+// start turns to a blob. If the blob comes from a scan of a segment, from is the scan's cursors.
+func (f *file) start(id blob.ID, from *cursors, doc uint32) {
+	f.id, f.cursors, f.doc, f.probed = id, from, doc, false
+	f.spans = f.reading.stack.Find(id, f.spans)
+	for _, term := range f.contentTerms {
+		f.truth[term] = query.Maybe
+	}
+}
+
+// best returns an audience's first limit locations that satisfy the query, or if not exact,
+// that may. They last until the next call.
+func (f *file) best(who audience, exact bool, limit int) []locations.Ref {
+	f.audience, f.exact = who, exact
+	f.refs = f.spans.Best(f.view.ContentEpoch, f, limit, f.refs)
+	return f.refs
+}
+
+// Test implements locations.Filter.
+func (f *file) Test(at locations.Ref) locations.Verdict {
+	if !f.spend(costOfTest) {
+		return locations.Stop
+	}
+	if !f.admits(at) {
+		return locations.Reject
+	}
+	result := f.evalKnown(at, true)
+	if result == query.Maybe && f.exact {
+		result = f.evalExact(at)
+	}
+	switch {
+	case f.err != nil:
+		return locations.Stop
+	case result != query.No:
+		return locations.Accept
+	case f.readsRepo && f.evalKnown(at, false) != query.No:
+		return locations.Reject
+	default:
+		return locations.RejectPath
+	}
+}
+
+func (f *file) admits(at locations.Ref) bool {
+	switch f.audience {
+	case reader:
+		return f.canRead(at)
+	case ranker:
+		return f.run.Ranker.CanRead(at.Word())
+	default:
+		return !f.run.Ranker.CanRead(at.Word()) && f.canRead(at)
+	}
+}
+
+// evalKnown evaluates the query without reading content, for the location or for any with its path.
+func (f *file) evalKnown(at locations.Ref, thisRepo bool) query.Tri {
+	return f.Eval(func(term int) query.Tri {
+		switch kind := f.Terms[term].Kind; {
+		case kind == query.Content, kind == query.Text && f.truth[term] == query.Yes:
+			return f.truth[term]
+		case kind == query.Text:
+			return max(f.truth[term], tri(f.holdsAt(term, at)))
+		case !thisRepo && readsRepo(kind):
+			return query.Maybe
+		default:
+			return tri(f.holdsAt(term, at))
+		}
+	})
+}
+
+// evalExact settles a Maybe of evalKnown: by the index if it can, then by reading content.
+func (f *file) evalExact(at locations.Ref) query.Tri {
+	if f.probe() {
+		if result := f.evalKnown(at, true); result != query.Maybe {
+			return result
+		}
+	}
+	if len(f.contentTerms) == 1 {
+		f.verify(f.contentTerms[0])
+		return f.evalKnown(at, true)
+	}
+	return f.Eval(func(term int) query.Tri {
+		kind := f.Terms[term].Kind
+		if kind != query.Content && f.holdsAt(term, at) {
+			return query.Yes
+		}
+		if !readsContent(kind) {
+			return query.No
+		}
+		return f.verify(term)
+	})
+}
+
+// Narrow implements locations.Filter.
+func (f *file) Narrow(r *locations.Run, first, end uint32, size int) segment.Iterator {
+	f.probe()
+	kids := []segment.Iterator{r.All()}
+	if it := iterate(f.Root, func(term int) segment.Iterator {
+		if readsContent(f.Terms[term].Kind) && f.truth[term] != query.No {
+			return nil
+		}
+		return f.positions(term, r)
+	}); it != nil {
+		kids = append(kids, it)
+	}
+	if it := f.readable(r, first, end, size); it != nil {
+		kids = append(kids, it)
+	}
+	return segment.And(kids...)
+}
+
+// readable returns a superset of the audience's positions in [first, end), or nil
+// if testing size positions is cheaper than finding them.
+func (f *file) readable(r *locations.Run, first, end uint32, size int) segment.Iterator {
+	const testsPerLookup = 8
+	who := f.run.Reader
+	if f.audience == ranker {
+		who = f.run.Ranker
+	}
+	if who.Admin || who.Lists != nil && who.Lists.GetCardinality()*testsPerLookup > uint64(size) {
+		return nil
+	}
+	kids := []segment.Iterator{new(locations.List)}
+	add := func(kind locations.Kind, id uint32) bool {
+		if list := r.With(kind, id).Within(first, end); len(list) > 0 {
+			kids = append(kids, new(list))
+		}
+		return f.spend(testsPerLookup * costOfTest)
+	}
+	add(locations.ByReaders, 0)
+	if who.Lists != nil {
+		who.Lists.Iterate(func(list uint32) bool { return add(locations.ByReaders, list) })
+	}
+	if f.audience != ranker && f.view.AccessEpoch != f.view.ContentEpoch {
+		for _, repo := range f.changedRepos() {
+			add(locations.ByRepo, repo)
+		}
+	}
+	return segment.Or(kids...)
+}
+
+// changedRepos lists the readable repositories whose events at the content epoch may name other readers.
+func (r *request) changedRepos() []uint32 {
+	if table := r.reading.table; r.newlyReadable == nil {
+		r.newlyReadable = slices.DeleteFunc(table.ChangedAfter(r.view.ContentEpoch), func(repo uint32) bool {
+			return !r.run.Reader.CanRead(table.Word(repo, r.view.AccessEpoch))
+		})
+	}
+	return r.newlyReadable
+}
+
+// locate finds the blob's content, and reports whether it did.
+func (f *file) locate() bool {
+	if f.cursors != nil {
+		return true
+	}
+	s := f.reading
+	index, doc, ok := s.find(f.id)
+	if !ok {
+		f.err = errNoContent(f.id)
+		return false
+	}
+	key := probeKey{index, s.contents[index].Key(doc).Tier}
+	if s.probes[key] == nil {
+		if s.probes == nil {
+			s.probes = map[probeKey]*cursors{}
+		}
+		s.probes[key] = f.newCursors(s.contents[index].Segment)
+	}
+	f.cursors, f.doc = s.probes[key], doc
+	return true
+}
+
+// probe asks the index about every content term, once, and reports whether it ruled any out.
+func (f *file) probe() (learned bool) {
+	if f.probed || len(f.contentTerms) == 0 || !f.locate() {
+		return false
+	}
+	f.probed = true
+	first, end := f.cursors.segment.Blocks(f.doc)
+	for _, term := range f.contentTerms {
+		if f.truth[term] == query.Maybe && (first == end || !f.cursors.term(term).has(f.doc)) {
+			f.truth[term], learned = query.No, true
+		}
+	}
+	f.spend(costOfSeek)
+	return learned
+}
+
+// verify reads the content, after probe, to settle a term.
+func (f *file) verify(term int) query.Tri {
+	if f.truth[term] != query.Maybe || f.err != nil {
+		return f.truth[term]
+	}
+	seg, found := f.cursors.segment, false
+	if f.Terms[term].Pattern.Multiline {
+		if f.mayVerify() {
+			f.text = seg.AppendText(f.text[:0], f.doc)
+			found = f.matchText(term)
+		}
+	} else {
+		for _, block := range f.cursors.term(term).blocks() {
+			if found || !f.mayVerify() {
+				break
+			}
+			f.text = seg.AppendBlock(f.text[:0], block)
+			found = f.matchText(term)
+		}
+	}
+	if f.err == nil {
+		f.truth[term] = tri(found)
+	}
+	return f.truth[term]
+}
+
+func (f *file) matchText(term int) bool {
+	f.work.VerifiedBytes += uint64(len(f.text))
+	found, err := f.patterns[term].matcher().MatchYield(f.text, f.inText)
+	f.spend(len(f.text) * costOfByte)
+	return found && err == nil
+}
+
+// cursors are a request's places in one segment's postings, made as terms need them.
+type cursors struct {
+	segment *segment.Segment
+	query   *compiled
+	terms   []cursor
+}
+
+func (c *compiled) newCursors(seg *segment.Segment) *cursors {
+	return &cursors{seg, c, make([]cursor, len(c.Terms))}
+}
+
+func (c *cursors) term(term int) *cursor {
+	t := &c.terms[term]
+	if t.candidates == nil {
+		t.segment, t.plan = c.segment, c.query.patterns[term].inContent
+		t.restart()
+	}
+	return t
+}
+
+// cursor is a segment.Iterator over one term's candidates that remembers its last
+// answer, so that a scan and the verification of what it finds share one pass.
+type cursor struct {
+	segment    *segment.Segment
+	plan       *segment.Query
+	candidates *segment.Candidates
+	// Once begun, at is the first candidate from from on.
+	begun    bool
+	from, at uint32
+}
+
+func (c *cursor) restart() { c.candidates, c.begun = c.segment.Candidates(c.plan), false }
+
+func (c *cursor) Estimate() int { return c.candidates.Estimate() }
+
+// Seek also goes backward, by starting again.
+func (c *cursor) Seek(doc uint32) uint32 {
+	if c.begun && doc < c.from {
+		c.restart()
+	}
+	if !c.begun || doc > c.at {
+		c.begun, c.from, c.at = true, doc, c.candidates.Seek(doc)
+	}
+	return c.at
+}
+
+func (c *cursor) has(doc uint32) bool { return c.Seek(doc) == doc }
+
+// blocks returns the candidate blocks of the doc that has last found.
+func (c *cursor) blocks() []uint32 { return c.candidates.Blocks() }

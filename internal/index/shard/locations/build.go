@@ -1,0 +1,225 @@
+package locations
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math"
+	"os"
+	"slices"
+
+	"github.com/edsrzf/mmap-go"
+
+	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/shard/paths"
+)
+
+const (
+	// minIndexedPaths: testing fewer paths than this one by one costs about as much as a lookup.
+	minIndexedPaths = 128
+	// minMappedScratch keeps the tables of a large merge, 500 MB for a full shard, off the
+	// Go heap, where they would raise the collector's goal by as much again.
+	minMappedScratch = 1 << 20
+	blobsPerBucket   = 2
+)
+
+// Build makes a run from events of one epoch. Of several for one location, the last wins.
+// The run is stored in files with this base name, or in memory if base is empty.
+func Build(ctx context.Context, base string, events []Event) (*Run, error) {
+	room := capacity{len(events), len(events), len(events), 0}
+	order := make([]int, len(events))
+	for i := range events {
+		order[i] = i
+		room.pathBytes += len(events[i].Path)
+	}
+	slices.SortFunc(order, func(i, j int) int {
+		if c := compareLocations(&events[i], &events[j]); c != 0 {
+			return c
+		}
+		return j - i
+	})
+	order = slices.CompactFunc(order, func(i, j int) bool { return compareLocations(&events[i], &events[j]) == 0 })
+	return build(ctx, base, room, func(b *builder) error {
+		for _, i := range order {
+			b.add(&events[i])
+		}
+		return nil
+	})
+}
+
+// capacity bounds a run's size.
+type capacity struct{ blobs, groups, events, pathBytes int }
+
+// builder fills a Run's tables.
+type builder struct {
+	Run
+	languageIDs map[string]uint16
+	mappings    []mmap.MMap
+}
+
+func build(ctx context.Context, base string, room capacity, fill func(*builder) error) (*Run, error) {
+	if room.events > math.MaxUint32/(int(kinds)+1) {
+		return nil, errors.New("too many locations for one shard")
+	}
+	b := &builder{languageIDs: map[string]uint16{"": 0}}
+	defer b.free()
+	b.names = []byte("\n")
+	b.blobs = scratch[blobRow](b, room.blobs+1)
+	b.groups = scratch[groupRow](b, room.groups+1)
+	b.events = scratch[eventRow](b, room.events)
+	b.paths = scratch[byte](b, room.pathBytes)
+	if err := Guard(func() error { return fill(b) }); err != nil {
+		return nil, err
+	}
+	b.blobs = append(b.blobs, blobRow{firstEvent: uint32(len(b.events))})
+	b.startGroup(nil)
+	for _, step := range []func(){b.fillFanout, b.fillRanked, b.fillKeys} {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		step()
+	}
+	b.summaries = []summary{b.summary}
+	return b.finish(base)
+}
+
+// scratch returns an empty table with room for n rows, which lasts until free.
+func scratch[T any](b *builder, n int) []T {
+	if size := n * sizeOf[T](); size >= minMappedScratch {
+		if mapping, err := mmap.MapRegion(nil, size, mmap.COPY, mmap.ANON, 0); err == nil {
+			b.mappings = append(b.mappings, mapping)
+			return asRows[T](mapping)[:0]
+		}
+	}
+	return make([]T, 0, n)
+}
+
+func (b *builder) free() {
+	for _, mapping := range b.mappings {
+		_ = mapping.Unmap() // It fails only for a range that isn't mapped.
+	}
+}
+
+// add takes the events in the run's order.
+func (b *builder) add(e *Event) {
+	newBlob := len(b.blobs) == 0 || b.blobs[len(b.blobs)-1].id != e.Blob
+	if newBlob {
+		b.blobs = append(b.blobs, blobRow{id: e.Blob, firstEvent: uint32(len(b.events))})
+	}
+	if newBlob || !bytes.Equal(e.Path, b.paths[b.groups[len(b.groups)-1].pathStart():]) {
+		b.startGroup(e.Path)
+	} else if newer := &b.events[len(b.events)-1]; newer.repo == e.Repo {
+		b.summary.expire(newer.epoch)
+	}
+	group := &b.groups[len(b.groups)-1]
+	if e.Word == 0 {
+		b.summary.expire(e.Epoch)
+	} else {
+		if group.flags == 0 {
+			group.flags, group.language = e.Class.Flags|classified, b.languageID(e.Class.Language)
+		}
+		tier := group.flags.Tier(e.Word)
+		b.blobs[len(b.blobs)-1].tiers |= 1 << tier
+		b.summary.tierStart[tier+1]++
+	}
+	b.summary.lastEpoch = max(b.summary.lastEpoch, e.Epoch)
+	b.events = append(b.events, eventRow{e.Epoch, e.Repo, e.Word, e.Owner, uint32(len(b.groups) - 1)})
+}
+
+func (s *summary) expire(epoch uint64) {
+	if s.expiring++; s.expiring == 1 || epoch < s.firstExpiry {
+		s.firstExpiry = epoch
+	}
+	s.lastExpiry = max(s.lastExpiry, epoch)
+}
+
+func (b *builder) startGroup(path []byte) {
+	start := uint64(len(b.paths))
+	b.groups = append(b.groups, groupRow{
+		pathLow: uint32(start), pathHigh: uint8(start >> 32),
+		firstEvent: uint32(len(b.events)), blob: uint32(len(b.blobs) - 1),
+	})
+	b.paths = append(b.paths, path...)
+}
+
+func (b *builder) languageID(name string) uint16 {
+	id, ok := b.languageIDs[name]
+	if !ok {
+		id = uint16(len(b.languageIDs))
+		b.languageIDs[name] = id
+		b.names = append(append(b.names, name...), '\n')
+	}
+	return id
+}
+
+func (b *builder) fillFanout() {
+	buckets := b.Blobs()/blobsPerBucket + 1
+	b.fanout = scratch[uint32](b, buckets+1)
+	for i := range b.Blobs() {
+		for uint64(len(b.fanout)) <= bucket(&b.blobs[i].id, buckets) {
+			b.fanout = append(b.fanout, uint32(i))
+		}
+	}
+	for len(b.fanout) <= buckets {
+		b.fanout = append(b.fanout, uint32(b.Blobs()))
+	}
+}
+
+// fillRanked is a counting sort by tier, whose counts add left in tierStart.
+func (b *builder) fillRanked() {
+	starts := &b.summary.tierStart
+	for tier := range Tiers {
+		starts[tier+1] += starts[tier]
+	}
+	b.ranked = scratch[uint32](b, int(starts[Tiers]))[:starts[Tiers]]
+	next := *starts
+	for n := range uint32(len(b.events)) {
+		if e := (Ref{&b.Run, n}); e.Word() != 0 {
+			tier := e.Tier()
+			b.ranked[next[tier]] = n
+			next[tier]++
+		}
+	}
+}
+
+// rankedPaths yields each group's path once for each of its tiers, and fills chunks.
+func (b *builder) rankedPaths(yield func([]byte) bool) {
+	for n, position := 0, uint32(0); position < b.Positions(); n, position = n+1, b.SkipPath(position) {
+		if n%paths.PerChunk == 0 {
+			b.chunks = append(b.chunks, position)
+		}
+		if !yield(b.At(position).Path()) {
+			return
+		}
+	}
+	b.chunks = append(b.chunks, b.Positions())
+}
+
+func (b *builder) finish(base string) (r *Run, err error) {
+	var index *segment.Segment
+	if min(len(b.groups), len(b.ranked)) > minIndexedPaths {
+		file := ""
+		if base != "" {
+			file = base + pathsExt
+		}
+		if index, err = paths.Build(file, b.rankedPaths); err != nil {
+			return nil, err
+		}
+	}
+	if base == "" {
+		r, err = parse(bytes.Join(b.pieces(), nil)) // Go aligns what it allocates.
+	} else if err = writeFile(base+runExt, b.pieces()...); err == nil {
+		r, err = mapRun(base)
+	}
+	if err == nil {
+		r.pathIndex = index
+		return r, nil
+	}
+	if index != nil {
+		index.Release()
+	}
+	if base != "" {
+		_, _ = os.Remove(base+runExt), os.Remove(base+pathsExt) // They may not exist.
+	}
+	return nil, err
+}

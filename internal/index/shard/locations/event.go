@@ -1,0 +1,88 @@
+// Package locations records where each blob is: in which repositories, at which paths,
+// and from when to when.
+//
+// A location's history is a list of events, kept in immutable sorted runs. It is live at
+// an epoch if its newest event at or before that epoch is not a tombstone. An event holds
+// the repository's access.Word, and a change of that Word is a new event, so whatever a
+// run says of rank, owner and readers stays true for the epochs that its events govern.
+//
+// Runs are safe for concurrent use. They may be mapped files, so read them inside Guard.
+// docs/formats/locations.md gives the bytes.
+package locations
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/index/access"
+)
+
+// Event starts, changes or ends the location (Blob, Path, Repo).
+type Event struct {
+	Blob blob.ID
+	Path []byte
+	// Class is a function of Blob and Path. A tombstone needs none.
+	Class Class
+	Repo  uint32
+	// Word is zero in a tombstone.
+	Word  access.Word
+	Owner uint32
+	Epoch uint64
+}
+
+// compareLocations is the order of a run: by blob, path and repository.
+func compareLocations(a, b *Event) int {
+	if c := bytes.Compare(a.Blob[:], b.Blob[:]); c != 0 {
+		return c
+	}
+	if c := bytes.Compare(a.Path, b.Path); c != 0 {
+		return c
+	}
+	return cmp.Compare(a.Repo, b.Repo)
+}
+
+// Class says what kind of file a blob is at a path.
+type Class struct {
+	Language string
+	Flags    Flags
+}
+
+// Flags hold a Class's properties, and its Role in the top bits.
+type Flags uint8
+
+// The properties.
+const (
+	Vendored Flags = 1 << iota
+	Generated
+	Oversized
+	// classified marks a group that has had an event other than a tombstone.
+	classified
+
+	roleShift = 6
+)
+
+// Role is the major part of a location's rank.
+type Role uint8
+
+// The roles, best first.
+const (
+	Source Role = iota
+	Document
+	Test
+	Copied // vendored or generated
+)
+
+// Flags returns the flags of a file that has this role and no properties.
+func (r Role) Flags() Flags { return Flags(r) << roleShift }
+
+const popularities = access.MaxPopularity + 1
+
+// Tiers counts the values of Flags.Tier. Each can cost a late page a pass over the
+// index, so there are few.
+const Tiers = (uint8(Copied) + 1) * popularities
+
+// Tier ranks a location, lowest first: by its role, then by its repository's popularity.
+func (f Flags) Tier(w access.Word) uint8 {
+	return uint8(f>>roleShift)*popularities + access.MaxPopularity - w.Popularity()
+}

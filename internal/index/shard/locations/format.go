@@ -1,0 +1,243 @@
+package locations
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"runtime"
+	"strings"
+	"unsafe"
+
+	"github.com/edsrzf/mmap-go"
+
+	"github.com/spur-search/spur/internal/index/segment"
+)
+
+// A run's files are a base name with these endings.
+const (
+	runExt   = ".loc"
+	pathsExt = ".paths"
+)
+
+const (
+	magic = "SPURLOC\x01" // the last byte is the version
+	// align suits every row, so that tables are read in place.
+	align       = 8
+	checksumLen = 4
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func damaged(format string, args ...any) error {
+	return fmt.Errorf("%w: locations: %s", segment.ErrDamaged, fmt.Sprintf(format, args...))
+}
+
+// Guard runs f, which reads runs or segments, and returns the damage that it meets as
+// segment.ErrDamaged. A run's checksum is read by Open and Verify only, so an index out of
+// range is how a change to its file shows in between.
+func Guard(f func() error) (err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case runtime.Error:
+			err = damaged("%v", cause)
+		default:
+			panic(cause)
+		}
+	}()
+	return segment.Guard(f)
+}
+
+// section is a table as bytes.
+type section interface {
+	bytes() []byte
+	set(data []byte) bool
+}
+
+type rows[T any] struct{ table *[]T }
+
+func sizeOf[T any]() int {
+	var row T
+	return int(unsafe.Sizeof(row))
+}
+
+// asRows views aligned bytes as rows, which hold no pointers.
+func asRows[T any](data []byte) []T {
+	if len(data) < sizeOf[T]() {
+		return nil
+	}
+	return unsafe.Slice((*T)(unsafe.Pointer(&data[0])), len(data)/sizeOf[T]())
+}
+
+func (r rows[T]) bytes() []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(*r.table))), len(*r.table)*sizeOf[T]())
+}
+
+func (r rows[T]) set(data []byte) bool {
+	*r.table = asRows[T](data)
+	return len(data)%sizeOf[T]() == 0
+}
+
+// sections lists the tables in the file's order.
+func (t *tables) sections() []section {
+	return []section{
+		rows[summary]{&t.summaries}, rows[blobRow]{&t.blobs}, rows[uint32]{&t.fanout}, rows[groupRow]{&t.groups},
+		rows[eventRow]{&t.events}, rows[byte]{&t.paths}, rows[uint32]{&t.ranked}, rows[uint32]{&t.chunks},
+		rows[keyRow]{&t.keys}, rows[uint32]{&t.postings}, rows[byte]{&t.names},
+	}
+}
+
+// pieces returns the file's bytes, without copying the tables.
+func (t *tables) pieces() [][]byte {
+	var padding [align]byte
+	pieces := [][]byte{[]byte(magic)}
+	for _, s := range t.sections() {
+		data := s.bytes()
+		pieces = append(pieces, binary.LittleEndian.AppendUint64(nil, uint64(len(data))), data, padding[:-len(data)&(align-1)])
+	}
+	var sum uint32
+	for _, piece := range pieces {
+		sum = crc32.Update(sum, castagnoli, piece)
+	}
+	return append(pieces, binary.LittleEndian.AppendUint32(nil, sum))
+}
+
+func checkSum(data []byte) error {
+	end := len(data) - checksumLen
+	if end < 0 || crc32.Checksum(data[:end], castagnoli) != binary.LittleEndian.Uint32(data[end:]) {
+		return damaged("bad checksum")
+	}
+	return nil
+}
+
+// parse reads a run in place, from aligned bytes whose checksum is good.
+func parse(data []byte) (*Run, error) {
+	if binary.NativeEndian.Uint16([]byte{1, 0}) != 1 {
+		return nil, errors.New("location files need a little-endian processor")
+	}
+	r := &Run{data: data}
+	rest, ok := bytes.CutPrefix(data, []byte(magic))
+	if !ok {
+		return nil, damaged("not a location file of version %d", magic[len(magic)-1])
+	}
+	for i, s := range r.sections() {
+		if len(rest) < 8 {
+			return nil, damaged("section %d is missing", i)
+		}
+		size := binary.LittleEndian.Uint64(rest)
+		padded := (size + align - 1) &^ (align - 1)
+		if rest = rest[8:]; max(size, padded) > uint64(len(rest)) || !s.set(rest[:size]) {
+			return nil, damaged("section %d has a bad length", i)
+		}
+		rest = rest[padded:]
+	}
+	if len(rest) != checksumLen || len(r.summaries) != 1 || len(r.blobs) == 0 || len(r.fanout) < 2 || len(r.groups) == 0 || len(r.keys) == 0 {
+		return nil, damaged("the sections don't fit together")
+	}
+	r.summary = r.summaries[0]
+	r.languages = strings.Split(string(r.names), "\n")
+	r.refs.Store(1)
+	return r, nil
+}
+
+// Open maps the run whose files have this base name, and checks its checksum.
+func Open(base string) (*Run, error) {
+	r, err := mapRun(base)
+	if err != nil || len(r.chunks) == 0 {
+		return r, err
+	}
+	if r.pathIndex, err = segment.Open(base + pathsExt); err != nil {
+		r.Release()
+		return nil, err
+	}
+	return r, nil
+}
+
+func mapRun(base string) (r *Run, err error) {
+	f, err := os.Open(base + runExt)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	if size, err := f.Seek(0, io.SeekEnd); err != nil {
+		return nil, err
+	} else if size == 0 {
+		return nil, damaged("empty file")
+	}
+	mapping, err := mmap.Map(f, mmap.RDONLY, 0)
+	if err != nil {
+		return nil, err
+	}
+	err = Guard(func() (err error) {
+		if err = checkSum(mapping); err == nil {
+			r, err = parse(mapping)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, errors.Join(err, mapping.Unmap())
+	}
+	r.mapping = mapping
+	return r, nil
+}
+
+// writeFile makes a durable new file. The caller syncs its folder.
+func writeFile(name string, pieces ...[]byte) error {
+	f, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	for _, piece := range pieces {
+		if _, err := f.Write(piece); err != nil {
+			return errors.Join(err, f.Close())
+		}
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+// WriteFiles stores a run that was built in memory. The caller syncs the folder.
+func (r *Run) WriteFiles(base string) error {
+	if r.pathIndex != nil {
+		if err := r.pathIndex.WriteFile(base + pathsExt); err != nil {
+			return err
+		}
+	}
+	return writeFile(base+runExt, r.data)
+}
+
+// Files names the run's files, given their base name.
+func (r *Run) Files(base string) []string {
+	if r.pathIndex == nil {
+		return []string{base + runExt}
+	}
+	return []string{base + runExt, base + pathsExt}
+}
+
+// Verify checks every checksum.
+func (r *Run) Verify(ctx context.Context) error {
+	if err := Guard(func() error { return checkSum(r.data) }); err != nil || r.pathIndex == nil {
+		return err
+	}
+	return r.pathIndex.Verify(ctx)
+}
+
+// Retain adds a reference. A new run has one.
+func (r *Run) Retain() { r.refs.Add(1) }
+
+// Release drops a reference. The last one unmaps the files.
+func (r *Run) Release() {
+	if r.refs.Add(-1) != 0 {
+		return
+	}
+	if r.pathIndex != nil {
+		r.pathIndex.Release()
+	}
+	if r.mapping != nil {
+		_ = r.mapping.Unmap() // It fails only for a range that isn't mapped.
+	}
+}

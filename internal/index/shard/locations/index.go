@@ -1,0 +1,176 @@
+package locations
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/shard/paths"
+)
+
+// Kind is a property by which a run indexes its positions.
+type Kind uint8
+
+// The kinds. The last five list only the positions that have the property, under id 0.
+const (
+	ByRepo Kind = iota
+	ByOwner
+	ByReaders // by reader list, and 0 for public
+	byLanguage
+	IsVendored
+	IsGenerated
+	IsOversized
+	IsFork
+	IsArchived
+	kinds
+)
+
+// keyRow says where the positions that have one value of one Kind begin in postings.
+type keyRow struct{ kind, id, start uint32 }
+
+func (e Ref) key(kind Kind) (id uint32, has bool) {
+	switch kind {
+	case ByRepo:
+		return e.Repo(), true
+	case ByOwner:
+		return e.Owner(), true
+	case ByReaders:
+		return e.Word().List(), true
+	case byLanguage:
+		return uint32(e.group().language), e.group().language != 0
+	case IsVendored:
+		return 0, e.Flags()&Vendored != 0
+	case IsGenerated:
+		return 0, e.Flags()&Generated != 0
+	case IsOversized:
+		return 0, e.Flags()&Oversized != 0
+	case IsFork:
+		return 0, e.Word().IsFork()
+	default:
+		return 0, e.Word().IsArchived()
+	}
+}
+
+func (b *builder) fillKeys() {
+	n := len(b.ranked)
+	pairs := scratch[uint64](b, n)
+	b.keys = scratch[keyRow](b, n*int(IsVendored)+int(kinds))
+	b.postings = scratch[uint32](b, n*int(kinds))
+	for kind := range kinds {
+		pairs = pairs[:0]
+		for position := range b.Positions() {
+			if id, has := b.At(position).key(kind); has {
+				pairs = append(pairs, uint64(id)<<32|uint64(position))
+			}
+		}
+		slices.Sort(pairs)
+		for i, pair := range pairs {
+			if i == 0 || pair>>32 != pairs[i-1]>>32 {
+				b.keys = append(b.keys, keyRow{uint32(kind), uint32(pair >> 32), uint32(len(b.postings))})
+			}
+			b.postings = append(b.postings, uint32(pair))
+		}
+	}
+	b.keys = append(b.keys, keyRow{uint32(kinds), 0, uint32(len(b.postings))})
+}
+
+// Range returns the positions that have an id in [first, last], by id and then position.
+// They are the run's own memory.
+func (r *Run) Range(kind Kind, first, last uint32) []uint32 {
+	keys := r.keys[:len(r.keys)-1]
+	low := sort.Search(len(keys), func(i int) bool {
+		return keys[i].kind > uint32(kind) || keys[i].kind == uint32(kind) && keys[i].id >= first
+	})
+	high := low
+	for high < len(keys) && keys[high].kind == uint32(kind) && keys[high].id <= last {
+		high++
+	}
+	return r.postings[r.keys[low].start:r.keys[high].start]
+}
+
+// With returns the positions that have one id.
+func (r *Run) With(kind Kind, id uint32) List { return r.Range(kind, id, id) }
+
+// WithLanguage returns the positions that have a language.
+func (r *Run) WithLanguage(name string) List {
+	if id := slices.Index(r.languages, name); id > 0 {
+		return r.With(byLanguage, uint32(id))
+	}
+	return nil
+}
+
+// WithPath returns a superset of the positions whose path satisfies a plan.
+func (r *Run) WithPath(q *segment.Query) segment.Iterator {
+	if r.pathIndex == nil {
+		return r.All()
+	}
+	return &chunkIterator{docs: r.pathIndex.Candidates(q), starts: r.chunks}
+}
+
+// All returns every position.
+func (r *Run) All() segment.Iterator { return &intervals{bounds: []uint32{0, r.Positions()}} }
+
+// List is increasing numbers. A pointer to one is a segment.Iterator, which uses it up.
+type List []uint32
+
+// Seek implements segment.Iterator.
+func (l *List) Seek(n uint32) uint32 {
+	if *l = (*l)[gallop(*l, n):]; len(*l) == 0 {
+		return segment.End
+	}
+	return (*l)[0]
+}
+
+// Estimate implements segment.Iterator.
+func (l *List) Estimate() int { return len(*l) }
+
+// Within returns the part of the list in [first, end).
+func (l List) Within(first, end uint32) List {
+	l = l[gallop(l, first):]
+	return l[:gallop(l, end)]
+}
+
+// intervals yields [bounds[0], bounds[1]), then [bounds[2], bounds[3]) and so on.
+type intervals struct{ bounds []uint32 }
+
+func (v *intervals) Seek(n uint32) uint32 {
+	for ; len(v.bounds) > 0; v.bounds = v.bounds[2:] {
+		if n = max(n, v.bounds[0]); n < v.bounds[1] {
+			return n
+		}
+	}
+	return segment.End
+}
+
+func (v *intervals) Estimate() (n int) {
+	for i := 0; i < len(v.bounds); i += 2 {
+		n += int(v.bounds[i+1] - v.bounds[i])
+	}
+	return n
+}
+
+// chunkIterator yields every position of the path index's candidate docs.
+type chunkIterator struct {
+	docs       *segment.Candidates
+	starts     []uint32
+	next       uint32 // the doc after the current one
+	first, end uint32 // the current doc's positions
+}
+
+func (c *chunkIterator) Seek(position uint32) uint32 {
+	if position >= c.end {
+		if position >= c.starts[len(c.starts)-1] {
+			return segment.End
+		}
+		doc := c.docs.Seek(c.next + uint32(gallop(c.starts[c.next+1:], position+1)))
+		if doc == segment.End {
+			c.first, c.end = segment.End, segment.End
+		} else {
+			c.next, c.first, c.end = doc+1, c.starts[doc], c.starts[doc+1]
+		}
+	}
+	return max(position, c.first)
+}
+
+// Estimate counts a quarter of each chunk, since most of its paths fail at the first test.
+func (c *chunkIterator) Estimate() int { return c.docs.Estimate() * paths.PerChunk / 4 }

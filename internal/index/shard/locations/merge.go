@@ -1,0 +1,82 @@
+package locations
+
+import (
+	"context"
+	"slices"
+)
+
+// checkEvery is about 10 ms of merging.
+const checkEvery = 1 << 16
+
+// Merge makes one run of consecutive ones, without the events that no epoch from horizon
+// on can see. If no older run lies under them, tombstones up to horizon go too.
+// The result is stored as for Build.
+func Merge(ctx context.Context, base string, runs Stack, horizon uint64, oldest bool) (*Run, error) {
+	var room capacity
+	whole := make(Spans, len(runs))
+	for i, r := range runs {
+		room = capacity{room.blobs + r.Blobs(), room.groups + len(r.groups), room.events + r.Len(), room.pathBytes + len(r.paths)}
+		whole[i] = Span{run: r, end: uint32(r.Len())}
+	}
+	return build(ctx, base, room, func(b *builder) error {
+		var last Event
+		for n, m := 0, newMerger(whole); len(m) > 0; n++ {
+			if n%checkEvery == 0 && ctx.Err() != nil {
+				return ctx.Err()
+			}
+			e := &m[0].event
+			hidden := n > 0 && (last.Epoch == e.Epoch || last.Epoch <= horizon) && compareLocations(&last, e) == 0
+			if !hidden {
+				if last = *e; !oldest || e.Word != 0 || e.Epoch > horizon {
+					b.add(e)
+				}
+			}
+			m.skipTo(m[0].at.n + 1)
+		}
+		return nil
+	})
+}
+
+// merger yields the events of several spans in a run's order. Its first cursor is the next.
+type merger []*cursor
+
+type cursor struct {
+	at    Ref
+	event Event
+	end   uint32
+	span  int // higher is newer
+}
+
+func compareCursors(a, b *cursor) int {
+	if c := compareLocations(&a.event, &b.event); c != 0 {
+		return c
+	}
+	return b.span - a.span
+}
+
+func newMerger(spans Spans) merger {
+	var m merger
+	for i, s := range spans {
+		if at := (Ref{s.run, s.first}); s.first < s.end {
+			m = append(m, &cursor{at, at.Event(), s.end, i})
+		}
+	}
+	slices.SortFunc(m, compareCursors)
+	return m
+}
+
+// skipTo moves the first cursor to a later event of its run. One run usually holds
+// most events, so the cursor seldom has to sink.
+func (m *merger) skipTo(n uint32) {
+	all := *m
+	c := all[0]
+	if n <= c.at.n || n >= c.end {
+		*m = all[1:]
+		return
+	}
+	c.at.n = n
+	c.event = c.at.Event()
+	for i := 1; i < len(all) && compareCursors(all[i], c) < 0; i++ {
+		all[i-1], all[i] = all[i], c
+	}
+}

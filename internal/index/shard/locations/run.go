@@ -1,0 +1,259 @@
+package locations
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+	"math/bits"
+	"sort"
+	"sync/atomic"
+
+	"github.com/edsrzf/mmap-go"
+
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/segment"
+)
+
+// Run is an immutable list of events, by blob, path and repository, and newest first
+// for one location. The events of one blob at one path form a group.
+//
+// The events that aren't tombstones also have a position, which counts them in rank
+// order: by tier, and then as above. The run's indexes all lead to positions.
+type Run struct {
+	tables
+	summary   summary
+	languages []string
+	pathIndex *segment.Segment // nil if there are few paths
+	stamp     uint64
+
+	data    []byte
+	mapping mmap.MMap // nil in memory
+	refs    atomic.Int32
+}
+
+// tables are a run's sections. Those marked * end with a sentinel.
+type tables struct {
+	summaries []summary // exactly one
+	blobs     []blobRow // *
+	fanout    []uint32  // * the first blob whose id has these leading bits
+	groups    []groupRow
+	events    []eventRow
+	paths     []byte
+	ranked    []uint32 // the event at each position
+	chunks    []uint32 // * the first position of each doc of pathIndex
+	keys      []keyRow // *
+	postings  []uint32
+	names     []byte // of languages, each followed by a newline
+}
+
+type summary struct {
+	lastEpoch uint64
+	// Something in the run can be dropped once the horizon reaches firstExpiry, and
+	// nothing more after lastExpiry. expiring counts the events that cause this.
+	firstExpiry, lastExpiry, expiring uint64
+	tierStart                         [Tiers + 2]uint32 // the last is padding
+}
+
+type blobRow struct {
+	id         blob.ID
+	firstEvent uint32
+	tiers      uint32 // a bit for each tier that its events have
+}
+
+// groupRow's table ends with a sentinel.
+type groupRow struct {
+	pathLow    uint32 // the path's offset, with pathHigh
+	pathHigh   uint8
+	flags      Flags
+	language   uint16
+	firstEvent uint32
+	blob       uint32
+}
+
+func (g *groupRow) pathStart() uint64 { return uint64(g.pathHigh)<<32 | uint64(g.pathLow) }
+
+type eventRow struct {
+	epoch uint64
+	repo  uint32
+	word  access.Word
+	owner uint32
+	group uint32
+}
+
+// Len counts the events.
+func (r *Run) Len() int { return len(r.events) }
+
+// Blobs counts the distinct blobs.
+func (r *Run) Blobs() int { return len(r.blobs) - 1 }
+
+// Size is the bytes that the run takes, with its path index.
+func (r *Run) Size() int64 {
+	if r.pathIndex == nil {
+		return int64(len(r.data))
+	}
+	return int64(len(r.data)) + r.pathIndex.Size()
+}
+
+// SetStamp gives every event one epoch, so that a run can be built before its push is
+// published. Zero restores their own. It must precede any sharing of the run.
+func (r *Run) SetStamp(epoch uint64) { r.stamp = epoch }
+
+// Stamp returns what SetStamp was given.
+func (r *Run) Stamp() uint64 { return r.stamp }
+
+func (r *Run) stamped(epoch uint64) uint64 {
+	if r.stamp != 0 {
+		return r.stamp
+	}
+	return epoch
+}
+
+// LastEpoch is the epoch of the newest event.
+func (r *Run) LastEpoch() uint64 { return r.stamped(r.summary.lastEpoch) }
+
+// Expired gives a lower bound on the events that end an earlier one at or before
+// horizon. It is zero only if there are none.
+func (r *Run) Expired(horizon uint64) int {
+	switch {
+	case r.summary.expiring == 0 || horizon < r.stamped(r.summary.firstExpiry):
+		return 0
+	case horizon < r.stamped(r.summary.lastExpiry):
+		return 1
+	}
+	return int(r.summary.expiring)
+}
+
+// BestTiers yields each blob that has more than tombstones, with its best tier.
+func (r *Run) BestTiers() iter.Seq2[blob.ID, uint8] {
+	return func(yield func(blob.ID, uint8) bool) {
+		for _, b := range r.blobs[:r.Blobs()] {
+			if b.tiers != 0 && !yield(b.id, uint8(bits.TrailingZeros32(b.tiers))) {
+				return
+			}
+		}
+	}
+}
+
+// bucket maps an id into a fanout table. Ids are hashes, so the buckets are even.
+func bucket(id *blob.ID, buckets int) uint64 {
+	return uint64(binary.BigEndian.Uint32(id[:])) * uint64(buckets) >> 32
+}
+
+// seekBlob returns the first blob at or after id.
+func (r *Run) seekBlob(id *blob.ID) (n uint32, found bool) {
+	b := bucket(id, len(r.fanout)-1)
+	low, high := r.fanout[b], r.fanout[b+1]
+	for low < high {
+		mid := (low + high) / 2
+		switch c := bytes.Compare(r.blobs[mid].id[:], id[:]); {
+		case c == 0:
+			return mid, true
+		case c < 0:
+			low = mid + 1
+		default:
+			high = mid
+		}
+	}
+	return low, false
+}
+
+// Positions counts the positions.
+func (r *Run) Positions() uint32 { return uint32(len(r.ranked)) }
+
+// At returns the event at a position.
+func (r *Run) At(position uint32) Ref { return Ref{r, r.ranked[position]} }
+
+// SeekKey returns the first position at or after a key, or Positions.
+func (r *Run) SeekKey(key segment.Key) uint32 {
+	if key.Tier >= Tiers {
+		return r.Positions()
+	}
+	n, _ := r.seekBlob(&key.ID)
+	return r.seekEvent(r.summary.tierStart[key.Tier], key.Tier, r.blobs[n].firstEvent)
+}
+
+// SkipPath returns the first position after this one that has another tier, blob or path.
+func (r *Run) SkipPath(position uint32) uint32 {
+	at := r.At(position)
+	return r.seekEvent(position+1, at.Tier(), at.groupEnd())
+}
+
+// SkipBlob returns the first position after this one that has another tier or blob.
+func (r *Run) SkipBlob(position uint32) uint32 {
+	at := r.At(position)
+	return r.seekEvent(position+1, at.Tier(), r.blobs[at.group().blob+1].firstEvent)
+}
+
+// seekEvent returns the first position of a tier, from a given one on, whose event is
+// not before n. If there is none, it returns the next tier's first.
+func (r *Run) seekEvent(from uint32, tier uint8, n uint32) uint32 {
+	return from + uint32(gallop(r.ranked[from:r.summary.tierStart[tier+1]], n))
+}
+
+// gallop returns the index of the first of sorted that is at least v, quickly if it is near.
+func gallop(sorted []uint32, v uint32) int {
+	low, step := 0, 1
+	for low+step <= len(sorted) && sorted[low+step-1] < v {
+		low += step
+		step *= 2
+	}
+	near := sorted[low:min(low+step-1, len(sorted))]
+	return low + sort.Search(len(near), func(i int) bool { return near[i] >= v })
+}
+
+// Ref is one event of a run.
+type Ref struct {
+	run *Run
+	n   uint32
+}
+
+func (e Ref) row() *eventRow   { return &e.run.events[e.n] }
+func (e Ref) group() *groupRow { return &e.run.groups[e.row().group] }
+func (e Ref) groupEnd() uint32 { return e.run.groups[e.row().group+1].firstEvent }
+func (e Ref) epoch() uint64    { return e.run.stamped(e.row().epoch) }
+
+// Blob returns the location's blob.
+func (e Ref) Blob() blob.ID { return e.run.blobs[e.group().blob].id }
+
+// Repo returns the location's repository.
+func (e Ref) Repo() uint32 { return e.row().repo }
+
+// Word returns the repository's Word for as long as the event governs the location.
+func (e Ref) Word() access.Word { return e.row().word }
+
+// Owner returns the owner that goes with Word.
+func (e Ref) Owner() uint32 { return e.row().owner }
+
+// Flags returns the flags of the location's class.
+func (e Ref) Flags() Flags { return e.group().flags &^ classified }
+
+// Language returns the language of the location's class.
+func (e Ref) Language() string { return e.run.languages[e.group().language] }
+
+// Tier returns the location's tier.
+func (e Ref) Tier() uint8 { return e.group().flags.Tier(e.Word()) }
+
+// Path returns the run's own bytes, which last until it is released.
+func (e Ref) Path() []byte { return e.run.path(e.row().group) }
+
+func (r *Run) path(group uint32) []byte {
+	end := r.groups[group+1].pathStart()
+	return r.paths[r.groups[group].pathStart():end:end]
+}
+
+// Event returns all of the above.
+func (e Ref) Event() Event {
+	return Event{e.Blob(), e.Path(), Class{e.Language(), e.Flags()}, e.Repo(), e.Word(), e.Owner(), e.epoch()}
+}
+
+// Events yields every event, in order.
+func (r *Run) Events() iter.Seq[Event] {
+	return func(yield func(Event) bool) {
+		for n := range uint32(r.Len()) {
+			if !yield(Ref{r, n}.Event()) {
+				return
+			}
+		}
+	}
+}

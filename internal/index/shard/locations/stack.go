@@ -1,0 +1,115 @@
+package locations
+
+import (
+	"bytes"
+	"iter"
+	"math/bits"
+	"sort"
+
+	"github.com/spur-search/spur/internal/blob"
+)
+
+// Stack is runs, oldest first. No event of a location is older than one in an earlier
+// run, and of two at one epoch, the later run's counts.
+type Stack []*Run
+
+// Span is one blob's events in one run.
+type Span struct {
+	run        *Run
+	first, end uint32
+	tiers      uint32
+}
+
+// Spans is all the events of one blob, oldest run first.
+type Spans []Span
+
+// Find returns a blob's events, reusing buffer's memory.
+func (s Stack) Find(id blob.ID, buffer Spans) Spans {
+	spans := buffer[:0]
+	for _, r := range s {
+		if n, ok := r.seekBlob(&id); ok {
+			spans = append(spans, Span{r, r.blobs[n].firstEvent, r.blobs[n+1].firstEvent, r.blobs[n].tiers})
+		}
+	}
+	return spans
+}
+
+// LiveIn yields the locations that are live at an epoch among those that positions
+// picks from each run.
+func (s Stack) LiveIn(epoch uint64, positions func(*Run) []uint32) iter.Seq[Ref] {
+	return func(yield func(Ref) bool) {
+		var newer Spans
+		for i, r := range s {
+			for _, position := range positions(r) {
+				e := r.At(position)
+				if newer = s[i+1:].Find(e.Blob(), newer); e.governs(epoch, newer) && !yield(e) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// governs reports whether e makes its location live at an epoch, given the blob's events in newer runs.
+func (e Ref) governs(epoch uint64, newer Spans) bool {
+	row := e.row()
+	if row.word == 0 || e.epoch() > epoch {
+		return false
+	}
+	if e.n > 0 {
+		if next := (Ref{e.run, e.n - 1}); next.row().group == row.group && next.Repo() == row.repo && next.epoch() <= epoch {
+			return false
+		}
+	}
+	for _, s := range newer {
+		if s.has(e.Path(), row.repo, epoch) {
+			return false
+		}
+	}
+	return true
+}
+
+// has reports whether the span holds an event of a location at or before an epoch.
+func (s Span) has(path []byte, repo uint32, epoch uint64) bool {
+	oldest := Ref{s.run, s.after(path, repo) - 1}
+	return oldest.n+1 > s.first && oldest.Repo() == repo && oldest.epoch() <= epoch && bytes.Equal(oldest.Path(), path)
+}
+
+// after returns the first event beyond a location.
+func (s Span) after(path []byte, repo uint32) uint32 {
+	group, found := s.seekGroup(path)
+	first := s.run.groups[group].firstEvent
+	if !found {
+		return first
+	}
+	events := s.run.events[first:s.run.groups[group+1].firstEvent]
+	return first + uint32(sort.Search(len(events), func(i int) bool { return events[i].repo > repo }))
+}
+
+// seekGroup returns the first group at or after a path.
+func (s Span) seekGroup(path []byte) (group uint32, found bool) {
+	first, last := s.run.events[s.first].group, s.run.events[s.end-1].group
+	i, found := sort.Find(int(last-first+1), func(i int) int { return bytes.Compare(path, s.run.path(first+uint32(i))) })
+	return first + uint32(i), found
+}
+
+// Class returns the blob's class at a path, if any run knows it.
+func (spans Spans) Class(path []byte) (Class, bool) {
+	for _, s := range spans {
+		if group, found := s.seekGroup(path); found && s.run.groups[group].flags&classified != 0 {
+			e := Ref{s.run, s.run.groups[group].firstEvent}
+			return Class{e.Language(), e.Flags()}, true
+		}
+	}
+	return Class{}, false
+}
+
+// TierRange returns the best and worst tier that the blob may have at any kept epoch.
+// If it has no location at any, ok is false.
+func (spans Spans) TierRange() (best, worst uint8, ok bool) {
+	var tiers uint32
+	for _, s := range spans {
+		tiers |= s.tiers
+	}
+	return uint8(bits.TrailingZeros32(tiers)), uint8(bits.Len32(tiers) - 1), tiers != 0
+}

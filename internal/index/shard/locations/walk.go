@@ -1,0 +1,175 @@
+package locations
+
+import (
+	"bytes"
+	"cmp"
+	"math/bits"
+	"slices"
+
+	"github.com/spur-search/spur/internal/index/segment"
+)
+
+// crowdSize is how many of a blob's events are tested one by one before the indexes are
+// asked. Setting up their iterators costs about as much as these tests.
+const crowdSize = 48
+
+// Verdict is a Filter's answer.
+type Verdict uint8
+
+// The verdicts.
+const (
+	Reject     Verdict = iota
+	RejectPath         // no repository has the blob at this path in a way that would pass
+	Accept
+	Stop // give up; the filter remembers why
+)
+
+// Filter picks among the locations of one blob.
+type Filter interface {
+	// Test judges an event, which need not be live.
+	Test(Ref) Verdict
+	// Narrow returns a superset of the positions that pass, among those of a run that are
+	// in [first, end). Of these, size belong to the blob.
+	Narrow(r *Run, first, end uint32, size int) segment.Iterator
+}
+
+// Everything is the Filter that accepts all.
+type Everything struct{}
+
+// Test implements Filter.
+func (Everything) Test(Ref) Verdict { return Accept }
+
+// Narrow implements Filter.
+func (Everything) Narrow(r *Run, _, _ uint32, _ int) segment.Iterator { return r.All() }
+
+// Crowded reports whether the blob has too many events to test each.
+func (spans Spans) Crowded() bool { return slices.ContainsFunc(spans, Span.crowded) }
+
+func (s Span) crowded() bool { return s.end-s.first > crowdSize }
+
+// Best returns the first limit locations, by tier, path and repository, that are live at
+// an epoch and pass a filter. It reuses buffer's memory.
+func (spans Spans) Best(epoch uint64, f Filter, limit int, buffer []Ref) []Ref {
+	best := ranking{buffer[:0], limit}
+	for i, s := range spans {
+		if s.crowded() {
+			s.walkCrowd(epoch, spans[i+1:], f, &best)
+		} else {
+			s.walkAll(epoch, spans[i+1:], f, &best)
+		}
+	}
+	return best.refs
+}
+
+// ranking keeps the best limit locations, in order.
+type ranking struct {
+	refs  []Ref
+	limit int
+}
+
+func compareRanks(a, b Ref) int {
+	if c := cmp.Compare(a.Tier(), b.Tier()); c != 0 {
+		return c
+	}
+	return cmp.Or(bytes.Compare(a.Path(), b.Path()), cmp.Compare(a.Repo(), b.Repo()))
+}
+
+func (r *ranking) admits(e Ref) bool {
+	return len(r.refs) < r.limit || compareRanks(e, r.refs[len(r.refs)-1]) < 0
+}
+
+func (r *ranking) add(e Ref) {
+	r.refs = r.refs[:min(len(r.refs), r.limit-1)]
+	i, _ := slices.BinarySearchFunc(r.refs, e, compareRanks)
+	r.refs = slices.Insert(r.refs, i, e)
+}
+
+func (s Span) walkAll(epoch uint64, newer Spans, f Filter, best *ranking) {
+	for e := (Ref{s.run, s.first}); e.n < s.end; e.n++ {
+		if e.Word() == 0 || !best.admits(e) || !e.governs(epoch, newer) {
+			continue
+		}
+		switch f.Test(e) {
+		case Accept:
+			best.add(e)
+		case RejectPath:
+			e.n = max(e.n, e.groupEnd()-1)
+		case Stop:
+			return
+		}
+	}
+}
+
+// walkCrowd goes in rank order, so it ends once the ranking is full. If the first few
+// don't fill it, it lets the indexes skip those that can't pass.
+func (s Span) walkCrowd(epoch uint64, newer Spans, f Filter, best *ranking) {
+	own := s.positions()
+	if len(own.bounds) == 0 {
+		return
+	}
+	var positions segment.Iterator = own
+	last, size := own.bounds[len(own.bounds)-1], own.Estimate()
+	for position, failures := own.Seek(0), 0; position != segment.End; position = positions.Seek(position) {
+		e := s.run.At(position)
+		if !best.admits(e) {
+			return
+		}
+		switch verdict := f.Test(e); {
+		case verdict == Stop:
+			return
+		case verdict == Accept && e.governs(epoch, newer):
+			best.add(e)
+			position++
+			continue
+		case verdict == RejectPath:
+			position = s.run.SkipPath(position)
+		default:
+			position++
+		}
+		if failures++; failures == crowdSize {
+			positions = segment.And(own, f.Narrow(s.run, position, last, size))
+		}
+	}
+}
+
+// positions returns the span's positions: one interval for each of its tiers.
+func (s Span) positions() *intervals {
+	bounds := make([]uint32, 0, 2*bits.OnesCount32(s.tiers))
+	for tier := range Tiers {
+		if s.tiers&(1<<tier) != 0 {
+			first := s.run.seekEvent(s.run.summary.tierStart[tier], tier, s.first)
+			bounds = append(bounds, first, s.run.seekEvent(first, tier, s.end))
+		}
+	}
+	return &intervals{bounds}
+}
+
+// Page is Best in order of path and repository, starting beyond a given pair; a nil path
+// starts at the beginning. It reads only the stretch that it covers, so paging through
+// a crowd is linear in all.
+func (spans Spans) Page(epoch uint64, f Filter, path []byte, repo uint32, limit int, buffer []Ref) []Ref {
+	rest := slices.Clone(spans)
+	if path != nil {
+		for i, s := range spans {
+			rest[i].first = s.after(path, repo)
+		}
+	}
+	page := buffer[:0]
+	for m := newMerger(rest); len(m) > 0 && len(page) < limit; {
+		e, next := m[0].at, m[0].at.n+1
+		if e.Word() != 0 {
+			switch f.Test(e) {
+			case Accept:
+				if e.governs(epoch, spans[m[0].span+1:]) {
+					page = append(page, e)
+				}
+			case RejectPath:
+				next = e.groupEnd()
+			case Stop:
+				return page
+			}
+		}
+		m.skipTo(next)
+	}
+	return page
+}

@@ -1,0 +1,84 @@
+package shard
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/shard/locations"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// read runs f on a snapshot that can answer for an epoch.
+func (s *Shard) read(epoch uint64, f func(snapshot) error) error {
+	snap, err := s.snapshot()
+	if err != nil {
+		return err
+	}
+	defer snap.release()
+	if !snap.answers(epoch, epoch) {
+		return ErrEpoch
+	}
+	return locations.Guard(func() error { return f(snap) })
+}
+
+// Lookup returns the wanted blobs that have a location here that is live at the request's
+// epoch, whoever may read it. A blob that is only staged has none.
+func (s *Shard) Lookup(req *wire.LookupRequest) (found []*wire.Found, err error) {
+	err = s.read(req.Epoch, func(snap snapshot) error {
+		var spans locations.Spans
+		var live []locations.Ref
+		for _, want := range req.Wants {
+			id, err := wantedBlob(want)
+			if err != nil {
+				return err
+			}
+			spans = snap.stack.Find(id, spans)
+			if live = spans.Best(req.Epoch, locations.Everything{}, 1, live); len(live) == 0 {
+				continue
+			}
+			index, doc, ok := snap.find(id)
+			if !ok {
+				return errNoContent(id)
+			}
+			c := snap.contents[index]
+			flags := c.Info(doc).Flags
+			one := &wire.Found{Blob: want.Blob, Binary: flags&segment.Binary != 0, Lossy: flags&segment.Lossy != 0}
+			if req.Text {
+				one.Text = c.AppendText(nil, doc)
+			}
+			found = append(found, one)
+		}
+		return nil
+	})
+	return found, err
+}
+
+func errNoContent(id blob.ID) error { return fmt.Errorf("%w: blob %s has no content", ErrDamaged, id) }
+
+// Digest sums up each repository in the request's range that has files here, in order of id.
+func (s *Shard) Digest(req *wire.DigestRequest) (digests []*wire.RepoDigest, err error) {
+	err = s.read(req.Epoch, func(snap snapshot) error {
+		byRepo := map[uint32]*wire.RepoDigest{}
+		inRange := func(r *locations.Run) []uint32 { return r.Range(locations.ByRepo, req.First, req.Last) }
+		for at := range snap.stack.LiveIn(req.Epoch, inRange) {
+			if _, _, stored := snap.find(at.Blob()); !stored {
+				continue
+			}
+			d := byRepo[at.Repo()]
+			if d == nil {
+				d = &wire.RepoDigest{Shard: snap.Shard, Repo: at.Repo()}
+				byRepo[at.Repo()] = d
+			}
+			d.Files++
+			d.Sum += blob.LocationHash(at.Blob(), at.Path())
+		}
+		for _, repo := range slices.Sorted(maps.Keys(byRepo)) {
+			digests = append(digests, byRepo[repo])
+		}
+		return nil
+	})
+	return digests, err
+}

@@ -1,0 +1,275 @@
+package shard
+
+import (
+	"context"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/shard/locations"
+)
+
+// Maintain does one piece of background work, if any is due: a merge, which also collects
+// what died at or before the horizon, or a count of dead content. Call it again at once
+// if it worked, and about every second otherwise. Several calls may run at once.
+func (s *Shard) Maintain(ctx context.Context) (worked bool, err error) {
+	err = s.call(ctx, func(ctx context.Context) error {
+		job := s.nextJob()
+		if worked = job != nil; worked {
+			return job(ctx)
+		}
+		return nil
+	})
+	return worked, err
+}
+
+type job func(context.Context) error
+
+// nextJob claims the parts of the most pressing job. Runs come first: they are quick, and
+// content is known to be dead only once they have let go of it.
+func (s *Shard) nextJob() job {
+	s.write.Lock()
+	defer s.write.Unlock()
+	quiet := s.now().Sub(s.changed)
+	toFile := quiet >= minWait
+	runs, weights := s.freeRuns()
+	if from := chooseSuffix(weights, quiet); from < len(runs) {
+		return s.runMerge(runs[from:], toFile)
+	}
+	if s.auditDue {
+		s.auditDue = false
+		return s.audit
+	}
+	contents, weights := s.freeContents()
+	if from := chooseSuffix(weights, quiet); from < len(contents) {
+		return s.contentMerge(contents[from:], toFile)
+	}
+	return nil
+}
+
+// mergeSmallContent bounds the segments in memory while Maintain is busy or behind.
+func (s *Shard) mergeSmallContent(ctx context.Context) error {
+	s.write.Lock()
+	small, _ := s.freeContents()
+	small = slices.DeleteFunc(small, func(c content) bool { return c.mapped })
+	if len(small) <= maxSmallSegments {
+		s.write.Unlock()
+		return nil
+	}
+	from := min(tieredSuffix(len(small), func(i int) int64 { return small[i].Size() }), len(small)-fanIn)
+	merge := s.contentMerge(small[from:], false)
+	s.write.Unlock()
+	return merge(ctx)
+}
+
+// claim reserves parts for a job, which gets the current snapshot. The caller holds write.
+func (s *Shard) claim(parts []*part, work func(context.Context, snapshot) error) job {
+	mark := func(claimed bool) {
+		for _, p := range parts {
+			p.claimed = claimed
+		}
+	}
+	mark(true)
+	snap, err := s.snapshot()
+	return func(ctx context.Context) error {
+		if err != nil {
+			return err
+		}
+		// Unmapping a removed file can be slow, so this usually last release is outside the lock.
+		defer snap.release()
+		defer func() {
+			s.write.Lock()
+			defer s.write.Unlock()
+			mark(false)
+		}()
+		return work(ctx, snap)
+	}
+}
+
+func (s *Shard) runMerge(inputs []run, toFile bool) job {
+	parts := make([]*part, len(inputs))
+	for i, r := range inputs {
+		parts[i] = r.part
+	}
+	return s.claim(parts, func(ctx context.Context, snap snapshot) error {
+		merged, err := s.mergeRuns(ctx, inputs, snap.Horizon, inputs[0] == snap.runs[0], toFile)
+		if err != nil {
+			return err
+		}
+		defer merged.letGo()
+
+		s.write.Lock()
+		defer s.write.Unlock()
+		runs := slices.Clone(s.current.runs)
+		first := slices.Index(runs, inputs[0])
+		runs = slices.Delete(runs, first, first+len(inputs))
+		if merged.Len() > 0 {
+			runs = slices.Insert(runs, first, merged)
+		}
+		s.install(s.current.contents, runs, nil)
+		s.auditDue = s.auditDue || expired(inputs, snap.Horizon) > 0
+		return nil
+	})
+}
+
+func (s *Shard) mergeRuns(ctx context.Context, inputs []run, horizon uint64, oldest, toFile bool) (run, error) {
+	var size int64
+	for _, r := range inputs {
+		size += r.Size()
+	}
+	at := s.newPlace(toFile || size > 2*maxInMemory)
+	merged, err := locations.Merge(ctx, at.target(""), stackOf(inputs), horizon, oldest)
+	if err != nil {
+		return run{}, err
+	}
+	at.made = s.now()
+	return at.run(merged), nil
+}
+
+// pinned returns the blobs that staged pushes add. The caller holds write.
+func (s *Shard) pinned() map[blob.ID]bool {
+	pinned := map[blob.ID]bool{}
+	for _, p := range s.staged {
+		for _, id := range p.pins {
+			pinned[id] = true
+		}
+	}
+	return pinned
+}
+
+// audit counts each segment's dead bytes, for the policy.
+func (s *Shard) audit(ctx context.Context) error {
+	s.write.Lock()
+	pinned := s.pinned()
+	snap, err := s.snapshot()
+	s.write.Unlock()
+	if err != nil {
+		return err
+	}
+	defer snap.release()
+
+	var spans locations.Spans
+	for _, c := range snap.contents {
+		var dead, all int64
+		for doc := range c.Len() {
+			info := c.Info(doc)
+			all += int64(info.RawSize) + 1
+			spans = snap.stack.Find(info.ID, spans)
+			if _, _, kept := spans.TierRange(); !kept && !pinned[info.ID] {
+				dead += int64(info.RawSize) + 1
+			}
+		}
+		s.write.Lock()
+		if c.dead = 0; dead > 0 {
+			c.dead = 1 + int64(float64(c.Size())*float64(dead)/float64(all))
+		}
+		s.write.Unlock()
+	}
+	return ctx.Err()
+}
+
+// keptDoc is a doc of a merge's output.
+type keptDoc struct {
+	key   segment.Key
+	input uint32
+	doc   uint32
+}
+
+func (s *Shard) contentMerge(inputs []content, toFile bool) job {
+	parts := make([]*part, len(inputs))
+	segments := make([]*segment.Segment, len(inputs))
+	var size int64
+	for i, c := range inputs {
+		parts[i], segments[i] = c.part, c.Segment
+		size += c.TextBytes()
+	}
+	return s.claim(parts, func(ctx context.Context, snap snapshot) error {
+		order := s.mergeOrder(snap, inputs)
+		var merged []content
+		if len(order) > 0 {
+			at := s.newPlace(toFile || size > maxInMemory)
+			seg, err := segment.Merge(ctx, at.target(segmentExt), segments, order)
+			if err != nil {
+				return err
+			}
+			at.made = s.now()
+			merged = []content{at.content(seg)}
+			defer merged[0].letGo()
+		}
+
+		s.write.Lock()
+		defer s.write.Unlock()
+		for _, r := range s.current.runs {
+			if len(merged) > 0 && r.LastEpoch() > snap.Epoch {
+				merged[0] = merged[0].promote(r.Run)
+			}
+		}
+		contents := slices.DeleteFunc(slices.Concat(merged, s.current.contents), func(c content) bool { return slices.Contains(parts, c.part) })
+		slices.SortStableFunc(contents, func(a, b content) int { return int(b.Len()) - int(a.Len()) })
+		s.install(contents, s.current.runs, nil)
+		// An audit that ran meanwhile counted for the inputs.
+		s.auditDue = s.auditDue || slices.ContainsFunc(parts, func(p *part) bool { return p.dead > 0 })
+		return nil
+	})
+}
+
+// mergeOrder lists the docs to keep, each blob once, at the best tier of its locations.
+func (s *Shard) mergeOrder(snap snapshot, inputs []content) []segment.Source {
+	var kept, unplaced []keptDoc
+	var spans locations.Spans
+	for i, c := range inputs {
+		for doc := range c.Len() {
+			d := keptDoc{c.Key(doc), uint32(i), doc}
+			spans = snap.stack.Find(d.key.ID, spans)
+			if best, _, ok := spans.TierRange(); ok {
+				d.key.Tier = best
+				kept = append(kept, d)
+			} else {
+				unplaced = append(unplaced, d)
+			}
+		}
+	}
+	if len(unplaced) > 0 {
+		kept = append(kept, s.doom(inputs, unplaced)...)
+	}
+	slices.SortFunc(kept, func(a, b keptDoc) int { return a.key.Compare(b.key) })
+	kept = slices.CompactFunc(kept, func(a, b keptDoc) bool { return a.key == b.key })
+	order := make([]segment.Source, len(kept))
+	for i, d := range kept {
+		order[i] = segment.Source{Segment: int(d.input), Doc: d.doc, Tier: d.key.Tier}
+	}
+	return order
+}
+
+// doom decides the fate of docs that had no location, and returns those to keep: the ones that
+// a push has pinned, or has published since. From here on, a push that adds any other finds
+// it absent and indexes it afresh, so a merge never takes a blob from under a push.
+func (s *Shard) doom(inputs []content, docs []keptDoc) (spared []keptDoc) {
+	s.write.Lock()
+	defer s.write.Unlock()
+	pinned, taken := s.pinned(), map[blob.ID]bool{}
+	doomed := map[*part]*roaring.Bitmap{}
+	for _, c := range inputs {
+		doomed[c.part] = roaring.New()
+	}
+	var spans locations.Spans
+	for _, d := range docs {
+		spans = s.current.stack.Find(d.key.ID, spans)
+		if _, _, published := spans.TierRange(); !published && !pinned[d.key.ID] {
+			doomed[inputs[d.input].part].Add(d.doc)
+		} else if !taken[d.key.ID] {
+			taken[d.key.ID] = true
+			spared = append(spared, d)
+		}
+	}
+	contents := slices.Clone(s.current.contents)
+	for i, c := range contents {
+		if docs, ok := doomed[c.part]; ok {
+			contents[i].doomed = docs
+		}
+	}
+	s.install(contents, s.current.runs, nil)
+	return spared
+}

@@ -1,0 +1,74 @@
+// Package paths is an n-gram index over a list of paths.
+//
+// It is a content segment whose docs are chunks of consecutive paths, one a line, so
+// it shares the segment's postings, format and checksums. A lookup may admit too many
+// chunks, never too few; the caller keeps the paths and tests each.
+package paths
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+	"unicode/utf8"
+
+	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/search/text"
+)
+
+// PerChunk paths fill about one block, and cost about as much to test as two postings do to find.
+const PerChunk = 16
+
+// Build indexes paths: doc n of the result holds paths n*PerChunk and on. It writes
+// to a new file, or to memory if file is empty.
+func Build(file string, all iter.Seq[[]byte]) (*segment.Segment, error) {
+	if file == "" {
+		var docs []segment.Doc
+		for doc := range chunks(all) {
+			docs = append(docs, doc)
+		}
+		return segment.Build(docs)
+	}
+	w, err := segment.Create(file)
+	if err != nil {
+		return nil, err
+	}
+	for doc := range chunks(all) {
+		if err := w.Add(doc); err != nil {
+			w.Abort()
+			return nil, err
+		}
+	}
+	return w.Finish()
+}
+
+func chunks(all iter.Seq[[]byte]) iter.Seq[segment.Doc] {
+	return func(yield func(segment.Doc) bool) {
+		var doc segment.Doc
+		var n uint32
+		for path := range all {
+			binary.BigEndian.PutUint32(doc.ID[:], n/PerChunk)
+			doc.Text = appendLine(doc.Text, path)
+			if n++; n%PerChunk != 0 {
+				continue
+			}
+			if !yield(doc) {
+				return
+			}
+			doc.Text = make([]byte, 0, cap(doc.Text))
+		}
+		if n%PerChunk != 0 {
+			yield(doc)
+		}
+	}
+}
+
+// appendLine writes a path as matchers read it, on one line.
+func appendLine(dst, path []byte) []byte {
+	if !utf8.Valid(path) {
+		path = text.Repair(path)
+	}
+	if bytes.IndexByte(path, '\n') >= 0 {
+		path = bytes.ReplaceAll(path, []byte("\n"), []byte(" "))
+	}
+	return append(append(dst, path...), '\n')
+}

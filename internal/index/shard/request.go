@@ -1,0 +1,231 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/shard/locations"
+	"github.com/spur-search/spur/internal/search/match"
+	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// Run is what a node adds to a request.
+type Run struct {
+	// Reader and Ranker are the View's callers, decoded. Ranker counts only if the View has one.
+	Reader, Ranker access.Reader
+	// Yield, if set, is called between slices of work. Its error ends the request.
+	Yield func() error
+}
+
+// Work is reckoned in rough nanoseconds, which say when to look at the clock.
+const (
+	costOfTest   = 50
+	costOfSeek   = 1000
+	costOfByte   = 1
+	clockEvery   = 25_000
+	sliceOfWork  = 150 * time.Microsecond
+	maxKeptBytes = 1 << 20 // of a pooled text buffer
+)
+
+var errBudget = errors.New("out of budget")
+
+// request is the state of one Search or Fetch. It belongs to one goroutine.
+type request struct {
+	*compiled
+	*buffers
+	ctx  context.Context
+	run  Run
+	view *wire.View
+
+	shards []*shardView
+	// reading is the shard whose bytes are being read, to blame for damage.
+	reading *shardView
+	file    file
+
+	// err is why the work must stop. Loops that can't return it leave early, and
+	// their callers check it before they trust what they got.
+	err        error
+	spent      int
+	sliceBegan time.Time
+	deadline   time.Time // zero for none
+	budget     uint64    // zero for none
+	work       *wire.Work
+	inText     func() error // yieldInText, bound once
+
+	newlyReadable []uint32 // see file.Narrow
+}
+
+// buffers are reused from one request to the next.
+type buffers struct {
+	text      []byte
+	blocks    []uint32
+	refs      []locations.Ref
+	matchers  []*match.Matcher
+	collector match.Collector
+}
+
+var bufferPool = sync.Pool{New: func() any { return new(buffers) }}
+
+// shardView is one shard as a request sees it.
+type shardView struct {
+	snapshot
+	// probes holds cursors for docs that come from elsewhere than a scan of their segment.
+	// Such docs come in order of id, so each tier of a segment has its own.
+	probes map[probeKey]*cursors
+}
+
+type probeKey struct {
+	content int
+	tier    uint8
+}
+
+// serve runs work over the shards that can answer for a view, and returns those that did.
+func serve(ctx context.Context, shards []*Shard, view *wire.View, run Run, work func(*request) error) (answered []uint32, err error) {
+	c, err := compile(view.GetQuery())
+	if err != nil {
+		return nil, err
+	}
+	r := &request{compiled: c, buffers: bufferPool.Get().(*buffers), ctx: ctx, run: run, view: view, sliceBegan: time.Now(), work: new(wire.Work)}
+	r.file = file{request: r, truth: make([]query.Tri, len(c.Terms))}
+	r.inText = r.yieldInText
+	if view.Ranker == nil {
+		r.run.Ranker = run.Reader
+	}
+	defer r.close()
+	for _, s := range shards {
+		if snap, err := s.snapshot(); err == nil && snap.answers(view.ContentEpoch, view.AccessEpoch) {
+			r.shards = append(r.shards, &shardView{snapshot: snap})
+		} else if err == nil {
+			snap.release()
+		}
+	}
+	if err := locations.Guard(func() error { return work(r) }); errors.Is(err, ErrDamaged) && r.reading != nil {
+		return nil, &DamageError{r.reading.Shard, err}
+	} else if err != nil {
+		return nil, err
+	}
+	for _, s := range r.shards {
+		if s.answers(view.ContentEpoch, view.AccessEpoch) {
+			answered = append(answered, s.Shard)
+		}
+	}
+	return answered, nil
+}
+
+func (r *request) close() {
+	for _, s := range r.shards {
+		s.release()
+	}
+	if cap(r.text) <= maxKeptBytes {
+		clear(r.refs[:cap(r.refs)])
+		clear(r.matchers)
+		bufferPool.Put(r.buffers)
+	}
+}
+
+// spend counts work, pauses if a slice of it is done, and reports whether to go on.
+func (r *request) spend(cost int) bool {
+	if r.spent += cost; r.spent >= clockEvery && r.err == nil {
+		r.pause()
+	}
+	return r.err == nil
+}
+
+func (r *request) pause() {
+	r.spent = 0
+	if time.Since(r.sliceBegan) < sliceOfWork {
+		return
+	}
+	if r.err = r.ctx.Err(); r.err == nil && r.run.Yield != nil {
+		r.err = r.run.Yield()
+	}
+	r.sliceBegan = time.Now()
+	if r.err == nil && !r.deadline.IsZero() && r.sliceBegan.After(r.deadline) {
+		r.err = errBudget
+	}
+}
+
+// mayVerify reports whether the budget allows for more text.
+func (r *request) mayVerify() bool {
+	if r.budget != 0 && r.work.VerifiedBytes >= r.budget && r.err == nil {
+		r.err = errBudget
+	}
+	return r.err == nil
+}
+
+// yieldInText is called by matchers inside a huge text.
+func (r *request) yieldInText() error {
+	if r.mayVerify() {
+		r.pause()
+	}
+	return r.err
+}
+
+// name returns the id that a repo: or org: term names, or 0.
+func (r *request) name(term int) uint32 {
+	if term < len(r.view.Names) {
+		return r.view.Names[term]
+	}
+	return 0
+}
+
+// holdsAt tests a term on a location alone. For a Text term that is its path.
+func (r *request) holdsAt(term int, at locations.Ref) bool {
+	switch t := &r.Terms[term]; t.Kind {
+	case query.Text, query.Path:
+		return r.patterns[term].matcher().MatchPath(at.Path())
+	case query.Repo:
+		return at.Repo() == r.name(term)
+	case query.Org:
+		return at.Owner() == r.name(term) && at.Owner() != 0
+	case query.Language:
+		return at.Language() == t.Name
+	case query.Vendored:
+		return at.Flags()&locations.Vendored != 0
+	case query.Generated:
+		return at.Flags()&locations.Generated != 0
+	case query.Fork:
+		return at.Word().IsFork()
+	case query.Archived:
+		return at.Word().IsArchived()
+	default:
+		return false
+	}
+}
+
+// positions returns a superset of a run's positions for which holdsAt is true.
+func (r *request) positions(term int, in *locations.Run) segment.Iterator {
+	var list locations.List
+	switch t := &r.Terms[term]; t.Kind {
+	case query.Text, query.Path:
+		return in.WithPath(r.patterns[term].inPaths)
+	case query.Repo:
+		list = in.With(locations.ByRepo, r.name(term))
+	case query.Org:
+		list = in.With(locations.ByOwner, r.name(term))
+	case query.Language:
+		list = in.WithLanguage(t.Name)
+	case query.Vendored:
+		list = in.With(locations.IsVendored, 0)
+	case query.Generated:
+		list = in.With(locations.IsGenerated, 0)
+	case query.Fork:
+		list = in.With(locations.IsFork, 0)
+	case query.Archived:
+		list = in.With(locations.IsArchived, 0)
+	}
+	return &list
+}
+
+// canRead reports whether the caller may read a live location at the access epoch.
+func (r *request) canRead(at locations.Ref) bool {
+	if r.view.AccessEpoch == r.view.ContentEpoch {
+		return r.run.Reader.CanRead(at.Word())
+	}
+	return r.run.Reader.CanRead(r.reading.table.Word(at.Repo(), r.view.AccessEpoch))
+}

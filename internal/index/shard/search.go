@@ -1,0 +1,331 @@
+package shard
+
+import (
+	"container/heap"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/shard/locations"
+	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// Search runs a request over shards as one scan in key order, on the calling goroutine.
+// It leaves out of Answered any shard that is closed or can't answer for the view's epochs.
+// Damage is a *DamageError.
+func Search(ctx context.Context, shards []*Shard, req *wire.SearchRequest, run Run) (*wire.SearchResponse, error) {
+	resp := new(wire.SearchResponse)
+	answered, err := serve(ctx, shards, req.View, run, func(r *request) error {
+		r.budget = req.BudgetBytes * uint64(len(r.shards))
+		if req.BudgetMs > 0 {
+			r.deadline = r.sliceBegan.Add(time.Duration(req.BudgetMs) * time.Millisecond)
+		}
+		s := scan{request: r, window: newWindow(req.After, req.Until, req.Unranked), resp: resp}
+		return s.serve(req)
+	})
+	if err != nil {
+		return nil, err
+	}
+	resp.Answered = answered
+	return resp, nil
+}
+
+// scan visits candidates in the order of lower bounds on their keys. A blob is a hit when
+// the scan is at its true key; one that turns out to rank worse waits in the queue till then.
+// Every blob enters at or before its true key, so hits come in order and none is missed.
+type scan struct {
+	*request
+	window
+	resp    *wire.SearchResponse
+	queue   queue
+	streams []*stream
+	hits    []entry
+}
+
+// entry is a stream at its current key, a tier's promotions, or else one blob.
+type entry struct {
+	key      segment.Key
+	shard    *shardView
+	stream   *stream
+	promoted *promotedDocs
+}
+
+type promotedDocs struct {
+	source *contentSource
+	tier   uint8
+}
+
+type queue []entry
+
+func (q queue) Len() int           { return len(q) }
+func (q queue) Less(i, j int) bool { return q[i].key.Compare(q[j].key) < 0 }
+func (q queue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
+
+// Push and Pop move nothing through their interface values, which would allocate.
+func (q *queue) Push(any) {}
+
+func (q *queue) Pop() any {
+	*q = (*q)[:len(*q)-1]
+	return nil
+}
+
+func (s *scan) enqueue(e entry) {
+	if e.shard = s.reading; e.key.Compare(s.to) < 0 {
+		s.queue = append(s.queue, e)
+		heap.Push(&s.queue, nil)
+	}
+}
+
+func (s *scan) serve(req *wire.SearchRequest) error {
+	reached := s.from
+	for _, s.reading = range s.shards {
+		if s.from.Compare(s.to) < 0 && s.spend(costOfSeek) {
+			s.addShard()
+		}
+	}
+	if s.err == nil {
+		reached = s.fill(int(req.Limit))
+	}
+	if errors.Is(s.err, errBudget) {
+		s.resp.OutOfBudget, s.resp.Covered = true, lastKeyBefore(reached)
+		s.work.RemainingBytes = s.remainingBytes()
+	} else if s.err != nil {
+		return s.err
+	}
+	// What follows isn't a part of the scan, or of its budget.
+	s.resp.Work = s.work
+	s.err, s.budget, s.deadline, s.work = nil, 0, time.Time{}, new(wire.Work)
+
+	for _, hit := range s.hits {
+		out := &wire.Hit{Key: encodeKey(hit.key)}
+		if s.reading = hit.shard; len(s.hits) <= int(req.Inline) {
+			out.File = s.fetch(hit.key.ID, nil, req.Detail)
+		}
+		s.resp.Hits = append(s.resp.Hits, out)
+	}
+	if req.CountOversized && len(s.contentTerms) > 0 {
+		s.countOversized()
+	}
+	return s.err
+}
+
+// addShard queues the streams of the shard being read.
+func (s *scan) addShard() {
+	shard, c := s.reading, s.newCoverer(s.reading)
+	cover := c.cover(s.Root)
+	if cover.content.expr != nil {
+		docs := 0
+		for _, content := range shard.contents {
+			docs += int(content.Len())
+		}
+		for i := range shard.contents {
+			src := &contentSource{s.compiled, &shard.contents[i], cover.content.expr, c.cursors[i]}
+			s.addSource(src, float64(cover.content.count)/float64(docs))
+			for tier := range src.promoted {
+				start := segment.Key{Tier: tier}
+				if tier <= s.from.Tier {
+					start = s.from
+				}
+				if !s.unranked {
+					s.enqueue(entry{key: start, promoted: &promotedDocs{src, tier}})
+				}
+			}
+		}
+	}
+	if cover.places.expr != nil {
+		positions := 0
+		for _, r := range shard.stack {
+			positions += int(r.Positions())
+		}
+		for i, r := range shard.stack {
+			s.addSource(&placeSource{s.request, r, cover.places.expr, c.positions[i]}, float64(cover.places.count)/float64(positions))
+		}
+	}
+}
+
+func (s *scan) addSource(src source, density float64) {
+	if !s.sorted() && s.gather(src) {
+		return
+	}
+	s.cut(src, func(st stream) {
+		if st.first < st.end {
+			st.source, st.at, st.density = src, st.first, density
+			s.streams = append(s.streams, &st)
+			s.enqueue(entry{key: st.key(), stream: &st})
+		}
+	})
+}
+
+// gather queues all of a source's candidates if they are few, and reports whether they were.
+// That takes one pass, where a late page's streams would take one for each tier.
+func (s *scan) gather(src source) bool {
+	const few = 16
+	var found [few]segment.Key
+	all := stream{source: src, end: src.size()}
+	count := 0
+	for steps := 0; all.advance(); steps++ {
+		if steps == few {
+			return false
+		}
+		if all.candidate {
+			found[count] = all.key()
+			count++
+		}
+	}
+	for _, key := range found[:count] {
+		s.enqueue(entry{key: s.entry(key)})
+	}
+	return true
+}
+
+// addPromoted queues the candidates among a tier's promotions.
+func (s *scan) addPromoted(p *promotedDocs) {
+	docs, pass := p.source.promoted[p.tier], p.source.open()
+	for doc := docs.Seek(0); doc != segment.End && s.spend(costOfSeek); doc = docs.Seek(doc) {
+		if next, _ := pass.next(doc); next != doc {
+			doc = next
+			continue
+		}
+		s.enqueue(entry{key: s.entry(segment.Key{Tier: p.tier, ID: p.source.Key(doc).ID})})
+		doc++
+	}
+}
+
+// fill collects hits until limit (0 is none), the window's end, or an error. It returns
+// the first key that it hasn't settled.
+func (s *scan) fill(limit int) segment.Key {
+	settled := beyond
+	for len(s.queue) > 0 {
+		e := s.queue[0]
+		if s.reading = e.shard; !s.spend(costOfSeek) {
+			return s.unsettled(e.key, settled)
+		}
+		switch {
+		case e.promoted != nil:
+			heap.Pop(&s.queue)
+			if s.addPromoted(e.promoted); s.err != nil {
+				return s.unsettled(e.key, settled)
+			}
+			continue
+		case e.key != settled && (e.stream == nil || e.stream.candidate):
+			hit := s.consider(e)
+			if s.err != nil {
+				return e.key
+			}
+			if settled = e.key; hit {
+				if s.hits = append(s.hits, e); len(s.hits) == limit {
+					s.resp.Covered = encodeKey(e.key)
+					return e.key
+				}
+			}
+		}
+		s.advanceFirst()
+	}
+	return s.to
+}
+
+// unsettled returns key, or the one after it if it has been settled by way of another entry.
+func (s *scan) unsettled(key, settled segment.Key) segment.Key {
+	if key == settled {
+		return firstKeyAfter(encodeKey(key))
+	}
+	return key
+}
+
+// advanceFirst moves the first entry on. Whatever was queued meanwhile is after it.
+func (s *scan) advanceFirst() {
+	if e := &s.queue[0]; e.stream != nil && e.stream.advance() {
+		e.key = e.stream.key()
+		heap.Fix(&s.queue, 0)
+	} else {
+		heap.Pop(&s.queue)
+	}
+}
+
+// consider reports whether a candidate is a hit at this key. If it may be one at a later key,
+// it is queued for that. No content is read until the blob's best case is this key or better.
+func (s *scan) consider(e entry) bool {
+	f := &s.file
+	if e.stream != nil {
+		f.start(e.key.ID, e.stream.pass.cursors(), e.stream.at)
+	} else {
+		f.start(e.key.ID, nil, 0)
+	}
+	if s.rankedEarlier(e.key.Tier) {
+		return false
+	}
+	tier, ok := s.tier(false)
+	if ok && tier <= e.key.Tier {
+		s.work.Candidates++
+		tier, ok = s.tier(true)
+	}
+	if ok && tier > e.key.Tier {
+		s.enqueue(entry{key: segment.Key{Tier: tier, ID: e.key.ID}})
+	}
+	return ok && tier == e.key.Tier
+}
+
+// tier returns the tier of the file's key, or if not exact, a lower bound on it.
+// If the file is no hit, ok is false.
+func (s *scan) tier(exact bool) (tier uint8, ok bool) {
+	best := s.file.best(reader, exact, 1)
+	if len(best) == 0 || s.unranked {
+		return 0, len(best) > 0
+	}
+	if s.view.AccessEpoch != s.view.ContentEpoch {
+		if best = s.file.best(ranker, exact, 1); len(best) == 0 {
+			return lastTier, true
+		}
+	}
+	return best[0].Tier(), true
+}
+
+// rankedEarlier spares a late page the reading of files that earlier pages held: it reports
+// whether the file's key, if it has one, is surely in a better tier.
+func (s *scan) rankedEarlier(tier uint8) bool {
+	if _, worst, ok := s.file.spans.TierRange(); !ok || worst >= tier {
+		return !ok
+	}
+	return s.view.AccessEpoch == s.view.ContentEpoch ||
+		!s.file.spans.Crowded() && len(s.file.best(readerUnseen, false, 1)) == 0
+}
+
+// remainingBytes supposes that the candidates ahead will cost what those behind did.
+func (s *scan) remainingBytes() uint64 {
+	behind, ahead := 1.0, 1.0
+	for _, st := range s.streams {
+		behind += st.density * float64(st.at-st.first)
+		ahead += st.density * float64(st.end-st.at)
+	}
+	for _, e := range s.queue {
+		if e.stream == nil {
+			ahead++
+		}
+	}
+	return uint64(float64(s.work.VerifiedBytes) * ahead / behind)
+}
+
+func (s *scan) countOversized() {
+	oversized := func(r *locations.Run) []uint32 { return r.With(locations.IsOversized, 0) }
+	for _, s.reading = range s.shards {
+		for at := range s.reading.stack.LiveIn(s.view.ContentEpoch, oversized) {
+			if !s.spend(costOfSeek) {
+				return
+			}
+			if !s.canRead(at) || s.Eval(func(term int) query.Tri {
+				if readsContent(s.Terms[term].Kind) {
+					return query.Maybe
+				}
+				return tri(s.holdsAt(term, at))
+			}) == query.No {
+				continue
+			}
+			if s.resp.Oversized == nil {
+				s.resp.Oversized = map[uint32]uint32{}
+			}
+			s.resp.Oversized[s.reading.Shard]++
+		}
+	}
+}

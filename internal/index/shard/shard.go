@@ -1,0 +1,214 @@
+// Package shard is one replica of one shard: its content, its locations, and search over them.
+//
+// All that a search reads is immutable and hangs off a version, which Stage, Apply and merges
+// replace whole. So a search takes no lock while it works, and sees a step entirely or not at
+// all. Its answer depends only on the log, the epochs and the request: never on how content
+// was staged, merged or restored.
+//
+// The folder is a cache. After a crash, Open gives the last Save.
+package shard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/shard/locations"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+var (
+	// ErrDamaged marks a replica that must be restored from a checkpoint.
+	ErrDamaged = segment.ErrDamaged
+	// ErrClosed is the error of any call after Close.
+	ErrClosed = errors.New("the shard is closed")
+	// ErrEpoch means that the replica hasn't reached an epoch, or may have collected what was live then.
+	ErrEpoch = errors.New("the shard can't answer for that epoch")
+)
+
+// DamageError says which shard of a request is damaged.
+type DamageError struct {
+	Shard uint32
+	Err   error
+}
+
+func (e *DamageError) Error() string { return fmt.Sprintf("shard %d: %v", e.Shard, e.Err) }
+
+func (e *DamageError) Unwrap() error { return e.Err }
+
+// Position is the last log entry that a replica has applied.
+type Position struct {
+	Cluster     string
+	Shard       uint32
+	Epoch, Hash uint64
+}
+
+// Stats describes what a replica stores, which includes dead content until it is collected.
+type Stats struct {
+	Blobs, ContentBytes, IndexBytes uint64
+	Segments, Runs                  int
+	// Merging means that a merge is running, or is due once the shard has been quiet for a while.
+	Merging bool
+}
+
+// progress is what Apply moves on, besides the version.
+type progress struct {
+	Position
+	// Horizon is the log's: no push leans on what died at or before it.
+	Horizon uint64
+	// Floor is the oldest epoch for which the runs hold exact Words. It passes Horizon when
+	// a replica catches up from behind the access table's horizon.
+	Floor uint64
+	// LastPush is the newest push accepted. One up to it that isn't pending is over.
+	LastPush uint64
+}
+
+// Shard is one replica. Its methods are safe for concurrent use, but Apply has one caller.
+type Shard struct {
+	dir   string
+	table *access.Table
+	now   func() time.Time // only schedules merges
+
+	// Locks are taken in this order.
+	saving sync.Mutex
+	// write orders all changes. It is never held across I/O or a large merge.
+	write sync.Mutex
+	// mu is held only to read or replace the fields under it. Replacing them needs write too.
+	mu       sync.Mutex
+	current  *version // nil once closed
+	progress progress
+	pending  map[uint64]*wire.Push
+
+	// Under write.
+	staged   map[uint64]*stagedPush
+	changed  time.Time // when content or locations last came
+	auditDue bool      // blobs may have lost their last location
+
+	lastSave *manifestFile // under saving
+
+	closing context.Context
+	cancel  context.CancelFunc
+	calls   sync.WaitGroup // that may write to the folder
+}
+
+// Position returns the last step applied.
+func (s *Shard) Position() Position {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.progress.Position
+}
+
+// Pending returns the pushes that are accepted and unpublished as of Position, oldest first.
+// After Open, each must be staged again.
+func (s *Shard) Pending() []*wire.Push {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.SortedFunc(maps.Values(s.pending), func(a, b *wire.Push) int { return cmp.Compare(a.Seq, b.Seq) })
+}
+
+// Stats returns the replica's sizes.
+func (s *Shard) Stats() Stats {
+	s.write.Lock()
+	defer s.write.Unlock()
+	v := s.current
+	if v == nil {
+		return Stats{}
+	}
+	stats := Stats{Segments: len(v.contents), Runs: len(v.runs), Merging: s.unsettled()}
+	for _, c := range v.contents {
+		stats.Blobs += uint64(c.Len())
+		stats.ContentBytes += uint64(c.RawBytes())
+		stats.IndexBytes += uint64(c.Size())
+	}
+	for _, r := range v.runs {
+		stats.IndexBytes += uint64(r.Size())
+	}
+	return stats
+}
+
+// snapshot is a version with the progress that it had. Its holder must release it.
+type snapshot struct {
+	*version
+	progress
+	table *access.Table
+}
+
+func (s *Shard) snapshot() (snapshot, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.current == nil {
+		return snapshot{}, ErrClosed
+	}
+	s.current.refs.Add(1)
+	return snapshot{s.current, s.progress, s.table}, nil
+}
+
+// answers reports whether the snapshot is right for a content epoch and an access epoch.
+// The table's horizon moves on, so a reader asks again after reading.
+func (s snapshot) answers(content, access uint64) bool {
+	return max(content, access) <= s.Epoch && content >= max(s.Horizon, s.Floor, s.table.Horizon())
+}
+
+// call runs f with a context that Close cancels, and makes Close wait for it.
+func (s *Shard) call(ctx context.Context, f func(context.Context) error) error {
+	s.mu.Lock()
+	if s.closing.Err() != nil {
+		s.mu.Unlock()
+		return ErrClosed
+	}
+	s.calls.Add(1)
+	s.mu.Unlock()
+	defer s.calls.Done()
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.closing, cancel)()
+	return locations.Guard(func() error { return f(ctx) })
+}
+
+// Scrub reads every stored byte and checks its checksum.
+func (s *Shard) Scrub(ctx context.Context) error {
+	return s.call(ctx, func(ctx context.Context) error {
+		snap, err := s.snapshot()
+		if err != nil {
+			return err
+		}
+		defer snap.release()
+		for p := range snap.parts() {
+			if err := p.data.Verify(ctx); err != nil {
+				return fmt.Errorf("%s: %w", p.name, err)
+			}
+		}
+		return s.checkSavedFiles()
+	})
+}
+
+// Close stops background work and frees the replica, without saving. Searches that have
+// begun still finish. The folder may be opened again or removed once it returns.
+func (s *Shard) Close() error {
+	s.mu.Lock()
+	s.cancel()
+	s.mu.Unlock()
+	s.calls.Wait()
+
+	s.write.Lock()
+	defer s.write.Unlock()
+	for seq := range s.staged {
+		s.unstage(seq)
+	}
+	s.mu.Lock()
+	v := s.current
+	s.current = nil
+	s.mu.Unlock()
+	if v != nil {
+		v.release()
+	}
+	return nil
+}

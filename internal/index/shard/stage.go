@@ -1,0 +1,321 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/shard/locations"
+	"github.com/spur-search/spur/internal/search/text"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// maxInMemory is the most text in a segment, or bytes in a run, that stays on the heap.
+	// Under it, a file's fsync would cost more than the indexing.
+	maxInMemory = 512 << 10
+	// batchBytes and batchOps split a large slice among cores, in pieces of about half a second.
+	batchBytes = 8 << 20
+	batchOps   = 4096
+	// maxLooseEvents bounds the time that publishing a push takes, to a few milliseconds.
+	maxLooseEvents = 2048
+)
+
+// bulk bounds the batches of large slices that a process indexes at once, and so their memory.
+// Small slices don't ask, so they never wait behind large ones.
+var bulk = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
+
+// stagedPush is a push's part in this shard, until it is published. Its content is
+// already in the version, where no search finds it for want of a location.
+type stagedPush struct {
+	repo uint32
+	// pins are the blobs that it adds, which no merge may drop. Under Shard.write.
+	pins []blob.ID
+
+	mu   sync.Mutex
+	over bool // published or discarded
+	// Events have no epoch yet, and the Word that the repository had at first.
+	word         access.Word
+	owner        uint32
+	loose        []locations.Event
+	unclassified []locations.Event // their content hadn't come
+	runs         []run
+}
+
+// batch is the ops of some blobs, with their content where the slice has it.
+type batch struct {
+	ops     []*wire.Op
+	content map[blob.ID][]byte
+	bytes   int
+}
+
+// Stage indexes the content of one slice of a push, and keeps its ops for Apply to publish.
+// Calls may come in any order and at once, and one that failed may be repeated. Blobs that
+// no add in ops names are ignored, so a slice that several pushes share can be passed whole.
+func (s *Shard) Stage(ctx context.Context, push *wire.Push, ops []*wire.Op, blobs []*wire.Blob) error {
+	batches, err := split(ops, blobs)
+	if err != nil {
+		return err
+	}
+	return s.call(ctx, func(ctx context.Context) error {
+		p := s.pin(push, ops)
+		if p == nil {
+			return nil
+		}
+		group, groupCtx := errgroup.WithContext(ctx)
+		for _, b := range batches {
+			group.Go(func() error {
+				if len(batches) > 1 || b.bytes > maxInMemory {
+					if err := bulk.Acquire(groupCtx, 1); err != nil {
+						return err
+					}
+					defer bulk.Release(1)
+				}
+				return locations.Guard(func() error { return s.stageBatch(groupCtx, p, b) })
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		return s.mergeSmallContent(ctx)
+	})
+}
+
+// split groups ops into batches, keeping each blob's ops together.
+func split(ops []*wire.Op, blobs []*wire.Blob) ([]*batch, error) {
+	sent := make(map[string][]byte, len(blobs))
+	for _, b := range blobs {
+		sent[string(b.Id)] = b.Content
+	}
+	var batches []*batch
+	var b *batch
+	ops = slices.SortedFunc(slices.Values(ops), func(a, b *wire.Op) int { return slices.Compare(a.Blob, b.Blob) })
+	for i, op := range ops {
+		if len(op.Blob) != len(blob.ID{}) {
+			return nil, fmt.Errorf("an op's blob id has %d bytes", len(op.Blob))
+		}
+		id := blob.ID(op.Blob)
+		if i == 0 || id != blob.ID(ops[i-1].Blob) && (b.bytes >= batchBytes || len(b.ops) >= batchOps) {
+			b = &batch{content: map[blob.ID][]byte{}}
+			batches = append(batches, b)
+		}
+		b.ops = append(b.ops, op)
+		raw, isSent := sent[string(op.Blob)]
+		if _, seen := b.content[id]; !seen && !op.Remove && (isSent || op.Oversized || id == blob.Empty) {
+			b.content[id] = raw
+			b.bytes += len(raw)
+		}
+	}
+	return batches, nil
+}
+
+// pin keeps the blobs that ops add from now on. It returns nil if the push is over.
+func (s *Shard) pin(push *wire.Push, ops []*wire.Op) *stagedPush {
+	s.write.Lock()
+	defer s.write.Unlock()
+	if push.Seq <= s.progress.LastPush && s.pending[push.Seq] == nil {
+		return nil
+	}
+	p := s.staged[push.Seq]
+	if p == nil {
+		p = &stagedPush{repo: push.Repo}
+		p.word, p.owner = s.wordAt(push.Repo, s.table.Epoch())
+		s.staged[push.Seq] = p
+	}
+	for _, op := range ops {
+		if !op.Remove {
+			p.pins = append(p.pins, blob.ID(op.Blob))
+		}
+	}
+	return p
+}
+
+// wordAt returns a Word for a repository's events. The table may not know the repository
+// yet, or any more; a later access change then corrects or ends what is given here.
+func (s *Shard) wordAt(repo uint32, epoch uint64) (access.Word, uint32) {
+	w := s.table.Word(repo, epoch)
+	if w == 0 {
+		return access.Private(access.MaxID), 0
+	}
+	return w, s.table.Owner(w)
+}
+
+func (s *Shard) stageBatch(ctx context.Context, p *stagedPush, b *batch) error {
+	snap, err := s.snapshot() // After pin, so what it holds stays.
+	if err != nil {
+		return err
+	}
+	defer snap.release()
+
+	var docs []segment.Doc
+	var events, unclassified []locations.Event
+	for ops := b.ops; len(ops) > 0 && ctx.Err() == nil; {
+		id := blob.ID(ops[0].Blob)
+		file := newClassifier(snap.version, id)
+		var doc *segment.Doc
+		if raw, sent := b.content[id]; sent && !file.stored {
+			docs = append(docs, decode(id, raw))
+			doc = &docs[len(docs)-1]
+			file.setText(doc.Text)
+		}
+		for ; len(ops) > 0 && blob.ID(ops[0].Blob) == id; ops = ops[1:] {
+			e := p.event(ops[0])
+			if e.Word != 0 && !file.classify(&e) {
+				unclassified = append(unclassified, e)
+				continue
+			}
+			events = append(events, e)
+			if doc != nil && e.Word != 0 {
+				doc.Tier = min(doc.Tier, e.Class.Flags.Tier(e.Word))
+			}
+		}
+	}
+	if err := errors.Join(ctx.Err(), s.addContent(docs)); err != nil {
+		return err
+	}
+	return s.keep(ctx, p, events, unclassified)
+}
+
+func decode(id blob.ID, raw []byte) segment.Doc {
+	decoded := text.Decode(raw)
+	doc := segment.Doc{Text: decoded.Bytes}
+	doc.Key, doc.RawSize = segment.Key{Tier: lastTier, ID: id}, uint32(len(raw))
+	if decoded.Binary {
+		doc.Flags |= segment.Binary
+	}
+	if decoded.Lossy {
+		doc.Flags |= segment.Lossy
+	}
+	return doc
+}
+
+// event copies the path, so that a staged push doesn't keep a whole slice in memory.
+func (p *stagedPush) event(op *wire.Op) locations.Event {
+	e := locations.Event{Blob: blob.ID(op.Blob), Path: slices.Clone(op.Path), Repo: p.repo}
+	if !op.Remove {
+		e.Word, e.Owner = p.word, p.owner
+	}
+	if op.Oversized {
+		e.Class.Flags = locations.Oversized
+	}
+	return e
+}
+
+// addContent makes a segment of docs and adds it to the version.
+func (s *Shard) addContent(docs []segment.Doc) error {
+	if len(docs) == 0 {
+		return nil
+	}
+	slices.SortFunc(docs, func(a, b segment.Doc) int { return a.Compare(b.Key) })
+	size := 0
+	for _, doc := range docs {
+		size += len(doc.Text)
+	}
+	at := s.newPlace(size > maxInMemory)
+	seg, err := buildSegment(at.target(segmentExt), docs)
+	if err != nil {
+		return err
+	}
+	c := at.content(seg)
+	defer c.letGo()
+
+	s.write.Lock()
+	defer s.write.Unlock()
+	// A blob that another push published meanwhile has its promotions on that push's copy.
+	s.install(append(slices.Clip(s.current.contents), c), s.current.runs, nil)
+	s.changed = s.now()
+	return nil
+}
+
+func buildSegment(file string, docs []segment.Doc) (*segment.Segment, error) {
+	if file == "" {
+		return segment.Build(docs)
+	}
+	w, err := segment.Create(file)
+	if err != nil {
+		return nil, err
+	}
+	for _, doc := range docs {
+		if err := w.Add(doc); err != nil {
+			w.Abort()
+			return nil, err
+		}
+	}
+	return w.Finish()
+}
+
+// keep adds events to a staged push. Many become runs now, so that publishing only stamps them.
+func (s *Shard) keep(ctx context.Context, p *stagedPush, events, unclassified []locations.Event) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.over {
+		return nil
+	}
+	p.loose = append(p.loose, events...)
+	p.unclassified = append(p.unclassified, unclassified...)
+	if len(p.loose) < maxLooseEvents {
+		return nil
+	}
+	built, err := s.buildRun(ctx, p.loose)
+	if err != nil {
+		return err
+	}
+	p.loose, p.runs = nil, append(p.runs, built)
+
+	from := tieredSuffix(len(p.runs), func(i int) int64 { return p.runs[i].Size() })
+	if from == len(p.runs) {
+		return nil
+	}
+	merged, err := s.mergeRuns(ctx, p.runs[from:], 0, false, false)
+	if err != nil {
+		return err
+	}
+	letGo(p.runs[from:])
+	p.runs = append(p.runs[:from], merged)
+	return nil
+}
+
+func (s *Shard) buildRun(ctx context.Context, events []locations.Event) (run, error) {
+	const bytesPerEvent = 200 // with its path and indexes
+	at := s.newPlace(len(events)*bytesPerEvent > 4*maxInMemory)
+	r, err := locations.Build(ctx, at.target(""), events)
+	if err != nil {
+		return run{}, err
+	}
+	return at.run(r), nil
+}
+
+func letGo(runs []run) {
+	for _, r := range runs {
+		r.letGo()
+	}
+}
+
+// Discard forgets what was staged for a push. Its content goes with a later merge.
+func (s *Shard) Discard(seq uint64) {
+	s.write.Lock()
+	defer s.write.Unlock()
+	if s.staged[seq] != nil {
+		s.unstage(seq)
+		s.auditDue = true
+	}
+}
+
+// unstage ends a staged push. The caller holds write.
+func (s *Shard) unstage(seq uint64) {
+	p := s.staged[seq]
+	delete(s.staged, seq)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	letGo(p.runs)
+	p.over, p.runs, p.loose, p.unclassified = true, nil, nil, nil
+}

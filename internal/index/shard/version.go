@@ -1,0 +1,275 @@
+package shard
+
+import (
+	"context"
+	"crypto/rand"
+	"iter"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/shard/locations"
+)
+
+const segmentExt = ".seg"
+
+// partData is what segments and runs have in common.
+type partData interface {
+	Retain()
+	Release()
+	Size() int64
+	Verify(context.Context) error
+}
+
+// part is the bookkeeping of one segment or run.
+type part struct {
+	*storedFiles
+	data partData
+	name string // unique in the cluster
+	made time.Time
+	// mapped is false for a part that was built in memory. Save writes its files.
+	mapped bool
+
+	// Under Shard.write.
+	claimed bool  // by a merge
+	dead    int64 // bytes of a segment's docs that the last audit found unneeded
+}
+
+// storedFiles are files that stay while anyone holds them: the shard or a staged push, the
+// last manifest, each Saved. Readers need no hold, as a mapping outlives its file's name.
+type storedFiles struct {
+	files   []string // with their folder
+	written atomic.Bool
+	holds   atomic.Int32
+}
+
+func (f *storedFiles) hold() { f.holds.Add(1) }
+
+func (f *storedFiles) drop() {
+	if f.holds.Add(-1) == 0 && f.written.Load() {
+		f.remove()
+	}
+}
+
+func (f *storedFiles) remove() {
+	for _, file := range f.files {
+		_ = os.Remove(file) // Open removes what is left behind.
+	}
+}
+
+// writeOnce calls write unless the files exist. The caller has a hold, and Shard.saving.
+func (f *storedFiles) writeOnce(write func() error) error {
+	if f.written.Load() {
+		return nil
+	}
+	if err := write(); err != nil {
+		f.remove()
+		return err
+	}
+	f.written.Store(true)
+	return nil
+}
+
+// letGo ends the hold and the reference that a new part comes with.
+func (p *part) letGo() {
+	p.drop()
+	p.data.Release()
+}
+
+// place says where a new part goes.
+type place struct {
+	name   string
+	base   string // name, with its folder
+	mapped bool
+	made   time.Time
+}
+
+func (s *Shard) newPlace(mapped bool) place {
+	const nameLen = 16 // 80 bits
+	return s.placeOf(strings.ToLower(rand.Text()[:nameLen]), mapped, s.now())
+}
+
+func (s *Shard) placeOf(name string, mapped bool, made time.Time) place {
+	return place{name, filepath.Join(s.dir, name), mapped, made}
+}
+
+// target is the argument that makes a builder write there.
+func (p place) target(ext string) string {
+	if !p.mapped {
+		return ""
+	}
+	return p.base + ext
+}
+
+func (p place) part(data partData, files []string) *part {
+	made := &part{storedFiles: &storedFiles{files: files}, data: data, name: p.name, made: p.made, mapped: p.mapped}
+	made.written.Store(p.mapped)
+	made.hold()
+	return made
+}
+
+func (p place) content(seg *segment.Segment) content {
+	return content{Segment: seg, part: p.part(seg, []string{p.base + segmentExt})}
+}
+
+func (p place) run(r *locations.Run) run { return run{r, p.part(r, r.Files(p.base))} }
+
+// content is a segment as one version sees it. A blob may be in several.
+//
+// A doc's tier in the segment is a lower bound on the tier of its key in any search,
+// unless promoted gives a lower one.
+type content struct {
+	*segment.Segment
+	*part
+	promoted promotions
+	// doomed holds the docs that a merge is dropping, which no new push may lean on. It may be nil.
+	doomed *roaring.Bitmap
+}
+
+// find returns the doc of a blob that is here to stay.
+func (c *content) find(id blob.ID) (uint32, bool) {
+	doc, ok := c.Find(id)
+	return doc, ok && (c.doomed == nil || !c.doomed.Contains(doc))
+}
+
+type run struct {
+	*locations.Run
+	*part
+}
+
+// version is the immutable state of a shard. It holds a reference to each of its parts.
+type version struct {
+	contents []content
+	runs     []run // oldest first
+	stack    locations.Stack
+	refs     atomic.Int32
+}
+
+func stackOf(runs []run) locations.Stack {
+	stack := make(locations.Stack, len(runs))
+	for i, r := range runs {
+		stack[i] = r.Run
+	}
+	return stack
+}
+
+func newVersion(contents []content, runs []run) *version {
+	v := &version{contents: contents, runs: runs, stack: stackOf(runs)}
+	v.refs.Store(1)
+	for p := range v.parts() {
+		p.data.Retain()
+	}
+	return v
+}
+
+func (v *version) parts() iter.Seq[*part] {
+	return func(yield func(*part) bool) {
+		for _, c := range v.contents {
+			if !yield(c.part) {
+				return
+			}
+		}
+		for _, r := range v.runs {
+			if !yield(r.part) {
+				return
+			}
+		}
+	}
+}
+
+func (v *version) release() {
+	if v.refs.Add(-1) == 0 {
+		for p := range v.parts() {
+			p.data.Release()
+		}
+	}
+}
+
+// find returns where a blob's content is: an index into contents, and a doc.
+func (v *version) find(id blob.ID) (index int, doc uint32, ok bool) {
+	for i := range v.contents {
+		if doc, ok := v.contents[i].find(id); ok {
+			return i, doc, true
+		}
+	}
+	return 0, 0, false
+}
+
+// install makes a new current version, and runs also, if set, at the same instant.
+// The caller holds write.
+func (s *Shard) install(contents []content, runs []run, also func()) {
+	old, next := s.current, newVersion(contents, runs)
+	for p := range next.parts() {
+		p.hold()
+	}
+	s.mu.Lock()
+	s.current = next
+	if also != nil {
+		also()
+	}
+	s.mu.Unlock()
+	for p := range old.parts() {
+		p.drop()
+	}
+	old.release()
+}
+
+// promotions lists, for each tier, the docs that have gained a location of that tier
+// since their segment gave them a worse one. It is nil if there are none.
+type promotions map[uint8]locations.List
+
+func (p promotions) count() (n int) {
+	for _, docs := range p {
+		n += len(docs)
+	}
+	return n
+}
+
+// promote returns c with the promotions that a run calls for.
+func (c content) promote(r *locations.Run) content {
+	gained := promotions{}
+	note := func(doc uint32, tier uint8) {
+		if tier < c.Key(doc).Tier {
+			gained[tier] = append(gained[tier], doc)
+		}
+	}
+	if int(c.Len()) < r.Blobs() {
+		var spans locations.Spans
+		for doc := range c.Len() {
+			spans = locations.Stack{r}.Find(c.Key(doc).ID, spans)
+			if best, _, ok := spans.TierRange(); ok {
+				note(doc, best)
+			}
+		}
+	} else {
+		for id, tier := range r.BestTiers() {
+			if doc, ok := c.Find(id); ok {
+				note(doc, tier)
+			}
+		}
+	}
+	if len(gained) == 0 {
+		return c
+	}
+	for tier := range locations.Tiers {
+		if docs := append(gained[tier], c.promoted[tier]...); len(gained[tier]) > 0 {
+			slices.Sort(docs)
+			gained[tier] = slices.Compact(docs)
+		} else if len(docs) > 0 {
+			gained[tier] = c.promoted[tier]
+		}
+	}
+	c.promoted = gained
+	return c
+}
+
+// latest is an epoch at which every event counts.
+const latest = math.MaxUint64
