@@ -30,6 +30,7 @@ func main() {
 		recheckCommand(),
 		reportCommand(),
 		plotCommand(),
+		scenarioCommand(),
 	)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)

@@ -16,6 +16,7 @@ import (
 )
 
 // Spec sizes a corpus. It holds about Repos × MeanFiles × 8 KB, a fifth of it unique.
+// MeanFiles leaves out the licence, the plant and the shared files: about three more.
 type Spec struct {
 	Seed      uint64
 	Repos     int

@@ -36,7 +36,8 @@ func TestSameSeedSameBytesInAnyOrder(t *testing.T) {
 }
 
 func TestShape(t *testing.T) {
-	stats := corpustest.New(t, corpus.Spec{Seed: 1, Repos: 8000, MeanFiles: 60}).Measure()
+	// In a smaller corpus, a few large and much forked repositories sway the means.
+	stats := corpustest.New(t, corpus.Spec{Seed: 1, Repos: 30_000, MeanFiles: 60}).Measure()
 	t.Logf("%+v", stats)
 	require.InEpsilon(t, 60, stats.Files/stats.Repos, 0.25)
 	require.InEpsilon(t, 8000, stats.Bytes/stats.Files, 0.2)

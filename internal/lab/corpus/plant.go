@@ -8,6 +8,12 @@ const (
 	SharedMark = "leftPadSharedByMostRepositories"
 )
 
+// A file that every private repository has, and no public one, and a word that only it holds.
+const (
+	PrivatePath = "vendor/corp-auth/index.js"
+	PrivateMark = "corpAuthSharedByPrivateRepositories"
+)
+
 // PlantPath is the file in each repository that holds its plant.
 const PlantPath = "NOTES.md"
 
@@ -40,17 +46,33 @@ func plantWord(number int) string { return fmt.Sprintf("planted_%d_here", number
 func (c *Corpus) HasShared(repo int) bool { return repo < c.Repos && repo%6 != 5 }
 
 // SharedFile returns the file at SharedPath.
-func (c *Corpus) SharedFile() File {
-	s := c.stream(labelShared, 0)
-	text := Blob{Size: 1500, kind: blobCode, language: uint8(languageOf(SharedPath)), key: s.next(), seed: s.next(), mark: SharedMark}
-	return File{Path: SharedPath, Blob: text, Shared: true}
+func (c *Corpus) SharedFile() File { return c.sharedFile(SharedPath, SharedMark) }
+
+func (c *Corpus) sharedFile(path, mark string) File {
+	s := c.stream(labelShared, len(mark))
+	text := Blob{Size: 1500, kind: blobCode, language: uint8(languageOf(path)), key: s.next(), seed: s.next(), mark: mark}
+	return File{Path: path, Blob: text, Shared: true}
+}
+
+// PlantFile returns the repository's file at PlantPath, and a phrase that no other file holds.
+func (r *Repo) PlantFile() (File, string) {
+	mark := plantWord(r.Index%r.corpus.Plants()) + " in " + r.Name + "."
+	return File{Path: PlantPath, Blob: Blob{Size: 300, kind: blobProse, key: r.seed, seed: r.seed, mark: mark}}, mark
+}
+
+// WithMark returns the blob with another last line.
+func (b Blob) WithMark(mark string) Blob {
+	b.mark = mark
+	return b
 }
 
 func (r *Repo) plant() {
-	c := r.corpus
-	mark := plantWord(r.Index%c.Plants()) + " in " + r.Name
-	r.extras = append(r.extras, File{Path: PlantPath, Blob: Blob{Size: 300, kind: blobProse, key: r.seed, seed: r.seed, mark: mark}})
-	if c.HasShared(r.Index) {
-		r.extras = append(r.extras, c.SharedFile())
+	plant, _ := r.PlantFile()
+	r.extras = append(r.extras, plant)
+	if r.corpus.HasShared(r.Index) {
+		r.extras = append(r.extras, r.corpus.SharedFile())
+	}
+	if !r.Public {
+		r.extras = append(r.extras, r.corpus.sharedFile(PrivatePath, PrivateMark))
 	}
 }

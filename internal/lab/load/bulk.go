@@ -48,7 +48,10 @@ func Each[T any](ctx context.Context, n int, items iter.Seq[T], work func(contex
 // Range yields 0 to n-1.
 func Range(n int) iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for i := 0; i < n && yield(i); i++ {
+		for i := range n {
+			if !yield(i) {
+				return
+			}
 		}
 	}
 }

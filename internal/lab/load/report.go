@@ -92,7 +92,7 @@ func WriteReport(w io.Writer, samples []Sample) error {
 	for _, class := range classes {
 		if sum := Summarize(samples, class); sum.Count() > 0 {
 			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%.2f%%\t%s\n", class, sum.Count(), Number(sum.MS(0.5)), Number(sum.MS(0.99)), Number(sum.MS(0.999)),
-				100*float64(sum.Bad)/float64(sum.Count()), reasons(samples, class))
+				100*float64(sum.Bad)/float64(sum.Count()), Reasons(samples, class))
 		}
 	}
 	if err := table.Flush(); err != nil {
@@ -117,7 +117,8 @@ func WriteReport(w io.Writer, samples []Sample) error {
 	return nil
 }
 
-func reasons(samples []Sample, class string) string {
+// Reasons counts why the requests of a class were refused, failed or were partial.
+func Reasons(samples []Sample, class string) string {
 	counts := map[string]int{}
 	for _, s := range samples {
 		if !s.in(class) {

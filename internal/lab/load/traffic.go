@@ -37,6 +37,8 @@ type Traffic struct {
 	WeakShare float64
 	// Flood is on how many connections one user sends weak regexes without pause. Only part 0 does.
 	Flood int
+	// Saturate is how many clients send ordinary searches without pause, to find what a cluster can do.
+	Saturate int
 }
 
 // Peak is a large code host's busiest hour.
@@ -120,6 +122,14 @@ func (p *Player) Play(ctx context.Context, t Traffic) Run {
 	for i := 0; i < t.Flood && p.part.index == 0; i++ {
 		random := fork(p.random)
 		all.Go(func() { p.flood(ctx, random) })
+	}
+	for range t.Saturate {
+		random := fork(p.random)
+		all.Go(func() {
+			for ctx.Err() == nil {
+				p.search(context.WithoutCancel(ctx), p.nextSearch(random), time.Now())
+			}
+		})
 	}
 	all.Go(func() { p.showProgress(ctx, start) })
 	all.Wait()

@@ -64,6 +64,14 @@ func (p Process) Usage() (Usage, error) {
 	return Usage{CPU: time.Duration(stat.CPUTime() * float64(time.Second)), Memory: int64(status.RssAnon)}, err
 }
 
+// Kill ends the process as a crash would. `spur up` starts it again.
+func (p Process) Kill() error {
+	if p.PID <= 0 { // To kill(2), that means many processes.
+		return fmt.Errorf("%s isn't running", p.Name)
+	}
+	return syscall.Kill(p.PID, syscall.SIGKILL)
+}
+
 // Cluster is a running `spur up`.
 type Cluster struct {
 	URL, Dir string
