@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"context"
+	"errors"
 	"io"
 	"iter"
 	"net"
@@ -35,8 +36,6 @@ type Push struct {
 // sourceError is the failure of Push.Lines, which no retry would mend.
 type sourceError struct{ error }
 
-func (e sourceError) Unwrap() error { return e.error }
-
 // Push streams a commit to the server, holding one line in memory at a time.
 // Once it returns without an error, the push is durable.
 func (c *Client) Push(ctx context.Context, push Push) (*api.PushResponse, error) {
@@ -61,7 +60,11 @@ func (c *Client) Push(ctx context.Context, push Push) (*api.PushResponse, error)
 		body, stop = stream(write)
 		return body
 	}
-	return call[api.PushResponse](ctx, c, req, nil)
+	answer, err := call[api.PushResponse](ctx, c, req, nil)
+	if source, ok := errors.AsType[sourceError](err); ok {
+		return nil, source.error
+	}
+	return answer, err
 }
 
 // stream turns write into a reader. After stop returns, write has returned.

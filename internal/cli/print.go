@@ -60,7 +60,7 @@ func (p *printer) paint(color, text string) string {
 func (p *printer) file(result api.Result) error {
 	headed := p.headings && !p.namesOnly && !p.counts
 	if headed && p.started {
-		p.WriteString("\n")
+		fmt.Fprint(p, "\n")
 	}
 	for _, at := range result.Locations {
 		name := p.paint(colorName, at.Repo+"/"+api.DecodePath(at.Path, at.PathBase64))
@@ -71,7 +71,7 @@ func (p *printer) file(result api.Result) error {
 			fmt.Fprintln(p, name)
 		default:
 			if p.context > 0 && p.started {
-				p.WriteString("--\n")
+				fmt.Fprint(p, "--\n")
 			}
 			p.rows(name, result)
 		}
@@ -88,12 +88,12 @@ func (p *printer) rows(name string, result api.Result) {
 	last := 0
 	for row := range result.Rows() {
 		if p.context > 0 && last > 0 && row.Number > last+1 {
-			p.WriteString("--\n")
+			fmt.Fprint(p, "--\n")
 		}
 		if name != "" {
-			p.WriteString(name + row.Separator())
+			fmt.Fprint(p, name + row.Separator())
 		}
-		p.WriteString(p.paint(colorNumber, strconv.Itoa(row.Number)) + row.Separator() + p.marked(row.Line) + "\n")
+		fmt.Fprint(p, p.paint(colorNumber, strconv.Itoa(row.Number)) + row.Separator() + p.marked(row.Line) + "\n")
 		last = row.Number
 	}
 }

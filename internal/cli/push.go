@@ -11,6 +11,7 @@ import (
 
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/cli/terminal"
+	"github.com/spur-search/spur/internal/limits"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
@@ -65,6 +66,9 @@ func (p *pushFlags) find(paths []string) (gitpush.Found, error) {
 	}
 	if len(paths) > 1 {
 		return gitpush.Found{}, errors.New("--repo names one repository, so give one PATH")
+	}
+	if err := limits.CheckRepoName(p.repo); err != nil {
+		return gitpush.Found{}, err
 	}
 	source, err := gitpush.Open(paths[0])
 	if err != nil {

@@ -53,7 +53,7 @@ func excerpt(file *bufio.Reader, first, last int) (string, error) {
 		line, err := nextLine(file)
 		switch {
 		case errors.Is(err, io.EOF) && number == 1:
-			return "The file has no text: it is empty, binary or a symbolic link.\n", nil
+			return "The file is empty, or a symbolic link.\n", nil
 		case errors.Is(err, io.EOF):
 			return out.String() + fmt.Sprintf("The file ends at line %d.\n", number-1), nil
 		case err != nil:

@@ -97,11 +97,14 @@ func held(path string) bool {
 	return err == nil && !free
 }
 
-// Token reads the cluster's admin token.
+// Token reads the cluster's admin token: the first, while it is being rotated.
 func (c Cluster) Token() (string, error) {
 	token, err := os.ReadFile(c.TokenFile)
 	if err != nil {
 		return "", fmt.Errorf("reading the admin token of %s: %w", c.URL, err)
 	}
-	return strings.TrimSpace(string(token)), nil
+	for first := range strings.FieldsSeq(string(token)) {
+		return first, nil
+	}
+	return "", fmt.Errorf("%s holds no token", c.TokenFile)
 }

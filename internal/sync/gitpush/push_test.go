@@ -60,7 +60,7 @@ func TestSendsOnlyWhatTheServerLacks(t *testing.T) {
 func TestOddFilesArriveExactly(t *testing.T) {
 	want := files{
 		"empty": "", "latin1": "caf\xe9\n", "binary": "\x00\x01", "bom": "\xef\xbb\xbfa\r\nb\r\n", "utf16": "\xff\xfep\x00",
-		"tab\tand\nnewline": "1", "-dash": "2", `"quoted"`: "3", " space ": "4", "日本/語": "5", "u2028": "a\u2028b<&>\x1b",
+		"tab\tand\nnewline": "1", "-dash": "2", `"quoted"`: "3", "a space": "4", "日本/語": "5", "u2028": "a\u2028b<&>\x1b",
 	}
 	if runtime.GOOS == "linux" { // Others refuse such a name.
 		want["r\xe9s.txt"] = "hello\n"

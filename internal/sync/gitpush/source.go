@@ -59,7 +59,7 @@ func (s *Source) IsGit() bool {
 	return ok
 }
 
-var oddCharacters = regexp.MustCompile(`[^A-Za-z0-9_.-]+`)
+var oddCharacters = regexp.MustCompile(`[^\w.+@~-]+`)
 
 // Name makes a valid repository name from any two strings. A part that has to
 // be changed gains a hash of what it was, so that different parts stay different.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/limits"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/synctest"
 )
@@ -47,14 +48,14 @@ func TestDiscover(t *testing.T) {
 
 func TestNamesAreValidAndDistinct(t *testing.T) {
 	seen := map[string]bool{}
-	for _, part := range []string{"my project", "my-project", "my+project", "日本", "中国", "..", ".", "", "/", "\xe9",
+	for _, part := range []string{"my project", "my-project", "my&project", "日本", "中国", "..", ".", "", "/", "\xe9",
 		strings.Repeat("x", 200), strings.Repeat("x", 201)} {
 		name := gitpush.Name(part, part)
-		require.Regexp(t, `^\w[\w.-]{0,99}/\w[\w.-]{0,99}$`, name)
+		require.NoError(t, limits.CheckRepoName(name))
 		require.False(t, seen[name], name)
 		seen[name] = true
 	}
-	require.Equal(t, "Acme/.github", gitpush.Name("Acme", ".github.git"))
+	require.Equal(t, "C++/.github", gitpush.Name("C++", ".github.git"))
 }
 
 func TestSourcesThatShareANameAllGetAnother(t *testing.T) {

@@ -83,7 +83,7 @@ func (m *Mirror) add(arg string) error {
 	if err := os.MkdirAll(s.dir, 0o700); err != nil {
 		return err
 	}
-	lock := flock.New(filepath.Join(s.dir, ".lock"))
+	lock := flock.New(s.dir + ".lock")
 	if locked, err := lock.TryLock(); err != nil {
 		return err
 	} else if !locked {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/spur-search/spur/internal/limits"
 	"github.com/spur-search/spur/internal/search/text"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
@@ -112,8 +113,7 @@ func parseLine(fields []string) (target, error) {
 	if err != nil || len(fields) == 1 {
 		return target{name: r.name(), remote: r}, err
 	}
-	owner, name, _ := strings.Cut(fields[1], "/")
-	if len(fields) > 2 || gitpush.Name(owner, name) != fields[1] {
+	if len(fields) > 2 || limits.CheckRepoName(fields[1]) != nil {
 		return target{}, errors.New("only a repository name such as acme/api, or a # comment, may follow the URL")
 	}
 	return target{name: fields[1], remote: r}, nil

@@ -1,0 +1,155 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/client"
+)
+
+// script answers each request with its next reply, and with the last one from then on.
+type script struct {
+	replies []reply
+	bodies  []string
+}
+
+type reply struct {
+	status int
+	header http.Header
+	body   string
+	err    error
+}
+
+var (
+	ok     = reply{status: http.StatusOK, body: "{}"}
+	broken = reply{err: io.ErrUnexpectedEOF}
+)
+
+func refuse(code, retryAfter string) reply {
+	refusal := api.Error{Code: code}
+	return reply{status: refusal.Status(), header: http.Header{"Retry-After": {retryAfter}}, body: fmt.Sprintf(`{"error": {"code": %q}}`, code)}
+}
+
+func (s *script) RoundTrip(r *http.Request) (*http.Response, error) {
+	next := s.replies[min(len(s.bodies), len(s.replies)-1)]
+	var body []byte
+	var err error
+	if r.Body != nil {
+		defer r.Body.Close()
+		body, err = io.ReadAll(r.Body)
+	}
+	s.bodies = append(s.bodies, string(body))
+	if err = errors.Join(err, next.err); err != nil {
+		return nil, err
+	}
+	return &http.Response{StatusCode: next.status, Header: next.header, Body: io.NopCloser(strings.NewReader(next.body))}, nil
+}
+
+func scripted(t *testing.T, server string, replies ...reply) (*client.Client, *script) {
+	s := &script{replies: replies}
+	c, err := client.New(client.Config{Server: server, Token: "secret", Transport: s})
+	require.NoError(t, err)
+	return c, s
+}
+
+const loopback = "http://127.0.0.1:7070"
+
+func onePush(base *string) client.Push {
+	return client.Push{
+		Header: api.PushHeader{Repo: "o/r", Commit: "c", Base: base, Full: true, Files: 1},
+		Lines:  func(yield func(api.PushLine, error) bool) { yield(api.PushLine{Path: "a", Content: new("")}, nil) },
+	}
+}
+
+const onePushBody = `{"repo":"o/r","commit":"c","base":"","full":true,"files":1}` + "\n" + `{"path":"a","content":""}` + "\n"
+
+func TestWaitsAsToldAndThenGivesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { // The clock is a fake one.
+		c, s := scripted(t, loopback, refuse(api.CodeRateLimited, "7"))
+		began := time.Now()
+		_, err := c.Search(t.Context(), api.SearchRequest{Query: "x"})
+		require.True(t, client.HasCode(err, api.CodeRateLimited))
+		require.Len(t, s.bodies, 3)
+		require.Equal(t, 14*time.Second, time.Since(began))
+	})
+}
+
+func TestRepeatsOnlyWhatIsSafe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := t.Context()
+		for name, call := range map[string]struct {
+			safe bool
+			do   func(*client.Client) error
+		}{
+			"settings":         {true, func(c *client.Client) error { return c.PatchRepo(ctx, "o/r", api.RepoPatch{Public: new(true)}) }},
+			"push with a base": {true, func(c *client.Client) error { _, err := c.Push(ctx, onePush(new(""))); return err }},
+			"push without":     {false, func(c *client.Client) error { _, err := c.Push(ctx, onePush(nil)); return err }},
+			"rename":           {false, func(c *client.Client) error { return c.PatchRepo(ctx, "o/r", api.RepoPatch{Name: new("o/s")}) }},
+			"delete":           {false, func(c *client.Client) error { return c.DeleteRepo(ctx, "o/r") }},
+		} {
+			for _, unknown := range []reply{refuse(api.CodeUnavailable, "1"), broken, {status: http.StatusBadGateway, body: "<html>"}} {
+				c, _ := scripted(t, loopback, unknown, ok)
+				require.Equal(t, call.safe, call.do(c) == nil, name)
+			}
+			c, s := scripted(t, loopback, refuse(api.CodeRateLimited, "1"), ok)
+			require.NoError(t, call.do(c), name)
+			require.Equal(t, s.bodies[0], s.bodies[1], name)
+
+			c, _ = scripted(t, loopback, refuse(api.CodeForbidden, ""), ok)
+			require.True(t, client.HasCode(call.do(c), api.CodeForbidden), name)
+		}
+	})
+}
+
+func TestPushIsCompressedExceptOnLoopback(t *testing.T) {
+	c, s := scripted(t, loopback, ok)
+	_, err := c.Push(t.Context(), onePush(new("")))
+	require.NoError(t, err)
+	require.Equal(t, []string{onePushBody}, s.bodies)
+
+	c, s = scripted(t, "https://spur.example", ok)
+	_, err = c.Push(t.Context(), onePush(new("")))
+	require.NoError(t, err)
+	plain, err := zstd.DecodeTo(nil, []byte(s.bodies[0]))
+	require.NoError(t, err)
+	require.Equal(t, onePushBody, string(plain))
+}
+
+func TestFailingSourceAbandonsThePush(t *testing.T) {
+	c, s := scripted(t, "https://spur.example", ok)
+	push := onePush(new(""))
+	push.Lines = func(yield func(api.PushLine, error) bool) { yield(api.PushLine{}, io.ErrUnexpectedEOF) }
+	_, err := c.Push(t.Context(), push)
+	require.Equal(t, io.ErrUnexpectedEOF, err)
+	require.Len(t, s.bodies, 1)
+}
+
+func TestExportWithoutItsClosingLineFails(t *testing.T) {
+	for _, body := range []string{"", `{"repo": "o/r"}`, `{"repo": "o/r"} {"done": tr`, `{"error": {"code": "unavailable"}}`} {
+		c, _ := scripted(t, loopback, reply{status: http.StatusOK, body: body})
+		_, err := c.Export(t.Context(), "x", func(*api.ExportFile) error { return nil })
+		require.ErrorIs(t, err, client.ErrCutOff, body)
+	}
+}
+
+func TestAnotherServersAnswersAreNotTakenForSpurs(t *testing.T) {
+	for _, status := range []int{http.StatusTemporaryRedirect, http.StatusNotFound} {
+		c, s := scripted(t, loopback, reply{status: status, header: http.Header{"Location": {"http://127.0.0.1:7071/"}}}, ok)
+		_, err := c.Repo(t.Context(), "o/r")
+		require.ErrorContains(t, err, "is that a Spur server?")
+		require.False(t, client.HasCode(err, api.CodeNotFound))
+		require.Len(t, s.bodies, 1)
+	}
+	_, err := client.New(client.Config{Server: "localhost:7070"})
+	require.ErrorContains(t, err, "not a URL")
+}

@@ -1,0 +1,30 @@
+package terminal_test
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/cli/terminal"
+)
+
+func TestSafe(t *testing.T) {
+	for text, want := range map[string]string{
+		"plain\tcafé 日本 \uFFFD": "plain\tcafé 日本 \uFFFD",
+		"\x1b[2Jgone\r\n":       `\x1b[2Jgone\x0d\x0a`,
+		"r\xe9s\x7f":            `r\xe9s\u007f`,
+		"\u009b2J \u202Eevil":   `\u009b2J \u202eevil`,
+	} {
+		require.Equal(t, want, terminal.Safe(text))
+	}
+}
+
+func TestSafeKeepsTheValueOfJSON(t *testing.T) {
+	const text = "\x1b\x7f\u009b\\\u202E"
+	encoded, err := json.Marshal(text)
+	require.NoError(t, err)
+	var decoded string
+	require.NoError(t, json.Unmarshal([]byte(terminal.Safe(string(encoded))), &decoded))
+	require.Equal(t, text, decoded)
+}
