@@ -59,50 +59,6 @@ func (*Empty) Descriptor() ([]byte, []int) {
 	return file_cluster_proto_rawDescGZIP(), []int{0}
 }
 
-type Chunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Chunk) Reset() {
-	*x = Chunk{}
-	mi := &file_cluster_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Chunk) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Chunk) ProtoMessage() {}
-
-func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
-func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Chunk) GetData() []byte {
-	if x != nil {
-		return x.Data
-	}
-	return nil
-}
-
 // Credentials with no field set are an anonymous caller's.
 type Credentials struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -118,7 +74,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_cluster_proto_msgTypes[2]
+	mi := &file_cluster_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -130,7 +86,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[2]
+	mi := &file_cluster_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -143,7 +99,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{2}
+	return file_cluster_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Credentials) GetAdmin() bool {
@@ -172,16 +128,15 @@ type BeginRequest struct {
 	Credentials *Credentials           `protobuf:"bytes,1,opt,name=credentials,proto3" json:"credentials,omitempty"`
 	// May be empty, to learn only who the caller is and what is visible.
 	Query string `protobuf:"bytes,2,opt,name=query,proto3" json:"query,omitempty"`
-	// For a later page: its content epoch, and the first page's View.names.
-	Snapshot      uint64   `protobuf:"varint,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Names         []uint32 `protobuf:"varint,4,rep,packed,name=names,proto3" json:"names,omitempty"`
+	// For a later page: its content epoch.
+	Snapshot      uint64 `protobuf:"varint,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeginRequest) Reset() {
 	*x = BeginRequest{}
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -193,7 +148,7 @@ func (x *BeginRequest) String() string {
 func (*BeginRequest) ProtoMessage() {}
 
 func (x *BeginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -206,7 +161,7 @@ func (x *BeginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRequest.ProtoReflect.Descriptor instead.
 func (*BeginRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{3}
+	return file_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BeginRequest) GetCredentials() *Credentials {
@@ -230,13 +185,6 @@ func (x *BeginRequest) GetSnapshot() uint64 {
 	return 0
 }
 
-func (x *BeginRequest) GetNames() []uint32 {
-	if x != nil {
-		return x.Names
-	}
-	return nil
-}
-
 type BeginResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster *Cluster               `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -257,7 +205,7 @@ type BeginResponse struct {
 
 func (x *BeginResponse) Reset() {
 	*x = BeginResponse{}
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -269,7 +217,7 @@ func (x *BeginResponse) String() string {
 func (*BeginResponse) ProtoMessage() {}
 
 func (x *BeginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -282,7 +230,7 @@ func (x *BeginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginResponse.ProtoReflect.Descriptor instead.
 func (*BeginResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{4}
+	return file_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BeginResponse) GetCluster() *Cluster {
@@ -352,7 +300,7 @@ type Lag struct {
 
 func (x *Lag) Reset() {
 	*x = Lag{}
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +312,7 @@ func (x *Lag) String() string {
 func (*Lag) ProtoMessage() {}
 
 func (x *Lag) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +325,7 @@ func (x *Lag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lag.ProtoReflect.Descriptor instead.
 func (*Lag) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{5}
+	return file_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Lag) GetRepos() uint32 {
@@ -404,7 +352,7 @@ type Behind struct {
 
 func (x *Behind) Reset() {
 	*x = Behind{}
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +364,7 @@ func (x *Behind) String() string {
 func (*Behind) ProtoMessage() {}
 
 func (x *Behind) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +377,7 @@ func (x *Behind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Behind.ProtoReflect.Descriptor instead.
 func (*Behind) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{6}
+	return file_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Behind) GetRepo() string {
@@ -457,7 +405,7 @@ type RepoName struct {
 
 func (x *RepoName) Reset() {
 	*x = RepoName{}
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +417,7 @@ func (x *RepoName) String() string {
 func (*RepoName) ProtoMessage() {}
 
 func (x *RepoName) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +430,7 @@ func (x *RepoName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepoName.ProtoReflect.Descriptor instead.
 func (*RepoName) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RepoName) GetId() uint32 {
@@ -519,7 +467,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +479,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +492,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DescribeRequest) GetContentEpoch() uint64 {
@@ -592,7 +540,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +552,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +565,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DescribeResponse) GetRepos() []*RepoName {
@@ -639,7 +587,7 @@ type GetRepoRequest struct {
 
 func (x *GetRepoRequest) Reset() {
 	*x = GetRepoRequest{}
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +599,7 @@ func (x *GetRepoRequest) String() string {
 func (*GetRepoRequest) ProtoMessage() {}
 
 func (x *GetRepoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +612,7 @@ func (x *GetRepoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRepoRequest.ProtoReflect.Descriptor instead.
 func (*GetRepoRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetRepoRequest) GetCredentials() *Credentials {
@@ -706,7 +654,7 @@ type GetRepoResponse struct {
 
 func (x *GetRepoResponse) Reset() {
 	*x = GetRepoResponse{}
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +666,7 @@ func (x *GetRepoResponse) String() string {
 func (*GetRepoResponse) ProtoMessage() {}
 
 func (x *GetRepoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +679,7 @@ func (x *GetRepoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRepoResponse.ProtoReflect.Descriptor instead.
 func (*GetRepoResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetRepoResponse) GetCluster() *Cluster {
@@ -788,7 +736,7 @@ type ListReposRequest struct {
 
 func (x *ListReposRequest) Reset() {
 	*x = ListReposRequest{}
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +748,7 @@ func (x *ListReposRequest) String() string {
 func (*ListReposRequest) ProtoMessage() {}
 
 func (x *ListReposRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +761,7 @@ func (x *ListReposRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReposRequest.ProtoReflect.Descriptor instead.
 func (*ListReposRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListReposRequest) GetSnapshot() uint64 {
@@ -847,7 +795,7 @@ type ListReposResponse struct {
 
 func (x *ListReposResponse) Reset() {
 	*x = ListReposResponse{}
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +807,7 @@ func (x *ListReposResponse) String() string {
 func (*ListReposResponse) ProtoMessage() {}
 
 func (x *ListReposResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +820,7 @@ func (x *ListReposResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReposResponse.ProtoReflect.Descriptor instead.
 func (*ListReposResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListReposResponse) GetRepos() []*Repo {
@@ -899,7 +847,7 @@ type AwaitPushRequest struct {
 
 func (x *AwaitPushRequest) Reset() {
 	*x = AwaitPushRequest{}
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +859,7 @@ func (x *AwaitPushRequest) String() string {
 func (*AwaitPushRequest) ProtoMessage() {}
 
 func (x *AwaitPushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +872,7 @@ func (x *AwaitPushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitPushRequest.ProtoReflect.Descriptor instead.
 func (*AwaitPushRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AwaitPushRequest) GetRepo() uint32 {
@@ -941,7 +889,7 @@ func (x *AwaitPushRequest) GetPushNumber() uint64 {
 	return 0
 }
 
-// PinRequest keeps the horizons from passing these epochs for 30 seconds. Zero pins nothing.
+// PinRequest keeps the horizons from passing these epochs for a few seconds. Zero pins nothing.
 type PinRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot      uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
@@ -952,7 +900,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +912,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +925,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PinRequest) GetSnapshot() uint64 {
@@ -1004,7 +952,7 @@ type GetMapRequest struct {
 
 func (x *GetMapRequest) Reset() {
 	*x = GetMapRequest{}
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +964,7 @@ func (x *GetMapRequest) String() string {
 func (*GetMapRequest) ProtoMessage() {}
 
 func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +977,7 @@ func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapRequest.ProtoReflect.Descriptor instead.
 func (*GetMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetMapRequest) GetAfter() uint64 {
@@ -1053,7 +1001,7 @@ type Map struct {
 
 func (x *Map) Reset() {
 	*x = Map{}
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1013,7 @@ func (x *Map) String() string {
 func (*Map) ProtoMessage() {}
 
 func (x *Map) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1026,7 @@ func (x *Map) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Map.ProtoReflect.Descriptor instead.
 func (*Map) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Map) GetCluster() *Cluster {
@@ -1118,7 +1066,7 @@ type GetCheckpointsRequest struct {
 
 func (x *GetCheckpointsRequest) Reset() {
 	*x = GetCheckpointsRequest{}
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1078,7 @@ func (x *GetCheckpointsRequest) String() string {
 func (*GetCheckpointsRequest) ProtoMessage() {}
 
 func (x *GetCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1091,7 @@ func (x *GetCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetCheckpointsRequest) GetShard() uint32 {
@@ -1154,16 +1102,18 @@ func (x *GetCheckpointsRequest) GetShard() uint32 {
 }
 
 type GetCheckpointsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	List          []*Checkpoint          `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
-	Head          uint64                 `protobuf:"varint,2,opt,name=head,proto3" json:"head,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	List  []*Checkpoint          `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
+	Head  uint64                 `protobuf:"varint,2,opt,name=head,proto3" json:"head,omitempty"`
+	// A replica behind this epoch can't catch up from the log.
+	LogFloor      uint64 `protobuf:"varint,3,opt,name=log_floor,json=logFloor,proto3" json:"log_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetCheckpointsResponse) Reset() {
 	*x = GetCheckpointsResponse{}
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1125,7 @@ func (x *GetCheckpointsResponse) String() string {
 func (*GetCheckpointsResponse) ProtoMessage() {}
 
 func (x *GetCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1138,7 @@ func (x *GetCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetCheckpointsResponse) GetList() []*Checkpoint {
@@ -1205,6 +1155,13 @@ func (x *GetCheckpointsResponse) GetHead() uint64 {
 	return 0
 }
 
+func (x *GetCheckpointsResponse) GetLogFloor() uint64 {
+	if x != nil {
+		return x.LogFloor
+	}
+	return 0
+}
+
 type GetAccessRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1213,7 +1170,7 @@ type GetAccessRequest struct {
 
 func (x *GetAccessRequest) Reset() {
 	*x = GetAccessRequest{}
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1182,7 @@ func (x *GetAccessRequest) String() string {
 func (*GetAccessRequest) ProtoMessage() {}
 
 func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1195,155 @@ func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccessRequest.ProtoReflect.Descriptor instead.
 func (*GetAccessRequest) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{19}
+}
+
+// AccessPage is part of a copy of an access.Table.
+type AccessPage struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Epoch   uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Horizon uint64                 `protobuf:"varint,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// Words by repository and owners by reader list, each from the id first on.
+	First  uint32   `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	Words  []uint32 `protobuf:"fixed32,4,rep,packed,name=words,proto3" json:"words,omitempty"`
+	Owners []uint32 `protobuf:"fixed32,5,rep,packed,name=owners,proto3" json:"owners,omitempty"`
+	// Oldest first.
+	History       []*PastWord `protobuf:"bytes,6,rep,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccessPage) Reset() {
+	*x = AccessPage{}
+	mi := &file_cluster_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccessPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccessPage) ProtoMessage() {}
+
+func (x *AccessPage) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccessPage.ProtoReflect.Descriptor instead.
+func (*AccessPage) Descriptor() ([]byte, []int) {
 	return file_cluster_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *AccessPage) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *AccessPage) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+func (x *AccessPage) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *AccessPage) GetWords() []uint32 {
+	if x != nil {
+		return x.Words
+	}
+	return nil
+}
+
+func (x *AccessPage) GetOwners() []uint32 {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
+}
+
+func (x *AccessPage) GetHistory() []*PastWord {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+// PastWord says that a repository had a word until an epoch.
+type PastWord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Until         uint64                 `protobuf:"varint,1,opt,name=until,proto3" json:"until,omitempty"`
+	Repo          uint32                 `protobuf:"varint,2,opt,name=repo,proto3" json:"repo,omitempty"`
+	Word          uint32                 `protobuf:"fixed32,3,opt,name=word,proto3" json:"word,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PastWord) Reset() {
+	*x = PastWord{}
+	mi := &file_cluster_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PastWord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PastWord) ProtoMessage() {}
+
+func (x *PastWord) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PastWord.ProtoReflect.Descriptor instead.
+func (*PastWord) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *PastWord) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *PastWord) GetRepo() uint32 {
+	if x != nil {
+		return x.Repo
+	}
+	return 0
+}
+
+func (x *PastWord) GetWord() uint32 {
+	if x != nil {
+		return x.Word
+	}
+	return 0
 }
 
 type FollowRequest struct {
@@ -1252,7 +1357,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1369,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1382,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FollowRequest) GetAfter() uint64 {
@@ -1304,7 +1409,7 @@ type Updates struct {
 
 func (x *Updates) Reset() {
 	*x = Updates{}
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1421,7 @@ func (x *Updates) String() string {
 func (*Updates) ProtoMessage() {}
 
 func (x *Updates) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1434,7 @@ func (x *Updates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Updates.ProtoReflect.Descriptor instead.
 func (*Updates) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{22}
+	return file_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Updates) GetList() []*Update {
@@ -1348,7 +1453,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1465,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1478,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{23}
+	return file_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Reports) GetList() []*NodeReport {
@@ -1393,7 +1498,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1510,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1523,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{24}
+	return file_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NodeReport) GetNode() *Node {
@@ -1453,7 +1558,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1570,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1583,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{25}
+	return file_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReplicaReport) GetShard() uint32 {
@@ -1553,7 +1658,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1670,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1683,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{26}
+	return file_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Assignment) GetCluster() *Cluster {
@@ -1628,7 +1733,7 @@ type SlicesRequest struct {
 
 func (x *SlicesRequest) Reset() {
 	*x = SlicesRequest{}
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1745,7 @@ func (x *SlicesRequest) String() string {
 func (*SlicesRequest) ProtoMessage() {}
 
 func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1758,7 @@ func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesRequest.ProtoReflect.Descriptor instead.
 func (*SlicesRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{27}
+	return file_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SlicesRequest) GetBundle() *BundleRef {
@@ -1687,7 +1792,7 @@ type SlicesResponse struct {
 
 func (x *SlicesResponse) Reset() {
 	*x = SlicesResponse{}
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1804,7 @@ func (x *SlicesResponse) String() string {
 func (*SlicesResponse) ProtoMessage() {}
 
 func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1817,7 @@ func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesResponse.ProtoReflect.Descriptor instead.
 func (*SlicesResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{28}
+	return file_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SlicesResponse) GetSlices() map[uint32][]byte {
@@ -1747,7 +1852,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1864,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1877,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{29}
+	return file_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ClusterStatus) GetCluster() *Cluster {
@@ -1898,7 +2003,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[30]
+	mi := &file_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +2015,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[30]
+	mi := &file_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +2028,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{30}
+	return file_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -1952,19 +2057,16 @@ var File_cluster_proto protoreflect.FileDescriptor
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\rcluster.proto\x12\x04spur\x1a\tlog.proto\x1a\fsearch.proto\"\a\n" +
-	"\x05Empty\"\x1b\n" +
-	"\x05Chunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"V\n" +
+	"\x05Empty\"V\n" +
 	"\vCredentials\x12\x14\n" +
 	"\x05admin\x18\x01 \x01(\bR\x05admin\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
-	"token_hash\x18\x03 \x01(\fR\ttokenHash\"\x8b\x01\n" +
+	"token_hash\x18\x03 \x01(\fR\ttokenHash\"u\n" +
 	"\fBeginRequest\x123\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x14\n" +
 	"\x05query\x18\x02 \x01(\tR\x05query\x12\x1a\n" +
-	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x14\n" +
-	"\x05names\x18\x04 \x03(\rR\x05names\"\xf3\x01\n" +
+	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"\xf3\x01\n" +
 	"\rBeginResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04view\x18\x02 \x01(\v2\n" +
@@ -2033,11 +2135,24 @@ const file_cluster_proto_rawDesc = "" +
 	"placements\x18\x04 \x03(\v2\x0f.spur.PlacementR\n" +
 	"placements\"-\n" +
 	"\x15GetCheckpointsRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"R\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"o\n" +
 	"\x16GetCheckpointsResponse\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.spur.CheckpointR\x04list\x12\x12\n" +
-	"\x04head\x18\x02 \x01(\x04R\x04head\"\x12\n" +
-	"\x10GetAccessRequest\"=\n" +
+	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x1b\n" +
+	"\tlog_floor\x18\x03 \x01(\x04R\blogFloor\"\x12\n" +
+	"\x10GetAccessRequest\"\xaa\x01\n" +
+	"\n" +
+	"AccessPage\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\rR\x05first\x12\x14\n" +
+	"\x05words\x18\x04 \x03(\aR\x05words\x12\x16\n" +
+	"\x06owners\x18\x05 \x03(\aR\x06owners\x12(\n" +
+	"\ahistory\x18\x06 \x03(\v2\x0e.spur.PastWordR\ahistory\"H\n" +
+	"\bPastWord\x12\x14\n" +
+	"\x05until\x18\x01 \x01(\x04R\x05until\x12\x12\n" +
+	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x12\n" +
+	"\x04word\x18\x03 \x01(\aR\x04word\"=\n" +
 	"\rFollowRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\"+\n" +
@@ -2103,7 +2218,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\v2\n" +
 	".spur.NodeR\x04node\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x18\n" +
-	"\aserving\x18\x03 \x01(\rR\aserving2\x98\x05\n" +
+	"\aserving\x18\x03 \x01(\rR\aserving2\x9d\x05\n" +
 	"\aCatalog\x120\n" +
 	"\x05Begin\x12\x12.spur.BeginRequest\x1a\x13.spur.BeginResponse\x129\n" +
 	"\bDescribe\x12\x15.spur.DescribeRequest\x1a\x16.spur.DescribeResponse\x126\n" +
@@ -2111,8 +2226,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\tListRepos\x12\x16.spur.ListReposRequest\x1a\x17.spur.ListReposResponse\x120\n" +
 	"\tAwaitPush\x12\x16.spur.AwaitPushRequest\x1a\v.spur.Empty\x12(\n" +
 	"\x06GetMap\x12\x13.spur.GetMapRequest\x1a\t.spur.Map\x12K\n" +
-	"\x0eGetCheckpoints\x12\x1b.spur.GetCheckpointsRequest\x1a\x1c.spur.GetCheckpointsResponse\x122\n" +
-	"\tGetAccess\x12\x16.spur.GetAccessRequest\x1a\v.spur.Chunk0\x01\x12.\n" +
+	"\x0eGetCheckpoints\x12\x1b.spur.GetCheckpointsRequest\x1a\x1c.spur.GetCheckpointsResponse\x127\n" +
+	"\tGetAccess\x12\x16.spur.GetAccessRequest\x1a\x10.spur.AccessPage0\x01\x12.\n" +
 	"\x06Follow\x12\x13.spur.FollowRequest\x1a\r.spur.Updates0\x01\x12%\n" +
 	"\x06Submit\x12\r.spur.Command\x1a\f.spur.Result\x12$\n" +
 	"\x03Pin\x12\x10.spur.PinRequest\x1a\v.spur.Empty\x12$\n" +
@@ -2139,117 +2254,119 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_cluster_proto_goTypes = []any{
 	(*Empty)(nil),                  // 0: spur.Empty
-	(*Chunk)(nil),                  // 1: spur.Chunk
-	(*Credentials)(nil),            // 2: spur.Credentials
-	(*BeginRequest)(nil),           // 3: spur.BeginRequest
-	(*BeginResponse)(nil),          // 4: spur.BeginResponse
-	(*Lag)(nil),                    // 5: spur.Lag
-	(*Behind)(nil),                 // 6: spur.Behind
-	(*RepoName)(nil),               // 7: spur.RepoName
-	(*DescribeRequest)(nil),        // 8: spur.DescribeRequest
-	(*DescribeResponse)(nil),       // 9: spur.DescribeResponse
-	(*GetRepoRequest)(nil),         // 10: spur.GetRepoRequest
-	(*GetRepoResponse)(nil),        // 11: spur.GetRepoResponse
-	(*ListReposRequest)(nil),       // 12: spur.ListReposRequest
-	(*ListReposResponse)(nil),      // 13: spur.ListReposResponse
-	(*AwaitPushRequest)(nil),       // 14: spur.AwaitPushRequest
-	(*PinRequest)(nil),             // 15: spur.PinRequest
-	(*GetMapRequest)(nil),          // 16: spur.GetMapRequest
-	(*Map)(nil),                    // 17: spur.Map
-	(*GetCheckpointsRequest)(nil),  // 18: spur.GetCheckpointsRequest
-	(*GetCheckpointsResponse)(nil), // 19: spur.GetCheckpointsResponse
-	(*GetAccessRequest)(nil),       // 20: spur.GetAccessRequest
-	(*FollowRequest)(nil),          // 21: spur.FollowRequest
-	(*Updates)(nil),                // 22: spur.Updates
-	(*Reports)(nil),                // 23: spur.Reports
-	(*NodeReport)(nil),             // 24: spur.NodeReport
-	(*ReplicaReport)(nil),          // 25: spur.ReplicaReport
-	(*Assignment)(nil),             // 26: spur.Assignment
-	(*SlicesRequest)(nil),          // 27: spur.SlicesRequest
-	(*SlicesResponse)(nil),         // 28: spur.SlicesResponse
-	(*ClusterStatus)(nil),          // 29: spur.ClusterStatus
-	(*NodeStatus)(nil),             // 30: spur.NodeStatus
-	nil,                            // 31: spur.SlicesResponse.SlicesEntry
-	(*Cluster)(nil),                // 32: spur.Cluster
-	(*View)(nil),                   // 33: spur.View
-	(*Repo)(nil),                   // 34: spur.Repo
-	(*Node)(nil),                   // 35: spur.Node
-	(*Placement)(nil),              // 36: spur.Placement
-	(*Checkpoint)(nil),             // 37: spur.Checkpoint
-	(*Update)(nil),                 // 38: spur.Update
-	(*BundleRef)(nil),              // 39: spur.BundleRef
-	(*Command)(nil),                // 40: spur.Command
-	(*Result)(nil),                 // 41: spur.Result
+	(*Credentials)(nil),            // 1: spur.Credentials
+	(*BeginRequest)(nil),           // 2: spur.BeginRequest
+	(*BeginResponse)(nil),          // 3: spur.BeginResponse
+	(*Lag)(nil),                    // 4: spur.Lag
+	(*Behind)(nil),                 // 5: spur.Behind
+	(*RepoName)(nil),               // 6: spur.RepoName
+	(*DescribeRequest)(nil),        // 7: spur.DescribeRequest
+	(*DescribeResponse)(nil),       // 8: spur.DescribeResponse
+	(*GetRepoRequest)(nil),         // 9: spur.GetRepoRequest
+	(*GetRepoResponse)(nil),        // 10: spur.GetRepoResponse
+	(*ListReposRequest)(nil),       // 11: spur.ListReposRequest
+	(*ListReposResponse)(nil),      // 12: spur.ListReposResponse
+	(*AwaitPushRequest)(nil),       // 13: spur.AwaitPushRequest
+	(*PinRequest)(nil),             // 14: spur.PinRequest
+	(*GetMapRequest)(nil),          // 15: spur.GetMapRequest
+	(*Map)(nil),                    // 16: spur.Map
+	(*GetCheckpointsRequest)(nil),  // 17: spur.GetCheckpointsRequest
+	(*GetCheckpointsResponse)(nil), // 18: spur.GetCheckpointsResponse
+	(*GetAccessRequest)(nil),       // 19: spur.GetAccessRequest
+	(*AccessPage)(nil),             // 20: spur.AccessPage
+	(*PastWord)(nil),               // 21: spur.PastWord
+	(*FollowRequest)(nil),          // 22: spur.FollowRequest
+	(*Updates)(nil),                // 23: spur.Updates
+	(*Reports)(nil),                // 24: spur.Reports
+	(*NodeReport)(nil),             // 25: spur.NodeReport
+	(*ReplicaReport)(nil),          // 26: spur.ReplicaReport
+	(*Assignment)(nil),             // 27: spur.Assignment
+	(*SlicesRequest)(nil),          // 28: spur.SlicesRequest
+	(*SlicesResponse)(nil),         // 29: spur.SlicesResponse
+	(*ClusterStatus)(nil),          // 30: spur.ClusterStatus
+	(*NodeStatus)(nil),             // 31: spur.NodeStatus
+	nil,                            // 32: spur.SlicesResponse.SlicesEntry
+	(*Cluster)(nil),                // 33: spur.Cluster
+	(*View)(nil),                   // 34: spur.View
+	(*Repo)(nil),                   // 35: spur.Repo
+	(*Node)(nil),                   // 36: spur.Node
+	(*Placement)(nil),              // 37: spur.Placement
+	(*Checkpoint)(nil),             // 38: spur.Checkpoint
+	(*Update)(nil),                 // 39: spur.Update
+	(*BundleRef)(nil),              // 40: spur.BundleRef
+	(*Command)(nil),                // 41: spur.Command
+	(*Result)(nil),                 // 42: spur.Result
 }
 var file_cluster_proto_depIdxs = []int32{
-	2,  // 0: spur.BeginRequest.credentials:type_name -> spur.Credentials
-	32, // 1: spur.BeginResponse.cluster:type_name -> spur.Cluster
-	33, // 2: spur.BeginResponse.view:type_name -> spur.View
-	5,  // 3: spur.BeginResponse.lag:type_name -> spur.Lag
-	7,  // 4: spur.BeginResponse.named:type_name -> spur.RepoName
-	6,  // 5: spur.Lag.behind:type_name -> spur.Behind
-	7,  // 6: spur.DescribeResponse.repos:type_name -> spur.RepoName
-	2,  // 7: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
-	32, // 8: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
-	34, // 9: spur.GetRepoResponse.repo:type_name -> spur.Repo
-	34, // 10: spur.ListReposResponse.repos:type_name -> spur.Repo
-	32, // 11: spur.Map.cluster:type_name -> spur.Cluster
-	35, // 12: spur.Map.nodes:type_name -> spur.Node
-	36, // 13: spur.Map.placements:type_name -> spur.Placement
-	37, // 14: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	38, // 15: spur.Updates.list:type_name -> spur.Update
-	24, // 16: spur.Reports.list:type_name -> spur.NodeReport
-	35, // 17: spur.NodeReport.node:type_name -> spur.Node
-	25, // 18: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	32, // 19: spur.Assignment.cluster:type_name -> spur.Cluster
-	39, // 20: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	31, // 21: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	32, // 22: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	5,  // 23: spur.ClusterStatus.lag:type_name -> spur.Lag
-	30, // 24: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	35, // 25: spur.NodeStatus.node:type_name -> spur.Node
-	3,  // 26: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	8,  // 27: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	10, // 28: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	12, // 29: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	14, // 30: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	16, // 31: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	18, // 32: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	20, // 33: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	21, // 34: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	40, // 35: spur.Catalog.Submit:input_type -> spur.Command
-	15, // 36: spur.Catalog.Pin:input_type -> spur.PinRequest
-	23, // 37: spur.Catalog.Report:input_type -> spur.Reports
-	0,  // 38: spur.Catalog.Status:input_type -> spur.Empty
-	21, // 39: spur.Relay.Follow:input_type -> spur.FollowRequest
-	24, // 40: spur.Relay.Attend:input_type -> spur.NodeReport
-	27, // 41: spur.Relay.ReadSlices:input_type -> spur.SlicesRequest
-	27, // 42: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	4,  // 43: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	9,  // 44: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	11, // 45: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	13, // 46: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	0,  // 47: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	17, // 48: spur.Catalog.GetMap:output_type -> spur.Map
-	19, // 49: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	1,  // 50: spur.Catalog.GetAccess:output_type -> spur.Chunk
-	22, // 51: spur.Catalog.Follow:output_type -> spur.Updates
-	41, // 52: spur.Catalog.Submit:output_type -> spur.Result
-	0,  // 53: spur.Catalog.Pin:output_type -> spur.Empty
-	0,  // 54: spur.Catalog.Report:output_type -> spur.Empty
-	29, // 55: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	22, // 56: spur.Relay.Follow:output_type -> spur.Updates
-	26, // 57: spur.Relay.Attend:output_type -> spur.Assignment
-	28, // 58: spur.Relay.ReadSlices:output_type -> spur.SlicesResponse
-	28, // 59: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	43, // [43:60] is the sub-list for method output_type
-	26, // [26:43] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	1,  // 0: spur.BeginRequest.credentials:type_name -> spur.Credentials
+	33, // 1: spur.BeginResponse.cluster:type_name -> spur.Cluster
+	34, // 2: spur.BeginResponse.view:type_name -> spur.View
+	4,  // 3: spur.BeginResponse.lag:type_name -> spur.Lag
+	6,  // 4: spur.BeginResponse.named:type_name -> spur.RepoName
+	5,  // 5: spur.Lag.behind:type_name -> spur.Behind
+	6,  // 6: spur.DescribeResponse.repos:type_name -> spur.RepoName
+	1,  // 7: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
+	33, // 8: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
+	35, // 9: spur.GetRepoResponse.repo:type_name -> spur.Repo
+	35, // 10: spur.ListReposResponse.repos:type_name -> spur.Repo
+	33, // 11: spur.Map.cluster:type_name -> spur.Cluster
+	36, // 12: spur.Map.nodes:type_name -> spur.Node
+	37, // 13: spur.Map.placements:type_name -> spur.Placement
+	38, // 14: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	21, // 15: spur.AccessPage.history:type_name -> spur.PastWord
+	39, // 16: spur.Updates.list:type_name -> spur.Update
+	25, // 17: spur.Reports.list:type_name -> spur.NodeReport
+	36, // 18: spur.NodeReport.node:type_name -> spur.Node
+	26, // 19: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	33, // 20: spur.Assignment.cluster:type_name -> spur.Cluster
+	40, // 21: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	32, // 22: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	33, // 23: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	4,  // 24: spur.ClusterStatus.lag:type_name -> spur.Lag
+	31, // 25: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	36, // 26: spur.NodeStatus.node:type_name -> spur.Node
+	2,  // 27: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	7,  // 28: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	9,  // 29: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	11, // 30: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	13, // 31: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	15, // 32: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	17, // 33: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	19, // 34: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	22, // 35: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	41, // 36: spur.Catalog.Submit:input_type -> spur.Command
+	14, // 37: spur.Catalog.Pin:input_type -> spur.PinRequest
+	24, // 38: spur.Catalog.Report:input_type -> spur.Reports
+	0,  // 39: spur.Catalog.Status:input_type -> spur.Empty
+	22, // 40: spur.Relay.Follow:input_type -> spur.FollowRequest
+	25, // 41: spur.Relay.Attend:input_type -> spur.NodeReport
+	28, // 42: spur.Relay.ReadSlices:input_type -> spur.SlicesRequest
+	28, // 43: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	3,  // 44: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	8,  // 45: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	10, // 46: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	12, // 47: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	0,  // 48: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	16, // 49: spur.Catalog.GetMap:output_type -> spur.Map
+	18, // 50: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	20, // 51: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	23, // 52: spur.Catalog.Follow:output_type -> spur.Updates
+	42, // 53: spur.Catalog.Submit:output_type -> spur.Result
+	0,  // 54: spur.Catalog.Pin:output_type -> spur.Empty
+	0,  // 55: spur.Catalog.Report:output_type -> spur.Empty
+	30, // 56: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	23, // 57: spur.Relay.Follow:output_type -> spur.Updates
+	27, // 58: spur.Relay.Attend:output_type -> spur.Assignment
+	29, // 59: spur.Relay.ReadSlices:output_type -> spur.SlicesResponse
+	29, // 60: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	44, // [44:61] is the sub-list for method output_type
+	27, // [27:44] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -2265,7 +2382,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

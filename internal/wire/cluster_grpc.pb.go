@@ -51,7 +51,7 @@ type CatalogClient interface {
 	AwaitPush(ctx context.Context, in *AwaitPushRequest, opts ...grpc.CallOption) (*Empty, error)
 	GetMap(ctx context.Context, in *GetMapRequest, opts ...grpc.CallOption) (*Map, error)
 	GetCheckpoints(ctx context.Context, in *GetCheckpointsRequest, opts ...grpc.CallOption) (*GetCheckpointsResponse, error)
-	GetAccess(ctx context.Context, in *GetAccessRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error)
+	GetAccess(ctx context.Context, in *GetAccessRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[AccessPage], error)
 	Follow(ctx context.Context, in *FollowRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Updates], error)
 	// The rest need the leader. Submit returns once the command is durable and,
 	// if it changes access, visible.
@@ -139,13 +139,13 @@ func (c *catalogClient) GetCheckpoints(ctx context.Context, in *GetCheckpointsRe
 	return out, nil
 }
 
-func (c *catalogClient) GetAccess(ctx context.Context, in *GetAccessRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error) {
+func (c *catalogClient) GetAccess(ctx context.Context, in *GetAccessRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[AccessPage], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Catalog_ServiceDesc.Streams[0], Catalog_GetAccess_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[GetAccessRequest, Chunk]{ClientStream: stream}
+	x := &grpc.GenericClientStream[GetAccessRequest, AccessPage]{ClientStream: stream}
 	if err := x.ClientStream.SendMsg(in); err != nil {
 		return nil, err
 	}
@@ -156,7 +156,7 @@ func (c *catalogClient) GetAccess(ctx context.Context, in *GetAccessRequest, opt
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Catalog_GetAccessClient = grpc.ServerStreamingClient[Chunk]
+type Catalog_GetAccessClient = grpc.ServerStreamingClient[AccessPage]
 
 func (c *catalogClient) Follow(ctx context.Context, in *FollowRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Updates], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -232,7 +232,7 @@ type CatalogServer interface {
 	AwaitPush(context.Context, *AwaitPushRequest) (*Empty, error)
 	GetMap(context.Context, *GetMapRequest) (*Map, error)
 	GetCheckpoints(context.Context, *GetCheckpointsRequest) (*GetCheckpointsResponse, error)
-	GetAccess(*GetAccessRequest, grpc.ServerStreamingServer[Chunk]) error
+	GetAccess(*GetAccessRequest, grpc.ServerStreamingServer[AccessPage]) error
 	Follow(*FollowRequest, grpc.ServerStreamingServer[Updates]) error
 	// The rest need the leader. Submit returns once the command is durable and,
 	// if it changes access, visible.
@@ -271,7 +271,7 @@ func (UnimplementedCatalogServer) GetMap(context.Context, *GetMapRequest) (*Map,
 func (UnimplementedCatalogServer) GetCheckpoints(context.Context, *GetCheckpointsRequest) (*GetCheckpointsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetCheckpoints not implemented")
 }
-func (UnimplementedCatalogServer) GetAccess(*GetAccessRequest, grpc.ServerStreamingServer[Chunk]) error {
+func (UnimplementedCatalogServer) GetAccess(*GetAccessRequest, grpc.ServerStreamingServer[AccessPage]) error {
 	return status.Error(codes.Unimplemented, "method GetAccess not implemented")
 }
 func (UnimplementedCatalogServer) Follow(*FollowRequest, grpc.ServerStreamingServer[Updates]) error {
@@ -441,11 +441,11 @@ func _Catalog_GetAccess_Handler(srv interface{}, stream grpc.ServerStream) error
 	if err := stream.RecvMsg(m); err != nil {
 		return err
 	}
-	return srv.(CatalogServer).GetAccess(m, &grpc.GenericServerStream[GetAccessRequest, Chunk]{ServerStream: stream})
+	return srv.(CatalogServer).GetAccess(m, &grpc.GenericServerStream[GetAccessRequest, AccessPage]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Catalog_GetAccessServer = grpc.ServerStreamingServer[Chunk]
+type Catalog_GetAccessServer = grpc.ServerStreamingServer[AccessPage]
 
 func _Catalog_Follow_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(FollowRequest)

@@ -1,0 +1,120 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/spur-search/spur/internal/store/log"
+)
+
+// headTimeout outlasts an election in etcd.
+const headTimeout = 2 * time.Second
+
+// barrier makes reads linearizable. One read of the log's head is under way at a
+// time, and all who arrive meanwhile share the next, so etcd's load doesn't grow
+// with the number of searches.
+type barrier struct {
+	mu      sync.Mutex
+	next    *headRead
+	running bool
+	// Every entry that is not yet applied was written after this.
+	current time.Time
+}
+
+type headRead struct {
+	done  chan struct{}
+	began time.Time
+	head  log.Position
+	err   error
+}
+
+// sync returns once the state holds every entry written before the call.
+func (r *replica) sync(ctx context.Context) error {
+	b := &r.barrier
+	b.mu.Lock()
+	if b.next == nil {
+		b.next = &headRead{done: make(chan struct{})}
+	}
+	read := b.next
+	if !b.running {
+		b.running = true
+		go r.readHeads()
+	}
+	b.mu.Unlock()
+	select {
+	case <-read.done:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if read.err != nil {
+		return unavailable("can't reach the log: %v", read.err)
+	}
+	if err := r.reach(ctx, read.head.Epoch); err != nil {
+		return err
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if read.began.After(b.current) {
+		b.current = read.began
+	}
+	return nil
+}
+
+func (r *replica) readHeads() {
+	for b := &r.barrier; ; {
+		b.mu.Lock()
+		read := b.next
+		b.next, b.running = nil, read != nil
+		b.mu.Unlock()
+		if read == nil {
+			return
+		}
+		ctx, cancel := context.WithTimeout(r.ctx, headTimeout)
+		applied := r.state.Position()
+		read.began = time.Now()
+		read.head, read.err = r.Log.Head(ctx)
+		cancel()
+		if read.err == nil && read.head.Epoch <= applied.Epoch && read.head != applied {
+			read.err = fmt.Errorf("its head is %d, and this catalog has read %d: %w", read.head.Epoch, applied.Epoch, log.ErrForked)
+			r.fail(read.err)
+		}
+		close(read.done)
+	}
+}
+
+// reach waits until an epoch is applied.
+func (r *replica) reach(ctx context.Context, epoch uint64) error {
+	return r.until(ctx, func() bool { return r.state.Meta().Epoch >= epoch })
+}
+
+// until waits for an entry that makes done true, while this replica lives.
+func (r *replica) until(ctx context.Context, done func() bool) error {
+	if done() {
+		return nil
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(r.ctx, func() { cancel(errRestarting) })()
+	return r.applied.Until(ctx, done)
+}
+
+var errRestarting = unavailable("this catalog is catching up with the log")
+
+// date says when an entry with this stamp was written, by this process's monotonic
+// clock. It believes the leader's clock only within what it knows for itself, and
+// errs on the early side, so a skewed clock hides no lag.
+func (b *barrier) date(stamp time.Time) time.Time {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	now := time.Now()
+	written := now.Add(-now.Sub(stamp))
+	switch {
+	case b.current.IsZero() && written.After(now):
+		return now
+	case written.Before(b.current), written.After(now):
+		return b.current
+	}
+	return written
+}

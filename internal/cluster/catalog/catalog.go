@@ -1,0 +1,193 @@
+// Package catalog serves the names, access rules and watermarks of all
+// repositories, and writes the log.
+//
+// Each replica folds the log into its own database (package state), and answers
+// a read only after checking with etcd that it has the newest entry. Whoever
+// wrote that entry leads: it batches commands with its decisions (package
+// leader) and appends by compare-and-swap, so a deposed leader can write nothing.
+package catalog
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/spur-search/spur/internal/cluster/catalog/leader"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/store/log"
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/wait"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// Config describes one replica.
+type Config struct {
+	leader.Config
+	// Dir is its own disk, which is only a cache.
+	Dir string
+	// Address is where others reach it.
+	Address string
+	Log     log.Log
+	Store   objstore.Store
+	// Shards and Replicas shape a new cluster. An existing one keeps its own.
+	Shards, Replicas uint32
+	CheckpointEvery  time.Duration
+}
+
+// Server is one replica of the catalog.
+type Server struct {
+	wire.UnimplementedCatalogServer
+	config Config
+	// live is nil until the replica has caught up with the log.
+	live atomic.Pointer[replica]
+}
+
+// New returns a replica that refuses calls until Run has caught it up.
+func New(config Config) *Server { return &Server{config: config} }
+
+// Run follows the log until ctx ends. It restores a disk that is empty, too old,
+// damaged or another cluster's, and stops with an error if the log was rewound.
+func (s *Server) Run(ctx context.Context) error {
+	for {
+		err := s.runReplica(ctx)
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, state.ErrDamaged), errors.Is(err, log.ErrTrimmed), errors.Is(err, errOtherCluster):
+			slog.Warn("discarding the catalog's disk", "reason", err)
+			if err := os.RemoveAll(s.databaseDir()); err != nil {
+				return err
+			}
+		case errors.Is(err, log.ErrForked), errors.Is(err, log.ErrDamaged):
+			return fmt.Errorf("refusing to answer: %w", err)
+		default:
+			slog.Warn("catalog can't start yet", "error", err)
+		}
+		wait.Sleep(ctx, heartbeat)
+	}
+}
+
+func (s *Server) databaseDir() string { return filepath.Join(s.config.Dir, "db") }
+
+// replica is the life of one open database.
+type replica struct {
+	Config
+	// name tells this run from earlier ones at the same address.
+	name  string
+	state *state.State
+	ctx   context.Context
+	fail  context.CancelCauseFunc
+
+	barrier barrier
+	queue   queue
+	// applied fires after each entry.
+	applied wait.Signal
+
+	// applyMu orders entries, which come from the log's stream and from this replica's own appends.
+	applyMu sync.Mutex
+	// mu guards the fields below. It is taken before the state's lock.
+	mu        sync.Mutex
+	leader    *leader.Leader
+	leading   bool
+	lastEntry time.Time
+}
+
+func (s *Server) runReplica(ctx context.Context) error {
+	st, err := s.open(ctx)
+	if err != nil {
+		return err
+	}
+	defer st.Close()
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	r := &replica{
+		Config: s.config, name: s.config.Address + nameSeparator + rand.Text()[:6], state: st, ctx: ctx, fail: fail,
+		leader: leader.New(s.config.Config), lastEntry: time.Now(), queue: newQueue(),
+	}
+	var group errgroup.Group
+	for _, loop := range []func(){r.follow, r.lead, r.keepCheckpoints, r.collect, r.repack} {
+		group.Go(func() error { loop(); return nil })
+	}
+	// Regular reads also show a rewound log, and date the entries that come after them.
+	for wait.Sleep(ctx, s.checkDelay()) {
+		if r.sync(ctx) == nil && st.Meta().Epoch > 0 {
+			s.live.Store(r)
+		}
+	}
+	s.live.Store(nil)
+	_ = group.Wait()
+	return context.Cause(ctx)
+}
+
+func (s *Server) checkDelay() time.Duration {
+	if s.live.Load() == nil {
+		return 10 * time.Millisecond
+	}
+	return heartbeat
+}
+
+func (r *replica) follow() {
+	r.fail(r.Log.Follow(r.ctx, r.state.Position(), r.apply))
+}
+
+// apply folds in an entry unless it is already applied, and answers the commands in it.
+func (r *replica) apply(entry log.Entry) error {
+	r.applyMu.Lock()
+	defer r.applyMu.Unlock()
+	if entry.Epoch <= r.state.Meta().Epoch {
+		return nil
+	}
+	began := time.Now()
+	results, err := r.state.Apply(entry, r.barrier.date)
+	if err != nil {
+		r.fail(err)
+		return err
+	}
+	now, meta := time.Now(), r.state.Meta()
+	r.mu.Lock()
+	if leads := meta.Leader == r.name; leads != r.leading {
+		slog.Info("catalog leader changed", "leader", meta.Leader, "epoch", meta.Epoch)
+		r.leading = leads
+		r.leader.TakeOffice(now)
+	}
+	r.lastEntry = now
+	r.leader.Observe(now, meta)
+	r.mu.Unlock()
+	r.queue.answer(results)
+	r.applied.Fire()
+	observeEntry(meta, now.Sub(began))
+	return nil
+}
+
+// read runs f on the state, and retires this replica if that shows damage.
+func (r *replica) read(f func(*state.View) error) error {
+	err := r.state.Read(f)
+	if errors.Is(err, state.ErrDamaged) {
+		r.fail(err)
+	}
+	return err
+}
+
+// asLeader runs f with the leader's memory, if this replica leads.
+func (r *replica) asLeader(f func(*leader.Leader)) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.leading {
+		return errNotLeader
+	}
+	f(r.leader)
+	return nil
+}
+
+func (r *replica) leads() bool { return r.asLeader(func(*leader.Leader) {}) == nil }
+
+var errNotLeader = unavailable("this catalog is not the leader")

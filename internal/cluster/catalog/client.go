@@ -1,0 +1,244 @@
+package catalog
+
+import (
+	"context"
+	crand "crypto/rand"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog/leader"
+	"github.com/spur-search/spur/internal/cluster/rpc"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/wait"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// readHedge is well above a healthy read, and a small part of a search's second.
+	readHedge = 60 * time.Millisecond
+	// leaderHedge is longer, as a write waits for the log and for shards.
+	leaderHedge = 400 * time.Millisecond
+	// retryPause spaces the attempts on a replica that fails at once.
+	retryPause = 50 * time.Millisecond
+	// patience outlasts an election in etcd followed by one among catalogs.
+	patience = 15 * time.Second
+	// streamSilence is four missed heartbeats of the leader.
+	streamSilence = 4 * heartbeat
+)
+
+// Client calls whichever catalog replica answers, and finds the leader for calls
+// that need it. Its errors are *api.Error. It is safe for concurrent use.
+type Client struct {
+	replicas []wire.CatalogClient
+	// The replicas that last served a read, and a call for the leader.
+	reader, leader atomic.Int32
+}
+
+// NewClient returns a client for the catalogs at addrs, of which there must be some.
+func NewClient(pool *rpc.Pool, addrs []string) *Client {
+	c := &Client{}
+	for _, addr := range addrs {
+		c.replicas = append(c.replicas, wire.NewCatalogClient(pool.Conn(addr)))
+	}
+	c.reader.Store(rand.Int32N(int32(len(addrs))))
+	return c
+}
+
+type method[Req, Resp any] func(wire.CatalogClient, context.Context, Req, ...grpc.CallOption) (Resp, error)
+
+func read[Req, Resp any](ctx context.Context, c *Client, m method[Req, Resp], req Req) (Resp, error) {
+	return call(ctx, c, &c.reader, readHedge, patience, m, req)
+}
+
+func lead[Req, Resp any](ctx context.Context, c *Client, m method[Req, Resp], req Req) (Resp, error) {
+	return call(ctx, c, &c.leader, leaderHedge, patience, m, req)
+}
+
+// call asks the favourite replica, then the next whenever one fails or is slow,
+// until one answers. Every call is idempotent, so attempts may overlap.
+func call[Req, Resp any](ctx context.Context, c *Client, favourite *atomic.Int32, hedge, limit time.Duration, m method[Req, Resp], req Req) (resp Resp, err error) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	type outcome struct {
+		replica int
+		resp    Resp
+		err     error
+	}
+	n := len(c.replicas)
+	outcomes, busy := make(chan outcome, n), make([]bool, n)
+	timer := time.NewTimer(hedge)
+	defer timer.Stop()
+	for turn, failures, lastErr := int(favourite.Load()), 0, context.DeadlineExceeded; ; turn++ {
+		if i := turn % n; !busy[i] {
+			busy[i] = true
+			go func() {
+				resp, err := m(c.replicas[i], ctx, req)
+				outcomes <- outcome{i, resp, err}
+			}()
+		}
+		for waiting := true; waiting; {
+			select {
+			case o := <-outcomes:
+				if isFinal(o.err) {
+					favourite.Store(int32(o.replica))
+					return o.resp, o.err
+				}
+				busy[o.replica], lastErr = false, o.err
+				if failures++; failures < n {
+					waiting = false
+				} else {
+					timer.Reset(retryPause)
+				}
+			case <-timer.C:
+				waiting = false
+			case <-ctx.Done():
+				return resp, unavailable("no catalog answered: %v", lastErr)
+			}
+		}
+		timer.Reset(hedge)
+	}
+}
+
+// isFinal reports whether another replica would give the same answer.
+func isFinal(err error) bool {
+	var refusal *api.Error
+	return err == nil || errors.As(err, &refusal) && refusal.Code != api.CodeUnavailable
+}
+
+func unavailable(format string, args ...any) *api.Error {
+	return api.Errorf(api.CodeUnavailable, "Try again in a moment.", format, args...)
+}
+
+// Begin starts a search: see wire.BeginResponse.
+func (c *Client) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.BeginResponse, error) {
+	return read(ctx, c, wire.CatalogClient.Begin, req)
+}
+
+// Describe names the repositories that a caller may read.
+func (c *Client) Describe(ctx context.Context, req *wire.DescribeRequest) (*wire.DescribeResponse, error) {
+	return read(ctx, c, wire.CatalogClient.Describe, req)
+}
+
+// GetRepo reads one repository.
+func (c *Client) GetRepo(ctx context.Context, req *wire.GetRepoRequest) (*wire.GetRepoResponse, error) {
+	return read(ctx, c, wire.CatalogClient.GetRepo, req)
+}
+
+// ListRepos reads a page of all repositories.
+func (c *Client) ListRepos(ctx context.Context, req *wire.ListReposRequest) (*wire.ListReposResponse, error) {
+	return read(ctx, c, wire.CatalogClient.ListRepos, req)
+}
+
+// GetCheckpoints lists a shard's checkpoints.
+func (c *Client) GetCheckpoints(ctx context.Context, req *wire.GetCheckpointsRequest) (*wire.GetCheckpointsResponse, error) {
+	return read(ctx, c, wire.CatalogClient.GetCheckpoints, req)
+}
+
+// GetMap returns a map newer than req.After, once there is one.
+func (c *Client) GetMap(ctx context.Context, req *wire.GetMapRequest) (*wire.Map, error) {
+	return read(ctx, c, wire.CatalogClient.GetMap, req)
+}
+
+// AwaitPush returns once every later search sees the push. It waits until ctx
+// ends, and at most an hour.
+func (c *Client) AwaitPush(ctx context.Context, req *wire.AwaitPushRequest) (*wire.Empty, error) {
+	return call(ctx, c, &c.reader, leaderHedge, time.Hour, wire.CatalogClient.AwaitPush, req)
+}
+
+// Status describes the cluster as the leader sees it.
+func (c *Client) Status(ctx context.Context, req *wire.Empty) (*wire.ClusterStatus, error) {
+	return lead(ctx, c, wire.CatalogClient.Status, req)
+}
+
+// Report passes the progress of shard processes to the leader.
+func (c *Client) Report(ctx context.Context, req *wire.Reports) (*wire.Empty, error) {
+	return lead(ctx, c, wire.CatalogClient.Report, req)
+}
+
+// Pin holds the horizons back for a few seconds.
+func (c *Client) Pin(ctx context.Context, req *wire.PinRequest) (*wire.Empty, error) {
+	return lead(ctx, c, wire.CatalogClient.Pin, req)
+}
+
+// Submit runs a command once, however often it is retried. After an error with
+// the code unavailable it landed whole or not at all; after any other, not at all.
+func (c *Client) Submit(ctx context.Context, cmd *wire.Command) (*wire.Result, error) {
+	cmd.Id = newCommandID()
+	result, err := lead(ctx, c, wire.CatalogClient.Submit, cmd)
+	if err != nil {
+		return nil, err
+	}
+	if r := result.Refusal; r != nil {
+		return nil, &api.Error{Code: r.Code, Message: r.Message, Hint: r.Hint}
+	}
+	return result, nil
+}
+
+// HoldPin pins now, and renews the pin until ctx ends. A pin that lapses costs
+// its holder a refusal later, never a wrong answer.
+func (c *Client) HoldPin(ctx context.Context, req *wire.PinRequest) error {
+	if _, err := c.Pin(ctx, req); err != nil {
+		return err
+	}
+	go func() {
+		for wait.Sleep(ctx, leader.PinRenewal) {
+			_, _ = c.Pin(ctx, req) // The next renewal tries again.
+		}
+	}()
+	return nil
+}
+
+// AccessTable fetches a copy of the current access table.
+func (c *Client) AccessTable(ctx context.Context) (*access.Table, error) {
+	// A table of 40 M repositories takes seconds, and hedging it sooner would only double the load.
+	const hedge, limit = 2 * time.Second, time.Minute
+	return call(ctx, c, &c.reader, hedge, limit, fetchAccess, &wire.GetAccessRequest{})
+}
+
+func fetchAccess(replica wire.CatalogClient, ctx context.Context, req *wire.GetAccessRequest, _ ...grpc.CallOption) (*access.Table, error) { //nolint:revive // It has the shape of a method expression.
+	stream, err := replica.GetAccess(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	table := access.NewTable()
+	for {
+		page, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return table, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		table.Load(page)
+	}
+}
+
+// Follow passes each the updates after an epoch, in order, changing replica when
+// one fails or falls silent. It returns when ctx ends, when each fails, or with
+// the code snapshot_expired if the log no longer reaches back that far.
+func (c *Client) Follow(ctx context.Context, after uint64, each func([]*wire.Update) error) error {
+	for turn := int(c.reader.Load()); ; turn++ {
+		var stop error
+		err := rpc.Listen(ctx, streamSilence, func(ctx context.Context) (grpc.ServerStreamingClient[wire.Updates], error) {
+			return c.replicas[turn%len(c.replicas)].Follow(ctx, &wire.FollowRequest{After: after})
+		}, func(updates *wire.Updates) error {
+			after += uint64(len(updates.List))
+			stop = each(updates.List)
+			return stop
+		})
+		if stop != nil || isFinal(err) {
+			return err
+		}
+		if !wait.Sleep(ctx, retryPause) {
+			return ctx.Err()
+		}
+	}
+}
+
+func newCommandID() []byte { return []byte(crand.Text()) }

@@ -1,0 +1,147 @@
+package catalog
+
+import (
+	"context"
+	crand "crypto/rand"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/store/log"
+	"github.com/spur-search/spur/internal/wait"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// heartbeat is the longest that a leader leaves the log without an entry.
+	heartbeat = 250 * time.Millisecond
+	// electionAfter is how long the log must be still before another replica
+	// appends. It outlasts an election in etcd. Searches need no leader.
+	electionAfter = 1500 * time.Millisecond
+	// tick is how often the leader looks for decisions that only time has made due.
+	tick = 50 * time.Millisecond
+	// burst lets a lone push through its three entries without pacing.
+	burst = 6
+
+	appendTimeout = 3 * time.Second
+	nameSeparator = "#"
+)
+
+// pace is the least average time between entries. Every shard process reads each
+// entry and reports back, so a large cluster takes fewer and fuller ones.
+func pace(nodes int) time.Duration {
+	return min(max(time.Duration(nodes)*100*time.Microsecond, 20*time.Millisecond), 100*time.Millisecond)
+}
+
+// lead writes the log while this replica leads, and stands for election while it doesn't.
+func (r *replica) lead() {
+	defer r.queue.abandon()
+	limiter := rate.NewLimiter(rate.Every(pace(0)), burst)
+	for r.ctx.Err() == nil {
+		if !r.leads() {
+			r.queue.abandon()
+			r.stand()
+			wait.Sleep(r.ctx, tick+rand.N(tick))
+			continue
+		}
+		select {
+		case <-r.queue.wake:
+		case <-time.After(tick):
+		}
+		if nodes, wrote := r.write(); wrote {
+			limiter.SetLimit(rate.Every(pace(nodes)))
+			_ = limiter.Wait(r.ctx) // It fails only when the loop ends.
+		} else {
+			wait.Sleep(r.ctx, pace(nodes)/20) // Lets reports gather, as each decision reads them all.
+		}
+	}
+}
+
+// stand appends an entry, and so takes over, if the log is new or its leader seems gone.
+func (r *replica) stand() {
+	meta := r.state.Meta()
+	r.mu.Lock()
+	still := time.Since(r.lastEntry)
+	r.mu.Unlock()
+	succeedsItself := strings.HasPrefix(meta.Leader, r.Address+nameSeparator)
+	if meta.Epoch > 0 && still < electionAfter && !succeedsItself {
+		return
+	}
+	batch, after := &wire.Batch{}, state.PositionOf(meta)
+	if after.Epoch == 0 {
+		batch.Cluster = &wire.Cluster{Id: strings.ToLower(crand.Text()[:10]), Shards: r.Shards, Replicas: r.Replicas}
+	}
+	r.append(after, batch, nil)
+}
+
+// write appends an entry if there is a reason to.
+func (r *replica) write() (nodes int, wrote bool) {
+	var batch *wire.Batch
+	var after log.Position
+	var anchor []byte
+	r.mu.Lock()
+	err := r.read(func(v *state.View) error {
+		now := time.Now()
+		after, nodes = state.PositionOf(v.Meta()), len(v.Map().Nodes)
+		if v.Meta().Leader != r.name {
+			return nil
+		}
+		decided, urgent := r.leader.Decide(now, v)
+		if !urgent && r.queue.empty() && now.Sub(r.lastEntry) < heartbeat-tick {
+			return nil
+		}
+		batch = decided
+		r.leader.MoveHorizons(now, batch)
+		batch.Commands = r.queue.take()
+		var err error
+		anchor, err = anchorAfter(v, batch.Commands)
+		return err
+	})
+	r.mu.Unlock()
+	if err != nil || batch == nil {
+		return nodes, false
+	}
+	r.append(after, batch, anchor)
+	r.queue.poke() // A push that touches no shard is ready to publish at once.
+	return nodes, true
+}
+
+// anchorAfter returns the new anchor if these commands commit a checkpoint of the
+// catalog. It goes in the same transaction, or it might name objects that are later released.
+func anchorAfter(v *state.View, commands []*wire.Command) ([]byte, error) {
+	for _, cmd := range commands {
+		if c := cmd.GetCommitCheckpoint(); c != nil && c.Shard == nil {
+			if kept, refusal := v.CheckpointsAfter(c); refusal == nil {
+				return kept.MarshalVT()
+			}
+		}
+	}
+	return nil, nil
+}
+
+// append is the point at which commands become durable.
+func (r *replica) append(after log.Position, batch *wire.Batch, anchor []byte) {
+	batch.Format, batch.Leader, batch.TimeMs = state.Format, r.name, time.Now().UnixMilli()
+	payload, err := batch.MarshalVT()
+	if err == nil {
+		ctx, cancel := context.WithTimeout(r.ctx, appendTimeout)
+		defer cancel()
+		var entry log.Entry
+		if entry, err = r.Log.Append(ctx, after, payload, anchor); err == nil {
+			err = r.apply(entry)
+		}
+	}
+	if err == nil || r.ctx.Err() != nil {
+		return
+	}
+	if !errors.Is(err, log.ErrConflict) {
+		slog.Warn("can't append to the log", "error", err)
+	}
+	r.queue.abandon()
+	wait.Sleep(r.ctx, tick)
+}

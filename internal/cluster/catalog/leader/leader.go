@@ -1,0 +1,103 @@
+// Package leader makes the catalog's decisions: when a push is published, when an
+// epoch becomes visible, how far the horizons move, and where replicas live.
+//
+// It does no I/O and reads no clock. No decision of its can make an answer wrong,
+// since a replica answers only for epochs that it has applied. A bad one costs
+// time, or a counted gap.
+package leader
+
+import (
+	"sort"
+	"time"
+
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// Config holds an operator's choices.
+type Config struct {
+	// MinNodes shard processes must be up before shards are first placed.
+	MinNodes int
+	// SnapshotAge and ObjectAge are how far the two horizons trail.
+	SnapshotAge, ObjectAge time.Duration
+	// RebuildAfter is how long a process may be silent before its replicas are built elsewhere.
+	RebuildAfter time.Duration
+}
+
+// Leader holds what decisions need besides the state. All of it can be lost.
+// It is not safe for concurrent use.
+type Leader struct {
+	config Config
+	marks  []mark // oldest first
+
+	// These start afresh with each term.
+	since                 time.Time
+	roster                roster
+	pins                  map[pin]time.Time
+	ready                 map[uint64]time.Time // by push: when one replica of each shard had staged it
+	lastHorizon, lastPlan time.Time
+}
+
+// mark records how far the log had come by some time, on this process's
+// monotonic clock. So no wall clock can move a horizon.
+type mark struct {
+	at            time.Time
+	head, visible uint64
+}
+
+// markEvery keeps two hours of marks under 3 MB.
+const markEvery = 100 * time.Millisecond
+
+// New returns a Leader that has yet to take office.
+func New(config Config) *Leader { return &Leader{config: config} }
+
+// Observe notes an applied entry. Followers call it too, so that a change of
+// leader doesn't hold the horizons back.
+func (l *Leader) Observe(now time.Time, meta *wire.Meta) {
+	if n := len(l.marks); n == 0 || now.Sub(l.marks[n-1].at) >= markEvery {
+		l.marks = append(l.marks, mark{now, meta.Epoch, meta.Visible})
+	}
+	keep := max(l.config.SnapshotAge, l.config.ObjectAge, stalledAfter)
+	for len(l.marks) > 1 && now.Sub(l.marks[1].at) > keep {
+		l.marks = l.marks[1:]
+	}
+}
+
+// markBefore returns the last mark that is at least age old, or the zero mark.
+func (l *Leader) markBefore(now time.Time, age time.Duration) mark {
+	i := sort.Search(len(l.marks), func(i int) bool { return now.Sub(l.marks[i].at) < age })
+	if i == 0 {
+		return mark{}
+	}
+	return l.marks[i-1]
+}
+
+// TakeOffice begins a term.
+func (l *Leader) TakeOffice(now time.Time) {
+	l.since, l.roster = now, roster{nodes: map[string]*node{}}
+	l.pins, l.ready = map[pin]time.Time{}, map[uint64]time.Time{}
+}
+
+// Decide returns the decisions for the next entry, and whether anyone waits for them.
+func (l *Leader) Decide(now time.Time, v *state.View) (batch *wire.Batch, urgent bool) {
+	meta := v.Meta()
+	l.roster.follow(v.Map())
+	s := &survey{Leader: l, now: now, meta: meta, stalled: l.markBefore(now, stalledAfter).head}
+	batch = &wire.Batch{Publish: s.publishable(v.Pending()), Visible: s.visible(), Nodes: s.nodeChanges()}
+	if len(batch.Nodes) == 0 && (now.Sub(l.lastPlan) >= planEvery || len(v.Map().Placements) == 0) {
+		l.lastPlan = now
+		batch.Placements, batch.ForgetNodes = s.plan()
+	}
+	urgent = len(batch.Publish)+len(batch.Nodes)+len(batch.Placements)+len(batch.ForgetNodes) > 0 ||
+		batch.Visible > meta.Visible && meta.LastChange > meta.Visible
+	return batch, urgent
+}
+
+// survey is the cluster as it looks at one moment.
+type survey struct {
+	*Leader
+	now  time.Time
+	meta *wire.Meta
+	// A replica that hasn't applied this epoch has stalled.
+	stalled uint64
+}

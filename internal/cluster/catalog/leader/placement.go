@@ -1,0 +1,186 @@
+package leader
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	planEvery = 500 * time.Millisecond
+	// maxRestores bounds the replicas that one process is asked to build at a time.
+	maxRestores = 4
+)
+
+func byName(a, b *node) int { return cmp.Compare(a.name, b.name) }
+
+// planner works out one round of placement. A replica is added first, and
+// another is dropped only once enough others serve, so answers stay complete.
+type planner struct {
+	*survey
+	// open lists the nodes that may take a replica, by machine and name.
+	open []*node
+	// load counts each node's replicas, and restoring those that don't serve yet.
+	load, restoring map[*node]int
+	// want is the number of replicas, or of machines if that is less.
+	want    int
+	changes []*wire.Placement
+}
+
+func (s *survey) plan() (placements []*wire.Placement, forget []string) {
+	p := &planner{survey: s, load: map[*node]int{}, restoring: map[*node]int{}}
+	machines := map[string]bool{}
+	for _, logged := range s.roster.layout.Nodes {
+		n := s.roster.nodes[logged.Name]
+		if !logged.Draining && !s.lost(n) {
+			machines[logged.Machine] = true
+		}
+		if !logged.Draining && !n.heard.IsZero() && s.silence(n) < quietAfter {
+			p.open = append(p.open, n)
+		}
+	}
+	slices.SortStableFunc(p.open, func(a, b *node) int { return cmp.Compare(a.logged.Machine, b.logged.Machine) })
+	p.want = min(int(s.meta.Cluster.GetReplicas()), len(machines))
+	if len(p.open) == 0 {
+		return nil, nil
+	}
+	if len(s.roster.placed) == 0 {
+		if len(p.open) >= s.config.MinNodes {
+			p.first()
+		}
+		return p.changes, nil
+	}
+	return p.adjust()
+}
+
+func (s *survey) lost(n *node) bool { return n.logged.Down && s.silence(n) >= s.config.RebuildAfter }
+
+// first deals the shards out in runs. A process then holds neighbouring shards and
+// shares them with one twin, so a query needs one request for all of them.
+func (p *planner) first() {
+	shards := int(p.meta.Cluster.Shards)
+	for shard := range shards {
+		var nodes []*node
+		for side := range p.want {
+			n := p.open[(side*shards+shard)*len(p.open)/(p.want*shards)]
+			if sharesMachine(n, nodes) {
+				n = p.roomiest(nodes, shards)
+			}
+			if n != nil {
+				nodes = append(nodes, n)
+				p.load[n]++
+			}
+		}
+		p.set(shard, nodes)
+	}
+}
+
+func (p *planner) adjust() (placements []*wire.Placement, forget []string) {
+	settled := true
+	for shard, nodes := range p.roster.placed {
+		for _, n := range nodes {
+			p.load[n]++
+			if p.standing(n, uint32(shard)) < lagging {
+				p.restoring[n]++
+				settled = false
+			}
+		}
+	}
+	for _, logged := range p.roster.layout.Nodes {
+		if n := p.roster.nodes[logged.Name]; p.lost(n) && p.load[n] == 0 {
+			forget = append(forget, n.name)
+		}
+	}
+	for shard, nodes := range p.roster.placed {
+		settled = p.repair(shard, nodes) && settled
+	}
+	if settled {
+		p.balance()
+	}
+	return p.changes, forget
+}
+
+// repair takes a shard one step toward the right number of replicas, and reports whether it was there.
+func (p *planner) repair(shard int, nodes []*node) bool {
+	var keep, present []*node
+	for _, n := range nodes {
+		if !p.lost(n) {
+			present = append(present, n)
+			if !n.logged.Draining && !sharesMachine(n, keep) {
+				keep = append(keep, n)
+			}
+		}
+	}
+	if len(keep) < p.want {
+		// A lost replica stays listed until it is replaced, in case its disk comes back.
+		if n := p.roomiest(present, maxRestores); n != nil {
+			p.add(shard, present, n)
+		}
+		return false
+	}
+	if len(keep) > int(p.meta.Cluster.Replicas) {
+		// A move's new replica is listed last.
+		fullest := slices.MaxFunc(keep[:len(keep)-1], func(a, b *node) int { return p.load[a] - p.load[b] })
+		keep = slices.DeleteFunc(keep, func(n *node) bool { return n == fullest })
+	}
+	if len(keep) == len(nodes) {
+		return true
+	}
+	if !slices.ContainsFunc(keep, func(n *node) bool { return p.standing(n, uint32(shard)) != current }) {
+		for _, n := range nodes {
+			if !slices.Contains(keep, n) {
+				p.load[n]--
+			}
+		}
+		p.set(shard, keep)
+	}
+	return false
+}
+
+// balance begins moves from fuller processes to emptier ones.
+func (p *planner) balance() {
+	for shard, nodes := range p.roster.placed {
+		from := slices.MaxFunc(nodes, func(a, b *node) int { return p.load[a] - p.load[b] })
+		if p.load[from] < 2 {
+			continue
+		}
+		if to := p.roomiest(nodes, maxRestores); to != nil && p.load[from]-p.load[to] >= 2 {
+			p.add(shard, nodes, to)
+			p.load[from]--
+		}
+	}
+}
+
+// roomiest returns the open node with the fewest replicas that shares no machine with others, or nil.
+func (p *planner) roomiest(others []*node, restores int) (best *node) {
+	for _, n := range p.open {
+		if (best == nil || p.load[n] < p.load[best]) && !sharesMachine(n, others) {
+			best = n
+		}
+	}
+	// Waiting for it is better than filling a fuller one, and moving the replica again.
+	if best != nil && p.restoring[best] >= restores {
+		return nil
+	}
+	return best
+}
+
+func sharesMachine(n *node, others []*node) bool {
+	return slices.ContainsFunc(others, func(other *node) bool { return other.logged.Machine == n.logged.Machine })
+}
+
+func (p *planner) add(shard int, nodes []*node, n *node) {
+	p.load[n]++
+	p.restoring[n]++
+	p.set(shard, append(slices.Clip(nodes), n))
+}
+
+func (p *planner) set(shard int, nodes []*node) {
+	placement := &wire.Placement{Shard: uint32(shard)}
+	for _, n := range nodes {
+		placement.Nodes = append(placement.Nodes, n.name)
+	}
+	p.changes = append(p.changes, placement)
+}

@@ -1,0 +1,90 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// twinGrace is how long a push or an epoch that one replica has reached waits
+	// for the other, which would otherwise stop serving until it caught up.
+	twinGrace = 500 * time.Millisecond
+	// applyGrace is how long an epoch waits for a shard that none has brought there.
+	applyGrace = 4 * time.Second
+	// maxPublish keeps an entry small enough to apply in a few tens of milliseconds.
+	maxPublish = 2000
+)
+
+// publishable returns the pushes to publish now, in the order of their acceptance.
+func (s *survey) publishable(pending map[uint32][]*state.Pending) (seqs []uint64) {
+	if len(s.roster.placed) == 0 {
+		return nil
+	}
+	ready := map[uint64]time.Time{}
+	for _, queue := range pending {
+		for _, push := range queue {
+			some, all := s.staged(push)
+			if !some {
+				break
+			}
+			first, seen := s.ready[push.Push.Seq]
+			if !seen {
+				first = s.now
+			}
+			ready[push.Push.Seq] = first
+			// Twins that each took minutes over a large push won't finish within half a second of each other.
+			if !all && s.now.Sub(first) < twinGrace+first.Sub(push.Since)/2 {
+				break
+			}
+			seqs = append(seqs, push.Push.Seq)
+		}
+	}
+	s.ready = ready
+	slices.Sort(seqs)
+	return seqs[:min(len(seqs), maxPublish)]
+}
+
+// staged reports whether some, and whether all, of the in-sync replicas of each
+// shard have staged a push. A shard that has none is missing anyway, and holds nothing back.
+func (s *survey) staged(push *state.Pending) (some, all bool) {
+	all = true
+	var buffer [4]*wire.ReplicaReport
+	for _, shard := range push.Shards {
+		replicas, _ := s.inSync(shard, buffer[:0])
+		done := 0
+		for _, replica := range replicas {
+			if _, waiting := slices.BinarySearch(replica.GetUnstaged(), push.Push.Seq); !waiting && replica.GetReceived() >= push.AcceptedEpoch {
+				done++
+			}
+		}
+		if done == 0 && len(replicas) > 0 {
+			return false, false
+		}
+		all = all && done == len(replicas)
+	}
+	return true, all
+}
+
+// visible returns the newest epoch at which searches won't have to wait for the log.
+func (s *survey) visible() uint64 {
+	everyReplica, everyShard := s.meta.Epoch, s.meta.Epoch
+	var buffer [4]*wire.ReplicaReport
+	for shard := range s.roster.placed {
+		replicas, standing := s.inSync(uint32(shard), buffer[:0])
+		var best uint64
+		for _, replica := range replicas {
+			best = max(best, replica.GetApplied())
+		}
+		// A shard that is already behind the visible epoch is missing, whatever is decided here.
+		if standing == unheard || best >= s.meta.Visible {
+			everyShard = min(everyShard, best)
+			for _, replica := range replicas {
+				everyReplica = min(everyReplica, replica.GetApplied())
+			}
+		}
+	}
+	return max(everyReplica, min(everyShard, s.markBefore(s.now, twinGrace).head), s.markBefore(s.now, applyGrace).head)
+}

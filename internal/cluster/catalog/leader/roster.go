@@ -1,0 +1,185 @@
+package leader
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// quietAfter is four missed reports. Nothing waits for a quiet replica whose twin is heard.
+	quietAfter = time.Second
+	// downAfter leaves time to change relay twice. Nothing waits for a process that is down.
+	downAfter = 3 * time.Second
+	// stalledAfter is how far a replica may trail the log and still hold pushes back.
+	stalledAfter = 8 * time.Second
+)
+
+// roster joins the map with what shard processes report.
+type roster struct {
+	nodes  map[string]*node
+	layout *wire.Map
+	// placed lists each shard's nodes. It is empty until the first placement.
+	placed [][]*node
+}
+
+type node struct {
+	name string
+	// logged is its entry in the map, and reported what it last said of itself. Either may be nil.
+	logged, reported *wire.Node
+	heard            time.Time
+	replicas         map[uint32]*wire.ReplicaReport
+}
+
+func (r *roster) node(name string) *node {
+	n := r.nodes[name]
+	if n == nil {
+		n = &node{name: name}
+		r.nodes[name] = n
+	}
+	return n
+}
+
+func (r *roster) follow(layout *wire.Map) {
+	if layout == r.layout {
+		return
+	}
+	for _, old := range r.layout.GetNodes() {
+		r.node(old.Name).logged = nil
+	}
+	for _, logged := range layout.Nodes {
+		r.node(logged.Name).logged = logged
+	}
+	r.layout, r.placed = layout, make([][]*node, len(layout.Placements))
+	for _, p := range layout.Placements {
+		for _, name := range p.Nodes {
+			r.placed[p.Shard] = append(r.placed[p.Shard], r.node(name))
+		}
+	}
+}
+
+// Report takes a shard process's progress, which replaces its last.
+func (l *Leader) Report(now time.Time, report *wire.NodeReport) {
+	n := l.roster.node(report.Node.Name)
+	n.reported, n.heard = report.Node, now
+	n.replicas = make(map[uint32]*wire.ReplicaReport, len(report.Replicas))
+	for _, replica := range report.Replicas {
+		n.replicas[replica.Shard] = replica
+	}
+}
+
+// silence is how long a node hasn't been heard in this term.
+func (s *survey) silence(n *node) time.Duration {
+	if n.heard.IsZero() {
+		return s.now.Sub(s.since)
+	}
+	return s.now.Sub(n.heard)
+}
+
+// A replica's standing says how much the cluster waits for it.
+type standing int
+
+const (
+	absent  standing = iota // down, restoring, or far behind
+	unheard                 // may be well, but the term is too young to know
+	lagging                 // a little quiet or behind
+	current
+)
+
+func (s *survey) standing(n *node, shard uint32) standing {
+	replica, silence := n.replicas[shard], s.silence(n)
+	switch {
+	case silence >= downAfter:
+		return absent
+	case n.heard.IsZero() && !n.logged.GetDown():
+		return unheard
+	case replica == nil || replica.Applied < min(s.stalled, s.meta.Visible):
+		return absent
+	case silence >= quietAfter || replica.Applied < s.meta.Visible:
+		return lagging
+	}
+	return current
+}
+
+// inSync returns the reports of a shard's replicas in the best standing, and that
+// standing. The report of an unheard replica is nil.
+func (s *survey) inSync(shard uint32, into []*wire.ReplicaReport) ([]*wire.ReplicaReport, standing) {
+	best := absent
+	for _, n := range s.roster.placed[shard] {
+		standing := s.standing(n, shard)
+		if standing > best {
+			best, into = standing, into[:0]
+		}
+		if standing == best && best != absent {
+			into = append(into, n.replicas[shard])
+		}
+	}
+	return into, best
+}
+
+// nodeChanges returns the nodes whose entries in the map are out of date.
+func (s *survey) nodeChanges() (changes []*wire.Node) {
+	for name, n := range s.roster.nodes {
+		down := s.silence(n) >= downAfter
+		switch was, is := n.logged, n.reported; {
+		case was == nil && down:
+			delete(s.roster.nodes, name)
+		case was != nil && down && !was.Down:
+			changes = append(changes, &wire.Node{Name: name, Machine: was.Machine, Address: was.Address, Down: true})
+		case is != nil && !down && (was == nil || was.Down || was.Machine != is.Machine || was.Address != is.Address):
+			changes = append(changes, &wire.Node{Name: name, Machine: is.Machine, Address: is.Address})
+		}
+	}
+	slices.SortFunc(changes, func(a, b *wire.Node) int { return byName(s.roster.nodes[a.Name], s.roster.nodes[b.Name]) })
+	return changes
+}
+
+// Status describes the cluster. Sizes are of one replica of each shard.
+func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
+	meta := v.Meta()
+	l.roster.follow(v.Map())
+	s := &survey{Leader: l, now: now, meta: meta}
+	status := &wire.ClusterStatus{
+		Cluster: meta.Cluster, Leader: meta.Leader, Head: meta.Epoch, Visible: meta.Visible,
+		SnapshotHorizon: meta.SnapshotHorizon, ObjectHorizon: meta.ObjectHorizon,
+		Repos: meta.Repos, PendingPushes: uint64(v.PendingPushes()), Lag: v.Lag(now),
+	}
+	byNode := map[string]*wire.NodeStatus{}
+	for _, n := range v.Map().Nodes {
+		byNode[n.Name] = &wire.NodeStatus{Node: n}
+	}
+	for shard, nodes := range l.roster.placed {
+		var serving []*wire.ReplicaReport
+		for _, n := range nodes {
+			byNode[n.name].Shards++
+			if s.standing(n, uint32(shard)) == current {
+				byNode[n.name].Serving++
+				serving = append(serving, n.replicas[uint32(shard)])
+			}
+		}
+		addShard(status, serving)
+	}
+	for _, name := range slices.Sorted(maps.Keys(byNode)) {
+		status.Nodes = append(status.Nodes, byNode[name])
+	}
+	return status
+}
+
+func addShard(status *wire.ClusterStatus, serving []*wire.ReplicaReport) {
+	if len(serving) == 0 {
+		return
+	}
+	status.Serving++
+	if len(serving) >= int(status.Cluster.Replicas) {
+		status.Replicated++
+	}
+	if slices.ContainsFunc(serving, (*wire.ReplicaReport).GetMerging) {
+		status.Merging++
+	}
+	status.Blobs += serving[0].Blobs
+	status.ContentBytes += serving[0].ContentBytes
+	status.IndexBytes += serving[0].IndexBytes
+}

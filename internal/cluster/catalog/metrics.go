@@ -1,0 +1,36 @@
+package catalog
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/spur-search/spur/internal/wire"
+)
+
+var (
+	epochs = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "spur_catalog_epoch", Help: "The newest epoch, the visible one, the horizons and the log's floor.",
+	}, []string{"mark"})
+	applySeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name: "spur_catalog_apply_seconds", Help: "Time to fold in one entry, during which reads wait.",
+		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 12),
+	})
+	upkeepFailures = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "spur_catalog_upkeep_failures_total", Help: "Failed checkpoints, collections and repacks.",
+	}, []string{"job"})
+	objectsDeleted = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "spur_catalog_objects_deleted_total", Help: "Objects that garbage collection has deleted.",
+	})
+)
+
+func observeEntry(meta *wire.Meta, took time.Duration) {
+	applySeconds.Observe(took.Seconds())
+	for mark, epoch := range map[string]uint64{
+		"head": meta.Epoch, "visible": meta.Visible, "snapshot_horizon": meta.SnapshotHorizon,
+		"object_horizon": meta.ObjectHorizon, "log_floor": meta.LogFloor,
+	} {
+		epochs.WithLabelValues(mark).Set(float64(epoch))
+	}
+}

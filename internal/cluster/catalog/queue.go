@@ -1,0 +1,123 @@
+package catalog
+
+import (
+	"context"
+	"sync"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/store/log"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// maxCommandBytes leaves room in an entry for the leader's decisions, such as a first placement.
+	maxCommandBytes = log.MaxPayload * 5 / 8
+	// maxCommands keeps an entry's apply, during which reads wait, to tens of milliseconds.
+	maxCommands = 1000
+	// maxQueued is several seconds of writing at full speed.
+	maxQueued = 32 * maxCommands
+)
+
+// queue holds commands from their arrival until their entry is applied.
+type queue struct {
+	// wake tells the leader's loop that there may be something to write.
+	wake chan struct{}
+
+	mu      sync.Mutex
+	waiting []*ticket
+	// sent holds the commands of the entry being appended, by id.
+	sent map[string][]*ticket
+}
+
+type ticket struct {
+	ctx context.Context
+	cmd *wire.Command
+	// result gets nil if the outcome is unknown.
+	result chan *wire.Result
+}
+
+func newQueue() queue { return queue{wake: make(chan struct{}, 1), sent: map[string][]*ticket{}} }
+
+func (q *queue) poke() {
+	select {
+	case q.wake <- struct{}{}:
+	default:
+	}
+}
+
+// submit queues a command and waits for its result.
+func (q *queue) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, error) {
+	if size := cmd.SizeVT(); size > maxCommandBytes {
+		return nil, api.Errorf(api.CodeTooLarge, "Split it into smaller changes.", "the change takes %d bytes in the log, and the limit is %d", size, maxCommandBytes)
+	}
+	t := &ticket{ctx, cmd, make(chan *wire.Result, 1)}
+	q.mu.Lock()
+	full := len(q.waiting) >= maxQueued
+	if !full {
+		q.waiting = append(q.waiting, t)
+	}
+	q.mu.Unlock()
+	if full {
+		return nil, unavailable("too many writes are waiting")
+	}
+	q.poke()
+	select {
+	case result := <-t.result:
+		if result == nil {
+			return nil, errNotLeader
+		}
+		return result, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// take returns the commands for the next entry. One whose caller has left is dropped.
+func (q *queue) take() (commands []*wire.Command) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for size := 0; len(q.waiting) > 0; q.waiting = q.waiting[1:] {
+		t := q.waiting[0]
+		if t.ctx.Err() != nil {
+			continue
+		}
+		if size += t.cmd.SizeVT(); size > maxCommandBytes || len(commands) == maxCommands {
+			q.poke()
+			break
+		}
+		commands = append(commands, t.cmd)
+		q.sent[string(t.cmd.Id)] = append(q.sent[string(t.cmd.Id)], t)
+	}
+	return commands
+}
+
+func (q *queue) empty() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.waiting) == 0
+}
+
+func (q *queue) answer(results map[string]*wire.Result) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for id, result := range results {
+		for _, t := range q.sent[id] {
+			t.result <- result
+		}
+		delete(q.sent, id)
+	}
+}
+
+// abandon sends every caller off to retry, with the same id, at whoever leads.
+func (q *queue) abandon() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, tickets := range q.sent {
+		q.waiting = append(q.waiting, tickets...)
+	}
+	for _, t := range q.waiting {
+		t.result <- nil
+	}
+	q.waiting = nil
+	clear(q.sent)
+}

@@ -1,0 +1,119 @@
+package catalog
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// repack copies the live runs out of tree objects that are mostly dead, so that those can go.
+func (r *replica) repack() {
+	r.every(r.ObjectAge/sweepsPerAge, "repack", func(ctx context.Context) error {
+		for after := ""; ; {
+			var pack treePack
+			if err := r.read(func(v *state.View) error { after = pack.choose(v, after); return nil }); err != nil {
+				return err
+			}
+			if err := r.rewrite(ctx, &pack); err != nil || after == "" {
+				return err
+			}
+		}
+	})
+}
+
+// treePack is the sparse objects that one new object replaces.
+type treePack struct {
+	// live counts the bytes to copy, by object.
+	live  map[string]uint64
+	repos map[uint32]*wire.Repo
+}
+
+// These bound the work under the state's lock, and the size of the new object.
+const (
+	packVisits = 500
+	packBytes  = 4 << 20
+)
+
+// choose takes the next sparse objects, and returns the last one seen, or "" at the end.
+func (p *treePack) choose(v *state.View, after string) string {
+	p.live, p.repos = map[string]uint64{}, map[uint32]*wire.Repo{}
+	for visits, size := 0, uint64(0); visits < packVisits && size < packBytes; visits++ {
+		var holders []uint32
+		if after, holders = v.Sparse(after); after == "" {
+			break
+		}
+		// Most runs of a young object are about to be replaced anyway.
+		if _, _, begun, _ := objstore.ParseName(after); begun >= v.Meta().ObjectHorizon {
+			continue
+		}
+		for _, id := range holders {
+			visits++
+			repo := v.Repo(id, v.Meta().Epoch)
+			if repo.GetIndexed() == nil || repo.Indexed.Number != repo.Acknowledged.Number {
+				continue
+			}
+			for _, run := range repo.Indexed.Tree {
+				if run.Object == after {
+					p.repos[id] = repo
+					p.live[after] += run.Length
+					size += run.Length
+				}
+			}
+		}
+	}
+	return after
+}
+
+func (r *replica) rewrite(ctx context.Context, p *treePack) error {
+	if len(p.repos) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	meta := r.state.Meta()
+	r.pinObjects(ctx, meta.Epoch)
+	var data []byte
+	var moved []*wire.Run
+	var name string
+	for object := range p.live {
+		old, err := r.Store.Get(ctx, object, 0, -1)
+		if err != nil {
+			return err
+		}
+		if _, kind, _, _ := objstore.ParseName(object); name == "" {
+			name = objstore.NewName(meta.Cluster.Id, kind, meta.Epoch)
+		}
+		for _, repo := range p.repos {
+			for _, run := range repo.Indexed.Tree {
+				if run.Object != object {
+					continue
+				}
+				if _, err := objstore.RangeLength(object, int64(len(old)), int64(run.Offset), int64(run.Length)); err != nil {
+					return err
+				}
+				data = append(data, old[run.Offset:][:run.Length]...)
+				run.Object, run.Offset = name, uint64(len(data))-run.Length
+				moved = append(moved, run)
+			}
+		}
+	}
+	for _, run := range moved {
+		run.ObjectSize = uint64(len(data))
+	}
+	if err := r.Store.Put(ctx, name, data); err != nil {
+		return err
+	}
+	var group errgroup.Group
+	for _, repo := range p.repos {
+		group.Go(func() error {
+			// A refusal means that the repository has been pushed to, and has a new tree anyway.
+			_, err := r.command(ctx, &wire.Command{Kind: &wire.Command_MoveTree{MoveTree: &wire.MoveTree{Repo: repo.Id, PushNumber: repo.Indexed.Number, Tree: repo.Indexed.Tree}}})
+			return err
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,207 @@
+package catalog
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/spur-search/spur/internal/cluster/catalog/leader"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// Register adds the Catalog service to a server.
+func (s *Server) Register(server *grpc.Server) { wire.RegisterCatalogServer(server, s) }
+
+func (s *Server) replica() (*replica, error) {
+	if r := s.live.Load(); r != nil {
+		return r, nil
+	}
+	return nil, errRestarting
+}
+
+// readAfter waits as told, then answers from the state.
+func readAfter[Resp any](s *Server, first func(*replica) error, f func(*state.View) (Resp, error)) (resp Resp, err error) {
+	r, err := s.replica()
+	if err == nil {
+		err = first(r)
+	}
+	if err == nil {
+		err = r.read(func(v *state.View) (err error) {
+			resp, err = f(v)
+			return err
+		})
+	}
+	return resp, err
+}
+
+// readCurrent is a linearizable read.
+func readCurrent[Resp any](ctx context.Context, s *Server, f func(*state.View) (Resp, error)) (Resp, error) {
+	return readAfter(s, func(r *replica) error { return r.sync(ctx) }, f)
+}
+
+// Begin implements wire.CatalogServer.
+func (s *Server) Begin(ctx context.Context, req *wire.BeginRequest) (_ *wire.BeginResponse, err error) {
+	var q *query.Query
+	if req.Query != "" {
+		if q, err = query.Parse(req.Query); err != nil {
+			return nil, err
+		}
+	}
+	return readCurrent(ctx, s, func(v *state.View) (*wire.BeginResponse, error) { return v.Begin(req, q, time.Now()) })
+}
+
+// Describe implements wire.CatalogServer. Its epochs are fixed, so it needn't ask etcd.
+func (s *Server) Describe(ctx context.Context, req *wire.DescribeRequest) (*wire.DescribeResponse, error) {
+	return readAfter(s, func(r *replica) error {
+		return r.until(ctx, func() bool { return r.state.Meta().Visible >= req.AccessEpoch })
+	}, func(v *state.View) (*wire.DescribeResponse, error) { return v.Describe(req) })
+}
+
+// GetRepo implements wire.CatalogServer.
+func (s *Server) GetRepo(ctx context.Context, req *wire.GetRepoRequest) (*wire.GetRepoResponse, error) {
+	return readCurrent(ctx, s, func(v *state.View) (*wire.GetRepoResponse, error) { return v.GetRepo(req, time.Now()) })
+}
+
+// ListRepos implements wire.CatalogServer.
+func (s *Server) ListRepos(ctx context.Context, req *wire.ListReposRequest) (*wire.ListReposResponse, error) {
+	return readCurrent(ctx, s, func(v *state.View) (*wire.ListReposResponse, error) { return v.ListRepos(req) })
+}
+
+// GetCheckpoints implements wire.CatalogServer.
+func (s *Server) GetCheckpoints(ctx context.Context, req *wire.GetCheckpointsRequest) (*wire.GetCheckpointsResponse, error) {
+	return readCurrent(ctx, s, func(v *state.View) (*wire.GetCheckpointsResponse, error) {
+		return &wire.GetCheckpointsResponse{List: v.Checkpoints(&req.Shard), Head: v.Meta().Epoch, LogFloor: v.Meta().LogFloor}, nil
+	})
+}
+
+// GetMap implements wire.CatalogServer.
+func (s *Server) GetMap(ctx context.Context, req *wire.GetMapRequest) (*wire.Map, error) {
+	return readAfter(s, func(r *replica) error {
+		return r.until(ctx, func() bool { return r.state.Meta().MapEpoch > req.After })
+	}, func(v *state.View) (*wire.Map, error) { return v.Map(), nil })
+}
+
+// AwaitPush implements wire.CatalogServer. What is visible stays so, so it needn't ask etcd.
+func (s *Server) AwaitPush(ctx context.Context, req *wire.AwaitPushRequest) (*wire.Empty, error) {
+	r, err := s.replica()
+	if err != nil {
+		return nil, err
+	}
+	var searchable bool
+	var failure error
+	if err := r.until(ctx, func() bool {
+		failure = r.read(func(v *state.View) (err error) {
+			searchable, err = v.Searchable(req)
+			return err
+		})
+		return searchable || failure != nil
+	}); err != nil {
+		return nil, err
+	}
+	return &wire.Empty{}, failure
+}
+
+// GetAccess implements wire.CatalogServer.
+func (s *Server) GetAccess(_ *wire.GetAccessRequest, stream grpc.ServerStreamingServer[wire.AccessPage]) error {
+	pages, err := readCurrent(stream.Context(), s, func(v *state.View) ([]*wire.AccessPage, error) { return v.AccessPages(), nil })
+	for i := 0; i < len(pages) && err == nil; i++ {
+		err = stream.Send(pages[i])
+	}
+	return err
+}
+
+// Follow implements wire.CatalogServer.
+func (s *Server) Follow(req *wire.FollowRequest, stream grpc.ServerStreamingServer[wire.Updates]) error {
+	for after := req.After; ; {
+		updates, err := readAfter(s, func(r *replica) error { return r.reach(stream.Context(), after+1) },
+			func(v *state.View) ([]*wire.Update, error) { return v.Updates(after) })
+		if err == nil {
+			err = stream.Send(&wire.Updates{List: updates})
+		}
+		if err != nil {
+			return err
+		}
+		after += uint64(len(updates))
+	}
+}
+
+// Submit implements wire.CatalogServer.
+func (s *Server) Submit(ctx context.Context, cmd *wire.Command) (*wire.Result, error) {
+	r, err := s.replica()
+	if err != nil {
+		return nil, err
+	}
+	result, err := r.submit(ctx, cmd)
+	if err != nil {
+		return nil, err
+	}
+	// A refusal waits too, as it may tell of a change that searches don't see yet.
+	if cmd.GetSetRepo() != nil || cmd.GetDeleteRepo() != nil || cmd.GetSetTeam() != nil {
+		err = r.until(ctx, func() bool { return r.state.Meta().Visible >= result.Epoch })
+	}
+	return result, err
+}
+
+func (r *replica) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, error) {
+	if !r.leads() {
+		return nil, errNotLeader
+	}
+	return r.queue.submit(ctx, cmd)
+}
+
+// Pin implements wire.CatalogServer.
+func (s *Server) Pin(_ context.Context, req *wire.PinRequest) (*wire.Empty, error) {
+	return s.tellLeader(func(l *leader.Leader) { l.Pin(time.Now(), req) })
+}
+
+// Report implements wire.CatalogServer.
+func (s *Server) Report(_ context.Context, req *wire.Reports) (*wire.Empty, error) {
+	return s.tellLeader(func(l *leader.Leader) {
+		now := time.Now()
+		for _, report := range req.List {
+			l.Report(now, report)
+		}
+	})
+}
+
+func (s *Server) tellLeader(f func(*leader.Leader)) (*wire.Empty, error) {
+	r, err := s.replica()
+	if err != nil {
+		return nil, err
+	}
+	// A leader that is cut off from etcd doesn't know that it was deposed.
+	if r.stale() {
+		return nil, errNotLeader
+	}
+	defer r.queue.poke()
+	return &wire.Empty{}, r.asLeader(f)
+}
+
+func (r *replica) stale() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Since(r.lastEntry) > electionAfter
+}
+
+// Status implements wire.CatalogServer.
+func (s *Server) Status(ctx context.Context, _ *wire.Empty) (status *wire.ClusterStatus, err error) {
+	r, err := s.replica()
+	if err != nil {
+		return nil, err
+	}
+	if err := r.sync(ctx); err != nil {
+		return nil, err
+	}
+	if refusal := r.asLeader(func(l *leader.Leader) {
+		err = r.read(func(v *state.View) error {
+			status = l.Status(time.Now(), v)
+			return nil
+		})
+	}); refusal != nil {
+		return nil, refusal
+	}
+	return status, err
+}

@@ -1,0 +1,82 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// keptCheckpoints is two, so that a damaged newest one isn't the only way back.
+const keptCheckpoints = 2
+
+func checkpointKey(shard *uint32) key {
+	if shard == nil {
+		return in(tableCheckpoint)
+	}
+	return in(tableCheckpoint).id(*shard)
+}
+
+// Checkpoints returns a shard's checkpoints, or with nil the catalog's, newest first.
+func (v *View) Checkpoints(shard *uint32) []*wire.Checkpoint {
+	kept := &wire.Checkpoints{}
+	v.get(checkpointKey(shard), kept)
+	return kept.List
+}
+
+// CheckpointsAfter returns the checkpoints that would be kept after c, or why c would be refused.
+func (v *View) CheckpointsAfter(c *wire.CommitCheckpoint) (*wire.Checkpoints, *api.Error) {
+	kept := v.Checkpoints(c.Shard)
+	var parent *wire.Checkpoint
+	if len(kept) > 0 {
+		parent = kept[0]
+	}
+	if c.Checkpoint.Parent != parent.GetId() || c.Checkpoint.Epoch < parent.GetEpoch() {
+		return nil, api.Errorf(api.CodeBaseMismatch, "Begin again from the newest checkpoint.", "another checkpoint came first")
+	}
+	for part := range c.Checkpoint.Parts() {
+		if v.Collectable(part) {
+			return nil, errStale("checkpoint")
+		}
+	}
+	list := slices.Insert(kept, 0, c.Checkpoint)
+	return &wire.Checkpoints{List: list[:min(len(list), keptCheckpoints)]}, nil
+}
+
+func (t *txn) commitCheckpoint(c *wire.CommitCheckpoint) *api.Error {
+	kept, err := t.CheckpointsAfter(c)
+	if err != nil {
+		return err
+	}
+	for part := range c.Checkpoint.Parts() {
+		t.hold(holdsOn(part), &wire.Hold{})
+	}
+	if before := t.Checkpoints(c.Shard); len(before) == keptCheckpoints {
+		for part := range before[keptCheckpoints-1].Parts() {
+			t.later(tableAtHorizon, choreRelease, holdsOn(part))
+		}
+	}
+	t.put(checkpointKey(c.Shard), kept)
+	if c.Shard != nil {
+		t.floors[*c.Shard] = floor(kept.List)
+	}
+	return nil
+}
+
+// floor returns the epoch up to which the log isn't needed to restore from any of these checkpoints.
+func floor(kept []*wire.Checkpoint) uint64 {
+	if len(kept) < keptCheckpoints {
+		return 0
+	}
+	return kept[keptCheckpoints-1].Epoch
+}
+
+func (s *State) loadFloors(r *rows) {
+	for shard, value := range r.under(in(tableCheckpoint)) {
+		if len(shard) > 0 {
+			kept := &wire.Checkpoints{}
+			r.decode(value, kept)
+			s.floors[readID(shard)] = floor(kept.List)
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package state
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// A chore is work on one key that waits for a horizon. Nothing is deleted in any other way.
+const (
+	choreDelete  = iota + 1
+	choreBury    // drop a versioned row, if it is still deleted
+	choreUnlist  // end one use of a reader list
+	choreRelease // end one hold on an object
+)
+
+// later queues a chore for when the horizon of that table reaches this epoch.
+func (t *txn) later(table, chore byte, k key) {
+	t.chores++
+	t.set(in(table).epoch(t.meta.Epoch).id(t.chores), key{chore}.raw(k))
+}
+
+// moveHorizons takes the leader's horizons as far as is safe, and does what falls due.
+func (t *txn) moveHorizons() {
+	m := t.meta
+	m.ObjectHorizon = max(m.ObjectHorizon, min(t.batch.ObjectHorizon, m.Epoch))
+	if t.batch.SnapshotHorizon == 0 {
+		return
+	}
+	// The leader couldn't know of pushes accepted in this very entry, so the limit is applied here.
+	if horizon := t.pushes.oldestLean(min(t.batch.SnapshotHorizon, m.Visible)); horizon > m.SnapshotHorizon {
+		from := m.SnapshotHorizon
+		m.SnapshotHorizon = horizon
+		t.doChores(tableAtHorizon, from, horizon)
+		t.pushes.forget(horizon)
+		t.expireTokens()
+	}
+	floor := m.SnapshotHorizon
+	for shard := range m.Cluster.GetShards() {
+		floor = min(floor, t.floors[shard])
+	}
+	if floor > m.LogFloor {
+		t.doChores(tableAtFloor, m.LogFloor, floor)
+		for epoch := m.LogFloor + 1; epoch <= floor; epoch++ {
+			t.delete(in(tableUpdate).epoch(epoch))
+		}
+		m.LogFloor = floor
+	}
+}
+
+// doChores does the chores of the epochs in (after, through].
+func (t *txn) doChores(table byte, after, through uint64) {
+	for k, value := range t.between(in(table).epoch(after+1), in(table).epoch(through+1)) {
+		t.delete(k)
+		switch target := key(slices.Clone(value[1:])); value[0] {
+		case choreDelete:
+			t.delete(target)
+		case choreBury:
+			if row, _ := t.bytes(target); len(row) == stampLen && binary.BigEndian.Uint64(row) <= through {
+				t.delete(target)
+			}
+		case choreUnlist:
+			t.unlist(target)
+		case choreRelease:
+			t.release(target)
+		}
+	}
+}

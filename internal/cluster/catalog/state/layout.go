@@ -1,0 +1,66 @@
+package state
+
+import (
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// Map returns where shards are. It never changes; a new one replaces it.
+func (v *View) Map() *wire.Map { return v.layout }
+
+func nodeKey(name string) key { return in(tableNode).text(name) }
+
+func (s *State) loadLayout(r *rows, meta *wire.Meta) {
+	s.layout = &wire.Map{Cluster: meta.Cluster, Epoch: meta.MapEpoch}
+	for _, value := range r.under(in(tableNode)) {
+		node := &wire.Node{}
+		r.decode(value, node)
+		s.layout.Nodes = append(s.layout.Nodes, node)
+	}
+	for _, value := range r.under(in(tablePlacement)) {
+		placement := &wire.Placement{}
+		r.decode(value, placement)
+		s.layout.Placements = append(s.layout.Placements, placement)
+	}
+}
+
+func (t *txn) changeLayout() {
+	t.meta.MapEpoch = t.meta.Epoch
+	t.loadLayout(&t.rows, t.meta)
+}
+
+// place records the leader's decisions about nodes and replicas.
+func (t *txn) place() {
+	b := t.batch
+	for _, node := range b.Nodes {
+		// Only a Drain command changes that flag.
+		known := &wire.Node{}
+		t.get(nodeKey(node.Name), known)
+		node.Draining = known.Draining && known.Machine == node.Machine
+		t.put(nodeKey(node.Name), node)
+	}
+	for _, placement := range b.Placements {
+		t.put(in(tablePlacement).id(placement.Shard), placement)
+	}
+	for _, name := range b.ForgetNodes {
+		t.delete(nodeKey(name))
+	}
+	if len(b.Nodes)+len(b.Placements)+len(b.ForgetNodes) > 0 {
+		t.changeLayout()
+	}
+}
+
+func (t *txn) drain(c *wire.Drain) *api.Error {
+	found := false
+	for _, node := range t.layout.Nodes {
+		if node.Machine == c.Machine {
+			found = true
+			t.put(nodeKey(node.Name), &wire.Node{Name: node.Name, Machine: node.Machine, Address: node.Address, Down: node.Down, Draining: c.Draining})
+		}
+	}
+	if !found {
+		return api.Errorf(api.CodeNotFound, "The status lists the machines.", "no machine %s", c.Machine)
+	}
+	t.changeLayout()
+	return nil
+}

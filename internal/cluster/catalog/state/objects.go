@@ -1,0 +1,117 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// An object is needed while it has a hold. Holds are counted by object, and for
+// trees by run as well, so that the live part of a shared object can be found.
+
+func holdsOn(object string) key          { return in(tableHold).text(object) }
+func bundleHold(ref *wire.BundleRef) key { return holdsOn(ref.Object) }
+
+func runHold(repo uint32, run *wire.Run) key { return holdsOn(run.Object).id(repo).epoch(run.Offset) }
+
+// Collectable reports whether an object may be deleted. Once true it stays true,
+// since no command may name such an object. So any replica may act on it, however late.
+func (v *View) Collectable(object string) bool {
+	cluster, _, begun, ok := objstore.ParseName(object)
+	if !ok || cluster != v.meta.Cluster.GetId() || begun >= v.meta.ObjectHorizon {
+		return false
+	}
+	for range v.under(holdsOn(object)) {
+		return false
+	}
+	return true
+}
+
+func errStale(what string) *api.Error {
+	return api.Errorf(api.CodeUnavailable, "Send it again.", "the %s took so long that data it depends on may have been collected", what)
+}
+
+func (t *txn) hold(k key, fresh *wire.Hold) {
+	t.get(k, fresh)
+	fresh.Count++
+	t.put(k, fresh)
+}
+
+func (t *txn) release(k key) {
+	hold := &wire.Hold{}
+	t.get(k, hold)
+	if hold.Count--; hold.Count > 0 {
+		t.put(k, hold)
+		return
+	}
+	t.delete(k)
+	if hold.ObjectSize > 0 {
+		object, run, _ := bytes.Cut(k[1:], []byte{0})
+		t.markSparse(string(object), hold.ObjectSize, t.Repo(readID(run), now) == nil)
+	}
+}
+
+// markSparse notes a tree object that is worth rewriting: one that is mostly
+// dead, or that holds the paths of a deleted repository.
+func (t *txn) markSparse(object string, size uint64, urgent bool) {
+	var live uint64
+	for _, value := range t.under(holdsOn(object)) {
+		hold := &wire.Hold{}
+		t.decode(value, hold)
+		if live += hold.Length; 2*live >= size {
+			break
+		}
+	}
+	if k := in(tableSparse).raw([]byte(object)); live == 0 {
+		t.delete(k)
+	} else if urgent || 2*live < size {
+		t.set(k, nil)
+	}
+}
+
+// Sparse returns the first tree object after the one named that is worth
+// rewriting, with the repositories that hold runs in it.
+func (v *View) Sparse(after string) (object string, repos []uint32) {
+	for k := range v.between(in(tableSparse).text(after), in(tableSparse).end()) {
+		object = string(k[1:])
+		for run := range v.under(holdsOn(object)) {
+			repos = append(repos, readID(run))
+		}
+		break
+	}
+	return object, slices.Compact(repos)
+}
+
+func (v *View) treeUsable(tree []*wire.Run) bool {
+	return !slices.ContainsFunc(tree, func(run *wire.Run) bool { return v.Collectable(run.Object) })
+}
+
+func (t *txn) holdTree(repo uint32, tree []*wire.Run) {
+	for _, run := range tree {
+		t.hold(runHold(repo, run), &wire.Hold{Length: run.Length, ObjectSize: run.ObjectSize})
+	}
+}
+
+func (t *txn) releaseTree(repo uint32, tree []*wire.Run) {
+	for _, run := range tree {
+		t.later(tableAtHorizon, choreRelease, runHold(repo, run))
+	}
+}
+
+func (t *txn) moveTree(c *wire.MoveTree) *api.Error {
+	repo := t.Repo(c.Repo, now)
+	if repo.GetIndexed() == nil || repo.Indexed.Number != c.PushNumber || repo.Acknowledged.Number != c.PushNumber {
+		return api.Errorf(api.CodeBaseMismatch, "Copy its new tree.", "the repository has moved on")
+	}
+	if !t.treeUsable(c.Tree) {
+		return errStale("copy")
+	}
+	t.holdTree(repo.Id, c.Tree)
+	t.releaseTree(repo.Id, repo.Indexed.Tree)
+	repo.Indexed.Tree, repo.Acknowledged.Tree = c.Tree, c.Tree
+	t.putRepo(repo)
+	return nil
+}

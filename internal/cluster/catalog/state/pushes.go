@@ -1,0 +1,195 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// Pending is a push that is accepted and not yet published. It never changes.
+type Pending struct {
+	*wire.PushRow
+	// Shards lists the shards that it touches.
+	Shards []uint32
+	// Since is when it was accepted, by this process's clock.
+	Since time.Time
+}
+
+// published is what lag needs to know of a push that some snapshot lacks.
+type published struct {
+	repo  uint32
+	epoch uint64
+	since time.Time
+}
+
+// pushes indexes the rows of recent pushes.
+type pushes struct {
+	bySeq  map[uint64]*Pending
+	byRepo map[uint32][]*Pending // oldest first
+	bytes  uint64
+	// published runs from the snapshot horizon on, by epoch.
+	published []published
+}
+
+func newPushes() pushes {
+	return pushes{bySeq: map[uint64]*Pending{}, byRepo: map[uint32][]*Pending{}}
+}
+
+func (p *pushes) add(r *rows, row *wire.PushRow, since time.Time) {
+	shards, err := wire.DecodeBitmap(row.Push.Shards)
+	r.check(err)
+	push := &Pending{PushRow: row, Shards: shards.ToArray(), Since: since}
+	p.bySeq[row.Push.Seq] = push
+	p.byRepo[row.Push.Repo] = append(p.byRepo[row.Push.Repo], push)
+	p.bytes += row.Push.Bytes
+}
+
+// removeOldest takes a repository's first pending push out of the index.
+func (p *pushes) removeOldest(repo uint32) {
+	queue := p.byRepo[repo]
+	delete(p.bySeq, queue[0].Push.Seq)
+	p.bytes -= queue[0].Push.Bytes
+	if p.byRepo[repo] = queue[1:]; len(queue) == 1 {
+		delete(p.byRepo, repo)
+	}
+}
+
+// oldestLean returns the oldest epoch that a pending push leans on, or limit if that is older.
+func (p *pushes) oldestLean(limit uint64) uint64 {
+	for _, push := range p.bySeq {
+		if push.Lean != 0 {
+			limit = min(limit, push.Lean)
+		}
+	}
+	return limit
+}
+
+func (p *pushes) publishedAfter(epoch uint64) []published {
+	i, _ := slices.BinarySearchFunc(p.published, epoch+1, func(p published, e uint64) int { return cmp.Compare(p.epoch, e) })
+	return p.published[i:]
+}
+
+func (p *pushes) forget(horizon uint64) { p.published = p.publishedAfter(horizon) }
+
+func (s *State) loadPushes(r *rows) {
+	for _, value := range r.under(in(tablePush)) {
+		row := &wire.PushRow{}
+		r.decode(value, row)
+		// If the clocks disagree, it is at least as old as this process.
+		since := time.Now().Add(-max(0, time.Since(time.UnixMilli(row.AcceptedMs))))
+		if row.PublishedEpoch == 0 {
+			s.pushes.add(r, row, since)
+		} else {
+			s.pushes.published = append(s.pushes.published, published{row.Push.Repo, row.PublishedEpoch, since})
+		}
+	}
+	slices.SortStableFunc(s.pushes.published, func(a, b published) int { return cmp.Compare(a.epoch, b.epoch) })
+}
+
+// Pending returns each repository's pending pushes, oldest first, in no order of repositories.
+func (v *View) Pending() map[uint32][]*Pending { return v.pushes.byRepo }
+
+func pushKey(seq uint64) key { return in(tablePush).epoch(seq) }
+
+// accept is the point at which a push is durable: its objects were stored first,
+// and from here on they are held.
+func (t *txn) accept(c *wire.Accept, result *wire.Result) *api.Error {
+	repo := t.Repo(c.Repo, now)
+	if c.Repo == 0 {
+		repo = t.repoNamed(c.Name)
+	}
+	last := repo.GetAcknowledged()
+	if repo.GetId() != c.Repo || last.GetNumber() != c.PushNumber {
+		if last != nil && last.Id == c.Commit.Id && bytes.Equal(last.Digest, c.Commit.Digest) {
+			result.Repo, result.PushNumber = repo.Id, last.Number // A twin of this request got there first.
+			return nil
+		}
+		// Settings written meanwhile may have created the repository. That is no conflict while it is empty.
+		if c.Repo != 0 || last != nil {
+			return api.Errorf(api.CodeBaseMismatch, "Read the repository's acknowledged_commit, and push again from it.",
+				"%s changed while this push was uploading", c.Name)
+		}
+	}
+	if err := cmp.Or(t.checkLeans(c), t.checkRoom()); err != nil {
+		return err
+	}
+	touched, err := wire.DecodeBitmap(c.Shards)
+	if err != nil || !touched.IsEmpty() && touched.Maximum() >= t.meta.Cluster.Shards {
+		return api.Errorf(api.CodeInvalidRequest, "Check that the gateway belongs to this cluster.", "the push names a shard that doesn't exist")
+	}
+	if repo == nil {
+		repo = t.create(c.Name)
+		t.setWord(repo, t.wordOf(repo))
+	}
+	held, err := wire.DecodeBitmap(repo.Shards)
+	t.check(err)
+	held.Or(touched)
+	c.Commit.Number = last.GetNumber() + 1
+	repo.Acknowledged, repo.Shards = c.Commit, wire.EncodeBitmap(held)
+	t.putRepo(repo)
+
+	t.meta.LastPush++
+	push := &wire.Push{Seq: t.meta.LastPush, Repo: repo.Id, Bundles: c.Bundles, Shards: c.Shards, Bytes: c.Bytes}
+	row := &wire.PushRow{Push: push, Commit: c.Commit, Lean: c.Lean, AcceptedEpoch: t.meta.Epoch, AcceptedMs: t.batch.TimeMs}
+	t.put(pushKey(push.Seq), row)
+	t.pushes.add(&t.rows, row, t.when)
+	t.holdTree(repo.Id, c.Commit.Tree)
+	for _, bundle := range c.Bundles {
+		t.hold(bundleHold(bundle), &wire.Hold{})
+	}
+	t.update.Accepted = append(t.update.Accepted, push)
+	result.Repo, result.PushNumber = repo.Id, c.Commit.Number
+	return nil
+}
+
+// checkLeans refuses a push that depends on something that may have been collected.
+func (t *txn) checkLeans(c *wire.Accept) *api.Error {
+	ok := (c.Lean == 0 || c.Lean >= t.meta.SnapshotHorizon) && t.treeUsable(c.Commit.Tree)
+	for _, bundle := range c.Bundles {
+		ok = ok && !t.Collectable(bundle.Object)
+	}
+	if !ok {
+		return errStale("push")
+	}
+	return nil
+}
+
+// publish moves a repository's watermark to its oldest pending push.
+func (t *txn) publish(seq uint64) {
+	push := t.pushes.bySeq[seq]
+	if push == nil || t.pushes.byRepo[push.Push.Repo][0] != push {
+		return // Its repository was deleted in this entry.
+	}
+	repo := t.Repo(push.Push.Repo, now)
+	if repo == nil {
+		return // Only if the database has failed.
+	}
+	t.releaseTree(repo.Id, repo.Indexed.GetTree())
+	repo.Indexed = push.Commit
+	t.putRepo(repo)
+	t.settle(push)
+	t.put(pushKey(seq), &wire.PushRow{Push: &wire.Push{Repo: repo.Id}, AcceptedMs: push.AcceptedMs, PublishedEpoch: t.meta.Epoch})
+	t.later(tableAtHorizon, choreDelete, pushKey(seq))
+	t.pushes.published = append(t.pushes.published, published{repo.Id, t.meta.Epoch, push.Since})
+	t.update.Published = append(t.update.Published, seq)
+}
+
+func (t *txn) dropPending(repo uint32) {
+	for _, push := range t.pushes.byRepo[repo] {
+		t.releaseTree(repo, push.Commit.Tree)
+		t.settle(push)
+		t.delete(pushKey(push.Push.Seq))
+	}
+}
+
+// settle ends a push's wait. Its bundles stay until every shard's checkpoints are past this epoch.
+func (t *txn) settle(push *Pending) {
+	t.pushes.removeOldest(push.Push.Repo)
+	for _, bundle := range push.Push.Bundles {
+		t.later(tableAtFloor, choreRelease, bundleHold(bundle))
+	}
+}

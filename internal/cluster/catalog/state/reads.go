@@ -1,0 +1,93 @@
+package state
+
+import (
+	"time"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// maxListed and maxUpdateBytes keep one read from holding up the log for more than a few milliseconds.
+	maxListed      = 1000
+	maxUpdateBytes = 1 << 20
+)
+
+// GetRepo returns a repository's current row, with its watermark at a snapshot.
+func (v *View) GetRepo(req *wire.GetRepoRequest, at time.Time) (*wire.GetRepoResponse, error) {
+	who, err := v.authenticate(req.Credentials, at)
+	if err != nil {
+		return nil, err
+	}
+	epoch, err := v.snapshot(req.Snapshot)
+	if err != nil {
+		return nil, err
+	}
+	resp := &wire.GetRepoResponse{Cluster: v.meta.Cluster, Epoch: epoch, Head: v.meta.Epoch, PendingBytes: v.pushes.bytes}
+	repo := v.repoNamed(req.Name)
+	if repo == nil || !v.reader(who, now).CanRead(access.Word(repo.Word)) {
+		return resp, nil
+	}
+	resp.Repo, repo.Indexed = repo, v.Repo(repo.Id, epoch).GetIndexed()
+	if repo.Indexed.GetNumber() < repo.Acknowledged.GetNumber() {
+		v.waiting(epoch, func(id uint32, since time.Time) {
+			if id == repo.Id {
+				resp.LagSeconds = max(resp.LagSeconds, at.Sub(since).Seconds())
+			}
+		})
+	}
+	return resp, nil
+}
+
+// ListRepos returns the next repositories by id, at a snapshot.
+func (v *View) ListRepos(req *wire.ListReposRequest) (*wire.ListReposResponse, error) {
+	epoch, err := v.snapshot(req.Snapshot)
+	if err != nil {
+		return nil, err
+	}
+	resp := &wire.ListReposResponse{Epoch: epoch}
+	for k, stamped := range v.between(repoKey(req.After).end(), in(tableRepo).end()) {
+		if repo := v.decodeRepo(v.version(k, stamped, epoch)); repo != nil {
+			if resp.Repos = append(resp.Repos, repo); len(resp.Repos) >= int(min(req.Limit, maxListed)) {
+				break
+			}
+		}
+	}
+	return resp, nil
+}
+
+// Searchable reports whether every search from now on sees a push. That is an
+// error once its repository is deleted.
+func (v *View) Searchable(req *wire.AwaitPushRequest) (bool, error) {
+	if v.Repo(req.Repo, v.meta.Visible).GetIndexed().GetNumber() >= req.PushNumber {
+		return true, nil
+	}
+	if req.Repo <= v.meta.LastRepo && v.table.Word(req.Repo, now) == 0 {
+		return false, api.Errorf(api.CodeNotFound, "Push it again to create it anew.", "the repository was deleted")
+	}
+	return false, nil
+}
+
+// Updates returns the next updates after an epoch.
+func (v *View) Updates(after uint64) ([]*wire.Update, error) {
+	if after < v.meta.LogFloor {
+		return nil, api.Errorf(api.CodeSnapshotExpired, "Restore from a checkpoint.", "the log no longer reaches back to epoch %d", after)
+	}
+	var updates []*wire.Update
+	size := 0
+	for _, value := range v.between(in(tableUpdate).epoch(after+1), in(tableUpdate).end()) {
+		update := &wire.Update{}
+		v.decode(value, update)
+		updates = append(updates, update)
+		if size += len(value); size >= maxUpdateBytes {
+			break
+		}
+	}
+	return updates, nil
+}
+
+// PendingPushes counts the pushes that searches don't see yet.
+func (v *View) PendingPushes() int {
+	return len(v.pushes.bySeq) + len(v.pushes.publishedAfter(v.meta.Visible))
+}

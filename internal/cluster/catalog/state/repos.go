@@ -1,0 +1,169 @@
+package state
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// now stands for the newest epoch.
+const now = math.MaxUint64
+
+func repoKey(id uint32) key   { return in(tableRepo).id(id) }
+func nameKey(name string) key { return in(tableName).text(strings.ToLower(name)) }
+
+// Repo returns a repository as it was at an epoch, or nil if it didn't exist.
+func (v *View) Repo(id uint32, epoch uint64) *wire.Repo {
+	return v.decodeRepo(v.at(repoKey(id), epoch))
+}
+
+func (v *View) decodeRepo(value []byte) *wire.Repo {
+	if len(value) == 0 {
+		return nil
+	}
+	repo := &wire.Repo{}
+	v.decode(value, repo)
+	return repo
+}
+
+func (v *View) repoID(name string, epoch uint64) uint32 { return readID(v.at(nameKey(name), epoch)) }
+func (v *View) repoNamed(name string) *wire.Repo        { return v.Repo(v.repoID(name, now), now) }
+
+func (v *View) ownerID(owner string) uint32 {
+	value, _ := v.bytes(in(tableOwner).text(strings.ToLower(owner)))
+	return readID(value)
+}
+
+func (t *txn) putRepo(repo *wire.Repo) { t.setVersion(repoKey(repo.Id), t.encode(repo)) }
+
+func errNoRepo(name string) *api.Error {
+	return api.Errorf(api.CodeNotFound, "Check the name, or create the repository first.", "no repository %s", name)
+}
+
+// checkRoom refuses a change that might need an id when there is none left.
+func (t *txn) checkRoom() *api.Error {
+	if t.meta.LastRepo == math.MaxUint32 || max(t.meta.LastOwner, t.meta.LastList) == access.MaxID {
+		return api.Errorf(api.CodeTooLarge, "Push the repositories to a new cluster.", "the cluster has used up its ids")
+	}
+	return nil
+}
+
+// create names a new private repository. The caller saves it.
+func (t *txn) create(name string) *wire.Repo {
+	t.meta.LastRepo++
+	t.meta.Repos++
+	t.setVersion(nameKey(name), idBytes(t.meta.LastRepo))
+	return &wire.Repo{Id: t.meta.LastRepo, Name: name}
+}
+
+func (t *txn) setRepo(c *wire.SetRepo) *api.Error {
+	repo := t.repoNamed(c.Name)
+	if repo == nil && !c.Create {
+		return errNoRepo(c.Name)
+	}
+	if c.NewName != nil {
+		if holder := t.repoID(*c.NewName, now); holder != 0 && holder != repo.GetId() {
+			return api.Errorf(api.CodeInvalidRequest, "Rename or delete that repository first.", "the name %s is taken", *c.NewName)
+		}
+	}
+	if err := t.checkRoom(); err != nil {
+		return err
+	}
+	if repo == nil {
+		repo = t.create(c.Name)
+	}
+	if c.NewName != nil {
+		t.setVersion(nameKey(repo.Name), nil)
+		repo.Name = *c.NewName
+		t.setVersion(nameKey(repo.Name), idBytes(repo.Id))
+	}
+	if c.Readers != nil {
+		repo.Readers = slices.Compact(slices.Sorted(slices.Values(c.Readers.Principals)))
+	}
+	assign(&repo.Public, c.Public)
+	assign(&repo.Stars, c.Stars)
+	assign(&repo.Fork, c.Fork)
+	assign(&repo.Archived, c.Archived)
+	t.setWord(repo, t.wordOf(repo))
+	t.putRepo(repo)
+	t.meta.LastChange = t.meta.Epoch
+	return nil
+}
+
+func assign[T any](field, value *T) {
+	if value != nil {
+		*field = *value
+	}
+}
+
+func (t *txn) deleteRepo(name string) *api.Error {
+	repo := t.repoNamed(name)
+	if repo == nil {
+		return errNoRepo(name)
+	}
+	t.dropPending(repo.Id)
+	t.releaseTree(repo.Id, repo.Indexed.GetTree())
+	t.setWord(repo, 0)
+	t.setVersion(nameKey(repo.Name), nil)
+	t.setVersion(repoKey(repo.Id), nil)
+	t.meta.Repos--
+	return nil
+}
+
+// wordOf works out a repository's Word, taking a use of its reader list.
+func (t *txn) wordOf(repo *wire.Repo) access.Word {
+	ownerName, _, _ := strings.Cut(strings.ToLower(repo.Name), "/")
+	owner := t.ownerID(ownerName)
+	if owner == 0 {
+		t.meta.LastOwner++
+		owner = t.meta.LastOwner
+		t.set(in(tableOwner).text(ownerName), idBytes(owner))
+	}
+	word := access.Public(owner, repo.Stars)
+	if !repo.Public {
+		word = access.Private(t.useList(owner, repo.Readers))
+	}
+	return word.With(repo.Fork, repo.Archived)
+}
+
+// setWord gives a repository a Word, and lets go of its old one's reader list.
+func (t *txn) setWord(repo *wire.Repo, word access.Word) {
+	old := access.Word(repo.Word)
+	if old.List() != 0 {
+		t.later(tableAtHorizon, choreUnlist, listKey(old.List()))
+	}
+	if word == old {
+		return
+	}
+	repo.Word = uint32(word)
+	if k := in(tableWord).id(repo.Id); word == 0 {
+		t.delete(k)
+	} else {
+		t.set(k, idBytes(repo.Word))
+	}
+	past := in(tablePastWord).epoch(t.meta.Epoch).id(uint32(len(t.update.Access)))
+	t.set(past, key{}.id(repo.Id).id(uint32(old)))
+	t.later(tableAtHorizon, choreDelete, past)
+	t.update.Access = append(t.update.Access, &wire.AccessChange{Repo: repo.Id, Word: repo.Word})
+}
+
+func (s *State) loadAccess(r *rows, meta *wire.Meta) {
+	s.table.Load(&wire.AccessPage{Epoch: meta.Epoch, Horizon: meta.SnapshotHorizon})
+	for k, value := range r.under(in(tableWord)) {
+		s.table.Load(&wire.AccessPage{First: readID(k), Words: []uint32{readID(value)}})
+	}
+	for k, value := range r.under(in(tableList)) {
+		list := &wire.ReaderList{}
+		r.decode(value, list)
+		s.table.Load(&wire.AccessPage{First: readID(k), Owners: []uint32{list.Owner}})
+	}
+	for k, value := range r.under(in(tablePastWord)) {
+		past := &wire.PastWord{Until: binary.BigEndian.Uint64(k), Repo: readID(value), Word: readID(value[4:])}
+		s.table.Load(&wire.AccessPage{History: []*wire.PastWord{past}})
+	}
+}

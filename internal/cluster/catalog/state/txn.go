@@ -1,0 +1,128 @@
+package state
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/store/log"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// txn applies one entry. It reads its own writes, and holds the State's lock.
+type txn struct {
+	View
+	writes *pebble.Batch
+	batch  *wire.Batch
+	when   time.Time
+	update *wire.Update
+	chores uint32
+}
+
+func (s *State) begin(entry log.Entry, batch *wire.Batch, at time.Time) *txn {
+	meta := proto.CloneOf(s.Meta())
+	meta.Epoch, meta.Hash, meta.Leader = entry.Epoch, entry.Hash[:], batch.Leader
+	writes := s.db.NewIndexedBatch()
+	return &txn{
+		View:   View{State: s, rows: rows{from: writes}, meta: meta},
+		writes: writes, batch: batch, when: at,
+		update: &wire.Update{
+			Epoch:  entry.Epoch,
+			Hash:   binary.BigEndian.Uint64(entry.Hash[:]),
+			Parent: binary.BigEndian.Uint64(entry.Parent[:]),
+		},
+	}
+}
+
+func (t *txn) run() map[string]*wire.Result {
+	if t.meta.Epoch == 1 {
+		t.meta.Cluster, t.meta.Visible = t.batch.Cluster, 1
+		t.changeLayout()
+	}
+	results := make(map[string]*wire.Result, len(t.batch.Commands))
+	for _, cmd := range t.batch.Commands {
+		results[string(cmd.Id)] = t.once(cmd)
+	}
+	for _, seq := range t.batch.Publish {
+		t.publish(seq)
+	}
+	t.place()
+	t.meta.Visible = max(t.meta.Visible, min(t.batch.Visible, t.meta.Epoch))
+	t.moveHorizons()
+
+	t.update.Visible, t.update.SnapshotHorizon, t.update.MapEpoch = t.meta.Visible, t.meta.SnapshotHorizon, t.meta.MapEpoch
+	if len(t.update.Access)+len(t.update.Published) > 0 {
+		t.meta.LastChange = t.meta.Epoch
+	}
+	t.put(in(tableUpdate).epoch(t.meta.Epoch), t.update)
+	t.put(metaKey, t.meta)
+	return results
+}
+
+// once runs a command, unless this is a retry of one that already ran.
+func (t *txn) once(cmd *wire.Command) *wire.Result {
+	result := &wire.Result{Epoch: t.meta.Epoch}
+	k := in(tableResult).raw(cmd.Id)
+	if t.get(k, result) {
+		return result
+	}
+	if err := t.command(cmd, result); err != nil {
+		result.Refusal = &wire.Refusal{Code: err.Code, Message: err.Message, Hint: err.Hint}
+	}
+	t.put(k, result)
+	t.later(tableAtHorizon, choreDelete, k)
+	return result
+}
+
+// command runs cmd. Each kind checks all that it needs before it writes anything.
+func (t *txn) command(cmd *wire.Command, result *wire.Result) *api.Error {
+	switch kind := cmd.Kind.(type) {
+	case *wire.Command_SetRepo:
+		return t.setRepo(kind.SetRepo)
+	case *wire.Command_DeleteRepo:
+		return t.deleteRepo(kind.DeleteRepo.Name)
+	case *wire.Command_SetTeam:
+		t.setTeam(kind.SetTeam)
+	case *wire.Command_AddToken:
+		t.addToken(kind.AddToken)
+	case *wire.Command_RevokeTokens:
+		t.revokeTokens(kind.RevokeTokens)
+	case *wire.Command_Accept:
+		return t.accept(kind.Accept, result)
+	case *wire.Command_MoveTree:
+		return t.moveTree(kind.MoveTree)
+	case *wire.Command_CommitCheckpoint:
+		return t.commitCheckpoint(kind.CommitCheckpoint)
+	case *wire.Command_Drain:
+		return t.drain(kind.Drain)
+	default:
+		return api.Errorf(api.CodeInvalidRequest, "Upgrade the catalogs first.", "unknown command")
+	}
+	return nil
+}
+
+func (t *txn) set(k key, value []byte) { t.check(t.writes.Set(k, value, nil)) }
+func (t *txn) delete(k key)            { t.check(t.writes.Delete(k, nil)) }
+func (t *txn) put(k key, m message)    { t.set(k, t.encode(m)) }
+
+func (t *txn) encode(m message) []byte {
+	value, err := m.MarshalVT()
+	t.check(err)
+	return value
+}
+
+// setVersion writes a versioned row. An empty value deletes it.
+func (t *txn) setVersion(k key, value []byte) {
+	if old, ok := t.bytes(k); ok && binary.BigEndian.Uint64(old) < t.meta.Epoch {
+		past := in(tableHistory).raw(k).epoch(t.meta.Epoch)
+		t.set(past, old[stampLen:])
+		t.later(tableAtHorizon, choreDelete, past)
+	}
+	t.set(k, key{}.epoch(t.meta.Epoch).raw(value))
+	if len(value) == 0 {
+		t.later(tableAtHorizon, choreBury, k)
+	}
+}

@@ -1,0 +1,118 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/spur-search/spur/internal/cluster/catalog/leader"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/store/checkpoint"
+	"github.com/spur-search/spur/internal/wait"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// sweepsPerAge makes a dead object outstay the object horizon by a quarter at most.
+	sweepsPerAge = 4
+	// parallelDeletes keeps up with peak traffic and leaves the store room for it.
+	parallelDeletes = 8
+)
+
+// every runs a job of the leader's at intervals. A failed one just waits for its next turn.
+func (r *replica) every(interval time.Duration, name string, job func(context.Context) error) {
+	for wait.Sleep(r.ctx, interval) {
+		if !r.leads() {
+			continue
+		}
+		if err := job(r.ctx); err != nil && r.ctx.Err() == nil {
+			upkeepFailures.WithLabelValues(name).Inc()
+			slog.Warn("catalog upkeep failed", "job", name, "error", err)
+		}
+	}
+}
+
+// pinObjects keeps the objects that a job begins from being collected until ctx ends.
+func (r *replica) pinObjects(ctx context.Context, begun uint64) {
+	go func() {
+		for ok := true; ok; ok = wait.Sleep(ctx, leader.PinRenewal) {
+			_ = r.asLeader(func(l *leader.Leader) { l.Pin(time.Now(), &wire.PinRequest{Objects: begun}) })
+		}
+	}()
+}
+
+func (r *replica) command(ctx context.Context, cmd *wire.Command) (*wire.Refusal, error) {
+	cmd.Id = newCommandID()
+	result, err := r.submit(ctx, cmd)
+	return result.GetRefusal(), err
+}
+
+// keepCheckpoints copies the database to the store. It holds the updates that
+// shards may still need, so it is also the log's archive, and etcd can be trimmed.
+func (r *replica) keepCheckpoints() {
+	uploader := &checkpoint.Uploader{Store: r.Store}
+	r.every(r.CheckpointEvery, "checkpoint", func(ctx context.Context) error { return r.checkpoint(ctx, uploader) })
+}
+
+func (r *replica) checkpoint(ctx context.Context, uploader *checkpoint.Uploader) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var parent *wire.Checkpoint
+	if err := r.read(func(v *state.View) error {
+		if kept := v.Checkpoints(nil); len(kept) > 0 {
+			parent = kept[0]
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	dir := filepath.Join(r.Dir, "outgoing")
+	if err := os.RemoveAll(dir); err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	epoch, files, err := r.state.Snapshot(dir)
+	if errors.Is(err, state.ErrDamaged) {
+		r.fail(err)
+	}
+	if err != nil {
+		return err
+	}
+	r.pinObjects(ctx, epoch)
+	uploaded, err := uploader.Upload(ctx, r.state.Meta().Cluster.Id, epoch, epoch, dir, files, parent)
+	if err != nil {
+		return err
+	}
+	refusal, err := r.command(ctx, &wire.Command{Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: &wire.CommitCheckpoint{Checkpoint: uploaded}}})
+	if refusal != nil {
+		return errors.New(refusal.Message)
+	}
+	if err != nil || parent == nil {
+		return err
+	}
+	return r.Log.Trim(ctx, parent.Epoch)
+}
+
+// collect deletes the objects that nothing holds, whether they were once needed
+// or were left by a writer that died.
+func (r *replica) collect() {
+	r.every(r.ObjectAge/sweepsPerAge, "collect", func(ctx context.Context) error {
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(parallelDeletes)
+		err := r.Store.List(ctx, func(name string) error {
+			var dead bool
+			err := r.read(func(v *state.View) error { dead = v.Collectable(name); return nil })
+			if dead && err == nil {
+				objectsDeleted.Inc()
+				group.Go(func() error { return r.Store.Delete(ctx, name) })
+			}
+			return err
+		})
+		return errors.Join(group.Wait(), err)
+	})
+}

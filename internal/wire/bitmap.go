@@ -1,0 +1,23 @@
+package wire
+
+import "github.com/RoaringBitmap/roaring/v2"
+
+// EncodeBitmap returns the bytes of a field that holds a Roaring bitmap.
+// It may change b's representation, so b must not be shared.
+func EncodeBitmap(b *roaring.Bitmap) []byte {
+	if b.IsEmpty() {
+		return nil
+	}
+	b.RunOptimize()
+	raw, _ := b.ToBytes() // Writing to memory can't fail.
+	return raw
+}
+
+// DecodeBitmap reads such a field. An absent one is the empty set.
+func DecodeBitmap(raw []byte) (*roaring.Bitmap, error) {
+	b := roaring.New()
+	if len(raw) == 0 {
+		return b, nil
+	}
+	return b, b.UnmarshalBinary(raw)
+}
