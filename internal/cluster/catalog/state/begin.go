@@ -18,7 +18,7 @@ const (
 	// owner's files reach most shards anyway.
 	maxScopedOwner = 32
 	// longLists is the size from which a caller's lists cost a relay more to send than to name.
-	longLists = 256
+	longLists = 1024
 )
 
 // scope is a search's caller and epochs, and what its names mean.

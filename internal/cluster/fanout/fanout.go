@@ -1,0 +1,108 @@
+// Package fanout sends one request to many shards and merges their answers. A
+// gateway uses it over relays, and a relay over shard processes.
+//
+// It never fails for want of a shard. A merged response lists the shards that
+// were heard from, and the caller counts the rest as missing.
+package fanout
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// Shards answers for some of the shards that a request names.
+type Shards interface {
+	Search(context.Context, *wire.SearchRequest) (*wire.SearchResponse, error)
+	Fetch(context.Context, *wire.FetchRequest) (*wire.FetchResponse, error)
+	Lookup(context.Context, *wire.LookupRequest) (*wire.LookupResponse, error)
+	Digest(context.Context, *wire.DigestRequest) (*wire.DigestResponse, error)
+}
+
+// Spread is Shards over peers.
+type Spread struct {
+	wire.UnimplementedShardsServer
+	// Route returns who can answer for a shard, or nil. Shards with the same peers should share a Route.
+	Route func(shard uint32) *Route
+	// Hedge is how long a peer may be silent before another is asked as well.
+	Hedge time.Duration
+	// Declines is how many peers may answer without a shard before it is given up.
+	Declines int
+}
+
+// slowHedge is for work that is expected to take long, and that nobody sits waiting for.
+const slowHedge = time.Second
+
+// Quota returns how many of the first limit hits to expect, at the very most,
+// from part of the shards. Placement by hash makes that number binomial.
+func Quota(limit uint32, part, all int) uint32 {
+	share := float64(part) / float64(all)
+	mean := float64(limit) * share
+	return min(limit, uint32(mean+3*math.Sqrt(mean*(1-share))+3))
+}
+
+// plan sends every round of a search to the same replicas, whose caches are then
+// warm, and spreads searches over the replicas.
+func (s *Spread) plan(view *wire.View) plan {
+	p := plan{spin: xxhash.Sum64String(view.Query) + view.ContentEpoch + view.User, hedge: s.Hedge}
+	if view.Background {
+		p.hedge = slowHedge
+	}
+	return p
+}
+
+// Search implements Shards.
+func (s *Spread) Search(ctx context.Context, req *wire.SearchRequest) (*wire.SearchResponse, error) {
+	parts, err := scatter(ctx, s, s.plan(req.View), req.Shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.SearchResponse, error) {
+		return withView(peer, req.View, func(view *wire.View) (*wire.SearchResponse, error) {
+			return peer.client.Search(ctx, &wire.SearchRequest{
+				View: view, Shards: shards, Limit: Quota(req.Limit, len(shards), len(req.Shards)),
+				After: req.After, Until: req.Until, Unranked: req.Unranked, BudgetBytes: req.BudgetBytes, BudgetMs: req.BudgetMs,
+				Inline: req.Inline, Detail: req.Detail, CountOversized: req.CountOversized,
+			})
+		})
+	})
+	return mergeSearch(req, parts), err
+}
+
+// Fetch implements Shards. A file may come twice.
+func (s *Spread) Fetch(ctx context.Context, req *wire.FetchRequest) (*wire.FetchResponse, error) {
+	wants := byShard(req.Wants)
+	parts, err := scatter(ctx, s, s.plan(req.View), wants.shards(), func(ctx context.Context, peer *Peer, shards []uint32) (*wire.FetchResponse, error) {
+		return withView(peer, req.View, func(view *wire.View) (*wire.FetchResponse, error) {
+			return peer.client.Fetch(ctx, &wire.FetchRequest{View: view, Wants: wants.of(shards), Detail: req.Detail})
+		})
+	})
+	merged := &wire.FetchResponse{}
+	for _, part := range parts {
+		merged.Answered = append(merged.Answered, part.fresh...)
+		merged.Files = append(merged.Files, part.resp.Files...)
+	}
+	return merged, err
+}
+
+// Lookup implements Shards. A blob may come twice.
+func (s *Spread) Lookup(ctx context.Context, req *wire.LookupRequest) (*wire.LookupResponse, error) {
+	wants := byShard(req.Wants)
+	parts, err := scatter(ctx, s, plan{req.Epoch, 4 * s.Hedge}, wants.shards(), func(ctx context.Context, peer *Peer, shards []uint32) (*wire.LookupResponse, error) {
+		return peer.client.Lookup(ctx, &wire.LookupRequest{Epoch: req.Epoch, Wants: wants.of(shards), Text: req.Text})
+	})
+	merged := &wire.LookupResponse{}
+	for _, part := range parts {
+		merged.Answered = append(merged.Answered, part.fresh...)
+		merged.Found = append(merged.Found, part.resp.Found...)
+	}
+	return merged, err
+}
+
+// Digest implements Shards.
+func (s *Spread) Digest(ctx context.Context, req *wire.DigestRequest) (*wire.DigestResponse, error) {
+	parts, err := scatter(ctx, s, plan{req.Epoch, slowHedge}, req.Shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.DigestResponse, error) {
+		return peer.client.Digest(ctx, &wire.DigestRequest{Epoch: req.Epoch, Shards: shards, First: req.First, Last: req.Last})
+	})
+	return mergeDigests(parts), err
+}

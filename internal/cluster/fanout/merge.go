@@ -1,0 +1,72 @@
+package fanout
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// mergeSearch merges hits down to the key that every part has covered.
+func mergeSearch(req *wire.SearchRequest, parts []part[*wire.SearchResponse]) *wire.SearchResponse {
+	merged := &wire.SearchResponse{Work: &wire.Work{}}
+	for _, part := range parts {
+		resp := part.resp
+		merged.Answered = append(merged.Answered, part.fresh...)
+		merged.Hits = append(merged.Hits, resp.Hits...)
+		merged.OutOfBudget = merged.OutOfBudget || resp.OutOfBudget
+		// On a page, a part out of budget leaves a reported gap and holds nothing back. An export resumes it.
+		if len(resp.Covered) > 0 && (!resp.OutOfBudget || req.Unranked) && (merged.Covered == nil || bytes.Compare(resp.Covered, merged.Covered) < 0) {
+			merged.Covered = resp.Covered
+		}
+		if merged.Oversized == nil {
+			merged.Oversized = resp.Oversized
+		} else {
+			maps.Copy(merged.Oversized, resp.Oversized)
+		}
+		merged.Work.Add(resp.Work)
+	}
+	slices.SortFunc(merged.Hits, func(a, b *wire.Hit) int { return bytes.Compare(a.Key, b.Key) })
+	// Two replicas may both have answered for a shard.
+	merged.Hits = slices.CompactFunc(merged.Hits, func(a, b *wire.Hit) bool { return bytes.Equal(a.Key, b.Key) })
+	if merged.Covered != nil {
+		merged.Hits = slices.DeleteFunc(merged.Hits, func(hit *wire.Hit) bool { return bytes.Compare(hit.Key, merged.Covered) > 0 })
+	}
+	if limit := int(req.Limit); len(merged.Hits) > limit {
+		merged.Hits, merged.Covered = merged.Hits[:limit], merged.Hits[limit-1].Key
+	}
+	return merged
+}
+
+func mergeDigests(parts []part[*wire.DigestResponse]) *wire.DigestResponse {
+	merged := &wire.DigestResponse{}
+	for _, part := range parts {
+		merged.Answered = append(merged.Answered, part.fresh...)
+		for _, digest := range part.resp.Digests {
+			if slices.Contains(part.fresh, digest.Shard) {
+				merged.Digests = append(merged.Digests, digest)
+			}
+		}
+	}
+	return merged
+}
+
+type wants map[uint32][]*wire.Want
+
+func byShard(list []*wire.Want) wants {
+	w := wants{}
+	for _, want := range list {
+		w[want.Shard] = append(w[want.Shard], want)
+	}
+	return w
+}
+
+func (w wants) shards() []uint32 { return slices.Sorted(maps.Keys(w)) }
+
+func (w wants) of(shards []uint32) (list []*wire.Want) {
+	for _, shard := range shards {
+		list = append(list, w[shard]...)
+	}
+	return list
+}

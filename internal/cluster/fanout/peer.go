@@ -1,0 +1,123 @@
+package fanout
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/spur-search/spur/internal/cluster/rpc"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// RangeSize is how many neighbouring shards share relays: about 16 processes on each side.
+	RangeSize = 64
+	// relayHedge lets a relay's own hedge act first.
+	relayHedge = 70 * time.Millisecond
+	// suspicion is how long a peer that failed or lost a race is asked last.
+	suspicion = time.Second
+	// rememberedLists is a little less than a shard process keeps.
+	rememberedLists = 200
+)
+
+// ErrUnknownLists is a shard process's request for the Caller.lists that it was sent only the hash of.
+var ErrUnknownLists = status.Error(codes.FailedPrecondition, "unknown reader lists")
+
+// Peer is a relay or a shard process, with what is known of its health.
+type Peer struct {
+	client wire.ShardsClient
+	// Down says that the catalog hasn't heard from it. It is still asked, last and briefly.
+	Down atomic.Bool
+	// Both are readings of clock.
+	heard, suspectUntil atomic.Int64
+	// lists holds the hashes of the reader lists that it was sent. It is nil for a relay, which keeps none.
+	lists *lru.Cache[string, struct{}]
+}
+
+// NewNode returns the Peer for a shard process.
+func NewNode(client wire.ShardsClient) *Peer {
+	lists, _ := lru.New[string, struct{}](rememberedLists)
+	return &Peer{client: client, lists: lists}
+}
+
+var started = time.Now()
+
+// clock is monotonic.
+func clock() time.Duration { return time.Since(started) }
+
+func (p *Peer) suspect() { p.suspectUntil.Store(int64(clock() + suspicion)) }
+
+// doubt ranks peers: the least is asked first.
+func (p *Peer) doubt(now time.Duration) int {
+	switch {
+	case p.Down.Load():
+		return 2
+	case int64(now) < p.suspectUntil.Load():
+		return 1
+	}
+	return 0
+}
+
+// withView makes a call, naming a caller's long reader lists by hash if the peer should have them.
+func withView[Resp any](peer *Peer, view *wire.View, call func(*wire.View) (Resp, error)) (Resp, error) {
+	hash := view.Reader.GetListsHash()
+	if peer.lists == nil || len(hash) == 0 {
+		return call(view)
+	}
+	if _, sent := peer.lists.Get(string(hash)); sent {
+		resp, err := call(&wire.View{
+			Query: view.Query, ContentEpoch: view.ContentEpoch, AccessEpoch: view.AccessEpoch, Names: view.Names,
+			User: view.User, Background: view.Background, Ranker: view.Ranker, Reader: &wire.Caller{ListsHash: hash},
+		})
+		if status.Code(err) != status.Code(ErrUnknownLists) {
+			return resp, err
+		}
+	}
+	peer.lists.Add(string(hash), struct{}{})
+	return call(view)
+}
+
+// Route lists the peers that can answer for a shard.
+type Route struct {
+	// Peers share the load.
+	Peers []*Peer
+	// Spares are asked only when those fail.
+	Spares []*Peer
+}
+
+// order returns the peers in the order in which to ask them.
+func (r *Route) order(spin uint64, now time.Duration) []*Peer {
+	first := spin % uint64(max(1, len(r.Peers)))
+	peers := slices.Concat(r.Peers[first:], r.Peers[:first], r.Spares)
+	slices.SortStableFunc(peers, func(a, b *Peer) int { return a.doubt(now) - b.doubt(now) })
+	return peers
+}
+
+// RelayFor returns which of n relays looks after one side of a shard's range.
+func RelayFor(shard, side uint32, n int) int {
+	return (int(shard/RangeSize) + int(side%2)*(n/2)) % n
+}
+
+// OverRelays returns Shards over the relays at addrs, of which there must be some.
+func OverRelays(pool *rpc.Pool, addrs []string) Shards {
+	n := len(addrs)
+	peers, routes := make([]*Peer, n), make([]*Route, n)
+	for i, addr := range addrs {
+		peers[i] = &Peer{client: wire.NewShardsClient(pool.Conn(addr))}
+	}
+	for i := range routes {
+		twin := RelayFor(uint32(i*RangeSize), 1, n)
+		routes[i] = &Route{Peers: slices.Compact([]*Peer{peers[i], peers[twin]})}
+		for _, spare := range []int{(i + 1) % n, (twin + 1) % n} {
+			if spare != i && spare != twin {
+				routes[i].Spares = append(routes[i].Spares, peers[spare])
+			}
+		}
+	}
+	// A second relay may reach a process that the first can't. A third is unlikely to.
+	return &Spread{Route: func(shard uint32) *Route { return routes[RelayFor(shard, 0, n)] }, Hedge: relayHedge, Declines: 2}
+}

@@ -1,0 +1,218 @@
+package fanout
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/spur-search/spur/api"
+)
+
+// stragglerFactor is how many times the median call a call may take before it is hedged.
+const stragglerFactor = 3
+
+type response interface{ GetAnswered() []uint32 }
+
+// part is one peer's response, and the shards that it was the first to answer for.
+type part[Resp any] struct {
+	resp  Resp
+	fresh []uint32
+}
+
+type plan struct {
+	spin  uint64
+	hedge time.Duration
+}
+
+// group is the unanswered shards of one route.
+type group struct {
+	shards   []uint32
+	untried  []*Peer
+	calls    int // in flight
+	declines int
+}
+
+// call is one request to one peer.
+type call[Resp any] struct {
+	peer   *Peer
+	groups []*group
+	began  time.Duration
+	hedged bool
+
+	resp Resp
+	err  error
+}
+
+// scatterer is one request's progress. Only scatter's goroutine touches it.
+type scatterer[Resp response] struct {
+	plan
+	ctx      context.Context
+	declines int
+	ask      func(context.Context, *Peer, []uint32) (Resp, error)
+	results  chan *call[Resp]
+
+	flying   []*call[Resp]
+	answered *roaring.Bitmap
+	parts    []part[Resp]
+	// median is how long the first half of the first calls took; zero until they have returned.
+	median     time.Duration
+	firstCalls int
+	shed       error
+}
+
+// scatter asks one peer for each shard, and another if that one fails, leaves the
+// shard out or is slow. It returns a little before ctx's deadline with what it has.
+// Its only error is a peer's refusal under overload, if no other peer made up for it.
+func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards []uint32, ask func(context.Context, *Peer, []uint32) (Resp, error)) ([]part[Resp], error) {
+	ctx, cancel := Earlier(ctx)
+	defer cancel()
+	s := &scatterer[Resp]{plan: p, ctx: ctx, declines: spread.Declines, ask: ask, results: make(chan *call[Resp]), answered: roaring.New()}
+	s.launch(groupByRoute(spread, p.spin, shards))
+	s.firstCalls = len(s.flying)
+	timer := time.NewTimer(p.hedge)
+	defer timer.Stop()
+	for s.waiting() {
+		select {
+		case c := <-s.results:
+			s.land(c)
+		case <-timer.C:
+			s.hedgeSlow()
+			timer.Reset(p.hedge / 2)
+		case <-ctx.Done():
+			return s.parts, nil
+		}
+	}
+	for _, loser := range s.flying {
+		if loser.hedged {
+			loser.peer.suspect()
+		}
+	}
+	if s.answered.GetCardinality() < uint64(len(shards)) {
+		return s.parts, s.shed
+	}
+	return s.parts, nil
+}
+
+// Earlier returns a context that leaves its caller time to answer before ctx's deadline.
+func Earlier(ctx context.Context) (context.Context, context.CancelFunc) {
+	deadline, ok := ctx.Deadline()
+	if !ok {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, time.Until(deadline)*15/16)
+}
+
+func groupByRoute(spread *Spread, spin uint64, shards []uint32) (groups []*group) {
+	byRoute, now := map[*Route]*group{}, clock()
+	var last *Route
+	var g *group
+	for _, shard := range shards {
+		route := spread.Route(shard)
+		if route == nil {
+			continue
+		}
+		if route != last {
+			if last, g = route, byRoute[route]; g == nil {
+				g = &group{untried: route.order(spin, now)}
+				byRoute[route], groups = g, append(groups, g)
+			}
+		}
+		g.shards = append(g.shards, shard)
+	}
+	return groups
+}
+
+// launch asks each group's next peer, with one call for all groups that share it.
+func (s *scatterer[Resp]) launch(groups []*group) {
+	from, now := len(s.flying), clock()
+	for _, g := range groups {
+		if len(g.shards) == 0 || len(g.untried) == 0 || g.declines >= s.declines {
+			continue
+		}
+		peer := g.untried[0]
+		g.untried, g.calls = g.untried[1:], g.calls+1
+		if i := slices.IndexFunc(s.flying[from:], func(c *call[Resp]) bool { return c.peer == peer }); i >= 0 {
+			s.flying[from+i].groups = append(s.flying[from+i].groups, g)
+		} else {
+			s.flying = append(s.flying, &call[Resp]{peer: peer, groups: []*group{g}, began: now})
+		}
+	}
+	for _, c := range s.flying[from:] {
+		var shards []uint32
+		for _, g := range c.groups {
+			shards = append(shards, g.shards...)
+		}
+		go func() {
+			if c.resp, c.err = s.ask(s.ctx, c.peer, shards); c.err == nil {
+				c.peer.heard.Store(int64(clock()))
+			}
+			select {
+			case s.results <- c:
+			case <-s.ctx.Done():
+			}
+		}()
+	}
+}
+
+// waiting reports whether some call is still worth waiting for.
+func (s *scatterer[Resp]) waiting() bool {
+	return slices.ContainsFunc(s.flying, func(c *call[Resp]) bool {
+		givenUp := c.peer.Down.Load() && clock()-c.began >= s.hedge
+		return !givenUp && slices.ContainsFunc(c.groups, func(g *group) bool { return len(g.shards) > 0 })
+	})
+}
+
+func (s *scatterer[Resp]) land(c *call[Resp]) {
+	s.flying = slices.DeleteFunc(s.flying, func(other *call[Resp]) bool { return other == c })
+	var refusal *api.Error
+	switch {
+	case c.err == nil:
+		var fresh []uint32
+		for _, shard := range c.resp.GetAnswered() {
+			if s.answered.CheckedAdd(shard) {
+				fresh = append(fresh, shard)
+			}
+		}
+		if len(fresh) > 0 {
+			s.parts = append(s.parts, part[Resp]{c.resp, fresh})
+		}
+		if s.median == 0 && 2*len(s.parts) > s.firstCalls {
+			s.median = clock() - c.began
+		}
+	case errors.As(c.err, &refusal) && refusal.Code == api.CodeRateLimited:
+		s.shed = refusal
+	case s.ctx.Err() == nil:
+		c.peer.suspect()
+	}
+	var again []*group
+	for _, g := range c.groups {
+		g.shards = slices.DeleteFunc(g.shards, s.answered.Contains)
+		if c.err == nil {
+			g.declines++
+		}
+		// If the call that failed was itself a hedge, the first is still slow.
+		if g.calls--; g.calls == 0 || c.err != nil {
+			again = append(again, g)
+		}
+	}
+	s.launch(again)
+}
+
+// hedgeSlow hedges a call whose peer answers nobody, or that lags its fellows. A
+// query that is slow everywhere is left alone: under load, hedging would double it.
+func (s *scatterer[Resp]) hedgeSlow() {
+	var slow []*group
+	now := clock()
+	for _, c := range s.flying {
+		took := now - c.began
+		silent := now-time.Duration(c.peer.heard.Load()) >= s.hedge
+		if !c.hedged && took >= s.hedge && (silent || s.median > 0 && took >= stragglerFactor*s.median) {
+			c.hedged = true
+			slow = append(slow, c.groups...)
+		}
+	}
+	s.launch(slow)
+}

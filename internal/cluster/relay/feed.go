@@ -1,0 +1,155 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/grpc"
+
+	"github.com/spur-search/spur/internal/wait"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// keptUpdates is most of a minute at peak. A process further behind reads through to a catalog.
+const keptUpdates = 512
+
+// feed holds the newest updates.
+type feed struct {
+	grew     wait.Signal
+	heard    touch
+	mapEpoch atomic.Uint64
+
+	mu      sync.Mutex
+	updates []*update // consecutive
+}
+
+// update is a wire.Update with the shards of each accepted push decoded once for all followers.
+type update struct {
+	*wire.Update
+	shards []*roaring.Bitmap
+}
+
+func decode(list []*wire.Update) ([]*update, error) {
+	updates := make([]*update, len(list))
+	for i, u := range list {
+		updates[i] = &update{Update: u}
+		for _, push := range u.Accepted {
+			shards, err := wire.DecodeBitmap(push.Shards)
+			if err != nil {
+				return nil, err
+			}
+			updates[i].shards = append(updates[i].shards, shards)
+		}
+	}
+	return updates, nil
+}
+
+// filter leaves out the accepted pushes that touch none of these shards.
+func filter(updates []*update, shards *roaring.Bitmap) *wire.Updates {
+	filtered := &wire.Updates{}
+	for _, u := range updates {
+		own := &wire.Update{
+			Epoch: u.Epoch, Hash: u.Hash, Parent: u.Parent, Visible: u.Visible, SnapshotHorizon: u.SnapshotHorizon,
+			Lists: u.Lists, Access: u.Access, Published: u.Published,
+		}
+		for i, push := range u.Accepted {
+			if u.shards[i].Intersects(shards) {
+				own.Accepted = append(own.Accepted, push)
+			}
+		}
+		filtered.List = append(filtered.List, own)
+	}
+	return filtered
+}
+
+// followLog follows from the newest entry, and does so again if it ever falls off the log's end.
+func (r *Relay) followLog(ctx context.Context) {
+	for f := &r.feed; ctx.Err() == nil; wait.Sleep(ctx, signOfLife/10) {
+		begin, err := r.config.Catalog.Begin(ctx, &wire.BeginRequest{})
+		if err != nil {
+			continue
+		}
+		f.mu.Lock()
+		f.updates = nil
+		f.mu.Unlock()
+		_ = r.config.Catalog.Follow(ctx, begin.Head-1, f.add) // Any end but ctx's is cured by starting over.
+	}
+}
+
+func (f *feed) add(list []*wire.Update) error {
+	updates, err := decode(list)
+	if err != nil || len(list) == 0 {
+		return err
+	}
+	f.mu.Lock()
+	f.updates = append(f.updates, updates...)
+	f.updates = f.updates[max(0, len(f.updates)-keptUpdates):]
+	f.mu.Unlock()
+	f.mapEpoch.Store(list[len(list)-1].MapEpoch)
+	f.heard.mark()
+	f.grew.Fire()
+	return nil
+}
+
+// after returns the kept updates after an epoch, and false if they don't reach back that far.
+func (f *feed) after(epoch uint64) ([]*update, bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.updates) == 0 {
+		return nil, true
+	}
+	first := f.updates[0].Epoch
+	if epoch+1 < first {
+		return nil, false
+	}
+	return slices.Clip(f.updates[min(epoch+1-first, uint64(len(f.updates))):]), true
+}
+
+var errCaughtUp = errors.New("the follower has reached the kept updates")
+
+// Follow implements wire.RelayServer.
+func (r *Relay) Follow(req *wire.FollowRequest, stream grpc.ServerStreamingServer[wire.Updates]) error {
+	ctx, shards, after := stream.Context(), roaring.BitmapOf(req.Shards...), req.After
+	send := func(updates []*update) error {
+		after += uint64(len(updates))
+		return stream.Send(filter(updates, shards))
+	}
+	readThrough := func(list []*wire.Update) error {
+		updates, err := decode(list)
+		if err == nil {
+			err = send(updates)
+		}
+		if _, kept := r.feed.after(after); kept && err == nil {
+			return errCaughtUp
+		}
+		return err
+	}
+	for {
+		var err error
+		grew := r.feed.grew.Next()
+		switch updates, kept := r.feed.after(after); {
+		case !kept:
+			err = r.config.Catalog.Follow(ctx, after, readThrough)
+		case len(updates) > 0:
+			err = send(updates)
+		default:
+			select {
+			case <-grew:
+			case <-ctx.Done():
+				err = ctx.Err()
+			case <-time.After(signOfLife):
+				if r.feed.heard.recent() {
+					err = send(nil)
+				}
+			}
+		}
+		if err != nil && !errors.Is(err, errCaughtUp) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,181 @@
+package searcher
+
+import (
+	"context"
+	"encoding/hex"
+	"log/slog"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// describeBatch keeps one call from holding up a catalog's log.
+const describeBatch = 1000
+
+var unreadable = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "spur_search_unreadable_locations_total",
+	Help: "Locations that a shard returned and the catalog's second check removed. Any is a bug.",
+})
+
+// describe names the repositories of these files. The catalog checks access a
+// second time, and a location that fails is removed.
+func (j *job) describe(ctx context.Context, files []*wire.File) (map[uint32]*wire.RepoName, error) {
+	names := map[uint32]*wire.RepoName{}
+	for _, repo := range j.begin.Named {
+		names[repo.Id] = repo
+	}
+	var ids []uint32
+	for _, file := range files {
+		for _, location := range file.Locations {
+			if names[location.Repo] == nil {
+				ids = append(ids, location.Repo)
+			}
+		}
+	}
+	slices.Sort(ids)
+	view := j.begin.View
+	for batch := range slices.Chunk(slices.Compact(ids), describeBatch) {
+		ctx, cancel := context.WithTimeout(ctx, catalogPatience)
+		resp, err := j.Catalog.Describe(ctx, &wire.DescribeRequest{
+			ContentEpoch: view.ContentEpoch, AccessEpoch: view.AccessEpoch, Admin: view.Reader.GetAdmin(), User: j.begin.User, Repos: batch,
+		})
+		cancel()
+		if err != nil {
+			return nil, err
+		}
+		for _, repo := range resp.Repos {
+			names[repo.Id] = repo
+		}
+	}
+	for _, file := range files {
+		file.Locations = slices.DeleteFunc(file.Locations, func(location *wire.Location) bool {
+			if names[location.Repo] != nil {
+				return false
+			}
+			unreadable.Inc()
+			slog.Error("a shard returned a location that the caller can't read", "repo", location.Repo, "epoch", view.AccessEpoch)
+			return true
+		})
+	}
+	return names, nil
+}
+
+func (p *page) answer() (*api.SearchResponse, error) {
+	more, hits := len(p.hits) > p.limit, p.hits[:min(len(p.hits), p.limit)]
+	// Within a page, definitions come first.
+	files := make([]*wire.File, 0, len(hits))
+	for _, definition := range []bool{true, false} {
+		for _, hit := range hits {
+			if hit.File.Definition == definition {
+				files = append(files, hit.File)
+			}
+		}
+	}
+	names, err := p.describe(p.ctx, files)
+	if err != nil {
+		return nil, err
+	}
+	resp := &api.SearchResponse{Results: make([]api.Result, 0, len(files)), Commits: make(map[string]string, len(names))}
+	for _, repo := range names {
+		resp.Commits[repo.Name] = repo.Commit
+	}
+	var cutLines, cutLocations bool
+	for _, file := range files {
+		if len(file.Locations) > 0 {
+			resp.Results = append(resp.Results, result(file, names))
+			cutLines, cutLocations = cutLines || file.MoreLines, cutLocations || file.MoreLocations
+		}
+	}
+	if more {
+		if resp.Cursor, err = p.cursor(hits[len(hits)-1].Key); err != nil {
+			return nil, err
+		}
+	}
+	closing := p.closing(reason{api.ReasonLimit, more}, reason{api.ReasonLines, cutLines}, reason{api.ReasonLocations, cutLocations})
+	resp.Partial, resp.PartialReasons, resp.OversizedFiles, resp.Hint = closing.Partial, closing.PartialReasons, closing.OversizedFiles, closing.Hint
+	resp.Snapshot, resp.Shards, resp.Lag = closing.Snapshot, closing.Shards, closing.Lag
+	return resp, nil
+}
+
+type reason struct {
+	name  string
+	holds bool
+}
+
+// closing says what an answer covers and leaves out.
+func (j *job) closing(reasons ...reason) *api.ExportDone {
+	done := &api.ExportDone{
+		Done: true, OversizedFiles: j.gaps.oversized, Hint: j.query.Hint,
+		Snapshot: FormatSnapshot(j.begin.Cluster, j.begin.View.ContentEpoch),
+		Shards:   api.Shards{Total: int(j.begin.Cluster.Shards), Missing: int(j.gaps.missing.GetCardinality())},
+		Lag:      Lag(j.begin.Lag),
+	}
+	for _, r := range append(reasons,
+		reason{api.ReasonShardsMissing, done.Shards.Missing > 0},
+		reason{api.ReasonBudget, j.gaps.outOfBudget},
+		reason{api.ReasonOversizedFiles, j.gaps.oversized > 0}) {
+		if r.holds {
+			done.Partial, done.PartialReasons = true, append(done.PartialReasons, r.name)
+		}
+	}
+	if j.gaps.outOfBudget {
+		done.Hint = "The search stopped before it had read every candidate. " + narrowing
+	}
+	return done
+}
+
+// Lag gives a lag report its public form.
+func Lag(lag *wire.Lag) api.Lag {
+	public := api.Lag{Repos: int(lag.GetRepos())}
+	for _, behind := range lag.GetBehind() {
+		public.MaxSeconds = max(public.MaxSeconds, behind.Seconds)
+		public.Behind = append(public.Behind, api.Behind{Repo: behind.Repo, Seconds: behind.Seconds})
+	}
+	return public
+}
+
+func result(file *wire.File, names map[uint32]*wire.RepoName) api.Result {
+	r := api.Result{
+		Blob: hex.EncodeToString(file.Blob), Language: file.Locations[0].Language, Lines: lines(file.Lines),
+		Lossy: file.Lossy, MoreLines: file.MoreLines, MoreLocations: file.MoreLocations,
+		Locations: make([]api.Location, len(file.Locations)),
+	}
+	for i, location := range file.Locations {
+		r.Locations[i] = locate(location, names)
+	}
+	return r
+}
+
+func locate(location *wire.Location, names map[uint32]*wire.RepoName) api.Location {
+	repo := names[location.Repo]
+	public := api.Location{Repo: repo.Name, Commit: repo.Commit}
+	public.Path, public.PathBase64 = api.EncodePath(string(location.Path))
+	return public
+}
+
+func lines(list []*wire.Line) []api.Line {
+	public := make([]api.Line, len(list))
+	ranges := make([][2]int, 0, len(list))
+	for i, line := range list {
+		from := len(ranges)
+		for j := 0; j+1 < len(line.Ranges); j += 2 {
+			ranges = append(ranges, [2]int{int(line.Ranges[j]), int(line.Ranges[j+1])})
+		}
+		public[i] = api.Line{
+			Number: int(line.Number), Text: string(line.Text), Offset: int(line.Offset), Ranges: slices.Clip(ranges[from:]),
+			Before: texts(line.Before), After: texts(line.After),
+		}
+	}
+	return public
+}
+
+func texts(raw [][]byte) (list []string) {
+	for _, text := range raw {
+		list = append(list, string(text))
+	}
+	return list
+}

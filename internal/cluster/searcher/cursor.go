@@ -1,0 +1,73 @@
+package searcher
+
+import (
+	"encoding/base64"
+	"strconv"
+	"strings"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// FormatSnapshot names an epoch for callers.
+func FormatSnapshot(cluster *wire.Cluster, epoch uint64) string {
+	return cluster.Id + "-" + strconv.FormatUint(epoch, 10)
+}
+
+// ParseSnapshot undoes FormatSnapshot.
+func ParseSnapshot(s string) (uint64, error) {
+	_, number, _ := strings.Cut(s, "-")
+	epoch, err := strconv.ParseUint(number, 10, 64)
+	if err != nil || epoch == 0 {
+		return 0, api.Errorf(api.CodeInvalidRequest, "Pass the snapshot of a search's answer unchanged.", "that is not a snapshot")
+	}
+	return epoch, nil
+}
+
+func errCursor(problem string) error {
+	return api.Errorf(api.CodeInvalidRequest, "Pass the cursor of the last answer unchanged, with the same query.", "the cursor %s", problem)
+}
+
+// parseCursor returns the zero cursor for a first page.
+func parseCursor(req *api.SearchRequest) (*wire.Cursor, error) {
+	cursor := &wire.Cursor{}
+	if req.Cursor == "" {
+		return cursor, nil
+	}
+	raw, err := base64.RawURLEncoding.DecodeString(req.Cursor)
+	if err != nil || cursor.UnmarshalVT(raw) != nil || cursor.Epoch == 0 || len(cursor.After) != 1+len(blob.ID{}) {
+		return nil, errCursor("is malformed")
+	}
+	if cursor.QueryHash != xxhash.Sum64String(req.Query) {
+		return nil, errCursor("belongs to another query")
+	}
+	return cursor, nil
+}
+
+// resume takes over the gaps of earlier pages, so that a last page can't claim to be complete after one.
+func (j *job) resume(cursor *wire.Cursor) error {
+	if cursor.Epoch == 0 {
+		return nil
+	}
+	if cursor.Cluster != j.begin.Cluster.Id {
+		return errCursor("belongs to another cluster")
+	}
+	missing, err := wire.DecodeBitmap(cursor.Missing)
+	if err != nil || missing.Validate() != nil || !missing.IsEmpty() && missing.Maximum() >= j.begin.Cluster.Shards {
+		return errCursor("is malformed")
+	}
+	j.gaps.missing, j.gaps.outOfBudget = roaring.Or(j.gaps.missing, missing), cursor.OutOfBudget
+	return nil
+}
+
+func (j *job) cursor(after []byte) (string, error) {
+	raw, err := (&wire.Cursor{
+		Cluster: j.begin.Cluster.Id, Epoch: j.begin.View.ContentEpoch, QueryHash: xxhash.Sum64String(j.begin.View.Query),
+		After: after, Missing: wire.EncodeBitmap(j.gaps.missing), OutOfBudget: j.gaps.outOfBudget,
+	}).MarshalVT()
+	return base64.RawURLEncoding.EncodeToString(raw), err
+}

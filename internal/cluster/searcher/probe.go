@@ -1,0 +1,140 @@
+package searcher
+
+import (
+	"time"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/fanout"
+	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// sampleShards is under 1% of 2,000 shards. Up to fewShards, asking all is cheaper than an extra round.
+	sampleShards = 16
+	fewShards    = 64
+	// probeBytes is about 2,000 files or 20 ms of verifying, across the sample.
+	probeBytes = 16 << 20
+	probeShare = 0.4
+
+	// A page may verify pageBytes, or one part in pageShare of the content if that is
+	// more: 50 MB on a full-size shard, above what the worst strong regexes need.
+	pageBytes = 256 << 20
+	pageShare = 200
+	// The contract never refuses a scope under 64 MB, or a regex that 1 in 20 of its candidates match. Both have a margin.
+	smallScope = 72 << 20
+	denseRatio = 40
+)
+
+// probe tries the search on a few shards. Placement by hash makes them a fair
+// sample, so they tell whether it is affordable, and by which key the page is full.
+func (p *page) probe() error {
+	plain, whole := p.query.Plain(), len(p.shards) <= fewShards
+	p.inline = whole
+	if plain && whole || len(p.shards) == 0 {
+		return nil
+	}
+	req, share := p.request(), roundShare
+	if !whole {
+		req = &wire.SearchRequest{Shards: p.sample(), Limit: fanout.Quota(req.Limit, sampleShards, len(p.shards))}
+		share = probeShare
+	}
+	if !plain {
+		req.BudgetBytes = p.probeBudget() / uint64(len(req.Shards))
+	}
+	resp, err := p.ask(req, share)
+	if err != nil {
+		return err
+	}
+	if whole && !resp.OutOfBudget {
+		p.take(resp)
+		p.budget = p.allowance(resp)
+		return nil
+	}
+	if !whole {
+		// With no hit in the sample there are few in all, and their lines can come with them.
+		p.inline = len(resp.Hits) == 0
+		if len(resp.Hits) == int(req.Limit) {
+			p.until = resp.Hits[len(resp.Hits)-1].Key
+		}
+	}
+	if plain {
+		return nil
+	}
+	p.budget = p.allowance(resp)
+	if p.tooBroad(resp) {
+		return errTooBroad("a page of results", "To get every match however long it takes, use export.")
+	}
+	return nil
+}
+
+// sample returns neighbouring shards, which share processes, from a place that varies.
+func (j *job) sample() []uint32 {
+	view := j.begin.View
+	first := (view.User + view.ContentEpoch*7919 + uint64(len(view.Query))*104729) % uint64(len(j.shards)/sampleShards) * sampleShards
+	return j.shards[first : first+sampleShards]
+}
+
+// scoped reports whether the query holds only in the repositories that it names.
+func (j *job) scoped() bool {
+	return query.No == j.query.Eval(func(i int) query.Tri {
+		if kind := j.query.Terms[i].Kind; kind == query.Repo || kind == query.Org {
+			return query.No
+		}
+		return query.Maybe
+	})
+}
+
+func (j *job) probeBudget() uint64 {
+	if j.scoped() {
+		return smallScope + probeBytes
+	}
+	return probeBytes
+}
+
+// scaled extends a quantity from the shards that answered a probe to all in scope.
+func (j *job) scaled(probe *wire.SearchResponse, quantity uint64) uint64 {
+	return quantity * uint64(len(j.shards)) / uint64(max(1, len(probe.Answered)))
+}
+
+func (p *page) affordable(probe *wire.SearchResponse) uint64 {
+	return max(pageBytes, p.scaled(probe, probe.Work.GetContentBytes())/pageShare)
+}
+
+func dense(probe *wire.SearchResponse) bool {
+	return len(probe.Hits) > 0 && uint64(len(probe.Hits))*denseRatio >= probe.Work.GetCandidates()
+}
+
+// allowance is each shard's budget: twice its share, and room for a large file. A dense query needs none.
+func (p *page) allowance(probe *wire.SearchResponse) uint64 {
+	if dense(probe) {
+		return 0
+	}
+	return 2*p.affordable(probe)/uint64(max(1, len(p.shards))) + probeBytes/4
+}
+
+// tooBroad reports whether the measured cost of filling the page is too high.
+func (p *page) tooBroad(probe *wire.SearchResponse) bool {
+	work := probe.Work
+	if dense(probe) || p.scoped() && work.GetVerifiedBytes() <= smallScope {
+		return false
+	}
+	cost := p.scaled(probe, work.GetVerifiedBytes()+work.GetRemainingBytes())
+	if hits := uint64(len(probe.Hits)); hits > 0 {
+		cost = min(cost, work.GetVerifiedBytes()*uint64(p.limit+1)/hits)
+	}
+	return cost > p.affordable(probe)
+}
+
+// owedMore reports whether a search that ran out of budget may yet be in a small
+// scope, which is searched whole even if one shard holds most of it.
+func (p *page) owedMore() bool {
+	return p.budget > 0 && p.budget < smallScope && p.scoped() && p.spent.VerifiedBytes < 3*smallScope && time.Now().Before(p.deadline)
+}
+
+const narrowing = "Add a longer literal that every match must contain, or narrow it with repo:, org:, path: or lang:."
+
+func errTooBroad(what, otherwise string) error {
+	return api.Errorf(api.CodeTooBroad, "The index can rule out too few files for this pattern. "+narrowing+" "+otherwise,
+		"the query would have to read too many files for %s", what)
+}

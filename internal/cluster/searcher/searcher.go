@@ -1,0 +1,138 @@
+// Package searcher runs a search from its catalog read to its answer: it probes,
+// fans out, merges a page, and says exactly what the page leaves out.
+//
+// A shard is missing unless it answered every round. That is worked out from the
+// shards that were heard, never from the failures that happened to be seen.
+package searcher
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/cluster/catalog"
+	"github.com/spur-search/spur/internal/cluster/fanout"
+	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// catalogPatience outlasts an election in etcd. Without the catalog there is
+	// no answer at all, so it gets this long even under a shorter timeout.
+	catalogPatience = 2 * time.Second
+	lookupTimeout   = 3 * time.Second
+	digestTimeout   = 5 * time.Minute
+)
+
+// Config connects a Searcher.
+type Config struct {
+	Catalog *catalog.Client
+	Shards  fanout.Shards
+}
+
+// Searcher is safe for concurrent use.
+type Searcher struct {
+	Config
+	admission *admission
+}
+
+// New returns a Searcher.
+func New(config Config) *Searcher { return &Searcher{Config: config, admission: newAdmission()} }
+
+// job is what a search and an export have in common.
+type job struct {
+	*Searcher
+	query *query.Query
+	begin *wire.BeginResponse
+	// shards lists those in scope that have answered every round so far.
+	shards []uint32
+	gaps   gaps
+}
+
+// gaps is what an answer leaves out, besides later pages.
+type gaps struct {
+	missing     *roaring.Bitmap
+	outOfBudget bool
+	oversized   int
+}
+
+func (s *Searcher) start(ctx context.Context, req *wire.BeginRequest) (*job, error) {
+	q, err := query.Parse(req.Query)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, catalogPatience)
+	defer cancel()
+	begin, err := s.Catalog.Begin(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	j := &job{Searcher: s, query: q, begin: begin, shards: begin.Shards, gaps: gaps{missing: roaring.New()}}
+	if !begin.Scoped {
+		j.shards = allShards(begin.Cluster)
+	}
+	return j, nil
+}
+
+func allShards(cluster *wire.Cluster) []uint32 {
+	shards := make([]uint32, cluster.Shards)
+	for i := range shards {
+		shards[i] = uint32(i)
+	}
+	return shards
+}
+
+// unheard returns the shards that were asked and did not answer.
+func unheard(asked, answered []uint32) *roaring.Bitmap {
+	silent := roaring.BitmapOf(asked...)
+	silent.AndNot(roaring.BitmapOf(answered...))
+	return silent
+}
+
+// lose counts shards as missing, and asks them no more.
+func (j *job) lose(shards *roaring.Bitmap) {
+	if !shards.IsEmpty() {
+		j.gaps.missing.Or(shards)
+		j.shards = slices.DeleteFunc(slices.Clone(j.shards), shards.Contains)
+	}
+}
+
+func (j *job) want(id []byte) *wire.Want {
+	return &wire.Want{Shard: blob.ID(id).Shard(j.begin.Cluster.Shards), Blob: id}
+}
+
+// Lookup returns those of the blobs that have a live location at an epoch, and
+// whether every shard concerned answered.
+func (s *Searcher) Lookup(ctx context.Context, cluster *wire.Cluster, epoch uint64, ids []blob.ID, text bool) (found map[blob.ID]*wire.Found, complete bool) {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	req := &wire.LookupRequest{Epoch: epoch, Text: text}
+	var asked []uint32
+	for _, id := range ids {
+		shard := id.Shard(cluster.Shards)
+		req.Wants, asked = append(req.Wants, &wire.Want{Shard: shard, Blob: id[:]}), append(asked, shard)
+	}
+	resp, _ := s.Shards.Lookup(ctx, req) // A failure is a shard that didn't answer.
+	found = make(map[blob.ID]*wire.Found, len(resp.GetFound()))
+	for _, f := range resp.GetFound() {
+		found[blob.ID(f.Blob)] = f
+	}
+	return found, unheard(asked, resp.GetAnswered()).IsEmpty()
+}
+
+// Digest asks every shard what it holds of the repositories with ids in [first, last].
+func (s *Searcher) Digest(ctx context.Context, cluster *wire.Cluster, epoch uint64, first, last uint32) (*wire.DigestResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, digestTimeout)
+	defer cancel()
+	return s.Shards.Digest(ctx, &wire.DigestRequest{Epoch: epoch, Shards: allShards(cluster), First: first, Last: last})
+}
+
+func hasCode(err error, code string) bool {
+	var refusal *api.Error
+	return errors.As(err, &refusal) && refusal.Code == code
+}
