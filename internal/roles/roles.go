@@ -11,5 +11,7 @@ func Commands() []*cobra.Command {
 		upCommand(),
 		machineCommand(),
 		etcdCommand(),
+		catalogCommand(),
+		relayCommand(),
 	}
 }

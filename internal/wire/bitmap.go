@@ -21,3 +21,15 @@ func DecodeBitmap(raw []byte) (*roaring.Bitmap, error) {
 	}
 	return b, b.UnmarshalBinary(raw)
 }
+
+// AcceptedShards decodes the shards of each accepted push.
+func (u *Update) AcceptedShards() ([]*roaring.Bitmap, error) {
+	all := make([]*roaring.Bitmap, len(u.Accepted))
+	for i, push := range u.Accepted {
+		var err error
+		if all[i], err = DecodeBitmap(push.Shards); err != nil {
+			return nil, err
+		}
+	}
+	return all, nil
+}

@@ -1650,8 +1650,8 @@ type Assignment struct {
 	Shards   []uint32               `protobuf:"varint,3,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	// The shards whose checkpoints it uploads.
 	Uploads []uint32 `protobuf:"varint,4,rep,packed,name=uploads,proto3" json:"uploads,omitempty"`
-	// Which relay it should prefer.
-	RelayHint     uint32 `protobuf:"varint,5,opt,name=relay_hint,json=relayHint,proto3" json:"relay_hint,omitempty"`
+	// Which replica of its first shard it is. Twins use different relays.
+	Side          uint32 `protobuf:"varint,5,opt,name=side,proto3" json:"side,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1714,9 +1714,9 @@ func (x *Assignment) GetUploads() []uint32 {
 	return nil
 }
 
-func (x *Assignment) GetRelayHint() uint32 {
+func (x *Assignment) GetSide() uint32 {
 	if x != nil {
-		return x.RelayHint
+		return x.Side
 	}
 	return 0
 }
@@ -2174,15 +2174,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\rcontent_bytes\x18\x06 \x01(\x04R\fcontentBytes\x12\x1f\n" +
 	"\vindex_bytes\x18\a \x01(\x04R\n" +
 	"indexBytes\x12\x18\n" +
-	"\amerging\x18\b \x01(\bR\amerging\"\xa3\x01\n" +
+	"\amerging\x18\b \x01(\bR\amerging\"\x98\x01\n" +
 	"\n" +
 	"Assignment\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\rR\x06shards\x12\x18\n" +
-	"\auploads\x18\x04 \x03(\rR\auploads\x12\x1d\n" +
-	"\n" +
-	"relay_hint\x18\x05 \x01(\rR\trelayHint\"b\n" +
+	"\auploads\x18\x04 \x03(\rR\auploads\x12\x12\n" +
+	"\x04side\x18\x05 \x01(\rR\x04side\"b\n" +
 	"\rSlicesRequest\x12'\n" +
 	"\x06bundle\x18\x01 \x01(\v2\x0f.spur.BundleRefR\x06bundle\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\x12\x12\n" +

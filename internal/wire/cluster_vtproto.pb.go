@@ -1557,8 +1557,8 @@ func (m *Assignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RelayHint != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayHint))
+	if m.Side != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Side))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -2505,8 +2505,8 @@ func (m *Assignment) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.RelayHint != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelayHint))
+	if m.Side != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Side))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6423,9 +6423,9 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RelayHint", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Side", wireType)
 			}
-			m.RelayHint = 0
+			m.Side = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6435,7 +6435,7 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RelayHint |= uint32(b&0x7F) << shift
+				m.Side |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -473,8 +473,10 @@ type Work struct {
 	VerifiedBytes uint64                 `protobuf:"varint,2,opt,name=verified_bytes,json=verifiedBytes,proto3" json:"verified_bytes,omitempty"`
 	// If a budget stopped the scan: an estimate of the bytes left to verify.
 	RemainingBytes uint64 `protobuf:"varint,3,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The size of the shards asked. It scales the budget, and shows in no answer.
+	ContentBytes  uint64 `protobuf:"varint,4,opt,name=content_bytes,json=contentBytes,proto3" json:"content_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Work) Reset() {
@@ -524,6 +526,13 @@ func (x *Work) GetVerifiedBytes() uint64 {
 func (x *Work) GetRemainingBytes() uint64 {
 	if x != nil {
 		return x.RemainingBytes
+	}
+	return 0
+}
+
+func (x *Work) GetContentBytes() uint64 {
+	if x != nil {
+		return x.ContentBytes
 	}
 	return 0
 }
@@ -1388,6 +1397,92 @@ func (x *RepoDigest) GetSum() uint64 {
 	return 0
 }
 
+// Cursor is where a search's next page begins. It carries no rights, so a forged one harms only its sender.
+type Cursor struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Cluster   string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Epoch     uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	QueryHash uint64                 `protobuf:"fixed64,3,opt,name=query_hash,json=queryHash,proto3" json:"query_hash,omitempty"`
+	After     []byte                 `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
+	// The gaps of earlier pages. missing is a Roaring bitmap of shards.
+	Missing       []byte `protobuf:"bytes,5,opt,name=missing,proto3" json:"missing,omitempty"`
+	OutOfBudget   bool   `protobuf:"varint,6,opt,name=out_of_budget,json=outOfBudget,proto3" json:"out_of_budget,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cursor) Reset() {
+	*x = Cursor{}
+	mi := &file_search_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cursor) ProtoMessage() {}
+
+func (x *Cursor) ProtoReflect() protoreflect.Message {
+	mi := &file_search_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
+func (*Cursor) Descriptor() ([]byte, []int) {
+	return file_search_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Cursor) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *Cursor) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Cursor) GetQueryHash() uint64 {
+	if x != nil {
+		return x.QueryHash
+	}
+	return 0
+}
+
+func (x *Cursor) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *Cursor) GetMissing() []byte {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
+func (x *Cursor) GetOutOfBudget() bool {
+	if x != nil {
+		return x.OutOfBudget
+	}
+	return false
+}
+
 var File_search_proto protoreflect.FileDescriptor
 
 const file_search_proto_rawDesc = "" +
@@ -1437,13 +1532,14 @@ const file_search_proto_rawDesc = "" +
 	"\x03Hit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1e\n" +
 	"\x04file\x18\x02 \x01(\v2\n" +
-	".spur.FileR\x04file\"v\n" +
+	".spur.FileR\x04file\"\x9b\x01\n" +
 	"\x04Work\x12\x1e\n" +
 	"\n" +
 	"candidates\x18\x01 \x01(\x04R\n" +
 	"candidates\x12%\n" +
 	"\x0everified_bytes\x18\x02 \x01(\x04R\rverifiedBytes\x12'\n" +
-	"\x0fremaining_bytes\x18\x03 \x01(\x04R\x0eremainingBytes\"\x80\x01\n" +
+	"\x0fremaining_bytes\x18\x03 \x01(\x04R\x0eremainingBytes\x12#\n" +
+	"\rcontent_bytes\x18\x04 \x01(\x04R\fcontentBytes\"\x80\x01\n" +
 	"\x06Detail\x12\x1b\n" +
 	"\tmax_lines\x18\x01 \x01(\rR\bmaxLines\x12#\n" +
 	"\rmax_locations\x18\x02 \x01(\rR\fmaxLocations\x12\x18\n" +
@@ -1514,7 +1610,15 @@ const file_search_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x14\n" +
 	"\x05files\x18\x03 \x01(\x04R\x05files\x12\x10\n" +
-	"\x03sum\x18\x04 \x01(\x06R\x03sum2\xd9\x01\n" +
+	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\xab\x01\n" +
+	"\x06Cursor\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
+	"\n" +
+	"query_hash\x18\x03 \x01(\x06R\tqueryHash\x12\x14\n" +
+	"\x05after\x18\x04 \x01(\fR\x05after\x12\x18\n" +
+	"\amissing\x18\x05 \x01(\fR\amissing\x12\"\n" +
+	"\rout_of_budget\x18\x06 \x01(\bR\voutOfBudget2\xd9\x01\n" +
 	"\x06Shards\x123\n" +
 	"\x06Search\x12\x13.spur.SearchRequest\x1a\x14.spur.SearchResponse\x120\n" +
 	"\x05Fetch\x12\x12.spur.FetchRequest\x1a\x13.spur.FetchResponse\x123\n" +
@@ -1533,7 +1637,7 @@ func file_search_proto_rawDescGZIP() []byte {
 	return file_search_proto_rawDescData
 }
 
-var file_search_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_search_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_search_proto_goTypes = []any{
 	(*View)(nil),           // 0: spur.View
 	(*Caller)(nil),         // 1: spur.Caller
@@ -1554,7 +1658,8 @@ var file_search_proto_goTypes = []any{
 	(*DigestRequest)(nil),  // 16: spur.DigestRequest
 	(*DigestResponse)(nil), // 17: spur.DigestResponse
 	(*RepoDigest)(nil),     // 18: spur.RepoDigest
-	nil,                    // 19: spur.SearchResponse.OversizedEntry
+	(*Cursor)(nil),         // 19: spur.Cursor
+	nil,                    // 20: spur.SearchResponse.OversizedEntry
 }
 var file_search_proto_depIdxs = []int32{
 	1,  // 0: spur.View.reader:type_name -> spur.Caller
@@ -1562,7 +1667,7 @@ var file_search_proto_depIdxs = []int32{
 	0,  // 2: spur.SearchRequest.view:type_name -> spur.View
 	6,  // 3: spur.SearchRequest.detail:type_name -> spur.Detail
 	4,  // 4: spur.SearchResponse.hits:type_name -> spur.Hit
-	19, // 5: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
+	20, // 5: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
 	5,  // 6: spur.SearchResponse.work:type_name -> spur.Work
 	10, // 7: spur.Hit.file:type_name -> spur.File
 	0,  // 8: spur.FetchRequest.view:type_name -> spur.View
@@ -1601,7 +1706,7 @@ func file_search_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_search_proto_rawDesc), len(file_search_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -37,14 +37,11 @@ type update struct {
 func decode(list []*wire.Update) ([]*update, error) {
 	updates := make([]*update, len(list))
 	for i, u := range list {
-		updates[i] = &update{Update: u}
-		for _, push := range u.Accepted {
-			shards, err := wire.DecodeBitmap(push.Shards)
-			if err != nil {
-				return nil, err
-			}
-			updates[i].shards = append(updates[i].shards, shards)
+		shards, err := u.AcceptedShards()
+		if err != nil {
+			return nil, err
 		}
+		updates[i] = &update{u, shards}
 	}
 	return updates, nil
 }

@@ -59,7 +59,7 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 		return nil, err
 	}
 	err = p.fill()
-	leave(hasCode(err, api.CodeTooBroad) || p.spent.VerifiedBytes >= costlyBytes)
+	leave(api.HasCode(err, api.CodeTooBroad) || p.spent.VerifiedBytes >= costlyBytes)
 	if err != nil {
 		return nil, err
 	}

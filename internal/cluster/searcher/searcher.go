@@ -7,13 +7,11 @@ package searcher
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/cluster/catalog"
 	"github.com/spur-search/spur/internal/cluster/fanout"
@@ -130,9 +128,4 @@ func (s *Searcher) Digest(ctx context.Context, cluster *wire.Cluster, epoch uint
 	ctx, cancel := context.WithTimeout(ctx, digestTimeout)
 	defer cancel()
 	return s.Shards.Digest(ctx, &wire.DigestRequest{Epoch: epoch, Shards: allShards(cluster), First: first, Last: last})
-}
-
-func hasCode(err error, code string) bool {
-	var refusal *api.Error
-	return errors.As(err, &refusal) && refusal.Code == code
 }
