@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 )
@@ -58,4 +59,10 @@ func (e *Error) Status() int {
 		return status
 	}
 	return http.StatusServiceUnavailable
+}
+
+// HasCode reports whether err is, or wraps, an Error with this code.
+func HasCode(err error, code string) bool {
+	var refusal *Error
+	return errors.As(err, &refusal) && refusal.Code == code
 }

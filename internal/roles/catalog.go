@@ -11,8 +11,8 @@ import (
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 )
 
-// The largest cluster whose first placement fits in one entry of the log.
-const maxShards, maxReplicas = 4096, 3
+// maxReplicas keeps the first placement within one entry of the log.
+const maxReplicas = 3
 
 func catalogCommand() *cobra.Command {
 	var etcd etcdFlags

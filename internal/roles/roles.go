@@ -13,5 +13,6 @@ func Commands() []*cobra.Command {
 		etcdCommand(),
 		catalogCommand(),
 		relayCommand(),
+		shardCommand(),
 	}
 }

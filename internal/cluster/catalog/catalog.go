@@ -164,7 +164,7 @@ func (r *replica) apply(entry log.Entry) error {
 	r.mu.Unlock()
 	r.queue.answer(results)
 	r.applied.Fire()
-	observeEntry(meta, now.Sub(began))
+	observeEntry(meta, meta.Leader == r.name, now.Sub(began))
 	return nil
 }
 

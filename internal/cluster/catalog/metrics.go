@@ -10,7 +10,8 @@ import (
 )
 
 var (
-	epochs = promauto.NewGaugeVec(prometheus.GaugeOpts{
+	leading = promauto.NewGauge(prometheus.GaugeOpts{Name: "spur_catalog_leader", Help: "1 if this catalog wrote the newest entry that it has read."})
+	epochs  = promauto.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "spur_catalog_epoch", Help: "The newest epoch, the visible one, the horizons and the log's floor.",
 	}, []string{"mark"})
 	applySeconds = promauto.NewHistogram(prometheus.HistogramOpts{
@@ -25,7 +26,8 @@ var (
 	})
 )
 
-func observeEntry(meta *wire.Meta, took time.Duration) {
+func observeEntry(meta *wire.Meta, leads bool, took time.Duration) {
+	leading.Set(map[bool]float64{true: 1}[leads])
 	applySeconds.Observe(took.Seconds())
 	for mark, epoch := range map[string]uint64{
 		"head": meta.Epoch, "visible": meta.Visible, "snapshot_horizon": meta.SnapshotHorizon,

@@ -1,0 +1,134 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/grpc"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/relay"
+	"github.com/spur-search/spur/internal/cluster/rpc"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/wait"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// nearEnough is how far back the shared stream will go for a replica that joins it.
+const nearEnough = 64
+
+// feed is the one stream of the log that keeps the access table and all current
+// replicas up to date. A replica that is far behind first reads a stream of its
+// own, so that it holds up no other.
+type feed struct {
+	*Node
+	table *access.Table
+	// advanced fires when the table has.
+	advanced wait.Signal
+
+	mu      sync.Mutex
+	members map[*replica]bool
+	restart context.CancelFunc
+}
+
+func newFeed(n *Node, table *access.Table) *feed {
+	return &feed{Node: n, table: table, members: map[*replica]bool{}, restart: func() {}}
+}
+
+// update is a wire.Update with the shards of each accepted push decoded.
+type update struct {
+	*wire.Update
+	shards []*roaring.Bitmap
+}
+
+// run follows the log until ctx ends, or the log no longer reaches back to the table.
+func (f *feed) run(ctx context.Context) error {
+	for ctx.Err() == nil {
+		stream, restart := context.WithCancel(ctx)
+		f.mu.Lock()
+		members := slices.Collect(maps.Keys(f.members))
+		f.restart = restart
+		f.mu.Unlock()
+		req := &wire.FollowRequest{After: f.table.Epoch()}
+		for _, r := range members {
+			req.After, req.Shards = min(req.After, r.received.Load()), append(req.Shards, r.number)
+		}
+		err := f.follow(stream, req, func(u update) error {
+			f.table.Apply(u.Update)
+			for _, r := range members {
+				r.receive(u)
+			}
+			f.advanced.Fire()
+			return nil
+		})
+		restart()
+		if isExpired(err) {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// follow reads the log through one relay after another, until ctx ends, each fails or the log has moved on too far.
+func (f *feed) follow(ctx context.Context, req *wire.FollowRequest, each func(update) error) error {
+	for {
+		i, client := f.relays.pick()
+		var stop error
+		err := rpc.Listen(ctx, relay.Silence, func(ctx context.Context) (grpc.ServerStreamingClient[wire.Updates], error) {
+			return client.Follow(ctx, &wire.FollowRequest{After: req.After, Shards: req.Shards})
+		}, func(updates *wire.Updates) error {
+			for _, u := range updates.List {
+				shards, err := u.AcceptedShards()
+				if err != nil || u.Epoch != req.After+1 {
+					return errors.Join(errors.New("the relay's updates are out of order"), err)
+				}
+				if stop = each(update{u, shards}); stop != nil {
+					return stop
+				}
+				req.After++
+			}
+			return nil
+		})
+		if stop != nil || isExpired(err) || ctx.Err() != nil {
+			return err
+		}
+		f.relays.fail(i)
+		wait.Sleep(ctx, changePause)
+	}
+}
+
+func isExpired(err error) bool { return api.HasCode(err, api.CodeSnapshotExpired) }
+
+var errNear = errors.New("the replica is near the shared stream")
+
+// serve feeds a replica until ctx ends.
+func (f *feed) serve(ctx context.Context, r *replica) error {
+	// It stays behind the table, which must have applied whatever a replica does.
+	near := func() bool { return r.received.Load()+nearEnough >= f.table.Epoch() }
+	if !near() {
+		err := f.follow(ctx, &wire.FollowRequest{After: r.received.Load(), Shards: []uint32{r.number}}, func(u update) error {
+			if r.receive(u); near() {
+				return errNear
+			}
+			return r.awaitRoom(ctx)
+		})
+		if !errors.Is(err, errNear) {
+			return err
+		}
+	}
+	f.change(func() { f.members[r] = true })
+	defer f.change(func() { delete(f.members, r) })
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func (f *feed) change(members func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	members()
+	f.restart()
+}

@@ -1,0 +1,155 @@
+// Package node is the shard process. It hosts the replicas that the catalog
+// assigns to it, keeps each in step with the log, and answers for them.
+//
+// Its disk is a cache. A replica that is absent, too old, damaged or from another
+// history is restored from a checkpoint and the log, and until it has applied the
+// epoch that a request names it is left out of the answer.
+package node
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+
+	"github.com/spur-search/spur/internal/cluster/catalog"
+	"github.com/spur-search/spur/internal/cluster/rpc"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/wait"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// retryPause spaces out attempts at something that has just failed.
+	retryPause = 250 * time.Millisecond
+	// smallStages is how many small slices are fetched and staged at once. Most of their time is the fetch.
+	smallStages = 32
+	// restores bounds the downloads, each of which is itself parallel.
+	restores = 2
+)
+
+// Config describes a shard process.
+type Config struct {
+	// Self gives its name, machine and address.
+	Self *wire.Node
+	// Dir is its own disk.
+	Dir             string
+	Catalog         *catalog.Client
+	Pool            *rpc.Pool
+	Relays          []string
+	Store           objstore.Store
+	CheckpointEvery time.Duration
+}
+
+// Node is a shard process.
+type Node struct {
+	wire.UnimplementedShardsServer
+	Config
+	relays    *relays
+	scheduler *scheduler
+	readers   *readerCache
+	// Small pushes have a lane of their own, so they never queue behind a large one.
+	smallLane, largeLane, merges, restores *semaphore.Weighted
+
+	// hosted is replaced, never changed.
+	hosted     atomic.Pointer[map[uint32]*host]
+	assignment atomic.Pointer[wire.Assignment]
+	assigned   wait.Signal
+	// progress fires when a replica has something new to report.
+	progress wait.Signal
+}
+
+// New returns a node that answers for no shard until Run has loaded it.
+func New(config Config) *Node {
+	cores := runtime.GOMAXPROCS(0)
+	n := &Node{
+		Config: config, relays: newRelays(config.Pool, config.Relays, config.Self.Name), scheduler: newScheduler(cores), readers: newReaderCache(),
+		smallLane: semaphore.NewWeighted(smallStages), largeLane: semaphore.NewWeighted(int64(max(4, cores))),
+		merges: semaphore.NewWeighted(int64(max(2, cores))), restores: semaphore.NewWeighted(restores),
+	}
+	n.hosted.Store(&map[uint32]*host{})
+	return n
+}
+
+// Register adds the Shards service to a server.
+func (n *Node) Register(server *grpc.Server) { wire.RegisterShardsServer(server, n) }
+
+// Run hosts replicas until ctx ends.
+func (n *Node) Run(ctx context.Context) error {
+	var attending sync.WaitGroup
+	defer attending.Wait()
+	attending.Go(func() { n.attend(ctx) })
+	for ok := true; ok; ok = wait.Sleep(ctx, retryPause) {
+		table, err := n.Catalog.AccessTable(ctx)
+		if err == nil {
+			err = n.hostWith(ctx, table)
+		}
+		if ctx.Err() == nil {
+			slog.Warn("loading the access table again", "reason", err)
+		}
+	}
+	return nil
+}
+
+// hostWith follows the assignment for as long as the log can keep a table current.
+func (n *Node) hostWith(ctx context.Context, table *access.Table) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	f := newFeed(n, table)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { cancel(f.run(ctx)) })
+	defer n.hosted.Store(&map[uint32]*host{})
+	for last := (*wire.Assignment)(nil); ; {
+		if err := n.assigned.Until(ctx, func() bool { return n.assignment.Load() != last }); err != nil {
+			return err
+		}
+		last = n.assignment.Load()
+		before, hosted := *n.hosted.Load(), map[uint32]*host{}
+		for _, shard := range last.Shards {
+			if hosted[shard] = before[shard]; hosted[shard] == nil {
+				h := newHost(ctx, f, last.Cluster.Id, shard)
+				hosted[shard] = h
+				tasks.Go(h.run)
+			}
+		}
+		n.hosted.Store(&hosted)
+		for shard, h := range before {
+			if hosted[shard] == nil {
+				h.stop()
+			}
+		}
+		n.dropStrays(slices.Collect(maps.Keys(hosted)))
+	}
+}
+
+const shardPrefix = "shard-"
+
+func (n *Node) shardDir(shard uint32) string {
+	return filepath.Join(n.Dir, shardPrefix+strconv.Itoa(int(shard)))
+}
+
+// dropStrays removes the folders of replicas that now live elsewhere.
+func (n *Node) dropStrays(keep []uint32) {
+	entries, err := os.ReadDir(n.Dir)
+	for _, entry := range entries {
+		number, ours := strings.CutPrefix(strings.TrimSuffix(entry.Name(), filepath.Ext(entry.Name())), shardPrefix)
+		if shard, bad := strconv.ParseUint(number, 10, 32); ours && bad == nil && !slices.Contains(keep, uint32(shard)) && err == nil {
+			err = os.RemoveAll(filepath.Join(n.Dir, entry.Name()))
+		}
+	}
+	if err != nil {
+		slog.Warn("can't remove replicas that have moved", "error", err)
+	}
+}

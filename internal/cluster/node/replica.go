@@ -1,0 +1,188 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/spur-search/spur/internal/index/shard"
+	"github.com/spur-search/spur/internal/wait"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// maxBacklog bounds the steps, and so the slices in flight, of a replica that is catching up.
+const maxBacklog = 512
+
+// replica is the life of one open shard. Updates arrive in order, staging runs
+// ahead of them, and each is applied once the pushes that it publishes are staged.
+type replica struct {
+	*host
+	engine *shard.Shard
+	// ctx ends when the replica is retired, and fail retires it.
+	ctx   context.Context
+	fail  context.CancelCauseFunc
+	tasks sync.WaitGroup
+
+	received, applied atomic.Uint64
+	// moved fires when a step is queued or applied.
+	moved wait.Signal
+	// behindSince is when a request first found it behind, or nil if the last one didn't.
+	behindSince atomic.Pointer[time.Time]
+
+	mu   sync.Mutex
+	hash uint64 // of the last update received
+	// pending holds the pushes not yet published, and unstaged those not yet staged, as of received.
+	pending, unstaged map[uint64]*staging
+	steps             []step
+}
+
+type step struct {
+	shard.Step
+	needs []*staging
+}
+
+func newReplica(h *host, engine *shard.Shard) *replica {
+	r := &replica{host: h, engine: engine, pending: map[uint64]*staging{}, unstaged: map[uint64]*staging{}}
+	r.ctx, r.fail = context.WithCancelCause(h.ctx)
+	at := engine.Position()
+	r.hash = at.Hash
+	r.received.Store(at.Epoch)
+	r.applied.Store(at.Epoch)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.stage(engine.Pending())
+	return r
+}
+
+// run returns why the replica was retired.
+func (r *replica) run() error {
+	r.tasks.Go(r.applySteps)
+	r.tasks.Go(r.keep)
+	for range mergers {
+		r.tasks.Go(r.merge)
+	}
+	r.fail(r.feed.serve(r.ctx, r))
+	r.mu.Lock() // Waits out a receive, which may start tasks.
+	r.steps = nil
+	r.mu.Unlock()
+	r.tasks.Wait()
+	if r.host.ctx.Err() != nil {
+		r.saveOnExit()
+	}
+	return context.Cause(r.ctx)
+}
+
+// receive takes the next update. It ignores one that it already has, and never waits.
+func (r *replica) receive(u update) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if u.Epoch != r.received.Load()+1 || r.ctx.Err() != nil {
+		return
+	}
+	if u.Parent != r.hash {
+		r.fail(fmt.Errorf("%w: entry %d has another parent", errUnusable, u.Epoch))
+		return
+	}
+	next := step{Step: shard.Step{
+		Position: shard.Position{Cluster: r.cluster, Shard: r.number, Epoch: u.Epoch, Hash: u.Hash},
+		Horizon:  u.SnapshotHorizon, Access: u.Access,
+	}}
+	for i, push := range u.Accepted {
+		if u.shards[i].Contains(r.number) {
+			next.Accepted = append(next.Accepted, push)
+		}
+	}
+	r.stage(next.Accepted)
+	for _, change := range u.Access {
+		if change.Word == 0 {
+			r.abandon(change.Repo)
+		}
+	}
+	for _, seq := range u.Published {
+		if s := r.pending[seq]; s != nil {
+			delete(r.pending, seq)
+			next.Published, next.needs = append(next.Published, seq), append(next.needs, s)
+		}
+	}
+	r.steps, r.hash = append(r.steps, next), u.Hash
+	r.received.Store(u.Epoch)
+	r.moved.Fire()
+}
+
+func (r *replica) awaitRoom(ctx context.Context) error {
+	return r.moved.Until(ctx, func() bool { return r.received.Load()-r.applied.Load() < maxBacklog })
+}
+
+func (r *replica) applySteps() {
+	for r.moved.Until(r.ctx, func() bool { return r.received.Load() > r.applied.Load() }) == nil {
+		r.mu.Lock()
+		steps := r.steps
+		r.steps = nil
+		r.mu.Unlock()
+		if r.ctx.Err() != nil {
+			return
+		}
+		for _, s := range steps {
+			if !r.apply(s) {
+				return
+			}
+		}
+	}
+}
+
+// apply is the point at which a published push becomes visible on this replica.
+func (r *replica) apply(s step) bool {
+	for _, needed := range s.needs {
+		select {
+		case <-needed.done:
+		case <-r.ctx.Done():
+			return false
+		}
+	}
+	if !r.retry(r.ctx, "apply", func() error { return r.engine.Apply(s.Step) }) {
+		return false
+	}
+	r.applied.Store(s.Epoch)
+	r.moved.Fire()
+	r.feed.progress.Fire()
+	return true
+}
+
+// retry repeats work that fails, say for a full disk or an unreachable store. It
+// reports false if ctx ends first, or if the replica turns out to be damaged.
+func (r *replica) retry(ctx context.Context, what string, work func() error) bool {
+	for attempt := 0; ctx.Err() == nil; attempt++ {
+		err := work()
+		if err == nil {
+			return true
+		}
+		if r.retire(err); ctx.Err() == nil && attempt&(attempt-1) == 0 {
+			slog.Warn("a replica is waiting to retry", "shard", r.number, "work", what, "attempt", attempt+1, "error", err)
+		}
+		wait.Sleep(ctx, min(changePause<<min(attempt, 8), 4*retryPause))
+	}
+	return false
+}
+
+// retire retires the replica if err shows that it is damaged.
+func (r *replica) retire(err error) {
+	if errors.Is(err, shard.ErrDamaged) {
+		r.fail(err)
+	}
+}
+
+func (r *replica) report() *wire.ReplicaReport {
+	stats := r.engine.Stats()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return &wire.ReplicaReport{
+		Shard: r.number, Received: r.received.Load(), Unstaged: slices.Sorted(maps.Keys(r.unstaged)), Applied: r.applied.Load(),
+		Blobs: stats.Blobs, ContentBytes: stats.ContentBytes, IndexBytes: stats.IndexBytes, Merging: stats.Merging,
+	}
+}

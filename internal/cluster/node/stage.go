@@ -1,0 +1,142 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/spur-search/spur/internal/store/bundle"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// smallPush is above the 99th percentile of pushes.
+	smallPush = 2 << 20
+	// largeWorkers is how many slices of one large push wait in the lane, so that several take turns.
+	largeWorkers = 3
+	// firstFetch is how long a relay gets for a small slice before another is tried. It doubles each time.
+	firstFetch = time.Second
+)
+
+// staging is one push on its way into one replica.
+type staging struct {
+	push *wire.Push
+	// ctx ends when it is staged, or abandoned because its repository was deleted.
+	ctx       context.Context
+	cancel    context.CancelFunc
+	abandoned atomic.Bool
+	// left counts the bundles to go. done is closed after the last.
+	left atomic.Int32
+	done chan struct{}
+}
+
+// share is one push's part of one bundle.
+type share struct {
+	*staging
+	ref *wire.BundleRef
+}
+
+// stage starts staging pushes. Small ones that share a bundle share its fetch. The caller holds mu.
+func (r *replica) stage(pushes []*wire.Push) {
+	small := map[string][]share{}
+	for _, push := range pushes {
+		s := &staging{push: push, done: make(chan struct{})}
+		s.ctx, s.cancel = context.WithCancel(r.ctx)
+		s.left.Store(int32(len(push.Bundles)))
+		r.pending[push.Seq], r.unstaged[push.Seq] = s, s
+		if len(push.Bundles) == 1 && push.Bytes < smallPush {
+			ref := push.Bundles[0]
+			small[ref.Object] = append(small[ref.Object], share{s, ref})
+			continue
+		}
+		var next atomic.Int32
+		for range min(largeWorkers, len(push.Bundles)) {
+			r.tasks.Go(func() {
+				for i := int(next.Add(1)); i <= len(push.Bundles); i = int(next.Add(1)) {
+					r.stageBundle(s.ctx, r.feed.largeLane, 8*firstFetch, share{s, push.Bundles[i-1]})
+				}
+			})
+		}
+	}
+	for _, shares := range small {
+		r.tasks.Go(func() { r.stageBundle(r.ctx, r.feed.smallLane, firstFetch, shares...) })
+	}
+}
+
+// abandon stops staging the pushes of a deleted repository. The caller holds mu.
+func (r *replica) abandon(repo uint32) {
+	for seq, s := range r.pending {
+		if s.push.Repo == repo {
+			s.abandoned.Store(true)
+			s.cancel()
+			delete(r.pending, seq)
+			delete(r.unstaged, seq)
+		}
+	}
+}
+
+// stageBundle stages this shard's slice of a bundle. One that can't be had is retried, never taken as empty.
+func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, patience time.Duration, shares ...share) {
+	staged := r.retry(ctx, "stage", func() error {
+		if err := lane.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer lane.Release(1)
+		slice, err := r.fetch(ctx, shares[0].ref, patience)
+		if err != nil {
+			patience = min(2*patience, time.Minute)
+			return err
+		}
+		return r.stageSlice(slice, shares)
+	})
+	for _, s := range shares {
+		if s.abandoned.Load() {
+			r.engine.Discard(s.push.Seq)
+		} else if staged && s.left.Add(-1) == 0 {
+			r.finish(s.staging)
+		}
+	}
+}
+
+func (r *replica) stageSlice(slice *wire.Slice, shares []share) error {
+	ops := map[uint32][]*wire.Op{}
+	for _, op := range slice.Ops {
+		ops[op.Tag] = append(ops[op.Tag], op)
+	}
+	for _, s := range shares {
+		if err := r.engine.Stage(s.ctx, s.push, ops[s.ref.Tag], slice.Blobs); err != nil && !s.abandoned.Load() {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *replica) finish(s *staging) {
+	r.mu.Lock()
+	delete(r.unstaged, s.push.Seq)
+	r.mu.Unlock()
+	close(s.done)
+	s.cancel()
+	r.feed.progress.Fire()
+}
+
+func (r *replica) fetch(ctx context.Context, ref *wire.BundleRef, patience time.Duration) (*wire.Slice, error) {
+	attempt, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	i, client := r.feed.relays.pick()
+	resp, err := client.ReadSlices(attempt, &wire.SlicesRequest{Bundle: ref, First: r.number, Last: r.number})
+	if err != nil {
+		if ctx.Err() == nil {
+			r.feed.relays.fail(i)
+		}
+		return nil, fmt.Errorf("bundle %s: %w", ref.Object, err)
+	}
+	raw, ok := resp.Slices[r.number]
+	if !ok {
+		return &wire.Slice{}, nil // The bundle's table, which has a checksum, lists none for this shard.
+	}
+	return bundle.DecodeSlice(raw)
+}

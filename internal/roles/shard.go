@@ -1,0 +1,40 @@
+package roles
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/spur-search/spur/internal/cluster/catalog"
+	"github.com/spur-search/spur/internal/cluster/node"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+func shardCommand() *cobra.Command {
+	var catalogs, relays addresses
+	config := node.Config{Self: &wire.Node{}}
+	cmd := role{
+		use: "shard", short: "Run a shard process",
+		long: "A shard process hosts the replicas that the catalog gives it. Its folder is only a cache.",
+		port: shardPort, data: true, store: true,
+		run: func(ctx context.Context, p *process) error {
+			if config.CheckpointEvery <= 0 || config.Self.Name == "" || config.Self.Machine == "" {
+				return errors.New("--name and --machine can't be empty, and --checkpoint-every must be above zero")
+			}
+			config.Self.Address, config.Dir, config.Pool, config.Store = p.Addr, p.Data, p.Pool, p.Store
+			config.Catalog, config.Relays = catalog.NewClient(p.Pool, catalogs), relays
+			n := node.New(config)
+			n.Register(p.Server)
+			return p.serve(ctx, n.Run)
+		},
+	}.command()
+	flags := cmd.Flags()
+	addCatalogsFlag(cmd, &catalogs)
+	flags.Var(&relays, "relays", "addresses of all relays, or of all gateways if there are none, in the same order everywhere")
+	flags.StringVar(&config.Self.Name, "name", "", "a `name` that no other shard process has")
+	flags.StringVar(&config.Self.Machine, "machine", "", "`name` of its machine: two replicas of a shard never share one")
+	flags.DurationVar(&config.CheckpointEvery, "checkpoint-every", defaultCheckpointEvery, "time between a shard's checkpoints")
+	markRequired(cmd, "relays", "name", "machine")
+	return cmd
+}
