@@ -86,7 +86,7 @@ func (l *lexer) next() (token, error) {
 		l.groups++
 		t.kind = tokenOpen
 		return t, nil
-	case rest[0] == ')' && l.groups > 0 && l.codeParens == 0:
+	case rest[0] == ')' && l.groups > 0 && (l.codeParens == 0 || l.closesLast(rest)):
 		l.pos++
 		l.groups--
 		t.kind = tokenClose
@@ -100,6 +100,9 @@ func (l *lexer) next() (token, error) {
 	}
 	return l.term()
 }
+
+// closesLast reports whether no later parenthesis could close the group, as in ( a OR f( ).
+func (l *lexer) closesLast(rest string) bool { return strings.Count(rest, ")") <= l.groups }
 
 // opensGroup tells a group from code such as (int)x or (), which closes the
 // parenthesis inside its first word and goes on, or has nothing in it.

@@ -42,6 +42,7 @@ func TestPastedCodeIsLiterals(t *testing.T) {
 		{`f(a, b)`, `"f(a," AND "b)"`},
 		{`(f(a, b) OR g())`, `("f(a," AND "b)") OR "g()"`},
 		{`(open( OR close)`, `"open(" OR "close"`},
+		{`( g( x ) OR f( ) y`, `(("g(" AND "x" AND ")") OR "f(") AND "y"`},
 		{`f("a", "b");`, `"f(\"a\"," AND "\"b\");"`},
 		{`log("hello ");`, `"log(\"hello" AND "\");"`},
 		{`std::vector<int> path::Path http://x`, `"std::vector<int>" AND "path::Path" AND "http://x"`},

@@ -1,0 +1,79 @@
+// The parts of the public API (api/openapi.yaml) that the page reads.
+declare namespace API {
+  interface Session {
+    user: string;
+    admin: boolean;
+  }
+
+  interface SearchRequest {
+    query: string;
+    limit?: number;
+    max_lines?: number;
+    max_locations?: number;
+    context?: number;
+    timeout_ms?: number;
+    cursor?: string;
+  }
+
+  interface SearchResponse {
+    results: Result[];
+    partial_reasons: string[];
+    oversized_files?: number;
+    hint?: string;
+    cursor: string;
+    snapshot: string;
+    shards: { total: number; missing: number };
+    lag: Lag;
+    stats: { took_ms: number };
+  }
+
+  interface Result {
+    blob: string;
+    language: string;
+    locations: Location[];
+    lines: Line[];
+    lossy?: boolean;
+    more_lines?: boolean;
+    more_locations?: boolean;
+  }
+
+  interface Location {
+    repo: string;
+    commit: string;
+    path: string;
+    path_base64?: string;
+  }
+
+  interface Line {
+    number: number;
+    text: string;
+    offset: number;
+    ranges: [number, number][];
+    before?: string[];
+    after?: string[];
+  }
+
+  interface Lag {
+    repos: number;
+    max_seconds: number;
+    behind: { repo: string; seconds: number }[];
+  }
+
+  interface Tree {
+    commit: string;
+    entries: { name: string; name_base64?: string; type: "file" | "folder" }[];
+    truncated: boolean;
+  }
+
+  interface Status {
+    shards: { total: number; serving: number; replicated: number; merging: number };
+    repos: number;
+    blobs: number;
+    content_bytes: number;
+    index_bytes: number;
+    pending_pushes: number;
+    lag: Lag;
+    machines: { name: string; machine: string; address: string; up: boolean; draining: boolean; shards: number; serving: number }[];
+    slow_queries?: { query: string; took_ms: number }[];
+  }
+}

@@ -1,0 +1,114 @@
+// Shows lines of code, with syntax colours and marked matches.
+import { fill, h } from "./dom.js";
+
+/** @typedef {{text: string, style: string}} Piece */
+
+/**
+ * @typedef {object} Row
+ * @property {number} number
+ * @property {string} text
+ * @property {[number, number][]} [ranges] in bytes; present if the line matches
+ * @property {boolean} [cut] the text starts partway into the line
+ */
+
+// Prism's grammars backtrack, and run on the page's only thread. Past these sizes, text stays plain.
+const maxColouredText = 300_000;
+const maxColouredLine = 1000;
+
+/** Linguist's names, in lower case, and extensions, where they aren't Prism's. */
+const grammarNames = new Map(Object.entries({
+  "c++": "cpp", "c#": "csharp", "objective-c": "objectivec", "protocol buffer": "protobuf", "emacs lisp": "lisp", "common lisp": "lisp",
+  plpgsql: "sql", tsql: "sql", plsql: "sql", assembly: "nasm", starlark: "python", vue: "markup",
+  h: "c", cc: "cpp", cxx: "cpp", hpp: "cpp", m: "objectivec", rs: "rust", mjs: "js", cjs: "js", pl: "perl", pm: "perl", ex: "elixir",
+  exs: "elixir", erl: "erlang", ml: "ocaml", clj: "clojure", el: "lisp", jl: "julia", ps1: "powershell", tf: "hcl", proto: "protobuf",
+  gradle: "groovy", mk: "makefile", patch: "diff", asm: "nasm", bzl: "python",
+}));
+
+// Loaded apart from the page, so that a search never waits for it.
+const prism = import("./prism/prism.js").then((module) => module.default);
+
+/**
+ * Rows of numbered code. Each run of consecutive lines is coloured as one text.
+ * @param {Row[]} rows
+ * @param {string} language Linguist's name, or a file's extension
+ * @param {(line: number) => string} linkTo
+ */
+export function codeBlock(rows, language, linkTo) {
+  const block = h("div", { class: "code" });
+  /** @type {Row[][]} */
+  const runs = [];
+  rows.forEach((row, i) => (row.number - 1 === rows[i - 1]?.number ? runs[runs.length - 1].push(row) : runs.push([row])));
+  for (const run of runs) {
+    const cells = run.map((row) => h("code", { class: row.cut ? "cut" : "" }, ...paint([{ text: row.text, style: "" }], row)));
+    const lines = run.map((row, i) => {
+      const number = h("a", { class: "number", href: linkTo(row.number), tabindex: "-1" }, String(row.number));
+      return h("div", { class: row.ranges ? "line hit" : "line", "data-line": String(row.number) }, number, cells[i]);
+    });
+    block.append(h("div", { class: "run" }, ...lines));
+    colour(run, language).then((pieces) => pieces?.forEach((line, i) => fill(cells[i], ...paint(line, run[i]))));
+  }
+  return block;
+}
+
+/**
+ * @param {Row[]} run
+ * @param {string} language
+ * @returns {Promise<Piece[][] | undefined>} the pieces of each line
+ */
+async function colour(run, language) {
+  const Prism = await prism;
+  const name = language.toLowerCase();
+  const grammar = Prism.languages[grammarNames.get(name) ?? name];
+  const isLong = (/** @type {Row} */ row) => row.text.length > maxColouredLine;
+  const text = run.map((row) => (isLong(row) ? "" : row.text)).join("\n");
+  if (typeof grammar !== "object" || text.length > maxColouredText) return undefined;
+
+  // A run that starts inside a block comment would otherwise be coloured as code.
+  const opening = /^\s*\*(\s|\/|$)/.test(text) && !["markdown", "md"].includes(name) ? "/*\n" : "";
+  /** @type {Piece[][]} */
+  const lines = [[]];
+  /** @type {(stream: import("./prism/prism.js").Stream, style: string) => void} */
+  const walk = (stream, style) => {
+    if (Array.isArray(stream)) stream.forEach((part) => walk(part, style));
+    else if (typeof stream !== "string") walk(stream.content, [stream.type, stream.alias ?? []].flat().map((type) => `t-${type}`).join(" "));
+    else stream.split("\n").forEach((part, i) => (i > 0 ? lines.push([{ text: part, style }]) : lines[lines.length - 1].push({ text: part, style })));
+  };
+  walk(Prism.tokenize(opening + text, grammar), "");
+  return lines.slice(opening ? 1 : 0).map((pieces, i) => (isLong(run[i]) ? [{ text: run[i].text, style: "" }] : pieces));
+}
+
+/**
+ * Lays a row's matches over its pieces. One mark may hold several pieces.
+ * @param {Piece[]} pieces
+ * @param {Row} row
+ */
+function paint(pieces, row) {
+  /** @type {(from: number, to: number) => (Node | string)[]} */
+  const slice = (from, to) => {
+    let end = 0;
+    return pieces.flatMap(({ text, style }) => {
+      end += text.length;
+      const start = end - text.length;
+      const part = text.slice(Math.max(from - start, 0), Math.max(to - start, 0));
+      return part ? [style ? h("span", { class: style }, part) : part] : [];
+    });
+  };
+  let done = 0;
+  const nodes = characterRanges(row).flatMap(([start, end]) => {
+    const before = slice(done, start);
+    done = end;
+    return [...before, h("mark", {}, ...slice(start, end))];
+  });
+  return [...nodes, ...slice(done, row.text.length)];
+}
+
+/**
+ * The API counts UTF-8 bytes, and JavaScript counts UTF-16 units.
+ * @param {Row} row
+ */
+function characterRanges({ text, ranges = [] }) {
+  if (ranges.length === 0) return [];
+  const bytes = new TextEncoder().encode(text);
+  const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
+  return ranges.map((range) => range.map((at) => (bytes.length === text.length ? at : decoder.decode(bytes.subarray(0, at)).length)));
+}

@@ -1,0 +1,67 @@
+// Builds elements. A string only ever becomes a text node or an attribute's value.
+
+/** @typedef {Node | string | false | null | undefined} Child */
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {Record<string, string>} attributes
+ * @param {Child[]} children
+ */
+export function h(tag, attributes, ...children) {
+  const element = document.createElement(tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  fill(element, ...children);
+  return element;
+}
+
+// Characters that reorder the text around them, and could make code or a path look like another.
+const reordering = /[\u202A-\u202E\u2066-\u2069]/g;
+
+/**
+ * Replaces an element's children.
+ * @param {Element} element
+ * @param {Child[]} children
+ */
+export function fill(element, ...children) {
+  element.replaceChildren();
+  for (const child of children) {
+    if (typeof child === "string") element.append(child.replace(reordering, (c) => `‹U+${c.charCodeAt(0).toString(16).toUpperCase()}›`));
+    else if (child) element.append(child);
+  }
+}
+
+/**
+ * A button that ignores clicks while its action runs. It isn't disabled, which would drop the focus.
+ * @param {string} label
+ * @param {string} style
+ * @param {(button: HTMLButtonElement) => unknown} action
+ */
+export function button(label, style, action) {
+  const element = h("button", { type: "button", class: style }, label);
+  element.addEventListener("click", async () => {
+    if (element.ariaBusy) return;
+    element.ariaBusy = "true";
+    try {
+      await action(element);
+    } finally {
+      element.ariaBusy = null;
+    }
+  });
+  return element;
+}
+
+/** @param {string} id of an element in index.html */
+export const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
+
+/**
+ * @param {number} n
+ * @param {string} one
+ */
+export const count = (n, one, many = `${one}s`) => `${n.toLocaleString("en")} ${n === 1 ? one : many}`;
+
+/** @param {number} seconds */
+export const duration = (seconds) => (seconds < 120 ? `${Math.round(seconds)} s` : `${Math.round(seconds / 60)} min`);
+
+/** @param {number} ms */
+export const milliseconds = (ms) => `${ms < 10 ? ms.toFixed(1) : Math.round(ms).toLocaleString("en")} ms`;

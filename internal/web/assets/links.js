@@ -1,0 +1,57 @@
+// The page's own URLs. A path need not be UTF-8, so it is held as bytes, one to a character.
+
+/**
+ * A file or a folder. A link keeps the snapshot and the commit that it was found at.
+ * @typedef {{repo: string, bytes: string, snapshot?: string, commit?: string}} Place
+ */
+
+/**
+ * @param {string} readable
+ * @param {string | null} [base64] the exact bytes, where they aren't UTF-8
+ */
+export function toBytes(readable, base64) {
+  return base64 ? atob(base64) : Array.from(new TextEncoder().encode(readable), (byte) => String.fromCharCode(byte)).join("");
+}
+
+/** @param {string} bytes */
+export function readable(bytes) {
+  return new TextDecoder("utf-8", { ignoreBOM: true }).decode(Uint8Array.from(bytes, (c) => c.charCodeAt(0)));
+}
+
+/**
+ * The query string that names a place, both to the API and in the page's URLs.
+ * @param {Place} place
+ */
+export function placeQuery({ repo, bytes, snapshot, commit }) {
+  const path = readable(bytes);
+  const params = new URLSearchParams({ repo, ...(toBytes(path) === bytes ? { path } : { path_base64: btoa(bytes) }) });
+  if (commit) params.set("commit", commit);
+  if (snapshot) params.set("snapshot", snapshot);
+  return params.toString().replaceAll("%2F", "/");
+}
+
+/**
+ * @param {URLSearchParams} params
+ * @returns {Place}
+ */
+export function parsePlace(params) {
+  const bytes = toBytes(params.get("path") ?? "", params.get("path_base64"));
+  return { repo: params.get("repo") ?? "", bytes, snapshot: params.get("snapshot") ?? "", commit: params.get("commit") ?? "" };
+}
+
+/** @param {Place} place */
+export const fileURL = (place) => `/file?${placeQuery(place)}`;
+
+/** @param {Place} place */
+export const treeURL = (place) => `/tree?${placeQuery(place)}`;
+
+/** @param {string} query */
+export const searchURL = (query) => `/?${new URLSearchParams({ q: query })}`;
+
+/**
+ * Goes to one of the page's URLs, without loading the page again.
+ * @param {string} url
+ */
+export function navigate(url) {
+  dispatchEvent(new CustomEvent("spur:navigate", { detail: url }));
+}

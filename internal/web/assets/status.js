@@ -1,0 +1,61 @@
+// The admin's view of the cluster.
+import { call } from "./api.js";
+import { button, count, duration, h, milliseconds } from "./dom.js";
+import { navigate, searchURL, treeURL } from "./links.js";
+import { notice } from "./notices.js";
+
+/** @typedef {import("./dom.js").Child} Child */
+
+/** @type {import("./main.js").View} */
+export async function statusView({ signal }) {
+  /** @type {API.Status} */
+  const status = await (await call("status", { signal })).json();
+  const { shards, lag } = status;
+  const machines = status.machines.toSorted((a, b) => Number(a.up) - Number(b.up) || a.name.localeCompare(b.name, "en", { numeric: true }));
+  const content = h("div", { class: "status" },
+    h("div", { class: "bar" }, h("h1", {}, "Status"), button("Refresh", "", () => navigate(location.href))),
+    shards.serving < shards.total &&
+      notice("warning", `${count(shards.total - shards.serving, "shard is", "shards are")} not serving`, "Searches leave them out, and say so."),
+    h("dl", { class: "tiles" },
+      tile("Shards serving", `${number(shards.serving)} of ${number(shards.total)}`, `${number(shards.replicated)} on all replicas, ${number(shards.merging)} merging`),
+      tile("Repositories", number(status.repos), count(status.blobs, "distinct file")),
+      tile("Unique content", size(status.content_bytes), `stored in ${size(status.index_bytes)}, with its index`),
+      tile("Pushes waiting", number(status.pending_pushes), lag.repos > 0 ? `the oldest for ${duration(lag.max_seconds)}` : "none for over 10 s")),
+    table("Machines", "No shard process has joined.", ["Process", "Machine", "Address", "State", "Shards serving"],
+      machines.map((m) => [m.name, m.machine, h("code", {}, m.address), state(m), `${m.serving} of ${m.shards}`])),
+    table("Lag", "Every repository is up to date.", ["Repository", "Behind by"],
+      lag.behind.map(({ repo, seconds }) => [h("a", { href: treeURL({ repo, bytes: "" }) }, repo), duration(seconds)])),
+    table("Slowest recent queries", "This gateway has had no searches lately.", ["Query", "Took"],
+      (status.slow_queries ?? []).map(({ query, took_ms }) => [h("a", { href: searchURL(query) }, h("code", {}, query)), milliseconds(took_ms)])));
+  return { title: "Status", content };
+}
+
+const number = (/** @type {number} */ n) => n.toLocaleString("en");
+
+/** @param {number} bytes */
+function size(bytes) {
+  const power = Math.min(Math.floor(Math.log10(Math.max(bytes, 1)) / 3), 4);
+  return `${(bytes / 1000 ** power).toFixed(power > 0 ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
+}
+
+/** @param {API.Status["machines"][number]} machine */
+function state({ up, draining, serving, shards }) {
+  if (!up) return h("span", { class: "state down" }, "down");
+  if (draining || serving < shards) return h("span", { class: "state busy" }, draining ? "draining" : "catching up");
+  return h("span", { class: "state" }, "up");
+}
+
+/** @type {(label: string, value: string, detail: string) => HTMLElement} */
+const tile = (label, value, detail) => h("div", { class: "card" }, h("dt", {}, label), h("dd", {}, h("b", {}, value), detail));
+
+/**
+ * @param {string} title
+ * @param {string} ifEmpty
+ * @param {string[]} columns
+ * @param {Child[][]} rows
+ */
+function table(title, ifEmpty, columns, rows) {
+  const head = h("thead", {}, h("tr", {}, ...columns.map((column) => h("th", {}, column))));
+  const body = h("tbody", {}, ...rows.map((cells) => h("tr", {}, ...cells.map((cell) => h("td", {}, cell)))));
+  return h("section", {}, h("h2", {}, title), h("div", { class: "card" }, rows.length > 0 ? h("table", {}, head, body) : h("p", {}, ifEmpty)));
+}
