@@ -11,6 +11,12 @@ type Token struct {
 	Token string `json:"token"`
 }
 
+// RevokeRequest is the body of DELETE /api/v1/tokens. It names one token, or a user for all of theirs.
+type RevokeRequest struct {
+	Token string `json:"token,omitempty"`
+	User  string `json:"user,omitempty"`
+}
+
 // Team is the body of PUT /api/v1/teams/{name}.
 type Team struct {
 	Members []string `json:"members"`
@@ -35,6 +41,17 @@ type Status struct {
 	Lag           Lag         `json:"lag"`
 	Machines      []Machine   `json:"machines"`
 	SlowQueries   []SlowQuery `json:"slow_queries,omitempty"`
+	Log           LogStatus   `json:"log"`
+}
+
+// LogStatus says which catalog leads, and how far the log has got, in epochs.
+type LogStatus struct {
+	Leader  string `json:"leader"`
+	Head    uint64 `json:"head"`
+	Visible uint64 `json:"visible"`
+	// Snapshots before SnapshotHorizon have expired, and unused objects before ObjectHorizon are collected.
+	SnapshotHorizon uint64 `json:"snapshot_horizon"`
+	ObjectHorizon   uint64 `json:"object_horizon"`
 }
 
 // ShardStatus counts shards by their state.
@@ -65,9 +82,9 @@ type SlowQuery struct {
 	TookMS float64 `json:"took_ms"`
 }
 
-// DrainRequest is the body of POST /api/v1/drain. Shards move off a draining machine.
+// DrainRequest is POST /api/v1/machines/{name}/drain. Shards move off a draining machine.
 type DrainRequest struct {
-	Machine  string `json:"machine"`
+	Machine  string `json:"-"`
 	Draining bool   `json:"draining"`
 }
 

@@ -74,5 +74,5 @@ func (c *Client) Verify(ctx context.Context) (*api.VerifyReport, error) {
 
 // Drain starts or stops moving shards off a machine.
 func (c *Client) Drain(ctx context.Context, drain api.DrainRequest) error {
-	return c.do(ctx, request{method: http.MethodPost, path: "drain"}, drain)
+	return c.do(ctx, request{method: http.MethodPost, path: "machines/" + drain.Machine + "/drain"}, drain)
 }

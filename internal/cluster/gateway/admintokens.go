@@ -1,0 +1,99 @@
+package gateway
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/hex"
+	"fmt"
+	"log/slog"
+	"os"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+// reloadEvery is how soon a change to the file takes effect.
+const reloadEvery = 2 * time.Second
+
+// AdminTokens is a file with one admin token on each line. Every line counts,
+// so a token is rotated by adding the new one and later removing the old.
+type AdminTokens struct {
+	path   string
+	hashes atomic.Pointer[[][sha256.Size]byte]
+}
+
+// LoadAdminTokens reads the file at path, which must hold a token.
+func LoadAdminTokens(path string) (*AdminTokens, error) {
+	a := &AdminTokens{path: path}
+	return a, a.load()
+}
+
+func (a *AdminTokens) load() error {
+	text, err := os.ReadFile(a.path)
+	if err != nil {
+		return fmt.Errorf("reading the admin token: %w", err)
+	}
+	var hashes [][sha256.Size]byte
+	for line := range strings.Lines(string(text)) {
+		if token := strings.TrimSpace(line); token != "" && !strings.HasPrefix(token, "#") {
+			hashes = append(hashes, sha256.Sum256([]byte(token)))
+		}
+	}
+	if len(hashes) == 0 {
+		return fmt.Errorf("%s holds no admin token; write one with: openssl rand -hex 32", a.path)
+	}
+	a.hashes.Store(&hashes)
+	return nil
+}
+
+// Watch follows the file until ctx ends. While it is unreadable or empty, the last tokens stay.
+func (a *AdminTokens) Watch(ctx context.Context, log *slog.Logger) {
+	for failing := false; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(reloadEvery):
+		}
+		err := a.load()
+		if err != nil && !failing {
+			log.Warn("keeping the last admin tokens", "error", err)
+		}
+		failing = err != nil
+	}
+}
+
+func (a *AdminTokens) has(hash [sha256.Size]byte) bool {
+	matches := 0
+	for _, known := range *a.hashes.Load() {
+		matches |= subtle.ConstantTimeCompare(known[:], hash[:])
+	}
+	return matches == 1
+}
+
+// adminCookie returns what stands for the admin token in a cookie. Browsers send
+// cookies to every port of a host, so the token itself must not be in one.
+// It works on every gateway, until it expires or that token is removed.
+func adminCookie(tokenHash [sha256.Size]byte, expires int64) string {
+	text := strconv.FormatInt(expires, 10) + ":"
+	mac := hmac.New(sha256.New, tokenHash[:])
+	mac.Write([]byte("spur admin session " + text))
+	return text + hex.EncodeToString(mac.Sum(nil))
+}
+
+// signed reports whether value is a current adminCookie.
+func (a *AdminTokens) signed(value string, now time.Time) bool {
+	text, _, _ := strings.Cut(value, ":")
+	expires, err := strconv.ParseInt(text, 10, 64)
+	if err != nil || now.Unix() >= expires {
+		return false
+	}
+	for _, hash := range *a.hashes.Load() {
+		if hmac.Equal([]byte(value), []byte(adminCookie(hash, expires))) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,90 @@
+package gateway
+
+import (
+	"crypto/sha256"
+	"net/http"
+	"strings"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const tokenHint = `Send a current token as "Authorization: Bearer TOKEN", or sign in again.`
+
+// authorize sets c.caller, and refuses one that the route isn't for.
+func (s *Server) authorize(c *call, who audience) (err error) {
+	if who != open {
+		if err := s.identify(c); err != nil {
+			return err
+		}
+	}
+	// A bearer token is never sent by a browser on its own. All else may be another site's doing.
+	if (who == open || c.byCookie) && s.origins.Check(c.r) != nil {
+		return api.Errorf(api.CodeForbidden, "Call the API from Spur's own page, or with a bearer token.", "the request comes from another site")
+	}
+	switch {
+	case who == open || who == readers:
+		return nil
+	case c.caller.Admin && (who == adminReader || !c.byCookie):
+		return nil
+	case c.caller.Admin:
+		return api.Errorf(api.CodeForbidden, "Send the admin token as a bearer token.", "a session can only read")
+	}
+	session, err := s.whoIs(c, c.caller)
+	if err != nil {
+		return err
+	}
+	if session.User == "" {
+		return api.Errorf(api.CodeUnauthenticated, tokenHint, "this call needs the admin token")
+	}
+	return api.Errorf(api.CodeForbidden, "Ask the code host's admin to do it.", "only the admin may make this call")
+}
+
+func (s *Server) identify(c *call) (err error) {
+	if header := c.r.Header["Authorization"]; len(header) > 0 {
+		scheme, token, _ := strings.Cut(header[0], " ")
+		if !strings.EqualFold(scheme, "Bearer") {
+			return api.Errorf(api.CodeUnauthenticated, tokenHint, "the Authorization header holds no bearer token")
+		}
+		c.caller, err = s.credentials(c.r, token)
+		return err
+	}
+	cookie, err := c.r.Cookie(cookieName)
+	switch c.byCookie = err == nil; {
+	case !c.byCookie:
+		c.caller, err = new(wire.Credentials), nil
+	case s.cfg.Admin.signed(cookie.Value, c.began):
+		c.caller = &wire.Credentials{Admin: true}
+	default:
+		c.caller, err = s.credentials(c.r, cookie.Value)
+	}
+	return err
+}
+
+// credentials checks the admin token and JWTs. Any other token is the catalog's to check.
+func (s *Server) credentials(r *http.Request, token string) (*wire.Credentials, error) {
+	token = strings.TrimSpace(token)
+	hash := sha256.Sum256([]byte(token))
+	if s.cfg.Admin.has(hash) {
+		return &wire.Credentials{Admin: true}, nil
+	}
+	if s.cfg.JWT == nil || strings.Count(token, ".") != 2 {
+		return &wire.Credentials{TokenHash: hash[:]}, nil
+	}
+	user, err := s.cfg.JWT.user(r.Context(), token)
+	if err != nil {
+		return nil, api.Errorf(api.CodeUnauthenticated, tokenHint, "the JWT is refused: %.200s", err.Error())
+	}
+	return &wire.Credentials{User: user}, nil
+}
+
+// whoIs has the catalog check a user's token, for a request that wouldn't otherwise ask it.
+func (s *Server) whoIs(c *call, caller *wire.Credentials) (*api.Session, error) {
+	if caller.TokenHash == nil {
+		return &api.Session{User: caller.User, Admin: caller.Admin}, nil
+	}
+	ctx, cancel := c.briefly()
+	defer cancel()
+	begun, err := s.cfg.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: caller})
+	return &api.Session{User: begun.GetUser()}, err
+}

@@ -1,0 +1,221 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/limits"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// keptBuffer is the largest buffer that is worth keeping for another request.
+	keptBuffer = 1 << 20
+	// lingerTime is how long a refused client may go on sending. Many read no
+	// answer until they have sent everything, and would see only a reset connection.
+	lingerTime = 10 * time.Second
+	// smallBody is what net/http itself reads and drops after a refusal.
+	smallBody = 256 << 10
+	// writeBytes is what a client must take within limits.StallTime.
+	writeBytes = 1 << 20
+)
+
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func recycle(buf *bytes.Buffer) {
+	if buf.Cap() <= keptBuffer {
+		buf.Reset()
+		buffers.Put(buf)
+	}
+}
+
+// call is one request and its answer. Reading it reads the body, and writing
+// it writes the answer; either fails if the client stalls.
+type call struct {
+	w       http.ResponseWriter
+	r       *http.Request
+	control *http.ResponseController
+	id      string
+	began   time.Time
+	// caller is set before a handler runs, unless its route is open.
+	caller *wire.Credentials
+	// byCookie says that caller came from the session cookie.
+	byCookie bool
+	// changed says that the request sent the catalog a change of settings.
+	changed bool
+	// read says that the body has ended, and written that the answer has begun.
+	read, written, lingering bool
+}
+
+func newCall(w http.ResponseWriter, r *http.Request, id string) *call {
+	header := w.Header()
+	header["X-Request-Id"] = []string{id}
+	header["X-Content-Type-Options"] = []string{"nosniff"}
+	// No cache may show an answer after the right to it has ended.
+	header["Cache-Control"] = []string{"no-store"}
+	return &call{w: w, r: r, control: http.NewResponseController(w), id: id, began: time.Now(), read: r.ContentLength == 0}
+}
+
+// briefly returns the context for a request that only talks to the catalog.
+func (c *call) briefly() (context.Context, context.CancelFunc) {
+	return context.WithTimeout(c.r.Context(), catalogTimeout)
+}
+
+func (c *call) Read(p []byte) (int, error) {
+	if c.read {
+		return 0, io.EOF // A deadline set now would end the request's context.
+	}
+	_ = c.control.SetReadDeadline(time.Now().Add(limits.StallTime)) // A call from within the process has no connection.
+	n, err := c.r.Body.Read(p)
+	c.read = errors.Is(err, io.EOF)
+	return n, err
+}
+
+func (c *call) Write(p []byte) (written int, err error) {
+	c.written = true
+	for err == nil && written < len(p) {
+		_ = c.control.SetWriteDeadline(time.Now().Add(limits.StallTime))
+		var n int
+		n, err = c.w.Write(p[written:min(written+writeBytes, len(p))])
+		written += n
+	}
+	return written, err
+}
+
+// decode reads the body into v. An empty body leaves v as it is.
+func (c *call) decode(v any) error {
+	buf := buffers.Get().(*bytes.Buffer)
+	defer recycle(buf)
+	if c.r.ContentLength <= limits.RequestBytes {
+		if _, err := buf.ReadFrom(io.LimitReader(c, limits.RequestBytes+1)); err != nil {
+			return api.Errorf(api.CodeInvalidRequest, "Send the whole request again.", "the body can't be read: %v", err)
+		}
+	}
+	if max(c.r.ContentLength, int64(buf.Len())) > limits.RequestBytes {
+		return api.Errorf(api.CodeTooLarge, "Send less in one request.", "the body is over %d MiB", limits.RequestBytes>>20)
+	}
+	if buf.Len() == 0 {
+		return nil
+	}
+	// A misspelt field must not pass for a default, least of all in access settings.
+	if err := json.Unmarshal(buf.Bytes(), v, json.RejectUnknownMembers(true)); err != nil {
+		return api.Errorf(api.CodeInvalidRequest, "Send one JSON object, with the fields in docs/api.md.", "the body is wrong: %.300s", err.Error())
+	}
+	return nil
+}
+
+// params is a URL's query. After a value that is wrong, err says so.
+type params struct {
+	url.Values
+	err error
+}
+
+// params refuses a query that doesn't parse, since dropping a part of it would answer another question.
+func (c *call) params() *params {
+	values, err := url.ParseQuery(c.r.URL.RawQuery)
+	if err != nil {
+		return &params{values, api.Errorf(api.CodeInvalidRequest, "Percent-encode each value.", "the URL's query is wrong: %.200s", err.Error())}
+	}
+	return &params{Values: values}
+}
+
+func (p *params) number(name string) int {
+	n, err := strconv.Atoi(cmp.Or(p.Get(name), "0"))
+	if err != nil {
+		p.err = api.Errorf(api.CodeInvalidRequest, "Give a whole number, or leave it out.", "%s is %.40q", name, p.Get(name))
+	}
+	return n
+}
+
+func (p *params) flag(name string) bool {
+	on, err := strconv.ParseBool(cmp.Or(p.Get(name), "false"))
+	if err != nil {
+		p.err = api.Errorf(api.CodeInvalidRequest, "Give true or false.", "%s is %.40q", name, p.Get(name))
+	}
+	return on
+}
+
+// answer sends v as JSON, with status 200.
+func (c *call) answer(v any) error { return c.sendJSON(http.StatusOK, v) }
+
+func (c *call) sendJSON(status int, v any) error {
+	buf := buffers.Get().(*bytes.Buffer)
+	defer recycle(buf)
+	if err := api.Encode(buf, v); err != nil {
+		return err
+	}
+	return c.send(status, "application/json", buf.Bytes())
+}
+
+func (c *call) send(status int, contentType string, body []byte) error {
+	c.w.Header()["Content-Type"] = []string{contentType}
+	c.w.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
+	c.w.WriteHeader(status)
+	_, err := c.Write(body)
+	return err
+}
+
+// The outcomes of a request that aren't the code of an api.Error.
+const (
+	outcomeOK   = "ok"
+	outcomeLeft = "client_left"
+)
+
+// refusalOf hides an internal error from the caller, since it may name what they can't read.
+func (c *call) refusalOf(err error) *api.Error {
+	if refusal, ok := errors.AsType[*api.Error](err); ok {
+		return refusal
+	}
+	return api.Errorf(api.CodeUnavailable, "Try again shortly. A write has landed whole or not at all.",
+		"a part of the cluster isn't answering; the gateway's log has the cause, under request %s", c.id)
+}
+
+// finish answers with err, if there is one and it isn't too late, and returns the request's outcome.
+func (c *call) finish(err error) string {
+	if err == nil {
+		return outcomeOK
+	}
+	refusal, left := c.refusalOf(err), c.r.Context().Err() != nil
+	if !c.written {
+		c.refuse(refusal)
+	}
+	if left {
+		return outcomeLeft
+	}
+	return refusal.Code
+}
+
+func (c *call) refuse(refusal *api.Error) {
+	switch refusal.Status() {
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		c.w.Header().Set("Retry-After", "1")
+	case http.StatusUnauthorized:
+		c.w.Header().Set("WWW-Authenticate", `Bearer realm="spur"`)
+		if c.byCookie {
+			c.clearCookie()
+		}
+	}
+	if !c.read && (c.r.ContentLength < 0 || c.r.ContentLength > smallBody) {
+		c.lingering = c.control.EnableFullDuplex() == nil
+		c.w.Header().Set("Connection", "close")
+	}
+	_ = c.sendJSON(refusal.Status(), api.ErrorResponse{Error: refusal}) // If the client has gone, there is no one to tell.
+}
+
+// linger sends a refusal off, then drops what is left of the body.
+func (c *call) linger() {
+	if c.lingering && c.control.Flush() == nil && c.control.SetReadDeadline(time.Now().Add(lingerTime)) == nil {
+		_, _ = io.Copy(io.Discard, c.r.Body)
+	}
+}

@@ -1,0 +1,120 @@
+package gateway
+
+import (
+	"context"
+	"encoding/base64"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/cluster/searcher"
+	"github.com/spur-search/spur/internal/limits"
+	"github.com/spur-search/spur/internal/store/tree"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// viewTimeout is enough to read a cold tree and then the largest file.
+const viewTimeout = 20 * time.Second
+
+// view is a path in a readable repository, at its indexed commit at one snapshot.
+type view struct {
+	*wire.GetRepoResponse
+	tree tree.Tree
+	path string
+}
+
+func (s *Server) openView(c *call) (*view, error) {
+	p := c.params()
+	exact, err := base64.StdEncoding.DecodeString(p.Get("path_base64"))
+	if err != nil {
+		return nil, api.Errorf(api.CodeInvalidRequest, "Copy it from a result, and percent-encode it.", "path_base64 isn't base64")
+	}
+	found, err := s.readRepo(c, p.Get("repo"), p)
+	if err != nil {
+		return nil, err
+	}
+	return &view{found, s.cfg.Trees.Open(found.Repo.Indexed.GetTree()), api.DecodePath(p.Get("path"), exact)}, nil
+}
+
+func (v *view) lacks(what string) error {
+	return api.Errorf(api.CodeNotFound, "Check the path. To read a search's result, pass that search's snapshot.",
+		"%s has no %s %.200q at its indexed commit", v.Repo.Name, what, v.path)
+}
+
+func (s *Server) file(c *call) error {
+	v, err := s.openView(c)
+	if err != nil {
+		return err
+	}
+	if v.path == "" {
+		return api.Errorf(api.CodeInvalidRequest, "Add &path= to the URL.", "no path is given")
+	}
+	ctx, cancel := context.WithTimeout(c.r.Context(), viewTimeout)
+	defer cancel()
+	content, err := s.readFile(ctx, v)
+	if err != nil {
+		return err
+	}
+	header := c.w.Header()
+	header.Set("Content-Security-Policy", "default-src 'none'; sandbox")
+	header.Set("Spur-Commit", url.PathEscape(v.Repo.Indexed.GetId()))
+	header.Set("Spur-Snapshot", searcher.FormatSnapshot(v.Cluster, v.Epoch))
+	header.Set("Spur-Blob", blob.ID(content.Blob).String())
+	if content.Lossy {
+		header.Set("Spur-Lossy", "true")
+	}
+	return c.send(http.StatusOK, "text/plain; charset=utf-8", content.Text)
+}
+
+func (s *Server) readFile(ctx context.Context, v *view) (*wire.Found, error) {
+	const elsewhere = "Read it on the code host. Spur finds it by path only."
+	entry, ok, err := v.tree.Get(ctx, []byte(v.path))
+	switch {
+	case err != nil:
+		return nil, err
+	case !ok:
+		return nil, v.lacks("file")
+	case entry.Oversized:
+		return nil, api.Errorf(api.CodeTooLarge, elsewhere, "%.200q is over %d MiB", v.path, blob.MaxSize>>20)
+	}
+	found, _ := s.cfg.Searcher.Lookup(ctx, v.Cluster, v.Epoch, []blob.ID{entry.Blob}, true)
+	content := found[entry.Blob]
+	if content == nil {
+		return nil, api.Errorf(api.CodeUnavailable, "Try again shortly.", "the shard that holds %.200q is missing", v.path)
+	}
+	if content.Binary {
+		return nil, api.Errorf(api.CodeInvalidRequest, elsewhere, "%.200q is a binary file, and has no text", v.path)
+	}
+	return content, nil
+}
+
+func (s *Server) folder(c *call) error {
+	v, err := s.openView(c)
+	if err != nil {
+		return err
+	}
+	v.path = strings.Trim(v.path, "/")
+	ctx, cancel := context.WithTimeout(c.r.Context(), viewTimeout)
+	defer cancel()
+	children, err := v.tree.List(ctx, []byte(v.path), limits.FolderEntries+1)
+	if err != nil {
+		return err
+	}
+	if len(children) == 0 && v.path != "" {
+		return v.lacks("folder")
+	}
+	answer := api.Tree{Repo: v.Repo.Name, Commit: v.Repo.Indexed.GetId(), Truncated: len(children) > limits.FolderEntries}
+	answer.Path, _ = api.EncodePath(v.path)
+	for _, child := range children[:min(len(children), limits.FolderEntries)] {
+		entry := api.TreeEntry{Type: api.EntryFolder}
+		if !child.Folder {
+			entry = api.TreeEntry{Type: api.EntryFile, Blob: child.Blob.String()}
+		}
+		entry.Name, entry.NameBase64 = api.EncodePath(string(child.Name))
+		answer.Entries = append(answer.Entries, entry)
+	}
+	return c.answer(answer)
+}

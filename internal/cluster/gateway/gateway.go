@@ -1,0 +1,173 @@
+// Package gateway is Spur's public HTTP API. It decides who the caller is,
+// checks every input against package limits, and hands the work to the catalog,
+// the searcher and ingest. It keeps no state that another gateway lacks.
+//
+// Only the admin's bearer token writes. What a caller may read is decided by
+// the catalog on every request, so nothing here caches a right.
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/ingest"
+	"github.com/spur-search/spur/internal/cluster/verify"
+	"github.com/spur-search/spur/internal/limits"
+	"github.com/spur-search/spur/internal/store/tree"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// Catalog is the part of catalog.Client that the API uses.
+type Catalog interface {
+	ingest.Catalog
+	verify.Catalog
+	Status(context.Context, *wire.Empty) (*wire.ClusterStatus, error)
+}
+
+// Searcher is searcher.Searcher.
+type Searcher interface {
+	ingest.Blobs
+	verify.Shards
+	Search(context.Context, *wire.Credentials, *api.SearchRequest) (*api.SearchResponse, error)
+	Export(ctx context.Context, caller *wire.Credentials, query string, each func(*api.ExportFile) error) (*api.ExportDone, error)
+}
+
+// Config is what a Server works with.
+type Config struct {
+	Catalog  Catalog
+	Searcher Searcher
+	Ingester *ingest.Ingester
+	Trees    *tree.Store
+
+	Admin *AdminTokens
+	// JWT is nil unless the code host signs users in.
+	JWT *JWTVerifier
+
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// catalogTimeout outlasts the election of a new leader several times over.
+const catalogTimeout = 15 * time.Second
+
+// Server is an http.Handler.
+type Server struct {
+	cfg     Config
+	mux     *http.ServeMux
+	origins http.CrossOriginProtection
+	ids     requestIDs
+	metrics *metrics
+	slow    slowQueries
+
+	started         time.Time
+	ready, draining atomic.Bool
+}
+
+// audience says who may call a route.
+type audience int
+
+const (
+	// open routes look at no credentials.
+	open audience = iota
+	// readers are everyone. The catalog then decides what each may see.
+	readers
+	// adminReader is the admin, by token or by cookie.
+	adminReader
+	// adminToken is the admin by token alone, so that no other site can make a browser write.
+	adminToken
+)
+
+type route struct {
+	pattern string
+	who     audience
+	handle  func(*Server, *call) error
+}
+
+// routes is the API. A test holds api/openapi.yaml to it.
+var routes = []route{
+	{"GET /api/v1/search", readers, (*Server).search},
+	{"POST /api/v1/search", readers, (*Server).search},
+	{"GET /api/v1/export", readers, (*Server).export},
+	{"POST /api/v1/export", readers, (*Server).export},
+	{"GET /api/v1/file", readers, (*Server).file},
+	{"GET /api/v1/tree", readers, (*Server).folder},
+
+	{"POST /api/v1/push", adminToken, (*Server).push},
+	{"POST /api/v1/blobs/missing", adminToken, (*Server).missingBlobs},
+
+	{"GET /api/v1/repos", adminReader, (*Server).listRepos},
+	{"GET /api/v1/repos/{name...}", readers, (*Server).getRepo},
+	{"PUT /api/v1/repos/{name...}", adminToken, (*Server).putRepo},
+	{"PATCH /api/v1/repos/{name...}", adminToken, (*Server).patchRepo},
+	{"DELETE /api/v1/repos/{name...}", adminToken, (*Server).deleteRepo},
+	{"PUT /api/v1/teams/{name...}", adminToken, (*Server).putTeam},
+	{"POST /api/v1/tokens", adminToken, (*Server).createToken},
+	{"DELETE /api/v1/tokens", adminToken, (*Server).revokeTokens},
+
+	{"GET /api/v1/session", readers, (*Server).getSession},
+	{"POST /api/v1/session", open, (*Server).signIn},
+	{"DELETE /api/v1/session", open, (*Server).signOut},
+
+	{"GET /api/v1/status", adminReader, (*Server).status},
+	{"POST /api/v1/machines/{name}/drain", adminToken, (*Server).drainMachine},
+	{"POST /api/v1/verify", adminToken, (*Server).verify},
+	{"GET /healthz", open, (*Server).healthz},
+	{"GET /readyz", open, (*Server).readyz},
+}
+
+// New returns a Server, and registers its metrics.
+func New(cfg Config) *Server {
+	s := &Server{cfg: cfg, mux: http.NewServeMux(), ids: newRequestIDs(), metrics: newMetrics(cfg), started: time.Now()}
+	for _, r := range routes {
+		s.add(r)
+	}
+	s.add(route{"/api/", open, func(_ *Server, c *call) error {
+		return api.Errorf(api.CodeNotFound, "Check the method and the path against docs/api.md.", "there is no %.20s %.200q", c.r.Method, c.r.URL.Path)
+	}})
+	return s
+}
+
+// Mount serves pattern, which is outside the API, with handler. It must come before the first request.
+func (s *Server) Mount(pattern string, handler http.Handler) { s.mux.Handle(pattern, handler) }
+
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
+
+func (s *Server) add(route route) {
+	meter := s.metrics.route(route.pattern)
+	s.mux.HandleFunc(route.pattern, func(w http.ResponseWriter, r *http.Request) {
+		c := newCall(w, r, s.ids.of(r))
+		err := s.authorize(c, route.who)
+		if err == nil {
+			err = route.handle(s, c)
+		}
+		code := c.finish(err)
+		took := time.Since(c.began)
+		meter.observe(code, took)
+		s.log(c, route, code, took, err)
+		c.linger()
+	})
+}
+
+// submit sends one command to the catalog, and answers once it holds for every later request.
+func (s *Server) submit(c *call, command *wire.Command, answer any) error {
+	if size := command.SizeVT(); size > limits.CommandBytes {
+		return api.Errorf(api.CodeTooLarge, "Use shorter or fewer names, or group them in teams.",
+			"the names take %d KiB, but may take at most %d KiB", size>>10, limits.CommandBytes>>10)
+	}
+	ctx, cancel := c.briefly()
+	defer cancel()
+	if _, err := s.cfg.Catalog.Submit(ctx, command); err != nil {
+		return err
+	}
+	c.changed = true
+	return c.answer(answer)
+}
+
+// nothing is the answer to a write that has nothing to tell.
+var nothing struct{}

@@ -1,0 +1,107 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// metrics are what deploy/alerts.yml is written against.
+type metrics struct {
+	requests   *prometheus.CounterVec
+	seconds    *prometheus.HistogramVec
+	reasons    *prometheus.CounterVec
+	mismatches prometheus.Gauge
+}
+
+func newMetrics(cfg Config) *metrics {
+	cfg.Metrics.MustRegister(clusterCollector{cfg.Catalog})
+	with := promauto.With(cfg.Metrics)
+	return &metrics{
+		requests: with.NewCounterVec(prometheus.CounterOpts{
+			Name: "spur_requests_total", Help: "API requests, by route and by outcome: ok, client_left or an error's code.",
+		}, []string{"route", "outcome"}),
+		seconds: with.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "spur_request_seconds", Help: "The time to answer an API request that succeeded.",
+			Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 10, 60},
+		}, []string{"route"}),
+		reasons: with.NewCounterVec(prometheus.CounterOpts{
+			Name: "spur_partial_answers_total", Help: "Searches and exports that were marked partial, by reason.",
+		}, []string{"reason"}),
+		mismatches: with.NewGauge(prometheus.GaugeOpts{
+			Name: "spur_verify_mismatches", Help: "Repositories whose shards disagreed with their stored tree in this gateway's last verify.",
+		}),
+	}
+}
+
+func (m *metrics) partial(reasons []string) {
+	for _, reason := range reasons {
+		m.reasons.WithLabelValues(reason).Inc()
+	}
+}
+
+// meter is one route's metrics, looked up once.
+type meter struct {
+	outcomes *prometheus.CounterVec
+	ok       prometheus.Counter
+	seconds  prometheus.Observer
+}
+
+func (m *metrics) route(pattern string) meter {
+	outcomes := m.requests.MustCurryWith(prometheus.Labels{"route": pattern})
+	return meter{outcomes, outcomes.WithLabelValues(outcomeOK), m.seconds.WithLabelValues(pattern)}
+}
+
+func (m meter) observe(outcome string, took time.Duration) {
+	if outcome != outcomeOK {
+		m.outcomes.WithLabelValues(outcome).Inc()
+		return
+	}
+	m.ok.Inc()
+	m.seconds.Observe(took.Seconds())
+}
+
+// clusterCollector asks the catalog's leader at each scrape, so that alerts need only the gateways as targets.
+type clusterCollector struct{ catalog Catalog }
+
+var catalogUp = gauge("spur_catalog_up", "1 if the catalog's leader answered this scrape.")
+
+var clusterGauges = map[*prometheus.Desc]func(*wire.ClusterStatus) float64{
+	gauge("spur_shards", "Shards in the cluster."):                              func(s *wire.ClusterStatus) float64 { return float64(s.Cluster.GetShards()) },
+	gauge("spur_shards_serving", "Shards with a replica that is caught up."):    func(s *wire.ClusterStatus) float64 { return float64(s.Serving) },
+	gauge("spur_shards_replicated", "Shards with all their replicas serving."):  func(s *wire.ClusterStatus) float64 { return float64(s.Replicated) },
+	gauge("spur_repos", "Repositories."):                                        func(s *wire.ClusterStatus) float64 { return float64(s.Repos) },
+	gauge("spur_content_bytes", "Unique content."):                              func(s *wire.ClusterStatus) float64 { return float64(s.ContentBytes) },
+	gauge("spur_index_bytes", "All that one replica of each shard stores."):     func(s *wire.ClusterStatus) float64 { return float64(s.IndexBytes) },
+	gauge("spur_pending_pushes", "Pushes acknowledged and not yet searchable."): func(s *wire.ClusterStatus) float64 { return float64(s.PendingPushes) },
+	gauge("spur_lagging_repos", "Repositories over 10 seconds behind."):         func(s *wire.ClusterStatus) float64 { return float64(s.Lag.GetRepos()) },
+	gauge("spur_lag_seconds", "The lag of the repository furthest behind."):     func(s *wire.ClusterStatus) float64 { return lagOf(s.Lag).MaxSeconds },
+}
+
+func gauge(name, help string) *prometheus.Desc { return prometheus.NewDesc(name, help, nil, nil) }
+
+func (clusterCollector) Describe(out chan<- *prometheus.Desc) {
+	out <- catalogUp
+	for desc := range clusterGauges {
+		out <- desc
+	}
+}
+
+func (c clusterCollector) Collect(out chan<- prometheus.Metric) {
+	const scrapeTimeout = 3 * time.Second // Well inside Prometheus's default of 10.
+	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
+	defer cancel()
+	status, err := c.catalog.Status(ctx, &wire.Empty{})
+	if err != nil {
+		out <- prometheus.MustNewConstMetric(catalogUp, prometheus.GaugeValue, 0)
+		return
+	}
+	out <- prometheus.MustNewConstMetric(catalogUp, prometheus.GaugeValue, 1)
+	for desc, value := range clusterGauges {
+		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, value(status))
+	}
+}

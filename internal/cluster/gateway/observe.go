@@ -1,0 +1,103 @@
+package gateway
+
+import (
+	"cmp"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"regexp"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/spur-search/spur/api"
+)
+
+// requestIDs names requests by a prefix that is random for each process, and a count.
+type requestIDs struct {
+	prefix string
+	count  *atomic.Uint64
+}
+
+// plainID is what is taken from a proxy's X-Request-Id, since it goes into headers and logs.
+var plainID = regexp.MustCompile(`^[\w.:=-]{1,100}$`)
+
+func newRequestIDs() requestIDs { return requestIDs{rand.Text()[:8] + "-", new(atomic.Uint64)} }
+
+func (ids requestIDs) of(r *http.Request) string {
+	if given := r.Header["X-Request-Id"]; len(given) > 0 && plainID.MatchString(given[0]) {
+		return given[0]
+	}
+	return ids.prefix + strconv.FormatUint(ids.count.Add(1), 10)
+}
+
+// slowRequest is the time past which a request is logged although it succeeded.
+const slowRequest = time.Second
+
+// log writes one line for a request that failed on our side, was slow, or changed
+// settings. The rest are at debug level, where they cost nothing unless it is on.
+// It never holds a query, a token or a file's path.
+func (s *Server) log(c *call, route route, outcome string, took time.Duration, err error) {
+	level := slog.LevelDebug
+	switch {
+	case route.who == open:
+	case outcome == api.CodeUnavailable:
+		level = slog.LevelWarn
+	case took > slowRequest, outcome == outcomeOK && c.changed:
+		level = slog.LevelInfo
+	}
+	if !s.cfg.Log.Enabled(c.r.Context(), level) {
+		return
+	}
+	attrs := []slog.Attr{slog.String("request", c.id), slog.String("method", c.r.Method), slog.String("path", c.r.URL.Path),
+		slog.String("outcome", outcome), slog.Float64("ms", milliseconds(took))}
+	if outcome == api.CodeUnavailable {
+		attrs = append(attrs, slog.Any("error", err))
+	}
+	s.cfg.Log.LogAttrs(c.r.Context(), level, "request", attrs...)
+}
+
+const (
+	// The status page shows this many of the slowest searches of the last slowMemory.
+	slowKept   = 20
+	slowMemory = 15 * time.Minute
+)
+
+// slowQueries remembers the slowest recent searches, slowest first.
+type slowQueries struct {
+	mu      sync.Mutex
+	queries []slowQuery
+}
+
+type slowQuery struct {
+	query string
+	took  time.Duration
+	at    time.Time
+}
+
+func (s *slowQueries) note(query string, took time.Duration, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.forget(now)
+	i, _ := slices.BinarySearchFunc(s.queries, took, func(q slowQuery, took time.Duration) int { return cmp.Compare(took, q.took) })
+	if i < slowKept {
+		s.queries = slices.Insert(s.queries[:min(len(s.queries), slowKept-1)], i, slowQuery{fmt.Sprintf("%.500s", query), took, now})
+	}
+}
+
+func (s *slowQueries) forget(now time.Time) {
+	s.queries = slices.DeleteFunc(s.queries, func(q slowQuery) bool { return now.Sub(q.at) > slowMemory })
+}
+
+func (s *slowQueries) list(now time.Time) (list []api.SlowQuery) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.forget(now)
+	for _, q := range s.queries {
+		list = append(list, api.SlowQuery{Query: q.query, TookMS: milliseconds(q.took)})
+	}
+	return list
+}

@@ -1,0 +1,152 @@
+package gateway
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/searcher"
+	"github.com/spur-search/spur/internal/limits"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// readRepo returns a repository that the caller can read, with its indexed commit at p's snapshot.
+func (s *Server) readRepo(c *call, name string, p *params) (found *wire.GetRepoResponse, err error) {
+	req := &wire.GetRepoRequest{Credentials: c.caller, Name: name}
+	if err := cmp.Or(p.err, limits.CheckRepoName(name)); err != nil {
+		return nil, err
+	}
+	if snapshot := p.Get("snapshot"); snapshot != "" {
+		if req.Snapshot, err = searcher.ParseSnapshot(snapshot); err != nil {
+			return nil, err
+		}
+	}
+	ctx, cancel := c.briefly()
+	defer cancel()
+	if found, err = s.cfg.Catalog.GetRepo(ctx, req); err == nil && found.Repo == nil {
+		err = api.Errorf(api.CodeNotFound, "Check the name, and that your token may read it.", "there is no repository %s", name)
+	}
+	return found, err
+}
+
+func (s *Server) getRepo(c *call) error {
+	found, err := s.readRepo(c, c.r.PathValue("name"), c.params())
+	if err != nil {
+		return err
+	}
+	repo := describe(found.Repo, c.caller)
+	repo.LagSeconds = found.LagSeconds
+	return c.answer(repo)
+}
+
+func describe(row *wire.Repo, caller *wire.Credentials) api.Repo {
+	repo := api.Repo{
+		Name: row.Name, Public: row.Public, Stars: int(row.Stars), Fork: row.Fork, Archived: row.Archived,
+		AcknowledgedCommit: row.Acknowledged.GetId(), IndexedCommit: row.Indexed.GetId(),
+	}
+	if caller.Admin {
+		repo.Readers = row.Readers
+	}
+	return repo
+}
+
+// listRepos pages by id, so a repository that exists throughout is listed exactly once.
+func (s *Server) listRepos(c *call) error {
+	p := c.params()
+	limit, after := cmp.Or(p.number("limit"), limits.RepoPage), p.number("cursor")
+	if p.err != nil {
+		return p.err
+	}
+	if limit < 0 || limit > limits.RepoPage || after < 0 || int64(after) > math.MaxUint32 {
+		return api.Errorf(api.CodeInvalidRequest, "Leave both out for the first page.",
+			"limit must be between 1 and %d, and cursor that of the page before", limits.RepoPage)
+	}
+	ctx, cancel := c.briefly()
+	defer cancel()
+	page, err := s.cfg.Catalog.ListRepos(ctx, &wire.ListReposRequest{After: uint32(after), Limit: uint32(limit)})
+	if err != nil {
+		return err
+	}
+	var list api.RepoList
+	for _, row := range page.Repos {
+		list.Repos = append(list.Repos, describe(row, c.caller))
+	}
+	if len(page.Repos) == limit {
+		list.Cursor = strconv.FormatUint(uint64(page.Repos[limit-1].Id), 10)
+	}
+	return c.answer(list)
+}
+
+func (s *Server) putRepo(c *call) error {
+	var all api.RepoSettings
+	if err := c.decode(&all); err != nil {
+		return err
+	}
+	return s.setRepo(c, true, api.RepoPatch{Public: &all.Public, Readers: &all.Readers, Stars: &all.Stars, Fork: &all.Fork, Archived: &all.Archived})
+}
+
+func (s *Server) patchRepo(c *call) error {
+	var patch api.RepoPatch
+	if err := c.decode(&patch); err != nil {
+		return err
+	}
+	return s.setRepo(c, false, patch)
+}
+
+func (s *Server) setRepo(c *call, create bool, patch api.RepoPatch) (err error) {
+	set := &wire.SetRepo{Name: c.r.PathValue("name"), Create: create, NewName: patch.Name, Public: patch.Public, Fork: patch.Fork, Archived: patch.Archived}
+	if err := limits.CheckRepoName(set.Name); err != nil {
+		return err
+	}
+	if patch.Name != nil {
+		if err := limits.CheckRepoName(*patch.Name); err != nil {
+			return err
+		}
+	}
+	if patch.Stars != nil {
+		if *patch.Stars < 0 || *patch.Stars > math.MaxInt32 {
+			return api.Errorf(api.CodeInvalidRequest, "Give the number of stars.", "stars must be between 0 and %d", math.MaxInt32)
+		}
+		set.Stars = new(uint32(*patch.Stars))
+	}
+	if patch.Readers != nil {
+		set.Readers = new(wire.Readers)
+		if set.Readers.Principals, err = nameSet(*patch.Readers, "readers", limits.Readers, checkPrincipal); err != nil {
+			return err
+		}
+	}
+	return s.submit(c, &wire.Command{Kind: &wire.Command_SetRepo{SetRepo: set}}, nothing)
+}
+
+func (s *Server) deleteRepo(c *call) error {
+	name := c.r.PathValue("name")
+	if err := limits.CheckRepoName(name); err != nil {
+		return err
+	}
+	return s.submit(c, &wire.Command{Kind: &wire.Command_DeleteRepo{DeleteRepo: &wire.DeleteRepo{Name: name}}}, nothing)
+}
+
+func checkPrincipal(principal string) error {
+	kind, name, _ := strings.Cut(principal, ":")
+	if kind != "user" && kind != "team" {
+		return api.Errorf(api.CodeInvalidRequest, `Write each reader as "user:NAME" or "team:NAME".`, "%.80q is not a reader", principal)
+	}
+	return limits.CheckName("a "+kind+"'s name", name)
+}
+
+// nameSet checks names, and returns them sorted and each once.
+func nameSet(names []string, what string, limit int, check func(string) error) ([]string, error) {
+	if len(names) > limit {
+		return nil, api.Errorf(api.CodeTooLarge, "Spread them over several teams.", "there may be at most %d %s", limit, what)
+	}
+	for _, name := range names {
+		if err := check(name); err != nil {
+			return nil, err
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names), nil
+}

@@ -1,0 +1,58 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/spur-search/spur/internal/limits"
+)
+
+const (
+	// headerTimeout drops a connection that is opened and left silent.
+	headerTimeout = 30 * time.Second
+	// idleTimeout is longer than a load balancer's, so that it is never the one surprised.
+	idleTimeout = 15 * time.Minute
+	// drainTime lets searches and usual pushes finish. Those that are cancelled then get answerTime to say so.
+	drainTime  = 5 * time.Second
+	answerTime = time.Second
+)
+
+// Serve answers on listener, over TLS unless secure is nil, until ctx ends. It then
+// fails /readyz for notice, so that a load balancer turns away, and lets requests finish.
+func (s *Server) Serve(ctx context.Context, listener net.Listener, secure *tls.Config, notice time.Duration) error {
+	requests, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelRequests()
+	server := &http.Server{
+		Handler: s, TLSConfig: secure, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: limits.HeaderBytes,
+		BaseContext: func(net.Listener) context.Context { return requests },
+		ErrorLog:    slog.NewLogLogger(s.cfg.Log.Handler(), slog.LevelWarn),
+	}
+	defer server.Close()
+	failed := make(chan error, 1)
+	go func() {
+		if secure != nil {
+			failed <- server.ServeTLS(listener, "", "")
+		} else {
+			failed <- server.Serve(listener)
+		}
+	}()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	}
+	s.draining.Store(true)
+	time.Sleep(notice)
+	defer time.AfterFunc(drainTime, cancelRequests).Stop()
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTime+answerTime)
+	defer cancel()
+	if err := server.Shutdown(ctx); !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	return nil
+}

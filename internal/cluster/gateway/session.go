@@ -1,0 +1,65 @@
+package gateway
+
+import (
+	"crypto/sha256"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/spur-search/spur/api"
+)
+
+const (
+	cookieName = "spur_session"
+	// sessionLife is the longest that a browser stays signed in. Its token may end sooner.
+	sessionLife = 30 * 24 * time.Hour
+	// cookieBytes is what browsers keep of a cookie. They drop a longer one silently.
+	cookieBytes = 4000
+)
+
+func (s *Server) getSession(c *call) error {
+	session, err := s.whoIs(c, c.caller)
+	if err != nil {
+		return err
+	}
+	return c.answer(session)
+}
+
+// signIn checks a token and puts it in a cookie. The token is checked again on every request.
+func (s *Server) signIn(c *call) error {
+	var req api.Token
+	if err := c.decode(&req); err != nil {
+		return err
+	}
+	value := strings.TrimSpace(req.Token)
+	if len(value) > cookieBytes {
+		return api.Errorf(api.CodeTooLarge, "Use a JWT with fewer claims.", "a cookie holds a token of at most %d bytes", cookieBytes)
+	}
+	caller, err := s.credentials(c.r, value)
+	if err != nil {
+		return err
+	}
+	session, err := s.whoIs(c, caller)
+	if err != nil {
+		return err
+	}
+	if session.Admin {
+		value = adminCookie(sha256.Sum256([]byte(value)), c.began.Add(sessionLife).Unix())
+	}
+	c.setCookie(value, int(sessionLife.Seconds()))
+	return c.answer(session)
+}
+
+func (s *Server) signOut(c *call) error {
+	c.clearCookie()
+	return c.answer(api.Session{})
+}
+
+func (c *call) clearCookie() { c.setCookie("", -1) }
+
+func (c *call) setCookie(value string, seconds int) {
+	http.SetCookie(c.w, &http.Cookie{
+		Name: cookieName, Value: value, Path: "/api/", MaxAge: seconds, HttpOnly: true, SameSite: http.SameSiteStrictMode,
+		Secure: c.r.TLS != nil || c.r.Header.Get("X-Forwarded-Proto") == "https",
+	})
+}

@@ -1,0 +1,104 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/verify"
+	"github.com/spur-search/spur/internal/limits"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// probeTimeout is under the deadline of any load balancer's check.
+	probeTimeout = time.Second
+	// startGrace is how long a new gateway waits for every shard before it makes
+	// do with some. Without it, one restarted during an outage would never serve.
+	startGrace = 2 * time.Minute
+)
+
+func (s *Server) status(c *call) error {
+	ctx, cancel := c.briefly()
+	defer cancel()
+	now, err := s.cfg.Catalog.Status(ctx, &wire.Empty{})
+	if err != nil {
+		return err
+	}
+	status := api.Status{
+		Shards: api.ShardStatus{Total: int(now.Cluster.GetShards()), Serving: int(now.Serving), Replicated: int(now.Replicated), Merging: int(now.Merging)},
+		Repos:  int64(now.Repos), Blobs: int64(now.Blobs), ContentBytes: int64(now.ContentBytes), IndexBytes: int64(now.IndexBytes),
+		PendingPushes: int64(now.PendingPushes), Lag: lagOf(now.Lag), SlowQueries: s.slow.list(c.began),
+		Log: api.LogStatus{Leader: now.Leader, Head: now.Head, Visible: now.Visible, SnapshotHorizon: now.SnapshotHorizon, ObjectHorizon: now.ObjectHorizon},
+	}
+	for _, n := range now.Nodes {
+		status.Machines = append(status.Machines, api.Machine{
+			Name: n.Node.GetName(), Machine: n.Node.GetMachine(), Address: n.Node.GetAddress(),
+			Up: !n.Node.GetDown(), Draining: n.Node.GetDraining(), Shards: int(n.Shards), Serving: int(n.Serving),
+		})
+	}
+	return c.answer(status)
+}
+
+func lagOf(lag *wire.Lag) api.Lag {
+	out := api.Lag{Repos: int(lag.GetRepos())}
+	for _, behind := range lag.GetBehind() {
+		out.Behind = append(out.Behind, api.Behind{Repo: behind.Repo, Seconds: behind.Seconds})
+		out.MaxSeconds = max(out.MaxSeconds, behind.Seconds)
+	}
+	return out
+}
+
+func (s *Server) drainMachine(c *call) error {
+	req := api.DrainRequest{Machine: c.r.PathValue("name"), Draining: true}
+	if err := cmp.Or(limits.CheckName("a machine's name", req.Machine), c.decode(&req)); err != nil {
+		return err
+	}
+	return s.submit(c, &wire.Command{Kind: &wire.Command_Drain{Drain: &wire.Drain{Machine: req.Machine, Draining: req.Draining}}}, nothing)
+}
+
+func (s *Server) verify(c *call) error {
+	report, err := verify.Run(c.r.Context(), s.cfg.Catalog, s.cfg.Searcher, s.cfg.Trees)
+	if err != nil {
+		return err
+	}
+	s.metrics.mismatches.Set(float64(len(report.Mismatches)))
+	return c.answer(report)
+}
+
+func (s *Server) healthz(c *call) error { return c.answer(nothing) }
+
+// readyz first succeeds when every shard answers this gateway. From then on it
+// needs only the catalog: with shards missing, searches and pushes still work.
+func (s *Server) readyz(c *call) error {
+	if s.draining.Load() {
+		return api.Errorf(api.CodeUnavailable, "Use another gateway.", "this gateway is shutting down")
+	}
+	ctx, cancel := context.WithTimeout(c.r.Context(), probeTimeout)
+	defer cancel()
+	begun, err := s.cfg.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: &wire.Credentials{Admin: true}})
+	if err != nil {
+		return api.Errorf(api.CodeUnavailable, "Wait, or check the catalogs and etcd.", "the catalog isn't answering")
+	}
+	if !s.ready.Load() {
+		total := begun.Cluster.GetShards()
+		serving := s.serving(ctx, begun)
+		if serving < total && (serving == 0 || time.Since(s.started) < startGrace) {
+			return api.Errorf(api.CodeUnavailable, "Wait, or check the shard processes.", "%d of %d shards are serving", serving, total)
+		}
+		s.ready.Store(true)
+	}
+	return c.answer(nothing)
+}
+
+// serving counts the shards that both the leader and this gateway hear from.
+func (s *Server) serving(ctx context.Context, begun *wire.BeginResponse) uint32 {
+	status, err := s.cfg.Catalog.Status(ctx, &wire.Empty{})
+	if err != nil || status.Serving == 0 {
+		return 0
+	}
+	// No repository has id 0, so this costs a shard nothing.
+	digest, _ := s.cfg.Searcher.Digest(ctx, begun.Cluster, begun.View.GetContentEpoch(), 0, 0)
+	return min(status.Serving, uint32(len(digest.GetAnswered())))
+}

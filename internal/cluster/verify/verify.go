@@ -1,0 +1,150 @@
+// Package verify compares every repository's stored tree with what the shards
+// hold, at one pinned snapshot. Each side sums a hash of every location, so
+// the comparison moves a few bytes for each repository and shard.
+package verify
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/cluster/searcher"
+	"github.com/spur-search/spur/internal/store/tree"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// pageRepos keeps the digests of one page, at most one for each repository and shard, to tens of megabytes.
+	pageRepos = 500
+	// treesAtOnce leaves most of a small store's requests to pushes.
+	treesAtOnce = 8
+	// maxMismatches ends the run: by then the cause is not one repository's.
+	maxMismatches = 1000
+	// stepTimeout bounds each call to the catalog or the shards.
+	stepTimeout = time.Minute
+)
+
+// Catalog is the part of catalog.Client that Run uses.
+type Catalog interface {
+	Begin(context.Context, *wire.BeginRequest) (*wire.BeginResponse, error)
+	ListRepos(context.Context, *wire.ListReposRequest) (*wire.ListReposResponse, error)
+	HoldPin(context.Context, *wire.PinRequest) error
+}
+
+// Shards is the part of searcher.Searcher that Run uses.
+type Shards interface {
+	Digest(ctx context.Context, cluster *wire.Cluster, epoch uint64, first, last uint32) (*wire.DigestResponse, error)
+}
+
+// total is what one side holds of one repository.
+type total struct{ files, sum uint64 }
+
+type run struct {
+	catalog Catalog
+	shards  Shards
+	trees   *tree.Store
+	cluster *wire.Cluster
+	epoch   uint64
+
+	missing roaring.Bitmap
+	report  api.VerifyReport
+}
+
+// Run compares all repositories. Files on a shard that doesn't answer are left
+// out on both sides, and the shard is counted as missing.
+func Run(ctx context.Context, catalog Catalog, shards Shards, trees *tree.Store) (*api.VerifyReport, error) {
+	ctx, cancel := context.WithCancel(ctx) // Ends the pin.
+	defer cancel()
+	begun, err := catalog.Begin(ctx, &wire.BeginRequest{Credentials: &wire.Credentials{Admin: true}})
+	if err != nil {
+		return nil, err
+	}
+	r := &run{catalog: catalog, shards: shards, trees: trees, cluster: begun.Cluster, epoch: begun.View.GetContentEpoch()}
+	if err := catalog.HoldPin(ctx, &wire.PinRequest{Snapshot: r.epoch, Objects: r.epoch}); err != nil {
+		return nil, err
+	}
+	for after := uint32(0); after < math.MaxUint32 && len(r.report.Mismatches) < maxMismatches; {
+		if after, err = r.page(ctx, after); err != nil {
+			return nil, err
+		}
+	}
+	r.report.Snapshot = searcher.FormatSnapshot(r.cluster, r.epoch)
+	r.report.Shards = api.Shards{Total: int(r.cluster.GetShards()), Missing: int(r.missing.GetCardinality())}
+	return &r.report, nil
+}
+
+// page compares the ids that follow after, whether a repository has them or not, and returns the last.
+func (r *run) page(ctx context.Context, after uint32) (last uint32, err error) {
+	step, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	list, err := r.catalog.ListRepos(step, &wire.ListReposRequest{Snapshot: r.epoch, After: after, Limit: pageRepos})
+	if err != nil {
+		return 0, err
+	}
+	if last = math.MaxUint32; len(list.Repos) > 0 {
+		last = list.Repos[len(list.Repos)-1].Id
+	}
+	digest, err := r.shards.Digest(step, r.cluster, r.epoch, after+1, last)
+	if err != nil {
+		return 0, err
+	}
+	silent := roaring.Flip(roaring.BitmapOf(digest.Answered...), 0, uint64(r.cluster.GetShards()))
+	r.missing.Or(silent)
+	stored, err := r.sumTrees(ctx, list.Repos, silent)
+	if err != nil {
+		return 0, err
+	}
+	r.compare(list.Repos, stored, digest.Digests)
+	return last, nil
+}
+
+func (r *run) sumTrees(ctx context.Context, repos []*wire.Repo, silent *roaring.Bitmap) ([]total, error) {
+	totals := make([]total, len(repos))
+	scans, ctx := errgroup.WithContext(ctx)
+	scans.SetLimit(treesAtOnce)
+	for i, repo := range repos {
+		scans.Go(func() error {
+			for file, err := range r.trees.Open(repo.Indexed.GetTree()).Scan(ctx) {
+				if err != nil {
+					return api.Errorf(api.CodeUnavailable, "Check the object store, and verify again.", "the tree of %s can't be read: %v", repo.Name, err)
+				}
+				if !silent.Contains(file.Blob.Shard(r.cluster.GetShards())) {
+					totals[i] = total{totals[i].files + 1, totals[i].sum + blob.LocationHash(file.Blob, file.Path)}
+				}
+			}
+			return nil
+		})
+	}
+	return totals, scans.Wait()
+}
+
+func (r *run) compare(repos []*wire.Repo, stored []total, digests []*wire.RepoDigest) {
+	indexed := map[uint32]total{}
+	for _, d := range digests {
+		indexed[d.Repo] = total{indexed[d.Repo].files + d.Files, indexed[d.Repo].sum + d.Sum}
+	}
+	for i, repo := range repos {
+		r.report.Repos++
+		r.report.Files += int64(stored[i].files)
+		r.note(repo.Name, repo.Indexed.GetId(), stored[i], indexed[repo.Id])
+		delete(indexed, repo.Id)
+	}
+	for _, id := range slices.Sorted(maps.Keys(indexed)) {
+		r.note(fmt.Sprintf("(no repository, id %d)", id), "", total{}, indexed[id])
+	}
+}
+
+func (r *run) note(name, commit string, stored, indexed total) {
+	if stored != indexed {
+		r.report.Mismatches = append(r.report.Mismatches,
+			api.Mismatch{Repo: name, Commit: commit, StoredFiles: int64(stored.files), IndexedFiles: int64(indexed.files)})
+	}
+}

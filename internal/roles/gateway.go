@@ -1,0 +1,123 @@
+package roles
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/spf13/cobra"
+
+	"github.com/spur-search/spur/internal/cluster/catalog"
+	"github.com/spur-search/spur/internal/cluster/fanout"
+	"github.com/spur-search/spur/internal/cluster/gateway"
+	"github.com/spur-search/spur/internal/cluster/ingest"
+	"github.com/spur-search/spur/internal/cluster/relay"
+	"github.com/spur-search/spur/internal/cluster/searcher"
+	"github.com/spur-search/spur/internal/mcpserver"
+	"github.com/spur-search/spur/internal/store/bundle"
+	"github.com/spur-search/spur/internal/store/tree"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// recentBundleBytes holds ten seconds of one gateway's bundles at the design's peak. Relays read them within one.
+	recentBundleBytes = 96 << 20
+	// treeCacheBytes holds the trees of about 10,000 usual repositories.
+	treeCacheBytes = 96 << 20
+)
+
+type gatewayFlags struct {
+	http, adminTokenFile            string
+	catalogs, relays                addresses
+	certFile, keyFile               string
+	jwksURL, jwtIssuer, jwtAudience string
+	stopNotice                      time.Duration
+}
+
+func gatewayCommand() *cobra.Command {
+	var f gatewayFlags
+	var cmd *cobra.Command
+	cmd = role{
+		use: "gateway", short: "Serve the API and the web page", port: gatewayPort, store: true,
+		long: "A gateway keeps nothing on disk, so run as many as the load needs. Without --relays it is a relay too, on --listen.",
+		run:  func(ctx context.Context, p *process) error { return f.run(ctx, p, cmd.Root().Version) },
+	}.command()
+	flags := cmd.Flags()
+	flags.StringVar(&f.http, "http", hostPort(loopback, httpPort), "`address` for the API and the web page")
+	flags.StringVar(&f.adminTokenFile, "admin-token-file", "", "`file` with an admin token on each line; changes apply without a restart")
+	flags.Var(&f.catalogs, "catalogs", "the catalogs, separated by commas")
+	flags.Var(&f.relays, "relays", "the relays, separated by commas")
+	flags.StringVar(&f.certFile, "tls-cert-file", "", "`file` with the certificate chain, to serve HTTPS on --http")
+	flags.StringVar(&f.keyFile, "tls-key-file", "", "`file` with that certificate's key")
+	flags.StringVar(&f.jwksURL, "jwks-url", "", "`URL` of the code host's keys, to accept its JWTs")
+	flags.StringVar(&f.jwtIssuer, "jwt-issuer", "", "the `iss` that a JWT must have")
+	flags.StringVar(&f.jwtAudience, "jwt-audience", "", "the `aud` that a JWT must have")
+	flags.DurationVar(&f.stopNotice, "stop-notice", 0, "how long to go on serving, with /readyz failing, after a signal to stop")
+	markRequired(cmd, "admin-token-file", "catalogs")
+	cmd.MarkFlagsRequiredTogether("tls-cert-file", "tls-key-file")
+	cmd.MarkFlagsRequiredTogether("jwks-url", "jwt-issuer", "jwt-audience")
+	return cmd
+}
+
+func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err error) {
+	cfg := gateway.Config{Trees: tree.NewStore(p.Store, treeCacheBytes), Log: p.Log, Metrics: prometheus.DefaultRegisterer}
+	if cfg.Admin, err = gateway.LoadAdminTokens(f.adminTokenFile); err != nil {
+		return err
+	}
+	if f.jwksURL != "" {
+		if cfg.JWT, err = gateway.NewJWTVerifier(ctx, f.jwksURL, f.jwtIssuer, f.jwtAudience, p.Log); err != nil {
+			return err
+		}
+	}
+	secure, err := f.tlsConfig()
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", f.http)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+
+	// What carries searches to shards must outlive the requests that are draining.
+	backend, stopBackend := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopBackend()
+	catalogs := catalog.NewClient(p.Pool, f.catalogs)
+	shards, runShards := f.shards(p, catalogs)
+	recent := bundle.NewRecent(recentBundleBytes)
+	wire.RegisterBundlesServer(p.Server, recent)
+	cfg.Catalog, cfg.Searcher = catalogs, searcher.New(searcher.Config{Catalog: catalogs, Shards: shards})
+	cfg.Ingester = ingest.New(ingest.Config{Catalog: catalogs, Blobs: cfg.Searcher, Store: p.Store, Trees: cfg.Trees, Recent: recent, Holder: p.Addr})
+	server := gateway.New(cfg)
+	server.Mount("/mcp", mcpserver.Handler(server, version))
+
+	return p.serve(ctx, func(context.Context) error { return runShards(backend) }, func(ctx context.Context) error {
+		defer stopBackend()
+		go cfg.Admin.Watch(backend, p.Log)
+		return server.Serve(ctx, listener, secure, f.stopNotice)
+	})
+}
+
+// shards returns the way to the shards, and what must run for it to work.
+func (f *gatewayFlags) shards(p *process, catalogs *catalog.Client) (fanout.Shards, func(context.Context) error) {
+	if len(f.relays) > 0 {
+		return fanout.OverRelays(p.Pool, f.relays), func(context.Context) error { return nil }
+	}
+	own := relay.New(relay.Config{Catalog: catalogs, Pool: p.Pool, Store: p.Store})
+	own.Register(p.Server)
+	return own.Shards(), own.Run
+}
+
+func (f *gatewayFlags) tlsConfig() (*tls.Config, error) {
+	if f.certFile == "" {
+		return nil, nil
+	}
+	certificate, err := tls.LoadX509KeyPair(f.certFile, f.keyFile)
+	if err != nil {
+		return nil, fmt.Errorf("--tls-cert-file and --tls-key-file: %w", err)
+	}
+	return &tls.Config{Certificates: []tls.Certificate{certificate}}, nil
+}
