@@ -14,5 +14,6 @@ func Commands() []*cobra.Command {
 		catalogCommand(),
 		relayCommand(),
 		shardCommand(),
+		gatewayCommand(),
 	}
 }
