@@ -50,7 +50,7 @@ func machineCommand() *cobra.Command {
 	flags.IntVar(&m.Replicas, "replicas", 2, "copies of each shard, fixed when the cluster begins")
 	flags.IntVar(&m.Nodes, "min-nodes", 2, "shard processes to wait for before shards are first placed")
 	addSecretFlag(cmd, &m.secretFile)
-	m.superviseFlags.add(flags, "")
+	m.add(flags, "")
 	m.ownEtcd.add(flags)
 	markRequired(cmd, "data", "host", "store", "catalog-hosts", "relay-hosts")
 	return cmd
@@ -118,7 +118,7 @@ func (m *machine) validate() error {
 }
 
 func (m *machine) plan(f *family) {
-	f.etcd = append(m.ownEtcd.addrs, withPort(m.etcdHosts, etcdPort)...)
+	f.etcd = slices.Concat(m.ownEtcd.addrs, withPort(m.etcdHosts, etcdPort))
 	f.catalogs, f.relays = withPort(m.catalogHosts, catalogPort), withPort(m.relayHosts, relayPort)
 	if slices.Contains(m.etcdHosts, m.host) {
 		var members []string

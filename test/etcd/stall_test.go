@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/store/log"
 )
 
 // BenchmarkStall reports the longest wait of Head around the loss of one member.
@@ -15,11 +17,14 @@ func BenchmarkStall(b *testing.B) {
 			b.Run(target+"-"+fault, func(b *testing.B) {
 				c := startTrio(b)
 				var stalls []time.Duration
-				for i := 0; b.Loop(); i++ {
-					victim := c.leader()
+				for b.Loop() {
+					at := slices.Index(c.members, c.leader())
 					if target == "follower" {
-						victim = c.members[(slices.Index(c.members, victim)+1+i%2)%3]
+						at++
 					}
+					victim := c.members[at%3]
+					// The client asks the victim first.
+					c.log = log.NewEtcd(c.pool, []string{victim.addr, c.members[(at+1)%3].addr, c.members[(at+2)%3].addr})
 					stop := c.keepWriting()
 					if victim.Pause(b); fault == "killed" {
 						victim.Crash()

@@ -1,0 +1,125 @@
+package supervise_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/cluster/rpc"
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/test/harness"
+)
+
+const adminToken = "an-admin-token-for-this-test-alone"
+
+// site is the three hosts of docs/operations.md, each on a loopback address of its own.
+type site struct {
+	harness.Workshop
+	t        *testing.T
+	hosts    []string
+	machines map[string]*harness.Spawned
+}
+
+func newSite(t *testing.T) *site {
+	if runtime.GOOS != "linux" {
+		t.Skip("needs several loopback addresses")
+	}
+	s := &site{Workshop: harness.NewWorkshop(t), t: t, machines: map[string]*harness.Spawned{}}
+	for range 3 {
+		host, _, _ := net.SplitHostPort(harness.FreeAddress(t))
+		s.hosts = append(s.hosts, host)
+	}
+	s.write("admin-token", adminToken)
+	return s
+}
+
+func (s *site) write(name string, lines ...string) {
+	require.NoError(s.t, os.WriteFile(filepath.Join(s.Dir, name), []byte(strings.Join(lines, "\n")), 0o600))
+}
+
+func (s *site) args(host string) []string {
+	all := strings.Join(s.hosts, ",")
+	return []string{"machine", "--host", host, "--data", filepath.Join(s.Dir, host), "--store", filepath.Join(s.Dir, "objects"),
+		"--secret-file", filepath.Join(s.Dir, "secret"), "--etcd-hosts", all, "--catalog-hosts", all, "--relay-hosts", all,
+		"--shards", "6", "--shard-processes", "2", "--min-nodes", "6",
+		"--gateway", "--http", host + ":7070", "--admin-token-file", filepath.Join(s.Dir, "admin-token")}
+}
+
+func (s *site) start(hosts ...string) {
+	for _, host := range hosts {
+		s.machines[host] = s.Spawn(host, s.args(host)...)
+	}
+	for _, host := range hosts {
+		admin := &contract.Client{URL: urlOf(host), Token: adminToken}
+		harness.Eventually(s.t, host+" to be ready", admin.Ready)
+		harness.AwaitSettled(s.t, admin)
+		// Only a member that serves has rejoined, and lets the next machine stop.
+		harness.Eventually(s.t, host+"'s etcd", func(context.Context) error {
+			conn, err := net.Dial("tcp", host+":7071")
+			if err != nil {
+				return err
+			}
+			return conn.Close()
+		})
+	}
+}
+
+func urlOf(host string) string { return "http://" + host + ":7070" }
+
+func TestThreeMachinesOutliveAReplacementAndARotation(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	before, after := rpc.NewSecret(), rpc.NewSecret()
+	s.write("secret", before)
+	s.start(s.hosts...)
+	push(t, urlOf(s.hosts[0]), adminToken, "first")
+
+	s.machines[s.hosts[0]].Crash()
+	awaitFound(t, urlOf(s.hosts[1]), adminToken, "first")
+	push(t, urlOf(s.hosts[2]), adminToken, "second")
+	require.NoError(t, os.RemoveAll(filepath.Join(s.Dir, s.hosts[0])))
+	s.start(s.hosts[0])
+
+	for step, secrets := range [][]string{{before, after}, {after, before}, {after}} {
+		s.write("secret", secrets...)
+		for i, host := range s.hosts {
+			s.machines[host].Stop()
+			s.start(host)
+			push(t, urlOf(host), adminToken, fmt.Sprintf("step%d%d", step, i))
+		}
+	}
+	for _, text := range []string{"first", "second", "step00", "step22"} {
+		awaitFound(t, urlOf(s.hosts[0]), adminToken, text)
+	}
+}
+
+func TestMachineExplainsMistakes(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.write("secret", rpc.NewSecret())
+	s.write("short", "hunter2")
+	for want, args := range map[string][]string{
+		"with no port":              {"--relay-hosts", "host:7074"},
+		"listed twice":              {"--catalog-hosts", s.hosts[0]},
+		"1 or 3 hosts":              {"--etcd-hosts", "fourth"},
+		"either --etcd-hosts":       {"--etcd", harness.FreeAddress(t)},
+		"--shards must be":          {"--shards", "0"},
+		"at least 16 characters":    {"--secret-file", filepath.Join(s.Dir, "short")},
+		"needs --admin-token-file":  {"--admin-token-file", ""},
+		"at least one endpoint":     {"--store", "s3://bucket"},
+		"neither a folder nor s3":   {"--store", "gs://bucket"},
+		"has nothing to run":        {"--host", "localhost", "--gateway=false", "--shard-processes", "0"},
+		"isn't a host's name or IP": {"--host", "../up"},
+	} {
+		output := harness.Run(t, "", append(s.args(s.hosts[0]), args...)...)
+		require.NotZero(t, output.ExitCode, args)
+		require.Contains(t, output.Stderr, want)
+	}
+}

@@ -1,0 +1,186 @@
+// Package supervise_test checks how `spur up` and `spur machine` look after their processes.
+package supervise_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/roles/supervisor"
+	"github.com/spur-search/spur/test/harness"
+)
+
+func children(t *testing.T, dir string) map[string]supervisor.Child {
+	text, err := os.ReadFile(filepath.Join(dir, "processes.json"))
+	require.NoError(t, err)
+	var list []supervisor.Child
+	require.NoError(t, json.Unmarshal(text, &list))
+	byName := map[string]supervisor.Child{}
+	for _, child := range list {
+		byName[child.Name] = child
+	}
+	return byName
+}
+
+// sources returns a folder with one file that holds text.
+func sources(t *testing.T, text string) string {
+	dir := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "file.txt"), []byte(text+"\n"), 0o600))
+	return dir
+}
+
+func push(t *testing.T, server, token, text string) {
+	output := harness.Run(t, token, "push", "--server", server, "--repo", "test/"+text, "--wait", sources(t, text))
+	require.Zero(t, output.ExitCode, output.Stderr)
+}
+
+func awaitFound(t *testing.T, server, token, text string) {
+	harness.Eventually(t, "a complete answer with "+text, func(context.Context) error {
+		if output := harness.Run(t, token, "search", "--server", server, "content:"+text); output.ExitCode != 0 {
+			return fmt.Errorf("%+v", output)
+		}
+		return nil
+	})
+}
+
+var link = regexp.MustCompile(`(http://\S+)/#token=(\S+)`)
+
+func awaitLink(t *testing.T, up *harness.Spawned) (server, token string) {
+	var found []string
+	harness.Eventually(t, "the link", func(context.Context) error {
+		require.True(t, up.Alive(), "spur up has ended")
+		if found = link.FindStringSubmatch(up.Output()); found == nil {
+			return errors.New("it isn't printed")
+		}
+		return nil
+	})
+	return found[1], found[2]
+}
+
+func TestUpIndexesPathsAndKeepsItsFolderPrivate(t *testing.T) {
+	t.Parallel()
+	workshop := harness.NewWorkshop(t)
+	dir := filepath.Join(workshop.Dir, "data")
+	up := workshop.Spawn("up", "up", "--data", dir, "--listen", "127.0.0.1:0", "--nodes", "1", sources(t, "needle"))
+	server, token := awaitLink(t, up)
+	require.Contains(t, harness.Run(t, token, "search", "--server", server, "needle").Stdout, "file.txt")
+
+	for _, name := range []string{".", "admin-token", "cluster-secret", "debug-token", "logs", "objects", "etcd-0", "shard-0", "catalog-0"} {
+		info, err := os.Stat(filepath.Join(dir, name))
+		require.NoError(t, err)
+		require.Zero(t, info.Mode().Perm()&0o077, name)
+	}
+	running := children(t, dir)
+	require.Len(t, running, 4)
+	up.Stop()
+	require.Empty(t, children(t, dir))
+	for name, child := range running {
+		require.Equal(t, child.Role == "etcd", child.Durable, name)
+		require.False(t, harness.Process{PID: child.PID}.Alive(), name)
+	}
+
+	again, sameToken := awaitLink(t, workshop.Spawn("again", "up", "--data", dir, "--listen", "127.0.0.1:0"))
+	require.Equal(t, token, sameToken)
+	awaitFound(t, again, token, "needle")
+}
+
+func TestARerunKeepsTheShapeAndMovesOnlyFromTakenPorts(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--shards", "3", "--nodes", "2", "--gateways", "2", "--relays", "1")
+	push(t, c.URL, c.AdminToken, "needle")
+	before := children(t, c.Dir)
+	require.NoError(t, c.Stop(syscall.SIGINT))
+	taken := []string{"etcd-0", "catalog-0", "relay-0", "shard-1"}
+	for _, name := range taken {
+		if listener, err := net.Listen("tcp", before[name].Addr); err == nil {
+			defer listener.Close()
+		}
+	}
+
+	c.Start()
+	after := children(t, c.Dir)
+	require.Len(t, after, len(before))
+	for name, child := range after {
+		require.Equal(t, slices.Contains(taken, name), child.Addr != before[name].Addr, name)
+	}
+	awaitFound(t, after["gateway-1"].URL, c.AdminToken, "needle")
+}
+
+func TestChildrenEndWithAKilledSupervisor(t *testing.T) {
+	t.Parallel()
+	workshop := harness.NewWorkshop(t)
+	args := []string{"up", "--data", filepath.Join(workshop.Dir, "data"), "--listen", harness.FreeAddress(t), "--nodes", "1"}
+	up := workshop.Spawn("up", args...)
+	server, token := awaitLink(t, up)
+	push(t, server, token, "needle")
+	orphans := children(t, args[2])
+	if runtime.GOOS == "linux" {
+		harness.Process{PID: orphans["shard-0"].PID}.Pause(t)
+	}
+	up.Kill(t)
+
+	awaitLink(t, workshop.Spawn("again", args...))
+	for name, orphan := range orphans {
+		require.False(t, harness.Process{PID: orphan.PID}.Alive(), name)
+	}
+	awaitFound(t, server, token, "needle")
+}
+
+func TestUpRefusesWhatItCannotDoAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--shards", "2", "--nodes", "2")
+	push(t, c.URL, c.AdminToken, "needle")
+	refused := func(want string, args ...string) {
+		output := harness.Run(t, "", append([]string{"up", "--data", c.Dir, "--listen", "127.0.0.1:0"}, args...)...)
+		require.NotZero(t, output.ExitCode, args)
+		require.Contains(t, output.Stderr, want)
+	}
+	refused("in use by another spur process")
+	refused("--listen", "--data", t.TempDir(), "--listen", c.URL[len("http://"):])
+	require.NoError(t, c.Stop(syscall.SIGTERM))
+
+	refused("--shards 2, which can't change", "--shards", "8")
+	refused("--replicas 2, which can't change", "--replicas", "1")
+	refused("need as many --nodes", "--nodes", "1")
+	refused("--etcd-members 1, which can't change", "--etcd-members", "3")
+	refused("--store", "--store", t.TempDir())
+	refused("--gateways must be at least 1", "--gateways", "0")
+	refused("absent", filepath.Join(t.TempDir(), "absent"))
+	refused("etcd-0 can't start", "--election-timeout", "1ms", "--restart-after", "10ms")
+	c.Start()
+	awaitFound(t, c.URL, c.AdminToken, "needle")
+}
+
+func TestMetricsAreOpenAndProfilesAreNot(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--shards", "1", "--nodes", "1")
+	token, err := os.ReadFile(filepath.Join(c.Dir, "debug-token"))
+	require.NoError(t, err)
+	for name, child := range children(t, c.Dir) {
+		for url, want := range map[string]int{
+			child.Metrics + "/metrics":                                                      http.StatusOK,
+			child.Metrics + "/debug/pprof/heap":                                             http.StatusUnauthorized,
+			"x:wrong@" + child.Metrics + "/debug/pprof/heap":                                http.StatusUnauthorized,
+			"x:" + string(token[:len(token)-1]) + "@" + child.Metrics + "/debug/pprof/heap": http.StatusOK,
+		} {
+			response, err := http.Get("http://" + url)
+			require.NoError(t, err)
+			_, err = io.Copy(io.Discard, response.Body)
+			require.NoError(t, errors.Join(err, response.Body.Close()))
+			require.Equal(t, want, response.StatusCode, "%s: %s", name, url)
+		}
+	}
+}
