@@ -1,0 +1,206 @@
+package shard
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/lab/corpus"
+	"github.com/spur-search/spur/internal/lab/queries"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// BenchmarkShard asks one shard for pages of 100 files with their lines. With more
+// queries than compiledQueries holds, each is also parsed, planned and compiled.
+func BenchmarkShard(b *testing.B) {
+	n := openBench(b)
+	b.Run("ordinary", func(b *testing.B) { n.benchPages(b, member(), n.pages(n.queries, "")...) })
+	b.Run("ordinary_10_keys", func(b *testing.B) {
+		pages := n.pages(n.queries, "")
+		for _, p := range pages {
+			p.Limit, p.Inline = 10, 0
+		}
+		n.benchPages(b, member(), pages...)
+	})
+	for _, class := range queries.Classes {
+		if list := queries.Where(n.queries, func(q queries.Query) bool { return q.Class == class }); len(list) > 0 {
+			b.Run("class/"+class, func(b *testing.B) { n.benchPages(b, member(), n.pages(list, "")...) })
+		}
+	}
+	n.benchAwkward(b)
+	if n.corpus != nil {
+		n.benchAccess(b)
+		b.Run("load/200", func(b *testing.B) { n.benchLoad(b, 200) })
+		b.Run("load/400", func(b *testing.B) { n.benchLoad(b, 400) })
+	}
+}
+
+func (n *bench) page(source string) *wire.SearchRequest {
+	epoch := n.Position().Epoch
+	return &wire.SearchRequest{
+		View: view(source, epoch, epoch), Limit: 100, Inline: 100, CountOversized: true,
+		Detail: &wire.Detail{MaxLines: 10, MaxLocations: 5},
+	}
+}
+
+func (n *bench) pages(list []queries.Query, qualifiers string) (pages []*wire.SearchRequest) {
+	for _, q := range list {
+		pages = append(pages, n.page(q.String()+" "+qualifiers))
+	}
+	return pages
+}
+
+// benchPages goes through all pages in each iteration, and reports means for one.
+func (n *bench) benchPages(b *testing.B, run Run, pages ...*wire.SearchRequest) {
+	var hits, verified, count float64
+	var slowest time.Duration
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	cpu := cpuTime()
+	for b.Loop() {
+		slowest = 0
+		for _, page := range pages {
+			began := time.Now()
+			resp, err := Search(b.Context(), []*Shard{n.Shard}, page, run)
+			if err != nil || len(resp.Answered) != 1 {
+				b.Fatal(page, resp, err)
+			}
+			slowest = max(slowest, time.Since(began))
+			hits, verified, count = hits+float64(len(resp.Hits)), verified+float64(resp.Work.VerifiedBytes), count+1
+		}
+	}
+	b.ReportMetric(float64((cpuTime()-cpu).Microseconds())/count, "cpu-µs/query")
+	runtime.ReadMemStats(&after)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(slowest.Microseconds()), "slowest-µs")
+	b.ReportMetric(hits/count, "hits/query")
+	b.ReportMetric(verified/count/1000, "KB-verified/query")
+	b.ReportMetric(float64(after.Mallocs-before.Mallocs)/count, "allocs/query")
+}
+
+func (n *bench) owner(repo uint32) uint32 { return n.table.Owner(n.table.Word(repo, n.table.Epoch())) }
+
+func (n *bench) benchAwkward(b *testing.B) {
+	for _, c := range [][2]string{
+		{"common_word_in_one_repo", "return repo:o/9"},
+		{"not", "return NOT error"},
+		{"not_alone", "NOT return"},
+		{"two_words", "buffer deadline"},
+		{"path_only_common", "path:test"},
+		{"path_only_rare", "path:zebra"},
+		{"path_only_glob", "path:*.md"},
+		{"language_only", "lang:python"},
+		{"generated_only", "is:generated"},
+		{"archived_only", "is:archived"},
+	} {
+		b.Run("awkward/"+c[0], func(b *testing.B) { n.benchPages(b, member(), n.page(c[1])) })
+	}
+	for _, c := range [][2]string{
+		{"repo", "repo:o/9"}, {"org", fmt.Sprint("org:", n.owner(1))}, {"language", "lang:python"}, {"path", "path:*.go"},
+	} {
+		b.Run("ordinary_with/"+c[0], func(b *testing.B) { n.benchPages(b, member(), n.pages(n.queries, c[1])...) })
+	}
+	b.Run("awkward/late_page", func(b *testing.B) {
+		page := n.page("return")
+		page.After = []byte{7, 0x80}
+		n.benchPages(b, member(), page)
+	})
+	b.Run("export_page", func(b *testing.B) {
+		pages := n.pages(n.queries, "")
+		for _, p := range pages {
+			p.Unranked, p.Detail = true, &wire.Detail{MaxLines: 1000, MaxLocations: 100, Unranked: true}
+		}
+		n.benchPages(b, member(), pages...)
+	})
+}
+
+func (n *bench) benchAccess(b *testing.B) {
+	one, many := member(n.private[len(n.private)-1]), member(n.private[max(0, len(n.private)-100_000):]...)
+	for _, c := range []struct {
+		name, query string
+		run         Run
+	}{
+		{"unshared_file", n.corpus.Plant(0).Word, admin},
+		{"shared_file", corpus.SharedMark, member()},
+		{"shared_file_in_one_repo", corpus.SharedMark + " repo:o/9", admin},
+		{"private_crowd_no_copy", corpus.PrivateMark, member()},
+		{"private_crowd_one_copy", corpus.PrivateMark, one},
+		{"private_crowd_many_copies", corpus.PrivateMark, many},
+	} {
+		b.Run("crowd/"+c.name, func(b *testing.B) { n.benchPages(b, c.run, n.page(c.query)) })
+	}
+	b.Run("awkward/100000_private_repos", func(b *testing.B) { n.benchPages(b, many, n.pages(n.queries, "")...) })
+	b.Run("awkward/mostly_unreadable", func(b *testing.B) {
+		page := n.page("return")
+		page.After = []byte{3} // Private repositories share this tier with the least popular public ones.
+		n.benchPages(b, member(), page)
+	})
+}
+
+// benchLoad plays queries open loop for 30 s, beside a shard's share of peak pushes and access
+// changes, and their merges. A wait runs from the moment that its query was due.
+func (n *bench) benchLoad(b *testing.B, perSecond int) {
+	const seconds = 30
+	defer n.maintain(b, 1)()
+	var wg sync.WaitGroup
+	wg.Go(func() { n.churn(b, seconds) })
+	waits := make([]time.Duration, seconds*perSecond)
+	random, run := rand.New(rand.NewPCG(2, 2)), Run{Yield: func() error { runtime.Gosched(); return nil }}
+	var before, after syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
+	cpu, due := cpuTime(), time.Now()
+	for i := range waits {
+		due = due.Add(time.Duration(random.ExpFloat64() * float64(time.Second) / float64(perSecond)))
+		time.Sleep(time.Until(due))
+		source, due := n.queries[i%len(n.queries)].String(), due
+		wg.Go(func() {
+			resp, err := Search(b.Context(), []*Shard{n.Shard}, n.page(source), run)
+			if waits[i] = time.Since(due); assert.NoError(b, err) {
+				assert.Len(b, resp.Answered, 1)
+			}
+		})
+	}
+	wg.Wait()
+	b.ReportMetric(float64((cpuTime()-cpu).Microseconds())/float64(len(waits)), "cpu-µs/query")
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &after))
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	slices.Sort(waits)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(waits[len(waits)/2].Seconds()*1000, "p50-ms")
+	b.ReportMetric(waits[len(waits)*99/100].Seconds()*1000, "p99-ms")
+	b.ReportMetric(float64(after.Majflt-before.Majflt)/float64(len(waits)), "disk-reads/query")
+	b.ReportMetric(float64(after.Inblock-before.Inblock)/2/float64(len(waits)), "disk-KB/query")
+	b.ReportMetric(float64(memory.HeapAlloc)/1e6, "heap-MB")
+}
+
+// churn makes 10 pushes and 20 changes of access a second. One shard of 2,000 gets about 2 and 1.
+func (n *bench) churn(b *testing.B, seconds int) {
+	random := rand.New(rand.NewPCG(uint64(n.Position().Epoch), 3))
+	for range 10 * seconds {
+		time.Sleep(100 * time.Millisecond)
+		assert.NoError(b, n.publish(b.Context(), random.IntN(n.corpus.Repos), 1, func(int) (p benchPush, _ error) {
+			f := n.corpus.Repo(n.corpus.Repos + random.IntN(1<<20)).File(0)
+			p.add(fmt.Sprint(random.Uint32(), "/", f.Path), n.corpus.Append(nil, f.Blob))
+			return p, nil
+		}))
+		u := new(wire.Update)
+		for range 2 {
+			word := access.Public(1, random.Uint32N(200))
+			u.Access = append(u.Access, &wire.AccessChange{Repo: 1 + random.Uint32N(uint32(n.corpus.Repos)), Word: uint32(word)})
+		}
+		n.mu.Lock()
+		assert.NoError(b, n.log(u))
+		n.mu.Unlock()
+	}
+}

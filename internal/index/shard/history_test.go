@@ -1,0 +1,303 @@
+package shard
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+var histories = flag.Uint64("histories", 12, "how many random histories to check")
+
+func TestRandomHistoriesAgreeWithTheModel(t *testing.T) {
+	for seed := range *histories {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			h := newHistory(t, seed)
+			for range 150 {
+				h.act()
+			}
+			h.finish()
+		})
+	}
+}
+
+// history makes random moves in a world.
+type history struct {
+	*world
+	*rand.Rand
+	repos    []uint32
+	lastRepo uint32
+	pool     []string // contents to use again
+	// pending holds the accepted pushes in order; unstaged, their ops that shards haven't had.
+	pending  []*testPush
+	unstaged map[*testPush][]*wire.Op
+	// leans holds the epoch at which a push was told that the cluster has its unsent blobs.
+	leans map[*testPush]uint64
+}
+
+func newHistory(t testing.TB, seed uint64) *history {
+	return &history{
+		world: newWorld(t, []int{1, 2, 5}[seed%3]), Rand: rand.New(rand.NewPCG(seed, 0)),
+		pool: []string{"", "alpha crowd\n", "a\x00binary alpha"}, unstaged: map[*testPush][]*wire.Op{}, leans: map[*testPush]uint64{},
+	}
+}
+
+func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
+
+var vocabulary = strings.Fields("alpha beta gamma delta Omega util vendor main crowd café x")
+
+func (h *history) content() string {
+	if h.IntN(2) == 0 {
+		return h.pool[h.IntN(1+h.IntN(len(h.pool)))]
+	}
+	var b strings.Builder
+	for range pick(h.Rand, 1, 1, 2, 3, 5, 8, 300) {
+		fmt.Fprintf(&b, "%s rare%d%s", pick(h.Rand, vocabulary[:1+h.IntN(len(vocabulary))]...), h.IntN(3000), pick(h.Rand, "\n", "\n", "\r\n", " \xff\n"))
+	}
+	h.pool = append(h.pool, b.String())
+	return b.String()
+}
+
+func (h *history) path() string {
+	return pick(h.Rand, "", "src/", "vendor/", "docs/", "d\xe9/", fmt.Sprintf("pkg%d/", h.IntN(40))) +
+		pick(h.Rand, vocabulary...) + pick(h.Rand, ".go", "_test.go", ".py", ".md", ".min.js")
+}
+
+func (h *history) newWord() uint32 {
+	w := access.Private(1 + h.Uint32N(5))
+	if h.IntN(2) == 0 {
+		w = access.Public(1+h.Uint32N(3), pick[uint32](h.Rand, 0, 0, 10, 100, 1000))
+	}
+	return uint32(w.With(h.IntN(4) == 0, h.IntN(6) == 0))
+}
+
+func (h *history) act() {
+	switch shard := h.IntN(len(h.shards)); h.IntN(20) {
+	case 0, 1, 2, 3, 4, 5:
+		h.step()
+	case 6, 7:
+		if len(h.pending) > 0 {
+			p := pick(h.Rand, h.pending...)
+			h.stageSome(p, h.IntN(len(h.unstaged[p])+1))
+		}
+	case 8, 9, 10:
+		h.clock.Add(int64(pick(h.Rand, 0, time.Second, time.Hour)))
+		_, err := h.shards[shard].Maintain(h.t.Context())
+		require.NoError(h.t, err)
+	case 11:
+		h.restart(shard)
+	case 12:
+		h.checkDigests()
+	default:
+		h.ask()
+	}
+}
+
+// step logs an entry with any mix of accepted pushes, access changes and published pushes.
+func (h *history) step() {
+	u := new(wire.Update)
+	change := func(repo, word uint32) { u.Access = append(u.Access, &wire.AccessChange{Repo: repo, Word: word}) }
+	for range pick(h.Rand, 0, 1, 1, 2, 3, 12) {
+		if len(h.repos) == 0 || h.IntN(3) == 0 {
+			h.lastRepo++
+			h.repos = append(h.repos, h.lastRepo)
+			change(h.lastRepo, h.newWord())
+		}
+		u.Accepted = append(u.Accepted, h.accept(pick(h.Rand, h.repos...)))
+	}
+	for len(h.repos) > 0 && h.IntN(2) == 0 {
+		repo := pick(h.Rand, h.repos...)
+		if change(repo, h.newWord()); h.IntN(6) == 0 {
+			change(repo, 0)
+			h.repos = slices.DeleteFunc(h.repos, func(r uint32) bool { return r == repo })
+			h.pending = slices.DeleteFunc(h.pending, func(p *testPush) bool { return p.Repo == repo })
+		}
+	}
+	held := map[uint32]bool{}
+	h.pending = slices.DeleteFunc(h.pending, func(p *testPush) bool {
+		if held[p.Repo] = held[p.Repo] || h.IntN(3) == 0; !held[p.Repo] {
+			h.stageSome(p, len(h.unstaged[p]))
+			u.Published = append(u.Published, p.Seq)
+		}
+		return !held[p.Repo]
+	})
+	limit := h.epoch()
+	for p, lean := range h.leans {
+		if slices.Contains(h.pending, p) || slices.Contains(u.Published, p.Seq) {
+			limit = min(limit, lean)
+		}
+	}
+	if h.IntN(4) == 0 && limit > h.horizon {
+		h.horizon += h.Uint64N(limit - h.horizon + 1)
+	}
+	h.apply(u)
+}
+
+func (h *history) accept(repo uint32) *wire.Push {
+	files := map[string]string{}
+	for range pick(h.Rand, 1, 1, 2, 5, 30) {
+		files[h.path()] = h.content()
+	}
+	for _, path := range slices.Sorted(maps.Keys(h.trees[repo])) {
+		if h.IntN(6) == 0 {
+			files[path] = pick(h.Rand, deleted, deleted, deleted, h.content(), oversized)
+		}
+	}
+	if h.IntN(12) == 0 { // Crowds, with many paths.
+		for range 100 {
+			files[h.path()] = h.pool[h.IntN(2)]
+		}
+	}
+	p := h.newPush(repo, files)
+	if h.IntN(2) == 0 {
+		h.leans[p] = h.epoch()
+		for _, at := range h.live(h.epoch()) {
+			delete(p.sent, at.id)
+		}
+	}
+	h.pending, h.unstaged[p] = append(h.pending, p), slices.Clone(p.ops)
+	h.Shuffle(len(p.ops), func(i, j int) { h.unstaged[p][i], h.unstaged[p][j] = h.unstaged[p][j], h.unstaged[p][i] })
+	return p.Push
+}
+
+func (h *history) stageSome(p *testPush, n int) {
+	for range pick(h.Rand, 1, 1, 1, 2) {
+		h.stage(p, h.unstaged[p][:n])
+	}
+	h.unstaged[p] = h.unstaged[p][n:]
+}
+
+// restart saves, restores from a checkpoint, or crashes back to the last save.
+func (h *history) restart(shard int) {
+	s, dir := h.shards[shard], h.shards[shard].dir
+	switch h.IntN(3) {
+	case 0:
+		h.checkpoint(s)
+		return
+	case 1:
+		dir = h.checkpoint(s)
+	}
+	require.NoError(h.t, s.Close())
+	h.shards[shard] = h.open(dir)
+	h.catchUp(h.shards[shard], shard)
+	var pending []uint64
+	for _, p := range h.shards[shard].Pending() {
+		pending = append(pending, p.Seq)
+	}
+	require.Len(h.t, pending, len(h.pending))
+	require.NoError(h.t, h.shards[shard].Scrub(h.t.Context()))
+}
+
+func (h *history) query(depth int) string {
+	if depth > 0 && h.IntN(3) > 0 {
+		a, b := h.query(depth-1), h.query(depth-1)
+		return pick(h.Rand, a+" "+b, a+" "+b, "( "+a+" OR "+b+" )", "NOT ( "+a+" )", a+" NOT ( "+b+" )")
+	}
+	word := pick(h.Rand, vocabulary...)
+	return pick(h.Rand, word, word, word, "content:"+word, fmt.Sprint("rare", h.IntN(300)), `/\w+ rare\d5$/`, `/\d\n`+word+`/`,
+		"/"+word+"|omega/", "path:"+word, "path:*.go", "path:/^pkg1/", fmt.Sprint("repo:o/", h.Uint32N(h.lastRepo+2)), fmt.Sprint("org:", h.IntN(4)),
+		"lang:go", "lang:python", "is:vendored", "is:generated", "is:fork", "is:archived")
+}
+
+func (h *history) caller() access.Reader {
+	return pick(h.Rand, admin, Run{}, member(1+h.Uint32N(5)), member(1+h.Uint32N(5), 1+h.Uint32N(5))).Reader
+}
+
+// oldEpoch is any epoch that can still be searched.
+func (h *history) oldEpoch() uint64 { return h.horizon + h.Uint64N(h.epoch()-h.horizon+1) }
+
+func (h *history) ask() {
+	req := &wire.SearchRequest{
+		Limit: pick[uint32](h.Rand, 3, 20, 1000), Unranked: h.IntN(4) == 0, Inline: pick[uint32](h.Rand, 0, 20),
+		BudgetBytes: pick[uint64](h.Rand, 0, 0, 2000),
+	}
+	req.Detail = &wire.Detail{MaxLines: pick[uint32](h.Rand, 0, 2, 50), MaxLocations: pick[uint32](h.Rand, 0, 1, 5, 500), Context: h.Uint32N(3)}
+	if req.Unranked {
+		req.Detail = &wire.Detail{MaxLines: 20, MaxLocations: pick[uint32](h.Rand, 7, 100), Unranked: true}
+	}
+	if h.IntN(5) == 0 {
+		req.Until = []byte{byte(h.IntN(int(lastTier))), byte(h.Uint32())}
+	}
+	run := Run{Reader: h.caller()}
+	e := pick(h.Rand, h.epoch(), h.oldEpoch())
+	a := pick(h.Rand, e, h.epoch())
+	if run.Ranker = run.Reader; a != e && h.IntN(2) == 0 {
+		run.Ranker = h.caller()
+	}
+	req.View = view(h.query(2), e, a)
+	h.check(req, run)
+}
+
+func (h *history) checkDigests() {
+	epoch, n := h.oldEpoch(), uint32(len(h.shards))
+	want, live := map[[2]uint32][2]uint64{}, map[blob.ID]bool{}
+	for _, p := range h.live(epoch) {
+		key := [2]uint32{p.id.Shard(n), p.repo}
+		want[key], live[p.id] = [2]uint64{want[key][0] + 1, want[key][1] + blob.LocationHash(p.id, []byte(p.path))}, true
+	}
+	lookup := &wire.LookupRequest{Epoch: epoch, Text: true}
+	for id := range h.contents {
+		lookup.Wants = append(lookup.Wants, &wire.Want{Blob: id[:]})
+	}
+	got, found := map[[2]uint32][2]uint64{}, map[blob.ID]bool{}
+	for _, s := range h.shards {
+		digests, err := s.Digest(&wire.DigestRequest{Epoch: epoch, Last: h.lastRepo})
+		require.NoError(h.t, err)
+		for _, d := range digests {
+			got[[2]uint32{d.Shard, d.Repo}] = [2]uint64{d.Files, d.Sum}
+		}
+		blobs, err := s.Lookup(lookup)
+		require.NoError(h.t, err)
+		for _, b := range blobs {
+			found[blob.ID(b.Blob)] = true
+			content := h.contents[blob.ID(b.Blob)]
+			require.True(h.t, string(content.Bytes) == string(b.Text) && content.Binary == b.Binary && content.Lossy == b.Lossy)
+		}
+	}
+	require.Equal(h.t, want, got)
+	require.Equal(h.t, live, found)
+}
+
+// finish checks that, given time, exactly the live blobs stay, in one segment a shard.
+func (h *history) finish() {
+	for len(h.pending) > 0 {
+		h.step()
+		for _, p := range slices.Clone(h.pending) {
+			h.stageSome(p, len(h.unstaged[p]))
+			h.apply(&wire.Update{Published: []uint64{p.Seq}})
+		}
+		h.pending = nil
+	}
+	h.expire()
+	live := map[blob.ID]bool{}
+	for _, p := range h.live(h.epoch()) {
+		live[p.id] = true
+	}
+	var blobs, events int
+	for _, s := range h.shards {
+		h.settle(s)
+		stats := s.Stats()
+		require.False(h.t, stats.Merging)
+		require.LessOrEqual(h.t, stats.Segments, 2)
+		blobs += int(stats.Blobs)
+		for _, r := range s.current.runs {
+			events += r.Len()
+		}
+	}
+	require.Len(h.t, live, blobs)
+	require.Len(h.t, h.live(h.epoch()), events)
+	for range 5 {
+		h.ask()
+	}
+}

@@ -1,0 +1,220 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/search/linguist"
+	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/search/text"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// model is the naive twin of all shards together. It forgets nothing, has no index, and
+// matches with Go's regexp.
+type model struct {
+	contents map[blob.ID]text.Text
+	places   []*modelPlace
+	words    map[uint32][]wordSince
+}
+
+// modelPlace is a location, live from born until died.
+type modelPlace struct {
+	id         blob.ID
+	repo       uint32
+	path       string
+	class      linguist.Class
+	oversized  bool
+	born, died uint64
+}
+
+type wordSince struct {
+	epoch uint64
+	word  access.Word
+}
+
+// ownerOfList is how the tests' reader lists belong to owners.
+func ownerOfList(list uint32) uint32 { return list%3 + 1 }
+
+func (m *model) word(repo uint32, epoch uint64) (w access.Word) {
+	for _, since := range m.words[repo] {
+		if since.epoch <= epoch {
+			w = since.word
+		}
+	}
+	return w
+}
+
+func (m *model) publish(repo uint32, ops []*wire.Op, epoch uint64) {
+	for _, op := range ops {
+		id := blob.ID(op.Blob)
+		if !op.Remove {
+			class := linguist.Classify(string(op.Path), func() []byte { return m.contents[id].Bytes })
+			m.places = append(m.places, &modelPlace{id, repo, string(op.Path), class, op.Oversized, epoch, latest})
+			continue
+		}
+		for _, p := range m.places {
+			if p.repo == repo && p.id == id && p.path == string(op.Path) && p.died == latest {
+				p.died = epoch
+			}
+		}
+	}
+}
+
+func (m *model) live(epoch uint64) (live []*modelPlace) {
+	for _, p := range m.places {
+		if p.born <= epoch && epoch < p.died && m.word(p.repo, epoch) != 0 {
+			live = append(live, p)
+		}
+	}
+	return live
+}
+
+// modelHit is a file as a complete answer gives it.
+type modelHit struct {
+	key    []byte
+	places []*modelPlace // best first
+	lines  []uint32
+}
+
+// modelQuery evaluates one view.
+type modelQuery struct {
+	*model
+	*query.Query
+	view    *wire.View
+	regexps map[int]*regexp.Regexp
+	lines   map[blob.ID]map[int][]uint32
+}
+
+func (m *model) ask(view *wire.View) *modelQuery {
+	q, err := query.Parse(view.Query)
+	if err != nil {
+		panic(err)
+	}
+	mq := &modelQuery{m, q, view, map[int]*regexp.Regexp{}, map[blob.ID]map[int][]uint32{}}
+	for i, term := range q.Terms {
+		if term.Pattern != nil {
+			mq.regexps[i] = regexp.MustCompile(term.Pattern.Regexp.String())
+		}
+	}
+	return mq
+}
+
+func (q *modelQuery) matchingLines(id blob.ID, term int) []uint32 {
+	if lines, ok := q.lines[id][term]; ok {
+		return lines
+	}
+	var lines []uint32
+	content := q.contents[id].Bytes
+	if q.Terms[term].Pattern.Multiline {
+		lineOf := func(offset int) uint32 { return uint32(bytes.Count(content[:offset], []byte("\n")) + 1) }
+		for _, found := range q.regexps[term].FindAllIndex(content, -1) {
+			for line := lineOf(found[0]); line <= lineOf(found[1]-1); line++ {
+				lines = append(lines, line)
+			}
+		}
+	} else {
+		for i, line := range slices.Collect(bytes.Lines(content)) {
+			if q.regexps[term].Match(bytes.TrimSuffix(line, []byte("\n"))) {
+				lines = append(lines, uint32(i+1))
+			}
+		}
+	}
+	if q.lines[id] == nil {
+		q.lines[id] = map[int][]uint32{}
+	}
+	q.lines[id][term] = lines
+	return lines
+}
+
+func (q *modelQuery) holds(p *modelPlace, i int) bool {
+	w := q.word(p.repo, q.view.ContentEpoch)
+	switch term := q.Terms[i]; term.Kind {
+	case query.Text:
+		return q.regexps[i].MatchString(p.path) || len(q.matchingLines(p.id, i)) > 0
+	case query.Content:
+		return len(q.matchingLines(p.id, i)) > 0
+	case query.Path:
+		return q.regexps[i].MatchString(p.path)
+	case query.Repo:
+		return p.repo == q.view.Names[i]
+	case query.Org:
+		if w.IsPublic() {
+			return uint32(w&access.MaxID) == q.view.Names[i]
+		}
+		return ownerOfList(w.List()) == q.view.Names[i]
+	case query.Language:
+		return strings.EqualFold(p.class.Language, term.Name)
+	case query.Vendored:
+		return p.class.Vendored
+	case query.Generated:
+		return p.class.Generated
+	case query.Fork:
+		return w.IsFork()
+	default:
+		return w.IsArchived()
+	}
+}
+
+func (q *modelQuery) tier(p *modelPlace) uint8 {
+	return flagsOf(p.class).Tier(q.word(p.repo, q.view.ContentEpoch))
+}
+
+func (q *modelQuery) hits(run Run, unranked bool) []modelHit {
+	readable, tiers := map[blob.ID][]*modelPlace{}, map[blob.ID]uint8{}
+	for _, p := range q.live(q.view.ContentEpoch) {
+		if q.Eval(func(term int) query.Tri { return tri(q.holds(p, term)) }) == query.No {
+			continue
+		}
+		if run.Reader.CanRead(q.word(p.repo, q.view.AccessEpoch)) {
+			readable[p.id] = append(readable[p.id], p)
+		}
+		if _, seen := tiers[p.id]; !seen {
+			tiers[p.id] = lastTier
+		}
+		if run.Ranker.CanRead(q.word(p.repo, q.view.ContentEpoch)) {
+			tiers[p.id] = min(tiers[p.id], q.tier(p))
+		}
+	}
+	var hits []modelHit
+	for id, places := range readable {
+		slices.SortFunc(places, func(a, b *modelPlace) int { return cmp.Or(cmp.Compare(a.path, b.path), cmp.Compare(a.repo, b.repo)) })
+		hit := modelHit{key: append([]byte{0}, id[:]...), places: places}
+		if !unranked {
+			hit.key[0] = tiers[id]
+			slices.SortStableFunc(places, func(a, b *modelPlace) int { return cmp.Compare(q.tier(a), q.tier(b)) })
+		}
+		for i, term := range q.Terms {
+			if readsContent(term.Kind) && term.Positive {
+				hit.lines = append(hit.lines, q.matchingLines(id, i)...)
+			}
+		}
+		slices.Sort(hit.lines)
+		hit.lines = slices.Compact(hit.lines)
+		hits = append(hits, hit)
+	}
+	slices.SortFunc(hits, func(a, b modelHit) int { return bytes.Compare(a.key, b.key) })
+	return hits
+}
+
+func (q *modelQuery) oversized(run Run) (count uint32) {
+	if !slices.ContainsFunc(q.Terms, func(t query.Term) bool { return readsContent(t.Kind) }) {
+		return 0
+	}
+	for _, p := range q.live(q.view.ContentEpoch) {
+		if p.oversized && run.Reader.CanRead(q.word(p.repo, q.view.AccessEpoch)) && q.Eval(func(term int) query.Tri {
+			if readsContent(q.Terms[term].Kind) {
+				return query.Maybe
+			}
+			return tri(q.holds(p, term))
+		}) != query.No {
+			count++
+		}
+	}
+	return count
+}

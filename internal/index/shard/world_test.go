@@ -1,0 +1,336 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/search/text"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// Contents that stand for something else in world.accept.
+const (
+	deleted   = "\x00deleted"
+	oversized = "\x00oversized"
+)
+
+var (
+	public = access.Public(1, 0)
+	admin  = Run{Reader: access.Reader{Admin: true}, Ranker: access.Reader{Admin: true}}
+)
+
+func member(lists ...uint32) Run {
+	who := access.Reader{Lists: roaring.BitmapOf(lists...)}
+	return Run{Reader: who, Ranker: who}
+}
+
+// world plays the log, the gateways and a node, for some shards and for the model.
+type world struct {
+	model
+	t      testing.TB
+	table  *access.Table
+	shards []*Shard
+	clock  atomic.Int64
+
+	log     []*wire.Update // by epoch, from 1
+	horizon uint64
+	pushes  []*testPush // by seq, from 1
+	trees   map[uint32]map[string]*wire.Op
+	raw     map[blob.ID][]byte
+}
+
+type testPush struct {
+	*wire.Push
+	ops []*wire.Op
+	// sent holds the blobs whose content comes with the push.
+	sent map[blob.ID]bool
+}
+
+func newWorld(t testing.TB, shards int) *world {
+	w := &world{t: t, table: access.NewTable(), trees: map[uint32]map[string]*wire.Op{}, raw: map[blob.ID][]byte{}}
+	w.model = model{contents: map[blob.ID]text.Text{}, words: map[uint32][]wordSince{}}
+	for range shards {
+		w.shards = append(w.shards, w.open(t.TempDir()))
+	}
+	return w
+}
+
+func (w *world) open(dir string) *Shard {
+	s, err := Open(dir, w.table)
+	require.NoError(w.t, err)
+	s.now = func() time.Time { return time.Unix(0, w.clock.Load()) }
+	s.changed = s.now()
+	w.t.Cleanup(func() { require.NoError(w.t, s.Close()) })
+	return s
+}
+
+func (w *world) epoch() uint64 { return uint64(len(w.log)) }
+
+// newPush makes the ops that change a repository's files to these contents.
+func (w *world) newPush(repo uint32, files map[string]string) *testPush {
+	p := &testPush{Push: &wire.Push{Seq: uint64(len(w.pushes) + 1), Repo: repo}, sent: map[blob.ID]bool{}}
+	w.pushes = append(w.pushes, p)
+	if w.trees[repo] == nil {
+		w.trees[repo] = map[string]*wire.Op{}
+	}
+	for _, path := range slices.Sorted(maps.Keys(files)) {
+		raw, old := []byte(files[path]), w.trees[repo][path]
+		id, _ := blob.Hash(raw)
+		if files[path] == oversized {
+			id, raw = blob.Oversized([]byte(path)), nil
+		}
+		if old != nil && blob.ID(old.Blob) == id {
+			continue
+		}
+		if delete(w.trees[repo], path); old != nil {
+			p.ops = append(p.ops, &wire.Op{Blob: old.Blob, Path: old.Path, Oversized: old.Oversized, Remove: true})
+		}
+		if files[path] != deleted {
+			op := &wire.Op{Blob: id[:], Path: []byte(path), Oversized: files[path] == oversized}
+			p.ops, w.trees[repo][path] = append(p.ops, op), op
+			w.raw[id], w.contents[id], p.sent[id] = raw, text.Decode(raw), true
+		}
+	}
+	return p
+}
+
+// slice returns some of a push's ops for one shard, with their content.
+func (w *world) slice(p *testPush, ops []*wire.Op, shard int) (own []*wire.Op, blobs []*wire.Blob) {
+	for _, op := range ops {
+		if id := blob.ID(op.Blob); int(id.Shard(uint32(len(w.shards)))) == shard {
+			if own = append(own, op); !op.Remove && p.sent[id] {
+				blobs = append(blobs, &wire.Blob{Id: op.Blob, Content: w.raw[id]})
+			}
+		}
+	}
+	return own, blobs
+}
+
+func (w *world) stageOn(s *Shard, shard int, p *testPush, ops []*wire.Op) {
+	own, blobs := w.slice(p, ops, shard)
+	require.NoError(w.t, s.Stage(w.t.Context(), p.Push, own, blobs))
+}
+
+func (w *world) stage(p *testPush, ops []*wire.Op) {
+	for i, s := range w.shards {
+		w.stageOn(s, i, p, ops)
+	}
+}
+
+// append logs an entry, and applies it to the table and the model.
+func (w *world) append(u *wire.Update) {
+	w.log = append(w.log, u)
+	u.Epoch, u.SnapshotHorizon = w.epoch(), w.horizon
+	for _, c := range u.Access {
+		w.words[c.Repo] = append(w.words[c.Repo], wordSince{u.Epoch, access.Word(c.Word)})
+		if list := access.Word(c.Word).List(); list != 0 {
+			u.Lists = append(u.Lists, &wire.ListOwner{List: list, Owner: ownerOfList(list)})
+		}
+	}
+	for _, seq := range u.Published {
+		w.model.publish(w.pushes[seq-1].Repo, w.pushes[seq-1].ops, u.Epoch)
+	}
+	w.table.Apply(u)
+}
+
+func stepOf(u *wire.Update, shard int) Step {
+	return Step{Position{"test", uint32(shard), u.Epoch, ^u.Epoch}, u.SnapshotHorizon, u.Accepted, u.Access, u.Published}
+}
+
+// apply appends an entry and gives it to every shard.
+func (w *world) apply(u *wire.Update) {
+	w.append(u)
+	for i, s := range w.shards {
+		require.NoError(w.t, s.Apply(stepOf(u, i)))
+	}
+}
+
+// catchUp replays the log on a replica, as a node does after Open.
+func (w *world) catchUp(s *Shard, shard int) {
+	for _, p := range s.Pending() {
+		w.stageOn(s, shard, w.pushes[p.Seq-1], w.pushes[p.Seq-1].ops)
+	}
+	for _, u := range w.log[s.Position().Epoch:] {
+		for _, p := range u.Accepted {
+			w.stageOn(s, shard, w.pushes[p.Seq-1], w.pushes[p.Seq-1].ops)
+		}
+		require.NoError(w.t, s.Apply(stepOf(u, shard)))
+	}
+}
+
+func (w *world) setWord(repo uint32, word access.Word) {
+	w.apply(&wire.Update{Access: []*wire.AccessChange{{Repo: repo, Word: uint32(word)}}})
+}
+
+// push accepts, stages and publishes a change, in a public repository if that is new.
+func (w *world) push(repo uint32, files map[string]string) {
+	if w.words[repo] == nil {
+		w.setWord(repo, public)
+	}
+	p := w.newPush(repo, files)
+	w.stage(p, p.ops)
+	w.apply(&wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}})
+}
+
+// expire moves the horizon to the present.
+func (w *world) expire() {
+	w.horizon = w.epoch()
+	w.apply(&wire.Update{})
+}
+
+// settle lets time pass until a replica has no background work left.
+func (w *world) settle(s *Shard) {
+	for i := 0; ; i++ {
+		require.Less(w.t, i, 100, "Maintain never ends")
+		w.clock.Add(int64(time.Hour))
+		worked, err := s.Maintain(w.t.Context())
+		if require.NoError(w.t, err); !worked {
+			return
+		}
+	}
+}
+
+// checkpoint saves a replica and copies the saved files to a new folder.
+func (w *world) checkpoint(s *Shard) string {
+	saved, err := s.Save(w.t.Context())
+	require.NoError(w.t, err)
+	defer saved.Release()
+	dir := w.t.TempDir()
+	for _, name := range saved.Files {
+		data, err := os.ReadFile(filepath.Join(s.dir, name))
+		require.NoError(w.t, err)
+		require.NoError(w.t, os.WriteFile(filepath.Join(dir, name), data, 0o600))
+	}
+	return dir
+}
+
+// view resolves repo:o/N and org:N to the id N.
+func view(source string, content, accessEpoch uint64) *wire.View {
+	v := &wire.View{Query: source, ContentEpoch: content, AccessEpoch: accessEpoch}
+	if content != accessEpoch {
+		v.Ranker = new(wire.Caller)
+	}
+	q, err := query.Parse(source)
+	if err != nil {
+		panic(err)
+	}
+	for _, term := range q.Terms {
+		id, _ := strconv.Atoi(strings.TrimPrefix(term.Name, "o/"))
+		v.Names = append(v.Names, uint32(id))
+	}
+	return v
+}
+
+func (w *world) now(source string) *wire.View { return view(source, w.epoch(), w.epoch()) }
+
+func (w *world) search(req *wire.SearchRequest, run Run) *wire.SearchResponse {
+	resp, err := Search(w.t.Context(), w.shards, req, run)
+	require.NoError(w.t, err)
+	require.Len(w.t, resp.Answered, len(w.shards))
+	return resp
+}
+
+// find returns "repo:path" for each location that a query finds now, in rank order.
+func (w *world) find(source string, run Run) (found []string) {
+	req := &wire.SearchRequest{View: w.now(source), Inline: 1000, Detail: &wire.Detail{MaxLocations: 1000}}
+	for _, hit := range w.search(req, run).Hits {
+		found = append(found, names(hit.File.Locations)...)
+	}
+	return found
+}
+
+func names(found []*wire.Location) (all []string) {
+	for _, at := range found {
+		all = append(all, strconv.Itoa(int(at.Repo))+":"+string(at.Path))
+	}
+	return all
+}
+
+// check pages through a request, and compares all that comes with the model.
+func (w *world) check(req *wire.SearchRequest, run Run) {
+	t, q := w.t, w.ask(req.View)
+	want := slices.DeleteFunc(q.hits(run, req.Unranked), func(h modelHit) bool {
+		return bytes.Compare(h.key, req.After) <= 0 || len(req.Until) > 0 && bytes.Compare(h.key, req.Until) > 0
+	})
+	req.CountOversized = true
+	for got := 0; ; {
+		resp := w.search(req, run)
+		var count uint32
+		for _, n := range resp.Oversized {
+			count += n
+		}
+		require.Equal(t, q.oversized(run), count, "oversized files of %v", req)
+		for _, hit := range resp.Hits {
+			require.Less(t, got, len(want), "an extra hit %x for %v", hit.Key, req)
+			require.Equal(t, want[got].key, hit.Key, "hit %d of %v", got, req)
+			require.Equal(t, len(resp.Hits) <= int(req.Inline), hit.File != nil)
+			w.checkFile(req, run, hit, want[got])
+			got++
+		}
+		if len(resp.Covered) == 0 {
+			require.False(t, resp.OutOfBudget)
+			require.Len(t, want, got, "hits are missing for %v", req)
+			return
+		}
+		require.True(t, resp.OutOfBudget || len(resp.Hits) == int(req.Limit))
+		require.GreaterOrEqual(t, resp.Covered, req.After[:min(len(req.After), 1)])
+		if bytes.Compare(resp.Covered, req.After) <= 0 {
+			req.BudgetBytes *= 2 // One file needs more.
+		}
+		req.After = resp.Covered
+	}
+}
+
+func (w *world) checkFile(req *wire.SearchRequest, run Run, hit *wire.Hit, want modelHit) {
+	t, detail := w.t, req.Detail
+	ask := &wire.Want{Blob: hit.Key[1:], Shard: blob.ID(hit.Key[1:]).Shard(uint32(len(w.shards)))}
+	fetch := func() *wire.File {
+		resp, err := Fetch(t.Context(), w.shards, &wire.FetchRequest{View: req.View, Wants: []*wire.Want{ask}, Detail: detail}, run)
+		require.NoError(t, err)
+		require.Len(t, resp.Files, 1)
+		return resp.Files[0]
+	}
+	lines := strings.Split(strings.TrimSuffix(string(w.contents[blob.ID(ask.Blob)].Bytes), "\n"), "\n")
+	for file := hit.File; ; file = nil {
+		if file == nil {
+			file = fetch()
+		}
+		require.Equal(t, w.contents[blob.ID(ask.Blob)].Lossy, file.Lossy)
+		require.Equal(t, len(want.places) > int(detail.MaxLocations), file.MoreLocations, req)
+		require.Equal(t, len(want.lines) > int(detail.MaxLines), file.MoreLines, req)
+		require.Len(t, file.Locations, min(len(want.places), int(detail.MaxLocations)), req)
+		require.Len(t, file.Lines, min(len(want.lines), int(detail.MaxLines)), req)
+		for i, at := range file.Locations {
+			p := want.places[i]
+			if at.Repo != p.repo || string(at.Path) != p.path || at.Language != p.class.Language {
+				require.Failf(t, "wrong location", "%d is %v, not %v, for %v", i, at, p, req)
+			}
+			ask.AfterLocation = at
+		}
+		for i, line := range file.Lines {
+			require.Equal(t, want.lines[i], line.Number, req)
+			around := lines[max(0, int(line.Number)-1-int(detail.Context)):min(len(lines), int(line.Number+detail.Context))]
+			require.Equal(t, strings.Join(around, "\n"), string(bytes.Join(slices.Concat(line.Before, [][]byte{line.Text}, line.After), []byte("\n"))))
+			ask.AfterLine = line.Number
+		}
+		if !detail.Unranked || !cmp.Or(file.MoreLines, file.MoreLocations) {
+			return
+		}
+		want.places, want.lines = want.places[len(file.Locations):], want.lines[len(file.Lines):]
+	}
+}
