@@ -135,23 +135,28 @@ func (m *merger) take(ctx context.Context) (newest Entry, versions int, err erro
 	return newest, versions, nil
 }
 
-// merge yields the newest entry for each path in cursors, which are oldest first.
-// check says whether to yield it. The sequence ends after an error.
-func merge(ctx context.Context, cursors []*cursor, check func(Entry, int) (bool, error)) iter.Seq2[Entry, error] {
+// merge yields the newest entry for each path in cursors, which are oldest first, if
+// keep says so. keep is told how many runs have the path. The sequence ends after an error.
+func merge(ctx context.Context, cursors []*cursor, keep func(Entry, int) (bool, error)) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		m := newMerger(cursors)
-		err := m.seek(ctx, nil)
-		for err == nil && len(m) > 0 {
-			entry, versions, keep := Entry{}, 0, false
-			if entry, versions, err = m.take(ctx); err == nil {
-				keep, err = check(entry, versions)
+		if err := m.seek(ctx, nil); err != nil {
+			yield(Entry{}, err)
+			return
+		}
+		for len(m) > 0 {
+			entry, versions, err := m.take(ctx)
+			wanted := false
+			if err == nil {
+				wanted, err = keep(entry, versions)
 			}
-			if keep && !yield(entry, nil) {
+			if err != nil {
+				yield(Entry{}, err)
 				return
 			}
-		}
-		if err != nil {
-			yield(Entry{}, err)
+			if wanted && !yield(entry, nil) {
+				return
+			}
 		}
 	}
 }

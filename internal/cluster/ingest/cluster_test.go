@@ -1,0 +1,312 @@
+package ingest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/store/bundle"
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/store/objstore/memstore"
+	"github.com/spur-search/spur/internal/store/tree"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const testShards = 16
+
+// cluster stands for the catalog, the shards and the store. It applies each
+// accepted push from its stored bundles, and fails the test unless every
+// operation is exact and every added blob has content.
+type cluster struct {
+	*Ingester
+	*memstore.Store
+	t testing.TB
+	// putTime is how long each write takes.
+	putTime time.Duration
+
+	mu      sync.Mutex
+	epoch   uint64
+	repos   map[string]*repoModel
+	accepts []*wire.Accept
+	ops     int
+	pins    map[*wire.PinRequest]context.Context
+	// What a test may change.
+	putError     error
+	shardsDown   bool
+	pendingBytes uint64
+}
+
+type repoModel struct {
+	id    uint32
+	last  *wire.Commit
+	files map[string]blob.ID
+}
+
+func newCluster(t testing.TB) *cluster {
+	c := &cluster{t: t, Store: memstore.New(), epoch: 1, repos: map[string]*repoModel{}, pins: map[*wire.PinRequest]context.Context{}}
+	c.Ingester = New(Config{Catalog: c, Blobs: c, Store: c, Trees: tree.NewStore(c, 1<<24), Recent: bundle.NewRecent(1 << 24), Holder: "here"})
+	return c
+}
+
+func (c *cluster) change(f func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f()
+}
+
+func (c *cluster) Put(ctx context.Context, name string, data []byte) (err error) {
+	time.Sleep(c.putTime)
+	if c.change(func() { err = c.putError }); err != nil {
+		return err
+	}
+	return c.Store.Put(ctx, name, data)
+}
+
+func (c *cluster) Begin(ctx context.Context, _ *wire.BeginRequest) (*wire.BeginResponse, error) {
+	now, err := c.GetRepo(ctx, nil)
+	return &wire.BeginResponse{Cluster: now.Cluster, View: &wire.View{ContentEpoch: now.Epoch}}, err
+}
+
+func (c *cluster) GetRepo(_ context.Context, req *wire.GetRepoRequest) (*wire.GetRepoResponse, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := &wire.GetRepoResponse{Cluster: &wire.Cluster{Id: "c", Shards: testShards}, Epoch: c.epoch, Head: c.epoch, PendingBytes: c.pendingBytes}
+	if repo := c.repos[req.GetName()]; repo != nil {
+		now.Repo = &wire.Repo{Id: repo.id, Acknowledged: repo.last}
+	}
+	return now, nil
+}
+
+func (c *cluster) HoldPin(ctx context.Context, pin *wire.PinRequest) error {
+	c.change(func() { c.pins[pin] = ctx })
+	return nil
+}
+
+func (c *cluster) AwaitPush(ctx context.Context, _ *wire.AwaitPushRequest) (_ *wire.Empty, err error) {
+	var down bool
+	if c.change(func() { down = c.shardsDown }); down {
+		<-ctx.Done()
+	}
+	return nil, ctx.Err()
+}
+
+// live returns the blobs that have a location. The caller holds mu.
+func (c *cluster) live() map[blob.ID]*wire.Found {
+	live := map[blob.ID]*wire.Found{}
+	for _, repo := range c.repos {
+		for _, id := range repo.files {
+			live[id] = nil
+		}
+	}
+	return live
+}
+
+func (c *cluster) Lookup(context.Context, *wire.Cluster, uint64, []blob.ID, bool) (map[blob.ID]*wire.Found, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.shardsDown {
+		return nil, false
+	}
+	return c.live(), true
+}
+
+func (c *cluster) Submit(ctx context.Context, command *wire.Command) (*wire.Result, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	accept := command.GetAccept()
+	repo := c.repos[accept.Name]
+	if repo == nil {
+		repo = &repoModel{id: uint32(len(c.repos) + 1), files: map[string]blob.ID{}}
+	}
+	if repo.last.GetNumber() != accept.PushNumber {
+		return nil, api.Errorf(api.CodeBaseMismatch, "Push again.", "overtaken")
+	}
+	if err := c.apply(ctx, accept, repo); err != nil {
+		c.t.Errorf("%s at %s: %v", accept.Name, accept.Commit.Id, err)
+	}
+	accept.Commit.Number = accept.PushNumber + 1
+	c.epoch++
+	c.repos[accept.Name], repo.last, c.accepts = repo, accept.Commit, append(c.accepts, accept)
+	return &wire.Result{Repo: repo.id, PushNumber: accept.Commit.Number}, nil
+}
+
+func (c *cluster) apply(ctx context.Context, accept *wire.Accept, repo *repoModel) error {
+	// Content may come from the repository itself, and from elsewhere only if the push leans on an epoch.
+	content := map[blob.ID]*wire.Found{}
+	if accept.Lean != 0 {
+		content = c.live()
+	}
+	for _, id := range repo.files {
+		content[id] = nil
+	}
+	ops, err := c.readOps(ctx, accept, content)
+	if err != nil {
+		return err
+	}
+	c.ops = len(ops)
+	before := maps.Clone(repo.files)
+	for _, op := range ops {
+		if path, id := string(op.Path), blob.ID(op.Blob); op.Oversized != (id == blob.Oversized(op.Path)) {
+			return fmt.Errorf("%q has the wrong oversized flag", path)
+		} else if op.Remove && repo.files[path] != id {
+			return fmt.Errorf("it removes %q, which isn't there", path)
+		} else if op.Remove {
+			delete(repo.files, path)
+		}
+	}
+	for _, op := range ops {
+		if path, id := string(op.Path), blob.ID(op.Blob); !op.Remove {
+			_, taken := repo.files[path]
+			if _, has := content[id]; taken || !has || before[path] == id {
+				return fmt.Errorf("it adds %q: taken %t, content %t, unchanged %t", path, taken, has, before[path] == id)
+			}
+			repo.files[path] = id
+		}
+	}
+	stored := map[string]blob.ID{}
+	for file, err := range tree.NewStore(c.Store, 0).Open(accept.Commit.Tree).Scan(ctx) {
+		if err != nil {
+			return err
+		}
+		stored[string(file.Path)] = file.Blob
+	}
+	if !maps.Equal(stored, repo.files) {
+		return errors.New("the stored tree isn't what the operations give")
+	}
+	return nil
+}
+
+// readOps returns a push's operations, and adds its bundles' blobs to content.
+func (c *cluster) readOps(ctx context.Context, accept *wire.Accept, content map[blob.ID]*wire.Found) (ops []*wire.Op, err error) {
+	touched, stated := roaring.New(), roaring.New()
+	for _, ref := range accept.Bundles {
+		slices, err := bundle.ReadSlices(ctx, c.Store, ref, 0, testShards)
+		if err != nil {
+			return nil, err
+		}
+		for shard, data := range slices {
+			slice, err := bundle.DecodeSlice(data)
+			if err != nil {
+				return nil, err
+			}
+			for _, b := range slice.Blobs {
+				if id, _ := blob.Hash(b.Content); len(b.Content) > 0 && id != blob.ID(b.Id) {
+					return nil, fmt.Errorf("blob %x has other content", b.Id)
+				}
+				content[blob.ID(b.Id)] = nil
+			}
+			for _, op := range slice.Ops {
+				if op.Tag == ref.Tag && assert.Equal(c.t, shard, blob.ID(op.Blob).Shard(testShards)) {
+					ops = append(ops, op)
+					touched.Add(shard)
+				}
+			}
+		}
+	}
+	if err := stated.UnmarshalBinary(accept.Shards); err != nil || !stated.Equals(touched) {
+		return nil, fmt.Errorf("it states the shards %v, but touches %v", stated, touched)
+	}
+	return ops, nil
+}
+
+func (c *cluster) objects(kind string) (n int) {
+	for _, name := range c.Names() {
+		_, is, _, _ := objstore.ParseName(name)
+		n += count(is == kind)
+	}
+	return n
+}
+
+func idOf(content string) blob.ID {
+	id, _ := blob.Hash([]byte(content))
+	return id
+}
+
+func inline(path, content string) api.PushLine { return api.PushLine{Path: path, Content: &content} }
+
+func reference(path, content string) api.PushLine {
+	return api.PushLine{Path: path, Blob: idOf(content).String()}
+}
+
+func full(commit string) api.PushHeader {
+	return api.PushHeader{Repo: "o/r", Commit: commit, Full: true}
+}
+
+func change(base, commit string) api.PushHeader {
+	return api.PushHeader{Repo: "o/r", Commit: commit, Base: &base}
+}
+
+func body(header api.PushHeader, lines ...api.PushLine) *bytes.Buffer {
+	var buf bytes.Buffer
+	header.Files = len(lines)
+	_ = api.Encode(&buf, header)
+	for _, line := range lines {
+		_ = api.Encode(&buf, line)
+	}
+	return &buf
+}
+
+// send returns "ok", the code of the refusal, or any other error's text.
+func (c *cluster) send(body io.Reader) string {
+	_, err := c.Push(c.t.Context(), body, "", false)
+	return outcome(err)
+}
+
+func outcome(err error) string {
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Hint != "" {
+		return refusal.Code
+	} else if err != nil {
+		return err.Error()
+	}
+	return "ok"
+}
+
+func (c *cluster) push(header api.PushHeader, lines ...api.PushLine) string {
+	return c.send(body(header, lines...))
+}
+
+func (c *cluster) must(header api.PushHeader, lines ...api.PushLine) {
+	c.t.Helper()
+	require.Equal(c.t, "ok", c.push(header, lines...))
+}
+
+// stalled begins a push, and returns once its first lines are read. finish sends the rest.
+func (c *cluster) stalled(whole *bytes.Buffer, lines int) (finish func() string) {
+	in, out := io.Pipe()
+	result := make(chan string, 1)
+	go func() {
+		result <- c.send(in)
+		in.Close()
+	}()
+	for range lines {
+		line, _ := whole.ReadBytes('\n')
+		_, _ = out.Write(line)
+	}
+	_, _ = out.Write(whole.Next(1)) // This is read only after the header has been acted on.
+	return func() string {
+		_, _ = whole.WriteTo(out)
+		out.Close()
+		return <-result
+	}
+}
+
+// bulk returns n files of about size bytes, each with its own content.
+func bulk(version string, n, size int) (lines []api.PushLine) {
+	for i := range n {
+		lines = append(lines, inline(fmt.Sprintf("d%d/f%d", i%50, i), fmt.Sprintln(version, i)+strings.Repeat("x", size)))
+	}
+	return lines
+}

@@ -1,0 +1,154 @@
+package ingest
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/limits"
+	"github.com/spur-search/spur/internal/store/frame"
+	"github.com/spur-search/spur/internal/store/objstore"
+)
+
+// These run on synctest's clock, which moves only when everything waits, so their times are exact.
+
+// The shared compressor makes its channel on first use, which must be outside any of synctest's bubbles.
+var _ = frame.Compress(nil, make([]byte, 1024))
+
+func repoNumber(i int) api.PushHeader {
+	return api.PushHeader{Repo: fmt.Sprint("o/", i), Commit: "c", Full: true}
+}
+
+func TestPeakTrafficMakesFewWrites(t *testing.T) {
+	for _, putTime := range []time.Duration{3 * time.Millisecond, 70 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t)
+			c.putTime = putTime
+			var pushes sync.WaitGroup
+			for i := range 1000 { // 500 a second.
+				pushes.Go(func() {
+					began := time.Now()
+					assert.Equal(t, "ok", c.push(repoNumber(i), inline("own", fmt.Sprint(i)), inline("LICENSE", "shared")))
+					assert.LessOrEqual(t, time.Since(began), putTime+groupInterval)
+				})
+				time.Sleep(2 * time.Millisecond)
+			}
+			pushes.Wait()
+			require.Less(t, len(c.Names()), 2*65, "writes in two seconds")
+			require.Equal(t, c.objects("bundle"), c.objects("tree"))
+		})
+	}
+}
+
+func TestClientsThatWaitForTheirAnswerAreNotHeldBack(t *testing.T) {
+	for _, clients := range []int{1, 8} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t)
+			c.putTime = time.Millisecond
+			began := time.Now()
+			var pushes sync.WaitGroup
+			for client := range clients {
+				pushes.Go(func() {
+					for i := range 100 {
+						assert.Equal(t, "ok", c.push(repoNumber(100*client+i), inline("a", "x")))
+					}
+				})
+			}
+			pushes.Wait()
+			// Only a client's last push may wait, for others that have already finished.
+			require.LessOrEqual(t, time.Since(began), 102*c.putTime+time.Duration(min(clients-1, 2))*groupInterval)
+		})
+	}
+}
+
+func TestSharedObjectTakesTheOldestEpoch(t *testing.T) {
+	c := newCluster(t)
+	var parts []*part
+	for _, head := range []uint64{9, 4, 7} {
+		before, _ := c.GetRepo(t.Context(), nil)
+		before.Head = head
+		out := c.newOutput(t.Context(), before)
+		require.NoError(t, out.add(file{}))
+		parts = append(parts, out.seal())
+	}
+	require.NoError(t, c.store(t.Context(), parts))
+	_, _, begun, _ := objstore.ParseName(parts[0].bundleRef.Object)
+	require.EqualValues(t, 4, begun)
+}
+
+func TestOnlyALongPushHoldsAPin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.must(full("c1"), inline("a", "1"))
+		finish := c.stalled(body(full("c2"), inline("a", "2")), 1)
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		require.Len(t, c.pins, 1)
+		for pin, held := range c.pins {
+			require.Equal(t, [2]uint64{2, 2}, [2]uint64{pin.Snapshot, pin.Objects})
+			require.NoError(t, held.Err())
+			require.Equal(t, "ok", finish())
+			require.Error(t, held.Err())
+		}
+	})
+}
+
+func TestBacklogHoldsBackOnlyLargePushes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.pendingBytes = minBacklog + 1
+		began := time.Now()
+		c.must(full("c1"), inline("a", "1"))
+		require.Zero(t, time.Since(began))
+		require.Equal(t, api.CodeRateLimited, c.push(full("c2"), bulk("v", 300, 8000)...))
+		require.Equal(t, limits.PushQueueTime, time.Since(began))
+
+		time.AfterFunc(5*time.Second, func() { c.change(func() { c.pendingBytes = 0 }) })
+		c.must(full("c2"), bulk("v", 300, 8000)...)
+	})
+}
+
+func TestLargePushesShareABudgetOfMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		lines := bulk("v", 150, 8000)
+		var finishes []func() string
+		for i := range memoryBudget/memoryPerPush - 1 {
+			finishes = append(finishes, c.stalled(body(repoNumber(i), lines...), 145))
+		}
+		require.Equal(t, api.CodeRateLimited, c.push(full("c1"), lines...))
+		c.must(full("c1"), inline("small", "1"))
+		for _, finish := range finishes {
+			require.Equal(t, "ok", finish())
+		}
+		require.True(t, c.memory.TryAcquire(memoryBudget), "all was given back")
+	})
+}
+
+func TestWaitGivesUpWithoutFailing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		for _, c.shardsDown = range []bool{true, false} { // The second time it is a repeat.
+			answer, err := c.Push(t.Context(), body(full("c1"), inline("a", "1")), "", true)
+			require.NoError(t, err)
+			require.Equal(t, &api.PushResponse{Repo: "o/r", Commit: "c1", Searchable: !c.shardsDown}, answer)
+		}
+	})
+}
+
+func TestNothingIsAcceptedUnlessItIsStored(t *testing.T) {
+	c := newCluster(t)
+	c.putError = errors.New("the disk is full")
+	for _, files := range []int{1, 400, 4000} { // In a group, alone, and streamed.
+		require.Contains(t, c.push(full("c1"), bulk("v", files, 8000)...), "the disk is full")
+	}
+	require.Empty(t, c.accepts)
+	require.True(t, c.uploads.TryAcquire(uploadBudget), "all was given back")
+}

@@ -1,0 +1,34 @@
+package tree
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/store/frame"
+)
+
+// FuzzDecode seals its input, so that the parsers behind the checksums are reached.
+func FuzzDecode(f *testing.F) {
+	var e encoder
+	e.add(Entry{Path: []byte("a/b"), Oversized: true})
+	e.add(Entry{Path: []byte("a/c"), Deleted: true})
+	run := e.finish()
+	end := run.blocks[0].end
+	f.Add(run.data[:end-4], end)
+	f.Add(run.data[end:len(run.data)-4], end)
+	f.Fuzz(func(t *testing.T, body []byte, size int) {
+		data := frame.Seal(slices.Clone(body), 0)
+		if entries, err := decodeBlock(data); err != nil {
+			require.ErrorIs(t, err, frame.ErrDamaged)
+		} else {
+			require.NotEmpty(t, entries)
+		}
+		if blocks, err := decodeIndex(data, size); err != nil {
+			require.ErrorIs(t, err, frame.ErrDamaged)
+		} else if len(blocks) > 0 {
+			require.Equal(t, size, blocks[len(blocks)-1].end)
+		}
+	})
+}

@@ -1,0 +1,303 @@
+package tree_test
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/store/frame"
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/store/objstore/memstore"
+	"github.com/spur-search/spur/internal/store/tree"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// meteredStore counts the work that a tree causes.
+type meteredStore struct {
+	*memstore.Store
+	gets, bytes atomic.Int64
+}
+
+func (m *meteredStore) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	m.gets.Add(1)
+	m.bytes.Add(length)
+	return m.Store.Get(ctx, name, offset, length)
+}
+
+func (m *meteredStore) Put(ctx context.Context, name string, data []byte) error {
+	m.bytes.Add(int64(len(data)))
+	return m.Store.Put(ctx, name, data)
+}
+
+// repo is one tree as it changes.
+type repo struct {
+	testing.TB
+	objects *meteredStore
+	store   *tree.Store
+	runs    []*wire.Run
+}
+
+func newRepo(t testing.TB) *repo {
+	r := &repo{TB: t, objects: &meteredStore{Store: memstore.New()}}
+	r.restart()
+	return r
+}
+
+// restart empties the cache, and the meters.
+func (r *repo) restart() {
+	r.store = tree.NewStore(r.objects, 16<<20)
+	r.objects.gets.Store(0)
+	r.objects.bytes.Store(0)
+}
+
+func (r *repo) tree() tree.Tree { return r.store.Open(r.runs) }
+
+func (r *repo) apply(entries iter.Seq[tree.Entry]) {
+	var changes tree.Changes
+	for entry := range entries {
+		if err := changes.Add(entry); err != nil {
+			r.Fatal(err)
+		}
+	}
+	var runs []*tree.Encoded
+	kept, err := r.tree().Apply(r.Context(), &changes, func(run *tree.Encoded) error {
+		runs = append(runs, run)
+		return nil
+	})
+	require.NoError(r, err)
+	if r.runs = kept; len(runs) > 0 {
+		written, err := r.store.Write(r.Context(), objstore.NewName("c", "tree", 1), runs)
+		require.NoError(r, err)
+		r.runs = append(r.runs, written...)
+	}
+}
+
+func (r *repo) scan() (files []tree.Entry, err error) {
+	for entry, err := range r.tree().Scan(r.Context()) {
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, entry)
+	}
+	return files, nil
+}
+
+func randomFile(random *rand.Rand, path string) tree.Entry {
+	entry := tree.Entry{Path: []byte(path)}
+	for i := range entry.Blob {
+		entry.Blob[i] = byte(random.Uint32())
+	}
+	return entry
+}
+
+// numbered yields n files in no order, 100 to a folder.
+func numbered(n int) iter.Seq[tree.Entry] {
+	random := rand.New(rand.NewPCG(1, 1))
+	return func(yield func(tree.Entry) bool) {
+		for _, i := range random.Perm(n) {
+			if !yield(randomFile(random, numberedPath(i))) {
+				return
+			}
+		}
+	}
+}
+
+func numberedPath(i int) string { return fmt.Sprintf("src/%d/%d/file%d.go", i/10_000, i/100, i) }
+
+func TestRandomChangesAgreeWithAMap(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			random, r, model := rand.New(rand.NewPCG(seed, 0)), newRepo(t), map[string]tree.Entry{}
+			// These sort on both sides of "/", and make files and folders of one name.
+			part := func() string { return []string{"a", "a.", "a0", "b\xff"}[random.IntN(4)] + "xxxxxxx"[:random.IntN(8)] }
+			path := func() string {
+				return []string{"", part() + "/", part() + "/" + part() + "/"}[min(random.IntN(20), 2)] + part()
+			}
+			deepest := 0
+			for step := range 30 {
+				changes, size := map[string]tree.Entry{}, []int{1, 30, 2000, 2500}[random.IntN(4)]
+				if step == 3 {
+					size = 40_000
+				}
+				for range size {
+					entry := randomFile(random, path())
+					if entry.Oversized = random.IntN(9) == 0; random.IntN(4) == 0 {
+						entry = tree.Entry{Path: entry.Path, Deleted: true}
+					}
+					changes[string(entry.Path)] = entry
+				}
+				r.apply(maps.Values(changes))
+				maps.Copy(model, changes)
+				maps.DeleteFunc(model, func(_ string, e tree.Entry) bool { return e.Deleted })
+				if deepest = max(deepest, len(r.runs)); random.IntN(2) == 0 {
+					r.restart()
+				}
+				for range 30 {
+					path := path()
+					got, found, err := r.tree().Get(t.Context(), []byte(path))
+					require.NoError(t, err)
+					if require.Equal(t, model[path].Path != nil, found); found {
+						require.Equal(t, model[path], got)
+					}
+				}
+				if step%5 == 4 {
+					requireHolds(r, model, "", part(), part()+"/"+part())
+				}
+			}
+			require.GreaterOrEqual(t, deepest, 3, "the history must exercise a stack")
+		})
+	}
+}
+
+func requireHolds(r *repo, model map[string]tree.Entry, folders ...string) {
+	paths := slices.Sorted(maps.Keys(model))
+	files, err := r.scan()
+	require.NoError(r, err)
+	require.True(r, slices.EqualFunc(paths, files, func(path string, got tree.Entry) bool {
+		return path == string(got.Path) && got.Blob == model[path].Blob && got.Oversized == model[path].Oversized
+	}), "a scan differs from the model")
+	for _, folder := range folders {
+		var want, got []string
+		for _, path := range paths {
+			if rest, ok := strings.CutPrefix(path, strings.TrimPrefix(folder+"/", "/")); ok {
+				want = append(want, strings.SplitAfter(rest, "/")[0])
+			}
+		}
+		children, err := r.tree().List(r.Context(), []byte(folder), 1000)
+		require.NoError(r, err)
+		for _, child := range children {
+			got = append(got, string(child.Name)+map[bool]string{true: "/"}[child.Folder])
+		}
+		require.Equal(r, slices.Compact(want), got, "folder %q", folder)
+	}
+}
+
+func TestSmallTreeIsOneRunAndOneRead(t *testing.T) {
+	r, random := newRepo(t), rand.New(rand.NewPCG(2, 2))
+	r.apply(numbered(1000))
+	r.restart()
+	for i := range 20 {
+		r.apply(slices.Values([]tree.Entry{randomFile(random, numberedPath(i))}))
+		require.Len(t, r.runs, 1)
+	}
+	require.EqualValues(t, 1, r.objects.gets.Load(), "what was written is read from the cache")
+}
+
+func TestLargeTreeStaysCheap(t *testing.T) {
+	const files = 900_000 // Enough for Changes to spill, and for a merge to write two runs.
+	r, random := newRepo(t), rand.New(rand.NewPCG(3, 3))
+	r.apply(numbered(files))
+	require.Len(t, r.runs, 2)
+	require.Equal(t, files, r.tree().Entries())
+
+	r.restart()
+	changed := randomFile(random, numberedPath(1234))
+	_, found, err := r.tree().Get(t.Context(), changed.Path)
+	require.NoError(t, err)
+	require.True(t, found)
+	r.apply(slices.Values([]tree.Entry{changed}))
+	require.LessOrEqual(t, r.objects.gets.Load(), int64(4), "an index and a block of each run")
+	require.Less(t, r.objects.bytes.Load(), int64(100<<10))
+
+	r.restart()
+	children, err := r.tree().List(t.Context(), []byte("src"), 1000)
+	require.NoError(t, err)
+	require.Len(t, children, files/10_000)
+	require.Less(t, r.objects.gets.Load(), int64(100), "about one block for each child")
+
+	r.restart()
+	all, err := r.scan()
+	require.NoError(t, err)
+	require.Equal(t, files, len(all))
+	require.True(t, slices.IsSortedFunc(all, func(a, b tree.Entry) int { return slices.Compare(a.Path, b.Path) }))
+	require.Less(t, r.objects.gets.Load(), int64(12), "a scan reads ahead")
+}
+
+func TestChangesFindsAPathGivenTwice(t *testing.T) {
+	for _, between := range []int{0, 150_000} { // In one batch, and across a spill.
+		var changes tree.Changes
+		twice := tree.Entry{Path: []byte("src/twice")}
+		require.NoError(t, changes.Add(twice))
+		for entry := range numbered(between) {
+			require.NoError(t, changes.Add(entry))
+		}
+		require.NoError(t, changes.Add(twice))
+		var last error
+		for _, last = range changes.Sorted(t.Context()) { //nolint:revive // Only the end matters.
+		}
+		require.Equal(t, &tree.DuplicateError{Path: twice.Path}, last)
+	}
+}
+
+// sample is what testdata/v1.run holds, over two blocks.
+func sample() []tree.Entry {
+	files := []tree.Entry{{Path: []byte("big\xff"), Blob: blob.Oversized([]byte("big\xff")), Oversized: true}}
+	for i := range 40 {
+		id, _ := blob.Hash([]byte{byte(i)})
+		files = append(files, tree.Entry{Path: fmt.Appendf(nil, "%s/%02d", strings.Repeat("d", 2000), i), Blob: id})
+	}
+	return files
+}
+
+func TestOpensTheStoredFixtureWhereverItLies(t *testing.T) {
+	data, err := os.ReadFile("testdata/v1.run")
+	require.NoError(t, err)
+	r := newRepo(t)
+	require.NoError(t, r.objects.Put(t.Context(), "moved", slices.Concat([]byte("before"), data, []byte("after"))))
+	r.runs = []*wire.Run{{Object: "moved", Offset: 6, Length: uint64(len(data)), IndexLength: 48}}
+	files, err := r.scan()
+	require.NoError(t, err)
+	require.Equal(t, sample(), files)
+}
+
+func TestDamageIsAnErrorAndIsNotCached(t *testing.T) {
+	r := newRepo(t)
+	r.apply(slices.Values(sample()))
+	name := r.runs[0].Object
+	data, err := r.objects.Store.Get(t.Context(), name, 0, -1)
+	require.NoError(t, err)
+	r.restart()
+	for i := range data {
+		data[i] ^= 4
+		require.NoError(t, r.objects.Put(t.Context(), name, data))
+		_, err := r.scan()
+		require.ErrorIs(t, err, frame.ErrDamaged, "byte %d", i)
+		data[i] ^= 4
+	}
+	require.NoError(t, r.objects.Delete(t.Context(), name))
+	_, _, err = r.tree().Get(t.Context(), []byte("x"))
+	require.ErrorIs(t, err, objstore.ErrNotFound, "a lost run is never taken as empty")
+	require.NoError(t, r.objects.Put(t.Context(), name, data))
+	files, err := r.scan()
+	require.NoError(t, err)
+	require.Equal(t, sample(), files)
+}
+
+// BenchmarkChangeOneFile looks a path up, then stores the tree with that file changed.
+func BenchmarkChangeOneFile(b *testing.B) {
+	for _, files := range []int{30, 300, 3000, 200_000, 2_000_000} {
+		b.Run(fmt.Sprint(files), func(b *testing.B) {
+			r, random := newRepo(b), rand.New(rand.NewPCG(4, 4))
+			r.apply(numbered(files))
+			r.objects.bytes.Store(0)
+			for b.Loop() {
+				changed := randomFile(random, numberedPath(random.IntN(files)))
+				_, _, err := r.tree().Get(b.Context(), changed.Path)
+				require.NoError(b, err)
+				r.apply(slices.Values([]tree.Entry{changed}))
+			}
+			b.ReportMetric(float64(r.objects.bytes.Load())/float64(b.N), "store-B/op")
+			b.ReportMetric(float64(r.objects.gets.Load())/float64(b.N), "gets/op")
+		})
+	}
+}
