@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"go/build"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -43,7 +43,9 @@ func (s *sink) Put(_ context.Context, _ string, data []byte) error {
 
 // goSource returns the files of up to 64 KB in Go's own source tree, which average about 8 KB.
 func goSource(b *testing.B) (lines []api.PushLine) {
-	root := filepath.Join(build.Default.GOROOT, "src")
+	goroot, err := exec.Command("go", "env", "GOROOT").Output()
+	require.NoError(b, err)
+	root := filepath.Join(strings.TrimSpace(string(goroot)), "src")
 	require.NoError(b, fs.WalkDir(os.DirFS(root), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(path, ".go") || entry.IsDir() {
 			return err
