@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"unsafe"
 
 	"github.com/go-json-experiment/json"
 
@@ -20,11 +19,6 @@ const (
 	fileHint   = `Give "path" and one of "content", "content_base64", "blob", "symlink", "oversized" and "delete". ` +
 		`Bytes that aren't UTF-8 go in "content_base64" or "path_base64".`
 )
-
-// strict refuses unknown fields. The parser also refuses invalid UTF-8 and lone
-// surrogates: reading them as U+FFFD would silently store another file, under
-// another blob id, than the one that the client has.
-var strict = json.RejectUnknownMembers(true)
 
 // file is one parsed line of a push.
 type file struct {
@@ -69,9 +63,9 @@ func (c *chunk) parse() ([]file, error) {
 	return files, nil
 }
 
-func (f *file) parse(text []byte) (err error) {
-	var line api.PushLine
-	if err := json.Unmarshal(text, &line, strict); err != nil {
+func (f *file) parse(text []byte) error {
+	line, content, err := decodeLine(text)
+	if err != nil {
 		return err
 	}
 	f.Path = []byte(api.DecodePath(line.Path, line.PathBase64))
@@ -82,7 +76,7 @@ func (f *file) parse(text []byte) (err error) {
 		return fmt.Errorf("%.100q must have exactly one kind of content", f.Path)
 	}
 	if f.content = line.ContentBase64; line.Content != nil {
-		f.content = unsafe.Slice(unsafe.StringData(*line.Content), len(*line.Content)) // Only ever read.
+		f.content = content
 	}
 	switch {
 	case line.Delete:

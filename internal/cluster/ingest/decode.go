@@ -1,0 +1,118 @@
+package ingest
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"math/bits"
+	"slices"
+	"unicode/utf16"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/spur-search/spur/api"
+)
+
+// strict refuses unknown fields. The parser also refuses invalid UTF-8 and lone
+// surrogates: reading them as U+FFFD would silently store another file, under
+// another blob id, than the one that the client has.
+var strict = json.RejectUnknownMembers(true)
+
+// decodeLine gives what json.Unmarshal would, except that the bytes of "content"
+// come apart from line, whose Content only says whether there were any.
+//
+// Nearly all of a push is that one string, which the library reads three times.
+// So it is read here, once, and the library gets the line without it. If the
+// name found here wasn't the line's own member, the rest of the line is invalid
+// too, since no member is an object. The library has the last word on any doubt.
+func decodeLine(text []byte) (line api.PushLine, content []byte, err error) {
+	const space = " \t\r\n"
+	_, rest, _ := bytes.Cut(text, []byte(`"content":`))
+	if rest = bytes.TrimLeft(rest, space); len(rest) > 0 && rest[0] == '"' {
+		content, end := unquote(rest[1:])
+		open := len(text) - len(rest) + 1
+		if end >= 0 && json.Unmarshal(slices.Concat(text[:open], text[open+end:]), &line, strict) == nil {
+			return line, content, nil
+		}
+	}
+	line = api.PushLine{}
+	if err = json.Unmarshal(text, &line, strict); line.Content != nil {
+		content = []byte(*line.Content)
+	}
+	return line, content, err
+}
+
+var escapes = [256]byte{'"': '"', '\\': '\\', '/': '/', 'b': '\b', 'f': '\f', 'n': '\n', 'r': '\r', 't': '\t'}
+
+// unquote decodes the JSON string that src begins inside of. end is the index of its closing quote, or -1 if it is invalid.
+func unquote(src []byte) (out []byte, end int) {
+	out = make([]byte, len(src)) // No escape is shorter than what it stands for, so n <= i.
+	for i, n := 0, 0; i < len(src); {
+		if i+8 <= len(src) {
+			word := binary.LittleEndian.Uint64(src[i:])
+			binary.LittleEndian.PutUint64(out[n:], word)
+			plain := plainBytes(word)
+			if i, n = i+plain, n+plain; plain == 8 {
+				continue
+			}
+		}
+		switch c := src[i]; {
+		case c == '\\' && i+1 < len(src) && escapes[src[i+1]] != 0:
+			out[n] = escapes[src[i+1]]
+			i, n = i+2, n+1
+		case c == '\\':
+			r, size := unescapeRune(src[i:])
+			if size == 0 {
+				return nil, -1
+			}
+			i, n = i+size, n+utf8.EncodeRune(out[n:], r)
+		case c == '"' && utf8.Valid(src[:i]):
+			if n < len(out)/2 {
+				return bytes.Clone(out[:n]), i // The bundle that keeps it counts only its length.
+			}
+			return out[:n], i
+		case c == '"' || c < ' ':
+			return nil, -1
+		default:
+			out[n] = c
+			i, n = i+1, n+1
+		}
+	}
+	return nil, -1
+}
+
+// plainBytes counts the bytes of word, from the lowest, before the first quote, backslash or control character.
+func plainBytes(word uint64) int {
+	const ones, highs = 0x0101010101010101, 0x8080808080808080
+	// Each difference borrows into the high bit of the first byte that it looks for, and of none before.
+	found := (word - ones*' ') | ((word ^ ones*'"') - ones) | ((word ^ ones*'\\') - ones)
+	return bits.TrailingZeros64(found&^word&highs) / 8
+}
+
+// unescapeRune reads one \uXXXX, or a surrogate pair of them. size is 0 if src begins with neither.
+func unescapeRune(src []byte) (r rune, size int) {
+	r = codeUnit(src)
+	if r < 0 {
+		return 0, 0
+	}
+	if !utf16.IsSurrogate(r) {
+		return r, 6
+	}
+	if r = utf16.DecodeRune(r, codeUnit(src[6:])); r == utf8.RuneError {
+		return 0, 0
+	}
+	return r, 12
+}
+
+// codeUnit reads one \uXXXX, or returns -1.
+func codeUnit(src []byte) rune {
+	var unit [2]byte
+	if len(src) < 6 || src[0] != '\\' || src[1] != 'u' {
+		return -1
+	}
+	if _, err := hex.Decode(unit[:], src[2:6]); err != nil {
+		return -1
+	}
+	return rune(binary.BigEndian.Uint16(unit[:]))
+}
