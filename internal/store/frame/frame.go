@@ -9,7 +9,6 @@ import (
 	"hash/crc32"
 	"slices"
 
-	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 )
 
@@ -36,7 +35,6 @@ func Unseal(data []byte) ([]byte, error) {
 const (
 	codecNone = 0
 	codecZstd = 1
-	codecS2   = 2
 )
 
 // minCompressed is the size under which zstd's fixed cost, in bytes and in time, outweighs its gain.
@@ -54,22 +52,13 @@ func Compress(dst, raw []byte) []byte {
 	if len(raw) < minCompressed {
 		return append(append(dst, codecNone), raw...)
 	}
-	dst = slices.Grow(append(dst, codecS2), s2.MaxEncodedLen(len(raw)))
-	return dst[:len(dst)+len(s2.Encode(dst[len(dst):cap(dst)], raw))]
+	return encoder.EncodeAll(raw, binary.AppendUvarint(append(dst, codecZstd), uint64(len(raw))))
 }
 
 // Expand undoes Compress, and refuses to make more than limit bytes. The result may share data's memory.
 func Expand(data []byte, limit int) ([]byte, error) {
 	if len(data) > 0 && data[0] == codecNone {
 		return slices.Clip(data[1:]), nil
-	}
-	if len(data) > 0 && data[0] == codecS2 {
-		if size, err := s2.DecodedLen(data[1:]); err == nil && size <= limit {
-			if raw, err := s2.Decode(nil, data[1:]); err == nil {
-				return raw, nil
-			}
-		}
-		return nil, fmt.Errorf("%w: it doesn't expand", ErrDamaged)
 	}
 	if len(data) == 0 || data[0] != codecZstd {
 		return nil, fmt.Errorf("%w: unknown compression", ErrDamaged)
