@@ -3,7 +3,6 @@ package roles
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -11,33 +10,26 @@ import (
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 )
 
-// maxReplicas keeps the first placement within one entry of the log.
-const maxReplicas = 3
-
 func catalogCommand() *cobra.Command {
 	var etcd etcdFlags
 	var timing timingFlags
-	var shards, replicas uint32
-	var minNodes int
+	var s shape
 	cmd := role{
 		use: "catalog", short: "Run a replica of the catalog",
 		long: "The catalog holds names, access and each repository's indexed commit. One replica leads: it writes\n" +
 			"the log, publishes pushes and places shards. Run two or three.",
 		port: catalogPort, data: true, store: true,
 		run: func(ctx context.Context, p *process) error {
-			if shards < 1 || shards > maxShards || replicas < 1 || replicas > maxReplicas {
-				return fmt.Errorf("--shards must be from 1 to %d, and --replicas from 1 to %d", maxShards, maxReplicas)
-			}
-			if min(timing.snapshotAge, timing.objectAge, timing.checkpointEvery, timing.rebuildAfter) <= 0 {
-				return errors.New("every duration must be above zero")
+			if err := errors.Join(s.validate(), timing.validate()); err != nil {
+				return err
 			}
 			log, err := etcd.open(p)
 			if err != nil {
 				return err
 			}
 			server := catalog.New(catalog.Config{
-				Config: leader.Config{MinNodes: minNodes, SnapshotAge: timing.snapshotAge, ObjectAge: timing.objectAge, RebuildAfter: timing.rebuildAfter},
-				Dir:    p.Data, Address: p.Addr, Log: log, Store: p.Store, Shards: shards, Replicas: replicas, CheckpointEvery: timing.checkpointEvery,
+				Config: leader.Config{MinNodes: s.Nodes, SnapshotAge: timing.snapshotAge, ObjectAge: timing.objectAge, RebuildAfter: timing.rebuildAfter},
+				Dir:    p.Data, Address: p.Addr, Log: log, Store: p.Store, Shards: uint32(s.Shards), Replicas: uint32(s.Replicas), CheckpointEvery: timing.checkpointEvery,
 			})
 			server.Register(p.Server)
 			return p.serve(ctx, server.Run)
@@ -46,9 +38,9 @@ func catalogCommand() *cobra.Command {
 	flags := cmd.Flags()
 	etcd.add(flags)
 	timing.add(flags)
-	flags.Uint32Var(&shards, "shards", 0, "`number` of shards of a new cluster, which can't change later")
-	flags.Uint32Var(&replicas, "replicas", 2, "`number` of replicas of each shard of a new cluster")
-	flags.IntVar(&minNodes, "min-nodes", 1, "`number` of shard processes to wait for before shards are first placed")
+	flags.IntVar(&s.Shards, "shards", 0, "`number` of shards of a new cluster, which can't change later")
+	flags.IntVar(&s.Replicas, "replicas", 2, "`number` of replicas of each shard of a new cluster")
+	flags.IntVar(&s.Nodes, "min-nodes", 1, "`number` of shard processes to wait for before shards are first placed")
 	markRequired(cmd, "shards")
 	return cmd
 }

@@ -1,6 +1,7 @@
 package roles
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -20,7 +21,8 @@ var (
 	passedToEtcd     = []string{"election-timeout"}
 	passedToCatalogs = []string{"snapshot-age", "object-age", "checkpoint-every", "rebuild-after",
 		"etcd-plain", "etcd-ca-file", "etcd-cert-file", "etcd-key-file"}
-	passedToShards = []string{"checkpoint-every"}
+	passedToShards   = []string{"checkpoint-every"}
+	passedToGateways = []string{"tls-cert-file", "tls-key-file", "jwks-url", "jwt-issuer", "jwt-audience", "stop-notice"}
 )
 
 // shape is the numbers that a catalog needs to begin a cluster.
@@ -30,16 +32,20 @@ type shape struct {
 	Nodes    int `json:"nodes"`
 }
 
-// maxShards is 32 times the design's size. It catches a slip of the finger
-// before it is fixed for the cluster's life.
-const maxShards = 1 << 16
+// These keep the first placement within one entry of the log.
+const (
+	maxShards   = 1 << 16
+	maxReplicas = 3
+)
 
 func (s shape) validate() error {
-	if s.Shards < 1 || s.Shards > maxShards {
+	switch {
+	case s.Shards < 1 || s.Shards > maxShards:
 		return fmt.Errorf("--shards must be from 1 to %d", maxShards)
-	}
-	if s.Replicas < 1 || s.Nodes < 1 {
-		return fmt.Errorf("there must be at least 1 replica and 1 shard process, not %d and %d", s.Replicas, s.Nodes)
+	case s.Nodes < 1:
+		return errors.New("a cluster needs at least 1 shard process")
+	case s.Replicas < 1 || s.Replicas > maxReplicas:
+		return fmt.Errorf("--replicas must be from 1 to %d", maxReplicas)
 	}
 	return nil
 }
@@ -92,7 +98,8 @@ func (f *family) addGateway(name string, at endpoint, http, tokenFile string) {
 	if !slices.Contains(f.relays, at.advertise) {
 		args = append(args, "--relays", f.relays.String())
 	}
-	f.add(supervisor.Child{Role: "gateway", Name: name, URL: urlOf(http)}, at, runtime.GOMAXPROCS(0), args, f.store.args())
+	f.add(supervisor.Child{Role: "gateway", Name: name, URL: urlOf(http, f.flags.Changed("tls-cert-file"))},
+		at, runtime.GOMAXPROCS(0), args, f.store.args(), f.pass(passedToGateways))
 }
 
 // sideThreads is for the roles that mostly wait. Each further thread adds to

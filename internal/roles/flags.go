@@ -123,6 +123,13 @@ type timingFlags struct {
 
 const defaultCheckpointEvery = 5 * time.Minute
 
+func (f *timingFlags) validate() error {
+	if min(f.snapshotAge, f.objectAge, f.checkpointEvery, f.rebuildAfter) <= 0 {
+		return errors.New("every duration must be above zero")
+	}
+	return nil
+}
+
 func (f *timingFlags) add(flags *pflag.FlagSet) {
 	flags.DurationVar(&f.snapshotAge, "snapshot-age", 6*time.Minute, "how long a snapshot, and so a cursor, stays usable")
 	flags.DurationVar(&f.objectAge, "object-age", 2*time.Hour, "how long an object that nothing needs is kept")

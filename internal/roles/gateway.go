@@ -50,16 +50,22 @@ func gatewayCommand() *cobra.Command {
 	flags.StringVar(&f.adminTokenFile, "admin-token-file", "", "`file` with an admin token on each line; changes apply without a restart")
 	flags.Var(&f.catalogs, "catalogs", "the catalogs, separated by commas")
 	flags.Var(&f.relays, "relays", "the relays, separated by commas")
+	f.addPublic(cmd)
+	markRequired(cmd, "admin-token-file", "catalogs")
+	return cmd
+}
+
+// addPublic adds the flags of the public port, which the supervisors pass on.
+func (f *gatewayFlags) addPublic(cmd *cobra.Command) {
+	flags := cmd.Flags()
 	flags.StringVar(&f.certFile, "tls-cert-file", "", "`file` with the certificate chain, to serve HTTPS on --http")
 	flags.StringVar(&f.keyFile, "tls-key-file", "", "`file` with that certificate's key")
 	flags.StringVar(&f.jwksURL, "jwks-url", "", "`URL` of the code host's keys, to accept its JWTs")
 	flags.StringVar(&f.jwtIssuer, "jwt-issuer", "", "the `iss` that a JWT must have")
 	flags.StringVar(&f.jwtAudience, "jwt-audience", "", "the `aud` that a JWT must have")
 	flags.DurationVar(&f.stopNotice, "stop-notice", 0, "how long to go on serving, with /readyz failing, after a signal to stop")
-	markRequired(cmd, "admin-token-file", "catalogs")
 	cmd.MarkFlagsRequiredTogether("tls-cert-file", "tls-key-file")
 	cmd.MarkFlagsRequiredTogether("jwks-url", "jwt-issuer", "jwt-audience")
-	return cmd
 }
 
 func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err error) {

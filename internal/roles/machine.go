@@ -50,7 +50,7 @@ func machineCommand() *cobra.Command {
 	flags.IntVar(&m.Replicas, "replicas", 2, "copies of each shard, fixed when the cluster begins")
 	flags.IntVar(&m.Nodes, "min-nodes", 2, "shard processes to wait for before shards are first placed")
 	addSecretFlag(cmd, &m.secretFile)
-	m.add(flags, "")
+	m.add(cmd, "")
 	m.ownEtcd.add(flags)
 	markRequired(cmd, "data", "host", "store", "catalog-hosts", "relay-hosts")
 	return cmd

@@ -3,12 +3,14 @@ package roles
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
 	"time"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/spur-search/spur/internal/roles/supervisor"
@@ -19,15 +21,18 @@ import (
 type superviseFlags struct {
 	data         string
 	restartAfter time.Duration
+	timing       timingFlags
 	store        storeFlags
 	logs         logFlags
 }
 
-func (f *superviseFlags) add(flags *pflag.FlagSet, defaultData string) {
+func (f *superviseFlags) add(cmd *cobra.Command, defaultData string) {
+	flags := cmd.Flags()
 	flags.StringVar(&f.data, "data", defaultData, "`folder` for data, tokens and logs")
 	flags.DurationVar(&f.restartAfter, "restart-after", 2*time.Second, "pause before a process that died is restarted")
 	addElectionFlag(flags, new(time.Duration))
-	new(timingFlags).add(flags)
+	new(gatewayFlags).addPublic(cmd)
+	f.timing.add(flags)
 	f.store.add(flags)
 	f.logs.add(flags)
 }
@@ -45,8 +50,14 @@ func (f *superviseFlags) lock(ctx context.Context) (*os.File, error) {
 	return lock, err
 }
 
-// newFamily checks the store's flags, so that a mistake is one error and not every child's.
+// newFamily checks the flags that it passes on, so that a mistake is one error and not every child's.
 func (f *superviseFlags) newFamily(flags *pflag.FlagSet, secretFile string) (*family, error) {
+	if f.restartAfter < 0 {
+		return nil, errors.New("--restart-after can't be negative")
+	}
+	if err := f.timing.validate(); err != nil {
+		return nil, err
+	}
 	if _, err := f.store.open(); err != nil {
 		return nil, err
 	}
@@ -63,10 +74,13 @@ func (f *superviseFlags) supervisor(family *family, lock *os.File, log *slog.Log
 }
 
 // urlOf returns a URL by which this machine reaches a gateway's HTTP address.
-func urlOf(addr string) string {
+func urlOf(addr string, secure bool) string {
 	host, port, _ := net.SplitHostPort(addr)
 	if host == "" || net.ParseIP(host).IsUnspecified() {
 		host = loopback
+	}
+	if secure {
+		return "https://" + net.JoinHostPort(host, port)
 	}
 	return "http://" + net.JoinHostPort(host, port)
 }

@@ -40,12 +40,16 @@ func upCommand() *cobra.Command {
 		return unlessStopped(cmd.Context(), u.run(cmd.Context()))
 	}
 	cmd.Flags().StringVar(&u.listen, "listen", hostPort(loopback, httpPort), "`address` of the web page and the API")
-	u.superviseFlags.add(cmd.Flags(), defaultData())
+	u.superviseFlags.add(cmd, defaultData())
+	cmd.Flag("tls-cert-file").Hidden, cmd.Flag("tls-key-file").Hidden = true, true
 	u.settings.add(cmd.Flags())
 	return cmd
 }
 
 func (u *up) run(ctx context.Context) error {
+	if u.cmd.Flags().Changed("tls-cert-file") {
+		return errors.New("spur up serves plain HTTP; for HTTPS run `spur machine`, or put a proxy in front")
+	}
 	if len(u.paths) > 0 {
 		if _, err := gitpush.Discover(u.paths); err != nil {
 			return err
