@@ -19,6 +19,7 @@ import (
 	"github.com/spur-search/spur/internal/mcpserver"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/tree"
+	"github.com/spur-search/spur/internal/web"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -99,6 +100,7 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	cfg.Ingester = ingest.New(ingest.Config{Catalog: catalogs, Blobs: cfg.Searcher, Store: p.Store, Trees: cfg.Trees, Recent: recent, Holder: p.Addr})
 	server := gateway.New(cfg)
 	server.Mount("/mcp", mcpserver.Handler(server, version))
+	server.Mount("/", web.Handler())
 
 	return p.serve(ctx, func(context.Context) error { return runShards(backend) }, func(ctx context.Context) error {
 		defer stopBackend()

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/spur-search/spur/internal/wait"
 )
 
 // reloadEvery is how soon a change to the file takes effect.
@@ -51,12 +53,7 @@ func (a *AdminTokens) load() error {
 
 // Watch follows the file until ctx ends. While it is unreadable or empty, the last tokens stay.
 func (a *AdminTokens) Watch(ctx context.Context, log *slog.Logger) {
-	for failing := false; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(reloadEvery):
-		}
+	for failing := false; wait.Sleep(ctx, reloadEvery); {
 		err := a.load()
 		if err != nil && !failing {
 			log.Warn("keeping the last admin tokens", "error", err)

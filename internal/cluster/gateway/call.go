@@ -31,6 +31,8 @@ const (
 	writeBytes = 1 << 20
 )
 
+const jsonType = "application/json"
+
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 func recycle(buf *bytes.Buffer) {
@@ -155,7 +157,7 @@ func (c *call) sendJSON(status int, v any) error {
 	if err := api.Encode(buf, v); err != nil {
 		return err
 	}
-	return c.send(status, "application/json", buf.Bytes())
+	return c.send(status, jsonType, buf.Bytes())
 }
 
 func (c *call) send(status int, contentType string, body []byte) error {

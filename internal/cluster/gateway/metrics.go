@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -79,7 +80,7 @@ var clusterGauges = map[*prometheus.Desc]func(*wire.ClusterStatus) float64{
 	gauge("spur_index_bytes", "All that one replica of each shard stores."):     func(s *wire.ClusterStatus) float64 { return float64(s.IndexBytes) },
 	gauge("spur_pending_pushes", "Pushes acknowledged and not yet searchable."): func(s *wire.ClusterStatus) float64 { return float64(s.PendingPushes) },
 	gauge("spur_lagging_repos", "Repositories over 10 seconds behind."):         func(s *wire.ClusterStatus) float64 { return float64(s.Lag.GetRepos()) },
-	gauge("spur_lag_seconds", "The lag of the repository furthest behind."):     func(s *wire.ClusterStatus) float64 { return lagOf(s.Lag).MaxSeconds },
+	gauge("spur_lag_seconds", "The lag of the repository furthest behind."):     func(s *wire.ClusterStatus) float64 { return searcher.Lag(s.Lag).MaxSeconds },
 }
 
 func gauge(name, help string) *prometheus.Desc { return prometheus.NewDesc(name, help, nil, nil) }

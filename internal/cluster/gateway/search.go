@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"net/http"
 	"time"
@@ -28,7 +29,12 @@ func (s *Server) search(c *call) error {
 	}
 	s.metrics.partial(page.PartialReasons)
 	page.Stats.TookMS = milliseconds(took)
-	return c.answer(page)
+	buf := buffers.Get().(*bytes.Buffer)
+	defer recycle(buf)
+	if err := encodePage(buf, page); err != nil {
+		return err
+	}
+	return c.send(http.StatusOK, jsonType, buf.Bytes())
 }
 
 func searchRequest(c *call) (*api.SearchRequest, error) {
@@ -58,33 +64,48 @@ func (s *Server) export(c *call) error {
 	if err != nil {
 		return err
 	}
-	out := bufio.NewWriterSize(c, exportBuffer)
-	var flushed time.Time
-	line := func(v any) error {
-		if !c.written {
-			c.w.Header().Set("Content-Type", "application/x-ndjson")
-			if c.r.Method != http.MethodPost {
-				c.w.Header().Set("Content-Disposition", `attachment; filename="spur-export.jsonl"`)
-			}
-		}
-		if err := api.Encode(out, v); err != nil || time.Since(flushed) < exportFlush {
-			return err
-		}
-		flushed = time.Now()
-		if err := out.Flush(); err != nil {
-			return err
-		}
-		_ = c.control.Flush() // If it fails, so does the next write.
-		return nil
-	}
-	done, err := s.cfg.Searcher.Export(c.r.Context(), c.caller, query, func(file *api.ExportFile) error { return line(file) })
+	out := &exportStream{c: c, lines: bufio.NewWriterSize(c, exportBuffer)}
+	done, err := s.cfg.Searcher.Export(c.r.Context(), c.caller, query, out.file)
 	if err == nil {
 		s.metrics.partial(done.PartialReasons)
-		err = line(done)
-	} else if c.written {
-		_ = line(api.ErrorResponse{Error: c.refusalOf(err)})
+		return out.end(done)
 	}
-	return cmp.Or(err, out.Flush())
+	if c.written {
+		_ = out.end(api.ErrorResponse{Error: c.refusalOf(err)})
+	}
+	return err
+}
+
+type exportStream struct {
+	c       *call
+	lines   *bufio.Writer
+	flushed time.Time
+}
+
+func (e *exportStream) file(file *api.ExportFile) error {
+	e.begin()
+	if _, err := e.lines.Write(appendExportFile(e.lines.AvailableBuffer(), file)); err != nil || time.Since(e.flushed) < exportFlush {
+		return err
+	}
+	e.flushed = time.Now()
+	err := e.lines.Flush()
+	_ = e.c.control.Flush() // If it fails, so does the next write.
+	return err
+}
+
+func (e *exportStream) end(last any) error {
+	e.begin()
+	return cmp.Or(api.Encode(e.lines, last), e.lines.Flush())
+}
+
+func (e *exportStream) begin() {
+	if e.c.written {
+		return
+	}
+	e.c.w.Header().Set("Content-Type", "application/x-ndjson")
+	if e.c.r.Method != http.MethodPost {
+		e.c.w.Header().Set("Content-Disposition", `attachment; filename="spur-export.jsonl"`)
+	}
 }
 
 func exportQuery(c *call) (string, error) {

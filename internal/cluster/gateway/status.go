@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/cluster/verify"
 	"github.com/spur-search/spur/internal/limits"
 	"github.com/spur-search/spur/internal/wire"
@@ -29,7 +30,7 @@ func (s *Server) status(c *call) error {
 	status := api.Status{
 		Shards: api.ShardStatus{Total: int(now.Cluster.GetShards()), Serving: int(now.Serving), Replicated: int(now.Replicated), Merging: int(now.Merging)},
 		Repos:  int64(now.Repos), Blobs: int64(now.Blobs), ContentBytes: int64(now.ContentBytes), IndexBytes: int64(now.IndexBytes),
-		PendingPushes: int64(now.PendingPushes), Lag: lagOf(now.Lag), SlowQueries: s.slow.list(c.began),
+		PendingPushes: int64(now.PendingPushes), Lag: searcher.Lag(now.Lag), SlowQueries: s.slow.list(c.began),
 		Log: api.LogStatus{Leader: now.Leader, Head: now.Head, Visible: now.Visible, SnapshotHorizon: now.SnapshotHorizon, ObjectHorizon: now.ObjectHorizon},
 	}
 	for _, n := range now.Nodes {
@@ -39,15 +40,6 @@ func (s *Server) status(c *call) error {
 		})
 	}
 	return c.answer(status)
-}
-
-func lagOf(lag *wire.Lag) api.Lag {
-	out := api.Lag{Repos: int(lag.GetRepos())}
-	for _, behind := range lag.GetBehind() {
-		out.Behind = append(out.Behind, api.Behind{Repo: behind.Repo, Seconds: behind.Seconds})
-		out.MaxSeconds = max(out.MaxSeconds, behind.Seconds)
-	}
-	return out
 }
 
 func (s *Server) drainMachine(c *call) error {

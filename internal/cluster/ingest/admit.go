@@ -6,6 +6,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/limits"
+	"github.com/spur-search/spur/internal/wait"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -42,10 +43,8 @@ func (p *push) admit(ctx context.Context) (release func(), err error) {
 	defer cancel()
 	// Later reads tell only the backlog. The push is still resolved against the first.
 	for state := p.before; !p.repeat && backlogged(state); {
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, backlogPoll) {
 			return nil, busy("shards have yet to index %d MiB of earlier pushes", state.PendingBytes>>20)
-		case <-time.After(backlogPoll):
 		}
 		if now, err := p.in.getRepo(ctx, p.header.Repo); err == nil {
 			state = now

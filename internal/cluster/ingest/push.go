@@ -12,6 +12,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/limits"
 	"github.com/spur-search/spur/internal/store/tree"
+	"github.com/spur-search/spur/internal/wait"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -96,12 +97,7 @@ func (p *push) run(ctx context.Context, lines *lineReader) (*wire.Result, error)
 // pin keeps the horizons from passing what a long push has read and stored, until ctx ends.
 // Without it the push is still safe: the catalog refuses one that a horizon has passed.
 func (p *push) pin(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(pinAfter):
-		}
+	for wait.Sleep(ctx, pinAfter) {
 		if p.in.cfg.Catalog.HoldPin(ctx, &wire.PinRequest{Snapshot: p.before.Epoch, Objects: p.before.Head}) == nil {
 			return
 		}

@@ -1,0 +1,96 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/base64"
+	"strconv"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/spur-search/spur/api"
+)
+
+// This file writes search results and export lines as api.Encode would, without
+// reflection, which took 0.2 ms of a 100-file page. A test holds the two equal.
+
+// encodePage writes a page of results to the empty buf. The library writes all but its results.
+func encodePage(buf *bytes.Buffer, page *api.SearchResponse) error {
+	const opening, empty = `{"results":`, `[]`
+	rest := *page
+	rest.Results = nil
+	var tail bytes.Buffer
+	if err := api.Encode(&tail, &rest); err != nil {
+		return err
+	}
+	b := appendList(buf.AvailableBuffer(), opening, page.Results, appendResult)
+	*buf = *bytes.NewBuffer(append(b, tail.Bytes()[len(opening+empty):]...))
+	return nil
+}
+
+func appendResult(b []byte, r *api.Result) []byte {
+	b = appendString(append(b, `{"blob":`...), &r.Blob)
+	b = appendString(append(b, `,"language":`...), &r.Language)
+	b = appendList(b, `,"locations":`, r.Locations, appendLocation)
+	b = appendList(b, `,"lines":`, r.Lines, appendLine)
+	b = appendIf(b, r.Lossy, `,"lossy":true`)
+	b = appendIf(b, r.MoreLines, `,"more_lines":true`)
+	b = appendIf(b, r.MoreLocations, `,"more_locations":true`)
+	return append(b, '}')
+}
+
+func appendExportFile(b []byte, f *api.ExportFile) []byte {
+	b = appendLocation(b, &api.Location{Repo: f.Repo, Commit: f.Commit, Path: f.Path, PathBase64: f.PathBase64})
+	b = appendString(append(b[:len(b)-1], `,"blob":`...), &f.Blob)
+	b = appendList(b, `,"lines":`, f.Lines, appendLine)
+	return append(appendIf(b, f.Lossy, `,"lossy":true`), "}\n"...)
+}
+
+func appendLocation(b []byte, l *api.Location) []byte {
+	b = appendString(append(b, `{"repo":`...), &l.Repo)
+	b = appendString(append(b, `,"commit":`...), &l.Commit)
+	b = appendString(append(b, `,"path":`...), &l.Path)
+	if len(l.PathBase64) > 0 {
+		b = append(base64.StdEncoding.AppendEncode(append(b, `,"path_base64":"`...), l.PathBase64), '"')
+	}
+	return append(b, '}')
+}
+
+func appendLine(b []byte, l *api.Line) []byte {
+	b = appendInt(append(b, `{"number":`...), l.Number)
+	b = appendString(append(b, `,"text":`...), &l.Text)
+	b = appendInt(append(b, `,"offset":`...), l.Offset)
+	b = appendList(b, `,"ranges":`, l.Ranges, appendRange)
+	if len(l.Before) > 0 {
+		b = appendList(b, `,"before":`, l.Before, appendString)
+	}
+	if len(l.After) > 0 {
+		b = appendList(b, `,"after":`, l.After, appendString)
+	}
+	return append(b, '}')
+}
+
+func appendRange(b []byte, r *[2]int) []byte {
+	return append(appendInt(append(appendInt(append(b, '['), r[0]), ','), r[1]), ']')
+}
+
+func appendInt(b []byte, n int) []byte { return strconv.AppendInt(b, int64(n), 10) }
+
+func appendIf(b []byte, on bool, text string) []byte {
+	if on {
+		return append(b, text...)
+	}
+	return b
+}
+
+func appendList[T any](b []byte, name string, list []T, appendOne func([]byte, *T) []byte) []byte {
+	b = append(append(b, name...), '[')
+	for i := range list {
+		b = appendOne(appendIf(b, i > 0, ","), &list[i])
+	}
+	return append(b, ']')
+}
+
+func appendString(b []byte, s *string) []byte {
+	b, _ = jsontext.AppendQuote(b, *s) // It fails only to say that it wrote U+FFFD for invalid UTF-8.
+	return b
+}
