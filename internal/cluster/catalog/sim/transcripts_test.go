@@ -1,0 +1,173 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// leaning returns a push that names blob 1 without content, when that blob's only location has just died.
+func leaning(w *world) *wire.Command {
+	w.push("o/a", files{"x": 1})
+	w.settle(4)
+	cmd := w.prepare("o/b", files{"y": 1})
+	require.NotZero(w.t, cmd.GetAccept().Lean)
+	w.push("o/a", files{})
+	return cmd
+}
+
+func TestPushThatLeansOnACollectedBlobIsRefused(t *testing.T) {
+	w := newWorld(t, 2, 2)
+	cmd := leaning(w)
+	w.settle(int(2*snapshotAge/time.Second) + 6)
+	require.False(t, w.nodes[0].replicas[1].content[1])
+	require.Equal(t, api.CodeUnavailable, w.run(cmd))
+}
+
+func TestHorizonWaitsForAPushThatLeans(t *testing.T) {
+	w := newWorld(t, 1, 1)
+	cmd := leaning(w)
+	w.nodes[0].stuck = func(p *wire.Push) bool { return p.Repo == 2 }
+	require.Empty(t, w.run(cmd))
+	w.settle(60)
+	require.Equal(t, cmd.GetAccept().Lean, w.meta().SnapshotHorizon)
+	w.nodes[0].stuck = nil
+	w.settle(4)
+	require.Equal(t, cmd.GetAccept().Commit.Id, w.indexed("o/b"))
+}
+
+func TestCheckpointThatReusesACollectedSegmentIsRefused(t *testing.T) {
+	w := newWorld(t, 2, 2)
+	require.Empty(t, w.run(w.nodes[0].checkpoint(0)))
+	late := w.nodes[0].checkpoint(0)
+	w.nodes[0].paused = true
+	w.age()
+	require.NotContains(t, w.objects, late.GetCommitCheckpoint().Checkpoint.Files[0].Parts[0])
+	require.Equal(t, api.CodeBaseMismatch, w.run(late))
+}
+
+func TestPausedGatewayCannotUndoALaterPush(t *testing.T) {
+	w := newWorld(t, 2, 2)
+	w.push("o/a", files{"x": 0})
+	stalled := w.prepare("o/a", files{"x": 1})
+	w.push("o/a", files{"x": 1})
+	later := w.push("o/a", files{"x": 2})
+	require.Equal(t, api.CodeBaseMismatch, w.run(stalled))
+	w.settle(4)
+	require.Equal(t, later, w.indexed("o/a"))
+}
+
+func TestPausedGatewaysCollectedBundleIsRefused(t *testing.T) {
+	w := newWorld(t, 2, 2)
+	stalled := w.prepare("o/a", files{"x": 1})
+	w.age()
+	require.Equal(t, api.CodeUnavailable, w.run(stalled))
+}
+
+func TestRetryOfAnAcceptThatLandedFindsItsOwnSuccess(t *testing.T) {
+	w := newWorld(t, 2, 2)
+	cmd := w.prepare("o/a", files{"x": 1})
+	require.Empty(t, w.run(cmd))
+	w.push("o/a", files{"x": 2})
+	w.restartCatalog(true)
+	require.Empty(t, w.run(cmd))
+	require.EqualValues(t, 2, w.repo("o/a", 0).Repo.Acknowledged.Number)
+}
+
+func TestSmallPushWaitsForItsRepositorysLargeOneAndOthersDoNot(t *testing.T) {
+	w := newWorld(t, 1, 1)
+	first := w.push("o/mono", files{"x": 0})
+	w.settle(4)
+	w.nodes[0].stuck = func(p *wire.Push) bool { return p.Seq == 2 }
+	w.push("o/mono", files{"x": 1, "y": 2})
+	small := w.push("o/mono", files{"x": 1})
+	other := w.push("o/other", files{"x": 1})
+	w.settle(240)
+	commits, missing := w.search(0)
+	require.Equal(t, []any{first, other, 0}, []any{commits["o/mono"].Id, commits["o/other"].Id, missing})
+	lag := read(w, func(v *state.View) *wire.Lag { return v.Lag(w.now) })
+	require.Equal(t, []any{uint32(1), "o/mono", 120.0}, []any{lag.Repos, lag.Behind[0].Repo, lag.Behind[0].Seconds})
+
+	w.nodes[0].stuck = nil
+	w.settle(4)
+	require.Equal(t, small, w.indexed("o/mono"))
+}
+
+func TestSlowTwinHoldsNothingBack(t *testing.T) {
+	w := newWorld(t, 2, 2)
+	w.nodes[0].stuck = func(*wire.Push) bool { return true }
+	commit := w.push("o/a", files{"x": 0})
+	w.settle(6)
+	commits, missing := w.search(0)
+	require.Equal(t, []any{commit, 0}, []any{commits["o/a"].GetId(), missing})
+}
+
+func TestShardWithNoLiveReplicaHoldsNothingBack(t *testing.T) {
+	w := newWorld(t, 3, 1)
+	w.nodes[0].paused = true
+	commit := w.push("o/a", files{"x": 0, "y": 1, "z": 2})
+	w.settle(10)
+	commits, missing := w.search(0)
+	require.Equal(t, []any{commit, 1}, []any{commits["o/a"].GetId(), missing})
+}
+
+func TestPinHoldsASnapshotUntilItLapses(t *testing.T) {
+	w := newWorld(t, 2, 2)
+	commit := w.push("o/a", files{"x": 0})
+	w.settle(4)
+	pinned := w.meta().Visible
+	w.push("o/a", files{"x": 1})
+	for range 30 {
+		w.leader.Pin(w.now, &wire.PinRequest{Snapshot: pinned})
+		w.settle(2)
+		w.collect()
+	}
+	commits, _ := w.search(pinned)
+	require.Equal(t, commit, commits["o/a"].Id)
+	w.age()
+	require.Greater(t, w.meta().SnapshotHorizon, pinned)
+}
+
+// loads settles, checking at each step that no shard is missing, and counts each node's replicas.
+func loads(w *world) (counts []int) {
+	for range 40 {
+		w.settle(1)
+		for _, n := range w.nodes {
+			n.work()
+		}
+		_, missing := w.search(0)
+		require.Zero(w.t, missing)
+	}
+	for _, n := range w.nodes {
+		counts = append(counts, 0)
+		for _, p := range read(w, (*state.View).Map).Placements {
+			if slices.Contains(p.Nodes, n.name) {
+				counts[len(counts)-1]++
+			}
+		}
+	}
+	return counts
+}
+
+func TestReplicasFollowMachinesThatComeAndGo(t *testing.T) {
+	w := newWorld(t, 2, 2)
+	w.push("o/a", files{"x": 0, "y": 1, "z": 2})
+	require.Equal(t, []int{3, 3}, loads(w))
+
+	w.nodes = append(w.nodes, &node{world: w, name: "n2", replicas: map[uint32]*replica{}})
+	require.Equal(t, []int{2, 2, 2}, loads(w))
+
+	w.nodes[0].paused = true
+	require.Equal(t, []int{0, 3, 3}, loads(w))
+	require.Len(t, read(w, (*state.View).Map).Nodes, 2, "the lost machine is forgotten")
+
+	w.nodes[0].paused = false
+	require.Empty(t, w.run(&wire.Command{Kind: &wire.Command_Drain{Drain: &wire.Drain{Machine: "n1", Draining: true}}}))
+	require.Equal(t, []int{3, 0, 3}, loads(w))
+}
