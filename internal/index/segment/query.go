@@ -11,8 +11,8 @@ import (
 
 // A literal looks up between minSlots and maxSlots lists, if it has that many,
 // and a conjunction intersects its maxLists rarest. Probing a list costs a
-// hundredth of reading a block, so it pays to use several.
-var minSlots, maxSlots, maxLists = 8, 16, 12
+// fiftieth of reading a block, so it pays to use several; more than 8 gained nothing.
+const minSlots, maxSlots, maxLists = 6, 12, 8
 
 // Query is a plan turned into grams. It suits every segment.
 type Query struct {
