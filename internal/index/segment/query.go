@@ -12,7 +12,7 @@ import (
 // A literal looks up between minSlots and maxSlots lists, if it has that many,
 // and a conjunction intersects its maxLists rarest. Probing a list costs a
 // fiftieth of reading a block, so it pays to use several; more than 8 gained nothing.
-const minSlots, maxSlots, maxLists = 32, 32, 16
+const minSlots, maxSlots, maxLists = 6, 12, 8
 
 // Query is a plan turned into grams. It suits every segment.
 type Query struct {

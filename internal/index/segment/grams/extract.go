@@ -67,6 +67,7 @@ type position struct {
 
 // scan adds new trigrams to found[n:], and puts sampled 6-grams in sixes.
 func (e *Extractor) scan(text []byte, at position, n uint32) (_ position, found, sixes uint32) {
+	const four = isFrequent * 0b1111
 	history, run := at.history, at.frequent
 	for _, b := range text {
 		history = history<<6 | uint64(codes[b])
@@ -75,6 +76,11 @@ func (e *Extractor) scan(text []byte, at position, n uint32) (_ position, found,
 		e.state[trigram] = uint8(state | seen)
 		e.found[n%Slots] = trigram
 		n += ^state & seen
+
+		run = run*2 + state&isFrequent
+		hash := sixgram(history)
+		e.sixes[sixes%stride] = hash
+		sixes += ((^run&four | hash/sixgrams) - 1) >> 31
 	}
 	return position{history, run}, n, sixes
 }

@@ -42,6 +42,12 @@ func ForLiteral(s string) Literal {
 		default:
 			trigrams, run = append(trigrams, gram{trigram, rare}), 0
 		}
+		if hash := sixgram(history); run >= 4 && hash < sixgrams {
+			sixes = append(sixes, gram{Trigrams + hash, six})
+			for j := len(trigrams) - 4; j < len(trigrams); j++ {
+				trigrams[j].class = inside
+			}
+		}
 	}
 	for class, from := range [...][]gram{rare: trigrams, six: sixes, outside: trigrams, inside: trigrams} {
 		lit.Telling = len(lit.Slots)
