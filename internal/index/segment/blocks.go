@@ -92,7 +92,7 @@ func (s *Segment) record(block uint32) record {
 	}
 	firstLine, rest := s.uvarint(rest)
 	size, body := s.uvarint(rest)
-	if firstLine > math.MaxUint32 {
+	if firstLine > math.MaxUint32 || size > uint64(len(body))*codec.MaxRatio {
 		s.fail("block %d has a bad header", block)
 	}
 	return record{uint32(firstLine), int(size), body}
@@ -116,7 +116,7 @@ func (s *Segment) AppendBlock(dst []byte, block uint32) []byte {
 	if s.small() {
 		return append(dst, r.body...)
 	}
-	dst, ok := codec.DecodeZstd(dst, r.body, r.size)
+	dst, ok := codec.Decode(dst, r.body, r.size)
 	if !ok {
 		s.fail("block %d doesn't decompress", block)
 	}

@@ -19,7 +19,7 @@ const (
 
 // indexer compresses new blocks and gathers their postings, in about twice their size.
 type indexer struct {
-	encoder   *codec.ZstdEncoder
+	encoder   *codec.Encoder
 	extractor *grams.Extractor
 	// tails has, for each slot, the place after its last block in its last chunk; 0 if it has none.
 	tails *[grams.Slots]uint32
@@ -29,7 +29,7 @@ type indexer struct {
 
 var indexers = sync.Pool{New: func() any {
 	return &indexer{
-		encoder: codec.NewZstdEncoder(), extractor: grams.NewExtractor(),
+		encoder: codec.NewEncoder(), extractor: grams.NewExtractor(),
 		tails: new([grams.Slots]uint32), used: chunkSize,
 	}
 }}

@@ -49,8 +49,8 @@ func main() {
 		}
 	}
 	for path, table := range map[string][]byte{
-		"grams/frequent.bin": frequentTrigrams(samples),
-		"codec/zstd.bin":     zstdDictionary(samples),
+		"grams/frequent.bin":   frequentTrigrams(samples),
+		"codec/dictionary.bin": buildDictionary(samples),
 	} {
 		if err := os.WriteFile(filepath.FromSlash(path), table, 0o644); err != nil {
 			log.Fatal(err)
