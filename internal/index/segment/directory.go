@@ -87,8 +87,7 @@ func (s *Segment) findList(slot uint32) (listPlace, bool) {
 	return listPlace{}, false
 }
 
-func (s *Segment) openList(place listPlace) postings.List {
+func (s *Segment) listData(place listPlace) []byte {
 	size := uint64(postings.Size(place.count, s.blocks))
-	data := s.read(s.listsAt+place.at, size)
-	return postings.Open(data[:size+postings.Slack], place.count, s.blocks) // The footer is slack enough.
+	return s.read(s.listsAt+place.at, size)[:size+postings.Slack] // The footer is slack enough.
 }

@@ -8,72 +8,79 @@ import (
 	"github.com/spur-search/spur/internal/index/segment/grams"
 )
 
+// Postings are sorted in two passes that each stay within the processor's cache:
+// into bins of neighbouring slots as they arrive, and then within one bin at a time.
 const (
-	// A chunk is a link to the one before it and 7 blocks: half a cache line.
-	chunkSize = 8
-	// Chunks are allocated in slabs of 1 MB, so that growing copies nothing.
-	slabSize = 1 << 18
-	// An idle indexer keeps this many slabs, enough for about 12 MB of text.
-	keptSlabs = 32
+	binSlots = 512
+	binCount = grams.Slots / binSlots
+	// A posting is 32 bits: which of the indexer's blocks, and which of the bin's slots.
+	maxIndexed = 1 << 32 / binSlots
+	// An idle indexer keeps its memory only if it took at most this many blocks: 32 MB of text.
+	keptBlocks = 16 << 10
 )
 
 // indexer compresses new blocks and gathers their postings, in about twice their size.
 type indexer struct {
 	encoder   *codec.Encoder
 	extractor *grams.Extractor
-	// tails has, for each slot, the place after its last block in its last chunk; 0 if it has none.
-	tails *[grams.Slots]uint32
-	slabs []*[slabSize]uint32
-	used  uint32
+	blocks    []uint32 // the segment's number for each block added
+	bins      [binCount][]uint32
+
+	// The bin last sorted: its slot i has the blocks from starts[i] to starts[i+1].
+	sorted []uint32
+	starts [binSlots + 2]uint32
+
+	places []listPlace // a Writer's scratch space, kept with the rest
 }
 
 var indexers = sync.Pool{New: func() any {
-	return &indexer{
-		encoder: codec.NewEncoder(), extractor: grams.NewExtractor(),
-		tails: new([grams.Slots]uint32), used: chunkSize,
-	}
+	return &indexer{encoder: codec.NewEncoder(), extractor: grams.NewExtractor()}
 }}
 
 func (x *indexer) release() {
-	clear(x.tails[:])
-	x.slabs = slices.Delete(x.slabs, min(len(x.slabs), keptSlabs), len(x.slabs))
-	x.used = chunkSize
+	if len(x.blocks) > keptBlocks {
+		return
+	}
+	x.blocks = x.blocks[:0]
+	for i, bin := range x.bins {
+		x.bins[i] = bin[:0]
+	}
 	indexers.Put(x)
 }
 
-// full says whether places are about to outgrow 32 bits, which takes some 8 GB of text.
-func (x *indexer) full() bool { return x.used > 1<<32-1-grams.Slots*chunkSize }
-
-func (x *indexer) cell(place uint32) *uint32 { return &x.slabs[place/slabSize][place%slabSize] }
-
 // add posts a block, which must be later than the last, under the slots of its folded text.
 func (x *indexer) add(block uint32, folded []byte) {
-	slots := x.extractor.Slots(folded)
-	for (int(x.used)+len(slots)*chunkSize)/slabSize >= len(x.slabs) {
-		x.slabs = append(x.slabs, new([slabSize]uint32))
-	}
-	for _, slot := range slots {
-		tail := x.tails[slot%grams.Slots]
-		if tail%chunkSize == 0 {
-			*x.cell(x.used) = tail
-			tail, x.used = x.used+1, x.used+chunkSize
-		}
-		*x.cell(tail) = block
-		x.tails[slot%grams.Slots] = tail + 1
+	posting := uint32(len(x.blocks)) * binSlots
+	x.blocks = append(x.blocks, block)
+	for _, slot := range x.extractor.Slots(folded) {
+		bin := &x.bins[slot/binSlots%binCount]
+		*bin = append(*bin, posting+slot%binSlots)
 	}
 }
 
-// appendList appends a slot's blocks in increasing order.
-func (x *indexer) appendList(dst []uint32, slot uint32) []uint32 {
-	start := len(dst)
-	for tail := x.tails[slot]; tail != 0; {
-		chunk := (tail - 1) &^ (chunkSize - 1)
-		cells := x.slabs[chunk/slabSize][chunk%slabSize:][:tail-chunk]
-		for i := len(cells) - 1; i > 0; i-- {
-			dst = append(dst, cells[i])
-		}
-		tail = cells[0]
+// list returns a slot's blocks in increasing order. Ask for every slot in turn.
+func (x *indexer) list(slot uint32) []uint32 {
+	i := slot % binSlots
+	if i == 0 {
+		x.sort(x.bins[slot/binSlots])
 	}
-	slices.Reverse(dst[start:])
-	return dst
+	return x.sorted[x.starts[i]:x.starts[i+1]]
+}
+
+// sort is a counting sort. Counts go two places on, so that placing leaves each start in its own.
+func (x *indexer) sort(bin []uint32) {
+	clear(x.starts[:])
+	for _, posting := range bin {
+		x.starts[posting%binSlots+2]++
+	}
+	for i := range binSlots {
+		x.starts[i+2] += x.starts[i+1]
+	}
+	sorted, blocks := slices.Grow(x.sorted[:0], len(bin))[:len(bin)], x.blocks
+	for _, posting := range bin {
+		next := &x.starts[posting%binSlots+1]
+		sorted[*next] = blocks[posting/binSlots]
+		*next++
+	}
+	x.sorted = sorted
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/spur-search/spur/internal/index/segment/grams"
+	"github.com/spur-search/spur/internal/index/segment/postings"
 )
 
 // Source names one doc of a merge's output.
@@ -116,8 +117,8 @@ func (l *listSource) advance() {
 
 // take appends the next list's new block numbers, unordered, and moves on.
 func (l *listSource) take(dst []uint32) []uint32 {
-	list, kept, slot := l.from.openList(l.listPlace), len(dst), l.slot
-	dst = list.AppendAll(dst)
+	kept, slot := len(dst), l.slot
+	dst = postings.AppendValues(dst, l.from.listData(l.listPlace), l.count, l.from.blocks)
 	renumber := l.renumber
 	for _, block := range dst[kept:] {
 		if int(block) >= len(renumber) {

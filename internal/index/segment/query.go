@@ -77,7 +77,8 @@ func (l *listSet) most() int { return int(l.place.count) }
 
 func (l *listSet) intersect(w *postings.Window) {
 	if l.segment != nil {
-		l.list, l.segment = l.segment.openList(l.place), nil
+		l.list = postings.Open(l.segment.listData(l.place), l.place.count, l.segment.blocks)
+		l.segment = nil
 	}
 	l.list.Intersect(w)
 }

@@ -78,7 +78,7 @@ func (w *Writer) Add(doc Doc) error {
 }
 
 func (w *Writer) check() error {
-	if w.docs > maxDocs || w.blocks > maxBlocks || w.out.size() > maxOffset || w.indexer != nil && w.indexer.full() {
+	if w.docs > maxDocs || w.blocks > maxBlocks || w.out.size() > maxOffset || w.indexer != nil && len(w.indexer.blocks) > maxIndexed {
 		return errTooLarge
 	}
 	return w.out.err
@@ -173,7 +173,7 @@ func (w *Writer) writeLists(ctx context.Context, sources []*listSource) error {
 	const slotsPerCheck = 256 // Even in a full shard, some tens of milliseconds.
 	start := w.out.size()
 	sorter := postings.NewSorter(w.blocks)
-	var places []listPlace
+	places := w.indexer.places[:0]
 	var blocks []uint32
 	for slot := range uint32(grams.Slots) {
 		if slot%slotsPerCheck == 0 {
@@ -181,22 +181,25 @@ func (w *Writer) writeLists(ctx context.Context, sources []*listSource) error {
 				return err
 			}
 		}
-		blocks = w.indexer.appendList(blocks[:0], slot)
-		fresh := len(blocks)
+		fresh := w.indexer.list(slot)
+		blocks = blocks[:0]
 		for _, source := range sources {
 			if source.slot == slot {
 				blocks = source.take(blocks)
 			}
 		}
-		if len(blocks) > fresh {
-			blocks = sorter.Sort(blocks)
+		if len(fresh)+len(blocks) == 0 {
+			continue
 		}
-		if len(blocks) > 0 {
-			places = append(places, listPlace{slot, uint32(len(blocks)), w.out.size() - start})
-			w.out.buffer = postings.Append(w.out.buffer, blocks, w.blocks)
-			w.out.spill()
+		places = append(places, listPlace{slot, uint32(len(fresh) + len(blocks)), w.out.size() - start})
+		if len(blocks) == 0 {
+			w.out.buffer = postings.Append(w.out.buffer, fresh, w.blocks)
+		} else {
+			w.out.buffer = sorter.Append(w.out.buffer, append(blocks, fresh...))
 		}
+		w.out.spill()
 	}
+	w.indexer.places = places
 	w.listBytes = w.out.size() - start
 	w.out.buffer = appendDirectory(w.out.buffer, places, &w.footer)
 	return nil

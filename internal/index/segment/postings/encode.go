@@ -85,13 +85,14 @@ func (s shape) putSkips(out []byte, values []uint32) {
 }
 
 func (s shape) putLows(out []byte, values []uint32) {
-	at, width := s.lows/8, s.width&63
+	at, width := s.lows/8, s.width&31
+	mask := uint32(1)<<width - 1
 	var pending uint64
 	var filled uint
 	for _, v := range values {
-		pending |= uint64(v) & (1<<width - 1) << (filled & 63)
+		pending |= uint64(v&mask) << (filled & 7)
 		filled += width
-		binary.LittleEndian.PutUint64(out[at:], pending)
+		binary.LittleEndian.PutUint64(out[at:at+8:at+8], pending)
 		at += filled / 8
 		pending >>= filled & 56
 		filled &= 7
@@ -99,8 +100,16 @@ func (s shape) putLows(out []byte, values []uint32) {
 }
 
 func (s shape) putHighs(out []byte, values []uint32) {
-	for i, v := range values {
-		at := s.highs + uint(v)>>(s.width&63) + uint(i)
-		out[at>>3] |= 1 << (at & 7)
+	// Building each word in a register avoids waiting on the last store.
+	start, width := s.highs&^7, s.width&31
+	next, index, word := s.highs&7, uint(0), uint64(out[start/8])
+	out = out[start/8:]
+	for _, v := range values {
+		at := next + uint(v>>width)
+		if at/64 != index {
+			word = 0
+		}
+		next, index, word = next+1, at/64, word|1<<(at&63)
+		binary.LittleEndian.PutUint64(out[index*8:index*8+8:index*8+8], word)
 	}
 }

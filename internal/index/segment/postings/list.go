@@ -123,38 +123,6 @@ func (l *List) advance(target uint) {
 	l.value = none
 }
 
-// AppendAll appends every value of the list, wherever its cursor is.
-func (l *List) AppendAll(dst []uint32) []uint32 {
-	if l.bitmap {
-		return appendOnes(dst, l.data, 0, l.universe)
-	}
-	start := len(dst)
-	dst = appendOnes(dst, l.data, l.highs, l.end)
-	at, width := l.lows, l.width&63
-	values := dst[start:]
-	for i, position := range values {
-		values[i] = (position-uint32(i))<<width | uint32(load(l.data, at))&(1<<width-1)
-		at += width
-	}
-	return dst
-}
-
-// appendOnes appends the positions, counted from start, of the 1 bits before end.
-func appendOnes(dst []uint32, data []byte, start, end uint) []uint32 {
-	for at := start; at < end; at += span {
-		word := load(data, at) & (1<<min(end-at, span) - 1)
-		dst = appendBits(dst, word, uint32(at-start))
-	}
-	return dst
-}
-
-func appendBits(dst []uint32, word uint64, base uint32) []uint32 {
-	for ; word != 0; word &= word - 1 {
-		dst = append(dst, base+uint32(bits.TrailingZeros64(word)))
-	}
-	return dst
-}
-
 // selectBit returns the position of word's 1 bit that has rank others below it.
 // It finds the byte from running counts, all eight at once (Vigna's broadword select).
 func selectBit(word uint64, rank uint) uint {
@@ -169,8 +137,8 @@ func selectBit(word uint64, rank uint) uint {
 
 var selectInByte = func() (table [256][8]uint8) {
 	for b := range table {
-		for rank, position := range appendBits(nil, uint64(b), 0) {
-			table[b][rank] = uint8(position)
+		for rank, rest := 0, uint8(b); rest != 0; rank, rest = rank+1, rest&(rest-1) {
+			table[b][rank] = uint8(bits.TrailingZeros8(rest))
 		}
 	}
 	return table
