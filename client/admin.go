@@ -62,6 +62,11 @@ func (c *Client) CreateToken(ctx context.Context, token api.TokenRequest) (*api.
 	return call[api.Token](ctx, c, request{method: http.MethodPost, path: "tokens"}, token)
 }
 
+// RevokeTokens ends one token, or all of a user's.
+func (c *Client) RevokeTokens(ctx context.Context, revoke api.RevokeRequest) error {
+	return c.do(ctx, request{method: http.MethodDelete, path: "tokens"}, revoke)
+}
+
 // Status describes the cluster.
 func (c *Client) Status(ctx context.Context) (*api.Status, error) {
 	return call[api.Status](ctx, c, request{method: http.MethodGet, path: "status"}, nil)

@@ -23,6 +23,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/wait"
 )
 
 const (
@@ -85,12 +86,6 @@ func New(config Config) (*Client, error) {
 // Server returns the server's URL, without any password.
 func (c *Client) Server() string { return c.server.Redacted() }
 
-// HasCode reports whether err is a refusal with the given code, such as api.CodeNotFound.
-func HasCode(err error, code string) bool {
-	refusal, ok := errors.AsType[*api.Error](err)
-	return ok && refusal.Code == code
-}
-
 // request is one call to the API.
 type request struct {
 	method, path string
@@ -145,13 +140,8 @@ func (c *Client) open(ctx context.Context, req request, in any) (io.ReadCloser, 
 		if err == nil || !retryable(err, req.once) {
 			return body, err
 		}
-		wait := max(after, waits.NextBackOff())
-		if waited += wait; waited > c.retryFor {
-			return nil, err
-		}
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
+		pause := max(after, waits.NextBackOff())
+		if waited += pause; waited > c.retryFor || !wait.Sleep(ctx, pause) {
 			return nil, err
 		}
 	}
@@ -203,7 +193,7 @@ func (c *Client) refusal(resp *http.Response) error {
 // nothing; after a 503 or a broken connection a write may have landed. A
 // server that can't be dialled is reported at once: mostly it isn't running.
 func retryable(err error, once bool) bool {
-	if HasCode(err, api.CodeRateLimited) {
+	if api.HasCode(err, api.CodeRateLimited) {
 		return true
 	}
 	if once {
@@ -215,5 +205,5 @@ func retryable(err error, once bool) bool {
 	if network, ok := errors.AsType[*net.OpError](err); ok {
 		return network.Op != "dial"
 	}
-	return HasCode(err, api.CodeUnavailable) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+	return api.HasCode(err, api.CodeUnavailable) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }

@@ -78,7 +78,7 @@ func TestWaitsAsToldAndThenGivesUp(t *testing.T) {
 		c, s := scripted(t, loopback, refuse(api.CodeRateLimited, "7"))
 		began := time.Now()
 		_, err := c.Search(t.Context(), api.SearchRequest{Query: "x"})
-		require.True(t, client.HasCode(err, api.CodeRateLimited))
+		require.True(t, api.HasCode(err, api.CodeRateLimited))
 		require.Len(t, s.bodies, 3)
 		require.Equal(t, 14*time.Second, time.Since(began))
 	})
@@ -106,7 +106,7 @@ func TestRepeatsOnlyWhatIsSafe(t *testing.T) {
 			require.Equal(t, s.bodies[0], s.bodies[1], name)
 
 			c, _ = scripted(t, loopback, refuse(api.CodeForbidden, ""), ok)
-			require.True(t, client.HasCode(call.do(c), api.CodeForbidden), name)
+			require.True(t, api.HasCode(call.do(c), api.CodeForbidden), name)
 		}
 	})
 }
@@ -147,7 +147,7 @@ func TestAnotherServersAnswersAreNotTakenForSpurs(t *testing.T) {
 		c, s := scripted(t, loopback, reply{status: status, header: http.Header{"Location": {"http://127.0.0.1:7071/"}}}, ok)
 		_, err := c.Repo(t.Context(), "o/r")
 		require.ErrorContains(t, err, "is that a Spur server?")
-		require.False(t, client.HasCode(err, api.CodeNotFound))
+		require.False(t, api.HasCode(err, api.CodeNotFound))
 		require.Len(t, s.bodies, 1)
 	}
 	_, err := client.New(client.Config{Server: "localhost:7070"})

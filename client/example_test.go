@@ -84,7 +84,7 @@ func ExampleClient_Push() {
 		Wait: true,
 	})
 	switch {
-	case client.HasCode(err, api.CodeBaseMismatch):
+	case api.HasCode(err, api.CodeBaseMismatch):
 		fmt.Println("the server is not at v1; send the whole tree")
 	case err != nil:
 		log.Panic(err)

@@ -108,7 +108,7 @@ func repoCreateCommand() *cobra.Command {
 		// The API's PUT would replace the settings of one that exists, readers included.
 		if _, err := c.Repo(cmd.Context(), args[0]); err == nil {
 			return &api.Error{Message: args[0] + " exists already", Hint: "Change its settings with 'spur repo set'."}
-		} else if !client.HasCode(err, api.CodeNotFound) {
+		} else if !api.HasCode(err, api.CodeNotFound) {
 			return err
 		}
 		return c.PutRepo(cmd.Context(), args[0], *settings)
@@ -148,6 +148,14 @@ func teamCommand() *cobra.Command {
 }
 
 func tokenCommand() *cobra.Command {
+	revoke := calling(&cobra.Command{Use: "revoke USER", Short: "End all of a user's tokens at once", Args: cobra.ExactArgs(1)},
+		func(cmd *cobra.Command, c *client.Client, args []string) error {
+			return c.RevokeTokens(cmd.Context(), api.RevokeRequest{User: args[0]})
+		})
+	return parent("token", "Make and revoke users' tokens", tokenCreateCommand(), revoke)
+}
+
+func tokenCreateCommand() *cobra.Command {
 	create := &cobra.Command{
 		Use:     "create USER",
 		Short:   "Print a new token that reads as USER",
@@ -155,7 +163,7 @@ func tokenCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	ttl := create.Flags().Duration("ttl", 30*24*time.Hour, "how long the token lasts")
-	return parent("token", "Make tokens for users", calling(create, func(cmd *cobra.Command, c *client.Client, args []string) error {
+	return calling(create, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		if *ttl < time.Second {
 			return errors.New("--ttl must be at least 1s")
 		}
@@ -166,5 +174,5 @@ func tokenCommand() *cobra.Command {
 		table := newTable(cmd.OutOrStdout())
 		table.row(token.Token)
 		return table.flush()
-	}))
+	})
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/wait"
 )
 
 // drainPoll is short beside the time that moving a shard takes.
@@ -104,11 +105,11 @@ func drainCommand() *cobra.Command {
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	undo := cmd.Flags().Bool("undo", false, "let the machine take shards again")
-	wait := cmd.Flags().Bool("wait", false, "return once the machine holds no shard, and can be switched off")
+	await := cmd.Flags().Bool("wait", false, "return once the machine holds no shard, and can be switched off")
 	cmd.MarkFlagsMutuallyExclusive("undo", "wait")
 	return calling(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		err := c.Drain(cmd.Context(), api.DrainRequest{Machine: args[0], Draining: !*undo})
-		if err != nil || !*wait {
+		if err != nil || !*await {
 			return err
 		}
 		return awaitDrained(cmd.Context(), c, args[0])
@@ -121,9 +122,7 @@ func awaitDrained(ctx context.Context, c *client.Client, machine string) error {
 		if err != nil || !slices.ContainsFunc(status.Machines, func(m api.Machine) bool { return m.Machine == machine && m.Shards > 0 }) {
 			return err
 		}
-		select {
-		case <-time.After(drainPoll):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, drainPoll) {
 			return ctx.Err()
 		}
 	}

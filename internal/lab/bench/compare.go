@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/lab/load"
 	"github.com/spur-search/spur/internal/lab/queries"
 )
@@ -139,7 +138,7 @@ func ReportWrong(out io.Writer, wrong map[queries.Query]error) error {
 	failed := 0
 	for q, err := range wrong {
 		fmt.Fprintf(out, "  %s: %v\n", q, err)
-		if !q.Weak() || !client.HasCode(err, api.CodeTooBroad) {
+		if !q.Weak() || !api.HasCode(err, api.CodeTooBroad) {
 			failed++
 		}
 	}

@@ -27,7 +27,7 @@ func Exact(ctx context.Context, server *client.Client, truth *Truth, list []quer
 		defer mu.Unlock()
 		for i, how := range []string{"export", "pages"} {
 			switch err := verdicts[i]; {
-			case q.Weak() && client.HasCode(err, api.CodeTooBroad):
+			case q.Weak() && api.HasCode(err, api.CodeTooBroad):
 				refused++
 				fmt.Fprintf(out, "refused  %s of %s: %v\n", how, q, err)
 			case err != nil:

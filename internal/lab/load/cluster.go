@@ -171,7 +171,7 @@ func (c *Cluster) Admin(ctx context.Context, call Call) error {
 	_, err := backoff.Retry(ctx, func() (none struct{}, _ error) {
 		g = c.choose(g)
 		last = c.attempt(ctx, g, c.adminToken, writePatience, call)
-		if last == nil || gatewayFailed(last) || client.HasCode(last, api.CodeRateLimited) {
+		if last == nil || gatewayFailed(last) || api.HasCode(last, api.CodeRateLimited) {
 			return none, last
 		}
 		return none, backoff.Permanent(last)
@@ -188,7 +188,7 @@ func (c *Cluster) Repo(ctx context.Context, name string) (repo *api.Repo, err er
 		repo, err = server.Repo(ctx, name)
 		return err
 	})
-	if client.HasCode(err, api.CodeNotFound) {
+	if api.HasCode(err, api.CodeNotFound) {
 		return &api.Repo{Name: name}, nil
 	}
 	return repo, err

@@ -27,7 +27,7 @@ func (h *Host) claim(ctx context.Context) error {
 		_, err := server.Push(ctx, client.Push{Header: api.PushHeader{Repo: manifestRepo, Commit: manifest, Base: new(""), Full: true}})
 		return err
 	})
-	if !client.HasCode(err, api.CodeBaseMismatch) {
+	if !api.HasCode(err, api.CodeBaseMismatch) {
 		return err
 	}
 	held, err := h.Repo(ctx, manifestRepo)

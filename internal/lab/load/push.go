@@ -121,7 +121,7 @@ func (h *Host) Import(ctx context.Context, repo *corpus.Repo, wait bool) (Pushed
 			}
 		}
 		pushed, err := h.Push(ctx, push)
-		if !client.HasCode(err, api.CodeMissingBlobs) || len(push.Refer) == 0 {
+		if !api.HasCode(err, api.CodeMissingBlobs) || len(push.Refer) == 0 {
 			return pushed, err
 		}
 		if ask { // Shards have gone silent since they were asked.

@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/wait"
 )
 
 const (
@@ -43,12 +44,7 @@ func Follow(ctx context.Context, config FollowConfig) error {
 	}
 	f := follower{FollowConfig: config, known: map[string]*followed{}}
 	f.first(ctx, found)
-	for pause := followEvery; ; {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(pause):
-		}
+	for pause := followEvery; wait.Sleep(ctx, pause); {
 		began := time.Now()
 		changed := f.changed(ctx)
 		pause = max(followEvery, idleShare*time.Since(began))
@@ -58,6 +54,7 @@ func Follow(ctx context.Context, config FollowConfig) error {
 			}
 		})
 	}
+	return nil
 }
 
 type follower struct {

@@ -20,6 +20,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/wait"
 )
 
 const (
@@ -107,7 +108,7 @@ func Push(ctx context.Context, c *client.Client, source *Source, options Options
 	p := pusher{client: c, source: source, options: options}
 	// A repository turns private before new content arrives, and public only after.
 	if options.Public != nil && !*options.Public {
-		if err := p.setPublic(ctx); err != nil && !client.HasCode(err, api.CodeNotFound) {
+		if err := p.setPublic(ctx); err != nil && !api.HasCode(err, api.CodeNotFound) {
 			return Result{}, err
 		}
 	}
@@ -139,10 +140,10 @@ func (p *pusher) pushUntilSettled(ctx context.Context) (result Result, err error
 	for range maxAttempts {
 		result, err = p.attempt(ctx)
 		switch {
-		case client.HasCode(err, api.CodeMissingBlobs):
+		case api.HasCode(err, api.CodeMissingBlobs):
 			// Asking again mostly does. If blobs keep going away, stop relying on any.
 			p.uploadAll, refusedBlobs = refusedBlobs, true
-		case !client.HasCode(err, api.CodeBaseMismatch) && !errors.Is(err, errChanged):
+		case !api.HasCode(err, api.CodeBaseMismatch) && !errors.Is(err, errChanged):
 			return result, err
 		}
 	}
@@ -151,7 +152,7 @@ func (p *pusher) pushUntilSettled(ctx context.Context) (result Result, err error
 
 func (p *pusher) attempt(ctx context.Context) (Result, error) {
 	repo, err := p.client.Repo(ctx, p.source.Name)
-	absent := client.HasCode(err, api.CodeNotFound)
+	absent := api.HasCode(err, api.CodeNotFound)
 	if absent {
 		repo = &api.Repo{}
 	} else if err != nil {
@@ -186,9 +187,7 @@ func (p *pusher) await(ctx context.Context, commit string) error {
 		if err != nil || repo.IndexedCommit == commit || repo.IndexedCommit == repo.AcknowledgedCommit {
 			return err
 		}
-		select {
-		case <-time.After(awaitEvery):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, awaitEvery) {
 			return ctx.Err()
 		}
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/client"
 )
 
 // A source's folder holds, for each repository, OWNER/NAME.git if it is a
@@ -85,7 +84,7 @@ func (m *Mirror) remove(ctx context.Context, t target) error {
 	if !t.owned() {
 		return nil
 	}
-	if err := m.config.Client.DeleteRepo(ctx, t.name); err != nil && !client.HasCode(err, api.CodeNotFound) {
+	if err := m.config.Client.DeleteRepo(ctx, t.name); err != nil && !api.HasCode(err, api.CodeNotFound) {
 		return err
 	}
 	m.config.Log.Info("deleted", "repo", t.name)

@@ -1,0 +1,82 @@
+package cli_test
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/internal/sync/synctest"
+	"github.com/spur-search/spur/test/harness"
+)
+
+// startSync runs `spur sync` until stop is called.
+func (u user) startSync(args ...string) (stop func()) {
+	cmd := u.command(append([]string{"sync"}, args...)...)
+	cmd.Stderr = u.t.Output()
+	require.NoError(u.t, cmd.Start())
+	return func() {
+		require.NoError(u.t, cmd.Process.Signal(syscall.SIGTERM))
+		require.NoError(u.t, cmd.Wait())
+	}
+}
+
+func TestSync(t *testing.T) {
+	u, root := newUser(t), synctest.Folder(t, t.TempDir(), nil)
+	api, web := synctest.Init(t, root.Join("acme/api")), synctest.Init(t, root.Join("acme/web"))
+	api.Commit(files{"a": "needle 1\n"})
+	web.Commit(files{"w": "needle 2\n"})
+	host := httptest.NewServer(synctest.Backend(t, root.Path))
+	defer host.Close()
+	root.Write(files{"urls": host.URL + "/acme/api\n" + host.URL + "/acme/web\n", "secret": "s3cret\n"})
+	u.must("sync", "--once", root.Join("urls"))
+	require.Equal(t, 2, strings.Count(u.must("search", "needle"), "\n"))
+
+	stop := u.startSync("--every=100ms", root.Join("urls"))
+	api.Commit(files{"a": "needle 3\n"})
+	root.Write(files{"urls": host.URL + "/acme/api\n"})
+	u.awaitLines("needle", "acme/api/a:1:needle 3")
+	stop()
+
+	api.Commit(files{"a": "needle 4\n"})
+	address := harness.FreeAddress(t)
+	stop = u.startSync("--every=1h", "--webhook-listen", address, "--webhook-secret-file", root.Join("secret"), root.Join("urls"))
+	u.awaitLines("needle", "acme/api/a:1:needle 4")
+	api.Commit(files{"a": "needle 5\n"})
+	harness.Eventually(t, "the webhook", func(ctx context.Context) error {
+		body := strings.NewReader(`{"project": {"path_with_namespace": "acme/api"}}`)
+		_, err := (&contract.Client{URL: "http://" + address}).Do(ctx, http.MethodPost, "/", body, http.Header{"X-Gitlab-Token": {"s3cret"}})
+		return err
+	})
+	u.awaitLines("needle", "acme/api/a:1:needle 5")
+	stop()
+
+	host.Close()
+	require.Equal(t, 2, u.run("sync", "--once", root.Join("urls")).ExitCode)
+	require.Equal(t, "acme/api/a:1:needle 5\n", u.must("search", "needle"))
+}
+
+func TestPostReceiveHook(t *testing.T) {
+	u, bare, work := newUser(t), synctest.Init(t, filepath.Join(t.TempDir(), "acme/api.git"), "--bare"), synctest.Init(t, t.TempDir())
+	t.Setenv("PATH", filepath.Dir(harness.Binary(t))+string(os.PathListSeparator)+os.Getenv("PATH"))
+	require.NoError(t, os.MkdirAll(bare.Join("hooks"), 0o755))
+	require.NoError(t, os.WriteFile(bare.Join("hooks/post-receive"), []byte(u.must("hook")), 0o755))
+	bare.Git("config", "spur.server", u.URL)
+	bare.Git("config", "spur.tokenFile", filepath.Join(u.Dir, "admin-token"))
+
+	work.Commit(files{"a": "needle 1\n"})
+	work.Git("push", bare.Path, "main")
+	u.awaitLines("needle", "acme/api/a:1:needle 1")
+
+	bare.Git("config", "spur.repo", "other/name")
+	work.Commit(files{"a": "needle 2\n"})
+	work.Git("push", bare.Path, "main")
+	u.awaitLines("needle repo:other/name", "other/name/a:1:needle 2")
+}
