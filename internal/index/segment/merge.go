@@ -34,7 +34,7 @@ func Merge(ctx context.Context, path string, inputs []*Segment, order []Source) 
 		small, text, size = small && s.small(), text+s.textBytes, size+len(s.data)
 		sources[i] = &listSource{from: s.forScan(), renumber: slices.Repeat([]uint32{dropped}, int(s.blocks))}
 	}
-	w, err := newWriter(path, small && text <= smallText, size)
+	w, err := newWriter(path, small && text <= smallLimit(path), size)
 	if err != nil {
 		return nil, err
 	}

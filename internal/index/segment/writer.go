@@ -16,6 +16,17 @@ import (
 // about the time of a few directory lookups, and it builds ten times as fast.
 const smallText = 256 << 10
 
+// BufferedText takes the place of smallText in memory, where a segment only waits for
+// others to join it. Indexing text once, in large pieces, is far cheaper than merging small indexes.
+const BufferedText = 4 << 20
+
+func smallLimit(path string) uint64 {
+	if path == "" {
+		return BufferedText
+	}
+	return smallText
+}
+
 var errTooLarge = errors.New("too much for one segment")
 
 // Writer builds a segment. It holds about twice the text in memory until Finish,
@@ -36,7 +47,7 @@ func Build(docs []Doc) (*Segment, error) {
 	for _, doc := range docs {
 		size += len(doc.Text)
 	}
-	w, err := newWriter("", size <= smallText, size+size/3+len(docs)*2*docSize+2*footerSize)
+	w, err := newWriter("", size <= BufferedText, size+size/3+len(docs)*2*docSize+2*footerSize)
 	if err != nil {
 		return nil, err
 	}

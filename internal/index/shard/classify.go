@@ -14,20 +14,32 @@ const lastTier = locations.Tiers - 1
 // classifier gives one blob's class at any path. The class depends on nothing else, so
 // replicas agree whether they compute it or find it in a run.
 type classifier struct {
-	v      *version
-	spans  locations.Spans
-	stored bool
-	index  int
-	doc    uint32
+	v     *version
+	id    blob.ID
+	spans locations.Spans
 
 	text    []byte
 	hasText bool
 }
 
 func newClassifier(v *version, id blob.ID) *classifier {
-	c := &classifier{v: v, spans: v.stack.Find(id, nil)}
-	c.index, c.doc, c.stored = v.find(id)
-	return c
+	return &classifier{v: v, id: id, spans: v.stack.Find(id, nil)}
+}
+
+// stored reports whether the shard has the blob's content.
+func (c *classifier) stored() bool {
+	best, _, ok := c.spans.TierRange()
+	if !ok {
+		_, _, ok = c.v.find(c.id, best)
+	}
+	return ok
+}
+
+func (c *classifier) readText() {
+	best, _, _ := c.spans.TierRange()
+	if index, doc, ok := c.v.find(c.id, best); ok {
+		c.setText(c.v.contents[index].AppendText(nil, doc))
+	}
 }
 
 func (c *classifier) setText(text []byte) { c.text, c.hasText = text, true }
@@ -40,8 +52,8 @@ func (c *classifier) classify(e *locations.Event) bool {
 	}
 	sure := true
 	class := linguist.Classify(string(e.Path), func() []byte {
-		if !c.hasText && c.stored {
-			c.setText(c.v.contents[c.index].AppendText(nil, c.doc))
+		if !c.hasText {
+			c.readText()
 		}
 		if sure = c.hasText; len(c.text) == 0 {
 			return nil

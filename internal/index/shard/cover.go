@@ -16,9 +16,9 @@ type side struct {
 	count int
 }
 
-// placeWeight: a candidate that comes from a location costs a search for its doc and a
-// probe of the postings, on top of what one from a segment costs.
-const placeWeight = 2
+// placeWeight: a candidate that comes from a location costs a search for its doc and a probe
+// of the postings. A segment's estimate is its rarest list, most of which other lists rule out.
+const placeWeight = 16
 
 func (c cover) cost() int { return c.content.count + placeWeight*c.places.count }
 
@@ -89,7 +89,7 @@ func (c *coverer) coverAnd(e *query.Expr) cover {
 	}
 	best := covers[0]
 	for _, other := range covers[1:] {
-		if placeWeight*other.places.count < covers[0].content.count {
+		if other.places.count < covers[0].content.count {
 			best = cover{both(best.content, other.content), either(best.places, other.places)}
 		}
 	}

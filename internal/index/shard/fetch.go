@@ -32,7 +32,10 @@ func Fetch(ctx context.Context, shards []*Shard, req *wire.FetchRequest, run Run
 			if r.reading = byNumber[want.Shard]; r.reading == nil {
 				continue
 			}
-			if file := r.fetch(id, want, req.Detail); file != nil {
+			if r.file.start(id, nil, 0); !r.spend(costOfSeek) || len(r.file.best(reader, false, 1)) == 0 {
+				continue
+			}
+			if file := r.file.describe(want, req.Detail); file != nil {
 				resp.Files = append(resp.Files, file)
 			}
 		}
@@ -52,21 +55,19 @@ func wantedBlob(want *wire.Want) (blob.ID, error) {
 	return blob.ID(want.Blob), nil
 }
 
-// fetch describes a blob of the shard being read. It returns nil if that is no hit. want may be nil.
-func (r *request) fetch(id blob.ID, want *wire.Want, detail *wire.Detail) *wire.File {
-	f := &r.file
-	f.start(id, nil, 0)
-	if !r.spend(costOfSeek) || len(f.best(reader, false, 1)) == 0 || !f.locate() {
+// describe returns the file's locations and lines, or nil if it is no hit. want may be nil.
+func (f *file) describe(want *wire.Want, detail *wire.Detail) *wire.File {
+	if !f.locate() {
 		return nil
 	}
-	out := &wire.File{Blob: id[:], Lossy: f.cursors.segment.Info(f.doc).Flags&segment.Lossy != 0}
+	out := &wire.File{Blob: bytes.Clone(f.id[:]), Lossy: f.cursors.segment.Info(f.doc).Flags&segment.Lossy != 0}
 	f.addLines(out, want.GetAfterLine(), detail)
 
 	limit := int(detail.GetMaxLocations())
 	var found []locations.Ref
 	if after := want.GetAfterLocation(); detail.GetUnranked() {
 		f.audience, f.exact = reader, true
-		found = f.spans.Page(r.view.ContentEpoch, f, after.GetPath(), after.GetRepo(), limit+1, r.refs)
+		found = f.spans.Page(f.view.ContentEpoch, f, after.GetPath(), after.GetRepo(), limit+1, f.refs)
 		if len(found) == 0 && len(f.best(reader, true, 1)) == 0 {
 			return nil
 		}
@@ -74,12 +75,11 @@ func (r *request) fetch(id blob.ID, want *wire.Want, detail *wire.Detail) *wire.
 		return nil
 	}
 	out.MoreLocations = len(found) > limit
-	out.Locations = describe(found[:min(limit, len(found))])
+	out.Locations = copyLocations(found[:min(limit, len(found))])
 	return out
 }
 
-// describe copies locations out of their runs.
-func describe(found []locations.Ref) []*wire.Location {
+func copyLocations(found []locations.Ref) []*wire.Location {
 	values, pointers := make([]wire.Location, len(found)), make([]*wire.Location, len(found))
 	var path []byte
 	for i, at := range found {
@@ -103,15 +103,15 @@ func (f *file) addLines(out *wire.File, afterLine uint32, detail *wire.Detail) {
 	f.collector.Start(f.matchers, match.Options{MaxLines: detail.GetMaxLines(), AfterLine: afterLine, Yield: f.inText})
 	seg := f.cursors.segment
 	if whole {
-		f.text = seg.AppendText(f.text[:0], f.doc)
+		f.read(wholeText)
 		f.collect(1)
 	} else {
 		_, end := seg.Blocks(f.doc)
 		for _, block := range f.blocks {
-			if block+1 < end && seg.FirstLine(block+1)-1 <= afterLine {
+			if afterLine > 0 && block+1 < end && seg.FirstLine(block+1)-1 <= afterLine {
 				continue
 			}
-			if f.text = seg.AppendBlock(f.text[:0], block); f.collect(seg.FirstLine(block)) {
+			if f.read(block); f.collect(seg.FirstLine(block)) {
 				break
 			}
 		}
@@ -134,7 +134,7 @@ func (f *file) chooseBlocks() (whole bool) {
 		if f.truth[term] != query.No {
 			whole = whole || f.Terms[term].Pattern.Multiline
 			f.matchers = append(f.matchers, f.patterns[term].matcher())
-			f.blocks = append(f.blocks, f.cursors.term(term).blocks()...)
+			f.blocks = append(f.blocks, f.cursors.term(term).blocks()[f.misses[term]:]...)
 		}
 	}
 	if len(f.matchers) > 1 {
@@ -158,7 +158,7 @@ func (f *file) chunkAt(line uint32) (match.Chunk, error) {
 	seg := f.cursors.segment
 	first, end := seg.Blocks(f.doc)
 	block := first + uint32(sort.Search(int(end-first-1), func(i int) bool { return seg.FirstLine(first+uint32(i)+1) > line }))
-	f.text = seg.AppendBlock(f.text[:0], block)
+	f.read(block)
 	f.spend(len(f.text) * costOfByte)
 	chunk := match.Chunk{Text: f.text, FirstLine: seg.FirstLine(block)}
 	if block+1 == end && line-chunk.FirstLine > uint32(bytes.Count(f.text[:len(f.text)-1], []byte("\n"))) {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/spur-search/spur/internal/blob"
@@ -17,11 +18,18 @@ type file struct {
 	spans locations.Spans
 	// truth says, for each term that reads content, whether the content matches.
 	truth []query.Tri
+	// misses counts each such term's first candidate blocks that were read in vain.
+	misses []int
+	// inPath remembers which patterns match path, which is tested several times over.
+	path   []byte
+	inPath []query.Tri
 
 	// Where the content is, once located.
 	cursors *cursors
 	doc     uint32
 	probed  bool
+	// buffered is the block in the text buffer.
+	buffered uint32
 
 	// What Test asks for.
 	audience audience
@@ -39,10 +47,10 @@ const (
 
 // start turns to a blob. If the blob comes from a scan of a segment, from is the scan's cursors.
 func (f *file) start(id blob.ID, from *cursors, doc uint32) {
-	f.id, f.cursors, f.doc, f.probed = id, from, doc, false
+	f.id, f.cursors, f.doc, f.probed, f.buffered = id, from, doc, false, noText
 	f.spans = f.reading.stack.Find(id, f.spans)
 	for _, term := range f.contentTerms {
-		f.truth[term] = query.Maybe
+		f.truth[term], f.misses[term] = query.Maybe, 0
 	}
 }
 
@@ -96,13 +104,28 @@ func (f *file) evalKnown(at locations.Ref, thisRepo bool) query.Tri {
 		case kind == query.Content, kind == query.Text && f.truth[term] == query.Yes:
 			return f.truth[term]
 		case kind == query.Text:
-			return max(f.truth[term], tri(f.holdsAt(term, at)))
+			return max(f.truth[term], f.matchPath(term, at))
+		case kind == query.Path:
+			return f.matchPath(term, at)
 		case !thisRepo && readsRepo(kind):
 			return query.Maybe
 		default:
 			return tri(f.holdsAt(term, at))
 		}
 	})
+}
+
+func (f *file) matchPath(term int, at locations.Ref) query.Tri {
+	if path := at.Path(); !bytes.Equal(path, f.path) || f.path == nil {
+		f.path = path
+		for i := range f.inPath {
+			f.inPath[i] = query.Maybe
+		}
+	}
+	if f.inPath[term] == query.Maybe {
+		f.inPath[term] = tri(f.holdsAt(term, at))
+	}
+	return f.inPath[term]
 }
 
 // evalExact settles a Maybe of evalKnown: by the index if it can, then by reading content.
@@ -192,7 +215,8 @@ func (f *file) locate() bool {
 		return true
 	}
 	s := f.reading
-	index, doc, ok := s.find(f.id)
+	best, _, _ := f.spans.TierRange()
+	index, doc, ok := s.find(f.id, best)
 	if !ok {
 		f.err = errNoContent(f.id)
 		return false
@@ -229,19 +253,15 @@ func (f *file) verify(term int) query.Tri {
 	if f.truth[term] != query.Maybe || f.err != nil {
 		return f.truth[term]
 	}
-	seg, found := f.cursors.segment, false
+	found := false
 	if f.Terms[term].Pattern.Multiline {
-		if f.mayVerify() {
-			f.text = seg.AppendText(f.text[:0], f.doc)
-			found = f.matchText(term)
-		}
+		found = f.matches(term, wholeText)
 	} else {
 		for _, block := range f.cursors.term(term).blocks() {
-			if found || !f.mayVerify() {
+			if found = f.matches(term, block); found || f.err != nil {
 				break
 			}
-			f.text = seg.AppendBlock(f.text[:0], block)
-			found = f.matchText(term)
+			f.misses[term]++
 		}
 	}
 	if f.err == nil {
@@ -250,7 +270,26 @@ func (f *file) verify(term int) query.Tri {
 	return f.truth[term]
 }
 
-func (f *file) matchText(term int) bool {
+// wholeText stands for all of a doc's blocks, and noText for none.
+const wholeText, noText = segment.End, segment.End - 1
+
+// read puts a block in the text buffer.
+func (f *file) read(block uint32) {
+	switch block {
+	case f.buffered:
+	case wholeText:
+		f.text = f.cursors.segment.AppendText(f.text[:0], f.doc)
+	default:
+		f.text = f.cursors.segment.AppendBlock(f.text[:0], block)
+	}
+	f.buffered = block
+}
+
+func (f *file) matches(term int, block uint32) bool {
+	if !f.mayVerify() {
+		return false
+	}
+	f.read(block)
 	f.work.VerifiedBytes += uint64(len(f.text))
 	found, err := f.patterns[term].matcher().MatchYield(f.text, f.inText)
 	f.spend(len(f.text) * costOfByte)

@@ -38,6 +38,9 @@ func (s *Shard) nextJob() job {
 	if from := chooseSuffix(weights, quiet); from < len(runs) {
 		return s.runMerge(runs[from:], toFile)
 	}
+	if buffered := s.chooseBuffered(segment.BufferedText); len(buffered) > 0 {
+		return s.contentMerge(buffered, false)
+	}
 	if s.auditDue {
 		s.auditDue = false
 		return s.audit
@@ -49,18 +52,17 @@ func (s *Shard) nextJob() job {
 	return nil
 }
 
-// mergeSmallContent bounds the segments in memory while Maintain is busy or behind.
-func (s *Shard) mergeSmallContent(ctx context.Context) error {
+// mergeBuffered bounds the segments in memory while Maintain is busy or behind.
+func (s *Shard) mergeBuffered(ctx context.Context) error {
 	s.write.Lock()
-	small, _ := s.freeContents()
-	small = slices.DeleteFunc(small, func(c content) bool { return c.mapped })
-	if len(small) <= maxSmallSegments {
-		s.write.Unlock()
+	var merge job
+	if buffered := s.chooseBuffered(2 * segment.BufferedText); len(buffered) > 0 {
+		merge = s.contentMerge(buffered, false)
+	}
+	s.write.Unlock()
+	if merge == nil {
 		return nil
 	}
-	from := min(tieredSuffix(len(small), func(i int) int64 { return small[i].Size() }), len(small)-fanIn)
-	merge := s.contentMerge(small[from:], false)
-	s.write.Unlock()
 	return merge(ctx)
 }
 
@@ -119,7 +121,7 @@ func (s *Shard) mergeRuns(ctx context.Context, inputs []run, horizon uint64, old
 	for _, r := range inputs {
 		size += r.Size()
 	}
-	at := s.newPlace(toFile || size > 2*maxInMemory)
+	at := s.newPlace(toFile || size > maxRunInMemory)
 	merged, err := locations.Merge(ctx, at.target(""), stackOf(inputs), horizon, oldest)
 	if err != nil {
 		return run{}, err
@@ -189,7 +191,7 @@ func (s *Shard) contentMerge(inputs []content, toFile bool) job {
 		order := s.mergeOrder(snap, inputs)
 		var merged []content
 		if len(order) > 0 {
-			at := s.newPlace(toFile || size > maxInMemory)
+			at := s.newPlace(toFile || size > segment.BufferedText)
 			seg, err := segment.Merge(ctx, at.target(segmentExt), segments, order)
 			if err != nil {
 				return err

@@ -28,8 +28,8 @@ const (
 	// A run costs this many times as much to merge as a segment of its size, and being
 	// one more to look in costs a search as much.
 	runWeight = 2
-	// maxSmallSegments in memory are left for Maintain. Beyond that, Stage merges them.
-	maxSmallSegments = 12
+	// maxBuffered segments in memory cost a search some 20 µs.
+	maxBuffered = 12
 )
 
 // weight is what the policy knows of a part.
@@ -86,6 +86,24 @@ func (s *Shard) freeContents() ([]content, []weight) {
 		weights[i] = weight{c.Size(), c.dead, misplaced, s.now().Sub(c.made), c.mapped}
 	}
 	return free, weights
+}
+
+// chooseBuffered returns the segments in memory that should be merged now: all if their
+// text passes limit, or the smaller ones if they are many. The caller holds write.
+func (s *Shard) chooseBuffered(limit int64) []content {
+	buffered, _ := s.freeContents()
+	buffered = slices.DeleteFunc(buffered, func(c content) bool { return c.mapped })
+	var text int64
+	for _, c := range buffered {
+		text += c.TextBytes()
+	}
+	switch n := len(buffered); {
+	case text > limit:
+		return buffered
+	case n > maxBuffered:
+		return buffered[min(tieredSuffix(n, func(i int) int64 { return buffered[i].Size() }), n-fanIn):]
+	}
+	return nil
 }
 
 // freeRuns returns the runs that are newer than any that a merge has claimed. The caller holds write.

@@ -91,7 +91,7 @@ func serve(ctx context.Context, shards []*Shard, view *wire.View, run Run, work 
 		return nil, err
 	}
 	r := &request{compiled: c, buffers: bufferPool.Get().(*buffers), ctx: ctx, run: run, view: view, sliceBegan: time.Now(), work: new(wire.Work)}
-	r.file = file{request: r, truth: make([]query.Tri, len(c.Terms))}
+	r.file = file{request: r, truth: make([]query.Tri, len(c.Terms)), inPath: make([]query.Tri, len(c.Terms)), misses: make([]int, len(c.Terms))}
 	r.inText = r.yieldInText
 	if view.Ranker == nil {
 		r.run.Ranker = run.Reader

@@ -41,7 +41,6 @@ type scan struct {
 	resp    *wire.SearchResponse
 	queue   queue
 	streams []*stream
-	hits    []entry
 }
 
 // entry is a stream at its current key, a tier's promotions, or else one blob.
@@ -86,7 +85,7 @@ func (s *scan) serve(req *wire.SearchRequest) error {
 		}
 	}
 	if s.err == nil {
-		reached = s.fill(int(req.Limit))
+		reached = s.fill(req)
 	}
 	if errors.Is(s.err, errBudget) {
 		s.resp.OutOfBudget, s.resp.Covered = true, lastKeyBefore(reached)
@@ -94,17 +93,12 @@ func (s *scan) serve(req *wire.SearchRequest) error {
 	} else if s.err != nil {
 		return s.err
 	}
-	// What follows isn't a part of the scan, or of its budget.
-	s.resp.Work = s.work
-	s.err, s.budget, s.deadline, s.work = nil, 0, time.Time{}, new(wire.Work)
-
-	for _, hit := range s.hits {
-		out := &wire.Hit{Key: encodeKey(hit.key)}
-		if s.reading = hit.shard; len(s.hits) <= int(req.Inline) {
-			out.File = s.fetch(hit.key.ID, nil, req.Detail)
+	if len(s.resp.Hits) > int(req.Inline) {
+		for _, hit := range s.resp.Hits {
+			hit.File = nil
 		}
-		s.resp.Hits = append(s.resp.Hits, out)
 	}
+	s.resp.Work, s.err, s.deadline = s.work, nil, time.Time{} // The count must be whole.
 	if req.CountOversized && len(s.contentTerms) > 0 {
 		s.countOversized()
 	}
@@ -193,9 +187,9 @@ func (s *scan) addPromoted(p *promotedDocs) {
 	}
 }
 
-// fill collects hits until limit (0 is none), the window's end, or an error. It returns
+// fill collects hits until the limit (0 is none), the window's end, or an error. It returns
 // the first key that it hasn't settled.
-func (s *scan) fill(limit int) segment.Key {
+func (s *scan) fill(req *wire.SearchRequest) segment.Key {
 	settled := beyond
 	for len(s.queue) > 0 {
 		e := s.queue[0]
@@ -210,20 +204,34 @@ func (s *scan) fill(limit int) segment.Key {
 			}
 			continue
 		case e.key != settled && (e.stream == nil || e.stream.candidate):
-			hit := s.consider(e)
-			if s.err != nil {
+			full := s.consider(e) && s.addHit(e.key, req)
+			if settled = e.key; full || s.err != nil {
 				return e.key
-			}
-			if settled = e.key; hit {
-				if s.hits = append(s.hits, e); len(s.hits) == limit {
-					s.resp.Covered = encodeKey(e.key)
-					return e.key
-				}
 			}
 		}
 		s.advanceFirst()
 	}
 	return s.to
+}
+
+// addHit reports whether the page is full. It describes the file now if that may be
+// wanted, while its text and its place in the postings are at hand.
+func (s *scan) addHit(key segment.Key, req *wire.SearchRequest) (full bool) {
+	hit := &wire.Hit{}
+	if len(s.resp.Hits) < int(req.Inline) {
+		budget, verified := s.budget, s.work.VerifiedBytes
+		s.budget = 0
+		hit.File = s.file.describe(nil, req.Detail)
+		s.budget, s.work.VerifiedBytes = budget, verified
+	}
+	if s.err != nil {
+		return false
+	}
+	hit.Key = encodeKey(key)
+	if s.resp.Hits = append(s.resp.Hits, hit); len(s.resp.Hits) == int(req.Limit) {
+		s.resp.Covered = hit.Key
+	}
+	return s.resp.Covered != nil
 }
 
 // unsettled returns key, or the one after it if it has been settled by way of another entry.

@@ -20,9 +20,10 @@ import (
 )
 
 const (
-	// maxInMemory is the most text in a segment, or bytes in a run, that stays on the heap.
-	// Under it, a file's fsync would cost more than the indexing.
-	maxInMemory = 512 << 10
+	// A larger run goes to a file. For a smaller one, the fsync would cost more than the build.
+	maxRunInMemory = 1 << 20
+	// smallSlice takes about 10 ms to stage.
+	smallSlice = 512 << 10
 	// batchBytes and batchOps split a large slice among cores, in pieces of about half a second.
 	batchBytes = 8 << 20
 	batchOps   = 4096
@@ -74,7 +75,7 @@ func (s *Shard) Stage(ctx context.Context, push *wire.Push, ops []*wire.Op, blob
 		group, groupCtx := errgroup.WithContext(ctx)
 		for _, b := range batches {
 			group.Go(func() error {
-				if len(batches) > 1 || b.bytes > maxInMemory {
+				if len(batches) > 1 || b.bytes > smallSlice {
 					if err := bulk.Acquire(groupCtx, 1); err != nil {
 						return err
 					}
@@ -86,7 +87,7 @@ func (s *Shard) Stage(ctx context.Context, push *wire.Push, ops []*wire.Op, blob
 		if err := group.Wait(); err != nil {
 			return err
 		}
-		return s.mergeSmallContent(ctx)
+		return s.mergeBuffered(ctx)
 	})
 }
 
@@ -162,7 +163,7 @@ func (s *Shard) stageBatch(ctx context.Context, p *stagedPush, b *batch) error {
 		id := blob.ID(ops[0].Blob)
 		file := newClassifier(snap.version, id)
 		var doc *segment.Doc
-		if raw, sent := b.content[id]; sent && !file.stored {
+		if raw, sent := b.content[id]; sent && !file.stored() {
 			docs = append(docs, decode(id, raw))
 			doc = &docs[len(docs)-1]
 			file.setText(doc.Text)
@@ -220,7 +221,7 @@ func (s *Shard) addContent(docs []segment.Doc) error {
 	for _, doc := range docs {
 		size += len(doc.Text)
 	}
-	at := s.newPlace(size > maxInMemory)
+	at := s.newPlace(size > segment.BufferedText/2)
 	seg, err := buildSegment(at.target(segmentExt), docs)
 	if err != nil {
 		return err
@@ -286,7 +287,7 @@ func (s *Shard) keep(ctx context.Context, p *stagedPush, events, unclassified []
 
 func (s *Shard) buildRun(ctx context.Context, events []locations.Event) (run, error) {
 	const bytesPerEvent = 200 // with its path and indexes
-	at := s.newPlace(len(events)*bytesPerEvent > 4*maxInMemory)
+	at := s.newPlace(len(events)*bytesPerEvent > maxRunInMemory)
 	r, err := locations.Build(ctx, at.target(""), events)
 	if err != nil {
 		return run{}, err

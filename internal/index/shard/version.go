@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"iter"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -124,8 +125,8 @@ func (p place) run(r *locations.Run) run { return run{r, p.part(r, r.Files(p.bas
 
 // content is a segment as one version sees it. A blob may be in several.
 //
-// A doc's tier in the segment is a lower bound on the tier of its key in any search,
-// unless promoted gives a lower one.
+// For at least one copy of each blob, the doc's tier in the segment, or one that promoted
+// gives it, is a lower bound on the tier of its key in any search.
 type content struct {
 	*segment.Segment
 	*part
@@ -134,11 +135,7 @@ type content struct {
 	doomed *roaring.Bitmap
 }
 
-// find returns the doc of a blob that is here to stay.
-func (c *content) find(id blob.ID) (uint32, bool) {
-	doc, ok := c.Find(id)
-	return doc, ok && (c.doomed == nil || !c.doomed.Contains(doc))
-}
+func (c *content) isDoomed(doc uint32) bool { return c.doomed != nil && c.doomed.Contains(doc) }
 
 type run struct {
 	*locations.Run
@@ -193,10 +190,19 @@ func (v *version) release() {
 	}
 }
 
-// find returns where a blob's content is: an index into contents, and a doc.
-func (v *version) find(id blob.ID) (index int, doc uint32, ok bool) {
+// find returns where a blob's content is to stay: an index into contents, and a doc.
+// The blob's best tier is a hint, which saves looking in each of the others.
+func (v *version) find(id blob.ID, tier uint8) (index int, doc uint32, ok bool) {
+	key := segment.Key{Tier: tier, ID: id}
 	for i := range v.contents {
-		if doc, ok := v.contents[i].find(id); ok {
+		if c := &v.contents[i]; tier <= lastTier {
+			if doc := c.SeekKey(key); doc < c.Len() && c.Key(doc) == key && !c.isDoomed(doc) {
+				return i, doc, true
+			}
+		}
+	}
+	for i := range v.contents {
+		if doc, ok := v.contents[i].Find(id); ok && !v.contents[i].isDoomed(doc) {
 			return i, doc, true
 		}
 	}
@@ -233,7 +239,23 @@ func (p promotions) count() (n int) {
 	return n
 }
 
-// promote returns c with the promotions that a run calls for.
+// with returns c with more promotions, which need not be sorted.
+func (c content) with(gained promotions) content {
+	if len(gained) == 0 {
+		return c
+	}
+	all := promotions{}
+	maps.Copy(all, c.promoted)
+	for tier, docs := range gained {
+		docs = append(docs, all[tier]...)
+		slices.Sort(docs)
+		all[tier] = slices.Compact(docs)
+	}
+	c.promoted = all
+	return c
+}
+
+// promote returns c with the promotions that a run calls for, by walking the smaller of the two.
 func (c content) promote(r *locations.Run) content {
 	gained := promotions{}
 	note := func(doc uint32, tier uint8) {
@@ -256,19 +278,7 @@ func (c content) promote(r *locations.Run) content {
 			}
 		}
 	}
-	if len(gained) == 0 {
-		return c
-	}
-	for tier := range locations.Tiers {
-		if docs := append(gained[tier], c.promoted[tier]...); len(gained[tier]) > 0 {
-			slices.Sort(docs)
-			gained[tier] = slices.Compact(docs)
-		} else if len(docs) > 0 {
-			gained[tier] = c.promoted[tier]
-		}
-	}
-	c.promoted = gained
-	return c
+	return c.with(gained)
 }
 
 // latest is an epoch at which every event counts.

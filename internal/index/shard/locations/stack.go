@@ -105,7 +105,7 @@ func (spans Spans) Class(path []byte) (Class, bool) {
 }
 
 // TierRange returns the best and worst tier that the blob may have at any kept epoch.
-// If it has no location at any, ok is false.
+// If it has no location at any, ok is false and best is no tier.
 func (spans Spans) TierRange() (best, worst uint8, ok bool) {
 	var tiers uint32
 	for _, s := range spans {
