@@ -19,17 +19,23 @@ func (s *Server) readRepo(c *call, name string, p *params) (found *wire.GetRepoR
 	if err := cmp.Or(p.err, limits.CheckRepoName(name)); err != nil {
 		return nil, err
 	}
-	if snapshot := p.Get("snapshot"); snapshot != "" {
+	snapshot := p.Get("snapshot")
+	if snapshot != "" {
 		if req.Snapshot, err = searcher.ParseSnapshot(snapshot); err != nil {
 			return nil, err
 		}
 	}
 	ctx, cancel := c.briefly()
 	defer cancel()
-	if found, err = s.cfg.Catalog.GetRepo(ctx, req); err == nil && found.Repo == nil {
-		err = api.Errorf(api.CodeNotFound, "Check the name, and that your token may read it.", "there is no repository %s", name)
+	switch found, err = s.cfg.Catalog.GetRepo(ctx, req); {
+	case err != nil:
+		return nil, err
+	case snapshot != "" && snapshot != searcher.FormatSnapshot(found.Cluster, found.Epoch):
+		return nil, api.Errorf(api.CodeInvalidRequest, "Search again, and pass that answer's snapshot.", "the snapshot is not one of this cluster's")
+	case found.Repo == nil:
+		return nil, api.Errorf(api.CodeNotFound, "Check the name, and that your token may read it.", "there is no repository %s", name)
 	}
-	return found, err
+	return found, nil
 }
 
 func (s *Server) getRepo(c *call) error {

@@ -3,19 +3,14 @@ package ingest
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/wire"
 )
 
-const (
-	// lookupBatch makes a request to shards of about 400 KB.
-	lookupBatch = 16 << 10
-	// lookupTimeout is how long a shard may stay silent before its blobs count as missing.
-	lookupTimeout = 5 * time.Second
-)
+// lookupBatch makes a request to shards of about 400 KB.
+const lookupBatch = 16 << 10
 
 // references checks that each blob that a push only names has content somewhere.
 type references struct {
@@ -56,8 +51,6 @@ func (r *references) lookUp(ctx context.Context) {
 	if len(r.queue) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
-	defer cancel()
 	found, _ := r.blobs.Lookup(ctx, r.cluster, r.epoch, r.queue, false)
 	for _, id := range r.queue {
 		if _, ok := found[id]; !ok {

@@ -1,0 +1,595 @@
+openapi: 3.1.0
+info:
+  title: Spur
+  version: "1"
+  description: >
+    Regex code search for a code host. docs/api.md gives the guarantees, and docs/limits.md the limits.
+    A request with an unknown field is refused. Answers may gain fields.
+  license: {name: Apache-2.0}
+security: [{}, {token: []}, {session: []}]
+
+paths:
+  /api/v1/search:
+    get:
+      operationId: searchByURL
+      summary: One page of results
+      parameters:
+        - $ref: "#/components/parameters/q"
+        - {name: limit, in: query, schema: {$ref: "#/components/schemas/Limit"}}
+        - {name: max_lines, in: query, schema: {$ref: "#/components/schemas/MaxLines"}}
+        - {name: max_locations, in: query, schema: {$ref: "#/components/schemas/MaxLocations"}}
+        - {name: context, in: query, schema: {$ref: "#/components/schemas/Context"}}
+        - {name: timeout_ms, in: query, schema: {$ref: "#/components/schemas/Timeout"}}
+        - {name: cursor, in: query, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: search
+      summary: One page of results
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SearchRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/export:
+    get:
+      operationId: downloadExport
+      summary: Every match at one snapshot, as a download
+      parameters: [{$ref: "#/components/parameters/q"}]
+      responses:
+        "200": {$ref: "#/components/responses/Export"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: export
+      summary: Every match at one snapshot
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ExportRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Export"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/file:
+    get:
+      operationId: getFile
+      summary: A file's text at the indexed commit
+      description: A binary file gets 400, and one over 100 MiB gets 413.
+      parameters:
+        - $ref: "#/components/parameters/repo"
+        - $ref: "#/components/parameters/path"
+        - $ref: "#/components/parameters/path_base64"
+        - $ref: "#/components/parameters/snapshot"
+      responses:
+        "200":
+          description: The decoded text.
+          headers:
+            Spur-Commit: {required: true, description: Percent-encoded., schema: {type: string}}
+            Spur-Blob: {required: true, schema: {$ref: "#/components/schemas/BlobID"}}
+            Spur-Snapshot: {required: true, schema: {type: string}}
+            Spur-Lossy: {description: Invalid bytes read as U+FFFD., schema: {type: boolean}}
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/tree:
+    get:
+      operationId: getFolder
+      summary: A folder's entries at the indexed commit
+      parameters:
+        - $ref: "#/components/parameters/repo"
+        - $ref: "#/components/parameters/path"
+        - $ref: "#/components/parameters/path_base64"
+        - $ref: "#/components/parameters/snapshot"
+      responses:
+        "200":
+          description: The entries, in path order.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Tree"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/push:
+    post:
+      operationId: push
+      summary: Send a repository's new commit
+      security: [{admin: []}]
+      parameters:
+        - {name: wait, in: query, description: "Answer once it is searchable, or after 60 seconds.", schema: {type: boolean}}
+        - {name: Content-Encoding, in: header, schema: {type: string, enum: [identity, gzip, zstd]}}
+      requestBody:
+        required: true
+        description: JSON Lines. A PushHeader, then a PushLine for each file.
+        content:
+          application/x-ndjson:
+            schema:
+              type: array
+              items: {oneOf: [{$ref: "#/components/schemas/PushHeader"}, {$ref: "#/components/schemas/PushLine"}]}
+      responses:
+        "200":
+          description: The push is durable.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PushResponse"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/blobs/missing:
+    post:
+      operationId: missingBlobs
+      summary: Which blobs a push must carry the content of
+      security: [{admin: []}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/BlobList"}}}
+      responses:
+        "200":
+          description: The blobs to upload.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BlobList"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/repos:
+    get:
+      operationId: listRepos
+      summary: A page of all repositories, oldest first
+      security: [{admin: []}, {session: []}]
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+        - {name: cursor, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: The page. lag_seconds is 0 here; ask the repository for it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RepoList"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/repos/{name}:
+    parameters:
+      - {name: name, in: path, required: true, description: "owner/name. The slash may be percent-encoded or not.", schema: {type: string}}
+    get:
+      operationId: getRepo
+      summary: A repository's settings and commits
+      parameters: [{$ref: "#/components/parameters/snapshot"}]
+      responses:
+        "200":
+          description: The repository.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Repo"}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: putRepo
+      summary: Create a repository, or replace all its settings
+      security: [{admin: []}]
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/RepoSettings"}}}
+      responses: &done
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: patchRepo
+      summary: Change some settings, or rename
+      security: [{admin: []}]
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/RepoPatch"}}}
+      responses: *done
+    delete:
+      operationId: deleteRepo
+      summary: Delete a repository
+      security: [{admin: []}]
+      responses: *done
+
+  /api/v1/teams/{name}:
+    put:
+      operationId: putTeam
+      summary: Replace a team's members
+      security: [{admin: []}]
+      parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Team"}}}
+      responses: *done
+
+  /api/v1/tokens:
+    post:
+      operationId: createToken
+      summary: Make a token that reads as a user
+      security: [{admin: []}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/TokenRequest"}}}
+      responses:
+        "200":
+          description: The token. Spur keeps only its hash.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: revokeTokens
+      summary: End one token, or all of a user's
+      security: [{admin: []}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RevokeRequest"}}}
+      responses: *done
+
+  /api/v1/session:
+    get:
+      operationId: getSession
+      summary: Who the caller is
+      responses: &session
+        "200":
+          description: The caller.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Session"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: signIn
+      summary: Trade a token or a JWT for a cookie
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+      responses: *session
+    delete:
+      operationId: signOut
+      summary: Clear the cookie
+      security: []
+      responses: *session
+
+  /api/v1/status:
+    get:
+      operationId: status
+      summary: The state of the cluster
+      security: [{admin: []}, {session: []}]
+      responses:
+        "200":
+          description: The status.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/machines/{name}/drain:
+    post:
+      operationId: drain
+      summary: Start or stop moving shards off a machine
+      security: [{admin: []}]
+      parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/DrainRequest"}}}
+      responses: *done
+
+  /api/v1/verify:
+    post:
+      operationId: verify
+      summary: Compare every stored tree with what the shards hold
+      security: [{admin: []}]
+      responses:
+        "200":
+          description: The comparison, which stops after about 1,000 mismatches.
+          content: {application/json: {schema: {$ref: "#/components/schemas/VerifyReport"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /healthz:
+    get: {operationId: healthz, summary: The process is running, security: [], responses: *done}
+  /readyz:
+    get: {operationId: readyz, summary: Searches and pushes work, security: [], responses: *done}
+
+components:
+  securitySchemes:
+    admin: {type: http, scheme: bearer, description: The admin token.}
+    token: {type: http, scheme: bearer, description: "A user's token, a JWT from the code host, or the admin token."}
+    session: {type: apiKey, in: cookie, name: spur_session, description: Set by signIn. It can only read.}
+
+  parameters:
+    q: {name: q, in: query, required: true, description: The query., schema: {type: string}}
+    repo: {name: repo, in: query, required: true, schema: {type: string}}
+    path: {name: path, in: query, schema: {type: string}}
+    path_base64: {name: path_base64, in: query, description: "In place of path, for one that isn't UTF-8.", schema: {type: string, format: byte}}
+    snapshot: {name: snapshot, in: query, description: That of a search. The default is the newest., schema: {type: string}}
+
+  responses:
+    Done:
+      description: It holds for every request that begins afterwards.
+      content: {application/json: {schema: {type: object}}}
+    Error:
+      description: A refusal. 429 and 503 come with Retry-After.
+      content: {application/json: {schema: {$ref: "#/components/schemas/ErrorResponse"}}}
+    Page:
+      description: Complete at its snapshot, apart from what partial_reasons names.
+      content: {application/json: {schema: {$ref: "#/components/schemas/SearchResponse"}}}
+    Export:
+      description: JSON Lines. An ExportFile for each location, then an ExportDone. Without that last line the export failed.
+      content:
+        application/x-ndjson:
+          schema:
+            type: array
+            items:
+              oneOf:
+                - $ref: "#/components/schemas/ExportFile"
+                - $ref: "#/components/schemas/ExportDone"
+                - $ref: "#/components/schemas/ErrorResponse"
+
+  schemas:
+    BlobID: {type: string, pattern: "^[0-9a-fA-F]{40}$", description: A git SHA-1 blob id.}
+    Base64: {type: string, format: byte}
+    Strings: {type: array, items: {type: string}}
+    Limit: {type: integer, minimum: 1, maximum: 1000, default: 50, description: Distinct file contents.}
+    MaxLines: {type: integer, minimum: 1, maximum: 10000, default: 10}
+    MaxLocations: {type: integer, minimum: 1, maximum: 10000, default: 5}
+    Context: {type: integer, minimum: 0, maximum: 100, default: 0}
+    Timeout: {type: integer, minimum: 1, maximum: 10000, default: 1000}
+    Reasons:
+      type: array
+      items: {type: string, enum: [limit, lines, locations, shards_missing, budget, oversized_files]}
+    Readers: {type: array, items: {type: string, pattern: "^(user|team):.+"}}
+
+    ErrorResponse:
+      type: object
+      required: [error]
+      properties: {error: {$ref: "#/components/schemas/Error"}}
+    Error:
+      type: object
+      required: [code, message, hint]
+      properties:
+        code:
+          type: string
+          enum: [invalid_query, invalid_request, unauthenticated, forbidden, not_found, base_mismatch,
+                 snapshot_expired, too_large, too_broad, missing_blobs, rate_limited, unavailable]
+        message: {type: string, minLength: 1}
+        hint: {type: string, minLength: 1, description: What to do next.}
+        blobs: {type: array, items: {$ref: "#/components/schemas/BlobID"}}
+
+    SearchRequest:
+      type: object
+      required: [query]
+      properties:
+        query: {type: string}
+        limit: {$ref: "#/components/schemas/Limit"}
+        max_lines: {$ref: "#/components/schemas/MaxLines"}
+        max_locations: {$ref: "#/components/schemas/MaxLocations"}
+        context: {$ref: "#/components/schemas/Context"}
+        timeout_ms: {$ref: "#/components/schemas/Timeout"}
+        cursor: {type: string}
+    SearchResponse:
+      type: object
+      required: [results, partial, partial_reasons, cursor, snapshot, commits, shards, lag, stats]
+      properties:
+        results: {type: array, items: {$ref: "#/components/schemas/Result"}}
+        partial: {type: boolean}
+        partial_reasons: {$ref: "#/components/schemas/Reasons"}
+        oversized_files: {type: integer}
+        hint: {type: string}
+        cursor: {type: string, description: Empty on the last page.}
+        snapshot: {type: string}
+        commits: {type: object, additionalProperties: {type: string}}
+        shards: {$ref: "#/components/schemas/Shards"}
+        lag: {$ref: "#/components/schemas/Lag"}
+        stats: {$ref: "#/components/schemas/Stats"}
+    Result:
+      type: object
+      required: [blob, language, locations, lines]
+      properties:
+        blob: {$ref: "#/components/schemas/BlobID"}
+        language: {type: string}
+        locations: {type: array, items: {$ref: "#/components/schemas/Location"}}
+        lines: {type: array, items: {$ref: "#/components/schemas/Line"}}
+        lossy: {type: boolean}
+        more_lines: {type: boolean}
+        more_locations: {type: boolean}
+    Location:
+      type: object
+      required: [repo, commit, path]
+      properties:
+        repo: {type: string}
+        commit: {type: string}
+        path: {type: string}
+        path_base64: {$ref: "#/components/schemas/Base64"}
+    Line:
+      type: object
+      required: [number, text, offset, ranges]
+      properties:
+        number: {type: integer, minimum: 1}
+        text: {type: string}
+        offset: {type: integer, description: Where text starts in a line that was cut to a window.}
+        ranges:
+          type: array
+          description: The start and end, in bytes of text, of each match.
+          items: {type: array, items: {type: integer}, minItems: 2, maxItems: 2}
+        before: {$ref: "#/components/schemas/Strings"}
+        after: {$ref: "#/components/schemas/Strings"}
+    Shards:
+      type: object
+      required: [total, missing]
+      properties: {total: {type: integer}, missing: {type: integer}}
+    Lag:
+      type: object
+      required: [repos, max_seconds, behind]
+      properties:
+        repos: {type: integer}
+        max_seconds: {type: number}
+        behind: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/Behind"}}
+    Behind:
+      type: object
+      required: [repo, seconds]
+      properties: {repo: {type: string}, seconds: {type: number}}
+    Stats:
+      type: object
+      required: [took_ms]
+      properties: {took_ms: {type: number}}
+
+    ExportRequest:
+      type: object
+      required: [query]
+      properties: {query: {type: string}}
+    ExportFile:
+      type: object
+      required: [repo, commit, path, blob, lines]
+      properties:
+        repo: {type: string}
+        commit: {type: string}
+        path: {type: string}
+        path_base64: {$ref: "#/components/schemas/Base64"}
+        blob: {$ref: "#/components/schemas/BlobID"}
+        lines: {type: array, items: {$ref: "#/components/schemas/Line"}}
+        lossy: {type: boolean}
+    ExportDone:
+      type: object
+      required: [done, files, partial, partial_reasons, snapshot, shards, lag]
+      properties:
+        done: {type: boolean, enum: [true]}
+        files: {type: integer}
+        partial: {type: boolean}
+        partial_reasons: {$ref: "#/components/schemas/Reasons"}
+        oversized_files: {type: integer}
+        hint: {type: string}
+        snapshot: {type: string}
+        shards: {$ref: "#/components/schemas/Shards"}
+        lag: {$ref: "#/components/schemas/Lag"}
+
+    Tree:
+      type: object
+      required: [repo, commit, path, entries, truncated]
+      properties:
+        repo: {type: string}
+        commit: {type: string}
+        path: {type: string}
+        entries: {type: array, items: {$ref: "#/components/schemas/TreeEntry"}}
+        truncated: {type: boolean}
+    TreeEntry:
+      type: object
+      required: [name, type]
+      properties:
+        name: {type: string}
+        name_base64: {$ref: "#/components/schemas/Base64"}
+        type: {type: string, enum: [file, folder]}
+        blob: {$ref: "#/components/schemas/BlobID"}
+
+    PushHeader:
+      type: object
+      required: [repo, commit, files]
+      properties:
+        repo: {type: string}
+        commit: {type: string}
+        base: {type: string, description: "The last acknowledged commit, or empty for none. A full push may leave it out."}
+        full: {type: boolean, description: The lines are the whole tree.}
+        files: {type: integer, minimum: 0, description: The number of lines that follow.}
+    PushLine:
+      type: object
+      description: A path, and exactly one of the other fields.
+      anyOf: [{required: [path]}, {required: [path_base64]}]
+      properties:
+        path: {type: string}
+        path_base64: {$ref: "#/components/schemas/Base64"}
+        content: {type: string}
+        content_base64: {$ref: "#/components/schemas/Base64"}
+        blob: {$ref: "#/components/schemas/BlobID"}
+        symlink: {type: boolean}
+        oversized: {type: boolean}
+        delete: {type: boolean}
+    PushResponse:
+      type: object
+      required: [repo, commit, searchable]
+      properties: {repo: {type: string}, commit: {type: string}, searchable: {type: boolean}}
+    BlobList:
+      type: object
+      required: [blobs]
+      properties:
+        blobs: {type: array, maxItems: 100000, items: {$ref: "#/components/schemas/BlobID"}}
+
+    RepoSettings:
+      type: object
+      properties: &settings
+        public: {type: boolean}
+        readers: {$ref: "#/components/schemas/Readers"}
+        stars: {type: integer, minimum: 0}
+        fork: {type: boolean}
+        archived: {type: boolean}
+    RepoPatch:
+      type: object
+      properties:
+        <<: *settings
+        name: {type: string}
+    Repo:
+      type: object
+      description: Only the admin sees readers. A commit is empty where there is none.
+      required: [name, public, acknowledged_commit, indexed_commit, lag_seconds]
+      properties:
+        <<: *settings
+        name: {type: string}
+        acknowledged_commit: {type: string}
+        indexed_commit: {type: string}
+        lag_seconds: {type: number}
+    RepoList:
+      type: object
+      required: [repos, cursor]
+      properties:
+        repos: {type: array, items: {$ref: "#/components/schemas/Repo"}}
+        cursor: {type: string, description: Empty on the last page.}
+
+    Team:
+      type: object
+      properties: {members: {$ref: "#/components/schemas/Strings"}}
+    TokenRequest:
+      type: object
+      required: [user]
+      properties: {user: {type: string}, ttl_seconds: {type: integer, minimum: 1, default: 3600}}
+    Token:
+      type: object
+      required: [token]
+      properties: {token: {type: string}}
+    RevokeRequest:
+      type: object
+      minProperties: 1
+      maxProperties: 1
+      properties: {token: {type: string}, user: {type: string}}
+    Session:
+      type: object
+      required: [user, admin]
+      properties: {user: {type: string, description: Empty for the admin and for an anonymous caller.}, admin: {type: boolean}}
+
+    Status:
+      type: object
+      required: [shards, repos, blobs, content_bytes, index_bytes, pending_pushes, lag, machines, log]
+      properties:
+        shards: {$ref: "#/components/schemas/ShardStatus"}
+        repos: {type: integer}
+        blobs: {type: integer}
+        content_bytes: {type: integer, description: Unique content.}
+        index_bytes: {type: integer, description: All that one replica stores for it.}
+        pending_pushes: {type: integer}
+        lag: {$ref: "#/components/schemas/Lag"}
+        machines: {type: array, items: {$ref: "#/components/schemas/Machine"}}
+        slow_queries: {type: array, items: {$ref: "#/components/schemas/SlowQuery"}}
+        log: {$ref: "#/components/schemas/LogStatus"}
+    ShardStatus:
+      type: object
+      required: [total, serving, replicated, merging]
+      properties: {total: {type: integer}, serving: {type: integer}, replicated: {type: integer}, merging: {type: integer}}
+    Machine:
+      type: object
+      description: A shard process.
+      properties:
+        name: {type: string}
+        machine: {type: string}
+        address: {type: string}
+        up: {type: boolean}
+        draining: {type: boolean}
+        shards: {type: integer}
+        serving: {type: integer}
+    SlowQuery:
+      type: object
+      description: One of the slowest searches of the last 15 minutes on the gateway that answered.
+      properties: {query: {type: string}, took_ms: {type: number}}
+    LogStatus:
+      type: object
+      properties:
+        leader: {type: string}
+        head: {type: integer}
+        visible: {type: integer}
+        snapshot_horizon: {type: integer}
+        object_horizon: {type: integer}
+    DrainRequest:
+      type: object
+      properties: {draining: {type: boolean, default: true}}
+    VerifyReport:
+      type: object
+      required: [snapshot, repos, files, shards, mismatches]
+      properties:
+        snapshot: {type: string}
+        repos: {type: integer}
+        files: {type: integer}
+        shards: {$ref: "#/components/schemas/Shards"}
+        mismatches: {type: array, items: {$ref: "#/components/schemas/Mismatch"}}
+    Mismatch:
+      type: object
+      properties: {repo: {type: string}, commit: {type: string}, stored_files: {type: integer}, indexed_files: {type: integer}}
