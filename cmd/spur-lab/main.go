@@ -14,7 +14,7 @@ import (
 	"github.com/spur-search/spur/api"
 )
 
-func main() {
+func rootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "spur-lab",
 		Short:         "Test and measure Spur clusters",
@@ -32,8 +32,12 @@ func main() {
 		plotCommand(),
 		scenarioCommand(),
 	)
+	return root
+}
+
+func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := root.ExecuteContext(ctx)
+	err := rootCommand().ExecuteContext(ctx)
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "spur-lab:", err)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/lab/corpus"
+	"github.com/spur-search/spur/internal/wait"
 )
 
 const progressEvery = 5 * time.Second
@@ -74,7 +75,11 @@ func (b *Bulk) Run(ctx context.Context, h *Host) error {
 			forks = append(forks, index)
 		}
 	}
-	defer b.report(ctx, h, len(origins)+len(forks))()
+	var monorepo []*corpus.Repo
+	if h.Corpus.MonorepoFiles > 0 && b.Part.index == 0 {
+		monorepo = append(monorepo, h.Corpus.Monorepo())
+	}
+	defer b.report(ctx, h, len(origins)+len(forks)+len(monorepo))()
 
 	if err := b.teams(ctx, h); err != nil {
 		return err
@@ -89,8 +94,8 @@ func (b *Bulk) Run(ctx context.Context, h *Host) error {
 	err = Each(ctx, b.Concurrency, slices.Values(forks), func(ctx context.Context, index int) error {
 		return b.repo(ctx, h, h.Corpus.Repo(index), false)
 	})
-	if err == nil && h.Corpus.MonorepoFiles > 0 && b.Part.index == 0 {
-		return b.repo(ctx, h, h.Corpus.Monorepo(), false)
+	if err == nil && len(monorepo) > 0 {
+		return b.repo(ctx, h, monorepo[0], false)
 	}
 	return err
 }
@@ -134,7 +139,7 @@ func (b *Bulk) report(ctx context.Context, h *Host, repos int) (stop func()) {
 	var printer sync.WaitGroup
 	printer.Go(func() {
 		for running := true; running; {
-			running = sleep(ctx, progressEvery)
+			running = wait.Sleep(ctx, progressEvery)
 			seconds := time.Since(start).Seconds()
 			fmt.Fprintf(b.Progress, "%5.0f s  %d of %d repositories (%d were there)  %d files  %.0f MB (%.0f MB sent)  %.0f files/s\n",
 				seconds, b.repos.Load()+b.skipped.Load(), repos, b.skipped.Load(), b.files.Load(),

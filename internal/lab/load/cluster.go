@@ -21,6 +21,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/wait"
 )
 
 const (
@@ -84,23 +85,13 @@ func (c *Cluster) Close() {
 
 func (c *Cluster) probe(ctx context.Context, g *gateway) {
 	probes := http.Client{Transport: c.transport, Timeout: writePatience}
-	for sleep(ctx, probeEvery) {
+	for wait.Sleep(ctx, probeEvery) {
 		// Any answer will do. Whether the cluster behind it is well is what a run measures.
 		req, _ := http.NewRequestWithContext(ctx, http.MethodHead, g.url+"/", nil) // Connect checked the URL.
 		if resp, err := probes.Do(req); err == nil {
 			resp.Body.Close()
 			g.heard.Store(time.Now().UnixNano())
 		}
-	}
-}
-
-// sleep reports whether it slept for all of d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
 	}
 }
 
@@ -126,7 +117,7 @@ func (c *Cluster) attempt(ctx context.Context, g *gateway, token string, patienc
 	defer cancel()
 	if len(c.gateways) > 1 {
 		go func() {
-			for sleep(ctx, probeEvery) {
+			for wait.Sleep(ctx, probeEvery) {
 				if g.silentFor() > patience && slices.ContainsFunc(c.gateways, (*gateway).alive) {
 					cancel()
 				}
@@ -226,7 +217,7 @@ func (c *Cluster) Settle(ctx context.Context, merged bool) (status *api.Status, 
 		if status.PendingPushes > 0 || status.Shards.Serving < status.Shards.Total || merged && status.Shards.Merging > 0 {
 			calm = -1
 		}
-		if !sleep(ctx, 250*time.Millisecond) {
+		if !wait.Sleep(ctx, 250*time.Millisecond) {
 			return nil, fmt.Errorf("waiting for %d pushes and for shards (%+v): %w", status.PendingPushes, status.Shards, ctx.Err())
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/lab/corpus"
 	"github.com/spur-search/spur/internal/lab/queries"
+	"github.com/spur-search/spur/internal/wait"
 )
 
 const (
@@ -157,7 +158,7 @@ func (p *Player) arrivals(ctx context.Context, random *rand.Rand, start time.Tim
 		}
 		due = due.Add(time.Duration(random.ExpFloat64() / perSecond * float64(time.Second)))
 		// A client that has fallen behind still owes every request that was due before the end.
-		if due.After(end) || !sleep(ctx, time.Until(due)-leadTime) && errors.Is(ctx.Err(), context.Canceled) {
+		if due.After(end) || !wait.Sleep(ctx, time.Until(due)-leadTime) && errors.Is(ctx.Err(), context.Canceled) {
 			return
 		}
 		select {
@@ -201,7 +202,7 @@ func (p *Player) record(s Sample, err error) {
 }
 
 func (p *Player) showProgress(ctx context.Context, start time.Time) {
-	for shown := 0; sleep(ctx, progressEvery); {
+	for shown := 0; wait.Sleep(ctx, progressEvery); {
 		p.mu.Lock()
 		recent := p.run.Samples[shown:]
 		shown += len(recent)

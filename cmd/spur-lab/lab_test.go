@@ -1,0 +1,99 @@
+package main
+
+import (
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/lab/corpus"
+	"github.com/spur-search/spur/test/harness"
+)
+
+// lab runs spur-lab's commands on one cluster of real processes.
+type lab struct {
+	t      *testing.T
+	source []string
+	target []string
+}
+
+func newLab(t *testing.T, upFlags ...string) (*lab, *harness.Cluster) {
+	source, err := corpus.GoSource()
+	require.NoError(t, err)
+	cluster := harness.Up(t, upFlags...)
+	return &lab{t, []string{"--source", filepath.Join(source, "net", "http")}, []string{"--server", cluster.URL, "--data", cluster.Dir}}, cluster
+}
+
+func (l *lab) try(line string, more ...[]string) (string, error) {
+	var out strings.Builder
+	root := rootCommand()
+	root.SetArgs(append(strings.Fields(line), slices.Concat(more...)...))
+	root.SetOut(&out)
+	root.SetErr(l.t.Output())
+	err := root.ExecuteContext(l.t.Context())
+	l.t.Logf("spur-lab %s\n%s", line, &out)
+	return out.String(), err
+}
+
+func (l *lab) run(line string, more ...[]string) string {
+	l.t.Helper()
+	out, err := l.try(line, more...)
+	require.NoError(l.t, err)
+	return out
+}
+
+func (l *lab) onCluster(line string) string {
+	l.t.Helper()
+	return l.run(line, l.source, l.target)
+}
+
+const smallCorpus = "corpus load --repos 90 --mean-files 6 --concurrency 32"
+
+func TestLoadInPartsThenPlayTrafficTwice(t *testing.T) {
+	l, _ := newLab(t, "--shards", "4", "--nodes", "2")
+	_, err := l.try("load", l.source, l.target)
+	require.ErrorContains(t, err, "no generated corpus")
+
+	l.onCluster(smallCorpus + " --part 1/2")
+	_, err = l.try(smallCorpus+" --part 0/2 --seed 2", l.source, l.target)
+	require.ErrorContains(t, err, "the same flags")
+	l.onCluster(smallCorpus + " --part 0/2")
+	require.Contains(t, l.onCluster(smallCorpus), "90 of 90 repositories (90 were there)")
+
+	out := t.TempDir()
+	for _, flags := range []string{"--seed 1", "--seed 2 --part 1/2 --weak 0.1"} {
+		l.onCluster("load --duration 3s --searches 40 --pushes 30 --access-changes 6 --out " + out + " " + flags)
+	}
+	samples := []string{filepath.Join(out, "samples-0.csv"), filepath.Join(out, "samples-1.csv")}
+	report := l.run("report", samples)
+	for _, class := range []string{"ordinary", "planted", "after_push", "after_access", "push_acknowledged", "push_searchable"} {
+		require.Contains(t, report, "\n"+class+" ")
+	}
+	require.Contains(t, l.run("plot --fault 1-2=pause", samples), ">pause<")
+}
+
+// Each scenario fails on a wrong answer. Its goals of speed are for benchmarks.
+func TestScaleFailuresInMiniature(t *testing.T) {
+	l, _ := newLab(t, "--shards", "4", "--nodes", "2", "--restart-after", "200ms")
+	l.onCluster(smallCorpus + " --monorepo-files 6000 --monorepo-file-bytes 200")
+	require.Contains(t, l.onCluster("scenario weak --seed 1 --phase 1s --capacity 60 --repeats 2"), "good answers in overload")
+	require.Contains(t, l.onCluster("scenario shared --seed 1 --repeats 2 --kill"), "exported 75 locations")
+	require.Contains(t, l.onCluster("scenario empty --seed 1 --locations 6000 --repeats 2"), "exported 5998 locations")
+	require.Contains(t, l.onCluster("scenario force-push --seed 1 --before 1s --searches 20 --pushes 10 --access-changes 0 --repeats 2 --kill"), "none mixed them")
+}
+
+func TestBenchChecksAnswersAgainstAScan(t *testing.T) {
+	l, cluster := newLab(t, "--shards", "2", "--nodes", "1", "--replicas", "1")
+	folder := filepath.Join(t.TempDir(), "corpus")
+	l.run("corpus write --repos 12 --mean-files 20 "+folder, l.source)
+	_, err := l.try("bench exact "+folder, l.target)
+	require.ErrorContains(t, err, "differ from the scan", "nothing is pushed yet")
+
+	repos, err := filepath.Glob(filepath.Join(folder, "*", "*"))
+	require.NoError(t, err)
+	harness.Run(t, cluster.AdminToken, append([]string{"push", "--wait", "--server", cluster.URL}, repos...)...)
+	require.Contains(t, l.run("bench exact --fresh 50 "+folder, l.target), "500 are exact")
+	require.Contains(t, l.run("bench compare --fresh 0 --rounds 1 --duration 0 "+folder, l.target), "export of ordinary (189), queries/s")
+}
