@@ -188,6 +188,25 @@ func TestRandomCrashesAndRollbacksLoseNothing(t *testing.T) {
 	}
 }
 
+func TestAPowerCutDuringARejoinLosesNothing(t *testing.T) {
+	t.Parallel()
+	c := startTrio(t)
+	stop := c.keepWriting()
+	for round := range 8 {
+		victim := c.members[round%3]
+		old := victim.Backup(t)
+		victim.Crash()
+		victim.setDisk(old)
+		c.leader()
+		victim.spawn()
+		time.Sleep(time.Duration(round) * 60 * time.Millisecond)
+		c.crashAll()
+		c.start(c.members...)
+	}
+	stop()
+	c.requireNothingLost()
+}
+
 func TestCallsAndFollowersPassAPausedMember(t *testing.T) {
 	t.Parallel()
 	c := startTrio(t)

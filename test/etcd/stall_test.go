@@ -42,6 +42,26 @@ func BenchmarkStall(b *testing.B) {
 	}
 }
 
+// BenchmarkRejoin times an ordinary restart of a follower, with 200 MB of log.
+// The clock runs until it serves, and the longest wait of a write is reported too.
+func BenchmarkRejoin(b *testing.B) {
+	c := startTrio(b)
+	var head log.Entry
+	for range 4000 {
+		var err error
+		head, err = c.log.Append(b.Context(), head.Position, make([]byte, 50_000), nil)
+		require.NoError(b, err)
+	}
+	stop := c.keepWriting()
+	for b.Loop() {
+		victim := c.members[(slices.Index(c.members, c.leader())+1)%3]
+		victim.Crash()
+		c.start(victim)
+	}
+	stop()
+	b.ReportMetric(float64(c.longestWrite.Milliseconds()), "worst-write-ms")
+}
+
 func (c *trio) longestHead(during time.Duration) (longest time.Duration) {
 	for end := time.Now().Add(during); time.Now().Before(end); {
 		began := time.Now()

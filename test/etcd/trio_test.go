@@ -26,8 +26,9 @@ type trio struct {
 	pool     *rpc.Pool
 	log      *log.Etcd
 	members  []*member
-	// acknowledged is every entry whose Append succeeded. A writer owns it while it runs.
+	// acknowledged is every entry whose Append succeeded. A writer owns these while it runs.
 	acknowledged []log.Position
+	longestWrite time.Duration
 }
 
 type member struct {
@@ -140,7 +141,9 @@ func (c *trio) keepWriting() (stop func()) {
 	var writer sync.WaitGroup
 	writer.Go(func() {
 		for ctx.Err() == nil {
+			began := time.Now()
 			_ = c.appendOne(ctx) // A failure acknowledges nothing.
+			c.longestWrite = max(c.longestWrite, time.Since(began))
 		}
 	})
 	return func() { cancel(); writer.Wait() }
