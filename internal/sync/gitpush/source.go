@@ -151,6 +151,9 @@ func (s *Source) split(depth int) (Found, error) {
 		}
 		parts.add(inside)
 	}
+	if len(children) == 0 && depth < searchDepth {
+		return Found{}, nil // An empty folder is a repository only if the user names it.
+	}
 	if !slices.ContainsFunc(parts.Sources, (*Source).IsGit) {
 		return whole, nil
 	}

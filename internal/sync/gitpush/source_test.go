@@ -28,6 +28,7 @@ func TestDiscover(t *testing.T) {
 	for _, path := range []string{"flat", "flat/vendored", "host/acme/api"} {
 		synctest.Init(t, src.Join(path))
 	}
+	synctest.Folder(t, src.Join("empty"), nil)
 	synctest.Init(t, src.Join("acme/bare.git"), "--bare")
 	require.NoError(t, os.Symlink(synctest.Init(t, t.TempDir()).Path, src.Join("linked")))
 	require.NoError(t, os.Symlink(".", src.Join("cycle")))
