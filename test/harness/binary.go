@@ -1,8 +1,9 @@
 // Package harness runs the real spur binary for tests.
 //
-// Up starts a whole cluster under `spur up`. Everything lives in the test's temporary folder, on a
-// loopback address of its own, and ends with the test. A failed test prints the end of each log,
-// and a panic or a data race in any process fails the test.
+// Up starts a whole cluster under `spur up`. NewFleet, on Linux, starts each role by its own command,
+// on a network that the test can cut. Everything lives in a temporary folder, on loopback addresses,
+// and ends with the test. A failed test prints the end of each log, and a panic or a data race in
+// any process fails the test.
 package harness
 
 import (

@@ -51,6 +51,13 @@ func (c *child) running() bool {
 	}
 }
 
+// freeze pauses the child without waiting for that.
+func (c *child) freeze() {
+	if c.running() {
+		_ = syscall.Kill(c.PID, syscall.SIGSTOP)
+	}
+}
+
 // killGroup kills the child and whatever it started in its group.
 func (c *child) killGroup() {
 	if c.running() {

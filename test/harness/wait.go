@@ -35,10 +35,17 @@ func Eventually(t testing.TB, what string, try func(ctx context.Context) error) 
 	}
 }
 
-// FreeAddress returns a loopback address that nothing listens on. Linux answers on all of
-// 127.0.0.0/8 but dials from 127.0.0.1, so a random host there keeps the port free while its
-// owner is down.
+// FreeAddress returns a loopback address that nothing listens on.
 func FreeAddress(t testing.TB) string {
+	t.Helper()
+	listener := listen(t)
+	defer listener.Close()
+	return listener.Addr().String()
+}
+
+// listen takes a port on a loopback host of its own. Linux answers on all of 127.0.0.0/8 but dials
+// from 127.0.0.1, so such a port stays free while its owner is down.
+func listen(t testing.TB) net.Listener {
 	t.Helper()
 	host := "127.0.0.1"
 	if runtime.GOOS == "linux" {
@@ -46,6 +53,5 @@ func FreeAddress(t testing.TB) string {
 	}
 	listener, err := net.Listen("tcp", host+":0")
 	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
+	return listener
 }

@@ -9,7 +9,11 @@ import (
 )
 
 func (j judge) read(r *read) {
-	j.refusal("not_found", "snapshot_expired")
+	// The API leaves open whether a binary file, which has no text, is sent or refused.
+	asBinary := r.Path != "" && r.is(http.StatusBadRequest)
+	if !asBinary {
+		j.refusal("not_found", "snapshot_expired")
+	}
 	taken, given := j.snapshots[r.Snapshot]
 	if !given {
 		taken = r.window
@@ -27,7 +31,7 @@ func (j judge) read(r *read) {
 		}
 	}
 	switch {
-	case !r.ok():
+	case !r.ok() && !asBinary:
 	case len(meant) == 0:
 		j.broke(RuleAccess, "the caller can read no repository of that name")
 	case r.Repo != nil:
@@ -49,12 +53,12 @@ func (j judge) notFound(r *read, indexed []*commit) {
 func (j judge) file(r *read, meant []*repository, taken window) {
 	for _, repo := range meant {
 		for _, c := range j.indexed(repo, r.Snapshot, taken) {
-			if text := j.texts[c.tree[r.Path]]; text != nil && (text.Binary || text.Whole == normalized(r.Text)) {
+			if text := j.texts[c.tree[r.Path]]; text != nil && (text.Binary || r.ok() && text.Whole == normalized(r.Text)) {
 				return
 			}
 		}
 	}
-	j.broke(RuleInCommit, "no commit that may be indexed has the text %.200q", r.Text)
+	j.broke(RuleInCommit, "no commit that may be indexed explains the answer %.200q %s", r.Text, r.outcome())
 }
 
 // normalized reads \r\n as \n, since the API leaves open which of them a file's text has.

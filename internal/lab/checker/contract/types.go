@@ -72,14 +72,24 @@ type Repo struct {
 // Status is the cluster's state.
 type Status struct {
 	Shards struct {
-		Total   int `json:"total"`
-		Serving int `json:"serving"`
+		Total      int `json:"total"`
+		Serving    int `json:"serving"`
+		Replicated int `json:"replicated"`
 	} `json:"shards"`
-	Repos         int64 `json:"repos"`
-	Blobs         int64 `json:"blobs"`
-	ContentBytes  int64 `json:"content_bytes"`
-	IndexBytes    int64 `json:"index_bytes"`
-	PendingPushes int64 `json:"pending_pushes"`
+	Repos         int64     `json:"repos"`
+	Blobs         int64     `json:"blobs"`
+	ContentBytes  int64     `json:"content_bytes"`
+	IndexBytes    int64     `json:"index_bytes"`
+	PendingPushes int64     `json:"pending_pushes"`
+	Machines      []Machine `json:"machines"`
+}
+
+// Machine is a shard process, with the replicas placed on it and those of them that have caught up.
+type Machine struct {
+	Name    string `json:"name"`
+	Up      bool   `json:"up"`
+	Shards  int    `json:"shards"`
+	Serving int    `json:"serving"`
 }
 
 // Search is a request for one page. A zero field takes the server's default.

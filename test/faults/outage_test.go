@@ -1,0 +1,225 @@
+//go:build linux
+
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/test/harness"
+)
+
+func TestTheObjectStoreIsDown(t *testing.T) {
+	tr := begin(t, 30, lean(2, 2))
+	stop := tr.staysComplete()
+	for _, outage := range []struct {
+		name  string
+		start func()
+	}{
+		{"fails", func() { tr.Store.Down.Store(true) }},
+		{"is full", func() { tr.Store.Full.Store(true) }},
+		{"is silent", func() { tr.Isolate(harness.StoreName) }},
+	} {
+		tr.note("the store %s", outage.name)
+		outage.start()
+		word, done := tr.newWord(), time.After(snapshotAge)
+		ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
+		_, err := tr.admin.Push(ctx, spread("refused/"+word, word, 5))
+		cancel()
+		refusal, ok := errors.AsType[*contract.Refusal](err)
+		require.True(t, ok, "a push gives %v", err)
+		require.Equal(t, "unavailable", refusal.Code)
+		require.Contains(t, refusal.Message+refusal.Hint, "store")
+		require.NotEmpty(t, refusal.RetryAfter)
+		// Taking away access must not have to wait for the store.
+		require.NoError(t, tr.admin.PutRepo(t.Context(), "closed/"+word, contract.Settings{}))
+		<-done
+		tr.Store.Down.Store(false)
+		tr.Store.Full.Store(false)
+		tr.Heal()
+		tr.servesFor(0)
+	}
+	stop()
+	tr.end()
+}
+
+func (tr *trial) machine(m *harness.Member) contract.Machine {
+	machines := tr.status().Machines
+	if i := slices.IndexFunc(machines, func(machine contract.Machine) bool { return machine.Name == m.Name }); i >= 0 {
+		return machines[i]
+	}
+	return contract.Machine{}
+}
+
+func TestEveryReplicaOfSomeShardsIsDown(t *testing.T) {
+	tr := begin(t, 31, lean(3, 1))
+	m := tr.Members(harness.Shard)[0]
+	lost := tr.machine(m).Shards
+	require.Positive(t, lost)
+	for _, f := range []fault{kill, pause} {
+		tr.note("%s %s", f.name, m.Name)
+		undo := f.inject(tr, m)
+		stop := tr.meanwhile(func(ctx context.Context) error {
+			page, err := tr.search(ctx, "anything")
+			if err == nil && (page.Shards.Missing != lost || !page.Has(contract.ReasonMissing)) {
+				err = fmt.Errorf("%d shards are down, and a search says %+v", lost, page.Coverage)
+			}
+			return err
+		})
+		word := tr.newWord()
+		push := spread("meanwhile/"+word, word, 300)
+		push.Wait = true
+		ack, err := tr.admin.Push(t.Context(), push)
+		require.NoError(t, err)
+		require.True(t, ack.Searchable)
+		page, err := tr.search(t.Context(), word)
+		require.NoError(t, err)
+		require.NotEmpty(t, page.Results)
+		require.Less(t, len(page.Results), 300)
+		export, err := tr.admin.Export(t.Context(), word)
+		require.NoError(t, err)
+		require.Equal(t, lost, export.Closing.Shards.Missing)
+		require.Len(t, export.Files, len(page.Results))
+		require.NotZero(t, harness.Run(t, tr.AdminToken, "verify", "--server", tr.admin.URL).ExitCode, "verify can't vouch for missing shards")
+		time.Sleep(snapshotAge)
+		stop()
+		undo()
+		tr.finds(word, 300)
+	}
+	tr.end()
+}
+
+func TestPushesLandWithNoShardUp(t *testing.T) {
+	tr := begin(t, 32, lean(2, 1))
+	for _, m := range tr.Members(harness.Shard) {
+		m.Kill()
+	}
+	tr.push(spread("meanwhile/r", "unseen", 100))
+	time.Sleep(long)
+	tr.StartAll()
+	tr.finds("unseen", 100)
+	tr.end()
+}
+
+// The late process follows the log and answers searches, but its relay can't fetch what it must index.
+func TestASoleReplicaIndexesLate(t *testing.T) {
+	shape := lean(3, 1)
+	shape.Members[harness.Relay] = 2
+	tr := begin(t, 33, shape)
+	starved, fed := tr.Members(harness.Relay)[0], tr.Members(harness.Relay)[1]
+	for i, m := range tr.Members(harness.Shard) {
+		m.Kill()
+		m.OnlyRelay = []*harness.Member{starved, fed, fed}[i]
+		m.Start()
+	}
+	tr.AwaitHealthy()
+	tr.push(spread("wide/r", "before", 200))
+	tr.finds("before", 200)
+	undo := tr.starve(starved)
+
+	tr.push(spread("wide/r", "after", 200))
+	acknowledged := time.Now()
+	// A repository with one file touches one shard, so most of these miss the late process.
+	const small = 30
+	for i := range small {
+		tr.push(spread(fmt.Sprint("small/r", i), fmt.Sprint("tiny", i), 1))
+	}
+	time.Sleep(time.Until(acknowledged.Add(12 * time.Second)))
+	page, err := tr.search(t.Context(), "(before OR after) repo:wide/r")
+	require.NoError(t, err)
+	require.False(t, page.Partial, "%+v", page.Coverage)
+	require.Len(t, page.Results, 200)
+	require.Equal(t, map[string]string{"wide/r": "before"}, page.Commits)
+	require.Len(t, page.Lag.Behind, 1)
+	require.GreaterOrEqual(t, page.Lag.Behind[0].Seconds, 11.0)
+	tr.Await("each small repository to be fresh or reported", func(ctx context.Context) error {
+		page, err := tr.search(ctx, "org:small")
+		if err == nil && (len(page.Results) == 0 || page.Lag.Repos == 0 || len(page.Results)+page.Lag.Repos != small) {
+			err = fmt.Errorf("%d are fresh, with %+v", len(page.Results), page.Coverage)
+		}
+		return err
+	})
+	undo()
+	tr.finds("after", 200)
+	require.Positive(t, tr.end().Checked["lag report"])
+}
+
+// starve keeps a relay from both sources of new content, and leaves it the log and its searches.
+func (tr *trial) starve(relay *harness.Member) (undo func()) {
+	tr.BlockCalls(relay.Name, harness.StoreName)
+	for _, gateway := range tr.Members(harness.Gateway) {
+		tr.BlockCalls(relay.Name, gateway.Name)
+	}
+	return tr.Heal
+}
+
+func TestALostMachineIsReplacedWithNoOperator(t *testing.T) {
+	tr := begin(t, 34, rebuilding(lean(4, 2)))
+	stop := tr.staysComplete()
+	for _, m := range tr.Members(harness.Shard)[:2] {
+		tr.note("destroy %s", m.Name)
+		m.Kill()
+		require.NoError(t, os.RemoveAll(m.Dir))
+		tr.servesFor(0)
+		tr.AwaitHealthy()
+	}
+	// Each of the two that are left must hold every shard.
+	tr.survives(kill, tr.Members(harness.Shard)[2], 0)
+	stop()
+	require.Less(t, tr.end().LongestWait.Seconds, 10.0)
+}
+
+func TestMachinesAreAddedAndDrained(t *testing.T) {
+	tr := begin(t, 35, lean(2, 1))
+	stop := tr.staysComplete()
+	holds := func(m *harness.Member, least, most int) {
+		tr.Await(m.Name+" to hold its share", func(context.Context) error {
+			if machine := tr.machine(m); machine.Serving < least || machine.Shards > most {
+				return fmt.Errorf("it is %+v", machine)
+			}
+			return nil
+		})
+	}
+	added := tr.Add(harness.Shard)
+	added.Start()
+	holds(added, tr.shards/4, tr.shards/2)
+	for _, m := range tr.Members(harness.Shard)[:2] {
+		tr.note("drain %s", m.Name)
+		_, err := tr.admin.JSON(t.Context(), http.MethodPost, "/api/v1/machines/"+m.Name+"/drain", map[string]bool{"draining": true})
+		require.NoError(t, err)
+		holds(m, 0, 0)
+		tr.servesFor(brief)
+		m.Kill()
+	}
+	tr.servesFor(brief)
+	stop()
+	tr.end()
+}
+
+func TestOnARealS3Server(t *testing.T) {
+	endpoints := os.Getenv("SPUR_TEST_S3_ENDPOINTS")
+	if endpoints == "" {
+		t.Skip("SPUR_TEST_S3_ENDPOINTS isn't set; .ci/with-garage starts a server and sets it")
+	}
+	shape := lean(2, 2)
+	shape.StoreFlags = []string{"--store", "s3://" + os.Getenv("SPUR_TEST_S3_BUCKET"), "--s3-endpoints", endpoints}
+	shape.Env = []string{"AWS_ACCESS_KEY_ID=" + os.Getenv("SPUR_TEST_S3_ACCESS_KEY"), "AWS_SECRET_ACCESS_KEY=" + os.Getenv("SPUR_TEST_S3_SECRET_KEY")}
+	tr := begin(t, 36, shape)
+	tr.servesFor(long)
+	tr.KillAll()
+	for _, m := range tr.Members(harness.Catalog, harness.Shard) {
+		require.NoError(t, os.RemoveAll(m.Dir))
+	}
+	tr.StartAll()
+	tr.servesFor(0)
+	tr.end()
+}

@@ -1,0 +1,143 @@
+//go:build linux
+
+package faults
+
+import (
+	"testing"
+	"time"
+
+	"github.com/spur-search/spur/internal/lab/checker/oracle"
+	"github.com/spur-search/spur/test/harness"
+)
+
+// fault happens to one member, and returns what undoes it.
+type fault struct {
+	name   string
+	inject func(*trial, *harness.Member) (undo func())
+}
+
+var (
+	kill = fault{"kill", func(_ *trial, m *harness.Member) func() {
+		m.Kill()
+		return m.Start
+	}}
+	pause = fault{"pause", func(_ *trial, m *harness.Member) func() {
+		m.Pause()
+		return m.Resume
+	}}
+	cutOff = fault{"cut off", func(tr *trial, m *harness.Member) func() {
+		tr.Isolate(m.Name)
+		return tr.Heal
+	}}
+	deafen = fault{"deafen", func(tr *trial, m *harness.Member) func() {
+		tr.Cut("", m.Name)
+		return tr.Heal
+	}}
+	mute = fault{"mute", func(tr *trial, m *harness.Member) func() {
+		tr.Cut(m.Name, "")
+		return tr.Heal
+	}}
+	faults = []fault{kill, pause, cutOff, deafen, mute}
+)
+
+// survives holds a fault while the cluster goes on serving, then undoes it and waits for health.
+func (tr *trial) survives(f fault, m *harness.Member, least time.Duration) {
+	tr.Helper()
+	tr.note("%s %s", f.name, m.Name)
+	undo := f.inject(tr, m)
+	tr.servesFor(least)
+	tr.note("undo")
+	undo()
+	tr.AwaitHealthy()
+	tr.works()
+}
+
+func first(role string) func(*trial) *harness.Member {
+	return func(tr *trial) *harness.Member { return tr.Members(role)[0] }
+}
+
+func TestEachRoleIsKilledPausedAndCutOff(t *testing.T) {
+	t.Parallel()
+	for seed, target := range []struct {
+		name string
+		pick func(*trial) *harness.Member
+	}{
+		{"etcd leader", func(tr *trial) *harness.Member { return tr.Leader(harness.Etcd) }},
+		{"etcd follower", func(tr *trial) *harness.Member { return tr.Follower(harness.Etcd) }},
+		{"catalog leader", func(tr *trial) *harness.Member { return tr.Leader(harness.Catalog) }},
+		{"catalog follower", func(tr *trial) *harness.Member { return tr.Follower(harness.Catalog) }},
+		{"relay", first(harness.Relay)},
+		{"gateway", first(harness.Gateway)},
+		{"shard", first(harness.Shard)},
+	} {
+		t.Run(target.name, func(t *testing.T) {
+			tr := begin(t, uint64(seed), redundant())
+			for _, f := range faults {
+				tr.survives(f, target.pick(tr), brief)
+			}
+			tr.end()
+		})
+	}
+}
+
+// They wake to find that what they were working on has been collected, and the log trimmed.
+func TestOneOfEachRoleSleepsPastTheHorizons(t *testing.T) {
+	tr := begin(t, 10, redundant())
+	sleepers := []*harness.Member{tr.Leader(harness.Etcd), tr.Leader(harness.Catalog),
+		tr.Members(harness.Relay)[0], tr.Members(harness.Gateway)[0], tr.Members(harness.Shard)[0]}
+	for _, m := range sleepers {
+		m.Pause()
+	}
+	tr.servesFor(long + brief)
+	for _, m := range sleepers {
+		m.Resume()
+	}
+	tr.AwaitHealthy()
+	// The sleepers have to carry the cluster now.
+	tr.survives(kill, tr.Members(harness.Shard)[1], 0)
+	tr.survives(kill, tr.Leader(harness.Catalog), 0)
+	tr.end()
+}
+
+func TestEverythingIsKilledAtOnce(t *testing.T) {
+	tr := begin(t, 11, redundant())
+	for _, wiped := range [][]*harness.Member{nil, tr.Members(harness.Catalog, harness.Shard), nil} {
+		tr.servesFor(brief)
+		tr.note("kill all, and wipe %d disks", len(wiped))
+		tr.KillAll()
+		for _, m := range wiped {
+			harness.ReplaceDir(t, m.Dir, t.TempDir())
+		}
+		tr.StartAll()
+		tr.AwaitHealthy()
+		tr.works()
+	}
+	tr.end()
+}
+
+// These faults overlap, and may take the whole service down. They may never make it wrong.
+func TestRandomOverlappingFaults(t *testing.T) {
+	t.Parallel()
+	for name, shape := range map[string]harness.Shape{"redundant": rebuilding(redundant()), "one replica": rebuilding(lean(3, 1))} {
+		t.Run(name, func(t *testing.T) {
+			const seed = 12
+			tr, random := begin(t, seed, shape), oracle.NewGenerator(seed, 0)
+			for range 8 {
+				var undo []func()
+				members := tr.Members()
+				for _, i := range random.Perm(len(members))[:3] {
+					f := oracle.Pick(random, faults...)
+					tr.note("%s %s", f.name, members[i].Name)
+					undo = append(undo, f.inject(tr, members[i]))
+					time.Sleep(time.Duration(random.IntN(1500)) * time.Millisecond)
+				}
+				tr.note("undo")
+				for _, f := range undo {
+					f()
+				}
+				tr.works()
+			}
+			tr.end()
+		})
+	}
+}

@@ -1,0 +1,242 @@
+package harness
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+)
+
+// The roles of a Fleet's members.
+const (
+	Etcd    = "etcd"
+	Catalog = "catalog"
+	Relay   = "relay"
+	Gateway = "gateway"
+	Shard   = "shard"
+)
+
+// StoreName stands for the object store in Cut.
+const StoreName = "store"
+
+// Shape describes a Fleet.
+type Shape struct {
+	// Members counts the processes of each role. With no relays, each gateway is one.
+	Members          map[string]int
+	Shards, Replicas int
+	// Flags are added to each process of a role, and Env to all.
+	Flags map[string][]string
+	Env   []string
+	// StoreFlags name another object store than the fleet's own.
+	StoreFlags []string
+	// Secret is the cluster's secret. The default is a random one.
+	Secret string
+}
+
+// Fleet is a cluster whose processes the test starts itself, each as if on its own machine. Nothing
+// restarts one but the test.
+type Fleet struct {
+	AdminToken string
+	Store      *Store
+
+	t       testing.TB
+	shape   Shape
+	dir     string
+	network *network
+	members []*Member
+}
+
+// NewFleet starts every member, and returns once all replicas serve.
+func NewFleet(t testing.TB, shape Shape) *Fleet {
+	t.Helper()
+	f := &Fleet{AdminToken: rand.Text(), t: t, shape: shape, dir: workDir(t), Store: newStore(t), network: newNetwork(t)}
+	t.Cleanup(f.KillAll)
+	secret := cmp.Or(shape.Secret, rand.Text()+rand.Text())
+	require.NoError(t, os.WriteFile(f.path("secret"), []byte(secret), 0o600))
+	require.NoError(t, os.WriteFile(f.path("admin-token"), []byte(f.AdminToken), 0o600))
+	if shape.StoreFlags == nil {
+		f.shape.StoreFlags = []string{"--store", "s3://" + bucket, "--s3-endpoints", "http://" + f.network.front(t, StoreName, f.Store.addr)}
+		f.shape.Env = append(slices.Clone(shape.Env), "AWS_ACCESS_KEY_ID=test", "AWS_SECRET_ACCESS_KEY=test")
+	}
+	for _, role := range []string{Etcd, Catalog, Relay, Gateway, Shard} {
+		for range shape.Members[role] {
+			f.Add(role)
+		}
+	}
+	f.StartAll()
+	f.AwaitHealthy()
+	return f
+}
+
+// Dir returns the folder that holds the members' disks and logs.
+func (f *Fleet) Dir() string { return f.dir }
+
+func (f *Fleet) path(name string) string { return filepath.Join(f.dir, name) }
+
+// Add makes a member, which the caller starts.
+func (f *Fleet) Add(role string) *Member {
+	m := &Member{fleet: f, listen: FreeAddress(f.t), metrics: FreeAddress(f.t), side: FreeAddress(f.t)}
+	m.Role, m.Name = role, fmt.Sprint(role, len(f.Members(role))+1)
+	m.advertise = f.network.front(f.t, m.Name, m.listen)
+	switch role {
+	case Etcd:
+		m.Dir, m.peer = f.path(m.Name), f.network.front(f.t, m.Name, m.side)
+	case Catalog, Shard:
+		m.Dir = f.path(m.Name)
+	case Gateway:
+		m.Admin = &contract.Client{URL: "http://" + m.side, Token: f.AdminToken}
+	}
+	f.members = append(f.members, m)
+	return m
+}
+
+// Members returns those with one of these roles, or all of them if none is given.
+func (f *Fleet) Members(roles ...string) []*Member {
+	return slices.DeleteFunc(slices.Clone(f.members), func(m *Member) bool { return len(roles) > 0 && !slices.Contains(roles, m.Role) })
+}
+
+func (f *Fleet) list(role string, address func(*Member) string) string {
+	var all []string
+	for _, m := range f.Members(role) {
+		all = append(all, address(m))
+	}
+	return strings.Join(all, ",")
+}
+
+func (f *Fleet) addresses(role string) string {
+	return f.list(role, func(m *Member) string { return m.advertise })
+}
+
+func (f *Fleet) arguments(m *Member) []string {
+	args := []string{m.Role, "--secret-file", f.path("secret"), "--listen", m.listen, "--advertise", m.advertise, "--metrics-listen", m.metrics}
+	if m.Dir != "" {
+		args = append(args, "--data", m.Dir)
+	}
+	if m.Role != Etcd {
+		args = append(args, f.shape.StoreFlags...)
+	}
+	catalogs, relays := f.addresses(Catalog), f.addresses(Relay)
+	switch m.Role {
+	case Etcd:
+		members := f.list(Etcd, func(m *Member) string { return m.Name + "=" + m.peer })
+		args = append(args, "--name", m.Name, "--members", members, "--peer-listen", m.side)
+	case Catalog:
+		args = append(args, "--etcd", f.addresses(Etcd), "--shards", strconv.Itoa(f.shape.Shards),
+			"--replicas", strconv.Itoa(f.shape.Replicas), "--min-nodes", strconv.Itoa(f.shape.Members[Shard]))
+	case Relay:
+		args = append(args, "--catalogs", catalogs)
+	case Gateway:
+		args = append(args, "--http", m.side, "--admin-token-file", f.path("admin-token"), "--catalogs", catalogs)
+		if relays != "" {
+			args = append(args, "--relays", relays)
+		}
+	case Shard:
+		args = append(args, "--name", m.Name, "--machine", m.Name, "--catalogs", catalogs,
+			"--relays", cmp.Or(m.OnlyRelay.address(), relays, f.addresses(Gateway)))
+	}
+	return append(args, f.shape.Flags[m.Role]...)
+}
+
+// StartAll starts the members that aren't running.
+func (f *Fleet) StartAll() {
+	for _, m := range f.members {
+		if m.child == nil {
+			m.Start()
+		}
+	}
+}
+
+// KillAll ends every member at one instant, as far as they can tell.
+func (f *Fleet) KillAll() {
+	running := slices.DeleteFunc(f.Members(), func(m *Member) bool { return m.child == nil })
+	for _, m := range running {
+		m.child.freeze()
+	}
+	for _, m := range running {
+		m.Kill()
+	}
+}
+
+// Cut holds back what one member, or StoreName, sends to another. An empty name stands for all others.
+// Clients still reach a gateway.
+func (f *Fleet) Cut(from, to string) {
+	f.network.update(func() { f.network.cuts[link{from: from, to: to}] = true })
+}
+
+// BlockCalls cuts the connections that one member makes to another, and spares those made to it.
+func (f *Fleet) BlockCalls(from, to string) {
+	f.network.update(func() { f.network.cuts[link{from: from, to: to, dialled: true}] = true })
+}
+
+// Isolate cuts a member, or StoreName, off from all others in both directions.
+func (f *Fleet) Isolate(name string) {
+	f.Cut(name, "")
+	f.Cut("", name)
+}
+
+// Heal ends all cuts.
+func (f *Fleet) Heal() { f.network.update(func() { clear(f.network.cuts) }) }
+
+// Await is Eventually, and fails at once if a member has ended by itself.
+func (f *Fleet) Await(what string, try func(context.Context) error) {
+	f.t.Helper()
+	Eventually(f.t, what, func(ctx context.Context) error {
+		for _, m := range f.members {
+			require.True(f.t, m.child == nil || m.child.running(), "%s has ended by itself, while waiting for %s", m.Name, what)
+		}
+		return try(ctx)
+	})
+}
+
+var leaderMetrics = map[string]string{Etcd: "etcd_server_is_leader", Catalog: "spur_catalog_leader"}
+
+// Leader returns the one member that leads etcd or the catalog.
+func (f *Fleet) Leader(role string) *Member {
+	f.t.Helper()
+	var leaders []*Member
+	f.Await("one leader of "+role, func(ctx context.Context) error {
+		leaders = slices.DeleteFunc(f.Members(role), func(m *Member) bool {
+			leads, _ := m.Metric(ctx, leaderMetrics[role])
+			return leads != 1
+		})
+		if len(leaders) != 1 {
+			return fmt.Errorf("there are %d", len(leaders))
+		}
+		return nil
+	})
+	return leaders[0]
+}
+
+// Follower returns a member of the role that doesn't lead it.
+func (f *Fleet) Follower(role string) *Member {
+	f.t.Helper()
+	leader := f.Leader(role)
+	return slices.DeleteFunc(f.Members(role), func(m *Member) bool { return m == leader })[0]
+}
+
+// AwaitHealthy waits until the running members could take another fault: each etcd member votes,
+// each gateway is ready, and each shard process is up, with every replica serving.
+func (f *Fleet) AwaitHealthy() {
+	f.t.Helper()
+	f.Await("the cluster to be healthy", func(ctx context.Context) error {
+		for _, m := range f.members {
+			if m.child == nil {
+				continue
+			}
+			if err := m.healthy(ctx); err != nil {
+				return fmt.Errorf("%s: %w", m.Name, err)
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,137 @@
+package harness
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+)
+
+// Member is one process of a Fleet, through all of its restarts.
+type Member struct {
+	Name, Role string
+	Dir        string           // its disk, or ""
+	Admin      *contract.Client // of a gateway
+	// OnlyRelay is the one relay that a shard process is told of at its next start.
+	OnlyRelay *Member
+
+	fleet *Fleet
+	child *child // nil while it is meant to be down
+	// side is a gateway's address for HTTP, or an etcd member's for its peers.
+	listen, metrics, side string
+	// The proxies in front of listen and side.
+	advertise, peer string
+}
+
+func (m *Member) address() string {
+	if m == nil {
+		return ""
+	}
+	return m.advertise
+}
+
+// Start runs the member on whatever its disk holds.
+func (m *Member) Start() {
+	f := m.fleet
+	// Many fleets run side by side, and idle threads spin.
+	env := append([]string{"GOMAXPROCS=2"}, f.shape.Env...)
+	// A cut must hold from the process's first connection.
+	f.network.update(func() {
+		m.child = startChild(f.t, m.Name, f.path(m.Name+".log"), env, f.arguments(m)...)
+		m.child.Dir, f.network.pids[m.Name] = m.Dir, m.child.PID
+	})
+}
+
+// Kill ends the member as a crash would.
+func (m *Member) Kill() {
+	m.child.killGroup()
+	m.child = nil
+	m.fleet.network.update(func() { delete(m.fleet.network.pids, m.Name) })
+}
+
+// Pause freezes the member.
+func (m *Member) Pause() { m.child.Pause(m.fleet.t) }
+
+// Resume wakes a paused member.
+func (m *Member) Resume() { m.child.Resume(m.fleet.t) }
+
+// Backup copies the running member's disk as it is at one instant, and returns the copy's path.
+func (m *Member) Backup() string { return m.child.Backup(m.fleet.t) }
+
+// FillDisk makes every write to a file fail, until the returned function is called.
+func (m *Member) FillDisk() (free func()) {
+	var before unix.Rlimit
+	pid := m.child.PID
+	require.NoError(m.fleet.t, unix.Prlimit(pid, unix.RLIMIT_FSIZE, nil, &before))
+	require.NoError(m.fleet.t, unix.Prlimit(pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Max: before.Max}, nil))
+	return func() { require.NoError(m.fleet.t, unix.Prlimit(pid, unix.RLIMIT_FSIZE, &before, nil)) }
+}
+
+// Metric returns the value of one of the member's metrics that has no labels.
+func (m *Member) Metric(ctx context.Context, name string) (float64, error) {
+	text, err := (&contract.Client{URL: "http://" + m.metrics}).Do(ctx, http.MethodGet, "/metrics", nil, nil)
+	if err != nil {
+		return 0, err
+	}
+	for line := range strings.Lines(string(text)) {
+		if value, ok := strings.CutPrefix(line, name+" "); ok {
+			return strconv.ParseFloat(strings.TrimSpace(value), 64)
+		}
+	}
+	return 0, fmt.Errorf("%s has no metric %s", m.Name, name)
+}
+
+func (m *Member) healthy(ctx context.Context) error {
+	switch m.Role {
+	case Etcd:
+		led, err := m.Metric(ctx, "etcd_server_has_leader")
+		learner, _ := m.Metric(ctx, "etcd_server_is_learner")
+		if err == nil && (led != 1 || learner != 0) {
+			err = errors.New("it doesn't vote yet")
+		}
+		return err
+	case Gateway:
+		if err := m.Admin.Ready(ctx); err != nil {
+			return err
+		}
+		return m.seesAllReplicas(ctx)
+	default:
+		_, err := m.Metric(ctx, "go_goroutines")
+		return err
+	}
+}
+
+func (m *Member) seesAllReplicas(ctx context.Context) error {
+	status, err := m.Admin.Status(ctx)
+	if err != nil {
+		return err
+	}
+	serving := 0
+	for _, node := range m.fleet.Members(Shard) {
+		i := slices.IndexFunc(status.Machines, func(machine contract.Machine) bool { return machine.Name == node.Name })
+		if node.child == nil {
+			continue
+		}
+		if i < 0 || !status.Machines[i].Up || status.Machines[i].Serving < status.Machines[i].Shards {
+			return fmt.Errorf("%s isn't serving: %+v", node.Name, *status)
+		}
+		serving += status.Machines[i].Serving
+	}
+	if shape := m.fleet.shape; serving < shape.Shards*shape.Replicas || status.Shards.Replicated < shape.Shards {
+		return fmt.Errorf("replicas are missing: %+v", *status)
+	}
+	// The status may be a moment old.
+	page, err := m.Admin.Search(ctx, contract.Search{Query: "a_word_in_no_file"})
+	if err == nil && page.Shards.Missing > 0 {
+		err = fmt.Errorf("a search misses %d shards", page.Shards.Missing)
+	}
+	return err
+}

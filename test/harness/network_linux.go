@@ -1,0 +1,159 @@
+package harness
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+)
+
+// network carries every connection between a Fleet's processes through a proxy, so that a test can
+// cut any pair apart, in either direction. A cut is silent, like a real one: bytes are held, and
+// arrive when it heals. Nobody is told that a connection is broken.
+type network struct {
+	mu      sync.Mutex
+	changed *sync.Cond
+	cuts    map[link]bool
+	pids    map[string]int // by member
+	closed  bool
+	open    map[io.Closer]bool
+}
+
+// link is a direction between two members. An empty name stands for all others.
+type link struct {
+	from, to string
+	dialled  bool // only on connections that from has made
+}
+
+func newNetwork(t testing.TB) *network {
+	n := &network{cuts: map[link]bool{}, pids: map[string]int{}, open: map[io.Closer]bool{}}
+	n.changed = sync.NewCond(&n.mu)
+	t.Cleanup(func() {
+		n.update(func() {
+			n.closed = true
+			for socket := range n.open {
+				socket.Close()
+			}
+		})
+	})
+	return n
+}
+
+func (n *network) update(change func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	change()
+	n.changed.Broadcast()
+}
+
+// track closes a socket with the network, or when release is called.
+func (n *network) track(socket io.Closer) (release func()) {
+	n.update(func() { n.open[socket] = true })
+	return func() {
+		socket.Close()
+		n.update(func() { delete(n.open, socket) })
+	}
+}
+
+// front returns the address of a new proxy for a member that listens on target.
+func (n *network) front(t testing.TB, member, target string) string {
+	listener := listen(t)
+	n.track(listener)
+	go func() {
+		for {
+			caller, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go n.carry(caller, member, target)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func (n *network) carry(caller net.Conn, member, target string) {
+	defer n.track(caller)()
+	// Finding who dialled is slow, and only matters while something is cut.
+	dialler := sync.OnceValue(func() string { return n.owner(caller) })
+	inward := func() link { return link{from: dialler(), to: member, dialled: true} }
+	outward := func() link { return link{from: member, to: dialler()} }
+	n.pass(inward)
+	n.pass(outward)
+	callee, err := net.Dial("tcp", target)
+	if err != nil {
+		return
+	}
+	defer n.track(callee)()
+	ended := make(chan struct{}, 2)
+	go n.copy(callee, caller, inward, ended)
+	go n.copy(caller, callee, outward, ended)
+	<-ended
+}
+
+func (n *network) copy(to io.Writer, from io.Reader, way func() link, ended chan<- struct{}) {
+	defer func() { ended <- struct{}{} }()
+	buffer := make([]byte, 32<<10)
+	for {
+		size, readErr := from.Read(buffer)
+		n.pass(way)
+		if _, err := to.Write(buffer[:size]); err != nil || readErr != nil {
+			return
+		}
+	}
+}
+
+// pass waits while a direction is cut.
+func (n *network) pass(way func() link) {
+	n.mu.Lock()
+	whole := len(n.cuts) == 0
+	n.mu.Unlock()
+	if whole {
+		return
+	}
+	l := way()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for !n.closed && l.from != l.to && (n.cuts[l] || n.cuts[link{from: l.from, to: l.to}] || n.cuts[link{from: l.from}] || n.cuts[link{to: l.to}]) {
+		n.changed.Wait()
+	}
+}
+
+// owner returns the member that holds the far end of an accepted connection.
+func (n *network) owner(conn net.Conn) string {
+	const unknown = "?" // it has closed its end already
+	socket := socketOf(conn.RemoteAddr(), conn.LocalAddr())
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for member, pid := range n.pids {
+		descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
+		for _, descriptor := range descriptors {
+			if target, err := os.Readlink(descriptor); err == nil && target == socket {
+				return member
+			}
+		}
+	}
+	return unknown
+}
+
+// socketOf returns a socket's name among a process's descriptors, or "".
+func socketOf(local, remote net.Addr) string {
+	inTable := func(addr net.Addr) string {
+		tcp := addr.(*net.TCPAddr)
+		return fmt.Sprintf("%08X:%04X", binary.NativeEndian.Uint32(tcp.IP.To4()), tcp.Port)
+	}
+	const inodeColumn = 6 // after the two addresses
+	// The table isn't read atomically, and can skip a line while other sockets come and go.
+	for range 3 {
+		table, _ := os.ReadFile("/proc/net/tcp")
+		if _, rest, ok := strings.Cut(string(table), inTable(local)+" "+inTable(remote)); ok {
+			line, _, _ := strings.Cut(rest, "\n")
+			return "socket:[" + strings.Fields(line)[inodeColumn] + "]"
+		}
+	}
+	return ""
+}
