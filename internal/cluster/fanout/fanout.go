@@ -32,6 +32,8 @@ type Spread struct {
 	Hedge time.Duration
 	// Declines is how many peers may answer without a shard before it is given up.
 	Declines int
+
+	hedges hedgeBudget
 }
 
 // slowHedge is for work that is expected to take long, and that nobody sits waiting for.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -11,8 +12,38 @@ import (
 	"github.com/spur-search/spur/api"
 )
 
-// stragglerFactor is how many times the median call a call may take before it is hedged.
-const stragglerFactor = 3
+const (
+	// stragglerFactor is how many times the median call a call may take before it is hedged.
+	stragglerFactor = 3
+	// After longSilence times the hedge delay a peer is hedged even if the budget is spent.
+	longSilence = 10
+	// Each callsPerHedge calls earn one hedge, and savedHedges can be saved up. When
+	// every peer is slow, more would multiply the load that made them so.
+	callsPerHedge = 10
+	savedHedges   = 100
+)
+
+// hedgeBudget counts the calls by which it is short of full, so that its zero value is full.
+type hedgeBudget struct {
+	mu   sync.Mutex
+	debt int
+}
+
+func (b *hedgeBudget) earn(calls int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.debt = max(0, b.debt-calls)
+}
+
+func (b *hedgeBudget) spend() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.debt >= savedHedges*callsPerHedge {
+		return false
+	}
+	b.debt += callsPerHedge
+	return true
+}
 
 type response interface{ GetAnswered() []uint32 }
 
@@ -49,10 +80,10 @@ type call[Resp any] struct {
 // scatterer is one request's progress. Only scatter's goroutine touches it.
 type scatterer[Resp response] struct {
 	plan
-	ctx      context.Context
-	declines int
-	ask      func(context.Context, *Peer, []uint32) (Resp, error)
-	results  chan *call[Resp]
+	ctx     context.Context
+	spread  *Spread
+	ask     func(context.Context, *Peer, []uint32) (Resp, error)
+	results chan *call[Resp]
 
 	flying   []*call[Resp]
 	answered *roaring.Bitmap
@@ -69,9 +100,10 @@ type scatterer[Resp response] struct {
 func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards []uint32, ask func(context.Context, *Peer, []uint32) (Resp, error)) ([]part[Resp], error) {
 	ctx, cancel := Earlier(ctx)
 	defer cancel()
-	s := &scatterer[Resp]{plan: p, ctx: ctx, declines: spread.Declines, ask: ask, results: make(chan *call[Resp]), answered: roaring.New()}
+	s := &scatterer[Resp]{plan: p, ctx: ctx, spread: spread, ask: ask, results: make(chan *call[Resp]), answered: roaring.New()}
 	s.launch(groupByRoute(spread, p.spin, shards))
 	s.firstCalls = len(s.flying)
+	spread.hedges.earn(s.firstCalls)
 	timer := time.NewTimer(p.hedge)
 	defer timer.Stop()
 	for s.waiting() {
@@ -129,7 +161,7 @@ func groupByRoute(spread *Spread, spin uint64, shards []uint32) (groups []*group
 func (s *scatterer[Resp]) launch(groups []*group) {
 	from, now := len(s.flying), clock()
 	for _, g := range groups {
-		if len(g.shards) == 0 || len(g.untried) == 0 || g.declines >= s.declines {
+		if len(g.shards) == 0 || len(g.untried) == 0 || g.declines >= s.spread.Declines {
 			continue
 		}
 		peer := g.untried[0]
@@ -207,9 +239,12 @@ func (s *scatterer[Resp]) hedgeSlow() {
 	var slow []*group
 	now := clock()
 	for _, c := range s.flying {
-		took := now - c.began
-		silent := now-time.Duration(c.peer.heard.Load()) >= s.hedge
-		if !c.hedged && took >= s.hedge && (silent || s.median > 0 && took >= stragglerFactor*s.median) {
+		took, quiet := now-c.began, now-time.Duration(c.peer.heard.Load())
+		silent := quiet >= s.hedge
+		if c.hedged || took < s.hedge || !silent && (s.median == 0 || took < stragglerFactor*s.median) {
+			continue
+		}
+		if s.spread.hedges.spend() || quiet >= longSilence*s.hedge && took >= longSilence*s.hedge {
 			c.hedged = true
 			slow = append(slow, c.groups...)
 		}

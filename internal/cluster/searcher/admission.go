@@ -3,7 +3,6 @@ package searcher
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -12,11 +11,6 @@ import (
 )
 
 const (
-	// maxSearches is what a gateway's share of peak keeps in flight when every search
-	// takes half a second. More would only wait inside the cluster, where waiting wastes work.
-	maxSearches = 64
-	// maxWaiting absorbs a burst or a short stall. Beyond it, overload is refused at once.
-	maxWaiting = 192
 	// waitShare is the part of its timeout that a search may spend waiting to start.
 	waitShare = 0.5
 
@@ -32,8 +26,8 @@ const (
 
 // admission bounds the work in flight, and sheds the rest.
 type admission struct {
-	searches, exports *semaphore.Weighted
-	waiting           atomic.Int32
+	searches *window
+	exports  *semaphore.Weighted
 
 	mu sync.Mutex
 	// lanes holds the users on probation.
@@ -46,7 +40,7 @@ type lane struct {
 }
 
 func newAdmission() *admission {
-	return &admission{searches: semaphore.NewWeighted(maxSearches), exports: semaphore.NewWeighted(maxExports), lanes: map[uint64]*lane{}}
+	return &admission{searches: newWindow(), exports: semaphore.NewWeighted(maxExports), lanes: map[uint64]*lane{}}
 }
 
 var (
@@ -56,7 +50,7 @@ var (
 
 // check refuses a search before it has cost anything, if it would be refused anyway.
 func (a *admission) check() error {
-	if a.waiting.Load() >= maxWaiting {
+	if a.searches.full() {
 		return errOverloaded
 	}
 	return nil
@@ -72,15 +66,14 @@ func (a *admission) enter(ctx context.Context, user uint64, plain bool, left tim
 	if own != nil && !acquire(ctx, own.turn, patience) {
 		return nil, errCostly
 	}
-	a.waiting.Add(1)
-	entered := acquire(ctx, a.searches, patience)
-	a.waiting.Add(-1)
+	entered := a.searches.enter(ctx, patience)
+	began := time.Now()
 	leave = func(costly bool) {
 		if costly && !plain {
 			a.restrain(user)
 		}
 		if entered {
-			a.searches.Release(1)
+			a.searches.leave(began, plain)
 		}
 		if own != nil {
 			own.turn.Release(1)
