@@ -92,41 +92,14 @@ func (c *change) prepare() error {
 	if err := c.seal(); err != nil || len(c.added) == 0 {
 		return err
 	}
-	if err := c.promote(); err != nil {
-		return err
+	c.contents = slices.Clone(c.current.contents)
+	for _, r := range c.added {
+		for i := range c.contents {
+			c.contents[i] = c.contents[i].promote(r.Run)
+		}
 	}
 	c.runs = slices.Concat(c.current.runs, c.added)
 	return c.mergeNewest()
-}
-
-// promote checks that each added blob has content, and lowers its bound where need be.
-func (c *change) promote() error {
-	c.contents = slices.Clone(c.current.contents)
-	gained := map[int]promotions{}
-	var spans locations.Spans
-	for _, r := range c.added {
-		for id, tier := range r.BestTiers() {
-			spans = c.current.stack.Find(id, spans)
-			best, _, known := spans.TierRange()
-			if known && best <= tier {
-				continue
-			}
-			i, doc, ok := c.current.find(id, tier)
-			if !ok {
-				return errNoContent(id)
-			}
-			if tier < c.contents[i].Key(doc).Tier {
-				if gained[i] == nil {
-					gained[i] = promotions{}
-				}
-				gained[i][tier] = append(gained[i][tier], doc)
-			}
-		}
-	}
-	for i, more := range gained {
-		c.contents[i] = c.contents[i].with(more)
-	}
-	return nil
 }
 
 // changeAccess gives each live location of a repository an event with its new Word,

@@ -186,7 +186,7 @@ func (n *bench) benchLoad(b *testing.B, perSecond int) {
 
 // churn makes 10 pushes and 20 changes of access a second. One shard of 2,000 gets about 2 and 1.
 func (n *bench) churn(b *testing.B, seconds int) {
-	random := rand.New(rand.NewPCG(uint64(n.Position().Epoch), 3))
+	random := rand.New(rand.NewPCG(n.Position().Epoch, 3))
 	for range 10 * seconds {
 		time.Sleep(100 * time.Millisecond)
 		assert.NoError(b, n.publish(b.Context(), random.IntN(n.corpus.Repos), 1, func(int) (p benchPush, _ error) {
@@ -202,5 +202,31 @@ func (n *bench) churn(b *testing.B, seconds int) {
 		n.mu.Lock()
 		assert.NoError(b, n.log(u))
 		n.mu.Unlock()
+	}
+}
+
+// BenchmarkPublish times the step that makes a force-push visible, and one that then changes
+// the repository's access, with the share of 2 M files that a shard of 8 or of 2,000 gets.
+func BenchmarkPublish(b *testing.B) {
+	for _, files := range []int{1000, 250_000} {
+		b.Run(fmt.Sprint("files=", files), func(b *testing.B) {
+			w := newWorld(b, 1)
+			w.push(1, numbered(files, "old"))
+			w.settle(w.shards[0])
+			p := w.newPush(1, numbered(files, "new"))
+			began := time.Now()
+			w.stage(p, p.ops)
+			b.ReportMetric(time.Since(began).Seconds()*1000, "stage-ms")
+			p.ops = nil // The model would take hours.
+			for i, u := range []*wire.Update{
+				{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}},
+				{Access: []*wire.AccessChange{{Repo: 1, Word: uint32(access.Private(1))}}},
+			} {
+				began = time.Now()
+				w.apply(u)
+				b.ReportMetric(time.Since(began).Seconds()*1000, []string{"publish-ms", "access-change-ms"}[i])
+			}
+			b.ReportMetric(0, "ns/op")
+		})
 	}
 }

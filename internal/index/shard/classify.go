@@ -35,35 +35,34 @@ func (c *classifier) stored() bool {
 	return ok
 }
 
-func (c *classifier) readText() {
+func (c *classifier) readText() bool {
 	best, _, _ := c.spans.TierRange()
 	if index, doc, ok := c.v.find(c.id, best); ok {
 		c.setText(c.v.contents[index].AppendText(nil, doc))
 	}
+	return c.hasText
 }
 
 func (c *classifier) setText(text []byte) { c.text, c.hasText = text, true }
 
-// classify fills in an event's class. It reports false if that needs content that hasn't come.
+// classify fills in an event's class. It reports false if the blob's content hasn't come,
+// so whatever is classified may be published.
 func (c *classifier) classify(e *locations.Event) bool {
-	if class, ok := c.spans.Class(e.Path); ok {
+	if class, ok := c.spans.Class(e.Path); ok && c.stored() {
 		e.Class = class
 		return true
 	}
-	sure := true
+	if !c.hasText && !c.readText() {
+		return false
+	}
 	class := linguist.Classify(string(e.Path), func() []byte {
-		if !c.hasText {
-			c.readText()
-		}
-		if sure = c.hasText; len(c.text) == 0 {
+		if len(c.text) == 0 {
 			return nil
 		}
 		return c.text
 	})
-	if sure {
-		e.Class = locations.Class{Language: class.Language, Flags: e.Class.Flags&locations.Oversized | flagsOf(class)}
-	}
-	return sure
+	e.Class = locations.Class{Language: class.Language, Flags: e.Class.Flags&locations.Oversized | flagsOf(class)}
+	return true
 }
 
 func flagsOf(class linguist.Class) locations.Flags {

@@ -62,12 +62,16 @@ func newManifest(snap snapshot, pending []*wire.Push) (*manifest, error) {
 
 func (m *manifest) encode() ([]byte, error) {
 	body, err := json.Marshal(m)
-	return append(fmt.Appendf(nil, manifestHeader, crc32.ChecksumIEEE(body)), body...), err
+	return withHeader(body), err
+}
+
+func withHeader(body []byte) []byte {
+	return append(fmt.Appendf(nil, manifestHeader, crc32.ChecksumIEEE(body)), body...)
 }
 
 func decodeManifest(data []byte) (*manifest, error) {
 	_, body, _ := bytes.Cut(data, []byte("\n"))
-	if !bytes.HasPrefix(data, fmt.Appendf(nil, manifestHeader, crc32.ChecksumIEEE(body))) {
+	if !bytes.Equal(data, withHeader(body)) {
 		return nil, fmt.Errorf("%w: the manifest has a bad checksum or an unknown version", ErrDamaged)
 	}
 	m := new(manifest)

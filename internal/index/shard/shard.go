@@ -78,7 +78,7 @@ type Shard struct {
 
 	// Locks are taken in this order.
 	saving sync.Mutex
-	// write orders all changes. It is never held across I/O or a large merge.
+	// write orders all changes. It is never held across indexing, a Save or a large merge.
 	write sync.Mutex
 	// mu is held only to read or replace the fields under it. Replacing them needs write too.
 	mu       sync.Mutex

@@ -255,7 +255,7 @@ func (c content) with(gained promotions) content {
 	return c
 }
 
-// promote returns c with the promotions that a run calls for, by walking the smaller of the two.
+// promote returns c with the promotions that a run calls for, by walking whichever is quicker.
 func (c content) promote(r *locations.Run) content {
 	gained := promotions{}
 	note := func(doc uint32, tier uint8) {
@@ -263,7 +263,8 @@ func (c content) promote(r *locations.Run) content {
 			gained[tier] = append(gained[tier], doc)
 		}
 	}
-	if int(c.Len()) < r.Blobs() {
+	const lookupsPerFind = 16 // A segment must look for an id in each tier.
+	if int(c.Len()) < lookupsPerFind*r.Blobs() {
 		var spans locations.Spans
 		for doc := range c.Len() {
 			spans = locations.Stack{r}.Find(c.Key(doc).ID, spans)

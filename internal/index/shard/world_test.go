@@ -143,7 +143,7 @@ func (w *world) append(u *wire.Update) {
 		}
 	}
 	for _, seq := range u.Published {
-		w.model.publish(w.pushes[seq-1].Repo, w.pushes[seq-1].ops, u.Epoch)
+		w.publish(w.pushes[seq-1].Repo, w.pushes[seq-1].ops, u.Epoch)
 	}
 	w.table.Apply(u)
 }

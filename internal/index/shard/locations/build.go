@@ -68,7 +68,7 @@ func build(ctx context.Context, base string, room capacity, fill func(*builder) 
 	b.groups = scratch[groupRow](b, room.groups+1)
 	b.events = scratch[eventRow](b, room.events)
 	b.paths = scratch[byte](b, room.pathBytes)
-	if err := Guard(func() error { return fill(b) }); err != nil {
+	if err := fill(b); err != nil {
 		return nil, err
 	}
 	b.blobs = append(b.blobs, blobRow{firstEvent: uint32(len(b.events))})

@@ -14,6 +14,7 @@ import (
 	"unsafe"
 
 	"github.com/edsrzf/mmap-go"
+	"golang.org/x/sys/unix"
 
 	"github.com/spur-search/spur/internal/index/segment"
 )
@@ -38,7 +39,7 @@ func damaged(format string, args ...any) error {
 }
 
 // Guard runs f, which reads runs or segments, and returns the damage that it meets as
-// segment.ErrDamaged. A run's checksum is read by Open and Verify only, so an index out of
+// segment.ErrDamaged. A run's checksum is read only by Open, Merge and Verify, so an index out of
 // range is how a change to its file shows in between.
 func Guard(f func() error) (err error) {
 	defer func() {
@@ -173,12 +174,9 @@ func mapRun(base string) (r *Run, err error) {
 	if err != nil {
 		return nil, err
 	}
-	err = Guard(func() (err error) {
-		if err = checkSum(mapping); err == nil {
-			r, err = parse(mapping)
-		}
-		return err
-	})
+	if err = (&Run{data: mapping, mapping: mapping}).check(); err == nil {
+		r, err = parse(mapping)
+	}
 	if err != nil {
 		return nil, errors.Join(err, mapping.Unmap())
 	}
@@ -220,10 +218,20 @@ func (r *Run) Files(base string) []string {
 
 // Verify checks every checksum.
 func (r *Run) Verify(ctx context.Context) error {
-	if err := Guard(func() error { return checkSum(r.data) }); err != nil || r.pathIndex == nil {
+	if err := r.check(); err != nil || r.pathIndex == nil {
 		return err
 	}
 	return r.pathIndex.Verify(ctx)
+}
+
+// check reads the whole run with the kernel's read-ahead on. It is off otherwise, since
+// searches want a row here and there.
+func (r *Run) check() error {
+	if r.mapping != nil {
+		_ = unix.Madvise(r.mapping, unix.MADV_NORMAL) // Only advice.
+		defer func() { _ = unix.Madvise(r.mapping, unix.MADV_RANDOM) }()
+	}
+	return Guard(func() error { return checkSum(r.data) })
 }
 
 // Retain adds a reference. A new run has one.

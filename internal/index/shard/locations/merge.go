@@ -15,6 +15,9 @@ func Merge(ctx context.Context, base string, runs Stack, horizon uint64, oldest 
 	var room capacity
 	whole := make(Spans, len(runs))
 	for i, r := range runs {
+		if err := r.check(); err != nil { // Or the damage would get a good checksum.
+			return nil, err
+		}
 		room = capacity{room.blobs + r.Blobs(), room.groups + len(r.groups), room.events + r.Len(), room.pathBytes + len(r.paths)}
 		whole[i] = Span{run: r, end: uint32(r.Len())}
 	}

@@ -1,0 +1,137 @@
+package locations
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/segment"
+)
+
+func mustBuild(t testing.TB, events ...Event) *Run {
+	r, err := Build(t.Context(), "", events)
+	require.NoError(t, err)
+	return r
+}
+
+func event(path string, repo uint32, word access.Word, epoch uint64) Event {
+	return Event{Blob: blob.Empty, Path: []byte(path), Repo: repo, Word: word, Epoch: epoch}
+}
+
+func TestMergeKeepsWhatSomeEpochCanSee(t *testing.T) {
+	public := access.Public(1, 0)
+	runs := Stack{
+		mustBuild(t, event("changed", 1, 7, 1), event("dies", 1, 7, 1)),
+		mustBuild(t, event("changed", 1, public, 2), event("dies", 1, 0, 2), event("brief", 1, 7, 2)),
+		mustBuild(t, event("brief", 1, 0, 2)),
+	}
+	for _, c := range []struct {
+		horizon uint64
+		oldest  bool
+		want    []string
+	}{
+		{1, true, []string{"brief 2 false", "changed 2 true", "changed 1 true", "dies 2 false", "dies 1 true"}},
+		{2, false, []string{"brief 2 false", "changed 2 true", "dies 2 false"}},
+		{2, true, []string{"changed 2 true"}},
+	} {
+		merged, err := Merge(t.Context(), "", runs, c.horizon, c.oldest)
+		require.NoError(t, err)
+		var got []string
+		for e := range merged.Events() {
+			got = append(got, fmt.Sprint(string(e.Path), " ", e.Epoch, " ", e.Word != 0))
+		}
+		require.Equal(t, c.want, got)
+		require.Equal(t, !c.oldest, merged.Expired(c.horizon) > 0)
+	}
+}
+
+// oneList is a caller who can read one reader list, and counts its tests.
+type oneList struct {
+	list  uint32
+	tests int
+}
+
+func (f *oneList) Test(e Ref) Verdict {
+	if f.tests++; f.list == 0 || e.Word().List() == f.list {
+		return Accept
+	}
+	return Reject
+}
+
+func (f *oneList) Narrow(r *Run, first, end uint32, _ int) segment.Iterator {
+	return new(r.With(ByReaders, f.list).Within(first, end))
+}
+
+func TestCrowdIsNotWalked(t *testing.T) {
+	const repos = 50_000 // enough for mapped scratch tables
+	var events []Event
+	for repo := uint32(1); repo <= repos; repo++ {
+		events = append(events, event(fmt.Sprint("pad", repo%3), repo, access.Private(repo), 1))
+	}
+	stack := Stack{mustBuild(t, events...), mustBuild(t, event("pad0", 3, 0, 2))}
+	spans := stack.Find(blob.Empty, nil)
+
+	caller := &oneList{list: repos - 1}
+	require.EqualValues(t, repos-1, spans.Best(2, caller, 5, nil)[0].Repo())
+	require.LessOrEqual(t, caller.tests, crowdSize+1)
+	require.Len(t, spans.Best(1, &oneList{list: 3}, 5, nil), 1)
+	require.Empty(t, spans.Best(2, &oneList{list: 3}, 5, nil))
+
+	everyone, count := &oneList{}, 0
+	for page := spans.Page(2, everyone, nil, 0, 100, nil); len(page) > 0; {
+		last := page[len(page)-1]
+		count, page = count+len(page), spans.Page(2, everyone, last.Path(), last.Repo(), 100, page)
+	}
+	require.Equal(t, repos-1, count)
+	require.Equal(t, repos, everyone.tests, "paging reads each location once")
+}
+
+func TestMergeRefusesADamagedRun(t *testing.T) {
+	r := mustBuild(t, event("a.go", 1, 7, 1))
+	r.paths[0]++
+	_, err := Merge(t.Context(), "", Stack{r}, 0, true)
+	require.ErrorIs(t, err, segment.ErrDamaged)
+}
+
+func TestRowsHaveTheDocumentedSizes(t *testing.T) {
+	sizes := []int{sizeOf[summary](), sizeOf[blobRow](), sizeOf[groupRow](), sizeOf[eventRow](), sizeOf[keyRow]()}
+	require.Equal(t, []int{104, 28, 16, 24, 12}, sizes)
+}
+
+// FuzzRun skips the checksum, as a file that changes after Open does. Reading must end, and never crash.
+func FuzzRun(f *testing.F) {
+	names, _ := filepath.Glob("../testdata/v1/*" + runExt)
+	require.NotEmpty(f, names)
+	for _, name := range names {
+		data, err := os.ReadFile(name)
+		require.NoError(f, err)
+		f.Add(data)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		err := Guard(func() error {
+			r, err := parse(slices.Clone(data))
+			if err != nil {
+				return err
+			}
+			for id := range r.BestTiers() {
+				spans := Stack{r, r}.Find(id, nil)
+				spans.Class([]byte("a"))
+				spans.Best(5, &oneList{list: 1}, 3, nil)
+				spans.Page(5, Everything{}, []byte("a"), 1, 3, nil)
+			}
+			for e := range (Stack{r}).LiveIn(5, func(r *Run) []uint32 { return r.Range(ByRepo, 0, 9) }) {
+				r.SeekKey(segment.Key{Tier: e.Tier(), ID: e.Blob()})
+			}
+			return nil
+		})
+		if err != nil {
+			require.ErrorIs(t, err, segment.ErrDamaged)
+		}
+	})
+}

@@ -1,0 +1,166 @@
+package shard
+
+import (
+	"bytes"
+	"flag"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+var writeFixture = flag.Bool("write-fixture", false, "store a new testdata/v1, which must not exist")
+
+func listDir(t *testing.T, dir string) (names []string) {
+	entries, err := os.ReadDir(dir)
+	require.NoError(t, err)
+	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	return names
+}
+
+// fixtureWorld has something of each kind: a path index, a tombstone, a promotion and a pending push.
+func fixtureWorld(t *testing.T) *world {
+	w := newWorld(t, 1)
+	w.push(1, numbered(150, "alpha"))
+	w.settle(w.shards[0])
+	w.push(1, map[string]string{"dir/f1.go": deleted, "big.bin": oversized})
+	w.setWord(2, access.Public(2, 5000))
+	w.push(2, map[string]string{"best.py": "alpha 9\n"})
+	w.apply(&wire.Update{Accepted: []*wire.Push{w.newPush(2, map[string]string{"late.go": "alpha late\n"}).Push}})
+	return w
+}
+
+func TestStoredFixtureOpens(t *testing.T) {
+	w := fixtureWorld(t)
+	if *writeFixture {
+		require.NoError(t, os.CopyFS("testdata/v1", os.DirFS(w.checkpoint(w.shards[0]))))
+	}
+	dir := t.TempDir()
+	require.NoError(t, os.CopyFS(dir, os.DirFS("testdata/v1")))
+	position := w.shards[0].Position()
+	w.shards[0] = w.open(dir)
+	require.Equal(t, position, w.shards[0].Position())
+	require.Len(t, w.shards[0].Pending(), 1)
+	require.NoError(t, w.shards[0].Scrub(t.Context()))
+	for _, source := range []string{"alpha", "path:f14", "lang:python", "org:1 path:f1.go"} {
+		w.check(all(w.now(source)), Run{})
+		w.check(all(view(source, 2, w.epoch())), Run{})
+	}
+}
+
+func TestCrashGivesTheLastSaveAndRemovesTheRest(t *testing.T) {
+	w := fixtureWorld(t)
+	s := w.shards[0]
+	saved, err := s.Save(t.Context())
+	require.NoError(t, err)
+	saved.Release()
+	w.push(3, numbered(10, "lost"))
+	w.settle(s)
+	require.NoError(t, s.Close())
+	require.NoError(t, os.WriteFile(filepath.Join(s.dir, ".manifest-00000000000000ff-half"), []byte("spur"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(s.dir, "notes.txt"), nil, 0o600))
+
+	reopened := w.open(s.dir)
+	require.Equal(t, saved.Position, reopened.Position())
+	require.ElementsMatch(t, append(saved.Files, "notes.txt"), listDir(t, s.dir))
+	_, err = s.Save(t.Context())
+	require.ErrorIs(t, err, ErrClosed)
+	require.False(t, w.answered(s, w.now("alpha")))
+}
+
+func TestSavedFilesStayUntilReleased(t *testing.T) {
+	w := fixtureWorld(t)
+	s := w.shards[0]
+	save := func() *Saved {
+		saved, err := s.Save(t.Context())
+		require.NoError(t, err)
+		return saved
+	}
+	first, same := save(), save()
+	require.Equal(t, first.Files, same.Files)
+	same.Release()
+	same.Release()
+	w.settle(s)
+	second := save()
+	second.Release()
+	require.Subset(t, listDir(t, s.dir), first.Files)
+	first.Release()
+	require.ElementsMatch(t, second.Files, listDir(t, s.dir))
+}
+
+func TestEveryDamagedFileIsReported(t *testing.T) {
+	w := fixtureWorld(t)
+	random := rand.New(rand.NewPCG(1, 1))
+	harms := map[string]func([]byte) []byte{
+		"flipped":   func(data []byte) []byte { data[random.IntN(len(data))] ^= 1 << random.IntN(8); return data },
+		"truncated": func(data []byte) []byte { return data[:random.IntN(len(data))] },
+		"emptied":   func([]byte) []byte { return []byte{} },
+		"removed":   func([]byte) []byte { return nil },
+	}
+	for _, name := range listDir(t, w.checkpoint(w.shards[0])) {
+		for _, harm := range []string{"flipped", "flipped", "flipped", "truncated", "emptied", "removed"} {
+			if harm == "removed" && manifestName.MatchString(name) {
+				continue // That is an empty shard, which replays the log.
+			}
+			file := filepath.Join(w.checkpoint(w.shards[0]), name)
+			data, err := os.ReadFile(file)
+			require.NoError(t, err)
+			require.NoError(t, os.Remove(file))
+			if data = harms[harm](data); data != nil {
+				require.NoError(t, os.WriteFile(file, data, 0o600))
+			}
+			s, err := Open(filepath.Dir(file), w.table)
+			if err == nil {
+				err = s.Scrub(t.Context())
+				require.NoError(t, s.Close())
+			}
+			require.ErrorIs(t, err, ErrDamaged, "%s %s", name, harm)
+		}
+	}
+}
+
+func TestDamageUnderASearchNamesItsShard(t *testing.T) {
+	for _, pattern := range []string{"*.seg", "*.loc", "*.paths"} {
+		w := newWorld(t, 2)
+		w.push(1, numbered(600, "alpha"))
+		s := w.shards[1]
+		w.settle(s)
+		files, err := filepath.Glob(filepath.Join(s.dir, pattern))
+		require.NoError(t, err)
+		require.NoError(t, os.Truncate(files[0], 0))
+
+		_, err = Search(t.Context(), w.shards, all(w.now("alpha")), admin)
+		var damage *DamageError
+		require.ErrorAs(t, err, &damage, pattern)
+		require.ErrorIs(t, err, ErrDamaged)
+		require.EqualValues(t, 1, damage.Shard)
+		require.ErrorIs(t, s.Scrub(t.Context()), ErrDamaged)
+		require.True(t, w.answered(w.shards[0], w.now("alpha")))
+	}
+}
+
+func FuzzManifest(f *testing.F) {
+	names, _ := filepath.Glob("testdata/v1/manifest-*")
+	seed, err := os.ReadFile(names[0])
+	require.NoError(f, err)
+	_, body, _ := bytes.Cut(seed, []byte("\n"))
+	f.Add(body)
+	f.Add([]byte(`{"Segments":[{"Name":"../escape"}]}`))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		m, err := decodeManifest(withHeader(body))
+		if err != nil {
+			require.ErrorIs(t, err, ErrDamaged)
+			return
+		}
+		for _, s := range m.Segments {
+			require.True(t, filepath.IsLocal(s.Name))
+		}
+	})
+}

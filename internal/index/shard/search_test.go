@@ -1,0 +1,138 @@
+package shard
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+func TestRankIsRoleThenPopularity(t *testing.T) {
+	w := newWorld(t, 3)
+	w.setWord(2, access.Public(1, 5000))
+	w.push(1, map[string]string{"a.go": "alpha 1\n", "a.md": "alpha 2\n", "a_test.go": "alpha 3\n"})
+	w.push(2, map[string]string{"b.go": "alpha 4\n", "vendor/b.go": "alpha 5\n"})
+	require.Equal(t, []string{"2:b.go", "1:a.go", "1:a.md", "1:a_test.go", "2:vendor/b.go"}, w.find("alpha", Run{}))
+}
+
+func TestWholeQueryHoldsAtOneLocation(t *testing.T) {
+	w := newWorld(t, 1)
+	w.setWord(2, access.Private(1))
+	w.push(1, map[string]string{"open.go": "alpha\n"})
+	w.push(2, map[string]string{"hidden.py": "alpha\n"})
+	require.Empty(t, w.find("alpha lang:python", Run{}))
+	require.Empty(t, w.find("hidden", Run{}))
+	require.Empty(t, w.find("alpha path:open repo:o/2", admin))
+	require.Equal(t, []string{"2:hidden.py"}, w.find("alpha NOT open", admin))
+}
+
+func TestWorkCountsOnlyWhatMustBeRead(t *testing.T) {
+	w := newWorld(t, 1)
+	w.setWord(2, access.Private(1))
+	w.push(1, numbered(500, "alpha"))
+	w.push(2, numbered(500, "alpha hidden"))
+	w.push(3, map[string]string{"one.go": "alpha\n"})
+	w.settle(w.shards[0])
+	work := func(req *wire.SearchRequest) *wire.Work { return w.search(req, Run{}).Work }
+
+	require.Less(t, work(all(w.now("hidden"))).VerifiedBytes, uint64(500), "only the index's few false positives")
+	require.EqualValues(t, 1, work(all(w.now("alpha repo:o/3"))).Candidates)
+	require.EqualValues(t, 2, work(all(w.now("alpha"))).Candidates)
+	late := all(w.now("alpha"))
+	late.After = []byte{4}
+	require.Zero(t, work(late).VerifiedBytes, "earlier pages' files aren't read again")
+}
+
+func TestBudgetStopsInsideOneHugeFile(t *testing.T) {
+	for name, content := range map[string]string{"many lines": strings.Repeat("abc def\n", 1<<19), "one line": strings.Repeat("abc def ", 1<<19)} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1)
+			w.push(1, map[string]string{"huge.txt": content})
+			resp := w.search(&wire.SearchRequest{View: w.now(`content:/\w\w\w\w/`), BudgetBytes: 10_000}, admin)
+			require.True(t, resp.OutOfBudget)
+			require.NotEmpty(t, resp.Covered)
+			require.NotZero(t, resp.Work.RemainingBytes)
+			require.Empty(t, resp.Hits)
+
+			stop := errors.New("stop")
+			_, err := Search(t.Context(), w.shards, all(w.now(`content:/\w\w\w\w/`)), Run{Yield: func() error { return stop }})
+			require.ErrorIs(t, err, stop)
+		})
+	}
+}
+
+func TestRemainingBytesEstimatesTheRest(t *testing.T) {
+	w := newWorld(t, 2)
+	w.push(1, numbered(4000, strings.Repeat("abc ", 50)))
+	req := &wire.SearchRequest{View: w.now(`content:/\w\w\w\w\w/`)}
+	whole := w.search(req, admin).Work.VerifiedBytes
+	req.BudgetBytes = whole / 20
+	work := w.search(req, admin).Work
+	require.InEpsilon(t, whole, work.VerifiedBytes+work.RemainingBytes, 0.2)
+}
+
+func TestSharedBlobIsRightInEachRepository(t *testing.T) {
+	const repos = 600
+	w := newWorld(t, 1)
+	shared := map[string]string{"vendor/pad.js": "leftpad\n"}
+	for repo := uint32(1); repo <= repos; repo++ {
+		w.setWord(repo, access.Private(repo))
+		w.push(repo, shared)
+	}
+	w.settle(w.shards[0])
+	before := w.epoch()
+	w.push(500, map[string]string{"vendor/pad.js": deleted})
+	w.push(501, map[string]string{"vendor/pad.js": "rewritten\n"})
+	w.setWord(502, public)
+	w.setWord(503, 0)
+	for range 2 {
+		require.Equal(t, []string{"499:vendor/pad.js", "502:vendor/pad.js"}, w.find("leftpad", member(499, 500, 501, 503)))
+		for _, source := range []string{"leftpad", "leftpad repo:o/590", "path:pad org:2", "leftpad NOT repo:o/502"} {
+			for _, run := range []Run{admin, {}, member(500, 590)} {
+				w.check(all(w.now(source)), run)
+				w.check(all(view(source, before, w.epoch())), run)
+			}
+		}
+		w.settle(w.shards[0])
+	}
+	w.push(500, shared)
+	require.Len(t, w.find("leftpad", admin), repos-2)
+}
+
+func TestExportPagesThroughTheEmptyFile(t *testing.T) {
+	w := newWorld(t, 1)
+	for repo := range uint32(6) {
+		files := map[string]string{}
+		for i := range 400 {
+			files[fmt.Sprintf("pkg%d/__init__.py", i*int(repo+1))] = ""
+		}
+		w.push(repo+1, files)
+	}
+	for _, source := range []string{"__init__", "pkg77", "repo:o/4"} {
+		w.check(&wire.SearchRequest{View: w.now(source), Unranked: true, Detail: &wire.Detail{MaxLocations: 100, Unranked: true}}, admin)
+		w.check(all(w.now(source)), admin)
+	}
+}
+
+func FuzzKeyBounds(f *testing.F) {
+	f.Add([]byte{0})
+	f.Add(append([]byte{3}, bytes.Repeat([]byte{0xff}, 20)...))
+	f.Add(append([]byte{lastTier}, bytes.Repeat([]byte{0xff}, 25)...))
+	f.Add([]byte{0xff, 1})
+	f.Fuzz(func(t *testing.T, bound []byte) {
+		if len(bound) == 0 {
+			return
+		}
+		next := firstKeyAfter(bound)
+		require.True(t, next == beyond || bytes.Compare(encodeKey(next), bound) > 0)
+		require.True(t, next == segment.Key{} || bytes.Compare(lastKeyBefore(next), bound) <= 0)
+		require.Equal(t, next, firstKeyAfter(lastKeyBefore(next)))
+	})
+}

@@ -1,0 +1,172 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+func (w *world) answered(s *Shard, v *wire.View) bool {
+	resp, err := Search(w.t.Context(), []*Shard{s}, &wire.SearchRequest{View: v}, admin)
+	require.NoError(w.t, err)
+	fetched, err := Fetch(w.t.Context(), []*Shard{s}, &wire.FetchRequest{View: v}, admin)
+	require.NoError(w.t, err)
+	require.Equal(w.t, resp.Answered, fetched.Answered)
+	return len(resp.Answered) == 1
+}
+
+// all is a request for everything, a few hits at a time.
+func all(v *wire.View) *wire.SearchRequest {
+	return &wire.SearchRequest{View: v, Limit: 2, Detail: &wire.Detail{MaxLines: 10, MaxLocations: 10}}
+}
+
+func TestLaterPageIsNotAnsweredByAReplicaThatCollectedItsEpoch(t *testing.T) {
+	w := newWorld(t, 1)
+	s := w.shards[0]
+	w.push(1, map[string]string{"a.go": "alpha one\n", "b.go": "alpha two\n"})
+	first := w.epoch()
+	w.push(1, map[string]string{"b.go": deleted})
+	w.settle(s)
+	require.Len(t, w.search(all(view("alpha", first, w.epoch())), admin).Hits, 2)
+
+	w.expire()
+	w.settle(s)
+	require.False(t, w.answered(s, view("alpha", first, w.epoch())))
+	_, err := s.Lookup(&wire.LookupRequest{Epoch: first})
+	require.ErrorIs(t, err, ErrEpoch)
+
+	w.table = access.NewTable() // The horizon travels with a checkpoint.
+	require.False(t, w.answered(w.open(w.checkpoint(s)), view("alpha", first, first)))
+}
+
+func TestLaterPageIsNotAnsweredByAReplicaThatMissedAChangeOfAccess(t *testing.T) {
+	w := newWorld(t, 1)
+	w.setWord(1, access.Private(1))
+	w.push(1, map[string]string{"a.go": "alpha\n"})
+	first := w.epoch()
+	w.append(&wire.Update{Access: []*wire.AccessChange{{Repo: 1, Word: uint32(public)}}})
+	later := view("alpha", first, w.epoch())
+	require.False(t, w.answered(w.shards[0], later))
+
+	w.catchUp(w.shards[0], 0)
+	hits := w.search(all(later), Run{}).Hits
+	require.Len(t, hits, 1)
+	require.Equal(t, lastTier, hits[0].Key[0], "it was on no earlier page, so it must be on a later one")
+}
+
+func TestSmallPushStagedBeforeItsRepositorysEarlierLargeOne(t *testing.T) {
+	w := newWorld(t, 2)
+	w.setWord(1, public)
+	large := w.newPush(1, numbered(3*maxLooseEvents, "large"))
+	small := w.newPush(1, map[string]string{"dir/f7.go": deleted, "moved.go": "large 7\n"})
+	clear(small.sent) // Its content comes with the large push.
+	w.apply(&wire.Update{Accepted: []*wire.Push{large.Push, small.Push}})
+	w.stage(small, small.ops)
+	w.stage(large, large.ops)
+	require.Empty(t, w.find("large", admin))
+
+	w.apply(&wire.Update{Published: []uint64{large.Seq, small.Seq}})
+	require.Equal(t, []string{"1:moved.go"}, w.find("/^large 7$/", admin))
+}
+
+func TestBlobThatDiesAndReturnsRanksTheSameOnEveryReplica(t *testing.T) {
+	w := newWorld(t, 1)
+	w.setWord(1, access.Public(1, 5000))
+	w.push(1, map[string]string{"best.go": "alpha 1\n", "vendor/worst.go": "alpha 2\n", "stays_test.go": "alpha 3\n"})
+	collector, keeper := w.shards[0], w.open(w.checkpoint(w.shards[0]))
+	w.push(1, map[string]string{"best.go": deleted, "vendor/worst.go": deleted})
+	w.expire()
+	w.settle(collector)
+	require.EqualValues(t, 1, collector.Stats().Blobs)
+
+	w.push(1, map[string]string{"vendor/worst.go": "alpha 1\n", "best.go": "alpha 2\n"})
+	w.catchUp(keeper, 0)
+	for _, w.shards[0] = range []*Shard{collector, keeper} {
+		require.Equal(t, []string{"1:best.go", "1:stays_test.go", "1:vendor/worst.go"}, w.find("alpha", admin))
+		w.check(all(w.now("alpha")), admin)
+	}
+}
+
+func TestBlobThatAPushLeansOnOutlivesItsLastLocation(t *testing.T) {
+	w := newWorld(t, 1)
+	w.push(1, map[string]string{"a.go": "alpha\n"})
+	p := w.newPush(1, map[string]string{"b.go": "alpha\n"})
+	clear(p.sent)
+	w.apply(&wire.Update{Accepted: []*wire.Push{p.Push}})
+	w.stage(p, p.ops)
+	w.push(1, map[string]string{"a.go": deleted})
+	w.expire()
+	w.settle(w.shards[0])
+
+	w.apply(&wire.Update{Published: []uint64{p.Seq}})
+	require.Equal(t, []string{"1:b.go"}, w.find("alpha", admin))
+}
+
+func TestBlobReturnsWhileAMergeIsDroppingIt(t *testing.T) {
+	w := newWorld(t, 1)
+	s := w.shards[0]
+	w.push(1, map[string]string{"a.go": "alpha\n", "b.go": "beta\n"})
+	w.push(1, map[string]string{"a.go": deleted})
+	w.expire()
+	s.write.Lock()
+	mergeRuns := s.runMerge(s.current.runs, true)
+	s.write.Unlock()
+	require.NoError(t, mergeRuns(t.Context()))
+
+	// A merge has chosen what to keep, and hasn't finished.
+	snap, err := s.snapshot()
+	require.NoError(t, err)
+	defer snap.release()
+	require.Len(t, s.mergeOrder(snap, snap.contents), 1)
+
+	w.push(1, map[string]string{"back.go": "alpha\n"})
+	id, _ := blob.Hash([]byte("alpha\n"))
+	index, _, ok := s.current.find(id, 0)
+	require.True(t, ok)
+	require.NotSame(t, snap.contents[0].Segment, s.current.contents[index].Segment)
+	w.settle(s)
+	require.Equal(t, []string{"1:back.go"}, w.find("alpha", admin))
+	require.EqualValues(t, 2, s.Stats().Blobs)
+}
+
+func TestReplicaCatchesUpFromBehindTheAccessTablesHorizon(t *testing.T) {
+	w := newWorld(t, 1)
+	w.push(1, map[string]string{"a.go": "alpha\n"})
+	early := w.epoch()
+	p := w.newPush(2, map[string]string{"b.go": "alpha\n"})
+	clear(p.sent)
+	w.setWord(2, access.Private(1))
+	w.stage(p, p.ops)
+	w.apply(&wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}})
+	w.setWord(1, 0)
+	w.setWord(2, public)
+	w.expire()
+
+	w.shards[0] = w.open(t.TempDir())
+	log := w.log
+	w.log = log[:early]
+	w.catchUp(w.shards[0], 0)
+	w.settle(w.shards[0])
+	require.False(t, w.answered(w.shards[0], view("alpha", early, early)))
+	checkpoint := w.checkpoint(w.shards[0])
+
+	w.log = log
+	w.catchUp(w.shards[0], 0)
+	require.Equal(t, []string{"2:b.go"}, w.find("alpha", Run{}))
+
+	w.table = access.NewTable() // Another node's table may keep more, but the replica's Words are still guesses.
+	require.False(t, w.answered(w.open(checkpoint), view("alpha", early, early)))
+}
+
+func numbered(count int, word string) map[string]string {
+	files := make(map[string]string, count)
+	for i := range count {
+		files[fmt.Sprintf("dir/f%d.go", i)] = fmt.Sprintln(word, i)
+	}
+	return files
+}
