@@ -474,7 +474,9 @@ type Work struct {
 	// If a budget stopped the scan: an estimate of the bytes left to verify.
 	RemainingBytes uint64 `protobuf:"varint,3,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
 	// The size of the shards asked. It scales the budget, and shows in no answer.
-	ContentBytes  uint64 `protobuf:"varint,4,opt,name=content_bytes,json=contentBytes,proto3" json:"content_bytes,omitempty"`
+	ContentBytes uint64 `protobuf:"varint,4,opt,name=content_bytes,json=contentBytes,proto3" json:"content_bytes,omitempty"`
+	// The time spent, without waits for a core.
+	BusyUs        uint64 `protobuf:"varint,5,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,6 +535,13 @@ func (x *Work) GetRemainingBytes() uint64 {
 func (x *Work) GetContentBytes() uint64 {
 	if x != nil {
 		return x.ContentBytes
+	}
+	return 0
+}
+
+func (x *Work) GetBusyUs() uint64 {
+	if x != nil {
+		return x.BusyUs
 	}
 	return 0
 }
@@ -1532,14 +1541,15 @@ const file_search_proto_rawDesc = "" +
 	"\x03Hit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1e\n" +
 	"\x04file\x18\x02 \x01(\v2\n" +
-	".spur.FileR\x04file\"\x9b\x01\n" +
+	".spur.FileR\x04file\"\xb4\x01\n" +
 	"\x04Work\x12\x1e\n" +
 	"\n" +
 	"candidates\x18\x01 \x01(\x04R\n" +
 	"candidates\x12%\n" +
 	"\x0everified_bytes\x18\x02 \x01(\x04R\rverifiedBytes\x12'\n" +
 	"\x0fremaining_bytes\x18\x03 \x01(\x04R\x0eremainingBytes\x12#\n" +
-	"\rcontent_bytes\x18\x04 \x01(\x04R\fcontentBytes\"\x80\x01\n" +
+	"\rcontent_bytes\x18\x04 \x01(\x04R\fcontentBytes\x12\x17\n" +
+	"\abusy_us\x18\x05 \x01(\x04R\x06busyUs\"\x80\x01\n" +
 	"\x06Detail\x12\x1b\n" +
 	"\tmax_lines\x18\x01 \x01(\rR\bmaxLines\x12#\n" +
 	"\rmax_locations\x18\x02 \x01(\rR\fmaxLocations\x12\x18\n" +

@@ -496,6 +496,11 @@ func (m *Work) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BusyUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BusyUs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.ContentBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContentBytes))
 		i--
@@ -1655,6 +1660,9 @@ func (m *Work) SizeVT() (n int) {
 	}
 	if m.ContentBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContentBytes))
+	}
+	if m.BusyUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BusyUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3415,6 +3423,25 @@ func (m *Work) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ContentBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BusyUs", wireType)
+			}
+			m.BusyUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BusyUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

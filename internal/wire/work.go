@@ -6,4 +6,5 @@ func (w *Work) Add(other *Work) {
 	w.VerifiedBytes += other.GetVerifiedBytes()
 	w.RemainingBytes += other.GetRemainingBytes()
 	w.ContentBytes += other.GetContentBytes()
+	w.BusyUs += other.GetBusyUs()
 }

@@ -50,6 +50,8 @@ type turn struct {
 	// stop is when its budget ends, or zero. It isn't kept waiting beyond that.
 	stop   time.Time
 	yields int
+	// began moves on by each wait, so the time since is time at work.
+	began time.Time
 
 	// The scheduler's lock guards these. place is yields as of its last slice.
 	place         int
@@ -67,8 +69,10 @@ func (s *scheduler) begin(ctx context.Context, view *wire.View, stop time.Time) 
 		s.requests.Add(-1)
 		return nil, api.Errorf(api.CodeRateLimited, "Try again in a second.", "a shard process is overloaded")
 	}
-	return &turn{s: s, ctx: ctx, view: view, stop: stop}, nil
+	return &turn{s: s, ctx: ctx, view: view, stop: stop, began: time.Now()}, nil
 }
+
+func (t *turn) busy() time.Duration { return time.Since(t.began) }
 
 func (t *turn) yield() error {
 	if t.yields++; t.yields < freeYields || t.yields%sliceYields != 0 {
@@ -92,6 +96,7 @@ func (t *turn) yield() error {
 		<-t.granted
 		return t.ctx.Err()
 	}
+	defer func(since time.Time) { t.began = t.began.Add(time.Since(since)) }(time.Now())
 	var expired <-chan time.Time
 	if !t.stop.IsZero() {
 		expired = time.After(time.Until(t.stop))

@@ -82,7 +82,7 @@ func (n *Node) reader(c *wire.Caller) (access.Reader, error) {
 
 // evaluate runs a query's work on the replicas that are ready, in its turn. A
 // damaged one is retired, and the work is done again without it.
-func evaluate[Resp any](ctx context.Context, n *Node, view *wire.View, shards []uint32, stop time.Time, work func([]*shard.Shard, shard.Run) (*Resp, error)) (resp *Resp, err error) {
+func evaluate[Resp any](ctx context.Context, n *Node, view *wire.View, shards []uint32, stop time.Time, work func([]*shard.Shard, shard.Run, *turn) (*Resp, error)) (resp *Resp, err error) {
 	var run shard.Run
 	if run.Reader, err = n.reader(view.Reader); err != nil {
 		return nil, err
@@ -104,7 +104,7 @@ func evaluate[Resp any](ctx context.Context, n *Node, view *wire.View, shards []
 		for i, r := range replicas {
 			engines[i] = r.engine
 		}
-		resp, err = work(engines, run)
+		resp, err = work(engines, run, turn)
 		var damage *shard.DamageError
 		if !errors.As(err, &damage) {
 			return resp, err
@@ -129,13 +129,13 @@ func (n *Node) Search(ctx context.Context, req *wire.SearchRequest) (*wire.Searc
 			stop = time.Now().Add(time.Until(deadline) * 7 / 8)
 		}
 	}
-	return evaluate(ctx, n, req.View, req.Shards, stop, func(engines []*shard.Shard, run shard.Run) (*wire.SearchResponse, error) {
+	return evaluate(ctx, n, req.View, req.Shards, stop, func(engines []*shard.Shard, run shard.Run, t *turn) (*wire.SearchResponse, error) {
 		if req.BudgetMs > 0 {
 			req.BudgetMs = uint32(max(1, time.Until(stop).Milliseconds()+1))
 		}
 		resp, err := shard.Search(ctx, engines, req, run)
 		if err == nil && req.BudgetBytes > 0 {
-			size := &wire.Work{}
+			size := &wire.Work{BusyUs: uint64(t.busy().Microseconds())}
 			for _, engine := range engines {
 				size.ContentBytes += engine.Stats().ContentBytes
 			}
@@ -157,7 +157,7 @@ func shardsOf(wants []*wire.Want) []uint32 {
 
 // Fetch implements wire.ShardsServer.
 func (n *Node) Fetch(ctx context.Context, req *wire.FetchRequest) (*wire.FetchResponse, error) {
-	return evaluate(ctx, n, req.View, shardsOf(req.Wants), time.Time{}, func(engines []*shard.Shard, run shard.Run) (*wire.FetchResponse, error) {
+	return evaluate(ctx, n, req.View, shardsOf(req.Wants), time.Time{}, func(engines []*shard.Shard, run shard.Run, _ *turn) (*wire.FetchResponse, error) {
 		return shard.Fetch(ctx, engines, req, run)
 	})
 }

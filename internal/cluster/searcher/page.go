@@ -103,7 +103,9 @@ func (p *page) ask(req *wire.SearchRequest, share float64) (*wire.SearchResponse
 	ctx, cancel, allowed := p.within(share)
 	defer cancel()
 	req.View, req.After, req.Detail = p.begin.View, p.after, p.detail
-	req.BudgetMs = uint32(max(1, allowed.Milliseconds()*4/5))
+	if ms := uint32(max(1, allowed.Milliseconds()*4/5)); req.BudgetMs == 0 || ms < req.BudgetMs {
+		req.BudgetMs = ms
+	}
 	resp, err := p.Shards.Search(ctx, req)
 	if err == nil {
 		err = p.ctx.Err()

@@ -16,6 +16,10 @@ const (
 	// probeBytes is about 2,000 files or 20 ms of verifying, across the sample.
 	probeBytes = 16 << 20
 	probeShare = 0.4
+	// probeMs ends the probe of a pattern that is slow to match.
+	probeMs = 100
+	// leastSpeed, in bytes a microsecond, is a fifth of the DFA's. Slower work is charged by its time.
+	leastSpeed = 80
 
 	// A page may verify pageBytes, or one part in pageShare of the content if that is
 	// more: 50 MB on a full-size shard, above what the worst strong regexes need.
@@ -41,6 +45,9 @@ func (p *page) probe() error {
 	}
 	if !plain {
 		req.BudgetBytes = p.probeBudget() / uint64(len(req.Shards))
+	}
+	if !plain && !p.scoped() {
+		req.BudgetMs = probeMs
 	}
 	resp, err := p.ask(req, share)
 	if err != nil {
@@ -123,7 +130,12 @@ func (p *page) tooBroad(probe *wire.SearchResponse) bool {
 	if hits := uint64(len(probe.Hits)); hits > 0 {
 		cost = min(cost, work.GetVerifiedBytes()*uint64(p.limit+1)/hits)
 	}
-	return cost > p.affordable(probe)
+	// In a short probe the time is mostly fixed costs, and says little.
+	slowness := 1.0
+	if busy := work.GetBusyUs(); probe.OutOfBudget && work.GetVerifiedBytes() >= probeBytes/16 {
+		slowness = max(1, float64(busy*leastSpeed)/float64(work.VerifiedBytes))
+	}
+	return float64(cost)*slowness > float64(p.affordable(probe))
 }
 
 // owedMore reports whether a search that ran out of budget may yet be in a small
