@@ -39,12 +39,17 @@ function onKey(event) {
   else if (event.target instanceof HTMLInputElement) {
     if (event.key === "Escape") event.target.blur();
     return;
-  } else if (event.key === "/") queryBox.select();
+  } else if (event.key === "/") selectQuery();
   else if (event.key === "?") byId("help").togglePopover();
   else if (event.key === "j") step(1);
   else if (event.key === "k") step(-1);
   else return;
   event.preventDefault();
+}
+
+function selectQuery() {
+  queryBox.focus();
+  queryBox.select();
 }
 
 /**

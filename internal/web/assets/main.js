@@ -115,6 +115,8 @@ session = await currentSession();
 fill(byId("account"), ...accountLinks(session));
 addEventListener("click", onClick);
 addEventListener("popstate", onHistory);
+// The browser may keep this whole page for Back, private results included, past a sign-out.
+addEventListener("pageshow", (event) => event.persisted && location.reload());
 addEventListener("spur:navigate", (event) => go(/** @type {CustomEvent<string>} */ (event).detail));
 if (badLink) display(currentURL(), badLink);
 else render(false);

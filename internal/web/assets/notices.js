@@ -32,7 +32,8 @@ export function refusalNotice(error) {
   const sentence = error.message.replace(/^./, (first) => first.toUpperCase()).replace(/\.?$/, ". ");
   const element = notice("error", titles.get(error.code) ?? "This can't be shown", sentence, h("span", { class: "hint" }, error.hint));
   if (["unavailable", "rate_limited", "snapshot_expired"].includes(error.code)) element.append(again("Try again"));
-  if (["unauthenticated", "forbidden"].includes(error.code)) element.append(h("a", { href: "/signin" }, "Sign in"));
+  const needsSignIn = ["unauthenticated", "forbidden"].includes(error.code) && location.pathname !== "/signin";
+  if (needsSignIn) element.append(h("a", { href: "/signin" }, "Sign in"));
   return element;
 }
 

@@ -57,7 +57,7 @@ export async function searchView({ params, session, signal }) {
  * @param {API.Session} session
  */
 function ending(page, found, session) {
-  const whole = page.shards.missing === 0 && !page.partial_reasons.includes("budget");
+  const whole = !page.partial_reasons.some((reason) => ["shards_missing", "budget", "oversized_files"].includes(reason));
   if (found > 0) return h("p", {}, whole ? "That's every file." : "That's all that could be searched.");
   return h("div", { class: "empty" }, h("h2", {}, whole ? "No matches" : "No matches in what could be searched"),
     h("p", {}, "Every term must be in the same file. Use OR for either, and slashes for a /regex/."),

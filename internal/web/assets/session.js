@@ -46,7 +46,7 @@ export async function signInView({ previous }) {
     event.preventDefault();
     try {
       await signIn(token.value.trim());
-      location.replace(previous);
+      location.replace(previous.startsWith("/signin") ? "/" : previous);
     } catch (error) {
       fill(problem, refusalNotice(error));
     }

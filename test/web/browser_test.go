@@ -1,0 +1,143 @@
+// Package web_test drives the web page in a real Chromium, against a real `spur up`.
+package web_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/chromedp/cdproto/input"
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/test/harness"
+)
+
+func chromium(t *testing.T) string {
+	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
+		if path, err := exec.LookPath(name); err == nil {
+			return path
+		}
+	}
+	t.Skip("no Chromium on PATH")
+	return ""
+}
+
+// tab is a browser with a fresh profile.
+type tab struct {
+	t    *testing.T
+	ctx  context.Context
+	site string
+}
+
+// newTab fails the test if the page throws, or if the browser reports a breach of its policy.
+func newTab(t *testing.T, site string) *tab {
+	// The sandbox needs privileges that containers lack. The browser can reach only loopback.
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(chromium(t)), chromedp.NoSandbox,
+		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.*"))
+	ctx, stopAllocator := chromedp.NewExecAllocator(context.Background(), options...)
+	ctx, stop := chromedp.NewContext(ctx)
+	messages := chromedp.Console(ctx)
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		for message, err := range messages {
+			if err != nil {
+				return
+			}
+			// The browser logs every refusal from the API, which some tests ask for.
+			if !strings.HasPrefix(message.Text, "Failed to load resource") || !strings.Contains(message.URL, "/api/") {
+				t.Errorf("the browser's console says: %v", message)
+			}
+		}
+	})
+	t.Cleanup(func() { stop(); stopAllocator(); reader.Wait() })
+	b := &tab{t: t, ctx: ctx, site: site}
+	b.do(chromedp.EmulateViewport(1280, 800))
+	return b
+}
+
+func (b *tab) do(steps ...chromedp.Action[chromedp.Void]) {
+	b.t.Helper()
+	ctx, cancel := context.WithTimeout(b.ctx, harness.Patience)
+	defer cancel()
+	require.NoError(b.t, chromedp.Do(ctx, steps...))
+}
+
+func (b *tab) open(path string) { b.t.Helper(); b.do(chromedp.Navigate(b.site + path)) }
+
+func (b *tab) click(selector string) { b.t.Helper(); b.do(chromedp.Click(chromedp.CSS(selector))) }
+
+func (b *tab) press(keys string) { b.t.Helper(); b.do(chromedp.KeyEvent(keys)) }
+
+// shortcut presses a key as a keyboard does. press sends the character separately, so it
+// would be typed even though the page prevents that.
+func (b *tab) shortcut(key string) {
+	b.t.Helper()
+	_, err := chromedp.Call(b.ctx, input.DispatchKeyEvent, input.DispatchKeyEventParams{Type: "keyDown", Key: key, Text: key})
+	require.NoError(b.t, err)
+}
+
+func (b *tab) typeInto(selector, keys string) {
+	b.t.Helper()
+	b.do(chromedp.SendKeys(chromedp.CSS(selector), keys))
+}
+
+func (b *tab) eval(script string) string {
+	b.t.Helper()
+	value, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("(async () => String(await ("+script+")))()", chromedp.EvalAwaitPromise))
+	require.NoError(b.t, err, script)
+	return value
+}
+
+// await waits until a script's value, as a string, passes a check.
+func (b *tab) await(script, want string, passes func(got, want string) bool) {
+	b.t.Helper()
+	harness.Eventually(b.t, script, func(context.Context) error {
+		got, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("String("+script+")"))
+		if err == nil && !passes(got, want) {
+			err = fmt.Errorf("got %q, want %q", got, want)
+		}
+		return err
+	})
+}
+
+func (b *tab) expect(script, want string) {
+	b.t.Helper()
+	b.await(script, want, func(got, want string) bool { return got == want })
+}
+
+func textsOf(selector string) string {
+	return fmt.Sprintf(`[...document.querySelectorAll(%q)].map((e) => e.textContent).join("|")`, selector)
+}
+
+// expectTexts waits until a selector's elements have exactly these texts.
+func (b *tab) expectTexts(selector string, want ...string) {
+	b.t.Helper()
+	b.expect(textsOf(selector), strings.Join(want, "|"))
+}
+
+// expectSays waits until some element of a selector holds a phrase.
+func (b *tab) expectSays(selector, phrase string) {
+	b.t.Helper()
+	b.await(textsOf(selector), phrase, strings.Contains)
+}
+
+func (b *tab) expectCount(selector string, want int) {
+	b.t.Helper()
+	b.expect(fmt.Sprintf(`document.querySelectorAll(%q).length`, selector), fmt.Sprint(want))
+}
+
+// screenshot saves the window in the folder that SPUR_TEST_SCREENSHOTS names, if it is set.
+func (b *tab) screenshot(name string) {
+	b.t.Helper()
+	if dir := os.Getenv("SPUR_TEST_SCREENSHOTS"); dir != "" {
+		image, err := chromedp.Run(b.ctx, chromedp.CaptureScreenshot())
+		require.NoError(b.t, err)
+		require.NoError(b.t, os.WriteFile(filepath.Join(dir, name+".png"), image, 0o644))
+	}
+}

@@ -1,0 +1,315 @@
+package web_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/test/harness"
+)
+
+const (
+	server = "package main\n\n// 世界 😀 greeting\nfunc serve() error {\n\treturn parseError(\"greeting\")\n}\n"
+	markup = `<img src=x onerror="document.title='taken'"></script>`
+)
+
+func push(t *testing.T, c *harness.Cluster, repo, commit string, settings contract.Settings, files ...contract.File) {
+	require.NoError(t, c.Admin.PutRepo(t.Context(), repo, settings))
+	_, err := c.Admin.Push(t.Context(), contract.Push{Repo: repo, Commit: commit, Full: true, Wait: true, Files: files})
+	require.NoError(t, err)
+}
+
+func fill(t *testing.T, c *harness.Cluster) {
+	public := contract.Settings{Public: true}
+	push(t, c, "acme/api", "c1", contract.Settings{Public: true, Stars: 5000},
+		contract.File{Path: "cmd/server.go", Content: server},
+		contract.File{Path: "tools/greet.py", Content: "def greeting():\n    pass\n"},
+		contract.File{Path: "long.txt", Content: strings.Repeat("filler\n", 7000) + strings.Repeat("echo\n", 25)},
+		contract.File{Path: "logo.bin", Content: "\x00"},
+		contract.File{Path: markup + ".html", Content: markup + " hostile \u202Eevil\n"},
+		contract.File{Path: "d\xE9r/r\xE9s.txt", Content: "latin caf\xE9\n"})
+	push(t, c, "acme/copy", "c1", public, contract.File{Path: "old/server.go", Content: server})
+	push(t, c, "acme/secret", "c1", contract.Settings{Readers: []string{"user:ada"}}, contract.File{Path: "key.txt", Content: "classified\n"})
+	var many []contract.File
+	for i := range 45 {
+		many = append(many,
+			contract.File{Path: fmt.Sprintf("n%d.c", i), Content: fmt.Sprintf("int numbered = %d;\n", i)},
+			contract.File{Path: fmt.Sprintf("same%d.c", i), Content: "int identical;\n"})
+	}
+	push(t, c, "acme/many", "c1", public, many...)
+}
+
+func search(query string) string { return "/?q=" + url.QueryEscape(query) }
+
+func TestPage(t *testing.T) {
+	chromium(t)
+	c := harness.Up(t, "--shards", "4", "--nodes", "2", "--replicas", "1")
+	fill(t, c)
+	for name, test := range map[string]func(*tab, *harness.Cluster){
+		"search, filter and go back": searchAndFilter,
+		"more on demand":             moreOnDemand,
+		"files and folders":          filesAndFolders,
+		"keyboard":                   keyboard,
+		"text stays text":            textStaysText,
+		"refusals":                   refusals,
+		"sign in":                    signIn,
+		"dark mode and a phone":      darkAndNarrow,
+		"lag and an old link":        lagAndOldLink,
+	} {
+		t.Run(name, func(t *testing.T) { test(newTab(t, c.URL), c) })
+	}
+	t.Run("missing shards", func(t *testing.T) { missingShards(newTab(t, c.URL), c) })
+}
+
+func searchAndFilter(b *tab, _ *harness.Cluster) {
+	b.open("/")
+	b.expectSays(".home", "in the content or the path")
+	b.screenshot("home")
+	b.press("greeting OR absent(\r")
+	b.expectCount(".result", 2)
+	b.expectTexts("mark", "greeting", "greeting", "greeting")
+	b.expectSays(".t-keyword", "return")
+	b.expectSays(".also summary", "Also in 1 other place")
+	b.click(".also summary")
+	b.expectTexts(".also li", "acme/copyold/server.go")
+	b.screenshot("results")
+
+	b.click(`.filters a[title="lang:Python"]`)
+	b.expectTexts(".result h2 .path", "tools/greet.py")
+	b.expect("q.value", "( greeting OR absent( ) lang:Python")
+	b.do(chromedp.Reload())
+	b.expectTexts(".result h2 .path", "tools/greet.py")
+	b.eval("history.back()")
+	b.expectCount(".result", 2)
+	b.expect("q.value", "greeting OR absent(")
+
+	b.typeInto(`[data-filter="repo"] input`, "acme/copy\r")
+	b.expectTexts(".result h2 .path", "old/server.go")
+	b.click(".chip")
+	b.expectCount(".result", 2)
+	b.click(`.filters a[title="path:/tools/**"]`)
+	b.expectTexts(".result h2 .path", "tools/greet.py")
+
+	b.open(search("GREETING"))
+	b.expectCount(".result", 2)
+	b.click("#case")
+	b.expectTexts(".empty h2", "No matches")
+}
+
+func moreOnDemand(b *tab, _ *harness.Cluster) {
+	b.open(search("numbered"))
+	b.expectCount(".result", 30)
+	b.expectCount(".notice", 0) // a full page is no fault
+	b.click("footer button")
+	b.expectCount(".result", 45)
+	b.expectTexts("footer", "That's every file.")
+
+	b.click(".result:last-child .stop")
+	b.expectCount(".file", 1)
+	b.eval("history.back()")
+	b.expectCount(".result", 45)
+	b.expect("scrollY > 0", "true")
+
+	export := b.eval(`fetch(document.querySelector("a[download]").href).then((r) => r.text())`)
+	require.Equal(b.t, 46, strings.Count(export, "\n"))
+	require.Contains(b.t, export, `"done":true`)
+
+	b.open(search("echo"))
+	b.click(".result button.more")
+	b.expectCount(".hit", 25)
+
+	b.open(search("identical"))
+	b.click(".also summary")
+	b.click(".also button")
+	b.expectCount(".also[open] li", 44)
+}
+
+func filesAndFolders(b *tab, _ *harness.Cluster) {
+	b.open(search("parseError"))
+	b.click(".result .stop")
+	b.expectTexts(".selected code", "\treturn parseError(\"greeting\")")
+	b.expectTexts(".commit", "c1")
+	b.click(`[data-line="3"] .number`)
+	b.expect("location.hash", "#L3")
+	b.eval(`location.hash = "#L4-L6"`)
+	b.expectTexts(".selected .number", "4", "5", "6")
+	b.expectSays(".t-keyword", "func")
+	b.screenshot("file")
+
+	b.click(".crumbs a")
+	b.expectTexts(".tree .folder", markup[:strings.Index(markup, "/")], "cmd", "d\uFFFDr", "tools")
+	b.screenshot("folder")
+	b.click(".tree li:nth-child(3) a")
+	b.expectTexts(".tree a", "r\uFFFDs.txt")
+	b.click(".tree a")
+	b.expectTexts(".line code", "latin caf\uFFFD")
+	b.expectSays(".file .tag", "not UTF-8")
+
+	b.open("/file?repo=acme/api&path=long.txt#L7001")
+	b.expectTexts(".selected code", "echo")
+	b.click("a.more")
+	b.expectTexts(".selected .number", "5000")
+
+	b.open("/file?repo=acme/api&path=logo.bin")
+	b.expectSays(".notice", "binary")
+}
+
+func keyboard(b *tab, _ *harness.Cluster) {
+	b.open(search("numbered"))
+	b.expectCount(".result", 30)
+	b.press("?")
+	b.expectCount("#help:popover-open", 1)
+	b.screenshot("help")
+	b.press("?jjjk")
+	second := b.eval(`document.querySelectorAll(".stop")[1].textContent`)
+	b.press("\r")
+	b.expectTexts(".crumbs b", second)
+	b.shortcut("/")
+	b.press("parseError\r")
+	b.expectTexts("mark", "parseError")
+}
+
+func textStaysText(b *tab, _ *harness.Cluster) {
+	b.open(search("hostile"))
+	b.expectTexts(".result h2 .path", markup+".html")
+	b.expectTexts(".line code", markup+" hostile ‹U+202E›evil")
+	b.click(".result .stop")
+	b.expectSays(".file code", markup)
+	b.open(search(`lang:"` + strings.ReplaceAll(markup, `"`, "") + `"`))
+	b.expectSays(".notice", "<img src=x")
+	b.expectCount("main img", 0)
+	b.expect("document.title", "Spur")
+}
+
+func refusals(b *tab, _ *harness.Cluster) {
+	b.open(search(`/\w+Error(/`))
+	b.expectSays(".notice.error .hint", `/\w+Error\(/`)
+	b.screenshot("refusal")
+	b.open(search("repo:acme/api repo:acme/copy"))
+	b.expectSays(".notice.info", "use OR")
+	b.open("/file?repo=acme/secret&path=key.txt")
+	b.expectTexts(".notice strong", "Not found")
+	b.open("/status")
+	b.expectTexts(".notice a", "Sign in")
+}
+
+func signIn(b *tab, c *harness.Cluster) {
+	token, err := c.Admin.NewToken(b.t.Context(), "ada", 3600)
+	require.NoError(b.t, err)
+	b.open(search("classified"))
+	b.expectSays(".empty", "Only public repositories were searched")
+	b.click("#account a")
+	b.typeInto("#token", "wrong\r")
+	b.expectCount(".signin .notice.error", 1)
+	b.screenshot("signin")
+	b.eval(`token.value = ""`)
+	b.typeInto("#token", token+"\r")
+	b.expectTexts("mark", "classified")
+	b.expectTexts(".user", "ada")
+	b.expect("document.cookie + localStorage.length + sessionStorage.length", "00")
+
+	b.click("#account button")
+	b.expectTexts("#account a", "Sign in")
+	b.eval("history.back()")
+	b.expectSays(".empty", "Only public repositories were searched")
+
+	b.open("/#token=" + c.AdminToken)
+	b.expectTexts(".user", "admin")
+	b.expect("location.href", c.URL+"/")
+	b.click(`#account a[href="/status"]`)
+	b.expectSays(".tiles", "4 of 4")
+	b.expectTexts(".state", "up", "up")
+	b.expectSays("th", "Took") // the slowest queries are listed
+	b.screenshot("status")
+}
+
+func darkAndNarrow(b *tab, _ *harness.Cluster) {
+	const background = "getComputedStyle(document.body).backgroundColor"
+	b.open(search("greeting OR hostile"))
+	b.expectCount(".result", 3)
+	b.expect(background, "rgb(247, 247, 250)")
+	b.click("#theme")
+	b.do(chromedp.EmulateViewport(360, 740, chromedp.EmulateMobile))
+	for path, ready := range map[string]string{
+		search("greeting OR hostile"): ".list", "/": ".home", "/file?repo=acme/api&path=cmd/server.go": ".file", "/signin": ".signin",
+	} {
+		b.open(path)
+		b.expectCount(ready, 1)
+		b.expect(background, "rgb(17, 17, 24)")
+		b.expect("document.documentElement.scrollWidth", "360")
+		b.screenshot("phone" + ready)
+	}
+}
+
+// lagAndOldLink puts a proxy before the gateway, since real lag takes 10 seconds and a real expiry 5 minutes.
+func lagAndOldLink(b *tab, c *harness.Cluster) {
+	target, err := url.Parse(c.URL)
+	require.NoError(b.t, err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ModifyResponse = degrade
+	front := httptest.NewServer(proxy)
+	defer front.Close()
+	b.site = front.URL
+
+	push(b.t, c, "acme/moving", "first", contract.Settings{Public: true}, contract.File{Path: "a.txt", Content: "moving one\n"})
+	b.open(search("content:moving"))
+	b.expectSays(".notice.info", "earlier commit of big/mono (71 s)")
+	b.expectSays(".notice.info", "2 files are too large")
+	b.expectSays(".notice.warning", "stopped earlySome matches may be missing. Add a literal.")
+	b.screenshot("notices")
+	link := b.eval(`document.querySelector(".result .stop").getAttribute("href")`)
+	push(b.t, c, "acme/moving", "second", contract.Settings{Public: true}, contract.File{Path: "a.txt", Content: "moving two\n"})
+
+	b.open(link)
+	b.expectTexts(".file code", "moving two")
+	b.expectSays(".notice", "Commit first is no longer indexed")
+	b.site = c.URL
+	b.open(link)
+	b.expectTexts(".file code", "moving one")
+	b.expectCount(".notice", 0)
+}
+
+func degrade(response *http.Response) error {
+	var replacement any
+	switch u := response.Request.URL; {
+	case u.Query().Has("snapshot") && u.Path == "/api/v1/file":
+		response.StatusCode = http.StatusGone
+		replacement = api.ErrorResponse{Error: api.Errorf(api.CodeSnapshotExpired, "Search again.", "the snapshot has expired")}
+	case u.Path == "/api/v1/search":
+		var page api.SearchResponse
+		if err := json.NewDecoder(response.Body).Decode(&page); err != nil {
+			return err
+		}
+		page.PartialReasons, page.Hint, page.OversizedFiles = []string{api.ReasonBudget, api.ReasonOversizedFiles}, "Add a literal.", 2
+		page.Lag = api.Lag{Repos: 1, MaxSeconds: 71.3, Behind: []api.Behind{{Repo: "big/mono", Seconds: 71.3}}}
+		replacement = page
+	default:
+		return nil
+	}
+	var body bytes.Buffer
+	response.Body.Close()
+	response.Body = io.NopCloser(&body)
+	response.Header.Del("Content-Length")
+	return api.Encode(&body, replacement)
+}
+
+func missingShards(b *tab, c *harness.Cluster) {
+	node := c.Processes("shard")[0]
+	node.Pause(b.t)
+	defer node.Resume(b.t)
+	b.open(search("numbered") + "#token=" + c.AdminToken)
+	b.expectTexts(".notice.warning strong", "2 of 4 shards didn't answer")
+	b.expectTexts("footer", "That's all that could be searched.")
+}
