@@ -112,15 +112,19 @@ func (m *member) admit(ctx context.Context) (verdict, error) {
 	// From here on, no other member may count on this one to go on waiting.
 	m.admitted.Store(true)
 	leader := others[slices.IndexFunc(others, func(s state) bool { return s.Leads })]
-	if err := m.call(ctx, leader.Name, replacePath, nil); err != nil {
-		return 0, fmt.Errorf("become a learner: %w", err)
+	if err := m.call(ctx, leader.Name, handOverPath, nil); err != nil {
+		return 0, fmt.Errorf("change the leader: %w", err)
 	}
 	for _, other := range others {
 		if err := m.call(ctx, other.Name, catchUpPath, nil); err != nil {
 			return 0, fmt.Errorf("write through the others: %w", err)
 		}
 	}
-	return rejoin, m.disk.wipe()
+	if m.disk.suspect || m.disk.empty() {
+		m.Log.Info("fetching all data from the others")
+		return rejoin, m.disk.wipe()
+	}
+	return rejoin, nil
 }
 
 func (m *member) askOthers(ctx context.Context) ([]state, error) {

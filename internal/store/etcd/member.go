@@ -115,10 +115,6 @@ func Run(ctx context.Context, config Config) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	for server.IsLearner() && ctx.Err() == nil {
-		_, _ = server.PromoteMember(ctx, uint64(server.MemberID())) // It is refused until this member is current.
-		time.Sleep(pollPause)
-	}
 	if err := m.disk.markStarted(); err != nil {
 		return err
 	}

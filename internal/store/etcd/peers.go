@@ -3,6 +3,7 @@ package etcd
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,14 +12,13 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 )
 
 // The calls that a waiting member makes on the others' peer ports.
 const (
-	statePath   = "/spur/state"
-	replacePath = "/spur/replace"
-	catchUpPath = "/spur/catch-up"
+	statePath    = "/spur/state"
+	handOverPath = "/spur/hand-over"
+	catchUpPath  = "/spur/catch-up"
 )
 
 const (
@@ -59,8 +59,8 @@ func (m *member) peerHandler() http.Handler {
 	mux.HandleFunc(statePath, func(w http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(w).Encode(m.state()) // The caller asks again.
 	})
-	mux.Handle(replacePath, m.onceRunning(func(server *running, _ http.ResponseWriter, r *http.Request) error {
-		return server.replace(r.Context(), m.Members[r.FormValue("for")])
+	mux.Handle(handOverPath, m.onceRunning(func(server *running, _ http.ResponseWriter, r *http.Request) error {
+		return server.handOver(r.Context(), m.Members[r.FormValue("for")])
 	}))
 	mux.Handle(catchUpPath, m.onceRunning(func(server *running, _ http.ResponseWriter, r *http.Request) error {
 		// Put returns once this member has applied the write, and so all before it.
@@ -86,15 +86,20 @@ func (m *member) onceRunning(handle func(*running, http.ResponseWriter, *http.Re
 	}
 }
 
-// replace puts a new learner in place of the member at waiting.
-func (r *running) replace(ctx context.Context, waiting string) error {
+// handOver makes the third member, which is neither this one nor the one at
+// waiting, the leader. A leader never lowers its record of what a follower
+// holds, and a follower that holds less panics. A new leader has no such record.
+func (r *running) handOver(ctx context.Context, waiting string) error {
+	if r.Leader() != r.MemberID() {
+		return errors.New("no longer the leader")
+	}
+	if r.ClusterVersion() == nil {
+		return errors.New("the cluster is still forming")
+	}
 	for _, other := range r.Cluster().Members() {
-		if other.PeerURLs[0] == "https://"+waiting {
-			if _, err := r.RemoveMember(ctx, uint64(other.ID)); err != nil {
-				return err
-			}
+		if other.ID != r.MemberID() && other.PeerURLs[0] != "https://"+waiting {
+			return r.MoveLeader(ctx, uint64(r.MemberID()), uint64(other.ID))
 		}
 	}
-	_, err := r.AddMember(ctx, *membership.NewMemberAsLearner("", []url.URL{{Scheme: "https", Host: waiting}}, "", new(time.Now())))
-	return err
+	return errors.New("no member to hand over to")
 }
