@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"net/url"
 	"path/filepath"
-	"strings"
 	"sync"
 	"time"
 
@@ -51,11 +50,10 @@ func (s *startup) noteExit(exit supervisor.Exit) {
 // the paths and prints the link.
 func (u *up) attend(ctx context.Context, start *startup) error {
 	cluster := local.Cluster{URL: urlOf(u.listen, false), TokenFile: u.tokenFile}
-	tokens, err := cluster.Token()
+	token, err := cluster.Token()
 	if err != nil {
 		return err
 	}
-	token := strings.Fields(tokens)[0]
 	defer u.announce(cluster)()
 	if err := u.awaitReady(ctx, cluster.URL, start); err != nil {
 		return err

@@ -103,8 +103,10 @@ func (c Cluster) Token() (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("reading the admin token of %s: %w", c.URL, err)
 	}
-	for first := range strings.FieldsSeq(string(token)) {
-		return first, nil
+	for line := range strings.Lines(string(token)) {
+		if line = strings.TrimSpace(line); line != "" && line[0] != '#' {
+			return line, nil
+		}
 	}
 	return "", fmt.Errorf("%s holds no token", c.TokenFile)
 }

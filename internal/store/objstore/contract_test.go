@@ -21,7 +21,7 @@ func TestContract(t *testing.T) {
 		"memory": func(*testing.T) objstore.Store { return memstore.New() },
 		"folder": func(t *testing.T) objstore.Store { return openDir(t, t.TempDir()) },
 		"fakeS3": func(t *testing.T) objstore.Store { return newFakeS3(t, 3).store },
-		"realS3": openRealS3,
+		"realS3": func(t *testing.T) objstore.Store { return openRealS3(t) },
 	}
 	rules := map[string]func(*testing.T, objstore.Store, string){
 		"ranges": testRanges, "absent": testAbsent, "large": testLarge, "list": testList, "refusals": testRefusals,
@@ -42,7 +42,7 @@ func openDir(t *testing.T, path string) objstore.Store {
 	return store
 }
 
-func openRealS3(t *testing.T) objstore.Store {
+func openRealS3(t testing.TB) objstore.Store {
 	if os.Getenv("SPUR_TEST_S3_ENDPOINTS") == "" {
 		t.Skip("needs an S3 server: run under .ci/with-garage")
 	}
