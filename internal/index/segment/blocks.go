@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/spur-search/spur/internal/index/segment/codec"
 	"github.com/spur-search/spur/internal/index/segment/grams"
@@ -132,6 +133,7 @@ func (s *Segment) AppendText(dst []byte, doc uint32) []byte {
 	if from, to := s.extent(first, end); to-from >= prefetchText {
 		s.prefetch(from, to-from)
 	}
+	dst = slices.Grow(dst, int(end-first)*blockSize)
 	for block := first; block < end; block++ {
 		dst = s.AppendBlock(dst, block)
 	}

@@ -20,6 +20,7 @@ type Candidates struct {
 
 // Candidates starts a search. A plan of All yields every doc, even one with no text.
 func (s *Segment) Candidates(q *Query) *Candidates {
+	s.checkTail()
 	c := &Candidates{segment: s, doc: End}
 	if q.multiline {
 		c.Iterator = s.docsWith(q.root)

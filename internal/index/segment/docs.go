@@ -68,6 +68,7 @@ func (s *Segment) tier(i uint32) (first, end uint32) {
 
 // Find returns the doc that has an id. If several tiers have it, that is the lowest tier's.
 func (s *Segment) Find(id blob.ID) (doc uint32, ok bool) {
+	s.checkTail()
 	for i := range s.tiers {
 		first, end := s.tier(i)
 		if doc := s.seekID(first, end, id); doc < end && s.Key(doc).ID == id {
@@ -79,6 +80,7 @@ func (s *Segment) Find(id blob.ID) (doc uint32, ok bool) {
 
 // SeekKey returns the first doc whose key is not less than key, or Len.
 func (s *Segment) SeekKey(key Key) uint32 {
+	s.checkTail()
 	for i := range s.tiers {
 		first, end := s.tier(i)
 		if tier := s.docRow(first)[0]; tier == key.Tier {

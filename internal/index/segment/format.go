@@ -66,6 +66,14 @@ func (f *footer) append(dst []byte) []byte {
 	return le.AppendUint32(dst, checksum(dst[start:]))
 }
 
+// checkTail notices a file that was cut short. A read past the cut faults, but
+// one in the page of the cut gives zeros, and that page may have been checked already.
+func (s *Segment) checkTail() {
+	if string(s.data[len(s.data)-footerSize:][:len(magic)]) != magic {
+		s.fail("the footer is gone")
+	}
+}
+
 // sections are the offsets at which the parts after the records start.
 type sections struct{ docsAt, blocksAt, tiersAt, listsAt, directoryAt, bucketsAt uint64 }
 

@@ -20,6 +20,10 @@ func newOutput(path string, sizeHint int) (*output, error) {
 	if path == "" {
 		return &output{buffer: make([]byte, 0, sizeHint)}, nil
 	}
+	return createOutput(path, sizeHint)
+}
+
+func createOutput(path string, sizeHint int) (*output, error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return nil, err

@@ -7,6 +7,8 @@
 //
 // Candidates may admit too many blocks, never too few. Every byte is checksummed,
 // and damage is an ErrDamaged: see Guard, inside which all reading must happen.
+// Text is checked at every read, and a page of the index at its first; Verify
+// finds what has changed since.
 // A Segment and a Query may be shared between goroutines; nothing else here may.
 package segment
 
@@ -85,7 +87,7 @@ func (s *Segment) Verify(ctx context.Context) error {
 
 // WriteFile saves the segment as a new file and syncs it, but not its folder.
 func (s *Segment) WriteFile(path string) error {
-	out, err := newOutput(path, len(s.data))
+	out, err := createOutput(path, len(s.data))
 	if err != nil {
 		return err
 	}

@@ -60,7 +60,7 @@ func Build(docs []Doc) (*Segment, error) {
 	return w.Finish()
 }
 
-// Create starts a segment in a file that must not exist yet.
+// Create starts a segment in a file that must not exist yet, or in memory if path is empty.
 func Create(path string) (*Writer, error) { return newWriter(path, false, flushSize) }
 
 func newWriter(path string, small bool, sizeHint int) (*Writer, error) {

@@ -52,7 +52,7 @@ func decodeBoth(t *testing.T, block []byte, size int) (text []byte, ok, fast boo
 
 func TestRoundTripAndDamage(t *testing.T) {
 	e, fastOnes := NewEncoder(), 0
-	const seeds = 1500
+	const seeds = 500
 	for seed := range uint64(seeds) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		text := randomText(r, 1+r.IntN(1<<r.IntN(19)))

@@ -1,0 +1,62 @@
+package segment
+
+import (
+	"crypto/sha256"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/blob"
+)
+
+var update = flag.Bool("update", false, "rewrite the stored segments in testdata")
+
+// goldenDocs have two tiers, each flag, an empty text, several blocks, a long line, and both forms of list.
+func goldenDocs() []Doc {
+	var program strings.Builder
+	for i := range 600 {
+		fmt.Fprintf(&program, "func Handler%d() error { return nil }\n", i*i)
+	}
+	return []Doc{
+		{Info{Key{0, blob.ID{1}}, 0, 0}, nil},
+		{Info{Key{0, blob.ID{2}}, Lossy, 30}, []byte("\u212aelvin \ufffd привет\nno final newline")},
+		{Info{Key{7, blob.ID{0, 1}}, Binary, 1234}, nil},
+		{Info{Key{7, blob.ID{3}}, 0, 25_000}, []byte(program.String())},
+		{Info{Key{7, blob.ID{4}}, 0, 6000}, []byte("short\n" + strings.Repeat("var minified=1;", 400) + "needle\n")},
+	}
+}
+
+// A failure here means that stored segments would be misread: see docs/formats/segment.md.
+func TestStoredSegmentsStillRead(t *testing.T) {
+	docs := goldenDocs()
+	for name, fresh := range map[string]*Segment{"small": build(t, docs), "indexed": write(t, docs)} {
+		path := "testdata/v1-" + name + ".segment"
+		if *update {
+			require.NoError(t, os.WriteFile(path, fresh.data, 0o644))
+		}
+		s, err := Open(path)
+		require.NoError(t, err)
+		requireDocs(t, s, docs)
+		requireCover(t, rand.New(rand.NewPCG(1, 0)), s, docs, 200)
+		require.Contains(t, offered(s, literal("KELVIN"), false), uint32(0))
+		require.Equal(t, fresh.data, s.data, "the writer's output changed")
+		s.Release()
+	}
+}
+
+// The stored segments use only a little of each table.
+func TestBuiltInTablesAreThoseOfVersion1(t *testing.T) {
+	for path, want := range map[string]string{
+		"codec/dictionary.bin": "00b131ddf1b3e752",
+		"grams/frequent.bin":   "4902860709fedff9",
+	} {
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, want, fmt.Sprintf("%x", sha256.Sum256(data))[:16], path)
+	}
+}

@@ -1,0 +1,80 @@
+package grams
+
+import (
+	"bytes"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func randomText(r *rand.Rand) (text []byte) {
+	words := strings.SplitAfter("return err != nil {\n the string of value context\n日本語 привет ", " ")
+	for range r.IntN(1500) {
+		if r.IntN(5) == 0 {
+			text = append(text, byte(r.Uint32()))
+		} else {
+			text = append(text, words[r.IntN(len(words))]...)
+		}
+	}
+	return text
+}
+
+// naiveSlots is the definition that the Extractor's loops must equal.
+func naiveSlots(text []byte) []uint32 {
+	pack := func(gram []byte) (packed uint64) {
+		for _, b := range gram {
+			packed = packed<<6 | uint64(codes[b])
+		}
+		return packed
+	}
+	slots := map[uint32]bool{}
+	for line := range bytes.SplitSeq(text, []byte("\n")) {
+		for i := 0; i+3 <= len(line); i++ {
+			slots[uint32(pack(line[i:i+3]))] = true
+			all := i+6 <= len(line)
+			for j := i; all && j < i+4; j++ {
+				all = frequent(uint32(pack(line[j : j+3])))
+			}
+			if all && sixgram(pack(line[i:i+6])) < sixgrams {
+				slots[Trigrams+sixgram(pack(line[i:i+6]))] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(slots))
+}
+
+func TestABlockHasTheGramsOfItsSubstrings(t *testing.T) {
+	e := NewExtractor()
+	for seed := range uint64(200) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		text := randomText(r)
+		require.Equal(t, naiveSlots(text), slices.Sorted(slices.Values(e.Slots(text))), "seed %d", seed)
+		filter := Filter(AppendFilter([]byte("x"), text)[1:])
+		for range 20 {
+			piece := text[r.IntN(len(text)+1):]
+			piece, _, _ = bytes.Cut(piece[:min(len(piece), r.IntN(2*maxLiteral))], []byte("\n"))
+			lit := ForLiteral(string(piece))
+			require.True(t, filter.Admits(&lit), "seed %d", seed)
+			require.Equal(t, naiveSlots(piece[:min(len(piece), maxLiteral)]), slices.Sorted(slices.Values(lit.Slots)), "seed %d", seed)
+		}
+	}
+}
+
+func TestTextWithEveryTrigramFits(t *testing.T) {
+	text := make([]byte, 8<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(text)
+	trigrams := slices.DeleteFunc(NewExtractor().Slots(text), func(slot uint32) bool { return slot >= Trigrams })
+	require.Greater(t, len(trigrams), 63*63*63*99/100)
+	require.LessOrEqual(t, len(trigrams), 63*63*63)
+}
+
+func TestOnlyNewlineHasItsCode(t *testing.T) {
+	for b, code := range codes {
+		require.Equal(t, b == '\n', code == newline)
+		require.Less(t, code, uint8(64))
+	}
+}
