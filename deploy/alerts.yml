@@ -1,0 +1,111 @@
+# Prometheus alert rules: a group for each of Spur's promises, then the service's health.
+# Scrape --metrics-listen of every process. Every gateway reports the cluster-wide gauges.
+groups:
+  - name: spur-only-readable-matches
+    rules:
+      - alert: SpurShardReturnedUnreadableFile
+        expr: sum(increase(spur_search_unreadable_locations_total[10m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: A shard returned a location that the caller may not read.
+          description: The catalog's second check removed it, so nothing leaked. It is a bug; keep the logs and report it.
+
+  - name: spur-one-commit
+    rules:
+      - alert: SpurIndexDiffersFromStoredTree
+        expr: max(spur_verify_mismatches) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Shards hold other files than the indexed commit of {{ $value }} repositories."
+          description: Run `spur verify` for their names. The gauge changes only when verify runs, so run it daily.
+
+  - name: spur-complete-answers
+    rules:
+      - alert: SpurShardsMissing
+        expr: max(spur_shards - spur_shards_serving) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards have no replica serving, so answers are marked partial."
+          description: "`spur status` shows which shard processes are down."
+      - alert: SpurAnswersLackShards
+        expr: sum(rate(spur_partial_answers_total{reason="shards_missing"}[5m])) > 0.01 * sum(rate(spur_requests_total{route=~".*/search"}[5m]))
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: Over 1% of searches lack a shard.
+          description: If every shard is serving, they are too slow, or a gateway can't reach the relays.
+      - alert: SpurShardsUnderReplicated
+        expr: max(spur_shards - spur_shards_replicated) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} shards lack a replica, and it hasn't been rebuilt."
+          description: Rebuilding needs a machine with no replica of that shard, and the object store.
+
+  - name: spur-pushes-kept-and-fresh
+    rules:
+      - alert: SpurPushesLag
+        expr: max(spur_lag_seconds) > 60
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "A push has waited {{ $value | humanizeDuration }} to be searchable."
+          description: Answers report the lag. `spur status` names the repositories.
+      - alert: SpurPushesFail
+        expr: sum(rate(spur_requests_total{route="POST /api/v1/push", outcome=~"unavailable|rate_limited"}[5m])) > 0.01 * sum(rate(spur_requests_total{route="POST /api/v1/push"}[5m]))
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: Over 1% of pushes are not acknowledged.
+          description: The gateways' logs name the cause. Check the object store and etcd first.
+      - alert: SpurUpkeepFails
+        expr: increase(spur_catalog_upkeep_failures_total[15m]) > 0 or increase(spur_shard_upkeep_failures_total[15m]) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Checkpoints, merges or collection keep failing on {{ $labels.instance }}."
+          description: Nothing is lost, but the log and the store grow and recovery gets slower. Check its disk and its log.
+
+  - name: spur-broad-queries-bounded
+    rules:
+      - alert: SpurSearchesSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(spur_request_seconds_bucket{route=~".*/search"}[5m]))) > 0.5
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: The slowest 1% of searches take over half a second.
+          description: The status page lists the slowest queries.
+      - alert: SpurSearchesCutShort
+        expr: >
+          ((sum(rate(spur_partial_answers_total{reason="budget"}[5m])) or vector(0))
+          + (sum(rate(spur_requests_total{route=~".*/search", outcome=~"too_broad|rate_limited"}[5m])) or vector(0)))
+          > 0.1 * sum(rate(spur_requests_total{route=~".*/search"}[5m]))
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Over 10% of searches are refused or cut short.
+          description: Either one client floods the cluster with weak queries, or it needs more machines.
+
+  - name: spur-health
+    rules:
+      - alert: SpurCatalogDown
+        expr: max(spur_catalog_up) == 0 or absent(spur_catalog_up)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: No gateway reaches the catalog's leader, or no gateway is up.
+          description: Pushes fail, and without etcd searches do too.
+      - alert: SpurSearchesFail
+        expr: sum(rate(spur_requests_total{route=~".*/search", outcome="unavailable"}[5m])) > 0.001 * sum(rate(spur_requests_total{route=~".*/search"}[5m]))
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: Over 0.1% of searches fail.
+          description: The gateways' logs name the cause.
+      - alert: SpurReplicaDiscarded
+        expr: increase(spur_shard_replicas_discarded_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} found its disk damaged or out of date, and restored it."
+          description: If this repeats, replace the disk.

@@ -1,0 +1,117 @@
+package verify
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/store/objstore/memstore"
+	"github.com/spur-search/spur/internal/store/tree"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const testShards, testEpoch = 4, 7
+
+// cluster has repositories with the even ids, over several pages, each with two files.
+type cluster struct {
+	trees     *tree.Store
+	repos     []*wire.Repo
+	locations []location
+	answering []uint32
+	pinned    uint64
+}
+
+type location struct {
+	repo uint32
+	tree.Entry
+}
+
+func newCluster(t *testing.T) *cluster {
+	c := &cluster{trees: tree.NewStore(memstore.New(), 1<<20), answering: []uint32{0, 1, 2, 3}}
+	for id := uint32(2); id <= 2*(2*pageRepos+1); id += 2 {
+		var changes tree.Changes
+		for _, path := range []string{"a", "b"} {
+			content, _ := blob.Hash(fmt.Append(nil, id, path))
+			entry := tree.Entry{Path: []byte(path), Blob: content}
+			require.NoError(t, changes.Add(entry))
+			c.locations = append(c.locations, location{id, entry})
+		}
+		commit := &wire.Commit{Id: "c"}
+		_, err := c.trees.Open(nil).Apply(t.Context(), &changes, func(run *tree.Encoded) (err error) {
+			commit.Tree, err = c.trees.Write(t.Context(), fmt.Sprint("tree", id), []*tree.Encoded{run})
+			return err
+		})
+		require.NoError(t, err)
+		c.repos = append(c.repos, &wire.Repo{Id: id, Name: fmt.Sprint("o/", id), Indexed: commit})
+	}
+	return c
+}
+
+func (c *cluster) Begin(context.Context, *wire.BeginRequest) (*wire.BeginResponse, error) {
+	return &wire.BeginResponse{Cluster: &wire.Cluster{Id: "c", Shards: testShards}, View: &wire.View{ContentEpoch: testEpoch}}, nil
+}
+
+func (c *cluster) HoldPin(_ context.Context, pin *wire.PinRequest) error {
+	c.pinned = pin.Snapshot
+	return nil
+}
+
+func (c *cluster) ListRepos(_ context.Context, req *wire.ListReposRequest) (*wire.ListReposResponse, error) {
+	if req.Snapshot != c.pinned {
+		return nil, fmt.Errorf("snapshot %d isn't pinned", req.Snapshot)
+	}
+	rest := c.repos[req.After/2:]
+	return &wire.ListReposResponse{Repos: rest[:min(len(rest), int(req.Limit))]}, nil
+}
+
+func (c *cluster) Digest(_ context.Context, _ *wire.Cluster, epoch uint64, first, last uint32) (*wire.DigestResponse, error) {
+	answer := &wire.DigestResponse{Answered: c.answering}
+	for _, l := range c.locations {
+		if shard := l.Blob.Shard(testShards); epoch == c.pinned && first <= l.repo && l.repo <= last && slices.Contains(c.answering, shard) {
+			answer.Digests = append(answer.Digests, &wire.RepoDigest{Shard: shard, Repo: l.repo, Files: 1, Sum: blob.LocationHash(l.Blob, l.Path)})
+		}
+	}
+	return answer, nil
+}
+
+func TestFindsEachKindOfDifference(t *testing.T) {
+	c := newCluster(t)
+	report, err := Run(t.Context(), c, c, c.trees)
+	require.NoError(t, err)
+	require.Equal(t, &api.VerifyReport{Snapshot: "c-7", Repos: 1001, Files: 2002, Shards: api.Shards{Total: testShards}}, report)
+
+	stray := tree.Entry{Path: []byte("stray")}
+	c.locations[2000].Path = []byte("moved")
+	c.locations = append(c.locations[1:], location{1000, stray}, location{1001, stray}, location{9999, stray})
+	report, err = Run(t.Context(), c, c, c.trees)
+	require.NoError(t, err)
+	require.ElementsMatch(t, []api.Mismatch{
+		{Repo: "o/2", Commit: "c", StoredFiles: 2, IndexedFiles: 1},
+		{Repo: "o/1000", Commit: "c", StoredFiles: 2, IndexedFiles: 3},
+		{Repo: "o/2002", Commit: "c", StoredFiles: 2, IndexedFiles: 2},
+		{Repo: "(no repository, id 1001)", IndexedFiles: 1},
+		{Repo: "(no repository, id 9999)", IndexedFiles: 1},
+	}, report.Mismatches)
+}
+
+func TestMissingShardIsCountedAndIsNoMismatch(t *testing.T) {
+	c := newCluster(t)
+	c.answering = []uint32{0, 2, 3}
+	report, err := Run(t.Context(), c, c, c.trees)
+	require.NoError(t, err)
+	require.Equal(t, 1, report.Shards.Missing)
+	require.Empty(t, report.Mismatches)
+	require.InDelta(t, 1500, report.Files, 100)
+}
+
+func TestUnreadableTreeFailsTheRun(t *testing.T) {
+	c := newCluster(t)
+	c.repos[3].Indexed.Tree[0].Object = "lost"
+	_, err := Run(t.Context(), c, c, c.trees)
+	require.ErrorContains(t, err, "the tree of o/8")
+}
