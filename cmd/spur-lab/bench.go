@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -196,33 +197,57 @@ func printRate(cmd *cobra.Command, run bench.Run, server *bench.Server) error {
 
 func rateCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "rate",
-		Short: "Print a cluster's queries a second, and each process's CPU, for the fixed queries",
-		Long:  "Print a cluster's queries a second, and each process's CPU, for the fixed queries.\nIt checks that lines match, but not that answers are complete; compare does.",
-		Args:  cobra.NoArgs,
+		Use:   "rate [FOLDER]",
+		Short: "Print a cluster's queries a second, and each process's CPU",
+		Long: "Print a cluster's queries a second, and each process's CPU, for the fixed queries or for fresh ones from FOLDER.\n" +
+			"It checks that lines match, but not that answers are complete; compare does.",
+		Args: cobra.MaximumNArgs(1),
 	}
 	var t target
+	var f freshFlags
 	var run bench.Run
 	t.addFlags(cmd)
+	f.add(cmd, 2000)
 	page := pageFlags(cmd)
-	classes := cmd.Flags().StringSlice("class", nil, "only these classes (default: the ordinary ones)")
+	classes := cmd.Flags().StringSlice("class", nil, "time each of these classes alone (default: the ordinary ones together)")
 	cmd.Flags().IntVar(&run.Clients, "clients", bench.Clients, "searches in flight")
 	cmd.Flags().BoolVar(&run.Export, "export", false, "export every match instead of asking for a page")
-	cmd.Flags().DurationVar(&run.AtLeast, "duration", 10*time.Second, "the least length of the run")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		run.Queries = queries.Where(queries.Fixed(), func(q queries.Query) bool {
-			return slices.Contains(*classes, q.Class) || len(*classes) == 0 && q.Ordinary()
-		})
-		if len(run.Queries) == 0 || run.Clients < 1 {
-			return fmt.Errorf("give at least one client, and classes among %s", strings.Join(queries.Classes, ","))
-		}
-		server, _, err := t.spur(cmd, *page)
+	cmd.Flags().DurationVar(&run.AtLeast, "duration", 10*time.Second, "the least length of a run")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		server, status, err := t.spur(cmd, *page)
 		if err != nil {
 			return err
 		}
-		return printRate(cmd, run, server)
+		list, err := f.orFixed(cmd.Context(), args)
+		if err != nil {
+			return err
+		}
+		printSize(cmd, status)
+		if len(*classes) == 0 {
+			run.Queries = queries.Where(list, queries.Query.Ordinary)
+			return printRate(cmd, run, server)
+		}
+		for _, class := range *classes {
+			cmd.Println(class)
+			run.Queries = queries.Where(list, func(q queries.Query) bool { return q.Class == class })
+			err = errors.Join(err, printRate(cmd, run, server))
+		}
+		return err
 	}
 	return cmd
+}
+
+// orFixed returns fresh queries if a folder is given, and otherwise the fixed ones.
+func (f *freshFlags) orFixed(ctx context.Context, folders []string) ([]queries.Query, error) {
+	if len(folders) == 0 {
+		return queries.Fixed(), nil
+	}
+	folder, err := bench.ReadFolder(ctx, folders[0])
+	if err != nil {
+		return nil, err
+	}
+	fresh, err := f.sample(folder.RandomText)
+	return append(fresh, queries.Where(queries.Fixed(), queries.Query.Weak)...), err
 }
 
 func selfCommand() *cobra.Command {

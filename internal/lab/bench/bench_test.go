@@ -120,3 +120,13 @@ func TestJudgeCatchesEachKindOfWrongPage(t *testing.T) {
 	require.NoError(t, j.exported(&api.ExportFile{Repo: "o/r", Path: "a", Blob: first.Blob, Lines: first.Lines}))
 	require.ErrorContains(t, j.exportDone(&api.ExportDone{Done: true, Files: 1}), "left out")
 }
+
+func TestZoektStreamIsReadAsOneMessage(t *testing.T) {
+	file := func(repo, name string) []byte {
+		return nested(zoektFiles, number(8, 7), nested(zoektName, []byte(name)), nested(zoektRepo, []byte(repo)))
+	}
+	stream := append(nested(zoektChunk, nested(1), file("o/r", "a"), file("o/r", "b")), nested(zoektChunk, file("o/s", "c"))...)
+	files, err := Zoekt{}.files(true, stream)
+	require.NoError(t, err)
+	require.Equal(t, []place{{"o/r", "a"}, {"o/r", "b"}, {"o/s", "c"}}, files)
+}

@@ -3,17 +3,17 @@ package bench
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"net/http"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/go-json-experiment/json"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/lab/load"
@@ -61,7 +61,6 @@ type answerKey struct {
 type runner struct {
 	Run
 	server *Server
-	http   *http.Client
 	start  time.Time
 
 	mu      sync.Mutex
@@ -72,12 +71,13 @@ type runner struct {
 
 // On times the run on a server, and then checks each distinct answer.
 func (r Run) On(ctx context.Context, server *Server, truth *Truth) (*Result, error) {
-	transport := &http.Transport{MaxIdleConnsPerHost: r.Clients, DisableCompression: true}
-	defer transport.CloseIdleConnections()
+	if len(r.Queries) == 0 || r.Clients < 1 {
+		return nil, fmt.Errorf("a run needs a client, and queries; their classes are %s", strings.Join(queries.Classes, ", "))
+	}
 	r.Queries = slices.Clone(r.Queries)
 	rand.New(rand.NewPCG(1, 1)).Shuffle(len(r.Queries), func(i, j int) { r.Queries[i], r.Queries[j] = r.Queries[j], r.Queries[i] })
 	run := &runner{
-		Run: r, server: server, http: &http.Client{Transport: transport}, answers: map[answerKey][]byte{},
+		Run: r, server: server, answers: map[answerKey][]byte{},
 		result: Result{CPU: map[string]time.Duration{}, Wrong: map[queries.Query]error{}},
 	}
 	if err := run.addCPU(-1); err != nil {
@@ -125,57 +125,35 @@ func (r *runner) next() (queries.Query, bool) {
 }
 
 func (r *runner) client(ctx context.Context, _ int) error {
+	link, err := r.server.connect()
+	if err != nil {
+		return err
+	}
+	defer link.close()
 	var answer bytes.Buffer
 	for q, ok := r.next(); ok; q, ok = r.next() {
+		answer.Reset()
 		began := time.Now()
-		status, err := r.ask(ctx, q, &answer)
-		if err != nil {
+		err := r.server.Protocol.ask(ctx, link, q, r.Export, &answer)
+		wait := time.Since(began)
+		if _, refused := errors.AsType[*api.Error](err); err != nil && !refused {
 			return err
 		}
-		wait := time.Since(began)
 		key := answerKey{q, xxhash.Sum64(r.server.Protocol.stable(answer.Bytes()))}
 
 		r.mu.Lock()
 		r.result.Waits = append(r.result.Waits, wait)
-		if status != http.StatusOK {
-			r.result.Wrong[q] = refusal(status, answer.Bytes())
-		} else if _, seen := r.answers[key]; !seen {
-			r.answers[key], answer = answer.Bytes(), bytes.Buffer{}
+		_, seen := r.answers[key]
+		if err != nil {
+			r.result.Wrong[q] = err
 		}
 		r.mu.Unlock()
+		if err == nil && !seen {
+			kept := bytes.Clone(answer.Bytes())
+			r.mu.Lock()
+			r.answers[key] = kept
+			r.mu.Unlock()
+		}
 	}
 	return nil
-}
-
-func refusal(status int, answer []byte) error {
-	var body api.ErrorResponse
-	if json.Unmarshal(answer, &body) == nil && body.Error != nil {
-		return body.Error
-	}
-	return fmt.Errorf("status %d: %.300q", status, answer)
-}
-
-// ask reads an answer without decoding it, which would take more CPU than the search.
-func (r *runner) ask(ctx context.Context, q queries.Query, answer *bytes.Buffer) (status int, err error) {
-	path, request := r.server.Protocol.request(q, r.Export)
-	body, err := json.Marshal(request)
-	if err != nil {
-		return 0, err
-	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, r.server.URL+path, bytes.NewReader(body))
-	if err != nil {
-		return 0, err
-	}
-	req.Header.Set("Content-Type", "application/json")
-	if r.server.Token != "" {
-		req.Header.Set("Authorization", "Bearer "+r.server.Token)
-	}
-	resp, err := r.http.Do(req)
-	if err != nil {
-		return 0, err
-	}
-	defer resp.Body.Close()
-	answer.Reset()
-	_, err = answer.ReadFrom(resp.Body)
-	return resp.StatusCode, err
 }

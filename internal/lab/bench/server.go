@@ -2,16 +2,16 @@ package bench
 
 import (
 	"bytes"
-	"cmp"
-	"errors"
+	"context"
 	"fmt"
-	"time"
+	"net/http"
+	"strings"
 
 	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/lab/load"
 	"github.com/spur-search/spur/internal/lab/local"
 	"github.com/spur-search/spur/internal/lab/queries"
 )
@@ -26,7 +26,8 @@ type Server struct {
 
 // Protocol is how to ask an engine for a first page or an export, and how to judge its answer.
 type Protocol interface {
-	request(q queries.Query, export bool) (path string, body any)
+	// ask reads an answer without decoding it, which would take more CPU than the search. A refusal is an *api.Error.
+	ask(ctx context.Context, l *link, q queries.Query, export bool, answer *bytes.Buffer) error
 	// stable returns the part of an answer that says what was found, without
 	// timings, so that an answer seen before needn't be kept again.
 	stable(answer []byte) []byte
@@ -34,122 +35,49 @@ type Protocol interface {
 	check(truth *Truth, q queries.Query, export bool, answer []byte) error
 }
 
-// Spur asks for pages of Limit files, with up to MaxLines lines of each.
-type Spur struct{ Limit, MaxLines int }
-
-func (s Spur) search(q queries.Query) api.SearchRequest {
-	return api.SearchRequest{
-		Query: q.InContent(), Limit: s.Limit, MaxLines: s.MaxLines, MaxLocations: api.DefaultMaxLocations, TimeoutMS: api.MaxTimeoutMS,
-	}
+// link is one client's own connections to a server, each made when first used.
+type link struct {
+	server *Server
+	http   *http.Client
+	grpc   *grpc.ClientConn
 }
 
-func (s Spur) request(q queries.Query, export bool) (string, any) {
-	if export {
-		return "/api/v1/export", api.ExportRequest{Query: q.InContent()}
-	}
-	return "/api/v1/search", s.search(q)
+func (s *Server) connect() (*link, error) {
+	const maxMessage = 1 << 30 // Zoekt sends all of a file's lines in one.
+	conn, err := grpc.NewClient(strings.TrimPrefix(s.URL, "http://"),
+		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessage)))
+	return &link{s, &http.Client{Transport: &http.Transport{DisableCompression: true}}, conn}, err
 }
 
-func (Spur) stable(answer []byte) []byte {
-	// A page's cursor, and an export's snapshot, come after its files and its reasons.
-	end := bytes.LastIndex(answer, []byte(`"snapshot":`))
-	if end < 0 {
-		return answer
-	}
-	const maxCursor = 64 << 10
-	from := max(0, end-maxCursor)
-	if cursor := bytes.LastIndex(answer[from:end], []byte(`"cursor":`)); cursor >= 0 {
-		end = from + cursor
-	}
-	return answer[:end]
+func (l *link) close() {
+	l.http.CloseIdleConnections()
+	l.grpc.Close()
 }
 
-func (s Spur) check(truth *Truth, q queries.Query, export bool, answer []byte) error {
-	if export {
-		return checkExport(truth, q, answer)
-	}
-	var page api.SearchResponse
-	if err := json.Unmarshal(answer, &page); err != nil {
+func (l *link) post(ctx context.Context, path string, request any, answer *bytes.Buffer) error {
+	body, err := json.Marshal(request)
+	if err != nil {
 		return err
 	}
-	if truth != nil {
-		return truth.judge(q).page(s.search(q), &page)
-	}
-	return cmp.Or(load.LinesMatch(q.Regexp(), &page), cutShort(&page))
-}
-
-func checkExport(truth *Truth, q queries.Query, answer []byte) error {
-	if truth == nil {
-		var done api.ExportDone
-		last := answer[bytes.LastIndexByte(bytes.TrimSpace(answer), '\n')+1:]
-		if json.Unmarshal(last, &done) != nil || !done.Done || done.Partial {
-			return fmt.Errorf("the export is incomplete, and ends with %.300q", last)
-		}
-		return nil
-	}
-	j := truth.judge(q)
-	for text := range bytes.Lines(answer) {
-		var line struct {
-			api.ExportFile
-			api.ExportDone
-		}
-		if err := json.Unmarshal(text, &line); err != nil {
-			return err
-		}
-		if line.Done {
-			return j.exportDone(&line.ExportDone)
-		}
-		if err := j.exported(&line.ExportFile); err != nil {
-			return err
-		}
-	}
-	return errors.New("the export has no closing line")
-}
-
-// Zoekt asks zoekt-webserver's JSON API (-rpc) for pages of Limit files.
-type Zoekt struct{ Limit int }
-
-func (z Zoekt) request(q queries.Query, export bool) (string, any) {
-	rule := "case:no"
-	if q.Sensitive {
-		rule = "case:yes"
-	}
-	// Left to itself, the API derives about this limit for a shard, at the cost of a second search.
-	options := map[string]int64{"MaxDocDisplayCount": int64(z.Limit), "ShardMaxMatchCount": int64(5*z.Limit + z.Limit/25), "MaxWallTime": int64(20 * time.Second)}
-	if export {
-		options = map[string]int64{"ShardMaxMatchCount": 1e9, "TotalMaxMatchCount": 1e9, "MaxWallTime": int64(5 * time.Minute)}
-	}
-	return "/api/search", map[string]any{"Q": rule + " content:" + queries.Quote(q.Expr()), "Opts": options}
-}
-
-func (Zoekt) stable(answer []byte) []byte {
-	return answer[max(0, bytes.Index(answer, []byte(`"Files":`))):]
-}
-
-// check asks less of Zoekt than of Spur: only the right files.
-func (z Zoekt) check(truth *Truth, q queries.Query, export bool, answer []byte) error {
-	var reply struct {
-		Result struct {
-			Files []struct{ Repository, FileName string }
-		}
-	}
-	if err := json.Unmarshal(answer, &reply, jsontext.AllowInvalidUTF8(true)); err != nil {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, l.server.URL+path, bytes.NewReader(body))
+	if err != nil {
 		return err
 	}
-	want := 0
-	for t := range truth.matches[q] {
-		want += len(t.places)
+	req.Header.Set("Content-Type", "application/json")
+	if l.server.Token != "" {
+		req.Header.Set("Authorization", "Bearer "+l.server.Token)
 	}
-	if !export {
-		want = min(want, z.Limit)
+	resp, err := l.http.Do(req)
+	if err != nil {
+		return err
 	}
-	for _, file := range reply.Result.Files {
-		if at := (place{file.Repository, file.FileName}); truth.matches[q][truth.at[at]] == nil {
-			return fmt.Errorf("%q doesn't match", at)
-		}
+	defer resp.Body.Close()
+	if _, err := answer.ReadFrom(resp.Body); err != nil || resp.StatusCode == http.StatusOK {
+		return err
 	}
-	if got := len(reply.Result.Files); got != want {
-		return fmt.Errorf("the answer has %d files, not %d", got, want)
+	var refusal api.ErrorResponse
+	if json.Unmarshal(answer.Bytes(), &refusal) == nil && refusal.Error != nil {
+		return refusal.Error
 	}
-	return nil
+	return fmt.Errorf("%s: %.300q", resp.Status, answer)
 }
