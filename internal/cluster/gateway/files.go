@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"encoding/base64"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strings"
@@ -44,6 +45,11 @@ func (v *view) lacks(what string) error {
 		"%s has no %s %.200q at its indexed commit", v.Repo.Name, what, v.path)
 }
 
+// unreadableTree keeps the cause for the log, and tells the caller only which part failed.
+func unreadableTree(cause error) error {
+	return fmt.Errorf("%w: %w", api.Errorf(api.CodeUnavailable, "Try again shortly. Searches don't need it.", "the object store can't be read"), cause)
+}
+
 func (s *Server) file(c *call) error {
 	v, err := s.openView(c)
 	if err != nil {
@@ -74,7 +80,7 @@ func (s *Server) readFile(ctx context.Context, v *view) (*wire.Found, error) {
 	entry, ok, err := v.tree.Get(ctx, []byte(v.path))
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, unreadableTree(err)
 	case !ok:
 		return nil, v.lacks("file")
 	case entry.Oversized:
@@ -101,7 +107,7 @@ func (s *Server) folder(c *call) error {
 	defer cancel()
 	children, err := v.tree.List(ctx, []byte(v.path), limits.FolderEntries+1)
 	if err != nil {
-		return err
+		return unreadableTree(err)
 	}
 	if len(children) == 0 && v.path != "" {
 		return v.lacks("folder")

@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/headroom"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
@@ -117,6 +118,7 @@ func streamTree(commit string, files int, samples [][]byte) io.Reader {
 // BenchmarkForcePush replaces every file of a repository. Run one size at a time, with
 // -benchtime 1x: the memory is the process's peak, and includes the client's 20 MB.
 func BenchmarkForcePush(b *testing.B) {
+	headroom.Keep()
 	var samples [][]byte
 	for _, line := range goSource(b) {
 		if len(*line.Content) >= 8000 {

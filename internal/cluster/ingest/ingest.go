@@ -10,6 +10,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"io"
 	"time"
 
@@ -80,8 +81,11 @@ func New(cfg Config) *Ingester {
 // limits.PushWaitTime has passed. The caller has checked that the admin sent it.
 func (in *Ingester) Push(ctx context.Context, body io.Reader, encoding string, wait bool) (*api.PushResponse, error) {
 	header, landed, err := in.land(ctx, body, encoding)
-	if err != nil {
+	if _, refused := errors.AsType[*api.Error](err); refused {
 		return nil, err
+	} else if err != nil {
+		// The admin may see the cause, which comes from before the Accept: the catalog's errors are refusals.
+		return nil, api.Errorf(api.CodeUnavailable, "Nothing has changed. Check the object store, and send the push again.", "%v", err)
 	}
 	answer := &api.PushResponse{Repo: header.Repo, Commit: header.Commit}
 	if wait {

@@ -147,7 +147,9 @@ func TestNothingIsAcceptedUnlessItIsStored(t *testing.T) {
 	c := newCluster(t)
 	c.putError = errors.New("the disk is full")
 	for _, files := range []int{1, 400, 4000} { // In a group, alone, and streamed.
-		require.Contains(t, c.push(full("c1"), bulk("v", files, 8000)...), "the disk is full")
+		_, err := c.Push(t.Context(), body(full("c1"), bulk("v", files, 8000)...), "", false)
+		require.Equal(t, api.CodeUnavailable, outcome(err))
+		require.EqualError(t, err, "the object store didn't take the push: the disk is full")
 	}
 	require.Empty(t, c.accepts)
 	require.True(t, c.uploads.TryAcquire(uploadBudget), "all was given back")

@@ -2,6 +2,7 @@ package bundle
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 	"maps"
 	"slices"
 
@@ -74,7 +75,9 @@ func (b *Builder) Shards() []uint32 { return slices.Sorted(maps.Keys(b.slices)) 
 // Encode returns the bundle's bytes, and a reference to them that lacks only their name and holder.
 func (b *Builder) Encode() ([]byte, *wire.BundleRef) {
 	header := []byte(magic)
-	body := make([]byte, 0, b.size/3) // Source code shrinks to about a third.
+	// The table is known last, so it is written into room left for it. Source code shrinks to about a third.
+	room := len(magic) + 2*binary.MaxVarintLen32*len(b.slices) + crc32.Size
+	body := make([]byte, room, room+b.size*2/5)
 	var raw []byte
 	next := uint32(0)
 	for _, shard := range b.Shards() {
@@ -89,6 +92,7 @@ func (b *Builder) Encode() ([]byte, *wire.BundleRef) {
 		next = shard + 1
 	}
 	header = frame.Seal(header, 0)
-	data := slices.Concat(header, body)
+	data := body[room-len(header):]
+	copy(data, header)
 	return data, &wire.BundleRef{HeaderLength: uint32(len(header)), Size: uint64(len(data))}
 }

@@ -56,7 +56,7 @@ func (c *cursor) load(ctx context.Context, path []byte) error {
 		c.entries, err = decodeBlock(data)
 	}
 	if err != nil {
-		return fmt.Errorf("tree run at %d in %s: %w", c.ref.GetOffset(), c.ref.GetObject(), err)
+		return fmt.Errorf("reading a tree from the object store, at %d in %s: %w", c.ref.GetOffset(), c.ref.GetObject(), err)
 	}
 	return ctx.Err()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spur-search/spur/internal/lru"
 	"github.com/spur-search/spur/internal/store/frame"
@@ -17,6 +18,8 @@ const (
 	wholeRead = 256 << 10
 	// readAhead is how much of a larger run a scan asks for at once.
 	readAhead = 4 << 20
+	// readTimeout gives a store that is down time to fail over. A push has no deadline of its own.
+	readTimeout = 15 * time.Second
 )
 
 // Store reads and writes trees through one cache. It is safe for concurrent use.
@@ -131,6 +134,8 @@ func (s *Store) block(ctx context.Context, ref *wire.Run, i int, b block) ([]byt
 }
 
 func (s *Store) read(ctx context.Context, ref *wire.Run, start, end int) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
 	data, err := s.objects.Get(ctx, ref.Object, int64(ref.Offset)+int64(start), int64(end-start))
 	if err == nil && len(data) != end-start {
 		return nil, fmt.Errorf("%w: it is cut off", frame.ErrDamaged)
