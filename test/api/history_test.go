@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"flag"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,15 +15,17 @@ import (
 	"github.com/spur-search/spur/test/harness"
 )
 
+var seeds = flag.Uint64("seeds", 2, "how many random histories to run on each layout")
+
 // The same seeds run on every layout: how the index is divided must not change a complete answer.
 func TestRandomHistoriesAgreeWithTheModel(t *testing.T) {
 	t.Parallel()
-	for _, layout := range [][3]string{{"1", "1", "1"}, {"5", "2", "1"}, {"64", "3", "2"}} {
+	for _, layout := range [][3]string{{"1", "1", "1"}, {"5", "2", "1"}, {"64", "3", "2"}, {"300", "2", "1"}} {
 		t.Run(layout[0]+" shards", func(t *testing.T) {
 			t.Parallel()
 			cluster := harness.Up(t, "--shards", layout[0], "--nodes", layout[1], "--replicas", layout[2],
 				"--checkpoint-every", "1s", "--restart-after", "100ms")
-			for seed := range uint64(2) {
+			for seed := range *seeds {
 				t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 					h := newHistory(newWorld(t, cluster), seed)
 					for round := range 12 {

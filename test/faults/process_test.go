@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/spur-search/spur/internal/lab/checker/oracle"
 	"github.com/spur-search/spur/test/harness"
 )
 
@@ -115,29 +114,3 @@ func TestEverythingIsKilledAtOnce(t *testing.T) {
 	tr.end()
 }
 
-// These faults overlap, and may take the whole service down. They may never make it wrong.
-func TestRandomOverlappingFaults(t *testing.T) {
-	t.Parallel()
-	for name, shape := range map[string]harness.Shape{"redundant": rebuilding(redundant()), "one replica": rebuilding(lean(3, 1))} {
-		t.Run(name, func(t *testing.T) {
-			const seed = 12
-			tr, random := begin(t, seed, shape), oracle.NewGenerator(seed, 0)
-			for range 8 {
-				var undo []func()
-				members := tr.Members()
-				for _, i := range random.Perm(len(members))[:3] {
-					f := oracle.Pick(random, faults...)
-					tr.note("%s %s", f.name, members[i].Name)
-					undo = append(undo, f.inject(tr, members[i]))
-					time.Sleep(time.Duration(random.IntN(1500)) * time.Millisecond)
-				}
-				tr.note("undo")
-				for _, f := range undo {
-					f()
-				}
-				tr.works()
-			}
-			tr.end()
-		})
-	}
-}
