@@ -40,8 +40,18 @@ func (c *Candidates) Seek(doc uint32) uint32 {
 	return c.doc
 }
 
+// Has says whether doc is a candidate, and if so moves to it. Unlike Seek it doesn't
+// look beyond doc. The two may be mixed, if their arguments never decrease.
+func (c *Candidates) Has(doc uint32) bool {
+	found := has(c.Iterator, doc)
+	if found && doc != c.doc {
+		c.doc, c.blocks = doc, c.blocks[:0]
+	}
+	return found
+}
+
 // Blocks returns the current doc's blocks that may hold a matching line, in order:
-// all of them if the query is multiline. The slice is valid until the next Seek.
+// all of them if the query is multiline. The slice is valid until the next Seek or Has.
 func (c *Candidates) Blocks() []uint32 {
 	if len(c.blocks) > 0 || c.doc == End {
 		return c.blocks
@@ -93,7 +103,7 @@ type blockScan struct {
 	segment *Segment
 	clause  *clause
 	set     allOf
-	past    uint64 // one more than Seek's last answer
+	past    uint64 // one more than the last doc found
 	done    uint32 // the window's end; no block before it is evaluated again
 	span    uint32
 	window  postings.Window
@@ -115,6 +125,15 @@ func (b *blockScan) Seek(doc uint32) uint32 {
 	}
 	b.past = uint64(found) + 1
 	return found
+}
+
+func (b *blockScan) has(doc uint32) bool {
+	if uint64(doc) >= b.past && doc < b.segment.docs {
+		if block, _ := b.nextBlock(b.segment.Blocks(doc)); block != End {
+			b.past = uint64(doc) + 1
+		}
+	}
+	return b.past == uint64(doc)+1
 }
 
 // nextBlock returns the first candidate block from from up to end, or End.

@@ -35,6 +35,16 @@ func Or(kids ...Iterator) Iterator {
 	return &or{kids: kids, at: make([]uint32, len(kids))}
 }
 
+// prober is an Iterator that can tell about one doc without looking for the next.
+type prober interface{ has(doc uint32) bool }
+
+func has(it Iterator, doc uint32) bool {
+	if p, ok := it.(prober); ok {
+		return p.has(doc)
+	}
+	return it.Seek(doc) == doc
+}
+
 type and struct {
 	kids []Iterator // rarest first
 	past uint32     // one more than the last answer
@@ -61,6 +71,13 @@ func (a *and) Seek(doc uint32) uint32 {
 	return doc
 }
 
+func (a *and) has(doc uint32) bool {
+	if doc < a.past {
+		return doc == a.past-1
+	}
+	return !slices.ContainsFunc(a.kids, func(kid Iterator) bool { return !has(kid, doc) })
+}
+
 type or struct {
 	kids []Iterator
 	at   []uint32 // each kid's last answer
@@ -83,6 +100,10 @@ func (o *or) Seek(doc uint32) uint32 {
 		least = min(least, at)
 	}
 	return least
+}
+
+func (o *or) has(doc uint32) bool {
+	return slices.ContainsFunc(o.kids, func(kid Iterator) bool { return has(kid, doc) })
 }
 
 // below yields every number under itself.

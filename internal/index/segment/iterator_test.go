@@ -59,9 +59,13 @@ func randomIterator(t *testing.T, r *rand.Rand, size, depth int) (Iterator, []bo
 func TestAndOrAgreeWithSets(t *testing.T) {
 	seeded(t, 4, func(t *testing.T, r *rand.Rand) {
 		for range 300 {
-			it, has := randomIterator(t, r, r.IntN(100), 4)
-			for doc := uint32(0); int(doc) < len(has)+3; doc += r.Uint32N(4) {
-				require.Equal(t, firstTrue(has, doc), it.Seek(doc))
+			it, members := randomIterator(t, r, r.IntN(100), 4)
+			for doc := uint32(0); int(doc) < len(members)+3; doc += r.Uint32N(4) {
+				if want := firstTrue(members, doc); r.IntN(2) == 0 {
+					require.Equal(t, want == doc, has(it, doc))
+				} else {
+					require.Equal(t, want, it.Seek(doc))
+				}
 			}
 		}
 	})

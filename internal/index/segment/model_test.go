@@ -170,7 +170,15 @@ func requireCover(t *testing.T, r *rand.Rand, s *Segment, docs []Doc, plans int)
 		c := s.Candidates(Compile(plan, multiline))
 		for doc := uint32(0); doc < s.Len(); doc += 1 + uint32(r.IntN(stride)) {
 			var offered []uint32
-			if c.Seek(doc) == doc {
+			var found bool
+			for range 1 + r.IntN(2) {
+				if r.IntN(2) == 0 {
+					found = c.Has(doc)
+				} else {
+					found = c.Seek(doc) == doc
+				}
+			}
+			if found {
 				offered = c.Blocks()
 				require.Positive(t, c.Estimate())
 			}

@@ -191,6 +191,13 @@ func TestSixgramsTellFrequentTrigramsApart(t *testing.T) {
 	require.Equal(t, []uint32{1}, offered(s, literal(phrase), false))
 }
 
+func TestHasLooksNoFurtherThanItsDoc(t *testing.T) {
+	s := write(t, randomDocs(rand.New(rand.NewPCG(1, 0)), 2000, 50))
+	c := s.Candidates(Compile(literal("func func func return return"), false))
+	require.False(t, c.Has(0))
+	require.Less(t, c.lines.done, s.blocks/10)
+}
+
 func TestAllOffersDocsWithNoText(t *testing.T) {
 	s := build(t, []Doc{{Info: Info{Flags: Binary, RawSize: 9}}})
 	c := s.Candidates(Compile(&planner.Plan{Op: planner.All}, false))
