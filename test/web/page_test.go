@@ -149,7 +149,7 @@ func filesAndFolders(b *tab, _ *harness.Cluster) {
 	b.screenshot("file")
 
 	b.click(".crumbs a")
-	b.expectTexts(".tree .folder", markup[:strings.Index(markup, "/")], "cmd", "d\uFFFDr", "tools")
+	b.expectTexts(".tree .folder", strings.TrimSuffix(markup, "/script>"), "cmd", "d\uFFFDr", "tools")
 	b.screenshot("folder")
 	b.click(".tree li:nth-child(3) a")
 	b.expectTexts(".tree a", "r\uFFFDs.txt")
