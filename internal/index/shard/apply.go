@@ -197,7 +197,8 @@ func (c *change) mergeNewest() error {
 	from, events := len(c.runs)-1, c.runs[len(c.runs)-1].Len()
 	for ; from > 0; from-- {
 		older := c.runs[from-1]
-		if older.claimed || older.Len() > max(tiny, 2*events) || events+older.Len() > maxLooseEvents {
+		needsFile := older.mapped || c.now().Sub(older.made) >= maxInMemory
+		if older.claimed || needsFile || older.Len() > max(tiny, 2*events) || events+older.Len() > maxLooseEvents {
 			break
 		}
 		events += older.Len()
@@ -220,7 +221,7 @@ func (c *change) commit() {
 		c.advance(c.step)
 		c.mu.Unlock()
 	} else {
-		c.changed = c.now()
+		c.touch()
 		c.install(c.contents, c.runs, func() {
 			c.advance(c.step)
 			if horizon := c.table.Horizon(); horizon > c.step.Epoch {

@@ -57,7 +57,7 @@ func openBench(b *testing.B) *bench {
 	n := &bench{table: access.NewTable(), queries: queries.Where(queries.Fixed(), queries.Query.Ordinary)}
 	load := n.loadFolder
 	if *benchSource == "" {
-		n.generate(b)
+		n.generate(b, *benchRepos)
 		load = n.loadCorpus
 	} else {
 		n.setWords(100, func(i int) (access.Word, uint32) { return access.Public(uint32(i+1), 1000), 0 })
@@ -75,14 +75,14 @@ func openBench(b *testing.B) *bench {
 	return n
 }
 
-func (n *bench) generate(b *testing.B) {
+func (n *bench) generate(b *testing.B, repos int) {
 	source, err := corpus.GoSource()
 	require.NoError(b, err)
 	model, err := corpus.Learn(source)
 	require.NoError(b, err)
-	n.corpus, err = corpus.New(model, corpus.Spec{Seed: 1, Repos: *benchRepos, MeanFiles: 2})
+	n.corpus, err = corpus.New(model, corpus.Spec{Seed: 1, Repos: repos, MeanFiles: 2})
 	require.NoError(b, err)
-	n.setWords(*benchRepos, func(i int) (access.Word, uint32) {
+	n.setWords(repos, func(i int) (access.Word, uint32) {
 		r := n.corpus.Repo(i)
 		var owner uint32
 		for _, c := range r.Owner.Name {

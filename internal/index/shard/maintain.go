@@ -33,10 +33,13 @@ func (s *Shard) nextJob() job {
 	s.write.Lock()
 	defer s.write.Unlock()
 	quiet := s.now().Sub(s.changed)
-	toFile := quiet >= minWait
+	s.unsettled.Store(s.auditDue || s.wouldMerge())
+	if !s.unsettled.Load() {
+		return nil
+	}
 	runs, weights := s.freeRuns()
 	if from := chooseSuffix(weights, quiet); from < len(runs) {
-		return s.runMerge(runs[from:], toFile)
+		return s.runMerge(runs[from:], quiet >= minWait)
 	}
 	if buffered := s.chooseBuffered(segment.BufferedText); len(buffered) > 0 {
 		return s.contentMerge(buffered, false)
@@ -47,7 +50,7 @@ func (s *Shard) nextJob() job {
 	}
 	contents, weights := s.freeContents()
 	if from := chooseSuffix(weights, quiet); from < len(contents) {
-		return s.contentMerge(contents[from:], toFile)
+		return s.contentMerge(contents[from:], quiet >= minWait)
 	}
 	return nil
 }
@@ -90,13 +93,9 @@ func (s *Shard) claim(parts []*part, work func(context.Context, snapshot) error)
 	}
 }
 
-func (s *Shard) runMerge(inputs []run, toFile bool) job {
-	parts := make([]*part, len(inputs))
-	for i, r := range inputs {
-		parts[i] = r.part
-	}
-	return s.claim(parts, func(ctx context.Context, snap snapshot) error {
-		merged, err := s.mergeRuns(ctx, inputs, snap.Horizon, inputs[0] == snap.runs[0], toFile)
+func (s *Shard) runMerge(inputs []run, quiet bool) job {
+	return s.claim(partsOf(inputs), func(ctx context.Context, snap snapshot) error {
+		merged, err := s.mergeRuns(ctx, inputs, snap.Horizon, inputs[0] == snap.runs[0], quiet)
 		if err != nil {
 			return err
 		}
@@ -116,18 +115,25 @@ func (s *Shard) runMerge(inputs []run, toFile bool) job {
 	})
 }
 
-func (s *Shard) mergeRuns(ctx context.Context, inputs []run, horizon uint64, oldest, toFile bool) (run, error) {
+func (s *Shard) mergeRuns(ctx context.Context, inputs []run, horizon uint64, oldest, quiet bool) (run, error) {
 	var size int64
 	for _, r := range inputs {
 		size += r.Size()
 	}
-	at := s.newPlace(toFile || size > maxRunInMemory)
+	at := s.mergedPlace(partsOf(inputs), size > maxRunInMemory, quiet)
 	merged, err := locations.Merge(ctx, at.target(""), stackOf(inputs), horizon, oldest)
 	if err != nil {
 		return run{}, err
 	}
-	at.made = s.now()
 	return at.run(merged), nil
+}
+
+func partsOf(runs []run) []*part {
+	parts := make([]*part, len(runs))
+	for i, r := range runs {
+		parts[i] = r.part
+	}
+	return parts
 }
 
 // pinned returns the blobs that staged pushes add. The caller holds write.
@@ -179,7 +185,7 @@ type keptDoc struct {
 	doc   uint32
 }
 
-func (s *Shard) contentMerge(inputs []content, toFile bool) job {
+func (s *Shard) contentMerge(inputs []content, quiet bool) job {
 	parts := make([]*part, len(inputs))
 	segments := make([]*segment.Segment, len(inputs))
 	var size int64
@@ -191,12 +197,11 @@ func (s *Shard) contentMerge(inputs []content, toFile bool) job {
 		order := s.mergeOrder(snap, inputs)
 		var merged []content
 		if len(order) > 0 {
-			at := s.newPlace(toFile || size > segment.BufferedText)
+			at := s.mergedPlace(parts, size > segment.BufferedText, quiet)
 			seg, err := segment.Merge(ctx, at.target(segmentExt), segments, order)
 			if err != nil {
 				return err
 			}
-			at.made = s.now()
 			merged = []content{at.content(seg)}
 			defer merged[0].letGo()
 		}

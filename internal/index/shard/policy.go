@@ -2,41 +2,50 @@ package shard
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
 
 // A merge rewrites a part together with all smaller (for runs, newer) ones. What it gains is
-// its waste: their bytes, and the dead and misplaced share of its own. The less the gain,
-// the longer the merge waits, so that a trickle of pushes can't keep a large part rewriting.
+// its waste: their bytes, and the dead and misplaced share of its own. Each rewrite is also
+// uploaded with the next checkpoint, so every rule but the sweep keeps the work in proportion
+// to the bytes pushed.
 const (
 	// fanIn sets the write cost of a bulk load: a byte is rewritten once for each factor of it.
 	fanIn = 8
-	// A part of a shard that keeps changing is merged for a quarter of waste, but at most
-	// at busyRate bytes a second, about a tenth of a core.
-	busyShare = 4
+	// While a shard keeps changing, a part is merged for half its size in waste, and
+	// at most at busyRate bytes a second, which is about a tenth of a core.
+	busyShare = 2
 	busyRate  = 4 << 20
-	// In a quiet shard, for a 64th or if it is small; after about as long as the merge takes.
-	quietShare = 64
+	// A shard is quiet for a part after about as long as merging it would take. It is then merged
+	// for an eighth, or for anything if it is small or was made in the rush that has just ended.
+	quietShare = 8
 	quietRate  = 64 << 20
 	smallPart  = 256 << 10
-	// Any dead byte goes in the end: within 20 s from a part of 1 MB, and two days from 10 GB.
-	sweepRate = 64 << 10
+	// Any dead byte is swept in the end: from a part of 30 MB in two hours, from any in a day.
+	sweepRate = 4 << 10
+	maxSweep  = 24 * time.Hour
 	// minWait is longer than the gaps in a bulk load.
-	minWait = time.Second
+	minWait = 2 * time.Second
+	// maxInMemory bounds the time for which a trickle of pushes stays unindexed on the heap.
+	maxInMemory = 20 * time.Second
 
-	// A run costs this many times as much to merge as a segment of its size, and being
-	// one more to look in costs a search as much.
-	runWeight = 2
 	// maxBuffered segments in memory cost a search some 20 µs.
 	maxBuffered = 12
+	// A search pays about as much for a promoted doc as for this many in order.
+	promotionWeight = 16
 )
 
 // weight is what the policy knows of a part.
 type weight struct {
 	size, dead, misplaced int64
 	age                   time.Duration
-	mapped                bool
+	mapped, rushed        bool
+}
+
+func (s *Shard) weigh(p *part) weight {
+	return weight{size: p.data.Size(), dead: p.dead, age: s.now().Sub(p.made), mapped: p.mapped, rushed: p.rushed}
 }
 
 func waitFor(size, rate int64) time.Duration {
@@ -51,10 +60,10 @@ func chooseSuffix(parts []weight, quiet time.Duration) int {
 		waste := rest + p.dead + p.misplaced
 		isQuiet := quiet >= waitFor(p.size, quietRate)
 		switch {
-		case isQuiet && !p.mapped, // An idle shard keeps nothing on the heap.
-			isQuiet && waste > 0 && (waste >= p.size/quietShare || p.size <= smallPart),
-			waste > 0 && waste >= p.size/busyShare && p.age >= waitFor(p.size, busyRate),
-			p.dead > 0 && p.age >= waitFor(p.size, sweepRate):
+		case !p.mapped && (isQuiet || p.age >= maxInMemory),
+			waste > 0 && isQuiet && (waste >= p.size/quietShare || p.size <= smallPart || p.rushed),
+			waste > 0 && p.mapped && waste >= p.size/busyShare && p.age >= waitFor(p.size, busyRate),
+			p.dead > 0 && p.age >= min(waitFor(p.size, sweepRate), maxSweep):
 			from = min(from, i)
 		}
 		rest += p.size
@@ -81,9 +90,8 @@ func (s *Shard) freeContents() ([]content, []weight) {
 	slices.SortFunc(free, func(a, b content) int { return cmp.Compare(b.Size(), a.Size()) })
 	weights := make([]weight, len(free))
 	for i, c := range free {
-		// A search pays for a promoted doc about as much as for 16 that are in order.
-		misplaced := 16 * int64(c.promoted.count()) * (c.Size() / int64(c.Len()))
-		weights[i] = weight{c.Size(), c.dead, misplaced, s.now().Sub(c.made), c.mapped}
+		weights[i] = s.weigh(c.part)
+		weights[i].misplaced = promotionWeight * int64(c.promoted.count()) * (c.Size() / int64(c.Len()))
 	}
 	return free, weights
 }
@@ -116,7 +124,7 @@ func (s *Shard) freeRuns() ([]run, []weight) {
 	free := all[first:]
 	weights := make([]weight, len(free))
 	for i, r := range free {
-		weights[i] = weight{size: runWeight * r.Size(), age: s.now().Sub(r.made), mapped: r.mapped}
+		weights[i] = s.weigh(r.part)
 	}
 	if first == 0 && len(all) > 0 { // Tombstones go only with the oldest run.
 		weights[0].dead = int64(expired(all, s.progress.Horizon)) * (weights[0].size / int64(max(1, all[0].Len())))
@@ -131,9 +139,9 @@ func expired(runs []run, horizon uint64) (events int) {
 	return events
 }
 
-// unsettled reports whether a merge is running, or would be if the shard stayed quiet. The caller holds write.
-func (s *Shard) unsettled() bool {
-	const forever = time.Duration(1<<63 - 1)
+// wouldMerge reports whether a merge is running, or would be if the shard stayed quiet. The caller holds write.
+func (s *Shard) wouldMerge() bool {
+	const forever = time.Duration(math.MaxInt64)
 	contents, contentWeights := s.freeContents()
 	runs, runWeights := s.freeRuns()
 	return chooseSuffix(contentWeights, forever) < len(contents) || len(contents) < len(s.current.contents) ||

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,14 +24,29 @@ func TestMergesWaitLongerForLessGain(t *testing.T) {
 	}{
 		"a load waits for a wide merge":        {files(0, gb, 8*mb, 8*mb, 8*mb), 0, 4},
 		"a load merges its like-sized parts":   {files(0, gb, 8*mb, 8*mb, 8*mb, 8*mb, 8*mb, 8*mb, 8*mb, 8*mb), 0, 1},
-		"after a load, all becomes one":        {files(0, 200*mb, 8*mb, 8*mb), 5 * time.Second, 0},
-		"a small push leaves a large part":     {files(day, 200*mb, 8*kb), day, 2},
-		"a busy shard merges for a quarter":    {files(time.Hour, 10*gb, 400*mb, 100*mb), 0, 1},
-		"an idle shard empties its memory":     {[]weight{{size: kb}}, 2 * time.Second, 0},
-		"one dead byte waits in a large part":  {[]weight{{size: 10 * gb, dead: 1, age: day, mapped: true}}, day, 1},
-		"one dead byte goes in the end":        {[]weight{{size: 10 * gb, dead: 1, age: 3 * day, mapped: true}}, 0, 0},
+		"after a load, all becomes one":        {[]weight{{size: 200 * mb, mapped: true, rushed: true}, {size: kb}}, 6 * time.Second, 0},
+		"a few pushes leave a settled part":    {files(day, 30*mb, mb), day, 2},
+		"a busy shard merges for a half":       {files(time.Hour, 10*gb, 400*mb, 200*mb), 0, 1},
+		"an idle shard empties its memory":     {[]weight{{size: kb}}, 3 * time.Second, 0},
+		"so does a busy one, in time":          {[]weight{{size: kb, age: time.Minute}}, 0, 0},
+		"one dead byte waits in a large part":  {[]weight{{size: 10 * gb, dead: 1, age: time.Hour, mapped: true}}, day, 1},
+		"one dead byte goes in the end":        {[]weight{{size: 10 * gb, dead: 1, age: day, mapped: true}}, 0, 0},
 		"misplaced docs are put back in order": {[]weight{{size: mb, misplaced: mb, age: time.Minute, mapped: true}}, 0, 0},
 	} {
 		require.Equal(t, c.from, chooseSuffix(c.parts, c.quiet), name)
 	}
+}
+
+func TestTrickleOfPushesDoesNotKeepRewritingTheShard(t *testing.T) {
+	w := newWorld(t, 1)
+	s := w.shards[0]
+	w.push(1, numbered(4000, strings.Repeat("filler\n", 40)))
+	w.settle(s)
+	largest := s.current.contents[0].part
+	for i := range 40 {
+		w.push(1, map[string]string{fmt.Sprint(i, ".go"): fmt.Sprintln("alpha", i)})
+		w.settle(s)
+	}
+	require.Same(t, largest, s.current.contents[0].part)
+	require.Equal(t, 2, s.Stats().Segments)
 }

@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -119,7 +120,7 @@ func (s *Shard) load(name string) error {
 
 func (s *Shard) openParts(m *manifest, into *version) error {
 	for _, saved := range m.Segments {
-		at := s.placeOf(saved.Name, true, saved.Made)
+		at := s.savedPlace(saved.savedPart)
 		seg, err := segment.Open(at.target(segmentExt))
 		if err != nil {
 			return err
@@ -129,7 +130,7 @@ func (s *Shard) openParts(m *manifest, into *version) error {
 		into.contents = append(into.contents, c)
 	}
 	for _, saved := range m.Runs {
-		at := s.placeOf(saved.Name, true, saved.Made)
+		at := s.savedPlace(saved.savedPart)
 		r, err := locations.Open(at.base)
 		if err != nil {
 			return err
@@ -216,7 +217,7 @@ func (s *Shard) cut() (snapshot, *manifestFile, error) {
 		return snapshot{}, nil, err
 	}
 	number := s.lastSave.number + 1
-	next := s.newManifestFile(number, fmt.Sprintf(manifestFormat, number, s.newPlace(true).name), data, snap.version)
+	next := s.newManifestFile(number, fmt.Sprintf(manifestFormat, number, randomName()), data, snap.version)
 	next.hold()
 	return snap, next, nil
 }
@@ -243,6 +244,29 @@ func (s *Shard) store(ctx context.Context, snap snapshot, m *manifestFile) error
 		return err
 	}
 	return durable.WriteFile(m.parts[len(m.parts)-1].files[0], m.data)
+}
+
+// VerifyFile checks all checksums of one of a Saved's files, as it is on disk now.
+func VerifyFile(ctx context.Context, file string) error {
+	if manifestName.MatchString(filepath.Base(file)) {
+		data, err := os.ReadFile(file)
+		if err == nil {
+			_, err = decodeManifest(data)
+		}
+		return err
+	}
+	var data partData
+	var err error
+	if base, ok := strings.CutSuffix(file, locations.Ext); ok {
+		data, err = locations.Open(base)
+	} else {
+		data, err = segment.Open(file)
+	}
+	if err != nil {
+		return err
+	}
+	defer data.Release()
+	return data.Verify(ctx)
 }
 
 // checkSavedFiles finds a saved file that is gone, or a manifest that has changed, before a restart needs it.

@@ -110,12 +110,14 @@ func TestEveryDamagedFileIsReported(t *testing.T) {
 				continue // That is an empty shard, which replays the log.
 			}
 			file := filepath.Join(w.checkpoint(w.shards[0]), name)
+			require.NoError(t, VerifyFile(t.Context(), file))
 			data, err := os.ReadFile(file)
 			require.NoError(t, err)
 			require.NoError(t, os.Remove(file))
 			if data = harms[harm](data); data != nil {
 				require.NoError(t, os.WriteFile(file, data, 0o600))
 			}
+			require.Error(t, VerifyFile(t.Context(), file), "%s %s", name, harm)
 			s, err := Open(filepath.Dir(file), w.table)
 			if err == nil {
 				err = s.Scrub(t.Context())

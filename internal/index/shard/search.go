@@ -89,7 +89,7 @@ func (s *scan) serve(req *wire.SearchRequest) error {
 	}
 	if errors.Is(s.err, errBudget) {
 		s.resp.OutOfBudget, s.resp.Covered = true, lastKeyBefore(reached)
-		s.work.RemainingBytes = s.remainingBytes()
+		s.work.RemainingBytes = s.remainingBytes(reached)
 	} else if s.err != nil {
 		return s.err
 	}
@@ -109,43 +109,41 @@ func (s *scan) serve(req *wire.SearchRequest) error {
 func (s *scan) addShard() {
 	shard, c := s.reading, s.newCoverer(s.reading)
 	cover := c.cover(s.Root)
+	s.work.ContentBytes += shard.stats.ContentBytes
 	if cover.content.expr != nil {
-		docs := 0
-		for _, content := range shard.contents {
-			docs += int(content.Len())
-		}
 		for i := range shard.contents {
-			src := &contentSource{s.compiled, &shard.contents[i], cover.content.expr, c.cursors[i]}
-			s.addSource(src, float64(cover.content.count)/float64(docs))
-			for tier := range src.promoted {
-				start := segment.Key{Tier: tier}
-				if tier <= s.from.Tier {
-					start = s.from
-				}
-				if !s.unranked {
-					s.enqueue(entry{key: start, promoted: &promotedDocs{src, tier}})
-				}
-			}
+			s.addContent(&contentSource{s.compiled, &shard.contents[i], cover.content.expr, c.cursors[i]})
 		}
 	}
 	if cover.places.expr != nil {
-		positions := 0
-		for _, r := range shard.stack {
-			positions += int(r.Positions())
-		}
 		for i, r := range shard.stack {
-			s.addSource(&placeSource{s.request, r, cover.places.expr, c.positions[i]}, float64(cover.places.count)/float64(positions))
+			if c.countPlaces(cover.places.expr, i) > 0 {
+				s.addSource(&placeSource{s.request, r, cover.places.expr, c.positions[i]})
+			}
 		}
 	}
 }
 
-func (s *scan) addSource(src source, density float64) {
+func (s *scan) addContent(src *contentSource) {
+	if s.addSource(src); s.unranked {
+		return
+	}
+	for tier := range src.promoted {
+		start := segment.Key{Tier: tier}
+		if tier <= s.from.Tier {
+			start = s.from
+		}
+		s.enqueue(entry{key: start, promoted: &promotedDocs{src, tier}})
+	}
+}
+
+func (s *scan) addSource(src source) {
 	if !s.sorted() && s.gather(src) {
 		return
 	}
 	s.cut(src, func(st stream) {
 		if st.first < st.end {
-			st.source, st.at, st.density = src, st.first, density
+			st.source, st.at = src, st.first
 			s.streams = append(s.streams, &st)
 			s.enqueue(entry{key: st.key(), stream: &st})
 		}
@@ -204,7 +202,11 @@ func (s *scan) fill(req *wire.SearchRequest) segment.Key {
 			}
 			continue
 		case e.key != settled && (e.stream == nil || e.stream.candidate):
+			before := s.work.VerifiedBytes
 			full := s.consider(e) && s.addHit(e.key, req)
+			if e.stream != nil {
+				e.stream.verified += s.work.VerifiedBytes - before
+			}
 			if settled = e.key; full || s.err != nil {
 				return e.key
 			}
@@ -300,19 +302,32 @@ func (s *scan) rankedEarlier(tier uint8) bool {
 		!s.file.spans.Crowded() && len(s.file.best(readerUnseen, false, 1)) == 0
 }
 
-// remainingBytes supposes that the candidates ahead will cost what those behind did.
-func (s *scan) remainingBytes() uint64 {
-	behind, ahead := 1.0, 1.0
+// remainingBytes supposes that each kind of source will go on costing, for its length,
+// what it has cost up to the key reached.
+func (s *scan) remainingBytes(reached segment.Key) uint64 {
+	var kinds [2]struct{ verified, behind, ahead float64 }
 	for _, st := range s.streams {
-		behind += st.density * float64(st.at-st.first)
-		ahead += st.density * float64(st.end-st.at)
+		kind := &kinds[0]
+		if _, ok := st.source.(*placeSource); ok {
+			kind = &kinds[1]
+		}
+		done := st.before(reached)
+		kind.verified += float64(st.verified)
+		kind.behind += float64(done - st.first)
+		if st.at < st.end {
+			kind.ahead += float64(st.end - done)
+		}
+	}
+	remaining := 0.0
+	for _, kind := range kinds {
+		remaining += kind.verified / max(1, kind.behind) * kind.ahead
 	}
 	for _, e := range s.queue {
 		if e.stream == nil {
-			ahead++
+			remaining += float64(s.work.VerifiedBytes) / float64(max(1, s.work.Candidates))
 		}
 	}
-	return uint64(float64(s.work.VerifiedBytes) * ahead / behind)
+	return uint64(remaining)
 }
 
 func (s *scan) countOversized() {

@@ -69,13 +69,15 @@ func TestBudgetStopsInsideOneHugeFile(t *testing.T) {
 }
 
 func TestRemainingBytesEstimatesTheRest(t *testing.T) {
-	w := newWorld(t, 2)
+	w := newWorld(t, 40)
 	w.push(1, numbered(4000, strings.Repeat("abc ", 50)))
-	req := &wire.SearchRequest{View: w.now(`content:/\w\w\w\w\w/`)}
-	whole := w.search(req, admin).Work.VerifiedBytes
-	req.BudgetBytes = whole / 20
-	work := w.search(req, admin).Work
-	require.InEpsilon(t, whole, work.VerifiedBytes+work.RemainingBytes, 0.2)
+	for _, source := range []string{`content:/\w\w\w\w\w/`, `/abc abc\w/`, `/abc\w/ repo:o/1`} {
+		req := &wire.SearchRequest{View: w.now(source)}
+		whole := w.search(req, admin).Work.VerifiedBytes
+		req.BudgetBytes = whole / 40 / 20
+		work := w.search(req, admin).Work
+		require.InEpsilon(t, whole, work.VerifiedBytes+work.RemainingBytes, 0.2, source)
+	}
 }
 
 func TestSharedBlobIsRightInEachRepository(t *testing.T) {

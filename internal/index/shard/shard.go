@@ -16,6 +16,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spur-search/spur/internal/index/access"
@@ -91,7 +92,8 @@ type Shard struct {
 	changed  time.Time // when content or locations last came
 	auditDue bool      // blobs may have lost their last location
 
-	lastSave *manifestFile // under saving
+	lastSave  *manifestFile // under saving
+	unsettled atomic.Bool   // Stats.Merging, as of the last change or call of Maintain
 
 	closing context.Context
 	cancel  context.CancelFunc
@@ -114,23 +116,20 @@ func (s *Shard) Pending() []*wire.Push {
 }
 
 // Stats returns the replica's sizes.
-func (s *Shard) Stats() Stats {
-	s.write.Lock()
-	defer s.write.Unlock()
-	v := s.current
-	if v == nil {
-		return Stats{}
-	}
-	stats := Stats{Segments: len(v.contents), Runs: len(v.runs), Merging: s.unsettled()}
-	for _, c := range v.contents {
-		stats.Blobs += uint64(c.Len())
-		stats.ContentBytes += uint64(c.RawBytes())
-		stats.IndexBytes += uint64(c.Size())
-	}
-	for _, r := range v.runs {
-		stats.IndexBytes += uint64(r.Size())
+func (s *Shard) Stats() (stats Stats) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.current != nil {
+		stats = s.current.stats
+		stats.Merging = s.unsettled.Load()
 	}
 	return stats
+}
+
+// touch notes that content or locations have come. The caller holds write.
+func (s *Shard) touch() {
+	s.changed = s.now()
+	s.unsettled.Store(true)
 }
 
 // snapshot is a version with the progress that it had. Its holder must release it.

@@ -233,7 +233,7 @@ func (s *Shard) addContent(docs []segment.Doc) error {
 	defer s.write.Unlock()
 	// A blob that another push published meanwhile has its promotions on that push's copy.
 	s.install(append(slices.Clip(s.current.contents), c), s.current.runs, nil)
-	s.changed = s.now()
+	s.touch()
 	return nil
 }
 

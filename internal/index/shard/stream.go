@@ -135,8 +135,21 @@ type stream struct {
 	// If fixed, all of it has one tier in the source, and enters the scan at this one instead.
 	fixed bool
 	tier  uint8
-	// density is the estimated share of candidates, for Work.remaining_bytes.
-	density float64
+	// verified counts the bytes read for its candidates.
+	verified uint64
+}
+
+// before returns the end of the part of the stream that enters before a key.
+func (s *stream) before(key segment.Key) uint32 {
+	switch {
+	case s.fixed && s.tier > key.Tier:
+		return s.first
+	case s.fixed && s.tier < key.Tier:
+		return s.end
+	case s.fixed:
+		key.Tier = s.source.key(s.first).Tier
+	}
+	return min(max(s.first, s.source.seekKey(key)), s.end)
 }
 
 func (s *stream) key() segment.Key {

@@ -38,6 +38,8 @@ type part struct {
 	made time.Time
 	// mapped is false for a part that was built in memory. Save writes its files.
 	mapped bool
+	// rushed means that it was made while the shard was changing.
+	rushed bool
 
 	// Under Shard.write.
 	claimed bool  // by a merge
@@ -85,21 +87,43 @@ func (p *part) letGo() {
 	p.data.Release()
 }
 
-// place says where a new part goes.
+// place says where a new part goes, and what the policy is to know of it.
 type place struct {
-	name   string
-	base   string // name, with its folder
-	mapped bool
-	made   time.Time
+	name           string
+	base           string // name, with its folder
+	made           time.Time
+	mapped, rushed bool
+}
+
+func randomName() string {
+	const nameLen = 16 // 80 bits
+	return strings.ToLower(rand.Text()[:nameLen])
 }
 
 func (s *Shard) newPlace(mapped bool) place {
-	const nameLen = 16 // 80 bits
-	return s.placeOf(strings.ToLower(rand.Text()[:nameLen]), mapped, s.now())
+	at := s.savedPlace(savedPart{randomName(), s.now()})
+	at.mapped, at.rushed = mapped, true
+	return at
 }
 
-func (s *Shard) placeOf(name string, mapped bool, made time.Time) place {
-	return place{name, filepath.Join(s.dir, name), mapped, made}
+func (s *Shard) savedPlace(saved savedPart) place {
+	return place{name: saved.Name, base: filepath.Join(s.dir, saved.Name), made: saved.Made, mapped: true}
+}
+
+// mergedPlace is where a merge's output goes. What stays in memory is as old as its oldest input.
+func (s *Shard) mergedPlace(inputs []*part, large, quiet bool) place {
+	at := s.newPlace(large || quiet)
+	oldest := at.made
+	for _, p := range inputs {
+		if at.mapped = at.mapped || p.mapped; p.made.Before(oldest) {
+			oldest = p.made
+		}
+	}
+	if at.mapped = at.mapped || at.made.Sub(oldest) >= maxInMemory; !at.mapped {
+		at.made = oldest
+	}
+	at.rushed = !quiet
+	return at
 }
 
 // target is the argument that makes a builder write there.
@@ -111,7 +135,7 @@ func (p place) target(ext string) string {
 }
 
 func (p place) part(data partData, files []string) *part {
-	made := &part{storedFiles: &storedFiles{files: files}, data: data, name: p.name, made: p.made, mapped: p.mapped}
+	made := &part{storedFiles: &storedFiles{files: files}, data: data, name: p.name, made: p.made, mapped: p.mapped, rushed: p.rushed}
 	made.written.Store(p.mapped)
 	made.hold()
 	return made
@@ -147,6 +171,7 @@ type version struct {
 	contents []content
 	runs     []run // oldest first
 	stack    locations.Stack
+	stats    Stats
 	refs     atomic.Int32
 }
 
@@ -163,7 +188,13 @@ func newVersion(contents []content, runs []run) *version {
 	v.refs.Store(1)
 	for p := range v.parts() {
 		p.data.Retain()
+		v.stats.IndexBytes += uint64(p.data.Size())
 	}
+	for _, c := range contents {
+		v.stats.Blobs += uint64(c.Len())
+		v.stats.ContentBytes += uint64(c.RawBytes())
+	}
+	v.stats.Segments, v.stats.Runs = len(contents), len(runs)
 	return v
 }
 

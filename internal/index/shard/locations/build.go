@@ -16,7 +16,7 @@ import (
 
 const (
 	// minIndexedPaths: testing fewer paths than this one by one costs about as much as a lookup.
-	minIndexedPaths = 128
+	minIndexedPaths = 16
 	// minMappedScratch keeps the tables of a large merge, 500 MB for a full shard, off the
 	// Go heap, where they would raise the collector's goal by as much again.
 	minMappedScratch = 1 << 20
@@ -208,7 +208,7 @@ func (b *builder) finish(base string) (r *Run, err error) {
 	}
 	if base == "" {
 		r, err = parse(bytes.Join(b.pieces(), nil)) // Go aligns what it allocates.
-	} else if err = writeFile(base+runExt, b.pieces()...); err == nil {
+	} else if err = writeFile(base+Ext, b.pieces()...); err == nil {
 		r, err = mapRun(base)
 	}
 	if err == nil {
@@ -219,7 +219,7 @@ func (b *builder) finish(base string) (r *Run, err error) {
 		index.Release()
 	}
 	if base != "" {
-		_, _ = os.Remove(base+runExt), os.Remove(base+pathsExt) // They may not exist.
+		_, _ = os.Remove(base+Ext), os.Remove(base+pathsExt) // They may not exist.
 	}
 	return nil, err
 }

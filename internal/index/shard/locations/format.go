@@ -21,7 +21,7 @@ import (
 
 // A run's files are a base name with these endings.
 const (
-	runExt   = ".loc"
+	Ext      = ".loc"
 	pathsExt = ".paths"
 )
 
@@ -160,7 +160,7 @@ func Open(base string) (*Run, error) {
 }
 
 func mapRun(base string) (r *Run, err error) {
-	f, err := os.Open(base + runExt)
+	f, err := os.Open(base + Ext)
 	if err != nil {
 		return nil, err
 	}
@@ -205,15 +205,15 @@ func (r *Run) WriteFiles(base string) error {
 			return err
 		}
 	}
-	return writeFile(base+runExt, r.data)
+	return writeFile(base+Ext, r.data)
 }
 
 // Files names the run's files, given their base name.
 func (r *Run) Files(base string) []string {
 	if r.pathIndex == nil {
-		return []string{base + runExt}
+		return []string{base + Ext}
 	}
-	return []string{base + runExt, base + pathsExt}
+	return []string{base + Ext, base + pathsExt}
 }
 
 // Verify checks every checksum.

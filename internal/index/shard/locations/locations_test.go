@@ -106,7 +106,7 @@ func TestRowsHaveTheDocumentedSizes(t *testing.T) {
 
 // FuzzRun skips the checksum, as a file that changes after Open does. Reading must end, and never crash.
 func FuzzRun(f *testing.F) {
-	names, _ := filepath.Glob("../testdata/v1/*" + runExt)
+	names, _ := filepath.Glob("../testdata/v1/*" + Ext)
 	require.NotEmpty(f, names)
 	for _, name := range names {
 		data, err := os.ReadFile(name)

@@ -18,27 +18,49 @@ import (
 // PerChunk paths fill about one block, and cost about as much to test as two postings do to find.
 const PerChunk = 16
 
+// fewChunks filters are probed in about the time that postings take to open.
+const fewChunks = 64
+
 // Build indexes paths: doc n of the result holds paths n*PerChunk and on. It writes
 // to a new file, or to memory if file is empty.
 func Build(file string, all iter.Seq[[]byte]) (*segment.Segment, error) {
-	if file == "" {
-		var docs []segment.Doc
-		for doc := range chunks(all) {
-			docs = append(docs, doc)
+	var held []segment.Doc
+	var w *segment.Writer
+	for doc := range chunks(all) {
+		if held = append(held, doc); file == "" || w == nil && len(held) <= fewChunks {
+			continue
 		}
-		return segment.Build(docs)
+		var err error
+		if w == nil {
+			if w, err = segment.Create(file); err != nil {
+				return nil, err
+			}
+			defer w.Abort()
+		}
+		for _, doc := range held {
+			if err := w.Add(doc); err != nil {
+				return nil, err
+			}
+		}
+		held = held[:0]
 	}
-	w, err := segment.Create(file)
-	if err != nil {
+	if w != nil {
+		return w.Finish()
+	}
+	return buildFew(file, held)
+}
+
+// buildFew gives each chunk a filter instead of postings, which is many times quicker.
+func buildFew(file string, docs []segment.Doc) (*segment.Segment, error) {
+	index, err := segment.Build(docs)
+	if err != nil || file == "" {
+		return index, err
+	}
+	defer index.Release()
+	if err := index.WriteFile(file); err != nil {
 		return nil, err
 	}
-	for doc := range chunks(all) {
-		if err := w.Add(doc); err != nil {
-			w.Abort()
-			return nil, err
-		}
-	}
-	return w.Finish()
+	return segment.Open(file)
 }
 
 func chunks(all iter.Seq[[]byte]) iter.Seq[segment.Doc] {
