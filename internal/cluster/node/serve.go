@@ -135,12 +135,7 @@ func (n *Node) Search(ctx context.Context, req *wire.SearchRequest) (*wire.Searc
 		}
 		resp, err := shard.Search(ctx, engines, req, run)
 		if err == nil && req.BudgetBytes > 0 {
-			size := &wire.Work{BusyUs: uint64(t.busy().Microseconds())}
-			for _, engine := range engines {
-				size.ContentBytes += engine.Stats().ContentBytes
-			}
-			size.Add(resp.Work)
-			resp.Work = size
+			resp.Work.BusyUs = uint64(t.busy().Microseconds())
 		}
 		return resp, err
 	})

@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/wait"
 	"github.com/spur-search/spur/internal/wire"
@@ -129,8 +132,13 @@ func (r *replica) checkpoint(uploader *checkpoint.Uploader) error {
 		return err
 	}
 	// Damage that no search has met must not be committed, or it would outlive this disk.
-	if err := r.engine.Scrub(ctx); err != nil {
-		return err
+	for _, file := range uploaded.Files {
+		if slices.ContainsFunc(parent.GetFiles(), func(old *wire.CheckpointFile) bool { return slices.Equal(old.Parts, file.Parts) }) {
+			continue
+		}
+		if err := shard.VerifyFile(ctx, filepath.Join(r.dir, file.Name)); err != nil {
+			return err
+		}
 	}
 	_, err = catalog.Submit(ctx, &wire.Command{Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: &wire.CommitCheckpoint{Shard: &r.number, Checkpoint: uploaded}}})
 	return err

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/spur-search/spur/internal/index/segment"
 )
 
 // A merge rewrites a part together with all smaller (for runs, newer) ones. What it gains is
@@ -97,7 +99,8 @@ func (s *Shard) freeContents() ([]content, []weight) {
 }
 
 // chooseBuffered returns the segments in memory that should be merged now: all if their
-// text passes limit, or the smaller ones if they are many. The caller holds write.
+// text passes limit or they have lain apart for a while, or the smaller ones if they are many.
+// They aren't indexed yet, so merging them is only copying. The caller holds write.
 func (s *Shard) chooseBuffered(limit int64) []content {
 	buffered, _ := s.freeContents()
 	buffered = slices.DeleteFunc(buffered, func(c content) bool { return c.mapped })
@@ -106,7 +109,7 @@ func (s *Shard) chooseBuffered(limit int64) []content {
 		text += c.TextBytes()
 	}
 	switch n := len(buffered); {
-	case text > limit:
+	case text > limit, n > 1 && s.now().Sub(buffered[1].made) >= minWait/2 && text <= segment.BufferedText:
 		return buffered
 	case n > maxBuffered:
 		return buffered[min(tieredSuffix(n, func(i int) int64 { return buffered[i].Size() }), n-fanIn):]

@@ -142,10 +142,13 @@ func (s *scan) addSource(src source) {
 		return
 	}
 	s.cut(src, func(st stream) {
-		if st.first < st.end {
-			st.source, st.at = src, st.first
-			s.streams = append(s.streams, &st)
-			s.enqueue(entry{key: st.key(), stream: &st})
+		st.source, st.at = src, st.first
+		// A large source may not be reached. A small one usually has nothing, which is quicker to find out.
+		const small = 1024
+		if st.first < st.end && (st.fixed || src.size() > small || st.advance()) {
+			queued := st
+			s.streams = append(s.streams, &queued)
+			s.enqueue(entry{key: queued.key(), stream: &queued})
 		}
 	})
 }

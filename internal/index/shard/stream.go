@@ -247,8 +247,14 @@ func (w *window) sorted() bool { return !w.unranked && w.from == segment.Key{} }
 // look at the tiers before its own, as their blobs may rank worse than their bounds. But it
 // reads only the ids that it covers, so it costs about what a first page does.
 func (w *window) cut(src source, add func(stream)) {
-	if !w.unranked {
-		add(stream{first: src.seekKey(w.from), end: src.seekKey(w.to)})
+	if main := (stream{end: src.size()}); !w.unranked {
+		if !w.sorted() {
+			main.first = src.seekKey(w.from)
+		}
+		if w.to != beyond {
+			main.end = src.seekKey(w.to)
+		}
+		add(main)
 	}
 	if w.sorted() {
 		return

@@ -27,7 +27,7 @@ func Build(file string, all iter.Seq[[]byte]) (*segment.Segment, error) {
 	var held []segment.Doc
 	var w *segment.Writer
 	for doc := range chunks(all) {
-		if held = append(held, doc); file == "" || w == nil && len(held) <= fewChunks {
+		if held = append(held, doc); w == nil && len(held) <= fewChunks {
 			continue
 		}
 		var err error
