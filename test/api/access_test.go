@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
@@ -23,6 +24,7 @@ func TestAccess(t *testing.T) {
 		"a cursor carries no rights":      cursorCarriesNoRights,
 		"a snapshot carries no rights":    snapshotCarriesNoRights,
 		"a deleted name starts afresh":    deletedNameStartsAfresh,
+		"thousands of reader lists":       manyReaderLists,
 		"rename":                          rename,
 		"bad settings change nothing":     badSettings,
 		"a later page sees a new grant":   laterPageSeesGrant,
@@ -255,4 +257,28 @@ func pushCreatesPrivate(w *world) {
 	w.send(contract.Push{Repo: w.name("r"), Commit: "c", Full: true, Wait: true, Files: files{"f": w.expand("@word\n")}.list()})
 	w.reads(false)
 	w.as(w.admin).reads(true)
+}
+
+// No two repositories have the same readers, so the caller's rights are a long list.
+func manyReaderLists(w *world) {
+	const repos = 3000
+	team := w.name("all")
+	require.NoError(w, w.admin.PutTeam(w.Context(), team, w.owner))
+	var puts errgroup.Group
+	puts.SetLimit(64)
+	for i := range repos {
+		readers := []string{fmt.Sprint("user:other", i), []string{"user:" + w.owner, "team:" + team, "user:else"}[i%3]}
+		puts.Go(func() error {
+			return w.admin.PutRepo(w.Context(), w.name(fmt.Sprint("r", i)), contract.Settings{Readers: readers})
+		})
+	}
+	require.NoError(w, puts.Wait())
+	for _, repo := range []string{"r2997", "r2998", "r2999"} {
+		w.send(contract.Push{Repo: w.name(repo), Commit: "c", Full: true, Wait: true, Files: files{"f": w.expand("@word\n")}.list()})
+	}
+	w.finds(`@word`, "r2997/f:1", "r2998/f:1")
+	require.NoError(w, w.admin.PutTeam(w.Context(), team))
+	w.finds(`@word`, "r2997/f:1")
+	w.patch("r2999", contract.Patch{"readers": []string{"user:" + w.owner, "user:new"}})
+	w.finds(`@word`, "r2997/f:1", "r2999/f:1")
 }

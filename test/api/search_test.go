@@ -29,6 +29,7 @@ func TestSearch(t *testing.T) {
 		"commits":                       commits,
 		"reading at a snapshot":         readingAtSnapshot,
 		"export leaves out nothing":     exportLeavesOutNothing,
+		"no time to finish":             noTime,
 		"oversized files":               oversizedFiles,
 		"unreadable looks like absent":  unreadableLooksAbsent,
 	})
@@ -305,4 +306,35 @@ func unreadableLooksAbsent(w *world) {
 	w.put("r", contract.Settings{})
 	w.change("r", contract.File{Path: "f", Content: "word\n"}, contract.File{Path: "huge", Oversized: true})
 	require.Equal(w, absent, observe())
+}
+
+// However little time a page gets, the walk has no repeat, and no gap that it doesn't own up to.
+func noTime(w *world) {
+	contents, letters := files{}, randomLetters(4<<20)
+	for i := range 256 {
+		contents[fmt.Sprint(i)] = letters[i<<14:][:1<<14] + "\n7 8\n"
+	}
+	w.push("r", contents)
+	for _, timeout := range []int{1, 3, 10, 30} {
+		search, seen := contract.Search{Query: w.expand(`/[a-m][a-z]{16}\d|\d \d/ repo:@/r`), Limit: 40, TimeoutMS: timeout}, map[string]bool{}
+		gaps := false
+		for more := true; more; more = search.Cursor != "" {
+			page, err := w.user.Search(w.Context(), search)
+			if status := contract.StatusOf(err); status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
+				gaps = true
+				break
+			}
+			require.NoError(w, err)
+			stopped := page.Has(contract.ReasonBudget) || page.Has(contract.ReasonMissing)
+			require.True(w, stopped || !gaps, "a gap stays on every later page")
+			require.True(w, page.Hint != "" || !page.Has(contract.ReasonBudget))
+			for _, result := range page.Results {
+				require.False(w, seen[result.Blob], "a repeat")
+				seen[result.Blob] = true
+				require.True(w, stopped || len(result.Lines) == 1)
+			}
+			gaps, search.Cursor = stopped, page.Cursor
+		}
+		require.True(w, gaps || len(seen) == 256, "%d of 256 files in %d ms a page", len(seen), timeout)
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
@@ -89,6 +90,10 @@ func TestEveryReplicaOfSomeShardsIsDown(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, lost, export.Closing.Shards.Missing)
 		require.Len(t, export.Files, len(page.Results))
+		// A silent process must not hold an answer far past its timeout.
+		hurried, cancel := context.WithTimeout(t.Context(), longestTimeout*time.Millisecond/2)
+		require.NoError(t, errorOf(tr.admin.Search(hurried, contract.Search{Query: word, TimeoutMS: 200})))
+		cancel()
 		require.NotZero(t, harness.Run(t, tr.AdminToken, "verify", "--server", tr.admin.URL).ExitCode, "verify can't vouch for missing shards")
 		time.Sleep(snapshotAge)
 		stop()
@@ -126,28 +131,38 @@ func TestASoleReplicaIndexesLate(t *testing.T) {
 	tr.finds("before", 200)
 	undo := tr.starve(starved)
 
-	tr.push(spread("wide/r", "after", 200))
-	acknowledged := time.Now()
-	// A repository with one file touches one shard, so most of these miss the late process.
-	const small = 30
+	// A repository with one file touches one shard, so a third of these are late: more than a report lists.
+	const small = 450
+	var pushes errgroup.Group
+	pushes.SetLimit(16)
 	for i := range small {
-		tr.push(spread(fmt.Sprint("small/r", i), fmt.Sprint("tiny", i), 1))
+		pushes.Go(func() error {
+			return errorOf(tr.admin.Push(t.Context(), spread(fmt.Sprint("small/r", i), fmt.Sprint("tiny", i), 1)))
+		})
 	}
-	time.Sleep(time.Until(acknowledged.Add(12 * time.Second)))
+	require.NoError(t, pushes.Wait())
+	late, began := spread("wide/r", "after", 200), time.Now()
+	late.Wait = true
+	ack, err := tr.admin.Push(t.Context(), late)
+	require.NoError(t, err)
+	require.False(t, ack.Searchable)
+	require.Greater(t, time.Since(began), 59*time.Second)
+
 	page, err := tr.search(t.Context(), "(before OR after) repo:wide/r")
 	require.NoError(t, err)
 	require.False(t, page.Partial, "%+v", page.Coverage)
 	require.Len(t, page.Results, 200)
 	require.Equal(t, map[string]string{"wide/r": "before"}, page.Commits)
 	require.Len(t, page.Lag.Behind, 1)
-	require.GreaterOrEqual(t, page.Lag.Behind[0].Seconds, 11.0)
-	tr.Await("each small repository to be fresh or reported", func(ctx context.Context) error {
-		page, err := tr.search(ctx, "org:small")
-		if err == nil && (len(page.Results) == 0 || page.Lag.Repos == 0 || len(page.Results)+page.Lag.Repos != small) {
-			err = fmt.Errorf("%d are fresh, with %+v", len(page.Results), page.Coverage)
-		}
-		return err
-	})
+	require.Greater(t, page.Lag.Behind[0].Seconds, 10.0)
+
+	page, err = tr.search(t.Context(), "org:small OR (org:wide tiny)")
+	require.NoError(t, err)
+	require.False(t, page.Partial, "%+v", page.Coverage)
+	require.NotEmpty(t, page.Results)
+	require.Equal(t, small+1, len(page.Results)+page.Lag.Repos, "each repository is fresh or counted")
+	require.Len(t, page.Lag.Behind, 100)
+	require.NotContains(t, fmt.Sprint(page.Lag.Behind), "wide/r", "it isn't among the 100 furthest behind")
 	undo()
 	tr.finds("after", 200)
 	require.Positive(t, tr.end().Checked["lag report"])

@@ -113,4 +113,3 @@ func TestEverythingIsKilledAtOnce(t *testing.T) {
 	}
 	tr.end()
 }
-
