@@ -91,9 +91,9 @@ func (p *printer) rows(name string, result api.Result) {
 			fmt.Fprint(p, "--\n")
 		}
 		if name != "" {
-			fmt.Fprint(p, name + row.Separator())
+			fmt.Fprint(p, name+row.Separator())
 		}
-		fmt.Fprint(p, p.paint(colorNumber, strconv.Itoa(row.Number)) + row.Separator() + p.marked(row.Line) + "\n")
+		fmt.Fprint(p, p.paint(colorNumber, strconv.Itoa(row.Number))+row.Separator()+p.marked(row.Line)+"\n")
 		last = row.Number
 	}
 }

@@ -54,7 +54,7 @@ remote is down, or refuses the credentials, stays as it is.`,
 	flags := cmd.Flags()
 	flags.DurationVar(&s.every, "every", time.Minute, "how often to poll")
 	flags.BoolVar(&s.once, "once", false, "make one pass, wait until it is searchable, and exit")
-	flags.BoolVar(&s.config.Public, "public", false, "make each repository public when it is first mirrored")
+	flags.BoolVar(&s.config.Public, "public", false, "make new repositories public; those that exist keep their settings")
 	flags.StringVar(&s.config.Data, "data", "", "the `DIR` for clones, and the record of what was mirrored (default: spur/sync in the user's cache folder)")
 	flags.IntVar(&s.config.MaxDelete, "max-delete", defaultMaxDelete, "delete nothing if more than `N` repositories have left at once")
 	flags.StringVar(&s.listen, "webhook-listen", "", "take GitHub, GitLab and Gitea webhooks at this `ADDRESS`")

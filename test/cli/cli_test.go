@@ -15,11 +15,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/spur-search/spur/internal/sync/synctest"
+	"github.com/spur-search/spur/internal/sync/pushtest"
 	"github.com/spur-search/spur/test/harness"
 )
 
-type files = synctest.Files
+type files = pushtest.Files
 
 // user has a cluster, and a home of their own, where no other `spur up` is announced.
 type user struct {
@@ -73,8 +73,8 @@ func (u user) awaitLines(query string, want ...string) {
 }
 
 func TestUpIndexesAndFollows(t *testing.T) {
-	src := synctest.Folder(t, filepath.Join(t.TempDir(), "src"), files{"notes/todo": "needle 1\n"})
-	repo, empty := synctest.Init(t, src.Join("acme/api")), synctest.Init(t, src.Join("empty"))
+	src := pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), files{"notes/todo": "needle 1\n"})
+	repo, empty := pushtest.Init(t, src.Join("acme/api")), pushtest.Init(t, src.Join("empty"))
 	repo.Commit(files{"a": "needle 2\n"})
 	u := newUser(t, src.Path)
 	u.awaitLines("needle", "acme/api/a:1:needle 2", "src/notes/todo:1:needle 1")
@@ -82,13 +82,13 @@ func TestUpIndexesAndFollows(t *testing.T) {
 
 	repo.Commit(files{"a": "needle 3\n"})
 	empty.Commit(files{"b": "needle 4\n"})
-	synctest.Init(t, src.Join("new")).Commit(files{"c": "needle 5\n"})
+	pushtest.Init(t, src.Join("new")).Commit(files{"c": "needle 5\n"})
 	src.Write(files{"notes/todo": "needle 6\n"})
 	u.awaitLines("needle", "acme/api/a:1:needle 3", "src/empty/b:1:needle 4", "src/new/c:1:needle 5", "src/notes/todo:1:needle 6")
 }
 
 func TestPushSearchAndAdminister(t *testing.T) {
-	u, repo := newUser(t), synctest.Init(t, t.TempDir())
+	u, repo := newUser(t), pushtest.Init(t, t.TempDir())
 	require.NoError(t, os.Symlink("/etc/passwd", repo.Join("outside")))
 	repo.Commit(files{"a.go": "one\r\nf(A || b)\r\nthree\r\n", "latin1": "caf\xe9 \x1b[2J\n", "many": strings.Repeat("repeated line\n", 50_000)})
 	require.Contains(t, u.must("push", "--repo=o/r", "--wait", repo.Path), "4 files, 3 uploaded")
@@ -159,7 +159,7 @@ func TestMissingShardsAreAnError(t *testing.T) {
 
 func TestDrain(t *testing.T) {
 	u := newUser(t, "--replicas=1")
-	u.must("push", "--repo=o/r", "--wait", synctest.Folder(t, t.TempDir(), files{"a": "needle 1", "b": "needle 2", "c": "needle 3"}).Path)
+	u.must("push", "--repo=o/r", "--wait", pushtest.Folder(t, t.TempDir(), files{"a": "needle 1", "b": "needle 2", "c": "needle 3"}).Path)
 	u.must("drain", "--wait", "shard-0")
 	require.Regexp(t, `shard-0 +up, draining +0 of 0`, u.must("status"))
 	require.Equal(t, 3, strings.Count(u.must("search", "needle"), "\n"))

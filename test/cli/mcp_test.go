@@ -9,7 +9,7 @@ import (
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 	"github.com/stretchr/testify/require"
 
-	"github.com/spur-search/spur/internal/sync/synctest"
+	"github.com/spur-search/spur/internal/sync/pushtest"
 )
 
 // bearer sends a token with each request, unless it is empty.
@@ -25,7 +25,7 @@ func (token bearer) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func TestAgentReadsWhatItsUserMay(t *testing.T) {
 	u := newUser(t)
-	u.must("push", "--repo=o/r", "--wait", synctest.Folder(t, t.TempDir(), files{"a.go": "package a\n\nvar needle int\n"}).Path)
+	u.must("push", "--repo=o/r", "--wait", pushtest.Folder(t, t.TempDir(), files{"a.go": "package a\n\nvar needle int\n"}).Path)
 	u.must("repo", "set", "o/r", "--readers=user:ann")
 	ann, bob := strings.TrimSpace(u.must("token", "create", "ann")), strings.TrimSpace(u.must("token", "create", "bob"))
 

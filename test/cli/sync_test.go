@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/lab/checker/contract"
-	"github.com/spur-search/spur/internal/sync/synctest"
+	"github.com/spur-search/spur/internal/sync/pushtest"
 	"github.com/spur-search/spur/test/harness"
 )
 
@@ -29,11 +29,11 @@ func (u user) startSync(args ...string) (stop func()) {
 }
 
 func TestSync(t *testing.T) {
-	u, root := newUser(t), synctest.Folder(t, t.TempDir(), nil)
-	api, web := synctest.Init(t, root.Join("acme/api")), synctest.Init(t, root.Join("acme/web"))
+	u, root := newUser(t), pushtest.Folder(t, t.TempDir(), nil)
+	api, web := pushtest.Init(t, root.Join("acme/api")), pushtest.Init(t, root.Join("acme/web"))
 	api.Commit(files{"a": "needle 1\n"})
 	web.Commit(files{"w": "needle 2\n"})
-	host := httptest.NewServer(synctest.Backend(t, root.Path))
+	host := httptest.NewServer(pushtest.Backend(t, root.Path))
 	defer host.Close()
 	root.Write(files{"urls": host.URL + "/acme/api\n" + host.URL + "/acme/web\n", "secret": "s3cret\n"})
 	u.must("sync", "--once", root.Join("urls"))
@@ -64,7 +64,7 @@ func TestSync(t *testing.T) {
 }
 
 func TestPostReceiveHook(t *testing.T) {
-	u, bare, work := newUser(t), synctest.Init(t, filepath.Join(t.TempDir(), "acme/api.git"), "--bare"), synctest.Init(t, t.TempDir())
+	u, bare, work := newUser(t), pushtest.Init(t, filepath.Join(t.TempDir(), "acme/api.git"), "--bare"), pushtest.Init(t, t.TempDir())
 	t.Setenv("PATH", filepath.Dir(harness.Binary(t))+string(os.PathListSeparator)+os.Getenv("PATH"))
 	require.NoError(t, os.MkdirAll(bare.Join("hooks"), 0o755))
 	require.NoError(t, os.WriteFile(bare.Join("hooks/post-receive"), []byte(u.must("hook")), 0o755))

@@ -6,8 +6,8 @@
 // put an older state over a newer one. A source that can't be read whole
 // changes nothing.
 //
-// Memory is one file's content, and some 50 bytes for each distinct blob of a
-// git repository or 300 for each file of a plain folder.
+// Memory is one file's content, and some 100 bytes for each distinct blob. A
+// plain folder's list of files is held too.
 package gitpush
 
 import (

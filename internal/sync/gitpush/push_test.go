@@ -18,12 +18,12 @@ import (
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/sync/gitpush"
-	"github.com/spur-search/spur/internal/sync/synctest"
+	"github.com/spur-search/spur/internal/sync/pushtest"
 )
 
-type files = synctest.Files
+type files = pushtest.Files
 
-func tryPush(t *testing.T, s *synctest.Server, name, path string, options gitpush.Options) (gitpush.Result, error) {
+func tryPush(t *testing.T, s *pushtest.Server, name, path string, options gitpush.Options) (gitpush.Result, error) {
 	source, err := gitpush.Open(path)
 	if err != nil {
 		return gitpush.Result{}, err
@@ -32,7 +32,7 @@ func tryPush(t *testing.T, s *synctest.Server, name, path string, options gitpus
 	return gitpush.Push(t.Context(), s.Client, source, options)
 }
 
-func push(t *testing.T, s *synctest.Server, name, path string) gitpush.Result {
+func push(t *testing.T, s *pushtest.Server, name, path string) gitpush.Result {
 	t.Helper()
 	result, err := tryPush(t, s, name, path, gitpush.Options{})
 	require.NoError(t, err)
@@ -40,7 +40,7 @@ func push(t *testing.T, s *synctest.Server, name, path string) gitpush.Result {
 }
 
 func TestSendsOnlyWhatTheServerLacks(t *testing.T) {
-	s, repo := synctest.NewServer(t), synctest.Init(t, t.TempDir())
+	s, repo := pushtest.NewServer(t), pushtest.Init(t, t.TempDir())
 	first := repo.Commit(files{"a": "same", "dir/b": "same", "c": "other"})
 	require.Equal(t, gitpush.Result{Repo: "o/r", Commit: first, Changed: true, Full: true, Files: 3, Uploaded: 2, Bytes: 9, Searchable: true},
 		push(t, s, "o/r", repo.Path))
@@ -67,12 +67,12 @@ func TestOddFilesArriveExactly(t *testing.T) {
 	}
 	for _, kind := range []string{"sha1", "sha256", "plain"} {
 		t.Run(kind, func(t *testing.T) {
-			s, dir, want := synctest.NewServer(t), synctest.Folder(t, t.TempDir(), want), maps.Clone(want)
+			s, dir, want := pushtest.NewServer(t), pushtest.Folder(t, t.TempDir(), want), maps.Clone(want)
 			require.NoError(t, os.Symlink("/etc", dir.Join("link")))
 			require.NoError(t, syscall.Mkfifo(dir.Join("fifo"), 0o600))
-			want["link"] = synctest.Symlink
+			want["link"] = pushtest.Symlink
 			if kind != "plain" {
-				synctest.Init(t, dir.Path, "--object-format="+kind).Commit(nil)
+				pushtest.Init(t, dir.Path, "--object-format="+kind).Commit(nil)
 			}
 			push(t, s, "o/r", dir.Path)
 			require.Equal(t, want, s.Files("o/r"))
@@ -88,17 +88,17 @@ func TestOddFilesArriveExactly(t *testing.T) {
 }
 
 func TestOversizedFiles(t *testing.T) {
-	s, dir := synctest.NewServer(t), synctest.Folder(t, t.TempDir(), files{"big": "", "z": "after"})
+	s, dir := pushtest.NewServer(t), pushtest.Folder(t, t.TempDir(), files{"big": "", "z": "after"})
 	require.NoError(t, os.Truncate(dir.Join("big"), blob.MaxSize+1))
 	push(t, s, "o/plain", dir.Path)
-	require.Equal(t, files{"big": synctest.Oversized, "z": "after"}, s.Files("o/plain"))
+	require.Equal(t, files{"big": pushtest.Oversized, "z": "after"}, s.Files("o/plain"))
 
-	repo := synctest.Init(t, dir.Path)
+	repo := pushtest.Init(t, dir.Path)
 	repo.Commit(files{"z": "in step again"})
 	repo.Git("update-index", "--add", "--cacheinfo", "100644,"+repo.Git("rev-parse", "HEAD:big")+",copy")
 	repo.Git("commit", "--message=Copy")
 	require.Equal(t, 2, push(t, s, "o/git", dir.Path).Oversized)
-	require.Equal(t, files{"big": synctest.Oversized, "copy": synctest.Oversized, "z": "in step again"}, s.Files("o/git"))
+	require.Equal(t, files{"big": pushtest.Oversized, "copy": pushtest.Oversized, "z": "in step again"}, s.Files("o/git"))
 }
 
 // Each path turns into a file, a link, a submodule, a folder or nothing, and history is rewritten.
@@ -106,7 +106,7 @@ func TestRandomHistories(t *testing.T) {
 	const seed = 1
 	t.Logf("seed %d", seed)
 	random := rand.New(rand.NewPCG(seed, 0))
-	s, repo := synctest.NewServer(t), synctest.Init(t, t.TempDir())
+	s, repo := pushtest.NewServer(t), pushtest.Init(t, t.TempDir())
 	objects := map[string]string{}
 	for _, content := range []string{"", "x", "y"} {
 		repo.Write(files{"scratch": content})
@@ -125,7 +125,7 @@ func TestRandomHistories(t *testing.T) {
 			case random.IntN(5) == 0:
 				continue
 			case mode == "120000":
-				want[path] = synctest.Symlink
+				want[path] = pushtest.Symlink
 			case mode == "160000":
 				object = strings.Repeat("1", 40)
 			default:
@@ -141,7 +141,7 @@ func TestRandomHistories(t *testing.T) {
 }
 
 func TestKindsOfClone(t *testing.T) {
-	origin, root := synctest.Init(t, t.TempDir()), t.TempDir()
+	origin, root := pushtest.Init(t, t.TempDir()), t.TempDir()
 	origin.Commit(files{"old": "1", "kept": "2"})
 	origin.Git("rm", "old")
 	origin.Commit(files{"new": "3"})
@@ -154,7 +154,7 @@ func TestKindsOfClone(t *testing.T) {
 	origin.Git("clone", "--depth=1", url, filepath.Join(root, "shallow"))
 	origin.Git("clone", "--filter=tree:0", url, filepath.Join(root, "treeless"))
 	for kind, lacksBase := range map[string]bool{"worktree": false, "bare": false, "shallow": true, "treeless": true} {
-		s := synctest.NewServer(t)
+		s := pushtest.NewServer(t)
 		push(t, s, "o/r", filepath.Join(root, "before"))
 		require.Equal(t, lacksBase, push(t, s, "o/r", filepath.Join(root, kind)).Full, kind)
 		require.Equal(t, files{"kept": "2", "new": "3"}, s.Files("o/r"), kind)
@@ -162,11 +162,11 @@ func TestKindsOfClone(t *testing.T) {
 }
 
 func TestEmptyRepository(t *testing.T) {
-	s, bare := synctest.NewServer(t), synctest.Init(t, t.TempDir(), "--bare")
+	s, bare := pushtest.NewServer(t), pushtest.Init(t, t.TempDir(), "--bare")
 	require.Empty(t, push(t, s, "o/r", bare.Path).Commit)
 	require.Equal(t, files{}, s.Files("o/r"))
 
-	work := synctest.Init(t, t.TempDir())
+	work := pushtest.Init(t, t.TempDir())
 	work.Commit(files{"a": "1"})
 	work.Git("push", bare.Path, "main:trunk") // Not the branch that HEAD names.
 	push(t, s, "o/r", bare.Path)
@@ -183,17 +183,17 @@ func TestEmptyRepository(t *testing.T) {
 }
 
 func TestDamagedRepositoryChangesNothing(t *testing.T) {
-	object := func(repo synctest.Dir, name string) string {
+	object := func(repo pushtest.Dir, name string) string {
 		id := repo.Git("rev-parse", name)
 		return repo.Join(".git/objects/" + id[:2] + "/" + id[2:])
 	}
-	for name, damage := range map[string]func(synctest.Dir) error{
-		"no blob":      func(r synctest.Dir) error { return os.Remove(object(r, "HEAD:dir/b")) },
-		"no tree":      func(r synctest.Dir) error { return os.Remove(object(r, "HEAD:dir")) },
-		"no commit":    func(r synctest.Dir) error { return os.Remove(object(r, "HEAD")) },
-		"emptied ref":  func(r synctest.Dir) error { return os.Truncate(r.Join(".git/refs/heads/main"), 0) },
-		"emptied HEAD": func(r synctest.Dir) error { return os.Truncate(r.Join(".git/HEAD"), 0) },
-		"cut blob": func(r synctest.Dir) error {
+	for name, damage := range map[string]func(pushtest.Dir) error{
+		"no blob":      func(r pushtest.Dir) error { return os.Remove(object(r, "HEAD:dir/b")) },
+		"no tree":      func(r pushtest.Dir) error { return os.Remove(object(r, "HEAD:dir")) },
+		"no commit":    func(r pushtest.Dir) error { return os.Remove(object(r, "HEAD")) },
+		"emptied ref":  func(r pushtest.Dir) error { return os.Truncate(r.Join(".git/refs/heads/main"), 0) },
+		"emptied HEAD": func(r pushtest.Dir) error { return os.Truncate(r.Join(".git/HEAD"), 0) },
+		"cut blob": func(r pushtest.Dir) error {
 			path := object(r, "HEAD:dir/b")
 			whole, _ := os.ReadFile(path)
 			_ = os.Remove(path) // It is read-only.
@@ -201,7 +201,7 @@ func TestDamagedRepositoryChangesNothing(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s, repo := synctest.NewServer(t), synctest.Init(t, t.TempDir())
+			s, repo := pushtest.NewServer(t), pushtest.Init(t, t.TempDir())
 			repo.Commit(files{"a": "1"})
 			push(t, s, "o/r", repo.Path)
 			repo.Commit(files{"a": "2", "dir/b": fmt.Sprint(rand.New(rand.NewPCG(1, 1)).Perm(10_000)), "z": "4"})
@@ -214,7 +214,7 @@ func TestDamagedRepositoryChangesNothing(t *testing.T) {
 }
 
 // once runs interfere just before the server reads its next push.
-func once(s *synctest.Server, interfere func()) {
+func once(s *pushtest.Server, interfere func()) {
 	var done sync.Mutex
 	s.BeforePush = func() {
 		if done.TryLock() {
@@ -224,7 +224,7 @@ func once(s *synctest.Server, interfere func()) {
 }
 
 func TestOvertakenPushDoesNotUndoTheNewerOne(t *testing.T) {
-	s, repo := synctest.NewServer(t), synctest.Init(t, t.TempDir())
+	s, repo := pushtest.NewServer(t), pushtest.Init(t, t.TempDir())
 	repo.Commit(files{"a": "old"})
 	var newer string
 	once(s, func() {
@@ -237,7 +237,7 @@ func TestOvertakenPushDoesNotUndoTheNewerOne(t *testing.T) {
 }
 
 func TestBlobThatGoesAwayIsUploaded(t *testing.T) {
-	s, repo := synctest.NewServer(t), synctest.Init(t, t.TempDir())
+	s, repo := pushtest.NewServer(t), pushtest.Init(t, t.TempDir())
 	repo.Commit(files{"a": "shared"})
 	push(t, s, "o/other", repo.Path)
 	once(s, func() { require.NoError(t, s.Client.DeleteRepo(t.Context(), "o/other")) })
@@ -246,7 +246,7 @@ func TestBlobThatGoesAwayIsUploaded(t *testing.T) {
 }
 
 func TestOpaqueBaseIsNotGivenToGit(t *testing.T) {
-	s, repo := synctest.NewServer(t), synctest.Init(t, t.TempDir())
+	s, repo := pushtest.NewServer(t), pushtest.Init(t, t.TempDir())
 	repo.Commit(files{"a": "1"})
 	for _, base := range []string{"HEAD", "--output=" + repo.Join("written")} {
 		_, err := s.Client.Push(t.Context(), client.Push{Header: api.PushHeader{Repo: "o/r", Commit: base, Full: true}})
@@ -258,7 +258,7 @@ func TestOpaqueBaseIsNotGivenToGit(t *testing.T) {
 }
 
 func TestPublicChangesOnlyThatSetting(t *testing.T) {
-	s, dir := synctest.NewServer(t), synctest.Folder(t, t.TempDir(), files{"a": "1"})
+	s, dir := pushtest.NewServer(t), pushtest.Folder(t, t.TempDir(), files{"a": "1"})
 	require.NoError(t, s.Client.PutRepo(t.Context(), "o/r", api.RepoSettings{Readers: []string{"user:ann"}, Stars: 7}))
 	for _, step := range []struct {
 		flag *bool
@@ -273,8 +273,8 @@ func TestPublicChangesOnlyThatSetting(t *testing.T) {
 }
 
 func TestFolderLeavesOutGitAndSpurData(t *testing.T) {
-	s := synctest.NewServer(t)
-	dir := synctest.Folder(t, t.TempDir(), files{
+	s := pushtest.NewServer(t)
+	dir := pushtest.Folder(t, t.TempDir(), files{
 		".env.example": "1", "sub/.git/config": "2", "sub/code": "3", "data/admin-token": "secret", "data/processes.json": "[]",
 	})
 	push(t, s, "o/r", dir.Path)
@@ -283,7 +283,7 @@ func TestFolderLeavesOutGitAndSpurData(t *testing.T) {
 }
 
 func TestFileThatKeepsChangingDoesNotStopAFolder(t *testing.T) {
-	s, dir := synctest.NewServer(t), synctest.Folder(t, t.TempDir(), files{"a": "1", "log": "0"})
+	s, dir := pushtest.NewServer(t), pushtest.Folder(t, t.TempDir(), files{"a": "1", "log": "0"})
 	source, err := gitpush.Open(dir.Path)
 	require.NoError(t, err)
 	writes := 0

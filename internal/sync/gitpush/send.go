@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"iter"
-	"maps"
 	"unicode/utf8"
 
 	"github.com/spur-search/spur/api"
@@ -20,7 +19,7 @@ const (
 	maxTextContent = 8 << 20
 )
 
-type idSet = map[blob.ID]struct{}
+type idSet = map[blob.ID]bool
 
 // send goes over the files twice, so that it never holds their list: first to
 // count them and learn which blobs the cluster has, then to stream them.
@@ -66,7 +65,7 @@ func (p *pusher) survey(ctx context.Context, files iter.Seq2[file, error]) (coun
 			delete(batch, name)
 		}
 		for _, id := range batch {
-			held[id] = struct{}{}
+			held[id] = true
 		}
 		clear(batch)
 		return err
@@ -90,13 +89,13 @@ func (p *pusher) survey(ctx context.Context, files iter.Seq2[file, error]) (coun
 
 // firstSight wants a file's content unless the cluster holds it or it came earlier in the push.
 func firstSight(held idSet) func(file) bool {
-	seen := maps.Clone(held)
+	sent := idSet{}
 	return func(f file) bool {
-		if _, ok := seen[f.id]; ok || f.kind != regular {
+		if f.kind != regular || held[f.id] || sent[f.id] {
 			return false
 		}
 		if f.id != (blob.ID{}) {
-			seen[f.id] = struct{}{}
+			sent[f.id] = true
 		}
 		return true
 	}

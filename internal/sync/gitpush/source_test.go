@@ -10,7 +10,7 @@ import (
 
 	"github.com/spur-search/spur/internal/limits"
 	"github.com/spur-search/spur/internal/sync/gitpush"
-	"github.com/spur-search/spur/internal/sync/synctest"
+	"github.com/spur-search/spur/internal/sync/pushtest"
 )
 
 func discover(t *testing.T, paths ...string) (names []string, found gitpush.Found) {
@@ -24,13 +24,13 @@ func discover(t *testing.T, paths ...string) (names []string, found gitpush.Foun
 }
 
 func TestDiscover(t *testing.T) {
-	src := synctest.Folder(t, filepath.Join(t.TempDir(), "src"), files{"loose.txt": "", "notes/deep/a": "", ".cache/b": ""})
+	src := pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), files{"loose.txt": "", "notes/deep/a": "", ".cache/b": ""})
 	for _, path := range []string{"flat", "flat/vendored", "host/acme/api"} {
-		synctest.Init(t, src.Join(path))
+		pushtest.Init(t, src.Join(path))
 	}
-	synctest.Folder(t, src.Join("empty"), nil)
-	synctest.Init(t, src.Join("acme/bare.git"), "--bare")
-	require.NoError(t, os.Symlink(synctest.Init(t, t.TempDir()).Path, src.Join("linked")))
+	pushtest.Folder(t, src.Join("empty"), nil)
+	pushtest.Init(t, src.Join("acme/bare.git"), "--bare")
+	require.NoError(t, os.Symlink(pushtest.Init(t, t.TempDir()).Path, src.Join("linked")))
 	require.NoError(t, os.Symlink(".", src.Join("cycle")))
 
 	names, found := discover(t, src.Path, src.Join("flat"), src.Join("flat/.git"))
@@ -60,9 +60,9 @@ func TestNamesAreValidAndDistinct(t *testing.T) {
 }
 
 func TestSourcesThatShareANameAllGetAnother(t *testing.T) {
-	root := synctest.Folder(t, t.TempDir(), nil)
+	root := pushtest.Folder(t, t.TempDir(), nil)
 	for _, path := range []string{"one/acme/api", "two/acme/API", "two/acme/api.git"} {
-		synctest.Init(t, root.Join(path))
+		pushtest.Init(t, root.Join(path))
 	}
 	names, _ := discover(t, root.Path)
 	distinct := map[string]bool{}

@@ -21,6 +21,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/sync/git"
 	"github.com/spur-search/spur/internal/sync/gitpush"
@@ -33,7 +34,7 @@ type Config struct {
 	Sources []string
 	// Data is a folder for clones, and for the record of what was pushed.
 	Data string
-	// Public makes a repository public when it is first pushed.
+	// Public makes public the repositories that the mirror creates.
 	Public bool
 	// Wait counts a push as done only once it is searchable.
 	Wait bool
@@ -182,11 +183,12 @@ func (m *Mirror) push(ctx context.Context, t target, path string) (changed bool,
 		return false, fmt.Errorf("%s is no longer a git repository", path)
 	}
 	repo.Name = t.name
-	options := gitpush.Options{Wait: m.config.Wait}
 	if m.config.Public && !t.owned() {
-		options.Public = new(true) // Only now, so that an admin's later choice stands.
+		if err := m.createPublic(ctx, t.name); err != nil {
+			return false, err
+		}
 	}
-	result, err := gitpush.Push(ctx, m.config.Client, repo, options)
+	result, err := gitpush.Push(ctx, m.config.Client, repo, gitpush.Options{Wait: m.config.Wait})
 	if err != nil {
 		return false, err
 	}
@@ -194,4 +196,14 @@ func (m *Mirror) push(ctx context.Context, t target, path string) (changed bool,
 		m.config.Log.Info("pushed", "repo", t.name, "commit", result.Commit, "files", result.Files, "bytes", result.Bytes)
 	}
 	return result.Changed, t.own()
+}
+
+// createPublic leaves a repository that exists as it is, so that an admin's
+// choice to make it private outlasts even the loss of the data folder.
+func (m *Mirror) createPublic(ctx context.Context, name string) error {
+	_, err := m.config.Client.Repo(ctx, name)
+	if api.HasCode(err, api.CodeNotFound) {
+		return m.config.Client.PutRepo(ctx, name, api.RepoSettings{Public: true})
+	}
+	return err
 }

@@ -15,16 +15,16 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/mirror"
-	"github.com/spur-search/spur/internal/sync/synctest"
+	"github.com/spur-search/spur/internal/sync/pushtest"
 )
 
-type files = synctest.Files
+type files = pushtest.Files
 
 // world is a git host on loopback, a list of its URLs, and a Spur to mirror them to.
 type world struct {
 	t          *testing.T
-	spur       *synctest.Server
-	host, home synctest.Dir
+	spur       *pushtest.Server
+	host, home pushtest.Dir
 	url        string
 	// serve answers in place of the git host's own backend.
 	serve   atomic.Pointer[http.Handler]
@@ -34,8 +34,8 @@ type world struct {
 
 func newWorld(t *testing.T) *world {
 	t.Parallel()
-	w := &world{t: t, spur: synctest.NewServer(t), host: synctest.Folder(t, t.TempDir(), nil), home: synctest.Folder(t, t.TempDir(), nil)}
-	w.backend = synctest.Backend(t, w.host.Path)
+	w := &world{t: t, spur: pushtest.NewServer(t), host: pushtest.Folder(t, t.TempDir(), nil), home: pushtest.Folder(t, t.TempDir(), nil)}
+	w.backend = pushtest.Backend(t, w.host.Path)
 	w.answerWith(w.backend.ServeHTTP)
 	server := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) { (*w.serve.Load()).ServeHTTP(rw, r) }))
 	t.Cleanup(server.Close)
@@ -53,8 +53,8 @@ func newWorld(t *testing.T) *world {
 func (w *world) answerWith(handler http.HandlerFunc) { w.serve.Store(new(http.Handler(handler))) }
 
 // repo makes a repository on the host, with one commit if there are files.
-func (w *world) repo(name string, content files, flags ...string) synctest.Dir {
-	repo := synctest.Init(w.t, w.host.Join(name), flags...)
+func (w *world) repo(name string, content files, flags ...string) pushtest.Dir {
+	repo := pushtest.Init(w.t, w.host.Join(name), flags...)
 	if content != nil {
 		repo.Commit(content)
 	}
@@ -180,7 +180,7 @@ func TestDeletesOnlyItsOwnThatLeftTheList(t *testing.T) {
 
 func TestFolderOfBareRepositories(t *testing.T) {
 	w := newWorld(t)
-	work := synctest.Init(t, t.TempDir())
+	work := pushtest.Init(t, t.TempDir())
 	work.Commit(files{"a": "1"})
 	for _, name := range []string{"o/a.git", "o/b.git"} {
 		work.Git("clone", "--bare", work.Path, w.host.Join(name))
@@ -206,7 +206,7 @@ func TestFolderOfBareRepositories(t *testing.T) {
 	w.syncsTo("o/b", nil)
 }
 
-func TestPublicAppliesOnlyToTheFirstPush(t *testing.T) {
+func TestPublicAppliesOnlyToNewRepositories(t *testing.T) {
 	w := newWorld(t)
 	repo := w.repo("o/r", files{"a": "1"})
 	w.config.Sources, w.config.Public = []string{w.url + "/o/r"}, true
@@ -216,6 +216,7 @@ func TestPublicAppliesOnlyToTheFirstPush(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, want, got.Public)
 		require.NoError(t, w.spur.Client.PatchRepo(t.Context(), "o/r", api.RepoPatch{Public: new(false)}))
+		require.NoError(t, os.RemoveAll(w.config.Data))
 		repo.Commit(files{"a": "2"})
 	}
 }

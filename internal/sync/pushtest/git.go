@@ -1,6 +1,6 @@
-// Package synctest has what tests of pushing need: real git repositories and
+// Package pushtest has what tests of pushing need: real git repositories and
 // servers, and a model of the push API that a test can interfere with.
-package synctest
+package pushtest
 
 import (
 	"net/http"

@@ -1,4 +1,4 @@
-package synctest
+package pushtest
 
 import (
 	"cmp"
