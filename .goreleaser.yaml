@@ -14,7 +14,13 @@ builds:
 archives:
   - formats: [tar.gz]
     wrap_in_directory: true
-    files: [LICENSE, README.md, CHANGELOG.md, docs]
+    files:
+      - LICENSE
+      - README.md
+      - CHANGELOG.md
+      - docs
+      - deploy
+      - {src: internal/web/assets/prism/LICENSE, dst: licenses/prism}
 
 checksum:
   name_template: checksums.txt
