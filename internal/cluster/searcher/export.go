@@ -64,10 +64,10 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, query stri
 	if err := e.probe(ctx); err != nil {
 		return nil, err
 	}
-	workers, ctx := errgroup.WithContext(ctx)
+	workers, draining := errgroup.WithContext(ctx)
 	workers.SetLimit(exportWorkers)
 	for shards := range slices.Chunk(j.shards, len(j.shards)/exportGroups+1) {
-		workers.Go(func() error { return e.drain(ctx, shards) })
+		workers.Go(func() error { return e.drain(draining, shards) })
 	}
 	if err := workers.Wait(); err != nil {
 		return nil, err
