@@ -73,7 +73,7 @@ func mergeAll(b *testing.B, path string, inputs []*Segment) *Segment {
 	return s
 }
 
-// BenchmarkIndex builds segments of about 4 MB, merges them by eights, and merges those into shards.
+// BenchmarkIndex builds segments of about 8 MB, merges them by eights, and merges those into shards.
 func BenchmarkIndex(b *testing.B) {
 	shards := make([][]Doc, *shardCount)
 	for _, doc := range mustCorpus(b) {
@@ -85,7 +85,7 @@ func BenchmarkIndex(b *testing.B) {
 	var stored int64
 	for b.Loop() {
 		for _, docs := range shards {
-			parts := make([][]Doc, len(docs)/500+1)
+			parts := make([][]Doc, len(docs)/1000+1)
 			for i, doc := range docs {
 				parts[i%len(parts)] = append(parts[i%len(parts)], doc)
 			}
@@ -94,7 +94,7 @@ func BenchmarkIndex(b *testing.B) {
 				var built []*Segment
 				start := time.Now()
 				for _, part := range group {
-					built = append(built, build(b, part))
+					built = append(built, writeTo(b, "", part))
 				}
 				building += time.Since(start)
 				middle = append(middle, mergeAll(b, "", built))

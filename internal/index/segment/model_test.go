@@ -119,14 +119,19 @@ func build(t testing.TB, docs []Doc) *Segment {
 
 // write makes a file, which has postings however little text it holds.
 func write(t testing.TB, docs []Doc) *Segment {
-	w, err := Create(t.TempDir() + "/segment")
+	s := writeTo(t, t.TempDir()+"/segment", docs)
+	t.Cleanup(s.Release)
+	return s
+}
+
+func writeTo(t testing.TB, path string, docs []Doc) *Segment {
+	w, err := Create(path)
 	require.NoError(t, err)
 	for _, doc := range docs {
 		require.NoError(t, w.Add(doc))
 	}
 	s, err := w.Finish()
 	require.NoError(t, err)
-	t.Cleanup(s.Release)
 	return s
 }
 

@@ -115,6 +115,7 @@ func BenchmarkCodec(b *testing.B) {
 	for piece := range slices.Chunk(text, size) {
 		blocks = append(blocks, slices.Grow(e.Append(nil, piece), slack))
 	}
+	b.Logf("compressed to %.4f", float64(len(slices.Concat(blocks...)))/float64(len(text)))
 	run := func(name string, each func(i int)) {
 		b.Run(name, func(b *testing.B) {
 			b.SetBytes(int64(len(text)))

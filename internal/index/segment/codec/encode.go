@@ -25,7 +25,7 @@ const (
 	// LZ4 wants no match to start in a block's last 12 bytes, or to cover its last 5.
 	lastStart, lastLiterals = 12, 5
 	// A match this long is taken without looking one byte further for a better one.
-	goodMatch = 24
+	goodMatch = 8
 	// An Encoder doesn't keep a window that a huge line has grown past this.
 	maxKeptWindow = 1 << 20
 
