@@ -85,10 +85,14 @@ func openBody(body io.Reader, encoding string, longLines *semaphore.Weighted) (*
 	return r, nil
 }
 
+// close may be called again.
 func (r *lineReader) close() {
-	r.recycle()
-	r.in.Reset(nil)
-	readers.Put(r.in)
+	if r.in != nil {
+		r.recycle()
+		r.in.Reset(nil)
+		readers.Put(r.in)
+		r.in = nil
+	}
 }
 
 func unreadable(err error) error {
@@ -128,6 +132,9 @@ func (r *lineReader) next(ctx context.Context) (*chunk, error) {
 	if err != nil {
 		c.release()
 		return nil, err
+	}
+	if r.done {
+		r.close() // A decompressor holds megabytes, and the push has yet to wait for the store and the log.
 	}
 	return c, nil
 }
