@@ -24,9 +24,8 @@ const (
 type grouper struct {
 	store func(context.Context, []*part) error
 
-	mu      sync.Mutex
-	open    *group
-	writing int
+	mu   sync.Mutex
+	open *group
 	// closed is when the last group was.
 	closed time.Time
 	// active counts pushes between join and leave. crowd is its peak, last reached at crowded.
@@ -72,8 +71,15 @@ func (g *grouper) add(p *part) *group {
 	joined := g.open
 	joined.parts, joined.bytes = append(joined.parts, p), joined.bytes+p.size()
 
-	if g.writing == 0 || joined.bytes >= groupBytes {
+	wait := g.closed.Add(groupInterval).Sub(now)
+	if wait <= 0 || len(joined.parts) >= g.crowd || joined.bytes >= groupBytes {
 		g.close(joined)
+	} else if len(joined.parts) == 1 {
+		time.AfterFunc(wait, func() {
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			g.close(joined)
+		})
 	}
 	return joined
 }
@@ -84,15 +90,9 @@ func (g *grouper) close(full *group) {
 		return
 	}
 	g.open, g.closed = nil, time.Now()
-	g.writing++
 	go func() {
 		// No member's context applies, since one that leaves must not fail the others. store has its own timeout.
 		full.err = g.store(context.Background(), full.parts)
 		close(full.stored)
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		if g.writing--; g.open != nil {
-			g.close(g.open)
-		}
 	}()
 }
