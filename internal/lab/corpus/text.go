@@ -42,7 +42,7 @@ const (
 	headerBytes = 300
 	// Of every 256 parts, changedParts are replaced. Of the replacements for parts
 	// rarer than inventedRank, half are words that the source doesn't have.
-	changedParts = 128
+	changedParts = 96
 	inventedRank = 3000
 )
 
@@ -87,6 +87,7 @@ type writer struct {
 func (w *writer) file(t *template) {
 	start := pick(&w.random, t.starts)
 	w.lines(t, start, min(headerBytes, w.blob.Size/3))
+	w.idioms()
 	window := int(mix(w.blob.key) % uint64(len(t.text)))
 	from := (window + w.random.below(packageWindow)) % len(t.text)
 	from = bytes.LastIndexByte(t.text[:from], '\n') + 1
