@@ -3,6 +3,8 @@
 package faults
 
 import (
+	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -111,5 +113,32 @@ func TestEverythingIsKilledAtOnce(t *testing.T) {
 		tr.AwaitHealthy()
 		tr.works()
 	}
+	tr.end()
+}
+
+// A kill seldom falls between two rounds of a search, or between a write and its answer. Connections
+// that keep breaking do. With one of everything, no twin can cover for a lost message.
+func TestConnectionsKeepBreaking(t *testing.T) {
+	shape := lean(2, 1)
+	shape.Members[harness.Relay] = 1
+	shape.Shards = 100 // enough that lines are fetched in a round of their own
+	tr := begin(t, 13, shape)
+	tr.push(spread("steady/r", "steady", 200))
+	tr.finds("steady", 200)
+	stop := tr.meanwhile(func(ctx context.Context) error {
+		page, err := tr.search(ctx, "steady")
+		if err == nil && !page.Partial && len(page.Results) != 200 {
+			return fmt.Errorf("an answer that isn't partial has %d of 200 results", len(page.Results))
+		}
+		return nil
+	})
+	for _, name := range []string{"shard1", "relay1", "gateway1", "catalog1", "etcd1", harness.StoreName} {
+		tr.note("break the connections of %s", name)
+		tr.Flake(name, 40)
+		time.Sleep(snapshotAge)
+		tr.Heal()
+		tr.servesFor(0)
+	}
+	stop()
 	tr.end()
 }

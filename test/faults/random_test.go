@@ -84,6 +84,10 @@ func (tr *trial) harshFaults(random oracle.Generator) []fault {
 			tr.Store.Down.Store(true)
 			return func() { tr.Store.Down.Store(false) }
 		}},
+		{"break the connections of", func(tr *trial, m *harness.Member) func() {
+			tr.Flake(m.Name, 40)
+			return tr.Heal
+		}},
 		{"cut half of the links of", func(tr *trial, m *harness.Member) func() {
 			for _, other := range tr.Members() {
 				if random.OneIn(2) {

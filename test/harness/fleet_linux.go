@@ -184,8 +184,19 @@ func (f *Fleet) Isolate(name string) {
 	f.Cut("", name)
 }
 
-// Heal ends all cuts.
-func (f *Fleet) Heal() { f.network.update(func() { clear(f.network.cuts) }) }
+// Flake breaks the connections of a member, or StoreName, at one in so many of their packets. A
+// request or its answer is lost in the middle, and both ends are told.
+func (f *Fleet) Flake(name string, oneIn int) {
+	f.network.update(func() { f.network.flaky[name] = oneIn })
+}
+
+// Heal ends all faults of the network.
+func (f *Fleet) Heal() {
+	f.network.update(func() {
+		clear(f.network.cuts)
+		clear(f.network.flaky)
+	})
+}
 
 // Await is Eventually, and fails at once if a member has ended by itself.
 func (f *Fleet) Await(what string, try func(context.Context) error) {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -14,14 +15,16 @@ import (
 
 // network carries every connection between a Fleet's processes through a proxy, so that a test can
 // cut any pair apart, in either direction. A cut is silent, like a real one: bytes are held, and
-// arrive when it heals. Nobody is told that a connection is broken.
+// arrive when it heals.
 type network struct {
 	mu      sync.Mutex
 	changed *sync.Cond
 	cuts    map[link]bool
 	pids    map[string]int // by member
-	closed  bool
-	open    map[io.Closer]bool
+	// flaky holds the members whose connections break, once in so many reads.
+	flaky  map[string]int
+	closed bool
+	open   map[io.Closer]bool
 }
 
 // link is a direction between two members. An empty name stands for all others.
@@ -31,7 +34,7 @@ type link struct {
 }
 
 func newNetwork(t testing.TB) *network {
-	n := &network{cuts: map[link]bool{}, pids: map[string]int{}, open: map[io.Closer]bool{}}
+	n := &network{cuts: map[link]bool{}, pids: map[string]int{}, flaky: map[string]int{}, open: map[io.Closer]bool{}}
 	n.changed = sync.NewCond(&n.mu)
 	t.Cleanup(func() {
 		n.update(func() {
@@ -78,7 +81,7 @@ func (n *network) front(t testing.TB, member, target string) string {
 
 func (n *network) carry(caller net.Conn, member, target string) {
 	defer n.track(caller)()
-	// Finding who dialled is slow, and only matters while something is cut.
+	// Finding who dialled is slow, and only matters during a fault.
 	dialler := sync.OnceValue(func() string { return n.owner(caller) })
 	inward := func() link { return link{from: dialler(), to: member, dialled: true} }
 	outward := func() link { return link{from: member, to: dialler()} }
@@ -100,7 +103,9 @@ func (n *network) copy(to io.Writer, from io.Reader, way func() link, ended chan
 	buffer := make([]byte, 32<<10)
 	for {
 		size, readErr := from.Read(buffer)
-		n.pass(way)
+		if n.pass(way); n.breaks(way) {
+			return
+		}
 		if _, err := to.Write(buffer[:size]); err != nil || readErr != nil {
 			return
 		}
@@ -121,6 +126,21 @@ func (n *network) pass(way func() link) {
 	for !n.closed && l.from != l.to && (n.cuts[l] || n.cuts[link{from: l.from, to: l.to}] || n.cuts[link{from: l.from}] || n.cuts[link{to: l.to}]) {
 		n.changed.Wait()
 	}
+}
+
+// breaks reports whether the connection breaks now, losing what was just read.
+func (n *network) breaks(way func() link) bool {
+	n.mu.Lock()
+	sound := len(n.flaky) == 0
+	n.mu.Unlock()
+	if sound {
+		return false
+	}
+	l := way()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	oneIn := max(n.flaky[l.from], n.flaky[l.to])
+	return oneIn > 0 && rand.IntN(oneIn) == 0
 }
 
 // owner returns the member that holds the far end of an accepted connection.

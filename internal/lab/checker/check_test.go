@@ -174,3 +174,11 @@ func TestADamagedRecordIsAnError(t *testing.T) {
 		require.Error(t, err)
 	}
 }
+
+func TestAStoredRecordStillReads(t *testing.T) {
+	report, err := Check("testdata/record-v1.jsonl.zst")
+	require.NoError(t, err)
+	require.Empty(t, report.Broken)
+	require.Equal(t, 169, report.Checked["location"])
+	require.Equal(t, 15, report.Checked["push"])
+}
