@@ -28,6 +28,8 @@ const (
 	// The contract never refuses a scope under 64 MB, or a regex that 1 in 20 of its candidates match. Both have a margin.
 	smallScope = 72 << 20
 	denseRatio = 40
+	// A regex that 1 in 20 match misses leastCandidates in a row once in 170 tries.
+	leastCandidates = 100
 )
 
 // probe tries the search on a few shards. Placement by hash makes them a fair
@@ -112,30 +114,38 @@ func dense(probe *wire.SearchResponse) bool {
 	return len(probe.Hits) > 0 && uint64(len(probe.Hits))*denseRatio >= probe.Work.GetCandidates()
 }
 
-// allowance is each shard's budget: twice its share, and room for a large file. A dense query needs none.
-func (p *page) allowance(probe *wire.SearchResponse) uint64 {
-	if dense(probe) {
-		return 0
+// cost estimates the bytes to verify until the page is full or the candidates end.
+func (p *page) cost(probe *wire.SearchResponse) uint64 {
+	verified := probe.Work.GetVerifiedBytes()
+	cost := p.scaled(probe, verified+probe.Work.GetRemainingBytes())
+	if hits := uint64(len(probe.Hits)); hits > 0 {
+		cost = min(cost, verified*uint64(p.limit+1)/hits)
 	}
-	return 2*p.affordable(probe)/uint64(max(1, len(p.shards))) + probeBytes/4
+	return cost
+}
+
+// allowance is each shard's budget: twice its share, and room for a large file.
+func (p *page) allowance(probe *wire.SearchResponse) uint64 {
+	total := p.affordable(probe)
+	if dense(probe) {
+		total = max(total, 4*p.cost(probe))
+	}
+	return 2*total/uint64(max(1, len(p.shards))) + probeBytes/4
 }
 
 // tooBroad reports whether the measured cost of filling the page is too high.
 func (p *page) tooBroad(probe *wire.SearchResponse) bool {
 	work := probe.Work
-	if dense(probe) || p.scoped() && work.GetVerifiedBytes() <= smallScope {
+	sawLittle := work.GetCandidates() < leastCandidates && work.GetVerifiedBytes() < probeBytes/4
+	if dense(probe) || sawLittle || p.scoped() && work.GetVerifiedBytes() <= smallScope {
 		return false
-	}
-	cost := p.scaled(probe, work.GetVerifiedBytes()+work.GetRemainingBytes())
-	if hits := uint64(len(probe.Hits)); hits > 0 {
-		cost = min(cost, work.GetVerifiedBytes()*uint64(p.limit+1)/hits)
 	}
 	// In a short probe the time is mostly fixed costs, and says little.
 	slowness := 1.0
 	if busy := work.GetBusyUs(); probe.OutOfBudget && work.GetVerifiedBytes() >= probeBytes/16 {
 		slowness = max(1, float64(busy*leastSpeed)/float64(work.VerifiedBytes))
 	}
-	return float64(cost)*slowness > float64(p.affordable(probe))
+	return float64(p.cost(probe))*slowness > float64(p.affordable(probe))
 }
 
 // owedMore reports whether a search that ran out of budget may yet be in a small
