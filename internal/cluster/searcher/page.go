@@ -29,7 +29,6 @@ type page struct {
 	done  bool
 	// budget is the bytes that each shard may verify, or 0 for no limit.
 	budget uint64
-	inline bool
 	spent  wire.Work
 }
 
@@ -119,14 +118,20 @@ func (p *page) request() *wire.SearchRequest {
 	req := &wire.SearchRequest{
 		Shards: p.shards, Until: p.until, Limit: uint32(p.limit + 1 - len(p.hits)), BudgetBytes: p.budget, CountOversized: true,
 	}
-	if p.inline {
+	// Lines come with the hits where most of those will be on the page: from few
+	// shards, or from a process that has hardly any. That saves the round to fetch them.
+	if req.Inline = fewHits; len(p.shards) <= fewShards {
 		req.Inline = req.Limit
 	}
 	return req
 }
 
-// The rest of the time is for fetching lines and naming repositories.
-const roundShare = 0.85
+const (
+	// roundShare leaves time for fetching lines and naming repositories.
+	roundShare = 0.85
+	// Of 500 processes, none is likely to have over fewHits when a page holds all that there are.
+	fewHits = 2
+)
 
 func (p *page) round() error {
 	resp, err := p.ask(p.request(), roundShare)

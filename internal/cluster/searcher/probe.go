@@ -35,20 +35,17 @@ const (
 // probe tries the search on a few shards. Placement by hash makes them a fair
 // sample, so they tell whether it is affordable, and by which key the page is full.
 func (p *page) probe() error {
-	plain, whole := p.query.Plain(), len(p.shards) <= fewShards
-	p.inline = whole
-	if plain && whole || len(p.shards) == 0 {
+	// A plain query is never refused, and a cut-off saves it less than the extra round costs.
+	if p.query.Plain() || len(p.shards) == 0 {
 		return nil
 	}
-	req, share := p.request(), roundShare
+	req, share, whole := p.request(), roundShare, len(p.shards) <= fewShards
 	if !whole {
 		req = &wire.SearchRequest{Shards: p.sample(), Limit: fanout.Quota(req.Limit, sampleShards, len(p.shards))}
 		share = probeShare
 	}
-	if !plain {
-		req.BudgetBytes = p.probeBudget() / uint64(len(req.Shards))
-	}
-	if !plain && !p.scoped() {
+	req.BudgetBytes = p.probeBudget() / uint64(len(req.Shards))
+	if !p.scoped() {
 		req.BudgetMs = probeMs
 	}
 	resp, err := p.ask(req, share)
@@ -60,15 +57,8 @@ func (p *page) probe() error {
 		p.budget = p.allowance(resp)
 		return nil
 	}
-	if !whole {
-		// With no hit in the sample there are few in all, and their lines can come with them.
-		p.inline = len(resp.Hits) == 0
-		if len(resp.Hits) == int(req.Limit) {
-			p.until = resp.Hits[len(resp.Hits)-1].Key
-		}
-	}
-	if plain {
-		return nil
+	if !whole && len(resp.Hits) == int(req.Limit) {
+		p.until = resp.Hits[len(resp.Hits)-1].Key
 	}
 	p.budget = p.allowance(resp)
 	if p.tooBroad(resp) {
