@@ -108,7 +108,8 @@ func (p Push) write(w io.Writer) error {
 }
 
 func (p Push) writeCompressed(w io.Writer) error {
-	compressor, err := zstd.NewWriter(w, zstd.WithEncoderLevel(zstd.SpeedFastest))
+	// The gateway must hold a window for each push in progress, and a larger one gains little on source files.
+	compressor, err := zstd.NewWriter(w, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<20))
 	if err != nil {
 		return err
 	}

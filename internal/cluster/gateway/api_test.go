@@ -23,7 +23,7 @@ import (
 
 func TestSearchAndExportByBothMethods(t *testing.T) {
 	c := start(t)
-	c.push("o/r", "c1", `{"path": "a.go", "content": "one\nneedle\nneedle\n"}`, `{"path_base64": "culz", "content": "needle\n"}`)
+	c.push("c1", `{"path": "a.go", "content": "one\nneedle\nneedle\n"}`, `{"path_base64": "culz", "content": "needle\n"}`)
 	post := as[api.SearchResponse](c, c.ok(root, "POST search", `{"query": "needle", "limit": 1, "max_lines": 1, "context": 1}`))
 	get := as[api.SearchResponse](c, c.ok(root, "GET search?q=needle&limit=1&max_lines=1&context=1&max_locations=5&timeout_ms=9000", ""))
 	require.Len(t, post.Results, 1)
@@ -45,7 +45,7 @@ func TestSearchAndExportByBothMethods(t *testing.T) {
 
 func TestFilesAndFolders(t *testing.T) {
 	c := start(t)
-	c.push("o/r", "first commit", `{"path": "dir/page.html", "content": "<script>\r\n"}`, `{"path": "dir/sub/x", "content": ""}`,
+	c.push("first commit", `{"path": "dir/page.html", "content": "<script>\r\n"}`, `{"path": "dir/sub/x", "content": ""}`,
 		`{"path_base64": "culz", "content_base64": "Y2Fm6Qo="}`, `{"path": "bin", "content": "\u0000"}`, `{"path": "big", "oversized": true}`)
 	snapshot := as[api.SearchResponse](c, c.ok(root, "GET search?q=script", "")).Snapshot
 
@@ -69,7 +69,7 @@ func TestFilesAndFolders(t *testing.T) {
 	require.Equal(t, []api.TreeEntry{{Name: "x", Type: api.EntryFile, Blob: blob.Empty.String()}},
 		as[api.Tree](c, c.ok(root, "GET tree?repo=o/r&path=dir/sub/", "")).Entries)
 
-	c.push("o/r", "second")
+	c.push("second")
 	c.refused(api.CodeNotFound, root, "GET file?repo=o/r&path=dir/page.html", "")
 	require.Equal(t, page.body, c.ok(root, "GET file?repo=o/r&path=dir/page.html&snapshot="+snapshot, "").body)
 	then := as[api.Repo](c, c.ok(root, "GET repos/o/r?snapshot="+snapshot, ""))
@@ -87,7 +87,7 @@ func TestSettings(t *testing.T) {
 		absent[read] = string(c.refused(api.CodeNotFound, member, read, "").body)
 	}
 	c.ok(root, "PUT repos/o/r", `{"readers": ["team:o/eng", "user:u2", "user:u2"], "stars": 7}`)
-	c.push("o/r", "c1", `{"path": "a", "content": "x"}`)
+	c.push("c1", `{"path": "a", "content": "x"}`)
 	for _, read := range reads {
 		require.Equal(t, absent[read], string(c.refused(api.CodeNotFound, member, read, "").body))
 	}
@@ -169,7 +169,7 @@ func TestWithShardsDown(t *testing.T) {
 	c.ok("", "GET /healthz", "")
 	require.Equal(t, "1", c.refused(api.CodeUnavailable, "", "GET /readyz", "").Header.Get("Retry-After"))
 	c.startNode()
-	c.push("o/r", "c1", `{"path": "a", "content": ""}`)
+	c.push("c1", `{"path": "a", "content": ""}`)
 	ask := `{"blobs": ["` + blob.Empty.String() + `"]}`
 	require.Empty(t, as[api.BlobList](c, c.ok(root, "POST blobs/missing", ask)).Blobs)
 	report := as[api.VerifyReport](c, c.ok(root, "POST verify", ""))

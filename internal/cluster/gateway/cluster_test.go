@@ -228,10 +228,10 @@ func (c *cluster) token(user string) string {
 	return as[api.Token](c, c.ok(root, "POST tokens", `{"user": "`+user+`"}`)).Token
 }
 
-// push sends a whole tree, and waits until it is searchable.
-func (c *cluster) push(repo, commit string, lines ...string) {
+// push sends the whole tree of o/r, and waits until it is searchable.
+func (c *cluster) push(commit string, lines ...string) {
 	c.Helper()
-	header, _ := json.Marshal(api.PushHeader{Repo: repo, Commit: commit, Full: true, Files: len(lines)})
+	header, _ := json.Marshal(api.PushHeader{Repo: "o/r", Commit: commit, Full: true, Files: len(lines)})
 	r := c.ok(root, "POST push?wait=true", string(header)+"\n"+strings.Join(lines, "\n"))
-	require.Equal(c, api.PushResponse{Repo: repo, Commit: commit, Searchable: true}, as[api.PushResponse](c, r))
+	require.Equal(c, api.PushResponse{Repo: "o/r", Commit: commit, Searchable: true}, as[api.PushResponse](c, r))
 }

@@ -26,7 +26,7 @@ func (c *cluster) scrape() string {
 
 func TestMetricsCountWhatAlertsAskFor(t *testing.T) {
 	c := start(t)
-	c.push("o/r", "c1", `{"path": "a", "content": "abc\nabc\n"}`)
+	c.push("c1", `{"path": "a", "content": "abc\nabc\n"}`)
 	c.ok(root, "GET search?q=abc&max_lines=1", "")
 	c.refused(api.CodeInvalidQuery, root, "GET search?q=/(/", "")
 	c.eventually(func() bool {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/limits"
 	"github.com/spur-search/spur/internal/wait"
@@ -19,6 +21,8 @@ const (
 	// A large push holds chunks and an open bundle, and for each file its place in a sorted run and in a set.
 	memoryPerPush = 48 << 20
 	memoryPerFile = 96
+	// windowBudget is shared by the zstd decoders of bodies over freeWindow: 256 from Spur's own client, or 32 at zstd's usual most.
+	windowBudget = 256 << 20
 	// longLinesAtOnce bounds the lines over longLine in memory, each of which may take several times blob.MaxSize.
 	longLinesAtOnce = 2
 	// uploadBudget bounds the bundles being compressed and stored, by their size before compression.
@@ -37,6 +41,16 @@ func busy(format string, args ...any) error {
 	return api.Errorf(api.CodeRateLimited, "Nothing has changed. Send the push again shortly.", format, args...)
 }
 
+// acquire waits for n of a budget that other things of this kind are using.
+func acquire(ctx context.Context, budget *semaphore.Weighted, n int64, kind string) error {
+	ctx, cancel := context.WithTimeout(ctx, limits.PushQueueTime)
+	defer cancel()
+	if budget.Acquire(ctx, n) != nil {
+		return busy("this gateway is busy with other %s", kind)
+	}
+	return nil
+}
+
 // admit waits until a large push may go on, and returns how it gives its memory back.
 func (p *push) admit(ctx context.Context) (release func(), err error) {
 	ctx, cancel := context.WithTimeout(ctx, limits.PushQueueTime)
@@ -51,8 +65,8 @@ func (p *push) admit(ctx context.Context) (release func(), err error) {
 		}
 	}
 	need := int64(min(memoryBudget, memoryPerPush+p.header.Files*memoryPerFile+p.old.memory()))
-	if p.in.memory.Acquire(ctx, need) != nil {
-		return nil, busy("this gateway is busy with other large pushes")
+	if err := acquire(ctx, p.in.memory, need, "large pushes"); err != nil {
+		return nil, err
 	}
 	return func() { p.in.memory.Release(need) }, nil
 }

@@ -6,11 +6,8 @@ import (
 	"context"
 	"errors"
 	"io"
-	"strings"
 	"sync"
 
-	"github.com/klauspost/compress/gzip"
-	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/spur-search/spur/api"
@@ -30,16 +27,9 @@ const (
 	spareBlankLines = 1024
 )
 
-// A decompressor's buffers cost more to make than a small push costs to process.
 var (
 	readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 64<<10) }}
-	gzips   = sync.Pool{New: func() any { return new(gzip.Reader) }}
-	zstds   = sync.Pool{New: func() any {
-		// With these options it can't fail, and it starts no goroutine.
-		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(limits.ZstdWindowBytes))
-		return d
-	}}
-	chunks = sync.Pool{New: func() any { return new(chunk) }}
+	chunks  = sync.Pool{New: func() any { return new(chunk) }}
 )
 
 // lineReader cuts a body into its header and chunks of lines, and holds it to the header's count of files.
@@ -63,25 +53,13 @@ type chunk struct {
 // span is where a line lies in its chunk.
 type span struct{ number, start, end int }
 
-func openBody(body io.Reader, encoding string, longLines *semaphore.Weighted) (*lineReader, error) {
-	r := &lineReader{longLines: longLines, recycle: func() {}}
-	var err error
-	switch strings.ToLower(encoding) {
-	case "", "identity":
-	case "gzip", "x-gzip":
-		z := gzips.Get().(*gzip.Reader)
-		err, body, r.recycle = z.Reset(body), z, func() { gzips.Put(z) }
-	case "zstd":
-		z := zstds.Get().(*zstd.Decoder)
-		err, body, r.recycle = z.Reset(body), z, func() { _ = z.Reset(nil); zstds.Put(z) }
-	default:
-		return nil, api.Errorf(api.CodeInvalidRequest, "Use gzip, zstd or none.", "the Content-Encoding %.40q isn't supported", encoding)
-	}
+func (in *Ingester) openBody(ctx context.Context, body io.Reader, encoding string) (*lineReader, error) {
+	plain, release, err := in.decompress(ctx, body, encoding)
 	if err != nil {
-		return nil, unreadable(err)
+		return nil, err
 	}
-	r.in = readers.Get().(*bufio.Reader)
-	r.in.Reset(body)
+	r := &lineReader{in: readers.Get().(*bufio.Reader), recycle: release, longLines: in.longLines}
+	r.in.Reset(plain)
 	return r, nil
 }
 
@@ -93,13 +71,6 @@ func (r *lineReader) close() {
 		readers.Put(r.in)
 		r.in = nil
 	}
-}
-
-func unreadable(err error) error {
-	if errors.Is(err, zstd.ErrWindowSizeExceeded) || errors.Is(err, zstd.ErrDecoderSizeExceeded) {
-		return api.Errorf(api.CodeTooLarge, "Compress at a lower level.", "the body's zstd window is over %d MiB", limits.ZstdWindowBytes>>20)
-	}
-	return api.Errorf(api.CodeInvalidRequest, "Check the Content-Encoding, and send the whole push again.", "the body can't be read: %v", err)
 }
 
 // header reads the first line, and waits for nothing after it.
@@ -177,10 +148,8 @@ func (r *lineReader) allow(ctx context.Context, c *chunk, length int) error {
 			"line %d is over %d MiB", r.line, limits.LineBytes>>20)
 	}
 	if length > longLine && c.turn == nil {
-		ctx, cancel := context.WithTimeout(ctx, limits.PushQueueTime)
-		defer cancel()
-		if r.longLines.Acquire(ctx, 1) != nil {
-			return busy("this gateway is busy with other large files")
+		if err := acquire(ctx, r.longLines, 1, "large files"); err != nil {
+			return err
 		}
 		c.turn = r.longLines
 	}

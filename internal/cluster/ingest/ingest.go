@@ -59,8 +59,8 @@ var admin = &wire.Credentials{Admin: true}
 type Ingester struct {
 	cfg    Config
 	groups grouper
-	// The bounds on memory, in the order in which a push takes them. See admit.go.
-	pushes, memory, longLines, uploads *semaphore.Weighted
+	// The bounds on memory. See admit.go.
+	pushes, windows, longLines, memory, uploads *semaphore.Weighted
 }
 
 // New returns an Ingester.
@@ -68,6 +68,7 @@ func New(cfg Config) *Ingester {
 	in := &Ingester{
 		cfg:       cfg,
 		pushes:    semaphore.NewWeighted(limits.Pushes),
+		windows:   semaphore.NewWeighted(windowBudget),
 		memory:    semaphore.NewWeighted(memoryBudget),
 		longLines: semaphore.NewWeighted(longLinesAtOnce),
 		uploads:   semaphore.NewWeighted(uploadBudget),
@@ -103,7 +104,7 @@ func (in *Ingester) land(ctx context.Context, body io.Reader, encoding string) (
 		return nil, nil, busy("this gateway has %d pushes in progress", limits.Pushes)
 	}
 	defer in.pushes.Release(1)
-	lines, err := openBody(body, encoding, in.longLines)
+	lines, err := in.openBody(ctx, body, encoding)
 	if err != nil {
 		return nil, nil, err
 	}

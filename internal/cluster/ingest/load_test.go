@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"sync"
@@ -8,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -129,6 +131,27 @@ func TestLargePushesShareABudgetOfMemory(t *testing.T) {
 			require.Equal(t, "ok", finish())
 		}
 		require.True(t, c.memory.TryAcquire(memoryBudget), "all was given back")
+	})
+}
+
+func TestZstdWindowsShareABudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		send := func(commit string, files int) string {
+			var packed bytes.Buffer
+			z, _ := zstd.NewWriter(&packed, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(8<<20))
+			_, _ = body(full(commit), bulk("v", files, 8000)...).WriteTo(z)
+			require.NoError(t, z.Close())
+			defer func() { zstds = [len(zstds)]sync.Pool{} }() // A decoder must not leave this bubble.
+			_, err := c.Push(t.Context(), &packed, "zstd", false)
+			return outcome(err)
+		}
+		require.True(t, c.windows.TryAcquire(windowBudget-4<<20))
+		require.Equal(t, "ok", send("small", 5))
+		require.Equal(t, api.CodeRateLimited, send("larger", 50))
+		c.windows.Release(4 << 20)
+		require.Equal(t, "ok", send("larger", 50))
+		require.True(t, c.windows.TryAcquire(8<<20), "it was given back")
 	})
 }
 
