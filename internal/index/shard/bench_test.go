@@ -63,6 +63,7 @@ func (n *bench) pages(list []queries.Query, qualifiers string) (pages []*wire.Se
 func (n *bench) benchPages(b *testing.B, run Run, pages ...*wire.SearchRequest) {
 	var hits, verified, count float64
 	var slowest time.Duration
+	var slowestQuery string
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	cpu := cpuTime()
@@ -74,7 +75,9 @@ func (n *bench) benchPages(b *testing.B, run Run, pages ...*wire.SearchRequest) 
 			if err != nil || len(resp.Answered) != 1 {
 				b.Fatal(page, resp, err)
 			}
-			slowest = max(slowest, time.Since(began))
+			if took := time.Since(began); took > slowest {
+				slowest, slowestQuery = took, page.View.Query
+			}
 			hits, verified, count = hits+float64(len(resp.Hits)), verified+float64(resp.Work.VerifiedBytes), count+1
 		}
 	}
@@ -82,16 +85,27 @@ func (n *bench) benchPages(b *testing.B, run Run, pages ...*wire.SearchRequest) 
 	runtime.ReadMemStats(&after)
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64(slowest.Microseconds()), "slowest-µs")
+	if len(pages) > 1 {
+		b.Log("slowest:", slowestQuery)
+	}
 	b.ReportMetric(hits/count, "hits/query")
 	b.ReportMetric(verified/count/1000, "KB-verified/query")
 	b.ReportMetric(float64(after.Mallocs-before.Mallocs)/count, "allocs/query")
 }
 
-func (n *bench) owner(repo uint32) uint32 { return n.table.Owner(n.table.Word(repo, n.table.Epoch())) }
+// publicRepo returns a public repository with at least 30 files.
+func (n *bench) publicRepo() uint32 {
+	repo := uint32(9)
+	for n.corpus != nil && (!n.table.Word(repo, n.table.Epoch()).IsPublic() || n.corpus.Repo(int(repo-1)).OwnLen() < 30) {
+		repo++
+	}
+	return repo
+}
 
 func (n *bench) benchAwkward(b *testing.B) {
+	repo := n.publicRepo()
 	for _, c := range [][2]string{
-		{"common_word_in_one_repo", "return repo:o/9"},
+		{"common_word_in_one_repo", fmt.Sprint("return repo:o/", repo)},
 		{"not", "return NOT error"},
 		{"not_alone", "NOT return"},
 		{"two_words", "buffer deadline"},
@@ -105,7 +119,7 @@ func (n *bench) benchAwkward(b *testing.B) {
 		b.Run("awkward/"+c[0], func(b *testing.B) { n.benchPages(b, member(), n.page(c[1])) })
 	}
 	for _, c := range [][2]string{
-		{"repo", "repo:o/9"}, {"org", fmt.Sprint("org:", n.owner(1))}, {"language", "lang:python"}, {"path", "path:*.go"},
+		{"repo", fmt.Sprint("repo:o/", repo)}, {"org", fmt.Sprint("org:", n.table.Owner(n.table.Word(repo, n.table.Epoch())))}, {"language", "lang:python"}, {"path", "path:*.go"},
 	} {
 		b.Run("ordinary_with/"+c[0], func(b *testing.B) { n.benchPages(b, member(), n.pages(n.queries, c[1])...) })
 	}
@@ -124,22 +138,28 @@ func (n *bench) benchAwkward(b *testing.B) {
 }
 
 func (n *bench) benchAccess(b *testing.B) {
-	one, many := member(n.private[len(n.private)-1]), member(n.private[max(0, len(n.private)-100_000):]...)
+	last := n.private[len(n.private)-1]
+	one, oneAmongMany, many := member(last), member(last), member()
+	oneAmongMany.Reader.Lists.AddRange(1<<26, 1<<26+100_000)
+	for i := 0; i < len(n.private); i += max(1, len(n.private)/100_000) {
+		many.Reader.Lists.Add(n.private[i])
+	}
 	for _, c := range []struct {
 		name, query string
 		run         Run
 	}{
 		{"unshared_file", n.corpus.Plant(0).Word, admin},
 		{"shared_file", corpus.SharedMark, member()},
-		{"shared_file_in_one_repo", corpus.SharedMark + " repo:o/9", admin},
+		{"shared_file_in_one_repo", fmt.Sprint(corpus.SharedMark, " repo:o/", n.publicRepo()), admin},
 		{"private_crowd_no_copy", corpus.PrivateMark, member()},
 		{"private_crowd_one_copy", corpus.PrivateMark, one},
+		{"private_crowd_one_copy_100000_lists", corpus.PrivateMark, oneAmongMany},
 		{"private_crowd_many_copies", corpus.PrivateMark, many},
 	} {
 		b.Run("crowd/"+c.name, func(b *testing.B) { n.benchPages(b, c.run, n.page(c.query)) })
 	}
 	b.Run("awkward/100000_private_repos", func(b *testing.B) { n.benchPages(b, many, n.pages(n.queries, "")...) })
-	b.Run("awkward/mostly_unreadable", func(b *testing.B) {
+	b.Run("awkward/private_tier_unreadable", func(b *testing.B) {
 		page := n.page("return")
 		page.After = []byte{3} // Private repositories share this tier with the least popular public ones.
 		n.benchPages(b, member(), page)
@@ -265,4 +285,20 @@ func BenchmarkManyShards(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
+}
+
+// BenchmarkMostlyUnreadable asks for a word that is in all of 200,000 private files, of which the caller can read 200.
+func BenchmarkMostlyUnreadable(b *testing.B) {
+	w := newWorld(b, 1)
+	for repo, files := range []int{200_000, 200} {
+		w.setWord(uint32(repo+1), access.Private(uint32(repo+1)))
+		w.push(uint32(repo+1), numbered(files, fmt.Sprint("common", repo)))
+	}
+	w.settle(w.shards[0])
+	n := &bench{Shard: w.shards[0]}
+	w.model, w.raw, w.pushes, w.trees = model{}, nil, nil, nil
+	many := member(2)
+	many.Reader.Lists.AddRange(1000, 101_000)
+	b.Run("lists=1", func(b *testing.B) { n.benchPages(b, member(2), n.page("common")) })
+	b.Run("lists=100000", func(b *testing.B) { n.benchPages(b, many, n.page("common")) })
 }

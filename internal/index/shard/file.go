@@ -2,7 +2,6 @@ package shard
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/segment"
@@ -152,61 +151,30 @@ func (f *file) evalExact(at locations.Ref) query.Tri {
 }
 
 // Narrow implements locations.Filter.
-func (f *file) Narrow(r *locations.Run, first, end uint32, size int) segment.Iterator {
+func (f *file) Narrow(crowd locations.Crowd) segment.Iterator {
 	f.probe()
-	kids := []segment.Iterator{r.All()}
+	size := crowd.Size
+	kids := []segment.Iterator{crowd.All()}
 	if it := iterate(f.Root, func(term int) segment.Iterator {
 		if readsContent(f.Terms[term].Kind) && f.truth[term] != query.No {
 			return nil
 		}
-		return f.positions(term, r)
+		return f.positions(term, crowd.Run)
 	}); it != nil {
 		kids = append(kids, it)
+		size = min(size, it.Estimate())
 	}
-	if it := f.readable(r, first, end, size); it != nil {
-		kids = append(kids, it)
-	}
-	return segment.And(kids...)
-}
-
-// readable returns a superset of the audience's positions in [first, end), or nil
-// if testing size positions is cheaper than finding them.
-func (f *file) readable(r *locations.Run, first, end uint32, size int) segment.Iterator {
-	const testsPerLookup = 8
 	who := f.run.Reader
 	if f.audience == ranker {
 		who = f.run.Ranker
 	}
-	if who.Admin || who.Lists != nil && who.Lists.GetCardinality()*testsPerLookup > uint64(size) {
-		return nil
+	if who.Admin || size < testsPerLookup {
+		return segment.And(kids...)
 	}
-	kids := []segment.Iterator{new(locations.List)}
-	add := func(kind locations.Kind, id uint32) bool {
-		if list := r.With(kind, id).Within(first, end); len(list) > 0 {
-			kids = append(kids, new(list))
-		}
-		return f.spend(testsPerLookup * costOfTest)
+	if lists := crowd.ListsAmong(who.Lists); lists == nil || lists.GetCardinality()*testsPerLookup <= uint64(size) {
+		kids = append(kids, f.readable(crowd.Run, crowd.First, crowd.End, lists, f.audience != ranker))
 	}
-	add(locations.ByReaders, 0)
-	if who.Lists != nil {
-		who.Lists.Iterate(func(list uint32) bool { return add(locations.ByReaders, list) })
-	}
-	if f.audience != ranker && f.view.AccessEpoch != f.view.ContentEpoch {
-		for _, repo := range f.changedRepos() {
-			add(locations.ByRepo, repo)
-		}
-	}
-	return segment.Or(kids...)
-}
-
-// changedRepos lists the readable repositories whose events at the content epoch may name other readers.
-func (r *request) changedRepos() []uint32 {
-	if table := r.reading.table; r.newlyReadable == nil {
-		r.newlyReadable = slices.DeleteFunc(table.ChangedAfter(r.view.ContentEpoch), func(repo uint32) bool {
-			return !r.run.Reader.CanRead(table.Word(repo, r.view.AccessEpoch))
-		})
-	}
-	return r.newlyReadable
+	return segment.And(kids...)
 }
 
 // locate finds the blob's content, and reports whether it did.
@@ -295,54 +263,3 @@ func (f *file) matches(term int, block uint32) bool {
 	f.spend(len(f.text) * costOfByte)
 	return found && err == nil
 }
-
-// cursors are a request's places in one segment's postings, made as terms need them.
-type cursors struct {
-	segment *segment.Segment
-	query   *compiled
-	terms   []cursor
-}
-
-func (c *compiled) newCursors(seg *segment.Segment) *cursors {
-	return &cursors{seg, c, make([]cursor, len(c.Terms))}
-}
-
-func (c *cursors) term(term int) *cursor {
-	t := &c.terms[term]
-	if t.candidates == nil {
-		t.segment, t.plan = c.segment, c.query.patterns[term].inContent
-		t.restart()
-	}
-	return t
-}
-
-// cursor is a segment.Iterator over one term's candidates that remembers its last
-// answer, so that a scan and the verification of what it finds share one pass.
-type cursor struct {
-	segment    *segment.Segment
-	plan       *segment.Query
-	candidates *segment.Candidates
-	// Once begun, at is the first candidate from from on.
-	begun    bool
-	from, at uint32
-}
-
-func (c *cursor) restart() { c.candidates, c.begun = c.segment.Candidates(c.plan), false }
-
-func (c *cursor) Estimate() int { return c.candidates.Estimate() }
-
-// Seek also goes backward, by starting again.
-func (c *cursor) Seek(doc uint32) uint32 {
-	if c.begun && doc < c.from {
-		c.restart()
-	}
-	if !c.begun || doc > c.at {
-		c.begun, c.from, c.at = true, doc, c.candidates.Seek(doc)
-	}
-	return c.at
-}
-
-func (c *cursor) has(doc uint32) bool { return c.Seek(doc) == doc }
-
-// blocks returns the candidate blocks of the doc that has last found.
-func (c *cursor) blocks() []uint32 { return c.candidates.Blocks() }

@@ -36,9 +36,10 @@ func TestRandomHistoriesAgreeWithTheModel(t *testing.T) {
 type history struct {
 	*world
 	*rand.Rand
-	repos    []uint32
-	lastRepo uint32
-	pool     []string // contents to use again
+	repos       []uint32
+	lastRepo    uint32
+	publicOneIn int
+	pool        []string // contents to use again
 	// pending holds the accepted pushes in order; unstaged, their ops that shards haven't had.
 	pending  []*testPush
 	unstaged map[*testPush][]*wire.Op
@@ -48,7 +49,7 @@ type history struct {
 
 func newHistory(t testing.TB, seed uint64) *history {
 	return &history{
-		world: newWorld(t, []int{1, 2, 5}[seed%3]), Rand: rand.New(rand.NewPCG(seed, 0)),
+		world: newWorld(t, []int{1, 2, 5}[seed%3]), Rand: rand.New(rand.NewPCG(seed, 0)), publicOneIn: []int{2, 2, 2, 30}[seed%4],
 		pool: []string{"", "alpha crowd\n", "a\x00binary alpha"}, unstaged: map[*testPush][]*wire.Op{}, leans: map[*testPush]uint64{},
 	}
 }
@@ -76,7 +77,7 @@ func (h *history) path() string {
 
 func (h *history) newWord() uint32 {
 	w := access.Private(1 + h.Uint32N(5))
-	if h.IntN(2) == 0 {
+	if h.IntN(h.publicOneIn) == 0 {
 		w = access.Public(1+h.Uint32N(3), pick[uint32](h.Rand, 0, 0, 10, 100, 1000))
 	}
 	return uint32(w.With(h.IntN(4) == 0, h.IntN(6) == 0))

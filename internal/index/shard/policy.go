@@ -35,8 +35,10 @@ const (
 
 	// maxBuffered segments in memory cost a search some 20 µs.
 	maxBuffered = 12
-	// A search pays about as much for a promoted doc as for this many in order.
-	promotionWeight = 16
+	// A search may probe every promoted doc. Beyond the 0.1 ms that freePromotions take, each counts
+	// as this many docs of waste, so a busy shard is put in order when 1 in 256 is out of it.
+	freePromotions  = 1024
+	promotionWeight = 128
 )
 
 // weight is what the policy knows of a part.
@@ -93,7 +95,7 @@ func (s *Shard) freeContents() ([]content, []weight) {
 	weights := make([]weight, len(free))
 	for i, c := range free {
 		weights[i] = s.weigh(c.part)
-		weights[i].misplaced = promotionWeight * int64(c.promoted.count()) * (c.Size() / int64(c.Len()))
+		weights[i].misplaced = promotionWeight * int64(max(0, c.promoted.count()-freePromotions)) * (c.Size() / int64(c.Len()))
 	}
 	return free, weights
 }

@@ -57,7 +57,7 @@ type request struct {
 	work       *wire.Work
 	inText     func() error // yieldInText, bound once
 
-	newlyReadable []uint32 // see file.Narrow
+	changed []uint32 // see changedRepos
 }
 
 // buffers are reused from one request to the next.
@@ -220,12 +220,4 @@ func (r *request) positions(term int, in *locations.Run) segment.Iterator {
 		list = in.With(locations.IsArchived, 0)
 	}
 	return &list
-}
-
-// canRead reports whether the caller may read a live location at the access epoch.
-func (r *request) canRead(at locations.Ref) bool {
-	if r.view.AccessEpoch == r.view.ContentEpoch {
-		return r.run.Reader.CanRead(at.Word())
-	}
-	return r.run.Reader.CanRead(r.reading.table.Word(at.Repo(), r.view.AccessEpoch))
 }

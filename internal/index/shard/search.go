@@ -110,6 +110,12 @@ func (s *scan) addShard() {
 	shard, c := s.reading, s.newCoverer(s.reading)
 	cover := c.cover(s.Root)
 	s.work.ContentBytes += shard.stats.ContentBytes
+	if sources, ok := s.readableSources(cover.cost()); ok {
+		for _, src := range sources {
+			s.addPlaces(src)
+		}
+		return
+	}
 	if cover.content.expr != nil {
 		for i := range shard.contents {
 			s.addContent(&contentSource{s.compiled, &shard.contents[i], cover.content.expr, c.cursors[i]})
@@ -118,14 +124,24 @@ func (s *scan) addShard() {
 	if cover.places.expr != nil {
 		for i, r := range shard.stack {
 			if c.countPlaces(cover.places.expr, i) > 0 {
-				s.addSource(&placeSource{s.request, r, cover.places.expr, c.positions[i]})
+				s.addPlaces(&placeSource{request: s.request, Run: r, expr: cover.places.expr, spare: c.positions[i]})
 			}
 		}
 	}
 }
 
+func (s *scan) addPlaces(src *placeSource) {
+	if s.sorted() || !s.gather(src) {
+		s.addStreams(src)
+	}
+}
+
 func (s *scan) addContent(src *contentSource) {
-	if s.addSource(src); s.unranked {
+	const fewPromotions = 64 // cost less to probe than a gather that fails
+	if (!s.sorted() || src.promoted.count() > fewPromotions) && s.gather(src) {
+		return
+	}
+	if s.addStreams(src); s.unranked {
 		return
 	}
 	for tier := range src.promoted {
@@ -137,10 +153,7 @@ func (s *scan) addContent(src *contentSource) {
 	}
 }
 
-func (s *scan) addSource(src source) {
-	if !s.sorted() && s.gather(src) {
-		return
-	}
+func (s *scan) addStreams(src source) {
 	s.cut(src, func(st stream) {
 		st.source, st.at = src, st.first
 		// A large source may not be reached. A small one usually has nothing, which is quicker to find out.
@@ -154,7 +167,7 @@ func (s *scan) addSource(src source) {
 }
 
 // gather queues all of a source's candidates if they are few, and reports whether they were.
-// That takes one pass, where a late page's streams would take one for each tier.
+// That takes one pass, where a late page's streams, or promotions, would take one for each tier.
 func (s *scan) gather(src source) bool {
 	const few = 16
 	var found [few]segment.Key
@@ -165,7 +178,7 @@ func (s *scan) gather(src source) bool {
 			return false
 		}
 		if all.candidate {
-			found[count] = all.key()
+			found[count] = src.bound(all.at)
 			count++
 		}
 	}
@@ -177,14 +190,15 @@ func (s *scan) gather(src source) bool {
 
 // addPromoted queues the candidates among a tier's promotions.
 func (s *scan) addPromoted(p *promotedDocs) {
-	docs, pass := p.source.promoted[p.tier], p.source.open()
-	for doc := docs.Seek(0); doc != segment.End && s.spend(costOfSeek); doc = docs.Seek(doc) {
-		if next, _ := pass.next(doc); next != doc {
-			doc = next
-			continue
+	src := p.source
+	probes := src.newCursors(src.Segment)
+	for _, doc := range src.promoted[p.tier] {
+		if !s.spend(costOfSeek) {
+			return
 		}
-		s.enqueue(entry{key: s.entry(segment.Key{Tier: p.tier, ID: p.source.Key(doc).ID})})
-		doc++
+		if probes.admit(src.expr, doc) {
+			s.enqueue(entry{key: s.entry(segment.Key{Tier: p.tier, ID: src.Key(doc).ID})})
+		}
 	}
 }
 

@@ -22,6 +22,20 @@ func TestRankIsRoleThenPopularity(t *testing.T) {
 	require.Equal(t, []string{"2:b.go", "1:a.go", "1:a.md", "1:a_test.go", "2:vendor/b.go"}, w.find("alpha", Run{}))
 }
 
+func TestFilesMoveUpWhenTheirRepositoryGainsStars(t *testing.T) {
+	w := newWorld(t, 1)
+	w.push(1, numbered(200, "alpha one"))
+	w.push(2, numbered(200, "alpha two"))
+	w.settle(w.shards[0])
+	before := w.epoch()
+	w.setWord(2, access.Public(1, 5000))
+	require.Equal(t, 200, w.shards[0].current.contents[0].promoted.count())
+	for _, source := range []string{"alpha", "/alpha ... 77/", "NOT 5"} {
+		w.check(all(w.now(source)), Run{})
+		w.check(all(view(source, before, w.epoch())), Run{})
+	}
+}
+
 func TestWholeQueryHoldsAtOneLocation(t *testing.T) {
 	w := newWorld(t, 1)
 	w.setWord(2, access.Private(1))
@@ -48,6 +62,26 @@ func TestWorkCountsOnlyWhatMustBeRead(t *testing.T) {
 	late := all(w.now("alpha"))
 	late.After = []byte{4}
 	require.Zero(t, work(late).VerifiedBytes, "earlier pages' files aren't read again")
+}
+
+func TestScanFollowsWhatTheCallerCanReadWhereMostIsPrivate(t *testing.T) {
+	w := newWorld(t, 1)
+	for repo, files := range []int{2000, 20, 20} {
+		w.setWord(uint32(repo+1), access.Private(uint32(repo+1)))
+		w.push(uint32(repo+1), numbered(files, fmt.Sprint("alpha", repo)))
+	}
+	before := w.epoch()
+	w.setWord(3, access.Private(2))
+	for _, v := range []*wire.View{w.now("alpha"), view("alpha", before, w.epoch())} {
+		w.check(all(v), member(2))
+		_, err := serve(t.Context(), w.shards, v, member(2), func(r *request) error {
+			r.reading = r.shards[0]
+			_, chosen := r.readableSources(r.newCoverer(r.reading).cover(r.Root).cost())
+			require.True(t, chosen)
+			return nil
+		})
+		require.NoError(t, err)
+	}
 }
 
 func TestBudgetStopsInsideOneHugeFile(t *testing.T) {
@@ -89,7 +123,8 @@ func TestSharedBlobIsRightInEachRepository(t *testing.T) {
 		w.push(repo, shared)
 	}
 	w.settle(w.shards[0])
-	before := w.epoch()
+	before, manyLists := w.epoch(), member(500, 580)
+	manyLists.Reader.Lists.AddRange(5000, 9000)
 	w.push(500, map[string]string{"vendor/pad.js": deleted})
 	w.push(501, map[string]string{"vendor/pad.js": "rewritten\n"})
 	w.setWord(502, public)
@@ -97,7 +132,7 @@ func TestSharedBlobIsRightInEachRepository(t *testing.T) {
 	for range 2 {
 		require.Equal(t, []string{"499:vendor/pad.js", "502:vendor/pad.js"}, w.find("leftpad", member(499, 500, 501, 503)))
 		for _, source := range []string{"leftpad", "leftpad repo:o/590", "path:pad org:2", "leftpad NOT repo:o/502"} {
-			for _, run := range []Run{admin, {}, member(500, 590)} {
+			for _, run := range []Run{admin, {}, member(500, 590), manyLists} {
 				w.check(all(w.now(source)), run)
 				w.check(all(view(source, before, w.epoch())), run)
 			}

@@ -2,6 +2,9 @@ package shard
 
 import (
 	"bytes"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/segment"
@@ -14,6 +17,8 @@ type source interface {
 	size() uint32
 	key(n uint32) segment.Key
 	seekKey(segment.Key) uint32
+	// bound is key, unless the blob has been promoted.
+	bound(n uint32) segment.Key
 	// open starts a pass over the candidates. Passes are independent.
 	open() pass
 }
@@ -40,6 +45,16 @@ func (s *contentSource) size() uint32                   { return s.Len() }
 func (s *contentSource) key(doc uint32) segment.Key     { return s.Key(doc) }
 func (s *contentSource) seekKey(key segment.Key) uint32 { return s.SeekKey(key) }
 
+func (s *contentSource) bound(doc uint32) segment.Key {
+	key := s.Key(doc)
+	for tier, docs := range s.promoted {
+		if _, ok := slices.BinarySearch(docs, doc); ok {
+			key.Tier = min(key.Tier, tier)
+		}
+	}
+	return key
+}
+
 func (s *contentSource) open() pass {
 	p := &contentPass{own: s.spare}
 	if s.spare = nil; p.own == nil {
@@ -64,33 +79,41 @@ func (p *contentPass) next(doc uint32) (uint32, bool) {
 func (p *contentPass) after(doc uint32) uint32 { return doc + 1 }
 func (p *contentPass) cursors() *cursors       { return p.own }
 
+// placeSource is the locations of a run where expr holds, or else those that lists can read.
 type placeSource struct {
 	*request
 	*locations.Run
 	expr  *query.Expr
 	spare []segment.Iterator // by term, unused so far
+	lists *roaring.Bitmap
 }
 
 func (s *placeSource) size() uint32                   { return s.Positions() }
 func (s *placeSource) seekKey(key segment.Key) uint32 { return s.SeekKey(key) }
+
+func (s *placeSource) bound(position uint32) segment.Key { return s.key(position) }
 
 func (s *placeSource) key(position uint32) segment.Key {
 	at := s.At(position)
 	return segment.Key{Tier: at.Tier(), ID: at.Blob()}
 }
 
-func (s *placeSource) open() pass {
-	p := &placePass{s, iterate(s.expr, func(term int) segment.Iterator {
+func (s *placeSource) open() pass { return &placePass{s, s.iterator()} }
+
+func (s *placeSource) iterator() segment.Iterator {
+	if s.expr == nil {
+		return s.readable(s.Run, 0, s.Positions(), s.lists, true)
+	}
+	if it := iterate(s.expr, func(term int) segment.Iterator {
 		if it := s.spare[term]; it != nil {
 			s.spare[term] = nil
 			return it
 		}
 		return s.positions(term, s.Run)
-	})}
-	if p.positions == nil {
-		p.positions = s.All()
+	}); it != nil {
+		return it
 	}
-	return p
+	return s.All()
 }
 
 type placePass struct {
@@ -108,7 +131,7 @@ func (p *placePass) next(position uint32) (uint32, bool) {
 			break
 		}
 		at := s.At(position)
-		if s.expr.Eval(func(term int) query.Tri {
+		if s.expr == nil || s.expr.Eval(func(term int) query.Tri {
 			if readsRepo(s.Terms[term].Kind) {
 				return query.Maybe
 			}

@@ -64,8 +64,8 @@ func (f *oneList) Test(e Ref) Verdict {
 	return Reject
 }
 
-func (f *oneList) Narrow(r *Run, first, end uint32, _ int) segment.Iterator {
-	return new(r.With(ByReaders, f.list).Within(first, end))
+func (f *oneList) Narrow(c Crowd) segment.Iterator {
+	return new(c.With(ByReaders, f.list).Within(c.First, c.End))
 }
 
 func TestCrowdIsNotWalked(t *testing.T) {

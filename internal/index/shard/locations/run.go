@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math/bits"
 	"sort"
+	"sync"
 	"sync/atomic"
 
 	"github.com/edsrzf/mmap-go"
@@ -26,6 +27,9 @@ type Run struct {
 	languages []string
 	pathIndex *segment.Segment // nil if there are few paths
 	stamp     uint64
+	// crowdLists holds the reader lists of the crowds that searches have asked about, by their
+	// first event. It takes about two bytes for each of their events, and goes with the run.
+	crowdLists sync.Map
 
 	data    []byte
 	mapping mmap.MMap // nil in memory

@@ -6,6 +6,8 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/spur-search/spur/internal/index/segment"
 )
 
@@ -28,9 +30,34 @@ const (
 type Filter interface {
 	// Test judges an event, which need not be live.
 	Test(Ref) Verdict
-	// Narrow returns a superset of the positions that pass, among those of a run that are
-	// in [first, end). Of these, size belong to the blob.
-	Narrow(r *Run, first, end uint32, size int) segment.Iterator
+	// Narrow returns a superset of the crowd's positions that pass.
+	Narrow(Crowd) segment.Iterator
+}
+
+// Crowd is what is left of a blob's positions in a run: about Size of those in [First, End).
+type Crowd struct {
+	*Run
+	First, End uint32
+	Size       int
+	span       Span
+}
+
+// ListsAmong returns a subset of lists that holds all that the crowd has. It keeps nil.
+func (c Crowd) ListsAmong(lists *roaring.Bitmap) *roaring.Bitmap {
+	const fewLists = 64 // are quicker to look up than the crowd's are to gather
+	if lists == nil || lists.GetCardinality() <= fewLists {
+		return lists
+	}
+	own, ok := c.crowdLists.Load(c.span.first)
+	if !ok {
+		all := make([]uint32, 0, c.span.end-c.span.first)
+		for _, e := range c.events[c.span.first:c.span.end] {
+			all = append(all, e.word.List())
+		}
+		slices.Sort(all)
+		own, _ = c.crowdLists.LoadOrStore(c.span.first, roaring.BitmapOf(all...))
+	}
+	return roaring.And(own.(*roaring.Bitmap), lists)
 }
 
 // Everything is the Filter that accepts all.
@@ -40,7 +67,7 @@ type Everything struct{}
 func (Everything) Test(Ref) Verdict { return Accept }
 
 // Narrow implements Filter.
-func (Everything) Narrow(r *Run, _, _ uint32, _ int) segment.Iterator { return r.All() }
+func (Everything) Narrow(c Crowd) segment.Iterator { return c.All() }
 
 // Crowded reports whether the blob has too many events to test each.
 func (spans Spans) Crowded() bool { return slices.ContainsFunc(spans, Span.crowded) }
@@ -127,7 +154,7 @@ func (s Span) walkCrowd(epoch uint64, newer Spans, f Filter, best *ranking) {
 			position++
 		}
 		if failures++; failures == crowdSize {
-			positions = segment.And(own, f.Narrow(s.run, position, last, size))
+			positions = segment.And(own, f.Narrow(Crowd{s.run, position, last, size, s}))
 		}
 	}
 }
