@@ -111,3 +111,6 @@ func (s *Segment) scanAll(ctx context.Context, each func([]byte)) error {
 		return view.readFooter()
 	})
 }
+
+// Indexed reports whether the segment has postings. A search of one that hasn't reads a filter for each block.
+func (s *Segment) Indexed() bool { return !s.small() }

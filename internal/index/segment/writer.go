@@ -12,11 +12,11 @@ import (
 	"github.com/spur-search/spur/internal/search/planner"
 )
 
-// smallText is the most text in a small segment. Its 128 filters are probed in
+// SmallText is the most text in a small segment. Its 128 filters are probed in
 // about the time of a few directory lookups, and it builds ten times as fast.
-const smallText = 256 << 10
+const SmallText = 256 << 10
 
-// BufferedText takes the place of smallText in memory, where a segment only waits for
+// BufferedText takes the place of SmallText in memory, where a segment only waits for
 // others to join it. Indexing text once, in large pieces, is far cheaper than merging small indexes.
 const BufferedText = 4 << 20
 
@@ -24,7 +24,7 @@ func smallLimit(path string) uint64 {
 	if path == "" {
 		return BufferedText
 	}
-	return smallText
+	return SmallText
 }
 
 var errTooLarge = errors.New("too much for one segment")

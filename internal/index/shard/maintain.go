@@ -41,7 +41,7 @@ func (s *Shard) nextJob() job {
 	if from := chooseSuffix(weights, quiet); from < len(runs) {
 		return s.runMerge(runs[from:], quiet >= minWait)
 	}
-	if buffered := s.chooseBuffered(segment.BufferedText); len(buffered) > 0 {
+	if buffered := s.chooseUnindexed(s.unindexedLimit()); len(buffered) > 0 {
 		return s.contentMerge(buffered, false)
 	}
 	if s.auditDue {
@@ -59,7 +59,7 @@ func (s *Shard) nextJob() job {
 func (s *Shard) mergeBuffered(ctx context.Context) error {
 	s.write.Lock()
 	var merge job
-	if buffered := s.chooseBuffered(2 * segment.BufferedText); len(buffered) > 0 {
+	if buffered := s.chooseUnindexed(2 * segment.BufferedText); len(buffered) > 0 {
 		merge = s.contentMerge(buffered, false)
 	}
 	s.write.Unlock()
@@ -188,16 +188,15 @@ type keptDoc struct {
 func (s *Shard) contentMerge(inputs []content, quiet bool) job {
 	parts := make([]*part, len(inputs))
 	segments := make([]*segment.Segment, len(inputs))
-	var size int64
 	for i, c := range inputs {
 		parts[i], segments[i] = c.part, c.Segment
-		size += c.TextBytes()
 	}
+	large := textBytes(inputs) > s.unindexedLimit()
 	return s.claim(parts, func(ctx context.Context, snap snapshot) error {
 		order := s.mergeOrder(snap, inputs)
 		var merged []content
 		if len(order) > 0 {
-			at := s.mergedPlace(parts, size > segment.BufferedText, quiet)
+			at := s.mergedPlace(parts, large, quiet)
 			seg, err := segment.Merge(ctx, at.target(segmentExt), segments, order)
 			if err != nil {
 				return err

@@ -100,23 +100,42 @@ func (s *Shard) freeContents() ([]content, []weight) {
 	return free, weights
 }
 
-// chooseBuffered returns the segments in memory that should be merged now: all if their
-// text passes limit or they have lain apart for a while, or the smaller ones if they are many.
-// They aren't indexed yet, so merging them is only copying. The caller holds write.
-func (s *Shard) chooseBuffered(limit int64) []content {
-	buffered, _ := s.freeContents()
-	buffered = slices.DeleteFunc(buffered, func(c content) bool { return c.mapped })
-	var text int64
-	for _, c := range buffered {
-		text += c.TextBytes()
+// unindexedLimit is how much text may wait for an index. A load indexes more cheaply in large
+// pieces, but every search pays for what waits. The caller holds write.
+func (s *Shard) unindexedLimit() int64 {
+	if s.searched.Swap(false) {
+		s.lastSearch = s.now()
 	}
-	switch n := len(buffered); {
-	case text > limit, n > 1 && s.now().Sub(buffered[1].made) >= minWait/2 && text <= segment.BufferedText:
-		return buffered
+	if s.now().Sub(s.lastSearch) < maxInMemory || s.now().Sub(s.changed) >= minWait {
+		return segment.SmallText
+	}
+	return segment.BufferedText
+}
+
+// chooseUnindexed returns the segments without an index that should be merged now: all if
+// their text passes limit. Otherwise merging is only copying, and it takes those in memory if
+// they have lain apart for a while, or the smaller ones if they are many. The caller holds write.
+func (s *Shard) chooseUnindexed(limit int64) []content {
+	waiting, _ := s.freeContents()
+	waiting = slices.DeleteFunc(waiting, content.Indexed)
+	if textBytes(waiting) > limit {
+		return waiting
+	}
+	waiting = slices.DeleteFunc(waiting, func(c content) bool { return c.mapped })
+	switch n := len(waiting); {
 	case n > maxBuffered:
-		return buffered[min(tieredSuffix(n, func(i int) int64 { return buffered[i].Size() }), n-fanIn):]
+		return waiting[min(tieredSuffix(n, func(i int) int64 { return waiting[i].Size() }), n-fanIn):]
+	case n > 1 && s.now().Sub(waiting[1].made) >= minWait/2 && textBytes(waiting) <= s.unindexedLimit():
+		return waiting
 	}
 	return nil
+}
+
+func textBytes(contents []content) (n int64) {
+	for _, c := range contents {
+		n += c.TextBytes()
+	}
+	return n
 }
 
 // freeRuns returns the runs that are newer than any that a merge has claimed. The caller holds write.
@@ -150,5 +169,6 @@ func (s *Shard) wouldMerge() bool {
 	contents, contentWeights := s.freeContents()
 	runs, runWeights := s.freeRuns()
 	return chooseSuffix(contentWeights, forever) < len(contents) || len(contents) < len(s.current.contents) ||
-		chooseSuffix(runWeights, forever) < len(runs) || len(runs) < len(s.current.runs)
+		chooseSuffix(runWeights, forever) < len(runs) || len(runs) < len(s.current.runs) ||
+		len(s.chooseUnindexed(segment.SmallText)) > 0
 }

@@ -50,3 +50,18 @@ func TestTrickleOfPushesDoesNotKeepRewritingTheShard(t *testing.T) {
 	require.Same(t, largest, s.current.contents[0].part)
 	require.Equal(t, 2, s.Stats().Segments)
 }
+
+func TestTextWaitsForAnIndexOnlyWhileNobodySearches(t *testing.T) {
+	w := newWorld(t, 1)
+	s := w.shards[0]
+	w.clock.Add(int64(time.Hour))
+	w.push(1, numbered(100, strings.Repeat("filler\n", 1000)))
+	maintain := func() bool {
+		_, err := s.Maintain(t.Context())
+		require.NoError(t, err)
+		return s.current.contents[0].Indexed()
+	}
+	require.False(t, maintain())
+	require.Len(t, w.find("filler", admin), 100)
+	require.True(t, maintain())
+}

@@ -98,6 +98,7 @@ func serve(ctx context.Context, shards []*Shard, view *wire.View, run Run, work 
 	}
 	defer r.close()
 	for _, s := range shards {
+		s.searched.Store(true)
 		if snap, err := s.snapshot(); err == nil && snap.answers(view.ContentEpoch, view.AccessEpoch) {
 			r.shards = append(r.shards, &shardView{snapshot: snap})
 		} else if err == nil {

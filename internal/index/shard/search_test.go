@@ -114,6 +114,15 @@ func TestRemainingBytesEstimatesTheRest(t *testing.T) {
 	}
 }
 
+func TestRemainingBytesIsNotMisledByTinyFilesThatRankFirst(t *testing.T) {
+	w := newWorld(t, 2)
+	w.setWord(2, access.Public(1, 5000))
+	w.push(2, numbered(200, "x"))
+	w.push(1, numbered(100, strings.Repeat("abc def\n", 8000)))
+	work := w.search(&wire.SearchRequest{View: w.now(`content:/\w\w\w\w/`), BudgetBytes: 500_000}, admin).Work
+	require.InEpsilon(t, 100*64_000, work.VerifiedBytes+work.RemainingBytes, 0.3)
+}
+
 func TestSharedBlobIsRightInEachRepository(t *testing.T) {
 	const repos = 600
 	w := newWorld(t, 1)

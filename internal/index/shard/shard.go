@@ -88,12 +88,14 @@ type Shard struct {
 	pending  map[uint64]*wire.Push
 
 	// Under write.
-	staged   map[uint64]*stagedPush
-	changed  time.Time // when content or locations last came
-	auditDue bool      // blobs may have lost their last location
+	staged     map[uint64]*stagedPush
+	changed    time.Time // when content or locations last came
+	lastSearch time.Time // as of the last look at searched
+	auditDue   bool      // blobs may have lost their last location
 
 	lastSave  *manifestFile // under saving
-	unsettled atomic.Bool   // Stats.Merging, as of the last change or call of Maintain
+	searched  atomic.Bool
+	unsettled atomic.Bool // Stats.Merging, as of the last change or call of Maintain
 
 	closing context.Context
 	cancel  context.CancelFunc

@@ -17,6 +17,8 @@ type source interface {
 	size() uint32
 	key(n uint32) segment.Key
 	seekKey(segment.Key) uint32
+	// weight measures the blobs before n by about what verifying them would cost.
+	weight(n uint32) float64
 	// bound is key, unless the blob has been promoted.
 	bound(n uint32) segment.Key
 	// open starts a pass over the candidates. Passes are independent.
@@ -44,6 +46,14 @@ type contentSource struct {
 func (s *contentSource) size() uint32                   { return s.Len() }
 func (s *contentSource) key(doc uint32) segment.Key     { return s.Key(doc) }
 func (s *contentSource) seekKey(key segment.Key) uint32 { return s.SeekKey(key) }
+
+func (s *contentSource) weight(doc uint32) float64 {
+	if doc == 0 {
+		return 0
+	}
+	_, blocks := s.Blocks(doc - 1)
+	return float64(blocks)
+}
 
 func (s *contentSource) bound(doc uint32) segment.Key {
 	key := s.Key(doc)
@@ -90,6 +100,8 @@ type placeSource struct {
 
 func (s *placeSource) size() uint32                   { return s.Positions() }
 func (s *placeSource) seekKey(key segment.Key) uint32 { return s.SeekKey(key) }
+
+func (s *placeSource) weight(position uint32) float64 { return float64(position) }
 
 func (s *placeSource) bound(position uint32) segment.Key { return s.key(position) }
 

@@ -19,7 +19,7 @@ import (
 const PerChunk = 16
 
 // fewChunks filters are probed in about the time that postings take to open.
-const fewChunks = 64
+const fewChunks = 32
 
 // Build indexes paths: doc n of the result holds paths n*PerChunk and on. It writes
 // to a new file, or to memory if file is empty.
