@@ -42,7 +42,7 @@ func (s *Shard) nextJob() job {
 		return s.runMerge(runs[from:], quiet >= minWait)
 	}
 	if buffered := s.chooseUnindexed(s.unindexedLimit()); len(buffered) > 0 {
-		return s.contentMerge(buffered, false)
+		return s.contentMerge(buffered, quiet >= minWait)
 	}
 	if s.auditDue {
 		s.auditDue = false
