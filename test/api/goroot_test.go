@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -80,6 +81,26 @@ func TestGoSourceTreeAgreesWithAFullScan(t *testing.T) {
 	for i, query := range queries {
 		t.Logf("%5d files: %s", len(answers[i]), query)
 		w.agreesWith(answers[i], query.String(), 200)
+	}
+	findsExcerpts(w, docs, blobs)
+}
+
+// findsExcerpts needs no scan, so it can try many more queries: each must find the file it came from.
+func findsExcerpts(w *world, docs []oracle.Doc, blobs []string) {
+	const least = 16 // characters, so that few files match
+	g := oracle.NewGenerator(1, 0)
+	for tried := 0; tried < 500; {
+		i := g.IntN(len(docs))
+		line := strings.TrimSpace(oracle.Pick(g, append([]string{""}, docs[i].Text.Lines...)...))
+		if len(line) < least {
+			continue
+		}
+		tried++
+		query := g.Excerpt(line, least).String()
+		page, err := w.user.Search(w.Context(), contract.Search{Query: query, Limit: 300, MaxLines: 1, TimeoutMS: longest})
+		require.NoError(w, err, query)
+		found := slices.ContainsFunc(page.Results, func(result contract.Result) bool { return result.Blob == blobs[i] })
+		require.True(w, found || page.Has(contract.ReasonLimit), "%s doesn't find %s: %v", query, docs[i].Path, page.Reasons)
 	}
 }
 

@@ -188,6 +188,13 @@ func (h *history) compare(queries int) {
 	for range queries {
 		h.agree(oracle.Pick(h.Generator, slices.Sorted(maps.Keys(h.callers))...), h.Query(h.IntN(4), h.names))
 	}
+	for range queries / 3 {
+		if lines := oracle.Decode(oracle.Pick(h.Generator, h.contents...)).Lines; len(lines) > 0 {
+			if line := oracle.Pick(h.Generator, lines...); line != "" {
+				h.agree("admin", oracle.Query{Root: h.Excerpt(line, 1)})
+			}
+		}
+	}
 }
 
 func (h *history) agree(user string, query oracle.Query) {

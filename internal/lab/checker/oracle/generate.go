@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"regexp"
 	"strings"
+	"unicode"
 	"unicode/utf16"
 )
 
@@ -158,4 +159,26 @@ func (g Generator) regex(depth int) string {
 	default:
 		return a + Pick(g, "", Pick(g, regexAtoms...), ".*") + b
 	}
+}
+
+// Excerpt returns a term made from least or more characters of a line, which it therefore matches if
+// case is ignored. Unlike a word from a list, it begins and ends anywhere.
+func (g Generator) Excerpt(line string, least int) Node {
+	const most = 40
+	runes := []rune(line)
+	runes = runes[g.IntN(max(1, len(runes)-least+1)):]
+	runes = runes[:min(len(runes), least+g.IntN(most))]
+	parts := make([]string, len(runes))
+	for i, r := range runes {
+		if g.OneIn(4) {
+			runes[i] = unicode.SimpleFold(r)
+		}
+		parts[i] = regexp.QuoteMeta(string(runes[i]))
+	}
+	if g.OneIn(2) {
+		return Term(OpContent, string(runes))
+	}
+	i := g.IntN(len(parts))
+	parts[i] = fmt.Sprintf(Pick(g, "(%s|.)", "%s?", "%s+", "(zq|%s)", "%s.*", "[%s~]", "(?:%s){1,3}"), parts[i])
+	return Regex(OpContent, strings.Join(parts, ""))
 }
