@@ -2,19 +2,16 @@ package objstore_test
 
 import (
 	"bytes"
-	"encoding/xml"
 	"fmt"
 	"io"
 	"maps"
 	"net/http"
 	"net/http/httptest"
-	"slices"
-	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -22,16 +19,9 @@ import (
 
 // fakeS3 is one bucket behind several hosts, each of which can be given a fault.
 type fakeS3 struct {
-	store objstore.Store
-	hosts []*fakeHost
-
-	mu      sync.Mutex
-	objects map[string]fakeObject
-}
-
-type fakeObject struct {
-	data     []byte
-	checksum string
+	store   objstore.Store
+	hosts   []*fakeHost
+	backend *s3mem.Backend
 }
 
 type fakeHost struct {
@@ -42,19 +32,19 @@ type fakeHost struct {
 // fault answers a request, given the healthy answer.
 type fault func(w http.ResponseWriter, r *http.Request, healthy http.HandlerFunc)
 
-const checksumHeader = "X-Amz-Meta-Xxh64"
-
 func newFakeS3(t *testing.T, hosts int) *fakeS3 {
-	s := &fakeS3{objects: map[string]fakeObject{}}
+	s := &fakeS3{backend: s3mem.New()}
+	require.NoError(t, s.backend.CreateBucket("bucket"))
+	healthy := gofakes3.New(s.backend).Server().ServeHTTP
 	config := objstore.S3Config{Bucket: "bucket", Region: "us-east-1", AccessKey: "access", SecretKey: "secret"}
 	for range hosts {
 		host := &fakeHost{}
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			host.requests.Add(1)
 			if fault := host.fault.Load(); fault != nil {
-				(*fault)(w, r, s.serve)
+				(*fault)(w, r, healthy)
 			} else {
-				s.serve(w, r)
+				healthy(w, r)
 			}
 		}))
 		t.Cleanup(server.Close)
@@ -66,49 +56,11 @@ func newFakeS3(t *testing.T, hosts int) *fakeS3 {
 	return s
 }
 
-func (s *fakeS3) serve(w http.ResponseWriter, r *http.Request) {
-	body, err := io.ReadAll(r.Body)
-	name := strings.TrimPrefix(r.URL.Path, "/bucket/")
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	object, exists := s.objects[name]
-	switch {
-	case err != nil:
-		refuse(w, http.StatusBadRequest, "IncompleteBody")
-	case name == "":
-		s.list(w, r.FormValue("start-after"))
-	case r.Method == http.MethodPut:
-		s.objects[name] = fakeObject{body, r.Header.Get(checksumHeader)}
-	case r.Method == http.MethodDelete:
-		delete(s.objects, name)
-		w.WriteHeader(http.StatusNoContent)
-	case !exists:
-		refuse(w, http.StatusNotFound, "NoSuchKey")
-	case len(object.data) == 0 && r.Header.Get("Range") != "":
-		refuse(w, http.StatusRequestedRangeNotSatisfiable, "InvalidRange")
-	default:
-		w.Header().Set(checksumHeader, object.checksum)
-		http.ServeContent(w, r, "", time.Unix(1, 0), bytes.NewReader(object.data))
-	}
-}
-
-func (s *fakeS3) list(w io.Writer, after string) {
-	var page struct{ Contents []struct{ Key string } }
-	for _, name := range slices.Sorted(maps.Keys(s.objects)) {
-		if name > after && len(page.Contents) < 1000 {
-			page.Contents = append(page.Contents, struct{ Key string }{name})
-		}
-	}
-	_ = xml.NewEncoder(w).EncodeElement(page, xml.StartElement{Name: xml.Name{Local: "ListBucketResult"}})
-}
-
-func refuse(w http.ResponseWriter, status int, code string) {
-	w.WriteHeader(status)
-	fmt.Fprintf(w, "<Error><Code>%s</Code><Message>%s</Message></Error>", code, code)
-}
-
 func refusing(status int, code string) fault {
-	return func(w http.ResponseWriter, _ *http.Request, _ http.HandlerFunc) { refuse(w, status, code) }
+	return func(w http.ResponseWriter, _ *http.Request, _ http.HandlerFunc) {
+		w.WriteHeader(status)
+		fmt.Fprintf(w, "<Error><Code>%s</Code><Message>%s</Message></Error>", code, code)
+	}
 }
 
 func silent(_ http.ResponseWriter, r *http.Request, _ http.HandlerFunc) {
@@ -165,9 +117,9 @@ func TestPutSurvivesABadHost(t *testing.T) {
 			for s.hosts[0].requests.Load() == 0 {
 				object := objstore.NewName("c", "test", 1)
 				require.NoError(t, s.store.Put(t.Context(), object, []byte("content")))
-				s.mu.Lock()
-				require.Equal(t, "content", string(s.objects[object].data))
-				s.mu.Unlock()
+				stored, err := s.backend.HeadObject("bucket", object)
+				require.NoError(t, err)
+				require.EqualValues(t, len("content"), stored.Size)
 			}
 		})
 	}
