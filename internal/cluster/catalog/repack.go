@@ -78,15 +78,13 @@ func (r *replica) rewrite(ctx context.Context, p *treePack) error {
 	r.pinObjects(ctx, meta.Epoch)
 	var data []byte
 	var moved []*wire.Run
-	var name string
+	var kind string
 	for object := range p.live {
 		old, err := r.Store.Get(ctx, object, 0, -1)
 		if err != nil {
 			return err
 		}
-		if _, kind, _, _ := objstore.ParseName(object); name == "" {
-			name = objstore.NewName(meta.Cluster.Id, kind, meta.Epoch)
-		}
+		_, kind, _, _ = objstore.ParseName(object)
 		for _, repo := range p.repos {
 			for _, run := range repo.Indexed.Tree {
 				if run.Object != object {
@@ -96,16 +94,17 @@ func (r *replica) rewrite(ctx context.Context, p *treePack) error {
 					return err
 				}
 				data = append(data, old[run.Offset:][:run.Length]...)
-				run.Object, run.Offset = name, uint64(len(data))-run.Length
+				run.Offset = uint64(len(data)) - run.Length
 				moved = append(moved, run)
 			}
 		}
 	}
-	for _, run := range moved {
-		run.ObjectSize = uint64(len(data))
-	}
-	if err := r.Store.Put(ctx, name, data); err != nil {
+	name, err := r.Store.Put(ctx, meta.Cluster.Id, kind, meta.Epoch, data)
+	if err != nil {
 		return err
+	}
+	for _, run := range moved {
+		run.Object, run.ObjectSize = name, uint64(len(data))
 	}
 	var group errgroup.Group
 	for _, repo := range p.repos {

@@ -51,9 +51,9 @@ func (s *sink) Submit(_ context.Context, command *wire.Command) (*wire.Result, e
 	return &wire.Result{}, nil
 }
 
-func (s *sink) Put(_ context.Context, _ string, data []byte) error {
+func (s *sink) Put(_ context.Context, cluster, kind string, begun uint64, data []byte) (string, error) {
 	s.stored.Add(int64(len(data)))
-	return nil
+	return objstore.NewName(cluster, kind, begun), nil
 }
 
 // goSource returns the files of up to 64 KB in Go's own source tree, which average about 7 KB.

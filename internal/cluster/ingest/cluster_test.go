@@ -67,12 +67,12 @@ func (c *cluster) change(f func()) {
 	f()
 }
 
-func (c *cluster) Put(ctx context.Context, name string, data []byte) (err error) {
+func (c *cluster) Put(ctx context.Context, id, kind string, begun uint64, data []byte) (name string, err error) {
 	time.Sleep(c.putTime)
 	if c.change(func() { err = c.putError }); err != nil {
-		return err
+		return "", err
 	}
-	return c.Store.Put(ctx, name, data)
+	return c.Store.Put(ctx, id, kind, begun, data)
 }
 
 func (c *cluster) Begin(ctx context.Context, _ *wire.BeginRequest) (*wire.BeginResponse, error) {

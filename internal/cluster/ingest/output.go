@@ -12,7 +12,6 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/limits"
 	"github.com/spur-search/spur/internal/store/bundle"
-	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -201,10 +200,10 @@ func (in *Ingester) store(ctx context.Context, parts []*part) error {
 	}
 	writes, ctx := errgroup.WithContext(ctx)
 	if len(bundles) > 0 {
-		writes.Go(func() error { return in.storeBundle(ctx, objstore.NewName(cluster, "bundle", begun), bundles) })
+		writes.Go(func() error { return in.storeBundle(ctx, cluster, begun, bundles) })
 	}
 	if len(runs) > 0 {
-		writes.Go(func() error { return in.storeRuns(ctx, objstore.NewName(cluster, "tree", begun), runs) })
+		writes.Go(func() error { return in.storeRuns(ctx, cluster, begun, runs) })
 	}
 	if err := writes.Wait(); err != nil {
 		return fmt.Errorf("the object store didn't take the push: %w", err)
@@ -221,7 +220,7 @@ func storeTimeout(parts []*part) time.Duration {
 	return timeout
 }
 
-func (in *Ingester) storeBundle(ctx context.Context, name string, parts []*part) error {
+func (in *Ingester) storeBundle(ctx context.Context, cluster string, begun uint64, parts []*part) error {
 	shared := parts[0].bundle
 	for tag, part := range parts {
 		if tag > 0 {
@@ -230,7 +229,8 @@ func (in *Ingester) storeBundle(ctx context.Context, name string, parts []*part)
 		part.bundle = nil
 	}
 	data, ref := shared.Encode()
-	if err := in.cfg.Store.Put(ctx, name, data); err != nil {
+	name, err := in.cfg.Store.Put(ctx, cluster, "bundle", begun, data)
+	if err != nil {
 		return err
 	}
 	in.cfg.Recent.Add(name, data)
@@ -240,12 +240,12 @@ func (in *Ingester) storeBundle(ctx context.Context, name string, parts []*part)
 	return nil
 }
 
-func (in *Ingester) storeRuns(ctx context.Context, name string, parts []*part) error {
+func (in *Ingester) storeRuns(ctx context.Context, cluster string, begun uint64, parts []*part) error {
 	runs := make([]*tree.Encoded, len(parts))
 	for i, part := range parts {
 		runs[i], part.run = part.run, nil
 	}
-	refs, err := in.cfg.Trees.Write(ctx, name, runs)
+	refs, err := in.cfg.Trees.Write(ctx, cluster, begun, runs)
 	for i, ref := range refs {
 		parts[i].runRef = ref
 	}

@@ -43,7 +43,7 @@ func newCluster(t *testing.T) *cluster {
 		}
 		commit := &wire.Commit{Id: "c"}
 		_, err := c.trees.Open(nil).Apply(t.Context(), &changes, func(run *tree.Encoded) (err error) {
-			commit.Tree, err = c.trees.Write(t.Context(), fmt.Sprint("tree", id), []*tree.Encoded{run})
+			commit.Tree, err = c.trees.Write(t.Context(), "c", 1, []*tree.Encoded{run})
 			return err
 		})
 		require.NoError(t, err)

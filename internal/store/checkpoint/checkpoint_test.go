@@ -119,7 +119,9 @@ type fullStore struct{ objstore.Store }
 
 var errFull = errors.New("no space")
 
-func (fullStore) Put(context.Context, string, []byte) error { return errFull }
+func (fullStore) Put(context.Context, string, string, uint64, []byte) (string, error) {
+	return "", errFull
+}
 
 func TestUploadFailsWithTheStoreOrTheFile(t *testing.T) {
 	f := newFolder(t, map[string]int{"file": 10})
@@ -134,7 +136,7 @@ func TestAFailedDownloadLeavesNothing(t *testing.T) {
 	const size = 2 * rememberFrom
 	replace := func(data []byte) func(*folder, *wire.CheckpointFile) {
 		return func(f *folder, file *wire.CheckpointFile) {
-			require.NoError(t, f.store.Put(t.Context(), file.Parts[0], data))
+			f.store.Plant(file.Parts[0], data)
 		}
 	}
 	for name, c := range map[string]struct {

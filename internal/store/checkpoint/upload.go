@@ -51,12 +51,11 @@ type summed struct {
 
 // upload is the state of one call.
 type upload struct {
-	store   objstore.Store
-	newName func() string
-	puts    *errgroup.Group
-	last    map[string]summed
-	seen    map[string]summed
-	parent  map[string]*wire.CheckpointFile
+	put    func(part []byte) (name string, err error)
+	puts   *errgroup.Group
+	last   map[string]summed
+	seen   map[string]summed
+	parent map[string]*wire.CheckpointFile
 }
 
 // Upload stores files, which are named relative to dir and must not change
@@ -68,8 +67,8 @@ func (u *Uploader) Upload(ctx context.Context, cluster string, begun, epoch uint
 	puts, ctx := errgroup.WithContext(ctx)
 	puts.SetLimit(parallelParts - 1) // One more part is being read.
 	call := upload{
-		store: u.Store, puts: puts, last: u.last, seen: map[string]summed{}, parent: map[string]*wire.CheckpointFile{},
-		newName: func() string { return objstore.NewName(cluster, Kind, begun) },
+		puts: puts, last: u.last, seen: map[string]summed{}, parent: map[string]*wire.CheckpointFile{},
+		put: func(part []byte) (string, error) { return u.Store.Put(ctx, cluster, Kind, begun, part) },
 	}
 	for _, file := range parent.GetFiles() {
 		call.parent[file.Name] = file
@@ -134,21 +133,24 @@ func (u *upload) reuse(name string, source *os.File, info os.FileInfo) (*wire.Ch
 	return old, nil
 }
 
-// send starts the upload of each part. The checksum is of the very bytes sent.
+// send starts the upload of each part, which fills in its name. The checksum is of the very bytes sent.
 func (u *upload) send(ctx context.Context, name string, source *os.File, size int64) (*wire.CheckpointFile, error) {
-	file := &wire.CheckpointFile{Name: name, Size: uint64(size)}
+	file := &wire.CheckpointFile{Name: name, Size: uint64(size), Parts: make([]string, (size+partSize-1)/partSize)}
 	hash := sha256.New()
-	for offset := int64(0); offset < size; offset += partSize {
+	for i := range file.Parts {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		part, object := make([]byte, min(partSize, size-offset)), u.newName()
+		offset := int64(i) * partSize
+		part := make([]byte, min(partSize, size-offset))
 		if _, err := source.ReadAt(part, offset); err != nil {
 			return nil, err
 		}
 		hash.Write(part)
-		file.Parts = append(file.Parts, object)
-		u.puts.Go(func() error { return u.store.Put(ctx, object, part) })
+		u.puts.Go(func() (err error) {
+			file.Parts[i], err = u.put(part)
+			return err
+		})
 	}
 	file.Checksum = hash.Sum(nil)
 	return file, nil

@@ -54,11 +54,17 @@ func openRealS3(t testing.TB) objstore.Store {
 	return store
 }
 
+func put(t testing.TB, store objstore.Store, cluster string, data []byte) string {
+	name, err := store.Put(t.Context(), cluster, "test", 7, data)
+	require.NoError(t, err)
+	require.True(t, strings.HasPrefix(name, cluster+".test.7."), name)
+	return name
+}
+
 func testRanges(t *testing.T, store objstore.Store, cluster string) {
 	for _, content := range []string{"", "abc"} {
-		name, data := objstore.NewName(cluster, "test", 1), []byte(content)
-		require.NoError(t, store.Put(t.Context(), name, data))
-		require.NoError(t, store.Put(t.Context(), name, data), "a Put may be repeated")
+		data := []byte(content)
+		name := put(t, store, cluster, data)
 		clear(data)
 		size := int64(len(content))
 		for offset := int64(-1); offset <= size+1; offset++ {
@@ -80,8 +86,7 @@ func testRanges(t *testing.T, store objstore.Store, cluster string) {
 }
 
 func testAbsent(t *testing.T, store objstore.Store, cluster string) {
-	name := objstore.NewName(cluster, "test", 1)
-	require.NoError(t, store.Put(t.Context(), name, []byte("x")))
+	name := put(t, store, cluster, []byte("x"))
 	require.NoError(t, store.Delete(t.Context(), name))
 	require.NoError(t, store.Delete(t.Context(), name))
 	for _, length := range []int64{-1, 0, 1} {
@@ -91,9 +96,9 @@ func testAbsent(t *testing.T, store objstore.Store, cluster string) {
 }
 
 func testLarge(t *testing.T, store objstore.Store, cluster string) {
-	name, data := objstore.NewName(cluster, "test", 1), make([]byte, 20<<20)
+	data := make([]byte, 20<<20)
 	_, _ = mathrand.NewChaCha8([32]byte{}).Read(data)
-	require.NoError(t, store.Put(t.Context(), name, data))
+	name := put(t, store, cluster, data)
 	for _, offset := range []int64{0, 5<<20 + 1} {
 		got, err := store.Get(t.Context(), name, offset, -1)
 		require.NoError(t, err)
@@ -103,20 +108,21 @@ func testLarge(t *testing.T, store objstore.Store, cluster string) {
 
 // testList deletes as it goes, as garbage collection does, over more than one page of S3's.
 func testList(t *testing.T, store objstore.Store, cluster string) {
-	stored := map[string]int{}
+	stored := make([]string, 1100)
 	var calls errgroup.Group
 	calls.SetLimit(32)
-	for i := range uint64(1100) {
-		name := objstore.NewName(cluster, "test", i)
-		stored[name] = 1
-		calls.Go(func() error { return store.Put(t.Context(), name, []byte(name)) })
+	for i := range stored {
+		calls.Go(func() (err error) {
+			stored[i], err = store.Put(t.Context(), cluster, "test", uint64(i), []byte("x"))
+			return err
+		})
 	}
 	require.NoError(t, calls.Wait())
 
 	enough := errors.New("enough")
 	require.ErrorIs(t, store.List(t.Context(), func(string) error { return enough }), enough)
 
-	for _, want := range []map[string]int{stored, {}} {
+	for _, want := range []int{1, 0} {
 		listed := map[string]int{}
 		require.NoError(t, store.List(t.Context(), func(name string) error {
 			if strings.HasPrefix(name, cluster) {
@@ -126,22 +132,28 @@ func testList(t *testing.T, store objstore.Store, cluster string) {
 			return nil
 		}))
 		require.NoError(t, calls.Wait())
-		require.Equal(t, want, listed)
+		for _, name := range stored { // A slow Put may have left a second copy, so there may be more.
+			require.Equal(t, want, listed[name], name)
+		}
 	}
 }
 
 func testRefusals(t *testing.T, store objstore.Store, cluster string) {
 	for _, name := range []string{"", ".", "..", "../x", "a/b", "a b", "a\n", strings.Repeat("a", 201)} {
-		require.ErrorContains(t, store.Put(t.Context(), name, nil), "invalid object name")
+		_, err := store.Put(t.Context(), name+"/", "test", 1, nil)
+		require.ErrorContains(t, err, "invalid object name")
+		_, err = store.Get(t.Context(), name, 0, -1)
+		require.Error(t, err)
 	}
-	name := objstore.NewName(cluster, "test", 1)
-	require.ErrorContains(t, store.Put(t.Context(), name, make([]byte, objstore.MaxObject+1)), "over the limit")
+	_, err := store.Put(t.Context(), cluster, "test", 1, make([]byte, objstore.MaxObject+1))
+	require.ErrorContains(t, err, "over the limit")
 
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
-	require.ErrorIs(t, store.Put(ended, name, nil), context.Canceled)
+	_, err = store.Put(ended, cluster, "test", 1, nil)
+	require.ErrorIs(t, err, context.Canceled)
 	require.ErrorIs(t, store.List(ended, func(string) error { return nil }), context.Canceled)
-	_, err := store.Get(ended, name, 0, -1)
+	_, err = store.Get(ended, "object", 0, -1)
 	require.ErrorIs(t, err, context.Canceled)
 }
 

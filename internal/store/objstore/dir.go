@@ -63,7 +63,15 @@ func (s *dirStore) makeFolder(i uint64) error {
 	return err
 }
 
-func (s *dirStore) Put(ctx context.Context, name string, data []byte) error {
+func (s *dirStore) Put(ctx context.Context, cluster, kind string, begun uint64, data []byte) (string, error) {
+	name := NewName(cluster, kind, begun)
+	if err := s.write(ctx, name, data); err != nil {
+		return "", err
+	}
+	return name, nil
+}
+
+func (s *dirStore) write(ctx context.Context, name string, data []byte) error {
 	if err := errors.Join(ctx.Err(), CheckPut(name, data)); err != nil {
 		return err
 	}

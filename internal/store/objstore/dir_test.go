@@ -11,7 +11,7 @@ import (
 
 func TestOpenDirKeepsObjectsAndRemovesOnlyAbandonedWrites(t *testing.T) {
 	root := t.TempDir()
-	require.NoError(t, openDir(t, root).Put(t.Context(), "kept", []byte("x")))
+	kept := put(t, openDir(t, root), "c", []byte("x"))
 	abandoned, underWay := filepath.Join(root, "tmp", "abandoned"), filepath.Join(root, "tmp", "under-way")
 	require.NoError(t, os.WriteFile(abandoned, nil, 0o600))
 	require.NoError(t, os.WriteFile(underWay, nil, 0o600))
@@ -22,7 +22,7 @@ func TestOpenDirKeepsObjectsAndRemovesOnlyAbandonedWrites(t *testing.T) {
 		names = append(names, name)
 		return nil
 	}))
-	require.Equal(t, []string{"kept"}, names)
+	require.Equal(t, []string{kept}, names)
 	require.NoFileExists(t, abandoned)
 	require.FileExists(t, underWay)
 }

@@ -17,8 +17,6 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
-
-	"github.com/spur-search/spur/internal/store/objstore"
 )
 
 // BenchmarkPausedHost reads 16 KB ranges at 50 a second while one of Garage's
@@ -31,8 +29,8 @@ func BenchmarkPausedHost(b *testing.B) {
 	if err != nil || pid <= 0 {
 		b.Skip("run under .ci/with-garage")
 	}
-	store, name := openRealS3(b), objstore.NewName("bench", "test", 1)
-	require.NoError(b, store.Put(b.Context(), name, make([]byte, size)))
+	store := openRealS3(b)
+	name := put(b, store, "bench", make([]byte, size))
 	var clients []*minio.Client
 	for endpoint := range strings.SplitSeq(os.Getenv("SPUR_TEST_S3_ENDPOINTS"), ",") {
 		client, err := minio.New(strings.TrimPrefix(endpoint, "http://"), &minio.Options{Region: "us-east-1",

@@ -24,13 +24,13 @@ const (
 	// all are late and cancelling them would waste its work.
 	giveUpFactor = 4
 	giveUpAfter  = 8 * time.Second
-	// maxParallel keeps hedging from more than doubling an overloaded store's work.
+	// maxParallel is one attempt and its hedge.
 	maxParallel = 2
 	// spareAttempts is how many more attempts a request gets than there are hosts.
 	spareAttempts = 2
 	// retryPause comes before a host is asked a second time.
 	retryPause = 200 * time.Millisecond
-	// shunFor is how long a host that failed or was overtaken is asked last.
+	// shunFor is how long a host that failed or was late is asked last.
 	shunFor = 5 * time.Second
 )
 
@@ -44,7 +44,10 @@ type host struct {
 
 func (h *host) shun() { h.shunnedUntil.Store(new(time.Now().Add(shunFor))) }
 
-type hosts struct{ list []*host }
+type hosts struct {
+	list   []*host
+	budget *budget
+}
 
 // order returns the hosts in a random order, with the shunned ones last.
 func (h *hosts) order() []*host {
@@ -101,16 +104,19 @@ func try[T any](ctx context.Context, h *hosts, patience time.Duration, do func(*
 	defer cancel()
 	limit := len(h.list) + spareAttempts
 	r := &request[T]{do: do, patience: patience, queue: h.order(), left: limit,
-		outcomes: make(chan outcome[T], limit), late: make(chan struct{}, limit)}
+		outcomes: make(chan outcome[T], limit), late: make(chan struct{}, 1)}
 	var failure error
 	denials := 0
-	for r.start(ctx); len(r.running) > 0; r.start(ctx) {
+	h.budget.earn()
+	for r.start(ctx); len(r.running) > 0; {
 		select {
 		case <-r.late:
+			r.hedge(ctx, h.budget)
 		case <-ctx.Done():
 			return none, ctx.Err()
 		case result := <-r.outcomes:
-			switch r.finish(result); {
+			r.running = slices.DeleteFunc(r.running, func(a *attempt) bool { return a == result.attempt })
+			switch {
 			case ctx.Err() != nil:
 				return none, ctx.Err()
 			case result.err == nil || errors.Is(result.err, ErrRange):
@@ -122,6 +128,7 @@ func try[T any](ctx context.Context, h *hosts, patience time.Duration, do func(*
 				result.attempt.shun()
 				r.queue = append(r.queue, result.attempt.host)
 			}
+			r.start(ctx)
 		}
 	}
 	if denials == len(h.list) {
@@ -130,9 +137,31 @@ func try[T any](ctx context.Context, h *hosts, patience time.Duration, do func(*
 	return none, failure
 }
 
+func (r *request[T]) canStart() bool {
+	return r.left > 0 && len(r.queue) > 0 && len(r.running) < maxParallel
+}
+
+// hedge joins a late attempt with another, or asks the budget again later.
+func (r *request[T]) hedge(ctx context.Context, budget *budget) {
+	switch {
+	case !r.canStart():
+	case budget.spend():
+		r.start(ctx)
+	default:
+		time.AfterFunc(readPatience, r.noteLate)
+	}
+}
+
+func (r *request[T]) noteLate() {
+	select {
+	case r.late <- struct{}{}:
+	default:
+	}
+}
+
 // start begins another attempt, if the limits allow one.
 func (r *request[T]) start(ctx context.Context) {
-	if r.left == 0 || len(r.queue) == 0 || len(r.running) == maxParallel {
+	if !r.canStart() {
 		return
 	}
 	var pause time.Duration
@@ -141,7 +170,7 @@ func (r *request[T]) start(ctx context.Context) {
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	a := &attempt{host: r.queue[0], ctx: ctx}
-	a.late = time.AfterFunc(pause+r.patience, func() { r.late <- struct{}{} })
+	a.late = time.AfterFunc(pause+r.patience, func() { a.shun(); r.noteLate() })
 	a.giveUp = time.AfterFunc(giveUpAfter+giveUpFactor*r.patience, func() { cancel(errors.New("no answer in time")) })
 	r.queue, r.running = r.queue[1:], append(r.running, a)
 	go func() {
@@ -155,15 +184,4 @@ func (r *request[T]) start(ctx context.Context) {
 		cancel(nil)
 		r.outcomes <- outcome[T]{a, value, err}
 	}()
-}
-
-// finish takes an attempt off the list. A success shuns the hosts that it overtook.
-func (r *request[T]) finish(result outcome[T]) {
-	i := slices.Index(r.running, result.attempt)
-	if result.err == nil {
-		for _, overtaken := range r.running[:i] {
-			overtaken.shun()
-		}
-	}
-	r.running = slices.Delete(r.running, i, i+1)
 }

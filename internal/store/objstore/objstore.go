@@ -26,8 +26,11 @@ var (
 
 // Store is safe for concurrent use, also by many processes.
 type Store interface {
-	// Put stores data, and doesn't keep the slice. It may be repeated with the same data.
-	Put(ctx context.Context, name string, data []byte) error
+	// Put stores data under a name from NewName, and doesn't keep the slice. The
+	// store picks the name because no name may be written twice, even with the same
+	// bytes: on Garage, a second write that is cut off can erase the first. So a
+	// call may leave copies under other names, for garbage collection.
+	Put(ctx context.Context, cluster, kind string, begun uint64, data []byte) (name string, err error)
 	// Get returns exactly length bytes from offset, or with length -1 all from offset on.
 	Get(ctx context.Context, name string, offset, length int64) ([]byte, error)
 	// Delete succeeds for an absent object too.

@@ -59,7 +59,7 @@ func OpenS3(config S3Config) (Store, error) {
 	if config.AccessKey == "" || config.SecretKey == "" {
 		return nil, errors.New("an S3 store needs an access key and a secret key")
 	}
-	s := &s3Store{bucket: config.Bucket, hosts: &hosts{}}
+	s := &s3Store{bucket: config.Bucket, hosts: &hosts{budget: newBudget()}}
 	for _, endpoint := range config.Endpoints {
 		client, err := newClient(endpoint, config)
 		if err != nil {
@@ -91,20 +91,22 @@ func newClient(endpoint string, config S3Config) (*minio.Core, error) {
 
 func checksum(data []byte) string { return strconv.FormatUint(xxhash.Sum64(data), 16) }
 
-// Put may land more than once, which is harmless since the bytes are the same.
-// The server checks them against the signed SHA-256.
-func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
-	if err := CheckPut(name, data); err != nil {
-		return err
+// Put gives each attempt a name of its own, so the one that is cancelled can't
+// touch the one that was answered. The server checks the signed SHA-256.
+func (s *s3Store) Put(ctx context.Context, cluster, kind string, begun uint64, data []byte) (string, error) {
+	if err := CheckPut(NewName(cluster, kind, begun), data); err != nil {
+		return "", err
 	}
 	digest, sum, size := sha256.Sum256(data), checksum(data), int64(len(data))
 	body := &loan{data: data}
 	defer body.end()
-	_, err := try(ctx, s.hosts, writePatience+transferTime(size), func(a *attempt) (minio.UploadInfo, error) {
+	name, err := try(ctx, s.hosts, writePatience+transferTime(size), func(a *attempt) (string, error) {
+		name := NewName(cluster, kind, begun)
 		options := minio.PutObjectOptions{UserMetadata: map[string]string{checksumKey: sum}, DisableContentSha256: true}
-		return a.PutObject(a.ctx, s.bucket, name, io.NewSectionReader(body, 0, size), size, "", hex.EncodeToString(digest[:]), options)
+		_, err := a.PutObject(a.ctx, s.bucket, name, io.NewSectionReader(body, 0, size), size, "", hex.EncodeToString(digest[:]), options)
+		return name, err
 	})
-	return describe("put", name, err)
+	return name, describe("put a", kind, err)
 }
 
 // loan is a caller's slice, which net/http may go on reading for an attempt that

@@ -7,12 +7,15 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"path"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/internal/store/objstore"
 )
@@ -96,11 +99,11 @@ func TestGetSurvivesABadHost(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newFakeS3(t, 3)
-			require.NoError(t, s.store.Put(t.Context(), "object", []byte("content")))
+			object := put(t, s.store, "c", []byte("content"))
 			bad := s.hosts[0]
 			bad.fault.Store(&fault)
 			for before := bad.requests.Load(); bad.requests.Load() == before; {
-				got, err := s.store.Get(t.Context(), "object", 0, -1)
+				got, err := s.store.Get(t.Context(), object, 0, -1)
 				require.NoError(t, err)
 				require.Equal(t, "content", string(got))
 			}
@@ -115,14 +118,66 @@ func TestPutSurvivesABadHost(t *testing.T) {
 			s := newFakeS3(t, 2)
 			s.hosts[0].fault.Store(new(readFaults[name]))
 			for s.hosts[0].requests.Load() == 0 {
-				object := objstore.NewName("c", "test", 1)
-				require.NoError(t, s.store.Put(t.Context(), object, []byte("content")))
+				object := put(t, s.store, "c", []byte("content"))
 				stored, err := s.backend.HeadObject("bucket", object)
 				require.NoError(t, err)
 				require.EqualValues(t, len("content"), stored.Size)
 			}
 		})
 	}
+}
+
+// Garage erases a key when a PUT to it is cut off just after its data has landed.
+func TestACancelledHedgeCannotEraseTheAnsweredPut(t *testing.T) {
+	t.Parallel()
+	s := newFakeS3(t, 2)
+	var arrived atomic.Int32
+	hedged, erased := make(chan struct{}), make(chan error)
+	for _, host := range s.hosts {
+		host.fault.Store(new(fault(func(w http.ResponseWriter, r *http.Request, healthy http.HandlerFunc) {
+			switch arrived.Add(1) {
+			case 1:
+				<-hedged
+				healthy(w, r)
+			case 2:
+				healthy(httptest.NewRecorder(), r)
+				close(hedged)
+				<-r.Context().Done()
+				_, err := s.backend.DeleteObject("bucket", path.Base(r.URL.Path))
+				erased <- err
+			default:
+				healthy(w, r)
+			}
+		})))
+	}
+	object := put(t, s.store, "c", []byte("content"))
+	require.NoError(t, <-erased)
+	got, err := s.store.Get(t.Context(), object, 0, -1)
+	require.NoError(t, err)
+	require.Equal(t, "content", string(got))
+}
+
+func TestAStoreThatIsSlowEverywhereGetsFewHedges(t *testing.T) {
+	t.Parallel()
+	const calls = 200
+	s := newFakeS3(t, 3)
+	object := put(t, s.store, "c", []byte("content"))
+	for _, host := range s.hosts {
+		host.fault.Store(new(fault(func(w http.ResponseWriter, r *http.Request, healthy http.HandlerFunc) {
+			time.Sleep(time.Second)
+			healthy(w, r)
+		})))
+	}
+	var reads errgroup.Group
+	for range calls {
+		reads.Go(func() error {
+			_, err := s.store.Get(t.Context(), object, 0, -1)
+			return err
+		})
+	}
+	require.NoError(t, reads.Wait())
+	requests := s.hosts[0].requests.Load() + s.hosts[1].requests.Load() + s.hosts[2].requests.Load()
+	require.Less(t, requests, int64(calls+calls/4))
 }
 
 func TestGetNeverReturnsBadBytes(t *testing.T) {
@@ -144,9 +199,9 @@ func TestGetNeverReturnsBadBytes(t *testing.T) {
 		t.Run(want, func(t *testing.T) {
 			t.Parallel()
 			s := newFakeS3(t, 1)
-			require.NoError(t, s.store.Put(t.Context(), "object", []byte("content")))
+			object := put(t, s.store, "c", []byte("content"))
 			s.hosts[0].fault.Store(&c.fault)
-			_, err := s.store.Get(t.Context(), "object", c.offset, c.length)
+			_, err := s.store.Get(t.Context(), object, c.offset, c.length)
 			require.ErrorContains(t, err, want)
 			require.NotErrorIs(t, err, objstore.ErrNotFound)
 		})

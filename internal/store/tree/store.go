@@ -51,12 +51,14 @@ func NewStore(objects objstore.Store, cacheBytes int) *Store {
 
 // Write stores runs, of one tree or of many, as one object, and returns where
 // each lies. They go into the cache too, since the next push will read them.
-func (s *Store) Write(ctx context.Context, name string, runs []*Encoded) ([]*wire.Run, error) {
+// begun is as for objstore.NewName.
+func (s *Store) Write(ctx context.Context, cluster string, begun uint64, runs []*Encoded) ([]*wire.Run, error) {
 	data := slices.Clip(runs[0].data)
 	for _, run := range runs[1:] {
 		data = append(data, run.data...)
 	}
-	if err := s.objects.Put(ctx, name, data); err != nil {
+	name, err := s.objects.Put(ctx, cluster, "tree", begun, data)
+	if err != nil {
 		return nil, err
 	}
 	refs := make([]*wire.Run, len(runs))

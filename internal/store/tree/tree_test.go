@@ -34,9 +34,9 @@ func (m *meteredStore) Get(ctx context.Context, name string, offset, length int6
 	return m.Store.Get(ctx, name, offset, length)
 }
 
-func (m *meteredStore) Put(ctx context.Context, name string, data []byte) error {
+func (m *meteredStore) Put(ctx context.Context, cluster, kind string, begun uint64, data []byte) (string, error) {
 	m.bytes.Add(int64(len(data)))
-	return m.Store.Put(ctx, name, data)
+	return m.Store.Put(ctx, cluster, kind, begun, data)
 }
 
 // repo is one tree as it changes.
@@ -76,7 +76,7 @@ func (r *repo) apply(entries iter.Seq[tree.Entry]) {
 	})
 	require.NoError(r, err)
 	if r.runs = kept; len(runs) > 0 {
-		written, err := r.store.Write(r.Context(), objstore.NewName("c", "tree", 1), runs)
+		written, err := r.store.Write(r.Context(), "c", 1, runs)
 		require.NoError(r, err)
 		r.runs = append(r.runs, written...)
 	}
@@ -253,7 +253,7 @@ func TestOpensTheStoredFixtureWhereverItLies(t *testing.T) {
 	data, err := os.ReadFile("testdata/v1.run")
 	require.NoError(t, err)
 	r := newRepo(t)
-	require.NoError(t, r.objects.Put(t.Context(), "moved", slices.Concat([]byte("before"), data, []byte("after"))))
+	r.objects.Plant("moved", slices.Concat([]byte("before"), data, []byte("after")))
 	r.runs = []*wire.Run{{Object: "moved", Offset: 6, Length: uint64(len(data)), IndexLength: 48}}
 	files, err := r.scan()
 	require.NoError(t, err)
@@ -269,7 +269,7 @@ func TestDamageIsAnErrorAndIsNotCached(t *testing.T) {
 	r.restart()
 	for i := range data {
 		data[i] ^= 4
-		require.NoError(t, r.objects.Put(t.Context(), name, data))
+		r.objects.Plant(name, data)
 		_, err := r.scan()
 		require.ErrorIs(t, err, frame.ErrDamaged, "byte %d", i)
 		data[i] ^= 4
@@ -277,7 +277,7 @@ func TestDamageIsAnErrorAndIsNotCached(t *testing.T) {
 	require.NoError(t, r.objects.Delete(t.Context(), name))
 	_, _, err = r.tree().Get(t.Context(), []byte("x"))
 	require.ErrorIs(t, err, objstore.ErrNotFound, "a lost run is never taken as empty")
-	require.NoError(t, r.objects.Put(t.Context(), name, data))
+	r.objects.Plant(name, data)
 	files, err := r.scan()
 	require.NoError(t, err)
 	require.Equal(t, sample(), files)

@@ -21,15 +21,21 @@ type Store struct {
 // New returns an empty store.
 func New() *Store { return &Store{objects: map[string][]byte{}} }
 
-// Put replaces any object of that name, which lets a test plant damage.
-func (s *Store) Put(ctx context.Context, name string, data []byte) error {
+// Put stores a copy of data.
+func (s *Store) Put(ctx context.Context, cluster, kind string, begun uint64, data []byte) (string, error) {
+	name := objstore.NewName(cluster, kind, begun)
 	if err := errors.Join(ctx.Err(), objstore.CheckPut(name, data)); err != nil {
-		return err
+		return "", err
 	}
+	s.Plant(name, data)
+	return name, nil
+}
+
+// Plant sets an object's bytes, which lets a test place a fixture or damage.
+func (s *Store) Plant(name string, data []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.objects[name] = slices.Clone(data)
-	return nil
 }
 
 // Get returns a copy of the range.
