@@ -101,6 +101,7 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	shards, runShards := f.shards(p, catalogs)
 	recent := bundle.NewRecent(recentBundleBytes)
 	wire.RegisterBundlesServer(p.Server, recent)
+	wire.RegisterTreesServer(p.Server, cfg.Trees.Share(p.Addr, func(peer string) wire.TreesClient { return wire.NewTreesClient(p.Pool.Conn(peer)) }))
 	cfg.Catalog, cfg.Searcher = catalogs, searcher.New(searcher.Config{Catalog: catalogs, Shards: shards})
 	cfg.Ingester = ingest.New(ingest.Config{Catalog: catalogs, Blobs: cfg.Searcher, Store: p.Store, Trees: cfg.Trees, Recent: recent, Holder: p.Addr})
 	server := gateway.New(cfg)

@@ -23,6 +23,51 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// RunBytes is empty if the gateway doesn't have the run.
+type RunBytes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunBytes) Reset() {
+	*x = RunBytes{}
+	mi := &file_cluster_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunBytes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunBytes) ProtoMessage() {}
+
+func (x *RunBytes) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunBytes.ProtoReflect.Descriptor instead.
+func (*RunBytes) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *RunBytes) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -31,7 +76,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_cluster_proto_msgTypes[0]
+	mi := &file_cluster_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -43,7 +88,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[0]
+	mi := &file_cluster_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,7 +101,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{0}
+	return file_cluster_proto_rawDescGZIP(), []int{1}
 }
 
 // Credentials with no field set are an anonymous caller's.
@@ -74,7 +119,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_cluster_proto_msgTypes[1]
+	mi := &file_cluster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -86,7 +131,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[1]
+	mi := &file_cluster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -99,7 +144,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{1}
+	return file_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Credentials) GetAdmin() bool {
@@ -136,7 +181,7 @@ type BeginRequest struct {
 
 func (x *BeginRequest) Reset() {
 	*x = BeginRequest{}
-	mi := &file_cluster_proto_msgTypes[2]
+	mi := &file_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -148,7 +193,7 @@ func (x *BeginRequest) String() string {
 func (*BeginRequest) ProtoMessage() {}
 
 func (x *BeginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[2]
+	mi := &file_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -161,7 +206,7 @@ func (x *BeginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRequest.ProtoReflect.Descriptor instead.
 func (*BeginRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{2}
+	return file_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BeginRequest) GetCredentials() *Credentials {
@@ -205,7 +250,7 @@ type BeginResponse struct {
 
 func (x *BeginResponse) Reset() {
 	*x = BeginResponse{}
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -217,7 +262,7 @@ func (x *BeginResponse) String() string {
 func (*BeginResponse) ProtoMessage() {}
 
 func (x *BeginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -230,7 +275,7 @@ func (x *BeginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginResponse.ProtoReflect.Descriptor instead.
 func (*BeginResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{3}
+	return file_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BeginResponse) GetCluster() *Cluster {
@@ -300,7 +345,7 @@ type Lag struct {
 
 func (x *Lag) Reset() {
 	*x = Lag{}
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +357,7 @@ func (x *Lag) String() string {
 func (*Lag) ProtoMessage() {}
 
 func (x *Lag) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +370,7 @@ func (x *Lag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lag.ProtoReflect.Descriptor instead.
 func (*Lag) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{4}
+	return file_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Lag) GetRepos() uint32 {
@@ -352,7 +397,7 @@ type Behind struct {
 
 func (x *Behind) Reset() {
 	*x = Behind{}
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +409,7 @@ func (x *Behind) String() string {
 func (*Behind) ProtoMessage() {}
 
 func (x *Behind) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +422,7 @@ func (x *Behind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Behind.ProtoReflect.Descriptor instead.
 func (*Behind) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{5}
+	return file_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Behind) GetRepo() string {
@@ -405,7 +450,7 @@ type RepoName struct {
 
 func (x *RepoName) Reset() {
 	*x = RepoName{}
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +462,7 @@ func (x *RepoName) String() string {
 func (*RepoName) ProtoMessage() {}
 
 func (x *RepoName) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +475,7 @@ func (x *RepoName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepoName.ProtoReflect.Descriptor instead.
 func (*RepoName) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{6}
+	return file_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RepoName) GetId() uint32 {
@@ -467,7 +512,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +524,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +537,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DescribeRequest) GetContentEpoch() uint64 {
@@ -540,7 +585,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +597,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +610,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DescribeResponse) GetRepos() []*RepoName {
@@ -587,7 +632,7 @@ type GetRepoRequest struct {
 
 func (x *GetRepoRequest) Reset() {
 	*x = GetRepoRequest{}
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +644,7 @@ func (x *GetRepoRequest) String() string {
 func (*GetRepoRequest) ProtoMessage() {}
 
 func (x *GetRepoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +657,7 @@ func (x *GetRepoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRepoRequest.ProtoReflect.Descriptor instead.
 func (*GetRepoRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetRepoRequest) GetCredentials() *Credentials {
@@ -646,7 +691,8 @@ type GetRepoResponse struct {
 	// The newest epoch. Objects written after this read are named with it.
 	Head       uint64  `protobuf:"varint,4,opt,name=head,proto3" json:"head,omitempty"`
 	LagSeconds float64 `protobuf:"fixed64,5,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
-	// The bytes of all accepted pushes that are not yet published.
+	// The bytes of all accepted pushes that are not yet published, less the largest
+	// one's, so that a single force-push holds back no other push.
 	PendingBytes  uint64 `protobuf:"varint,6,opt,name=pending_bytes,json=pendingBytes,proto3" json:"pending_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -654,7 +700,7 @@ type GetRepoResponse struct {
 
 func (x *GetRepoResponse) Reset() {
 	*x = GetRepoResponse{}
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +712,7 @@ func (x *GetRepoResponse) String() string {
 func (*GetRepoResponse) ProtoMessage() {}
 
 func (x *GetRepoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +725,7 @@ func (x *GetRepoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRepoResponse.ProtoReflect.Descriptor instead.
 func (*GetRepoResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetRepoResponse) GetCluster() *Cluster {
@@ -736,7 +782,7 @@ type ListReposRequest struct {
 
 func (x *ListReposRequest) Reset() {
 	*x = ListReposRequest{}
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +794,7 @@ func (x *ListReposRequest) String() string {
 func (*ListReposRequest) ProtoMessage() {}
 
 func (x *ListReposRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +807,7 @@ func (x *ListReposRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReposRequest.ProtoReflect.Descriptor instead.
 func (*ListReposRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListReposRequest) GetSnapshot() uint64 {
@@ -795,7 +841,7 @@ type ListReposResponse struct {
 
 func (x *ListReposResponse) Reset() {
 	*x = ListReposResponse{}
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +853,7 @@ func (x *ListReposResponse) String() string {
 func (*ListReposResponse) ProtoMessage() {}
 
 func (x *ListReposResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +866,7 @@ func (x *ListReposResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReposResponse.ProtoReflect.Descriptor instead.
 func (*ListReposResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListReposResponse) GetRepos() []*Repo {
@@ -847,7 +893,7 @@ type AwaitPushRequest struct {
 
 func (x *AwaitPushRequest) Reset() {
 	*x = AwaitPushRequest{}
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +905,7 @@ func (x *AwaitPushRequest) String() string {
 func (*AwaitPushRequest) ProtoMessage() {}
 
 func (x *AwaitPushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +918,7 @@ func (x *AwaitPushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitPushRequest.ProtoReflect.Descriptor instead.
 func (*AwaitPushRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AwaitPushRequest) GetRepo() uint32 {
@@ -900,7 +946,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +958,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +971,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PinRequest) GetSnapshot() uint64 {
@@ -952,7 +998,7 @@ type GetMapRequest struct {
 
 func (x *GetMapRequest) Reset() {
 	*x = GetMapRequest{}
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1010,7 @@ func (x *GetMapRequest) String() string {
 func (*GetMapRequest) ProtoMessage() {}
 
 func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1023,7 @@ func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapRequest.ProtoReflect.Descriptor instead.
 func (*GetMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetMapRequest) GetAfter() uint64 {
@@ -1001,7 +1047,7 @@ type Map struct {
 
 func (x *Map) Reset() {
 	*x = Map{}
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1059,7 @@ func (x *Map) String() string {
 func (*Map) ProtoMessage() {}
 
 func (x *Map) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1072,7 @@ func (x *Map) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Map.ProtoReflect.Descriptor instead.
 func (*Map) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Map) GetCluster() *Cluster {
@@ -1066,7 +1112,7 @@ type GetCheckpointsRequest struct {
 
 func (x *GetCheckpointsRequest) Reset() {
 	*x = GetCheckpointsRequest{}
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1124,7 @@ func (x *GetCheckpointsRequest) String() string {
 func (*GetCheckpointsRequest) ProtoMessage() {}
 
 func (x *GetCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1137,7 @@ func (x *GetCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetCheckpointsRequest) GetShard() uint32 {
@@ -1113,7 +1159,7 @@ type GetCheckpointsResponse struct {
 
 func (x *GetCheckpointsResponse) Reset() {
 	*x = GetCheckpointsResponse{}
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1171,7 @@ func (x *GetCheckpointsResponse) String() string {
 func (*GetCheckpointsResponse) ProtoMessage() {}
 
 func (x *GetCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1184,7 @@ func (x *GetCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetCheckpointsResponse) GetList() []*Checkpoint {
@@ -1170,7 +1216,7 @@ type GetAccessRequest struct {
 
 func (x *GetAccessRequest) Reset() {
 	*x = GetAccessRequest{}
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1228,7 @@ func (x *GetAccessRequest) String() string {
 func (*GetAccessRequest) ProtoMessage() {}
 
 func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1241,7 @@ func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccessRequest.ProtoReflect.Descriptor instead.
 func (*GetAccessRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 // AccessPage is part of a copy of an access.Table.
@@ -1215,7 +1261,7 @@ type AccessPage struct {
 
 func (x *AccessPage) Reset() {
 	*x = AccessPage{}
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1273,7 @@ func (x *AccessPage) String() string {
 func (*AccessPage) ProtoMessage() {}
 
 func (x *AccessPage) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1286,7 @@ func (x *AccessPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessPage.ProtoReflect.Descriptor instead.
 func (*AccessPage) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AccessPage) GetEpoch() uint64 {
@@ -1297,7 +1343,7 @@ type PastWord struct {
 
 func (x *PastWord) Reset() {
 	*x = PastWord{}
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1355,7 @@ func (x *PastWord) String() string {
 func (*PastWord) ProtoMessage() {}
 
 func (x *PastWord) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1368,7 @@ func (x *PastWord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastWord.ProtoReflect.Descriptor instead.
 func (*PastWord) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PastWord) GetUntil() uint64 {
@@ -1357,7 +1403,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1415,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1428,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{22}
+	return file_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FollowRequest) GetAfter() uint64 {
@@ -1409,7 +1455,7 @@ type Updates struct {
 
 func (x *Updates) Reset() {
 	*x = Updates{}
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1467,7 @@ func (x *Updates) String() string {
 func (*Updates) ProtoMessage() {}
 
 func (x *Updates) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1480,7 @@ func (x *Updates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Updates.ProtoReflect.Descriptor instead.
 func (*Updates) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{23}
+	return file_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Updates) GetList() []*Update {
@@ -1453,7 +1499,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1511,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1524,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{24}
+	return file_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Reports) GetList() []*NodeReport {
@@ -1498,7 +1544,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1556,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1569,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{25}
+	return file_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NodeReport) GetNode() *Node {
@@ -1558,7 +1604,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1616,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1629,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{26}
+	return file_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReplicaReport) GetShard() uint32 {
@@ -1658,7 +1704,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1716,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1729,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{27}
+	return file_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Assignment) GetCluster() *Cluster {
@@ -1733,7 +1779,7 @@ type SlicesRequest struct {
 
 func (x *SlicesRequest) Reset() {
 	*x = SlicesRequest{}
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1791,7 @@ func (x *SlicesRequest) String() string {
 func (*SlicesRequest) ProtoMessage() {}
 
 func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1804,7 @@ func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesRequest.ProtoReflect.Descriptor instead.
 func (*SlicesRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{28}
+	return file_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SlicesRequest) GetBundle() *BundleRef {
@@ -1792,7 +1838,7 @@ type SlicesResponse struct {
 
 func (x *SlicesResponse) Reset() {
 	*x = SlicesResponse{}
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1850,7 @@ func (x *SlicesResponse) String() string {
 func (*SlicesResponse) ProtoMessage() {}
 
 func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1863,7 @@ func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesResponse.ProtoReflect.Descriptor instead.
 func (*SlicesResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{29}
+	return file_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SlicesResponse) GetSlices() map[uint32][]byte {
@@ -1852,7 +1898,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cluster_proto_msgTypes[30]
+	mi := &file_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +1910,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[30]
+	mi := &file_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +1923,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{30}
+	return file_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ClusterStatus) GetCluster() *Cluster {
@@ -2003,7 +2049,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[31]
+	mi := &file_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2061,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[31]
+	mi := &file_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2074,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{31}
+	return file_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -2056,7 +2102,9 @@ var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\rcluster.proto\x12\x04spur\x1a\tlog.proto\x1a\fsearch.proto\"\a\n" +
+	"\rcluster.proto\x12\x04spur\x1a\tlog.proto\x1a\fsearch.proto\"\x1e\n" +
+	"\bRunBytes\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\a\n" +
 	"\x05Empty\"V\n" +
 	"\vCredentials\x12\x14\n" +
 	"\x05admin\x18\x01 \x01(\bR\x05admin\x12\x12\n" +
@@ -2239,7 +2287,9 @@ const file_cluster_proto_rawDesc = "" +
 	"ReadSlices\x12\x13.spur.SlicesRequest\x1a\x14.spur.SlicesResponse2B\n" +
 	"\aBundles\x127\n" +
 	"\n" +
-	"ReadSlices\x12\x13.spur.SlicesRequest\x1a\x14.spur.SlicesResponseB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
+	"ReadSlices\x12\x13.spur.SlicesRequest\x1a\x14.spur.SlicesResponse2-\n" +
+	"\x05Trees\x12$\n" +
+	"\aReadRun\x12\t.spur.Run\x1a\x0e.spur.RunBytesB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
 
 var (
 	file_cluster_proto_rawDescOnce sync.Once
@@ -2253,116 +2303,120 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_cluster_proto_goTypes = []any{
-	(*Empty)(nil),                  // 0: spur.Empty
-	(*Credentials)(nil),            // 1: spur.Credentials
-	(*BeginRequest)(nil),           // 2: spur.BeginRequest
-	(*BeginResponse)(nil),          // 3: spur.BeginResponse
-	(*Lag)(nil),                    // 4: spur.Lag
-	(*Behind)(nil),                 // 5: spur.Behind
-	(*RepoName)(nil),               // 6: spur.RepoName
-	(*DescribeRequest)(nil),        // 7: spur.DescribeRequest
-	(*DescribeResponse)(nil),       // 8: spur.DescribeResponse
-	(*GetRepoRequest)(nil),         // 9: spur.GetRepoRequest
-	(*GetRepoResponse)(nil),        // 10: spur.GetRepoResponse
-	(*ListReposRequest)(nil),       // 11: spur.ListReposRequest
-	(*ListReposResponse)(nil),      // 12: spur.ListReposResponse
-	(*AwaitPushRequest)(nil),       // 13: spur.AwaitPushRequest
-	(*PinRequest)(nil),             // 14: spur.PinRequest
-	(*GetMapRequest)(nil),          // 15: spur.GetMapRequest
-	(*Map)(nil),                    // 16: spur.Map
-	(*GetCheckpointsRequest)(nil),  // 17: spur.GetCheckpointsRequest
-	(*GetCheckpointsResponse)(nil), // 18: spur.GetCheckpointsResponse
-	(*GetAccessRequest)(nil),       // 19: spur.GetAccessRequest
-	(*AccessPage)(nil),             // 20: spur.AccessPage
-	(*PastWord)(nil),               // 21: spur.PastWord
-	(*FollowRequest)(nil),          // 22: spur.FollowRequest
-	(*Updates)(nil),                // 23: spur.Updates
-	(*Reports)(nil),                // 24: spur.Reports
-	(*NodeReport)(nil),             // 25: spur.NodeReport
-	(*ReplicaReport)(nil),          // 26: spur.ReplicaReport
-	(*Assignment)(nil),             // 27: spur.Assignment
-	(*SlicesRequest)(nil),          // 28: spur.SlicesRequest
-	(*SlicesResponse)(nil),         // 29: spur.SlicesResponse
-	(*ClusterStatus)(nil),          // 30: spur.ClusterStatus
-	(*NodeStatus)(nil),             // 31: spur.NodeStatus
-	nil,                            // 32: spur.SlicesResponse.SlicesEntry
-	(*Cluster)(nil),                // 33: spur.Cluster
-	(*View)(nil),                   // 34: spur.View
-	(*Repo)(nil),                   // 35: spur.Repo
-	(*Node)(nil),                   // 36: spur.Node
-	(*Placement)(nil),              // 37: spur.Placement
-	(*Checkpoint)(nil),             // 38: spur.Checkpoint
-	(*Update)(nil),                 // 39: spur.Update
-	(*BundleRef)(nil),              // 40: spur.BundleRef
-	(*Command)(nil),                // 41: spur.Command
-	(*Result)(nil),                 // 42: spur.Result
+	(*RunBytes)(nil),               // 0: spur.RunBytes
+	(*Empty)(nil),                  // 1: spur.Empty
+	(*Credentials)(nil),            // 2: spur.Credentials
+	(*BeginRequest)(nil),           // 3: spur.BeginRequest
+	(*BeginResponse)(nil),          // 4: spur.BeginResponse
+	(*Lag)(nil),                    // 5: spur.Lag
+	(*Behind)(nil),                 // 6: spur.Behind
+	(*RepoName)(nil),               // 7: spur.RepoName
+	(*DescribeRequest)(nil),        // 8: spur.DescribeRequest
+	(*DescribeResponse)(nil),       // 9: spur.DescribeResponse
+	(*GetRepoRequest)(nil),         // 10: spur.GetRepoRequest
+	(*GetRepoResponse)(nil),        // 11: spur.GetRepoResponse
+	(*ListReposRequest)(nil),       // 12: spur.ListReposRequest
+	(*ListReposResponse)(nil),      // 13: spur.ListReposResponse
+	(*AwaitPushRequest)(nil),       // 14: spur.AwaitPushRequest
+	(*PinRequest)(nil),             // 15: spur.PinRequest
+	(*GetMapRequest)(nil),          // 16: spur.GetMapRequest
+	(*Map)(nil),                    // 17: spur.Map
+	(*GetCheckpointsRequest)(nil),  // 18: spur.GetCheckpointsRequest
+	(*GetCheckpointsResponse)(nil), // 19: spur.GetCheckpointsResponse
+	(*GetAccessRequest)(nil),       // 20: spur.GetAccessRequest
+	(*AccessPage)(nil),             // 21: spur.AccessPage
+	(*PastWord)(nil),               // 22: spur.PastWord
+	(*FollowRequest)(nil),          // 23: spur.FollowRequest
+	(*Updates)(nil),                // 24: spur.Updates
+	(*Reports)(nil),                // 25: spur.Reports
+	(*NodeReport)(nil),             // 26: spur.NodeReport
+	(*ReplicaReport)(nil),          // 27: spur.ReplicaReport
+	(*Assignment)(nil),             // 28: spur.Assignment
+	(*SlicesRequest)(nil),          // 29: spur.SlicesRequest
+	(*SlicesResponse)(nil),         // 30: spur.SlicesResponse
+	(*ClusterStatus)(nil),          // 31: spur.ClusterStatus
+	(*NodeStatus)(nil),             // 32: spur.NodeStatus
+	nil,                            // 33: spur.SlicesResponse.SlicesEntry
+	(*Cluster)(nil),                // 34: spur.Cluster
+	(*View)(nil),                   // 35: spur.View
+	(*Repo)(nil),                   // 36: spur.Repo
+	(*Node)(nil),                   // 37: spur.Node
+	(*Placement)(nil),              // 38: spur.Placement
+	(*Checkpoint)(nil),             // 39: spur.Checkpoint
+	(*Update)(nil),                 // 40: spur.Update
+	(*BundleRef)(nil),              // 41: spur.BundleRef
+	(*Command)(nil),                // 42: spur.Command
+	(*Run)(nil),                    // 43: spur.Run
+	(*Result)(nil),                 // 44: spur.Result
 }
 var file_cluster_proto_depIdxs = []int32{
-	1,  // 0: spur.BeginRequest.credentials:type_name -> spur.Credentials
-	33, // 1: spur.BeginResponse.cluster:type_name -> spur.Cluster
-	34, // 2: spur.BeginResponse.view:type_name -> spur.View
-	4,  // 3: spur.BeginResponse.lag:type_name -> spur.Lag
-	6,  // 4: spur.BeginResponse.named:type_name -> spur.RepoName
-	5,  // 5: spur.Lag.behind:type_name -> spur.Behind
-	6,  // 6: spur.DescribeResponse.repos:type_name -> spur.RepoName
-	1,  // 7: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
-	33, // 8: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
-	35, // 9: spur.GetRepoResponse.repo:type_name -> spur.Repo
-	35, // 10: spur.ListReposResponse.repos:type_name -> spur.Repo
-	33, // 11: spur.Map.cluster:type_name -> spur.Cluster
-	36, // 12: spur.Map.nodes:type_name -> spur.Node
-	37, // 13: spur.Map.placements:type_name -> spur.Placement
-	38, // 14: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	21, // 15: spur.AccessPage.history:type_name -> spur.PastWord
-	39, // 16: spur.Updates.list:type_name -> spur.Update
-	25, // 17: spur.Reports.list:type_name -> spur.NodeReport
-	36, // 18: spur.NodeReport.node:type_name -> spur.Node
-	26, // 19: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	33, // 20: spur.Assignment.cluster:type_name -> spur.Cluster
-	40, // 21: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	32, // 22: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	33, // 23: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	4,  // 24: spur.ClusterStatus.lag:type_name -> spur.Lag
-	31, // 25: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	36, // 26: spur.NodeStatus.node:type_name -> spur.Node
-	2,  // 27: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	7,  // 28: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	9,  // 29: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	11, // 30: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	13, // 31: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	15, // 32: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	17, // 33: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	19, // 34: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	22, // 35: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	41, // 36: spur.Catalog.Submit:input_type -> spur.Command
-	14, // 37: spur.Catalog.Pin:input_type -> spur.PinRequest
-	24, // 38: spur.Catalog.Report:input_type -> spur.Reports
-	0,  // 39: spur.Catalog.Status:input_type -> spur.Empty
-	22, // 40: spur.Relay.Follow:input_type -> spur.FollowRequest
-	25, // 41: spur.Relay.Attend:input_type -> spur.NodeReport
-	28, // 42: spur.Relay.ReadSlices:input_type -> spur.SlicesRequest
-	28, // 43: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	3,  // 44: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	8,  // 45: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	10, // 46: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	12, // 47: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	0,  // 48: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	16, // 49: spur.Catalog.GetMap:output_type -> spur.Map
-	18, // 50: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	20, // 51: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	23, // 52: spur.Catalog.Follow:output_type -> spur.Updates
-	42, // 53: spur.Catalog.Submit:output_type -> spur.Result
-	0,  // 54: spur.Catalog.Pin:output_type -> spur.Empty
-	0,  // 55: spur.Catalog.Report:output_type -> spur.Empty
-	30, // 56: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	23, // 57: spur.Relay.Follow:output_type -> spur.Updates
-	27, // 58: spur.Relay.Attend:output_type -> spur.Assignment
-	29, // 59: spur.Relay.ReadSlices:output_type -> spur.SlicesResponse
-	29, // 60: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	44, // [44:61] is the sub-list for method output_type
-	27, // [27:44] is the sub-list for method input_type
+	2,  // 0: spur.BeginRequest.credentials:type_name -> spur.Credentials
+	34, // 1: spur.BeginResponse.cluster:type_name -> spur.Cluster
+	35, // 2: spur.BeginResponse.view:type_name -> spur.View
+	5,  // 3: spur.BeginResponse.lag:type_name -> spur.Lag
+	7,  // 4: spur.BeginResponse.named:type_name -> spur.RepoName
+	6,  // 5: spur.Lag.behind:type_name -> spur.Behind
+	7,  // 6: spur.DescribeResponse.repos:type_name -> spur.RepoName
+	2,  // 7: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
+	34, // 8: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
+	36, // 9: spur.GetRepoResponse.repo:type_name -> spur.Repo
+	36, // 10: spur.ListReposResponse.repos:type_name -> spur.Repo
+	34, // 11: spur.Map.cluster:type_name -> spur.Cluster
+	37, // 12: spur.Map.nodes:type_name -> spur.Node
+	38, // 13: spur.Map.placements:type_name -> spur.Placement
+	39, // 14: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	22, // 15: spur.AccessPage.history:type_name -> spur.PastWord
+	40, // 16: spur.Updates.list:type_name -> spur.Update
+	26, // 17: spur.Reports.list:type_name -> spur.NodeReport
+	37, // 18: spur.NodeReport.node:type_name -> spur.Node
+	27, // 19: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	34, // 20: spur.Assignment.cluster:type_name -> spur.Cluster
+	41, // 21: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	33, // 22: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	34, // 23: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	5,  // 24: spur.ClusterStatus.lag:type_name -> spur.Lag
+	32, // 25: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	37, // 26: spur.NodeStatus.node:type_name -> spur.Node
+	3,  // 27: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	8,  // 28: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	10, // 29: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	12, // 30: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	14, // 31: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	16, // 32: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	18, // 33: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	20, // 34: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	23, // 35: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	42, // 36: spur.Catalog.Submit:input_type -> spur.Command
+	15, // 37: spur.Catalog.Pin:input_type -> spur.PinRequest
+	25, // 38: spur.Catalog.Report:input_type -> spur.Reports
+	1,  // 39: spur.Catalog.Status:input_type -> spur.Empty
+	23, // 40: spur.Relay.Follow:input_type -> spur.FollowRequest
+	26, // 41: spur.Relay.Attend:input_type -> spur.NodeReport
+	29, // 42: spur.Relay.ReadSlices:input_type -> spur.SlicesRequest
+	29, // 43: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	43, // 44: spur.Trees.ReadRun:input_type -> spur.Run
+	4,  // 45: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	9,  // 46: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	11, // 47: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	13, // 48: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	1,  // 49: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	17, // 50: spur.Catalog.GetMap:output_type -> spur.Map
+	19, // 51: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	21, // 52: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	24, // 53: spur.Catalog.Follow:output_type -> spur.Updates
+	44, // 54: spur.Catalog.Submit:output_type -> spur.Result
+	1,  // 55: spur.Catalog.Pin:output_type -> spur.Empty
+	1,  // 56: spur.Catalog.Report:output_type -> spur.Empty
+	31, // 57: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	24, // 58: spur.Relay.Follow:output_type -> spur.Updates
+	28, // 59: spur.Relay.Attend:output_type -> spur.Assignment
+	30, // 60: spur.Relay.ReadSlices:output_type -> spur.SlicesResponse
+	30, // 61: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	0,  // 62: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	45, // [45:63] is the sub-list for method output_type
+	27, // [27:45] is the sub-list for method input_type
 	27, // [27:27] is the sub-list for extension type_name
 	27, // [27:27] is the sub-list for extension extendee
 	0,  // [0:27] is the sub-list for field type_name
@@ -2381,9 +2435,9 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
-			NumServices:   3,
+			NumServices:   4,
 		},
 		GoTypes:           file_cluster_proto_goTypes,
 		DependencyIndexes: file_cluster_proto_depIdxs,

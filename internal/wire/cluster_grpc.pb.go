@@ -882,3 +882,109 @@ var Bundles_ServiceDesc = grpc.ServiceDesc{
 	Streams:  []grpc.StreamDesc{},
 	Metadata: "cluster.proto",
 }
+
+const (
+	Trees_ReadRun_FullMethodName = "/spur.Trees/ReadRun"
+)
+
+// TreesClient is the client API for Trees service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Trees is served by gateways, from the small runs that they have in memory.
+type TreesClient interface {
+	ReadRun(ctx context.Context, in *Run, opts ...grpc.CallOption) (*RunBytes, error)
+}
+
+type treesClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewTreesClient(cc grpc.ClientConnInterface) TreesClient {
+	return &treesClient{cc}
+}
+
+func (c *treesClient) ReadRun(ctx context.Context, in *Run, opts ...grpc.CallOption) (*RunBytes, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RunBytes)
+	err := c.cc.Invoke(ctx, Trees_ReadRun_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// TreesServer is the server API for Trees service.
+// All implementations must embed UnimplementedTreesServer
+// for forward compatibility.
+//
+// Trees is served by gateways, from the small runs that they have in memory.
+type TreesServer interface {
+	ReadRun(context.Context, *Run) (*RunBytes, error)
+	mustEmbedUnimplementedTreesServer()
+}
+
+// UnimplementedTreesServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedTreesServer struct{}
+
+func (UnimplementedTreesServer) ReadRun(context.Context, *Run) (*RunBytes, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadRun not implemented")
+}
+func (UnimplementedTreesServer) mustEmbedUnimplementedTreesServer() {}
+func (UnimplementedTreesServer) testEmbeddedByValue()               {}
+
+// UnsafeTreesServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to TreesServer will
+// result in compilation errors.
+type UnsafeTreesServer interface {
+	mustEmbedUnimplementedTreesServer()
+}
+
+func RegisterTreesServer(s grpc.ServiceRegistrar, srv TreesServer) {
+	// If the following call panics, it indicates UnimplementedTreesServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Trees_ServiceDesc, srv)
+}
+
+func _Trees_ReadRun_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Run)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TreesServer).ReadRun(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Trees_ReadRun_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TreesServer).ReadRun(ctx, req.(*Run))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// Trees_ServiceDesc is the grpc.ServiceDesc for Trees service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Trees_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "spur.Trees",
+	HandlerType: (*TreesServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "ReadRun",
+			Handler:    _Trees_ReadRun_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "cluster.proto",
+}

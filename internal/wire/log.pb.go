@@ -1100,8 +1100,10 @@ type Run struct {
 	Length     uint64                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
 	ObjectSize uint64                 `protobuf:"varint,4,opt,name=object_size,json=objectSize,proto3" json:"object_size,omitempty"`
 	// The length of the run's index, which is its last bytes.
-	IndexLength   uint32 `protobuf:"varint,5,opt,name=index_length,json=indexLength,proto3" json:"index_length,omitempty"`
-	Entries       uint64 `protobuf:"varint,6,opt,name=entries,proto3" json:"entries,omitempty"`
+	IndexLength uint32 `protobuf:"varint,5,opt,name=index_length,json=indexLength,proto3" json:"index_length,omitempty"`
+	Entries     uint64 `protobuf:"varint,6,opt,name=entries,proto3" json:"entries,omitempty"`
+	// The gateway that wrote it, if it is small, and may still have it in memory.
+	Holder        string `protobuf:"bytes,7,opt,name=holder,proto3" json:"holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1176,6 +1178,13 @@ func (x *Run) GetEntries() uint64 {
 		return x.Entries
 	}
 	return 0
+}
+
+func (x *Run) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
 }
 
 type BundleRef struct {
@@ -2818,7 +2827,7 @@ const file_log_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +
 	"\x04tree\x18\x03 \x03(\v2\t.spur.RunR\x04tree\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\fR\x06digest\"\xab\x01\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\"\xc3\x01\n" +
 	"\x03Run\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
@@ -2826,7 +2835,8 @@ const file_log_proto_rawDesc = "" +
 	"\vobject_size\x18\x04 \x01(\x04R\n" +
 	"objectSize\x12!\n" +
 	"\findex_length\x18\x05 \x01(\rR\vindexLength\x12\x18\n" +
-	"\aentries\x18\x06 \x01(\x04R\aentries\"\x86\x01\n" +
+	"\aentries\x18\x06 \x01(\x04R\aentries\x12\x16\n" +
+	"\x06holder\x18\a \x01(\tR\x06holder\"\x86\x01\n" +
 	"\tBundleRef\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12#\n" +
 	"\rheader_length\x18\x02 \x01(\rR\fheaderLength\x12\x16\n" +

@@ -26,6 +26,9 @@ const (
 type Store struct {
 	objects objstore.Store
 	cache   *lru.Cache[place, *piece]
+	// self and dial are set by Share.
+	self string
+	dial func(address string) wire.TreesClient
 }
 
 // place is where a run starts in its object, and which of its blocks is meant.
@@ -69,7 +72,7 @@ func (s *Store) Write(ctx context.Context, cluster string, begun uint64, runs []
 		offset += refs[i].Length
 		index := &piece{blocks: run.blocks}
 		if len(run.data) <= wholeRead {
-			index.data = run.data
+			index.data, refs[i].Holder = run.data, s.self
 		}
 		s.keep(refs[i], theIndex, index)
 	}
@@ -93,29 +96,39 @@ func (s *Store) index(ctx context.Context, ref *wire.Run) (*piece, error) {
 	if uint64(ref.IndexLength) > ref.Length || ref.Length > objstore.MaxObject {
 		return nil, fmt.Errorf("%w: impossible lengths", frame.ErrDamaged)
 	}
-	size := int(ref.Length) - int(ref.IndexLength)
-	from := size
-	if ref.Length <= wholeRead {
-		from = 0
-	}
-	data, err := s.read(ctx, ref, from, int(ref.Length))
+	// Whatever is wrong with a holder's answer, the store's is the one that counts.
+	p, err := parseIndex(ref, s.askHolder(ctx, ref))
 	if err != nil {
-		return nil, err
-	}
-	p := new(piece)
-	if p.blocks, err = decodeIndex(data[size-from:], size); err != nil {
-		return nil, err
-	}
-	if from == 0 {
-		p.data = data
-		// One bad read must not stay in the cache and fail every later push.
-		for _, b := range p.blocks {
-			if _, err := frame.Unseal(data[b.start:b.end]); err != nil {
-				return nil, err
-			}
+		from := 0
+		if ref.Length > wholeRead {
+			from = int(ref.Length) - int(ref.IndexLength)
+		}
+		data, err := s.read(ctx, ref, from, int(ref.Length))
+		if err != nil {
+			return nil, err
+		}
+		if p, err = parseIndex(ref, data); err != nil {
+			return nil, err
 		}
 	}
 	s.keep(ref, theIndex, p)
+	return p, nil
+}
+
+// parseIndex takes a whole run, or only its index.
+func parseIndex(ref *wire.Run, data []byte) (p *piece, err error) {
+	index := data[max(0, len(data)-int(ref.IndexLength)):]
+	p = new(piece)
+	if p.blocks, err = decodeIndex(index, int(ref.Length)-int(ref.IndexLength)); err != nil || len(data) != int(ref.Length) {
+		return p, err
+	}
+	// One bad read must not stay in the cache and fail every later push.
+	for _, b := range p.blocks {
+		if _, err := frame.Unseal(data[b.start:b.end]); err != nil {
+			return nil, err
+		}
+	}
+	p.data = data
 	return p, nil
 }
 
@@ -138,6 +151,7 @@ func (s *Store) block(ctx context.Context, ref *wire.Run, i int, b block) ([]byt
 func (s *Store) read(ctx context.Context, ref *wire.Run, start, end int) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
+	storeReads.Inc()
 	data, err := s.objects.Get(ctx, ref.Object, int64(ref.Offset)+int64(start), int64(end-start))
 	if err == nil && len(data) != end-start {
 		return nil, fmt.Errorf("%w: it is cut off", frame.ErrDamaged)

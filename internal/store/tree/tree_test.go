@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/store/frame"
@@ -191,6 +192,41 @@ func TestSmallTreeIsOneRunAndOneRead(t *testing.T) {
 		require.Len(t, r.runs, 1)
 	}
 	require.EqualValues(t, 1, r.objects.gets.Load(), "what was written is read from the cache")
+}
+
+// peer is another gateway, whose answers may be tampered with.
+type peer struct {
+	wire.TreesServer
+	tamper func([]byte) ([]byte, error)
+}
+
+func (p peer) ReadRun(ctx context.Context, ref *wire.Run, _ ...grpc.CallOption) (*wire.RunBytes, error) {
+	run, _ := p.TreesServer.ReadRun(ctx, ref)
+	data, err := p.tamper(slices.Clone(run.Data))
+	return &wire.RunBytes{Data: data}, err
+}
+
+func TestAnotherGatewayAsksTheWriterBeforeTheStore(t *testing.T) {
+	r := newRepo(t)
+	writer := r.store.Share("writer", nil)
+	r.apply(slices.Values(sample()))
+	for name, tamper := range map[string]func([]byte) ([]byte, error){
+		"right":   func(data []byte) ([]byte, error) { return data, nil },
+		"evicted": func([]byte) ([]byte, error) { return nil, nil },
+		"down":    func([]byte) ([]byte, error) { return nil, context.DeadlineExceeded },
+		"cut":     func(data []byte) ([]byte, error) { return data[1:], nil },
+		"damaged": func(data []byte) ([]byte, error) { data[9]++; return data, nil },
+	} {
+		r.restart()
+		r.store.Share("reader", func(address string) wire.TreesClient {
+			require.Equal(t, "writer", address)
+			return peer{writer, tamper}
+		})
+		files, err := r.scan()
+		require.NoError(t, err, name)
+		require.Equal(t, sample(), files, name)
+		require.Equal(t, name == "right", r.objects.gets.Load() == 0, name)
+	}
 }
 
 func TestLargeTreeStaysCheap(t *testing.T) {

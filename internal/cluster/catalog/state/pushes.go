@@ -30,7 +30,8 @@ type published struct {
 type pushes struct {
 	bySeq  map[uint64]*Pending
 	byRepo map[uint32][]*Pending // oldest first
-	bytes  uint64
+	// bytes sums the pending pushes' sizes, of which largest is the greatest.
+	bytes, largest uint64
 	// published runs from the snapshot horizon on, by epoch.
 	published []published
 }
@@ -45,7 +46,7 @@ func (p *pushes) add(r *rows, row *wire.PushRow, since time.Time) {
 	push := &Pending{PushRow: row, Shards: shards.ToArray(), Since: since}
 	p.bySeq[row.Push.Seq] = push
 	p.byRepo[row.Push.Repo] = append(p.byRepo[row.Push.Repo], push)
-	p.bytes += row.Push.Bytes
+	p.bytes, p.largest = p.bytes+row.Push.Bytes, max(p.largest, row.Push.Bytes)
 }
 
 // removeOldest takes a repository's first pending push out of the index.
@@ -53,8 +54,22 @@ func (p *pushes) removeOldest(repo uint32) {
 	queue := p.byRepo[repo]
 	delete(p.bySeq, queue[0].Push.Seq)
 	p.bytes -= queue[0].Push.Bytes
+	if queue[0].Push.Bytes == p.largest {
+		p.findLargest()
+	}
 	if p.byRepo[repo] = queue[1:]; len(queue) == 1 {
 		delete(p.byRepo, repo)
+	}
+}
+
+// findLargest stops at a push as large as the one that left, so that many of one size cost no more than one.
+func (p *pushes) findLargest() {
+	was := p.largest
+	p.largest = 0
+	for _, push := range p.bySeq {
+		if p.largest = max(p.largest, push.Push.Bytes); p.largest == was {
+			return
+		}
 	}
 }
 

@@ -24,7 +24,7 @@ func (v *View) GetRepo(req *wire.GetRepoRequest, at time.Time) (*wire.GetRepoRes
 	if err != nil {
 		return nil, err
 	}
-	resp := &wire.GetRepoResponse{Cluster: v.meta.Cluster, Epoch: epoch, Head: v.meta.Epoch, PendingBytes: v.pushes.bytes}
+	resp := &wire.GetRepoResponse{Cluster: v.meta.Cluster, Epoch: epoch, Head: v.meta.Epoch, PendingBytes: v.pushes.bytes - v.pushes.largest}
 	repo := v.repoNamed(req.Name)
 	if repo == nil || !v.reader(who, now).CanRead(access.Word(repo.Word)) {
 		return resp, nil
