@@ -13,7 +13,7 @@ const (
 	// minBytes of garbage between collections is a few hundred searches' worth.
 	minBytes = 64 << 20
 	// minPercent is cheap, because a large heap here is mostly file contents, which hold no pointers to follow.
-	minPercent = 40
+	minPercent = 25
 	// runtimeFloor is the live heap that the runtime assumes when it is smaller.
 	runtimeFloor = 4 << 20
 )

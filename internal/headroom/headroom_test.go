@@ -19,7 +19,7 @@ func TestPaceFollowsTheLiveHeap(t *testing.T) {
 		}, time.Minute, time.Millisecond)
 	}
 	Keep()
-	large := make([]byte, 4*minBytes)
+	large := make([]byte, 5*minBytes)
 	reaches(minPercent, minPercent)
 	runtime.KeepAlive(large)
 	reaches(800, 1600)
