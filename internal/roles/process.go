@@ -12,7 +12,6 @@ import (
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -40,7 +39,7 @@ type process struct {
 	Trust *rpc.Trust
 	Pool  *rpc.Pool
 	// Server is where the role registers its services, before it calls serve.
-	Server *grpc.Server
+	Server *rpc.Server
 	// Listen is where serve listens, and Addr is how other processes reach it.
 	Listen, Addr string
 	// Data is a folder that exists, and that this process has locked.

@@ -13,7 +13,7 @@ import (
 )
 
 // Register adds the Catalog service to a server.
-func (s *Server) Register(server *grpc.Server) { wire.RegisterCatalogServer(server, s) }
+func (s *Server) Register(server grpc.ServiceRegistrar) { wire.RegisterCatalogServer(server, s) }
 
 func (s *Server) replica() (*replica, error) {
 	if r := s.live.Load(); r != nil {

@@ -107,7 +107,7 @@ func OverRelays(pool *rpc.Pool, addrs []string) Shards {
 	n := len(addrs)
 	peers, routes := make([]*Peer, n), make([]*Route, n)
 	for i, addr := range addrs {
-		peers[i] = &Peer{client: wire.NewShardsClient(pool.Conn(addr))}
+		peers[i] = &Peer{client: wire.NewShardsClient(pool.Mux(addr))}
 	}
 	for i := range routes {
 		twin := RelayFor(uint32(i*RangeSize), 1, n)

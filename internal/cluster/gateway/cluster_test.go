@@ -92,7 +92,7 @@ func startWithoutShards(t *testing.T, changes ...func(*Config)) *cluster {
 	c.serve(catalogAt, catalogServer.Run, catalogServer.Register)
 	catalogs := catalog.NewClient(pool, []string{catalogAt.Addr().String()})
 	own, recent := relay.New(relay.Config{Catalog: catalogs, Pool: pool, Store: store}), bundle.NewRecent(1<<24)
-	c.serve(relayAt, own.Run, func(server *grpc.Server) {
+	c.serve(relayAt, own.Run, func(server grpc.ServiceRegistrar) {
 		own.Register(server)
 		wire.RegisterBundlesServer(server, recent)
 	})
@@ -152,7 +152,7 @@ func (c *cluster) run(task func(context.Context) error) (stop func()) {
 	return stop
 }
 
-func (c *cluster) serve(at net.Listener, task func(context.Context) error, register func(*grpc.Server)) (stop func()) {
+func (c *cluster) serve(at net.Listener, task func(context.Context) error, register func(grpc.ServiceRegistrar)) (stop func()) {
 	server := c.trust.NewServer()
 	register(server)
 	go func() { _ = server.Serve(at) }()

@@ -84,7 +84,7 @@ func New(config Config) *Node {
 }
 
 // Register adds the Shards service to a server.
-func (n *Node) Register(server *grpc.Server) { wire.RegisterShardsServer(server, n) }
+func (n *Node) Register(server grpc.ServiceRegistrar) { wire.RegisterShardsServer(server, n) }
 
 // Run hosts replicas until ctx ends.
 func (n *Node) Run(ctx context.Context) error {

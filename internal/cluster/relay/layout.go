@@ -81,7 +81,7 @@ func (r *Relay) peer(l *layout, node *wire.Node) *fanout.Peer {
 		peer = old.peers[key]
 	}
 	if peer == nil {
-		peer = fanout.NewNode(wire.NewShardsClient(r.config.Pool.Conn(node.Address)))
+		peer = fanout.NewNode(wire.NewShardsClient(r.config.Pool.Mux(node.Address)))
 	}
 	peer.Down.Store(node.Down)
 	l.peers[key] = peer

@@ -68,7 +68,7 @@ func New(config Config) *Relay {
 func (r *Relay) Shards() fanout.Shards { return r.spread }
 
 // Register adds the Relay and Shards services to a server.
-func (r *Relay) Register(server *grpc.Server) {
+func (r *Relay) Register(server grpc.ServiceRegistrar) {
 	wire.RegisterRelayServer(server, r)
 	wire.RegisterShardsServer(server, r.spread)
 }

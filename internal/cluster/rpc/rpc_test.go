@@ -48,7 +48,13 @@ func trust(t testing.TB, secrets ...string) *rpc.Trust {
 	return trust
 }
 
-func serve(t testing.TB, server *grpc.Server, answer error) (addr string) {
+type server interface {
+	grpc.ServiceRegistrar
+	Serve(net.Listener) error
+	Stop()
+}
+
+func serve(t testing.TB, server server, answer error) (addr string) {
 	wire.RegisterRelayServer(server, relay{err: answer})
 	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

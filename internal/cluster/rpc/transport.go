@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"context"
 	"crypto/tls"
 	"net/url"
 	"runtime"
@@ -40,8 +41,8 @@ var reconnect = grpc.ConnectParams{
 }
 
 // NewServer returns a server that admits only holders of the cluster secret.
-func (t *Trust) NewServer() *grpc.Server {
-	return grpc.NewServer(
+func (t *Trust) NewServer() *Server {
+	return newServer(
 		grpc.Creds(credentials.NewTLS(t.TLS())),
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.UnaryInterceptor(sendUnaryError),
@@ -61,6 +62,10 @@ func (t *Trust) NewServer() *grpc.Server {
 type Pool struct {
 	options []grpc.DialOption
 	conns   sync.Map // address to *grpc.ClientConn
+	muxes   sync.Map // address to muxConn
+	// ctx ends at Close.
+	ctx    context.Context
+	cancel context.CancelFunc
 }
 
 // NewPool returns a pool for calls to other holders of the cluster secret.
@@ -73,7 +78,8 @@ func NewPool(config *tls.Config) *Pool {
 	if config != nil {
 		creds = credentials.NewTLS(config)
 	}
-	return &Pool{options: []grpc.DialOption{
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Pool{ctx: ctx, cancel: cancel, options: []grpc.DialOption{
 		grpc.WithTransportCredentials(creds),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(maxMessage)),
 		grpc.WithUnaryInterceptor(receiveUnaryError),
@@ -108,6 +114,7 @@ func (p *Pool) Conn(addr string) *grpc.ClientConn {
 
 // Close closes every connection.
 func (p *Pool) Close() {
+	p.cancel()
 	for _, conn := range p.conns.Range {
 		_ = conn.(*grpc.ClientConn).Close()
 	}

@@ -1,0 +1,195 @@
+package mux
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+	"google.golang.org/genproto/googleapis/rpc/status"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/spur-search/spur/internal/wait"
+)
+
+const (
+	// requestPrefix is the timeout and the length of the method's name.
+	requestPrefix = 9
+	// These find a restarted peer within half a second, and a healed link without waiting for TCP's own growing pauses.
+	firstPause, longestPause = 25 * time.Millisecond, 400 * time.Millisecond
+	dialTimeout              = 3 * time.Second
+	// idleLimit lets go of a peer that is no longer called.
+	idleLimit = 5 * time.Minute
+)
+
+// Client calls one peer. It connects at its first call, and is safe for concurrent use.
+type Client struct {
+	ctx  context.Context
+	dial func(context.Context) (io.ReadWriteCloser, error)
+	// changed fires when link or failure is set.
+	changed wait.Signal
+
+	// mu comes before the link's lock.
+	mu sync.Mutex
+	// keeping says that keep runs, and called that there was a call since it last looked.
+	keeping, called bool
+	// link is nil while there is none. Calls then wait for a dial, unless the last one failed.
+	link    *link
+	failure error
+	lastID  uint32
+	waiting map[uint32]chan reply
+}
+
+type reply struct {
+	body []byte
+	err  error
+}
+
+// NewClient returns a client that works until ctx ends.
+func NewClient(ctx context.Context, dial func(context.Context) (io.ReadWriteCloser, error)) *Client {
+	return &Client{ctx: ctx, dial: dial, waiting: map[uint32]chan reply{}}
+}
+
+// Invoke makes a call, for a generated client. Its errors are gRPC statuses.
+func (c *Client) Invoke(ctx context.Context, method string, request, response any) error {
+	encoded, err := encode(requestPrefix+len(method), request.(message))
+	if err != nil {
+		return err
+	}
+	encoded.bytes[requestPrefix-1] = byte(copy(encoded.bytes[requestPrefix:], method))
+	id, replied := uint32(0), make(chan reply, 1)
+	if ctx.Err() != nil || c.changed.Until(ctx, func() bool { return c.send(ctx, encoded, &id, replied) }) != nil {
+		return grpcstatus.FromContextError(ctx.Err()).Err()
+	}
+	select {
+	case r := <-replied:
+		if r.err != nil {
+			return r.err
+		}
+		return response.(message).UnmarshalVT(r.body)
+	case <-ctx.Done():
+		c.abandon(id)
+		return grpcstatus.FromContextError(ctx.Err()).Err()
+	}
+}
+
+// send queues a request and sets its id, or fails it. It reports false if it must wait for a dial.
+func (c *Client) send(ctx context.Context, request *buffer, id *uint32, replied chan reply) bool {
+	var timeout time.Duration
+	if deadline, ok := ctx.Deadline(); ok {
+		timeout = max(1, time.Until(deadline))
+	}
+	binary.BigEndian.PutUint64(request.bytes, uint64(timeout))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.called = true
+	switch {
+	case c.link != nil:
+		c.lastID = max(1, c.lastID+1)
+		*id, c.waiting[c.lastID] = c.lastID, replied
+		c.link.post(outgoing{kind: kindRequest, id: *id, buffer: request})
+		return true
+	case c.failure != nil:
+		replied <- reply{err: c.failure}
+		return true
+	case !c.keeping:
+		c.keeping = true
+		go c.keep()
+	}
+	return false
+}
+
+func (c *Client) abandon(id uint32) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.waiting[id] == nil {
+		return
+	}
+	delete(c.waiting, id)
+	if queued, begun := c.link.withdraw(id); begun || !queued {
+		c.link.post(outgoing{kind: kindCancel, id: id})
+	}
+}
+
+func (c *Client) receive(k kind, id uint32, body []byte) {
+	r := reply{body: body}
+	if k != kindAnswer {
+		var s status.Status
+		if k != kindFailure || proto.Unmarshal(body, &s) != nil || s.Code == int32(codes.OK) {
+			s.Code, s.Message = int32(codes.Internal), "an answer is malformed"
+		}
+		r.err = grpcstatus.ErrorProto(&s)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if replied := c.waiting[id]; replied != nil {
+		delete(c.waiting, id)
+		replied <- r
+	}
+}
+
+// keep holds a link open, and redials, for as long as there are calls.
+func (c *Client) keep() {
+	ctx, stop := context.WithCancel(c.ctx)
+	defer stop()
+	go c.stopWhenIdle(ctx, stop)
+	pauses := backoff.ExponentialBackOff{InitialInterval: firstPause, MaxInterval: longestPause, Multiplier: 1.6, RandomizationFactor: 0.2}
+	for ok := true; ok; ok = wait.Sleep(ctx, pauses.NextBackOff()) {
+		if c.connect(ctx) > longestPause {
+			pauses.Reset()
+		}
+	}
+	c.mu.Lock()
+	c.keeping, c.failure = false, nil
+	if c.ctx.Err() != nil {
+		c.failure = grpcstatus.Error(codes.Canceled, "the client is closed")
+	}
+	c.mu.Unlock()
+	c.changed.Fire()
+}
+
+func (c *Client) stopWhenIdle(ctx context.Context, stop func()) {
+	for wait.Sleep(ctx, idleLimit) {
+		c.mu.Lock()
+		if !c.called && len(c.waiting) == 0 {
+			stop()
+		}
+		c.called = false
+		c.mu.Unlock()
+	}
+}
+
+// connect dials, and runs the link until it closes. It returns how long that was.
+func (c *Client) connect(ctx context.Context) time.Duration {
+	dialling, cancel := context.WithTimeout(ctx, dialTimeout)
+	conn, err := c.dial(dialling)
+	cancel()
+	if err != nil {
+		c.set(nil, err)
+		return 0
+	}
+	l, began := newLink(conn), time.Now()
+	defer context.AfterFunc(ctx, func() { l.close(ctx.Err()) })()
+	c.set(l, nil)
+	c.set(nil, l.run(c.receive))
+	return time.Since(began)
+}
+
+// set changes the link. With the loss of one, its calls fail.
+func (c *Client) set(l *link, cause error) {
+	c.mu.Lock()
+	c.link, c.failure = l, nil
+	if cause != nil {
+		c.failure = grpcstatus.Error(codes.Unavailable, cause.Error())
+	}
+	for _, replied := range c.waiting {
+		replied <- reply{err: c.failure}
+	}
+	clear(c.waiting)
+	c.mu.Unlock()
+	c.changed.Fire()
+}

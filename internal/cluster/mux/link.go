@@ -1,0 +1,213 @@
+// Package mux carries unary calls, many at a time, over one connection for each
+// peer. It stands in for gRPC where calls are so many that their fixed cost
+// counts, and works with the same generated clients and services.
+//
+// A call keeps its deadline, is cancelled when its caller leaves, and fails at
+// once while its peer is known to be down. No call waits on a socket, so a paused
+// peer holds nobody beyond their context. Large messages take turns with small ones.
+package mux
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A message travels as frames: its kind (1 byte), its call's id (4), how many of
+// its bytes are still to come (4), and the next frameBytes of them at most.
+const (
+	headerBytes = 9
+	// frameBytes fills four TLS records, and takes half a millisecond at 1 Gbit/s.
+	frameBytes = 64<<10 - headerBytes
+	// maxMessage is far above the largest answer that the API's limits allow.
+	maxMessage = 1 << 30
+)
+
+type kind byte
+
+const (
+	// kindAlive is empty, and shows that its sender is running.
+	kindAlive kind = iota
+	// kindRequest holds a timeout in nanoseconds (8 bytes, 0 for none), the method's name and its length before it (1), and the request.
+	kindRequest
+	kindAnswer
+	// kindFailure holds a google.rpc.Status.
+	kindFailure
+	// kindCancel is empty, and says that no more of this call will come or is wanted.
+	kindCancel
+)
+
+// Each end speaks at least every other beat, and closes the link after silentBeats
+// without a word. It counts beats and not time, so its own pause accuses nobody.
+const (
+	beat        = time.Second
+	silentBeats = 5
+)
+
+var errSilent = errors.New("the peer has gone silent")
+
+// outgoing is a message that is queued.
+type outgoing struct {
+	kind kind
+	id   uint32
+	// buffer is nil for an empty message. Its first sent bytes are gone.
+	buffer *buffer
+	sent   int
+}
+
+// link is one end of a connection.
+type link struct {
+	conn         io.ReadWriteCloser
+	heard, spoke atomic.Bool
+	// closed is closed after cause is set.
+	closed    chan struct{}
+	cause     error
+	closeOnce sync.Once
+
+	mu sync.Mutex
+	// queue holds at most a message for each call, and a cancellation.
+	queue []outgoing
+	// flushing says that some goroutine has the duty to empty the queue.
+	flushing bool
+}
+
+func newLink(conn io.ReadWriteCloser) *link { return &link{conn: conn, closed: make(chan struct{})} }
+
+func (l *link) close(cause error) {
+	l.closeOnce.Do(func() {
+		l.cause = cause
+		close(l.closed)
+		_ = l.conn.Close()
+	})
+}
+
+// post queues a message, and never waits.
+func (l *link) post(m outgoing) {
+	if l.enqueue(m) {
+		spawn(l.flush)
+	}
+}
+
+// enqueue reports whether its caller must see to it that flush runs.
+func (l *link) enqueue(m outgoing) (flush bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.queue = append(l.queue, m)
+	flush, l.flushing = !l.flushing, true
+	return flush
+}
+
+// withdraw takes a call's message out of the queue. It reports whether there was one, and whether a part had gone.
+func (l *link) withdraw(id uint32) (queued, begun bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	i := slices.IndexFunc(l.queue, func(m outgoing) bool { return m.id == id && m.buffer != nil })
+	if i < 0 {
+		return false, false
+	}
+	begun = l.queue[i].sent > 0
+	l.queue = slices.Delete(l.queue, i, i+1)
+	return true, begun
+}
+
+// flush writes until the queue is empty. What is queued during one write shares the next.
+func (l *link) flush() {
+	batch := newBuffer(0)
+	defer batch.free()
+	for l.fill(batch) {
+		l.spoke.Store(true)
+		if _, err := l.conn.Write(batch.bytes); err != nil {
+			l.close(err)
+			return
+		}
+	}
+}
+
+// fill takes a frame from each message in turn. If there is none, it ends the duty to flush.
+func (l *link) fill(batch *buffer) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	b, taken := batch.bytes[:0], 0
+	for ; taken < len(l.queue) && len(b) < frameBytes; taken++ {
+		m := l.queue[taken]
+		var rest []byte
+		if m.buffer != nil {
+			rest = m.buffer.bytes[m.sent:]
+		}
+		b = binary.BigEndian.AppendUint32(append(b, byte(m.kind)), m.id)
+		b = binary.BigEndian.AppendUint32(b, uint32(len(rest)))
+		if b = append(b, rest[:min(len(rest), frameBytes)]...); len(rest) > frameBytes {
+			m.sent += frameBytes
+			l.queue = append(l.queue, m)
+		} else if m.buffer != nil {
+			m.buffer.free()
+		}
+	}
+	batch.bytes, l.queue, l.flushing = b, slices.Delete(l.queue, 0, taken), taken > 0
+	return l.flushing
+}
+
+// run passes each message to receive, which may keep its body and must not wait. It returns why the link closed.
+func (l *link) run(receive func(k kind, id uint32, body []byte)) error {
+	go l.watch()
+	l.close(l.read(receive))
+	return l.cause
+}
+
+func (l *link) read(receive func(kind, uint32, []byte)) error {
+	header, unfinished := make([]byte, headerBytes), map[uint32][]byte{}
+	for {
+		if _, err := io.ReadFull(l.conn, header); err != nil {
+			return err
+		}
+		l.heard.Store(true)
+		k, id, rest := kind(header[0]), binary.BigEndian.Uint32(header[1:]), int(binary.BigEndian.Uint32(header[5:]))
+		if k == kindAlive {
+			continue
+		}
+		body, begun := unfinished[id]
+		delete(unfinished, id)
+		switch {
+		case k == kindCancel:
+			receive(k, id, nil)
+			continue
+		case rest > maxMessage || begun && rest > len(body):
+			return fmt.Errorf("a frame announces %d bytes, which is too many", rest)
+		case !begun:
+			body = make([]byte, rest)
+		}
+		if _, err := io.ReadFull(l.conn, body[len(body)-rest:][:min(rest, frameBytes)]); err != nil {
+			return err
+		}
+		if rest > frameBytes {
+			unfinished[id] = body
+		} else {
+			receive(k, id, body)
+		}
+	}
+}
+
+// watch finds a cut link or a paused peer, neither of which closes the connection.
+func (l *link) watch() {
+	ticker := time.NewTicker(beat)
+	defer ticker.Stop()
+	for silent := 0; silent < silentBeats; silent++ {
+		select {
+		case <-l.closed:
+			return
+		case <-ticker.C:
+		}
+		if l.heard.Swap(false) {
+			silent = -1
+		}
+		if !l.spoke.Swap(false) {
+			l.post(outgoing{kind: kindAlive})
+		}
+	}
+	l.close(errSilent)
+}

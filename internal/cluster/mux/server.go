@@ -1,0 +1,137 @@
+package mux
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+// maxCalls bounds the goroutines of one link. Services shed load, with a better error, before it is reached.
+const maxCalls = 4096
+
+var errBusy = status.Error(codes.ResourceExhausted, "too many calls are running")
+
+// Server answers calls. It is a grpc.ServiceRegistrar.
+type Server struct {
+	intercept grpc.UnaryServerInterceptor
+	methods   map[string]method
+}
+
+type method struct {
+	service any
+	handle  grpc.MethodHandler
+}
+
+// NewServer returns a server that passes every call through intercept, unless that is nil.
+func NewServer(intercept grpc.UnaryServerInterceptor) *Server {
+	return &Server{intercept: intercept, methods: map[string]method{}}
+}
+
+// RegisterService adds a service's unary methods. It must come before Serve.
+func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
+	for _, m := range desc.Methods {
+		s.methods["/"+desc.ServiceName+"/"+m.MethodName] = method{service, m.Handler}
+	}
+}
+
+// Serve answers the calls on a connection until it fails or ctx ends. It then closes it, and cancels them.
+func (s *Server) Serve(ctx context.Context, conn io.ReadWriteCloser) {
+	c := &caller{Server: s, link: newLink(conn), running: map[uint32]context.CancelFunc{}}
+	defer context.AfterFunc(ctx, func() { c.link.close(ctx.Err()) })()
+	_ = c.link.run(c.receive) // The client reports it.
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, cancel := range c.running {
+		cancel()
+	}
+}
+
+// caller is the server's side of one link.
+type caller struct {
+	*Server
+	link *link
+
+	// mu comes before the link's lock.
+	mu      sync.Mutex
+	running map[uint32]context.CancelFunc
+}
+
+func (c *caller) receive(k kind, id uint32, body []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case k == kindCancel:
+		if cancel := c.running[id]; cancel != nil {
+			cancel()
+		} else if _, begun := c.link.withdraw(id); begun {
+			c.link.post(outgoing{kind: kindCancel, id: id})
+		}
+	case k != kindRequest || len(body) < requestPrefix || len(body) < requestPrefix+int(body[requestPrefix-1]):
+		c.link.close(errors.New("a request is malformed"))
+	case len(c.running) >= maxCalls:
+		c.link.post(failure(id, errBusy))
+	default:
+		ctx, cancel := within(time.Duration(binary.BigEndian.Uint64(body)))
+		c.running[id] = cancel
+		nameEnd := requestPrefix + int(body[requestPrefix-1])
+		spawn(func() {
+			defer cancel()
+			c.finish(ctx, c.answer(ctx, id, body[requestPrefix:nameEnd], body[nameEnd:]))
+		})
+	}
+}
+
+func within(timeout time.Duration) (context.Context, context.CancelFunc) {
+	if timeout == 0 {
+		return context.WithCancel(context.Background())
+	}
+	return context.WithTimeout(context.Background(), timeout)
+}
+
+func (c *caller) answer(ctx context.Context, id uint32, name, request []byte) outgoing {
+	m, ok := c.methods[string(name)]
+	if !ok {
+		return failure(id, status.Errorf(codes.Unimplemented, "there is no method %q", name))
+	}
+	response, err := m.handle(m.service, ctx, func(v any) error { return v.(message).UnmarshalVT(request) }, c.intercept)
+	if err != nil {
+		return failure(id, err)
+	}
+	encoded, err := encode(0, response.(message))
+	if err != nil {
+		return failure(id, err)
+	}
+	return outgoing{kind: kindAnswer, id: id, buffer: encoded}
+}
+
+// finish writes the answer on this goroutine, which has nothing else to do, and so wakes no other.
+func (c *caller) finish(ctx context.Context, answer outgoing) {
+	c.mu.Lock()
+	delete(c.running, answer.id)
+	flush := !errors.Is(ctx.Err(), context.Canceled) && c.link.enqueue(answer)
+	c.mu.Unlock()
+	if flush {
+		c.link.flush()
+	}
+}
+
+func failure(id uint32, err error) outgoing {
+	s, ok := status.FromError(err)
+	if !ok {
+		s = status.FromContextError(err)
+	}
+	// Only a message that isn't UTF-8 fails, and then the code still arrives.
+	encoded, err := proto.Marshal(s.Proto())
+	if err != nil {
+		return failure(id, status.Errorf(s.Code(), "%q", s.Message()))
+	}
+	return outgoing{kind: kindFailure, id: id, buffer: &buffer{encoded}}
+}
