@@ -63,6 +63,7 @@ type outgoing struct {
 // link is one end of a connection.
 type link struct {
 	conn         io.ReadWriteCloser
+	workers      *workers
 	heard, spoke atomic.Bool
 	// closed is closed after cause is set.
 	closed    chan struct{}
@@ -76,7 +77,10 @@ type link struct {
 	flushing bool
 }
 
-func newLink(conn io.ReadWriteCloser) *link { return &link{conn: conn, closed: make(chan struct{})} }
+func newLink(conn io.ReadWriteCloser) *link {
+	closed := make(chan struct{})
+	return &link{conn: conn, closed: closed, workers: &workers{jobs: make(chan func()), done: closed}}
+}
 
 func (l *link) close(cause error) {
 	l.closeOnce.Do(func() {
@@ -89,7 +93,7 @@ func (l *link) close(cause error) {
 // post queues a message, and never waits.
 func (l *link) post(m outgoing) {
 	if l.enqueue(m) {
-		spawn(l.flush)
+		l.workers.spawn(l.flush)
 	}
 }
 

@@ -12,8 +12,8 @@ import (
 const (
 	// keptBytes holds a round of an export. A larger buffer is left to the collector.
 	keptBytes = 4 << 20
-	// maxIdle is more goroutines than a process has in use at once, short of overload.
-	maxIdle = 32
+	// maxIdle is more goroutines than a link has in use at once, short of overload.
+	maxIdle = 16
 )
 
 // message has vtprotobuf's methods, as all of package wire does.
@@ -51,24 +51,39 @@ func encode(prefix int, m message) (*buffer, error) {
 	return b, err
 }
 
-var (
-	jobs = make(chan func())
+// workers runs jobs on goroutines whose stacks have already grown.
+type workers struct {
+	jobs chan func()
 	idle atomic.Int32
-)
+	// done ends the idle ones.
+	done <-chan struct{}
+}
 
-// spawn is the go statement, on a goroutine whose stack has already grown if one is idle.
-func spawn(job func()) {
+// spawn is the go statement.
+func (w *workers) spawn(job func()) {
 	select {
-	case jobs <- job:
+	case w.jobs <- job:
 	default:
-		go work(job)
+		go w.work(job)
 	}
 }
 
-func work(job func()) {
-	for job(); idle.Add(1) <= maxIdle; job() {
-		job = <-jobs
-		idle.Add(-1)
+func (w *workers) work(job func()) {
+	for job != nil {
+		job()
+		job = w.next()
 	}
-	idle.Add(-1)
+}
+
+func (w *workers) next() func() {
+	defer w.idle.Add(-1)
+	if w.idle.Add(1) > maxIdle {
+		return nil
+	}
+	select {
+	case job := <-w.jobs:
+		return job
+	case <-w.done:
+		return nil
+	}
 }

@@ -82,7 +82,7 @@ func (c *caller) receive(k kind, id uint32, body []byte) {
 		ctx, cancel := within(time.Duration(binary.BigEndian.Uint64(body)))
 		c.running[id] = cancel
 		nameEnd := requestPrefix + int(body[requestPrefix-1])
-		spawn(func() {
+		c.link.workers.spawn(func() {
 			defer cancel()
 			c.finish(ctx, c.answer(ctx, id, body[requestPrefix:nameEnd], body[nameEnd:]))
 		})

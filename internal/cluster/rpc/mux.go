@@ -1,38 +1,79 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"io"
+	"net"
+	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 
 	"github.com/spur-search/spur/internal/cluster/mux"
 )
+
+// muxProtocol is how a client asks, in the TLS handshake, for package mux and not gRPC.
+const muxProtocol = "spur-mux/1"
 
 // Server serves gRPC and package mux on one port.
 type Server struct {
 	*grpc.Server
 	mux *mux.Server
+	// ctx ends when the server has stopped.
+	ctx    context.Context
+	cancel context.CancelFunc
 }
 
-// RegisterService offers a service's unary methods both ways.
+func newServer(config *tls.Config, options ...grpc.ServerOption) *Server {
+	s := &Server{mux: mux.NewServer(sendUnaryError)}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	config.NextProtos = []string{muxProtocol}
+	s.Server = grpc.NewServer(append(options, grpc.Creds(diverter{credentials.NewTLS(config), s}))...)
+	return s
+}
+
+// RegisterService offers a service's unary methods both ways, and its streams by gRPC.
 func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 	s.Server.RegisterService(desc, service)
 	s.mux.RegisterService(desc, service)
 }
 
-var linkStream = grpc.StreamDesc{StreamName: "Link", ServerStreams: true, ClientStreams: true}
+// Stop closes every connection.
+func (s *Server) Stop() {
+	s.cancel()
+	s.Server.Stop()
+}
 
-func newServer(options ...grpc.ServerOption) *Server {
-	s, desc := &Server{grpc.NewServer(options...), mux.NewServer(sendUnaryError)}, linkStream
-	desc.Handler = func(_ any, stream grpc.ServerStream) error {
-		ctx, cancel := context.WithCancel(stream.Context())
-		go s.mux.Serve(ctx, &streamConn{stream: stream, cancel: cancel})
-		<-ctx.Done()
-		return nil
+// GracefulStop waits for gRPC's calls. Those of package mux are brief, and their callers turn to another peer.
+func (s *Server) GracefulStop() {
+	s.Server.GracefulStop()
+	s.cancel()
+}
+
+// diverter takes the connections that ask for muxProtocol away from gRPC, once they are authenticated.
+type diverter struct {
+	credentials.TransportCredentials
+	server *Server
+}
+
+func (d diverter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	conn, info, err := d.TransportCredentials.ServerHandshake(raw)
+	if err != nil || info.(credentials.TLSInfo).State.NegotiatedProtocol != muxProtocol {
+		return conn, info, err
 	}
-	s.Server.RegisterService(&grpc.ServiceDesc{ServiceName: "spur.Mux", Streams: []grpc.StreamDesc{desc}}, nil)
-	return s
+	if err := raw.SetDeadline(time.Time{}); err != nil {
+		return nil, nil, err
+	}
+	go d.server.mux.Serve(d.server.ctx, abrupt{conn, raw})
+	return nil, nil, credentials.ErrConnDispatched
+}
+
+// abrupt closes the socket without TLS's goodbye, which would wait on a paused peer.
+type abrupt struct {
+	io.ReadWriter
+	io.Closer
 }
 
 // muxConn sends unary calls through package mux, and leaves streams to gRPC.
@@ -47,52 +88,15 @@ func (c muxConn) Invoke(ctx context.Context, method string, request, response an
 
 // Mux is Conn for the calls that every search makes. The peer must be a Server.
 func (p *Pool) Mux(addr string) grpc.ClientConnInterface {
-	conn, _ := p.muxes.LoadOrStore(addr, muxConn{p.Conn(addr), mux.NewClient(p.ctx, func(context.Context) (io.ReadWriteCloser, error) {
-		ctx, cancel := context.WithCancel(p.ctx)
-		stream, err := p.Conn(addr).NewStream(ctx, &linkStream, "/spur.Mux/Link")
+	dial := func(ctx context.Context) (io.ReadWriteCloser, error) {
+		dialer := tls.Dialer{Config: cmp.Or(p.config.Clone(), &tls.Config{})}
+		dialer.Config.NextProtos = []string{muxProtocol}
+		conn, err := dialer.DialContext(ctx, "tcp", addr)
 		if err != nil {
-			cancel()
 			return nil, err
 		}
-		return &streamConn{stream: stream, cancel: cancel}, nil
-	})})
+		return abrupt{conn, conn.(*tls.Conn).NetConn()}, nil
+	}
+	conn, _ := p.muxes.LoadOrStore(addr, muxConn{p.Conn(addr), mux.NewClient(p.ctx, dial)})
 	return conn.(muxConn)
-}
-
-// streamConn is a gRPC stream of chunks, as a connection.
-type streamConn struct {
-	stream interface {
-		SendMsg(any) error
-		RecvMsg(any) error
-	}
-	cancel       func()
-	last, unread chunk
-}
-
-func (c *streamConn) Read(p []byte) (int, error) {
-	if len(c.unread) == 0 {
-		if err := c.stream.RecvMsg(&c.last); err != nil {
-			return 0, err
-		}
-		c.unread = c.last
-	}
-	n := copy(p, c.unread)
-	c.unread = c.unread[n:]
-	return n, nil
-}
-
-func (c *streamConn) Write(p []byte) (int, error) { return len(p), c.stream.SendMsg((*chunk)(&p)) }
-
-func (c *streamConn) Close() error {
-	c.cancel()
-	return nil
-}
-
-type chunk []byte
-
-func (c *chunk) SizeVT() int                                  { return len(*c) }
-func (c *chunk) MarshalToSizedBufferVT(b []byte) (int, error) { return copy(b, *c), nil }
-func (c *chunk) UnmarshalVT(b []byte) error {
-	*c = append((*c)[:0], b...)
-	return nil
 }

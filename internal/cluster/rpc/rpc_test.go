@@ -64,51 +64,71 @@ func serve(t testing.TB, server server, answer error) (addr string) {
 	return listener.Addr().String()
 }
 
-func dial(t testing.TB, config *tls.Config, addr string) *grpc.ClientConn {
+// transports are the two ways to a peer.
+var transports = map[string]transport{
+	"grpc": func(pool *rpc.Pool, addr string) grpc.ClientConnInterface { return pool.Conn(addr) },
+	"mux":  (*rpc.Pool).Mux,
+}
+
+type transport func(*rpc.Pool, string) grpc.ClientConnInterface
+
+func onEach(t *testing.T, test func(*testing.T, transport)) {
+	for name, way := range transports {
+		t.Run(name, func(t *testing.T) { test(t, way) })
+	}
+}
+
+func (way transport) dial(t testing.TB, config *tls.Config, addr string) grpc.ClientConnInterface {
 	pool := rpc.NewPool(config)
 	t.Cleanup(pool.Close)
-	require.Same(t, pool.Conn(addr), pool.Conn(addr))
-	return pool.Conn(addr)
+	require.True(t, way(pool, addr) == way(pool, addr))
+	return way(pool, addr)
 }
 
-func connect(t testing.TB, answer error) *grpc.ClientConn {
+func (way transport) connect(t testing.TB, answer error) grpc.ClientConnInterface {
 	cluster := trust(t, rpc.NewSecret())
-	return dial(t, cluster.TLS(), serve(t, cluster.NewServer(), answer))
+	return way.dial(t, cluster.TLS(), serve(t, cluster.NewServer(), answer))
 }
 
-func call(t testing.TB, conn *grpc.ClientConn) error {
+func call(t testing.TB, conn grpc.ClientConnInterface) error {
 	_, err := wire.NewRelayClient(conn).ReadSlices(t.Context(), &wire.SlicesRequest{})
 	return err
 }
 
 func TestOnlyNeighbouringStepsOfARotationConnect(t *testing.T) {
-	before, after := rpc.NewSecret(), rpc.NewSecret()
-	steps := [][]string{{before}, {before, after}, {after, before}, {after}}
-	for i, server := range steps {
-		addr := serve(t, trust(t, server...).NewServer(), nil)
-		for j, client := range steps {
-			err := call(t, dial(t, trust(t, client...).TLS(), addr))
-			require.Equal(t, max(i-j, j-i) <= 1, err == nil, "server at step %d, client at step %d: %v", i, j, err)
+	onEach(t, func(t *testing.T, way transport) {
+		before, after := rpc.NewSecret(), rpc.NewSecret()
+		steps := [][]string{{before}, {before, after}, {after, before}, {after}}
+		for i, server := range steps {
+			addr := serve(t, trust(t, server...).NewServer(), nil)
+			for j, client := range steps {
+				err := call(t, way.dial(t, trust(t, client...).TLS(), addr))
+				require.Equal(t, max(i-j, j-i) <= 1, err == nil, "server at step %d, client at step %d: %v", i, j, err)
+			}
 		}
-	}
+	})
 }
 
 func TestAClientWithoutACertificateIsRefused(t *testing.T) {
-	cluster := trust(t, rpc.NewSecret())
-	addr, anonymous := serve(t, cluster.NewServer(), nil), cluster.TLS()
-	anonymous.Certificates = nil
-	require.Error(t, call(t, dial(t, anonymous, addr)))
-	require.Error(t, call(t, dial(t, nil, addr)))
+	onEach(t, func(t *testing.T, way transport) {
+		cluster := trust(t, rpc.NewSecret())
+		addr, anonymous := serve(t, cluster.NewServer(), nil), cluster.TLS()
+		anonymous.Certificates = nil
+		require.Error(t, call(t, way.dial(t, anonymous, addr)))
+		require.Error(t, call(t, way.dial(t, nil, addr)))
+	})
 }
 
 func TestClocksDontMatter(t *testing.T) {
-	cluster := trust(t, rpc.NewSecret())
-	addr := serve(t, cluster.NewServer(), nil)
-	for _, year := range []int{1970, 2500} {
-		config := cluster.TLS()
-		config.Time = func() time.Time { return time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC) }
-		require.NoError(t, call(t, dial(t, config, addr)))
-	}
+	onEach(t, func(t *testing.T, way transport) {
+		cluster := trust(t, rpc.NewSecret())
+		addr := serve(t, cluster.NewServer(), nil)
+		for _, year := range []int{1970, 2500} {
+			config := cluster.TLS()
+			config.Time = func() time.Time { return time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC) }
+			require.NoError(t, call(t, way.dial(t, config, addr)))
+		}
+	})
 }
 
 func TestLoadTrust(t *testing.T) {
@@ -122,45 +142,49 @@ func TestLoadTrust(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte("\n "+secret+"\r\n"), 0o600))
 	loaded, err := rpc.LoadTrust(path)
 	require.NoError(t, err)
-	require.NoError(t, call(t, dial(t, loaded.TLS(), serve(t, trust(t, secret).NewServer(), nil))))
+	require.NoError(t, call(t, transports["grpc"].dial(t, loaded.TLS(), serve(t, trust(t, secret).NewServer(), nil))))
 }
 
 func TestErrorsCrossIntact(t *testing.T) {
-	refusal := &api.Error{Code: api.CodeMissingBlobs, Message: "no such blob: “é”\n", Hint: "upload it", Blobs: []string{"a", "b"}}
-	for answer, check := range map[error]func(error){
-		fmt.Errorf("wrapped: %w", refusal):   func(err error) { require.Equal(t, refusal, err) },
-		status.Error(codes.Aborted, "other"): func(err error) { require.Equal(t, codes.Aborted, status.Code(err)) },
-		context.DeadlineExceeded:             func(err error) { require.Equal(t, codes.DeadlineExceeded, status.Code(err)) },
-		nil:                                  func(err error) { require.Contains(t, []error{nil, io.EOF}, err) },
-	} {
-		conn := connect(t, answer)
-		check(call(t, conn))
-		stream, err := wire.NewRelayClient(conn).Follow(t.Context(), &wire.FollowRequest{})
-		require.NoError(t, err)
-		_, err = stream.Recv()
-		require.NoError(t, err)
-		_, err = stream.Recv()
-		check(err)
-	}
+	onEach(t, func(t *testing.T, way transport) {
+		refusal := &api.Error{Code: api.CodeMissingBlobs, Message: "no such blob: “é”\n", Hint: "upload it", Blobs: []string{"a", "b"}}
+		for answer, check := range map[error]func(error){
+			fmt.Errorf("wrapped: %w", refusal):   func(err error) { require.Equal(t, refusal, err) },
+			status.Error(codes.Aborted, "other"): func(err error) { require.Equal(t, codes.Aborted, status.Code(err)) },
+			context.DeadlineExceeded:             func(err error) { require.Equal(t, codes.DeadlineExceeded, status.Code(err)) },
+			nil:                                  func(err error) { require.Contains(t, []error{nil, io.EOF}, err) },
+		} {
+			conn := way.connect(t, answer)
+			check(call(t, conn))
+			stream, err := wire.NewRelayClient(conn).Follow(t.Context(), &wire.FollowRequest{})
+			require.NoError(t, err)
+			_, err = stream.Recv()
+			require.NoError(t, err)
+			_, err = stream.Recv()
+			check(err)
+		}
+	})
 }
 
 // Answers are compared only at the end, by when their pooled buffers have been used again.
 func TestMessagesOfAnySizeKeepTheirBytes(t *testing.T) {
-	client := wire.NewRelayClient(connect(t, nil))
-	sizes := []int{0, 1, 2000, 2000, 100_000, 100_000, 20 << 20}
-	var answers [][]byte
-	for i, size := range sizes {
-		response, err := client.ReadSlices(t.Context(), &wire.SlicesRequest{First: uint32(i), Last: uint32(size)})
-		require.NoError(t, err)
-		answers = append(answers, response.Slices[0])
-	}
-	for i, answer := range answers {
-		require.Equal(t, sizes[i], bytes.Count(answer, []byte{byte(i)}))
-	}
+	onEach(t, func(t *testing.T, way transport) {
+		client := wire.NewRelayClient(way.connect(t, nil))
+		sizes := []int{0, 1, 2000, 2000, 100_000, 100_000, 20 << 20}
+		var answers [][]byte
+		for i, size := range sizes {
+			response, err := client.ReadSlices(t.Context(), &wire.SlicesRequest{First: uint32(i), Last: uint32(size)})
+			require.NoError(t, err)
+			answers = append(answers, response.Slices[0])
+		}
+		for i, answer := range answers {
+			require.Equal(t, sizes[i], bytes.Count(answer, []byte{byte(i)}))
+		}
+	})
 }
 
 func TestMessagesWithoutGeneratedMethodsWorkToo(t *testing.T) {
-	response, err := grpc_health_v1.NewHealthClient(connect(t, nil)).Check(t.Context(), &grpc_health_v1.HealthCheckRequest{})
+	response, err := grpc_health_v1.NewHealthClient(transports["grpc"].connect(t, nil)).Check(t.Context(), &grpc_health_v1.HealthCheckRequest{})
 	require.NoError(t, err)
 	require.Equal(t, grpc_health_v1.HealthCheckResponse_SERVING, response.Status)
 }
@@ -172,7 +196,9 @@ func BenchmarkCall(b *testing.B) {
 	stock, err := grpc.NewClient("passthrough:///"+serve(b, grpc.NewServer(grpc.Creds(creds)), nil), grpc.WithTransportCredentials(creds))
 	require.NoError(b, err)
 	defer stock.Close()
-	for name, conn := range map[string]*grpc.ClientConn{"stock": stock, "tuned": connect(b, nil)} {
+	for name, conn := range map[string]grpc.ClientConnInterface{
+		"stock": stock, "tuned": transports["grpc"].connect(b, nil), "mux": transports["mux"].connect(b, nil),
+	} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {

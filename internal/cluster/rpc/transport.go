@@ -42,8 +42,7 @@ var reconnect = grpc.ConnectParams{
 
 // NewServer returns a server that admits only holders of the cluster secret.
 func (t *Trust) NewServer() *Server {
-	return newServer(
-		grpc.Creds(credentials.NewTLS(t.TLS())),
+	return newServer(t.TLS(),
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.UnaryInterceptor(sendUnaryError),
 		grpc.StreamInterceptor(sendStreamError),
@@ -60,6 +59,7 @@ func (t *Trust) NewServer() *Server {
 
 // Pool holds one connection for each address. It is safe for concurrent use.
 type Pool struct {
+	config  *tls.Config
 	options []grpc.DialOption
 	conns   sync.Map // address to *grpc.ClientConn
 	muxes   sync.Map // address to muxConn
@@ -79,7 +79,7 @@ func NewPool(config *tls.Config) *Pool {
 		creds = credentials.NewTLS(config)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Pool{ctx: ctx, cancel: cancel, options: []grpc.DialOption{
+	return &Pool{config: config, ctx: ctx, cancel: cancel, options: []grpc.DialOption{
 		grpc.WithTransportCredentials(creds),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(maxMessage)),
 		grpc.WithUnaryInterceptor(receiveUnaryError),
