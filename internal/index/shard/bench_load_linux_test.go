@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/access"
@@ -28,6 +30,7 @@ import (
 var (
 	benchDir    = flag.String("dir", "", "keep the benchmarks' shard in this folder, and use it again (default: a temporary one)")
 	benchRepos  = flag.Int("repos", 15_000, "generated repositories; 1500000 make a full-size shard")
+	benchCold   = flag.Bool("cold", false, "start with none of the shard in the page cache")
 	benchSource = flag.String("source", "", "index this folder of OWNER/NAME folders instead of generated repositories")
 )
 
@@ -37,7 +40,8 @@ type bench struct {
 	table   *access.Table
 	corpus  *corpus.Corpus // nil for real repositories
 	queries []queries.Query
-	private []uint32 // repositories, each of which has the reader list of its own id
+	fresh   []queries.Query // enough for a load that repeats none
+	private []uint32        // repositories, each of which has the reader list of its own id
 	// mu orders the log.
 	mu         sync.Mutex
 	epoch, seq uint64
@@ -62,13 +66,16 @@ func openBench(b *testing.B) *bench {
 	} else {
 		n.setWords(100, func(i int) (access.Word, uint32) { return access.Public(uint32(i+1), 1000), 0 })
 	}
+	if *benchCold {
+		evict(b, dir)
+	}
 	began := time.Now()
 	var err error
 	n.Shard, err = Open(dir, n.table)
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, n.Close()) })
 	b.Logf("opened in %v", time.Since(began))
-	if n.epoch, n.seq = max(1, n.Position().Epoch), n.progress.LastPush; n.epoch == 1 {
+	if n.epoch, n.seq = max(n.epoch, n.Position().Epoch), n.progress.LastPush; n.seq == 0 {
 		n.fill(b, load)
 	}
 	b.Logf("%+v", n.Stats())
@@ -97,19 +104,35 @@ func (n *bench) generate(b *testing.B, repos int) {
 	random, text := rand.New(rand.NewPCG(1, 1)), queries.FromCorpus(n.corpus)
 	sampler, err := queries.NewSampler(random, text)
 	require.NoError(b, err)
-	n.queries = sampler.Sample(random, text, 1000)
+	n.fresh = sampler.Sample(random, text, loadSeconds*400)
+	n.queries = n.fresh[:1000]
 }
 
-// setWords makes repositories 1 to count at epoch 1.
+// setWords makes repositories 1 to count.
 func (n *bench) setWords(count int, word func(index int) (w access.Word, listOwner uint32)) {
-	u := &wire.Update{Epoch: 1, SnapshotHorizon: 1}
-	for i := range count {
-		w, owner := word(i)
-		if u.Access = append(u.Access, &wire.AccessChange{Repo: uint32(i + 1), Word: uint32(w)}); owner != 0 {
-			u.Lists = append(u.Lists, &wire.ListOwner{List: w.List(), Owner: owner})
+	const perEntry = 10_000
+	for first := 0; first < count; first += perEntry {
+		n.epoch++
+		u := &wire.Update{Epoch: n.epoch, SnapshotHorizon: n.epoch}
+		for i := first; i < min(count, first+perEntry); i++ {
+			w, owner := word(i)
+			if u.Access = append(u.Access, &wire.AccessChange{Repo: uint32(i + 1), Word: uint32(w)}); owner != 0 {
+				u.Lists = append(u.Lists, &wire.ListOwner{List: w.List(), Owner: owner})
+			}
 		}
+		n.table.Apply(u)
 	}
-	n.table.Apply(u)
+}
+
+// evict drops a folder's files from the page cache. They must not be mapped.
+func evict(b *testing.B, dir string) {
+	files, err := filepath.Glob(filepath.Join(dir, "*"))
+	require.NoError(b, err)
+	for _, name := range files {
+		f, err := os.Open(name)
+		require.NoError(b, err)
+		require.NoError(b, errors.Join(unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED), f.Close()))
+	}
 }
 
 // fill loads the shard, lets it settle and saves it.

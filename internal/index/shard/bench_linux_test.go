@@ -166,14 +166,15 @@ func (n *bench) benchAccess(b *testing.B) {
 	})
 }
 
-// benchLoad plays queries open loop for 30 s, beside a shard's share of peak pushes and access
+const loadSeconds = 30
+
+// benchLoad plays queries open loop, beside a shard's share of peak pushes and access
 // changes, and their merges. A wait runs from the moment that its query was due.
 func (n *bench) benchLoad(b *testing.B, perSecond int) {
-	const seconds = 30
 	defer n.maintain(b, 1)()
 	var wg sync.WaitGroup
-	wg.Go(func() { n.churn(b, seconds) })
-	waits := make([]time.Duration, seconds*perSecond)
+	wg.Go(func() { n.churn(b) })
+	waits := make([]time.Duration, loadSeconds*perSecond)
 	random, run := rand.New(rand.NewPCG(2, 2)), Run{Yield: func() error { runtime.Gosched(); return nil }}
 	var before, after syscall.Rusage
 	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
@@ -181,7 +182,7 @@ func (n *bench) benchLoad(b *testing.B, perSecond int) {
 	for i := range waits {
 		due = due.Add(time.Duration(random.ExpFloat64() * float64(time.Second) / float64(perSecond)))
 		time.Sleep(time.Until(due))
-		source, due := n.queries[i%len(n.queries)].String(), due
+		source, due := n.fresh[i].String(), due
 		wg.Go(func() {
 			resp, err := Search(b.Context(), []*Shard{n.Shard}, n.page(source), run)
 			if waits[i] = time.Since(due); assert.NoError(b, err) {
@@ -205,9 +206,9 @@ func (n *bench) benchLoad(b *testing.B, perSecond int) {
 }
 
 // churn makes 10 pushes and 20 changes of access a second. One shard of 2,000 gets about 2 and 1.
-func (n *bench) churn(b *testing.B, seconds int) {
+func (n *bench) churn(b *testing.B) {
 	random := rand.New(rand.NewPCG(n.Position().Epoch, 3))
-	for range 10 * seconds {
+	for range 10 * loadSeconds {
 		time.Sleep(100 * time.Millisecond)
 		assert.NoError(b, n.publish(b.Context(), random.IntN(n.corpus.Repos), 1, func(int) (p benchPush, _ error) {
 			f := n.corpus.Repo(n.corpus.Repos + random.IntN(1<<20)).File(0)
