@@ -1762,7 +1762,7 @@ type Repo struct {
 	Acknowledged *Commit `protobuf:"bytes,9,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	// The watermark.
 	Indexed *Commit `protobuf:"bytes,10,opt,name=indexed,proto3" json:"indexed,omitempty"`
-	// A superset of the shards that hold its files, as a Roaring bitmap.
+	// A superset of the shards that hold its files: see docs/formats/log.md.
 	Shards        []byte `protobuf:"bytes,11,opt,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

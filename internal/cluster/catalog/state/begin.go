@@ -145,13 +145,10 @@ func (s *scope) shards(e *query.Expr) *roaring.Bitmap {
 }
 
 func (s *scope) repoShards(id uint32) *roaring.Bitmap {
-	var raw []byte
-	if s.reader.CanRead(s.table.Word(id, s.access)) {
-		raw = s.Repo(id, s.content).GetShards()
+	if !s.reader.CanRead(s.table.Word(id, s.access)) {
+		return roaring.New()
 	}
-	shards, err := wire.DecodeBitmap(raw)
-	s.check(err)
-	return shards
+	return decodeShards(s.Repo(id, s.content).GetShards())
 }
 
 func (s *scope) ownerShards(owner string) *roaring.Bitmap {

@@ -140,11 +140,9 @@ func (t *txn) accept(c *wire.Accept, result *wire.Result) *api.Error {
 		repo = t.create(c.Name)
 		t.setWord(repo, t.wordOf(repo))
 	}
-	held, err := wire.DecodeBitmap(repo.Shards)
-	t.check(err)
-	held.Or(touched)
+	touched.Or(decodeShards(repo.Shards))
 	c.Commit.Number = last.GetNumber() + 1
-	repo.Acknowledged, repo.Shards = c.Commit, wire.EncodeBitmap(held)
+	repo.Acknowledged, repo.Shards = c.Commit, encodeShards(touched)
 	t.putRepo(repo)
 
 	t.meta.LastPush++

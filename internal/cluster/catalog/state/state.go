@@ -55,8 +55,19 @@ type State struct {
 // Open opens or creates the database in dir.
 func Open(fs vfs.FS, dir string) (*State, error) {
 	s := &State{fs: fs, table: access.NewTable(), lists: newListCache(), pushes: newPushes(), floors: map[uint32]uint64{}}
+	var err error
+	if s.db, err = pebble.Open(dir, s.options()); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	if err := s.load(); err != nil {
+		return nil, errors.Join(err, s.db.Close())
+	}
+	return s, nil
+}
+
+func (s *State) options() *pebble.Options {
 	options := &pebble.Options{
-		FS:                 fs,
+		FS:                 s.fs,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		// Room for the index and filter blocks of 40 M repositories. It fills only as needed.
 		CacheSize:                  512 << 20,
@@ -67,14 +78,7 @@ func Open(fs vfs.FS, dir string) (*State, error) {
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.TargetFileSizes[0] = 8 << 20 // Few files keep a checkpoint's listing small.
-	var err error
-	if s.db, err = pebble.Open(dir, options); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
-	}
-	if err := s.load(); err != nil {
-		return nil, errors.Join(err, s.db.Close())
-	}
-	return s, nil
+	return options
 }
 
 // quiet keeps Pebble's errors, and drops its progress notes.
@@ -105,6 +109,9 @@ func (s *State) load() error {
 func (s *State) Close() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.closed {
+		return nil
+	}
 	s.closed = true
 	return s.db.Close()
 }

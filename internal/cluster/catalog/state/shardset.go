@@ -1,0 +1,52 @@
+package state
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"github.com/RoaringBitmap/roaring/v2"
+)
+
+// A repository's shards are its row's largest field, so they are stored in the
+// shorter of two forms. Of 2,000 shards that is at most 251 bytes; Roaring takes up to 4,016.
+const (
+	asGaps = iota // a uvarint for each shard: its distance from the one before
+	asBits        // a bit for each shard, lowest first
+)
+
+func encodeShards(shards *roaring.Bitmap) []byte {
+	if shards.IsEmpty() {
+		return nil
+	}
+	gaps, dense := []byte{asGaps}, make([]byte, 2+shards.Maximum()/8)
+	dense[0] = asBits
+	var last uint32
+	for shard := range roaring.Values(shards) {
+		gaps, last = binary.AppendUvarint(gaps, uint64(shard-last)), shard
+		dense[1+shard/8] |= 1 << (shard % 8)
+	}
+	if len(dense) < len(gaps) {
+		return dense
+	}
+	return gaps
+}
+
+func decodeShards(raw []byte) *roaring.Bitmap {
+	var shards []uint32
+	switch {
+	case len(raw) == 0:
+	case raw[0] == asBits:
+		for i, b := range raw[1:] {
+			for ; b != 0; b &= b - 1 {
+				shards = append(shards, uint32(8*i+bits.TrailingZeros8(b)))
+			}
+		}
+	default:
+		var shard uint32
+		for gap, n := binary.Uvarint(raw[1:]); n > 0; gap, n = binary.Uvarint(raw[1:]) {
+			shard += uint32(gap)
+			shards, raw = append(shards, shard), raw[n:]
+		}
+	}
+	return roaring.BitmapOf(shards...)
+}
