@@ -174,7 +174,9 @@ type BeginRequest struct {
 	// May be empty, to learn only who the caller is and what is visible.
 	Query string `protobuf:"bytes,2,opt,name=query,proto3" json:"query,omitempty"`
 	// For a later page: its content epoch.
-	Snapshot      uint64 `protobuf:"varint,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Snapshot uint64 `protobuf:"varint,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The head of an earlier answer, to hear what has changed since.
+	Known         uint64 `protobuf:"varint,4,opt,name=known,proto3" json:"known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +232,13 @@ func (x *BeginRequest) GetSnapshot() uint64 {
 	return 0
 }
 
+func (x *BeginRequest) GetKnown() uint64 {
+	if x != nil {
+		return x.Known
+	}
+	return 0
+}
+
 type BeginResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster *Cluster               `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -243,7 +252,13 @@ type BeginResponse struct {
 	// The readable repositories that repo: terms name.
 	Named []*RepoName `protobuf:"bytes,7,rep,name=named,proto3" json:"named,omitempty"`
 	// The newest epoch.
-	Head          uint64 `protobuf:"varint,8,opt,name=head,proto3" json:"head,omitempty"`
+	Head uint64 `protobuf:"varint,8,opt,name=head,proto3" json:"head,omitempty"`
+	// Who wrote that entry, and whether it is the catalog that answers.
+	Leader     string `protobuf:"bytes,9,opt,name=leader,proto3" json:"leader,omitempty"`
+	FromLeader bool   `protobuf:"varint,10,opt,name=from_leader,json=fromLeader,proto3" json:"from_leader,omitempty"`
+	// If lists_changes: the repositories whose rows were written in (known, head].
+	ListsChanges  bool     `protobuf:"varint,11,opt,name=lists_changes,json=listsChanges,proto3" json:"lists_changes,omitempty"`
+	Changed       []uint32 `protobuf:"varint,12,rep,packed,name=changed,proto3" json:"changed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +347,34 @@ func (x *BeginResponse) GetHead() uint64 {
 		return x.Head
 	}
 	return 0
+}
+
+func (x *BeginResponse) GetLeader() string {
+	if x != nil {
+		return x.Leader
+	}
+	return ""
+}
+
+func (x *BeginResponse) GetFromLeader() bool {
+	if x != nil {
+		return x.FromLeader
+	}
+	return false
+}
+
+func (x *BeginResponse) GetListsChanges() bool {
+	if x != nil {
+		return x.ListsChanges
+	}
+	return false
+}
+
+func (x *BeginResponse) GetChanged() []uint32 {
+	if x != nil {
+		return x.Changed
+	}
+	return nil
 }
 
 type Lag struct {
@@ -440,10 +483,13 @@ func (x *Behind) GetSeconds() float64 {
 }
 
 type RepoName struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Commit        string                 `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Commit string                 `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	// If not zero: all of this holds from that epoch through the answer's head.
+	Since         uint64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
+	Word          uint32 `protobuf:"fixed32,5,opt,name=word,proto3" json:"word,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -497,6 +543,20 @@ func (x *RepoName) GetCommit() string {
 		return x.Commit
 	}
 	return ""
+}
+
+func (x *RepoName) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *RepoName) GetWord() uint32 {
+	if x != nil {
+		return x.Word
+	}
+	return 0
 }
 
 type DescribeRequest struct {
@@ -577,8 +637,11 @@ func (x *DescribeRequest) GetRepos() []uint32 {
 
 // DescribeResponse leaves out any repository that the caller can't read.
 type DescribeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Repos         []*RepoName            `protobuf:"bytes,1,rep,name=repos,proto3" json:"repos,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Repos []*RepoName            `protobuf:"bytes,1,rep,name=repos,proto3" json:"repos,omitempty"`
+	// The newest epoch that this catalog has, and who wrote it.
+	Head          uint64 `protobuf:"varint,2,opt,name=head,proto3" json:"head,omitempty"`
+	Leader        string `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -618,6 +681,20 @@ func (x *DescribeResponse) GetRepos() []*RepoName {
 		return x.Repos
 	}
 	return nil
+}
+
+func (x *DescribeResponse) GetHead() uint64 {
+	if x != nil {
+		return x.Head
+	}
+	return 0
+}
+
+func (x *DescribeResponse) GetLeader() string {
+	if x != nil {
+		return x.Leader
+	}
+	return ""
 }
 
 type GetRepoRequest struct {
@@ -2110,11 +2187,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05admin\x18\x01 \x01(\bR\x05admin\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
-	"token_hash\x18\x03 \x01(\fR\ttokenHash\"u\n" +
+	"token_hash\x18\x03 \x01(\fR\ttokenHash\"\x8b\x01\n" +
 	"\fBeginRequest\x123\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x14\n" +
 	"\x05query\x18\x02 \x01(\tR\x05query\x12\x1a\n" +
-	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"\xf3\x01\n" +
+	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x14\n" +
+	"\x05known\x18\x04 \x01(\x04R\x05known\"\xeb\x02\n" +
 	"\rBeginResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04view\x18\x02 \x01(\v2\n" +
@@ -2124,25 +2202,35 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06shards\x18\x05 \x03(\rR\x06shards\x12\x1b\n" +
 	"\x03lag\x18\x06 \x01(\v2\t.spur.LagR\x03lag\x12$\n" +
 	"\x05named\x18\a \x03(\v2\x0e.spur.RepoNameR\x05named\x12\x12\n" +
-	"\x04head\x18\b \x01(\x04R\x04head\"A\n" +
+	"\x04head\x18\b \x01(\x04R\x04head\x12\x16\n" +
+	"\x06leader\x18\t \x01(\tR\x06leader\x12\x1f\n" +
+	"\vfrom_leader\x18\n" +
+	" \x01(\bR\n" +
+	"fromLeader\x12#\n" +
+	"\rlists_changes\x18\v \x01(\bR\flistsChanges\x12\x18\n" +
+	"\achanged\x18\f \x03(\rR\achanged\"A\n" +
 	"\x03Lag\x12\x14\n" +
 	"\x05repos\x18\x01 \x01(\rR\x05repos\x12$\n" +
 	"\x06behind\x18\x02 \x03(\v2\f.spur.BehindR\x06behind\"6\n" +
 	"\x06Behind\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x18\n" +
-	"\aseconds\x18\x02 \x01(\x01R\aseconds\"F\n" +
+	"\aseconds\x18\x02 \x01(\x01R\aseconds\"p\n" +
 	"\bRepoName\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
-	"\x06commit\x18\x03 \x01(\tR\x06commit\"\x99\x01\n" +
+	"\x06commit\x18\x03 \x01(\tR\x06commit\x12\x14\n" +
+	"\x05since\x18\x04 \x01(\x04R\x05since\x12\x12\n" +
+	"\x04word\x18\x05 \x01(\aR\x04word\"\x99\x01\n" +
 	"\x0fDescribeRequest\x12#\n" +
 	"\rcontent_epoch\x18\x01 \x01(\x04R\fcontentEpoch\x12!\n" +
 	"\faccess_epoch\x18\x02 \x01(\x04R\vaccessEpoch\x12\x14\n" +
 	"\x05admin\x18\x03 \x01(\bR\x05admin\x12\x12\n" +
 	"\x04user\x18\x04 \x01(\tR\x04user\x12\x14\n" +
-	"\x05repos\x18\x05 \x03(\rR\x05repos\"8\n" +
+	"\x05repos\x18\x05 \x03(\rR\x05repos\"d\n" +
 	"\x10DescribeResponse\x12$\n" +
-	"\x05repos\x18\x01 \x03(\v2\x0e.spur.RepoNameR\x05repos\"u\n" +
+	"\x05repos\x18\x01 \x03(\v2\x0e.spur.RepoNameR\x05repos\x12\x12\n" +
+	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x16\n" +
+	"\x06leader\x18\x03 \x01(\tR\x06leader\"u\n" +
 	"\x0eGetRepoRequest\x123\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +

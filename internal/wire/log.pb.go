@@ -2182,7 +2182,9 @@ type Meta struct {
 	LastPush  uint64 `protobuf:"varint,13,opt,name=last_push,json=lastPush,proto3" json:"last_push,omitempty"`
 	Repos     uint64 `protobuf:"varint,14,opt,name=repos,proto3" json:"repos,omitempty"`
 	// The newest entry that changed what a search may return.
-	LastChange    uint64 `protobuf:"varint,15,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
+	LastChange uint64 `protobuf:"varint,15,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
+	// The version of all rows.
+	Format        uint32 `protobuf:"varint,16,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2318,6 +2320,13 @@ func (x *Meta) GetRepos() uint64 {
 func (x *Meta) GetLastChange() uint64 {
 	if x != nil {
 		return x.LastChange
+	}
+	return 0
+}
+
+func (x *Meta) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
 	}
 	return 0
 }
@@ -2918,7 +2927,7 @@ const file_log_proto_rawDesc = "" +
 	"\x0eaccepted_epoch\x18\x04 \x01(\x04R\racceptedEpoch\x12\x1f\n" +
 	"\vaccepted_ms\x18\x05 \x01(\x03R\n" +
 	"acceptedMs\x12'\n" +
-	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\"\xc4\x03\n" +
+	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\"\xdc\x03\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -2937,7 +2946,8 @@ const file_log_proto_rawDesc = "" +
 	"\tlast_push\x18\r \x01(\x04R\blastPush\x12\x14\n" +
 	"\x05repos\x18\x0e \x01(\x04R\x05repos\x12\x1f\n" +
 	"\vlast_change\x18\x0f \x01(\x04R\n" +
-	"lastChange\"\xc5\x02\n" +
+	"lastChange\x12\x16\n" +
+	"\x06format\x18\x10 \x01(\rR\x06format\"\xc5\x02\n" +
 	"\x06Update\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x16\n" +

@@ -2,9 +2,10 @@
 // repositories, and writes the log.
 //
 // Each replica folds the log into its own database (package state), and answers
-// a read only after checking with etcd that it has the newest entry. Whoever
-// wrote that entry leads: it batches commands with its decisions (package
-// leader) and appends by compare-and-swap, so a deposed leader can write nothing.
+// a read only once it knows that it has the newest entry: the leader by its lease,
+// any other by asking etcd. Whoever wrote that entry leads: it batches commands with
+// its decisions (package leader) and appends by compare-and-swap, so a deposed
+// leader can write nothing.
 package catalog
 
 import (
@@ -88,16 +89,19 @@ type replica struct {
 	fail  context.CancelCauseFunc
 
 	barrier barrier
+	lease   lease
 	queue   queue
 	// applied fires after each entry.
 	applied wait.Signal
 
 	// applyMu orders entries, which come from the log's stream and from this replica's own appends.
 	applyMu sync.Mutex
-	// mu guards the fields below. It is taken before the state's lock.
-	mu        sync.Mutex
-	leader    *leader.Leader
-	leading   bool
+	// mu guards the fields below. No read takes it.
+	mu      sync.Mutex
+	leader  *leader.Leader
+	leading bool
+	// last is the newest entry, which this process has had since lastEntry.
+	last      *wire.Meta
 	lastEntry time.Time
 }
 
@@ -111,7 +115,7 @@ func (s *Server) runReplica(ctx context.Context) error {
 	defer fail(nil)
 	r := &replica{
 		Config: s.config, name: s.config.Address + nameSeparator + rand.Text()[:6], state: st, ctx: ctx, fail: fail,
-		leader: leader.New(s.config.Config), lastEntry: time.Now(), queue: newQueue(),
+		leader: leader.New(s.config.Config), last: st.Meta(), lastEntry: time.Now(), queue: newQueue(),
 	}
 	var group errgroup.Group
 	for _, loop := range []func(){r.follow, r.lead, r.keepCheckpoints, r.collect, r.repack} {
@@ -159,7 +163,7 @@ func (r *replica) apply(entry log.Entry) error {
 		r.leading = leads
 		r.leader.TakeOffice(now)
 	}
-	r.lastEntry = now
+	r.last, r.lastEntry = meta, now
 	r.leader.Observe(now, meta)
 	r.mu.Unlock()
 	r.queue.answer(results)

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/api"
@@ -28,6 +29,8 @@ const (
 	retryPause = 50 * time.Millisecond
 	// patience outlasts an election in etcd followed by one among catalogs.
 	patience = 15 * time.Second
+	// seekEvery spaces the searches for the leader while a follower serves reads.
+	seekEvery = time.Second
 	// streamSilence is four missed heartbeats of the leader.
 	streamSilence = 4 * heartbeat
 )
@@ -38,11 +41,13 @@ type Client struct {
 	replicas []wire.CatalogClient
 	// The replicas that last served a read, and a call for the leader.
 	reader, leader atomic.Int32
+	seeks          *rate.Limiter
+	names          *names
 }
 
 // NewClient returns a client for the catalogs at addrs, of which there must be some.
 func NewClient(pool *rpc.Pool, addrs []string) *Client {
-	c := &Client{}
+	c := &Client{seeks: rate.NewLimiter(rate.Every(seekEvery), 1), names: newNames()}
 	for _, addr := range addrs {
 		c.replicas = append(c.replicas, wire.NewCatalogClient(pool.Conn(addr)))
 	}
@@ -60,49 +65,27 @@ func lead[Req, Resp any](ctx context.Context, c *Client, m method[Req, Resp], re
 	return call(ctx, c, &c.leader, leaderHedge, patience, m, req)
 }
 
-// call asks the favourite replica, then the next whenever one fails or is slow,
-// until one answers. Every call is idempotent, so attempts may overlap.
-func call[Req, Resp any](ctx context.Context, c *Client, favourite *atomic.Int32, hedge, limit time.Duration, m method[Req, Resp], req Req) (resp Resp, err error) {
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	type outcome struct {
-		replica int
-		resp    Resp
-		err     error
+// call asks the favourite replica, then the next whenever one fails or is slow. Every call is idempotent.
+func call[Req, Resp any](ctx context.Context, c *Client, favourite *atomic.Int32, hedge, limit time.Duration, m method[Req, Resp], req Req) (Resp, error) {
+	hedging := rpc.Hedging{Peers: len(c.replicas), Favourite: favourite, Delay: hedge, Pause: retryPause, Limit: limit, Final: isFinal}
+	resp, err := rpc.Hedge(ctx, hedging, func(ctx context.Context, i int) (Resp, error) { return m(c.replicas[i], ctx, req) })
+	if !isFinal(err) {
+		return resp, unavailable("no catalog answered: %v", err)
 	}
-	n := len(c.replicas)
-	outcomes, busy := make(chan outcome, n), make([]bool, n)
-	timer := time.NewTimer(hedge)
-	defer timer.Stop()
-	for turn, failures, lastErr := int(favourite.Load()), 0, context.DeadlineExceeded; ; turn++ {
-		if i := turn % n; !busy[i] {
-			busy[i] = true
-			go func() {
-				resp, err := m(c.replicas[i], ctx, req)
-				outcomes <- outcome{i, resp, err}
-			}()
-		}
-		for waiting := true; waiting; {
-			select {
-			case o := <-outcomes:
-				if isFinal(o.err) {
-					favourite.Store(int32(o.replica))
-					return o.resp, o.err
-				}
-				busy[o.replica], lastErr = false, o.err
-				if failures++; failures < n {
-					waiting = false
-				} else {
-					timer.Reset(retryPause)
-				}
-			case <-timer.C:
-				waiting = false
-			case <-ctx.Done():
-				return resp, unavailable("no catalog answered: %v", lastErr)
-			}
-		}
-		timer.Reset(hedge)
+	return resp, err
+}
+
+// seekLeader moves reads to the leader, whose lease spares them a trip to etcd. It
+// looks in the background, with a pin of nothing, so that a lost leader delays no search.
+func (c *Client) seekLeader(ctx context.Context) {
+	if len(c.replicas) == 1 || !c.seeks.Allow() {
+		return
 	}
+	go func() {
+		if _, err := call(context.WithoutCancel(ctx), c, &c.leader, readHedge, seekEvery/4, wire.CatalogClient.Pin, &wire.PinRequest{}); err == nil {
+			c.reader.Store(c.leader.Load())
+		}
+	}()
 }
 
 // isFinal reports whether another replica would give the same answer.
@@ -113,16 +96,6 @@ func isFinal(err error) bool {
 
 func unavailable(format string, args ...any) *api.Error {
 	return api.Errorf(api.CodeUnavailable, "Try again in a moment.", format, args...)
-}
-
-// Begin starts a search: see wire.BeginResponse.
-func (c *Client) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.BeginResponse, error) {
-	return read(ctx, c, wire.CatalogClient.Begin, req)
-}
-
-// Describe names the repositories that a caller may read.
-func (c *Client) Describe(ctx context.Context, req *wire.DescribeRequest) (*wire.DescribeResponse, error) {
-	return read(ctx, c, wire.CatalogClient.Describe, req)
 }
 
 // GetRepo reads one repository.

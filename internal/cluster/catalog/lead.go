@@ -22,6 +22,7 @@ const (
 	heartbeat = 250 * time.Millisecond
 	// electionAfter is how long the log must be still before another replica
 	// appends. It outlasts an election in etcd. Searches need no leader.
+	// It must be at least succession.
 	electionAfter = 1500 * time.Millisecond
 	// tick is how often the leader looks for decisions that only time has made due.
 	tick = 50 * time.Millisecond
@@ -40,7 +41,7 @@ func pace(nodes int) time.Duration {
 
 // lead writes the log while this replica leads, and stands for election while it doesn't.
 func (r *replica) lead() {
-	defer r.queue.abandon()
+	defer r.queue.close()
 	limiter := rate.NewLimiter(rate.Every(pace(0)), burst)
 	for r.ctx.Err() == nil {
 		if !r.leads() {
@@ -64,12 +65,14 @@ func (r *replica) lead() {
 
 // stand appends an entry, and so takes over, if the log is new or its leader seems gone.
 func (r *replica) stand() {
-	meta := r.state.Meta()
 	r.mu.Lock()
-	still := time.Since(r.lastEntry)
+	meta, still := r.last, time.Since(r.lastEntry)
 	r.mu.Unlock()
-	succeedsItself := strings.HasPrefix(meta.Leader, r.Address+nameSeparator)
-	if meta.Epoch > 0 && still < electionAfter && !succeedsItself {
+	due := electionAfter
+	if strings.HasPrefix(meta.Leader, r.Address+nameSeparator) {
+		due = succession // It has this address, so it is almost surely dead.
+	}
+	if meta.Epoch > 0 && still < due {
 		return
 	}
 	batch, after := &wire.Batch{}, state.PositionOf(meta)
@@ -117,7 +120,7 @@ func anchorAfter(v *state.View, commands []*wire.Command) ([]byte, error) {
 	for _, cmd := range commands {
 		if c := cmd.GetCommitCheckpoint(); c != nil && c.Shard == nil {
 			if kept, refusal := v.CheckpointsAfter(c); refusal == nil {
-				return kept.MarshalVT()
+				return state.EncodeAnchor(kept.List...)
 			}
 		}
 	}
@@ -126,7 +129,9 @@ func anchorAfter(v *state.View, commands []*wire.Command) ([]byte, error) {
 
 // append is the point at which commands become durable.
 func (r *replica) append(after log.Position, batch *wire.Batch, anchor []byte) {
-	batch.Format, batch.Leader, batch.TimeMs = state.Format, r.name, time.Now().UnixMilli()
+	r.lease.drop()
+	began := time.Now()
+	batch.Format, batch.Leader, batch.TimeMs = state.Format, r.name, began.UnixMilli()
 	payload, err := batch.MarshalVT()
 	if err == nil {
 		ctx, cancel := context.WithTimeout(r.ctx, appendTimeout)
@@ -136,10 +141,11 @@ func (r *replica) append(after log.Position, batch *wire.Batch, anchor []byte) {
 			err = r.apply(entry)
 		}
 	}
-	if err == nil || r.ctx.Err() != nil {
+	if err == nil {
+		r.lease.renew(began)
 		return
 	}
-	if !errors.Is(err, log.ErrConflict) {
+	if !errors.Is(err, log.ErrConflict) && r.ctx.Err() == nil {
 		slog.Warn("can't append to the log", "error", err)
 	}
 	r.queue.abandon()

@@ -15,7 +15,7 @@ var (
 		Name: "spur_catalog_epoch", Help: "The newest epoch, the visible one, the horizons and the log's floor.",
 	}, []string{"mark"})
 	applySeconds = promauto.NewHistogram(prometheus.HistogramOpts{
-		Name: "spur_catalog_apply_seconds", Help: "Time to fold in one entry, during which reads wait.",
+		Name: "spur_catalog_apply_seconds", Help: "Time to fold in one entry.",
 		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 12),
 	})
 	upkeepFailures = promauto.NewCounterVec(prometheus.CounterOpts{

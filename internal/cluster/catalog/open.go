@@ -25,17 +25,17 @@ func (s *Server) open(ctx context.Context) (*state.State, error) {
 	if err != nil {
 		return nil, err
 	}
-	anchor := &wire.Checkpoints{}
-	if err := anchor.UnmarshalVT(raw); err != nil {
-		return nil, fmt.Errorf("%w: its anchor: %w", log.ErrDamaged, err)
+	anchor, err := state.DecodeAnchor(raw)
+	if err != nil {
+		return nil, err
 	}
 	cluster, err := clusterOf(ctx, s.config.Log, anchor)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := os.Stat(s.databaseDir()); errors.Is(err, fs.ErrNotExist) && len(anchor.List) > 0 {
-		slog.Info("restoring the catalog", "epoch", anchor.List[0].Epoch)
-		if err := checkpoint.Restore(ctx, s.config.Store, anchor.List, s.databaseDir()); err != nil {
+	if _, err := os.Stat(s.databaseDir()); errors.Is(err, fs.ErrNotExist) && len(anchor) > 0 {
+		slog.Info("restoring the catalog", "epoch", anchor[0].Epoch)
+		if err := checkpoint.Restore(ctx, s.config.Store, anchor, s.databaseDir()); err != nil {
 			return nil, err
 		}
 	}
@@ -50,8 +50,8 @@ func (s *Server) open(ctx context.Context) (*state.State, error) {
 }
 
 // clusterOf returns the id of the cluster that a log belongs to, or "" if it is empty.
-func clusterOf(ctx context.Context, l log.Log, anchor *wire.Checkpoints) (string, error) {
-	for _, c := range anchor.List {
+func clusterOf(ctx context.Context, l log.Log, anchor []*wire.Checkpoint) (string, error) {
+	for _, c := range anchor {
 		for part := range c.Parts() {
 			cluster, _, _, _ := objstore.ParseName(part)
 			return cluster, nil

@@ -12,7 +12,7 @@ import (
 const (
 	// maxCommandBytes leaves room in an entry for the leader's decisions, such as a first placement.
 	maxCommandBytes = log.MaxPayload * 5 / 8
-	// maxCommands keeps an entry's apply, during which reads wait, to tens of milliseconds.
+	// maxCommands keeps an entry's apply, which a follower's reads wait for, to tens of milliseconds.
 	maxCommands = 1000
 	// maxQueued is several seconds of writing at full speed.
 	maxQueued = 32 * maxCommands
@@ -26,7 +26,8 @@ type queue struct {
 	mu      sync.Mutex
 	waiting []*ticket
 	// sent holds the commands of the entry being appended, by id.
-	sent map[string][]*ticket
+	sent   map[string][]*ticket
+	closed bool
 }
 
 type ticket struct {
@@ -52,13 +53,13 @@ func (q *queue) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, er
 	}
 	t := &ticket{ctx, cmd, make(chan *wire.Result, 1)}
 	q.mu.Lock()
-	full := len(q.waiting) >= maxQueued
+	full := len(q.waiting) >= maxQueued || q.closed
 	if !full {
 		q.waiting = append(q.waiting, t)
 	}
 	q.mu.Unlock()
 	if full {
-		return nil, unavailable("too many writes are waiting")
+		return nil, unavailable("this catalog can't take more writes now")
 	}
 	q.poke()
 	select {
@@ -106,6 +107,14 @@ func (q *queue) answer(results map[string]*wire.Result) {
 		}
 		delete(q.sent, id)
 	}
+}
+
+// close refuses later commands, which nothing would ever take.
+func (q *queue) close() {
+	q.mu.Lock()
+	q.closed = true
+	q.mu.Unlock()
+	q.abandon()
 }
 
 // abandon sends every caller off to retry, with the same id, at whoever leads.

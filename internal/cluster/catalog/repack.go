@@ -32,7 +32,7 @@ type treePack struct {
 	repos map[uint32]*wire.Repo
 }
 
-// These bound the work under the state's lock, and the size of the new object.
+// These bound the work of one read, and the size of the new object.
 const (
 	packVisits = 500
 	packBytes  = 4 << 20

@@ -39,7 +39,7 @@ func readAfter[Resp any](s *Server, first func(*replica) error, f func(*state.Vi
 
 // readCurrent is a linearizable read.
 func readCurrent[Resp any](ctx context.Context, s *Server, f func(*state.View) (Resp, error)) (Resp, error) {
-	return readAfter(s, func(r *replica) error { return r.sync(ctx) }, f)
+	return readAfter(s, func(r *replica) error { return r.catchUp(ctx) }, f)
 }
 
 // Begin implements wire.CatalogServer.
@@ -50,7 +50,11 @@ func (s *Server) Begin(ctx context.Context, req *wire.BeginRequest) (_ *wire.Beg
 			return nil, err
 		}
 	}
-	return readCurrent(ctx, s, func(v *state.View) (*wire.BeginResponse, error) { return v.Begin(req, q, time.Now()) })
+	resp, err := readCurrent(ctx, s, func(v *state.View) (*wire.BeginResponse, error) { return v.Begin(req, q, time.Now()) })
+	if r := s.live.Load(); err == nil && r != nil {
+		resp.FromLeader = resp.Leader == r.name
+	}
+	return resp, err
 }
 
 // Describe implements wire.CatalogServer. Its epochs are fixed, so it needn't ask etcd.
@@ -106,11 +110,14 @@ func (s *Server) AwaitPush(ctx context.Context, req *wire.AwaitPushRequest) (*wi
 
 // GetAccess implements wire.CatalogServer.
 func (s *Server) GetAccess(_ *wire.GetAccessRequest, stream grpc.ServerStreamingServer[wire.AccessPage]) error {
-	pages, err := readCurrent(stream.Context(), s, func(v *state.View) ([]*wire.AccessPage, error) { return v.AccessPages(), nil })
-	for i := 0; i < len(pages) && err == nil; i++ {
-		err = stream.Send(pages[i])
+	r, err := s.replica()
+	if err == nil {
+		err = r.catchUp(stream.Context())
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return r.state.Access().Copy(stream.Send)
 }
 
 // Follow implements wire.CatalogServer.
@@ -140,7 +147,8 @@ func (s *Server) Submit(ctx context.Context, cmd *wire.Command) (*wire.Result, e
 	}
 	// A refusal waits too, as it may tell of a change that searches don't see yet.
 	if cmd.GetSetRepo() != nil || cmd.GetDeleteRepo() != nil || cmd.GetSetTeam() != nil {
-		err = r.until(ctx, func() bool { return r.state.Meta().Visible >= result.Epoch })
+		due := min(result.Epoch, r.state.Meta().LastChange)
+		err = r.until(ctx, func() bool { return r.state.Meta().Visible >= due })
 	}
 	return result, err
 }
@@ -192,7 +200,7 @@ func (s *Server) Status(ctx context.Context, _ *wire.Empty) (status *wire.Cluste
 	if err != nil {
 		return nil, err
 	}
-	if err := r.sync(ctx); err != nil {
+	if err := r.catchUp(ctx); err != nil {
 		return nil, err
 	}
 	if refusal := r.asLeader(func(l *leader.Leader) {

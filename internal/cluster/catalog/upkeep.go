@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -56,7 +57,13 @@ func (r *replica) command(ctx context.Context, cmd *wire.Command) (*wire.Refusal
 // shards may still need, so it is also the log's archive, and etcd can be trimmed.
 func (r *replica) keepCheckpoints() {
 	uploader := &checkpoint.Uploader{Store: r.Store}
-	r.every(r.CheckpointEvery, "checkpoint", func(ctx context.Context) error { return r.checkpoint(ctx, uploader) })
+	r.every(r.CheckpointEvery, "checkpoint", func(ctx context.Context) error {
+		err := r.checkpoint(ctx, uploader)
+		if errors.Is(err, state.ErrDamaged) {
+			r.fail(err)
+		}
+		return err
+	})
 }
 
 func (r *replica) checkpoint(ctx context.Context, uploader *checkpoint.Uploader) error {
@@ -77,15 +84,19 @@ func (r *replica) checkpoint(ctx context.Context, uploader *checkpoint.Uploader)
 	}
 	defer os.RemoveAll(dir)
 	epoch, files, err := r.state.Snapshot(dir)
-	if errors.Is(err, state.ErrDamaged) {
-		r.fail(err)
-	}
 	if err != nil {
 		return err
 	}
 	r.pinObjects(ctx, epoch)
 	uploaded, err := uploader.Upload(ctx, r.state.Meta().Cluster.Id, epoch, epoch, dir, files, parent)
 	if err != nil {
+		return err
+	}
+	if err := r.state.Verify(dir, uploaded, parent); err != nil {
+		return err
+	}
+	// An anchor that is too large would fail its whole entry.
+	if _, err := state.EncodeAnchor(uploaded, cmp.Or(parent, uploaded)); err != nil {
 		return err
 	}
 	refusal, err := r.command(ctx, &wire.Command{Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: &wire.CommitCheckpoint{Checkpoint: uploaded}}})

@@ -13,7 +13,7 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// describeBatch keeps one call from holding up a catalog's log.
+// describeBatch keeps one call to a few tens of milliseconds.
 const describeBatch = 1000
 
 var unreadable = promauto.NewCounter(prometheus.CounterOpts{
@@ -40,14 +40,12 @@ func (j *job) describe(ctx context.Context, files []*wire.File) (map[uint32]*wir
 	view := j.begin.View
 	for batch := range slices.Chunk(slices.Compact(ids), describeBatch) {
 		ctx, cancel := context.WithTimeout(ctx, catalogPatience)
-		resp, err := j.Catalog.Describe(ctx, &wire.DescribeRequest{
-			ContentEpoch: view.ContentEpoch, AccessEpoch: view.AccessEpoch, Admin: view.Reader.GetAdmin(), User: j.begin.User, Repos: batch,
-		})
+		repos, err := j.Catalog.Describe(ctx, j.begin, batch)
 		cancel()
 		if err != nil {
 			return nil, err
 		}
-		for _, repo := range resp.Repos {
+		for _, repo := range repos {
 			names[repo.Id] = repo
 		}
 	}

@@ -1,36 +1,66 @@
 package access
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// Pages copies the table, for Load in another process.
-func (t *Table) Pages() []*wire.AccessPage {
+// ErrOvertaken means that a copy took so long that the horizon passed its epoch.
+var ErrOvertaken = errors.New("the access table has moved on too far")
+
+// Copy sends the table as it is now, for Load in another process. It holds
+// one page at a time, and Apply may go on meanwhile.
+func (t *Table) Copy(send func(*wire.AccessPage) error) error {
 	t.mu.RLock()
-	defer t.mu.RUnlock()
-	pages := []*wire.AccessPage{{Epoch: t.Epoch(), Horizon: t.Horizon()}}
-	for i, p := range t.words.all() {
-		pages = append(pages, &wire.AccessPage{First: uint32(i * pageLen), Words: p.values()})
+	first, history := &wire.AccessPage{Epoch: t.Epoch(), Horizon: t.Horizon()}, t.history
+	t.mu.RUnlock()
+	err := send(first)
+	for i := 0; i < len(t.words.all()) && err == nil; i++ {
+		page := &wire.AccessPage{First: uint32(i * pageLen)}
+		if page.Words, err = t.wordsAt(i, first.Epoch); err == nil {
+			err = send(page)
+		}
 	}
-	for i, p := range t.owners.all() {
-		pages = append(pages, &wire.AccessPage{First: uint32(i * pageLen), Owners: p.values()})
+	// A list's owner never changes, so a newer one does no harm.
+	for i := 0; i < len(t.owners.all()) && err == nil; i++ {
+		err = send(&wire.AccessPage{First: uint32(i * pageLen), Owners: trim(t.owners.all()[i].values())})
 	}
-	for changes := range slices.Chunk(t.history, pageLen) {
+	for changes := range slices.Chunk(history, pageLen) {
 		page := &wire.AccessPage{}
 		for _, c := range changes {
 			page.History = append(page.History, &wire.PastWord{Until: c.epoch, Repo: c.repo, Word: uint32(c.before)})
 		}
-		pages = append(pages, page)
+		if err == nil {
+			err = send(page)
+		}
 	}
-	return pages
+	return err
+}
+
+// wordsAt returns a page of words as it was at an epoch.
+func (t *Table) wordsAt(page int, epoch uint64) ([]uint32, error) {
+	words := t.words.all()[page].values()
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if t.Horizon() > epoch {
+		return nil, ErrOvertaken
+	}
+	for _, c := range slices.Backward(t.after(epoch)) {
+		if int(c.repo/pageLen) == page {
+			words[c.repo%pageLen] = uint32(c.before)
+		}
+	}
+	return trim(words), nil
 }
 
 // Load adds a page to a new table that nothing reads yet.
 func (t *Table) Load(p *wire.AccessPage) {
-	t.epoch.Store(max(t.Epoch(), p.Epoch))
-	t.horizon.Store(max(t.Horizon(), p.Horizon))
+	if p.Epoch != 0 {
+		t.epoch.Store(p.Epoch)
+		t.horizon.Store(p.Horizon)
+	}
 	for i, w := range p.Words {
 		t.words.set(p.First+uint32(i), w)
 	}
@@ -42,15 +72,18 @@ func (t *Table) Load(p *wire.AccessPage) {
 	}
 }
 
-// values copies a page up to its last value that isn't zero.
 func (p *page) values() []uint32 {
-	n := len(p)
-	for n > 0 && p[n-1].Load() == 0 {
-		n--
-	}
-	values := make([]uint32, n)
+	values := make([]uint32, len(p))
 	for i := range values {
 		values[i] = p[i].Load()
+	}
+	return values
+}
+
+// trim drops the zeros at the end.
+func trim(values []uint32) []uint32 {
+	for len(values) > 0 && values[len(values)-1] == 0 {
+		values = values[:len(values)-1]
 	}
 	return values
 }

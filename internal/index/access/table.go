@@ -14,9 +14,9 @@ import (
 type Table struct {
 	words  column // by repository
 	owners column // by reader list
-	// recent counts the changes in history by a hash of the repository. A zero
-	// count, read after the Word, shows that the Word holds at every kept epoch.
-	recent         [1 << 16]atomic.Int32
+	// latest holds the epoch of the last change, by a hash of the repository. Read
+	// after the Word, it shows that the Word holds from that epoch on.
+	latest         [1 << 16]atomic.Uint64
 	epoch, horizon atomic.Uint64
 
 	mu      sync.RWMutex
@@ -62,7 +62,7 @@ func (t *Table) Apply(u *wire.Update) {
 func (t *Table) remember(c change) {
 	t.history = append(t.history, c)
 	t.byRepo[c.repo] = append(t.byRepo[c.repo], c)
-	t.recent[uint16(c.repo)].Add(1)
+	t.latest[uint16(c.repo)].Store(c.epoch)
 }
 
 func (t *Table) forget(horizon uint64) {
@@ -75,14 +75,13 @@ func (t *Table) forget(horizon uint64) {
 		} else {
 			delete(t.byRepo, repo)
 		}
-		t.recent[uint16(repo)].Add(-1)
 	}
 }
 
 // Word returns a repository's Word at an epoch in [Horizon, Epoch].
 func (t *Table) Word(repo uint32, epoch uint64) Word {
 	w := Word(t.words.get(repo))
-	if t.recent[uint16(repo)].Load() == 0 {
+	if t.latest[uint16(repo)].Load() <= epoch {
 		return w
 	}
 	t.mu.RLock()
@@ -98,7 +97,7 @@ func (t *Table) Word(repo uint32, epoch uint64) Word {
 // BestPopularity returns the highest popularity that a repository has at any kept epoch.
 func (t *Table) BestPopularity(repo uint32) uint8 {
 	best := Word(t.words.get(repo)).Popularity()
-	if t.recent[uint16(repo)].Load() == 0 {
+	if t.latest[uint16(repo)].Load() <= t.Horizon() {
 		return best
 	}
 	t.mu.RLock()
@@ -121,14 +120,19 @@ func (t *Table) Owner(w Word) uint32 {
 // not behind Horizon, in order and without repeats.
 func (t *Table) ChangedAfter(epoch uint64) []uint32 {
 	t.mu.RLock()
-	from := sort.Search(len(t.history), func(i int) bool { return t.history[i].epoch > epoch })
-	repos := make([]uint32, 0, len(t.history)-from)
-	for _, c := range t.history[from:] {
+	changes := t.after(epoch)
+	repos := make([]uint32, 0, len(changes))
+	for _, c := range changes {
 		repos = append(repos, c.repo)
 	}
 	t.mu.RUnlock()
 	slices.Sort(repos)
 	return slices.Compact(repos)
+}
+
+// after returns the changes after an epoch. The caller holds the lock.
+func (t *Table) after(epoch uint64) []change {
+	return t.history[sort.Search(len(t.history), func(i int) bool { return t.history[i].epoch > epoch }):]
 }
 
 // Horizon returns the oldest epoch that the table can answer for. It moves on, so

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+
+	"github.com/spur-search/spur/internal/cluster/rpc"
 )
 
 const (
@@ -19,57 +21,13 @@ const (
 	callLimit = 5 * time.Second
 )
 
-type outcome[T any] struct {
-	member int
-	value  T
-	err    error
-}
-
-// hedge returns the first success of attempt, trying the members in turn from
-// the one that last answered first. A slow attempt is joined by another and not
-// cancelled: a request sent to a dead leader is never answered, but on a slow
-// disk every request is slow.
+// hedge returns the first success of attempt on any member. A member may be asked
+// twice, since a request that it passed to a dead leader is never answered.
 func hedge[T any](ctx context.Context, l *Etcd, delay time.Duration, attempt func(context.Context, *grpc.ClientConn) (T, error)) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, callLimit)
-	defer cancel()
-	outcomes := make(chan outcome[T])
-	first, started, began := int(l.preferred.Load()), 0, time.Now()
-	start := func() {
-		member := (first + started) % len(l.members)
-		started++
-		go func() {
-			value, err := attempt(ctx, l.members[member])
-			select {
-			case outcomes <- outcome[T]{member, value, err}:
-			case <-ctx.Done():
-			}
-		}()
+	hedging := rpc.Hedging{Peers: len(l.members), Favourite: &l.preferred, Delay: delay, Pause: retryPause, Limit: callLimit, Repeat: true}
+	value, err := rpc.Hedge(ctx, hedging, func(ctx context.Context, member int) (T, error) { return attempt(ctx, l.members[member]) })
+	if err != nil {
+		return value, fmt.Errorf("no answer from etcd: %w", err)
 	}
-	start()
-	next := time.NewTimer(delay)
-	defer next.Stop()
-	var last outcome[T]
-	for {
-		select {
-		case last = <-outcomes:
-			if last.err == nil {
-				l.preferred.Store(int32(last.member))
-				return last.value, nil
-			}
-			if started < len(l.members) {
-				next.Reset(0)
-			} else {
-				next.Reset(retryPause)
-			}
-		case <-next.C:
-			start()
-			// Attempts thin out as the wait grows, to spare an overloaded etcd.
-			next.Reset(max(delay, time.Since(began)/8))
-		case <-ctx.Done():
-			if last.err != nil {
-				return last.value, fmt.Errorf("no answer from etcd: %w (%w)", ctx.Err(), last.err)
-			}
-			return last.value, fmt.Errorf("no answer from etcd: %w", ctx.Err())
-		}
-	}
+	return value, nil
 }

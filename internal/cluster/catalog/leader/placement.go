@@ -141,9 +141,11 @@ func (p *planner) repair(shard int, nodes []*node) bool {
 
 // balance begins moves from fuller processes to emptier ones.
 func (p *planner) balance() {
+	// Looking for room costs a pass over all processes, so a balanced cluster must not do it for each shard.
+	least := p.load[p.roomiest(nil, maxRestores)]
 	for shard, nodes := range p.roster.placed {
 		from := slices.MaxFunc(nodes, func(a, b *node) int { return p.load[a] - p.load[b] })
-		if p.load[from] < 2 {
+		if p.load[from]-least < 2 {
 			continue
 		}
 		if to := p.roomiest(nodes, maxRestores); to != nil && p.load[from]-p.load[to] >= 2 {

@@ -2,6 +2,7 @@ package state
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -52,7 +53,8 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 		return nil, err
 	}
 	view := &wire.View{Query: req.Query, ContentEpoch: s.content, AccessEpoch: s.access, User: xxhash.Sum64String(who.user)}
-	resp := &wire.BeginResponse{Cluster: v.meta.Cluster, View: view, User: who.user, Head: v.meta.Epoch}
+	resp := &wire.BeginResponse{Cluster: v.meta.Cluster, View: view, User: who.user, Head: v.meta.Epoch, Leader: v.meta.Leader}
+	resp.Changed, resp.ListsChanges = v.changedAfter(req.Known)
 	if q == nil {
 		return resp, nil
 	}
@@ -99,15 +101,19 @@ func (s *scope) resolve() (named []*wire.RepoName) {
 
 // describe returns a repository's name and commit, or nil if the caller can't read it.
 func (s *scope) describe(id uint32) *wire.RepoName {
-	current := s.Repo(id, s.access)
+	k := repoKey(id)
+	stamped, _ := s.bytes(k)
+	current := s.decodeRepo(s.version(k, stamped, s.access))
 	if current == nil || !s.reader.CanRead(access.Word(current.Word)) {
 		return nil
 	}
-	searched := current
-	if s.content != s.access {
-		searched = s.Repo(id, s.content)
+	name := &wire.RepoName{Id: id, Name: current.Name, Commit: current.Indexed.GetId(), Word: current.Word}
+	if written := binary.BigEndian.Uint64(stamped); written <= s.content {
+		name.Since = written
+	} else if s.content != s.access {
+		name.Commit = s.decodeRepo(s.version(k, stamped, s.content)).GetIndexed().GetId()
 	}
-	return &wire.RepoName{Id: id, Name: current.Name, Commit: searched.GetIndexed().GetId()}
+	return name
 }
 
 // shards returns a superset of the shards on which e can hold, or nil for all.
@@ -172,7 +178,7 @@ func (v *View) Describe(req *wire.DescribeRequest) (*wire.DescribeResponse, erro
 		return nil, err
 	}
 	s := &scope{View: v, content: req.ContentEpoch, access: req.AccessEpoch, reader: v.reader(caller{req.Admin, req.User}, req.AccessEpoch)}
-	resp := &wire.DescribeResponse{}
+	resp := &wire.DescribeResponse{Head: v.meta.Epoch, Leader: v.meta.Leader}
 	for _, id := range req.Repos {
 		if repo := s.describe(id); repo != nil {
 			resp.Repos = append(resp.Repos, repo)

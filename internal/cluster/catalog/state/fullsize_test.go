@@ -132,10 +132,16 @@ func (h *host) restore(b *testing.B) {
 	var err error
 	timed(b, "snapshot-s", func() { _, files, err = s.Snapshot(outgoing) })
 	require.NoError(b, err)
-	timed(b, "upload-s", func() { uploaded, err = uploader.Upload(context.Background(), "fullsize10", 1e9, 1, outgoing, files, nil) })
+	timed(b, "upload-s", func() {
+		uploaded, err = uploader.Upload(context.Background(), "fullsize10", 1e9, 1, outgoing, files, nil)
+	})
 	require.NoError(b, err)
 	b.ReportMetric(float64(len(files)), "files")
-	b.ReportMetric(float64((&wire.Checkpoints{List: []*wire.Checkpoint{uploaded, uploaded}}).SizeVT())/1024, "anchor-KiB")
+	timed(b, "verify-s", func() { require.NoError(b, s.Verify(outgoing, uploaded, nil)) })
+	anchor, err := state.EncodeAnchor(uploaded, uploaded)
+	require.NoError(b, err)
+	b.ReportMetric(float64(len(anchor))/1024, "anchor-KiB")
+	b.ReportMetric(float64(uploaded.SizeVT())/1024, "listing-KiB")
 	// The restored copy replaces the original, so that the disk need hold only one.
 	require.NoError(b, errors.Join(s.Close(), os.RemoveAll(dir), os.RemoveAll(h.original())))
 	timed(b, "restore-s", func() {

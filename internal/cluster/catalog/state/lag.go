@@ -19,10 +19,10 @@ const (
 
 // waiting calls each with every push that a snapshot lacks, and since when.
 func (v *View) waiting(epoch uint64, each func(repo uint32, since time.Time)) {
-	for repo, queue := range v.pushes.byRepo {
+	for repo, queue := range v.backlog.byRepo {
 		each(repo, queue[0].Since)
 	}
-	for _, push := range v.pushes.publishedAfter(epoch) {
+	for _, push := range v.backlog.publishedAfter(epoch) {
 		each(push.repo, push.since)
 	}
 }

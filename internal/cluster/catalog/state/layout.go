@@ -10,23 +10,24 @@ func (v *View) Map() *wire.Map { return v.layout }
 
 func nodeKey(name string) key { return in(tableNode).text(name) }
 
-func (s *State) loadLayout(r *rows, meta *wire.Meta) {
-	s.layout = &wire.Map{Cluster: meta.Cluster, Epoch: meta.MapEpoch}
+func (r *rows) loadLayout(meta *wire.Meta) *wire.Map {
+	layout := &wire.Map{Cluster: meta.Cluster, Epoch: meta.MapEpoch}
 	for _, value := range r.under(in(tableNode)) {
 		node := &wire.Node{}
 		r.decode(value, node)
-		s.layout.Nodes = append(s.layout.Nodes, node)
+		layout.Nodes = append(layout.Nodes, node)
 	}
 	for _, value := range r.under(in(tablePlacement)) {
 		placement := &wire.Placement{}
 		r.decode(value, placement)
-		s.layout.Placements = append(s.layout.Placements, placement)
+		layout.Placements = append(layout.Placements, placement)
 	}
+	return layout
 }
 
 func (t *txn) changeLayout() {
 	t.meta.MapEpoch = t.meta.Epoch
-	t.loadLayout(&t.rows, t.meta)
+	t.layout = t.loadLayout(t.meta)
 }
 
 // place records the leader's decisions about nodes and replicas.

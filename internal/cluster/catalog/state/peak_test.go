@@ -180,7 +180,7 @@ func (t *traffic) search(random *rand.ChaCha8, due time.Time) error {
 		page.Add(1 + uint32(popular.Uint64()*2654435761%uint64(t.Population)))
 	}
 	defer t.record("describe", time.Now())
-	_, err = t.client.Describe(t.b.Context(), &wire.DescribeRequest{ContentEpoch: begin.View.ContentEpoch, AccessEpoch: begin.View.AccessEpoch, User: begin.User, Repos: page.ToArray()})
+	_, err = t.client.Describe(t.b.Context(), begin, page.ToArray())
 	return err
 }
 

@@ -28,7 +28,12 @@ type published struct {
 
 // pushes indexes the rows of recent pushes.
 type pushes struct {
-	bySeq  map[uint64]*Pending
+	backlog
+	bySeq map[uint64]*Pending
+}
+
+// backlog is what readers need of them. Its slices only lose their starts and grow, so copies can share them.
+type backlog struct {
 	byRepo map[uint32][]*Pending // oldest first
 	// bytes sums the pending pushes' sizes, of which largest is the greatest.
 	bytes, largest uint64
@@ -37,7 +42,7 @@ type pushes struct {
 }
 
 func newPushes() pushes {
-	return pushes{bySeq: map[uint64]*Pending{}, byRepo: map[uint32][]*Pending{}}
+	return pushes{bySeq: map[uint64]*Pending{}, backlog: backlog{byRepo: map[uint32][]*Pending{}}}
 }
 
 func (p *pushes) add(r *rows, row *wire.PushRow, since time.Time) {
@@ -83,7 +88,7 @@ func (p *pushes) oldestLean(limit uint64) uint64 {
 	return limit
 }
 
-func (p *pushes) publishedAfter(epoch uint64) []published {
+func (p *backlog) publishedAfter(epoch uint64) []published {
 	i, _ := slices.BinarySearchFunc(p.published, epoch+1, func(p published, e uint64) int { return cmp.Compare(p.epoch, e) })
 	return p.published[i:]
 }
@@ -106,7 +111,7 @@ func (s *State) loadPushes(r *rows) {
 }
 
 // Pending returns each repository's pending pushes, oldest first, in no order of repositories.
-func (v *View) Pending() map[uint32][]*Pending { return v.pushes.byRepo }
+func (v *View) Pending() map[uint32][]*Pending { return v.backlog.byRepo }
 
 func pushKey(seq uint64) key { return in(tablePush).epoch(seq) }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
-	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/wire"
@@ -40,9 +39,7 @@ func (t *txn) useList(owner uint32, principals []string) uint32 {
 		t.set(byHash, idBytes(id))
 		for _, principal := range principals {
 			t.set(in(tableListsOf).text(principal).id(id), nil)
-			if cached, ok := t.lists.Peek(principal); ok {
-				cached.Add(id)
-			}
+			t.listEdits[principal] = append(t.listEdits[principal], listEdit{id, true})
 		}
 		t.update.Lists = append(t.update.Lists, &wire.ListOwner{List: id, Owner: owner})
 	}
@@ -62,9 +59,7 @@ func (t *txn) unlist(k key) {
 	t.delete(listHashKey(list))
 	for _, principal := range list.Principals {
 		t.delete(in(tableListsOf).text(principal).raw(k[1:]))
-		if cached, ok := t.lists.Peek(principal); ok {
-			cached.Remove(readID(k[1:]))
-		}
+		t.listEdits[principal] = append(t.listEdits[principal], listEdit{readID(k[1:]), false})
 	}
 }
 
@@ -117,25 +112,4 @@ func (v *View) reader(c caller, epoch uint64) access.Reader {
 		}
 	}
 	return reader
-}
-
-// listCache maps a principal to the lists that name it. Its bitmaps change only under the write lock.
-type listCache = lru.Cache[string, *roaring.Bitmap]
-
-func newListCache() *listCache {
-	// Most bitmaps take about 100 bytes, and a miss costs a scan of one row for each list.
-	cache, _ := lru.New[string, *roaring.Bitmap](200_000)
-	return cache
-}
-
-func (v *View) listsOf(principal string) *roaring.Bitmap {
-	lists, ok := v.lists.Get(principal)
-	if !ok {
-		lists = roaring.New()
-		for id := range v.under(in(tableListsOf).text(principal)) {
-			lists.Add(readID(id))
-		}
-		v.lists.Add(principal, lists)
-	}
-	return lists
 }

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxListed and maxUpdateBytes keep one read from holding up the log for more than a few milliseconds.
+	// maxListed and maxUpdateBytes keep one answer to about a megabyte.
 	maxListed      = 1000
 	maxUpdateBytes = 1 << 20
 )
@@ -24,7 +24,7 @@ func (v *View) GetRepo(req *wire.GetRepoRequest, at time.Time) (*wire.GetRepoRes
 	if err != nil {
 		return nil, err
 	}
-	resp := &wire.GetRepoResponse{Cluster: v.meta.Cluster, Epoch: epoch, Head: v.meta.Epoch, PendingBytes: v.pushes.bytes - v.pushes.largest}
+	resp := &wire.GetRepoResponse{Cluster: v.meta.Cluster, Epoch: epoch, Head: v.meta.Epoch, PendingBytes: v.backlog.bytes - v.backlog.largest}
 	repo := v.repoNamed(req.Name)
 	if repo == nil || !v.reader(who, now).CanRead(access.Word(repo.Word)) {
 		return resp, nil
@@ -89,5 +89,9 @@ func (v *View) Updates(after uint64) ([]*wire.Update, error) {
 
 // PendingPushes counts the pushes that searches don't see yet.
 func (v *View) PendingPushes() int {
-	return len(v.pushes.bySeq) + len(v.pushes.publishedAfter(v.meta.Visible))
+	n := len(v.backlog.publishedAfter(v.meta.Visible))
+	for _, queue := range v.backlog.byRepo {
+		n += len(queue)
+	}
+	return n
 }

@@ -39,7 +39,12 @@ func (v *View) ownerID(owner string) uint32 {
 	return readID(value)
 }
 
-func (t *txn) putRepo(repo *wire.Repo) { t.setVersion(repoKey(repo.Id), t.encode(repo)) }
+func (t *txn) putRepo(repo *wire.Repo) { t.setRepoRow(repo.Id, t.encode(repo)) }
+
+func (t *txn) setRepoRow(id uint32, value []byte) {
+	t.setVersion(repoKey(id), value)
+	t.changes = append(t.changes, change{t.meta.Epoch, id})
+}
 
 func errNoRepo(name string) *api.Error {
 	return api.Errorf(api.CodeNotFound, "Check the name, or create the repository first.", "no repository %s", name)
@@ -110,7 +115,7 @@ func (t *txn) deleteRepo(name string) *api.Error {
 	t.releaseTree(repo.Id, repo.Indexed.GetTree())
 	t.setWord(repo, 0)
 	t.setVersion(nameKey(repo.Name), nil)
-	t.setVersion(repoKey(repo.Id), nil)
+	t.setRepoRow(repo.Id, nil)
 	t.meta.Repos--
 	return nil
 }
@@ -154,13 +159,19 @@ func (t *txn) setWord(repo *wire.Repo, word access.Word) {
 
 func (s *State) loadAccess(r *rows, meta *wire.Meta) {
 	s.table.Load(&wire.AccessPage{Epoch: meta.Epoch, Horizon: meta.SnapshotHorizon})
+	// These loops are most of a restart, so they reuse their messages.
+	page, one := &wire.AccessPage{}, make([]uint32, 1)
 	for k, value := range r.under(in(tableWord)) {
-		s.table.Load(&wire.AccessPage{First: readID(k), Words: []uint32{readID(value)}})
+		page.First, page.Words = readID(k), append(one[:0], readID(value))
+		s.table.Load(page)
 	}
+	page.Words = nil
+	list := &wire.ReaderList{}
 	for k, value := range r.under(in(tableList)) {
-		list := &wire.ReaderList{}
-		r.decode(value, list)
-		s.table.Load(&wire.AccessPage{First: readID(k), Owners: []uint32{list.Owner}})
+		list.Principals = list.Principals[:0]
+		r.check(list.UnmarshalVT(value))
+		page.First, page.Owners = readID(k), append(one[:0], list.Owner)
+		s.table.Load(page)
 	}
 	for k, value := range r.under(in(tablePastWord)) {
 		past := &wire.PastWord{Until: binary.BigEndian.Uint64(k), Repo: readID(value), Word: readID(value[4:])}

@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,24 +30,26 @@ var (
 	// ErrDamaged means that the database can't be trusted and must be restored.
 	ErrDamaged = errors.New("the catalog's database is damaged")
 	errClosed  = errors.New("the catalog's database is closed")
+	// errOvertaken means that a read stalled for as long as snapshots are kept.
+	errOvertaken = errors.New("the snapshot horizon has passed this read")
 )
 
-// State is the catalog at one position of the log. It is safe for concurrent use.
+// State is the catalog at one position of the log. It is safe for concurrent use,
+// but Apply has one caller at a time.
 type State struct {
 	fs      vfs.FS
 	db      *pebble.DB
 	damaged atomic.Bool
+	table   *access.Table
 	lists   *listCache
-	// meta is replaced, never changed, so it can be read without the lock.
-	meta atomic.Pointer[wire.Meta]
+	newest  atomic.Pointer[edition]
 
-	// mu makes an entry atomic across the database and the fields below.
-	mu     sync.RWMutex
+	// open is held for reading by all who use the database.
+	open   sync.RWMutex
 	closed bool
-	table  *access.Table
+
+	// Only Apply uses these. floors holds the epoch of each shard's older checkpoint.
 	pushes pushes
-	layout *wire.Map
-	// floors holds the epoch of each shard's older checkpoint.
 	floors map[uint32]uint64
 }
 
@@ -96,28 +97,32 @@ func (quiet) Fatalf(format string, args ...any) { panic("pebble: " + fmt.Sprintf
 func (s *State) load() error {
 	r := &rows{from: s.db}
 	meta := &wire.Meta{}
-	r.get(metaKey, meta)
-	s.meta.Store(meta)
+	if r.get(metaKey, meta) && meta.Format != Format {
+		return fmt.Errorf("%w: its rows have format %d", ErrDamaged, meta.Format)
+	}
 	s.loadAccess(r, meta)
-	s.loadLayout(r, meta)
 	s.loadFloors(r)
 	s.loadPushes(r)
+	if layout := r.loadLayout(meta); r.err == nil {
+		s.issue(moment{meta: meta, layout: layout, changesAfter: meta.Epoch})
+	}
 	return r.err
 }
 
 // Close waits for readers, and closes the database.
 func (s *State) Close() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.open.Lock()
+	defer s.open.Unlock()
 	if s.closed {
 		return nil
 	}
 	s.closed = true
+	s.newest.Load().release()
 	return s.db.Close()
 }
 
 // Meta returns the position and counters. The caller must not change them.
-func (s *State) Meta() *wire.Meta { return s.meta.Load() }
+func (s *State) Meta() *wire.Meta { return s.newest.Load().meta }
 
 // Position returns the last entry applied.
 func (s *State) Position() log.Position { return PositionOf(s.Meta()) }
@@ -129,55 +134,6 @@ func PositionOf(meta *wire.Meta) log.Position {
 	return p
 }
 
-// View is the state, held still. Its methods return zero values once the database
-// has failed, and Read then returns the failure.
-type View struct {
-	*State
-	rows
-	meta *wire.Meta
-}
-
-// Read runs f between two entries. It holds up the log, so f must be brief.
-func (s *State) Read(f func(*View) error) error {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	if s.closed {
-		return errClosed
-	}
-	v := &View{State: s, rows: rows{from: s.db}, meta: s.Meta()}
-	err := f(v)
-	if v.err != nil {
-		s.damaged.Store(true)
-	}
-	if s.damaged.Load() {
-		return errors.Join(ErrDamaged, v.err)
-	}
-	return err
-}
-
-// Snapshot writes a checked copy of the database to dir, which must not exist.
-// It returns the copy's epoch and files.
-func (s *State) Snapshot(dir string) (epoch uint64, files []string, err error) {
-	// Pebble's copy is consistent by itself, so the log needn't wait for its syncs.
-	if err := s.db.Checkpoint(dir, pebble.WithFlushedWAL()); err != nil {
-		return 0, nil, err
-	}
-	// Damage that no read has met yet must not get into the store, where it would outlive this disk.
-	copied, err := pebble.Open(dir, &pebble.Options{FS: s.fs, ReadOnly: true, Logger: quiet{}, EventListener: s.listener()})
-	if err != nil {
-		return 0, nil, fmt.Errorf("%w: %w", ErrDamaged, err)
-	}
-	r, meta := &rows{from: copied}, &wire.Meta{}
-	r.get(metaKey, meta)
-	for range r.between(nil, nil) { //nolint:revive // Reading checks each block's checksum.
-	}
-	if err := errors.Join(r.err, copied.Close()); err != nil {
-		return 0, nil, err
-	}
-	files, err = s.fs.List(dir)
-	return meta.Epoch, slices.DeleteFunc(files, func(name string) bool { return name == "LOCK" }), err
-}
-
 func (s *State) listener() *pebble.EventListener {
 	return &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
 		slog.Error("catalog database damaged", "file", info.Path, "error", info.Details)
@@ -185,8 +141,8 @@ func (s *State) listener() *pebble.EventListener {
 	}}
 }
 
-// AccessPages copies the access table.
-func (s *State) AccessPages() []*wire.AccessPage { return s.table.Pages() }
+// Access returns the access table, which the caller must not change.
+func (s *State) Access() *access.Table { return s.table }
 
 // Apply folds in the next entry, and returns the results of its commands. date
 // turns the entry's stamp into a time on this process's clock, by which lag is measured.
@@ -199,8 +155,8 @@ func (s *State) Apply(entry log.Entry, date func(stamp time.Time) time.Time) (ma
 	if batch.Format != Format {
 		return nil, fmt.Errorf("log entry %d has format %d: upgrade this catalog", entry.Epoch, batch.Format)
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.open.RLock()
+	defer s.open.RUnlock()
 	if s.closed {
 		return nil, errClosed
 	}
@@ -220,6 +176,7 @@ func (s *State) Apply(entry log.Entry, date func(stamp time.Time) time.Time) (ma
 		return nil, errors.Join(ErrDamaged, err)
 	}
 	s.table.Apply(t.update)
-	s.meta.Store(t.meta)
+	s.lists.apply(entry.Epoch, t.listEdits)
+	s.issue(t.moment)
 	return results, nil
 }

@@ -12,23 +12,27 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// txn applies one entry. It reads its own writes, and holds the State's lock.
+// txn applies one entry. It reads its own writes, which no other reader sees until it ends.
 type txn struct {
 	View
-	writes *pebble.Batch
-	batch  *wire.Batch
-	when   time.Time
-	update *wire.Update
-	chores uint32
+	pushes    *pushes
+	floors    map[uint32]uint64
+	writes    *pebble.Batch
+	batch     *wire.Batch
+	when      time.Time
+	update    *wire.Update
+	listEdits map[string][]listEdit
+	chores    uint32
 }
 
 func (s *State) begin(entry log.Entry, batch *wire.Batch, at time.Time) *txn {
-	meta := proto.CloneOf(s.Meta())
-	meta.Epoch, meta.Hash, meta.Leader = entry.Epoch, entry.Hash[:], batch.Leader
+	m := s.newest.Load().moment
+	m.meta = proto.CloneOf(m.meta)
+	m.meta.Format, m.meta.Epoch, m.meta.Hash, m.meta.Leader = Format, entry.Epoch, entry.Hash[:], batch.Leader
 	writes := s.db.NewIndexedBatch()
 	return &txn{
-		View:   View{State: s, rows: rows{from: writes}, meta: meta},
-		writes: writes, batch: batch, when: at,
+		View:   View{moment: m, rows: rows{from: writes}},
+		pushes: &s.pushes, floors: s.floors, writes: writes, batch: batch, when: at, listEdits: map[string][]listEdit{},
 		update: &wire.Update{
 			Epoch:  entry.Epoch,
 			Hash:   binary.BigEndian.Uint64(entry.Hash[:]),

@@ -1,0 +1,118 @@
+package catalog
+
+import (
+	"context"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// keptNames takes about 25 MB. Ranking favours popular repositories, so they fill most pages.
+const keptNames = 100_000
+
+// names remembers what Describe said. Each Begin lists the repositories that have
+// changed since the last, so every entry holds from its Since through epoch.
+type names struct {
+	mu sync.Mutex
+	// leader wrote the log up to epoch. Under another the log may be another, so all is forgotten.
+	leader string
+	epoch  uint64
+	byID   *simplelru.LRU[uint32, *wire.RepoName]
+}
+
+func newNames() *names {
+	byID, _ := simplelru.NewLRU[uint32, *wire.RepoName](keptNames, nil)
+	return &names{byID: byID}
+}
+
+func (n *names) known() uint64 {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.epoch
+}
+
+// advance takes the answer to a Begin that asked for the changes after known.
+func (n *names) advance(known uint64, begin *wire.BeginResponse) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	switch {
+	case begin.Leader == n.leader && begin.Head <= n.epoch:
+		return
+	case begin.Leader != n.leader || known > n.epoch || !begin.ListsChanges:
+		n.byID.Purge()
+	}
+	for _, id := range begin.Changed {
+		n.byID.Remove(id)
+	}
+	n.leader, n.epoch = begin.Leader, begin.Head
+}
+
+// recall returns what it knows of these repositories that a search's caller may read, and the other ids.
+func (n *names) recall(begin *wire.BeginResponse, reader access.Reader, ids []uint32) (found []*wire.RepoName, rest []uint32) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if begin.Leader != n.leader || begin.View.AccessEpoch > n.epoch {
+		return nil, ids
+	}
+	for _, id := range ids {
+		if repo, ok := n.byID.Get(id); ok && repo.Since <= begin.View.ContentEpoch && reader.CanRead(access.Word(repo.Word)) {
+			found = append(found, repo)
+		} else {
+			rest = append(rest, id)
+		}
+	}
+	return found, rest
+}
+
+func (n *names) remember(resp *wire.DescribeResponse) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	// An older answer may lack a change that has already been listed.
+	if resp.Leader != n.leader || resp.Head < n.epoch {
+		return
+	}
+	for _, repo := range resp.Repos {
+		if repo.Since != 0 {
+			n.byID.Add(repo.Id, repo)
+		}
+	}
+}
+
+// Begin starts a search: see wire.BeginResponse.
+func (c *Client) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.BeginResponse, error) {
+	req = &wire.BeginRequest{Credentials: req.Credentials, Query: req.Query, Snapshot: req.Snapshot, Known: c.names.known()}
+	begin, err := read(ctx, c, wire.CatalogClient.Begin, req)
+	if err != nil {
+		return nil, err
+	}
+	if c.names.advance(req.Known, begin); !begin.FromLeader {
+		c.seekLeader(ctx)
+	}
+	return begin, nil
+}
+
+// Describe names those of these repositories that a search's caller may read, in
+// no order. It calls a catalog only for those that it doesn't remember. The caller must not change them.
+func (c *Client) Describe(ctx context.Context, begin *wire.BeginResponse, ids []uint32) ([]*wire.RepoName, error) {
+	view := begin.View
+	lists, err := wire.DecodeBitmap(view.Reader.GetLists())
+	if err != nil {
+		return nil, unavailable("the catalog's answer is malformed: %v", err)
+	}
+	reader := access.Reader{Admin: view.Reader.GetAdmin(), Lists: lists}
+	found, rest := c.names.recall(begin, reader, ids)
+	if len(rest) == 0 {
+		return found, nil
+	}
+	resp, err := read(ctx, c, wire.CatalogClient.Describe, &wire.DescribeRequest{
+		ContentEpoch: view.ContentEpoch, AccessEpoch: view.AccessEpoch, Admin: reader.Admin, User: begin.User, Repos: rest,
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.names.remember(resp)
+	return append(found, resp.Repos...), nil
+}

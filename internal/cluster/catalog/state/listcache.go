@@ -1,0 +1,74 @@
+package state
+
+import (
+	"sync"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+)
+
+// cachedPrincipals takes about 50 MB. A miss costs a scan of one row for each list.
+const cachedPrincipals = 200_000
+
+// listCache maps a principal to the lists that name it. Its bitmaps are replaced,
+// never changed. A View may find one that is newer than itself, which is harmless:
+// a list is new before any repository has it, and gone only after none has.
+type listCache struct {
+	mu      sync.Mutex
+	bitmaps *simplelru.LRU[string, *roaring.Bitmap]
+	// changed is the last epoch that made or dropped a list.
+	changed uint64
+}
+
+func newListCache() *listCache {
+	bitmaps, _ := simplelru.NewLRU[string, *roaring.Bitmap](cachedPrincipals, nil)
+	return &listCache{bitmaps: bitmaps}
+}
+
+// listEdit says that a list that names a principal was made or dropped.
+type listEdit struct {
+	list uint32
+	made bool
+}
+
+// apply must come before any View of this epoch.
+func (c *listCache) apply(epoch uint64, byPrincipal map[string][]listEdit) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for principal, edits := range byPrincipal {
+		c.changed = epoch
+		lists, ok := c.bitmaps.Peek(principal)
+		if !ok {
+			continue
+		}
+		lists = lists.Clone()
+		for _, edit := range edits {
+			if edit.made {
+				lists.Add(edit.list)
+			} else {
+				lists.Remove(edit.list)
+			}
+		}
+		c.bitmaps.Add(principal, lists)
+	}
+}
+
+func (v *View) listsOf(principal string) *roaring.Bitmap {
+	c := v.lists
+	c.mu.Lock()
+	lists, ok := c.bitmaps.Get(principal)
+	c.mu.Unlock()
+	if ok {
+		return lists
+	}
+	lists = roaring.New()
+	for id := range v.under(in(tableListsOf).text(principal)) {
+		lists.Add(readID(id))
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.changed <= v.meta.Epoch {
+		c.bitmaps.Add(principal, lists)
+	}
+	return lists
+}

@@ -1,0 +1,116 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+)
+
+// Hedging says how to make one idempotent call to any of several peers.
+type Hedging struct {
+	Peers int
+	// Favourite is the peer to ask first. It becomes the one that answered.
+	Favourite *atomic.Int32
+	// Delay is how long an attempt may take before another joins it, Pause spaces
+	// attempts once every peer has had one, and Limit ends the call.
+	Delay, Pause, Limit time.Duration
+	// Repeat lets a peer be asked again while an attempt on it is under way.
+	Repeat bool
+	// Final, if set, reports whether an error is an answer that any peer would give.
+	Final func(error) bool
+}
+
+type outcome[T any] struct {
+	peer  int
+	value T
+	err   error
+}
+
+func (h *Hedging) settles(err error) bool { return err == nil || h.Final != nil && h.Final(err) }
+
+// Hedge returns the first answer to attempt, trying the peers in turn. A slow
+// attempt is joined by another and not cancelled: a paused peer never answers,
+// but under overload every attempt is slow. attempt must return when its context ends.
+func Hedge[T any](ctx context.Context, h Hedging, attempt func(ctx context.Context, peer int) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, h.Limit)
+	defer cancel()
+	r := &race[T]{Hedging: h, ctx: ctx, attempt: attempt, first: int(h.Favourite.Load()), outcomes: make(chan outcome[T], 1)}
+	// The first attempt nearly always settles it, and runs here to save two handovers between threads.
+	var winner outcome[T]
+	decided := make(chan struct{})
+	late := time.AfterFunc(h.Delay, func() {
+		winner = r.run(0)
+		close(decided)
+		cancel()
+	})
+	value, err := attempt(ctx, r.first)
+	alone := late.Stop()
+	if alone && h.settles(err) {
+		return value, err
+	}
+	r.report(outcome[T]{r.first, value, err})
+	if alone {
+		winner = r.run(h.Delay)
+	} else {
+		<-decided
+	}
+	return winner.value, winner.err
+}
+
+// race is a call whose first attempt has failed or is late.
+type race[T any] struct {
+	Hedging
+	ctx      context.Context
+	attempt  func(context.Context, int) (T, error)
+	first    int
+	outcomes chan outcome[T]
+}
+
+func (r *race[T]) report(o outcome[T]) {
+	select {
+	case r.outcomes <- o:
+	case <-r.ctx.Done():
+	}
+}
+
+func (r *race[T]) run(wait time.Duration) (last outcome[T]) {
+	began, next := time.Now(), time.NewTimer(wait)
+	defer next.Stop()
+	busy, turn := map[int]bool{r.first: true}, 1
+	for {
+		select {
+		case last = <-r.outcomes:
+			if r.settles(last.err) {
+				r.Favourite.Store(int32(last.peer))
+				return last
+			}
+			if busy[last.peer] = false; turn < r.Peers {
+				next.Reset(0)
+			} else {
+				next.Reset(r.Pause)
+			}
+		case <-next.C:
+			for range r.Peers {
+				peer := (r.first + turn) % r.Peers
+				if turn++; r.Repeat || !busy[peer] {
+					busy[peer] = true
+					go r.try(peer)
+					break
+				}
+			}
+			// Attempts thin out as the wait grows, to spare peers that are overloaded.
+			next.Reset(max(r.Delay, time.Since(began)/8))
+		case <-r.ctx.Done():
+			if last.err == nil {
+				return outcome[T]{err: r.ctx.Err()}
+			}
+			return outcome[T]{err: fmt.Errorf("%w (%w)", r.ctx.Err(), last.err)}
+		}
+	}
+}
+
+func (r *race[T]) try(peer int) {
+	value, err := r.attempt(r.ctx, peer)
+	r.report(outcome[T]{peer, value, err})
+}
