@@ -15,7 +15,9 @@ minio-go signs and parses, with its retries off and one pool of connections for 
   host. A read of unknown length gets its extra time when the headers say how long it is.
 - A late attempt isn't cancelled, and at most two run at once. The plan had been short deadlines. But in an overloaded
   store every attempt is late, and cancelling each in turn would make a slow store a dead one.
-- A host that fails or is overtaken is asked last for 5 s, so a paused host costs a few requests a hedge, not a third of them.
+- Hedges are at most a tenth of a process's calls, and one a second more. At first there was no such budget, and an
+  overloaded store, where every attempt is late, got twice the work.
+- A host that fails or is late is asked last for 5 s, so a paused host costs a few requests a hedge, not a third of them.
 - "Not found" needs every host to say so. If one can't answer, the error is that host's.
 - Length, offset and, for a whole object, a checksum are checked, and a bad body is one more failed attempt. A range has
   no checksum here; the formats that are read by range carry their own.
@@ -24,11 +26,34 @@ With one of three Garage hosts paused, reading 16 KB ranges at 50 a second for 1
 
 | | p50 | p99 | Failed, of 500 |
 |---|---|---|---|
-| minio-go as it comes, on a random host | 44 ms | 5 s | 157 |
-| this client | 62 ms | 364 ms | 0 |
+| minio-go as it comes, on a random host | 1,049 ms | 5 s | 150 |
+| this client | 62 ms | 396 ms | 0 |
 
-(`BenchmarkPausedHost`, one run on loopback; 32-vCPU Intel Xeon VM with a load average near 180.) Part of the remaining
+(`BenchmarkPausedHost`, on loopback; 32-vCPU Intel Xeon VM with a load average near 100. In an earlier run, before the
+budget, the stock client's p50 was 44 ms and 157 failed, and ours had a p99 of 364 ms.) Part of the remaining
 wait is Garage's own: a healthy host that picks the paused one as its peer waits `rpc_timeout_msec`.
+
+## The hedge that lost data
+
+The first version sent a late PUT to a second host under the same name, and cancelled the slower. Its comment said that
+landing twice "is harmless since the bytes are the same". It passed the contract tests on real Garage, where no PUT was
+ever late. In the first bulk load on real machines, about 20 acknowledged tree objects vanished.
+
+Racing PUTs on purpose reproduces it (`BenchmarkRacingPuts`; three Garage 2.2 hosts on loopback, 1,500 objects):
+
+| The second PUT goes to | Answered, and then gone |
+|---|---|
+| the same name | 37, and 162 in an earlier form of the benchmark |
+| a name of its own | 0 both times |
+
+Our reading, which we haven't traced in Garage's source: the second PUT completes as a newer version, which displaces the
+first, and Garage's cleanup of a cut-off request then marks it aborted. Not cancelling the loser would narrow this and
+not close it, since a crash or a broken connection cuts a request off just the same, and so would a plain retry. So no
+name is written twice at all. `Put` takes what a name is made of and returns the name of the attempt that was answered,
+which leaves a caller no way to break the rule. A loser that lands is an object that nothing names, and is collected.
+
+The lesson: "idempotent" is a claim about the server's states in between, and needs a test against the real one in which
+the race really happens.
 
 ## Traps met
 

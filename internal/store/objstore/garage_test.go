@@ -1,7 +1,9 @@
 package objstore_test
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -17,6 +19,9 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/spur-search/spur/internal/store/objstore"
 )
 
 // BenchmarkPausedHost reads 16 KB ranges at 50 a second while one of Garage's
@@ -31,13 +36,7 @@ func BenchmarkPausedHost(b *testing.B) {
 	}
 	store := openRealS3(b)
 	name := put(b, store, "bench", make([]byte, size))
-	var clients []*minio.Client
-	for endpoint := range strings.SplitSeq(os.Getenv("SPUR_TEST_S3_ENDPOINTS"), ",") {
-		client, err := minio.New(strings.TrimPrefix(endpoint, "http://"), &minio.Options{Region: "us-east-1",
-			Creds: credentials.NewStaticV4(os.Getenv("SPUR_TEST_S3_ACCESS_KEY"), os.Getenv("SPUR_TEST_S3_SECRET_KEY"), "")})
-		require.NoError(b, err)
-		clients = append(clients, client)
-	}
+	clients := stockClients(b)
 	require.NoError(b, syscall.Kill(pid, syscall.SIGSTOP))
 	defer func() { require.NoError(b, syscall.Kill(pid, syscall.SIGCONT)) }()
 	b.Run("store", readSteadily(func(ctx context.Context) error {
@@ -78,4 +77,76 @@ func readSteadily(read func(context.Context) error) func(*testing.B) {
 		b.ReportMetric(float64(waits[b.N*99/100].Milliseconds()), "p99-ms")
 		b.ReportMetric(float64(failed.Load()), "failed")
 	}
+}
+
+// stockClients returns a client for each host.
+func stockClients(b *testing.B) []*minio.Client {
+	var clients []*minio.Client
+	for endpoint := range strings.SplitSeq(os.Getenv("SPUR_TEST_S3_ENDPOINTS"), ",") {
+		client, err := minio.New(strings.TrimPrefix(endpoint, "http://"), &minio.Options{Region: "us-east-1",
+			Creds: credentials.NewStaticV4(os.Getenv("SPUR_TEST_S3_ACCESS_KEY"), os.Getenv("SPUR_TEST_S3_SECRET_KEY"), "")})
+		require.NoError(b, err)
+		clients = append(clients, client)
+	}
+	return clients
+}
+
+// BenchmarkRacingPuts shows why a name is written only once. It sends each object
+// to two hosts, cancels the slower, and counts the answered ones that are then gone.
+//
+//	.ci/with-garage go test ./internal/store/objstore -run - -bench RacingPuts -benchtime 1500x
+func BenchmarkRacingPuts(b *testing.B) {
+	if os.Getenv("SPUR_TEST_GARAGE_PID") == "" {
+		b.Skip("run under .ci/with-garage")
+	}
+	store, clients := openRealS3(b), stockClients(b)
+	for way, suffix := range map[string]string{"one-name": "", "two-names": "-hedge"} {
+		b.Run(way, func(b *testing.B) {
+			var calls errgroup.Group
+			calls.SetLimit(32)
+			answered := make([]string, b.N)
+			for i := range answered {
+				name := objstore.NewName("bench", "test", 1)
+				calls.Go(func() (err error) {
+					answered[i], err = racePuts(b.Context(), clients, name, name+suffix)
+					return err
+				})
+			}
+			require.NoError(b, calls.Wait())
+			var lost atomic.Int64
+			for _, name := range answered {
+				calls.Go(func() error {
+					_, err := store.Get(b.Context(), name, 0, -1)
+					if errors.Is(err, objstore.ErrNotFound) {
+						lost.Add(1)
+						return nil
+					}
+					return err
+				})
+			}
+			require.NoError(b, calls.Wait())
+			b.ReportMetric(float64(lost.Load()), "lost")
+		})
+	}
+}
+
+// racePuts returns the name whose PUT was answered first.
+func racePuts(ctx context.Context, clients []*minio.Client, names ...string) (string, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		name string
+		err  error
+	}
+	data, answers := bytes.Repeat([]byte(names[0]), 700), make(chan answer, len(names))
+	for i, name := range names {
+		go func() {
+			time.Sleep(time.Duration(i*rand.IntN(30)) * time.Millisecond)
+			_, err := clients[i].PutObject(ctx, os.Getenv("SPUR_TEST_S3_BUCKET"), name, bytes.NewReader(data), int64(len(data)),
+				minio.PutObjectOptions{DisableContentSha256: true})
+			answers <- answer{name, err}
+		}()
+	}
+	first := <-answers
+	return first.name, first.err
 }
