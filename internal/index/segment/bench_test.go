@@ -123,6 +123,29 @@ func BenchmarkBuildPush(b *testing.B) {
 	}
 }
 
+// BenchmarkSmall searches 4 MB segments of the corpus, each once in turn, so that they are not in the processor's cache.
+func BenchmarkSmall(b *testing.B) {
+	var segments []*Segment
+	var pending []Doc
+	size := 0
+	for _, doc := range mustCorpus(b) {
+		if size+len(doc.Text) > BufferedText {
+			segments, pending, size = append(segments, build(b, pending)), nil, 0
+		}
+		if len(doc.Text) < BufferedText/4 {
+			pending, size = append(pending, doc), size+len(doc.Text)
+		}
+	}
+	rare := slices.DeleteFunc(prepare(b, queries.Fixed()), func(q search) bool {
+		return q.class != queries.RareIdent && q.class != queries.Absent && q.class != queries.Phrase
+	})
+	var r searcher
+	for i := 0; b.Loop(); i++ {
+		r.run(segments[i%len(segments)], rare[i/len(segments)%len(rare)], 100)
+	}
+	b.ReportMetric(float64(r.misses)/float64(b.N), "false-blocks/op")
+}
+
 // corpusSegment returns the whole corpus as one file.
 func corpusSegment(b *testing.B) *Segment {
 	path := filepath.Join(*segmentsDir, "corpus.segment")
@@ -138,6 +161,15 @@ func corpusSegment(b *testing.B) *Segment {
 	require.NoError(b, err)
 	b.Cleanup(s.Release)
 	return s
+}
+
+func BenchmarkOpen(b *testing.B) {
+	path := corpusSegment(b).name
+	for b.Loop() {
+		s, err := Open(path)
+		require.NoError(b, err)
+		s.Release()
+	}
 }
 
 func generateSegment(b *testing.B, path string) {

@@ -89,7 +89,7 @@ func (s *Segment) scanBlocks(c *clause) Iterator {
 		return below(s.docs)
 	}
 	set, ok := allOf(nil), c.op != planner.None
-	if !s.small() {
+	if s.listBytes > 0 { // Without lists or rows, there are only the blocks' filters to go on.
 		set, ok = s.bind(c)
 	}
 	if !ok {

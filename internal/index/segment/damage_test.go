@@ -78,6 +78,7 @@ func TestDamageAfterFirstUseIsNotServedOrCopied(t *testing.T) {
 	docs := randomDocs(rand.New(rand.NewPCG(1, 0)), 12, 1500)
 	for name, at := range map[string]func(*Segment) uint64{
 		"text": func(s *Segment) uint64 { return s.recordBytes - 1 },
+		"doc":  func(s *Segment) uint64 { return s.docsAt + 5*docSize + docFirstBlock },
 		"list": func(s *Segment) uint64 { return s.listsAt + s.listBytes/2 },
 	} {
 		s, err := loadBytes(slices.Clone(write(t, docs).data))
@@ -90,7 +91,7 @@ func TestDamageAfterFirstUseIsNotServedOrCopied(t *testing.T) {
 		path := t.TempDir() + "/saved"
 		require.ErrorIs(t, s.WriteFile(path), ErrDamaged, name)
 		require.NoFileExists(t, path)
-		if name == "text" {
+		if name != "list" {
 			_, err = answers(s)
 			require.ErrorIs(t, err, ErrDamaged)
 		}

@@ -42,7 +42,8 @@ func (s *Segment) Info(doc uint32) Info {
 // Blocks returns the range of a doc's blocks. An empty text has none.
 func (s *Segment) Blocks(doc uint32) (first, end uint32) {
 	first, end = s.firstBlock(doc), s.firstBlock(doc+1)
-	if first > end || end > s.blocks {
+	// The two tables must agree, so that damage since their pages were checked can't give a doc another's text.
+	if first > end || first < end && (s.blockEntry(first).doc() != doc || s.blockEntry(end-1).doc() != doc) {
 		s.fail("doc %d has blocks %d to %d", doc, first, end)
 	}
 	return first, end

@@ -8,7 +8,7 @@ import "fmt"
 //	docs       docSize each: tier, id, flags, raw size, first block
 //	blocks     8 bytes each: the record's offset, whether it has a filter, the doc
 //	tiers      4 bytes each: the first doc of each tier in use
-//	lists      postings, in slot order
+//	lists      postings, in slot order; or a small segment's rows
 //	directory  for each bucket of slots, the slots and lengths of its lists
 //	buckets    4 bytes each: offsets into the directory
 //	checksums  4 bytes for each page of all the above
@@ -40,7 +40,7 @@ func (e blockEntry) doc() uint32    { return uint32(e >> (offsetBits + 1)) }
 type footer struct {
 	docs, blocks, tiers uint32
 	// A bucket of the directory has 1<<bucketShift slots. Zero marks a small
-	// segment, which has no postings and no compression, and a filter on each block.
+	// segment, which has no compression, and rows of signatures for lists.
 	bucketShift                            uint32
 	recordBytes, listBytes, directoryBytes uint64
 	rawBytes, textBytes                    uint64

@@ -49,6 +49,19 @@ func TestStoredSegmentsStillRead(t *testing.T) {
 	}
 }
 
+// The first small segments had no rows, and a filter on every block.
+func TestASmallSegmentWithoutRowsStillReadsAndMerges(t *testing.T) {
+	docs := goldenDocs()
+	s, err := Open("testdata/v1-small-filters.segment")
+	require.NoError(t, err)
+	defer s.Release()
+	requireDocs(t, s, docs)
+	requireCover(t, rand.New(rand.NewPCG(1, 0)), s, docs, 200)
+	merged, err := copyAll(s, docs)
+	require.NoError(t, err)
+	require.Equal(t, build(t, docs).data, merged.data)
+}
+
 // The stored segments use only a little of each table.
 func TestBuiltInTablesAreThoseOfVersion1(t *testing.T) {
 	for path, want := range map[string]string{

@@ -34,7 +34,7 @@ func Merge(ctx context.Context, path string, inputs []*Segment, order []Source) 
 		small, text, size = small && s.small(), text+s.textBytes, size+len(s.data)
 		sources[i] = &listSource{from: s.forScan(), renumber: slices.Repeat([]uint32{dropped}, int(s.blocks))}
 	}
-	w, err := newWriter(path, small && text <= smallLimit(path), size)
+	w, err := newWriter(path, small && staysSmall(path, text, len(order)), size)
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +85,7 @@ func (w *Writer) copyDoc(ctx context.Context, source *listSource, next Source) e
 		source.renumber[block] = w.blocks
 		start, stop := from.extent(block, block+1)
 		stored, r := from.read(start, stop-start), from.record(block)
-		if from.small() && w.indexer != nil {
+		if from.small() {
 			w.addBlock(r.body, int(r.firstLine))
 		} else {
 			w.startBlock(from.blockEntry(block)&hasFilter, r.size)

@@ -129,7 +129,7 @@ func (a *anyOf) intersect(w *postings.Window) {
 // binder gathers the parts of one conjunction.
 type binder struct {
 	places []listPlace
-	unions allOf
+	others allOf // unions, and a small segment's rows
 }
 
 // bind finds a clause's lists. It returns false if no block can satisfy it.
@@ -141,13 +141,13 @@ func (s *Segment) bind(c *clause) (allOf, bool) {
 	slices.SortFunc(b.places, func(a, b listPlace) int { return cmp.Or(cmp.Compare(a.count, b.count), cmp.Compare(a.slot, b.slot)) })
 	places := slices.Compact(b.places)
 	lists := make([]listSet, min(len(places), maxLists))
-	sets := make(allOf, len(lists), len(lists)+len(b.unions))
+	sets := make(allOf, len(lists), len(lists)+len(b.others))
 	for i := range lists {
 		lists[i].segment, lists[i].place = s, places[i]
 		sets[i] = &lists[i]
 	}
-	if len(b.unions) > 0 {
-		sets = append(sets, b.unions...)
+	if len(b.others) > 0 {
+		sets = append(sets, b.others...)
 		slices.SortStableFunc(sets, func(a, b blockSet) int { return cmp.Compare(a.most(), b.most()) })
 	}
 	return sets, true
@@ -156,6 +156,10 @@ func (s *Segment) bind(c *clause) (allOf, bool) {
 func (s *Segment) gather(b binder, c *clause) (_ binder, ok bool) {
 	switch c.op {
 	case planner.Literal:
+		if s.small() {
+			b.others = append(b.others, &rowSet{s, c.literal.Rows})
+			break
+		}
 		for _, slot := range c.literal.Slots {
 			place, ok := s.findList(slot)
 			if !ok {
@@ -176,7 +180,7 @@ func (s *Segment) gather(b binder, c *clause) (_ binder, ok bool) {
 				union.parts = append(union.parts, part)
 			}
 		}
-		b.unions = append(b.unions, union)
+		b.others = append(b.others, union)
 		return b, len(union.parts) > 0
 	}
 	return b, c.op != planner.None

@@ -112,5 +112,5 @@ func (s *Segment) scanAll(ctx context.Context, each func([]byte)) error {
 	})
 }
 
-// Indexed reports whether the segment has postings. A search of one that hasn't reads a filter for each block.
+// Indexed reports whether the segment has postings and compressed text, or is still small.
 func (s *Segment) Indexed() bool { return !s.small() }

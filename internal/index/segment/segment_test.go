@@ -167,6 +167,7 @@ func TestCandidatesAreFew(t *testing.T) {
 		first, end := s.Blocks(3)
 		require.Equal(t, []uint32{first}, offered(s, literal("the needle"), false))
 		require.Empty(t, offered(s, both, false))
+		require.Less(t, len(offered(s, literal("hay"), false)), int(s.blocks)/2)
 		require.Len(t, offered(s, both, true), int(end-first))
 		require.Empty(t, offered(s, &planner.Plan{Op: planner.None}, false))
 		require.Len(t, offered(s, &planner.Plan{Op: planner.All}, false), int(s.blocks))
@@ -196,6 +197,11 @@ func TestHasLooksNoFurtherThanItsDoc(t *testing.T) {
 	c := s.Candidates(Compile(literal("func func func return return"), false))
 	require.False(t, c.Has(0))
 	require.Less(t, c.lines.done, s.blocks/10)
+}
+
+func TestManyTinyDocsDoNotEachGetASignature(t *testing.T) {
+	docs := randomDocs(rand.New(rand.NewPCG(1, 0)), 10_000, 10)
+	require.Less(t, build(t, docs).Size(), int64(len(docs)*signatureSize/4))
 }
 
 func TestAllOffersDocsWithNoText(t *testing.T) {

@@ -6,26 +6,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/spur-search/spur/internal/index/segment/grams"
 	"github.com/spur-search/spur/internal/index/segment/postings"
 	"github.com/spur-search/spur/internal/search/planner"
 )
-
-// SmallText is the most text in a small segment. Its 128 filters are probed in
-// about the time of a few directory lookups, and it builds ten times as fast.
-const SmallText = 256 << 10
-
-// BufferedText takes the place of SmallText in memory, where a segment only waits for
-// others to join it. Indexing text once, in large pieces, is far cheaper than merging small indexes.
-const BufferedText = 4 << 20
-
-func smallLimit(path string) uint64 {
-	if path == "" {
-		return BufferedText
-	}
-	return SmallText
-}
 
 var errTooLarge = errors.New("too much for one segment")
 
@@ -37,7 +23,8 @@ type Writer struct {
 	footer
 	last                            Key
 	docTable, blockTable, tierTable []byte
-	indexer                         *indexer // nil for a small segment
+	indexer                         *indexer            // nil for a small segment
+	signatures                      []*grams.Signatures // only for a small segment
 	folded                          []byte
 }
 
@@ -47,7 +34,7 @@ func Build(docs []Doc) (*Segment, error) {
 	for _, doc := range docs {
 		size += len(doc.Text)
 	}
-	w, err := newWriter("", size <= BufferedText, size+size/3+len(docs)*2*docSize+2*footerSize)
+	w, err := newWriter("", staysSmall("", uint64(size), len(docs)), sizeHint(size, len(docs)))
 	if err != nil {
 		return nil, err
 	}
@@ -58,6 +45,15 @@ func Build(docs []Doc) (*Segment, error) {
 		}
 	}
 	return w.Finish()
+}
+
+// sizeHint is enough for a segment in memory, unless its text is unusual.
+func sizeHint(text, docs int) int {
+	if !staysSmall("", uint64(text), docs) {
+		return text + docs*2*docSize
+	}
+	blocks := text/blockSize + docs
+	return text + text/64 + docs*2*docSize + (blocks+8)*signatureSize
 }
 
 // Create starts a segment in a file that must not exist yet, or in memory if path is empty.
@@ -120,7 +116,7 @@ func (w *Writer) startBlock(filter blockEntry, textSize int) {
 func (w *Writer) addBlock(text []byte, firstLine int) {
 	w.folded = planner.Fold(w.folded[:0], text)
 	buffer := w.out.buffer
-	if w.indexer == nil || len(text) > longBlock {
+	if len(text) > longBlock {
 		w.startBlock(hasFilter, len(text))
 		buffer = grams.AppendFilter(le.AppendUint32(buffer, uint32(grams.FilterSize(len(w.folded)))), w.folded)
 	} else {
@@ -131,6 +127,7 @@ func (w *Writer) addBlock(text []byte, firstLine int) {
 	buffer = binary.AppendUvarint(buffer, uint64(len(text)))
 	if w.indexer == nil {
 		buffer = append(buffer, text...)
+		w.sign(w.blocks-1, w.folded)
 	} else {
 		buffer = w.indexer.encoder.Append(buffer, text)
 		w.indexer.add(w.blocks-1, w.folded)
@@ -166,10 +163,10 @@ func (w *Writer) finish(ctx context.Context, sources []*listSource) (*Segment, e
 	w.out.write(w.blockTable)
 	w.out.write(w.tierTable)
 	w.docTable, w.blockTable = nil, nil
-	if w.indexer != nil {
-		if err := w.writeLists(ctx, sources); err != nil {
-			return nil, err
-		}
+	if w.indexer == nil {
+		w.writeRows()
+	} else if err := w.writeLists(ctx, sources); err != nil {
+		return nil, err
 	}
 	if err := w.out.close(&w.footer); err != nil {
 		return nil, err
@@ -177,7 +174,11 @@ func (w *Writer) finish(ctx context.Context, sources []*listSource) (*Segment, e
 	if w.path == "" {
 		return loadBytes(w.out.buffer)
 	}
-	return Open(w.path)
+	s, err := Open(w.path)
+	if err != nil {
+		return nil, errors.Join(err, os.Remove(w.path))
+	}
+	return s, nil
 }
 
 func (w *Writer) writeLists(ctx context.Context, sources []*listSource) error {

@@ -3,8 +3,8 @@ package grams
 import "slices"
 
 // Filter is a Bloom filter of one block's 5-grams, with one hash and 2 bits for
-// each byte of text. It stands in for postings where they are of no use: on a
-// very long line, which has nearly every slot, and in a segment too small for them.
+// each byte of text. It serves where postings are of no use: on a very long line,
+// which has nearly every slot.
 type Filter []byte
 
 // FilterSize returns the bytes in the filter of a text.

@@ -1,8 +1,8 @@
 // Package grams turns text into the keys that a segment indexes it under.
 //
 // It guarantees one thing: if a line of a block contains a literal, then the block
-// has every slot of the literal, and its Filter admits the literal. Callers fold
-// the case of both first, with planner.Fold.
+// has every slot of the literal, and every row, and its Filter admits the literal.
+// Callers fold the case of both first, with planner.Fold.
 //
 // A slot is a trigram, or the hash of a 6-gram. A 6-gram is indexed only where
 // trigrams say little, which is when all four of its own are frequent, and then

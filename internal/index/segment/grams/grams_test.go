@@ -54,10 +54,13 @@ func TestABlockHasTheGramsOfItsSubstrings(t *testing.T) {
 		text := randomText(r)
 		require.Equal(t, naiveSlots(text), slices.Sorted(slices.Values(e.Slots(text))), "seed %d", seed)
 		filter := Filter(AppendFilter([]byte("x"), text)[1:])
+		var signatures Signatures
+		signatures.Add(5, text)
 		for range 20 {
 			piece := text[r.IntN(len(text)+1):]
 			piece, _, _ = bytes.Cut(piece[:min(len(piece), r.IntN(2*maxLiteral))], []byte("\n"))
 			lit := ForLiteral(string(piece))
+			require.False(t, slices.ContainsFunc(lit.Rows, func(row uint32) bool { return signatures[row] != 1<<5 }), "seed %d", seed)
 			require.True(t, filter.Admits(&lit), "seed %d", seed)
 			require.Equal(t, naiveSlots(piece[:min(len(piece), maxLiteral)]), slices.Sorted(slices.Values(lit.Slots)), "seed %d", seed)
 		}

@@ -13,6 +13,9 @@ type Literal struct {
 	// Telling is how many of the slots come before "the rest".
 	Telling int
 
+	// Rows are bits of a signature. Those of 5-grams come first.
+	Rows []uint32
+
 	fivegrams []uint32
 }
 
@@ -25,6 +28,8 @@ func ForLiteral(s string) Literal {
 	trigrams, sixes := trigramSpace[:0], sixSpace[:0]
 	space := make([]uint32, 3*len(text))
 	lit := Literal{fivegrams: space[:0:len(text)], Slots: space[len(text):len(text)]}
+
+	lit.Rows = rowsOf(text)
 
 	var history uint64
 	run := 0

@@ -16,10 +16,9 @@ const (
 
 // List reads an encoded list, forwards only.
 type List struct {
-	data     []byte
-	count    uint
-	universe uint
-	bitmap   bool
+	data   []byte
+	count  uint
+	bitmap bool
 	shape
 
 	// The cursor of an Elias-Fano list.
@@ -30,7 +29,7 @@ type List struct {
 
 // Open starts reading the list at the start of data, which must hold its Size and Slack.
 func Open(data []byte, count, universe uint32) List {
-	l := List{data: data, count: uint(count), universe: uint(universe), bitmap: dense(count, universe)}
+	l := List{data: data, count: uint(count), bitmap: dense(count, universe)}
 	if !l.bitmap {
 		l.shape = shapeOf(count, universe)
 		l.advance(0)
@@ -52,7 +51,7 @@ func load(data []byte, at uint) uint64 {
 // must lie after the last one's.
 func (l *List) Intersect(w *Window) {
 	if l.bitmap {
-		l.intersectBitmap(w)
+		w.IntersectBitmap(l.data)
 		return
 	}
 	todo := w.live
@@ -71,15 +70,6 @@ func (l *List) Intersect(w *Window) {
 		// The words before the cursor's can have no value of this list.
 		todo &= todo - 1
 		todo &= math.MaxUint64 << ((l.value - uint(w.base)) / 64)
-	}
-}
-
-func (l *List) intersectBitmap(w *Window) {
-	todo := w.live
-	w.live = 0
-	for ; todo != 0; todo &= todo - 1 {
-		k := uint(bits.TrailingZeros64(todo)) & 63
-		w.set(k, w.words[k]&load(l.data, uint(w.base)+k*64))
 	}
 }
 

@@ -64,6 +64,16 @@ func (w *Window) Copy(other *Window) {
 	copy(w.words[:n], other.words[:n])
 }
 
+// IntersectBitmap clears the values of w whose bits are clear in a bitmap, which Slack must follow.
+func (w *Window) IntersectBitmap(bitmap []byte) {
+	todo := w.live
+	w.live = 0
+	for ; todo != 0; todo &= todo - 1 {
+		k := uint(bits.TrailingZeros64(todo)) & 63
+		w.set(k, w.words[k]&load(bitmap, uint(w.base)+k*64))
+	}
+}
+
 // Subtract removes the values of subset, which must be a subset of w.
 func (w *Window) Subtract(subset *Window) {
 	w.live &^= subset.live

@@ -1,0 +1,70 @@
+package segment
+
+import (
+	"slices"
+
+	"github.com/spur-search/spur/internal/index/segment/grams"
+	"github.com/spur-search/spur/internal/index/segment/postings"
+)
+
+// A small segment has its blocks' signatures in place of lists. They are stored
+// by row, as a bitmap of blocks for each bit of a signature, so that a search
+// reads a few short runs of memory and not a little of every block.
+
+const (
+	// SmallText is the most text that a merge leaves in a small segment's file. Below
+	// it, postings and their directory would be larger than the text.
+	SmallText = 256 << 10
+	// BufferedText takes the place of SmallText in memory, where a segment only waits for
+	// others to join it. Indexing text once, in large pieces, is far cheaper than merging small indexes.
+	BufferedText = 4 << 20
+	// signatureSize is what each block adds to a small segment, however short it is.
+	signatureSize = grams.Rows / 8
+)
+
+// staysSmall says whether so much text in so many docs is best left unindexed.
+func staysSmall(path string, text uint64, docs int) bool {
+	size := max(text, uint64(docs)*signatureSize)
+	return size <= SmallText || path == "" && size <= BufferedText
+}
+
+func (w *Writer) sign(block uint32, folded []byte) {
+	if block%8 == 0 {
+		w.signatures = append(w.signatures, new(grams.Signatures))
+	}
+	w.signatures[block/8].Add(block%8, folded)
+}
+
+func (w *Writer) writeRows() {
+	width := len(w.signatures)
+	start, size := len(w.out.buffer), width*grams.Rows
+	w.out.buffer = slices.Grow(w.out.buffer, size)[:start+size]
+	rows := w.out.buffer[start:]
+	const band = 64 // rows at a time, so that both sides of the transposition stay in the cache
+	for first := 0; first < grams.Rows; first += band {
+		for column, signatures := range w.signatures {
+			for i, bits := range signatures[first : first+band] {
+				rows[(first+i)*width+column] = bits
+			}
+		}
+	}
+	w.listBytes = uint64(size)
+}
+
+// rowSet is the blocks of a small segment whose signatures admit a literal.
+type rowSet struct {
+	segment *Segment
+	rows    []uint32
+}
+
+func (r *rowSet) most() int { return int(r.segment.blocks) }
+
+func (r *rowSet) intersect(w *postings.Window) {
+	s := r.segment
+	width := (uint64(s.blocks) + 7) / 8
+	for _, row := range r.rows {
+		if w.IntersectBitmap(s.read(s.listsAt+uint64(row)*width, width)[:width+postings.Slack]); w.Empty() {
+			return
+		}
+	}
+}
