@@ -18,7 +18,7 @@ const (
 	// BufferedText takes the place of SmallText in memory, where a segment only waits for
 	// others to join it. Indexing text once, in large pieces, is far cheaper than merging small indexes.
 	BufferedText = 4 << 20
-	// signatureSize is what each block adds to a small segment, however short it is.
+	// signatureSize is the memory that each block of a small segment takes to build, however short it is.
 	signatureSize = grams.Rows / 8
 )
 
@@ -35,16 +35,21 @@ func (w *Writer) sign(block uint32, folded []byte) {
 	w.signatures[block/8].Add(block%8, folded)
 }
 
+// writeRows halves the signatures, by laying one half on the other, until they are no larger than the text.
 func (w *Writer) writeRows() {
-	width := len(w.signatures)
-	start, size := len(w.out.buffer), width*grams.Rows
+	const band = 64 // rows at a time, so that both sides of the transposition stay in the cache
+	width, count := len(w.signatures), grams.Rows
+	for count > band && uint64(count*width) > w.textBytes {
+		count /= 2
+	}
+	start, size := len(w.out.buffer), width*count
 	w.out.buffer = slices.Grow(w.out.buffer, size)[:start+size]
 	rows := w.out.buffer[start:]
-	const band = 64 // rows at a time, so that both sides of the transposition stay in the cache
+	clear(rows)
 	for first := 0; first < grams.Rows; first += band {
 		for column, signatures := range w.signatures {
 			for i, bits := range signatures[first : first+band] {
-				rows[(first+i)*width+column] = bits
+				rows[(first&(count-1)+i)*width+column] |= bits
 			}
 		}
 	}
@@ -62,8 +67,9 @@ func (r *rowSet) most() int { return int(r.segment.blocks) }
 func (r *rowSet) intersect(w *postings.Window) {
 	s := r.segment
 	width := (uint64(s.blocks) + 7) / 8
+	last := s.listBytes/width - 1
 	for _, row := range r.rows {
-		if w.IntersectBitmap(s.read(s.listsAt+uint64(row)*width, width)[:width+postings.Slack]); w.Empty() {
+		if w.IntersectBitmap(s.read(s.listsAt+(uint64(row)&last)*width, width)[:width+postings.Slack]); w.Empty() {
 			return
 		}
 	}

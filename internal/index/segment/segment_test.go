@@ -199,9 +199,12 @@ func TestHasLooksNoFurtherThanItsDoc(t *testing.T) {
 	require.Less(t, c.lines.done, s.blocks/10)
 }
 
-func TestManyTinyDocsDoNotEachGetASignature(t *testing.T) {
-	docs := randomDocs(rand.New(rand.NewPCG(1, 0)), 10_000, 10)
-	require.Less(t, build(t, docs).Size(), int64(len(docs)*signatureSize/4))
+func TestShortDocsMakeSmallSegments(t *testing.T) {
+	for _, count := range []int{1, 100, 10_000} {
+		s := build(t, randomDocs(rand.New(rand.NewPCG(1, 0)), count, 10))
+		require.Less(t, s.Size(), int64(300+count*signatureSize/4))
+		require.Equal(t, count > BufferedText/signatureSize, s.Indexed())
+	}
 }
 
 func TestAllOffersDocsWithNoText(t *testing.T) {

@@ -53,7 +53,7 @@ func sizeHint(text, docs int) int {
 		return text + docs*2*docSize
 	}
 	blocks := text/blockSize + docs
-	return text + text/64 + docs*2*docSize + (blocks+8)*signatureSize
+	return text + text/64 + docs*2*docSize + min((blocks+8)*signatureSize, text) + 4*footerSize
 }
 
 // Create starts a segment in a file that must not exist yet, or in memory if path is empty.
