@@ -1,30 +1,47 @@
-// Package headroom paces the garbage collector for a process whose live heap is
-// sometimes tiny and sometimes large. Go's default lets the heap double, which
-// collects a tiny one many times a second and gives a large one far too much room.
+// Package headroom paces the garbage collector by how fast a process allocates.
+// Go's default lets the heap double, which collects a small, busy heap many times
+// a second and gives a large one far too much room.
+//
+// Room beyond Go's goes only to a busy process, and is at most a second's garbage.
+// So the processes of a machine take it in proportion to its cores, however many they are.
 package headroom
 
 import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"time"
 )
 
 const (
-	// minBytes of garbage between collections is a few hundred searches' worth.
-	minBytes = 64 << 20
-	// minPercent is cheap, because a large heap here is mostly file contents, which hold no pointers to follow.
+	// maxBytes of garbage between collections is about a thousand searches' worth.
+	maxBytes = 128 << 20
+	// minPercent is cheap, because a large heap here is mostly bytes and numbers, which hold no pointers to follow.
 	minPercent = 25
 	// runtimeFloor is the live heap that the runtime assumes when it is smaller.
 	runtimeFloor = 4 << 20
 )
 
 // Keep sets the collector's pace after each collection, for the life of the process. Call it once.
-func Keep() {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(live)
-	debug.SetGCPercent(percent(live[0].Value.Uint64()))
-	// This object is garbage at once, so its cleanup follows the next collection.
-	runtime.AddCleanup(new(*byte), func(struct{}) { Keep() }, struct{}{})
+func Keep() { pace(reading{}) }
+
+// reading is how many bytes had been allocated by some time.
+type reading struct {
+	at        time.Time
+	allocated uint64
 }
 
-func percent(live uint64) int { return int(max(minPercent, 100*minBytes/max(live, runtimeFloor))) }
+func pace(last reading) {
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(heap)
+	now := reading{time.Now(), heap[1].Value.Uint64()}
+	perSecond := float64(now.allocated-last.allocated) / max(now.at.Sub(last.at), time.Millisecond).Seconds()
+	debug.SetGCPercent(percent(heap[0].Value.Uint64(), uint64(perSecond)))
+	// This object is garbage at once, so its cleanup follows the next collection.
+	runtime.AddCleanup(new(*byte), pace, now)
+}
+
+func percent(live, perSecond uint64) int {
+	live = max(live, runtimeFloor)
+	return int(max(minPercent, 100*min(max(live, perSecond), maxBytes)/live))
+}

@@ -19,8 +19,17 @@ func TestPaceFollowsTheLiveHeap(t *testing.T) {
 		}, time.Minute, time.Millisecond)
 	}
 	Keep()
-	large := make([]byte, 5*minBytes)
+	large := make([]byte, 5*maxBytes)
 	reaches(minPercent, minPercent)
 	runtime.KeepAlive(large)
-	reaches(800, 1600)
+	reaches(100, 100*maxBytes/runtimeFloor)
+}
+
+func TestOnlyABusyProcessGetsMoreRoomThanGoGives(t *testing.T) {
+	const mb = 1 << 20
+	for _, c := range []struct{ live, perSecond, room uint64 }{
+		{20, 0, 20}, {20, 50, 50}, {32, 1000, 128}, {256, 0, 128}, {256, 1000, 128}, {800, 1000, 200},
+	} {
+		require.EqualValues(t, c.room, c.live*uint64(percent(c.live*mb, c.perSecond*mb))/100, "%+v", c)
+	}
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
-	"os"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,7 +16,6 @@ import (
 	"github.com/spur-search/spur/internal/cluster/ingest"
 	"github.com/spur-search/spur/internal/cluster/relay"
 	"github.com/spur-search/spur/internal/cluster/searcher"
-	"github.com/spur-search/spur/internal/headroom"
 	"github.com/spur-search/spur/internal/mcpserver"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/tree"
@@ -72,9 +70,6 @@ func (f *gatewayFlags) addPublic(cmd *cobra.Command) {
 }
 
 func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err error) {
-	if os.Getenv("GOGC") == "" {
-		headroom.Keep()
-	}
 	cfg := gateway.Config{Trees: tree.NewStore(p.Store, treeCacheBytes), Log: p.Log, Metrics: prometheus.DefaultRegisterer}
 	if cfg.Admin, err = gateway.LoadAdminTokens(f.adminTokenFile); err != nil {
 		return err

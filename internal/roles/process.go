@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/spur-search/spur/internal/cluster/rpc"
+	"github.com/spur-search/spur/internal/headroom"
 	"github.com/spur-search/spur/internal/store/objstore"
 )
 
@@ -100,6 +101,9 @@ func unlessStopped(ctx context.Context, err error) error {
 
 func (r role) start(ctx context.Context, f *roleFlags, log *slog.Logger) (err error) {
 	slog.SetDefault(log)
+	if os.Getenv("GOGC") == "" {
+		headroom.Keep()
+	}
 	p := &process{Log: log, Listen: f.listen, Data: f.data}
 	if p.Addr, err = advertised(f.listen, f.advertise); err != nil {
 		return err
