@@ -800,9 +800,10 @@ type File struct {
 	Blob          []byte                 `protobuf:"bytes,1,opt,name=blob,proto3" json:"blob,omitempty"`
 	Locations     []*Location            `protobuf:"bytes,2,rep,name=locations,proto3" json:"locations,omitempty"`
 	MoreLocations bool                   `protobuf:"varint,3,opt,name=more_locations,json=moreLocations,proto3" json:"more_locations,omitempty"`
-	Lines         []*Line                `protobuf:"bytes,4,rep,name=lines,proto3" json:"lines,omitempty"`
-	MoreLines     bool                   `protobuf:"varint,5,opt,name=more_lines,json=moreLines,proto3" json:"more_lines,omitempty"`
-	Lossy         bool                   `protobuf:"varint,6,opt,name=lossy,proto3" json:"lossy,omitempty"`
+	// See lines.go.
+	Lines     []byte `protobuf:"bytes,4,opt,name=lines,proto3" json:"lines,omitempty"`
+	MoreLines bool   `protobuf:"varint,5,opt,name=more_lines,json=moreLines,proto3" json:"more_lines,omitempty"`
+	Lossy     bool   `protobuf:"varint,6,opt,name=lossy,proto3" json:"lossy,omitempty"`
 	// A match looks like a definition.
 	Definition    bool `protobuf:"varint,7,opt,name=definition,proto3" json:"definition,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -860,7 +861,7 @@ func (x *File) GetMoreLocations() bool {
 	return false
 }
 
-func (x *File) GetLines() []*Line {
+func (x *File) GetLines() []byte {
 	if x != nil {
 		return x.Lines
 	}
@@ -948,92 +949,6 @@ func (x *Location) GetLanguage() string {
 	return ""
 }
 
-// Line holds valid UTF-8.
-type Line struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Number uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Text   []byte                 `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
-	Offset uint32                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
-	// Start and end of each range.
-	Ranges        []uint32 `protobuf:"varint,4,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
-	Before        [][]byte `protobuf:"bytes,5,rep,name=before,proto3" json:"before,omitempty"`
-	After         [][]byte `protobuf:"bytes,6,rep,name=after,proto3" json:"after,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Line) Reset() {
-	*x = Line{}
-	mi := &file_search_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Line) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Line) ProtoMessage() {}
-
-func (x *Line) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Line.ProtoReflect.Descriptor instead.
-func (*Line) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *Line) GetNumber() uint32 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *Line) GetText() []byte {
-	if x != nil {
-		return x.Text
-	}
-	return nil
-}
-
-func (x *Line) GetOffset() uint32 {
-	if x != nil {
-		return x.Offset
-	}
-	return 0
-}
-
-func (x *Line) GetRanges() []uint32 {
-	if x != nil {
-		return x.Ranges
-	}
-	return nil
-}
-
-func (x *Line) GetBefore() [][]byte {
-	if x != nil {
-		return x.Before
-	}
-	return nil
-}
-
-func (x *Line) GetAfter() [][]byte {
-	if x != nil {
-		return x.After
-	}
-	return nil
-}
-
 // LookupRequest asks which blobs have a location that is live at epoch.
 type LookupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1046,7 +961,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_search_proto_msgTypes[13]
+	mi := &file_search_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +973,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[13]
+	mi := &file_search_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +986,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{13}
+	return file_search_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LookupRequest) GetEpoch() uint64 {
@@ -1105,7 +1020,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_search_proto_msgTypes[14]
+	mi := &file_search_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1032,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[14]
+	mi := &file_search_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1045,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{14}
+	return file_search_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LookupResponse) GetAnswered() []uint32 {
@@ -1160,7 +1075,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_search_proto_msgTypes[15]
+	mi := &file_search_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1087,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[15]
+	mi := &file_search_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1100,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{15}
+	return file_search_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Found) GetBlob() []byte {
@@ -1229,7 +1144,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_search_proto_msgTypes[16]
+	mi := &file_search_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1156,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[16]
+	mi := &file_search_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1169,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{16}
+	return file_search_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DigestRequest) GetEpoch() uint64 {
@@ -1295,7 +1210,7 @@ type DigestResponse struct {
 
 func (x *DigestResponse) Reset() {
 	*x = DigestResponse{}
-	mi := &file_search_proto_msgTypes[17]
+	mi := &file_search_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1222,7 @@ func (x *DigestResponse) String() string {
 func (*DigestResponse) ProtoMessage() {}
 
 func (x *DigestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[17]
+	mi := &file_search_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1235,7 @@ func (x *DigestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestResponse.ProtoReflect.Descriptor instead.
 func (*DigestResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{17}
+	return file_search_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DigestResponse) GetAnswered() []uint32 {
@@ -1350,7 +1265,7 @@ type RepoDigest struct {
 
 func (x *RepoDigest) Reset() {
 	*x = RepoDigest{}
-	mi := &file_search_proto_msgTypes[18]
+	mi := &file_search_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1277,7 @@ func (x *RepoDigest) String() string {
 func (*RepoDigest) ProtoMessage() {}
 
 func (x *RepoDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[18]
+	mi := &file_search_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1290,7 @@ func (x *RepoDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepoDigest.ProtoReflect.Descriptor instead.
 func (*RepoDigest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{18}
+	return file_search_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RepoDigest) GetShard() uint32 {
@@ -1422,7 +1337,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_search_proto_msgTypes[19]
+	mi := &file_search_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1349,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[19]
+	mi := &file_search_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1362,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{19}
+	return file_search_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Cursor) GetCluster() string {
@@ -1570,13 +1485,12 @@ const file_search_proto_rawDesc = "" +
 	"\rFetchResponse\x12\x1a\n" +
 	"\banswered\x18\x01 \x03(\rR\banswered\x12 \n" +
 	"\x05files\x18\x02 \x03(\v2\n" +
-	".spur.FileR\x05files\"\xe6\x01\n" +
+	".spur.FileR\x05files\"\xda\x01\n" +
 	"\x04File\x12\x12\n" +
 	"\x04blob\x18\x01 \x01(\fR\x04blob\x12,\n" +
 	"\tlocations\x18\x02 \x03(\v2\x0e.spur.LocationR\tlocations\x12%\n" +
-	"\x0emore_locations\x18\x03 \x01(\bR\rmoreLocations\x12 \n" +
-	"\x05lines\x18\x04 \x03(\v2\n" +
-	".spur.LineR\x05lines\x12\x1d\n" +
+	"\x0emore_locations\x18\x03 \x01(\bR\rmoreLocations\x12\x14\n" +
+	"\x05lines\x18\x04 \x01(\fR\x05lines\x12\x1d\n" +
 	"\n" +
 	"more_lines\x18\x05 \x01(\bR\tmoreLines\x12\x14\n" +
 	"\x05lossy\x18\x06 \x01(\bR\x05lossy\x12\x1e\n" +
@@ -1586,14 +1500,7 @@ const file_search_proto_rawDesc = "" +
 	"\bLocation\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1a\n" +
-	"\blanguage\x18\x03 \x01(\tR\blanguage\"\x90\x01\n" +
-	"\x04Line\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\fR\x04text\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x16\n" +
-	"\x06ranges\x18\x04 \x03(\rR\x06ranges\x12\x16\n" +
-	"\x06before\x18\x05 \x03(\fR\x06before\x12\x14\n" +
-	"\x05after\x18\x06 \x03(\fR\x05after\"[\n" +
+	"\blanguage\x18\x03 \x01(\tR\blanguage\"[\n" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
 	"\x05wants\x18\x02 \x03(\v2\n" +
@@ -1647,7 +1554,7 @@ func file_search_proto_rawDescGZIP() []byte {
 	return file_search_proto_rawDescData
 }
 
-var file_search_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_search_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_search_proto_goTypes = []any{
 	(*View)(nil),           // 0: spur.View
 	(*Caller)(nil),         // 1: spur.Caller
@@ -1661,15 +1568,14 @@ var file_search_proto_goTypes = []any{
 	(*FetchResponse)(nil),  // 9: spur.FetchResponse
 	(*File)(nil),           // 10: spur.File
 	(*Location)(nil),       // 11: spur.Location
-	(*Line)(nil),           // 12: spur.Line
-	(*LookupRequest)(nil),  // 13: spur.LookupRequest
-	(*LookupResponse)(nil), // 14: spur.LookupResponse
-	(*Found)(nil),          // 15: spur.Found
-	(*DigestRequest)(nil),  // 16: spur.DigestRequest
-	(*DigestResponse)(nil), // 17: spur.DigestResponse
-	(*RepoDigest)(nil),     // 18: spur.RepoDigest
-	(*Cursor)(nil),         // 19: spur.Cursor
-	nil,                    // 20: spur.SearchResponse.OversizedEntry
+	(*LookupRequest)(nil),  // 12: spur.LookupRequest
+	(*LookupResponse)(nil), // 13: spur.LookupResponse
+	(*Found)(nil),          // 14: spur.Found
+	(*DigestRequest)(nil),  // 15: spur.DigestRequest
+	(*DigestResponse)(nil), // 16: spur.DigestResponse
+	(*RepoDigest)(nil),     // 17: spur.RepoDigest
+	(*Cursor)(nil),         // 18: spur.Cursor
+	nil,                    // 19: spur.SearchResponse.OversizedEntry
 }
 var file_search_proto_depIdxs = []int32{
 	1,  // 0: spur.View.reader:type_name -> spur.Caller
@@ -1677,7 +1583,7 @@ var file_search_proto_depIdxs = []int32{
 	0,  // 2: spur.SearchRequest.view:type_name -> spur.View
 	6,  // 3: spur.SearchRequest.detail:type_name -> spur.Detail
 	4,  // 4: spur.SearchResponse.hits:type_name -> spur.Hit
-	20, // 5: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
+	19, // 5: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
 	5,  // 6: spur.SearchResponse.work:type_name -> spur.Work
 	10, // 7: spur.Hit.file:type_name -> spur.File
 	0,  // 8: spur.FetchRequest.view:type_name -> spur.View
@@ -1686,23 +1592,22 @@ var file_search_proto_depIdxs = []int32{
 	11, // 11: spur.Want.after_location:type_name -> spur.Location
 	10, // 12: spur.FetchResponse.files:type_name -> spur.File
 	11, // 13: spur.File.locations:type_name -> spur.Location
-	12, // 14: spur.File.lines:type_name -> spur.Line
-	8,  // 15: spur.LookupRequest.wants:type_name -> spur.Want
-	15, // 16: spur.LookupResponse.found:type_name -> spur.Found
-	18, // 17: spur.DigestResponse.digests:type_name -> spur.RepoDigest
-	2,  // 18: spur.Shards.Search:input_type -> spur.SearchRequest
-	7,  // 19: spur.Shards.Fetch:input_type -> spur.FetchRequest
-	13, // 20: spur.Shards.Lookup:input_type -> spur.LookupRequest
-	16, // 21: spur.Shards.Digest:input_type -> spur.DigestRequest
-	3,  // 22: spur.Shards.Search:output_type -> spur.SearchResponse
-	9,  // 23: spur.Shards.Fetch:output_type -> spur.FetchResponse
-	14, // 24: spur.Shards.Lookup:output_type -> spur.LookupResponse
-	17, // 25: spur.Shards.Digest:output_type -> spur.DigestResponse
-	22, // [22:26] is the sub-list for method output_type
-	18, // [18:22] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	8,  // 14: spur.LookupRequest.wants:type_name -> spur.Want
+	14, // 15: spur.LookupResponse.found:type_name -> spur.Found
+	17, // 16: spur.DigestResponse.digests:type_name -> spur.RepoDigest
+	2,  // 17: spur.Shards.Search:input_type -> spur.SearchRequest
+	7,  // 18: spur.Shards.Fetch:input_type -> spur.FetchRequest
+	12, // 19: spur.Shards.Lookup:input_type -> spur.LookupRequest
+	15, // 20: spur.Shards.Digest:input_type -> spur.DigestRequest
+	3,  // 21: spur.Shards.Search:output_type -> spur.SearchResponse
+	9,  // 22: spur.Shards.Fetch:output_type -> spur.FetchResponse
+	13, // 23: spur.Shards.Lookup:output_type -> spur.LookupResponse
+	16, // 24: spur.Shards.Digest:output_type -> spur.DigestResponse
+	21, // [21:25] is the sub-list for method output_type
+	17, // [17:21] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_search_proto_init() }
@@ -1716,7 +1621,7 @@ func file_search_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_search_proto_rawDesc), len(file_search_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,7 +21,7 @@ import (
 
 const (
 	// keptBuffer is the largest buffer that is worth keeping for another request.
-	keptBuffer = 1 << 20
+	keptBuffer = 8 << 20
 	// lingerTime is how long a refused client may go on sending. Many read no
 	// answer until they have sent everything, and would see only a reset connection.
 	lingerTime = 10 * time.Second

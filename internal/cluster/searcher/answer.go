@@ -84,7 +84,11 @@ func (p *page) answer() (*api.SearchResponse, error) {
 	var cutLines, cutLocations bool
 	for _, file := range files {
 		if len(file.Locations) > 0 {
-			resp.Results = append(resp.Results, result(file, names))
+			lines, err := wire.UnpackLines(file.Lines)
+			if err != nil {
+				return nil, err
+			}
+			resp.Results = append(resp.Results, result(file, lines, names))
 			cutLines, cutLocations = cutLines || file.MoreLines, cutLocations || file.MoreLocations
 		}
 	}
@@ -136,9 +140,9 @@ func Lag(lag *wire.Lag) api.Lag {
 	return public
 }
 
-func result(file *wire.File, names map[uint32]*wire.RepoName) api.Result {
+func result(file *wire.File, lines []api.Line, names map[uint32]*wire.RepoName) api.Result {
 	r := api.Result{
-		Blob: hex.EncodeToString(file.Blob), Language: file.Locations[0].Language, Lines: lines(file.Lines),
+		Blob: hex.EncodeToString(file.Blob), Language: file.Locations[0].Language, Lines: lines,
 		Lossy: file.Lossy, MoreLines: file.MoreLines, MoreLocations: file.MoreLocations,
 		Locations: make([]api.Location, len(file.Locations)),
 	}
@@ -153,27 +157,4 @@ func locate(location *wire.Location, names map[uint32]*wire.RepoName) api.Locati
 	public := api.Location{Repo: repo.Name, Commit: repo.Commit}
 	public.Path, public.PathBase64 = api.EncodePath(string(location.Path))
 	return public
-}
-
-func lines(list []*wire.Line) []api.Line {
-	public := make([]api.Line, len(list))
-	ranges := make([][2]int, 0, len(list))
-	for i, line := range list {
-		from := len(ranges)
-		for j := 0; j+1 < len(line.Ranges); j += 2 {
-			ranges = append(ranges, [2]int{int(line.Ranges[j]), int(line.Ranges[j+1])})
-		}
-		public[i] = api.Line{
-			Number: int(line.Number), Text: string(line.Text), Offset: int(line.Offset), Ranges: slices.Clip(ranges[from:]),
-			Before: texts(line.Before), After: texts(line.After),
-		}
-	}
-	return public
-}
-
-func texts(raw [][]byte) (list []string) {
-	for _, text := range raw {
-		list = append(list, string(text))
-	}
-	return list
 }

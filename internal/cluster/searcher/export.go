@@ -157,14 +157,18 @@ func (e *export) emitAll(ctx context.Context, hits []*wire.Hit) error {
 
 // emitLarge gathers all of a file's lines, then streams its locations a page at a time.
 func (e *export) emitLarge(ctx context.Context, want *wire.Want) error {
-	var all []*wire.Line
+	var all []byte
 	for {
 		file, err := e.fetch(ctx, want)
 		if file == nil {
 			return err
 		}
-		if all = append(all, file.Lines...); len(all) > 0 {
-			want = &wire.Want{Shard: want.Shard, Blob: want.Blob, AfterLine: all[len(all)-1].Number, AfterLocation: want.AfterLocation}
+		lines, err := wire.UnpackLines(file.Lines)
+		if err != nil {
+			return err
+		}
+		if all = append(all, file.Lines...); len(lines) > 0 {
+			want = &wire.Want{Shard: want.Shard, Blob: want.Blob, AfterLine: uint32(lines[len(lines)-1].Number), AfterLocation: want.AfterLocation}
 		}
 		if file.MoreLines {
 			continue
@@ -206,12 +210,16 @@ func (e *export) emit(ctx context.Context, files ...*wire.File) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, file := range files {
-		id, matches := hex.EncodeToString(file.Blob), lines(file.Lines)
+		lines, err := wire.UnpackLines(file.Lines)
+		if err != nil {
+			return err
+		}
+		id := hex.EncodeToString(file.Blob)
 		for _, location := range file.Locations {
 			at := locate(location, names)
 			e.files++
 			if err := e.each(&api.ExportFile{
-				Repo: at.Repo, Commit: at.Commit, Path: at.Path, PathBase64: at.PathBase64, Blob: id, Lines: matches, Lossy: file.Lossy,
+				Repo: at.Repo, Commit: at.Commit, Path: at.Path, PathBase64: at.PathBase64, Blob: id, Lines: lines, Lossy: file.Lossy,
 			}); err != nil {
 				return err
 			}

@@ -117,13 +117,13 @@ func (f *file) addLines(out *wire.File, afterLine uint32, detail *wire.Detail) {
 		}
 	}
 	result := f.collector.Finish()
-	out.Lines, out.MoreLines, out.Definition = result.Lines, result.More, result.Definition
 	if len(f.lineTerms) == 1 && afterLine == 0 { // That spares reading the same text again.
 		f.truth[f.lineTerms[0]] = tri(len(result.Lines) > 0 || result.More)
 	}
 	if f.err == nil && detail.GetContext() > 0 {
-		f.err = match.AddContext(out.Lines, detail.GetContext(), f.chunkAt)
+		f.err = match.AddContext(result.Lines, detail.GetContext(), f.chunkAt)
 	}
+	out.Lines, out.MoreLines, out.Definition = wire.PackLines(result.Lines), result.More, result.Definition
 }
 
 // chooseBlocks sets the matchers that may find lines, and the blocks where they may.

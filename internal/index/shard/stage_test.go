@@ -167,7 +167,7 @@ func TestSearchesSeeWholePushesWhileEverythingElseRuns(t *testing.T) {
 		resp, err := Search(t.Context(), []*Shard{s}, req, Run{})
 		if assert.NoError(t, err) && len(resp.Answered) > 0 && assert.Len(t, resp.Hits, files) {
 			for _, hit := range resp.Hits {
-				assert.Equal(t, resp.Hits[0].File.Lines[0].Text[:6], hit.File.Lines[0].Text[:6])
+				assert.Equal(t, unpack(t, resp.Hits[0].File)[0].Text[:6], unpack(t, hit.File)[0].Text[:6])
 			}
 		}
 	})

@@ -16,6 +16,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/search/query"
@@ -314,7 +315,8 @@ func (w *world) checkFile(req *wire.SearchRequest, run Run, hit *wire.Hit, want 
 		require.Equal(t, len(want.places) > int(detail.MaxLocations), file.MoreLocations, req)
 		require.Equal(t, len(want.lines) > int(detail.MaxLines), file.MoreLines, req)
 		require.Len(t, file.Locations, min(len(want.places), int(detail.MaxLocations)), req)
-		require.Len(t, file.Lines, min(len(want.lines), int(detail.MaxLines)), req)
+		got := unpack(t, file)
+		require.Len(t, got, min(len(want.lines), int(detail.MaxLines)), req)
 		for i, at := range file.Locations {
 			p := want.places[i]
 			if at.Repo != p.repo || string(at.Path) != p.path || at.Language != p.class.Language {
@@ -322,15 +324,21 @@ func (w *world) checkFile(req *wire.SearchRequest, run Run, hit *wire.Hit, want 
 			}
 			ask.AfterLocation = at
 		}
-		for i, line := range file.Lines {
-			require.Equal(t, want.lines[i], line.Number, req)
-			around := lines[max(0, int(line.Number)-1-int(detail.Context)):min(len(lines), int(line.Number+detail.Context))]
-			require.Equal(t, strings.Join(around, "\n"), string(bytes.Join(slices.Concat(line.Before, [][]byte{line.Text}, line.After), []byte("\n"))))
-			ask.AfterLine = line.Number
+		for i, line := range got {
+			require.EqualValues(t, want.lines[i], line.Number, req)
+			around := lines[max(0, line.Number-1-int(detail.Context)):min(len(lines), line.Number+int(detail.Context))]
+			require.Equal(t, strings.Join(around, "\n"), strings.Join(slices.Concat(line.Before, []string{line.Text}, line.After), "\n"))
+			ask.AfterLine = uint32(line.Number)
 		}
 		if !detail.Unranked || !cmp.Or(file.MoreLines, file.MoreLocations) {
 			return
 		}
-		want.places, want.lines = want.places[len(file.Locations):], want.lines[len(file.Lines):]
+		want.places, want.lines = want.places[len(file.Locations):], want.lines[len(got):]
 	}
+}
+
+func unpack(t testing.TB, file *wire.File) []api.Line {
+	lines, err := wire.UnpackLines(file.Lines)
+	require.NoError(t, err)
+	return lines
 }

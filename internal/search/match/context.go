@@ -11,7 +11,7 @@ import (
 //
 // chunkAt returns the chunk that holds a line, or an empty one if the file ends sooner.
 // It is asked for lines in rising order, and a chunk need only stay valid until the next call.
-func AddContext(lines []*wire.Line, n uint32, chunkAt func(line uint32) (Chunk, error)) error {
+func AddContext(lines []wire.Line, n uint32, chunkAt func(line uint32) (Chunk, error)) error {
 	if n == 0 {
 		return nil
 	}
@@ -19,7 +19,8 @@ func AddContext(lines []*wire.Line, n uint32, chunkAt func(line uint32) (Chunk, 
 	// run holds consecutive lines from runStart. Neighbouring results share it.
 	var run [][]byte
 	var runStart uint32
-	for _, line := range lines {
+	for i := range lines {
+		line := &lines[i]
 		first := line.Number - min(n, line.Number-1)
 		if first > runStart+uint32(len(run)) {
 			run, runStart = make([][]byte, 0, 2*n+1), first

@@ -35,9 +35,9 @@ type Options struct {
 	Yield func() error
 }
 
-// Result is what a Collector found in a file. It shares no memory with the chunks.
+// Result is what a Collector found in a file. It shares no memory with the chunks, and is valid until the next Start.
 type Result struct {
-	Lines []*wire.Line
+	Lines []wire.Line
 	// More means that a matching line was left out for MaxLines.
 	More bool
 	// Definition means that a match in Lines covers the name in a definition.
@@ -45,7 +45,7 @@ type Result struct {
 }
 
 // Collector builds the lines of one file after another, for one goroutine. Its zero value
-// is ready. Once its buffers have grown, a file costs four allocations.
+// is ready. Once its buffers have grown, a file costs no allocation.
 type Collector struct {
 	matchers []*Matcher
 	options  Options
@@ -55,24 +55,18 @@ type Collector struct {
 	// scans are those that have a match still to report in the current chunk.
 	scans []scan
 	spans []span
-	// The lines so far. Their text and ranges lie end to end.
-	lines  []pendingLine
+	// The text and the ranges of the lines so far lie end to end.
 	text   []byte
 	ranges []uint32
 }
 
 type span struct{ start, end int }
 
-type pendingLine struct {
-	number, offset     uint32
-	textEnd, rangesEnd int
-}
-
 // Start begins a file. The matchers are those of the positive Text and Content terms.
 func (c *Collector) Start(matchers []*Matcher, options Options) {
-	c.matchers, c.options, c.result = matchers, options, Result{}
+	c.matchers, c.options, c.result = matchers, options, Result{Lines: c.result.Lines[:0]}
 	c.work = meter{yield: options.Yield}
-	c.lines, c.text, c.ranges = c.lines[:0], c.text[:0], c.ranges[:0]
+	c.text, c.ranges = c.text[:0], c.ranges[:0]
 }
 
 // Add searches a chunk. Chunks come in order, and may have gaps between them. If a pattern
@@ -91,7 +85,7 @@ func (c *Collector) Add(chunk Chunk) (full bool, err error) {
 		number += uint32(bytes.Count(chunk.Text[counted:line.start], newline))
 		counted = line.start
 		wanted := number > c.options.AfterLine
-		if wanted && len(c.lines) == int(c.options.MaxLines) {
+		if wanted && len(c.result.Lines) == int(c.options.MaxLines) {
 			c.result.More = true
 			break
 		}
@@ -213,25 +207,9 @@ func (c *Collector) addLine(text []byte, number uint32, offset int) {
 	}
 	c.ranges = append(c.ranges, uint32(current.start), uint32(current.end))
 	c.text = append(c.text, text...)
-	c.lines = append(c.lines, pendingLine{number, uint32(offset), len(c.text), len(c.ranges)})
+	c.result.Lines = append(c.result.Lines, wire.Line{Number: number, Offset: uint32(offset), Text: c.text[len(c.text)-len(text):], Ranges: c.ranges[first:]})
 	c.result.Definition = c.result.Definition || offset == 0 && coversDefinition(text, c.ranges[first:])
 }
 
 // Finish ends the file.
-func (c *Collector) Finish() Result {
-	if len(c.lines) == 0 {
-		return c.result
-	}
-	text, ranges := bytes.Clone(c.text), slices.Clone(c.ranges)
-	lines := make([]wire.Line, len(c.lines))
-	c.result.Lines = make([]*wire.Line, len(c.lines))
-	var previous pendingLine
-	for i, p := range c.lines {
-		line := &lines[i]
-		line.Number, line.Offset = p.number, p.offset
-		line.Text = text[previous.textEnd:p.textEnd:p.textEnd]
-		line.Ranges = ranges[previous.rangesEnd:p.rangesEnd:p.rangesEnd]
-		c.result.Lines[i], previous = line, p
-	}
-	return c.result
-}
+func (c *Collector) Finish() Result { return c.result }

@@ -25,7 +25,7 @@ func collect(t testing.TB, matchers []*Matcher, options Options, chunks ...Chunk
 	return c.Finish()
 }
 
-func describe(lines []*wire.Line) []string {
+func describe(lines []wire.Line) []string {
 	var out []string
 	for _, line := range lines {
 		out = append(out, fmt.Sprintf("%d %s %v", line.Number, line.Text, line.Ranges))
@@ -58,15 +58,15 @@ func TestLines(t *testing.T) {
 }
 
 // slowLines builds every matching line of a text whose lines are all short.
-func slowLines(cases []searchtest.Case, text []byte) []*wire.Line {
+func slowLines(cases []searchtest.Case, text []byte) []wire.Line {
 	var matches [][]int
 	for _, c := range cases {
 		matches = append(matches, c.Matches(text)...)
 	}
-	var lines []*wire.Line
+	var lines []wire.Line
 	start := 0
 	for i, raw := range slices.Collect(bytes.Lines(text)) {
-		line := &wire.Line{Number: uint32(i + 1), Text: bytes.TrimSuffix(raw, newline)}
+		line := wire.Line{Number: uint32(i + 1), Text: bytes.TrimSuffix(raw, newline)}
 		end := start + len(line.Text)
 		var spans [][]uint32
 		for _, m := range matches {
@@ -117,7 +117,7 @@ func TestLinesAgreeWithASlowTwin(t *testing.T) {
 			}
 		}
 		options := Options{MaxLines: uint32(rng.IntN(12)), AfterLine: uint32(rng.IntN(2) * rng.IntN(8))}
-		want := slices.DeleteFunc(slowLines(cases, text), func(l *wire.Line) bool { return l.Number <= options.AfterLine })
+		want := slices.DeleteFunc(slowLines(cases, text), func(l wire.Line) bool { return l.Number <= options.AfterLine })
 		got := collect(t, matchers, options, chunks...)
 		require.Equal(t, describe(want[:min(len(want), int(options.MaxLines))]), describe(got.Lines), "seed %d", seed)
 		require.Equal(t, len(want) > int(options.MaxLines), got.More, "seed %d", seed)
@@ -125,7 +125,7 @@ func TestLinesAgreeWithASlowTwin(t *testing.T) {
 	}
 }
 
-func checkContext(t *testing.T, seed uint64, text []byte, chunks []Chunk, lines []*wire.Line) {
+func checkContext(t *testing.T, seed uint64, text []byte, chunks []Chunk, lines []wire.Line) {
 	n := int(seed % 4)
 	require.NoError(t, AddContext(lines, uint32(n), func(line uint32) (Chunk, error) {
 		if i := slices.IndexFunc(chunks, func(c Chunk) bool { return c.FirstLine > line }); i > 0 {

@@ -1,0 +1,135 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/spur-search/spur/api"
+)
+
+// File.lines is packed by hand, so that a relay passes it on whole and a gateway
+// allocates for each file and not for each line. It is any number of runs, so two
+// may be joined end to end. Every number is a uvarint.
+//
+//	run   = count of lines, count of their ranges, line...
+//	line  = number, offset, text, count of ranges, (start, end)..., texts before, texts after
+//	texts = count, text...
+//	text  = length, bytes
+
+// Line is a matching line. It holds valid UTF-8.
+type Line struct {
+	Number, Offset uint32
+	Text           []byte
+	// Ranges holds the start and the end of each range.
+	Ranges        []uint32
+	Before, After [][]byte
+}
+
+// packing holds scratch buffers, so that a result is allocated once and at its size.
+var packing = sync.Pool{New: func() any { return new([]byte) }}
+
+// PackLines returns File.lines, in memory of its own.
+func PackLines(lines []Line) []byte {
+	if len(lines) == 0 {
+		return nil
+	}
+	ranges := 0
+	for i := range lines {
+		ranges += len(lines[i].Ranges) / 2
+	}
+	scratch := packing.Get().(*[]byte)
+	defer packing.Put(scratch)
+	b := appendNumber(appendNumber((*scratch)[:0], len(lines)), ranges)
+	for i := range lines {
+		line := &lines[i]
+		b = appendText(appendNumber(appendNumber(b, line.Number), line.Offset), line.Text)
+		b = appendNumber(b, len(line.Ranges)/2)
+		for _, bound := range line.Ranges {
+			b = appendNumber(b, bound)
+		}
+		b = appendTexts(appendTexts(b, line.Before), line.After)
+	}
+	*scratch = b
+	return slices.Clone(b)
+}
+
+func appendNumber[T int | uint32](b []byte, n T) []byte { return binary.AppendUvarint(b, uint64(n)) }
+
+func appendText(b, text []byte) []byte { return append(appendNumber(b, len(text)), text...) }
+
+func appendTexts(b []byte, texts [][]byte) []byte {
+	b = appendNumber(b, len(texts))
+	for _, text := range texts {
+		b = appendText(b, text)
+	}
+	return b
+}
+
+// UnpackLines gives File.lines its public form.
+func UnpackLines(packed []byte) ([]api.Line, error) {
+	u, lines := unpacker{packed: packed, text: string(packed)}, []api.Line{}
+	for u.at < len(packed) {
+		count, rangeCount := u.count(), u.count()
+		ranges := make([][2]int, 0, rangeCount)
+		lines = slices.Grow(lines, count)
+		for range count {
+			line, first := api.Line{Number: u.number(), Offset: u.number(), Text: u.nextText()}, len(ranges)
+			for range u.count() {
+				ranges = append(ranges, [2]int{u.number(), u.number()})
+			}
+			line.Ranges, line.Before, line.After = slices.Clip(ranges[first:]), u.texts(), u.texts()
+			lines = append(lines, line)
+		}
+	}
+	if u.damaged {
+		return nil, errors.New("a file's lines are malformed")
+	}
+	return lines, nil
+}
+
+// unpacker reads zeros once it has met damage.
+type unpacker struct {
+	packed []byte
+	// text is a copy of packed, which all of its strings share.
+	text    string
+	at      int
+	damaged bool
+}
+
+func (u *unpacker) fail() int {
+	u.at, u.damaged = len(u.packed), true
+	return 0
+}
+
+func (u *unpacker) number() int {
+	n, size := binary.Uvarint(u.packed[u.at:])
+	if size <= 0 || n >= 1<<31 {
+		return u.fail()
+	}
+	u.at += size
+	return int(n)
+}
+
+// count reads a number of things that each take a byte or more.
+func (u *unpacker) count() int {
+	if n := u.number(); n <= len(u.packed)-u.at {
+		return n
+	}
+	return u.fail()
+}
+
+func (u *unpacker) nextText() string {
+	length := u.count()
+	u.at += length
+	return u.text[u.at-length : u.at]
+}
+
+func (u *unpacker) texts() (list []string) {
+	count := u.count()
+	for list = slices.Grow(list, count); count > 0; count-- {
+		list = append(list, u.nextText())
+	}
+	return list
+}
