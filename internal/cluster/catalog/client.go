@@ -49,7 +49,7 @@ type Client struct {
 func NewClient(pool *rpc.Pool, addrs []string) *Client {
 	c := &Client{seeks: rate.NewLimiter(rate.Every(seekEvery), 1), names: newNames()}
 	for _, addr := range addrs {
-		c.replicas = append(c.replicas, wire.NewCatalogClient(pool.Conn(addr)))
+		c.replicas = append(c.replicas, wire.NewCatalogClient(pool.Mux(addr)))
 	}
 	c.reader.Store(rand.Int32N(int32(len(addrs))))
 	return c

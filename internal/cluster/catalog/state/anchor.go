@@ -9,6 +9,12 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
+// With these options neither can fail. An anchor is a quarter of a MiB, and no true one is 64 times that inside.
+var (
+	anchorWriter, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
+	anchorReader, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(64*log.MaxAnchor))
+)
+
 // EncodeAnchor returns the log's anchor for these checkpoints of the catalog.
 // They share most files, so compression lets it list about four times as many.
 func EncodeAnchor(newestFirst ...*wire.Checkpoint) ([]byte, error) {
@@ -16,14 +22,14 @@ func EncodeAnchor(newestFirst ...*wire.Checkpoint) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	anchor := zstd.EncodeTo(nil, raw)
+	anchor := anchorWriter.EncodeAll(raw, nil)
 	return anchor, log.CheckAppend(nil, anchor)
 }
 
 // DecodeAnchor undoes EncodeAnchor. A log with no anchor has no checkpoints.
 func DecodeAnchor(anchor []byte) ([]*wire.Checkpoint, error) {
 	kept := &wire.Checkpoints{}
-	raw, err := zstd.DecodeTo(nil, anchor)
+	raw, err := anchorReader.DecodeAll(anchor, nil)
 	if err == nil {
 		err = kept.UnmarshalVT(raw)
 	}
