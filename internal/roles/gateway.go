@@ -113,7 +113,8 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 // shards returns the way to the shards, and what must run for it to work.
 func (f *gatewayFlags) shards(p *process, catalogs *catalog.Client) (fanout.Shards, func(context.Context) error) {
 	if len(f.relays) > 0 {
-		return fanout.OverRelays(p.Pool, f.relays), func(context.Context) error { return nil }
+		relays := fanout.OverRelays(p.Pool, f.relays)
+		return relays, func(ctx context.Context) error { catalogs.FollowMap(ctx, relays.Place); return nil }
 	}
 	own := relay.New(relay.Config{Catalog: catalogs, Pool: p.Pool, Store: p.Store})
 	own.Register(p.Server)

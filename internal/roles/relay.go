@@ -13,11 +13,11 @@ func relayCommand() *cobra.Command {
 	var catalogs addresses
 	cmd := role{
 		use: "relay", short: "Run a relay",
-		long: "A relay passes the log, slices and queries to a range of shard processes. Run one for about\n" +
-			"every 32 of them, and at least two. A small cluster needs none: its gateways relay.",
+		long: "A relay passes the log, slices and queries to shard processes. Run one on each machine that\n" +
+			"has several of them. A small cluster needs none: its gateways relay.",
 		port: relayPort, store: true,
 		run: func(ctx context.Context, p *process) error {
-			r := relay.New(relay.Config{Catalog: catalog.NewClient(p.Pool, catalogs), Pool: p.Pool, Store: p.Store})
+			r := relay.New(relay.Config{Address: p.Addr, Catalog: catalog.NewClient(p.Pool, catalogs), Pool: p.Pool, Store: p.Store})
 			r.Register(p.Server)
 			return p.serve(ctx, r.Run)
 		},

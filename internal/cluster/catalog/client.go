@@ -215,3 +215,15 @@ func (c *Client) Follow(ctx context.Context, after uint64, each func([]*wire.Upd
 }
 
 func newCommandID() []byte { return []byte(crand.Text()) }
+
+// FollowMap passes each the map, and every newer one, until ctx ends.
+func (c *Client) FollowMap(ctx context.Context, each func(*wire.Map)) {
+	// Maps change seldom, so a call usually waits until its time is up. Hedging it soon would fetch each map from every replica.
+	const hedge = 5 * time.Second
+	for after, ok := uint64(0), true; ok; ok = wait.Sleep(ctx, heartbeat) {
+		if m, err := call(ctx, c, &c.reader, hedge, hedge, wire.CatalogClient.GetMap, &wire.GetMapRequest{After: after}); err == nil {
+			after = m.Epoch
+			each(m)
+		}
+	}
+}

@@ -9,15 +9,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/spur-search/spur/internal/cluster/rpc"
 	"github.com/spur-search/spur/internal/wire"
 )
 
 const (
-	// RangeSize is how many neighbouring shards share relays: about 16 processes on each side.
-	RangeSize = 64
-	// relayHedge lets a relay's own hedge act first.
-	relayHedge = 70 * time.Millisecond
 	// suspicion is how long a peer that failed or lost a race is asked last.
 	suspicion = time.Second
 	// rememberedLists is a little less than a shard process keeps.
@@ -95,29 +90,4 @@ func (r *Route) order(spin uint64, now time.Duration) []*Peer {
 	peers := slices.Concat(r.Peers[first:], r.Peers[:first], r.Spares)
 	slices.SortStableFunc(peers, func(a, b *Peer) int { return a.doubt(now) - b.doubt(now) })
 	return peers
-}
-
-// RelayFor returns which of n relays looks after one side of a shard's range.
-func RelayFor(shard, side uint32, n int) int {
-	return (int(shard/RangeSize) + int(side%2)*(n/2)) % n
-}
-
-// OverRelays returns Shards over the relays at addrs, of which there must be some.
-func OverRelays(pool *rpc.Pool, addrs []string) Shards {
-	n := len(addrs)
-	peers, routes := make([]*Peer, n), make([]*Route, n)
-	for i, addr := range addrs {
-		peers[i] = &Peer{client: wire.NewShardsClient(pool.Mux(addr))}
-	}
-	for i := range routes {
-		twin := RelayFor(uint32(i*RangeSize), 1, n)
-		routes[i] = &Route{Peers: slices.Compact([]*Peer{peers[i], peers[twin]})}
-		for _, spare := range []int{(i + 1) % n, (twin + 1) % n} {
-			if spare != i && spare != twin {
-				routes[i].Spares = append(routes[i].Spares, peers[spare])
-			}
-		}
-	}
-	// A second relay may reach a process that the first can't. A third is unlikely to.
-	return &Spread{Route: func(shard uint32) *Route { return routes[RelayFor(shard, 0, n)] }, Hedge: relayHedge, Declines: 2}
 }

@@ -28,8 +28,9 @@ const (
 	changePause = 30 * time.Millisecond
 )
 
-// relays picks the relay to use: the one for this process's range, or the next that works.
+// relays picks the relay to use: this process's own, or the next that works.
 type relays struct {
+	list    fanout.RelayList
 	clients []wire.RelayClient
 
 	mu     sync.Mutex
@@ -37,8 +38,10 @@ type relays struct {
 	failed []time.Time
 }
 
-func newRelays(pool *rpc.Pool, addrs []string, name string) *relays {
-	r := &relays{home: int(xxhash.Sum64String(name) % uint64(len(addrs))), failed: make([]time.Time, len(addrs))}
+func newRelays(pool *rpc.Pool, addrs []string, address string) *relays {
+	r := &relays{list: fanout.NewRelayList(addrs), failed: make([]time.Time, len(addrs))}
+	// Until it is told its shards, any range will do.
+	r.home = r.list.For(address, uint32(xxhash.Sum64String(address)), 0)
 	r.clients = make([]wire.RelayClient, len(addrs))
 	for i, addr := range addrs {
 		r.clients[i] = wire.NewRelayClient(pool.Conn(addr))
@@ -64,11 +67,11 @@ func (r *relays) fail(i int) {
 	r.failed[i] = time.Now()
 }
 
-func (r *relays) settle(a *wire.Assignment) {
+func (r *relays) settle(address string, a *wire.Assignment) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(a.Shards) > 0 {
-		r.home = fanout.RelayFor(a.Shards[0], a.Side, len(r.clients))
+		r.home = r.list.For(address, a.Shards[0], a.Side)
 	}
 }
 
@@ -85,7 +88,7 @@ func (n *Node) attend(ctx context.Context) {
 			return stream, err
 		}, func(a *wire.Assignment) error {
 			if a.MapEpoch > n.assignment.Load().GetMapEpoch() {
-				n.relays.settle(a)
+				n.relays.settle(n.Self.Address, a)
 				n.assignment.Store(a)
 				n.assigned.Fire()
 			}

@@ -75,7 +75,7 @@ type Node struct {
 func New(config Config) *Node {
 	cores := runtime.GOMAXPROCS(0)
 	n := &Node{
-		Config: config, relays: newRelays(config.Pool, config.Relays, config.Self.Name), scheduler: newScheduler(cores), readers: newReaderCache(),
+		Config: config, relays: newRelays(config.Pool, config.Relays, config.Self.Address), scheduler: newScheduler(cores), readers: newReaderCache(),
 		smallLane: semaphore.NewWeighted(smallStages), largeLane: semaphore.NewWeighted(int64(max(4, cores))),
 		merges: semaphore.NewWeighted(int64(max(2, cores))), restores: semaphore.NewWeighted(restores),
 	}

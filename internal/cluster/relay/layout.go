@@ -52,10 +52,7 @@ func (r *Relay) index(m *wire.Map) *layout {
 	for _, p := range m.Placements {
 		key := strings.Join(p.Nodes, "\x00")
 		if shared[key] == nil {
-			shared[key] = &fanout.Route{}
-			for _, name := range p.Nodes {
-				shared[key].Peers = append(shared[key].Peers, r.peer(l, nodes[name]))
-			}
+			shared[key] = r.routeTo(l, nodes, p.Nodes)
 		}
 		l.routes[p.Shard] = shared[key]
 		// The oldest live replica uploads, because it can reuse the files of its own last checkpoint.
@@ -71,6 +68,22 @@ func (r *Relay) index(m *wire.Map) *layout {
 		}
 	}
 	return l
+}
+
+// routeTo prefers a replica on this relay's own machine, which costs no packet.
+func (r *Relay) routeTo(l *layout, nodes map[string]*wire.Node, names []string) *fanout.Route {
+	route := &fanout.Route{}
+	for _, name := range names {
+		if peer := r.peer(l, nodes[name]); fanout.Host(nodes[name].Address) == fanout.Host(r.config.Address) {
+			route.Peers = append(route.Peers, peer)
+		} else {
+			route.Spares = append(route.Spares, peer)
+		}
+	}
+	if len(route.Peers) == 0 {
+		route.Peers, route.Spares = route.Spares, nil
+	}
+	return route
 }
 
 // peer returns a process's Peer, keeping what the last layout knew of its health.

@@ -37,6 +37,8 @@ const (
 
 // Config connects a relay.
 type Config struct {
+	// Address is where others reach it. It is empty inside a gateway, which is asked for all shards and so prefers none.
+	Address string
 	Catalog *catalog.Client
 	Pool    *rpc.Pool
 	Store   objstore.Store
