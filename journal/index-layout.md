@@ -32,7 +32,8 @@ megabytes has every gram, so such lines got Bloom filters, which cut a rare iden
 ## Then both finalists, in the real code
 
 Trigrams alone are c808756; it intersects 16 lists where the winner uses 8. `BenchmarkSearch` runs the 189 fixed ordinary
-queries and 1,000 fresh ones, and stops at each file's first matching block. "Generated" is 3.8 GB (`-generate 40000`).
+queries and 1,000 fresh ones, and stops at each file's first matching block. "Generated" is 3.8 GB (`-generate 40000`,
+with the generator of that day).
 
 | | Trigrams alone | With 6-grams |
 |---|---|---|
@@ -79,6 +80,24 @@ Intersecting a conjunction's 4, 6, 8, 12 or 16 rarest lists left 117, 77, 72, 72
   about 5% of a search, and no second disk read for a cold block.
 - **Reads return no errors.** Any access to a mapping can fault, so callers need `Guard` anyway, and bad checksums take the same way out.
 
+## Small segments: my worst guess
+
+A push must be indexed in microseconds, so new text first had only a Bloom filter beside each block, the same as a long line.
+I reckoned 10 ns a probe, and never timed it cold. Then the limit rose from 256 KB to 4 MB, to make loading cheaper. On a cluster of
+16 machines, probing those filters was 45% of the shards' CPU: each is two cache misses, in a different page from the last.
+
+Now the filters have one size and are stored transposed, a row for each bit (2d60866), so a literal reads a few runs of 256 bytes.
+They are ordinary bitmaps, and go through the same windows as lists.
+
+| `BenchmarkCold/4MB`, 19,000 runs | A filter beside each block | Rows |
+|---|---|---|
+| a rare literal, first touch of each page included | 649 µs | **11 µs** |
+| false blocks | 0.31 | **0.03** |
+| building a push of 16 KB | **62 µs** | 79 µs |
+
+With a fixed 8,192 rows a one-line push took 8 KB, and a test of the merge policy caught the shard rewriting itself for that
+"waste". Rows are now folded in half until they are no larger than the text (140d447).
+
 ## Making indexing faster
 
 `BenchmarkIndex` on the real text in 8 shards, with two merges. MB/s for the build alone, and for all of it:
@@ -87,8 +106,8 @@ Intersecting a conjunction's 4, 6, 8, 12 or 16 rarest lists left 117, 77, 72, 72
 |---|---|---|
 | first version: a chain of chunks for each slot (895851c) | 37 | 22 |
 | a two-pass counting sort, and no sorting for lists that end as bitmaps (5654704) | 46 | 27 |
-| decoding, renumbering and marking fused into one loop (dropped: 6% of a merge, for more code) | | 28 against 27 |
 
+Fusing the decoding, renumbering and sorting of a list into one loop took 6% off a merge. That didn't pay for the extra code.
 A merge runs at about 150 MB/s, only 3.4 times as fast as a build. I had guessed 8: it copies the text, but still decodes,
 sorts and encodes every posting. In segments of a megabyte the cost of each list dominates, so new text waits in small,
 unindexed segments until there are megabytes of it. Looking up an id costs about 2 µs for a miss in 16 tiers, and 4% of

@@ -123,27 +123,32 @@ func BenchmarkBuildPush(b *testing.B) {
 	}
 }
 
-// BenchmarkSmall searches 4 MB segments of the corpus, each once in turn, so that they are not in the processor's cache.
-func BenchmarkSmall(b *testing.B) {
-	var segments []*Segment
-	var pending []Doc
-	size := 0
-	for _, doc := range mustCorpus(b) {
-		if size+len(doc.Text) > BufferedText {
-			segments, pending, size = append(segments, build(b, pending)), nil, 0
-		}
-		if len(doc.Text) < BufferedText/4 {
-			pending, size = append(pending, doc), size+len(doc.Text)
-		}
-	}
+// BenchmarkCold looks for rare literals in one piece of the corpus after another,
+// so that none is in the processor's cache. Pieces of 4 MB are small segments.
+func BenchmarkCold(b *testing.B) {
 	rare := slices.DeleteFunc(prepare(b, queries.Fixed()), func(q search) bool {
 		return q.class != queries.RareIdent && q.class != queries.Absent && q.class != queries.Phrase
 	})
-	var r searcher
-	for i := 0; b.Loop(); i++ {
-		r.run(segments[i%len(segments)], rare[i/len(segments)%len(rare)], 100)
+	for _, limit := range []int{BufferedText, 30 << 20} {
+		b.Run(fmt.Sprint(limit>>20, "MB"), func(b *testing.B) {
+			var segments []*Segment
+			var pending []Doc
+			size := 0
+			for _, doc := range mustCorpus(b) {
+				if size+len(doc.Text) > limit {
+					segments, pending, size = append(segments, build(b, pending)), nil, 0
+				}
+				if len(doc.Text) < limit/4 {
+					pending, size = append(pending, doc), size+len(doc.Text)
+				}
+			}
+			var r searcher
+			for i := 0; b.Loop(); i++ {
+				r.run(segments[i%len(segments)], rare[i/len(segments)%len(rare)], 100)
+			}
+			b.ReportMetric(float64(r.misses)/float64(b.N), "false-blocks/op")
+		})
 	}
-	b.ReportMetric(float64(r.misses)/float64(b.N), "false-blocks/op")
 }
 
 // corpusSegment returns the whole corpus as one file.
