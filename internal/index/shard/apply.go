@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/spur-search/spur/internal/index/access"
@@ -41,7 +42,7 @@ func (s *Shard) Apply(step Step) error {
 	c := change{Shard: s, step: step}
 	defer func() { letGo(c.made) }()
 	if err := locations.Guard(c.prepare); err != nil {
-		return fmt.Errorf("epoch %d: %w", step.Epoch, err)
+		return fmt.Errorf("epoch %d: %w", step.Epoch, s.current.stack.Diagnose(err))
 	}
 	c.commit()
 	return nil
@@ -59,10 +60,8 @@ func (s *Shard) advance(step Step) {
 		delete(s.pending, seq)
 	}
 	for _, c := range step.Access {
-		for seq, push := range s.pending {
-			if c.Word == 0 && push.Repo == c.Repo {
-				delete(s.pending, seq)
-			}
+		if c.Word == 0 {
+			maps.DeleteFunc(s.pending, func(_ uint64, push *wire.Push) bool { return push.Repo == c.Repo })
 		}
 	}
 }
@@ -229,17 +228,17 @@ func (c *change) commit() {
 			}
 		})
 	}
-	for _, seq := range c.step.Published {
-		if c.staged[seq] != nil && !c.deletes(c.staged[seq].repo) {
-			c.unstage(seq)
-		}
-	}
 	for _, a := range c.step.Access {
+		if a.Word != 0 {
+			continue
+		}
 		for seq, p := range c.staged {
-			if a.Word == 0 && p.repo == a.Repo {
-				c.unstage(seq)
-				c.auditDue = true
+			if p.repo == a.Repo {
+				c.discard(seq)
 			}
 		}
+	}
+	for _, seq := range c.step.Published {
+		c.unstage(seq)
 	}
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/lab/corpus"
 	"github.com/spur-search/spur/internal/lab/queries"
@@ -302,4 +304,42 @@ func BenchmarkMostlyUnreadable(b *testing.B) {
 	many.Reader.Lists.AddRange(1000, 101_000)
 	b.Run("lists=1", func(b *testing.B) { n.benchPages(b, member(2), n.page("common")) })
 	b.Run("lists=100000", func(b *testing.B) { n.benchPages(b, many, n.page("common")) })
+}
+
+// BenchmarkEmptyFile puts the empty file at 10 M locations, with 3 M distinct paths.
+func BenchmarkEmptyFile(b *testing.B) {
+	const repos, files = 2000, 5000
+	n := &bench{table: access.NewTable()}
+	n.setWords(repos, func(int) (access.Word, uint32) { return public, 0 })
+	var err error
+	n.Shard, err = Open(b.TempDir(), n.table)
+	require.NoError(b, err)
+	defer n.Close()
+	n.fill(b, func(ctx context.Context) (err error) {
+		for first := 0; first < repos && err == nil; first += 10 {
+			err = n.publish(ctx, first, 10, func(repo int) (p benchPush, _ error) {
+				for i := range files {
+					p.add(fmt.Sprintf("pkg%d/__init__.py", repo*1500+i), nil)
+				}
+				return p, nil
+			})
+		}
+		return err
+	})
+	for _, source := range []string{"__init__", "pkg2987654", "__init__ repo:o/1999"} {
+		b.Run(source, func(b *testing.B) { n.benchPages(b, member(), n.page(source)) })
+	}
+	b.Run("export", func(b *testing.B) {
+		for b.Loop() {
+			want, count := &wire.Want{Blob: blob.Empty[:]}, 0
+			req := &wire.FetchRequest{View: n.page("__init__").View, Wants: []*wire.Want{want}, Detail: &wire.Detail{MaxLocations: 1000, Unranked: true}}
+			for more := true; more; {
+				resp, err := Fetch(b.Context(), []*Shard{n.Shard}, req, Run{})
+				require.NoError(b, err)
+				found := resp.Files[0].Locations
+				want.AfterLocation, count, more = found[len(found)-1], count+len(found), resp.Files[0].MoreLocations
+			}
+			require.Equal(b, repos*files, count)
+		}
+	})
 }

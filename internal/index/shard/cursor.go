@@ -10,18 +10,18 @@ import (
 // cursors are a request's places in one segment's postings, made as terms need them.
 type cursors struct {
 	segment *segment.Segment
-	query   *compiled
+	request *request
 	terms   []cursor
 }
 
-func (c *compiled) newCursors(seg *segment.Segment) *cursors {
-	return &cursors{seg, c, make([]cursor, len(c.Terms))}
+func (r *request) newCursors(seg *segment.Segment) *cursors {
+	return &cursors{seg, r, make([]cursor, len(r.Terms))}
 }
 
 func (c *cursors) term(term int) *cursor {
 	t := &c.terms[term]
 	if t.candidates == nil {
-		t.segment, t.plan = c.segment, c.query.patterns[term].inContent
+		t.owner, t.plan = c, c.request.patterns[term].inContent
 		t.restart()
 	}
 	return t
@@ -44,7 +44,7 @@ func (c *cursors) admit(e *query.Expr, doc uint32) bool {
 // cursor is a segment.Iterator over one term's candidates that remembers its last
 // answer, so that a scan and the verification of what it finds share one pass.
 type cursor struct {
-	segment    *segment.Segment
+	owner      *cursors
 	plan       *segment.Query
 	candidates *segment.Candidates
 	// There is no candidate in [from, at). If found, at is one, or segment.End.
@@ -53,7 +53,7 @@ type cursor struct {
 }
 
 func (c *cursor) restart() {
-	c.candidates, c.from, c.at, c.found = c.segment.Candidates(c.plan), 0, 0, false
+	c.candidates, c.from, c.at, c.found = c.owner.segment.Candidates(c.plan), 0, 0, false
 }
 
 func (c *cursor) Estimate() int { return c.candidates.Estimate() }
@@ -69,6 +69,7 @@ func (c *cursor) knows(doc uint32) bool {
 // Seek implements segment.Iterator.
 func (c *cursor) Seek(doc uint32) uint32 {
 	if !c.knows(doc) || !c.found {
+		c.owner.request.spend(costOfSeek) // Terms that never meet can leapfrog for long.
 		c.from, c.at, c.found = doc, c.candidates.Seek(max(doc, c.at)), true
 	}
 	return c.at

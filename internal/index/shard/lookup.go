@@ -21,7 +21,7 @@ func (s *Shard) read(epoch uint64, f func(snapshot) error) error {
 	if !snap.answers(epoch, epoch) {
 		return ErrEpoch
 	}
-	return locations.Guard(func() error { return f(snap) })
+	return snap.stack.Diagnose(locations.Guard(func() error { return f(snap) }))
 }
 
 // Lookup returns the wanted blobs that have a location here that is live at the request's

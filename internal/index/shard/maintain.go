@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -136,23 +137,9 @@ func partsOf(runs []run) []*part {
 	return parts
 }
 
-// pinned returns the blobs that staged pushes add. The caller holds write.
-func (s *Shard) pinned() map[blob.ID]bool {
-	pinned := map[blob.ID]bool{}
-	for _, p := range s.staged {
-		for _, id := range p.pins {
-			pinned[id] = true
-		}
-	}
-	return pinned
-}
-
 // audit counts each segment's dead bytes, for the policy.
 func (s *Shard) audit(ctx context.Context) error {
-	s.write.Lock()
-	pinned := s.pinned()
 	snap, err := s.snapshot()
-	s.write.Unlock()
 	if err != nil {
 		return err
 	}
@@ -160,22 +147,38 @@ func (s *Shard) audit(ctx context.Context) error {
 
 	var spans locations.Spans
 	for _, c := range snap.contents {
-		var dead, all int64
+		var unplaced []segment.Info
 		for doc := range c.Len() {
 			info := c.Info(doc)
-			all += int64(info.RawSize) + 1
 			spans = snap.stack.Find(info.ID, spans)
-			if _, _, kept := spans.TierRange(); !kept && !pinned[info.ID] {
-				dead += int64(info.RawSize) + 1
+			if _, _, ok := spans.TierRange(); !ok {
+				unplaced = append(unplaced, info)
 			}
 		}
-		s.write.Lock()
-		if c.dead = 0; dead > 0 {
-			c.dead = 1 + int64(float64(c.Size())*float64(dead)/float64(all))
-		}
-		s.write.Unlock()
+		s.countDead(c, unplaced)
 	}
 	return ctx.Err()
+}
+
+func (s *Shard) countDead(c content, unplaced []segment.Info) {
+	s.write.Lock()
+	defer s.write.Unlock()
+	var raw float64 // An empty doc counts as a byte.
+	for _, info := range unplaced {
+		if !s.needs(info.ID) {
+			raw += float64(info.RawSize) + 1
+		}
+	}
+	c.dead = int64(math.Ceil(float64(c.Size()) * raw / float64(c.RawBytes()+int64(c.Len()))))
+}
+
+// needs reports whether a blob is pinned or has a location at some kept epoch. The caller holds write.
+func (s *Shard) needs(id blob.ID) bool {
+	if s.pins[id] > 0 {
+		return true
+	}
+	_, _, placed := s.current.stack.Find(id, nil).TierRange()
+	return placed
 }
 
 // keptDoc is a doc of a merge's output.
@@ -255,15 +258,13 @@ func (s *Shard) mergeOrder(snap snapshot, inputs []content) []segment.Source {
 func (s *Shard) doom(inputs []content, docs []keptDoc) (spared []keptDoc) {
 	s.write.Lock()
 	defer s.write.Unlock()
-	pinned, taken := s.pinned(), map[blob.ID]bool{}
+	taken := map[blob.ID]bool{}
 	doomed := map[*part]*roaring.Bitmap{}
 	for _, c := range inputs {
 		doomed[c.part] = roaring.New()
 	}
-	var spans locations.Spans
 	for _, d := range docs {
-		spans = s.current.stack.Find(d.key.ID, spans)
-		if _, _, published := spans.TierRange(); !published && !pinned[d.key.ID] {
+		if !s.needs(d.key.ID) {
 			doomed[inputs[d.input].part].Add(d.doc)
 		} else if !taken[d.key.ID] {
 			taken[d.key.ID] = true

@@ -53,7 +53,7 @@ func (s *scan) addShard() {
 	}
 	if cover.content.expr != nil {
 		for i := range shard.contents {
-			s.addContent(&contentSource{s.compiled, &shard.contents[i], cover.content.expr, c.cursors[i]})
+			s.addContent(&contentSource{s.request, &shard.contents[i], cover.content.expr, c.cursors[i]})
 		}
 	}
 	if cover.places.expr != nil {

@@ -105,10 +105,8 @@ func serve(ctx context.Context, shards []*Shard, view *wire.View, run Run, work 
 			snap.release()
 		}
 	}
-	if err := locations.Guard(func() error { return work(r) }); errors.Is(err, ErrDamaged) && r.reading != nil {
-		return nil, &DamageError{r.reading.Shard, err}
-	} else if err != nil {
-		return nil, err
+	if err := locations.Guard(func() error { return work(r) }); err != nil {
+		return nil, r.blame(err)
 	}
 	for _, s := range r.shards {
 		if s.answers(view.ContentEpoch, view.AccessEpoch) {
@@ -116,6 +114,16 @@ func serve(ctx context.Context, shards []*Shard, view *wire.View, run Run, work 
 		}
 	}
 	return answered, nil
+}
+
+func (r *request) blame(err error) error {
+	if r.reading == nil {
+		return err
+	}
+	if err = r.reading.stack.Diagnose(err); errors.Is(err, ErrDamaged) {
+		return &DamageError{r.reading.Shard, err}
+	}
+	return err
 }
 
 func (r *request) close() {

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/shard/locations"
@@ -63,7 +64,7 @@ func Open(dir string, table *access.Table) (*Shard, error) {
 	}
 	s := &Shard{
 		dir: dir, table: table, now: time.Now, changed: time.Now(), current: newVersion(nil, nil),
-		pending: map[uint64]*wire.Push{}, staged: map[uint64]*stagedPush{}, lastSave: &manifestFile{},
+		pending: map[uint64]*wire.Push{}, staged: map[uint64]*stagedPush{}, pins: map[blob.ID]int{}, lastSave: &manifestFile{},
 	}
 	s.closing, s.cancel = context.WithCancel(context.Background())
 	for _, entry := range slices.Backward(entries) {

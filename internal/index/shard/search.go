@@ -99,6 +99,9 @@ func (s *scan) fill(req *wire.SearchRequest) segment.Key {
 		}
 		s.advanceFirst()
 	}
+	if errors.Is(s.err, errBudget) { // It ran out with nothing left to do.
+		s.err = nil
+	}
 	return s.to
 }
 

@@ -161,7 +161,8 @@ func TestExportPagesThroughTheEmptyFile(t *testing.T) {
 		}
 		w.push(repo+1, files)
 	}
-	for _, source := range []string{"__init__", "pkg77", "repo:o/4"} {
+	w.settle(w.shards[0])
+	for _, source := range []string{"__init__", "pkg77", "pkg2394", "repo:o/4"} {
 		w.check(&wire.SearchRequest{View: w.now(source), Unranked: true, Detail: &wire.Detail{MaxLocations: 100, Unranked: true}}, admin)
 		w.check(all(w.now(source)), admin)
 	}

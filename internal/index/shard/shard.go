@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/shard/locations"
@@ -88,6 +89,7 @@ type Shard struct {
 	pending  map[uint64]*wire.Push
 
 	// Under write.
+	pins       map[blob.ID]int // counts the staged pushes' pins
 	staged     map[uint64]*stagedPush
 	changed    time.Time // when content or locations last came
 	lastSearch time.Time // as of the last look at searched
@@ -171,7 +173,13 @@ func (s *Shard) call(ctx context.Context, f func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.closing, cancel)()
-	return locations.Guard(func() error { return f(ctx) })
+	err := locations.Guard(func() error { return f(ctx) })
+	if err == nil {
+		return nil
+	}
+	snap, _ := s.snapshot() // Close waits for this call.
+	defer snap.release()
+	return snap.stack.Diagnose(err)
 }
 
 // Scrub reads every stored byte and checks its checksum.

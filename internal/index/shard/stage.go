@@ -135,6 +135,7 @@ func (s *Shard) pin(push *wire.Push, ops []*wire.Op) *stagedPush {
 	for _, op := range ops {
 		if !op.Remove {
 			p.pins = append(p.pins, blob.ID(op.Blob))
+			s.pins[blob.ID(op.Blob)]++
 		}
 	}
 	return p
@@ -234,6 +235,7 @@ func (s *Shard) addContent(docs []segment.Doc) error {
 	// A blob that another push published meanwhile has its promotions on that push's copy.
 	s.install(append(slices.Clip(s.current.contents), c), s.current.runs, nil)
 	s.touch()
+	s.auditDue = s.auditDue || s.pins[docs[0].ID] == 0 // The push ended meanwhile.
 	return nil
 }
 
@@ -305,16 +307,29 @@ func letGo(runs []run) {
 func (s *Shard) Discard(seq uint64) {
 	s.write.Lock()
 	defer s.write.Unlock()
-	if s.staged[seq] != nil {
-		s.unstage(seq)
-		s.auditDue = true
-	}
+	s.discard(seq)
 }
 
-// unstage ends a staged push. The caller holds write.
+func (s *Shard) discard(seq uint64) {
+	s.auditDue = s.auditDue || s.staged[seq] != nil
+	s.unstage(seq)
+}
+
+// unstage ends a push, if it is staged. The caller holds write.
 func (s *Shard) unstage(seq uint64) {
 	p := s.staged[seq]
+	if p == nil {
+		return
+	}
 	delete(s.staged, seq)
+	for _, id := range p.pins {
+		if s.pins[id]--; s.pins[id] == 0 {
+			delete(s.pins, id)
+		}
+	}
+	if len(s.pins) == 0 {
+		s.pins = map[blob.ID]int{} // A map never shrinks.
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	letGo(p.runs)

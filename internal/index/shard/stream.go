@@ -37,7 +37,7 @@ type pass interface {
 }
 
 type contentSource struct {
-	*compiled
+	*request
 	*content
 	expr  *query.Expr
 	spare *cursors // unused so far

@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"unsafe"
 
@@ -38,20 +39,36 @@ func damaged(format string, args ...any) error {
 	return fmt.Errorf("%w: locations: %s", segment.ErrDamaged, fmt.Sprintf(format, args...))
 }
 
-// Guard runs f, which reads runs or segments, and returns the damage that it meets as
-// segment.ErrDamaged. A run's checksum is read only by Open, Merge and Verify, so an index out of
-// range is how a change to its file shows in between.
+// errFault marks a run-time error, which may or may not come from damage.
+var errFault = errors.New("fault")
+
+// Guard runs f, which reads runs or segments. It returns the damage that f meets, and any
+// run-time error, as an error. Pass that to Stack.Diagnose.
 func Guard(f func() error) (err error) {
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
 		case runtime.Error:
-			err = damaged("%v", cause)
+			err = fmt.Errorf("%w: %w\n%s", errFault, cause, debug.Stack())
 		default:
 			panic(cause)
 		}
 	}()
 	return segment.Guard(f)
+}
+
+// Diagnose adds segment.ErrDamaged to an error of Guard's if these runs are its cause. Only
+// Open, Merge and Verify read a run's checksum, so a change to its file in between shows as an
+// index out of range. So does a bug, for which no replica should be thrown away.
+func (s Stack) Diagnose(err error) error {
+	if errors.Is(err, errFault) {
+		for _, r := range s {
+			if damage := r.check(); damage != nil {
+				return errors.Join(damage, err)
+			}
+		}
+	}
+	return err
 }
 
 // section is a table as bytes.

@@ -1,6 +1,7 @@
 package locations
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -83,6 +84,10 @@ func TestCrowdIsNotWalked(t *testing.T) {
 	require.Len(t, spans.Best(1, &oneList{list: 3}, 5, nil), 1)
 	require.Empty(t, spans.Best(2, &oneList{list: 3}, 5, nil))
 
+	caller.tests = 0
+	require.EqualValues(t, repos-1, spans.Page(2, caller, nil, 0, 5, nil)[0].Repo())
+	require.Less(t, caller.tests, repos/20)
+
 	everyone, count := &oneList{}, 0
 	for page := spans.Page(2, everyone, nil, 0, 100, nil); len(page) > 0; {
 		last := page[len(page)-1]
@@ -97,6 +102,17 @@ func TestMergeRefusesADamagedRun(t *testing.T) {
 	r.paths[0]++
 	_, err := Merge(t.Context(), "", Stack{r}, 0, true)
 	require.ErrorIs(t, err, segment.ErrDamaged)
+}
+
+func TestFaultIsDamageOnlyIfAChecksumAgrees(t *testing.T) {
+	r := mustBuild(t, event("a.go", 1, 7, 1))
+	read := func(position uint32) error {
+		return Stack{r}.Diagnose(Guard(func() error { r.At(position).Path(); return nil }))
+	}
+	require.ErrorIs(t, read(99), errFault)
+	require.NotErrorIs(t, read(99), segment.ErrDamaged)
+	r.ranked[0] = 99
+	require.ErrorIs(t, read(0), segment.ErrDamaged)
 }
 
 func TestRowsHaveTheDocumentedSizes(t *testing.T) {
@@ -131,7 +147,7 @@ func FuzzRun(f *testing.F) {
 			return nil
 		})
 		if err != nil {
-			require.ErrorIs(t, err, segment.ErrDamaged)
+			require.True(t, errors.Is(err, segment.ErrDamaged) || errors.Is(err, errFault), err)
 		}
 	})
 }

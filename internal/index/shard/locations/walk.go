@@ -182,21 +182,54 @@ func (spans Spans) Page(epoch uint64, f Filter, path []byte, repo uint32, limit 
 		}
 	}
 	page := buffer[:0]
+	skips := make([]skipper, len(spans))
 	for m := newMerger(rest); len(m) > 0 && len(page) < limit; {
-		e, next := m[0].at, m[0].at.n+1
+		e, span := m[0].at, m[0].span
+		next, verdict := e.n+1, Reject
 		if e.Word() != 0 {
-			switch f.Test(e) {
-			case Accept:
-				if e.governs(epoch, spans[m[0].span+1:]) {
-					page = append(page, e)
-				}
-			case RejectPath:
-				next = e.groupEnd()
-			case Stop:
-				return page
+			verdict = f.Test(e)
+		}
+		switch verdict {
+		case Accept:
+			if e.governs(epoch, spans[span+1:]) {
+				page = append(page, e)
 			}
+		case Stop:
+			return page
+		case RejectPath:
+			next = skips[span].from(e.groupEnd(), spans[span], f)
+		case Reject:
+			next = skips[span].from(next, spans[span], f)
 		}
 		m.skipTo(next)
 	}
 	return page
+}
+
+// skipper lets Page jump between the few events of a span that may pass.
+type skipper struct {
+	failures int
+	narrowed bool
+	events   List
+}
+
+// from returns the first event from n on that is worth testing, after one has failed. The
+// indexes are in rank order, so what they admit must be gathered and sorted. That is tried
+// once, when the failures have cost as much as it can.
+func (k *skipper) from(n uint32, s Span, f Filter) uint32 {
+	const patience, few = 1024, 8192
+	if k.failures++; k.failures == patience && s.tiers != 0 {
+		own := s.positions()
+		positions := segment.And(own, f.Narrow(Crowd{s.run, own.bounds[0], own.bounds[len(own.bounds)-1], own.Estimate(), s}))
+		position := positions.Seek(0)
+		for ; position != segment.End && len(k.events) < few; position = positions.Seek(position + 1) {
+			k.events = append(k.events, s.run.ranked[position])
+		}
+		slices.Sort(k.events)
+		k.narrowed = position == segment.End
+	}
+	if k.narrowed {
+		return k.events.Seek(n)
+	}
+	return n
 }
