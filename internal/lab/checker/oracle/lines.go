@@ -16,6 +16,9 @@ const longestLine = 1024
 
 // Lines returns every line that a term under no NOT matches, whole, with its ranges in order.
 func (m *Matcher) Lines(text *Text) []contract.Line {
+	if lines, known := m.lines[text]; known {
+		return lines
+	}
 	ranges := map[int][][2]int{}
 	for _, term := range m.positive {
 		if term.inContent(text) {
@@ -26,6 +29,7 @@ func (m *Matcher) Lines(text *Text) []contract.Line {
 	for _, i := range slices.Sorted(maps.Keys(ranges)) {
 		lines = append(lines, contract.Line{Number: i + 1, Text: text.Lines[i], Ranges: union(ranges[i])})
 	}
+	m.lines[text] = lines
 	return lines
 }
 

@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
+
+	"github.com/spur-search/spur/internal/lab/checker/contract"
 )
 
 // Doc is a file at one location.
@@ -24,6 +27,7 @@ func Language(file string) string { return languages[path.Ext(file)] }
 type Matcher struct {
 	root     *compiled
 	positive []*compiled // the content patterns under no NOT
+	lines    map[*Text][]contract.Line
 }
 
 type compiled struct {
@@ -36,7 +40,7 @@ type compiled struct {
 
 // Compile prepares a query. It fails only for a regex that Go refuses.
 func Compile(query Query) (*Matcher, error) {
-	m := &Matcher{}
+	m := &Matcher{lines: map[*Text][]contract.Line{}}
 	flags := "(?mi)"
 	if query.ExactCase {
 		flags = "(?m)"
@@ -171,7 +175,11 @@ func (c *compiled) holds(doc Doc) bool {
 func (c *compiled) inContent(text *Text) bool {
 	found, known := c.found[text]
 	if !known {
-		c.eachMatch(text, func(int, [2]int) { found = true })
+		if c.wholeText {
+			c.eachMatch(text, func(int, [2]int) { found = true })
+		} else {
+			found = slices.ContainsFunc(text.Lines, c.pattern.MatchString)
+		}
 		c.found[text] = found
 	}
 	return found
