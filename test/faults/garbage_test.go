@@ -87,7 +87,7 @@ func TestStoresStayBoundedUnderChurn(t *testing.T) {
 // The deleted repository is a small part of what its shards hold, and afterwards nothing is written,
 // so no merge or checkpoint that is due for another reason will sweep it up.
 func TestADeletedRepositoryLeavesTheDisks(t *testing.T) {
-	takeTurn(t)
+	t.Parallel()
 	tr, random := &trial{T: t, Fleet: harness.NewFleet(t, lean(2, 2))}, rand.New(rand.NewPCG(41, 0))
 	tr.admin = tr.Members(harness.Gateway)[0].Admin
 	large, secret := contract.Push{Repo: "stays/r", Commit: "c", Full: true}, contract.Push{Repo: "goes/r", Commit: "c", Full: true, Wait: true}

@@ -4,10 +4,12 @@ package faults
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"net/http"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"testing"
 	"time"
 
@@ -28,13 +30,13 @@ const (
 	longestTimeout = 10_000
 )
 
-// turns limits how many clusters run at once. One keeps about a core busy.
-var turns = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/3))
-
-func takeTurn(t *testing.T) {
-	t.Parallel()
-	turns <- struct{}{}
-	t.Cleanup(func() { <-turns })
+// TestMain changes the default of -parallel. A cluster keeps up to a core busy, but waits enough
+// that two cores can carry three, and so finish within go test's ten minutes.
+func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", strconv.Itoa(max(3, runtime.GOMAXPROCS(0)/3))); err != nil {
+		panic(err)
+	}
+	m.Run()
 }
 
 // redundant is a cluster that can lose any one process.
@@ -76,7 +78,7 @@ type trial struct {
 }
 
 func begin(t *testing.T, seed uint64, shape harness.Shape) *trial {
-	takeTurn(t)
+	t.Parallel()
 	tr := &trial{T: t, Fleet: harness.NewFleet(t, shape), shards: shape.Shards}
 	var urls []string
 	for _, gateway := range tr.Members(harness.Gateway) {
