@@ -14,6 +14,7 @@ import (
 
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
+	"github.com/spur-search/spur/test/harness"
 )
 
 func TestContract(t *testing.T) {
@@ -122,20 +123,31 @@ func testList(t *testing.T, store objstore.Store, cluster string) {
 	enough := errors.New("enough")
 	require.ErrorIs(t, store.List(t.Context(), func(string) error { return enough }), enough)
 
-	for _, want := range []int{1, 0} {
-		listed := map[string]int{}
-		require.NoError(t, store.List(t.Context(), func(name string) error {
-			if strings.HasPrefix(name, cluster) {
-				listed[name]++
-				calls.Go(func() error { return store.Delete(t.Context(), name) })
-			}
-			return nil
-		}))
-		require.NoError(t, calls.Wait())
-		for _, name := range stored { // A slow Put may have left a second copy, so there may be more.
-			require.Equal(t, want, listed[name], name)
+	listed := map[string]int{}
+	require.NoError(t, store.List(t.Context(), func(name string) error {
+		if strings.HasPrefix(name, cluster) {
+			listed[name]++
+			calls.Go(func() error { return store.Delete(t.Context(), name) })
 		}
+		return nil
+	}))
+	require.NoError(t, calls.Wait())
+	for _, name := range stored { // A slow Put may have left a second copy, so there may be more.
+		require.Equal(t, 1, listed[name], name)
 	}
+
+	// A deleted object may linger in a listing, but can't be read.
+	harness.Eventually(t, "deleted objects to leave the listing", func(ctx context.Context) error {
+		return store.List(ctx, func(name string) error {
+			if listed[name] == 0 {
+				return nil
+			}
+			_, err := store.Get(ctx, name, 0, -1)
+			require.ErrorIs(t, err, objstore.ErrNotFound)
+			t.Log(name, "lingers")
+			return err
+		})
+	})
 }
 
 func testRefusals(t *testing.T, store objstore.Store, cluster string) {

@@ -35,7 +35,8 @@ type Store interface {
 	Get(ctx context.Context, name string, offset, length int64) ([]byte, error)
 	// Delete succeeds for an absent object too.
 	Delete(ctx context.Context, name string) error
-	// List names, in any order, every object that exists throughout the call.
+	// List names, in any order, every object that exists throughout the call, and
+	// perhaps some that were just deleted.
 	// It stops at each's first error. each may call the store.
 	List(ctx context.Context, each func(name string) error) error
 }

@@ -229,3 +229,12 @@ func TestOpenS3ExplainsBadSettings(t *testing.T) {
 		require.ErrorContains(t, err, want)
 	}
 }
+
+func TestARefusedDeleteIsAnError(t *testing.T) {
+	t.Parallel()
+	s := newFakeS3(t, 1)
+	for code, status := range map[string]int{"SlowDown": http.StatusServiceUnavailable, "AccessDenied": http.StatusForbidden} {
+		s.hosts[0].fault.Store(new(refusing(status, code)))
+		require.ErrorContains(t, s.store.Delete(t.Context(), "object"), code)
+	}
+}
