@@ -11,6 +11,8 @@ const (
 	groupInterval = 40 * time.Millisecond
 	// groupBytes closes a group early. By then a write's cost is in its bytes.
 	groupBytes = 8 << 20
+	// groupWrites bounds the groups being stored. A slow store then gets larger groups, not more requests.
+	groupWrites = 4
 	// crowdMemory is how long a moment of many concurrent pushes makes later ones wait for company.
 	crowdMemory = time.Second
 )
@@ -26,6 +28,9 @@ type grouper struct {
 
 	mu   sync.Mutex
 	open *group
+	// due holds the groups that wait for one of groupWrites, oldest first. The last may still be open.
+	due     []*group
+	writing int
 	// closed is when the last group was.
 	closed time.Time
 	// active counts pushes between join and leave. crowd is its peak, last reached at crowded.
@@ -36,6 +41,7 @@ type grouper struct {
 type group struct {
 	parts []*part
 	bytes int
+	isDue bool
 	// err is set before stored is closed.
 	stored chan struct{}
 	err    error
@@ -84,15 +90,34 @@ func (g *grouper) add(p *part) *group {
 	return joined
 }
 
-// close starts storing a group, unless that has happened. The caller holds mu.
-func (g *grouper) close(full *group) {
-	if g.open != full {
+// close queues a group for storing. It takes more members while it waits, until it is full. The caller holds mu.
+func (g *grouper) close(ready *group) {
+	if !ready.isDue {
+		ready.isDue, g.due = true, append(g.due, ready)
+	}
+	if g.open == ready && ready.bytes >= groupBytes {
+		g.open = nil
+	}
+	g.write()
+}
+
+// write starts storing the oldest due group, if there is room. The caller holds mu.
+func (g *grouper) write() {
+	if len(g.due) == 0 || g.writing == groupWrites {
 		return
 	}
-	g.open, g.closed = nil, time.Now()
+	next := g.due[0]
+	g.due, g.writing, g.closed = g.due[1:], g.writing+1, time.Now()
+	if g.open == next {
+		g.open = nil
+	}
 	go func() {
 		// No member's context applies, since one that leaves must not fail the others. store has its own timeout.
-		full.err = g.store(context.Background(), full.parts)
-		close(full.stored)
+		next.err = g.store(context.Background(), next.parts)
+		close(next.stored)
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.writing--
+		g.write()
 	}()
 }

@@ -62,6 +62,8 @@ type Node struct {
 	readers   *readerCache
 	// Small pushes have a lane of their own, so they never queue behind a large one.
 	smallLane, largeLane, merges, restores *semaphore.Weighted
+	// uploading admits one checkpoint at a time, so that a slow store isn't sent ever more.
+	uploading *semaphore.Weighted
 
 	// hosted is replaced, never changed.
 	hosted     atomic.Pointer[map[uint32]*host]
@@ -77,7 +79,7 @@ func New(config Config) *Node {
 	n := &Node{
 		Config: config, relays: newRelays(config.Pool, config.Relays, config.Self.Address), scheduler: newScheduler(cores), readers: newReaderCache(),
 		smallLane: semaphore.NewWeighted(smallStages), largeLane: semaphore.NewWeighted(int64(max(4, cores))),
-		merges: semaphore.NewWeighted(int64(max(2, cores))), restores: semaphore.NewWeighted(restores),
+		merges: semaphore.NewWeighted(int64(max(2, cores))), restores: semaphore.NewWeighted(restores), uploading: semaphore.NewWeighted(1),
 	}
 	n.hosted.Store(&map[uint32]*host{})
 	return n

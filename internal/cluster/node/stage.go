@@ -18,7 +18,7 @@ const (
 	// largeWorkers is how many slices of one large push wait in the lane, so that several take turns.
 	largeWorkers = 3
 	// firstFetch is how long a relay gets for a small slice before another is tried. It doubles each time.
-	firstFetch = time.Second
+	firstFetch = 2 * time.Second
 )
 
 // staging is one push on its way into one replica.
@@ -56,7 +56,7 @@ func (r *replica) stage(pushes []*wire.Push) {
 		for range min(largeWorkers, len(push.Bundles)) {
 			r.tasks.Go(func() {
 				for i := int(next.Add(1)); i <= len(push.Bundles); i = int(next.Add(1)) {
-					r.stageBundle(s.ctx, r.feed.largeLane, 8*firstFetch, share{s, push.Bundles[i-1]})
+					r.stageBundle(s.ctx, r.feed.largeLane, 4*firstFetch, share{s, push.Bundles[i-1]})
 				}
 			})
 		}

@@ -62,7 +62,7 @@ func (r *replica) merge() {
 func (r *replica) keep() {
 	uploader := &checkpoint.Uploader{Store: r.feed.Store}
 	every := r.feed.CheckpointEvery
-	nextUpload, nextScrub := time.Now().Add(rand.N(every)), time.Now().Add(jitter(scrubEvery))
+	nextUpload, nextScrub := time.Now().Add(every/2+rand.N(every)), time.Now().Add(jitter(scrubEvery))
 	for applied := r.applied.Load(); wait.Sleep(r.ctx, jitter(min(saveEvery, every/2))); applied = r.applied.Load() {
 		now := time.Now()
 		if r.applied.Load() == applied {
@@ -107,6 +107,10 @@ func (r *replica) checkFloor() error {
 func (r *replica) checkpoint(uploader *checkpoint.Uploader) error {
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
+	if err := r.feed.uploading.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.feed.uploading.Release(1)
 	catalog := r.feed.Catalog
 	kept, err := catalog.GetCheckpoints(ctx, &wire.GetCheckpointsRequest{Shard: r.number})
 	if err != nil {

@@ -16,8 +16,9 @@ import (
 const (
 	// cachedSlices covers the seconds by which a range's processes differ in a bulk load.
 	cachedSlices = 128 << 20
-	// holderPatience is how long a gateway gets before the store is asked as well.
-	holderPatience = 250 * time.Millisecond
+	// holderPatience is how long a gateway gets before the store is asked as well. Much
+	// less, and every relay turns to the store just when a busy gateway is writing to it most.
+	holderPatience = time.Second
 	readTimeout    = time.Minute
 	// entryOverhead is about what a cached slice costs besides its bytes.
 	entryOverhead = 64
