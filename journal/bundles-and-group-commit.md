@@ -58,6 +58,15 @@ shard fails while the repository's last push is still pending, and keeping all s
 needed. The unchanged path can't be given twice, so it outlives this push, and a repository's pushes are published in order.
 The blob is therefore there when the add is born. The same argument lets an unchanged `blob` line pass with every shard down.
 
+## Two bounds that were wrong at first
+
+Small pushes were let in without reserving memory, since their bodies are small. Their zstd decoders aren't. Each was kept until its
+push was answered, and in one pool every decoder grew to the largest window that it had met. When acknowledgements slowed on a real cluster, they
+took 2 GB. Now a decoder goes back when its body ends, pools are by window size, and windows over 128 KiB share a budget.
+
+Large pushes wait while the cluster has a backlog, which was at first all pending bytes. One force-push is such a backlog by itself, and
+it held ordinary imports for up to 34 s although shards stage them beside it. The backlog now leaves out the largest push.
+
 ## Left open
 
 A relay reads a large bundle in two requests, the table and its range. For a 16 GB push that is 1,300 requests from each relay,

@@ -46,8 +46,15 @@ answer at once to "is this file there already?", and the removes need a sorted p
 The first force-push of 2 M files peaked at 1,072 MB, although the sums said about 420 MB. The sums were close (470 MB live);
 Go's collector doubled it. A fixed low `GOGC` would collect a search-only gateway's small heap all the time, and a memory limit
 makes the collector spin when several large files really need the room. `internal/headroom` sets the pace from the live heap after each
-collection instead. With that, and one copy fewer of each bundle, the peak was 755 MB.
+collection instead. With that, and one copy fewer of each bundle, the peak was 755 MB at 40% of room and 678 MB at 25%.
+
+Writing each new run into the gateway's own cache was meant to spare the store its reads. That holds for one gateway. With several, a
+repository's next push seldom reaches the one that took its last, so nearly every push misses: 330 of 500 a second with three
+gateways, against a store that serves 600. Routing by repository would need the load balancer to read the body. Instead a small run names
+its writer, as a bundle does, and other gateways ask there first. The same load then read the store no times.
 
 ## Left open
+
+A repository that no gateway has seen lately still costs a read of the store. With 40 M repositories that may be half of all pushes; it has not been measured.
 
 A full push rewrites the whole tree even if it changes one file. That is 41 MB for 2 M files, beside a body of at least 200 MB.
