@@ -37,7 +37,7 @@ type peer struct {
 	*Client
 	down  atomic.Bool
 	dials atomic.Int32
-	// A peer neither reads nor writes while paused holds an open channel.
+	// A peer does nothing to its pipe while paused holds an open channel.
 	paused atomic.Pointer[chan struct{}]
 	// perByte is the time that its writes take.
 	perByte time.Duration
@@ -70,6 +70,11 @@ func (s serverEnd) Write(b []byte) (int, error) {
 	s.hold()
 	time.Sleep(time.Duration(len(b)) * s.perByte)
 	return s.Conn.Write(b)
+}
+
+func (s serverEnd) Close() error {
+	s.hold()
+	return s.Conn.Close()
 }
 
 // withPeer runs a test on a fake clock, and fails it if any goroutine is left.
