@@ -2,6 +2,7 @@ package searcher
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"math"
@@ -97,8 +98,15 @@ func (e *export) probe(ctx context.Context) error {
 	return nil
 }
 
-// drain exports a run of shards, in blob order.
+// drain exports a run of shards, in blob order. They work on one round while the last is written.
 func (e *export) drain(ctx context.Context, shards []uint32) error {
+	writer, ctx := errgroup.WithContext(ctx)
+	writer.SetLimit(1)
+	err := e.rounds(ctx, shards, func(hits []*wire.Hit) { writer.Go(func() error { return e.emitAll(ctx, hits) }) })
+	return cmp.Or(writer.Wait(), err)
+}
+
+func (e *export) rounds(ctx context.Context, shards []uint32, each func([]*wire.Hit)) error {
 	req := &wire.SearchRequest{
 		View: e.begin.View, Shards: shards, Limit: exportHits, Inline: exportHits, Unranked: true, CountOversized: true,
 		BudgetMs: uint32(exportRound.Milliseconds()),
@@ -108,12 +116,10 @@ func (e *export) drain(ctx context.Context, shards []uint32) error {
 		round, cancel := context.WithTimeout(ctx, 2*time.Duration(req.BudgetMs)*time.Millisecond+exportSlack)
 		resp, err := e.Shards.Search(round, req)
 		cancel()
-		if err != nil {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
-		if err := e.emitAll(ctx, resp.Hits); err != nil {
-			return err
-		}
+		each(resp.Hits)
 		silent := unheard(req.Shards, resp.Answered)
 		if !e.account(resp, silent) || len(resp.Covered) == 0 {
 			break
