@@ -12,7 +12,7 @@ import (
 // headTimeout outlasts an election in etcd.
 const headTimeout = 2 * time.Second
 
-// barrier makes reads linearizable. One read of the log's head is under way at a
+// barrier makes reads linearizable without a lease. One read of the log's head is under way at a
 // time, and all who arrive meanwhile share the next, so etcd's load doesn't grow
 // with the number of searches.
 type barrier struct {
@@ -32,6 +32,24 @@ type headRead struct {
 
 // sync returns once the state holds every entry written before the call.
 func (r *replica) sync(ctx context.Context) error {
+	read, err := r.readHead(ctx)
+	if err != nil {
+		return err
+	}
+	if err := r.reach(ctx, read.head.Epoch); err != nil {
+		return err
+	}
+	b := &r.barrier
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if read.began.After(b.current) {
+		b.current = read.began
+	}
+	return nil
+}
+
+// readHead returns a read of the head that began after the call.
+func (r *replica) readHead(ctx context.Context) (*headRead, error) {
 	b := &r.barrier
 	b.mu.Lock()
 	if b.next == nil {
@@ -46,20 +64,12 @@ func (r *replica) sync(ctx context.Context) error {
 	select {
 	case <-read.done:
 	case <-ctx.Done():
-		return ctx.Err()
+		return nil, ctx.Err()
 	}
 	if read.err != nil {
-		return unavailable("can't reach the log: %v", read.err)
+		return nil, unavailable("can't reach the log: %v", read.err)
 	}
-	if err := r.reach(ctx, read.head.Epoch); err != nil {
-		return err
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if read.began.After(b.current) {
-		b.current = read.began
-	}
-	return nil
+	return read, nil
 }
 
 func (r *replica) readHeads() {

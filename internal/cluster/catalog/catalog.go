@@ -62,7 +62,7 @@ func (s *Server) Run(ctx context.Context) error {
 		err := s.runReplica(ctx)
 		switch {
 		case ctx.Err() != nil:
-			return nil
+			return nil //nolint:nilerr // Whatever failed was told to stop.
 		case errors.Is(err, state.ErrDamaged), errors.Is(err, log.ErrTrimmed), errors.Is(err, errOtherCluster):
 			slog.Warn("discarding the catalog's disk", "reason", err)
 			if err := os.RemoveAll(s.databaseDir()); err != nil {
@@ -89,9 +89,9 @@ type replica struct {
 	fail  context.CancelCauseFunc
 
 	barrier barrier
-	lease   lease
+	lease   atomic.Pointer[lease]
 	queue   queue
-	// applied fires after each entry.
+	// applied fires after each entry, and each new lease.
 	applied wait.Signal
 
 	// applyMu orders entries, which come from the log's stream and from this replica's own appends.
@@ -117,6 +117,7 @@ func (s *Server) runReplica(ctx context.Context) error {
 		Config: s.config, name: s.config.Address + nameSeparator + rand.Text()[:6], state: st, ctx: ctx, fail: fail,
 		leader: leader.New(s.config.Config), last: st.Meta(), lastEntry: time.Now(), queue: newQueue(),
 	}
+	r.lease.Store(&lease{})
 	var group errgroup.Group
 	for _, loop := range []func(){r.follow, r.lead, r.keepCheckpoints, r.collect, r.repack} {
 		group.Go(func() error { loop(); return nil })

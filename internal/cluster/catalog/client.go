@@ -47,11 +47,16 @@ type Client struct {
 
 // NewClient returns a client for the catalogs at addrs, of which there must be some.
 func NewClient(pool *rpc.Pool, addrs []string) *Client {
-	c := &Client{seeks: rate.NewLimiter(rate.Every(seekEvery), 1), names: newNames()}
+	var replicas []wire.CatalogClient
 	for _, addr := range addrs {
-		c.replicas = append(c.replicas, wire.NewCatalogClient(pool.Mux(addr)))
+		replicas = append(replicas, wire.NewCatalogClient(pool.Mux(addr)))
 	}
-	c.reader.Store(rand.Int32N(int32(len(addrs))))
+	return newClient(replicas)
+}
+
+func newClient(replicas []wire.CatalogClient) *Client {
+	c := &Client{replicas: replicas, seeks: rate.NewLimiter(rate.Every(seekEvery), 1), names: newNames()}
+	c.reader.Store(rand.Int32N(int32(len(replicas))))
 	return c
 }
 

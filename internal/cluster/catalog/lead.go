@@ -129,7 +129,7 @@ func anchorAfter(v *state.View, commands []*wire.Command) ([]byte, error) {
 
 // append is the point at which commands become durable.
 func (r *replica) append(after log.Position, batch *wire.Batch, anchor []byte) {
-	r.lease.drop()
+	r.dropLease()
 	began := time.Now()
 	batch.Format, batch.Leader, batch.TimeMs = state.Format, r.name, began.UnixMilli()
 	payload, err := batch.MarshalVT()
@@ -138,14 +138,15 @@ func (r *replica) append(after log.Position, batch *wire.Batch, anchor []byte) {
 		defer cancel()
 		var entry log.Entry
 		if entry, err = r.Log.Append(ctx, after, payload, anchor); err == nil {
+			r.lease.Store(&lease{epoch: entry.Epoch, visible: batch.Visible, from: began})
+			r.applied.Fire()
 			err = r.apply(entry)
 		}
 	}
-	if err == nil {
-		r.lease.renew(began)
+	if err == nil || r.ctx.Err() != nil {
 		return
 	}
-	if !errors.Is(err, log.ErrConflict) && r.ctx.Err() == nil {
+	if !errors.Is(err, log.ErrConflict) {
 		slog.Warn("can't append to the log", "error", err)
 	}
 	r.queue.abandon()

@@ -50,9 +50,15 @@ func (s *Server) Begin(ctx context.Context, req *wire.BeginRequest) (_ *wire.Beg
 			return nil, err
 		}
 	}
-	resp, err := readCurrent(ctx, s, func(v *state.View) (*wire.BeginResponse, error) { return v.Begin(req, q, time.Now()) })
-	if r := s.live.Load(); err == nil && r != nil {
-		resp.FromLeader = resp.Leader == r.name
+	var visible uint64
+	var name string
+	resp, err := readAfter(s, func(r *replica) (err error) {
+		name = r.name
+		visible, err = r.catchUpToBegin(ctx)
+		return err
+	}, func(v *state.View) (*wire.BeginResponse, error) { return v.Showing(visible).Begin(req, q, time.Now()) })
+	if err == nil {
+		resp.FromLeader = resp.Leader == name
 	}
 	return resp, err
 }

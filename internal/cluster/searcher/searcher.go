@@ -13,7 +13,6 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/spur-search/spur/internal/blob"
-	"github.com/spur-search/spur/internal/cluster/catalog"
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
@@ -27,9 +26,16 @@ const (
 	digestTimeout   = 5 * time.Minute
 )
 
+// Catalog is what a search needs of a catalog.Client.
+type Catalog interface {
+	Begin(context.Context, *wire.BeginRequest) (*wire.BeginResponse, error)
+	Describe(ctx context.Context, begin *wire.BeginResponse, repos []uint32) ([]*wire.RepoName, error)
+	HoldPin(context.Context, *wire.PinRequest) error
+}
+
 // Config connects a Searcher.
 type Config struct {
-	Catalog *catalog.Client
+	Catalog Catalog
 	Shards  fanout.Shards
 }
 

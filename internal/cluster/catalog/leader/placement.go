@@ -61,11 +61,13 @@ func (s *survey) lost(n *node) bool { return n.logged.Down && s.silence(n) >= s.
 // shares them with one twin, so a query needs one request for all of them.
 func (p *planner) first() {
 	shards := int(p.meta.Cluster.Shards)
+	// If one machine has over a side's share of the processes, runs would leave some of them idle for good.
+	crowded := p.largestMachine()*p.want > len(p.open)
 	for shard := range shards {
 		var nodes []*node
 		for side := range p.want {
 			n := p.open[(side*shards+shard)*len(p.open)/(p.want*shards)]
-			if sharesMachine(n, nodes) {
+			if crowded || sharesMachine(n, nodes) {
 				n = p.roomiest(nodes, shards)
 			}
 			if n != nil {
@@ -75,6 +77,16 @@ func (p *planner) first() {
 		}
 		p.set(shard, nodes)
 	}
+}
+
+// largestMachine returns the most open processes on one machine.
+func (p *planner) largestMachine() (most int) {
+	processes := map[string]int{}
+	for _, n := range p.open {
+		processes[n.logged.Machine]++
+		most = max(most, processes[n.logged.Machine])
+	}
+	return most
 }
 
 func (p *planner) adjust() (placements []*wire.Placement, forget []string) {

@@ -22,9 +22,9 @@ type op struct {
 
 func shardOf(blob int) uint32 { return uint32(blob % shards) }
 
-func (w *world) repo(name string, snapshot uint64) *wire.GetRepoResponse {
+func (w *world) repo(name string) *wire.GetRepoResponse {
 	return read(w, func(v *state.View) *wire.GetRepoResponse {
-		resp, err := v.GetRepo(&wire.GetRepoRequest{Credentials: admin, Name: name, Snapshot: snapshot}, w.now)
+		resp, err := v.GetRepo(&wire.GetRepoRequest{Credentials: admin, Name: name}, w.now)
 		require.NoError(w.t, err)
 		return resp
 	})
@@ -40,7 +40,7 @@ func (w *world) tree(commit *wire.Commit) files {
 // prepare does all that a gateway does for a full push, short of sending its
 // command. It uploads only the blobs that no shard says it has.
 func (w *world) prepare(name string, want files) *wire.Command {
-	before := w.repo(name, 0)
+	before := w.repo(name)
 	had := w.tree(before.Repo.GetAcknowledged())
 	accept := &wire.Accept{Name: name, Repo: before.Repo.GetId(), PushNumber: before.Repo.GetAcknowledged().GetNumber()}
 	var ops []op

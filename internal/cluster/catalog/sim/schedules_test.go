@@ -151,7 +151,7 @@ func (s *schedule) look() {
 	s.search(0)
 	lag := read(s.world, func(v *state.View) *wire.Lag { return v.Lag(s.now) })
 	for _, name := range names {
-		repo := s.repo(name, 0).Repo
+		repo := s.repo(name).Repo
 		require.GreaterOrEqual(s.t, repo.GetIndexed().GetNumber(), s.shown[repo.GetId()], "a watermark went back")
 		s.shown[repo.GetId()] = repo.GetIndexed().GetNumber()
 		if next := s.accepted(repo.GetId(), repo.GetIndexed().GetNumber()+1); next != nil && s.now.Sub(s.timeOf(next.Epoch)) > 10*time.Second {
@@ -192,7 +192,7 @@ func (s *schedule) finish() {
 	commits, missing := s.search(0)
 	require.Zero(s.t, missing)
 	for name, commit := range commits {
-		require.Nil(s.t, s.accepted(s.repo(name, 0).Repo.Id, commit.GetNumber()+1), "an acknowledged push to %s was lost", name)
+		require.Nil(s.t, s.accepted(s.repo(name).Repo.Id, commit.GetNumber()+1), "an acknowledged push to %s was lost", name)
 		s.send(deleteRepo(name))
 	}
 	for _, p := range read(s.world, (*state.View).Map).Placements {

@@ -77,7 +77,7 @@ func TestRetryOfAnAcceptThatLandedFindsItsOwnSuccess(t *testing.T) {
 	w.push("o/a", files{"x": 2})
 	w.restartCatalog(true)
 	require.Empty(t, w.run(cmd))
-	require.EqualValues(t, 2, w.repo("o/a", 0).Repo.Acknowledged.Number)
+	require.EqualValues(t, 2, w.repo("o/a").Repo.Acknowledged.Number)
 }
 
 func TestSmallPushWaitsForItsRepositorysLargeOneAndOthersDoNot(t *testing.T) {

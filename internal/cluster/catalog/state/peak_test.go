@@ -164,6 +164,7 @@ func (t *traffic) record(name string, due time.Time) {
 func (t *traffic) anyRepo(rng *rand.Rand) uint32 { return 1 + rng.Uint32N(uint32(t.Population)) }
 
 func (t *traffic) search(random *rand.ChaCha8, due time.Time) error {
+	t.record("timer", due) // How late the machine itself is.
 	rng, query := rand.New(random), "needle"
 	if n := rng.IntN(100); n < 15 {
 		query += " org:" + state.OwnerName(1+rng.Uint32N(t.Owners()))

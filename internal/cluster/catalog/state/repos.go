@@ -160,18 +160,17 @@ func (t *txn) setWord(repo *wire.Repo, word access.Word) {
 func (s *State) loadAccess(r *rows, meta *wire.Meta) {
 	s.table.Load(&wire.AccessPage{Epoch: meta.Epoch, Horizon: meta.SnapshotHorizon})
 	// These loops are most of a restart, so they reuse their messages.
-	page, one := &wire.AccessPage{}, make([]uint32, 1)
+	words, owners := &wire.AccessPage{Words: []uint32{0}}, &wire.AccessPage{Owners: []uint32{0}}
 	for k, value := range r.under(in(tableWord)) {
-		page.First, page.Words = readID(k), append(one[:0], readID(value))
-		s.table.Load(page)
+		words.First, words.Words[0] = readID(k), readID(value)
+		s.table.Load(words)
 	}
-	page.Words = nil
 	list := &wire.ReaderList{}
 	for k, value := range r.under(in(tableList)) {
 		list.Principals = list.Principals[:0]
 		r.check(list.UnmarshalVT(value))
-		page.First, page.Owners = readID(k), append(one[:0], list.Owner)
-		s.table.Load(page)
+		owners.First, owners.Owners[0] = readID(k), list.Owner
+		s.table.Load(owners)
 	}
 	for k, value := range r.under(in(tablePastWord)) {
 		past := &wire.PastWord{Until: binary.BigEndian.Uint64(k), Repo: readID(value), Word: readID(value[4:])}

@@ -120,7 +120,8 @@ func (r *rows) between(from, to key) iter.Seq2[key, []byte] {
 			r.check(err)
 			return
 		}
-		for ok := it.First(); ok && yield(it.Key(), it.Value()); ok = it.Next() {
+		for ok := it.First(); ok; {
+			ok = yield(it.Key(), it.Value()) && it.Next()
 		}
 		r.check(it.Close())
 	}

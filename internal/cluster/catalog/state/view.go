@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/wire"
@@ -81,6 +82,15 @@ type View struct {
 
 // Meta returns the position and counters. The caller must not change them.
 func (v *View) Meta() *wire.Meta { return v.meta }
+
+// Showing moves v's visible epoch on to one that an entry it lacks has made visible. v must hold that epoch.
+func (v *View) Showing(visible uint64) *View {
+	if visible > v.meta.Visible {
+		v.meta = proto.CloneOf(v.meta)
+		v.meta.Visible = visible
+	}
+	return v
+}
 
 // Read runs f on the newest epoch that is applied.
 func (s *State) Read(f func(*View) error) error {

@@ -1,0 +1,240 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/spur-search/spur/internal/cluster/catalog/leader"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/store/log"
+	"github.com/spur-search/spur/internal/store/log/memlog"
+	"github.com/spur-search/spur/internal/store/objstore/memstore"
+	"github.com/spur-search/spur/internal/wait"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+func TestMain(m *testing.M) {
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+	// The compressor makes a channel at its first use, which must not belong to one test's bubble.
+	_, _ = state.EncodeAnchor(&wire.Checkpoint{Id: "first use"})
+	os.Exit(m.Run())
+}
+
+const (
+	snapshotAge     = 4 * time.Second
+	objectAge       = 8 * time.Second
+	checkpointEvery = 5 * time.Second
+)
+
+// cluster is real replicas and a real client on a virtual clock, with the log and the store in memory.
+type cluster struct {
+	t       *testing.T
+	log     log.Log
+	store   *memstore.Store
+	members []*member
+	// visible is the newest visible epoch in the log.
+	visible atomic.Uint64
+	*Client
+}
+
+// member is one replica, and the links to it.
+type member struct {
+	*cluster
+	address, dir string
+	server       atomic.Pointer[Server]
+	stop         func() error
+	// Each delays what passes: from the client, to the log, and back from the log.
+	fromClient, toLog, fromLog gate
+	heads, calls               atomic.Int64
+}
+
+// gate holds up all who pass while it is shut.
+type gate struct {
+	shut   atomic.Bool
+	opened wait.Signal
+}
+
+func (g *gate) set(shut bool) { g.shut.Store(shut); g.opened.Fire() }
+
+func (g *gate) pass(ctx context.Context) error {
+	return g.opened.Until(ctx, func() bool { return !g.shut.Load() })
+}
+
+func run(t *testing.T, replicas int, test func(*testing.T, *cluster)) {
+	synctest.Test(t, func(t *testing.T) { test(t, newCluster(t, replicas)) })
+}
+
+func newCluster(t *testing.T, replicas int) *cluster {
+	c := &cluster{t: t, log: memlog.New(), store: memstore.New()}
+	var stubs []wire.CatalogClient
+	for i := range replicas {
+		m := &member{cluster: c, address: fmt.Sprint("catalog-", i), dir: t.TempDir()}
+		c.members, stubs = append(c.members, m), append(stubs, wire.NewCatalogClient(m))
+		m.start()
+		t.Cleanup(func() { _ = m.stop(); time.Sleep(seekEvery) }) // A test that cares has seen that error.
+	}
+	c.Client = newClient(stubs)
+	time.Sleep(time.Second)
+	return c
+}
+
+func (m *member) start() {
+	server := New(Config{
+		Config: leader.Config{MinNodes: 1, SnapshotAge: snapshotAge, ObjectAge: objectAge, RebuildAfter: time.Minute},
+		Dir:    m.dir, Address: m.address, Log: link{m.log, m}, Store: m.store, Shards: 4, Replicas: 1, CheckpointEvery: checkpointEvery,
+	})
+	m.server.Store(server)
+	ctx, cancel := context.WithCancel(context.Background())
+	ended := make(chan error, 1)
+	go func() { ended <- server.Run(ctx) }()
+	m.stop = sync.OnceValue(func() error { cancel(); return <-ended })
+}
+
+// pause is how a stopped process, or one that is cut off, looks from outside.
+func (m *member) pause(paused bool) {
+	for _, g := range []*gate{&m.fromClient, &m.toLog, &m.fromLog} {
+		g.set(paused)
+	}
+}
+
+// Invoke implements grpc.ClientConnInterface.
+func (m *member) Invoke(ctx context.Context, method string, req, resp any, _ ...grpc.CallOption) error {
+	if err := m.fromClient.pass(ctx); err != nil {
+		return err
+	}
+	m.calls.Add(1)
+	for _, desc := range wire.Catalog_ServiceDesc.Methods {
+		if strings.HasSuffix(method, "/"+desc.MethodName) {
+			answer, err := desc.Handler(m.server.Load(), ctx, func(into any) error { proto.Merge(into.(proto.Message), req.(proto.Message)); return nil }, nil)
+			if err == nil {
+				proto.Merge(resp.(proto.Message), answer.(proto.Message))
+			}
+			return err
+		}
+	}
+	return os.ErrNotExist
+}
+
+// NewStream implements grpc.ClientConnInterface.
+func (m *member) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
+	return nil, os.ErrInvalid
+}
+
+// link is the log as one member reaches it.
+type link struct {
+	log.Log
+	*member
+}
+
+func through[T any](ctx context.Context, l link, call func() (T, error)) (value T, err error) {
+	if err = l.toLog.pass(ctx); err == nil {
+		value, err = call()
+	}
+	if err == nil {
+		err = l.fromLog.pass(ctx)
+	}
+	return value, err
+}
+
+func (l link) Head(ctx context.Context) (log.Position, error) {
+	l.heads.Add(1)
+	return through(ctx, l, func() (log.Position, error) { return l.Log.Head(ctx) })
+}
+
+func (l link) Append(ctx context.Context, after log.Position, payload, anchor []byte) (log.Entry, error) {
+	return through(ctx, l, func() (log.Entry, error) {
+		entry, err := l.Log.Append(ctx, after, payload, anchor)
+		if batch := (&wire.Batch{}); err == nil && batch.UnmarshalVT(payload) == nil {
+			l.visible.Store(max(l.visible.Load(), batch.Visible))
+		}
+		return entry, err
+	})
+}
+
+func (l link) Follow(ctx context.Context, after log.Position, each func(log.Entry) error) error {
+	return l.Log.Follow(ctx, after, func(entry log.Entry) error {
+		if err := l.fromLog.pass(ctx); err != nil {
+			return err
+		}
+		return each(entry)
+	})
+}
+
+var admin = &wire.Credentials{Admin: true}
+
+func (c *cluster) begin(who *wire.Credentials, snapshot uint64) *wire.BeginResponse {
+	resp, err := c.Begin(c.t.Context(), &wire.BeginRequest{Credentials: who, Query: "needle", Snapshot: snapshot})
+	require.NoError(c.t, err)
+	return resp
+}
+
+// roles returns the leader, and the replica after it.
+func (c *cluster) roles() (leads, follows *member) {
+	name := c.begin(admin, 0).Leader
+	for i, m := range c.members {
+		if strings.HasPrefix(name, m.address+nameSeparator) {
+			return m, c.members[(i+1)%len(c.members)]
+		}
+	}
+	require.FailNow(c.t, "no leader")
+	return nil, nil
+}
+
+func (c *cluster) submit(cmd *wire.Command) *wire.Result {
+	result, err := c.Submit(c.t.Context(), cmd)
+	require.NoError(c.t, err)
+	return result
+}
+
+func (c *cluster) set(change *wire.SetRepo) {
+	change.Create = true
+	c.submit(&wire.Command{Kind: &wire.Command_SetRepo{SetRepo: change}})
+}
+
+// repo reads a repository from this replica alone.
+func (m *member) repo(name string) *wire.Repo {
+	resp, err := m.server.Load().GetRepo(m.t.Context(), &wire.GetRepoRequest{Credentials: admin, Name: name})
+	require.NoError(m.t, err)
+	return resp.Repo
+}
+
+func (c *cluster) head() uint64 {
+	head, _ := c.log.Head(context.Background()) // Only a context can fail it.
+	return head.Epoch
+}
+
+// report speaks for one shard process that is never behind, until the test ends.
+func (c *cluster) report() {
+	go func() {
+		for ctx := c.t.Context(); wait.Sleep(ctx, 100*time.Millisecond); {
+			report := &wire.NodeReport{Node: &wire.Node{Name: "node", Machine: "machine"}}
+			for shard := range uint32(4) {
+				report.Replicas = append(report.Replicas, &wire.ReplicaReport{Shard: shard, Received: c.head(), Applied: c.head()})
+			}
+			_, _ = c.Report(ctx, &wire.Reports{List: []*wire.NodeReport{report}}) // The next one makes up for it.
+		}
+	}()
+}
+
+// push returns once a repository's next commit is searchable.
+func (c *cluster) push(name, commit string, tree ...*wire.Run) {
+	before, err := c.GetRepo(c.t.Context(), &wire.GetRepoRequest{Credentials: admin, Name: name})
+	require.NoError(c.t, err)
+	result := c.submit(&wire.Command{Kind: &wire.Command_Accept{Accept: &wire.Accept{
+		Name: name, Repo: before.Repo.GetId(), PushNumber: before.Repo.GetAcknowledged().GetNumber(), Commit: &wire.Commit{Id: commit, Tree: tree},
+	}}})
+	_, err = c.AwaitPush(c.t.Context(), &wire.AwaitPushRequest{Repo: result.Repo, PushNumber: result.PushNumber})
+	require.NoError(c.t, err)
+}

@@ -1,0 +1,53 @@
+package node
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/shard"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// advance applies the next entry, which is empty.
+func advance(t *testing.T, r *replica) {
+	epoch := r.applied.Load() + 1
+	r.feed.table.Apply(&wire.Update{Epoch: epoch})
+	require.True(t, r.apply(step{Step: shard.Step{Position: shard.Position{Cluster: r.cluster, Shard: r.number, Epoch: epoch}}}))
+}
+
+// Such a replica may not have heard that a repository became public, and its answer would lack that repository's files.
+func TestReplicaBehindTheAccessEpochStaysOutOfTheAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &Node{Config: Config{Dir: t.TempDir()}, scheduler: newScheduler(2), readers: newReaderCache()}
+		f, hosted := newFeed(n, access.NewTable()), map[uint32]*host{}
+		for number := range uint32(2) {
+			h := newHost(t.Context(), f, "cluster", number)
+			engine, err := shard.Open(h.dir, f.table)
+			require.NoError(t, err)
+			defer engine.Close()
+			h.open.Store(newReplica(h, engine))
+			advance(t, h.open.Load())
+			hosted[number] = h
+		}
+		n.hosted.Store(&hosted)
+		laterPage := func() (answered []uint32, took time.Duration) {
+			began := time.Now()
+			resp, err := n.Search(t.Context(), &wire.SearchRequest{View: &wire.View{Query: "needle", ContentEpoch: 1, AccessEpoch: 2}, Shards: []uint32{0, 1}, Limit: 1})
+			require.NoError(t, err)
+			return resp.Answered, time.Since(began)
+		}
+
+		advance(t, hosted[0].open.Load())
+		for _, wait := range []time.Duration{catchUpWait, 0} { // Only the first request waits for it.
+			answered, took := laterPage()
+			require.Equal(t, []any{[]uint32{0}, wait}, []any{answered, took})
+		}
+		advance(t, hosted[1].open.Load())
+		answered, _ := laterPage()
+		require.Equal(t, []uint32{0, 1}, answered)
+	})
+}

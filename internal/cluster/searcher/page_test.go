@@ -1,0 +1,126 @@
+package searcher
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha1"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/cluster/fanout"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// world is a catalog and shards with one repository, all of whose files match.
+type world struct {
+	Catalog
+	fanout.Shards
+	shards uint32
+	// keys is in order.
+	keys        [][]byte
+	down        map[uint32]bool
+	beforeFetch func()
+}
+
+func newWorld(shards uint32, files int) *world {
+	w := &world{shards: shards, down: map[uint32]bool{}, beforeFetch: func() {}}
+	for i := range files {
+		id := blob.ID(sha1.Sum(fmt.Append(nil, i)))
+		w.keys = append(w.keys, append([]byte{byte(i % 3)}, id[:]...))
+	}
+	slices.SortFunc(w.keys, bytes.Compare)
+	return w
+}
+
+func (w *world) shardOf(key []byte) uint32 { return blob.ID(key[1:]).Shard(w.shards) }
+
+func (w *world) Begin(_ context.Context, req *wire.BeginRequest) (*wire.BeginResponse, error) {
+	return &wire.BeginResponse{Cluster: &wire.Cluster{Id: "world", Shards: w.shards}, View: &wire.View{Query: req.Query, ContentEpoch: 1, AccessEpoch: 1}}, nil
+}
+
+func (w *world) Describe(context.Context, *wire.BeginResponse, []uint32) ([]*wire.RepoName, error) {
+	return []*wire.RepoName{{Id: 1, Name: "o/a", Commit: "1"}}, nil
+}
+
+func (w *world) Search(_ context.Context, req *wire.SearchRequest) (*wire.SearchResponse, error) {
+	resp := &wire.SearchResponse{Answered: slices.DeleteFunc(slices.Clone(req.Shards), func(shard uint32) bool { return w.down[shard] })}
+	for _, key := range w.keys {
+		if slices.Contains(resp.Answered, w.shardOf(key)) && bytes.Compare(key, req.After) > 0 && (req.Until == nil || bytes.Compare(key, req.Until) <= 0) {
+			if resp.Hits = append(resp.Hits, &wire.Hit{Key: key}); len(resp.Hits) == int(req.Limit) {
+				resp.Covered = key
+				break
+			}
+		}
+	}
+	return resp, nil
+}
+
+func (w *world) Fetch(_ context.Context, req *wire.FetchRequest) (*wire.FetchResponse, error) {
+	w.beforeFetch()
+	resp := &wire.FetchResponse{}
+	for _, want := range req.Wants {
+		if !w.down[want.Shard] {
+			resp.Answered = append(resp.Answered, want.Shard)
+			resp.Files = append(resp.Files, &wire.File{Blob: want.Blob, Locations: []*wire.Location{{Repo: 1, Path: []byte("f")}}})
+		}
+	}
+	return resp, nil
+}
+
+func (w *world) page(t *testing.T, limit int, cursor string) (resp *api.SearchResponse, blobs []string) {
+	resp, err := New(Config{Catalog: w, Shards: w}).Search(t.Context(), nil, &api.SearchRequest{Query: "needle", Limit: limit, TimeoutMS: 1000, Cursor: cursor})
+	require.NoError(t, err)
+	for _, result := range resp.Results {
+		blobs = append(blobs, result.Blob)
+	}
+	return resp, blobs
+}
+
+// reachable lists the blobs of the shards that are up, in order.
+func (w *world) reachable() (blobs []string) {
+	for _, key := range w.keys {
+		if !w.down[w.shardOf(key)] {
+			blobs = append(blobs, hex.EncodeToString(key[1:]))
+		}
+	}
+	return blobs
+}
+
+func TestPagesHaveNoRepeatAndNoGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, shards := range []uint32{1, fewShards, fewShards + 1, 500} {
+			w := newWorld(shards, 600)
+			resp, got := w.page(t, 50, "")
+			for resp.Cursor != "" {
+				require.Equal(t, []any{50, []string{api.ReasonLimit}}, []any{len(resp.Results), resp.PartialReasons})
+				var more []string
+				resp, more = w.page(t, 50, resp.Cursor)
+				got = append(got, more...)
+			}
+			require.False(t, resp.Partial)
+			require.Equal(t, w.reachable(), got, "%d shards", shards)
+		}
+	})
+}
+
+func TestShardThatDiesBeforeTheFetchOfLinesIsCountedMissing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(4, 40)
+		w.beforeFetch = func() { w.down[w.shardOf(w.keys[0])] = true }
+		first, blobs := w.page(t, 10, "")
+		require.Equal(t, w.reachable()[:10], blobs, "the page is filled again from the other shards")
+		require.Equal(t, []any{1, []string{api.ReasonLimit, api.ReasonShardsMissing}}, []any{first.Shards.Missing, first.PartialReasons})
+
+		w.down, w.beforeFetch = nil, func() {}
+		last, _ := w.page(t, 100, first.Cursor)
+		require.Empty(t, last.Cursor)
+		require.Equal(t, []any{1, []string{api.ReasonShardsMissing}}, []any{last.Shards.Missing, last.PartialReasons}, "the gap stays in the cursor")
+	})
+}
