@@ -96,11 +96,12 @@ func (p *backlog) publishedAfter(epoch uint64) []published {
 func (p *pushes) forget(horizon uint64) { p.published = p.publishedAfter(horizon) }
 
 func (s *State) loadPushes(r *rows) {
+	opened := time.Now()
 	for _, value := range r.under(in(tablePush)) {
 		row := &wire.PushRow{}
 		r.decode(value, row)
 		// If the clocks disagree, it is at least as old as this process.
-		since := time.Now().Add(-max(0, time.Since(time.UnixMilli(row.AcceptedMs))))
+		since := opened.Add(-max(0, opened.Sub(time.UnixMilli(row.AcceptedMs))))
 		if row.PublishedEpoch == 0 {
 			s.pushes.add(r, row, since)
 		} else {
