@@ -139,3 +139,9 @@ func (s *Segment) AppendText(dst []byte, doc uint32) []byte {
 	}
 	return dst
 }
+
+// Prefetch starts to read a block from disk, and doesn't wait for it.
+func (s *Segment) Prefetch(block uint32) {
+	start, end := s.extent(block, block+1)
+	s.prefetch(start, end-start)
+}

@@ -192,12 +192,12 @@ func (c *change) seal() error {
 // mergeNewest keeps the newest runs few, whatever Maintain is busy with, in a few milliseconds at most.
 func (c *change) mergeNewest() error {
 	// Every search looks in every run, so runs this small aren't worth keeping apart.
-	const tiny = 32
+	const tiny = 128
 	from, events := len(c.runs)-1, c.runs[len(c.runs)-1].Len()
 	for ; from > 0; from-- {
 		older := c.runs[from-1]
 		needsFile := older.mapped || c.now().Sub(older.made) >= maxInMemory
-		if older.claimed || needsFile || older.Len() > max(tiny, 2*events) || events+older.Len() > maxLooseEvents {
+		if older.claimed || needsFile || older.Len() > max(tiny, fanIn*events) || events+older.Len() > maxLooseEvents {
 			break
 		}
 		events += older.Len()

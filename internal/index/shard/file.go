@@ -248,7 +248,7 @@ func (f *file) read(block uint32) {
 	case wholeText:
 		f.text = f.cursors.segment.AppendText(f.text[:0], f.doc)
 	default:
-		f.text = f.cursors.segment.AppendBlock(f.text[:0], block)
+		f.timedRead(f.cursors.segment, block)
 	}
 	f.buffered = block
 }

@@ -43,7 +43,7 @@ func (s *Shard) nextJob() job {
 		return s.runMerge(runs[from:], quiet >= minWait)
 	}
 	if buffered := s.chooseUnindexed(s.unindexedLimit()); len(buffered) > 0 {
-		return s.contentMerge(buffered, quiet >= minWait)
+		return s.contentMerge(buffered, quiet >= idleAfter)
 	}
 	if s.auditDue {
 		s.auditDue = false

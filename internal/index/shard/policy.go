@@ -30,8 +30,14 @@ const (
 	maxSweep  = 24 * time.Hour
 	// minWait is longer than the gaps in a bulk load.
 	minWait = 2 * time.Second
-	// maxInMemory bounds the time for which a trickle of pushes stays unindexed on the heap.
-	maxInMemory = 20 * time.Second
+	// What a trickle of pushes brings stays on the heap until the shard is idle, or at most for
+	// maxInMemory. Writing it out sooner would leave more small files for each search to look in.
+	idleAfter   = 10 * time.Second
+	maxInMemory = 2 * time.Minute
+	// searchedText may wait for an index in a shard that is being searched, and so copied often.
+	searchedText = 1 << 20
+	// A run is small beside its content, but costs a search as much as a segment. So its waste counts more.
+	runGain = 4
 
 	// maxBuffered segments in memory cost a search some 20 µs.
 	maxBuffered = 12
@@ -44,6 +50,7 @@ const (
 // weight is what the policy knows of a part.
 type weight struct {
 	size, dead, misplaced int64
+	gain                  int64 // for each byte of a later part, if more than 1
 	age                   time.Duration
 	mapped, rushed        bool
 }
@@ -61,11 +68,11 @@ func chooseSuffix(parts []weight, quiet time.Duration) int {
 	from := tieredSuffix(len(parts), func(i int) int64 { return parts[i].size })
 	var rest int64
 	for i, p := range slices.Backward(parts) {
-		waste := rest + p.dead + p.misplaced
+		waste := max(1, p.gain)*rest + p.dead + p.misplaced
 		isQuiet := quiet >= waitFor(p.size, quietRate)
 		switch {
-		case !p.mapped && (isQuiet || p.age >= maxInMemory),
-			waste > 0 && isQuiet && (waste >= p.size/quietShare || p.size <= smallPart || p.rushed),
+		case !p.mapped && (quiet >= idleAfter || p.age >= maxInMemory),
+			waste > 0 && p.mapped && isQuiet && (waste >= p.size/quietShare || p.size <= smallPart || p.rushed),
 			waste > 0 && p.mapped && waste >= p.size/busyShare && p.age >= waitFor(p.size, busyRate),
 			p.dead > 0 && p.age >= min(waitFor(p.size, sweepRate), maxSweep):
 			from = min(from, i)
@@ -101,20 +108,25 @@ func (s *Shard) freeContents() ([]content, []weight) {
 }
 
 // unindexedLimit is how much text may wait for an index. A load indexes more cheaply in large
-// pieces, but every search pays for what waits. The caller holds write.
+// pieces, but what waits takes heap, and is copied to keep the segments few. The caller holds write.
 func (s *Shard) unindexedLimit() int64 {
 	if s.searched.Swap(false) {
 		s.lastSearch = s.now()
 	}
-	if s.now().Sub(s.lastSearch) < maxInMemory || s.now().Sub(s.changed) >= minWait {
+	switch {
+	case s.now().Sub(s.changed) >= idleAfter:
 		return segment.SmallText
+	case s.now().Sub(s.lastSearch) < maxInMemory:
+		return searchedText
+	default:
+		return segment.BufferedText
 	}
-	return segment.BufferedText
 }
 
 // chooseUnindexed returns the segments without an index that should be merged now: all if
 // their text passes limit. Otherwise merging is only copying, and it takes those in memory if
-// they have lain apart for a while, or the smaller ones if they are many. The caller holds write.
+// they are many or have lain apart for a while, but for one that dwarfs the rest.
+// The caller holds write.
 func (s *Shard) chooseUnindexed(limit int64) []content {
 	waiting, _ := s.freeContents()
 	waiting = slices.DeleteFunc(waiting, content.Indexed)
@@ -125,8 +137,11 @@ func (s *Shard) chooseUnindexed(limit int64) []content {
 	switch n := len(waiting); {
 	case n > maxBuffered:
 		return waiting[min(tieredSuffix(n, func(i int) int64 { return waiting[i].Size() }), n-fanIn):]
-	case n > 1 && s.now().Sub(waiting[1].made) >= minWait/2 && textBytes(waiting) <= s.unindexedLimit():
+	case n < 2 || s.now().Sub(waiting[1].made) < minWait/2:
+	case waiting[0].TextBytes() <= max(smallPart/4, fanIn*textBytes(waiting[1:])):
 		return waiting
+	case n > 2:
+		return waiting[1:]
 	}
 	return nil
 }
@@ -149,6 +164,7 @@ func (s *Shard) freeRuns() ([]run, []weight) {
 	weights := make([]weight, len(free))
 	for i, r := range free {
 		weights[i] = s.weigh(r.part)
+		weights[i].gain = runGain
 	}
 	if first == 0 && len(all) > 0 { // Tombstones go only with the oldest run.
 		weights[0].dead = int64(expired(all, s.progress.Horizon)) * (weights[0].size / int64(max(1, all[0].Len())))

@@ -27,8 +27,8 @@ func TestMergesWaitLongerForLessGain(t *testing.T) {
 		"after a load, all becomes one":        {[]weight{{size: 200 * mb, mapped: true, rushed: true}, {size: kb}}, 6 * time.Second, 0},
 		"a few pushes leave a settled part":    {files(day, 30*mb, mb), day, 2},
 		"a busy shard merges for a half":       {files(time.Hour, 10*gb, 400*mb, 200*mb), 0, 1},
-		"an idle shard empties its memory":     {[]weight{{size: kb}}, 3 * time.Second, 0},
-		"so does a busy one, in time":          {[]weight{{size: kb, age: time.Minute}}, 0, 0},
+		"an idle shard empties its memory":     {[]weight{{size: kb}}, idleAfter, 0},
+		"so does a busy one, in time":          {[]weight{{size: kb, age: maxInMemory}}, 0, 0},
 		"one dead byte waits in a large part":  {[]weight{{size: 10 * gb, dead: 1, age: time.Hour, mapped: true}}, day, 1},
 		"one dead byte goes in the end":        {[]weight{{size: 10 * gb, dead: 1, age: day, mapped: true}}, 0, 0},
 		"misplaced docs are put back in order": {[]weight{{size: mb, misplaced: mb, age: time.Minute, mapped: true}}, 0, 0},
@@ -51,11 +51,11 @@ func TestTrickleOfPushesDoesNotKeepRewritingTheShard(t *testing.T) {
 	require.Equal(t, 2, s.Stats().Segments)
 }
 
-func TestTextWaitsForAnIndexOnlyWhileNobodySearches(t *testing.T) {
+func TestLessTextWaitsForAnIndexInAShardThatIsSearched(t *testing.T) {
 	w := newWorld(t, 1)
 	s := w.shards[0]
 	w.clock.Add(int64(time.Hour))
-	w.push(1, numbered(100, strings.Repeat("filler\n", 1000)))
+	w.push(1, numbered(100, strings.Repeat("filler\n", 2000)))
 	maintain := func() bool {
 		_, err := s.Maintain(t.Context())
 		require.NoError(t, err)
@@ -64,4 +64,25 @@ func TestTextWaitsForAnIndexOnlyWhileNobodySearches(t *testing.T) {
 	require.False(t, maintain())
 	require.Len(t, w.find("filler", admin), 100)
 	require.True(t, maintain())
+}
+
+func TestSteadyPushesLeaveASearchFewPartsToLookIn(t *testing.T) {
+	const pushes = 900
+	w := newWorld(t, 1)
+	s := w.shards[0]
+	w.push(1, numbered(3000, strings.Repeat("filler\n", 400)))
+	w.settle(s)
+	parts := 0
+	for i := range pushes {
+		w.push(1, map[string]string{fmt.Sprint(i, ".go"): strings.Repeat(fmt.Sprintln("alpha", i), 500)})
+		s.searched.Store(true)
+		if w.clock.Add(int64(time.Second / 3)); i%3 == 0 {
+			for worked, err := true, error(nil); worked; require.NoError(t, err) {
+				worked, err = s.Maintain(t.Context())
+			}
+		}
+		parts += s.Stats().Segments + s.Stats().Runs
+	}
+	t.Log("mean parts:", float64(parts)/pushes)
+	require.Less(t, parts, 7*pushes)
 }

@@ -57,7 +57,8 @@ type request struct {
 	work       *wire.Work
 	inText     func() error // yieldInText, bound once
 
-	changed []uint32 // see changedRepos
+	reads, slow int      // blocks: see timedRead
+	changed     []uint32 // see changedRepos
 }
 
 // buffers are reused from one request to the next.

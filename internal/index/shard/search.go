@@ -90,11 +90,15 @@ func (s *scan) fill(req *wire.SearchRequest) segment.Key {
 		case e.key != settled && (e.stream == nil || e.stream.candidate):
 			before := s.work.VerifiedBytes
 			full := s.consider(e) && s.addHit(e.key, req)
+			verified := s.work.VerifiedBytes - before
 			if e.stream != nil {
-				e.stream.verified += s.work.VerifiedBytes - before
+				e.stream.verified += verified
 			}
 			if settled = e.key; full || s.err != nil {
 				return e.key
+			}
+			if e.stream != nil {
+				s.readAhead(e.stream, verified > 0)
 			}
 		}
 		s.advanceFirst()

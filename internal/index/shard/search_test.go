@@ -183,3 +183,20 @@ func FuzzKeyBounds(f *testing.F) {
 		require.Equal(t, next, firstKeyAfter(lastKeyBefore(next)))
 	})
 }
+
+func TestReadingAheadChangesNoAnswer(t *testing.T) {
+	w := newWorld(t, 1)
+	w.push(1, numbered(300, strings.Repeat("filler\n", 300)+"alpha"))
+	w.settle(w.shards[0])
+	for _, source := range []string{"alpha", "/alpha 1.5/ OR /alpha 7/", "filler NOT 3"} {
+		req := &wire.SearchRequest{View: w.now(source), After: []byte{3, 0x40}}
+		s := scan{window: newWindow(req.After, nil, false), resp: new(wire.SearchResponse)}
+		_, err := serve(t.Context(), w.shards, req.View, admin, func(r *request) error {
+			s.request, r.slow = r, slowReads
+			return s.serve(req)
+		})
+		require.NoError(t, err)
+		require.Equal(t, w.search(req, admin).Hits, s.resp.Hits)
+		require.True(t, source != "alpha" || s.streams[0].scout != nil)
+	}
+}

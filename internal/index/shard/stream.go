@@ -172,6 +172,9 @@ type stream struct {
 	tier  uint8
 	// verified counts the bytes read for its candidates.
 	verified uint64
+	// Of the candidates seen, how many were read; and how many more the scout has prefetched.
+	seen, read, lead int
+	scout            *stream
 }
 
 // before returns the end of the part of the stream that enters before a key.
