@@ -15,8 +15,11 @@ import (
 )
 
 const (
-	// forwardEvery holds 90 relays to 4,500 calls a second on the leader.
+	// Reports are forwarded every forwardEvery, or perNode for each process of the cluster if
+	// that is longer. With 8 processes a relay, the leader then gets 2,000 calls a second at most.
 	forwardEvery = 20 * time.Millisecond
+	perNode      = 60 * time.Microsecond
+	maxForward   = 150 * time.Millisecond
 	// forwardBurst lets the reports on a lone push through without pacing.
 	forwardBurst = 16
 	// forwardTimeout drops reports that fresher ones have overtaken.
@@ -59,6 +62,9 @@ func (r *Relay) forwardReports(ctx context.Context) {
 			r.reports.forwarded.mark()
 		}
 		cancel()
+		if l := r.layout.Load(); l != nil {
+			limiter.SetLimit(rate.Every(min(max(forwardEvery, time.Duration(len(l.Nodes))*perNode), maxForward)))
+		}
 	}
 }
 
