@@ -49,6 +49,11 @@ func (p *page) probe() error {
 		req.BudgetMs = probeMs
 	}
 	resp, err := p.ask(req, share)
+	// A busy machine or a slow pattern may have got too little done to judge by.
+	if err == nil && !p.scoped() && resp.OutOfBudget && sawLittle(resp) {
+		req.BudgetMs = 4 * probeMs
+		resp, err = p.ask(req, share)
+	}
 	if err != nil {
 		return err
 	}
@@ -104,6 +109,10 @@ func dense(probe *wire.SearchResponse) bool {
 	return len(probe.Hits) > 0 && uint64(len(probe.Hits))*denseRatio >= probe.Work.GetCandidates()
 }
 
+func sawLittle(probe *wire.SearchResponse) bool {
+	return probe.Work.GetCandidates() < leastCandidates && probe.Work.GetVerifiedBytes() < probeBytes/16
+}
+
 // cost estimates the bytes to verify until the page is full or the candidates end.
 func (p *page) cost(probe *wire.SearchResponse) uint64 {
 	verified := probe.Work.GetVerifiedBytes()
@@ -126,13 +135,12 @@ func (p *page) allowance(probe *wire.SearchResponse) uint64 {
 // tooBroad reports whether the measured cost of filling the page is too high.
 func (p *page) tooBroad(probe *wire.SearchResponse) bool {
 	work := probe.Work
-	sawLittle := work.GetCandidates() < leastCandidates && work.GetVerifiedBytes() < probeBytes/4
-	if dense(probe) || sawLittle || p.scoped() && work.GetVerifiedBytes() <= smallScope {
+	if dense(probe) || sawLittle(probe) || p.scoped() && work.GetVerifiedBytes() <= smallScope {
 		return false
 	}
-	// In a short probe the time is mostly fixed costs, and says little.
+	// In a probe that finished, the time is mostly fixed costs, and says little.
 	slowness := 1.0
-	if busy := work.GetBusyUs(); probe.OutOfBudget && work.GetVerifiedBytes() >= probeBytes/16 {
+	if busy := work.GetBusyUs(); probe.OutOfBudget && work.GetVerifiedBytes() > 0 {
 		slowness = max(1, float64(busy*leastSpeed)/float64(work.VerifiedBytes))
 	}
 	return float64(p.cost(probe))*slowness > float64(p.affordable(probe))
