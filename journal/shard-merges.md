@@ -18,7 +18,9 @@ the cost for each posting list dominates. Loading 50,000 tiny pushes (288 MB) in
 
 So I chose 4 MB, and guessed that searching it would cost 40 µs. On 16 machines at 400 queries a second it was 45% of
 all shard CPU: those filters are never in cache when a process has many shards. Now the limit is 4 MB only in a shard that
-nobody has searched for 20 s, and 256 KB otherwise (0041bfe).
+nobody is searching. For the others it went to 256 KB (0041bfe), and then to 1 MB once the filters were bit-sliced
+(42ee270), because each extra segment costs every search. With that and later flushes, a shard under three pushes a second
+has 6.3 segments and runs on average, down from 7.4.
 
 ## Merge work follows the bytes pushed
 
@@ -26,7 +28,8 @@ The first policy merged a shard into one segment whenever it had been quiet for 
 the largest. That suits one load followed by searches. With 2,000 small shards under a trickle of pushes, merging was
 63% of shard CPU. Since 849e6f5 a part is rewritten only for a gain of an eighth, or once at the end of the load that made
 it. The one rule that isn't proportional is the sweep, since deleted text must leave the disk however little it is. It
-waits a second for each 4 KB of the part, and a day at most. The price is that a settled shard that gets a few more
+waits a second for each 4 KB of the part, and a day at most. That left deleted files on an idle cluster's disks for
+minutes, which a test on real processes caught, so an idle shard waits only a second for each 64 KB. The price is that a settled shard that gets a few more
 pushes keeps two or three segments.
 
 ## Dropping a blob that a push is about to use

@@ -26,8 +26,10 @@ const (
 	quietRate  = 64 << 20
 	smallPart  = 256 << 10
 	// Any dead byte is swept in the end: from a part of 30 MB in two hours, from any in a day.
-	sweepRate = 4 << 10
-	maxSweep  = 24 * time.Hour
+	// An idle shard doesn't wait for that, only for about 800 times as long as the merge takes.
+	sweepRate     = 4 << 10
+	idleSweepRate = 64 << 10
+	maxSweep      = 24 * time.Hour
 	// minWait is longer than the gaps in a bulk load.
 	minWait = 2 * time.Second
 	// What a trickle of pushes brings stays on the heap until the shard is idle, or at most for
@@ -74,7 +76,7 @@ func chooseSuffix(parts []weight, quiet time.Duration) int {
 		case !p.mapped && (quiet >= idleAfter || p.age >= maxInMemory),
 			waste > 0 && p.mapped && isQuiet && (waste >= p.size/quietShare || p.size <= smallPart || p.rushed),
 			waste > 0 && p.mapped && waste >= p.size/busyShare && p.age >= waitFor(p.size, busyRate),
-			p.dead > 0 && p.age >= min(waitFor(p.size, sweepRate), maxSweep):
+			p.dead > 0 && (p.age >= min(waitFor(p.size, sweepRate), maxSweep) || min(quiet, p.age) >= waitFor(p.size, idleSweepRate)):
 			from = min(from, i)
 		}
 		rest += p.size

@@ -31,6 +31,7 @@ func TestMergesWaitLongerForLessGain(t *testing.T) {
 		"so does a busy one, in time":          {[]weight{{size: kb, age: maxInMemory}}, 0, 0},
 		"one dead byte waits in a large part":  {[]weight{{size: 10 * gb, dead: 1, age: time.Hour, mapped: true}}, day, 1},
 		"one dead byte goes in the end":        {[]weight{{size: 10 * gb, dead: 1, age: day, mapped: true}}, 0, 0},
+		"and sooner from an idle shard":        {[]weight{{size: mb, dead: 1, age: time.Minute, mapped: true}}, time.Minute, 0},
 		"misplaced docs are put back in order": {[]weight{{size: mb, misplaced: mb, age: time.Minute, mapped: true}}, 0, 0},
 	} {
 		require.Equal(t, c.from, chooseSuffix(c.parts, c.quiet), name)
