@@ -65,9 +65,8 @@ func (s *Server) Begin(ctx context.Context, req *wire.BeginRequest) (_ *wire.Beg
 
 // Describe implements wire.CatalogServer. Its epochs are fixed, so it needn't ask etcd.
 func (s *Server) Describe(ctx context.Context, req *wire.DescribeRequest) (*wire.DescribeResponse, error) {
-	return readAfter(s, func(r *replica) error {
-		return r.until(ctx, func() bool { return r.state.Meta().Visible >= req.AccessEpoch })
-	}, func(v *state.View) (*wire.DescribeResponse, error) { return v.Describe(req) })
+	return readAfter(s, func(r *replica) error { return r.reach(ctx, req.AccessEpoch) },
+		func(v *state.View) (*wire.DescribeResponse, error) { return v.Showing(req.AccessEpoch).Describe(req) })
 }
 
 // GetRepo implements wire.CatalogServer.
