@@ -32,7 +32,7 @@ type shape struct {
 	Nodes    int `json:"nodes"`
 }
 
-// These keep the first placement within one entry of the log.
+// These bound the map, which every relay holds and the leader goes through for each entry.
 const (
 	maxShards   = 1 << 16
 	maxReplicas = 3

@@ -1,6 +1,7 @@
 package roles
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/spur-search/spur/internal/cluster/catalog"
 	"github.com/spur-search/spur/internal/cluster/node"
+	"github.com/spur-search/spur/internal/limits"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -19,8 +21,11 @@ func shardCommand() *cobra.Command {
 		long: "A shard process hosts the replicas that the catalog gives it. Its folder is only a cache.",
 		port: shardPort, data: true, store: true,
 		run: func(ctx context.Context, p *process) error {
-			if config.CheckpointEvery <= 0 || config.Self.Name == "" || config.Self.Machine == "" {
-				return errors.New("--name and --machine can't be empty, and --checkpoint-every must be above zero")
+			if config.CheckpointEvery <= 0 {
+				return errors.New("--checkpoint-every must be above zero")
+			}
+			if err := cmp.Or(limits.CheckName("--name", config.Self.Name), limits.CheckName("--machine", config.Self.Machine)); err != nil {
+				return err
 			}
 			config.Self.Address, config.Dir, config.Pool, config.Store = p.Addr, p.Data, p.Pool, p.Store
 			config.Catalog, config.Relays = catalog.NewClient(p.Pool, catalogs), relays

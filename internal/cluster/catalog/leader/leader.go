@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -87,10 +88,35 @@ func (l *Leader) Decide(now time.Time, v *state.View) (batch *wire.Batch, urgent
 	if len(batch.Nodes) == 0 && (now.Sub(l.lastPlan) >= planEvery || len(v.Map().Placements) == 0) {
 		l.lastPlan = now
 		batch.Placements, batch.ForgetNodes = s.plan()
+		if len(v.Map().Placements) == 0 && len(batch.Placements) > 0 {
+			batch.Placements = batch.Placements[v.Dealt():]
+		}
 	}
+	batch.Nodes, batch.Placements = fit(batch.Nodes), fit(batch.Placements)
+	batch.ForgetNodes = batch.ForgetNodes[:min(len(batch.ForgetNodes), maxForget)]
 	urgent = len(batch.Publish)+len(batch.Nodes)+len(batch.Placements)+len(batch.ForgetNodes) > 0 ||
 		batch.Visible > meta.Visible && meta.LastChange > meta.Visible
 	return batch, urgent
+}
+
+// An entry that is too large can never be written, and would stop the cluster. What these
+// cut off is decided again for a later one. An entry has changes of nodes or of placements,
+// never both, and 3/8 of its room is for decisions.
+const (
+	maxChangeBytes = log.MaxPayload / 4
+	maxForget      = 256
+)
+
+// fit returns as many of the first changes as one entry has room for.
+func fit[T interface{ SizeVT() int }](changes []T) []T {
+	const framing = 4 // a field's tag and length
+	size := 0
+	for i, change := range changes {
+		if size += framing + change.SizeVT(); size > maxChangeBytes {
+			return changes[:i]
+		}
+	}
+	return changes
 }
 
 // survey is the cluster as it looks at one moment.

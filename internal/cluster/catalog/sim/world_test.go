@@ -51,6 +51,16 @@ type world struct {
 type files map[string]int
 
 func newWorld(t *testing.T, nodes int, replicas uint32) *world {
+	w := foundWorld(t, nodes, &wire.Cluster{Id: cluster, Shards: shards, Replicas: replicas})
+	for i := range nodes {
+		w.nodes = append(w.nodes, &node{world: w, name: fmt.Sprint("n", i), replicas: map[uint32]*replica{}})
+	}
+	w.settle(4)
+	return w
+}
+
+// foundWorld returns a catalog with one entry, which waits for this many nodes.
+func foundWorld(t *testing.T, nodes int, shape *wire.Cluster) *world {
 	w := &world{
 		t: t, now: time.Unix(1e9, 0), disk: vfs.NewMem(), results: map[string]*wire.Result{},
 		objects: map[string]any{}, commits: map[string]files{"": {}},
@@ -58,11 +68,7 @@ func newWorld(t *testing.T, nodes int, replicas uint32) *world {
 	w.leader = leader.New(leader.Config{MinNodes: nodes, SnapshotAge: snapshotAge, ObjectAge: objectAge, RebuildAfter: rebuildAfter})
 	w.open()
 	t.Cleanup(func() { require.NoError(t, w.state.Close()) })
-	w.append(&wire.Batch{Cluster: &wire.Cluster{Id: cluster, Shards: shards, Replicas: replicas}})
-	for i := range nodes {
-		w.nodes = append(w.nodes, &node{world: w, name: fmt.Sprint("n", i), replicas: map[uint32]*replica{}})
-	}
-	w.settle(4)
+	w.append(&wire.Batch{Cluster: shape})
 	return w
 }
 
@@ -102,6 +108,7 @@ func (w *world) append(batch *wire.Batch) {
 	batch.Format, batch.Leader, batch.TimeMs = state.Format, "leader", w.now.UnixMilli()
 	payload, err := batch.MarshalVT()
 	require.NoError(w.t, err)
+	require.NoError(w.t, log.CheckAppend(payload, nil))
 	entry := w.state.Position().Next(payload)
 	w.entries = append(w.entries, entry)
 	results, err := w.state.Apply(entry, sameClock)

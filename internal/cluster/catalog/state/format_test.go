@@ -56,7 +56,9 @@ func TestStoredFormatsOpen(t *testing.T) {
 			require.False(t, h.canRead("bob", "acme/api"))
 			require.False(t, h.canRead("ada", "acme/gone"))
 			require.NoError(t, h.Read(func(v *View) error {
-				require.Equal(t, []any{true, []string{"n1"}, "s1"}, []any{v.Map().Nodes[0].Draining, v.Map().Placements[0].Nodes, v.Checkpoints(new(uint32(0)))[0].Id})
+				placed := &wire.Placement{} // Only this shard is placed, so the map shows none.
+				v.get(in(tablePlacement).id(0), placed)
+				require.Equal(t, []any{true, []string{"n1"}, "s1"}, []any{v.Map().Nodes[0].Draining, placed.Nodes, v.Checkpoints(new(uint32(0)))[0].Id})
 				require.False(t, v.Collectable("example.tree.2.bbbbbbbbbbbbbbbb"))
 				require.True(t, v.Collectable("example.tree.2.zzzzzzzzzzzzzzzz"))
 				return nil

@@ -22,7 +22,18 @@ func (r *rows) loadLayout(meta *wire.Meta) *wire.Map {
 		r.decode(value, placement)
 		layout.Placements = append(layout.Placements, placement)
 	}
+	if len(layout.Placements) < int(meta.Cluster.GetShards()) {
+		layout.Placements = nil // The first placement may take several entries, and counts only once it is whole.
+	}
 	return layout
+}
+
+// Dealt returns how many shards have been given replicas. They are the lowest ones.
+func (v *View) Dealt() (shards int) {
+	for range v.under(in(tablePlacement)) {
+		shards++
+	}
+	return shards
 }
 
 func (t *txn) changeLayout() {
