@@ -66,6 +66,7 @@ func TestFullWindowAdmitsTheNewestAndShedsTheRest(t *testing.T) {
 		require.True(t, w.full())
 		w.leave(time.Now(), true)
 		time.Sleep(2 * time.Second)
+		synctest.Wait()
 		require.Equal(t, []int{maxWaiting - 1, 0, 0, firstWindow}, []int{<-admitted, len(admitted), len(w.waiting), w.running})
 	})
 }
