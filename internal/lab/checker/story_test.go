@@ -15,7 +15,7 @@ import (
 
 const repoName = "ns/r"
 
-// story builds a record by hand, about one repository. Each call follows the one before.
+// story builds a record about one repository. Each call follows the one before.
 type story struct {
 	events    []event
 	now       time.Duration

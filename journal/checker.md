@@ -1,0 +1,77 @@
+# Checking the promises from outside
+
+## The problem
+
+The five promises are about what clients see while machines fail, so the judge has to work from clients' calls alone.
+Those overlap in time, and under faults some writes get no answer and land a minute later, when a paused gateway wakes. A
+judge that guesses raises false alarms, and people stop reading it. One that excuses too much passes everything.
+
+The checker, its oracle and the tests under `test/` were written from the API's description before the system ran, and
+import none of its code, not even its JSON types. They take one fact from the design: which bits of a blob id pick its
+shard, so that "3 shards missing" can't excuse files from 4.
+
+## Choices
+
+These were weighed on paper; only the chosen one was built.
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| How to judge a history | Each setting is a register, and an answer must fit some value that it may have had during the request. Pushes name their base, so those that landed must form one chain. Cost is linear in the record | A linearizability search, as in Porcupine. One search reads every repository, so the history can't be split by key, and each unanswered write stays open to the end |
+| A write with no answer | It may land at any later time. The load then changes that repository's settings no more, and moves to a new name, so certainty isn't worn away by a hundred faults | Assuming that it lands within some seconds, which a long pause makes false |
+| A repository with no results | Any commit that it may be at can explain the answer, unless another answer fixed its commit at that snapshot. A file that changes in every push is searched for ten times a second, which fixes most | Checking only the repositories in the results, which misses a shard dropped whole |
+| Queries | Generated as trees, printed, and evaluated with `regexp` | A second parser, which would share the first one's reading of the grammar |
+| Cutting a process off | A proxy before every listener, which finds the dialling process through `/proc` | Network namespaces, which need privileges |
+| Making one replica index late | Cutting its relay off from the store and the gateways | A switch in the product |
+
+What this gives up: registers are judged one by one, so an answer may combine two settings that never held together
+within one request. Order among results is checked only by fixed examples.
+
+All figures here are from a 32-vCPU Intel Xeon VM, shared with heavy other load.
+`spur-lab check --duration 5m --repos 24 --searchers 16 --pause 60ms` recorded 28,334 pushes and 47,165 pages with
+807,700 locations in 24 MB (248 MB of JSON). `recheck` took 36 CPU-seconds and 240 MB. The defaults make about as much in
+half an hour.
+
+## Can it fail?
+
+The first run of every fault found no broken promise, which says as much about the checker as about the system. So bugs
+were planted three ways: in 32 scripted records, in a proxy before a real cluster (six kinds), and by changing one
+line of the system.
+
+| Line changed | Outcome |
+|---|---|
+| Shards that didn't answer aren't counted | 266 `complete` violations |
+| The catalog reads without waiting for the log's head | `cursor`, `durable` and `lag`, but only 4 violations in two runs |
+| A publish is applied before staging ends | the cluster never healed |
+| A replica doesn't wait for the epoch; a later page waits only for its content epoch | both survived. The shard checks both epochs again, so neither changes an answer |
+| A shard lost between finding hits and fetching lines isn't counted | **survived** random kills, pauses and cuts |
+
+The last was a real hole, for two reasons. A small cluster sends lines with the hits, so 12 shards never had a second
+round. And a kill seldom falls in a gap of a millisecond. `TestConnectionsKeepBreaking` has 100 shards and breaks a
+connection at one packet in 40, and finds 48 violations with that line changed.
+
+## What the faults found
+
+No wrong answer and no lost push. The longest run was `go test ./test/faults -run Random -rounds 60` with the seeds 101 and
+102: 1,800 faults, three at a time, under 20,353 pushes and 68,996 pages. These did turn up, and all but the last are fixed:
+
+- **Weak regexes weren't refused,** three times over. The probe took unverified candidates for verified ones. Then it was
+  diluted by a few hundred tiny files of better rank, and estimated 86 MB of a true 352. Then it passed on an idle machine and
+  failed 4 of 4 on one core, where 100 ms saw too little to judge by: refusals stopped just when they were needed. Cost
+  had also been counted in bytes alone, and a pattern that defeats the DFA is twenty times slower a byte.
+- **A deleted repository stayed on disk.** A change that cut the cost of merges let a few dead bytes wait a second for
+  every 4 KB of their segment. Tests with churn can't see this, since other merges sweep them up. It takes an idle
+  cluster and a small deletion.
+- **A data race** in export, between the timer that pins its snapshot and the code after it. It needs an export slow enough
+  to pin, and showed only with every process built with `-race` and shards down.
+- **With the object store down,** a push's error didn't mention the store.
+- **Losing etcd's leader** stalled searches for 1.1 to 1.6 s in four runs, with the machine's load average near 200.
+
+## Wrong guesses
+
+- That a 400 never answers a valid request. Reading a binary file gets one, which the API leaves open. The rule now allows
+  it for binary files only, and still checks access.
+- That 96 MB of candidates must be refused. The contract allows `budget` there, and the system's limit is 256 MB. The test has 350.
+- That a free port stays free for a moment. A child that is between fork and exec holds a copy of the closed listener, so
+  proxies now keep the listener that they were given.
+- That a healthy cluster never answers 503. Three clusters did at the same second, when the shared disk stalled etcd for 15 s
+  or more. The API tests still treat a 503 as a failure, so a disk that stalls fails them.
