@@ -15,6 +15,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/rpc"
+	"github.com/spur-search/spur/internal/hedge"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/wait"
 	"github.com/spur-search/spur/internal/wire"
@@ -71,9 +72,9 @@ func lead[Req, Resp any](ctx context.Context, c *Client, m method[Req, Resp], re
 }
 
 // call asks the favourite replica, then the next whenever one fails or is slow. Every call is idempotent.
-func call[Req, Resp any](ctx context.Context, c *Client, favourite *atomic.Int32, hedge, limit time.Duration, m method[Req, Resp], req Req) (Resp, error) {
-	hedging := rpc.Hedging{Peers: len(c.replicas), Favourite: favourite, Delay: hedge, Pause: retryPause, Limit: limit, Final: isFinal}
-	resp, err := rpc.Hedge(ctx, hedging, func(ctx context.Context, i int) (Resp, error) { return m(c.replicas[i], ctx, req) })
+func call[Req, Resp any](ctx context.Context, c *Client, favourite *atomic.Int32, delay, limit time.Duration, m method[Req, Resp], req Req) (Resp, error) {
+	policy := hedge.Policy{Peers: len(c.replicas), Favourite: favourite, Delay: delay, Pause: retryPause, Limit: limit, Final: isFinal}
+	resp, err := hedge.Call(ctx, policy, func(ctx context.Context, i int) (Resp, error) { return m(c.replicas[i], ctx, req) })
 	if !isFinal(err) {
 		return resp, unavailable("no catalog answered: %v", err)
 	}
@@ -175,8 +176,8 @@ func (c *Client) HoldPin(ctx context.Context, req *wire.PinRequest) error {
 // AccessTable fetches a copy of the current access table.
 func (c *Client) AccessTable(ctx context.Context) (*access.Table, error) {
 	// A table of 40 M repositories takes seconds, and hedging it sooner would only double the load.
-	const hedge, limit = 2 * time.Second, time.Minute
-	return call(ctx, c, &c.reader, hedge, limit, fetchAccess, &wire.GetAccessRequest{})
+	const delay, limit = 2 * time.Second, time.Minute
+	return call(ctx, c, &c.reader, delay, limit, fetchAccess, &wire.GetAccessRequest{})
 }
 
 func fetchAccess(replica wire.CatalogClient, ctx context.Context, req *wire.GetAccessRequest, _ ...grpc.CallOption) (*access.Table, error) { //nolint:revive // It has the shape of a method expression.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/spur-search/spur/internal/hedge"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -33,7 +34,7 @@ type Spread struct {
 	// Declines is how many peers may answer without a shard before it is given up.
 	Declines int
 
-	hedges hedgeBudget
+	hedges hedge.Budget
 }
 
 // slowHedge is for work that is expected to take long, and that nobody sits waiting for.

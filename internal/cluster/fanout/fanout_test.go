@@ -14,12 +14,13 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/rpc"
+	"github.com/spur-search/spur/internal/hedge"
 	"github.com/spur-search/spur/internal/wait"
 	"github.com/spur-search/spur/internal/wire"
 )
 
 const (
-	hedge  = 10 * time.Millisecond
+	delay  = 10 * time.Millisecond
 	paused = time.Hour
 )
 
@@ -59,7 +60,7 @@ func over(first *fake, spares ...*fake) (*Spread, *Route) {
 	for _, f := range spares {
 		route.Spares = append(route.Spares, NewNode(f))
 	}
-	return &Spread{Route: func(uint32) *Route { return route }, Hedge: hedge, Declines: 2}, route
+	return &Spread{Route: func(uint32) *Route { return route }, Hedge: delay, Declines: 2}, route
 }
 
 type outcome struct {
@@ -96,9 +97,9 @@ func TestFailover(t *testing.T) {
 		"a twin makes up for one shard":        {[]*fake{{lacks: []uint32{1}}, {}}, outcome{all, 0}, []int32{1, 1}},
 		"two peers lack a shard":               {[]*fake{{lacks: []uint32{1}}, {lacks: []uint32{1}}, {}}, outcome{[]uint32{0, 2}, 0}, []int32{1, 1, 0}},
 		"all fail":                             {[]*fake{{err: broken}, {err: broken}}, outcome{}, []int32{1, 1}},
-		"a silent peer is hedged":              {[]*fake{{takes: paused}, {}}, outcome{all, hedge}, []int32{1, 1}},
-		"a hedged peer may still win":          {[]*fake{{takes: 2 * hedge}, {takes: paused}}, outcome{all, 2 * hedge}, []int32{1, 1}},
-		"both answer for a shard":              {[]*fake{{takes: 2 * hedge}, {lacks: []uint32{1}}}, outcome{all, 2 * hedge}, []int32{1, 1}},
+		"a silent peer is hedged":              {[]*fake{{takes: paused}, {}}, outcome{all, delay}, []int32{1, 1}},
+		"a hedged peer may still win":          {[]*fake{{takes: 2 * delay}, {takes: paused}}, outcome{all, 2 * delay}, []int32{1, 1}},
+		"both answer for a shard":              {[]*fake{{takes: 2 * delay}, {lacks: []uint32{1}}}, outcome{all, 2 * delay}, []int32{1, 1}},
 		"all are silent until the deadline":    {[]*fake{{takes: paused}, {takes: paused}}, outcome{nil, 1500 * time.Millisecond}, []int32{1, 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -121,19 +122,19 @@ func TestPeerThatIsDownIsAskedLastAndBriefly(t *testing.T) {
 		require.Equal(t, outcome{all, 0}, search(t, spread))
 		require.Zero(t, down.calls.Load())
 		twin.lacks = []uint32{0}
-		require.Equal(t, outcome{all[1:], hedge}, search(t, spread))
+		require.Equal(t, outcome{all[1:], delay}, search(t, spread))
 	})
 }
 
 func TestHedgesStopWhenEveryPeerIsSlow(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		const searches = 1000
-		a, b := &fake{takes: 3 * hedge}, &fake{takes: 3 * hedge}
+		a, b := &fake{takes: 3 * delay}, &fake{takes: 3 * delay}
 		spread, _ := over(a, b)
 		for range searches {
 			require.Equal(t, all, search(t, spread).answered)
 		}
-		require.LessOrEqual(t, int(a.calls.Load()+b.calls.Load()), searches+searches/callsPerHedge+savedHedges)
+		require.LessOrEqual(t, int(a.calls.Load()+b.calls.Load()), searches+searches/hedge.CallsPerHedge+savedHedges)
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -17,33 +16,9 @@ const (
 	stragglerFactor = 3
 	// After longSilence times the hedge delay a peer is hedged even if the budget is spent.
 	longSilence = 10
-	// Each callsPerHedge calls earn one hedge, and savedHedges can be saved up. When
-	// every peer is slow, more would multiply the load that made them so.
-	callsPerHedge = 10
-	savedHedges   = 100
+	// savedHedges covers the calls that are in flight when a peer falls silent.
+	savedHedges = 100
 )
-
-// hedgeBudget counts the calls by which it is short of full, so that its zero value is full.
-type hedgeBudget struct {
-	mu   sync.Mutex
-	debt int
-}
-
-func (b *hedgeBudget) earn(calls int) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.debt = max(0, b.debt-calls)
-}
-
-func (b *hedgeBudget) spend() bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.debt >= savedHedges*callsPerHedge {
-		return false
-	}
-	b.debt += callsPerHedge
-	return true
-}
 
 type response interface{ GetAnswered() []uint32 }
 
@@ -103,7 +78,7 @@ func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards 
 	s := &scatterer[Resp]{plan: p, ctx: ctx, spread: spread, ask: ask, results: make(chan *call[Resp]), answered: roaring.New()}
 	s.launch(groupByRoute(spread, p.spin, shards))
 	s.firstCalls = len(s.flying)
-	spread.hedges.earn(s.firstCalls)
+	spread.hedges.Earn(s.firstCalls)
 	timer := time.NewTimer(p.hedge)
 	defer timer.Stop()
 	for s.waiting() {
@@ -244,7 +219,7 @@ func (s *scatterer[Resp]) hedgeSlow() {
 		if c.hedged || took < s.hedge || !silent && (s.median == 0 || took < stragglerFactor*s.median) {
 			continue
 		}
-		if s.spread.hedges.spend() || quiet >= longSilence*s.hedge && took >= longSilence*s.hedge {
+		if s.spread.hedges.Spend(savedHedges) || quiet >= longSilence*s.hedge && took >= longSilence*s.hedge {
 			c.hedged = true
 			slow = append(slow, c.groups...)
 		}

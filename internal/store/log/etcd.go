@@ -55,7 +55,7 @@ func (l *Etcd) Anchor(ctx context.Context) ([]byte, error) {
 }
 
 func (l *Etcd) get(ctx context.Context, key []byte) (*pb.RangeResponse, error) {
-	return hedge(ctx, l, readHedge, func(ctx context.Context, member *grpc.ClientConn) (*pb.RangeResponse, error) {
+	return ask(ctx, l, readHedge, func(ctx context.Context, member *grpc.ClientConn) (*pb.RangeResponse, error) {
 		return pb.NewKVClient(member).Range(ctx, &pb.RangeRequest{Key: key})
 	})
 }
@@ -76,7 +76,7 @@ func (l *Etcd) Append(ctx context.Context, after Position, payload, anchor []byt
 		txn.Success = append(txn.Success, put(anchorKey, anchor))
 	}
 	var attempts atomic.Int32
-	response, err := hedge(ctx, l, writeHedge, func(ctx context.Context, member *grpc.ClientConn) (*pb.TxnResponse, error) {
+	response, err := ask(ctx, l, writeHedge, func(ctx context.Context, member *grpc.ClientConn) (*pb.TxnResponse, error) {
 		attempts.Add(1)
 		return pb.NewKVClient(member).Txn(ctx, txn)
 	})
@@ -117,7 +117,7 @@ func read(key, end []byte) *pb.RequestOp {
 // etcd's history, without which deleted keys keep their space.
 func (l *Etcd) Trim(ctx context.Context, through uint64) error {
 	entries := &pb.DeleteRangeRequest{Key: entryKey(0), RangeEnd: entryKey(min(through, math.MaxUint64-1) + 1)}
-	_, err := hedge(ctx, l, writeHedge, func(ctx context.Context, member *grpc.ClientConn) (struct{}, error) {
+	_, err := ask(ctx, l, writeHedge, func(ctx context.Context, member *grpc.ClientConn) (struct{}, error) {
 		client := pb.NewKVClient(member)
 		deleted, err := client.DeleteRange(ctx, entries)
 		if err != nil {

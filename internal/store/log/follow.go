@@ -51,7 +51,7 @@ type follower struct {
 func (f *follower) readPage(ctx context.Context) (*pb.TxnResponse, error) {
 	next := f.at.Epoch + 1
 	txn := &pb.TxnRequest{Success: []*pb.RequestOp{read(headKey, nil), read(entryKey(next), entryKey(next+pageEntries))}}
-	return hedge(ctx, f.log, 2*readHedge, func(ctx context.Context, member *grpc.ClientConn) (*pb.TxnResponse, error) {
+	return ask(ctx, f.log, 2*readHedge, func(ctx context.Context, member *grpc.ClientConn) (*pb.TxnResponse, error) {
 		return pb.NewKVClient(member).Txn(ctx, txn)
 	})
 }

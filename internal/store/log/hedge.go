@@ -7,7 +7,7 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/spur-search/spur/internal/cluster/rpc"
+	"github.com/spur-search/spur/internal/hedge"
 )
 
 const (
@@ -21,11 +21,11 @@ const (
 	callLimit = 5 * time.Second
 )
 
-// hedge returns the first success of attempt on any member. A member may be asked
+// ask returns the first success of attempt on any member. A member may be asked
 // twice, since a request that it passed to a dead leader is never answered.
-func hedge[T any](ctx context.Context, l *Etcd, delay time.Duration, attempt func(context.Context, *grpc.ClientConn) (T, error)) (T, error) {
-	hedging := rpc.Hedging{Peers: len(l.members), Favourite: &l.preferred, Delay: delay, Pause: retryPause, Limit: callLimit, Repeat: true}
-	value, err := rpc.Hedge(ctx, hedging, func(ctx context.Context, member int) (T, error) { return attempt(ctx, l.members[member]) })
+func ask[T any](ctx context.Context, l *Etcd, delay time.Duration, attempt func(context.Context, *grpc.ClientConn) (T, error)) (T, error) {
+	policy := hedge.Policy{Peers: len(l.members), Favourite: &l.preferred, Delay: delay, Pause: retryPause, Limit: callLimit, Repeat: true}
+	value, err := hedge.Call(ctx, policy, func(ctx context.Context, member int) (T, error) { return attempt(ctx, l.members[member]) })
 	if err != nil {
 		return value, fmt.Errorf("no answer from etcd: %w", err)
 	}

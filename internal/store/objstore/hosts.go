@@ -10,6 +10,9 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+	"golang.org/x/time/rate"
+
+	"github.com/spur-search/spur/internal/hedge"
 )
 
 const (
@@ -26,6 +29,10 @@ const (
 	giveUpAfter  = 8 * time.Second
 	// maxParallel is one attempt and its hedge.
 	maxParallel = 2
+	// savedHedges covers the calls that are in flight when a host falls silent.
+	savedHedges = 10
+	// freeHedges a second let a process that makes few calls get past a silent host too.
+	freeHedges = 1
 	// spareAttempts is how many more attempts a request gets than there are hosts.
 	spareAttempts = 2
 	// retryPause comes before a host is asked a second time.
@@ -46,8 +53,11 @@ func (h *host) shun() { h.shunnedUntil.Store(new(time.Now().Add(shunFor))) }
 
 type hosts struct {
 	list   []*host
-	budget *budget
+	budget hedge.Budget
+	free   *rate.Limiter
 }
+
+func (h *hosts) mayHedge() bool { return h.budget.Spend(savedHedges) || h.free.Allow() }
 
 // order returns the hosts in a random order, with the shunned ones last.
 func (h *hosts) order() []*host {
@@ -107,11 +117,11 @@ func try[T any](ctx context.Context, h *hosts, patience time.Duration, do func(*
 		outcomes: make(chan outcome[T], limit), late: make(chan struct{}, 1)}
 	var failure error
 	denials := 0
-	h.budget.earn()
+	h.budget.Earn(1)
 	for r.start(ctx); len(r.running) > 0; {
 		select {
 		case <-r.late:
-			r.hedge(ctx, h.budget)
+			r.hedge(ctx, h)
 		case <-ctx.Done():
 			return none, ctx.Err()
 		case result := <-r.outcomes:
@@ -142,10 +152,10 @@ func (r *request[T]) canStart() bool {
 }
 
 // hedge joins a late attempt with another, or asks the budget again later.
-func (r *request[T]) hedge(ctx context.Context, budget *budget) {
+func (r *request[T]) hedge(ctx context.Context, h *hosts) {
 	switch {
 	case !r.canStart():
-	case budget.spend():
+	case h.mayHedge():
 		r.start(ctx)
 	default:
 		time.AfterFunc(readPatience, r.noteLate)

@@ -20,6 +20,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -59,7 +60,7 @@ func OpenS3(config S3Config) (Store, error) {
 	if config.AccessKey == "" || config.SecretKey == "" {
 		return nil, errors.New("an S3 store needs an access key and a secret key")
 	}
-	s := &s3Store{bucket: config.Bucket, hosts: &hosts{budget: newBudget()}}
+	s := &s3Store{bucket: config.Bucket, hosts: &hosts{free: rate.NewLimiter(freeHedges, 1)}}
 	for _, endpoint := range config.Endpoints {
 		client, err := newClient(endpoint, config)
 		if err != nil {

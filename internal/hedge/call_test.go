@@ -1,4 +1,4 @@
-package rpc
+package hedge
 
 import (
 	"context"
@@ -13,7 +13,7 @@ import (
 	"github.com/spur-search/spur/internal/wait"
 )
 
-func TestHedge(t *testing.T) {
+func TestCall(t *testing.T) {
 	const ms, never = time.Millisecond, time.Hour
 	errDown, errFinal := errors.New("down"), errors.New("final")
 	type peer struct {
@@ -40,12 +40,12 @@ func TestHedge(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var favourite, attempts atomic.Int32
-				hedging := Hedging{
+				policy := Policy{
 					Peers: len(c.peers), Favourite: &favourite, Delay: 10 * ms, Pause: 30 * ms, Limit: 100 * ms, Repeat: c.repeat,
 					Final: func(err error) bool { return errors.Is(err, errFinal) },
 				}
 				began := time.Now()
-				answered, err := Hedge(t.Context(), hedging, func(ctx context.Context, i int) (int32, error) {
+				answered, err := Call(t.Context(), policy, func(ctx context.Context, i int) (int32, error) {
 					if attempts.Add(1); !wait.Sleep(ctx, c.peers[i].takes) {
 						return 0, ctx.Err()
 					}

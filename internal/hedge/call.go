@@ -1,4 +1,6 @@
-package rpc
+// Package hedge gets a call past a slow or silent peer by asking another as well,
+// and bounds the work that this adds.
+package hedge
 
 import (
 	"context"
@@ -7,8 +9,8 @@ import (
 	"time"
 )
 
-// Hedging says how to make one idempotent call to any of several peers.
-type Hedging struct {
+// Policy says how to make one idempotent call to any of several peers.
+type Policy struct {
 	Peers int
 	// Favourite is the peer to ask first. It becomes the one that answered.
 	Favourite *atomic.Int32
@@ -27,15 +29,15 @@ type outcome[T any] struct {
 	err   error
 }
 
-func (h *Hedging) settles(err error) bool { return err == nil || h.Final != nil && h.Final(err) }
+func (h *Policy) settles(err error) bool { return err == nil || h.Final != nil && h.Final(err) }
 
-// Hedge returns the first answer to attempt, trying the peers in turn. A slow
+// Call returns the first answer to attempt, trying the peers in turn. A slow
 // attempt is joined by another and not cancelled: a paused peer never answers,
 // but under overload every attempt is slow. attempt must return when its context ends.
-func Hedge[T any](ctx context.Context, h Hedging, attempt func(ctx context.Context, peer int) (T, error)) (T, error) {
+func Call[T any](ctx context.Context, h Policy, attempt func(ctx context.Context, peer int) (T, error)) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, h.Limit)
 	defer cancel()
-	r := &race[T]{Hedging: h, ctx: ctx, attempt: attempt, first: int(h.Favourite.Load()), outcomes: make(chan outcome[T], 1)}
+	r := &race[T]{Policy: h, ctx: ctx, attempt: attempt, first: int(h.Favourite.Load()), outcomes: make(chan outcome[T], 1)}
 	// The first attempt nearly always settles it, and runs here to save two handovers between threads.
 	var winner outcome[T]
 	decided := make(chan struct{})
@@ -60,7 +62,7 @@ func Hedge[T any](ctx context.Context, h Hedging, attempt func(ctx context.Conte
 
 // race is a call whose first attempt has failed or is late.
 type race[T any] struct {
-	Hedging
+	Policy
 	ctx      context.Context
 	attempt  func(context.Context, int) (T, error)
 	first    int
