@@ -70,13 +70,24 @@ func (r Repo) Command(ctx context.Context, args ...string) *Command {
 		global = append(global, "-c", setting)
 	}
 	cmd := &Command{Cmd: exec.CommandContext(ctx, "git", slices.Concat(global, args)...), verb: args[0]}
-	cmd.Env = slices.Concat(cmd.Environ(), r.Env, []string{"GIT_TERMINAL_PROMPT=0", "GIT_ALLOW_PROTOCOL=" + r.Protocols})
+	cmd.Env = slices.Concat(slices.DeleteFunc(cmd.Environ(), namesRepo), r.Env, []string{"GIT_TERMINAL_PROMPT=0", "GIT_ALLOW_PROTOCOL=" + r.Protocols})
 	cmd.Stderr = &cmd.stderr
 	// In a session of its own, git has no terminal for ssh to prompt on, and its helpers stop with it.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM) }
 	cmd.WaitDelay = exitGrace
 	return cmd
+}
+
+// namesRepo reports a variable that points git at a part of one repository, whatever --git-dir
+// says. A hook or a wrapper sets these for its own, which a fetch or a gc here would then change.
+// They are those of `git rev-parse --local-env-vars`, less the user's settings.
+func namesRepo(variable string) bool {
+	name, _, _ := strings.Cut(variable, "=")
+	return slices.Contains([]string{
+		"GIT_DIR", "GIT_COMMON_DIR", "GIT_WORK_TREE", "GIT_IMPLICIT_WORK_TREE", "GIT_PREFIX", "GIT_INDEX_FILE",
+		"GIT_OBJECT_DIRECTORY", "GIT_ALTERNATE_OBJECT_DIRECTORIES", "GIT_GRAFT_FILE", "GIT_SHALLOW_FILE",
+	}, name)
 }
 
 // Wait waits for the process to end.

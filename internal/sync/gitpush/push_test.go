@@ -57,6 +57,16 @@ func TestSendsOnlyWhatTheServerLacks(t *testing.T) {
 	}
 }
 
+func TestAnotherRepositorysVariablesAreIgnored(t *testing.T) {
+	s, repo, other := pushtest.NewServer(t), pushtest.Init(t, t.TempDir()), pushtest.Init(t, t.TempDir())
+	repo.Commit(files{"a": "own"})
+	other.Commit(files{"a": "other"})
+	t.Setenv("GIT_COMMON_DIR", other.Join(".git"))
+	t.Setenv("GIT_OBJECT_DIRECTORY", other.Join(".git/objects"))
+	push(t, s, "o/r", repo.Path)
+	require.Equal(t, files{"a": "own"}, s.Files("o/r"))
+}
+
 func TestOddFilesArriveExactly(t *testing.T) {
 	want := files{
 		"empty": "", "latin1": "caf\xe9\n", "binary": "\x00\x01", "bom": "\xef\xbb\xbfa\r\nb\r\n", "utf16": "\xff\xfep\x00",
