@@ -23,7 +23,9 @@ const (
 	// no answer at all, so it gets this long even under a shorter timeout.
 	catalogPatience = 2 * time.Second
 	lookupTimeout   = 3 * time.Second
-	digestTimeout   = 5 * time.Minute
+	// textTimeout lets the largest file cross two hops at 15 MB/s.
+	textTimeout   = 15 * time.Second
+	digestTimeout = 5 * time.Minute
 )
 
 // Catalog is what a search needs of a catalog.Client.
@@ -113,7 +115,11 @@ func (j *job) want(id []byte) *wire.Want {
 // Lookup returns those of the blobs that have a live location at an epoch, and
 // whether every shard concerned answered.
 func (s *Searcher) Lookup(ctx context.Context, cluster *wire.Cluster, epoch uint64, ids []blob.ID, text bool) (found map[blob.ID]*wire.Found, complete bool) {
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	timeout := lookupTimeout
+	if text {
+		timeout = textTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	req := &wire.LookupRequest{Epoch: epoch, Text: text}
 	var asked []uint32
