@@ -33,8 +33,9 @@ type Session struct {
 type Status struct {
 	Shards ShardStatus `json:"shards"`
 	Repos  int64       `json:"repos"`
-	Blobs  int64       `json:"blobs"`
-	// ContentBytes is the size of the unique content, and IndexBytes all that is stored for it.
+	// Blobs and ContentBytes count the stored contents, and IndexBytes is all that is stored for them.
+	// Until a merge they include dead content, and a second copy of what two pushes brought at once.
+	Blobs         int64       `json:"blobs"`
 	ContentBytes  int64       `json:"content_bytes"`
 	IndexBytes    int64       `json:"index_bytes"`
 	PendingPushes int64       `json:"pending_pushes"`

@@ -543,8 +543,10 @@ components:
       properties:
         shards: {$ref: "#/components/schemas/ShardStatus"}
         repos: {type: integer}
-        blobs: {type: integer}
-        content_bytes: {type: integer, description: Unique content.}
+        blobs:
+          type: integer
+          description: Stored contents. Until a merge this includes dead ones, and a second copy of what two pushes brought at once.
+        content_bytes: {type: integer, description: Their size.}
         index_bytes: {type: integer, description: All that one replica stores for it.}
         pending_pushes: {type: integer}
         lag: {$ref: "#/components/schemas/Lag"}

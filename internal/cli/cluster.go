@@ -38,7 +38,11 @@ func printStatus(w io.Writer, s *api.Status) error {
 	table := newTable(w)
 	table.row("shards", fmt.Sprintf("%d of %d serving, %d fully replicated", s.Shards.Serving, s.Shards.Total, s.Shards.Replicated))
 	table.row("repositories", humanize.Comma(s.Repos))
-	table.row("content", fmt.Sprintf("%s in %s distinct files", humanize.Bytes(uint64(s.ContentBytes)), humanize.Comma(s.Blobs)))
+	content := fmt.Sprintf("%s in %s distinct files", humanize.Bytes(uint64(s.ContentBytes)), humanize.Comma(s.Blobs))
+	if s.Shards.Merging > 0 {
+		content = "about " + content + ", until shards have merged"
+	}
+	table.row("content", content)
 	table.row("index", humanize.Bytes(uint64(s.IndexBytes))+" for each replica")
 	table.row("pushes", fmt.Sprintf("%d pending; %s", s.PendingPushes, s.Lag))
 	table.row()
