@@ -24,8 +24,8 @@ access table.
 
 ## What it costs
 
-- A change of access costs a shard the repository's files on that shard: under 1 ms for the 1,000 that a 2 M-file
-  repository has on one of 2,000 shards, but 0.4 s for the 250,000 on one of 8. Replay can't skip access changes.
+- A change of access costs a shard the repository's files on that shard: a few milliseconds for the 1,000 that a 2 M-file
+  repository has on one of 2,000 shards, but half a second for the 250,000 on one of 8. Replay can't skip access changes.
 - About 200 bytes for a file with a path of its own. On the 14 real repositories that is 24 MB, 0.024× the content.
 - A replica that replays from behind the access table's horizon can't learn old words. It writes the oldest that it can
   get, later entries correct them, and the manifest's `Floor` keeps it from answering for the epochs in between.

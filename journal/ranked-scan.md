@@ -41,4 +41,6 @@ candidates. It is the length of the rarest list, and for a rare word the other l
   `NOT`. The random histories found it before it was committed.
 - **Mapped files and few threads.** With the page cache empty, 200 queries a second on 2 threads fell more than 25 s
   behind: a fault blocks its thread, so only two reads were ever in flight. With 64 threads on the same 2 cores the
-  median was 3 ms. Reading ahead for the next candidates would remove the need for the setting, and isn't built.
+  median was 3 ms. Since 42ee270 a request that has seen two slow reads sends a scout ahead, which asks the kernel for the
+  next candidates' blocks. On the same shard, 2 threads then keep up, with a median of 5 ms, where 340dfe1 still falls
+  behind. But their p99 is 1.3 s against 133 ms for 64 threads; my guess is the postings and locations, which still fault.
