@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/spur-search/spur/api"
 )
@@ -67,9 +68,10 @@ func appendTexts(b []byte, texts [][]byte) []byte {
 	return b
 }
 
-// UnpackLines gives File.lines its public form.
-func UnpackLines(packed []byte) ([]api.Line, error) {
-	u, lines := unpacker{packed: packed, text: string(packed)}, []api.Line{}
+// UnpackLines gives File.lines its public form. The texts lie in packed, which must never change again.
+// It overwrites spare, an earlier result that is no longer needed, or nil.
+func UnpackLines(packed []byte, spare []api.Line) ([]api.Line, error) {
+	u, lines := unpacker{packed: packed}, spare[:0]
 	for u.at < len(packed) {
 		count, rangeCount := u.count(), u.count()
 		ranges := make([][2]int, 0, rangeCount)
@@ -91,9 +93,7 @@ func UnpackLines(packed []byte) ([]api.Line, error) {
 
 // unpacker reads zeros once it has met damage.
 type unpacker struct {
-	packed []byte
-	// text is a copy of packed, which all of its strings share.
-	text    string
+	packed  []byte
 	at      int
 	damaged bool
 }
@@ -122,14 +122,14 @@ func (u *unpacker) count() int {
 
 func (u *unpacker) nextText() string {
 	length := u.count()
+	text := u.packed[u.at:][:length]
 	u.at += length
-	return u.text[u.at-length : u.at]
+	return unsafe.String(unsafe.SliceData(text), length)
 }
 
 func (u *unpacker) texts() (list []string) {
-	count := u.count()
-	for list = slices.Grow(list, count); count > 0; count-- {
-		list = append(list, u.nextText())
+	for count := u.count(); count > 0; count-- {
+		list = append(slices.Grow(list, count), u.nextText())
 	}
 	return list
 }

@@ -20,7 +20,7 @@ func TestPackedLinesUnpackAndJoin(t *testing.T) {
 		{Number: 70_000, Offset: 300, Ranges: [][2]int{{0, 0}}, Before: []string{"d"}},
 	}
 	for copies := range 3 {
-		got, err := UnpackLines(append(slices.Repeat(packedLines, copies), PackLines(nil)...))
+		got, err := UnpackLines(append(slices.Repeat(packedLines, copies), PackLines(nil)...), slices.Repeat([]api.Line{{Before: []string{"stale"}}}, 3))
 		require.NoError(t, err)
 		require.Equal(t, slices.Repeat(want, copies), got)
 	}
@@ -28,7 +28,7 @@ func TestPackedLinesUnpackAndJoin(t *testing.T) {
 
 func TestLinesThatAreCutShortAreAnError(t *testing.T) {
 	for end := 1; end < len(packedLines); end++ {
-		_, err := UnpackLines(packedLines[:end])
+		_, err := UnpackLines(packedLines[:end], nil)
 		require.Error(t, err, end)
 	}
 }
@@ -36,7 +36,7 @@ func TestLinesThatAreCutShortAreAnError(t *testing.T) {
 func FuzzUnpackLines(f *testing.F) {
 	f.Add(packedLines)
 	f.Fuzz(func(t *testing.T, packed []byte) {
-		lines, _ := UnpackLines(packed)
+		lines, _ := UnpackLines(packed, nil)
 		require.LessOrEqual(t, len(lines), len(packed))
 	})
 }

@@ -3,7 +3,10 @@ package gateway
 import (
 	"bytes"
 	"encoding/base64"
+	"encoding/binary"
+	"math/bits"
 	"strconv"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -90,7 +93,39 @@ func appendList[T any](b []byte, name string, list []T, appendOne func([]byte, *
 	return append(b, ']')
 }
 
+// appendString quotes what is common in code itself, and leaves any other string to the library.
 func appendString(b []byte, s *string) []byte {
-	b, _ = jsontext.AppendQuote(b, *s) // It fails only to say that it wrote U+FFFD for invalid UTF-8.
-	return b
+	quoted := append(b, '"')
+	for rest := *s; ; {
+		n := plainPrefix(rest)
+		quoted = append(quoted, rest[:n]...)
+		switch {
+		case n == len(rest):
+			return append(quoted, '"')
+		case rest[n] == '\t':
+			quoted = append(quoted, `\t`...)
+		case rest[n] == '"' || rest[n] == '\\':
+			quoted = append(quoted, '\\', rest[n])
+		default:
+			b, _ = jsontext.AppendQuote(quoted[:len(b)], *s) // It fails only to say that it wrote U+FFFD for invalid UTF-8.
+			return b
+		}
+		rest = rest[n+1:]
+	}
+}
+
+// plainPrefix returns how many bytes at the start of s are ASCII that needs no escape. It tests 8 at a time.
+func plainPrefix(s string) (n int) {
+	const ones = 0x0101010101010101
+	for ; n+8 <= len(s); n += 8 {
+		w := binary.LittleEndian.Uint64([]byte(s[n : n+8]))
+		// A subtraction sets the top bit of a byte that is too small. Its borrow spoils only later bytes.
+		if special := (w | (w - ones*' ') | ((w ^ ones*'"') - ones) | ((w ^ ones*'\\') - ones)) & (ones * 0x80); special != 0 {
+			return n + bits.TrailingZeros64(special)/8
+		}
+	}
+	for n < len(s) && ' ' <= s[n] && s[n] < utf8.RuneSelf && s[n] != '"' && s[n] != '\\' {
+		n++
+	}
+	return n
 }

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
@@ -52,6 +54,17 @@ func TestFastEncodingEqualsTheLibrarys(t *testing.T) {
 		require.NoError(t, api.Encode(&want, file))
 		require.NoError(t, encodePage(&got, &page))
 		require.Equal(t, want.String(), string(appendExportFile(got.Bytes(), &file)))
+	}
+}
+
+func TestEveryByteIsQuotedAsTheLibraryDoesAtEveryPlace(t *testing.T) {
+	for value := range 256 {
+		for place := range 20 {
+			text := []byte("a !#[]~ plain\ttext\"")
+			text = slices.Insert(text, min(place, len(text)), byte(value))
+			want, _ := jsontext.AppendQuote([]byte("x"), text)
+			require.Equal(t, string(want), string(appendString([]byte("x"), new(string(text)))))
+		}
 	}
 }
 

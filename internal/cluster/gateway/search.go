@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"net/http"
@@ -12,7 +11,7 @@ import (
 
 const (
 	// exportBuffer makes a fast export's writes large, and exportFlush shows a slow one's progress.
-	exportBuffer = 64 << 10
+	exportBuffer = 256 << 10
 	exportFlush  = 200 * time.Millisecond
 )
 
@@ -64,7 +63,8 @@ func (s *Server) export(c *call) error {
 	if err != nil {
 		return err
 	}
-	out := &exportStream{c: c, lines: bufio.NewWriterSize(c, exportBuffer)}
+	out := &exportStream{c: c, lines: buffers.Get().(*bytes.Buffer)}
+	defer recycle(out.lines)
 	done, err := s.cfg.Searcher.Export(c.r.Context(), c.caller, query, out.file)
 	if err == nil {
 		s.metrics.partial(done.PartialReasons)
@@ -78,24 +78,29 @@ func (s *Server) export(c *call) error {
 
 type exportStream struct {
 	c       *call
-	lines   *bufio.Writer
+	lines   *bytes.Buffer
 	flushed time.Time
 }
 
 func (e *exportStream) file(file *api.ExportFile) error {
-	e.begin()
-	if _, err := e.lines.Write(appendExportFile(e.lines.AvailableBuffer(), file)); err != nil || time.Since(e.flushed) < exportFlush {
-		return err
+	e.lines.Write(appendExportFile(e.lines.AvailableBuffer(), file))
+	if e.lines.Len() < exportBuffer && time.Since(e.flushed) < exportFlush {
+		return nil
 	}
 	e.flushed = time.Now()
-	err := e.lines.Flush()
+	err := e.write()
 	_ = e.c.control.Flush() // If it fails, so does the next write.
 	return err
 }
 
 func (e *exportStream) end(last any) error {
+	return cmp.Or(api.Encode(e.lines, last), e.write())
+}
+
+func (e *exportStream) write() error {
 	e.begin()
-	return cmp.Or(api.Encode(e.lines, last), e.lines.Flush())
+	_, err := e.lines.WriteTo(e.c)
+	return err
 }
 
 func (e *exportStream) begin() {

@@ -84,7 +84,7 @@ func (p *page) answer() (*api.SearchResponse, error) {
 	var cutLines, cutLocations bool
 	for _, file := range files {
 		if len(file.Locations) > 0 {
-			lines, err := wire.UnpackLines(file.Lines)
+			lines, err := wire.UnpackLines(file.Lines, nil)
 			if err != nil {
 				return nil, err
 			}

@@ -46,6 +46,7 @@ type export struct {
 }
 
 // Export passes each every matching location, one at a time, and returns the closing line.
+// A file is valid only during its call.
 func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, query string, each func(*api.ExportFile) error) (*api.ExportDone, error) {
 	if !acquire(ctx, s.admission.exports, exportWait) {
 		return nil, api.Errorf(api.CodeRateLimited, "Try again in a minute.", "too many exports are running")
@@ -169,7 +170,7 @@ func (e *export) emitLarge(ctx context.Context, want *wire.Want) error {
 		if file == nil {
 			return err
 		}
-		lines, err := wire.UnpackLines(file.Lines)
+		lines, err := wire.UnpackLines(file.Lines, nil)
 		if err != nil {
 			return err
 		}
@@ -215,9 +216,9 @@ func (e *export) emit(ctx context.Context, files ...*wire.File) error {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	var lines []api.Line
 	for _, file := range files {
-		lines, err := wire.UnpackLines(file.Lines)
-		if err != nil {
+		if lines, err = wire.UnpackLines(file.Lines, lines); err != nil {
 			return err
 		}
 		id := hex.EncodeToString(file.Blob)

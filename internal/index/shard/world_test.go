@@ -338,7 +338,7 @@ func (w *world) checkFile(req *wire.SearchRequest, run Run, hit *wire.Hit, want 
 }
 
 func unpack(t testing.TB, file *wire.File) []api.Line {
-	lines, err := wire.UnpackLines(file.Lines)
+	lines, err := wire.UnpackLines(file.Lines, nil)
 	require.NoError(t, err)
 	return lines
 }
