@@ -21,6 +21,8 @@ const (
 	sliceYields = 6
 	// From bulkYields on, a query is bulk work, as an export always is.
 	bulkYields = 160
+	// Bulk work keeps to half of the cores, but not once there has been no search for quietAfter.
+	quietAfter = time.Second
 	// maxRequests bounds memory. Gateways shed load long before it is reached.
 	maxRequests = 2048
 )
@@ -31,6 +33,8 @@ const (
 // It leaves a core free, since Go looks at the network only every 10 ms while all are busy.
 type scheduler struct {
 	requests atomic.Int32
+	// searched is when a request that isn't an export's last began or competed, or nil.
+	searched atomic.Pointer[time.Time]
 
 	mu sync.Mutex
 	// free counts idle cores, and freeBulk how many more may run bulk work.
@@ -69,7 +73,19 @@ func (s *scheduler) begin(ctx context.Context, view *wire.View, stop time.Time) 
 		s.requests.Add(-1)
 		return nil, api.Errorf(api.CodeRateLimited, "Try again in a second.", "a shard process is overloaded")
 	}
+	s.note(view)
 	return &turn{s: s, ctx: ctx, view: view, stop: stop, began: time.Now()}, nil
+}
+
+func (s *scheduler) note(view *wire.View) {
+	if !view.Background {
+		s.searched.Store(new(time.Now()))
+	}
+}
+
+func (s *scheduler) quiet() bool {
+	searched := s.searched.Load()
+	return searched == nil || time.Since(*searched) >= quietAfter
 }
 
 func (t *turn) busy() time.Duration { return time.Since(t.began) }
@@ -79,6 +95,7 @@ func (t *turn) yield() error {
 		return t.ctx.Err()
 	}
 	s := t.s
+	s.note(t.view)
 	s.mu.Lock()
 	if t.account == nil {
 		t.account, t.granted = cmp.Or(s.users[t.view.User], &account{}), make(chan struct{}, 1)
@@ -151,9 +168,9 @@ func (t *turn) before(other *turn) bool {
 
 func (s *scheduler) dispatch() {
 	for s.free > 0 {
-		best := -1
+		best, roomForBulk := -1, s.freeBulk > 0 || s.quiet()
 		for i, t := range s.waiting {
-			if (!t.bulk || s.freeBulk > 0) && (best < 0 || t.before(s.waiting[best])) {
+			if (!t.bulk || roomForBulk) && (best < 0 || t.before(s.waiting[best])) {
 				best = i
 			}
 		}

@@ -57,6 +57,27 @@ func TestExportYieldsToSearches(t *testing.T) {
 	})
 }
 
+func TestExportsKeepToHalfOfTheCoresOnlyWhileThereAreSearches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScheduler(8)
+		for range 10 {
+			go query(t.Context(), t, s, &wire.View{Background: true}, 1e9)
+		}
+		t.Cleanup(func() { time.Sleep(2 * tick) })
+		freeAfter := func(d time.Duration) int {
+			time.Sleep(d)
+			synctest.Wait()
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			return s.free
+		}
+		require.Equal(t, 0, freeAfter(2*freeYields*tick))
+		query(t.Context(), t, s, &wire.View{User: 1}, 1)
+		require.Equal(t, 3, freeAfter(sliceYields*tick))
+		require.Equal(t, 0, freeAfter(quietAfter))
+	})
+}
+
 func TestOrdinaryQueriesDoNotQueueBehindWeakRegexes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScheduler(4)
