@@ -95,19 +95,20 @@ func appendList[T any](b []byte, name string, list []T, appendOne func([]byte, *
 
 // appendString quotes what is common in code itself, and leaves any other string to the library.
 func appendString(b []byte, s *string) []byte {
-	quoted := append(b, '"')
+	start := len(b)
+	b = append(b, '"')
 	for rest := *s; ; {
 		n := plainPrefix(rest)
-		quoted = append(quoted, rest[:n]...)
+		b = append(b, rest[:n]...)
 		switch {
 		case n == len(rest):
-			return append(quoted, '"')
+			return append(b, '"')
 		case rest[n] == '\t':
-			quoted = append(quoted, `\t`...)
+			b = append(b, `\t`...)
 		case rest[n] == '"' || rest[n] == '\\':
-			quoted = append(quoted, '\\', rest[n])
+			b = append(b, '\\', rest[n])
 		default:
-			b, _ = jsontext.AppendQuote(quoted[:len(b)], *s) // It fails only to say that it wrote U+FFFD for invalid UTF-8.
+			b, _ = jsontext.AppendQuote(b[:start], *s) // It fails only to say that it wrote U+FFFD for invalid UTF-8.
 			return b
 		}
 		rest = rest[n+1:]
