@@ -1,4 +1,5 @@
 # Prometheus alert rules: a group for each of Spur's promises, then the service's health.
+# After a change, run `promtool test rules deploy/alerts_test.yml`.
 # Scrape --metrics-listen of every process. Every gateway reports the cluster-wide gauges.
 groups:
   - name: spur-only-readable-matches
@@ -60,12 +61,13 @@ groups:
           summary: Over 1% of pushes are not acknowledged.
           description: The gateways' logs name the cause. Check the object store and etcd first.
       - alert: SpurUpkeepFails
-        expr: increase(spur_catalog_upkeep_failures_total[15m]) > 0 or increase(spur_shard_upkeep_failures_total[15m]) > 0
-        for: 30m
+        # Collection runs every 30 minutes, and a shorter window would go quiet between its failures.
+        expr: increase(spur_catalog_upkeep_failures_total[35m]) > 0 or increase(spur_shard_upkeep_failures_total[35m]) > 0
+        for: 45m
         labels: {severity: ticket}
         annotations:
-          summary: "Checkpoints, merges or collection keep failing on {{ $labels.instance }}."
-          description: Nothing is lost, but the log and the store grow and recovery gets slower. Check its disk and its log.
+          summary: "{{ $labels.task }} keeps failing on {{ $labels.instance }}."
+          description: Nothing is lost, but the log and the store grow and recovery gets slower. At peak, etcd fills and writes stop some hours after the catalog's last checkpoint. Check its disk and its log.
 
   - name: spur-broad-queries-bounded
     rules:

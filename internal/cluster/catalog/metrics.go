@@ -20,7 +20,7 @@ var (
 	})
 	upkeepFailures = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "spur_catalog_upkeep_failures_total", Help: "Failed checkpoints, collections and repacks.",
-	}, []string{"job"})
+	}, []string{"task"}) // Prometheus keeps the label "job" for itself.
 	objectsDeleted = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "spur_catalog_objects_deleted_total", Help: "Objects that garbage collection has deleted.",
 	})

@@ -32,7 +32,7 @@ const (
 
 var upkeepFailures = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "spur_shard_upkeep_failures_total", Help: "Failed merges, saves, scrubs and checkpoints.",
-}, []string{"job"})
+}, []string{"task"})
 
 // attempt runs a job that can wait for its next turn if it fails.
 func (r *replica) attempt(job string, work func() error) {
