@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,9 @@ import (
 )
 
 const (
+	// A peer that leaves a ping unanswered for leastMute, and for a quarter of a request's time, isn't waited for.
+	leastMute   = 200 * time.Millisecond
+	pingTimeout = 5 * time.Second
 	// suspicion is how long a peer that failed or lost a race is asked last.
 	suspicion = time.Second
 	// rememberedLists is a little less than a shard process keeps.
@@ -27,8 +31,9 @@ type Peer struct {
 	client wire.ShardsClient
 	// Down says that the catalog hasn't heard from it. It is still asked, last and briefly.
 	Down atomic.Bool
-	// Both are readings of clock.
-	heard, suspectUntil atomic.Int64
+	// These are readings of clock. muteSince is when it was sent a ping that it hasn't answered, or zero.
+	heard, suspectUntil, muteSince atomic.Int64
+	pinging                        atomic.Bool
 	// lists holds the hashes of the reader lists that it was sent. It is nil for a relay, which keeps none.
 	lists *lru.Cache[string, struct{}]
 }
@@ -46,12 +51,40 @@ func clock() time.Duration { return time.Since(started) }
 
 func (p *Peer) suspect() { p.suspectUntil.Store(int64(clock() + suspicion)) }
 
+func (p *Peer) hear() {
+	p.heard.Store(int64(clock()))
+	p.muteSince.Store(0)
+}
+
+// ping tells a peer that is gone from one that is busy with a long query, by asking it for nothing.
+func (p *Peer) ping() {
+	if p.pinging.Swap(true) {
+		return
+	}
+	p.muteSince.Store(int64(clock()))
+	go func() {
+		defer p.pinging.Store(false)
+		ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
+		defer cancel()
+		_, _ = p.client.Lookup(ctx, &wire.LookupRequest{})
+		// After a failure or a timeout too: by then calls fail fast, or the map says that it is down.
+		p.muteSince.Store(0)
+	}()
+}
+
+func (p *Peer) muteFor(now time.Duration) time.Duration {
+	if since := time.Duration(p.muteSince.Load()); since != 0 {
+		return now - since
+	}
+	return 0
+}
+
 // doubt ranks peers: the least is asked first.
 func (p *Peer) doubt(now time.Duration) int {
 	switch {
 	case p.Down.Load():
 		return 2
-	case int64(now) < p.suspectUntil.Load():
+	case int64(now) < p.suspectUntil.Load(), p.muteFor(now) > leastMute:
 		return 1
 	}
 	return 0

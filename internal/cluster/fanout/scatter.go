@@ -67,6 +67,8 @@ type scatterer[Resp response] struct {
 	median     time.Duration
 	firstCalls int
 	shed       error
+	// muteLimit is how long a peer may ignore a ping and still be waited for.
+	muteLimit time.Duration
 }
 
 // scatter asks one peer for each shard, and another if that one fails, leaves the
@@ -76,6 +78,10 @@ func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards 
 	ctx, cancel := Earlier(ctx)
 	defer cancel()
 	s := &scatterer[Resp]{plan: p, ctx: ctx, spread: spread, ask: ask, results: make(chan *call[Resp]), answered: roaring.New()}
+	s.muteLimit = pingTimeout
+	if deadline, ok := ctx.Deadline(); ok {
+		s.muteLimit = max(leastMute, time.Until(deadline)/4)
+	}
 	s.launch(groupByRoute(spread, p.spin, shards))
 	s.firstCalls = len(s.flying)
 	spread.hedges.Earn(s.firstCalls)
@@ -154,7 +160,7 @@ func (s *scatterer[Resp]) launch(groups []*group) {
 		}
 		go func() {
 			if c.resp, c.err = s.ask(s.ctx, c.peer, shards); c.err == nil {
-				c.peer.heard.Store(int64(clock()))
+				c.peer.hear()
 			}
 			select {
 			case s.results <- c:
@@ -167,9 +173,13 @@ func (s *scatterer[Resp]) launch(groups []*group) {
 // waiting reports whether some call is still worth waiting for.
 func (s *scatterer[Resp]) waiting() bool {
 	return slices.ContainsFunc(s.flying, func(c *call[Resp]) bool {
-		givenUp := c.peer.Down.Load() && clock()-c.began >= s.hedge
+		givenUp := c.hedged && s.gone(c.peer)
 		return !givenUp && slices.ContainsFunc(c.groups, func(g *group) bool { return len(g.shards) > 0 })
 	})
+}
+
+func (s *scatterer[Resp]) gone(peer *Peer) bool {
+	return peer.Down.Load() || peer.muteFor(clock()) > s.muteLimit
 }
 
 func (s *scatterer[Resp]) land(c *call[Resp]) {
@@ -216,10 +226,13 @@ func (s *scatterer[Resp]) hedgeSlow() {
 	for _, c := range s.flying {
 		took, quiet := now-c.began, now-time.Duration(c.peer.heard.Load())
 		silent := quiet >= s.hedge
+		if silent && took >= s.hedge {
+			c.peer.ping()
+		}
 		if c.hedged || took < s.hedge || !silent && (s.median == 0 || took < stragglerFactor*s.median) {
 			continue
 		}
-		if s.spread.hedges.Spend(savedHedges) || quiet >= longSilence*s.hedge && took >= longSilence*s.hedge {
+		if s.gone(c.peer) || s.spread.hedges.Spend(savedHedges) || quiet >= longSilence*s.hedge && took >= longSilence*s.hedge {
 			c.hedged = true
 			slow = append(slow, c.groups...)
 		}

@@ -15,9 +15,12 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// catchUpWait is how long requests wait for a replica that has just fallen behind.
-// After that they leave it out at once, so that it slows no other.
-const catchUpWait = 500 * time.Millisecond
+// Requests wait up to catchUpWait for a replica that has just fallen behind, by at most
+// closeBehind entries. Any other is left out at once, so that its twin is asked.
+const (
+	catchUpWait = 200 * time.Millisecond
+	closeBehind = 8
+)
 
 // ready returns those of these shards' replicas that have applied an epoch.
 func (n *Node) ready(ctx context.Context, shards []uint32, epoch uint64) []*replica {
@@ -33,6 +36,9 @@ func (n *Node) ready(ctx context.Context, shards []uint32, epoch uint64) []*repl
 }
 
 func (r *replica) reach(ctx context.Context, epoch uint64) bool {
+	if r.applied.Load()+closeBehind < epoch {
+		return false
+	}
 	if r.applied.Load() < epoch {
 		r.behindSince.CompareAndSwap(nil, new(time.Now()))
 		since := r.behindSince.Load()

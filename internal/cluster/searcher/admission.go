@@ -2,7 +2,6 @@ package searcher
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -13,12 +12,6 @@ import (
 const (
 	// waitShare is the part of its timeout that a search may spend waiting to start.
 	waitShare = 0.5
-
-	// A user whose regex was refused, or verified costlyBytes, runs one regex at a
-	// time for the next probation. Their literals, and other users, don't wait.
-	costlyBytes = 64 << 20
-	probation   = 2 * time.Second
-
 	// Each export holds a few megabytes, and takes its turn behind searches on the shards.
 	maxExports = 16
 	exportWait = 10 * time.Second
@@ -27,20 +20,12 @@ const (
 // admission bounds the work in flight, and sheds the rest.
 type admission struct {
 	searches *window
+	lanes    *lanes
 	exports  *semaphore.Weighted
-
-	mu sync.Mutex
-	// lanes holds the users on probation.
-	lanes map[uint64]*lane
-}
-
-type lane struct {
-	turn  *semaphore.Weighted
-	until time.Time
 }
 
 func newAdmission() *admission {
-	return &admission{searches: newWindow(), exports: semaphore.NewWeighted(maxExports), lanes: map[uint64]*lane{}}
+	return &admission{searches: newWindow(), lanes: newLanes(), exports: semaphore.NewWeighted(maxExports)}
 }
 
 var (
@@ -56,34 +41,22 @@ func (a *admission) check() error {
 	return nil
 }
 
-// enter waits for a search's turn. The caller says on leaving whether it was costly.
-func (a *admission) enter(ctx context.Context, user uint64, plain bool, left time.Duration) (leave func(costly bool), err error) {
+// enter waits for a search's turn. The caller says on leaving what it cost, and whether it was too broad.
+func (a *admission) enter(ctx context.Context, user uint64, plain bool, left time.Duration) (leave func(verified uint64, refused bool), err error) {
 	patience := time.Duration(float64(left) * waitShare)
-	var own *lane
-	if !plain {
-		own = a.laneOf(user)
-	}
-	if own != nil && !acquire(ctx, own.turn, patience) {
+	pass, ok := a.lanes.enter(ctx, user, plain, patience)
+	if !ok {
 		return nil, errCostly
 	}
-	entered := a.searches.enter(ctx, patience)
-	began := time.Now()
-	leave = func(costly bool) {
-		if costly && !plain {
-			a.restrain(user)
-		}
-		if entered {
-			a.searches.leave(began, plain)
-		}
-		if own != nil {
-			own.turn.Release(1)
-		}
-	}
-	if !entered {
-		leave(false)
+	if !a.searches.enter(ctx, patience) {
+		pass.leave(0, false)
 		return nil, errOverloaded
 	}
-	return leave, nil
+	began := time.Now()
+	return func(verified uint64, refused bool) {
+		a.searches.leave(began, plain)
+		pass.leave(verified, refused)
+	}, nil
 }
 
 func acquire(ctx context.Context, slots *semaphore.Weighted, patience time.Duration) bool {
@@ -93,28 +66,4 @@ func acquire(ctx context.Context, slots *semaphore.Weighted, patience time.Durat
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	return slots.Acquire(ctx, 1) == nil
-}
-
-func (a *admission) laneOf(user uint64) *lane {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if l := a.lanes[user]; l != nil && time.Now().Before(l.until) {
-		return l
-	}
-	return nil
-}
-
-func (a *admission) restrain(user uint64) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	now := time.Now()
-	for other, l := range a.lanes {
-		if other != user && now.After(l.until) {
-			delete(a.lanes, other)
-		}
-	}
-	if a.lanes[user] == nil {
-		a.lanes[user] = &lane{turn: semaphore.NewWeighted(1)}
-	}
-	a.lanes[user].until = now.Add(probation)
 }

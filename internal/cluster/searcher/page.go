@@ -58,7 +58,7 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 		return nil, err
 	}
 	err = p.fill()
-	leave(api.HasCode(err, api.CodeTooBroad) || p.spent.VerifiedBytes >= costlyBytes)
+	leave(p.spent.VerifiedBytes, api.HasCode(err, api.CodeTooBroad))
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,9 @@ const (
 	planEvery = 500 * time.Millisecond
 	// maxRestores bounds the replicas that one process is asked to build at a time.
 	maxRestores = 4
+	// spread makes a lost machine cost others a fifth more load. More would make it
+	// likelier that two lost machines share a shard, and relays read wider ranges of each bundle.
+	spread = 5
 )
 
 func byName(a, b *node) int { return cmp.Compare(a.name, b.name) }
@@ -60,13 +63,16 @@ func (s *survey) lost(n *node) bool { return n.logged.Down && s.silence(n) >= s.
 // first deals the shards out in runs. A process then holds neighbouring shards and
 // shares them with one twin, so a query needs one request for all of them.
 func (p *planner) first() {
-	shards := int(p.meta.Cluster.Shards)
+	shards, order := int(p.meta.Cluster.Shards), slices.Clone(p.open)
+	for side := 1; side < p.want; side++ {
+		interleave(order[side*len(order)/p.want : (side+1)*len(order)/p.want])
+	}
 	// If one machine has over a side's share of the processes, runs would leave some of them idle for good.
 	crowded := p.largestMachine()*p.want > len(p.open)
 	for shard := range shards {
 		var nodes []*node
 		for side := range p.want {
-			n := p.open[(side*shards+shard)*len(p.open)/(p.want*shards)]
+			n := order[(side*shards+shard)*len(order)/(p.want*shards)]
 			if crowded || sharesMachine(n, nodes) {
 				n = p.roomiest(nodes, shards)
 			}
@@ -87,6 +93,22 @@ func (p *planner) largestMachine() (most int) {
 		most = max(most, processes[n.logged.Machine])
 	}
 	return most
+}
+
+// interleave reorders nodes that are sorted by machine, so that neighbours are on
+// spread different machines. A machine's twins are then on as many, which share its load when it is lost.
+func interleave(nodes []*node) {
+	type seat struct{ block, ordinal int }
+	seats := map[*node]seat{}
+	for i, machine, ordinal := 0, 0, 0; i < len(nodes); i, ordinal = i+1, ordinal+1 {
+		if i > 0 && nodes[i].logged.Machine != nodes[i-1].logged.Machine {
+			machine, ordinal = machine+1, 0
+		}
+		seats[nodes[i]] = seat{machine / spread, ordinal}
+	}
+	slices.SortStableFunc(nodes, func(a, b *node) int {
+		return cmp.Or(seats[a].block-seats[b].block, seats[a].ordinal-seats[b].ordinal)
+	})
 }
 
 func (p *planner) adjust() (placements []*wire.Placement, forget []string) {
