@@ -13,7 +13,7 @@ mint new ones, and would let a wrong clock split the cluster.
 An empty call over TLS costs 33 µs of CPU at both ends together with gRPC's defaults, and 27 µs with fixed windows, stream
 workers and generated codecs (`go test ./internal/cluster/rpc -run - -bench Call -cpu 1`; 32-vCPU Intel Xeon VM, shared
 with other load). That is less than hoped: 145 allocations a call remain, nearly all inside gRPC. A much cheaper fan-out
-would need a different transport, not more options.
+would need a different transport, not more options: see [fanout-transport.md](fanout-transport.md).
 
 ## Go's settings for the children
 
@@ -27,8 +27,9 @@ We expected a small `GOMAXPROCS` and a large `GOGC` to save much of a query's CP
 | `GOMAXPROCS=2` | 11.4, 11.1 ms | 241, 242 MB |
 | the share, and `GOGC=400` | 11.4, 11.9 ms | 446, 492 MB |
 
-(The searcher was that of the `baseline` tag or minutes later, and the second runs met rising load.) So `GOGC` is left
-alone, and threads are shared out but not squeezed, since indexing needs them. Another wrong guess: that an idle
+(The searcher was that of the `baseline` tag or minutes later, and the second runs met rising load.) So `GOGC` was left
+alone, until queries were cheap enough for it to show ([search-fixed-cost.md](search-fixed-cost.md)). Threads are shared out but not
+squeezed, since indexing needs them. Another wrong guess: that an idle
 one-member etcd spends its 24 ms a second on Raft's ticks. With a quarter of the ticks it spent 23. Of an idle process's
 25 MB, 16 are go-enry's tables, built at start in every role.
 

@@ -18,7 +18,7 @@ func catalogCommand() *cobra.Command {
 		use: "catalog", short: "Run a replica of the catalog",
 		long: "The catalog holds names, access and each repository's indexed commit. One replica leads: it writes\n" +
 			"the log, publishes pushes and places shards. Run two or three.",
-		port: catalogPort, data: true, store: true,
+		port: catalogPort, data: true, store: true, waits: true,
 		run: func(ctx context.Context, p *process) error {
 			if err := errors.Join(s.validate(), timing.validate()); err != nil {
 				return err

@@ -69,27 +69,27 @@ type family struct {
 func (f *family) addEtcd(name string, at endpoint, peerListen string, members []string) {
 	args := []string{"--name", name, "--members", strings.Join(members, ","), "--peer-listen", peerListen}
 	f.add(supervisor.Child{Role: "etcd", Name: name, Dir: filepath.Join(f.dir, name), Durable: true},
-		at, sideThreads, args, f.pass(passedToEtcd))
+		at, args, f.pass(passedToEtcd))
 }
 
 func (f *family) addCatalog(name string, at endpoint, s shape) {
 	args := []string{"--etcd", f.etcd.String(), "--shards", strconv.Itoa(s.Shards),
 		"--replicas", strconv.Itoa(s.Replicas), "--min-nodes", strconv.Itoa(s.Nodes)}
 	f.add(supervisor.Child{Role: "catalog", Name: name, Dir: filepath.Join(f.dir, name)},
-		at, sideThreads, args, f.store.args(), f.pass(passedToCatalogs))
+		at, args, f.store.args(), f.pass(passedToCatalogs))
 }
 
 func (f *family) addRelay(name string, at endpoint) {
-	f.add(supervisor.Child{Role: "relay", Name: name}, at, sideThreads, []string{"--catalogs", f.catalogs.String()}, f.store.args())
+	f.add(supervisor.Child{Role: "relay", Name: name}, at, []string{"--catalogs", f.catalogs.String()}, f.store.args())
 }
 
 // addShard takes the number of shard processes that share this computer's cores.
 func (f *family) addShard(name, machine string, at endpoint, siblings int) {
 	args := []string{"--name", name, "--machine", machine, "--catalogs", f.catalogs.String(), "--relays", f.relays.String()}
 	// With two threads, a search runs while another waits on a page of a mapped file.
-	threads := max(2, runtime.GOMAXPROCS(0)/siblings)
-	f.add(supervisor.Child{Role: "shard", Name: name, Dir: filepath.Join(f.dir, name)},
-		at, threads, args, f.store.args(), f.pass(passedToShards))
+	threads := "GOMAXPROCS=" + strconv.Itoa(max(2, runtime.GOMAXPROCS(0)/siblings))
+	f.add(supervisor.Child{Role: "shard", Name: name, Dir: filepath.Join(f.dir, name), Env: []string{threads}},
+		at, args, f.store.args(), f.pass(passedToShards))
 }
 
 // addGateway makes the gateway a relay too, if its address is among the relays'.
@@ -99,15 +99,12 @@ func (f *family) addGateway(name string, at endpoint, http, tokenFile string) {
 		args = append(args, "--relays", f.relays.String())
 	}
 	f.add(supervisor.Child{Role: "gateway", Name: name, URL: urlOf(http, f.flags.Changed("tls-cert-file"))},
-		at, runtime.GOMAXPROCS(0), args, f.store.args(), f.pass(passedToGateways))
+		at, args, f.store.args(), f.pass(passedToGateways))
 }
 
-// sideThreads is for the roles that mostly wait. Each further thread adds to
-// the CPU that Go's scheduler spends on every wake-up.
-var sideThreads = min(runtime.GOMAXPROCS(0), 4)
-
-func (f *family) add(child supervisor.Child, at endpoint, threads int, args ...[]string) {
-	child.Addr, child.Metrics, child.Env = at.advertise, at.metrics, f.environment(threads)
+func (f *family) add(child supervisor.Child, at endpoint, args ...[]string) {
+	// A later setting wins, so the operator's own GOMAXPROCS does.
+	child.Addr, child.Metrics, child.Env = at.advertise, at.metrics, append(child.Env, f.environment()...)
 	child.Args = []string{f.program, child.Role, "--supervised", "--secret-file", f.secretFile,
 		"--listen", at.listen, "--advertise", at.advertise, "--metrics-listen", at.metrics, "--debug-token-file", f.debugTokenFile}
 	if child.Dir != "" {
@@ -128,13 +125,11 @@ func (f *family) pass(names []string) (args []string) {
 
 // environment is the supervisor's, less the variables of its own flags, which
 // may mean something else to a child. So SPUR_* reaches the children's other flags.
-func (f *family) environment(threads int) []string {
+func (f *family) environment() []string {
 	own := map[string]bool{}
 	f.flags.VisitAll(func(flag *pflag.Flag) { own[variableOf(flag.Name)] = true })
-	inherited := slices.DeleteFunc(os.Environ(), func(setting string) bool {
+	return slices.DeleteFunc(os.Environ(), func(setting string) bool {
 		name, _, _ := strings.Cut(setting, "=")
 		return own[name]
 	})
-	// A later setting wins, so the operator's own GOMAXPROCS does.
-	return append([]string{"GOMAXPROCS=" + strconv.Itoa(threads)}, inherited...)
 }

@@ -12,7 +12,7 @@ import (
 func etcdCommand() *cobra.Command {
 	var config etcd.Config
 	cmd := role{
-		use: "etcd", short: "Run one member of the etcd that holds the log", port: etcdPort, data: true,
+		use: "etcd", short: "Run one member of the etcd that holds the log", port: etcdPort, data: true, waits: true,
 		long: "A member that restarts doesn't vote until both others have answered it, so an old\nor empty disk can't lose acknowledged writes. --listen is the port for catalogs.",
 		run: func(ctx context.Context, p *process) error {
 			if len(config.Members) == 0 {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -30,6 +31,8 @@ type role struct {
 	port int
 	// data adds --data, and store the object store's flags.
 	data, store bool
+	// waits says that the role mostly waits, and so keeps to fewThreads.
+	waits bool
 	// run returns when its context ends. It usually ends with process.serve.
 	run func(context.Context, *process) error
 }
@@ -101,9 +104,7 @@ func unlessStopped(ctx context.Context, err error) error {
 
 func (r role) start(ctx context.Context, f *roleFlags, log *slog.Logger) (err error) {
 	slog.SetDefault(log)
-	if os.Getenv("GOGC") == "" {
-		headroom.Keep()
-	}
+	r.tuneRuntime()
 	p := &process{Log: log, Listen: f.listen, Data: f.data}
 	if p.Addr, err = advertised(f.listen, f.advertise); err != nil {
 		return err
@@ -131,6 +132,19 @@ func (r role) start(ctx context.Context, f *roleFlags, log *slog.Logger) (err er
 	p.Pool, p.Server = p.Trust.NewPool(), p.Trust.NewServer()
 	defer p.Pool.Close()
 	return r.run(ctx, p)
+}
+
+// fewThreads bounds the CPU that Go's scheduler spends on a wake-up. With 32, a relay's call costs 60% more.
+const fewThreads = 4
+
+// tuneRuntime sets what the operator hasn't.
+func (r role) tuneRuntime() {
+	if os.Getenv("GOGC") == "" {
+		headroom.Keep()
+	}
+	if r.waits && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), fewThreads))
+	}
 }
 
 // advertised returns the address to give other processes.

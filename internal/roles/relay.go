@@ -15,7 +15,7 @@ func relayCommand() *cobra.Command {
 		use: "relay", short: "Run a relay",
 		long: "A relay passes the log, slices and queries to shard processes. Run one on each machine that\n" +
 			"has several of them. A small cluster needs none: its gateways relay.",
-		port: relayPort, store: true,
+		port: relayPort, store: true, waits: true,
 		run: func(ctx context.Context, p *process) error {
 			r := relay.New(relay.Config{Address: p.Addr, Catalog: catalog.NewClient(p.Pool, catalogs), Pool: p.Pool, Store: p.Store})
 			r.Register(p.Server)
