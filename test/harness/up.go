@@ -33,14 +33,21 @@ type Cluster struct {
 // It doesn't wait for paths to be indexed.
 func Up(t testing.TB, args ...string) *Cluster {
 	t.Helper()
-	dir := workDir(t)
-	c := &Cluster{URL: "http://" + FreeAddress(t), Dir: filepath.Join(dir, "data"), t: t, log: filepath.Join(dir, "up.log")}
-	t.Cleanup(c.Crash)
+	c := NewCluster(t)
 	c.Start(args...)
 	return c
 }
 
-// Start runs `spur up` again on the same folder and address, after Stop or Crash.
+// NewCluster returns a cluster that has yet to Start, and whose Dir doesn't exist.
+func NewCluster(t testing.TB) *Cluster {
+	t.Helper()
+	dir := workDir(t)
+	c := &Cluster{URL: "http://" + FreeAddress(t), Dir: filepath.Join(dir, "data"), t: t, log: filepath.Join(dir, "up.log")}
+	t.Cleanup(c.Crash)
+	return c
+}
+
+// Start runs `spur up` on the cluster's folder and address, also after Stop or Crash.
 func (c *Cluster) Start(args ...string) {
 	c.t.Helper()
 	own := []string{"up", "--data", c.Dir, "--listen", strings.TrimPrefix(c.URL, "http://")}
