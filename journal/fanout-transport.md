@@ -25,7 +25,7 @@ processes' idle work. The machine was a 32-vCPU Intel Xeon VM, shared with other
 
 (A sixth run was lost when the catalog didn't answer for 2 s.) Frames on TLS save 30% at the shard process and 36% at the relay.
 With both ends on one thread, an empty call takes 12 to 16 µs and 22 allocations, against gRPC's 38 to 41 µs and 145
-(`go test ./internal/cluster/rpc -run - -bench Call -cpu 1`).
+(`go test ./internal/rpc -run - -bench Call -cpu 1`).
 
 The stream gets half of the gain at the shard process. It needs all the same code for ids, deadlines and cancellation, and an
 adapter besides, and gRPC's own reader and writer add two hand-offs between goroutines each way. So it is no simpler.
@@ -35,7 +35,7 @@ the cost that we wanted to lose. That is from what we know of their designs, not
 
 ## What the package must do that gRPC did
 
-| | In `internal/cluster/mux` |
+| | In `internal/rpc/mux` |
 |---|---|
 | deadline | a request carries the time that is left, so clocks don't matter |
 | the caller leaves | its request leaves the queue, or a frame cancels the handler and its queued answer |

@@ -11,7 +11,7 @@ mint new ones, and would let a wrong clock split the cluster.
 ## The cost of a call
 
 An empty call over TLS costs 33 µs of CPU at both ends together with gRPC's defaults, and 27 µs with fixed windows, stream
-workers and generated codecs (`go test ./internal/cluster/rpc -run - -bench Call -cpu 1`; 32-vCPU Intel Xeon VM, shared
+workers and generated codecs (`go test ./internal/rpc -run - -bench Call -cpu 1`; 32-vCPU Intel Xeon VM, shared
 with other load). That is less than hoped: 145 allocations a call remain, nearly all inside gRPC. A much cheaper fan-out
 would need a different transport, not more options: see [fanout-transport.md](fanout-transport.md).
 

@@ -8,7 +8,7 @@ import (
 	"strconv"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/cli/terminal"
+	"github.com/spur-search/spur/internal/terminal"
 )
 
 // The colours are grep's.

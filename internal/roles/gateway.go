@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	// recentBundleBytes holds ten seconds of one gateway's bundles at the design's peak. Relays read them within one.
+	// recentBundleBytes holds ten seconds of one gateway's bundles at 500 pushes a second. Relays read them within one.
 	recentBundleBytes = 96 << 20
 	// treeCacheBytes holds the trees of about 10,000 usual repositories.
 	treeCacheBytes = 96 << 20

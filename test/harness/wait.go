@@ -13,7 +13,7 @@ import (
 )
 
 // Patience bounds every wait for something that must happen in the end. It is far above any time
-// that the contract names, so that running out of it means a hang and not a busy machine.
+// that the API promises, so that running out of it means a hang and not a busy machine.
 const Patience = 3 * time.Minute
 
 const pollEvery = 50 * time.Millisecond

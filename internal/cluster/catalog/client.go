@@ -14,9 +14,9 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
-	"github.com/spur-search/spur/internal/cluster/rpc"
 	"github.com/spur-search/spur/internal/hedge"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wait"
 	"github.com/spur-search/spur/internal/wire"
 )

@@ -13,8 +13,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/cluster/rpc"
 	"github.com/spur-search/spur/internal/hedge"
+	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wait"
 	"github.com/spur-search/spur/internal/wire"
 )

@@ -24,8 +24,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/internal/cluster/catalog"
-	"github.com/spur-search/spur/internal/cluster/rpc"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wait"
 	"github.com/spur-search/spur/internal/wire"

@@ -25,7 +25,7 @@ const (
 	// more: 50 MB on a full-size shard, above what the worst strong regexes need.
 	pageBytes = 256 << 20
 	pageShare = 200
-	// The contract never refuses a scope under 64 MB, or a regex that 1 in 20 of its candidates match. Both have a margin.
+	// The API promises never to refuse a scope under 64 MB, or a regex that 1 in 20 of its candidates match. Both have a margin.
 	smallScope = 72 << 20
 	denseRatio = 40
 	// A regex that 1 in 20 match misses leastCandidates in a row once in 170 tries.

@@ -89,7 +89,7 @@ func RandomText(rng *rand.Rand, size int) []byte {
 	return []byte(b.String())
 }
 
-// Matches returns the offsets in text of what the contract says that the pattern matches.
+// Matches returns the offsets in text of what docs/query-language.md says that the pattern matches.
 func (c Case) Matches(text []byte) [][]int {
 	var matches [][]int
 	if c.Pattern.Multiline {

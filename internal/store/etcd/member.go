@@ -24,7 +24,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
 
-	"github.com/spur-search/spur/internal/cluster/rpc"
+	"github.com/spur-search/spur/internal/rpc"
 )
 
 const (

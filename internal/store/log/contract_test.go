@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/spur-search/spur/internal/cluster/rpc"
+	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/etcd"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/store/log/memlog"

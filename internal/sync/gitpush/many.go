@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/client"
-	"github.com/spur-search/spur/internal/cli/terminal"
+	"github.com/spur-search/spur/internal/terminal"
 )
 
 const (

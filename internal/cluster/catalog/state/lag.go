@@ -11,7 +11,7 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// The contract's bounds on the lag report.
+// The API's bounds on the lag report.
 const (
 	lagThreshold = 10 * time.Second
 	maxBehind    = 100

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/spur-search/spur/internal/cli/terminal"
+	"github.com/spur-search/spur/internal/terminal"
 )
 
 func TestSafe(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
-	"github.com/spur-search/spur/internal/cluster/mux"
+	"github.com/spur-search/spur/internal/rpc/mux"
 )
 
 // muxProtocol is how a client asks, in the TLS handshake, for package mux and not gRPC.
