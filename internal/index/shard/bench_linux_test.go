@@ -254,42 +254,6 @@ func BenchmarkPublish(b *testing.B) {
 	}
 }
 
-// BenchmarkManyShards asks 64 shards of about 2 MB, each with a few recent pushes, for
-// the first 10 keys. That shows a shard's fixed cost.
-func BenchmarkManyShards(b *testing.B) {
-	const shards, repos, recent = 64, 20_000, 200
-	n, w := &bench{table: access.NewTable()}, newWorld(b, shards)
-	n.generate(b, repos)
-	files := func(first, end int) map[string]string {
-		all := map[string]string{}
-		for i := first; i < end; i++ {
-			for f := range n.corpus.Repo(i).Files() {
-				all[fmt.Sprint(i, "/", f.Path)] = string(n.corpus.Append(nil, f.Blob))
-			}
-		}
-		return all
-	}
-	w.push(1, files(0, repos-recent))
-	for _, s := range w.shards {
-		w.settle(s)
-	}
-	for i := repos - recent; i < repos; i++ {
-		w.push(1, files(i, i+1))
-	}
-	var pages []*wire.SearchRequest
-	for _, q := range n.queries {
-		pages = append(pages, &wire.SearchRequest{View: w.now(q.String()), Limit: 10, CountOversized: true})
-	}
-	b.Logf("%+v", w.shards[0].Stats())
-	w.model, w.raw, w.pushes, w.trees = model{}, nil, nil, nil
-	b.ReportAllocs()
-	for i := 0; b.Loop(); i++ {
-		if _, err := Search(b.Context(), w.shards, pages[i%len(pages)], admin); err != nil {
-			b.Fatal(err)
-		}
-	}
-}
-
 // BenchmarkMostlyUnreadable asks for a word that is in all of 200,000 private files, of which the caller can read 200.
 func BenchmarkMostlyUnreadable(b *testing.B) {
 	w := newWorld(b, 1)

@@ -53,11 +53,15 @@ func cpuTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-func openBench(b *testing.B) *bench {
-	dir := *benchDir
-	if dir == "" {
-		dir = b.TempDir()
+func benchFolder(b *testing.B) string {
+	if *benchDir == "" {
+		return b.TempDir()
 	}
+	return *benchDir
+}
+
+func openBench(b *testing.B) *bench {
+	dir := benchFolder(b)
 	n := &bench{table: access.NewTable(), queries: queries.Where(queries.Fixed(), queries.Query.Ordinary)}
 	load := n.loadFolder
 	if *benchSource == "" {
