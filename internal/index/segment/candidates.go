@@ -18,17 +18,21 @@ type Candidates struct {
 	blocks  []uint32
 }
 
+// noCandidates is shared, since none of its methods changes it.
+var noCandidates = &Candidates{Iterator: Empty, doc: End}
+
 // Candidates starts a search. A plan of All yields every doc, even one with no text.
 func (s *Segment) Candidates(q *Query) *Candidates {
 	s.checkTail()
-	c := &Candidates{segment: s, doc: End}
 	if q.multiline {
-		c.Iterator = s.docsWith(q.root)
-	} else {
-		c.Iterator = s.scanBlocks(q.root)
-		c.lines, _ = c.Iterator.(*blockScan)
+		return &Candidates{Iterator: s.docsWith(q.root), segment: s, doc: End}
 	}
-	return c
+	docs := s.scanBlocks(q.root)
+	if docs.Estimate() == 0 {
+		return noCandidates
+	}
+	lines, _ := docs.(*blockScan)
+	return &Candidates{Iterator: docs, segment: s, lines: lines, doc: End}
 }
 
 // Seek moves to the first candidate at or after doc and returns it, or End.
@@ -88,14 +92,27 @@ func (s *Segment) scanBlocks(c *clause) Iterator {
 	if c.op == planner.All {
 		return below(s.docs)
 	}
-	set, ok := allOf(nil), c.op != planner.None
-	if s.listBytes > 0 { // Without lists or rows, there are only the blocks' filters to go on.
-		set, ok = s.bind(c)
+	if s.blocks <= postings.WindowSize {
+		return s.scanAtOnce(c)
 	}
+	set, ok := s.bind(c)
 	if !ok {
-		return below(0)
+		return Empty
 	}
-	return &blockScan{segment: s, clause: c, set: set, span: firstSpan}
+	return &blockScan{segment: s, clause: c, set: set, most: set.most(), span: firstSpan}
+}
+
+// scanAtOnce evaluates a segment that fits one window. Most that a search meets do, and have nothing for it.
+func (s *Segment) scanAtOnce(c *clause) Iterator {
+	var all postings.Window
+	if s.blocks > 0 {
+		all.Fill(0, s.blocks)
+		s.narrow(c, &all)
+	}
+	if all.Empty() {
+		return Empty
+	}
+	return &blockScan{segment: s, clause: c, most: all.Len(), done: s.blocks, window: all}
 }
 
 // blockScan evaluates postings a window at a time, and then the filters of the blocks that are left.
@@ -103,13 +120,14 @@ type blockScan struct {
 	segment *Segment
 	clause  *clause
 	set     allOf
+	most    int    // bounds the candidate blocks
 	past    uint64 // one more than the last doc found
 	done    uint32 // the window's end; no block before it is evaluated again
 	span    uint32
 	window  postings.Window
 }
 
-func (b *blockScan) Estimate() int { return min(b.set.most(), int(b.segment.docs)) }
+func (b *blockScan) Estimate() int { return min(b.most, int(b.segment.docs)) }
 
 func (b *blockScan) Seek(doc uint32) uint32 {
 	if uint64(doc) < b.past {

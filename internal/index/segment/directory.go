@@ -87,6 +87,10 @@ func (s *Segment) findList(slot uint32) (listPlace, bool) {
 	return listPlace{}, false
 }
 
+func (s *Segment) openList(place listPlace) postings.List {
+	return postings.Open(s.listData(place), place.count, s.blocks)
+}
+
 func (s *Segment) listData(place listPlace) []byte {
 	size := uint64(postings.Size(place.count, s.blocks))
 	return s.read(s.listsAt+place.at, size)[:size+postings.Slack] // The footer is slack enough.

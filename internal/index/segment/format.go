@@ -69,7 +69,7 @@ func (f *footer) append(dst []byte) []byte {
 // checkTail notices a file that was cut short. A read past the cut faults, but
 // one in the page of the cut gives zeros, and that page may have been checked already.
 func (s *Segment) checkTail() {
-	if string(s.data[len(s.data)-footerSize:][:len(magic)]) != magic {
+	if s.mapped && string(s.data[len(s.data)-footerSize:][:len(magic)]) != magic {
 		s.fail("the footer is gone")
 	}
 }

@@ -109,7 +109,10 @@ func (o *or) has(doc uint32) bool {
 // below yields every number under itself.
 type below uint32
 
-var nothing = []Iterator{below(0)}
+// Empty yields nothing, and may be shared.
+const Empty = below(0)
+
+var nothing = []Iterator{Empty}
 
 func (b below) Estimate() int { return int(b) }
 

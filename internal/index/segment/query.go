@@ -14,6 +14,9 @@ import (
 // fiftieth of reading a block, so it pays to use several; more than 8 gained nothing.
 const minSlots, maxSlots, maxLists = 6, 12, 8
 
+// A literal stops looking for a rarer list at one of shortList blocks, which is read in the time of a cold lookup.
+const shortList = 128
+
 // Query is a plan turned into grams. It suits every segment.
 type Query struct {
 	root      *clause
@@ -58,6 +61,47 @@ func (c *clause) admits(filter grams.Filter) bool {
 	return c.op == planner.All
 }
 
+// narrow clears the blocks of w that the index rules out for a clause. It reads only as much
+// as it takes to empty w, allocates nothing, and remembers nothing for another window.
+func (s *Segment) narrow(c *clause, w *postings.Window) {
+	switch c.op {
+	case planner.None:
+		w.Clear()
+	case planner.Literal:
+		s.narrowLiteral(&c.literal, w)
+	case planner.And:
+		for i := 0; i < len(c.kids) && !w.Empty(); i++ {
+			s.narrow(c.kids[i], w)
+		}
+	case planner.Or:
+		var missing, trial postings.Window
+		missing.Copy(w)
+		for i := 0; i < len(c.kids) && !missing.Empty(); i++ {
+			trial.Copy(&missing)
+			s.narrow(c.kids[i], &trial)
+			missing.Subtract(&trial)
+		}
+		w.Subtract(&missing)
+	}
+}
+
+func (s *Segment) narrowLiteral(literal *grams.Literal, w *postings.Window) {
+	if s.small() {
+		if s.listBytes > 0 { // Without rows, there are only the blocks' filters to go on.
+			s.intersectRows(literal.Rows, w)
+		}
+		return
+	}
+	for i := 0; i < len(literal.Slots) && !w.Empty(); i++ {
+		if place, ok := s.findList(literal.Slots[i]); ok {
+			list := s.openList(place)
+			list.Intersect(w)
+		} else {
+			w.Clear()
+		}
+	}
+}
+
 // blockSet is a part of a query, bound to one segment's postings.
 type blockSet interface {
 	// intersect clears the blocks of w that aren't in the set. Windows come in order.
@@ -77,11 +121,43 @@ func (l *listSet) most() int { return int(l.place.count) }
 
 func (l *listSet) intersect(w *postings.Window) {
 	if l.segment != nil {
-		l.list = postings.Open(l.segment.listData(l.place), l.place.count, l.segment.blocks)
-		l.segment = nil
+		l.list, l.segment = l.segment.openList(l.place), nil
 	}
 	l.list.Intersect(w)
 }
+
+// laterSlots is the blocks that have all of some slots. Each is looked up only if those before it leave a block.
+type laterSlots struct {
+	segment *Segment
+	slots   []uint32
+	lists   []postings.List // of the first slots
+}
+
+func (l *laterSlots) most() int { return int(l.segment.blocks) }
+
+func (l *laterSlots) intersect(w *postings.Window) {
+	for i := 0; i < len(l.slots) && !w.Empty(); i++ {
+		if i == len(l.lists) {
+			place, ok := l.segment.findList(l.slots[i])
+			if !ok {
+				w.Clear()
+				return
+			}
+			l.lists = append(l.lists, l.segment.openList(place))
+		}
+		l.lists[i].Intersect(w)
+	}
+}
+
+// rowSet is the blocks of a small segment whose signatures admit a literal.
+type rowSet struct {
+	segment *Segment
+	literal *grams.Literal
+}
+
+func (r *rowSet) most() int { return int(r.segment.blocks) }
+
+func (r *rowSet) intersect(w *postings.Window) { r.segment.narrowLiteral(r.literal, w) }
 
 // allOf is an intersection, rarest first. With no parts it is every block.
 type allOf []blockSet
@@ -129,12 +205,12 @@ func (a *anyOf) intersect(w *postings.Window) {
 // binder gathers the parts of one conjunction.
 type binder struct {
 	places []listPlace
-	others allOf // unions, and a small segment's rows
+	others allOf // unions, later slots, and a small segment's rows
 }
 
 // bind finds a clause's lists. It returns false if no block can satisfy it.
 func (s *Segment) bind(c *clause) (allOf, bool) {
-	b, ok := s.gather(binder{places: make([]listPlace, 0, 32)}, c)
+	b, ok := s.gather(binder{places: make([]listPlace, 0, maxSlots)}, c)
 	if !ok {
 		return nil, false
 	}
@@ -157,15 +233,18 @@ func (s *Segment) gather(b binder, c *clause) (_ binder, ok bool) {
 	switch c.op {
 	case planner.Literal:
 		if s.small() {
-			b.others = append(b.others, &rowSet{s, c.literal.Rows})
+			b.others = append(b.others, &rowSet{s, &c.literal})
 			break
 		}
-		for _, slot := range c.literal.Slots {
+		for i, slot := range c.literal.Slots {
 			place, ok := s.findList(slot)
 			if !ok {
 				return b, false
 			}
-			b.places = append(b.places, place)
+			if b.places = append(b.places, place); place.count <= shortList {
+				b.others = append(b.others, &laterSlots{segment: s, slots: c.literal.Slots[i+1:]})
+				break
+			}
 		}
 	case planner.And:
 		for _, kid := range c.kids {

@@ -56,19 +56,11 @@ func (w *Writer) writeRows() {
 	w.listBytes = uint64(size)
 }
 
-// rowSet is the blocks of a small segment whose signatures admit a literal.
-type rowSet struct {
-	segment *Segment
-	rows    []uint32
-}
-
-func (r *rowSet) most() int { return int(r.segment.blocks) }
-
-func (r *rowSet) intersect(w *postings.Window) {
-	s := r.segment
+// intersectRows clears the blocks of w whose signatures lack one of rows.
+func (s *Segment) intersectRows(rows []uint32, w *postings.Window) {
 	width := (uint64(s.blocks) + 7) / 8
 	last := s.listBytes/width - 1
-	for _, row := range r.rows {
+	for _, row := range rows {
 		if w.IntersectBitmap(s.read(s.listsAt+(uint64(row)&last)*width, width)[:width+postings.Slack]); w.Empty() {
 			return
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/index/segment/postings"
 	"github.com/spur-search/spur/internal/search/planner"
 )
 
@@ -192,8 +193,15 @@ func TestSixgramsTellFrequentTrigramsApart(t *testing.T) {
 	require.Equal(t, []uint32{1}, offered(s, literal(phrase), false))
 }
 
+func TestCandidatesBeyondOneWindow(t *testing.T) {
+	seeded(t, 4, func(t *testing.T, r *rand.Rand) {
+		docs := randomDocs(r, 2*postings.WindowSize, 50)
+		requireCover(t, r, write(t, docs), docs, 60)
+	})
+}
+
 func TestHasLooksNoFurtherThanItsDoc(t *testing.T) {
-	s := write(t, randomDocs(rand.New(rand.NewPCG(1, 0)), 2000, 50))
+	s := write(t, randomDocs(rand.New(rand.NewPCG(1, 0)), 2*postings.WindowSize, 50))
 	c := s.Candidates(Compile(literal("func func func return return"), false))
 	require.False(t, c.Has(0))
 	require.Less(t, c.lines.done, s.blocks/10)

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/search/query"
 )
@@ -20,6 +22,11 @@ type side struct {
 // of the postings. A segment's estimate is its rarest list, most of which other lists rule out.
 const placeWeight = 16
 
+// fewPlaces are quicker to try one by one than it is to ask every segment and run about a term.
+const fewPlaces = 8
+
+func (c cover) empty() bool { return c.content.expr == nil && c.places.expr == nil }
+
 func (c cover) cost() int { return c.content.count + placeWeight*c.places.count }
 
 // coverer chooses a shard's cover from the sizes of its posting lists. The iterators that it
@@ -27,14 +34,15 @@ func (c cover) cost() int { return c.content.count + placeWeight*c.places.count 
 type coverer struct {
 	*request
 	shard     *shardView
-	cursors   []*cursors           // by segment
+	cursors   []cursors            // by segment
 	positions [][]segment.Iterator // by run and term
 }
 
 func (r *request) newCoverer(s *shardView) *coverer {
-	c := &coverer{r, s, make([]*cursors, len(s.contents)), make([][]segment.Iterator, len(s.runs))}
+	c := &coverer{r, s, make([]cursors, len(s.contents)), make([][]segment.Iterator, len(s.runs))}
+	terms := make([]cursor, len(s.contents)*len(r.Terms))
 	for i := range s.contents {
-		c.cursors[i] = r.newCursors(s.contents[i].Segment)
+		c.cursors[i] = cursors{s.contents[i].Segment, r, terms[i*len(r.Terms):][:len(r.Terms)]}
 	}
 	all := make([]segment.Iterator, len(s.runs)*len(r.Terms))
 	for i := range s.runs {
@@ -70,13 +78,18 @@ func (c *coverer) cover(e *query.Expr) cover {
 // content, but brings along all that match by path, so it joins only if those are few.
 // The other kids narrow the places, or drive the scan themselves if that is cheaper.
 func (c *coverer) coverAnd(e *query.Expr) cover {
+	if scope, ok := c.smallScope(e); ok {
+		return cover{places: scope}
+	}
 	var qualifiers side
 	var covers []cover
 	for _, kid := range e.Kids {
 		var s side
 		if c.needsContent(kid) {
 			covers = append(covers, c.cover(kid))
-			if last := len(covers) - 1; covers[last].cost() < covers[0].cost() {
+			if last := len(covers) - 1; covers[last].empty() {
+				return cover{}
+			} else if covers[last].cost() < covers[0].cost() {
 				covers[0], covers[last] = covers[last], covers[0]
 			}
 		} else if s = c.places(kid); s.expr == nil {
@@ -101,6 +114,25 @@ func (c *coverer) coverAnd(e *query.Expr) cover {
 		return scoped
 	}
 	return best
+}
+
+// smallScope finds among an And's kids a repo: or org: that has few places here, or as in most shards, none.
+func (c *coverer) smallScope(e *query.Expr) (side, bool) {
+	for _, kid := range e.Kids {
+		if c.isScope(kid) {
+			if s := c.places(kid); s.count <= fewPlaces {
+				return s, true
+			}
+		}
+	}
+	return side{}, false
+}
+
+func (c *coverer) isScope(e *query.Expr) bool {
+	if e.Op == query.Leaf {
+		return c.Terms[e.Term].Kind == query.Repo || c.Terms[e.Term].Kind == query.Org
+	}
+	return e.Op == query.Or && !slices.ContainsFunc(e.Kids, func(kid *query.Expr) bool { return !c.isScope(kid) })
 }
 
 func both(a, b side) side {

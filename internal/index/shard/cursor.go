@@ -29,13 +29,23 @@ func (c *cursors) term(term int) *cursor {
 
 // admit reports whether iterate would yield a doc.
 func (c *cursors) admit(e *query.Expr, doc uint32) bool {
+	return mayHold(e, func(term int) bool { return c.term(term).has(doc) })
+}
+
+// mayYield reports whether iterate may yield any doc.
+func (c *cursors) mayYield(e *query.Expr) bool {
+	return mayHold(e, func(term int) bool { return c.term(term).Estimate() > 0 })
+}
+
+// mayHold evaluates e as iterate does: a Not rules nothing out.
+func mayHold(e *query.Expr, leaf func(term int) bool) bool {
 	switch e.Op {
 	case query.Leaf:
-		return c.term(e.Term).has(doc)
+		return leaf(e.Term)
 	case query.And:
-		return !slices.ContainsFunc(e.Kids, func(kid *query.Expr) bool { return !c.admit(kid, doc) })
+		return !slices.ContainsFunc(e.Kids, func(kid *query.Expr) bool { return !mayHold(kid, leaf) })
 	case query.Or:
-		return slices.ContainsFunc(e.Kids, func(kid *query.Expr) bool { return c.admit(kid, doc) })
+		return slices.ContainsFunc(e.Kids, func(kid *query.Expr) bool { return mayHold(kid, leaf) })
 	default:
 		return true
 	}

@@ -45,6 +45,9 @@ func (s *scan) addShard() {
 	shard, c := s.reading, s.newCoverer(s.reading)
 	cover := c.cover(s.Root)
 	s.work.ContentBytes += shard.stats.ContentBytes
+	if cover.empty() {
+		return
+	}
 	if sources, ok := s.readableSources(cover.cost()); ok {
 		for _, src := range sources {
 			s.addPlaces(src)
@@ -53,7 +56,9 @@ func (s *scan) addShard() {
 	}
 	if cover.content.expr != nil {
 		for i := range shard.contents {
-			s.addContent(&contentSource{s.request, &shard.contents[i], cover.content.expr, c.cursors[i]})
+			if c.cursors[i].mayYield(cover.content.expr) {
+				s.addContent(&contentSource{s.request, &shard.contents[i], cover.content.expr, &c.cursors[i]})
+			}
 		}
 	}
 	if cover.places.expr != nil {

@@ -41,6 +41,17 @@ func (w *Window) set(k uint, word uint64) {
 // Empty says whether w has no value.
 func (w *Window) Empty() bool { return w.live == 0 }
 
+// Clear empties w.
+func (w *Window) Clear() { w.live = 0 }
+
+// Len counts the values.
+func (w *Window) Len() (n int) {
+	for todo := w.live; todo != 0; todo &= todo - 1 {
+		n += bits.OnesCount64(w.words[bits.TrailingZeros64(todo)&63])
+	}
+	return n
+}
+
 // Next returns the first value at or after from.
 func (w *Window) Next(from uint32) (uint32, bool) {
 	offset := max(from, w.base) - w.base

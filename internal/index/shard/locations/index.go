@@ -104,7 +104,10 @@ func (r *Run) WithPath(q *segment.Query) segment.Iterator {
 	if r.pathIndex == nil {
 		return r.All()
 	}
-	return &chunkIterator{docs: r.pathIndex.Candidates(q), starts: r.chunks}
+	if docs := r.pathIndex.Candidates(q); docs.Estimate() > 0 {
+		return &chunkIterator{docs: docs, starts: r.chunks}
+	}
+	return segment.Empty
 }
 
 // All returns every position.
@@ -173,14 +176,4 @@ func (c *chunkIterator) Seek(position uint32) uint32 {
 }
 
 // Estimate counts a quarter of each chunk, since most of its paths fail at the first test.
-// A small index has only filters, and gives no estimate, so it is asked for its first doc.
-func (c *chunkIterator) Estimate() int {
-	const small = 256
-	if c.end == 0 && len(c.starts) <= small && c.Seek(0) == segment.End {
-		c.docs = nil
-	}
-	if c.docs == nil {
-		return 0
-	}
-	return c.docs.Estimate() * paths.PerChunk / 4
-}
+func (c *chunkIterator) Estimate() int { return c.docs.Estimate() * paths.PerChunk / 4 }
