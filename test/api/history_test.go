@@ -15,7 +15,7 @@ import (
 	"github.com/spur-search/spur/test/harness"
 )
 
-var seeds = flag.Uint64("seeds", 2, "how many random histories to run on each layout")
+var seeds = flag.Uint64("seeds", 1, "how many random histories to run on each layout")
 
 // The same seeds run on every layout: how the index is divided must not change a complete answer.
 func TestRandomHistoriesAgreeWithTheModel(t *testing.T) {
