@@ -107,7 +107,7 @@ func exactCommand() *cobra.Command {
 	var f freshFlags
 	t.addFlags(cmd)
 	f.add(cmd, 0)
-	everyLine := cmd.Flags().Bool("every-line", false, "run the regexp on every line, even one that lacks a required word (about 20 times slower)")
+	everyLine := cmd.Flags().Bool("every-line", false, "run the regexp on every line, even one that lacks a required word (about 10 times slower)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		spur, status, err := t.spur(cmd, bench.Spur{})
 		if err != nil {

@@ -18,8 +18,8 @@ const (
 	// tooBroad has no literal to look up, and next to no matches.
 	tooBroad = `/\b[a-f]{9}\d{9}[g-z]{9}\b/`
 
-	// saturatingClients keep a cluster of a few dozen cores busy, without a long queue.
-	saturatingClients = 48
+	// saturatingClients fill a gateway's window of searches, though each also spends time checking answers.
+	saturatingClients = 128
 	floodConnections  = 64
 )
 
@@ -66,6 +66,9 @@ func (s *Stage) noteRefusals(run load.Run) {
 		if sum := load.Summarize(run.Samples, class); sum.Bad > 0 || sum.Count() > 0 && class != load.ClassOrdinary {
 			s.note("  %d %s: %s", sum.Count(), class, load.Reasons(run.Samples, class))
 		}
+	}
+	if len(run.Failures) > 0 {
+		s.note("  the first: %q", run.Failures[0])
 	}
 }
 
