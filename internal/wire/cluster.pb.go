@@ -1846,10 +1846,14 @@ func (x *Assignment) GetSide() uint32 {
 
 // SlicesRequest asks for the slices of the shards in [first, last].
 type SlicesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bundle        *BundleRef             `protobuf:"bytes,1,opt,name=bundle,proto3" json:"bundle,omitempty"`
-	First         uint32                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
-	Last          uint32                 `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bundle *BundleRef             `protobuf:"bytes,1,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	First  uint32                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last   uint32                 `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	// For a relay: the one relay that reads this bundle from the store for all, if any.
+	Keeper string `protobuf:"bytes,4,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	// Asks a relay as that keeper.
+	Kept          bool `protobuf:"varint,5,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1903,6 +1907,20 @@ func (x *SlicesRequest) GetLast() uint32 {
 		return x.Last
 	}
 	return 0
+}
+
+func (x *SlicesRequest) GetKeeper() string {
+	if x != nil {
+		return x.Keeper
+	}
+	return ""
+}
+
+func (x *SlicesRequest) GetKept() bool {
+	if x != nil {
+		return x.Kept
+	}
+	return false
 }
 
 type SlicesResponse struct {
@@ -2317,11 +2335,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\rR\x06shards\x12\x18\n" +
 	"\auploads\x18\x04 \x03(\rR\auploads\x12\x12\n" +
-	"\x04side\x18\x05 \x01(\rR\x04side\"b\n" +
+	"\x04side\x18\x05 \x01(\rR\x04side\"\x8e\x01\n" +
 	"\rSlicesRequest\x12'\n" +
 	"\x06bundle\x18\x01 \x01(\v2\x0f.spur.BundleRefR\x06bundle\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\rR\x04last\"\x85\x01\n" +
+	"\x04last\x18\x03 \x01(\rR\x04last\x12\x16\n" +
+	"\x06keeper\x18\x04 \x01(\tR\x06keeper\x12\x12\n" +
+	"\x04kept\x18\x05 \x01(\bR\x04kept\"\x85\x01\n" +
 	"\x0eSlicesResponse\x128\n" +
 	"\x06slices\x18\x01 \x03(\v2 .spur.SlicesResponse.SlicesEntryR\x06slices\x1a9\n" +
 	"\vSlicesEntry\x12\x10\n" +

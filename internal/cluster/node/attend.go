@@ -24,6 +24,8 @@ const (
 	reportEvery = 300 * time.Millisecond
 	// shunned is how long a relay that failed is passed over.
 	shunned = 5 * time.Second
+	// fewRelays can each go to the store.
+	fewRelays = 2
 	// changePause keeps a process from spinning while no relay is up.
 	changePause = 30 * time.Millisecond
 )
@@ -31,6 +33,7 @@ const (
 // relays picks the relay to use: this process's own, or the next that works.
 type relays struct {
 	list    fanout.RelayList
+	addrs   []string
 	clients []wire.RelayClient
 
 	mu     sync.Mutex
@@ -39,7 +42,7 @@ type relays struct {
 }
 
 func newRelays(pool *rpc.Pool, addrs []string, address string) *relays {
-	r := &relays{list: fanout.NewRelayList(addrs), failed: make([]time.Time, len(addrs))}
+	r := &relays{addrs: addrs, list: fanout.NewRelayList(addrs), failed: make([]time.Time, len(addrs))}
 	// Until it is told its shards, any range will do.
 	r.home = r.list.For(address, uint32(xxhash.Sum64String(address)), 0)
 	r.clients = make([]wire.RelayClient, len(addrs))
@@ -59,6 +62,15 @@ func (r *relays) pick() (int, wire.RelayClient) {
 		}
 	}
 	return best, r.clients[best]
+}
+
+// keeper returns the relay that reads a bundle from the store for all the others.
+// Each reading its own ranges would cost a large push hundreds of requests a bundle.
+func (r *relays) keeper(ref *wire.BundleRef) string {
+	if len(r.addrs) <= fewRelays {
+		return ""
+	}
+	return r.addrs[xxhash.Sum64String(ref.Object)%uint64(len(r.addrs))]
 }
 
 func (r *relays) fail(i int) {

@@ -127,7 +127,7 @@ func (r *replica) fetch(ctx context.Context, ref *wire.BundleRef, patience time.
 	attempt, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	i, client := r.feed.relays.pick()
-	resp, err := client.ReadSlices(attempt, &wire.SlicesRequest{Bundle: ref, First: r.number, Last: r.number})
+	resp, err := client.ReadSlices(attempt, &wire.SlicesRequest{Bundle: ref, First: r.number, Last: r.number, Keeper: r.feed.relays.keeper(ref)})
 	if err != nil {
 		if ctx.Err() == nil {
 			r.feed.relays.fail(i)

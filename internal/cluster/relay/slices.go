@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -26,7 +27,7 @@ const (
 
 type slicesOfRange = map[uint32][]byte
 
-// sliceCache reads a range's part of each bundle once.
+// sliceCache holds ranges of bundles, and whole the bundles that this relay keeps for all.
 type sliceCache struct {
 	cache  *lru.Cache[string, slicesOfRange]
 	flight singleflight.Group
@@ -39,34 +40,47 @@ func newSliceCache() *sliceCache {
 // ReadSlices implements wire.RelayServer.
 func (r *Relay) ReadSlices(ctx context.Context, req *wire.SlicesRequest) (*wire.SlicesResponse, error) {
 	resp := &wire.SlicesResponse{Slices: slicesOfRange{}}
-	for first := req.First - req.First%fanout.RangeSize; first <= req.Last; first += fanout.RangeSize {
-		slices, err := r.readRange(ctx, req.Bundle, first)
-		if err != nil {
-			return nil, err
-		}
+	add := func(slices slicesOfRange, err error) error {
 		for shard, slice := range slices {
 			if req.First <= shard && shard <= req.Last {
 				resp.Slices[shard] = slice
 			}
 		}
+		return err
+	}
+	if req.Kept {
+		return resp, add(r.slices.once(ctx, req.Bundle.Object, func(ctx context.Context) (slicesOfRange, error) {
+			return bundle.ReadSlices(ctx, r.config.Store, req.Bundle, 0, math.MaxUint32)
+		}))
+	}
+	for first := req.First - req.First%fanout.RangeSize; first <= req.Last; first += fanout.RangeSize {
+		if err := add(r.slices.once(ctx, fmt.Sprint(req.Bundle.Object, " ", first), func(ctx context.Context) (slicesOfRange, error) {
+			return r.load(ctx, &wire.SlicesRequest{Bundle: req.Bundle, First: first, Last: first + fanout.RangeSize - 1, Kept: true}, req.Keeper)
+		})); err != nil {
+			return nil, err
+		}
 	}
 	return resp, nil
 }
 
-func (r *Relay) readRange(ctx context.Context, ref *wire.BundleRef, first uint32) (slicesOfRange, error) {
-	key := fmt.Sprint(ref.Object, " ", first)
-	if slices, ok := r.slices.cache.Get(key); ok {
+type source func(context.Context) (slicesOfRange, error)
+
+// once returns what is cached under a key, or reads it for all who are waiting.
+func (c *sliceCache) once(ctx context.Context, key string, read source) (slicesOfRange, error) {
+	if slices, ok := c.cache.Get(key); ok {
 		return slices, nil
 	}
 	select {
-	case result := <-r.slices.flight.DoChan(key, func() (any, error) {
-		slices, err := r.load(context.WithoutCancel(ctx), &wire.SlicesRequest{Bundle: ref, First: first, Last: first + fanout.RangeSize - 1})
+	case result := <-c.flight.DoChan(key, func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readTimeout)
+		defer cancel()
+		slices, err := read(ctx)
 		if err == nil {
 			size := entryOverhead
 			for _, slice := range slices {
 				size += entryOverhead + len(slice)
 			}
-			r.slices.cache.Add(key, slices, size)
+			c.cache.Add(key, slices, size)
 		}
 		return slices, err
 	}):
@@ -76,33 +90,50 @@ func (r *Relay) readRange(ctx context.Context, ref *wire.BundleRef, first uint32
 	}
 }
 
-// load asks the gateway that wrote a bundle, and the store if that one is slow or no longer has it.
-func (r *Relay) load(ctx context.Context, req *wire.SlicesRequest) (slicesOfRange, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	held := make(chan slicesOfRange, 1)
-	go func() {
-		defer close(held)
-		if req.Bundle.Holder == "" {
-			return
-		}
-		if resp, err := wire.NewBundlesClient(r.config.Pool.Conn(req.Bundle.Holder)).ReadSlices(ctx, req); err == nil {
-			held <- resp.Slices
-			cancel()
-		}
-	}()
-	select {
-	case slices, ok := <-held:
-		if ok {
-			return slices, nil
-		}
-	case <-time.After(holderPatience):
+// load asks the gateway that wrote a bundle, then its keeper, then the store. The
+// next is asked as soon as one fails, or as well if it is slow.
+func (r *Relay) load(ctx context.Context, req *wire.SlicesRequest, keeper string) (slicesOfRange, error) {
+	var sources []source
+	if holder := req.Bundle.Holder; holder != "" {
+		sources = append(sources, func(ctx context.Context) (slicesOfRange, error) {
+			resp, err := wire.NewBundlesClient(r.config.Pool.Mux(holder)).ReadSlices(ctx, req)
+			return resp.GetSlices(), err
+		})
 	}
-	slices, err := bundle.ReadSlices(ctx, r.config.Store, req.Bundle, req.First, req.Last)
-	if err != nil {
-		if slices, ok := <-held; ok {
-			return slices, nil
+	if keeper != "" {
+		sources = append(sources, func(ctx context.Context) (slicesOfRange, error) {
+			resp, err := wire.NewRelayClient(r.config.Pool.Mux(keeper)).ReadSlices(ctx, req)
+			return resp.GetSlices(), err
+		})
+	}
+	sources = append(sources, func(ctx context.Context) (slicesOfRange, error) {
+		return bundle.ReadSlices(ctx, r.config.Store, req.Bundle, req.First, req.Last)
+	})
+	type outcome struct {
+		slices slicesOfRange
+		err    error
+	}
+	outcomes := make(chan outcome, len(sources))
+	var failure error
+	for asked, failed := 0, 0; failed < len(sources); {
+		var slow <-chan time.Time
+		if asked < len(sources) {
+			go func(read source) {
+				slices, err := read(ctx)
+				outcomes <- outcome{slices, err}
+			}(sources[asked])
+			// A keeper must first read the whole bundle, so it gets longer than a gateway.
+			asked++
+			slow = time.After(time.Duration(asked*asked) * holderPatience)
+		}
+		select {
+		case o := <-outcomes:
+			if o.err == nil {
+				return o.slices, nil
+			}
+			failed, failure = failed+1, o.err
+		case <-slow:
 		}
 	}
-	return slices, err
+	return nil, failure
 }
