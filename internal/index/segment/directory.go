@@ -2,6 +2,7 @@ package segment
 
 import (
 	"encoding/binary"
+	"runtime"
 
 	"github.com/spur-search/spur/internal/index/segment/grams"
 	"github.com/spur-search/spur/internal/index/segment/postings"
@@ -85,6 +86,21 @@ func (s *Segment) findList(slot uint32) (listPlace, bool) {
 		}
 	}
 	return listPlace{}, false
+}
+
+// findListAt is findList for one of slots, which are being looked up in turn. A lookup is two misses of
+// the processor's cache, one after the other, so it touches the next few slots' entries to make their misses overlap.
+func (s *Segment) findListAt(slots []uint32, i int) (listPlace, bool) {
+	const together = 4
+	if i%together == 0 {
+		var touched byte
+		for _, slot := range slots[i:min(i+together, len(slots))] {
+			from := le.Uint32(s.data[s.bucketsAt+uint64(slot>>s.bucketShift)*4:])
+			touched |= s.data[min(s.directoryAt+uint64(from), s.sums)]
+		}
+		runtime.KeepAlive(touched)
+	}
+	return s.findList(slots[i])
 }
 
 func (s *Segment) openList(place listPlace) postings.List {

@@ -93,7 +93,7 @@ func (s *Segment) narrowLiteral(literal *grams.Literal, w *postings.Window) {
 		return
 	}
 	for i := 0; i < len(literal.Slots) && !w.Empty(); i++ {
-		if place, ok := s.findList(literal.Slots[i]); ok {
+		if place, ok := s.findListAt(literal.Slots, i); ok {
 			list := s.openList(place)
 			list.Intersect(w)
 		} else {
@@ -138,7 +138,7 @@ func (l *laterSlots) most() int { return int(l.segment.blocks) }
 func (l *laterSlots) intersect(w *postings.Window) {
 	for i := 0; i < len(l.slots) && !w.Empty(); i++ {
 		if i == len(l.lists) {
-			place, ok := l.segment.findList(l.slots[i])
+			place, ok := l.segment.findListAt(l.slots, i)
 			if !ok {
 				w.Clear()
 				return
@@ -236,8 +236,8 @@ func (s *Segment) gather(b binder, c *clause) (_ binder, ok bool) {
 			b.others = append(b.others, &rowSet{s, &c.literal})
 			break
 		}
-		for i, slot := range c.literal.Slots {
-			place, ok := s.findList(slot)
+		for i := range c.literal.Slots {
+			place, ok := s.findListAt(c.literal.Slots, i)
 			if !ok {
 				return b, false
 			}

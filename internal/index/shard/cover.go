@@ -23,7 +23,7 @@ type side struct {
 const placeWeight = 16
 
 // fewPlaces are quicker to try one by one than it is to ask every segment and run about a term.
-const fewPlaces = 8
+const fewPlaces = 4
 
 func (c cover) empty() bool { return c.content.expr == nil && c.places.expr == nil }
 
