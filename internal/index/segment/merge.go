@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/spur-search/spur/internal/index/pace"
 	"github.com/spur-search/spur/internal/index/segment/grams"
 	"github.com/spur-search/spur/internal/index/segment/postings"
 )
@@ -69,7 +70,7 @@ func (w *Writer) reserve(inputs []*Segment) {
 }
 
 func (w *Writer) copyDoc(ctx context.Context, source *listSource, next Source) error {
-	if err := ctx.Err(); err != nil {
+	if err := pace.Pause(ctx); err != nil {
 		return err
 	}
 	from := source.from

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/spur-search/spur/internal/index/pace"
 	"github.com/spur-search/spur/internal/index/segment/grams"
 	"github.com/spur-search/spur/internal/index/segment/postings"
 	"github.com/spur-search/spur/internal/search/planner"
@@ -189,7 +190,7 @@ func (w *Writer) writeLists(ctx context.Context, sources []*listSource) error {
 	var blocks []uint32
 	for slot := range uint32(grams.Slots) {
 		if slot%slotsPerCheck == 0 {
-			if err := errors.Join(ctx.Err(), w.out.err); err != nil {
+			if err := errors.Join(pace.Pause(ctx), w.out.err); err != nil {
 				return err
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/index/pace"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/shard/locations"
 )
@@ -19,7 +20,7 @@ func (s *Shard) Maintain(ctx context.Context) (worked bool, err error) {
 	err = s.call(ctx, func(ctx context.Context) error {
 		job := s.nextJob()
 		if worked = job != nil; worked {
-			return job(ctx)
+			return bulk.Sliced(ctx, job)
 		}
 		return nil
 	})
@@ -149,6 +150,9 @@ func (s *Shard) audit(ctx context.Context) error {
 	for _, c := range snap.contents {
 		var unplaced []segment.Info
 		for doc := range c.Len() {
+			if err := pace.Pause(ctx); err != nil {
+				return err
+			}
 			info := c.Info(doc)
 			spans = snap.stack.Find(info.ID, spans)
 			if _, _, ok := spans.TierRange(); !ok {
@@ -157,7 +161,7 @@ func (s *Shard) audit(ctx context.Context) error {
 		}
 		s.countDead(c, unplaced)
 	}
-	return ctx.Err()
+	return nil
 }
 
 func (s *Shard) countDead(c content, unplaced []segment.Info) {
@@ -196,7 +200,10 @@ func (s *Shard) contentMerge(inputs []content, quiet bool) job {
 	}
 	large := textBytes(inputs) > s.unindexedLimit()
 	return s.claim(parts, func(ctx context.Context, snap snapshot) error {
-		order := s.mergeOrder(snap, inputs)
+		order, err := s.mergeOrder(ctx, snap, inputs)
+		if err != nil {
+			return err
+		}
 		var merged []content
 		if len(order) > 0 {
 			at := s.mergedPlace(parts, large, quiet)
@@ -225,11 +232,14 @@ func (s *Shard) contentMerge(inputs []content, quiet bool) job {
 }
 
 // mergeOrder lists the docs to keep, each blob once, at the best tier of its locations.
-func (s *Shard) mergeOrder(snap snapshot, inputs []content) []segment.Source {
+func (s *Shard) mergeOrder(ctx context.Context, snap snapshot, inputs []content) ([]segment.Source, error) {
 	var kept, unplaced []keptDoc
 	var spans locations.Spans
 	for i, c := range inputs {
 		for doc := range c.Len() {
+			if err := pace.Pause(ctx); err != nil {
+				return nil, err
+			}
 			d := keptDoc{c.Key(doc), uint32(i), doc}
 			spans = snap.stack.Find(d.key.ID, spans)
 			if best, _, ok := spans.TierRange(); ok {
@@ -249,7 +259,7 @@ func (s *Shard) mergeOrder(snap snapshot, inputs []content) []segment.Source {
 	for i, d := range kept {
 		order[i] = segment.Source{Segment: int(d.input), Doc: d.doc, Tier: d.key.Tier}
 	}
-	return order
+	return order, nil
 }
 
 // doom decides the fate of docs that had no location, and returns those to keep: the ones that

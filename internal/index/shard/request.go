@@ -98,6 +98,9 @@ func serve(ctx context.Context, shards []*Shard, view *wire.View, run Run, work 
 		r.run.Ranker = run.Reader
 	}
 	defer r.close()
+	if !view.Background {
+		bulk.Searched()
+	}
 	for _, s := range shards {
 		s.searched.Store(true)
 		if snap, err := s.snapshot(); err == nil && snap.answers(view.ContentEpoch, view.AccessEpoch) {

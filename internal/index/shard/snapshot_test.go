@@ -122,7 +122,9 @@ func TestBlobReturnsWhileAMergeIsDroppingIt(t *testing.T) {
 	snap, err := s.snapshot()
 	require.NoError(t, err)
 	defer snap.release()
-	require.Len(t, s.mergeOrder(snap, snap.contents), 1)
+	order, err := s.mergeOrder(t.Context(), snap, snap.contents)
+	require.NoError(t, err)
+	require.Len(t, order, 1)
 
 	w.push(1, map[string]string{"back.go": "alpha\n"})
 	id, _ := blob.Hash([]byte("alpha\n"))

@@ -9,10 +9,10 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/pace"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/shard/locations"
 	"github.com/spur-search/spur/internal/search/text"
@@ -31,9 +31,9 @@ const (
 	maxLooseEvents = 2048
 )
 
-// bulk bounds the batches of large slices that a process indexes at once, and so their memory.
-// Small slices don't ask, so they never wait behind large ones.
-var bulk = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
+// bulk admits a process's merges and the batches of its large pushes, which also bounds the batches' memory.
+// Small pushes don't ask, so they never wait behind large ones.
+var bulk = pace.NewGate(runtime.GOMAXPROCS(0))
 
 // stagedPush is a push's part in this shard, until it is published. Its content is
 // already in the version, where no search finds it for want of a location.
@@ -74,20 +74,14 @@ func (s *Shard) Stage(ctx context.Context, push *wire.Push, ops []*wire.Op, blob
 		}
 		group, groupCtx := errgroup.WithContext(ctx)
 		for _, b := range batches {
-			group.Go(func() error {
-				if len(batches) > 1 || b.bytes > smallSlice {
-					if err := bulk.Acquire(groupCtx, 1); err != nil {
-						return err
-					}
-					defer bulk.Release(1)
-				}
-				return locations.Guard(func() error { return s.stageBatch(groupCtx, p, b) })
-			})
+			stage := func() error { return locations.Guard(func() error { return s.stageBatch(groupCtx, p, b) }) }
+			if len(push.Bundles) <= 1 && len(batches) == 1 && b.bytes <= smallSlice {
+				group.Go(stage)
+			} else {
+				group.Go(func() error { return bulk.Whole(groupCtx, stage) })
+			}
 		}
-		if err := group.Wait(); err != nil {
-			return err
-		}
-		return s.mergeBuffered(ctx)
+		return group.Wait()
 	})
 }
 
@@ -184,7 +178,10 @@ func (s *Shard) stageBatch(ctx context.Context, p *stagedPush, b *batch) error {
 	if err := errors.Join(ctx.Err(), s.addContent(docs)); err != nil {
 		return err
 	}
-	return s.keep(ctx, p, events, unclassified)
+	if err := s.keep(ctx, p, events, unclassified); err != nil {
+		return err
+	}
+	return s.mergeBuffered(ctx)
 }
 
 func decode(id blob.ID, raw []byte) segment.Doc {

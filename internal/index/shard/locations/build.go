@@ -10,6 +10,7 @@ import (
 
 	"github.com/edsrzf/mmap-go"
 
+	"github.com/spur-search/spur/internal/index/pace"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/shard/paths"
 )
@@ -74,7 +75,7 @@ func build(ctx context.Context, base string, room capacity, fill func(*builder) 
 	b.blobs = append(b.blobs, blobRow{firstEvent: uint32(len(b.events))})
 	b.startGroup(nil)
 	for _, step := range []func(){b.fillFanout, b.fillRanked, b.fillKeys} {
-		if err := ctx.Err(); err != nil {
+		if err := pace.Pause(ctx); err != nil {
 			return nil, err
 		}
 		step()

@@ -3,6 +3,8 @@ package locations
 import (
 	"context"
 	"slices"
+
+	"github.com/spur-search/spur/internal/index/pace"
 )
 
 // checkEvery is about 10 ms of merging.
@@ -24,7 +26,7 @@ func Merge(ctx context.Context, base string, runs Stack, horizon uint64, oldest 
 	return build(ctx, base, room, func(b *builder) error {
 		var last Event
 		for n, m := 0, newMerger(whole); len(m) > 0; n++ {
-			if n%checkEvery == 0 && ctx.Err() != nil {
+			if n%checkEvery == 0 && pace.Pause(ctx) != nil {
 				return ctx.Err()
 			}
 			e := &m[0].event
