@@ -32,6 +32,7 @@ type machine struct {
 const (
 	machineShards, processShards = 32, 4
 	machineRepos                 = 100_000
+	ticksPerSecond               = 3
 	// Most of what a cluster of 2,000 shards is asked for comes from the repositories of other machines.
 	clusterRepos = machineRepos * 2000 / machineShards
 )
@@ -40,18 +41,18 @@ const (
 // The processes take turns, so the processor's caches are cold. Every shard gets 3 small pushes
 // in each simulated second, and the figures are for each minute of that.
 func BenchmarkSmallShards(b *testing.B) {
-	const minutes, searchesPerSecond = 4, 64
+	const minutes, searchesPerTick = 4, 24
 	m := openMachine(b)
-	requests := m.requests(b, 60*searchesPerSecond)
+	requests := m.requests(b, 60*ticksPerSecond*searchesPerTick)
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	var pushing time.Duration
 	for minute := range minutes {
 		var searching time.Duration
-		for second := range 60 {
-			pushing += threadTime(func() { m.playSecond(b) })
+		for tick := range 60 * ticksPerSecond {
+			pushing += threadTime(func() { m.tick(b, tick) })
 			pprof.Do(b.Context(), pprof.Labels("doing", "search"), func(ctx context.Context) {
-				searching += threadTime(func() { m.search(ctx, b, requests[second*searchesPerSecond:][:searchesPerSecond]) })
+				searching += threadTime(func() { m.search(ctx, b, requests[tick*searchesPerTick:][:searchesPerTick]) })
 			})
 		}
 		b.ReportMetric(float64(searching.Microseconds())/float64(len(requests)), fmt.Sprintf("minute%d-µs/search", minute+1))
@@ -158,18 +159,17 @@ func (m *machine) pushToAll(b *testing.B, first, count int, slice func(repo, sha
 	m.seq += uint64(count)
 }
 
-func (m *machine) playSecond(b *testing.B) {
-	for range 3 {
-		m.clock = m.clock.Add(time.Second / 3)
-		f := m.corpus.Repo(machineRepos + m.random.IntN(1<<20)).File(0)
-		content := m.corpus.Append(nil, f.Blob)
-		m.pushToAll(b, m.random.IntN(machineRepos), 1, func(int, int) (p benchPush) {
-			p.add(f.Path, content)
-			return p
-		})
-	}
-	for _, s := range m.shards {
-		require.NoError(b, maintainNow(b.Context(), s))
+// tick pushes a file to every shard. Each second's first tick also merges, as a node does.
+func (m *machine) tick(b *testing.B, n int) {
+	m.clock = m.clock.Add(time.Second / ticksPerSecond)
+	f := m.corpus.Repo(machineRepos + m.random.IntN(1<<20)).File(0)
+	var p benchPush
+	p.add(f.Path, m.corpus.Append(nil, f.Blob))
+	m.pushToAll(b, m.random.IntN(machineRepos), 1, func(int, int) benchPush { return p })
+	if n%ticksPerSecond == 0 {
+		for _, s := range m.shards {
+			require.NoError(b, maintainNow(b.Context(), s))
+		}
 	}
 }
 
