@@ -50,7 +50,9 @@ func BenchmarkSmallShards(b *testing.B) {
 	for minute := range minutes {
 		var searching time.Duration
 		for tick := range 60 * ticksPerSecond {
-			pushing += threadTime(func() { m.tick(b, tick) })
+			before := cpuTime()
+			m.tick(b, tick)
+			pushing += cpuTime() - before
 			pprof.Do(b.Context(), pprof.Labels("doing", "search"), func(ctx context.Context) {
 				searching += threadTime(func() { m.search(ctx, b, requests[tick*searchesPerTick:][:searchesPerTick]) })
 			})
