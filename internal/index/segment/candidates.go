@@ -9,6 +9,10 @@ import (
 // a caller reads on in order, so both a probe of one doc and a full scan are cheap.
 const firstSpan = 64
 
+// A segment of up to fewWindows, or 64 MB of text, is first searched for any candidate at all, on the
+// stack. Most that a search meets have none, and setting up a scan would cost more than finding that out.
+const fewWindows = 8
+
 // Candidates is an Iterator over the docs that may match a query.
 type Candidates struct {
 	Iterator
@@ -92,27 +96,25 @@ func (s *Segment) scanBlocks(c *clause) Iterator {
 	if c.op == planner.All {
 		return below(s.docs)
 	}
-	if s.blocks <= postings.WindowSize {
-		return s.scanAtOnce(c)
+	var first postings.Window
+	var done uint32
+	if s.blocks <= fewWindows*postings.WindowSize {
+		for first.Empty() && done < s.blocks {
+			done = first.Fill(done, s.blocks)
+			s.narrow(c, &first)
+		}
+		if first.Empty() {
+			return Empty
+		}
+		if done == s.blocks {
+			return &blockScan{segment: s, clause: c, most: first.Len(), done: done, window: first}
+		}
 	}
 	set, ok := s.bind(c)
 	if !ok {
 		return Empty
 	}
-	return &blockScan{segment: s, clause: c, set: set, most: set.most(), span: firstSpan}
-}
-
-// scanAtOnce evaluates a segment that fits one window. Most that a search meets do, and have nothing for it.
-func (s *Segment) scanAtOnce(c *clause) Iterator {
-	var all postings.Window
-	if s.blocks > 0 {
-		all.Fill(0, s.blocks)
-		s.narrow(c, &all)
-	}
-	if all.Empty() {
-		return Empty
-	}
-	return &blockScan{segment: s, clause: c, most: all.Len(), done: s.blocks, window: all}
+	return &blockScan{segment: s, clause: c, set: set, most: set.most(), span: firstSpan, done: done, window: first}
 }
 
 // blockScan evaluates postings a window at a time, and then the filters of the blocks that are left.
