@@ -14,9 +14,6 @@ import (
 // fiftieth of reading a block, so it pays to use several; more than 8 gained nothing.
 const minSlots, maxSlots, maxLists = 6, 12, 8
 
-// A literal stops looking for a rarer list at one of shortList blocks, which is read in the time of a cold lookup.
-const shortList = 128
-
 // Query is a plan turned into grams. It suits every segment.
 type Query struct {
 	root      *clause
@@ -126,29 +123,6 @@ func (l *listSet) intersect(w *postings.Window) {
 	l.list.Intersect(w)
 }
 
-// laterSlots is the blocks that have all of some slots. Each is looked up only if those before it leave a block.
-type laterSlots struct {
-	segment *Segment
-	slots   []uint32
-	lists   []postings.List // of the first slots
-}
-
-func (l *laterSlots) most() int { return int(l.segment.blocks) }
-
-func (l *laterSlots) intersect(w *postings.Window) {
-	for i := 0; i < len(l.slots) && !w.Empty(); i++ {
-		if i == len(l.lists) {
-			place, ok := l.segment.findListAt(l.slots, i)
-			if !ok {
-				w.Clear()
-				return
-			}
-			l.lists = append(l.lists, l.segment.openList(place))
-		}
-		l.lists[i].Intersect(w)
-	}
-}
-
 // rowSet is the blocks of a small segment whose signatures admit a literal.
 type rowSet struct {
 	segment *Segment
@@ -205,12 +179,12 @@ func (a *anyOf) intersect(w *postings.Window) {
 // binder gathers the parts of one conjunction.
 type binder struct {
 	places []listPlace
-	others allOf // unions, later slots, and a small segment's rows
+	others allOf // unions, and a small segment's rows
 }
 
 // bind finds a clause's lists. It returns false if no block can satisfy it.
 func (s *Segment) bind(c *clause) (allOf, bool) {
-	b, ok := s.gather(binder{places: make([]listPlace, 0, maxSlots)}, c)
+	b, ok := s.gather(binder{places: make([]listPlace, 0, 32)}, c)
 	if !ok {
 		return nil, false
 	}
@@ -241,10 +215,7 @@ func (s *Segment) gather(b binder, c *clause) (_ binder, ok bool) {
 			if !ok {
 				return b, false
 			}
-			if b.places = append(b.places, place); place.count <= shortList {
-				b.others = append(b.others, &laterSlots{segment: s, slots: c.literal.Slots[i+1:]})
-				break
-			}
+			b.places = append(b.places, place)
 		}
 	case planner.And:
 		for _, kid := range c.kids {
