@@ -38,12 +38,12 @@ const (
 )
 
 // BenchmarkSmallShards gives the fixed cost of a search, as one machine of a large cluster pays it.
-// The processes take turns, so the processor's caches are cold. Every shard gets 3 small pushes
-// in each simulated second, and the figures are for each minute of that.
+// The processes take turns, so the processor's caches are cold. In each simulated second a process
+// gets 130 searches and a shard 3 small pushes, and the figures are for each minute of that.
 func BenchmarkSmallShards(b *testing.B) {
-	const minutes, searchesPerTick = 4, 24
+	const minutes, searchesPerTick, distinctTicks = 3, 344, 30
 	m := openMachine(b)
-	requests := m.requests(b, 60*ticksPerSecond*searchesPerTick)
+	requests := m.requests(b, distinctTicks*searchesPerTick)
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	var pushing time.Duration
@@ -54,10 +54,10 @@ func BenchmarkSmallShards(b *testing.B) {
 			m.tick(b, tick)
 			pushing += cpuTime() - before
 			pprof.Do(b.Context(), pprof.Labels("doing", "search"), func(ctx context.Context) {
-				searching += threadTime(func() { m.search(ctx, b, requests[tick*searchesPerTick:][:searchesPerTick]) })
+				searching += threadTime(func() { m.search(ctx, b, requests[tick%distinctTicks*searchesPerTick:][:searchesPerTick]) })
 			})
 		}
-		b.ReportMetric(float64(searching.Microseconds())/float64(len(requests)), fmt.Sprintf("minute%d-µs/search", minute+1))
+		b.ReportMetric(float64(searching.Microseconds())/(60*ticksPerSecond*searchesPerTick), fmt.Sprintf("minute%d-µs/search", minute+1))
 		b.Logf("%+v", m.shards[0].Stats())
 	}
 	b.ReportMetric(float64(pushing.Microseconds())/(minutes*60*machineShards), "upkeep-µs/shard/s")
