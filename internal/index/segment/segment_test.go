@@ -197,11 +197,17 @@ func TestCandidatesBeyondOneWindow(t *testing.T) {
 	seeded(t, 4, func(t *testing.T, r *rand.Rand) {
 		docs := randomDocs(r, 2*postings.WindowSize, 50)
 		requireCover(t, r, write(t, docs), docs, 60)
+
+		docs = docs[:postings.WindowSize-100]
+		docs[0].Text = randomText(r, 2<<20)
+		small := build(t, docs)
+		require.True(t, !small.Indexed() && small.blocks > postings.WindowSize)
+		requireCover(t, r, small, docs, 20)
 	})
 }
 
 func TestHasLooksNoFurtherThanItsDoc(t *testing.T) {
-	s := write(t, randomDocs(rand.New(rand.NewPCG(1, 0)), 2*postings.WindowSize, 50))
+	s := write(t, randomDocs(rand.New(rand.NewPCG(1, 0)), (fewWindows+2)*postings.WindowSize, 50))
 	c := s.Candidates(Compile(literal("func func func return return"), false))
 	require.False(t, c.Has(0))
 	require.Less(t, c.lines.done, s.blocks/10)
