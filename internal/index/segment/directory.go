@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"encoding/binary"
 	"runtime"
 
@@ -88,19 +89,27 @@ func (s *Segment) findList(slot uint32) (listPlace, bool) {
 	return listPlace{}, false
 }
 
-// findListAt is findList for one of slots, which are being looked up in turn. A lookup is two misses of
-// the processor's cache, one after the other, so it touches the next few slots' entries to make their misses overlap.
-func (s *Segment) findListAt(slots []uint32, i int) (listPlace, bool) {
-	const together = 4
-	if i%together == 0 {
-		var touched byte
-		for _, slot := range slots[i:min(i+together, len(slots))] {
-			from := le.Uint32(s.data[s.bucketsAt+uint64(slot>>s.bucketShift)*4:])
-			touched |= s.data[min(s.directoryAt+uint64(from), s.sums)]
-		}
-		runtime.KeepAlive(touched)
+// findLists appends the places of slots' lists, and reports whether all have one. A lookup is two misses of
+// the processor's cache, one after the other, so it first touches all the entries to make their misses overlap.
+func (s *Segment) findLists(places []listPlace, slots []uint32) ([]listPlace, bool) {
+	var touched byte
+	for _, slot := range slots {
+		from := le.Uint32(s.data[s.bucketsAt+uint64(slot>>s.bucketShift)*4:])
+		touched |= s.data[min(s.directoryAt+uint64(from), s.sums)]
 	}
-	return s.findList(slots[i])
+	runtime.KeepAlive(touched)
+	for _, slot := range slots {
+		place, ok := s.findList(slot)
+		if !ok {
+			return places, false
+		}
+		places = append(places, place)
+	}
+	return places, true
+}
+
+func rarestFirst(a, b listPlace) int {
+	return cmp.Or(cmp.Compare(a.count, b.count), cmp.Compare(a.slot, b.slot))
 }
 
 func (s *Segment) openList(place listPlace) postings.List {

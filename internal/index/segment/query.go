@@ -89,12 +89,20 @@ func (s *Segment) narrowLiteral(literal *grams.Literal, w *postings.Window) {
 		}
 		return
 	}
-	for i := 0; i < len(literal.Slots) && !w.Empty(); i++ {
-		if place, ok := s.findListAt(literal.Slots, i); ok {
-			list := s.openList(place)
-			list.Intersect(w)
-		} else {
+	const together = 4 // lists rule out most small segments
+	var space [together]listPlace
+	for slots := range slices.Chunk(literal.Slots, together) {
+		places, ok := s.findLists(space[:0], slots)
+		if !ok {
 			w.Clear()
+			return
+		}
+		slices.SortFunc(places, rarestFirst)
+		for _, place := range places {
+			list := s.openList(place)
+			if list.Intersect(w); w.Empty() {
+				return
+			}
 		}
 	}
 }
@@ -188,7 +196,7 @@ func (s *Segment) bind(c *clause) (allOf, bool) {
 	if !ok {
 		return nil, false
 	}
-	slices.SortFunc(b.places, func(a, b listPlace) int { return cmp.Or(cmp.Compare(a.count, b.count), cmp.Compare(a.slot, b.slot)) })
+	slices.SortFunc(b.places, rarestFirst)
 	places := slices.Compact(b.places)
 	lists := make([]listSet, min(len(places), maxLists))
 	sets := make(allOf, len(lists), len(lists)+len(b.others))
@@ -210,13 +218,8 @@ func (s *Segment) gather(b binder, c *clause) (_ binder, ok bool) {
 			b.others = append(b.others, &rowSet{s, &c.literal})
 			break
 		}
-		for i := range c.literal.Slots {
-			place, ok := s.findListAt(c.literal.Slots, i)
-			if !ok {
-				return b, false
-			}
-			b.places = append(b.places, place)
-		}
+		b.places, ok = s.findLists(b.places, c.literal.Slots)
+		return b, ok
 	case planner.And:
 		for _, kid := range c.kids {
 			if b, ok = s.gather(b, kid); !ok {
