@@ -15,7 +15,7 @@ import (
 
 const (
 	// While searches arrive, there is one turn for each coresPerTurn cores, and at least one.
-	coresPerTurn = 3
+	coresPerTurn = 2
 	// quietAfter without a search, all cores have turns again.
 	quietAfter = time.Second
 	// headStart lets the many small merges finish without waiting behind large ones.

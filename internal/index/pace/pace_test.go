@@ -12,7 +12,7 @@ import (
 )
 
 func TestLongJobsLeaveCoresToSearchesAndTakeThemBack(t *testing.T) {
-	for cores, whileSearched := range map[int]int32{1: 1, 2: 1, 8: 2, 12: 4} {
+	for cores, whileSearched := range map[int]int32{1: 1, 2: 1, 5: 2, 8: 4} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			g := NewGate(cores)
