@@ -49,8 +49,8 @@ func (p *page) probe() error {
 		req.BudgetMs = probeMs
 	}
 	resp, err := p.ask(req, share)
-	// A busy machine or a slow pattern may have got too little done to judge by.
-	if err == nil && !p.scoped() && resp.OutOfBudget && sawLittle(resp) {
+	// One stall of a busy machine looks like a slow pattern, so a probe that got little done is repeated.
+	if err == nil && !p.scoped() && resp.OutOfBudget && resp.Work.GetVerifiedBytes() < probeBytes/4 {
 		req.BudgetMs = 4 * probeMs
 		resp, err = p.ask(req, share)
 	}
