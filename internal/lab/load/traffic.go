@@ -24,8 +24,8 @@ const (
 	writeTimeout  = 2 * time.Minute
 	// maxWrongKept is enough examples to debug from.
 	maxWrongKept = 20
-	// setupConcurrency is how many tokens are asked for at once.
-	setupConcurrency = 64
+	// setupConcurrency is how many tokens are asked for at once. A large cluster takes 0.1 s over each write.
+	setupConcurrency = 2048
 )
 
 // Traffic is what to play. Rates are a second, over all parts together.
