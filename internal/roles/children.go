@@ -18,7 +18,7 @@ import (
 // Flags that a supervisor passes on to its children, if they were given.
 var (
 	passedToAll      = []string{"log-level", "log-json"}
-	passedToEtcd     = []string{"election-timeout"}
+	passedToEtcd     = []string{"election-timeout", "etcd-quota-mib"}
 	passedToCatalogs = []string{"snapshot-age", "object-age", "checkpoint-every", "rebuild-after",
 		"etcd-plain", "etcd-ca-file", "etcd-cert-file", "etcd-key-file"}
 	passedToShards   = []string{"checkpoint-every"}

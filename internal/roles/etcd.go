@@ -27,7 +27,7 @@ func etcdCommand() *cobra.Command {
 	flags.StringVar(&config.Name, "name", "etcd", "this member's `name`")
 	flags.StringToStringVar(&config.Members, "members", nil, "all three members, as `NAME=HOST:PEERPORT,...` (default this one alone)")
 	flags.StringVar(&config.PeerListen, "peer-listen", "", "`address` for the other members, if not the one in --members")
-	addElectionFlag(flags, &config.ElectionTimeout)
+	addEtcdFlags(flags, &config)
 	flags.BoolVar(&config.Unchecked, "unchecked", false, "start without the others' consent, for one start only; with an old disk this can lose acknowledged writes")
 	return cmd
 }

@@ -30,15 +30,16 @@ func (f *superviseFlags) add(cmd *cobra.Command, defaultData string) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.data, "data", defaultData, "`folder` for data, tokens and logs")
 	flags.DurationVar(&f.restartAfter, "restart-after", 2*time.Second, "pause before a process that died is restarted")
-	addElectionFlag(flags, new(time.Duration))
+	addEtcdFlags(flags, new(etcd.Config))
 	new(gatewayFlags).addPublic(cmd)
 	f.timing.add(flags)
 	f.store.add(flags)
 	f.logs.add(flags)
 }
 
-func addElectionFlag(flags *pflag.FlagSet, timeout *time.Duration) {
-	flags.DurationVar(timeout, "election-timeout", etcd.DefaultElectionTimeout, "silence after which etcd's leader is replaced")
+func addEtcdFlags(flags *pflag.FlagSet, config *etcd.Config) {
+	flags.Uint32Var(&config.QuotaMiB, "etcd-quota-mib", etcd.DefaultQuotaMiB, "size of etcd's database, in `MiB`, at which writes stop")
+	flags.DurationVar(&config.ElectionTimeout, "election-timeout", etcd.DefaultElectionTimeout, "silence after which etcd's leader is replaced")
 }
 
 // lock takes the data folder, whose path it makes absolute.

@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"net/url"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -23,8 +25,6 @@ const (
 	// heartbeats is how many fit in an election timeout. It also sets how many
 	// different timeouts a member can draw, and two equal draws split the vote.
 	heartbeats = 20
-	// quota is etcd's advised maximum: hours of log at peak, if trimming stalls.
-	quota = 8 << 30
 	// raftEntries is how many entries, of up to 1 MiB, etcd holds in memory
 	// between snapshots, and again for slow followers.
 	raftEntries = 1000
@@ -47,7 +47,7 @@ func (m *member) start(founding bool) (*etcdserver.EtcdServer, error) {
 	}
 	config.TickMs = uint(m.ElectionTimeout / heartbeats / time.Millisecond)
 	config.ElectionMs = config.TickMs * heartbeats
-	config.QuotaBackendBytes = quota
+	config.QuotaBackendBytes = int64(m.QuotaMiB) << 20
 	config.SnapshotCount, config.SnapshotCatchUpEntries = raftEntries, raftEntries
 	config.MaxWalFiles = 2
 	config.EnableGRPCGateway = false
@@ -65,6 +65,20 @@ func (m *member) start(founding bool) (*etcdserver.EtcdServer, error) {
 	}
 	m.running.Store(&running{etcd.Server, etcdhttp.NewPeerHandler(etcd.GetLogger(), etcd.Server)})
 	return etcd.Server, nil
+}
+
+// clearSpaceAlarms lets writes be tried again after a full quota, which etcd remembers
+// even once the quota is raised. A member that is still full raises its alarm anew.
+func (m *member) clearSpaceAlarms(ctx context.Context, server *etcdserver.EtcdServer) {
+	for _, alarm := range server.Alarms() {
+		if alarm.Alarm != pb.AlarmType_NOSPACE {
+			continue
+		}
+		_, err := server.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm})
+		if err != nil {
+			m.Log.Warn("writes stay stopped by a full quota until a member is restarted", "error", err)
+		}
+	}
 }
 
 func (c *Config) memberList() string {

@@ -30,6 +30,8 @@ import (
 const (
 	// DefaultElectionTimeout makes a lost leader stall reads for 0.4 to 0.8 s.
 	DefaultElectionTimeout = 400 * time.Millisecond
+	// DefaultQuotaMiB is etcd's advised maximum: hours of log at peak, if trimming stalls.
+	DefaultQuotaMiB = 8 << 10
 	// handOverLimit bounds a stopping leader's wait for a successor, which may be stopping too.
 	handOverLimit = 500 * time.Millisecond
 	// window is fixed for the reason given in package rpc, and holds a few of the largest entries.
@@ -48,6 +50,8 @@ type Config struct {
 	Trust              *rpc.Trust
 	// ElectionTimeout should be well above an fsync plus a round trip.
 	ElectionTimeout time.Duration
+	// QuotaMiB is the size of database at which writes stop.
+	QuotaMiB uint32
 	// Unchecked is the operator's word that this disk is current.
 	Unchecked bool
 	Log       *slog.Logger
@@ -67,6 +71,9 @@ func (c *Config) validate() error {
 	}
 	if c.ElectionTimeout < heartbeats*time.Millisecond {
 		return fmt.Errorf("the election timeout %s is too short", c.ElectionTimeout)
+	}
+	if c.QuotaMiB == 0 {
+		return errors.New("the quota must be at least 1 MiB")
 	}
 	return nil
 }
@@ -118,6 +125,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := m.disk.markStarted(); err != nil {
 		return err
 	}
+	m.clearSpaceAlarms(ctx, server)
 	return m.serveClients(ctx, server)
 }
 

@@ -63,8 +63,9 @@ func (m *member) peerHandler() http.Handler {
 		return server.handOver(r.Context(), m.Members[r.FormValue("for")])
 	}))
 	mux.Handle(catchUpPath, m.onceRunning(func(server *running, _ http.ResponseWriter, r *http.Request) error {
-		// Put returns once this member has applied the write, and so all before it.
-		_, err := server.Put(r.Context(), &pb.PutRequest{Key: []byte("/spur/rejoined"), Value: []byte(r.FormValue("for"))})
+		// This returns once this member has applied the write, and so all before it.
+		// A deletion goes through Raft even if it deletes nothing, and a full quota doesn't refuse it.
+		_, err := server.DeleteRange(r.Context(), &pb.DeleteRangeRequest{Key: []byte("/spur/rejoined")})
 		return err
 	}))
 	mux.Handle("/", m.onceRunning(func(server *running, w http.ResponseWriter, r *http.Request) error {

@@ -23,7 +23,7 @@ import (
 func startEtcd(t testing.TB) (pool *rpc.Pool, addr string) {
 	trust, err := rpc.NewTrust(rpc.NewSecret())
 	require.NoError(t, err)
-	config := etcd.Config{Name: "a", Dir: t.TempDir(), Members: map[string]string{"a": "127.0.0.1:1"}, Listen: harness.FreeAddress(t),
+	config := etcd.Config{QuotaMiB: etcd.DefaultQuotaMiB, Name: "a", Dir: t.TempDir(), Members: map[string]string{"a": "127.0.0.1:1"}, Listen: harness.FreeAddress(t),
 		Trust: trust, ElectionTimeout: etcd.DefaultElectionTimeout, Log: slog.New(slog.DiscardHandler)}
 	stopped := make(chan error)
 	go func() { stopped <- etcd.Run(t.Context(), config) }()
