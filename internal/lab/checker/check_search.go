@@ -39,7 +39,7 @@ func (j judge) search(s *search) error {
 	w := &walk{judge: j, search: s, matcher: matcher, pages: s.answered(), places: map[place]bool{}, blobs: map[string]bool{}}
 	for i, p := range s.Pages {
 		w.turnTo(p, i)
-		w.refusal("too_broad", "snapshot_expired")
+		w.refusal(w.excuses()...)
 		w.expiry(s.Pages[0].Start)
 	}
 	if len(w.pages) == 0 {
@@ -66,6 +66,15 @@ func (j judge) search(s *search) error {
 		w.lag(p.Answer.Lag, fitting)
 	}
 	return nil
+}
+
+// excuses returns the codes with which the search may be refused. A query that is confined to the
+// load's own repositories has a scope far under 64 MB, so it is never too broad.
+func (w *walk) excuses() []string {
+	if w.matcher.Admits("another/repository") {
+		return []string{"snapshot_expired", "too_broad"}
+	}
+	return []string{"snapshot_expired"}
 }
 
 func (w *walk) turnTo(p page, i int) {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/internal/lab/checker/oracle"
 )
 
 func TestBrokenPromisesAreCaught(t *testing.T) {
@@ -89,6 +90,8 @@ func TestBrokenPromisesAreCaught(t *testing.T) {
 		"understated lag": {RuleLagExact, func(s *story) { s.pushC2(); s.now += time.Minute; lagging(s.finds("ann", hit("a1"), hit("b1")), 12) }},
 		"invented lag":    {RuleLagExact, func(s *story) { lagging(s.finds("ann", hit("a1"), hit("b1")), 12) }},
 
+		"a small scope refused": {RuleForm, func(s *story) { s.tooBroad(oracle.Term(oracle.OpRepo, repoName)) }},
+
 		"an internal error": {RuleForm, func(s *story) { s.pushC2().refused(http.StatusInternalServerError, "oops") }},
 		"no recovery":       {RuleHeals, func(s *story) { s.unsettled = "shards are missing" }},
 	} {
@@ -127,9 +130,10 @@ func TestWhatTheContractAllowsPasses(t *testing.T) {
 			s.write(write{Kind: writeDelete}).refused(http.StatusNotFound, "not_found")
 			s.finds(admin)
 		},
-		"counted gaps": func(s *story) { missing(s.finds("ann", hit("a1")), 1); missing(s.finds("ann"), 2) },
-		"a young push": func(s *story) { s.pushC2(); s.now += 9 * time.Second; s.finds("ann", hit("a1"), hit("b1")) },
-		"reported lag": func(s *story) { s.pushC2(); s.now += time.Minute; lagging(s.finds("ann", hit("a1"), hit("b1")), 60) },
+		"a broad query refused": func(s *story) { s.tooBroad(oracle.Term(oracle.OpText, "w")) },
+		"counted gaps":          func(s *story) { missing(s.finds("ann", hit("a1")), 1); missing(s.finds("ann"), 2) },
+		"a young push":          func(s *story) { s.pushC2(); s.now += 9 * time.Second; s.finds("ann", hit("a1"), hit("b1")) },
+		"reported lag":          func(s *story) { s.pushC2(); s.now += time.Minute; lagging(s.finds("ann", hit("a1"), hit("b1")), 60) },
 		"a cursor at an older commit": func(s *story) {
 			first := s.page("s", hit("a1"))
 			partial(first.Answer, contract.ReasonLimit)

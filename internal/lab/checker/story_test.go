@@ -2,6 +2,7 @@ package checker
 
 import (
 	"maps"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -94,6 +95,12 @@ func (s *story) finds(user string, results ...contract.Result) *contract.Page {
 	p := s.page(s.now.String(), results...)
 	s.walk(user, 0, p)
 	return p.Answer
+}
+
+func (s *story) tooBroad(root oracle.Node) {
+	refused := page{call: s.call()}
+	refused.Refusal = &contract.Refusal{Status: http.StatusUnprocessableEntity, Code: "too_broad", Hint: "hint"}
+	s.events = append(s.events, event{Search: &search{User: "ann", Query: oracle.Query{Root: root}, Pages: []page{refused}}})
 }
 
 func (s *story) read(r read) {
