@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -15,7 +16,15 @@ import (
 	"github.com/spur-search/spur/test/harness"
 )
 
-var seeds = flag.Uint64("seeds", 1, "how many random histories to run on each layout")
+var seeds = flag.Uint64("seeds", defaultSeeds(), "how many random histories to run on each layout")
+
+// defaultSeeds keeps the package quick on a small machine.
+func defaultSeeds() uint64 {
+	if runtime.NumCPU() < 8 {
+		return 1
+	}
+	return 2
+}
 
 // The same seeds run on every layout: how the index is divided must not change a complete answer.
 func TestRandomHistoriesAgreeWithTheModel(t *testing.T) {
