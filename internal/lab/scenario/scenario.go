@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -47,7 +48,7 @@ func (s *Stage) goal(met bool, format string, args ...any) {
 
 // within reports on the goal that one wait is at most limit times another.
 func (s *Stage) within(limit float64, what string, ms float64, than string, baseMS float64) {
-	s.goal(ms <= limit*baseMS, "%s: %s ms, %.2fx the %s ms %s (goal %gx)", what, load.Number(ms), ms/baseMS, load.Number(baseMS), than, limit)
+	s.goal(ms <= limit*baseMS && !math.IsInf(baseMS, 1), "%s: %s ms, %.2fx the %s ms %s (goal %gx)", what, load.Number(ms), ms/baseMS, load.Number(baseMS), than, limit)
 }
 
 func medianMS(waits []time.Duration) float64 {
