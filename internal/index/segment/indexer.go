@@ -54,6 +54,9 @@ func (x *indexer) add(block uint32, folded []byte) {
 	x.blocks = append(x.blocks, block)
 	for _, slot := range x.extractor.Slots(folded) {
 		bin := &x.bins[slot/binSlots%binCount]
+		if len(*bin) == cap(*bin) && len(x.blocks) <= keptBlocks {
+			*bin = slices.Grow(*bin, len(*bin)) // Growing by append's quarters took a twentieth of indexing.
+		}
 		*bin = append(*bin, posting+slot%binSlots)
 	}
 }
