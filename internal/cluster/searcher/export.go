@@ -155,7 +155,7 @@ func (e *export) emitAll(ctx context.Context, hits []*wire.Hit) error {
 	for _, hit := range hits {
 		if file := hit.File; file != nil && !file.MoreLines && !file.MoreLocations {
 			whole = append(whole, file)
-		} else if err := e.emitLarge(ctx, e.want(hit.Key[1:])); err != nil {
+		} else if err := e.emitLarge(ctx, e.want(hit.Key[1:]), file); err != nil {
 			return err
 		}
 	}
@@ -163,12 +163,14 @@ func (e *export) emitAll(ctx context.Context, hits []*wire.Hit) error {
 }
 
 // emitLarge gathers all of a file's lines, then streams its locations a page at a time.
-func (e *export) emitLarge(ctx context.Context, want *wire.Want) error {
+// It goes on from file, the part that came with the hit, if any did.
+func (e *export) emitLarge(ctx context.Context, want *wire.Want, file *wire.File) (err error) {
 	var all []byte
-	for {
-		file, err := e.fetch(ctx, want)
+	for ; ; file = nil {
 		if file == nil {
-			return err
+			if file, err = e.fetch(ctx, want); file == nil {
+				return err
+			}
 		}
 		lines, err := wire.UnpackLines(file.Lines, nil)
 		if err != nil {

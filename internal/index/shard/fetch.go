@@ -100,7 +100,9 @@ func (f *file) addLines(out *wire.File, afterLine uint32, detail *wire.Detail) {
 	if len(f.matchers) == 0 {
 		return
 	}
-	f.collector.Start(f.matchers, match.Options{MaxLines: detail.GetMaxLines(), AfterLine: afterLine, Yield: f.inText})
+	f.collector.Start(f.matchers, match.Options{
+		MaxLines: detail.GetMaxLines(), AfterLine: afterLine, Unranked: detail.GetUnranked(), Yield: f.inText,
+	})
 	seg := f.cursors.segment
 	if whole {
 		f.read(wholeText)

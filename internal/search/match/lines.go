@@ -31,6 +31,8 @@ type Options struct {
 	MaxLines uint32
 	// AfterLine skips the lines up to and including this one.
 	AfterLine uint32
+	// Unranked spares the work of Result.Definition, which stays false.
+	Unranked bool
 	// Yield, if set, is called as in MatchYield. Its error ends Add.
 	Yield func() error
 }
@@ -208,7 +210,9 @@ func (c *Collector) addLine(text []byte, number uint32, offset int) {
 	c.ranges = append(c.ranges, uint32(current.start), uint32(current.end))
 	c.text = append(c.text, text...)
 	c.result.Lines = append(c.result.Lines, wire.Line{Number: number, Offset: uint32(offset), Text: c.text[len(c.text)-len(text):], Ranges: c.ranges[first:]})
-	c.result.Definition = c.result.Definition || offset == 0 && coversDefinition(text, c.ranges[first:])
+	if !c.result.Definition && !c.options.Unranked && offset == 0 {
+		c.result.Definition = coversDefinition(text, c.ranges[first:])
+	}
 }
 
 // Finish ends the file.
