@@ -48,7 +48,7 @@ A repository that leaves its file or folder is deleted from the index. One whose
 remote is down, or refuses the credentials, stays as it is.`,
 		Example: `  spur sync --once --public https://github.com/golang/go
   spur sync /srv/git
-  spur sync --webhook-listen :7071 --webhook-secret-file secret urls.txt`,
+  spur sync --webhook-listen 127.0.0.1:7080 --webhook-secret-file secret urls.txt`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	flags := cmd.Flags()
