@@ -23,6 +23,7 @@ type Process struct {
 	PID     int    `json:"pid"`
 	Dir     string `json:"dir"`
 	Durable bool   `json:"durable"`
+	URL     string `json:"url"` // of a gateway
 }
 
 // Kill ends the process as a crash would, and waits until it is gone.

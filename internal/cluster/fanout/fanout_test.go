@@ -109,6 +109,7 @@ func TestFailover(t *testing.T) {
 		"a silent peer is hedged":                    {[]*fake{{takes: paused}, {}}, outcome{all, delay}, []int32{1, 1}},
 		"a hedged peer may still win":                {[]*fake{{takes: 2 * delay}, {takes: paused}}, outcome{all, 2 * delay}, []int32{1, 1}},
 		"both answer for a shard":                    {[]*fake{{takes: 2 * delay}, {lacks: []uint32{1}}}, outcome{all, 2 * delay}, []int32{1, 1}},
+		"a slow peer that answers pings is awaited":  {[]*fake{{takes: time.Second}, {takes: paused}}, outcome{all, time.Second}, []int32{1, 1}},
 		"all are busy until the deadline":            {[]*fake{{takes: 2 * time.Second}, {takes: 2 * time.Second}}, outcome{nil, 1500 * time.Millisecond}, []int32{1, 1}},
 		"all ignore pings for a quarter of the time": {[]*fake{{takes: paused}, {takes: paused}}, outcome{nil, 2*delay + 375*time.Millisecond + delay/2}, []int32{1, 1}},
 	} {

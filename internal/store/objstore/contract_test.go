@@ -136,7 +136,11 @@ func testList(t *testing.T, store objstore.Store, cluster string) {
 		require.Equal(t, 1, listed[name], name)
 	}
 
-	// A deleted object may linger in a listing, but can't be read.
+	// A deleted object can't be read from then on, though it may linger in a listing.
+	for _, name := range stored {
+		_, err := store.Get(t.Context(), name, 0, -1)
+		require.ErrorIs(t, err, objstore.ErrNotFound, name)
+	}
 	harness.Eventually(t, "deleted objects to leave the listing", func(ctx context.Context) error {
 		return store.List(ctx, func(name string) error {
 			if listed[name] == 0 {
