@@ -67,12 +67,22 @@ Two things must answer before etcd runs, so Spur owns the peer port and hands Ra
 only on rereading: started without `--members`, a folder of a trio would have skipped the check and still dialled its
 peers. The folder now records whose it is.
 
+## A full quota
+
+Documenting the way out of a full etcd showed that there was none. Trimming follows a checkpoint, which is a write; the
+quota was a constant; and etcd keeps its alarm until someone clears it, which no tool could do behind the cluster's TLS.
+So the quota became a flag, and a member clears the alarm when it starts.
+
+The test of that then hung on a second fault. The write that a rejoining member asks of the others was a put, which a full
+etcd refuses, so a member restarted in that state never came back. It is now the deletion of an absent key, which goes
+through Raft all the same.
+
 ## Reads through a failure
 
 etcd's client keeps sending to a paused member, so the log uses the gRPC stubs, with a connection for each member. A
 call that is unanswered after 50 ms is joined by one to the next member, and is not cancelled: a request forwarded to a
 dead leader is never answered, while on a slow disk a fixed short deadline would fail every attempt. A repeated append is
-safe because it is a compare-and-swap that recognises its own entry. docs/operations.md has the stalls.
+safe because it is a compare-and-swap that recognises its own entry. docs/performance/catalog.md has the stalls.
 
 The first version of that benchmark reported 10 ms at worst for a paused follower, below the hedge's delay. It had never
 paused the member that the client preferred. It now makes the victim the client's first choice, and gives 56 ms.

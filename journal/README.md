@@ -1,0 +1,40 @@
+# Journal
+
+Each entry is one design decision: the problem, the options and their numbers, and what went wrong.
+
+| Entry | Decides |
+|---|---|
+| **Consistency** | |
+| [snapshot-protocol](snapshot-protocol.md) | How one epoch stands for every repository's commit |
+| [begin-read](begin-read.md) | Whether a search begins with a read of etcd or a lease |
+| [etcd-rejoin](etcd-rejoin.md) | How an etcd member returns when its disk can't be trusted |
+| [catalog-at-full-size](catalog-at-full-size.md) | What the catalog needed for 40 M repositories |
+| **The index** | |
+| [index-layout](index-layout.md) | Which grams are indexed, and what a posting points to |
+| [block-compression](block-compression.md) | How 2 KB blocks of text are compressed |
+| [locations](locations.md) | How a shard knows where a blob is, and who may read it there |
+| [ranked-scan](ranked-scan.md) | How a page stops early and keeps one order |
+| [shard-merges](shard-merges.md) | When a shard indexes and merges |
+| [small-shards](small-shards.md) | What a search costs in a small shard |
+| [indexing-behind-searches](indexing-behind-searches.md) | How bulk indexing yields to searches |
+| **Queries** | |
+| [query-syntax](query-syntax.md) | How syntax is told from pasted code |
+| [planner](planner.md) | How a regex becomes required substrings |
+| [matcher](matcher.md) | How candidates are verified |
+| [linguist](linguist.md) | How files are classified |
+| **A search across the cluster** | |
+| [fan-out](fan-out.md) | How one search reaches 2,000 shards |
+| [fanout-transport](fanout-transport.md) | What carries calls to shards |
+| [search-fixed-cost](search-fixed-cost.md) | What a search costs outside the index |
+| [processes](processes.md) | How processes trust each other, and are supervised |
+| **Pushes** | |
+| [bundles-and-group-commit](bundles-and-group-commit.md) | How pushes share writes to the object store |
+| [trees](trees.md) | How a repository's files are stored and compared |
+| [s3-client](s3-client.md) | How a small S3 store is used safely, and the hedge that lost data |
+| **Clients** | |
+| [pushing-from-git](pushing-from-git.md) | How `spur push` sends only what is needed |
+| [mirroring-deletions](mirroring-deletions.md) | When a mirror deletes a repository |
+| [web-page](web-page.md) | How the page shows others' code with no build step |
+| **Testing** | |
+| [checker](checker.md) | How the promises are checked from outside |
+| [corpus-generator](corpus-generator.md) | How generated code is made to cost what real code does |
