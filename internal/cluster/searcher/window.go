@@ -13,8 +13,10 @@ const (
 	firstWindow          = 32
 	// A plain search that takes longer than congested was kept waiting inside the cluster.
 	congested = 250 * time.Millisecond
-	// maxWaiting absorbs a burst or a short stall. Beyond it, overload is refused at once.
-	maxWaiting = 256
+	// Beyond maxWaiting, overload is refused at once. A queue younger than stall may be
+	// just a pause of the cluster, so it has room for that long at 4,000 searches a second.
+	maxWaiting, maxStalled = 256, 2048
+	stall                  = 500 * time.Millisecond
 )
 
 // window bounds the searches in flight, as TCP bounds packets: it grows slowly while
@@ -28,6 +30,8 @@ type window struct {
 	shrunk  time.Time
 	// The newest goes first, so that under overload those who are served are served soon.
 	waiting []chan struct{}
+	// queued is when waiting was last empty.
+	queued time.Time
 }
 
 func newWindow() *window { return &window{size: firstWindow} }
@@ -35,7 +39,7 @@ func newWindow() *window { return &window{size: firstWindow} }
 func (w *window) full() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return len(w.waiting) >= maxWaiting
+	return len(w.waiting) >= maxStalled || len(w.waiting) >= maxWaiting && time.Since(w.queued) >= stall
 }
 
 // enter reports whether the search may run. If so, it must call leave.
@@ -45,6 +49,9 @@ func (w *window) enter(ctx context.Context, patience time.Duration) bool {
 		w.running++
 		w.mu.Unlock()
 		return true
+	}
+	if len(w.waiting) == 0 {
+		w.queued = time.Now()
 	}
 	admitted := make(chan struct{})
 	w.waiting = append(w.waiting, admitted)

@@ -63,10 +63,18 @@ func TestFullWindowAdmitsTheNewestAndShedsTheRest(t *testing.T) {
 			}()
 			synctest.Wait()
 		}
+		require.False(t, w.full(), "this may be only a stall")
+		time.Sleep(stall)
 		require.True(t, w.full())
 		w.leave(time.Now(), true)
 		time.Sleep(2 * time.Second)
 		synctest.Wait()
 		require.Equal(t, []int{maxWaiting - 1, 0, 0, firstWindow}, []int{<-admitted, len(admitted), len(w.waiting), w.running})
 	})
+}
+
+func TestAStallsQueueIsBounded(t *testing.T) {
+	w := newWindow()
+	w.waiting, w.queued = make([]chan struct{}, maxStalled), time.Now()
+	require.True(t, w.full())
 }
