@@ -143,7 +143,12 @@ func (p *page) tooBroad(probe *wire.SearchResponse) bool {
 	if busy := work.GetBusyUs(); probe.OutOfBudget && work.GetVerifiedBytes() > 0 {
 		slowness = max(1, float64(busy*leastSpeed)/float64(work.VerifiedBytes))
 	}
-	return float64(p.cost(probe))*slowness > float64(p.affordable(probe))
+	// A few hits give a rough estimate, so it is taken as if the next had been about to come.
+	doubt := 1.0
+	if hits := len(probe.Hits); hits > 0 {
+		doubt += 1 / float64(hits)
+	}
+	return float64(p.cost(probe))*slowness > float64(p.affordable(probe))*doubt
 }
 
 // owedMore reports whether a search that ran out of budget may yet be in a small
