@@ -15,6 +15,8 @@ const (
 	// Each export holds a few megabytes, and takes its turn behind searches on the shards.
 	maxExports = 16
 	exportWait = 10 * time.Second
+	// A heavy page keeps a core of every shard process busy, so more at once only crowd out other searches.
+	maxHeavy = 2
 )
 
 // admission bounds the work in flight, and sheds the rest.
@@ -22,14 +24,19 @@ type admission struct {
 	searches *window
 	lanes    *lanes
 	exports  *semaphore.Weighted
+	heavy    *semaphore.Weighted
 }
 
 func newAdmission() *admission {
-	return &admission{searches: newWindow(), lanes: newLanes(), exports: semaphore.NewWeighted(maxExports)}
+	return &admission{
+		searches: newWindow(), lanes: newLanes(),
+		exports: semaphore.NewWeighted(maxExports), heavy: semaphore.NewWeighted(maxHeavy),
+	}
 }
 
 var (
 	errOverloaded = api.Errorf(api.CodeRateLimited, "Try again in a second.", "too many searches are running")
+	errHeavy      = api.Errorf(api.CodeRateLimited, "Try again in a second. "+narrowing, "too many broad regexes are running")
 	errCostly     = api.Errorf(api.CodeRateLimited, "Run broad regexes one at a time. "+narrowing, "too many of your costly searches are running")
 )
 
@@ -41,22 +48,44 @@ func (a *admission) check() error {
 	return nil
 }
 
-// enter waits for a search's turn. The caller says on leaving what it cost, and whether it was too broad.
-func (a *admission) enter(ctx context.Context, user uint64, plain bool, left time.Duration) (leave func(verified uint64, refused bool), err error) {
-	patience := time.Duration(float64(left) * waitShare)
-	pass, ok := a.lanes.enter(ctx, user, plain, patience)
+// ticket is one admitted search. It holds a place in the window, or else among the heavy.
+type ticket struct {
+	*admission
+	pass *pass
+	// release gives up its place.
+	release func()
+}
+
+// enter waits for a search's turn. The caller must leave.
+func (a *admission) enter(ctx context.Context, user uint64, plain bool, left time.Duration) (*ticket, error) {
+	pass, ok := a.lanes.enter(ctx, user, plain, patience(left))
 	if !ok {
 		return nil, errCostly
 	}
-	if !a.searches.enter(ctx, patience) {
+	if !a.searches.enter(ctx, patience(left)) {
 		pass.leave(0, false)
 		return nil, errOverloaded
 	}
 	began := time.Now()
-	return func(verified uint64, refused bool) {
-		a.searches.leave(began, plain)
-		pass.leave(verified, refused)
-	}, nil
+	return &ticket{a, pass, func() { a.searches.leave(began, plain) }}, nil
+}
+
+func patience(left time.Duration) time.Duration { return time.Duration(float64(left) * waitShare) }
+
+// turnHeavy moves a search out of the window, which slow ones would fill, and waits for its turn among its like.
+func (t *ticket) turnHeavy(ctx context.Context, left time.Duration) error {
+	t.release()
+	if t.release = func() {}; !acquire(ctx, t.heavy, patience(left)) {
+		return errHeavy
+	}
+	t.release = func() { t.heavy.Release(1) }
+	return nil
+}
+
+// leave is told what the search cost, and whether it was too broad.
+func (t *ticket) leave(verified uint64, refused bool) {
+	t.release()
+	t.pass.leave(verified, refused)
 }
 
 func acquire(ctx context.Context, slots *semaphore.Weighted, patience time.Duration) bool {

@@ -17,6 +17,7 @@ const leastRound = 100 * time.Millisecond
 type page struct {
 	*job
 	ctx      context.Context
+	ticket   *ticket
 	deadline time.Time
 	limit    int
 	detail   *wire.Detail
@@ -53,12 +54,11 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 		job: j, ctx: ctx, deadline: began.Add(time.Duration(req.TimeoutMS) * time.Millisecond), limit: req.Limit, after: cursor.After,
 		detail: &wire.Detail{MaxLines: uint32(req.MaxLines), MaxLocations: uint32(req.MaxLocations), Context: uint32(req.Context)},
 	}
-	leave, err := s.admission.enter(ctx, j.begin.View.User, j.query.Plain(), time.Until(p.deadline))
-	if err != nil {
+	if p.ticket, err = s.admission.enter(ctx, j.begin.View.User, j.query.Plain(), time.Until(p.deadline)); err != nil {
 		return nil, err
 	}
 	err = p.fill()
-	leave(p.spent.VerifiedBytes, api.HasCode(err, api.CodeTooBroad))
+	p.ticket.leave(p.spent.VerifiedBytes, api.HasCode(err, api.CodeTooBroad))
 	if err != nil {
 		return nil, err
 	}

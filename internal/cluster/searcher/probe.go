@@ -25,6 +25,8 @@ const (
 	// more: 50 MB on a full-size shard, above what the worst strong regexes need.
 	pageBytes = 256 << 20
 	pageShare = 200
+	// A page that needs over one part in heavyShare of that waits for others like it.
+	heavyShare = 4
 	// The API promises never to refuse a scope under 64 MB, or a regex that 1 in 20 of its candidates match. Both have a margin.
 	smallScope = 72 << 20
 	denseRatio = 40
@@ -69,7 +71,15 @@ func (p *page) probe() error {
 	if p.tooBroad(resp) {
 		return errTooBroad("a page of results", "To get every match however long it takes, use export.")
 	}
+	if p.heavy(resp) {
+		return p.ticket.turnHeavy(p.ctx, time.Until(p.deadline))
+	}
 	return nil
+}
+
+// heavy reports whether a page will take much of what it may, and is of no kind that must always be served.
+func (p *page) heavy(probe *wire.SearchResponse) bool {
+	return !dense(probe) && !sawLittle(probe) && !p.scoped() && p.cost(probe) > p.affordable(probe)/heavyShare
 }
 
 // sample returns neighbouring shards, which share processes, from a place that varies.
