@@ -16,7 +16,7 @@ const (
 	maxExports = 16
 	exportWait = 10 * time.Second
 	// A heavy page keeps a core of every shard process busy, so more at once only crowd out other searches.
-	maxHeavy = 2
+	maxHeavy = 1
 )
 
 // admission bounds the work in flight, and sheds the rest.
