@@ -153,12 +153,7 @@ func (p *page) tooBroad(probe *wire.SearchResponse) bool {
 	if busy := work.GetBusyUs(); probe.OutOfBudget && work.GetVerifiedBytes() > 0 {
 		slowness = max(1, float64(busy*leastSpeed)/float64(work.VerifiedBytes))
 	}
-	// A few hits give a rough estimate, so it is taken as if the next had been about to come.
-	doubt := 1.0
-	if hits := len(probe.Hits); hits > 0 {
-		doubt += 1 / float64(hits)
-	}
-	return float64(p.cost(probe))*slowness > float64(p.affordable(probe))*doubt
+	return float64(p.cost(probe))*slowness > float64(p.affordable(probe))
 }
 
 // owedMore reports whether a search that ran out of budget may yet be in a small
