@@ -1,7 +1,11 @@
 package searcher
 
 import (
+	"bytes"
 	"encoding/base64"
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -32,6 +36,11 @@ func errCursor(problem string) error {
 	return api.Errorf(api.CodeInvalidRequest, "Pass the cursor of the last answer unchanged, with the same query.", "the cursor %s", problem)
 }
 
+// seal adds a checksum, since a cursor that was cut or mistyped could skip results or forget a gap.
+func seal(body []byte) []byte {
+	return binary.BigEndian.AppendUint32(slices.Clip(body), crc32.ChecksumIEEE(body))
+}
+
 // parseCursor returns the zero cursor for a first page.
 func parseCursor(req *api.SearchRequest) (*wire.Cursor, error) {
 	cursor := &wire.Cursor{}
@@ -39,7 +48,8 @@ func parseCursor(req *api.SearchRequest) (*wire.Cursor, error) {
 		return cursor, nil
 	}
 	raw, err := base64.RawURLEncoding.DecodeString(req.Cursor)
-	if err != nil || cursor.UnmarshalVT(raw) != nil || cursor.Epoch == 0 || len(cursor.After) != 1+len(blob.ID{}) {
+	body := raw[:max(0, len(raw)-crc32.Size)]
+	if err != nil || !bytes.Equal(raw, seal(body)) || cursor.UnmarshalVT(body) != nil || cursor.Epoch == 0 || len(cursor.After) != 1+len(blob.ID{}) {
 		return nil, errCursor("is malformed")
 	}
 	if cursor.QueryHash != xxhash.Sum64String(req.Query) {
@@ -69,5 +79,5 @@ func (j *job) cursor(after []byte) (string, error) {
 		Cluster: j.begin.Cluster.Id, Epoch: j.begin.View.ContentEpoch, QueryHash: xxhash.Sum64String(j.begin.View.Query),
 		After: after, Missing: wire.EncodeBitmap(j.gaps.missing), OutOfBudget: j.gaps.outOfBudget,
 	}).MarshalVT()
-	return base64.RawURLEncoding.EncodeToString(raw), err
+	return base64.RawURLEncoding.EncodeToString(seal(raw)), err
 }

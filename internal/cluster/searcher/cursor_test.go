@@ -1,0 +1,33 @@
+package searcher
+
+import (
+	"testing"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+func TestACutOrMistypedCursorIsRefused(t *testing.T) {
+	j := &job{
+		begin: &wire.BeginResponse{Cluster: &wire.Cluster{Id: "c"}, View: &wire.View{Query: "word", ContentEpoch: 7}},
+		gaps:  gaps{missing: roaring.BitmapOf(3), outOfBudget: true},
+	}
+	cursor, err := j.cursor(make([]byte, 21))
+	require.NoError(t, err)
+	parse := func(cursor string) error {
+		_, err := parseCursor(&api.SearchRequest{Query: "word", Cursor: cursor})
+		return err
+	}
+	require.NoError(t, parse(cursor))
+	for i := 1; i < len(cursor); i++ {
+		require.True(t, api.HasCode(parse(cursor[:i]), api.CodeInvalidRequest), "cut at %d", i)
+		other := "A"
+		if cursor[i-1] == 'A' {
+			other = "B"
+		}
+		require.True(t, api.HasCode(parse(cursor[:i-1]+other+cursor[i:]), api.CodeInvalidRequest), "changed at %d", i-1)
+	}
+}
