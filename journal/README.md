@@ -24,6 +24,7 @@ Each entry is one design decision: the problem, the options and their numbers, a
 | [linguist](linguist.md) | How files are classified |
 | **A search across the cluster** | |
 | [fan-out](fan-out.md) | How one search reaches 2,000 shards |
+| [placement-and-publishing](placement-and-publishing.md) | Who the leader waits for, where replicas go, and how objects are collected |
 | [fanout-transport](fanout-transport.md) | What carries calls to shards |
 | [search-fixed-cost](search-fixed-cost.md) | What a search costs outside the index |
 | [processes](processes.md) | How processes trust each other, and are supervised |

@@ -17,6 +17,7 @@ limit of 64 searches in flight was far too many there, and too few elsewhere.
 - The gateway's limit shrinks when plain searches take over 250 ms, and the newest waiter goes first.
 
 With 54 machines pushed to twice their capacity, about 600 searches a second were still answered, and the rest got 429.
+The limit has a fault that we left: a gateway whose own network is slow takes that for congestion, and refuses searches.
 
 ## A relay on each machine
 
@@ -74,4 +75,7 @@ now repeated with four times as long.
 3. **Every relay read a large push for itself.** A 2 M-file push outgrows the gateway's memory, and on 54 machines it wasn't
    searchable two minutes after its acknowledgement. Forty relays each read several ranges of 170 bundles, and Garage loads
    a whole block for any range. Now one relay, picked by hash, reads each bundle once for all. We later found the store's
-   disks full after that run, which may have been part of the cause.
+   disks full after that run, which may have been part of the cause. With keepers, and files half the size, 156 machines took 52 s.
+4. **Acknowledgements are still slow:** 1.6 s at p99 against a goal of 1 s. A push reads its tree, writes two objects and waits
+   for a log entry. On a folder store the p99 is 89 ms, and it follows Garage's faults, so we blame Garage's tail; we didn't
+   profile it. Hedging writes sooner, or putting small pushes in the log itself, are the next things to try.
