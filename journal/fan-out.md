@@ -21,8 +21,8 @@ The limit has a fault that we left: a gateway whose own network is slow takes th
 
 ## A relay on each machine
 
-The design had about 90 relays, each for a range of shards. On 16 machines, with 8 shard processes on each and a quarter
-of the machines' relays elsewhere, a shard machine was 79% busy at 400 searches a second, and p50 rose from 42 to 105 ms in
+The design had about 90 relays, each for a range of shards. On 16 machines, 8 of them with 8 shard processes each and 4
+of those with a relay, such a machine was 79% busy at 400 searches a second, and p50 rose from 42 to 105 ms in
 45 seconds. The tunnels alone took 0.6 of a core, as each process got its own packets.
 
 Gateways now send to the relay on the replica's own machine, which reaches its processes over loopback. At the same rate
@@ -49,7 +49,7 @@ but any two lost machines would then be likelier to share a shard.
 ## A paused pair held every search until its deadline
 
 Until the catalog marks a process down, after 3 s, nothing told a paused process from one busy with a long regex. Every
-search waited 800 ms, the gateways' windows filled, and 431 searches got 429 in one episode. Counting unanswered calls
+search waited 800 ms, the gateways' windows filled, and over 400 searches got 429 in one episode. Counting unanswered calls
 would have called a healthy process dead under 16 heavy queries. So a silent peer is pinged, and one that ignores the ping
 for a quarter of the request's time isn't waited for. The same fault then gave p99 334 ms and no 429.
 
