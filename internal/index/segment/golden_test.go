@@ -65,8 +65,8 @@ func TestASmallSegmentWithoutRowsStillReadsAndMerges(t *testing.T) {
 // The stored segments use only a little of each table.
 func TestBuiltInTablesAreThoseOfVersion1(t *testing.T) {
 	for path, want := range map[string]string{
-		"codec/dictionary.bin": "00b131ddf1b3e752",
-		"grams/frequent.bin":   "4902860709fedff9",
+		"codec/dictionary.bin": "2f3eaad8fa8b2295",
+		"grams/frequent.bin":   "12e0bb78f8ecc240",
 	} {
 		data, err := os.ReadFile(path)
 		require.NoError(t, err)

@@ -1,20 +1,21 @@
 package main
 
 import (
-	"cmp"
+	"bytes"
 	"encoding/binary"
-	"math/rand/v2"
+	"regexp"
 	"slices"
 
 	"github.com/spur-search/spur/internal/index/segment/codec"
 )
 
 const (
-	// Strings of gramSize bytes are counted, and the dictionary is made of pieces of pieceSize.
-	gramSize, pieceSize = 6, 64
-	gramBits            = 26
-	// Each piece is the best in this many random samples.
-	samplesPerPiece = 1500
+	// Strings of gramSize bytes are counted.
+	gramSize, gramBits = 6, 26
+	// The dictionary holds terms too short and too common to be anyone's code.
+	maxTerm, leastSamples = 28, 8
+	// Terms are looked for in one sample of termStride, which bounds memory.
+	termStride = 5
 )
 
 // gramsOf appends the hash of the string at each position of text.
@@ -27,7 +28,7 @@ func gramsOf(dst []uint32, text []byte) []uint32 {
 }
 
 // weighGrams counts the samples that have each string. A string that only one
-// project uses weighs nothing, so the dictionary holds idioms and no one's own code.
+// project uses weighs nothing.
 func weighGrams(samples []sample) []int32 {
 	weights, last, shared := make([]int32, 1<<gramBits), make([]int32, 1<<gramBits), make([]bool, 1<<gramBits)
 	var found []uint32
@@ -50,58 +51,58 @@ func weighGrams(samples []sample) []int32 {
 	return weights
 }
 
-type piece struct {
-	text  []byte
-	score int
+// term is a word, with at most two more and the punctuation around them.
+var term = regexp.MustCompile(`^\W{0,10}\w+(\W{1,4}\w+){0,2}\W{0,4}`)
+
+// commonTerms returns the terms that are in leastSamples samples or more.
+func commonTerms(samples []sample) (terms []string) {
+	counts := map[string]int{}
+	words := regexp.MustCompile(`\w+`)
+	for i := 0; i < len(samples); i += termStride {
+		seen, from := map[string]bool{}, 0
+		for _, word := range words.FindAllIndex(samples[i].text, -1) {
+			rest := samples[i].text[max(from, word[0]-10):]
+			found := term.Find(rest[:min(len(rest), maxTerm)])
+			for _, end := range words.FindAllIndex(found, -1) {
+				seen[string(found[:end[1]])] = true
+			}
+			seen[string(found)], seen[string(samples[i].text[word[0]:min(word[1], word[0]+maxTerm)])], from = true, true, word[1]
+		}
+		for t := range seen {
+			counts[t]++
+		}
+	}
+	for t, count := range counts {
+		if count >= leastSamples && len(t) >= gramSize {
+			terms = append(terms, t)
+		}
+	}
+	slices.Sort(terms)
+	return terms
 }
 
-// buildDictionary greedily picks the pieces that cover the most weight not yet
-// covered, as zstd's COVER trainer does. The best go last, within reach of any block.
+// buildDictionary is a vocabulary: it picks the common terms that cover the most
+// weight not yet covered for their length. The best go last, within reach of any block.
 func buildDictionary(samples []sample) []byte {
-	weights := weighGrams(samples)
-	random := rand.New(rand.NewPCG(1, 1))
-	pieces := make([]piece, codec.DictionarySize/pieceSize)
-	var found []uint32
-	for i := range pieces {
-		best := piece{text: make([]byte, pieceSize)}
-		for range samplesPerPiece {
-			text := samples[random.IntN(len(samples))].text
-			found = gramsOf(found[:0], text)
-			if at, score := bestPiece(found, weights); score > best.score {
-				best = piece{text[at : at+pieceSize], score}
-			}
-		}
-		for _, g := range gramsOf(nil, append(slices.Clip(best.text), make([]byte, 8-gramSize)...)) {
-			weights[g] = 0
-		}
-		pieces[i] = best
-	}
-	slices.SortStableFunc(pieces, func(a, b piece) int { return cmp.Compare(a.score, b.score) })
+	weights, terms := weighGrams(samples), commonTerms(samples)
 	var dictionary []byte
-	for _, p := range pieces {
-		dictionary = append(dictionary, p.text...)
-	}
-	return dictionary
-}
-
-// bestPiece slides a window over a sample's strings, and counts each once in it.
-func bestPiece(found []uint32, weights []int32) (bestAt, bestScore int) {
-	const window = pieceSize - gramSize + 1
-	var inside [1 << 16]uint8 // by the hash's low bits: a rare collision costs little
-	var added [sampleSize]int
-	score := 0
-	for i, g := range found {
-		if inside[uint16(g)]++; inside[uint16(g)] == 1 {
-			added[i] = int(weights[g])
-		}
-		score += added[i]
-		if at := i - window + 1; at >= 0 {
-			if score > bestScore {
-				bestAt, bestScore = at, score
+	var found []uint32
+	for bar := float64(len(samples)); len(dictionary) < codec.DictionarySize && bar >= 1; bar *= 0.9 {
+		for _, t := range terms {
+			found = gramsOf(found[:0], append([]byte(t), 0, 0))
+			gain := 0
+			for _, g := range found {
+				gain += int(weights[g])
 			}
-			inside[uint16(found[at])]--
-			score -= added[at]
+			if float64(gain) < bar*float64(len(t)) {
+				continue
+			}
+			for _, g := range found {
+				weights[g] = 0
+			}
+			dictionary = append([]byte(t), dictionary...)
 		}
 	}
-	return bestAt, bestScore
+	padded := append(bytes.Repeat([]byte{' '}, codec.DictionarySize), dictionary...)
+	return padded[len(padded)-codec.DictionarySize:]
 }
