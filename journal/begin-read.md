@@ -9,7 +9,7 @@ etcd, of 3.6 for the whole query, where the whole system may have 1.5 to 2.
 
 ## Options
 
-**Read the head.** Built first; 340dfe1 is the last commit with nothing else. It assumes nothing about clocks.
+**Read the head.** Built first; b9b8795 is the last commit with nothing else. It assumes nothing about clocks.
 
 **A lease for every replica, which writers wait out.** Dropped on paper. It keeps revocations safe, but not the second
 rule: one replica shows a new commit while another, under its lease, shows the old. So a read must wait whenever an entry
@@ -17,12 +17,12 @@ is younger than the lease, and at 500 pushes a second one always is. It would ha
 
 **Gateways hold leases, and call nobody.** Dropped on paper. One paused gateway would delay every change of access.
 
-**A lease for the leader alone.** Built in 0821a58. It needs no new message. The leader is the only writer, and another
+**A lease for the leader alone.** Built in 50c14f2. It needs no new message. The leader is the only writer, and another
 replica appends only after it has had the newest entry for 500 ms or more. That entry was written after the leader began
 its append, so for 400 ms from that beginning the leader knows the log. During its own next append it doesn't, since a
 follower may show that entry first. Then, and on followers, reads go to etcd as before. Clients drift to the leader.
 
-CPU a query in ms, two alternating runs each of `spur-lab bench rate` at 5d74c4c, with `lease.held` made false for the
+CPU a query in ms, two alternating runs each of `spur-lab bench rate` at 749bff1, with `lease.held` made false for the
 first row (32-vCPU Intel Xeon VM, load average 130 to 260):
 
 | | Catalog, one client | etcd, one client | Catalog, full rate | etcd, full rate |

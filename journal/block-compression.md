@@ -11,7 +11,7 @@ Hardware, corpora and benchmarks are those of [index-layout.md](index-layout.md)
 | alone | 0.35, 294 | 0.47, 767 | 0.46, 837 | 0.47, 1,284 |
 | with a dictionary | 0.30, 365 | 0.38, 410 | | 0.36, 1,062 |
 
-That left zstd and LZ4, each with a dictionary, and both were built. zstd (b705008) is klauspost's at its "better" level,
+That left zstd and LZ4, each with a dictionary, and both were built. zstd (161e602) is klauspost's at its "better" level,
 with the same 62 KB of history and trained entropy tables.
 
 | | zstd | LZ4, library decoder | LZ4, our decoder |
@@ -28,7 +28,7 @@ disk reads under a cap, more than its 8% of bytes suggests. At 0.1 ms a read tha
 CPU spent, and cores are what a replica lacks. On much slower disks the choice would turn.
 
 **The decoder.** The library's runs at 660 MB/s on these blocks. Many of their short matches lie in the dictionary, for which
-it leaves its fast path, and the processor can't predict which. Ours (88e9026) chooses the source and the length with conditional moves
+it leaves its fast path, and the processor can't predict which. Ours (6255e80) chooses the source and the length with conditional moves
 and copies fixed amounts: 2,120 MB/s (`BenchmarkCodec`). On anything odd it gives up and lets the library decide, so the two
 can differ only where ours accepts, and tests and a fuzz target check just that. Its first version gave up on matches that
 ended at the dictionary's last byte. That was harmless, but the profile showed the library still there.
@@ -48,5 +48,7 @@ the dictionary. On `net/http`:
 I expected the last to repeat the decoder's gain. It probably can't because each step waits for a chain of dependent loads,
 and 5% doesn't pay for `unsafe`.
 
-**The dictionary** is 992 pieces of 64 bytes, picked greedily for the 6-byte strings that they cover. Only strings used by two
-or more projects count, so it is mostly licence headers and idioms.
+**The dictionary** was first 992 passages of 64 bytes from the repositories that we measure on, picked greedily for the 6-byte
+strings that they cover. That put other people's code in ours, and flattered the figures. It is now a vocabulary of common terms
+of at most 28 bytes, counted in the standard libraries of Go, Java, Python and Perl, Debian's C headers and npm. The frequent
+trigrams come from the same code. The 14 repositories went from 0.769 to 0.774 of their size. The figures above are with the first.

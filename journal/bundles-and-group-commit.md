@@ -14,7 +14,7 @@ Measured on a simulated clock (`testing/synctest`), with a store that takes 3 ms
 | Rule | Peak, 3 ms: writes/s, mean wait | Peak, 70 ms | 1 client, 3 ms: pushes/s | 8 clients, 3 ms | 8 clients, 70 ms |
 |---|---|---|---|---|---|
 | No groups | 995, 3 ms | 995, 70 ms | 333 | 2,667 | 114 |
-| Gather while a write is in flight (`bd8a3cf`) | 580, 4 ms | 29, 105 ms | 333 | 1,333 | 57 |
+| Gather while a write is in flight (`b5a93e4`) | 580, 4 ms | 29, 105 ms | 333 | 1,333 | 57 |
 | At most one group in 40 ms | 51, 23 ms | 51, 90 ms | 25 | 200 | 100 |
 | **That, unless everyone is there** | 55, 22 ms | 51, 90 ms | 333 | 2,500 | 100 |
 
@@ -36,7 +36,7 @@ Gateway CPU for a first push of Go's source tree, on one core.
 | | 16 shards | 2,000 shards | Stored / content, 2,000 shards |
 |---|---|---|---|
 | zstd, fastest level | 115 MB/s | 105 MB/s | 0.34 |
-| S2 (`c77587f`) | 139 MB/s | 147 MB/s | 0.45 |
+| S2 (`d084bb4`) | 139 MB/s | 147 MB/s | 0.45 |
 
 zstd stayed. S2 saves 1.5 to 2.7 ms of CPU a megabyte, and gateways can be added. The store took 74 MB/s in bulk, and S2 would
 send it a third more. Each slice is compressed alone, so that a relay passes it on unopened; at 2,000 shards that
@@ -46,7 +46,7 @@ costs 14% in size (0.34 against 0.30).
 
 The guess was that collision-detecting SHA-1 would dominate. It was 10% of the profile, thanks to the CPU's SHA instructions. JSON was
 30%: the library validates a string, unquotes it, and copies it. Reading only `content` by hand, in one pass, and giving
-the library the rest of the line (`03a052a`) took a push from 88 to 105 MB/s. A fuzz target holds the two equal.
+the library the rest of the line (`4eb2c2f`) took a push from 88 to 105 MB/s. A fuzz target holds the two equal.
 
 Invalid UTF-8 and lone surrogates are refused, not replaced. Replacing them stores another blob than the client has, and
 its next push by blob id would fail for no visible reason.

@@ -6,7 +6,7 @@ The catalog had only run with a few hundred repositories. It must begin 400 sear
 500 pushes a second land, at 40 M. `BenchmarkFullSize` asks that. Filling it through the log would take hours at the
 measured 0.2 ms a push, so it writes sorted files directly, in two and a half minutes.
 
-Figures are from a 32-vCPU Intel Xeon VM with a load average of 45 to 260. The first version is 8dcde8e.
+Figures are from a 32-vCPU Intel Xeon VM with a load average of 45 to 260. The first version is 5825e81.
 
 ## What it showed
 

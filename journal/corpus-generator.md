@@ -23,7 +23,7 @@ real text repeats in the copy. Keywords and widely used API names are kept. Writ
 
 Measured on 1 GB. Text and lists are over the raw size, and costs are the shard's CPU in ms.
 
-| | Real | Half of parts changed (`e6c1e08`) | 3/8 changed, with idioms (`0db45b9`) |
+| | Real | Half of parts changed (`e6c1e08`) | 3/8 changed, with idioms (`d9b85db`) |
 |---|---|---|---|
 | Compressed text, posting lists | 0.329, 0.398 | 0.389, 0.438 | 0.386, 0.436 |
 | zstd of each file alone | 0.238 | 0.295 | 0.296 |

@@ -11,7 +11,7 @@ No marker on the disk can help, since it is rolled back with the rest. So every 
 
 ## When the other two have a leader
 
-**As a learner** (commit 38f1a10) was the plan: remove the member, wipe it, add it as a learner, promote it.
+**As a learner** (commit 37e464e) was the plan: remove the member, wipe it, add it as a learner, promote it.
 
 **By a change of leader** came from asking what an old disk actually breaks. There are three things. An entry may now be
 on only one other disk. The leader's record of how much the member holds is too high. And it may vote twice in a term.

@@ -33,7 +33,7 @@ share can be put down to this change. The cost is at the gateways, which make 62
 ## No probe for literals
 
 The design probes a few shards for a rank cut-off, which in a simulation cut the hits verified for a page from 6,000 to
-740. Commit d739996 does so for every search. We dropped it for plain queries by arithmetic, not by a paired run. A process
+740. Commit 826316c does so for every search. We dropped it for plain queries by arithmetic, not by a paired run. A process
 holds four shards and is asked for four hits, about 80 µs of verifying, while the extra round is two network hops on
 every search. On full-size shards the cut-off may be worth more. Regexes still probe, since they may have to be refused.
 

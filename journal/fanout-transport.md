@@ -8,8 +8,8 @@
 All three were run behind the same generated clients and services.
 
 1. **Unary gRPC**, with fixed windows, stream workers and generated codecs.
-2. **Frames in one gRPC stream** for each peer (e60dd45). Calls are multiplexed by id, so there are no HEADERS frames.
-3. **The same frames straight on TLS** (23beb9f, chosen). A name in the handshake (ALPN) takes the connection away from gRPC, so
+2. **Frames in one gRPC stream** for each peer (7a244fa). Calls are multiplexed by id, so there are no HEADERS frames.
+3. **The same frames straight on TLS** (854e77f, chosen). A name in the handshake (ALPN) takes the connection away from gRPC, so
    a process still has one port and one check of certificates.
 
 Each ran as `spur up --shards 32 --nodes 16 --replicas 1 --relays 1` on one small repository, with one client sending 200

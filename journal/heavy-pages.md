@@ -15,10 +15,10 @@ the rows show a direction and no more.
 |---|---|---|---|---|
 | In the window | 2,000 | both endless, on a busy machine | 17% | |
 | | 2,300 | 229 (a stall), 119 | 0.2% | |
-| | 1,800 | 42, endless | 20% | 67fe4ef |
-| Outside it, two at a time | 2,200 | 16, 83 | 0.1% | b0d68a1 |
-| **Outside it, one at a time** | 2,000 | 18, 60 | none | fa54ef4 |
-| | 2,500 | 26, 532 | 0.8% | 3064c0a |
+| | 1,800 | 42, endless | 20% | fc9f5c4 |
+| Outside it, two at a time | 2,200 | 16, 83 | 0.1% | 14bd16b |
+| **Outside it, one at a time** | 2,000 | 18, 60 | none | dc2fdec |
+| | 2,500 | 26, 532 | 0.8% | 5724707 |
 
 The goal of 1.5x is still missed. Probes of 16 MB and pages under the heavy mark aren't limited, and four shard processes on 8 cores each
 keep bulk work to half of their own threads, not of the machine. The price is that a heavy page can get 429 because of other heavy pages alone.
@@ -30,7 +30,7 @@ traffic. A queue now may hold 2,048 for its first 500 ms.
 
 **A rare literal of common grams.** `/SourceN\w*\(/` is refused on the generated corpus. Only 1,114 files hold `sourcen`, but the index lets through
 1.1 GB of 2.6, and the page is estimated at 285 MB against a limit of 268. A probe can't tell a literal that is absent from a regex
-that fails around it; counting the two apart in the shard would fix it. We tried reading a probe's few hits generously (67fe4ef). The page
+that fails around it; counting the two apart in the shard would fix it. We tried reading a probe's few hits generously (fc9f5c4). The page
 then ran out of budget anyway, and one lucky hit doubled the limit, so that was taken back.
 
 **`budget` on a whole page.** It is reported if any process ran out, even beyond the page's last file. That is cautious and never wrong,

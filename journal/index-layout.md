@@ -31,7 +31,7 @@ megabytes has every gram, so such lines got Bloom filters, which cut a rare iden
 
 ## Then both finalists, in the real code
 
-Trigrams alone are c808756; it intersects 16 lists where the winner uses 8. `BenchmarkSearch` runs the 189 fixed ordinary
+Trigrams alone are 7b20d6f; it intersects 16 lists where the winner uses 8. `BenchmarkSearch` runs the 189 fixed ordinary
 queries and 1,000 fresh ones, and stops at each file's first matching block. "Generated" is 3.8 GB (`-generate 40000`,
 with the generator of that day).
 
@@ -70,8 +70,8 @@ Intersecting a conjunction's 4, 6, 8, 12 or 16 rarest lists left 117, 77, 72, 72
 ## Decided by reasoning, without a rival
 
 - **The tables are built into the program**, not trained for each segment. Segments with different tables can't merge
-  without indexing again, and a new shard has nothing to train on. The risk was overfitting, since the tables come from the
-  repositories that we measure on. Training without four of them made those four 0.005 to 0.016 larger, and moved their
+  without indexing again, and a new shard has nothing to train on. The risk was overfitting, since the first tables came from the
+  repositories that we measure on (the [present ones](block-compression.md) don't). Training without four of them made those four 0.005 to 0.016 larger, and moved their
   false blocks by under 3%. Generated text, with its invented words, takes 0.84.
 - **Six bits a byte** make a trigram its own slot, with no hash table, and keep the extractor's state in the L2 cache.
 - **Lists meet in windows of bits**, not through a tree of cursors, so a call is paid for up to 4,096 blocks and not for
@@ -86,7 +86,7 @@ A push must be indexed in microseconds, so new text first had only a Bloom filte
 I reckoned 10 ns a probe, and never timed it cold. Then the limit rose from 256 KB to 4 MB, to make loading cheaper. On a cluster of
 16 machines, probing those filters was 45% of the shards' CPU: each is two cache misses, in a different page from the last.
 
-Now the filters have one size and are stored transposed, a row for each bit (2d60866), so a literal reads a few runs of 256 bytes.
+Now the filters have one size and are stored transposed, a row for each bit (ceb517f), so a literal reads a few runs of 256 bytes.
 They are ordinary bitmaps, and go through the same windows as lists.
 
 | `BenchmarkCold/4MB`, 19,000 runs | A filter beside each block | Rows |
@@ -96,7 +96,7 @@ They are ordinary bitmaps, and go through the same windows as lists.
 | building a push of 16 KB | **62 µs** | 79 µs |
 
 With a fixed 8,192 rows a one-line push took 8 KB, and a test of the merge policy caught the shard rewriting itself for that
-"waste". Rows are now folded in half until they are no larger than the text (140d447).
+"waste". Rows are now folded in half until they are no larger than the text (242d0f6).
 
 ## Making indexing faster
 
@@ -104,8 +104,8 @@ With a fixed 8,192 rows a one-line push took 8 KB, and a test of the merge polic
 
 | Step | Build | All |
 |---|---|---|
-| first version: a chain of chunks for each slot (895851c) | 37 | 22 |
-| a two-pass counting sort, and no sorting for lists that end as bitmaps (5654704) | 46 | 27 |
+| first version: a chain of chunks for each slot (f1d6a62) | 37 | 22 |
+| a two-pass counting sort, and no sorting for lists that end as bitmaps (1009ddc) | 46 | 27 |
 
 Fusing the decoding, renumbering and sorting of a list into one loop took 6% off a merge. That didn't pay for the extra code.
 A merge runs at about 150 MB/s, only 3.4 times as fast as a build. I had guessed 8: it copies the text, but still decodes,

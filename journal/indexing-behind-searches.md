@@ -14,8 +14,8 @@ shards in 4 processes of 4 threads. The 32-vCPU VM had other load, so the runs m
 |---|---|---|---|---|
 | Every thread | A | 35, 84 | 6.3 s | |
 | | B | 7.4, 129 | 7.1 s | |
-| A third, which is one thread of four | A | 34, 31 | 21.5 s | 7e84c44 |
-| **Half** | B | 7.3, 45 | 10.1 s | d146188 |
+| A third, which is one thread of four | A | 34, 31 | 21.5 s | 354f17b |
+| **Half** | B | 7.3, 45 | 10.1 s | 7ba7595 |
 | | alone | 8.4, 19 | 7.3 s | |
 | | alone, 8 threads each | 7.0, 20 | 4.3 s | |
 

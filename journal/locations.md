@@ -36,7 +36,7 @@ A crowd is walked in rank order, which usually ends after a few tests. After 48 
 indexes for the query's qualifiers and the caller's reader lists.
 
 My first version looked up each of the caller's lists, and fell back on walking if they were many. A caller with
-100,000 lists took 30 ms on a blob in 525,000 private repositories (their copies were the last 100,000). Commit a8bd9e7
+100,000 lists took 30 ms on a blob in 525,000 private repositories (their copies were the last 100,000). Commit e65e30a
 keeps a Roaring bitmap of each such crowd's lists and intersects it with the caller's first: 0.1 ms for one copy among
 100,000 lists, and for 100,000 copies spread evenly. The original case, very many readable copies that all come late,
 still walks.

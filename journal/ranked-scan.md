@@ -18,7 +18,7 @@ covers, and a blob with no location in the page's tier or a worse one is dropped
 costs about what a first page does.
 
 **What drives the scan** is chosen for each shard from list sizes: the content's postings, the qualifiers' (`repo:`,
-`org:`, language, path), or the caller's reader lists. The last came late (a8bd9e7). With a word in 200,000 private files
+`org:`, language, path), or the caller's reader lists. The last came late (e65e30a). With a word in 200,000 private files
 of which the caller reads 200, driving by content takes 14 ms and by readers 0.25 ms. A caller with over 256 lists still
 gets the first, and `BenchmarkMostlyUnreadable` runs both.
 
@@ -26,7 +26,7 @@ gets the first, and `BenchmarkMostlyUnreadable` runs both.
 
 | Change | Before | After |
 |---|---|---|
-| Collect a hit's lines while its block and cursor are at hand, instead of in a second pass (266c2a0, 57e79cb) | 1,103 µs for a common identifier | 728 µs |
+| Collect a hit's lines while its block and cursor are at hand, instead of in a second pass (8e2cc51, bd6d619) | 1,103 µs for a common identifier | 728 µs |
 | Count a location-driven candidate as 16 postings instead of 2, and find its doc by tier (same commits, with the above) | 968 µs for an ordinary query with `repo:` | 636 µs |
 
 Both are on the 14 real repositories, on a machine with other load. I had taken a segment's estimate for its number of
@@ -41,6 +41,6 @@ candidates. It is the length of the rarest list, and for a rare word the other l
   `NOT`. The random histories found it before it was committed.
 - **Mapped files and few threads.** With the page cache empty, 200 queries a second on 2 threads fell more than 25 s
   behind: a fault blocks its thread, so only two reads were ever in flight. With 64 threads on the same 2 cores the
-  median was 3 ms. Since 42ee270 a request that has seen two slow reads sends a scout ahead, which asks the kernel for the
-  next candidates' blocks. On the same shard, 2 threads then keep up, with a median of 5 ms, where 340dfe1 still falls
+  median was 3 ms. Since ba818ec a request that has seen two slow reads sends a scout ahead, which asks the kernel for the
+  next candidates' blocks. On the same shard, 2 threads then keep up, with a median of 5 ms, where b9b8795 still falls
   behind. But their p99 is 1.3 s against 133 ms for 64 threads; my guess is the postings and locations, which still fault.

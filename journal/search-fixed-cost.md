@@ -12,8 +12,8 @@ so one row's end isn't the next row's start.
 
 | ms of CPU a page, three runs | Before | After |
 |---|---|---|
-| Pace every role's collector (1ed2197), all processes | 1.76, 1.75, 1.74 | 1.62, 1.58, 1.58 |
-| Pack a file's lines into one field (b639726), gateway | 0.52, 0.52, 0.50 | 0.45, 0.43, 0.41 |
+| Pace every role's collector (d8f2a7a), all processes | 1.76, 1.75, 1.74 | 1.62, 1.58, 1.58 |
+| Pack a file's lines into one field (35d15d1), gateway | 0.52, 0.52, 0.50 | 0.45, 0.43, 0.41 |
 | Call the catalog through [mux](fanout-transport.md), gateway and catalog | 0.53, 0.51, 0.49 | 0.45, 0.45, 0.44 |
 
 | Export of every match, three runs | Before | After |

@@ -16,13 +16,13 @@ so compare only within one. Figures are µs of CPU for a request.
 
 | Step | Before | After | Commit |
 |---|---|---|---|
-| Evaluate a segment of up to 4,096 blocks on the stack, and stop at the list that empties it. Stop looking up a larger one's lists at a short one. Try `repo:` and `org:` before the content, and make no source for an empty segment. | 205 | 151 | c01b119 |
+| Evaluate a segment of up to 4,096 blocks on the stack, and stop at the list that empties it. Stop looking up a larger one's lists at a short one. Try `repo:` and `org:` before the content, and make no source for an empty segment. | 205 | 151 | 73bd3c3 |
 | Don't check the pages of a segment built in memory | 145 | 143 | dropped |
-| Touch four directory entries before using any, so that their misses overlap | 143 | 138 | 877babd |
+| Touch four directory entries before using any, so that their misses overlap | 143 | 138 | 0046cf3 |
 | The same for a signature's rows | 152 | 156 | dropped |
 | Merge one-push segments after 0.5 s, not 1 to 2 s | 156 | 152 | dropped |
-| Search up to 8 windows on the stack, which made the lazy lookups needless | 142 | 146 | 33034c0, 2c1c4bb |
-| Intersect each four lists rarest first | 115 | 111 | 7040f77 |
+| Search up to 8 windows on the stack, which made the lazy lookups needless | 142 | 146 | 16fc43d, e5724d2 |
+| Intersect each four lists rarest first | 115 | 111 | d59bd01 |
 | **All** | **163** | **111** | |
 
 The sixth gained nothing. I kept it because it leaves one mechanism instead of two, and large segments as they were. On
