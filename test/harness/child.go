@@ -14,6 +14,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/procattr"
 )
 
 // child is a spur process that the test itself started.
@@ -32,7 +34,7 @@ func startChild(t testing.TB, name, log string, env []string, args ...string) *c
 	command := exec.Command(Binary(t), args...)
 	command.Env = environment(env)
 	command.Stdout, command.Stderr = output, output
-	command.SysProcAttr = childAttributes()
+	command.SysProcAttr = procattr.Child()
 	require.NoError(t, command.Start())
 	c := &child{Process: Process{Name: name, PID: command.Process.Pid}, exited: make(chan struct{})}
 	go func() {

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"gopkg.in/natefinch/lumberjack.v2"
+
+	"github.com/spur-search/spur/internal/procattr"
 )
 
 const (
@@ -29,7 +31,7 @@ func (s *Supervisor) runOnce(stop context.Context, child *Child, output *output)
 	defer runtime.UnlockOSThread()
 	cmd := exec.CommandContext(stop, child.Args[0], child.Args[1:]...)
 	cmd.Env, cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = child.Env, output, output, []*os.File{s.Lock}
-	cmd.SysProcAttr = attributes()
+	cmd.SysProcAttr = procattr.Child()
 	cmd.Cancel = func() error {
 		// A paused child can't stop.
 		return errors.Join(cmd.Process.Signal(syscall.SIGTERM), cmd.Process.Signal(syscall.SIGCONT))
