@@ -465,7 +465,7 @@ components:
         files: {type: integer, minimum: 0, description: The number of lines that follow.}
     PushLine:
       type: object
-      description: A path, and exactly one of the other fields.
+      description: A path, its attributes if it has any, and exactly one of the other fields.
       anyOf: [{required: [path]}, {required: [path_base64]}]
       properties:
         path: {type: string}
@@ -476,6 +476,16 @@ components:
         symlink: {type: boolean}
         oversized: {type: boolean}
         delete: {type: boolean}
+        attributes:
+          type: object
+          description: >-
+            Overrides Linguist's rules for this path in this repository. What is left out is left to the rules.
+            A line without attributes takes away those that the path had.
+          properties:
+            vendored: {type: boolean}
+            generated: {type: boolean}
+            test: {type: boolean}
+            language: {type: string, description: A name or an alias from Linguist. An unknown one is ignored.}
     PushResponse:
       type: object
       required: [repo, commit, searchable]

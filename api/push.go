@@ -19,7 +19,7 @@ type PushHeader struct {
 	Files int `json:"files"`
 }
 
-// PushLine is one file of a push. It has Path or PathBase64, and exactly one of the other fields.
+// PushLine is one file of a push. It has Path or PathBase64, may have Attributes, and has exactly one of the other fields.
 type PushLine struct {
 	Path       string `json:"path,omitempty"`
 	PathBase64 []byte `json:"path_base64,omitempty"`
@@ -32,6 +32,19 @@ type PushLine struct {
 	Symlink   bool   `json:"symlink,omitzero"`
 	Oversized bool   `json:"oversized,omitzero"`
 	Delete    bool   `json:"delete,omitzero"`
+
+	// Attributes are part of the file: a line without them takes away those that the path had.
+	Attributes Attributes `json:"attributes,omitzero"`
+}
+
+// Attributes override Linguist's rules for one path in one repository, as .gitattributes does on GitHub.
+// What is nil or empty is left to the rules.
+type Attributes struct {
+	Vendored  *bool `json:"vendored,omitzero"`
+	Generated *bool `json:"generated,omitzero"`
+	Test      *bool `json:"test,omitzero"`
+	// Language is a name or an alias from Linguist, in any case. One that Spur doesn't know is ignored.
+	Language string `json:"language,omitempty"`
 }
 
 // PushResponse acknowledges a push: it is durable.
