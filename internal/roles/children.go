@@ -19,9 +19,9 @@ import (
 var (
 	passedToAll      = []string{"log-level", "log-json"}
 	passedToEtcd     = []string{"election-timeout", "etcd-quota-mib"}
-	passedToCatalogs = []string{"snapshot-age", "object-age", "checkpoint-every", "rebuild-after",
+	passedToCatalogs = []string{"snapshot-age", "object-age", "checkpoint-every", "scrub-every", "rebuild-after",
 		"etcd-plain", "etcd-ca-file", "etcd-cert-file", "etcd-key-file"}
-	passedToShards   = []string{"checkpoint-every"}
+	passedToShards   = []string{"checkpoint-every", "scrub-every"}
 	passedToGateways = []string{"tls-cert-file", "tls-key-file", "jwks-url", "jwt-issuer", "jwt-audience", "stop-notice"}
 )
 

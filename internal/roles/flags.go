@@ -118,13 +118,18 @@ func (f *logFlags) logger(w io.Writer) *slog.Logger {
 
 // timingFlags are the catalog's durations, which the supervisors pass on.
 type timingFlags struct {
-	snapshotAge, objectAge, checkpointEvery, rebuildAfter time.Duration
+	snapshotAge, objectAge, checkpointEvery, scrubEvery, rebuildAfter time.Duration
 }
 
-const defaultCheckpointEvery = 5 * time.Minute
+const (
+	defaultCheckpointEvery = 5 * time.Minute
+	// defaultScrubEvery reads a full-size shard, and its checkpoint, at about 100 KB/s each.
+	defaultScrubEvery = 24 * time.Hour
+	scrubEveryHelp    = "how long it takes to check every stored byte once, in the object store and on shards' disks"
+)
 
 func (f *timingFlags) validate() error {
-	if min(f.snapshotAge, f.objectAge, f.checkpointEvery, f.rebuildAfter) <= 0 {
+	if min(f.snapshotAge, f.objectAge, f.checkpointEvery, f.scrubEvery, f.rebuildAfter) <= 0 {
 		return errors.New("every duration must be above zero")
 	}
 	return nil
@@ -134,5 +139,6 @@ func (f *timingFlags) add(flags *pflag.FlagSet) {
 	flags.DurationVar(&f.snapshotAge, "snapshot-age", 6*time.Minute, "how long a snapshot, and so a cursor, stays usable")
 	flags.DurationVar(&f.objectAge, "object-age", 2*time.Hour, "how long an object that nothing needs is kept")
 	flags.DurationVar(&f.checkpointEvery, "checkpoint-every", defaultCheckpointEvery, "time between checkpoints")
+	flags.DurationVar(&f.scrubEvery, "scrub-every", defaultScrubEvery, scrubEveryHelp)
 	flags.DurationVar(&f.rebuildAfter, "rebuild-after", time.Minute, "how long a shard process may be down before its replicas are rebuilt elsewhere")
 }

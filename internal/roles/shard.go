@@ -21,8 +21,8 @@ func shardCommand() *cobra.Command {
 		long: "A shard process hosts the replicas that the catalog gives it. Its folder is only a cache.",
 		port: shardPort, data: true, store: true,
 		run: func(ctx context.Context, p *process) error {
-			if config.CheckpointEvery <= 0 {
-				return errors.New("--checkpoint-every must be above zero")
+			if min(config.CheckpointEvery, config.ScrubEvery) <= 0 {
+				return errors.New("--checkpoint-every and --scrub-every must be above zero")
 			}
 			if err := cmp.Or(limits.CheckName("--name", config.Self.Name), limits.CheckName("--machine", config.Self.Machine)); err != nil {
 				return err
@@ -40,6 +40,7 @@ func shardCommand() *cobra.Command {
 	flags.StringVar(&config.Self.Name, "name", "", "a `name` that no other shard process has")
 	flags.StringVar(&config.Self.Machine, "machine", "", "`name` of its machine: two replicas of a shard never share one")
 	flags.DurationVar(&config.CheckpointEvery, "checkpoint-every", defaultCheckpointEvery, "time between a shard's checkpoints")
+	flags.DurationVar(&config.ScrubEvery, "scrub-every", defaultScrubEvery, scrubEveryHelp)
 	markRequired(cmd, "relays", "name", "machine")
 	return cmd
 }

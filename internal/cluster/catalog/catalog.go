@@ -42,6 +42,8 @@ type Config struct {
 	// Shards and Replicas shape a new cluster. An existing one keeps its own.
 	Shards, Replicas uint32
 	CheckpointEvery  time.Duration
+	// ScrubEvery is how long one pass over the objects that the catalog holds takes.
+	ScrubEvery time.Duration
 }
 
 // Server is one replica of the catalog.

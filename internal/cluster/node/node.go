@@ -51,6 +51,8 @@ type Config struct {
 	Relays          []string
 	Store           objstore.Store
 	CheckpointEvery time.Duration
+	// ScrubEvery is how long one pass over a replica's files takes, and one over its checkpoints.
+	ScrubEvery time.Duration
 }
 
 // Node is a shard process.

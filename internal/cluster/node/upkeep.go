@@ -24,8 +24,6 @@ const (
 	mergeEvery = time.Second
 	// saveEvery bounds what a restart must replay to about what its relay still holds.
 	saveEvery = 30 * time.Second
-	// scrubEvery finds damage that no search has met, at 3 MB/s for a full-size shard.
-	scrubEvery = time.Hour
 	// exitSave is how long a process that is stopping spends on saving.
 	exitSave = 3 * time.Second
 )
@@ -62,14 +60,14 @@ func (r *replica) merge() {
 func (r *replica) keep() {
 	uploader := &checkpoint.Uploader{Store: r.feed.Store}
 	every := r.feed.CheckpointEvery
-	nextUpload, nextScrub := time.Now().Add(every/2+rand.N(every)), time.Now().Add(jitter(scrubEvery))
+	nextUpload, nextScrub := time.Now().Add(every/2+rand.N(every)), time.Now().Add(jitter(r.feed.ScrubEvery))
 	for applied := r.applied.Load(); wait.Sleep(r.ctx, jitter(min(saveEvery, every/2))); applied = r.applied.Load() {
 		now := time.Now()
 		if r.applied.Load() == applied {
 			r.attempt("check", r.checkFloor)
 		}
 		if now.After(nextScrub) {
-			nextScrub = now.Add(scrubEvery)
+			nextScrub = now.Add(r.feed.ScrubEvery)
 			r.attempt("scrub", func() error { return r.engine.Scrub(r.ctx) })
 		}
 		if now.After(nextUpload) && r.feed.uploads(r.number) {
