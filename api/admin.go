@@ -22,6 +22,14 @@ type Team struct {
 	Members []string `json:"members"`
 }
 
+// TeamState is the answer of GET /api/v1/teams/{name}.
+type TeamState struct {
+	Name    string   `json:"name"`
+	Members []string `json:"members"`
+	// Version changes with each write, and is also the answer's ETag.
+	Version string `json:"version"`
+}
+
 // Session is the answer of GET /api/v1/session: who the caller is.
 type Session struct {
 	// User is empty for the admin and for an anonymous caller.

@@ -14,7 +14,9 @@ const (
 	CodeForbidden       = "forbidden"
 	CodeNotFound        = "not_found"
 	CodeBaseMismatch    = "base_mismatch"
+	CodeOtherSource     = "other_source"
 	CodeSnapshotExpired = "snapshot_expired"
+	CodeChanged         = "changed"
 	CodeTooLarge        = "too_large"
 	CodeTooBroad        = "too_broad"
 	CodeMissingBlobs    = "missing_blobs"
@@ -29,7 +31,9 @@ var statusOfCode = map[string]int{
 	CodeForbidden:       http.StatusForbidden,
 	CodeNotFound:        http.StatusNotFound,
 	CodeBaseMismatch:    http.StatusConflict,
+	CodeOtherSource:     http.StatusConflict,
 	CodeSnapshotExpired: http.StatusGone,
+	CodeChanged:         http.StatusPreconditionFailed,
 	CodeTooLarge:        http.StatusRequestEntityTooLarge,
 	CodeTooBroad:        http.StatusUnprocessableEntity,
 	CodeMissingBlobs:    http.StatusUnprocessableEntity,
@@ -42,6 +46,8 @@ type Error struct {
 	Code    string `json:"code"`
 	Message string `json:"message"`
 	Hint    string `json:"hint"`
+	// Suggestion is a whole query that is likely what was meant, with CodeInvalidQuery.
+	Suggestion string `json:"suggestion,omitempty"`
 	// Blobs lists the ids to upload, with CodeMissingBlobs.
 	Blobs []string `json:"blobs,omitempty"`
 }

@@ -140,7 +140,7 @@ paths:
 
   /api/v1/repos/{name}:
     parameters:
-      - {name: name, in: path, required: true, description: "owner/name. The slash may be percent-encoded or not.", schema: {type: string}}
+      - {name: name, in: path, required: true, description: "An owner and one or more further parts. The slashes may be percent-encoded or not.", schema: {type: string}}
     get:
       operationId: getRepo
       summary: A repository's settings and commits
@@ -311,6 +311,9 @@ components:
     Reasons:
       type: array
       items: {type: string, enum: [limit, lines, locations, shards_missing, budget, oversized_files]}
+    Suggestion: {type: string, description: A whole query that is likely what was meant.}
+    Source: {type: string, description: "Where a repository's files come from. It is opaque to Spur."}
+    Version: {type: string, description: "For If-Match. The ETag is this, in quotes."}
     Readers: {type: array, items: {type: string, pattern: "^(user|team):.+"}}
 
     ErrorResponse:
@@ -323,10 +326,11 @@ components:
       properties:
         code:
           type: string
-          enum: [invalid_query, invalid_request, unauthenticated, forbidden, not_found, base_mismatch,
-                 snapshot_expired, too_large, too_broad, missing_blobs, rate_limited, unavailable]
+          enum: [invalid_query, invalid_request, unauthenticated, forbidden, not_found, base_mismatch, other_source,
+                 snapshot_expired, changed, too_large, too_broad, missing_blobs, rate_limited, unavailable]
         message: {type: string, minLength: 1}
         hint: {type: string, minLength: 1, description: What to do next.}
+        suggestion: {$ref: "#/components/schemas/Suggestion"}
         blobs: {type: array, items: {$ref: "#/components/schemas/BlobID"}}
 
     SearchRequest:
@@ -349,6 +353,7 @@ components:
         partial_reasons: {$ref: "#/components/schemas/Reasons"}
         oversized_files: {type: integer}
         hint: {type: string}
+        suggestion: {$ref: "#/components/schemas/Suggestion"}
         cursor: {type: string, description: Empty on the last page.}
         snapshot: {type: string}
         commits: {type: object, additionalProperties: {type: string}}
@@ -432,6 +437,7 @@ components:
         partial_reasons: {$ref: "#/components/schemas/Reasons"}
         oversized_files: {type: integer}
         hint: {type: string}
+        suggestion: {$ref: "#/components/schemas/Suggestion"}
         snapshot: {type: string}
         shards: {$ref: "#/components/schemas/Shards"}
         lag: {$ref: "#/components/schemas/Lag"}
@@ -463,6 +469,8 @@ components:
         base: {type: string, description: "The last acknowledged commit, or empty for none. A full push may leave it out."}
         full: {type: boolean, description: The lines are the whole tree.}
         files: {type: integer, minimum: 0, description: The number of lines that follow.}
+        source: {$ref: "#/components/schemas/Source"}
+        take_over: {type: boolean, description: Replace a repository that has another source.}
     PushLine:
       type: object
       description: A path, its attributes if it has any, and exactly one of the other fields.
@@ -476,16 +484,17 @@ components:
         symlink: {type: boolean}
         oversized: {type: boolean}
         delete: {type: boolean}
-        attributes:
-          type: object
-          description: >-
-            Overrides Linguist's rules for this path in this repository. What is left out is left to the rules.
-            A line without attributes takes away those that the path had.
-          properties:
-            vendored: {type: boolean}
-            generated: {type: boolean}
-            test: {type: boolean}
-            language: {type: string, description: A name or an alias from Linguist. An unknown one is ignored.}
+        attributes: {$ref: "#/components/schemas/Attributes"}
+    Attributes:
+      type: object
+      description: >-
+        Overrides Linguist's rules for this path in this repository. What is left out is left to the rules.
+        A line without attributes takes away those that the path had.
+      properties:
+        vendored: {type: boolean}
+        generated: {type: boolean}
+        test: {type: boolean}
+        language: {type: string, description: A name or an alias from Linguist. An unknown one is ignored.}
     PushResponse:
       type: object
       required: [repo, commit, searchable]
@@ -504,6 +513,7 @@ components:
         stars: {type: integer, minimum: 0}
         fork: {type: boolean}
         archived: {type: boolean}
+        source: {$ref: "#/components/schemas/Source"}
     RepoPatch:
       type: object
       properties:
@@ -511,7 +521,7 @@ components:
         name: {type: string}
     Repo:
       type: object
-      description: Only the admin sees readers. A commit is empty where there is none.
+      description: Only the admin sees readers, source and version. A commit is empty where there is none.
       required: [name, public, acknowledged_commit, indexed_commit, lag_seconds]
       properties:
         <<: *settings
@@ -519,6 +529,13 @@ components:
         acknowledged_commit: {type: string}
         indexed_commit: {type: string}
         lag_seconds: {type: number}
+        version: {$ref: "#/components/schemas/Version"}
+    Change:
+      type: object
+      required: [version]
+      properties:
+        version: {$ref: "#/components/schemas/Version"}
+        pending: {type: boolean, description: The readers who were added still wait for an earlier push to be searchable.}
     RepoList:
       type: object
       required: [repos, cursor]
@@ -529,6 +546,13 @@ components:
     Team:
       type: object
       properties: {members: {$ref: "#/components/schemas/Strings"}}
+    TeamState:
+      type: object
+      required: [name, members, version]
+      properties:
+        name: {type: string}
+        members: {$ref: "#/components/schemas/Strings"}
+        version: {$ref: "#/components/schemas/Version"}
     TokenRequest:
       type: object
       required: [user]

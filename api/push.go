@@ -17,6 +17,10 @@ type PushHeader struct {
 	Full bool `json:"full"`
 	// Files counts the lines that follow, so that a cut-off body is refused.
 	Files int `json:"files"`
+	// Source says where the files come from, and is opaque to Spur. A repository without a
+	// source takes this one. One with another refuses the push, unless TakeOver is set.
+	Source   string `json:"source,omitempty"`
+	TakeOver bool   `json:"take_over,omitzero"`
 }
 
 // PushLine is one file of a push. It has Path or PathBase64, may have Attributes, and has exactly one of the other fields.

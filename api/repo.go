@@ -8,6 +8,8 @@ type RepoSettings struct {
 	Stars    int      `json:"stars"`
 	Fork     bool     `json:"fork"`
 	Archived bool     `json:"archived"`
+	// Source is as in PushHeader. If it is nil, the repository keeps the one that it has.
+	Source *string `json:"source,omitzero"`
 }
 
 // RepoPatch is the body of PATCH /api/v1/repos/{owner/name}. A nil field stays as it is.
@@ -18,6 +20,16 @@ type RepoPatch struct {
 	Stars    *int      `json:"stars,omitzero"`
 	Fork     *bool     `json:"fork,omitzero"`
 	Archived *bool     `json:"archived,omitzero"`
+	Source   *string   `json:"source,omitzero"`
+}
+
+// Change is the answer to a write of a repository's settings, or of a team.
+type Change struct {
+	// Version is the new version, which is also the answer's ETag.
+	Version string `json:"version"`
+	// Pending says that the readers who were added still wait for an earlier push to be
+	// searchable. Until it is, they see the repository as not yet indexed.
+	Pending bool `json:"pending,omitzero"`
 }
 
 // Repo is the answer of GET /api/v1/repos/{owner/name}. A commit is "" where there is none.
@@ -30,8 +42,11 @@ type Repo struct {
 	Stars              int     `json:"stars"`
 	Fork               bool    `json:"fork"`
 	Archived           bool    `json:"archived"`
-	// Readers is shown to the admin only.
+	// Readers, Source and Version are shown to the admin only.
 	Readers []string `json:"readers,omitempty"`
+	Source  string   `json:"source,omitempty"`
+	// Version changes with the settings, and is also the answer's ETag.
+	Version string `json:"version,omitempty"`
 }
 
 // RepoList is the answer of GET /api/v1/repos[?cursor=&limit=], for the admin.

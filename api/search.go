@@ -81,6 +81,8 @@ type SearchResponse struct {
 	// OversizedFiles is the count that goes with ReasonOversizedFiles.
 	OversizedFiles int    `json:"oversized_files,omitzero"`
 	Hint           string `json:"hint,omitempty"`
+	// Suggestion is a whole query that is likely what was meant. It comes with a Hint.
+	Suggestion string `json:"suggestion,omitempty"`
 	// Cursor is empty on the last page.
 	Cursor   string `json:"cursor"`
 	Snapshot string `json:"snapshot"`
@@ -189,6 +191,7 @@ type ExportDone struct {
 	PartialReasons []string `json:"partial_reasons"`
 	OversizedFiles int      `json:"oversized_files,omitzero"`
 	Hint           string   `json:"hint,omitempty"`
+	Suggestion     string   `json:"suggestion,omitempty"`
 	Snapshot       string   `json:"snapshot"`
 	Shards         Shards   `json:"shards"`
 	Lag            Lag      `json:"lag"`

@@ -129,7 +129,10 @@ func (c *Client) open(ctx context.Context, req request, in any) (io.ReadCloser, 
 		if err != nil {
 			return nil, err
 		}
-		req.header = http.Header{"Content-Type": {"application/json"}}
+		if req.header == nil {
+			req.header = http.Header{}
+		}
+		req.header.Set("Content-Type", "application/json")
 		req.body = func() io.Reader { return bytes.NewReader(encoded) }
 	}
 	waits := backoff.NewExponentialBackOff()

@@ -43,7 +43,7 @@ func TestNames(t *testing.T) {
 	for _, name := range []string{"a/b", "Acme-Inc/.github", "~me/c++", "a/" + strings.Repeat("b", RepoNameBytes-2)} {
 		require.NoError(t, CheckRepoName(name))
 	}
-	for _, name := range []string{"", "a", "a/", "/b", "a/b/c", "../b", "a/.", "a/b c", "a/b\n", "a/é", "a/" + strings.Repeat("b", RepoNameBytes-1)} {
+	for _, name := range []string{"", "a", "a/", "/b", "a//c", "a/b/", "a/../c", "../b", "a/.", "a/b c", "a/b\n", "a/é", "a/" + strings.Repeat("b", RepoNameBytes-1)} {
 		require.True(t, api.HasCode(CheckRepoName(name), api.CodeInvalidRequest), "%q", name)
 	}
 	require.NoError(t, CheckName("it", "auth0|José Ñ@example.com"))

@@ -2,6 +2,7 @@ package limits
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -10,13 +11,12 @@ import (
 )
 
 // repoName is ASCII, so that no two names look alike and case has one meaning.
-var repoName = regexp.MustCompile(`^[\w.+@~-]+/[\w.+@~-]+$`)
+var repoName = regexp.MustCompile(`^[\w.+@~-]+(/[\w.+@~-]+)+$`)
 
-// CheckRepoName returns an *api.Error unless name is a valid owner/name.
+// CheckRepoName returns an *api.Error unless name is an owner and one or more further parts.
 func CheckRepoName(name string) error {
-	owner, short, _ := strings.Cut(name, "/")
-	if len(name) > RepoNameBytes || !repoName.MatchString(name) || isDots(owner) || isDots(short) {
-		return api.Errorf(api.CodeInvalidRequest, "Write it as owner/name, with ASCII letters, digits and . _ - + @ ~ only.",
+	if len(name) > RepoNameBytes || !repoName.MatchString(name) || slices.ContainsFunc(strings.Split(name, "/"), isDots) {
+		return api.Errorf(api.CodeInvalidRequest, "Write it as owner/name or owner/group/name, with ASCII letters, digits and . _ - + @ ~ only.",
 			"%.80q is not a repository name of at most %d bytes", name, RepoNameBytes)
 	}
 	return nil

@@ -257,8 +257,10 @@ type BeginResponse struct {
 	Leader     string `protobuf:"bytes,9,opt,name=leader,proto3" json:"leader,omitempty"`
 	FromLeader bool   `protobuf:"varint,10,opt,name=from_leader,json=fromLeader,proto3" json:"from_leader,omitempty"`
 	// If lists_changes: the repositories whose rows were written in (known, head].
-	ListsChanges  bool     `protobuf:"varint,11,opt,name=lists_changes,json=listsChanges,proto3" json:"lists_changes,omitempty"`
-	Changed       []uint32 `protobuf:"varint,12,rep,packed,name=changed,proto3" json:"changed,omitempty"`
+	ListsChanges bool     `protobuf:"varint,11,opt,name=lists_changes,json=listsChanges,proto3" json:"lists_changes,omitempty"`
+	Changed      []uint32 `protobuf:"varint,12,rep,packed,name=changed,proto3" json:"changed,omitempty"`
+	// The repo: and org: terms that name nothing that the caller can read, by index.
+	Absent        []uint32 `protobuf:"varint,13,rep,packed,name=absent,proto3" json:"absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +375,13 @@ func (x *BeginResponse) GetListsChanges() bool {
 func (x *BeginResponse) GetChanged() []uint32 {
 	if x != nil {
 		return x.Changed
+	}
+	return nil
+}
+
+func (x *BeginResponse) GetAbsent() []uint32 {
+	if x != nil {
+		return x.Absent
 	}
 	return nil
 }
@@ -960,6 +969,95 @@ func (x *ListReposResponse) GetEpoch() uint64 {
 	return 0
 }
 
+type GetTeamRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTeamRequest) Reset() {
+	*x = GetTeamRequest{}
+	mi := &file_cluster_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTeamRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTeamRequest) ProtoMessage() {}
+
+func (x *GetTeamRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTeamRequest.ProtoReflect.Descriptor instead.
+func (*GetTeamRequest) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GetTeamRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type GetTeamResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent if it was never written.
+	Team          *SetTeam `protobuf:"bytes,1,opt,name=team,proto3" json:"team,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTeamResponse) Reset() {
+	*x = GetTeamResponse{}
+	mi := &file_cluster_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTeamResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTeamResponse) ProtoMessage() {}
+
+func (x *GetTeamResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTeamResponse.ProtoReflect.Descriptor instead.
+func (*GetTeamResponse) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *GetTeamResponse) GetTeam() *SetTeam {
+	if x != nil {
+		return x.Team
+	}
+	return nil
+}
+
 type AwaitPushRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Repo          uint32                 `protobuf:"varint,1,opt,name=repo,proto3" json:"repo,omitempty"`
@@ -970,7 +1068,7 @@ type AwaitPushRequest struct {
 
 func (x *AwaitPushRequest) Reset() {
 	*x = AwaitPushRequest{}
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1080,7 @@ func (x *AwaitPushRequest) String() string {
 func (*AwaitPushRequest) ProtoMessage() {}
 
 func (x *AwaitPushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1093,7 @@ func (x *AwaitPushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitPushRequest.ProtoReflect.Descriptor instead.
 func (*AwaitPushRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AwaitPushRequest) GetRepo() uint32 {
@@ -1023,7 +1121,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1133,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1146,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PinRequest) GetSnapshot() uint64 {
@@ -1075,7 +1173,7 @@ type GetMapRequest struct {
 
 func (x *GetMapRequest) Reset() {
 	*x = GetMapRequest{}
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1185,7 @@ func (x *GetMapRequest) String() string {
 func (*GetMapRequest) ProtoMessage() {}
 
 func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1198,7 @@ func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapRequest.ProtoReflect.Descriptor instead.
 func (*GetMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetMapRequest) GetAfter() uint64 {
@@ -1124,7 +1222,7 @@ type Map struct {
 
 func (x *Map) Reset() {
 	*x = Map{}
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1234,7 @@ func (x *Map) String() string {
 func (*Map) ProtoMessage() {}
 
 func (x *Map) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1247,7 @@ func (x *Map) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Map.ProtoReflect.Descriptor instead.
 func (*Map) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Map) GetCluster() *Cluster {
@@ -1189,7 +1287,7 @@ type GetCheckpointsRequest struct {
 
 func (x *GetCheckpointsRequest) Reset() {
 	*x = GetCheckpointsRequest{}
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1299,7 @@ func (x *GetCheckpointsRequest) String() string {
 func (*GetCheckpointsRequest) ProtoMessage() {}
 
 func (x *GetCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1312,7 @@ func (x *GetCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetCheckpointsRequest) GetShard() uint32 {
@@ -1236,7 +1334,7 @@ type GetCheckpointsResponse struct {
 
 func (x *GetCheckpointsResponse) Reset() {
 	*x = GetCheckpointsResponse{}
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1346,7 @@ func (x *GetCheckpointsResponse) String() string {
 func (*GetCheckpointsResponse) ProtoMessage() {}
 
 func (x *GetCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1359,7 @@ func (x *GetCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetCheckpointsResponse) GetList() []*Checkpoint {
@@ -1293,7 +1391,7 @@ type GetAccessRequest struct {
 
 func (x *GetAccessRequest) Reset() {
 	*x = GetAccessRequest{}
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1403,7 @@ func (x *GetAccessRequest) String() string {
 func (*GetAccessRequest) ProtoMessage() {}
 
 func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1416,7 @@ func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccessRequest.ProtoReflect.Descriptor instead.
 func (*GetAccessRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 // AccessPage is part of a copy of an access.Table.
@@ -1338,7 +1436,7 @@ type AccessPage struct {
 
 func (x *AccessPage) Reset() {
 	*x = AccessPage{}
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1448,7 @@ func (x *AccessPage) String() string {
 func (*AccessPage) ProtoMessage() {}
 
 func (x *AccessPage) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1461,7 @@ func (x *AccessPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessPage.ProtoReflect.Descriptor instead.
 func (*AccessPage) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AccessPage) GetEpoch() uint64 {
@@ -1420,7 +1518,7 @@ type PastWord struct {
 
 func (x *PastWord) Reset() {
 	*x = PastWord{}
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1530,7 @@ func (x *PastWord) String() string {
 func (*PastWord) ProtoMessage() {}
 
 func (x *PastWord) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1543,7 @@ func (x *PastWord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastWord.ProtoReflect.Descriptor instead.
 func (*PastWord) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{22}
+	return file_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PastWord) GetUntil() uint64 {
@@ -1480,7 +1578,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1590,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1603,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{23}
+	return file_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FollowRequest) GetAfter() uint64 {
@@ -1532,7 +1630,7 @@ type Updates struct {
 
 func (x *Updates) Reset() {
 	*x = Updates{}
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1642,7 @@ func (x *Updates) String() string {
 func (*Updates) ProtoMessage() {}
 
 func (x *Updates) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1655,7 @@ func (x *Updates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Updates.ProtoReflect.Descriptor instead.
 func (*Updates) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{24}
+	return file_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Updates) GetList() []*Update {
@@ -1576,7 +1674,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1686,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1699,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{25}
+	return file_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Reports) GetList() []*NodeReport {
@@ -1621,7 +1719,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1731,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1744,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{26}
+	return file_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NodeReport) GetNode() *Node {
@@ -1681,7 +1779,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1791,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1804,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{27}
+	return file_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReplicaReport) GetShard() uint32 {
@@ -1781,7 +1879,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +1891,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +1904,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{28}
+	return file_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Assignment) GetCluster() *Cluster {
@@ -1860,7 +1958,7 @@ type SlicesRequest struct {
 
 func (x *SlicesRequest) Reset() {
 	*x = SlicesRequest{}
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +1970,7 @@ func (x *SlicesRequest) String() string {
 func (*SlicesRequest) ProtoMessage() {}
 
 func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +1983,7 @@ func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesRequest.ProtoReflect.Descriptor instead.
 func (*SlicesRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{29}
+	return file_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SlicesRequest) GetBundle() *BundleRef {
@@ -1933,7 +2031,7 @@ type SlicesResponse struct {
 
 func (x *SlicesResponse) Reset() {
 	*x = SlicesResponse{}
-	mi := &file_cluster_proto_msgTypes[30]
+	mi := &file_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2043,7 @@ func (x *SlicesResponse) String() string {
 func (*SlicesResponse) ProtoMessage() {}
 
 func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[30]
+	mi := &file_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +2056,7 @@ func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesResponse.ProtoReflect.Descriptor instead.
 func (*SlicesResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{30}
+	return file_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SlicesResponse) GetSlices() map[uint32][]byte {
@@ -1993,7 +2091,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cluster_proto_msgTypes[31]
+	mi := &file_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2103,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[31]
+	mi := &file_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2116,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{31}
+	return file_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ClusterStatus) GetCluster() *Cluster {
@@ -2144,7 +2242,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[32]
+	mi := &file_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2254,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[32]
+	mi := &file_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2267,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{32}
+	return file_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -2210,7 +2308,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x14\n" +
 	"\x05query\x18\x02 \x01(\tR\x05query\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x14\n" +
-	"\x05known\x18\x04 \x01(\x04R\x05known\"\xeb\x02\n" +
+	"\x05known\x18\x04 \x01(\x04R\x05known\"\x83\x03\n" +
 	"\rBeginResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04view\x18\x02 \x01(\v2\n" +
@@ -2226,7 +2324,8 @@ const file_cluster_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"fromLeader\x12#\n" +
 	"\rlists_changes\x18\v \x01(\bR\flistsChanges\x12\x18\n" +
-	"\achanged\x18\f \x03(\rR\achanged\"A\n" +
+	"\achanged\x18\f \x03(\rR\achanged\x12\x16\n" +
+	"\x06absent\x18\r \x03(\rR\x06absent\"A\n" +
 	"\x03Lag\x12\x14\n" +
 	"\x05repos\x18\x01 \x01(\rR\x05repos\x12$\n" +
 	"\x06behind\x18\x02 \x03(\v2\f.spur.BehindR\x06behind\"6\n" +
@@ -2269,7 +2368,11 @@ const file_cluster_proto_rawDesc = "" +
 	"\x11ListReposResponse\x12 \n" +
 	"\x05repos\x18\x01 \x03(\v2\n" +
 	".spur.RepoR\x05repos\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"G\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"$\n" +
+	"\x0eGetTeamRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"4\n" +
+	"\x0fGetTeamResponse\x12!\n" +
+	"\x04team\x18\x01 \x01(\v2\r.spur.SetTeamR\x04team\"G\n" +
 	"\x10AwaitPushRequest\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x1f\n" +
 	"\vpush_number\x18\x02 \x01(\x04R\n" +
@@ -2373,12 +2476,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\v2\n" +
 	".spur.NodeR\x04node\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x18\n" +
-	"\aserving\x18\x03 \x01(\rR\aserving2\x9d\x05\n" +
+	"\aserving\x18\x03 \x01(\rR\aserving2\xd5\x05\n" +
 	"\aCatalog\x120\n" +
 	"\x05Begin\x12\x12.spur.BeginRequest\x1a\x13.spur.BeginResponse\x129\n" +
 	"\bDescribe\x12\x15.spur.DescribeRequest\x1a\x16.spur.DescribeResponse\x126\n" +
 	"\aGetRepo\x12\x14.spur.GetRepoRequest\x1a\x15.spur.GetRepoResponse\x12<\n" +
-	"\tListRepos\x12\x16.spur.ListReposRequest\x1a\x17.spur.ListReposResponse\x120\n" +
+	"\tListRepos\x12\x16.spur.ListReposRequest\x1a\x17.spur.ListReposResponse\x126\n" +
+	"\aGetTeam\x12\x14.spur.GetTeamRequest\x1a\x15.spur.GetTeamResponse\x120\n" +
 	"\tAwaitPush\x12\x16.spur.AwaitPushRequest\x1a\v.spur.Empty\x12(\n" +
 	"\x06GetMap\x12\x13.spur.GetMapRequest\x1a\t.spur.Map\x12K\n" +
 	"\x0eGetCheckpoints\x12\x1b.spur.GetCheckpointsRequest\x1a\x1c.spur.GetCheckpointsResponse\x127\n" +
@@ -2411,7 +2515,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_cluster_proto_goTypes = []any{
 	(*RunBytes)(nil),               // 0: spur.RunBytes
 	(*Empty)(nil),                  // 1: spur.Empty
@@ -2427,107 +2531,113 @@ var file_cluster_proto_goTypes = []any{
 	(*GetRepoResponse)(nil),        // 11: spur.GetRepoResponse
 	(*ListReposRequest)(nil),       // 12: spur.ListReposRequest
 	(*ListReposResponse)(nil),      // 13: spur.ListReposResponse
-	(*AwaitPushRequest)(nil),       // 14: spur.AwaitPushRequest
-	(*PinRequest)(nil),             // 15: spur.PinRequest
-	(*GetMapRequest)(nil),          // 16: spur.GetMapRequest
-	(*Map)(nil),                    // 17: spur.Map
-	(*GetCheckpointsRequest)(nil),  // 18: spur.GetCheckpointsRequest
-	(*GetCheckpointsResponse)(nil), // 19: spur.GetCheckpointsResponse
-	(*GetAccessRequest)(nil),       // 20: spur.GetAccessRequest
-	(*AccessPage)(nil),             // 21: spur.AccessPage
-	(*PastWord)(nil),               // 22: spur.PastWord
-	(*FollowRequest)(nil),          // 23: spur.FollowRequest
-	(*Updates)(nil),                // 24: spur.Updates
-	(*Reports)(nil),                // 25: spur.Reports
-	(*NodeReport)(nil),             // 26: spur.NodeReport
-	(*ReplicaReport)(nil),          // 27: spur.ReplicaReport
-	(*Assignment)(nil),             // 28: spur.Assignment
-	(*SlicesRequest)(nil),          // 29: spur.SlicesRequest
-	(*SlicesResponse)(nil),         // 30: spur.SlicesResponse
-	(*ClusterStatus)(nil),          // 31: spur.ClusterStatus
-	(*NodeStatus)(nil),             // 32: spur.NodeStatus
-	nil,                            // 33: spur.SlicesResponse.SlicesEntry
-	(*Cluster)(nil),                // 34: spur.Cluster
-	(*View)(nil),                   // 35: spur.View
-	(*Repo)(nil),                   // 36: spur.Repo
-	(*Node)(nil),                   // 37: spur.Node
-	(*Placement)(nil),              // 38: spur.Placement
-	(*Checkpoint)(nil),             // 39: spur.Checkpoint
-	(*Update)(nil),                 // 40: spur.Update
-	(*BundleRef)(nil),              // 41: spur.BundleRef
-	(*Command)(nil),                // 42: spur.Command
-	(*Run)(nil),                    // 43: spur.Run
-	(*Result)(nil),                 // 44: spur.Result
+	(*GetTeamRequest)(nil),         // 14: spur.GetTeamRequest
+	(*GetTeamResponse)(nil),        // 15: spur.GetTeamResponse
+	(*AwaitPushRequest)(nil),       // 16: spur.AwaitPushRequest
+	(*PinRequest)(nil),             // 17: spur.PinRequest
+	(*GetMapRequest)(nil),          // 18: spur.GetMapRequest
+	(*Map)(nil),                    // 19: spur.Map
+	(*GetCheckpointsRequest)(nil),  // 20: spur.GetCheckpointsRequest
+	(*GetCheckpointsResponse)(nil), // 21: spur.GetCheckpointsResponse
+	(*GetAccessRequest)(nil),       // 22: spur.GetAccessRequest
+	(*AccessPage)(nil),             // 23: spur.AccessPage
+	(*PastWord)(nil),               // 24: spur.PastWord
+	(*FollowRequest)(nil),          // 25: spur.FollowRequest
+	(*Updates)(nil),                // 26: spur.Updates
+	(*Reports)(nil),                // 27: spur.Reports
+	(*NodeReport)(nil),             // 28: spur.NodeReport
+	(*ReplicaReport)(nil),          // 29: spur.ReplicaReport
+	(*Assignment)(nil),             // 30: spur.Assignment
+	(*SlicesRequest)(nil),          // 31: spur.SlicesRequest
+	(*SlicesResponse)(nil),         // 32: spur.SlicesResponse
+	(*ClusterStatus)(nil),          // 33: spur.ClusterStatus
+	(*NodeStatus)(nil),             // 34: spur.NodeStatus
+	nil,                            // 35: spur.SlicesResponse.SlicesEntry
+	(*Cluster)(nil),                // 36: spur.Cluster
+	(*View)(nil),                   // 37: spur.View
+	(*Repo)(nil),                   // 38: spur.Repo
+	(*SetTeam)(nil),                // 39: spur.SetTeam
+	(*Node)(nil),                   // 40: spur.Node
+	(*Placement)(nil),              // 41: spur.Placement
+	(*Checkpoint)(nil),             // 42: spur.Checkpoint
+	(*Update)(nil),                 // 43: spur.Update
+	(*BundleRef)(nil),              // 44: spur.BundleRef
+	(*Command)(nil),                // 45: spur.Command
+	(*Run)(nil),                    // 46: spur.Run
+	(*Result)(nil),                 // 47: spur.Result
 }
 var file_cluster_proto_depIdxs = []int32{
 	2,  // 0: spur.BeginRequest.credentials:type_name -> spur.Credentials
-	34, // 1: spur.BeginResponse.cluster:type_name -> spur.Cluster
-	35, // 2: spur.BeginResponse.view:type_name -> spur.View
+	36, // 1: spur.BeginResponse.cluster:type_name -> spur.Cluster
+	37, // 2: spur.BeginResponse.view:type_name -> spur.View
 	5,  // 3: spur.BeginResponse.lag:type_name -> spur.Lag
 	7,  // 4: spur.BeginResponse.named:type_name -> spur.RepoName
 	6,  // 5: spur.Lag.behind:type_name -> spur.Behind
 	7,  // 6: spur.DescribeResponse.repos:type_name -> spur.RepoName
 	2,  // 7: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
-	34, // 8: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
-	36, // 9: spur.GetRepoResponse.repo:type_name -> spur.Repo
-	36, // 10: spur.ListReposResponse.repos:type_name -> spur.Repo
-	34, // 11: spur.Map.cluster:type_name -> spur.Cluster
-	37, // 12: spur.Map.nodes:type_name -> spur.Node
-	38, // 13: spur.Map.placements:type_name -> spur.Placement
-	39, // 14: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	22, // 15: spur.AccessPage.history:type_name -> spur.PastWord
-	40, // 16: spur.Updates.list:type_name -> spur.Update
-	26, // 17: spur.Reports.list:type_name -> spur.NodeReport
-	37, // 18: spur.NodeReport.node:type_name -> spur.Node
-	27, // 19: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	34, // 20: spur.Assignment.cluster:type_name -> spur.Cluster
-	41, // 21: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	33, // 22: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	34, // 23: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	5,  // 24: spur.ClusterStatus.lag:type_name -> spur.Lag
-	32, // 25: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	37, // 26: spur.NodeStatus.node:type_name -> spur.Node
-	3,  // 27: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	8,  // 28: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	10, // 29: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	12, // 30: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	14, // 31: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	16, // 32: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	18, // 33: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	20, // 34: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	23, // 35: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	42, // 36: spur.Catalog.Submit:input_type -> spur.Command
-	15, // 37: spur.Catalog.Pin:input_type -> spur.PinRequest
-	25, // 38: spur.Catalog.Report:input_type -> spur.Reports
-	1,  // 39: spur.Catalog.Status:input_type -> spur.Empty
-	23, // 40: spur.Relay.Follow:input_type -> spur.FollowRequest
-	26, // 41: spur.Relay.Attend:input_type -> spur.NodeReport
-	29, // 42: spur.Relay.ReadSlices:input_type -> spur.SlicesRequest
-	29, // 43: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	43, // 44: spur.Trees.ReadRun:input_type -> spur.Run
-	4,  // 45: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	9,  // 46: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	11, // 47: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	13, // 48: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	1,  // 49: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	17, // 50: spur.Catalog.GetMap:output_type -> spur.Map
-	19, // 51: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	21, // 52: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	24, // 53: spur.Catalog.Follow:output_type -> spur.Updates
-	44, // 54: spur.Catalog.Submit:output_type -> spur.Result
-	1,  // 55: spur.Catalog.Pin:output_type -> spur.Empty
-	1,  // 56: spur.Catalog.Report:output_type -> spur.Empty
-	31, // 57: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	24, // 58: spur.Relay.Follow:output_type -> spur.Updates
-	28, // 59: spur.Relay.Attend:output_type -> spur.Assignment
-	30, // 60: spur.Relay.ReadSlices:output_type -> spur.SlicesResponse
-	30, // 61: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	0,  // 62: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	45, // [45:63] is the sub-list for method output_type
-	27, // [27:45] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	36, // 8: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
+	38, // 9: spur.GetRepoResponse.repo:type_name -> spur.Repo
+	38, // 10: spur.ListReposResponse.repos:type_name -> spur.Repo
+	39, // 11: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	36, // 12: spur.Map.cluster:type_name -> spur.Cluster
+	40, // 13: spur.Map.nodes:type_name -> spur.Node
+	41, // 14: spur.Map.placements:type_name -> spur.Placement
+	42, // 15: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	24, // 16: spur.AccessPage.history:type_name -> spur.PastWord
+	43, // 17: spur.Updates.list:type_name -> spur.Update
+	28, // 18: spur.Reports.list:type_name -> spur.NodeReport
+	40, // 19: spur.NodeReport.node:type_name -> spur.Node
+	29, // 20: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	36, // 21: spur.Assignment.cluster:type_name -> spur.Cluster
+	44, // 22: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	35, // 23: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	36, // 24: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	5,  // 25: spur.ClusterStatus.lag:type_name -> spur.Lag
+	34, // 26: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	40, // 27: spur.NodeStatus.node:type_name -> spur.Node
+	3,  // 28: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	8,  // 29: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	10, // 30: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	12, // 31: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	14, // 32: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	16, // 33: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	18, // 34: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	20, // 35: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	22, // 36: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	25, // 37: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	45, // 38: spur.Catalog.Submit:input_type -> spur.Command
+	17, // 39: spur.Catalog.Pin:input_type -> spur.PinRequest
+	27, // 40: spur.Catalog.Report:input_type -> spur.Reports
+	1,  // 41: spur.Catalog.Status:input_type -> spur.Empty
+	25, // 42: spur.Relay.Follow:input_type -> spur.FollowRequest
+	28, // 43: spur.Relay.Attend:input_type -> spur.NodeReport
+	31, // 44: spur.Relay.ReadSlices:input_type -> spur.SlicesRequest
+	31, // 45: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	46, // 46: spur.Trees.ReadRun:input_type -> spur.Run
+	4,  // 47: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	9,  // 48: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	11, // 49: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	13, // 50: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	15, // 51: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	1,  // 52: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	19, // 53: spur.Catalog.GetMap:output_type -> spur.Map
+	21, // 54: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	23, // 55: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	26, // 56: spur.Catalog.Follow:output_type -> spur.Updates
+	47, // 57: spur.Catalog.Submit:output_type -> spur.Result
+	1,  // 58: spur.Catalog.Pin:output_type -> spur.Empty
+	1,  // 59: spur.Catalog.Report:output_type -> spur.Empty
+	33, // 60: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	26, // 61: spur.Relay.Follow:output_type -> spur.Updates
+	30, // 62: spur.Relay.Attend:output_type -> spur.Assignment
+	32, // 63: spur.Relay.ReadSlices:output_type -> spur.SlicesResponse
+	32, // 64: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	0,  // 65: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	47, // [47:66] is the sub-list for method output_type
+	28, // [28:47] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -2543,7 +2653,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -25,6 +25,7 @@ const (
 	Catalog_Describe_FullMethodName       = "/spur.Catalog/Describe"
 	Catalog_GetRepo_FullMethodName        = "/spur.Catalog/GetRepo"
 	Catalog_ListRepos_FullMethodName      = "/spur.Catalog/ListRepos"
+	Catalog_GetTeam_FullMethodName        = "/spur.Catalog/GetTeam"
 	Catalog_AwaitPush_FullMethodName      = "/spur.Catalog/AwaitPush"
 	Catalog_GetMap_FullMethodName         = "/spur.Catalog/GetMap"
 	Catalog_GetCheckpoints_FullMethodName = "/spur.Catalog/GetCheckpoints"
@@ -47,6 +48,7 @@ type CatalogClient interface {
 	Describe(ctx context.Context, in *DescribeRequest, opts ...grpc.CallOption) (*DescribeResponse, error)
 	GetRepo(ctx context.Context, in *GetRepoRequest, opts ...grpc.CallOption) (*GetRepoResponse, error)
 	ListRepos(ctx context.Context, in *ListReposRequest, opts ...grpc.CallOption) (*ListReposResponse, error)
+	GetTeam(ctx context.Context, in *GetTeamRequest, opts ...grpc.CallOption) (*GetTeamResponse, error)
 	// AwaitPush returns once every later search sees the push.
 	AwaitPush(ctx context.Context, in *AwaitPushRequest, opts ...grpc.CallOption) (*Empty, error)
 	GetMap(ctx context.Context, in *GetMapRequest, opts ...grpc.CallOption) (*Map, error)
@@ -103,6 +105,16 @@ func (c *catalogClient) ListRepos(ctx context.Context, in *ListReposRequest, opt
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListReposResponse)
 	err := c.cc.Invoke(ctx, Catalog_ListRepos_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *catalogClient) GetTeam(ctx context.Context, in *GetTeamRequest, opts ...grpc.CallOption) (*GetTeamResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetTeamResponse)
+	err := c.cc.Invoke(ctx, Catalog_GetTeam_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -228,6 +240,7 @@ type CatalogServer interface {
 	Describe(context.Context, *DescribeRequest) (*DescribeResponse, error)
 	GetRepo(context.Context, *GetRepoRequest) (*GetRepoResponse, error)
 	ListRepos(context.Context, *ListReposRequest) (*ListReposResponse, error)
+	GetTeam(context.Context, *GetTeamRequest) (*GetTeamResponse, error)
 	// AwaitPush returns once every later search sees the push.
 	AwaitPush(context.Context, *AwaitPushRequest) (*Empty, error)
 	GetMap(context.Context, *GetMapRequest) (*Map, error)
@@ -261,6 +274,9 @@ func (UnimplementedCatalogServer) GetRepo(context.Context, *GetRepoRequest) (*Ge
 }
 func (UnimplementedCatalogServer) ListRepos(context.Context, *ListReposRequest) (*ListReposResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRepos not implemented")
+}
+func (UnimplementedCatalogServer) GetTeam(context.Context, *GetTeamRequest) (*GetTeamResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetTeam not implemented")
 }
 func (UnimplementedCatalogServer) AwaitPush(context.Context, *AwaitPushRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method AwaitPush not implemented")
@@ -378,6 +394,24 @@ func _Catalog_ListRepos_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CatalogServer).ListRepos(ctx, req.(*ListReposRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Catalog_GetTeam_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetTeamRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).GetTeam(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_GetTeam_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).GetTeam(ctx, req.(*GetTeamRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -552,6 +586,10 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListRepos",
 			Handler:    _Catalog_ListRepos_Handler,
+		},
+		{
+			MethodName: "GetTeam",
+			Handler:    _Catalog_GetTeam_Handler,
 		},
 		{
 			MethodName: "AwaitPush",

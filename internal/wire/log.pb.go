@@ -236,7 +236,12 @@ type Command struct {
 	//	*Command_MoveTree
 	//	*Command_CommitCheckpoint
 	//	*Command_Drain
-	Kind          isCommand_Kind `protobuf_oneof:"kind"`
+	Kind isCommand_Kind `protobuf_oneof:"kind"`
+	// If set: the command is overtaken if what it writes was written after this
+	// epoch, which was the newest while its caller was still waiting for it.
+	UnchangedSince uint64 `protobuf:"varint,32,opt,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty"`
+	// For SetRepo, DeleteRepo and SetTeam.
+	Precondition  *Precondition `protobuf:"bytes,33,opt,name=precondition,proto3" json:"precondition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,6 +371,20 @@ func (x *Command) GetDrain() *Drain {
 	return nil
 }
 
+func (x *Command) GetUnchangedSince() uint64 {
+	if x != nil {
+		return x.UnchangedSince
+	}
+	return 0
+}
+
+func (x *Command) GetPrecondition() *Precondition {
+	if x != nil {
+		return x.Precondition
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -424,21 +443,86 @@ func (*Command_CommitCheckpoint) isCommand_Kind() {}
 
 func (*Command_Drain) isCommand_Kind() {}
 
+// Precondition is what a command requires of the repository or team that it names.
+type Precondition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It exists, and has one of these versions if any are listed.
+	Exists        bool     `protobuf:"varint,1,opt,name=exists,proto3" json:"exists,omitempty"`
+	Versions      []uint64 `protobuf:"varint,2,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	Absent        bool     `protobuf:"varint,3,opt,name=absent,proto3" json:"absent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Precondition) Reset() {
+	*x = Precondition{}
+	mi := &file_log_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Precondition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Precondition) ProtoMessage() {}
+
+func (x *Precondition) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Precondition.ProtoReflect.Descriptor instead.
+func (*Precondition) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Precondition) GetExists() bool {
+	if x != nil {
+		return x.Exists
+	}
+	return false
+}
+
+func (x *Precondition) GetVersions() []uint64 {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *Precondition) GetAbsent() bool {
+	if x != nil {
+		return x.Absent
+	}
+	return false
+}
+
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set if the command was refused and changed nothing.
 	Refusal *Refusal `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	Epoch   uint64   `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// For Accept: the repository, and which of its pushes this is.
-	Repo          uint32 `protobuf:"varint,3,opt,name=repo,proto3" json:"repo,omitempty"`
-	PushNumber    uint64 `protobuf:"varint,4,opt,name=push_number,json=pushNumber,proto3" json:"push_number,omitempty"`
+	// For Accept: the repository, and which of its pushes this is. For SetRepo:
+	// the push that new readers wait for, if there is one.
+	Repo       uint32 `protobuf:"varint,3,opt,name=repo,proto3" json:"repo,omitempty"`
+	PushNumber uint64 `protobuf:"varint,4,opt,name=push_number,json=pushNumber,proto3" json:"push_number,omitempty"`
+	// It changed nothing, because of Command.unchanged_since.
+	Overtaken     bool `protobuf:"varint,5,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_log_proto_msgTypes[3]
+	mi := &file_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +534,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[3]
+	mi := &file_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +547,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{3}
+	return file_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Result) GetRefusal() *Refusal {
@@ -494,6 +578,13 @@ func (x *Result) GetPushNumber() uint64 {
 	return 0
 }
 
+func (x *Result) GetOvertaken() bool {
+	if x != nil {
+		return x.Overtaken
+	}
+	return false
+}
+
 // Refusal is an api.Error on its way between processes.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -506,7 +597,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_log_proto_msgTypes[4]
+	mi := &file_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +609,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[4]
+	mi := &file_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +622,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{4}
+	return file_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Refusal) GetCode() string {
@@ -566,13 +657,14 @@ type SetRepo struct {
 	Fork          *bool                  `protobuf:"varint,6,opt,name=fork,proto3,oneof" json:"fork,omitempty"`
 	Archived      *bool                  `protobuf:"varint,7,opt,name=archived,proto3,oneof" json:"archived,omitempty"`
 	NewName       *string                `protobuf:"bytes,8,opt,name=new_name,json=newName,proto3,oneof" json:"new_name,omitempty"`
+	Source        *string                `protobuf:"bytes,9,opt,name=source,proto3,oneof" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetRepo) Reset() {
 	*x = SetRepo{}
-	mi := &file_log_proto_msgTypes[5]
+	mi := &file_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +676,7 @@ func (x *SetRepo) String() string {
 func (*SetRepo) ProtoMessage() {}
 
 func (x *SetRepo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[5]
+	mi := &file_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +689,7 @@ func (x *SetRepo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRepo.ProtoReflect.Descriptor instead.
 func (*SetRepo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{5}
+	return file_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SetRepo) GetName() string {
@@ -656,6 +748,13 @@ func (x *SetRepo) GetNewName() string {
 	return ""
 }
 
+func (x *SetRepo) GetSource() string {
+	if x != nil && x.Source != nil {
+		return *x.Source
+	}
+	return ""
+}
+
 // Readers lists principals: "user:NAME" or "team:NAME".
 type Readers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -666,7 +765,7 @@ type Readers struct {
 
 func (x *Readers) Reset() {
 	*x = Readers{}
-	mi := &file_log_proto_msgTypes[6]
+	mi := &file_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +777,7 @@ func (x *Readers) String() string {
 func (*Readers) ProtoMessage() {}
 
 func (x *Readers) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[6]
+	mi := &file_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +790,7 @@ func (x *Readers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readers.ProtoReflect.Descriptor instead.
 func (*Readers) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{6}
+	return file_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Readers) GetPrincipals() []string {
@@ -710,7 +809,7 @@ type DeleteRepo struct {
 
 func (x *DeleteRepo) Reset() {
 	*x = DeleteRepo{}
-	mi := &file_log_proto_msgTypes[7]
+	mi := &file_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +821,7 @@ func (x *DeleteRepo) String() string {
 func (*DeleteRepo) ProtoMessage() {}
 
 func (x *DeleteRepo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[7]
+	mi := &file_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +834,7 @@ func (x *DeleteRepo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRepo.ProtoReflect.Descriptor instead.
 func (*DeleteRepo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{7}
+	return file_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeleteRepo) GetName() string {
@@ -746,16 +845,18 @@ func (x *DeleteRepo) GetName() string {
 }
 
 type SetTeam struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Members       []string               `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Members []string               `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	// In the catalog's row only: the epoch that wrote it.
+	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetTeam) Reset() {
 	*x = SetTeam{}
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +868,7 @@ func (x *SetTeam) String() string {
 func (*SetTeam) ProtoMessage() {}
 
 func (x *SetTeam) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +881,7 @@ func (x *SetTeam) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTeam.ProtoReflect.Descriptor instead.
 func (*SetTeam) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{8}
+	return file_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SetTeam) GetName() string {
@@ -797,6 +898,13 @@ func (x *SetTeam) GetMembers() []string {
 	return nil
 }
 
+func (x *SetTeam) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type AddToken struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// SHA-256 of the token. The token itself is stored nowhere.
@@ -809,7 +917,7 @@ type AddToken struct {
 
 func (x *AddToken) Reset() {
 	*x = AddToken{}
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +929,7 @@ func (x *AddToken) String() string {
 func (*AddToken) ProtoMessage() {}
 
 func (x *AddToken) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +942,7 @@ func (x *AddToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddToken.ProtoReflect.Descriptor instead.
 func (*AddToken) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{9}
+	return file_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AddToken) GetHash() []byte {
@@ -869,7 +977,7 @@ type RevokeTokens struct {
 
 func (x *RevokeTokens) Reset() {
 	*x = RevokeTokens{}
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +989,7 @@ func (x *RevokeTokens) String() string {
 func (*RevokeTokens) ProtoMessage() {}
 
 func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +1002,7 @@ func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokens.ProtoReflect.Descriptor instead.
 func (*RevokeTokens) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{10}
+	return file_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RevokeTokens) GetHash() []byte {
@@ -928,14 +1036,17 @@ type Accept struct {
 	Bytes uint64 `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// The oldest epoch at which a shard said that it had a blob whose content is
 	// in none of the bundles. Zero if there is no such blob.
-	Lean          uint64 `protobuf:"varint,8,opt,name=lean,proto3" json:"lean,omitempty"`
+	Lean uint64 `protobuf:"varint,8,opt,name=lean,proto3" json:"lean,omitempty"`
+	// As in api.PushHeader.
+	Source        string `protobuf:"bytes,9,opt,name=source,proto3" json:"source,omitempty"`
+	TakeOver      bool   `protobuf:"varint,10,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Accept) Reset() {
 	*x = Accept{}
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1058,7 @@ func (x *Accept) String() string {
 func (*Accept) ProtoMessage() {}
 
 func (x *Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1071,7 @@ func (x *Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accept.ProtoReflect.Descriptor instead.
 func (*Accept) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{11}
+	return file_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Accept) GetName() string {
@@ -1019,6 +1130,20 @@ func (x *Accept) GetLean() uint64 {
 	return 0
 }
 
+func (x *Accept) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *Accept) GetTakeOver() bool {
+	if x != nil {
+		return x.TakeOver
+	}
+	return false
+}
+
 // Commit is a repository's state after one push.
 type Commit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1035,7 +1160,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1172,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1185,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{12}
+	return file_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Commit) GetId() string {
@@ -1110,7 +1235,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1247,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1260,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{13}
+	return file_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Run) GetObject() string {
@@ -1204,7 +1329,7 @@ type BundleRef struct {
 
 func (x *BundleRef) Reset() {
 	*x = BundleRef{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1341,7 @@ func (x *BundleRef) String() string {
 func (*BundleRef) ProtoMessage() {}
 
 func (x *BundleRef) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1354,7 @@ func (x *BundleRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundleRef.ProtoReflect.Descriptor instead.
 func (*BundleRef) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
+	return file_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BundleRef) GetObject() string {
@@ -1279,7 +1404,7 @@ type MoveTree struct {
 
 func (x *MoveTree) Reset() {
 	*x = MoveTree{}
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1416,7 @@ func (x *MoveTree) String() string {
 func (*MoveTree) ProtoMessage() {}
 
 func (x *MoveTree) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1429,7 @@ func (x *MoveTree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTree.ProtoReflect.Descriptor instead.
 func (*MoveTree) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{15}
+	return file_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MoveTree) GetRepo() uint32 {
@@ -1342,7 +1467,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1479,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1492,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16}
+	return file_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Checkpoint) GetId() string {
@@ -1411,7 +1536,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1548,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1561,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{17}
+	return file_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckpointFile) GetName() string {
@@ -1477,7 +1602,7 @@ type Checkpoints struct {
 
 func (x *Checkpoints) Reset() {
 	*x = Checkpoints{}
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1614,7 @@ func (x *Checkpoints) String() string {
 func (*Checkpoints) ProtoMessage() {}
 
 func (x *Checkpoints) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1627,7 @@ func (x *Checkpoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoints.ProtoReflect.Descriptor instead.
 func (*Checkpoints) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{18}
+	return file_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Checkpoints) GetList() []*Checkpoint {
@@ -1523,7 +1648,7 @@ type CommitCheckpoint struct {
 
 func (x *CommitCheckpoint) Reset() {
 	*x = CommitCheckpoint{}
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1660,7 @@ func (x *CommitCheckpoint) String() string {
 func (*CommitCheckpoint) ProtoMessage() {}
 
 func (x *CommitCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1673,7 @@ func (x *CommitCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitCheckpoint.ProtoReflect.Descriptor instead.
 func (*CommitCheckpoint) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{19}
+	return file_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CommitCheckpoint) GetShard() uint32 {
@@ -1575,7 +1700,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1712,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1725,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{20}
+	return file_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Drain) GetMachine() string {
@@ -1632,7 +1757,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1769,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1782,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{21}
+	return file_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Node) GetName() string {
@@ -1705,7 +1830,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1842,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1855,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{22}
+	return file_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Placement) GetShard() uint32 {
@@ -1763,14 +1888,18 @@ type Repo struct {
 	// The watermark.
 	Indexed *Commit `protobuf:"bytes,10,opt,name=indexed,proto3" json:"indexed,omitempty"`
 	// A superset of the shards that hold its files: see docs/formats/log.md.
-	Shards        []byte `protobuf:"bytes,11,opt,name=shards,proto3" json:"shards,omitempty"`
+	Shards []byte `protobuf:"bytes,11,opt,name=shards,proto3" json:"shards,omitempty"`
+	Source string `protobuf:"bytes,12,opt,name=source,proto3" json:"source,omitempty"`
+	// The epochs that last wrote its settings, and that accepted its last push.
+	Version       uint64 `protobuf:"varint,13,opt,name=version,proto3" json:"version,omitempty"`
+	Pushed        uint64 `protobuf:"varint,14,opt,name=pushed,proto3" json:"pushed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Repo) Reset() {
 	*x = Repo{}
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1911,7 @@ func (x *Repo) String() string {
 func (*Repo) ProtoMessage() {}
 
 func (x *Repo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1924,7 @@ func (x *Repo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repo.ProtoReflect.Descriptor instead.
 func (*Repo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{23}
+	return file_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Repo) GetId() uint32 {
@@ -1875,6 +2004,107 @@ func (x *Repo) GetShards() []byte {
 	return nil
 }
 
+func (x *Repo) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *Repo) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Repo) GetPushed() uint64 {
+	if x != nil {
+		return x.Pushed
+	}
+	return 0
+}
+
+// Embargo is the catalog's row for a change of settings that may have added
+// readers while a push was pending. They don't see the repository until that push is published.
+type Embargo struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Repo       uint32                 `protobuf:"varint,1,opt,name=repo,proto3" json:"repo,omitempty"`
+	PushNumber uint64                 `protobuf:"varint,2,opt,name=push_number,json=pushNumber,proto3" json:"push_number,omitempty"`
+	// The repository's access.Word before the change.
+	Before uint32 `protobuf:"fixed32,3,opt,name=before,proto3" json:"before,omitempty"`
+	// It holds at the epochs in [began, ended). ended is zero while the push is pending.
+	Began         uint64 `protobuf:"varint,4,opt,name=began,proto3" json:"began,omitempty"`
+	Ended         uint64 `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Embargo) Reset() {
+	*x = Embargo{}
+	mi := &file_log_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Embargo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Embargo) ProtoMessage() {}
+
+func (x *Embargo) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Embargo.ProtoReflect.Descriptor instead.
+func (*Embargo) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Embargo) GetRepo() uint32 {
+	if x != nil {
+		return x.Repo
+	}
+	return 0
+}
+
+func (x *Embargo) GetPushNumber() uint64 {
+	if x != nil {
+		return x.PushNumber
+	}
+	return 0
+}
+
+func (x *Embargo) GetBefore() uint32 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
+func (x *Embargo) GetBegan() uint64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
+}
+
+func (x *Embargo) GetEnded() uint64 {
+	if x != nil {
+		return x.Ended
+	}
+	return 0
+}
+
 // ReaderList is the catalog's row for one owner's set of readers.
 type ReaderList struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1888,7 +2118,7 @@ type ReaderList struct {
 
 func (x *ReaderList) Reset() {
 	*x = ReaderList{}
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +2130,7 @@ func (x *ReaderList) String() string {
 func (*ReaderList) ProtoMessage() {}
 
 func (x *ReaderList) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +2143,7 @@ func (x *ReaderList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderList.ProtoReflect.Descriptor instead.
 func (*ReaderList) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{24}
+	return file_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReaderList) GetOwner() uint32 {
@@ -1950,7 +2180,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2192,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2205,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{25}
+	return file_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Hold) GetCount() uint64 {
@@ -2014,7 +2244,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +2256,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +2269,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{26}
+	return file_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Push) GetSeq() uint64 {
@@ -2093,7 +2323,7 @@ type PushRow struct {
 
 func (x *PushRow) Reset() {
 	*x = PushRow{}
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2335,7 @@ func (x *PushRow) String() string {
 func (*PushRow) ProtoMessage() {}
 
 func (x *PushRow) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2348,7 @@ func (x *PushRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRow.ProtoReflect.Descriptor instead.
 func (*PushRow) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{27}
+	return file_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PushRow) GetPush() *Push {
@@ -2184,14 +2414,18 @@ type Meta struct {
 	// The newest entry that changed what a search may return.
 	LastChange uint64 `protobuf:"varint,15,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
 	// The version of all rows.
-	Format        uint32 `protobuf:"varint,16,opt,name=format,proto3" json:"format,omitempty"`
+	Format uint32 `protobuf:"varint,16,opt,name=format,proto3" json:"format,omitempty"`
+	// The epoch from which repositories are listed by their readers.
+	AudiencesFrom uint64 `protobuf:"varint,17,opt,name=audiences_from,json=audiencesFrom,proto3" json:"audiences_from,omitempty"`
+	// The sum of the hashes of all other rows, and this row's own checksum.
+	Digest        uint64 `protobuf:"fixed64,18,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2437,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2450,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{28}
+	return file_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Meta) GetCluster() *Cluster {
@@ -2331,6 +2565,20 @@ func (x *Meta) GetFormat() uint32 {
 	return 0
 }
 
+func (x *Meta) GetAudiencesFrom() uint64 {
+	if x != nil {
+		return x.AudiencesFrom
+	}
+	return 0
+}
+
+func (x *Meta) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 // Update is what one log entry means to shard processes.
 type Update struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2352,7 +2600,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2612,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2625,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{29}
+	return file_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Update) GetEpoch() uint64 {
@@ -2461,7 +2709,7 @@ type AccessChange struct {
 
 func (x *AccessChange) Reset() {
 	*x = AccessChange{}
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2721,7 @@ func (x *AccessChange) String() string {
 func (*AccessChange) ProtoMessage() {}
 
 func (x *AccessChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2734,7 @@ func (x *AccessChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
 func (*AccessChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{30}
+	return file_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AccessChange) GetRepo() uint32 {
@@ -2513,7 +2761,7 @@ type ListOwner struct {
 
 func (x *ListOwner) Reset() {
 	*x = ListOwner{}
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2773,7 @@ func (x *ListOwner) String() string {
 func (*ListOwner) ProtoMessage() {}
 
 func (x *ListOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2786,7 @@ func (x *ListOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwner.ProtoReflect.Descriptor instead.
 func (*ListOwner) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{31}
+	return file_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListOwner) GetList() uint32 {
@@ -2567,7 +2815,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2827,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2840,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{32}
+	return file_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Slice) GetOps() []*Op {
@@ -2625,7 +2873,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2637,7 +2885,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2650,7 +2898,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{33}
+	return file_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Op) GetTag() uint32 {
@@ -2698,7 +2946,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2710,7 +2958,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2723,7 +2971,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{34}
+	return file_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Blob) GetId() []byte {
@@ -2765,7 +3013,7 @@ const file_log_proto_rawDesc = "" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x1a\n" +
-	"\breplicas\x18\x03 \x01(\rR\breplicas\"\xdb\x03\n" +
+	"\breplicas\x18\x03 \x01(\rR\breplicas\"\xbc\x04\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
 	"\bset_repo\x18\x02 \x01(\v2\r.spur.SetRepoH\x00R\asetRepo\x123\n" +
@@ -2778,18 +3026,25 @@ const file_log_proto_rawDesc = "" +
 	"\tmove_tree\x18\b \x01(\v2\x0e.spur.MoveTreeH\x00R\bmoveTree\x12E\n" +
 	"\x11commit_checkpoint\x18\t \x01(\v2\x16.spur.CommitCheckpointH\x00R\x10commitCheckpoint\x12#\n" +
 	"\x05drain\x18\n" +
-	" \x01(\v2\v.spur.DrainH\x00R\x05drainB\x06\n" +
-	"\x04kind\"|\n" +
+	" \x01(\v2\v.spur.DrainH\x00R\x05drain\x12'\n" +
+	"\x0funchanged_since\x18  \x01(\x04R\x0eunchangedSince\x126\n" +
+	"\fprecondition\x18! \x01(\v2\x12.spur.PreconditionR\fpreconditionB\x06\n" +
+	"\x04kind\"Z\n" +
+	"\fPrecondition\x12\x16\n" +
+	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x1a\n" +
+	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x16\n" +
+	"\x06absent\x18\x03 \x01(\bR\x06absent\"\x9a\x01\n" +
 	"\x06Result\x12'\n" +
 	"\arefusal\x18\x01 \x01(\v2\r.spur.RefusalR\arefusal\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04repo\x18\x03 \x01(\rR\x04repo\x12\x1f\n" +
 	"\vpush_number\x18\x04 \x01(\x04R\n" +
-	"pushNumber\"K\n" +
+	"pushNumber\x12\x1c\n" +
+	"\tovertaken\x18\x05 \x01(\bR\tovertaken\"K\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
-	"\x04hint\x18\x03 \x01(\tR\x04hint\"\xa8\x02\n" +
+	"\x04hint\x18\x03 \x01(\tR\x04hint\"\xd0\x02\n" +
 	"\aSetRepo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06create\x18\x02 \x01(\bR\x06create\x12\x1b\n" +
@@ -2798,22 +3053,25 @@ const file_log_proto_rawDesc = "" +
 	"\x05stars\x18\x05 \x01(\rH\x01R\x05stars\x88\x01\x01\x12\x17\n" +
 	"\x04fork\x18\x06 \x01(\bH\x02R\x04fork\x88\x01\x01\x12\x1f\n" +
 	"\barchived\x18\a \x01(\bH\x03R\barchived\x88\x01\x01\x12\x1e\n" +
-	"\bnew_name\x18\b \x01(\tH\x04R\anewName\x88\x01\x01B\t\n" +
+	"\bnew_name\x18\b \x01(\tH\x04R\anewName\x88\x01\x01\x12\x1b\n" +
+	"\x06source\x18\t \x01(\tH\x05R\x06source\x88\x01\x01B\t\n" +
 	"\a_publicB\b\n" +
 	"\x06_starsB\a\n" +
 	"\x05_forkB\v\n" +
 	"\t_archivedB\v\n" +
-	"\t_new_name\")\n" +
+	"\t_new_nameB\t\n" +
+	"\a_source\")\n" +
 	"\aReaders\x12\x1e\n" +
 	"\n" +
 	"principals\x18\x01 \x03(\tR\n" +
 	"principals\" \n" +
 	"\n" +
 	"DeleteRepo\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"7\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"Q\n" +
 	"\aSetTeam\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\amembers\x18\x02 \x03(\tR\amembers\"Q\n" +
+	"\amembers\x18\x02 \x03(\tR\amembers\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"Q\n" +
 	"\bAddToken\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1d\n" +
@@ -2821,7 +3079,7 @@ const file_log_proto_rawDesc = "" +
 	"expires_ms\x18\x03 \x01(\x03R\texpiresMs\"6\n" +
 	"\fRevokeTokens\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04user\x18\x02 \x01(\tR\x04user\"\xe4\x01\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\"\x99\x02\n" +
 	"\x06Accept\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x1f\n" +
@@ -2831,7 +3089,10 @@ const file_log_proto_rawDesc = "" +
 	"\abundles\x18\x05 \x03(\v2\x0f.spur.BundleRefR\abundles\x12\x16\n" +
 	"\x06shards\x18\x06 \x01(\fR\x06shards\x12\x14\n" +
 	"\x05bytes\x18\a \x01(\x04R\x05bytes\x12\x12\n" +
-	"\x04lean\x18\b \x01(\x04R\x04lean\"g\n" +
+	"\x04lean\x18\b \x01(\x04R\x04lean\x12\x16\n" +
+	"\x06source\x18\t \x01(\tR\x06source\x12\x1b\n" +
+	"\ttake_over\x18\n" +
+	" \x01(\bR\btakeOver\"g\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +
@@ -2887,7 +3148,7 @@ const file_log_proto_rawDesc = "" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\"7\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xa8\x02\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xf2\x02\n" +
 	"\x04Repo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -2900,7 +3161,17 @@ const file_log_proto_rawDesc = "" +
 	"\facknowledged\x18\t \x01(\v2\f.spur.CommitR\facknowledged\x12&\n" +
 	"\aindexed\x18\n" +
 	" \x01(\v2\f.spur.CommitR\aindexed\x12\x16\n" +
-	"\x06shards\x18\v \x01(\fR\x06shards\"V\n" +
+	"\x06shards\x18\v \x01(\fR\x06shards\x12\x16\n" +
+	"\x06source\x18\f \x01(\tR\x06source\x12\x18\n" +
+	"\aversion\x18\r \x01(\x04R\aversion\x12\x16\n" +
+	"\x06pushed\x18\x0e \x01(\x04R\x06pushed\"\x82\x01\n" +
+	"\aEmbargo\x12\x12\n" +
+	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x1f\n" +
+	"\vpush_number\x18\x02 \x01(\x04R\n" +
+	"pushNumber\x12\x16\n" +
+	"\x06before\x18\x03 \x01(\aR\x06before\x12\x14\n" +
+	"\x05began\x18\x04 \x01(\x04R\x05began\x12\x14\n" +
+	"\x05ended\x18\x05 \x01(\x04R\x05ended\"V\n" +
 	"\n" +
 	"ReaderList\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\rR\x05owner\x12\x1e\n" +
@@ -2927,7 +3198,7 @@ const file_log_proto_rawDesc = "" +
 	"\x0eaccepted_epoch\x18\x04 \x01(\x04R\racceptedEpoch\x12\x1f\n" +
 	"\vaccepted_ms\x18\x05 \x01(\x03R\n" +
 	"acceptedMs\x12'\n" +
-	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\"\xdc\x03\n" +
+	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\"\x9b\x04\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -2947,7 +3218,9 @@ const file_log_proto_rawDesc = "" +
 	"\x05repos\x18\x0e \x01(\x04R\x05repos\x12\x1f\n" +
 	"\vlast_change\x18\x0f \x01(\x04R\n" +
 	"lastChange\x12\x16\n" +
-	"\x06format\x18\x10 \x01(\rR\x06format\"\xc5\x02\n" +
+	"\x06format\x18\x10 \x01(\rR\x06format\x12%\n" +
+	"\x0eaudiences_from\x18\x11 \x01(\x04R\raudiencesFrom\x12\x16\n" +
+	"\x06digest\x18\x12 \x01(\x06R\x06digest\"\xc5\x02\n" +
 	"\x06Update\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x16\n" +
@@ -2993,83 +3266,86 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_log_proto_goTypes = []any{
 	(*Batch)(nil),            // 0: spur.Batch
 	(*Cluster)(nil),          // 1: spur.Cluster
 	(*Command)(nil),          // 2: spur.Command
-	(*Result)(nil),           // 3: spur.Result
-	(*Refusal)(nil),          // 4: spur.Refusal
-	(*SetRepo)(nil),          // 5: spur.SetRepo
-	(*Readers)(nil),          // 6: spur.Readers
-	(*DeleteRepo)(nil),       // 7: spur.DeleteRepo
-	(*SetTeam)(nil),          // 8: spur.SetTeam
-	(*AddToken)(nil),         // 9: spur.AddToken
-	(*RevokeTokens)(nil),     // 10: spur.RevokeTokens
-	(*Accept)(nil),           // 11: spur.Accept
-	(*Commit)(nil),           // 12: spur.Commit
-	(*Run)(nil),              // 13: spur.Run
-	(*BundleRef)(nil),        // 14: spur.BundleRef
-	(*MoveTree)(nil),         // 15: spur.MoveTree
-	(*Checkpoint)(nil),       // 16: spur.Checkpoint
-	(*CheckpointFile)(nil),   // 17: spur.CheckpointFile
-	(*Checkpoints)(nil),      // 18: spur.Checkpoints
-	(*CommitCheckpoint)(nil), // 19: spur.CommitCheckpoint
-	(*Drain)(nil),            // 20: spur.Drain
-	(*Node)(nil),             // 21: spur.Node
-	(*Placement)(nil),        // 22: spur.Placement
-	(*Repo)(nil),             // 23: spur.Repo
-	(*ReaderList)(nil),       // 24: spur.ReaderList
-	(*Hold)(nil),             // 25: spur.Hold
-	(*Push)(nil),             // 26: spur.Push
-	(*PushRow)(nil),          // 27: spur.PushRow
-	(*Meta)(nil),             // 28: spur.Meta
-	(*Update)(nil),           // 29: spur.Update
-	(*AccessChange)(nil),     // 30: spur.AccessChange
-	(*ListOwner)(nil),        // 31: spur.ListOwner
-	(*Slice)(nil),            // 32: spur.Slice
-	(*Op)(nil),               // 33: spur.Op
-	(*Blob)(nil),             // 34: spur.Blob
+	(*Precondition)(nil),     // 3: spur.Precondition
+	(*Result)(nil),           // 4: spur.Result
+	(*Refusal)(nil),          // 5: spur.Refusal
+	(*SetRepo)(nil),          // 6: spur.SetRepo
+	(*Readers)(nil),          // 7: spur.Readers
+	(*DeleteRepo)(nil),       // 8: spur.DeleteRepo
+	(*SetTeam)(nil),          // 9: spur.SetTeam
+	(*AddToken)(nil),         // 10: spur.AddToken
+	(*RevokeTokens)(nil),     // 11: spur.RevokeTokens
+	(*Accept)(nil),           // 12: spur.Accept
+	(*Commit)(nil),           // 13: spur.Commit
+	(*Run)(nil),              // 14: spur.Run
+	(*BundleRef)(nil),        // 15: spur.BundleRef
+	(*MoveTree)(nil),         // 16: spur.MoveTree
+	(*Checkpoint)(nil),       // 17: spur.Checkpoint
+	(*CheckpointFile)(nil),   // 18: spur.CheckpointFile
+	(*Checkpoints)(nil),      // 19: spur.Checkpoints
+	(*CommitCheckpoint)(nil), // 20: spur.CommitCheckpoint
+	(*Drain)(nil),            // 21: spur.Drain
+	(*Node)(nil),             // 22: spur.Node
+	(*Placement)(nil),        // 23: spur.Placement
+	(*Repo)(nil),             // 24: spur.Repo
+	(*Embargo)(nil),          // 25: spur.Embargo
+	(*ReaderList)(nil),       // 26: spur.ReaderList
+	(*Hold)(nil),             // 27: spur.Hold
+	(*Push)(nil),             // 28: spur.Push
+	(*PushRow)(nil),          // 29: spur.PushRow
+	(*Meta)(nil),             // 30: spur.Meta
+	(*Update)(nil),           // 31: spur.Update
+	(*AccessChange)(nil),     // 32: spur.AccessChange
+	(*ListOwner)(nil),        // 33: spur.ListOwner
+	(*Slice)(nil),            // 34: spur.Slice
+	(*Op)(nil),               // 35: spur.Op
+	(*Blob)(nil),             // 36: spur.Blob
 }
 var file_log_proto_depIdxs = []int32{
 	1,  // 0: spur.Batch.cluster:type_name -> spur.Cluster
 	2,  // 1: spur.Batch.commands:type_name -> spur.Command
-	21, // 2: spur.Batch.nodes:type_name -> spur.Node
-	22, // 3: spur.Batch.placements:type_name -> spur.Placement
-	5,  // 4: spur.Command.set_repo:type_name -> spur.SetRepo
-	7,  // 5: spur.Command.delete_repo:type_name -> spur.DeleteRepo
-	8,  // 6: spur.Command.set_team:type_name -> spur.SetTeam
-	9,  // 7: spur.Command.add_token:type_name -> spur.AddToken
-	10, // 8: spur.Command.revoke_tokens:type_name -> spur.RevokeTokens
-	11, // 9: spur.Command.accept:type_name -> spur.Accept
-	15, // 10: spur.Command.move_tree:type_name -> spur.MoveTree
-	19, // 11: spur.Command.commit_checkpoint:type_name -> spur.CommitCheckpoint
-	20, // 12: spur.Command.drain:type_name -> spur.Drain
-	4,  // 13: spur.Result.refusal:type_name -> spur.Refusal
-	6,  // 14: spur.SetRepo.readers:type_name -> spur.Readers
-	12, // 15: spur.Accept.commit:type_name -> spur.Commit
-	14, // 16: spur.Accept.bundles:type_name -> spur.BundleRef
-	13, // 17: spur.Commit.tree:type_name -> spur.Run
-	13, // 18: spur.MoveTree.tree:type_name -> spur.Run
-	17, // 19: spur.Checkpoint.files:type_name -> spur.CheckpointFile
-	16, // 20: spur.Checkpoints.list:type_name -> spur.Checkpoint
-	16, // 21: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
-	12, // 22: spur.Repo.acknowledged:type_name -> spur.Commit
-	12, // 23: spur.Repo.indexed:type_name -> spur.Commit
-	14, // 24: spur.Push.bundles:type_name -> spur.BundleRef
-	26, // 25: spur.PushRow.push:type_name -> spur.Push
-	12, // 26: spur.PushRow.commit:type_name -> spur.Commit
-	1,  // 27: spur.Meta.cluster:type_name -> spur.Cluster
-	31, // 28: spur.Update.lists:type_name -> spur.ListOwner
-	30, // 29: spur.Update.access:type_name -> spur.AccessChange
-	26, // 30: spur.Update.accepted:type_name -> spur.Push
-	33, // 31: spur.Slice.ops:type_name -> spur.Op
-	34, // 32: spur.Slice.blobs:type_name -> spur.Blob
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	22, // 2: spur.Batch.nodes:type_name -> spur.Node
+	23, // 3: spur.Batch.placements:type_name -> spur.Placement
+	6,  // 4: spur.Command.set_repo:type_name -> spur.SetRepo
+	8,  // 5: spur.Command.delete_repo:type_name -> spur.DeleteRepo
+	9,  // 6: spur.Command.set_team:type_name -> spur.SetTeam
+	10, // 7: spur.Command.add_token:type_name -> spur.AddToken
+	11, // 8: spur.Command.revoke_tokens:type_name -> spur.RevokeTokens
+	12, // 9: spur.Command.accept:type_name -> spur.Accept
+	16, // 10: spur.Command.move_tree:type_name -> spur.MoveTree
+	20, // 11: spur.Command.commit_checkpoint:type_name -> spur.CommitCheckpoint
+	21, // 12: spur.Command.drain:type_name -> spur.Drain
+	3,  // 13: spur.Command.precondition:type_name -> spur.Precondition
+	5,  // 14: spur.Result.refusal:type_name -> spur.Refusal
+	7,  // 15: spur.SetRepo.readers:type_name -> spur.Readers
+	13, // 16: spur.Accept.commit:type_name -> spur.Commit
+	15, // 17: spur.Accept.bundles:type_name -> spur.BundleRef
+	14, // 18: spur.Commit.tree:type_name -> spur.Run
+	14, // 19: spur.MoveTree.tree:type_name -> spur.Run
+	18, // 20: spur.Checkpoint.files:type_name -> spur.CheckpointFile
+	17, // 21: spur.Checkpoints.list:type_name -> spur.Checkpoint
+	17, // 22: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
+	13, // 23: spur.Repo.acknowledged:type_name -> spur.Commit
+	13, // 24: spur.Repo.indexed:type_name -> spur.Commit
+	15, // 25: spur.Push.bundles:type_name -> spur.BundleRef
+	28, // 26: spur.PushRow.push:type_name -> spur.Push
+	13, // 27: spur.PushRow.commit:type_name -> spur.Commit
+	1,  // 28: spur.Meta.cluster:type_name -> spur.Cluster
+	33, // 29: spur.Update.lists:type_name -> spur.ListOwner
+	32, // 30: spur.Update.access:type_name -> spur.AccessChange
+	28, // 31: spur.Update.accepted:type_name -> spur.Push
+	35, // 32: spur.Slice.ops:type_name -> spur.Op
+	36, // 33: spur.Slice.blobs:type_name -> spur.Blob
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -3088,15 +3364,15 @@ func file_log_proto_init() {
 		(*Command_CommitCheckpoint)(nil),
 		(*Command_Drain)(nil),
 	}
-	file_log_proto_msgTypes[5].OneofWrappers = []any{}
-	file_log_proto_msgTypes[19].OneofWrappers = []any{}
+	file_log_proto_msgTypes[6].OneofWrappers = []any{}
+	file_log_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,19 +30,21 @@ type View struct {
 	// E: a location counts if born <= E < died. A repository's owner, fork and
 	// archived flags and popularity are also read at E.
 	ContentEpoch uint64 `protobuf:"varint,2,opt,name=content_epoch,json=contentEpoch,proto3" json:"content_epoch,omitempty"`
-	// A >= E: a location is returned only if reader may read it at A.
-	AccessEpoch uint64  `protobuf:"varint,3,opt,name=access_epoch,json=accessEpoch,proto3" json:"access_epoch,omitempty"`
-	Reader      *Caller `protobuf:"bytes,4,opt,name=reader,proto3" json:"reader,omitempty"`
-	// The same caller at E; absent when A = E. A file ranks by the best tier among
-	// its matching locations that ranker could read at E, or by the last tier if
-	// there is none, so no change of access moves it between pages.
+	// A >= E: a location is returned only if the caller may read it both at E and at A.
+	AccessEpoch uint64 `protobuf:"varint,3,opt,name=access_epoch,json=accessEpoch,proto3" json:"access_epoch,omitempty"`
+	// The caller at A.
+	Reader *Caller `protobuf:"bytes,4,opt,name=reader,proto3" json:"reader,omitempty"`
+	// The same caller at E; absent when A = E. A file ranks by the best tier among its
+	// matching locations that ranker could read at E, so no change of access moves it between pages.
 	Ranker *Caller `protobuf:"bytes,5,opt,name=ranker,proto3" json:"ranker,omitempty"`
 	// For each of the query's terms: the id that a repo: or org: term names, else 0.
 	Names []uint32 `protobuf:"varint,6,rep,packed,name=names,proto3" json:"names,omitempty"`
 	// Who the work is charged to.
 	User uint64 `protobuf:"fixed64,7,opt,name=user,proto3" json:"user,omitempty"`
 	// Runs behind interactive searches.
-	Background    bool `protobuf:"varint,8,opt,name=background,proto3" json:"background,omitempty"`
+	Background bool `protobuf:"varint,8,opt,name=background,proto3" json:"background,omitempty"`
+	// Repositories that count as unreadable at E, whatever their readers are. Sorted.
+	Withheld      []uint32 `protobuf:"varint,9,rep,packed,name=withheld,proto3" json:"withheld,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -131,6 +133,13 @@ func (x *View) GetBackground() bool {
 		return x.Background
 	}
 	return false
+}
+
+func (x *View) GetWithheld() []uint32 {
+	if x != nil {
+		return x.Withheld
+	}
+	return nil
 }
 
 type Caller struct {
@@ -1411,7 +1420,7 @@ var File_search_proto protoreflect.FileDescriptor
 
 const file_search_proto_rawDesc = "" +
 	"\n" +
-	"\fsearch.proto\x12\x04spur\"\xfa\x01\n" +
+	"\fsearch.proto\x12\x04spur\"\x96\x02\n" +
 	"\x04View\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12#\n" +
 	"\rcontent_epoch\x18\x02 \x01(\x04R\fcontentEpoch\x12!\n" +
@@ -1422,7 +1431,8 @@ const file_search_proto_rawDesc = "" +
 	"\x04user\x18\a \x01(\x06R\x04user\x12\x1e\n" +
 	"\n" +
 	"background\x18\b \x01(\bR\n" +
-	"background\"S\n" +
+	"background\x12\x1a\n" +
+	"\bwithheld\x18\t \x03(\rR\bwithheld\"S\n" +
 	"\x06Caller\x12\x14\n" +
 	"\x05admin\x18\x01 \x01(\bR\x05admin\x12\x14\n" +
 	"\x05lists\x18\x02 \x01(\fR\x05lists\x12\x1d\n" +

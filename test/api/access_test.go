@@ -247,7 +247,7 @@ func badSettings(w *world) {
 		w.refused(w.raw(http.MethodPut, "/api/v1/repos/@/r", body), "invalid_request", body)
 		w.refused(w.raw(http.MethodPatch, "/api/v1/repos/@/r", body), "invalid_request", body)
 	}
-	for _, name := range []string{"", "bare", "a/b/c", "/a", "a/", "a/b\nc", "a/" + strings.Repeat("x", 10_000)} {
+	for _, name := range []string{"", "bare", "a/b/c/", "/a", "a/", "a/b\nc", "a/" + strings.Repeat("x", 10_000)} {
 		w.refused(w.admin.PatchRepo(w.Context(), w.name("r"), contract.Patch{"name": name}), "invalid_request", name)
 	}
 	w.reads(true)

@@ -21,9 +21,12 @@ import (
 )
 
 // Binary returns the path of the spur binary, built from the working tree. With SPUR_TEST_RACE
-// set, it is built with the race detector.
+// set, it is built with the race detector. SPUR_TEST_BINARY names one to test instead, such as a release.
 func Binary(t testing.TB) string {
 	t.Helper()
+	if other := os.Getenv("SPUR_TEST_BINARY"); other != "" {
+		return other
+	}
 	path, err := build()
 	require.NoError(t, err)
 	return path

@@ -128,7 +128,7 @@ func TestBadRequests(t *testing.T) {
 		api.CodeInvalidRequest: {
 			{"POST search", `{"query": "a", "limit": 1001}`}, {"POST search", `{"query": "a", "limt": 1}`}, {"POST search", `{"query": "a"} x`},
 			{"POST search", `{"query": "a", "cursor": "x"}`}, {"GET search?q=a&limit=ten", ""}, {"GET search?q=a%zz", ""}, {"GET export?q=a;b", ""},
-			{"PUT repos/name", ""}, {"PUT repos/a/b/c", ""}, {"PUT repos/a/" + url.PathEscape("<b>"), ""}, {"GET repos/o/r?snapshot=x", ""},
+			{"PUT repos/name", ""}, {"PUT repos/a/b/c/", ""}, {"PUT repos/a/" + url.PathEscape("<b>"), ""}, {"GET repos/o/r?snapshot=x", ""},
 			{"PUT repos/o/r", `{"private": true}`}, {"PUT repos/o/r", `{"readers": ["u1"]}`}, {"PUT repos/o/r", `{"readers": ["user:"]}`},
 			{"PUT repos/o/r", `{"stars": -1}`}, {"PATCH repos/o/r", `{"name": ""}`}, {"GET repos?limit=-1", ""}, {"GET repos?cursor=-1", ""},
 			{"PUT teams/", `{}`}, {"PUT teams/t", `{"members": ["a\u0000"]}`}, {"POST tokens", `{}`}, {"DELETE tokens", `{}`},
