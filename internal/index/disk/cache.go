@@ -1,0 +1,218 @@
+package disk
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/spur-search/spur/internal/headroom"
+)
+
+const (
+	// By default the cache may take one part in defaultShare of the memory. Unlike the kernel's
+	// cache, which stands behind it and has the rest, it can't be taken back.
+	defaultShare = 16
+	// slabFrames is the step in which the cache grows: 2 MB.
+	slabFrames = 512
+	// growPause is how long the cache keeps its size once it has found the machine short of memory.
+	growPause = 10 * time.Second
+	// One frame in trialShare is kept for pages that have not yet been used again.
+	trialShare = 8
+	// A page counts as used again only after so many others have come in. A scan reads
+	// each page several times in a row, which says nothing about the future.
+	sameVisit = 16
+	// noFrame is never used, so that a File's table starts empty.
+	noFrame = 0
+)
+
+// Cache keeps checked pages, off the Go heap. Readers copy from it, so nothing holds a page in place.
+//
+// A new page joins the trial queue, and is evicted from its end unless it was used again meanwhile.
+// Then it joins the main queue, where it goes round for as long as it is used. So a scan
+// replaces only the trial queue.
+type Cache struct {
+	memory   []byte
+	slabs    []*[slabFrames]frame // each is set before any of its frames is given out
+	mayGrow  func() bool
+	lastFile atomic.Uint64
+	puts     atomic.Uint32 // a clock, which may wrap
+
+	mu                sync.Mutex // is taken before a frame's
+	made              uint32     // frames
+	growAfter         time.Time
+	free, trial, main queue
+}
+
+// frame describes the place for one page.
+type frame struct {
+	mu   sync.Mutex // covers the page's bytes too
+	key  uint64     // zero if the frame is free
+	born uint32     // as of Cache.puts
+	used bool
+
+	// Under Cache.mu.
+	inMain       bool
+	older, newer uint32
+}
+
+// queue is a list of frames.
+type queue struct{ oldest, newest, len uint32 }
+
+// NewCache returns a cache of at most so many bytes, or of one page. It takes memory only as it fills, and never gives it back.
+func NewCache(size int64) *Cache {
+	frames := max(size/PageSize, 1) + 1
+	return &Cache{
+		memory:  Allocate(int(frames * PageSize)).Bytes,
+		slabs:   make([]*[slabFrames]frame, frames/slabFrames+1),
+		mayGrow: func() bool { return true },
+	}
+}
+
+// defaultCache stops growing when the machine has less than half of its memory to spare.
+// So however many processes share a machine, their caches can't fill it.
+func defaultCache() *Cache {
+	c := NewCache(int64(headroom.MemoryLimit() / defaultShare))
+	c.mayGrow = func() bool { return headroom.SpareShare() > 0.5 }
+	return c
+}
+
+func (c *Cache) frame(n uint32) *frame { return &c.slabs[n/slabFrames][n%slabFrames] }
+
+func (c *Cache) page(n uint32) []byte { return c.memory[int(n)*PageSize:][:PageSize] }
+
+// get copies from an offset in a page, if frame n still has it, and returns how many bytes.
+func (c *Cache) get(dst []byte, n uint32, key uint64, offset int) (copied int) {
+	if n == noFrame {
+		return 0
+	}
+	f := c.frame(n)
+	f.mu.Lock()
+	if f.key == key {
+		copied = copy(dst, c.page(n)[offset:])
+		f.used = f.used || c.puts.Load()-f.born >= sameVisit
+	}
+	f.mu.Unlock()
+	return copied
+}
+
+func (c *Cache) has(n uint32, key uint64) bool {
+	if n == noFrame {
+		return false
+	}
+	f := c.frame(n)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.key == key
+}
+
+// put keeps the page at the start of data, and returns its frame.
+func (c *Cache) put(key uint64, data []byte) uint32 {
+	c.mu.Lock()
+	n := c.takeFrame()
+	c.push(&c.trial, n)
+	f := c.frame(n)
+	f.mu.Lock()
+	c.mu.Unlock()
+	f.key, f.born, f.used = key, c.puts.Add(1), false
+	copy(c.page(n), data)
+	f.mu.Unlock()
+	return n
+}
+
+// forget frees frame n, if it still has this page.
+func (c *Cache) forget(n uint32, key uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f := c.frame(n)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.key != key {
+		return
+	}
+	f.key = 0
+	if f.inMain {
+		c.remove(&c.main, n)
+	} else {
+		c.remove(&c.trial, n)
+	}
+	c.push(&c.free, n)
+}
+
+// takeFrame returns a frame that is in no queue. The caller holds mu.
+func (c *Cache) takeFrame() uint32 {
+	if n := c.free.oldest; n != noFrame {
+		c.remove(&c.free, n)
+		return n
+	}
+	if c.grow() {
+		return c.made
+	}
+	// Readers could keep every page in use for ever, so the search is bounded.
+	for spared := uint32(0); ; spared++ {
+		from := &c.main
+		if c.trial.len > c.made/trialShare || c.main.len == 0 {
+			from = &c.trial
+		}
+		n := from.oldest
+		c.remove(from, n)
+		if !c.frame(n).takeUsed() || spared == c.made {
+			return n
+		}
+		c.push(&c.main, n)
+	}
+}
+
+func (f *frame) takeUsed() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	used := f.used
+	f.used = false
+	return used
+}
+
+// grow adds a frame, if there is room.
+func (c *Cache) grow() bool {
+	n := c.made + 1
+	if int(n) >= len(c.memory)/PageSize {
+		return false
+	}
+	if slab := n / slabFrames; c.slabs[slab] == nil {
+		if time.Now().Before(c.growAfter) {
+			return false
+		}
+		if slab > 0 && !c.mayGrow() {
+			c.growAfter = time.Now().Add(growPause)
+			return false
+		}
+		c.slabs[slab] = new([slabFrames]frame)
+	}
+	c.made = n
+	return true
+}
+
+func (c *Cache) push(q *queue, n uint32) {
+	f := c.frame(n)
+	f.older, f.newer, f.inMain = q.newest, noFrame, q == &c.main
+	if q.newest == noFrame {
+		q.oldest = n
+	} else {
+		c.frame(q.newest).newer = n
+	}
+	q.newest = n
+	q.len++
+}
+
+func (c *Cache) remove(q *queue, n uint32) {
+	f := c.frame(n)
+	if f.older == noFrame {
+		q.oldest = f.newer
+	} else {
+		c.frame(f.older).newer = f.newer
+	}
+	if f.newer == noFrame {
+		q.newest = f.older
+	} else {
+		c.frame(f.newer).older = f.older
+	}
+	q.len--
+}

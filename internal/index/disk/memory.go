@@ -1,0 +1,31 @@
+package disk
+
+import "github.com/edsrzf/mmap-go"
+
+// minOffHeap keeps large tables, 500 MB for a full shard's locations, off the Go heap,
+// where they would raise the collector's goal in proportion.
+const minOffHeap = 1 << 20
+
+// Memory is bytes that no file stands behind, so they change only if the program changes them.
+type Memory struct {
+	Bytes   []byte
+	mapping mmap.MMap // nil on the heap
+}
+
+// Allocate returns zeroed memory, aligned for any number.
+func Allocate(size int) *Memory {
+	if size >= minOffHeap {
+		if mapping, err := mmap.MapRegion(nil, size, mmap.COPY, mmap.ANON, 0); err == nil {
+			return &Memory{mapping, mapping}
+		}
+	}
+	const align = 8 // Go aligns an allocation whose size is a multiple of this.
+	return &Memory{Bytes: make([]byte, size, (size+align-1)&^(align-1))}
+}
+
+// Free gives the memory back. Nothing may use it afterwards. m may be nil.
+func (m *Memory) Free() {
+	if m != nil && m.mapping != nil {
+		_ = m.mapping.Unmap() // It fails only for a range that isn't mapped.
+	}
+}

@@ -1,0 +1,145 @@
+package disk
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"slices"
+)
+
+const (
+	// A Scanner's reads double from minScan to maxScan while its caller goes on in order.
+	minScan, maxScan = 2 * PageSize, 64 * PageSize
+	// scanAhead is how far a scan asks the kernel to read ahead of it.
+	scanAhead = 1 << 20
+)
+
+// Scanner reads a file's body roughly in order. It goes past the cache, so that a merge or a
+// scrub doesn't push out what searches use. It belongs to one goroutine.
+type Scanner struct {
+	file   *File
+	buffer []byte // checked bytes
+	start  int64  // the buffer's offset
+	step   int64
+}
+
+// Scan returns a new Scanner.
+func (f *File) Scan() *Scanner { return &Scanner{file: f} }
+
+// Bytes returns a range of the body, which is valid until the next call.
+func (s *Scanner) Bytes(at, size int64) ([]byte, error) {
+	if err := s.file.checkRange(at, size); err != nil {
+		return nil, err
+	}
+	if at < s.start || at+size > s.start+int64(len(s.buffer)) {
+		if err := s.refill(at, size); err != nil {
+			return nil, err
+		}
+	}
+	return s.buffer[at-s.start:][:size], nil
+}
+
+func (s *Scanner) refill(at, size int64) error {
+	if at >= s.start && at <= s.start+int64(len(s.buffer))+s.step {
+		s.step = min(max(2*s.step, minScan), maxScan)
+	} else {
+		s.step = minScan
+	}
+	start := at - at%PageSize
+	end := min(max(PagesIn(at+size)*PageSize, start+s.step), s.file.sums.body)
+	if start/scanAhead != end/scanAhead {
+		_ = s.file.raw.file.Prefetch(end, 2*scanAhead) // Only advice.
+	}
+	s.start = start
+	s.buffer = slices.Grow(s.buffer[:0], int(end-start))
+	if err := s.file.readPages(s.buffer[:end-start], start); err != nil {
+		return err
+	}
+	s.buffer = s.buffer[:end-start]
+	return nil
+}
+
+// Reader gives the checked bytes of a whole file, past the cache. It is safe for concurrent use.
+type Reader struct{ file File }
+
+// OpenReader opens a file afresh, by its name.
+func (p Path) OpenReader(sums *Checksums) (*Reader, error) {
+	raw, err := p.OpenRaw()
+	if err != nil {
+		return nil, err
+	}
+	if raw.Size != sums.Size() {
+		return nil, errors.Join(p.Damaged("it has %d bytes, and had %d", raw.Size, sums.Size()), raw.Close())
+	}
+	return &Reader{File{raw: raw, sums: sums}}, nil
+}
+
+// Size returns the file's size.
+func (r *Reader) Size() int64 { return r.file.sums.Size() }
+
+// Close closes the file.
+func (r *Reader) Close() error { return r.file.raw.Close() }
+
+// ReadAt implements io.ReaderAt. It suits large reads.
+func (r *Reader) ReadAt(dst []byte, at int64) (int, error) {
+	if at < 0 {
+		return 0, errors.New("negative offset")
+	}
+	n := int(max(0, min(int64(len(dst)), r.Size()-at)))
+	inBody := max(0, min(int64(n), r.file.sums.body-at))
+	if err := r.readBody(dst[:inBody], at); err != nil {
+		return 0, err
+	}
+	if err := r.readTrailer(dst[inBody:n], at+inBody); err != nil {
+		return 0, err
+	}
+	if n < len(dst) {
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+func (r *Reader) readBody(dst []byte, at int64) error {
+	scanner := r.file.Scan()
+	for piece := range slices.Chunk(dst, maxScan) {
+		checked, err := scanner.Bytes(at, int64(len(piece)))
+		if err != nil {
+			return err
+		}
+		at += int64(copy(piece, checked))
+	}
+	return nil
+}
+
+func (r *Reader) readTrailer(dst []byte, at int64) error {
+	if len(dst) == 0 {
+		return nil
+	}
+	if err := r.file.raw.ReadUnchecked(dst, at); err != nil {
+		return err
+	}
+	if !bytes.HasPrefix(r.file.sums.trailer[at-r.file.sums.body:], dst) {
+		return r.file.raw.Damaged("its end has changed")
+	}
+	return nil
+}
+
+// Verify reads the file that has this name now, and compares every byte with its checksums.
+func (p Path) Verify(ctx context.Context, sums *Checksums) error {
+	r, err := p.OpenReader(sums)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	scanner := r.file.Scan()
+	for at := int64(0); at < sums.body; at += maxScan {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if _, err := scanner.Bytes(at, min(maxScan, sums.body-at)); err != nil {
+			return err
+		}
+	}
+	return r.readTrailer(make([]byte, len(sums.trailer)), sums.body)
+}
