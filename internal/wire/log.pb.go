@@ -2857,8 +2857,8 @@ func (x *Slice) GetBlobs() []*Blob {
 	return nil
 }
 
-// Op adds or removes the location (blob, the push's repository, path).
-// A push has at most one Op for a blob and path.
+// Op adds or removes the location (blob, the push's repository, path, attributes).
+// A push has at most one Op for a location.
 type Op struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tag    uint32                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
@@ -2866,7 +2866,9 @@ type Op struct {
 	Path   []byte                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
 	Remove bool                   `protobuf:"varint,4,opt,name=remove,proto3" json:"remove,omitempty"`
 	// A file over the size limit. Its blob is blob.Oversized, with empty content.
-	Oversized     bool `protobuf:"varint,5,opt,name=oversized,proto3" json:"oversized,omitempty"`
+	Oversized bool `protobuf:"varint,5,opt,name=oversized,proto3" json:"oversized,omitempty"`
+	// A linguist.Attributes. A remove must repeat those of the add that it ends.
+	Attributes    uint64 `protobuf:"varint,6,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2934,6 +2936,13 @@ func (x *Op) GetOversized() bool {
 		return x.Oversized
 	}
 	return false
+}
+
+func (x *Op) GetAttributes() uint64 {
+	if x != nil {
+		return x.Attributes
+	}
+	return 0
 }
 
 type Blob struct {
@@ -3243,13 +3252,16 @@ const file_log_proto_rawDesc = "" +
 	"\x05Slice\x12\x1a\n" +
 	"\x03ops\x18\x01 \x03(\v2\b.spur.OpR\x03ops\x12 \n" +
 	"\x05blobs\x18\x02 \x03(\v2\n" +
-	".spur.BlobR\x05blobs\"t\n" +
+	".spur.BlobR\x05blobs\"\x94\x01\n" +
 	"\x02Op\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\rR\x03tag\x12\x12\n" +
 	"\x04blob\x18\x02 \x01(\fR\x04blob\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\fR\x04path\x12\x16\n" +
 	"\x06remove\x18\x04 \x01(\bR\x06remove\x12\x1c\n" +
-	"\toversized\x18\x05 \x01(\bR\toversized\"0\n" +
+	"\toversized\x18\x05 \x01(\bR\toversized\x12\x1e\n" +
+	"\n" +
+	"attributes\x18\x06 \x01(\x04R\n" +
+	"attributes\"0\n" +
 	"\x04Blob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontentB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"

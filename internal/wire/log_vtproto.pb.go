@@ -2607,6 +2607,11 @@ func (m *Op) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Attributes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Attributes))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Oversized {
 		i--
 		if m.Oversized {
@@ -3804,6 +3809,9 @@ func (m *Op) SizeVT() (n int) {
 	}
 	if m.Oversized {
 		n += 2
+	}
+	if m.Attributes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Attributes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10448,6 +10456,25 @@ func (m *Op) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Oversized = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Attributes", wireType)
+			}
+			m.Attributes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Attributes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

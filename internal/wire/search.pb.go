@@ -345,8 +345,11 @@ type SearchResponse struct {
 	// A budget stopped the scan, not the limit. covered still says how far it got.
 	OutOfBudget bool `protobuf:"varint,4,opt,name=out_of_budget,json=outOfBudget,proto3" json:"out_of_budget,omitempty"`
 	// By shard: readable oversized files that the query doesn't rule out.
-	Oversized     map[uint32]uint32 `protobuf:"bytes,5,rep,name=oversized,proto3" json:"oversized,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Work          *Work             `protobuf:"bytes,6,opt,name=work,proto3" json:"work,omitempty"`
+	Oversized map[uint32]uint32 `protobuf:"bytes,5,rep,name=oversized,proto3" json:"oversized,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Work      *Work             `protobuf:"bytes,6,opt,name=work,proto3" json:"work,omitempty"`
+	// A query.Obstacles: what may hide a match in readable files that the query doesn't rule out.
+	// Only a scan that counts oversized files, has no after and finds no hit looks for them.
+	Obstacles     uint32 `protobuf:"varint,15,opt,name=obstacles,proto3" json:"obstacles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,6 +424,13 @@ func (x *SearchResponse) GetWork() *Work {
 		return x.Work
 	}
 	return nil
+}
+
+func (x *SearchResponse) GetObstacles() uint32 {
+	if x != nil {
+		return x.Obstacles
+	}
+	return 0
 }
 
 type Hit struct {
@@ -899,10 +909,12 @@ func (x *File) GetDefinition() bool {
 }
 
 type Location struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Repo          uint32                 `protobuf:"varint,1,opt,name=repo,proto3" json:"repo,omitempty"`
-	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	Language      string                 `protobuf:"bytes,3,opt,name=language,proto3" json:"language,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Repo     uint32                 `protobuf:"varint,1,opt,name=repo,proto3" json:"repo,omitempty"`
+	Path     []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Language string                 `protobuf:"bytes,3,opt,name=language,proto3" json:"language,omitempty"`
+	// A linguist.Attributes.
+	Attributes    uint64 `protobuf:"varint,4,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -956,6 +968,13 @@ func (x *Location) GetLanguage() string {
 		return x.Language
 	}
 	return ""
+}
+
+func (x *Location) GetAttributes() uint64 {
+	if x != nil {
+		return x.Attributes
+	}
+	return 0
 }
 
 // LookupRequest asks which blobs have a location that is live at epoch.
@@ -1451,7 +1470,7 @@ const file_search_proto_rawDesc = "" +
 	"\x06inline\x18\t \x01(\rR\x06inline\x12$\n" +
 	"\x06detail\x18\n" +
 	" \x01(\v2\f.spur.DetailR\x06detail\x12'\n" +
-	"\x0fcount_oversized\x18\v \x01(\bR\x0ecountOversized\"\xaa\x02\n" +
+	"\x0fcount_oversized\x18\v \x01(\bR\x0ecountOversized\"\xc8\x02\n" +
 	"\x0eSearchResponse\x12\x1a\n" +
 	"\banswered\x18\x01 \x03(\rR\banswered\x12\x1d\n" +
 	"\x04hits\x18\x02 \x03(\v2\t.spur.HitR\x04hits\x12\x18\n" +
@@ -1459,7 +1478,8 @@ const file_search_proto_rawDesc = "" +
 	"\rout_of_budget\x18\x04 \x01(\bR\voutOfBudget\x12A\n" +
 	"\toversized\x18\x05 \x03(\v2#.spur.SearchResponse.OversizedEntryR\toversized\x12\x1e\n" +
 	"\x04work\x18\x06 \x01(\v2\n" +
-	".spur.WorkR\x04work\x1a<\n" +
+	".spur.WorkR\x04work\x12\x1c\n" +
+	"\tobstacles\x18\x0f \x01(\rR\tobstacles\x1a<\n" +
 	"\x0eOversizedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"7\n" +
@@ -1506,11 +1526,14 @@ const file_search_proto_rawDesc = "" +
 	"\x05lossy\x18\x06 \x01(\bR\x05lossy\x12\x1e\n" +
 	"\n" +
 	"definition\x18\a \x01(\bR\n" +
-	"definition\"N\n" +
+	"definition\"n\n" +
 	"\bLocation\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1a\n" +
-	"\blanguage\x18\x03 \x01(\tR\blanguage\"[\n" +
+	"\blanguage\x18\x03 \x01(\tR\blanguage\x12\x1e\n" +
+	"\n" +
+	"attributes\x18\x04 \x01(\x04R\n" +
+	"attributes\"[\n" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
 	"\x05wants\x18\x02 \x03(\v2\n" +

@@ -359,6 +359,11 @@ func (m *SearchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Obstacles != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Obstacles))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Work != nil {
 		size, err := m.Work.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -920,6 +925,11 @@ func (m *Location) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Attributes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Attributes))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Language) > 0 {
 		i -= len(m.Language)
@@ -1555,6 +1565,9 @@ func (m *SearchResponse) SizeVT() (n int) {
 		l = m.Work.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Obstacles != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Obstacles))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1747,6 +1760,9 @@ func (m *Location) SizeVT() (n int) {
 	l = len(m.Language)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Attributes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Attributes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3148,6 +3164,25 @@ func (m *SearchResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Obstacles", wireType)
+			}
+			m.Obstacles = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Obstacles |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4389,6 +4424,25 @@ func (m *Location) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Language = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Attributes", wireType)
+			}
+			m.Attributes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Attributes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
