@@ -25,6 +25,8 @@ var shared = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: idleCo
 type Client struct {
 	URL   string
 	Token string
+
+	transport http.RoundTripper // nil for the shared connections
 }
 
 // As returns a client of the same gateway with another token.
@@ -32,9 +34,15 @@ func (c *Client) As(token string) *Client { return &Client{URL: c.URL, Token: to
 
 // Do sends any request and returns the answer's body. A status other than 200 is a *Refusal.
 func (c *Client) Do(ctx context.Context, method, path string, body io.Reader, header http.Header) ([]byte, error) {
+	answer, _, err := c.exchange(ctx, method, path, body, header)
+	return answer, err
+}
+
+// exchange is Do, and returns the answer's header too.
+func (c *Client) exchange(ctx context.Context, method, path string, body io.Reader, header http.Header) ([]byte, http.Header, error) {
 	request, err := http.NewRequestWithContext(ctx, method, c.URL+path, body)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if body != nil {
 		request.Header.Set("Content-Type", "application/json")
@@ -43,19 +51,23 @@ func (c *Client) Do(ctx context.Context, method, path string, body io.Reader, he
 		request.Header.Set("Authorization", "Bearer "+c.Token)
 	}
 	maps.Copy(request.Header, header)
-	response, err := shared.Do(request)
+	sender := shared
+	if c.transport != nil {
+		sender = &http.Client{Transport: c.transport}
+	}
+	response, err := sender.Do(request)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer response.Body.Close()
 	answer, err := io.ReadAll(response.Body)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if response.StatusCode != http.StatusOK {
-		return nil, refusalOf(response, answer)
+		return nil, nil, refusalOf(response, answer)
 	}
-	return answer, nil
+	return answer, response.Header, nil
 }
 
 func refusalOf(response *http.Response, body []byte) *Refusal {
@@ -132,7 +144,22 @@ func (c *Client) Repo(ctx context.Context, name, snapshot string) (*Repo, error)
 	if snapshot != "" {
 		path += "?snapshot=" + url.QueryEscape(snapshot)
 	}
-	return decode[Repo](c.Do(ctx, http.MethodGet, path, nil, nil))
+	body, header, err := c.exchange(ctx, http.MethodGet, path, nil, nil)
+	repo, err := decode[Repo](body, err)
+	if err != nil {
+		return nil, err
+	}
+	repo.ETag = header.Get("ETag")
+	return repo, nil
+}
+
+// Tree lists a repository's top folder, at a snapshot unless that is empty.
+func (c *Client) Tree(ctx context.Context, repo, snapshot string) (*Tree, error) {
+	query := url.Values{"repo": {repo}}
+	if snapshot != "" {
+		query.Set("snapshot", snapshot)
+	}
+	return decode[Tree](c.Do(ctx, http.MethodGet, "/api/v1/tree?"+query.Encode(), nil, nil))
 }
 
 // File returns a file's text, at a snapshot unless that is empty.

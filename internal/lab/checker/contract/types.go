@@ -21,6 +21,7 @@ const (
 	ReasonMissing   = "shards_missing"
 	ReasonBudget    = "budget"
 	ReasonOversized = "oversized_files"
+	ReasonDamaged   = "damaged"
 )
 
 // Refusal is an answer with any status but 200.
@@ -67,6 +68,17 @@ type Repo struct {
 	Acknowledged string  `json:"acknowledged_commit"`
 	Indexed      string  `json:"indexed_commit"`
 	LagSeconds   float64 `json:"lag_seconds"`
+	// ETag is the version of the settings, from the answer's header.
+	ETag string `json:"etag,omitempty"`
+}
+
+// Tree is a folder at one commit.
+type Tree struct {
+	Commit  string `json:"commit"`
+	Entries []struct {
+		Name string `json:"name"`
+		Blob string `json:"blob,omitempty"` // of a file
+	} `json:"entries"`
 }
 
 // Status is the cluster's state.
@@ -115,6 +127,8 @@ type Coverage struct {
 	} `json:"shards"`
 	Lag            Lag `json:"lag"`
 	OversizedFiles int `json:"oversized_files,omitempty"`
+	// Damaged names the repositories that are withheld because they lost data.
+	Damaged []string `json:"damaged,omitempty"`
 }
 
 // Has reports whether the answer gives this reason for being partial.
