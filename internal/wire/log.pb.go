@@ -515,7 +515,9 @@ type Result struct {
 	Repo       uint32 `protobuf:"varint,3,opt,name=repo,proto3" json:"repo,omitempty"`
 	PushNumber uint64 `protobuf:"varint,4,opt,name=push_number,json=pushNumber,proto3" json:"push_number,omitempty"`
 	// It changed nothing, because of Command.unchanged_since.
-	Overtaken     bool `protobuf:"varint,5,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
+	Overtaken bool `protobuf:"varint,5,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
+	// For SetRepo and SetTeam: the new version.
+	Version       uint64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -583,6 +585,13 @@ func (x *Result) GetOvertaken() bool {
 		return x.Overtaken
 	}
 	return false
+}
+
+func (x *Result) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // Refusal is an api.Error on its way between processes.
@@ -848,7 +857,7 @@ type SetTeam struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Members []string               `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
-	// In the catalog's row only: the epoch that wrote it.
+	// In the catalog's row only: the version of its members.
 	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -908,9 +917,11 @@ func (x *SetTeam) GetVersion() uint64 {
 type AddToken struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// SHA-256 of the token. The token itself is stored nowhere.
-	Hash          []byte `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
-	User          string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
-	ExpiresMs     int64  `protobuf:"varint,3,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	Hash      []byte `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	User      string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	ExpiresMs int64  `protobuf:"varint,3,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	// In the catalog's row only: the epoch that added it.
+	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -962,6 +973,13 @@ func (x *AddToken) GetUser() string {
 func (x *AddToken) GetExpiresMs() int64 {
 	if x != nil {
 		return x.ExpiresMs
+	}
+	return 0
+}
+
+func (x *AddToken) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -1890,8 +1908,9 @@ type Repo struct {
 	// A superset of the shards that hold its files: see docs/formats/log.md.
 	Shards []byte `protobuf:"bytes,11,opt,name=shards,proto3" json:"shards,omitempty"`
 	Source string `protobuf:"bytes,12,opt,name=source,proto3" json:"source,omitempty"`
-	// The epochs that last wrote its settings, and that accepted its last push.
-	Version       uint64 `protobuf:"varint,13,opt,name=version,proto3" json:"version,omitempty"`
+	// The version of its settings: see docs/formats/log.md.
+	Version uint64 `protobuf:"varint,13,opt,name=version,proto3" json:"version,omitempty"`
+	// The epoch that accepted its last push.
 	Pushed        uint64 `protobuf:"varint,14,opt,name=pushed,proto3" json:"pushed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2415,12 +2434,12 @@ type Meta struct {
 	LastChange uint64 `protobuf:"varint,15,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
 	// The version of all rows.
 	Format uint32 `protobuf:"varint,16,opt,name=format,proto3" json:"format,omitempty"`
-	// The epoch from which repositories are listed by their readers.
-	AudiencesFrom uint64 `protobuf:"varint,17,opt,name=audiences_from,json=audiencesFrom,proto3" json:"audiences_from,omitempty"`
-	// The sum of the hashes of all other rows, and this row's own checksum.
-	Digest        uint64 `protobuf:"fixed64,18,opt,name=digest,proto3" json:"digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The epoch from which all repositories are listed by audience. Until then
+	// it is zero, and those up to audiences_through are.
+	AudiencesFrom    uint64 `protobuf:"varint,17,opt,name=audiences_from,json=audiencesFrom,proto3" json:"audiences_from,omitempty"`
+	AudiencesThrough uint32 `protobuf:"varint,18,opt,name=audiences_through,json=audiencesThrough,proto3" json:"audiences_through,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Meta) Reset() {
@@ -2572,9 +2591,9 @@ func (x *Meta) GetAudiencesFrom() uint64 {
 	return 0
 }
 
-func (x *Meta) GetDigest() uint64 {
+func (x *Meta) GetAudiencesThrough() uint32 {
 	if x != nil {
-		return x.Digest
+		return x.AudiencesThrough
 	}
 	return 0
 }
@@ -3042,14 +3061,15 @@ const file_log_proto_rawDesc = "" +
 	"\fPrecondition\x12\x16\n" +
 	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x16\n" +
-	"\x06absent\x18\x03 \x01(\bR\x06absent\"\x9a\x01\n" +
+	"\x06absent\x18\x03 \x01(\bR\x06absent\"\xb4\x01\n" +
 	"\x06Result\x12'\n" +
 	"\arefusal\x18\x01 \x01(\v2\r.spur.RefusalR\arefusal\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04repo\x18\x03 \x01(\rR\x04repo\x12\x1f\n" +
 	"\vpush_number\x18\x04 \x01(\x04R\n" +
 	"pushNumber\x12\x1c\n" +
-	"\tovertaken\x18\x05 \x01(\bR\tovertaken\"K\n" +
+	"\tovertaken\x18\x05 \x01(\bR\tovertaken\x12\x18\n" +
+	"\aversion\x18\x06 \x01(\x04R\aversion\"K\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
@@ -3080,12 +3100,13 @@ const file_log_proto_rawDesc = "" +
 	"\aSetTeam\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\tR\amembers\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"Q\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"g\n" +
 	"\bAddToken\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
-	"expires_ms\x18\x03 \x01(\x03R\texpiresMs\"6\n" +
+	"expires_ms\x18\x03 \x01(\x03R\texpiresMs\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"6\n" +
 	"\fRevokeTokens\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\"\x99\x02\n" +
@@ -3207,7 +3228,7 @@ const file_log_proto_rawDesc = "" +
 	"\x0eaccepted_epoch\x18\x04 \x01(\x04R\racceptedEpoch\x12\x1f\n" +
 	"\vaccepted_ms\x18\x05 \x01(\x03R\n" +
 	"acceptedMs\x12'\n" +
-	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\"\x9b\x04\n" +
+	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\"\xb0\x04\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -3228,8 +3249,8 @@ const file_log_proto_rawDesc = "" +
 	"\vlast_change\x18\x0f \x01(\x04R\n" +
 	"lastChange\x12\x16\n" +
 	"\x06format\x18\x10 \x01(\rR\x06format\x12%\n" +
-	"\x0eaudiences_from\x18\x11 \x01(\x04R\raudiencesFrom\x12\x16\n" +
-	"\x06digest\x18\x12 \x01(\x06R\x06digest\"\xc5\x02\n" +
+	"\x0eaudiences_from\x18\x11 \x01(\x04R\raudiencesFrom\x12+\n" +
+	"\x11audiences_through\x18\x12 \x01(\rR\x10audiencesThrough\"\xc5\x02\n" +
 	"\x06Update\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x16\n" +
