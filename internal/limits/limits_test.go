@@ -1,4 +1,4 @@
-package limits
+package limits_test
 
 import (
 	"os"
@@ -12,6 +12,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/limits"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/store/tree"
 )
@@ -28,26 +29,26 @@ func TestDocsStateTheLimitsOfTheCode(t *testing.T) {
 	}
 	require.Equal(t, []int64{ // In the page's order.
 		query.MaxLength, query.MaxTerms, query.MaxDepth, query.MaxProgram, query.MaxWideClasses,
-		api.MaxLimit, api.MaxLines, api.MaxLocations, api.MaxContext, api.MaxTimeoutMS, FolderEntries,
+		api.MaxLimit, api.MaxLines, api.MaxLocations, api.MaxContext, api.MaxTimeoutMS, limits.FolderEntries,
 
-		blob.MaxSize, tree.MaxPath, LineBytes, PushFiles, PushBytes, PushPathBytes, ZstdWindowBytes, api.MaxBlobList,
-		Pushes, int64(PushQueueTime), int64(PushWaitTime),
+		blob.MaxSize, tree.MaxPath, limits.LineBytes, limits.PushFiles, limits.PushBytes, limits.PushPathBytes, limits.ZstdWindowBytes, api.MaxBlobList,
+		limits.Pushes, int64(limits.PushQueueTime), int64(limits.PushWaitTime),
 
-		RepoNameBytes, NameBytes, Readers, TeamMembers, CommandBytes, int64(TokenLife), RepoPage,
+		limits.RepoNameBytes, limits.NameBytes, limits.Readers, limits.TeamMembers, limits.CommandBytes, int64(limits.TokenLife), limits.RepoPage,
 
-		RequestBytes, HeaderBytes, int64(StallTime),
+		limits.RequestBytes, limits.HeaderBytes, int64(limits.StallTime),
 	}, stated)
 }
 
 func TestNames(t *testing.T) {
-	for _, name := range []string{"a/b", "Acme-Inc/.github", "~me/c++", "a/" + strings.Repeat("b", RepoNameBytes-2)} {
-		require.NoError(t, CheckRepoName(name))
+	for _, name := range []string{"a/b", "Acme-Inc/.github", "~me/c++", "a/" + strings.Repeat("b", limits.RepoNameBytes-2)} {
+		require.NoError(t, limits.CheckRepoName(name))
 	}
-	for _, name := range []string{"", "a", "a/", "/b", "a//c", "a/b/", "a/../c", "../b", "a/.", "a/b c", "a/b\n", "a/é", "a/" + strings.Repeat("b", RepoNameBytes-1)} {
-		require.True(t, api.HasCode(CheckRepoName(name), api.CodeInvalidRequest), "%q", name)
+	for _, name := range []string{"", "a", "a/", "/b", "a//c", "a/b/", "a/../c", "../b", "a/.", "a/b c", "a/b\n", "a/é", "a/" + strings.Repeat("b", limits.RepoNameBytes-1)} {
+		require.True(t, api.HasCode(limits.CheckRepoName(name), api.CodeInvalidRequest), "%q", name)
 	}
-	require.NoError(t, CheckName("it", "auth0|José Ñ@example.com"))
-	for _, name := range []string{"", "a\x00", "a\x1b[0m", "a\u0085", "\xff", strings.Repeat("a", NameBytes+1)} {
-		require.True(t, api.HasCode(CheckName("it", name), api.CodeInvalidRequest), "%q", name)
+	require.NoError(t, limits.CheckName("it", "auth0|José Ñ@example.com"))
+	for _, name := range []string{"", "a\x00", "a\x1b[0m", "a\u0085", "\xff", strings.Repeat("a", limits.NameBytes+1)} {
+		require.True(t, api.HasCode(limits.CheckName("it", name), api.CodeInvalidRequest), "%q", name)
 	}
 }

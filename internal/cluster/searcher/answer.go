@@ -98,7 +98,7 @@ func (p *page) answer() (*api.SearchResponse, error) {
 		}
 	}
 	closing := p.closing(reason{api.ReasonLimit, more}, reason{api.ReasonLines, cutLines}, reason{api.ReasonLocations, cutLocations})
-	resp.Partial, resp.PartialReasons, resp.OversizedFiles, resp.Hint = closing.Partial, closing.PartialReasons, closing.OversizedFiles, closing.Hint
+	resp.Partial, resp.PartialReasons, resp.OversizedFiles = closing.Partial, closing.PartialReasons, closing.OversizedFiles
 	resp.Snapshot, resp.Shards, resp.Lag = closing.Snapshot, closing.Shards, closing.Lag
 	return resp, nil
 }
@@ -111,7 +111,7 @@ type reason struct {
 // closing says what an answer covers and leaves out.
 func (j *job) closing(reasons ...reason) *api.ExportDone {
 	done := &api.ExportDone{
-		Done: true, OversizedFiles: j.gaps.oversized, Hint: j.query.Hint,
+		Done: true, OversizedFiles: j.gaps.oversized,
 		Snapshot: FormatSnapshot(j.begin.Cluster, j.begin.View.ContentEpoch),
 		Shards:   api.Shards{Total: int(j.begin.Cluster.Shards), Missing: int(j.gaps.missing.GetCardinality())},
 		Lag:      Lag(j.begin.Lag),
@@ -123,9 +123,6 @@ func (j *job) closing(reasons ...reason) *api.ExportDone {
 		if r.holds {
 			done.Partial, done.PartialReasons = true, append(done.PartialReasons, r.name)
 		}
-	}
-	if j.gaps.outOfBudget {
-		done.Hint = "The search stopped before it had read every candidate. " + narrowing
 	}
 	return done
 }

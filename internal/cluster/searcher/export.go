@@ -76,6 +76,8 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, query stri
 	}
 	done := j.closing()
 	done.Files = e.files
+	advice := j.advise(ctx, e.files == 0)
+	done.Hint, done.Suggestion = advice.Hint, advice.Suggestion
 	return done, nil
 }
 

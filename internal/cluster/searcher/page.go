@@ -66,6 +66,8 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 	if err != nil {
 		return nil, err
 	}
+	advice := j.advise(ctx, len(resp.Results) == 0 && req.Cursor == "")
+	resp.Hint, resp.Suggestion = advice.Hint, advice.Suggestion
 	resp.Stats = api.Stats{TookMS: float64(time.Since(began).Microseconds()) / 1000}
 	return resp, nil
 }

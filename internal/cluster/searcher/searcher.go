@@ -53,8 +53,9 @@ func New(config Config) *Searcher { return &Searcher{Config: config, admission: 
 // job is what a search and an export have in common.
 type job struct {
 	*Searcher
-	query *query.Query
-	begin *wire.BeginResponse
+	caller *wire.Credentials
+	query  *query.Query
+	begin  *wire.BeginResponse
 	// shards lists those in scope that have answered every round so far.
 	shards []uint32
 	gaps   gaps
@@ -78,7 +79,7 @@ func (s *Searcher) start(ctx context.Context, req *wire.BeginRequest) (*job, err
 	if err != nil {
 		return nil, err
 	}
-	j := &job{Searcher: s, query: q, begin: begin, shards: begin.Shards, gaps: gaps{missing: roaring.New()}}
+	j := &job{Searcher: s, caller: req.Credentials, query: q, begin: begin, shards: begin.Shards, gaps: gaps{missing: roaring.New()}}
 	if !begin.Scoped {
 		j.shards = allShards(begin.Cluster)
 	}

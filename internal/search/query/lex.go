@@ -1,6 +1,10 @@
 package query
 
-import "strings"
+import (
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
 
 type tokenKind uint8
 
@@ -17,8 +21,8 @@ const (
 
 type token struct {
 	kind tokenKind
-	// at is the token's offset in the query, in bytes.
-	at int
+	// The token is the bytes of the query from at to end. Its value, as typed, starts at valueAt.
+	at, valueAt, end int
 	// qualifier is the word before the colon, or empty.
 	qualifier string
 	negated   bool
@@ -37,10 +41,9 @@ type lexer struct {
 	pos int
 	// groups counts the open grouping parentheses.
 	groups int
-	// codeParens and inCodeString carry over from one word to the next, so that the
-	// second words of f(a, b) and log("a ") close what the first ones opened.
-	codeParens   int
-	inCodeString bool
+	// codeParens carries over from one word to the next, so that the second word
+	// of f(a, b) closes what the first one opened.
+	codeParens int
 }
 
 func isSpace(c byte) bool { return c == ' ' || c == '\t' || c == '\n' || c == '\r' }
@@ -51,6 +54,7 @@ func lex(src string) ([]token, error) {
 	tokens := make([]token, 0, 4)
 	for terms := 0; ; {
 		t, err := l.next()
+		t.end = l.pos
 		if t.kind == tokenTerm || t.kind == tokenCase {
 			terms++
 		}
@@ -60,14 +64,14 @@ func lex(src string) ([]token, error) {
 		case l.groups > MaxDepth:
 			return nil, tooDeep(src, t.at)
 		case terms > MaxTerms:
-			return nil, invalid(src, t.at, "Split it into several queries, or use org: in place of many repo: terms.", "the query has more than %d terms", MaxTerms)
+			return nil, tooManyTerms(src, t.at)
 		}
 		tokens = append(tokens, t)
 		if t.kind == tokenEnd {
 			return tokens, nil
 		}
 		if t.kind != tokenTerm || t.qualifier != "" {
-			l.codeParens, l.inCodeString = 0, false
+			l.codeParens = 0
 		}
 	}
 }
@@ -81,12 +85,12 @@ func (l *lexer) next() (token, error) {
 	switch {
 	case rest == "":
 		return t, nil
-	case rest[0] == '(' && !l.inCodeString && opensGroup(rest):
+	case rest[0] == '(' && opensGroup(rest):
 		l.pos++
 		l.groups++
 		t.kind = tokenOpen
 		return t, nil
-	case rest[0] == ')' && l.groups > 0 && (l.codeParens == 0 || l.closesLast(rest)):
+	case l.closesGroup(rest):
 		l.pos++
 		l.groups--
 		t.kind = tokenClose
@@ -101,8 +105,11 @@ func (l *lexer) next() (token, error) {
 	return l.term()
 }
 
-// closesLast reports whether no later parenthesis could close the group, as in ( a OR f( ).
-func (l *lexer) closesLast(rest string) bool { return strings.Count(rest, ")") <= l.groups }
+// closesGroup reports whether rest starts with the parenthesis that ends a group. Pasted code
+// has the first claim to it, unless no later one could close the group, as in ( a OR f( ).
+func (l *lexer) closesGroup(rest string) bool {
+	return strings.HasPrefix(rest, ")") && l.groups > 0 && (l.codeParens == 0 || strings.Count(rest, ")") <= l.groups)
+}
 
 // opensGroup tells a group from code such as (int)x or (), which closes the
 // parenthesis inside its first word and goes on, or has nothing in it.
@@ -142,7 +149,7 @@ func cutQualifier(s string) (name string, length int) {
 
 // endsTerm reports whether a term may end just before offset i.
 func (l *lexer) endsTerm(i int) bool {
-	return i == len(l.src) || isSpace(l.src[i]) || l.src[i] == ')' && l.groups > 0
+	return i == len(l.src) || isSpace(l.src[i]) || l.closesGroup(l.src[i:])
 }
 
 func (l *lexer) term() (token, error) {
@@ -150,17 +157,18 @@ func (l *lexer) term() (token, error) {
 	if name, length := cutQualifier(l.src[l.pos:]); name != "" {
 		t.qualifier, t.negated = name, l.src[l.pos] == '-'
 		l.pos += length
-		l.codeParens, l.inCodeString = 0, false
+		l.codeParens = 0
 		if name == "case" {
 			t.kind = tokenCase
 		}
 	}
+	t.valueAt = l.pos
 	rest := l.src[l.pos:]
 	end := 0
 	switch {
-	case strings.HasPrefix(rest, `"`) && !l.inCodeString:
+	case strings.HasPrefix(rest, `"`):
 		if end = closingQuote(rest); end == 0 {
-			return t, invalid(l.src, l.pos, `Close it, or write \" to search for a quotation mark.`, "the quotation mark is never closed")
+			return t, unclosedQuote(l.src, l.pos)
 		}
 		t.form, t.value = quoted, unescape(rest[1:end])
 	case strings.HasPrefix(rest, "/"):
@@ -208,7 +216,7 @@ func (l *lexer) closingSlash() int {
 	return 0
 }
 
-// word reads up to a space, or to the parenthesis that closes a group.
+// word reads up to a space, or to the parenthesis that closes a group. Neither counts inside a quoted string.
 func (l *lexer) word() string {
 	start := l.pos
 	for ; l.pos < len(l.src) && !isSpace(l.src[l.pos]); l.pos++ {
@@ -216,7 +224,7 @@ func (l *lexer) word() string {
 		case isEscape(l.src[l.pos:]):
 			l.pos++
 		case c == '"':
-			l.inCodeString = !l.inCodeString
+			l.pos += l.stringLength()
 		case c == '(':
 			l.codeParens++
 		case c == ')' && l.codeParens > 0:
@@ -227,6 +235,37 @@ func (l *lexer) word() string {
 	}
 	return l.src[start:l.pos]
 }
+
+// stringLength returns how far away the quotation mark is that closes the one at l.pos,
+// or 0 if that one stands alone, as the first does in: href="http path:"my docs"
+func (l *lexer) stringLength() int {
+	end := closingQuote(l.src[l.pos:])
+	if end == 0 || strings.Contains(l.src[l.pos:l.pos+end], "\n") || l.opensQuotedTerm(l.pos+end) {
+		return 0
+	}
+	return end
+}
+
+// opensQuotedTerm reports whether the quotation mark at offset i starts a term of its own, or a qualifier's value.
+func (l *lexer) opensQuotedTerm(i int) bool {
+	space := strings.LastIndexAny(l.src[l.pos:i], " \t")
+	if space < 0 {
+		return false
+	}
+	before := strings.TrimLeft(l.src[l.pos+space+1:i], "(")
+	if _, length := cutQualifier(before); length < len(before) {
+		return false
+	}
+	// Code goes on after a string with punctuation, as in log("a ", "b"), and not with a word.
+	next, _ := utf8.DecodeRuneInString(l.src[i+1:])
+	if before == "" && !isWordRune(next) {
+		return false
+	}
+	end := closingQuote(l.src[i:])
+	return end > 0 && l.endsTerm(i+end+1)
+}
+
+func isWordRune(r rune) bool { return r == '_' || unicode.IsLetter(r) || unicode.IsDigit(r) }
 
 func isEscape(s string) bool { return strings.HasPrefix(s, `\"`) || strings.HasPrefix(s, `\\`) }
 

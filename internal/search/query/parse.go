@@ -5,17 +5,21 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
-
-	"github.com/go-enry/go-enry/v2"
-
-	"github.com/spur-search/spur/api"
 )
 
 // Parse parses a query. Its errors are *api.Error, with the code invalid_query.
 func Parse(src string) (*Query, error) {
+	q, err := parse(src)
+	if err != nil {
+		return nil, withSuggestion(src, err)
+	}
+	return q, nil
+}
+
+// parse is Parse without the work of finding a suggestion. Its errors are *refusal.
+func parse(src string) (*Query, error) {
 	if len(src) > MaxLength {
-		return nil, api.Errorf(api.CodeInvalidQuery, "Search for a shorter part of it, or split it into several queries.",
-			"the query has %d bytes, and the limit is %d", len(src), MaxLength)
+		return nil, tooLong(src)
 	}
 	if !utf8.ValidString(src) {
 		return nil, invalid(src, firstInvalid(src), `Send the query as UTF-8. /\x{FFFD}/ finds a file's invalid bytes.`, "the query is not UTF-8")
@@ -24,7 +28,7 @@ func Parse(src string) (*Query, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := parser{src: src, tokens: tokens}
+	p := parser{src: src, all: tokens, tokens: tokens}
 	if err := p.readCase(); err != nil {
 		return nil, err
 	}
@@ -35,9 +39,7 @@ func Parse(src string) (*Query, error) {
 	if root == nil {
 		return nil, p.nothingToSearch(0)
 	}
-	q := &Query{Terms: p.terms, Root: root}
-	q.Hint = q.advice()
-	return q, nil
+	return &Query{Terms: p.terms, Root: root, source: src, tokens: tokens}, nil
 }
 
 func firstInvalid(s string) int {
@@ -52,14 +54,15 @@ func firstInvalid(s string) int {
 // parser descends through OR, AND and NOT. Its methods return a nil *Expr for
 // a part that holds only case:, which is a setting and not a term.
 type parser struct {
-	src       string
-	tokens    []token
-	terms     []Term
-	exactCase bool
-	depth     int
-	nots      int
-	program   int
-	wide      int
+	src string
+	// tokens are those of all that have yet to be taken.
+	all, tokens []token
+	terms       []Term
+	exactCase   bool
+	depth       int
+	nots        int
+	program     int
+	wide        int
 }
 
 // readCase runs first, since case: applies to the terms before it too.
@@ -70,10 +73,11 @@ func (p *parser) readCase() error {
 			continue
 		}
 		if t.negated || i > 0 && p.tokens[i-1].kind == tokenNot {
-			return invalid(p.src, t.at, "Leave it out to ignore case.", "case: can't be negated")
+			return invalid(p.src, t.at, "Leave it out to ignore case.", "case: can't be negated").mend(p.without(t))
 		}
 		if t.value != "yes" && t.value != "no" {
-			return invalid(p.src, t.at, "Write case:yes for exact case, or put the word in quotes to search for it.", "case: takes yes or no")
+			return invalid(p.src, t.at, "Write case:yes for exact case, or put the word in quotes to search for it.", "case: takes yes or no").
+				mend(p.likelyCase(t))
 		}
 		if seen && p.exactCase != (t.value == "yes") {
 			return invalid(p.src, t.at, "case: applies to the whole query. Use /(?-i)Regex/ for exact case in one term.", "case:yes and case:no are both given")
@@ -159,12 +163,13 @@ func (p *parser) unary() (*Expr, error) {
 		return p.group(t)
 	case tokenAnd, tokenOr:
 		return nil, invalid(p.src, t.at, fmt.Sprintf(`Put a term on each side of it, or write "%s" to search for the word.`, t.value),
-			"%s has no term before it", t.value)
+			"%s has no term before it", t.value).mend(edit{t.at, t.end, ""})
 	default:
 		if strings.TrimSpace(p.src) == "" {
 			return nil, p.nothingToSearch(t.at)
 		}
-		return nil, invalid(p.src, t.at, "Add a term, or put the operator or parenthesis in quotes to search for it.", "a term is missing")
+		return nil, invalid(p.src, t.at, "Add a term, or put the operator or parenthesis in quotes to search for it.", "a term is missing").
+			mend(p.danglingOperator(t))
 	}
 }
 
@@ -191,23 +196,32 @@ func (p *parser) group(open token) (*Expr, error) {
 		return nil, err
 	}
 	if p.take().kind != tokenClose {
-		return nil, invalid(p.src, open.at, `Close it, or put the term in quotes, as in "(x", to search for a parenthesis.`, "the parenthesis is never closed")
+		return nil, invalid(p.src, open.at, `Close it, or put the term in quotes, as in "(x", to search for a parenthesis.`, "the parenthesis is never closed").
+			mend(p.unclosedGroup(open))
 	}
 	return inner, nil
 }
 
+// leaf makes a term of a token, or an OR of terms where it lists several languages.
 func (p *parser) leaf(t token) (*Expr, error) {
-	term, err := p.term(t)
-	if err != nil {
-		return nil, err
+	var result *Expr
+	for _, choice := range choices(t) {
+		if len(p.terms) == MaxTerms {
+			return nil, tooManyTerms(p.src, t.at)
+		}
+		term, err := p.term(choice)
+		if err != nil {
+			return nil, err
+		}
+		term.Positive = p.nots == 0 && !t.negated
+		term.at = t.at
+		result = join(Or, result, &Expr{Op: Leaf, Term: len(p.terms)})
+		p.terms = append(p.terms, term)
 	}
-	term.Positive = p.nots == 0 && !t.negated
-	leaf := &Expr{Op: Leaf, Term: len(p.terms)}
-	p.terms = append(p.terms, term)
 	if t.negated {
-		return &Expr{Op: Not, Kids: []*Expr{leaf}}, nil
+		return &Expr{Op: Not, Kids: []*Expr{result}}, nil
 	}
-	return leaf, nil
+	return result, nil
 }
 
 func (p *parser) term(t token) (Term, error) {
@@ -216,7 +230,7 @@ func (p *parser) term(t token) (Term, error) {
 		return Term{}, p.nothingToSearch(t.at)
 	case t.value == "":
 		return Term{}, invalid(p.src, t.at, fmt.Sprintf(`Put the value right after the colon, or write "%s:" to search for that text.`, t.qualifier),
-			"%s: has no value", t.qualifier)
+			"%s: has no value", t.qualifier).mend(p.missingValue(t))
 	}
 	switch t.qualifier {
 	case "":
@@ -247,7 +261,7 @@ func (p *parser) patternTerm(kind Kind, t token) (Term, error) {
 	if err != nil {
 		return Term{}, invalidRegex(p.src, t, err)
 	}
-	if p.program += programSize(pattern.Regexp); p.program > MaxProgram {
+	if p.program += pattern.size(); p.program > MaxProgram {
 		return Term{}, invalid(p.src, t.at, "Use smaller repeat counts, or + in place of {n,m}.",
 			"the query's patterns compile to more than %d instructions", MaxProgram)
 	}
@@ -256,7 +270,8 @@ func (p *parser) patternTerm(kind Kind, t token) (Term, error) {
 
 func (p *parser) nameTerm(t token) (Term, error) {
 	if t.form == slashed {
-		return Term{}, invalid(p.src, t.at, "Give the exact name. Join several with OR.", "%s: takes no regex", t.qualifier)
+		return Term{}, invalid(p.src, t.at, "Give the exact name. Join several with OR.", "%s: takes no regex", t.qualifier).
+			mend(namesInRegex(t))
 	}
 	name := strings.ToLower(t.value)
 	switch t.qualifier {
@@ -268,12 +283,12 @@ func (p *parser) nameTerm(t token) (Term, error) {
 		if kind := slices.Index(kindNames[:], name); kind >= int(Vendored) {
 			return Term{Kind: Kind(kind)}, nil
 		}
-		return Term{}, invalid(p.src, t.at, "Use is:vendored, is:generated, is:fork or is:archived.", "is: doesn't know %q", t.value)
+		return Term{}, invalid(p.src, t.at, "Use is:vendored, is:generated, is:fork or is:archived.", "is: doesn't know %q", t.value).
+			mend(p.likelyClass(t))
 	default:
-		if language, ok := enry.GetLanguageByAlias(name); ok {
+		if language, ok := lookUpLanguage(name); ok {
 			return Term{Kind: Language, Name: language}, nil
 		}
-		return Term{}, invalid(p.src, t.at, `Use a name or alias from GitHub Linguist, such as lang:go, lang:c++ or lang:"emacs lisp". For an extension, use path:*.ext.`,
-			"%q is not a known language", t.value)
+		return Term{}, p.unknownLanguage(t)
 	}
 }

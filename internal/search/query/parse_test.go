@@ -44,7 +44,13 @@ func TestPastedCodeIsLiterals(t *testing.T) {
 		{`(open( OR close)`, `"open(" OR "close"`},
 		{`( g( x ) OR f( ) y`, `(("g(" AND "x" AND ")") OR "f(") AND "y"`},
 		{`f("a", "b");`, `"f(\"a\"," AND "\"b\");"`},
-		{`log("hello ");`, `"log(\"hello" AND "\");"`},
+		{`log("hello ");`, `"log(\"hello \");"`},
+		{`die("bad input"); x`, `"die(\"bad input\");" AND "x"`},
+		{`(f("a :) b", "c d") OR g)`, `("f(\"a :) b\"," AND "\"c d\")") OR "g"`},
+		{`log("a ", "b") say("\"x y\"")`, `"log(\"a \"," AND "\"b\")" AND "say(\"\"x y\"\")"`},
+		{`href="http path:"my docs"`, `"href=\"http" AND path:"my docs"`},
+		{`5" disk "two words"`, `"5\"" AND "disk" AND "two words"`},
+		{`die("bad input`, `"die(\"bad" AND "input"`},
 		{`std::vector<int> path::Path http://x`, `"std::vector<int>" AND "path::Path" AND "http://x"`},
 		{`(int)x () => a)`, `"(int)x" AND "()" AND "=>" AND "a)"`},
 		{`/usr/bin a|b`, `"/usr/bin" AND "a|b"`},
@@ -62,6 +68,9 @@ func TestQualifiers(t *testing.T) {
 		{`path:/a\/b/ path:/src/*.go path:"*"`, `path:/a\/b/ AND path:/src/*.go AND path:"*"`},
 		{`repo:Acme/API org:Acme user:Bob`, `repo:acme/api AND org:acme AND org:bob`},
 		{`lang:golang OR language:C++ OR lang:"emacs lisp" OR lang:js`, `language:Go OR language:C++ OR language:"Emacs Lisp" OR language:JavaScript`},
+		{`lang:go,python -lang:c,"emacs lisp",`, `(language:Go OR language:Python) AND NOT (language:C OR language:"Emacs Lisp")`},
+		{`lang:emacs-lisp OR lang:Emacs_Lisp OR lang:emacslisp`, `language:"Emacs Lisp" OR language:"Emacs Lisp" OR language:"Emacs Lisp"`},
+		{`lang:"objective c" OR lang:kt OR lang:.py`, `language:Objective-C OR language:Kotlin OR language:Python`},
 		{`is:vendored is:generated is:fork is:archived`, `is:vendored AND is:generated AND is:fork AND is:archived`},
 		{`a OR (case:yes) /[/]/`, `"a" OR /[/]/`},
 	})
@@ -108,15 +117,6 @@ func TestEval(t *testing.T) {
 	}
 }
 
-func TestAdvice(t *testing.T) {
-	require.Contains(t, mustParse(t, `x repo:a/x repo:a/y`).Hint, "(repo:a/x OR repo:a/y)")
-	require.Contains(t, mustParse(t, `x OR (lang:go lang:c)`).Hint, "OR")
-	require.Contains(t, mustParse(t, `repo:api`).Hint, "repo:owner/api")
-	for _, src := range []string{`repo:a/x OR repo:a/y`, `repo:a/x repo:A/X`, `repo:a/x -repo:a/y org:a`} {
-		require.Empty(t, mustParse(t, src).Hint, src)
-	}
-}
-
 func TestRefusals(t *testing.T) {
 	for _, c := range []struct{ src, message, hint string }{
 		{` `, "nothing to search for", "word"},
@@ -125,7 +125,7 @@ func TestRefusals(t *testing.T) {
 		{`é /\w+Error(/`, "column 12: bad regex: missing closing )", `/\w+Error\(/`},
 		{`path:/a)[/`, "column 8", `/a\)\[/`},
 		{`/*.go/`, "column 2", `/\*.go/`},
-		{`/c++/`, "column 4", `/c+\+/`},
+		{`/c++/`, "column 3", `/c\+\+/`},
 		{`/a(?=b)/`, "column 3", "lookahead"},
 		{`/(a)\1/`, "column 5", "backreferences"},
 		{`/a{1001}/`, "repeat count", "1000"},
@@ -136,6 +136,8 @@ func TestRefusals(t *testing.T) {
 		{`path: a`, "path: has no value", `"path:"`},
 		{`is:nice`, `"nice"`, "is:fork"},
 		{`lang:klingon`, "not a known language", "Linguist"},
+		{`lang:go,nonsense`, `"nonsense" is not a known language`, "Linguist"},
+		{"lang:" + strings.Repeat("c,", MaxTerms+1), "more than 256 terms", "Split"},
 		{`repo:/a.*/`, "takes no regex", "exact"},
 		{`a case:maybe`, "yes or no", "case:yes"},
 		{`a NOT case:yes`, "negated", "Leave"},

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"regexp"
 	"regexp/syntax"
 	"strings"
 	"unicode/utf8"
@@ -35,6 +34,9 @@ const minPlain = 3
 
 var quoteEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 
+// Quote writes any text as one literal of the query language.
+func Quote(text string) string { return `"` + quoteEscaper.Replace(text) + `"` }
+
 // String gives the pattern in the query language, without its case rule.
 func (p *Pattern) String() string {
 	switch p.form {
@@ -43,7 +45,7 @@ func (p *Pattern) String() string {
 	case globbed:
 		return p.source
 	default:
-		return `"` + quoteEscaper.Replace(p.source) + `"`
+		return Quote(p.source)
 	}
 }
 
@@ -58,8 +60,8 @@ func parseFlags(exactCase bool) syntax.Flags {
 
 // literalPattern builds the syntax tree directly, which is ten times quicker than parsing.
 func literalPattern(literal string, exactCase bool) *Pattern {
-	re := &syntax.Regexp{Op: syntax.OpLiteral, Flags: parseFlags(exactCase), Rune: []rune(literal)}
-	return &Pattern{Regexp: re, form: quoted, source: literal, plain: len(re.Rune) >= minPlain}
+	re := literalRegexp(literal, parseFlags(exactCase))
+	return &Pattern{Regexp: re, form: quoted, source: literal, plain: utf8.RuneCountInString(literal) >= minPlain}
 }
 
 func regexPattern(source string, exactCase bool) (*Pattern, error) {
@@ -68,51 +70,6 @@ func regexPattern(source string, exactCase bool) (*Pattern, error) {
 		return nil, err
 	}
 	return &Pattern{Regexp: re, Multiline: spansLines(source), form: slashed, source: source, plain: onlyLiterals(source)}, nil
-}
-
-// isGlob reports whether an unquoted path: value is more than a substring.
-func isGlob(value string) bool {
-	return strings.ContainsAny(value, "*?") || strings.HasPrefix(value, "/")
-}
-
-// globPattern translates a glob. One with no wildcard is a prefix, and need not reach the end.
-func globPattern(glob string, exactCase bool) (*Pattern, error) {
-	var b strings.Builder
-	rest, anchored := strings.CutPrefix(glob, "/")
-	if anchored {
-		b.WriteString(`\A`)
-	}
-	for folderStart := true; rest != ""; {
-		piece, expr := nextGlobPiece(rest, folderStart)
-		b.WriteString(expr)
-		rest, folderStart = rest[len(piece):], strings.HasSuffix(piece, "/")
-	}
-	if strings.ContainsAny(glob, "*?") {
-		b.WriteString(`\z`)
-	}
-	re, err := syntax.Parse(b.String(), parseFlags(exactCase)|syntax.DotNL)
-	if err != nil {
-		return nil, err
-	}
-	// A path may hold a newline, and a glob is about the whole path.
-	return &Pattern{Regexp: re, Multiline: true, form: globbed, source: glob}, nil
-}
-
-func nextGlobPiece(glob string, folderStart bool) (piece, expr string) {
-	switch {
-	case folderStart && strings.HasPrefix(glob, "**/"):
-		return "**/", `(?:.*/)?`
-	case strings.HasPrefix(glob, "**"):
-		return "**", `.*`
-	case glob[0] == '*':
-		return "*", `[^/]*`
-	case glob[0] == '?':
-		return "?", `[^/]`
-	}
-	if end := strings.IndexAny(glob, "*?"); end >= 0 {
-		glob = glob[:end]
-	}
-	return glob, regexp.QuoteMeta(glob)
 }
 
 // spansLines reports whether a valid regex holds the escape \n or sets the s flag.
@@ -187,6 +144,15 @@ func onlyLiterals(source string) bool {
 		}
 	}
 	return length >= minPlain
+}
+
+// size is what the pattern counts toward MaxProgram. A literal counts as it was typed:
+// its other Unicode forms add instructions, but a text can follow only one form at a time.
+func (p *Pattern) size() int {
+	if p.form == quoted {
+		return utf8.RuneCountInString(p.source)
+	}
+	return programSize(p.Regexp)
 }
 
 // programSize bounds from above the instructions that re compiles to. The regex parser

@@ -1,8 +1,9 @@
 // Package query parses Spur's query language (docs/query-language.md).
 //
 // Parsing is pure, and its cost is bounded by the limits below. Every refusal is an
-// *api.Error that says where the fault is and what to do. A Query is immutable, so
-// goroutines may share it.
+// *api.Error that says where the fault is and what to do, with a query to try where there
+// is a likely one. Advise does the same for a valid query that probably doesn't say
+// what was meant. A Query is immutable, so goroutines may share it.
 package query
 
 import (
@@ -57,6 +58,9 @@ type Term struct {
 	Name string
 	// Positive is true if the term is under no NOT. Only such terms contribute lines.
 	Positive bool
+
+	// at is the offset of the token that the term came from.
+	at int
 }
 
 // String gives the term in the query language.
@@ -100,8 +104,10 @@ type Query struct {
 	// Terms are in the order that they were written.
 	Terms []Term
 	Root  *Expr
-	// Hint is advice on a query that is valid but can't be what was meant.
-	Hint string
+
+	// The query as it was typed, for Advise.
+	source string
+	tokens []token
 }
 
 // Tri is a truth value that may be unknown.

@@ -3,22 +3,10 @@ package query
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"regexp/syntax"
 	"strings"
-	"unicode/utf8"
-
-	"github.com/spur-search/spur/api"
 )
-
-// invalid makes a refusal about the byte at offset at. Columns count characters, from 1.
-func invalid(src string, at int, hint, format string, args ...any) error {
-	column := utf8.RuneCountInString(src[:at]) + 1
-	return api.Errorf(api.CodeInvalidQuery, hint, "column %d: %s", column, fmt.Sprintf(format, args...))
-}
-
-func tooDeep(src string, at int) error {
-	return invalid(src, at, "Use fewer parentheses and NOTs.", "the query nests more than %d deep", MaxDepth)
-}
 
 // invalidRegex explains why the regex in t doesn't parse.
 func invalidRegex(src string, t token, err error) error {
@@ -29,11 +17,13 @@ func invalidRegex(src string, t token, err error) error {
 	start := t.at + strings.IndexByte(src[t.at:], '/') + 1
 	at := max(strings.Index(t.value, fault.Expr), 0)
 	hint := "Use Go (RE2) syntax, or put the text in quotes to search for it as it stands."
+	mended := inGoSyntax(t.value)
 	switch fault.Code {
 	case syntax.ErrMissingParen, syntax.ErrUnexpectedParen, syntax.ErrMissingBracket, syntax.ErrMissingRepeatArgument, syntax.ErrInvalidRepeatOp:
 		if strays := strayOperators(t.value); len(strays) > 0 {
 			at = strays[0]
-			hint = fmt.Sprintf(`To match %c itself, escape it as \%[1]c, like this: /%s/`, t.value[at], escapeAt(t.value, strays))
+			mended = escapeAt(t.value, strays)
+			hint = fmt.Sprintf(`To match %c itself, escape it as \%[1]c, like this: /%s/`, t.value[at], mended)
 		}
 	case syntax.ErrInvalidPerlOp, syntax.ErrInvalidNamedCapture:
 		hint = "Go (RE2) syntax has no lookahead or lookbehind. To exclude files, add NOT and a second term."
@@ -42,7 +32,18 @@ func invalidRegex(src string, t token, err error) error {
 	case syntax.ErrInvalidRepeatSize:
 		hint = "A repeat goes up to 1000, nested ones multiplied, and its minimum comes first."
 	}
-	return invalid(src, start+at, hint, "bad regex: %s", fault.Code)
+	return invalid(src, start+at, hint, "bad regex: %s", fault.Code).mend(edit{t.valueAt, t.end, "/" + mended + "/"})
+}
+
+var (
+	// perlSyntax maps what other regex engines have to the nearest in Go's. An escaped backslash maps to itself, so that it starts no escape.
+	perlSyntax    = strings.NewReplacer(`\\`, `\\`, `(?=`, `(?:`, `(?<=`, `(?:`, `(?>`, `(?:`, `\h`, `[ \t]`, `\Z`, `$`, `\R`, `\n`, `\e`, `\x1b`, `\K`, ``)
+	unicodeEscape = regexp.MustCompile(`\\u\{?([0-9a-fA-F]{4})\}?`)
+)
+
+// inGoSyntax rewrites a regex of Perl, Java or JavaScript, as far as Go has something like it.
+func inGoSyntax(source string) string {
+	return unicodeEscape.ReplaceAllString(perlSyntax.Replace(source), `\x{$1}`)
 }
 
 // strayOperators returns, in order, the offsets of the characters that keep a regex from
@@ -74,6 +75,9 @@ func strayOperators(source string) []int {
 			repeatable = false
 		case '*', '+':
 			stray[i], repeatable = !wasRepeatable, !wasRepeatable
+			if stray[i] && i > 0 && source[i-1] == c {
+				stray[i-1] = true // c++ and x**2 mean both characters
+			}
 		case '?':
 			stray[i], repeatable = i == 0, i == 0
 		}
@@ -98,36 +102,4 @@ func escapeAt(source string, offsets []int) string {
 		done = at
 	}
 	return b.String() + source[done:]
-}
-
-// advice finds names that no file can satisfy.
-func (q *Query) advice() string {
-	for _, t := range q.Terms {
-		if t.Kind == Repo && !strings.Contains(t.Name, "/") {
-			return fmt.Sprintf("repo: takes a full name, as in repo:owner/%s. For all of an owner's repositories, use org:%[1]s.", t.Name)
-		}
-	}
-	return q.contradiction(q.Root)
-}
-
-// contradiction finds two names of one kind that an AND requires together.
-func (q *Query) contradiction(e *Expr) string {
-	var required [Language + 1]*Term
-	for _, kid := range e.Kids {
-		if kid.Op != Leaf {
-			if hint := q.contradiction(kid); hint != "" {
-				return hint
-			}
-			continue
-		}
-		t := &q.Terms[kid.Term]
-		if e.Op != And || t.Name == "" {
-			continue
-		}
-		if other := required[t.Kind]; other != nil && other.Name != t.Name {
-			return fmt.Sprintf("No file has both %s and %s. To search both, use OR: (%[1]s OR %[2]s)", other, t)
-		}
-		required[t.Kind] = t
-	}
-	return ""
 }

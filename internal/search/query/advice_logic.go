@@ -1,0 +1,100 @@
+package query
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// extensionGlob matches a glob such as *.go. No path matches two different ones.
+var extensionGlob = regexp.MustCompile(`^\*\.\w+$`)
+
+// contradiction finds terms that an AND requires together, and that no file can satisfy at once.
+func contradiction(r *review) *finding { return r.contradictionIn(r.Root) }
+
+func (r *review) contradictionIn(e *Expr) *finding {
+	var leaves []Term
+	for _, kid := range e.Kids {
+		if f := r.contradictionIn(kid); f != nil {
+			return f
+		}
+		if e.Op == And && kid.Op == Leaf {
+			leaves = append(leaves, r.Terms[kid.Term])
+		}
+	}
+	for i, first := range leaves {
+		rivals := slices.DeleteFunc(slices.Clone(leaves[i+1:]), func(other Term) bool { return !exclusive(first, other) })
+		if len(rivals) == 0 {
+			continue
+		}
+		t := r.tokens[indexOf(r.tokens, first.at)]
+		either := []string{r.typed(t)}
+		var edits []edit
+		for _, rival := range rivals {
+			at := indexOf(r.tokens, rival.at)
+			either = append(either, r.typed(r.tokens[at]))
+			edits = append(edits, removal(r.tokens, at))
+		}
+		edits = append(edits, edit{t.at, t.end, "(" + strings.Join(either, " OR ") + ")"})
+		hint := fmt.Sprintf("No file has both %s and %s. To search both, use OR: (%[1]s OR %[2]s).", brief(either[0]), brief(either[1]))
+		if e == r.Root {
+			return found(likely, hint, edits...) // Results would show that one language includes the other.
+		}
+		return found(sure, hint, edits...)
+	}
+	return nil
+}
+
+func exclusive(a, b Term) bool {
+	if a.Kind == Org && b.Kind == Repo {
+		a, b = b, a
+	}
+	switch {
+	case (a.Kind == Repo || a.Kind == Org) && !(isPossible(a) && isPossible(b)):
+		return false // The fault is in a name.
+	case a.Kind == Repo && b.Kind == Org:
+		return !strings.HasPrefix(a.Name, b.Name+"/")
+	case a.Kind != b.Kind:
+		return false
+	case a.Kind == Path:
+		x, y := a.Pattern.String(), b.Pattern.String()
+		return extensionGlob.MatchString(x) && extensionGlob.MatchString(y) && !strings.EqualFold(x, y)
+	default:
+		return a.Name != b.Name
+	}
+}
+
+// halfScoped finds "a OR b repo:x", whose qualifier limits only b.
+func halfScoped(r *review) *finding {
+	isScope := func(t token) bool { return t.kind == tokenCase || t.qualifier != "" && t.qualifier != "content" }
+	tokens := r.tokens[:len(r.tokens)-1]
+	first := slices.IndexFunc(tokens, func(t token) bool { return !isScope(t) })
+	if first < 0 {
+		return nil
+	}
+	end := len(tokens)
+	for isScope(tokens[end-1]) {
+		end--
+	}
+	hasQualifier := func(tokens []token) bool {
+		return slices.ContainsFunc(tokens, func(t token) bool { return t.kind == tokenTerm })
+	}
+	// With qualifiers on both sides, each side may well have its own.
+	if hasQualifier(tokens[:first]) == hasQualifier(tokens[end:]) {
+		return nil
+	}
+	// What is left must be single terms with OR between them.
+	choices := tokens[first:end]
+	if len(choices) < 3 || len(choices)%2 == 0 {
+		return nil
+	}
+	for i, t := range choices {
+		if i%2 == 0 && (t.kind != tokenTerm || isScope(t)) || i%2 == 1 && t.kind != tokenOr {
+			return nil
+		}
+	}
+	start, stop := tokens[first].at, tokens[end-1].end
+	return found(sure, "AND binds tighter than OR, so the qualifiers limit only the term beside them. Put the choices in parentheses.",
+		edit{start, stop, "(" + r.source[start:stop] + ")"})
+}

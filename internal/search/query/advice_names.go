@@ -1,0 +1,174 @@
+package query
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/spur-search/spur/internal/limits"
+)
+
+const (
+	// maxLookups bounds the calls to Facts.Readable for one query.
+	maxLookups = 3
+	// maxNameParts bounds the readings of one name.
+	maxNameParts = 10
+)
+
+var (
+	// hostPrefix matches up to the path in https://host/a/b, ssh://git@host:22/a/b and git@host:a/b.
+	hostPrefix = regexp.MustCompile(`^(?:[a-z+]+://[^/]*/?|[\w.-]+@[\w.-]+:)`)
+	// pageSuffix matches what a code host's address has after the repository's name.
+	pageSuffix = regexp.MustCompile(`/(?:-|blob|tree|pulls?|issues|commits?|releases|actions|blame|src)(?:/.*)?$`)
+	// regexMarks strips what a name takes on as a regex, or as text in a sentence.
+	regexMarks = strings.NewReplacer(`\`, "", "^", "", "$", "", "'", "", "`", "", "<", "", ">", "")
+)
+
+// wrongName reviews a repo: or org: term that names nothing, or that no repository could be called.
+// Its hint depends on the name alone, so an absent repository and an unreadable one get the same.
+func wrongName(r *review, i int) *finding {
+	t := r.tokens[i]
+	term := Term{Kind: Org, Name: strings.ToLower(t.value)}
+	switch t.qualifier {
+	case "repo":
+		term.Kind = Repo
+	case "org", "user":
+	default:
+		return nil
+	}
+	if isPossible(term) && !r.absent[term.String()] {
+		return nil
+	}
+	if names := listedNames(t.value); len(names) > 1 {
+		for i, name := range names {
+			names[i] = t.qualifier + ":" + asValue(name)
+		}
+		either := "(" + strings.Join(names, " OR ") + ")"
+		if t.negated {
+			either = "NOT " + either
+		}
+		return found(sure, t.qualifier+": takes one name. Join several with OR.", edit{t.at, t.end, either})
+	}
+	hint := nameHint(t, term)
+	readings := r.readings(t)
+	if !r.Terms[r.termOf(t)].Positive {
+		// Excluding a whole owner in place of one repository would hide matches.
+		readings = slices.DeleteFunc(readings, func(reading Term) bool { return reading.Kind != term.Kind })
+	}
+	if reading, ok := r.firstReadable(readings); ok {
+		return found(sure, hint, edit{t.at, t.end, t.sign() + reading.String()})
+	}
+	return found(sure, hint, removal(r.tokens, i))
+}
+
+func (r *review) termOf(t token) int {
+	return slices.IndexFunc(r.Terms, func(term Term) bool { return term.at == t.at })
+}
+
+// isPossible reports whether a Repo or Org term has a well-formed name.
+func isPossible(term Term) bool {
+	if term.Kind == Org {
+		return !strings.Contains(term.Name, "/") && limits.CheckRepoName(term.Name+"/x") == nil
+	}
+	return limits.CheckRepoName(term.Name) == nil
+}
+
+// listedNames splits a,b and a|b, and multiplies out owner/{a,b} and owner/(a|b).
+func listedNames(value string) []string {
+	var prefix, suffix string
+	if open, end := strings.IndexAny(value, "({"), strings.LastIndexAny(value, ")}"); 0 <= open && open < end {
+		prefix, suffix, value = value[:open], value[end+1:], value[open+1:end]
+	}
+	names := strings.FieldsFunc(value, func(r rune) bool { return r == ',' || r == '|' })
+	if len(names) > MaxTerms {
+		return nil
+	}
+	for i, name := range names {
+		names[i] = prefix + name + suffix
+	}
+	return names
+}
+
+func nameHint(t token, term Term) string {
+	name := brief(t.value)
+	switch {
+	case hostPrefix.MatchString(term.Name):
+		return t.qualifier + ": takes a name, not a URL."
+	case strings.ContainsAny(t.value, `*?^$\[`):
+		return t.qualifier + ": takes an exact name, not a glob or a regex. org: finds all of an owner's repositories."
+	case term.Kind == Org && strings.Contains(t.value, "/"):
+		return t.qualifier + ": takes only the first part of a name, and repo: takes a whole one."
+	case term.Kind == Org:
+		return fmt.Sprintf("The owner %s has no repository that you can read. Check the name, and that you are signed in.", name)
+	case !strings.Contains(t.value, "/"):
+		return fmt.Sprintf("repo: takes a full name, as in repo:owner/%s. For all of an owner's repositories, use org:.", name)
+	}
+	hint := fmt.Sprintf("There is no repository %s that you can read.", name)
+	switch {
+	case strings.HasSuffix(term.Name, ".git"):
+		return hint + " Names have no .git at the end."
+	case strings.Contains(t.value, "@"):
+		return hint + " repo: takes no revision: each repository is searched at one commit."
+	}
+	return hint + " Check that the name is whole and rightly spelled, and that you are signed in."
+}
+
+// readings returns what a wrong name may have meant, likeliest first.
+func (r *review) readings(t token) []Term {
+	name := regexMarks.Replace(strings.ToLower(t.value))
+	if host := hostPrefix.FindString(name); host != "" {
+		name, _, _ = strings.Cut(name[len(host):], "?")
+	}
+	name, _, _ = strings.Cut(strings.TrimPrefix(name, "@"), "#")
+	name, _, _ = strings.Cut(name, "@")
+	parts := strings.Split(strings.TrimSuffix(strings.Trim(name, "/.,; "), ".git"), "/")
+	parts = parts[:min(len(parts), maxNameParts)]
+
+	var terms []Term
+	// A first part with a dot is more likely a host than an owner.
+	if len(parts) > 1 && strings.Contains(parts[0], ".") {
+		terms = readingsOfPath(parts[1:])
+	}
+	if len(parts) == 1 && t.qualifier == "repo" {
+		for _, other := range r.Terms {
+			if other.Kind == Org && other.Positive && len(terms) < maxNameParts {
+				terms = append(terms, Term{Kind: Repo, Name: other.Name + "/" + parts[0]})
+			}
+		}
+	}
+	terms = append(terms, readingsOfPath(parts)...)
+	return slices.DeleteFunc(terms, func(term Term) bool { return !isPossible(term) || r.absent[term.String()] })
+}
+
+// readingsOfPath returns the repositories that a path may lie in, and then its owner.
+func readingsOfPath(parts []string) []Term {
+	var terms []Term
+	if len(parts) > 2 {
+		inner := pageSuffix.ReplaceAllString("/"+strings.Join(parts[2:], "/"), "")
+		terms = append(terms, Term{Kind: Repo, Name: parts[0] + "/" + parts[1] + inner})
+	}
+	for n := len(parts); n >= 2; n-- {
+		terms = append(terms, Term{Kind: Repo, Name: strings.Join(parts[:n], "/")})
+	}
+	return append(terms, Term{Kind: Org, Name: parts[0]})
+}
+
+// firstReadable picks a reading that names something. If that can't be asked, it picks the likeliest.
+func (r *review) firstReadable(readings []Term) (Term, bool) {
+	if len(readings) == 0 {
+		return Term{}, false
+	}
+	var readable []bool
+	if r.Readable != nil && r.lookups < maxLookups {
+		r.lookups++
+		readable = r.Readable(readings)
+	}
+	if readable == nil {
+		return readings[0], true
+	}
+	if i := slices.Index(readable, true); i >= 0 {
+		return readings[i], true
+	}
+	return Term{}, false
+}
