@@ -51,6 +51,11 @@ type Status struct {
 	Machines      []Machine   `json:"machines"`
 	SlowQueries   []SlowQuery `json:"slow_queries,omitempty"`
 	Log           LogStatus   `json:"log"`
+	// DamagedRepos counts the repositories that have lost data, and Damaged names the first MaxDamaged.
+	DamagedRepos int64    `json:"damaged_repos"`
+	Damaged      []string `json:"damaged,omitempty"`
+	// Repairing counts the shards, and the catalog, whose copy in the object store is being written again.
+	Repairing int `json:"repairing"`
 }
 
 // LogStatus says which catalog leads, and how far the log has got, in epochs.
@@ -106,6 +111,9 @@ type VerifyReport struct {
 	// With shards missing, the comparison proves nothing.
 	Shards     Shards     `json:"shards"`
 	Mismatches []Mismatch `json:"mismatches"`
+	// These repositories weren't compared: Damaged have lost data, and BadTrees have a stored tree that is absent or corrupt.
+	Damaged  []string `json:"damaged,omitempty"`
+	BadTrees []string `json:"bad_trees,omitempty"`
 }
 
 // Mismatch is a repository whose files on the shards aren't those of its stored tree.

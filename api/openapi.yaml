@@ -310,7 +310,11 @@ components:
     Timeout: {type: integer, minimum: 1, maximum: 10000, default: 1000}
     Reasons:
       type: array
-      items: {type: string, enum: [limit, lines, locations, shards_missing, budget, oversized_files]}
+      items: {type: string, enum: [limit, lines, locations, shards_missing, budget, oversized_files, damaged]}
+    Damaged:
+      type: array
+      description: Repositories that have lost data, and are left out until a full push. At most 1,000 are named.
+      items: {type: string}
     Suggestion: {type: string, description: A whole query that is likely what was meant.}
     Source: {type: string, description: "Where a repository's files come from. It is opaque to Spur."}
     Version: {type: string, description: "For If-Match. The ETag is this, in quotes."}
@@ -352,6 +356,7 @@ components:
         partial: {type: boolean}
         partial_reasons: {$ref: "#/components/schemas/Reasons"}
         oversized_files: {type: integer}
+        damaged: {$ref: "#/components/schemas/Damaged"}
         hint: {type: string}
         suggestion: {$ref: "#/components/schemas/Suggestion"}
         cursor: {type: string, description: Empty on the last page.}
@@ -436,6 +441,7 @@ components:
         partial: {type: boolean}
         partial_reasons: {$ref: "#/components/schemas/Reasons"}
         oversized_files: {type: integer}
+        damaged: {$ref: "#/components/schemas/Damaged"}
         hint: {type: string}
         suggestion: {$ref: "#/components/schemas/Suggestion"}
         snapshot: {type: string}
@@ -529,6 +535,7 @@ components:
         acknowledged_commit: {type: string}
         indexed_commit: {type: string}
         lag_seconds: {type: number}
+        damaged: {type: boolean, description: "It has lost data, and is left out of all answers until a full push, which may be of the same commit."}
         version: {$ref: "#/components/schemas/Version"}
     Change:
       type: object
@@ -583,6 +590,9 @@ components:
         content_bytes: {type: integer, description: Their size.}
         index_bytes: {type: integer, description: All that one replica stores for it.}
         pending_pushes: {type: integer}
+        damaged_repos: {type: integer}
+        damaged: {$ref: "#/components/schemas/Damaged"}
+        repairing: {type: integer, description: "The shards, and the catalog, whose copy in the object store is being written again."}
         lag: {$ref: "#/components/schemas/Lag"}
         machines: {type: array, items: {$ref: "#/components/schemas/Machine"}}
         slow_queries: {type: array, items: {$ref: "#/components/schemas/SlowQuery"}}
@@ -625,6 +635,8 @@ components:
         repos: {type: integer}
         files: {type: integer}
         shards: {$ref: "#/components/schemas/Shards"}
+        damaged: {$ref: "#/components/schemas/Damaged"}
+        bad_trees: {type: array, items: {type: string}, description: Repositories whose stored tree is absent or corrupt. Its repair has begun.}
         mismatches: {type: array, items: {$ref: "#/components/schemas/Mismatch"}}
     Mismatch:
       type: object

@@ -42,6 +42,8 @@ type Repo struct {
 	Stars              int     `json:"stars"`
 	Fork               bool    `json:"fork"`
 	Archived           bool    `json:"archived"`
+	// Damaged says that it has lost data. It is left out of all answers until a full push, which may be of the same commit.
+	Damaged bool `json:"damaged,omitzero"`
 	// Readers, Source and Version are shown to the admin only.
 	Readers []string `json:"readers,omitempty"`
 	Source  string   `json:"source,omitempty"`

@@ -34,7 +34,12 @@ const (
 	ReasonBudget = "budget"
 	// ReasonOversizedFiles means that files too large to search were in scope.
 	ReasonOversizedFiles = "oversized_files"
+	// ReasonDamaged means that repositories in scope have lost data, and are left out until a full push.
+	ReasonDamaged = "damaged"
 )
+
+// MaxDamaged is the most names that a list of damaged repositories holds.
+const MaxDamaged = 1000
 
 // SearchRequest is the body of POST /api/v1/search. A zero number means its default.
 type SearchRequest struct {
@@ -78,6 +83,8 @@ type SearchResponse struct {
 	Results        []Result `json:"results"`
 	Partial        bool     `json:"partial"`
 	PartialReasons []string `json:"partial_reasons"`
+	// Damaged names the repositories that go with ReasonDamaged.
+	Damaged []string `json:"damaged,omitempty"`
 	// OversizedFiles is the count that goes with ReasonOversizedFiles.
 	OversizedFiles int    `json:"oversized_files,omitzero"`
 	Hint           string `json:"hint,omitempty"`
@@ -189,6 +196,7 @@ type ExportDone struct {
 	Files          int      `json:"files"`
 	Partial        bool     `json:"partial"`
 	PartialReasons []string `json:"partial_reasons"`
+	Damaged        []string `json:"damaged,omitempty"`
 	OversizedFiles int      `json:"oversized_files,omitzero"`
 	Hint           string   `json:"hint,omitempty"`
 	Suggestion     string   `json:"suggestion,omitempty"`
