@@ -83,13 +83,13 @@ func (f *feed) follow(ctx context.Context, req *wire.FollowRequest, each func(up
 		}, func(updates *wire.Updates) error {
 			for _, u := range updates.List {
 				shards, err := u.AcceptedShards()
-				if err != nil || u.Epoch != req.After+1 {
+				if err != nil || u.Previous() != req.After {
 					return errors.Join(errors.New("the relay's updates are out of order"), err)
 				}
 				if stop = each(update{u, shards}); stop != nil {
 					return stop
 				}
-				req.After++
+				req.After = u.Epoch
 			}
 			return nil
 		})

@@ -82,7 +82,7 @@ func (r *replica) run() error {
 func (r *replica) receive(u update) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if u.Epoch != r.received.Load()+1 || r.ctx.Err() != nil {
+	if u.Previous() != r.received.Load() || r.ctx.Err() != nil {
 		return
 	}
 	if u.Parent != r.hash {

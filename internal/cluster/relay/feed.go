@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,7 +26,7 @@ type feed struct {
 	mapEpoch atomic.Uint64
 
 	mu      sync.Mutex
-	updates []*update // consecutive
+	updates []*update // each follows the one before
 }
 
 // update is a wire.Update with the shards of each accepted push decoded once for all followers.
@@ -51,7 +52,7 @@ func filter(updates []*update, shards *roaring.Bitmap) *wire.Updates {
 	filtered := &wire.Updates{}
 	for _, u := range updates {
 		own := &wire.Update{
-			Epoch: u.Epoch, Hash: u.Hash, Parent: u.Parent, Visible: u.Visible, SnapshotHorizon: u.SnapshotHorizon,
+			Epoch: u.Epoch, Skipped: u.Skipped, Hash: u.Hash, Parent: u.Parent, Visible: u.Visible, SnapshotHorizon: u.SnapshotHorizon,
 			Lists: u.Lists, Access: u.Access, Published: u.Published,
 		}
 		for i, push := range u.Accepted {
@@ -100,11 +101,11 @@ func (f *feed) after(epoch uint64) ([]*update, bool) {
 	if len(f.updates) == 0 {
 		return nil, true
 	}
-	first := f.updates[0].Epoch
-	if epoch+1 < first {
+	next := sort.Search(len(f.updates), func(i int) bool { return f.updates[i].Epoch > epoch })
+	if next < len(f.updates) && f.updates[next].Previous() != epoch {
 		return nil, false
 	}
-	return slices.Clip(f.updates[min(epoch+1-first, uint64(len(f.updates))):]), true
+	return slices.Clip(f.updates[next:]), true
 }
 
 var errCaughtUp = errors.New("the follower has reached the kept updates")
@@ -113,7 +114,9 @@ var errCaughtUp = errors.New("the follower has reached the kept updates")
 func (r *Relay) Follow(req *wire.FollowRequest, stream grpc.ServerStreamingServer[wire.Updates]) error {
 	ctx, shards, after := stream.Context(), roaring.BitmapOf(req.Shards...), req.After
 	send := func(updates []*update) error {
-		after += uint64(len(updates))
+		if len(updates) > 0 {
+			after = updates[len(updates)-1].Epoch
+		}
 		return stream.Send(filter(updates, shards))
 	}
 	readThrough := func(list []*wire.Update) error {

@@ -26,6 +26,7 @@ func TestContract(t *testing.T) {
 	}
 	rules := map[string]func(*testing.T, objstore.Store, string){
 		"ranges": testRanges, "absent": testAbsent, "large": testLarge, "list": testList, "refusals": testRefusals,
+		"archive": testArchive,
 	}
 	for name, open := range stores {
 		for rule, test := range rules {
@@ -152,6 +153,23 @@ func testList(t *testing.T, store objstore.Store, cluster string) {
 			return err
 		})
 	})
+}
+
+func testArchive(t *testing.T, store objstore.Store, cluster string) {
+	put(t, store, cluster, []byte("not in the archive"))
+	copied := objstore.NewName(objstore.Archive, cluster, 7)
+	require.NoError(t, store.PutAs(t.Context(), copied, []byte("x")))
+	var listed []string
+	require.NoError(t, store.ListArchive(t.Context(), func(name string) error {
+		if strings.Contains(name, cluster) {
+			listed = append(listed, name)
+		}
+		return nil
+	}))
+	require.Equal(t, []string{copied}, listed)
+	data, err := store.Get(t.Context(), copied, 0, -1)
+	require.NoError(t, err)
+	require.Equal(t, "x", string(data))
 }
 
 func testRefusals(t *testing.T, store objstore.Store, cluster string) {

@@ -1,6 +1,7 @@
 package objstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,11 +26,15 @@ const (
 )
 
 // dirStore keeps an object at root/XX/name, where XX is from the name's hash.
+// The log's archive has a folder of its own, so that it can be listed alone.
 type dirStore struct {
 	root string
 	// made marks the folders whose own names this process knows to be on disk.
-	made [folders]atomic.Bool
+	made [folders + 1]atomic.Bool
 }
+
+// archiveFolder is the number of the archive's folder.
+const archiveFolder = folders
 
 // OpenDir opens the store in a folder, creating it if need be.
 func OpenDir(path string) (Store, error) {
@@ -41,11 +46,42 @@ func OpenDir(path string) (Store, error) {
 	return s, nil
 }
 
+// AttachDir returns the store in a folder, and never creates it. While the folder
+// holds no store, as when its disk isn't mounted, every call fails with ErrNoStore.
+func AttachDir(path string) Store { return &dirStore{root: path} }
+
+// CheckDir returns ErrNoStore unless a folder holds a store.
+func CheckDir(path string) error { return (&dirStore{root: path}).checkPresent() }
+
+// checkPresent knows a store by its folders. A copy of one may lack the temporary folder, which was empty.
+func (s *dirStore) checkPresent() error {
+	_, err := os.Stat(s.temporary())
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for i := range uint64(archiveFolder + 1) {
+		if _, err := os.Stat(s.folder(i)); err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s: %w", s.root, ErrNoStore)
+}
+
 func (s *dirStore) temporary() string { return filepath.Join(s.root, "tmp") }
 
-func (s *dirStore) folder(i uint64) string { return filepath.Join(s.root, fmt.Sprintf("%02x", i)) }
+func (s *dirStore) folder(i uint64) string {
+	if i == archiveFolder {
+		return filepath.Join(s.root, Archive)
+	}
+	return filepath.Join(s.root, fmt.Sprintf("%02x", i))
+}
 
-func folderOf(name string) uint64 { return xxhash.Sum64String(name) % folders }
+func folderOf(name string) uint64 {
+	if InArchive(name) {
+		return archiveFolder
+	}
+	return xxhash.Sum64String(name) % folders
+}
 
 func (s *dirStore) path(name string) string { return filepath.Join(s.folder(folderOf(name)), name) }
 
@@ -65,14 +101,20 @@ func (s *dirStore) makeFolder(i uint64) error {
 
 func (s *dirStore) Put(ctx context.Context, cluster, kind string, begun uint64, data []byte) (string, error) {
 	name := NewName(cluster, kind, begun)
-	if err := s.write(ctx, name, data); err != nil {
+	if err := s.PutAs(ctx, name, data); err != nil {
 		return "", err
 	}
 	return name, nil
 }
 
-func (s *dirStore) write(ctx context.Context, name string, data []byte) error {
+func (s *dirStore) PutAs(ctx context.Context, name string, data []byte) error {
 	if err := errors.Join(ctx.Err(), CheckPut(name, data)); err != nil {
+		return err
+	}
+	if err := s.checkPresent(); err != nil {
+		return err
+	}
+	if err := os.Mkdir(s.temporary(), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	if err := s.makeFolder(folderOf(name)); err != nil {
@@ -92,7 +134,7 @@ func (s *dirStore) Get(ctx context.Context, name string, offset, length int64) (
 	}
 	file, err := os.Open(s.path(name))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s: %w", name, ErrNotFound)
+		return nil, cmp.Or(s.checkPresent(), fmt.Errorf("%s: %w", name, ErrNotFound))
 	} else if err != nil {
 		return nil, err
 	}
@@ -124,18 +166,31 @@ func (s *dirStore) Delete(ctx context.Context, name string) error {
 
 func (s *dirStore) List(ctx context.Context, each func(name string) error) error {
 	s.removeAbandoned() // Garbage collection lists regularly, so this does too.
-	for i := range uint64(folders) {
-		if err := ctx.Err(); err != nil {
+	for i := range uint64(archiveFolder + 1) {
+		if err := s.listFolder(ctx, i, each); err != nil {
 			return err
 		}
-		entries, err := os.ReadDir(s.folder(i))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	}
+	return nil
+}
+
+func (s *dirStore) ListArchive(ctx context.Context, each func(name string) error) error {
+	return s.listFolder(ctx, archiveFolder, each)
+}
+
+func (s *dirStore) listFolder(ctx context.Context, i uint64, each func(name string) error) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(s.folder(i))
+	if errors.Is(err, fs.ErrNotExist) {
+		return s.checkPresent()
+	} else if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if err := each(entry.Name()); err != nil {
 			return err
-		}
-		for _, entry := range entries {
-			if err := each(entry.Name()); err != nil {
-				return err
-			}
 		}
 	}
 	return nil

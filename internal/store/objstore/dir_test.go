@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/store/objstore"
 )
 
 func TestOpenDirKeepsObjectsAndRemovesOnlyAbandonedWrites(t *testing.T) {
@@ -25,4 +27,24 @@ func TestOpenDirKeepsObjectsAndRemovesOnlyAbandonedWrites(t *testing.T) {
 	require.Equal(t, []string{kept}, names)
 	require.NoFileExists(t, abandoned)
 	require.FileExists(t, underWay)
+}
+
+func TestFolderThatIsNotMountedIsNeitherCreatedNorTakenForEmpty(t *testing.T) {
+	mountPoint := t.TempDir()
+	store := objstore.AttachDir(mountPoint)
+	_, err := store.Put(t.Context(), "c", "test", 1, nil)
+	require.ErrorIs(t, err, objstore.ErrNoStore)
+	_, err = store.Get(t.Context(), "object", 0, -1)
+	require.ErrorIs(t, err, objstore.ErrNoStore)
+	require.NotErrorIs(t, err, objstore.ErrNotFound)
+	require.ErrorIs(t, store.List(t.Context(), func(string) error { return nil }), objstore.ErrNoStore)
+	entries, err := os.ReadDir(mountPoint)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+
+	name := put(t, openDir(t, mountPoint), "c", []byte("x"))
+	require.NoError(t, os.Remove(filepath.Join(mountPoint, "tmp")), "some ways to copy a store drop empty folders")
+	_, err = store.Get(t.Context(), name, 0, -1)
+	require.NoError(t, err)
+	put(t, store, "c", []byte("y"))
 }

@@ -22,6 +22,8 @@ var (
 	ErrNotFound = errors.New("object not found")
 	// ErrRange means that the object lacks some of the bytes asked for.
 	ErrRange = errors.New("range is outside the object")
+	// ErrNoStore means that a folder holds no store. It says nothing about any object.
+	ErrNoStore = errors.New("no object store is there; is its disk mounted?")
 )
 
 // Store is safe for concurrent use, also by many processes.
@@ -39,7 +41,21 @@ type Store interface {
 	// perhaps some that were just deleted.
 	// It stops at each's first error. each may call the store.
 	List(ctx context.Context, each func(name string) error) error
+	// ListArchive is List for the objects that were put with Archive as their
+	// cluster. Its cost doesn't depend on the number of others.
+	ListArchive(ctx context.Context, each func(name string) error) error
+	// PutAs stores a copy of another store's object under the same name. On Garage
+	// an attempt that was cut off may erase a later one, so the caller must look
+	// for the object again before it relies on it.
+	PutAs(ctx context.Context, name string, data []byte) error
 }
+
+// Archive stands in place of a cluster's id in the names of the log's archive,
+// which must be found by one who knows nothing but the store.
+const Archive = "_log"
+
+// InArchive reports whether an object belongs to the log's archive.
+func InArchive(name string) bool { return strings.HasPrefix(name, Archive+".") }
 
 // randomLength is 80 bits of base 32. Names need differ only within one epoch.
 const randomLength = 16

@@ -93,21 +93,59 @@ func newClient(endpoint string, config S3Config) (*minio.Core, error) {
 func checksum(data []byte) string { return strconv.FormatUint(xxhash.Sum64(data), 16) }
 
 // Put gives each attempt a name of its own, so the one that is cancelled can't
-// touch the one that was answered. The server checks the signed SHA-256.
+// touch the one that was answered.
 func (s *s3Store) Put(ctx context.Context, cluster, kind string, begun uint64, data []byte) (string, error) {
 	if err := CheckPut(NewName(cluster, kind, begun), data); err != nil {
 		return "", err
 	}
-	digest, sum, size := sha256.Sum256(data), checksum(data), int64(len(data))
-	body := &loan{data: data}
-	defer body.end()
-	name, err := try(ctx, s.hosts, writePatience+transferTime(size), func(a *attempt) (string, error) {
+	u := newUpload(data)
+	defer u.body.end()
+	name, err := try(ctx, s.hosts, writePatience+transferTime(u.size), func(a *attempt) (string, error) {
 		name := NewName(cluster, kind, begun)
-		options := minio.PutObjectOptions{UserMetadata: map[string]string{checksumKey: sum}, DisableContentSha256: true}
-		_, err := a.PutObject(a.ctx, s.bucket, name, io.NewSectionReader(body, 0, size), size, "", hex.EncodeToString(digest[:]), options)
-		return name, err
+		return name, s.send(a, name, u)
 	})
 	return name, describe("put a", kind, err)
+}
+
+// PutAs makes its attempts one after another, since they share a name.
+func (s *s3Store) PutAs(ctx context.Context, name string, data []byte) error {
+	if err := CheckPut(name, data); err != nil {
+		return err
+	}
+	u := newUpload(data)
+	defer u.body.end()
+	var turn sync.Mutex
+	stored := false
+	_, err := try(ctx, s.hosts, writePatience+transferTime(u.size), func(a *attempt) (struct{}, error) {
+		turn.Lock()
+		defer turn.Unlock()
+		if stored {
+			return struct{}{}, nil
+		}
+		err := s.send(a, name, u)
+		stored = err == nil
+		return struct{}{}, err
+	})
+	return describe("put", name, err)
+}
+
+// upload is what the attempts to store one object share.
+type upload struct {
+	body             *loan
+	size             int64
+	sha256, checksum string
+}
+
+func newUpload(data []byte) *upload {
+	digest := sha256.Sum256(data)
+	return &upload{body: &loan{data: data}, size: int64(len(data)), sha256: hex.EncodeToString(digest[:]), checksum: checksum(data)}
+}
+
+// send makes one PUT. The server checks the signed SHA-256.
+func (s *s3Store) send(a *attempt, name string, u *upload) error {
+	options := minio.PutObjectOptions{UserMetadata: map[string]string{checksumKey: u.checksum}, DisableContentSha256: true}
+	_, err := a.PutObject(a.ctx, s.bucket, name, io.NewSectionReader(u.body, 0, u.size), u.size, "", u.sha256, options)
+	return err
 }
 
 // loan is a caller's slice, which net/http may go on reading for an attempt that
@@ -218,10 +256,18 @@ func (s *s3Store) Delete(ctx context.Context, name string) error {
 	return describe("delete", name, err)
 }
 
-// List asks for each page afresh, so it outlives the loss of a host.
 func (s *s3Store) List(ctx context.Context, each func(name string) error) error {
+	return s.list(ctx, "", each)
+}
+
+func (s *s3Store) ListArchive(ctx context.Context, each func(name string) error) error {
+	return s.list(ctx, Archive+".", each)
+}
+
+// list asks for each page afresh, so it outlives the loss of a host.
+func (s *s3Store) list(ctx context.Context, prefix string, each func(name string) error) error {
 	for after := ""; ; {
-		names, err := try(ctx, s.hosts, writePatience, func(a *attempt) ([]string, error) { return s.page(a, after) })
+		names, err := try(ctx, s.hosts, writePatience, func(a *attempt) ([]string, error) { return s.page(a, prefix, after) })
 		if err != nil {
 			return describe("list", s.bucket, err)
 		}
@@ -237,9 +283,9 @@ func (s *s3Store) List(ctx context.Context, each func(name string) error) error 
 	}
 }
 
-func (s *s3Store) page(a *attempt, after string) ([]string, error) {
+func (s *s3Store) page(a *attempt, prefix, after string) ([]string, error) {
 	var names []string
-	options := minio.ListObjectsOptions{StartAfter: after, MaxKeys: listPage, Recursive: true}
+	options := minio.ListObjectsOptions{Prefix: prefix, StartAfter: after, MaxKeys: listPage, Recursive: true}
 	for object := range a.ListObjectsIter(a.ctx, s.bucket, options) {
 		if object.Err != nil {
 			return nil, object.Err

@@ -31,6 +31,15 @@ func (s *Store) Put(ctx context.Context, cluster, kind string, begun uint64, dat
 	return name, nil
 }
 
+// PutAs stores a copy of data under the given name.
+func (s *Store) PutAs(ctx context.Context, name string, data []byte) error {
+	if err := errors.Join(ctx.Err(), objstore.CheckPut(name, data)); err != nil {
+		return err
+	}
+	s.Plant(name, data)
+	return nil
+}
+
 // Plant sets an object's bytes, which lets a test place a fixture or damage.
 func (s *Store) Plant(name string, data []byte) {
 	s.mu.Lock()
@@ -78,6 +87,16 @@ func (s *Store) List(ctx context.Context, each func(name string) error) error {
 		}
 	}
 	return nil
+}
+
+// ListArchive goes in sorted order.
+func (s *Store) ListArchive(ctx context.Context, each func(name string) error) error {
+	return s.List(ctx, func(name string) error {
+		if !objstore.InArchive(name) {
+			return nil
+		}
+		return each(name)
+	})
 }
 
 // Names returns all names, sorted.

@@ -1,0 +1,24 @@
+package aside
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTheFirstAndTheLatestAreKept(t *testing.T) {
+	parent := t.TempDir()
+	dir := filepath.Join(parent, "db")
+	for _, content := range []string{"first", "second", "third"} {
+		require.NoError(t, os.Mkdir(dir, 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(dir, content), nil, 0o600))
+		require.NoError(t, Move(dir))
+		require.NoDirExists(t, dir)
+	}
+	require.NoError(t, Move(dir), "an absent folder pushes nothing out")
+	files, err := filepath.Glob(filepath.Join(parent, Folder, "*", "*"))
+	require.NoError(t, err)
+	require.Equal(t, []string{filepath.Join(parent, Folder, "db.1", "first"), filepath.Join(parent, Folder, "db.2", "third")}, files)
+}
