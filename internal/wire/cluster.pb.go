@@ -260,7 +260,9 @@ type BeginResponse struct {
 	ListsChanges bool     `protobuf:"varint,11,opt,name=lists_changes,json=listsChanges,proto3" json:"lists_changes,omitempty"`
 	Changed      []uint32 `protobuf:"varint,12,rep,packed,name=changed,proto3" json:"changed,omitempty"`
 	// The repo: and org: terms that name nothing that the caller can read, by index.
-	Absent        []uint32 `protobuf:"varint,13,rep,packed,name=absent,proto3" json:"absent,omitempty"`
+	Absent []uint32 `protobuf:"varint,13,rep,packed,name=absent,proto3" json:"absent,omitempty"`
+	// The names of the first damaged repositories that the caller can read and the query doesn't rule out.
+	Damaged       []string `protobuf:"bytes,20,rep,name=damaged,proto3" json:"damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -382,6 +384,13 @@ func (x *BeginResponse) GetChanged() []uint32 {
 func (x *BeginResponse) GetAbsent() []uint32 {
 	if x != nil {
 		return x.Absent
+	}
+	return nil
+}
+
+func (x *BeginResponse) GetDamaged() []string {
+	if x != nil {
+		return x.Damaged
 	}
 	return nil
 }
@@ -779,7 +788,11 @@ type GetRepoResponse struct {
 	LagSeconds float64 `protobuf:"fixed64,5,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
 	// The bytes of all accepted pushes that are not yet published, less the largest
 	// one's, so that a single force-push holds back no other push.
-	PendingBytes  uint64 `protobuf:"varint,6,opt,name=pending_bytes,json=pendingBytes,proto3" json:"pending_bytes,omitempty"`
+	PendingBytes uint64 `protobuf:"varint,6,opt,name=pending_bytes,json=pendingBytes,proto3" json:"pending_bytes,omitempty"`
+	// It has lost data, and is withheld at epoch.
+	Damaged bool `protobuf:"varint,20,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// It has lost data, and no accepted push will make up for that.
+	NeedsFullPush bool `protobuf:"varint,21,opt,name=needs_full_push,json=needsFullPush,proto3" json:"needs_full_push,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -856,6 +869,20 @@ func (x *GetRepoResponse) GetPendingBytes() uint64 {
 	return 0
 }
 
+func (x *GetRepoResponse) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
+	}
+	return false
+}
+
+func (x *GetRepoResponse) GetNeedsFullPush() bool {
+	if x != nil {
+		return x.NeedsFullPush
+	}
+	return false
+}
+
 // ListReposRequest pages through all repositories at a snapshot, by id. For the admin.
 type ListReposRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -918,9 +945,11 @@ func (x *ListReposRequest) GetLimit() uint32 {
 }
 
 type ListReposResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Repos         []*Repo                `protobuf:"bytes,1,rep,name=repos,proto3" json:"repos,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Repos []*Repo                `protobuf:"bytes,1,rep,name=repos,proto3" json:"repos,omitempty"`
+	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The ids of those that are withheld at epoch.
+	Damaged       []uint32 `protobuf:"varint,20,rep,packed,name=damaged,proto3" json:"damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -967,6 +996,13 @@ func (x *ListReposResponse) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *ListReposResponse) GetDamaged() []uint32 {
+	if x != nil {
+		return x.Damaged
+	}
+	return nil
 }
 
 type GetTeamRequest struct {
@@ -1278,16 +1314,106 @@ func (x *Map) GetPlacements() []*Placement {
 	return nil
 }
 
-type GetCheckpointsRequest struct {
+type RepairTreeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Repo          uint32                 `protobuf:"varint,1,opt,name=repo,proto3" json:"repo,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairTreeRequest) Reset() {
+	*x = RepairTreeRequest{}
+	mi := &file_cluster_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairTreeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairTreeRequest) ProtoMessage() {}
+
+func (x *RepairTreeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairTreeRequest.ProtoReflect.Descriptor instead.
+func (*RepairTreeRequest) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RepairTreeRequest) GetRepo() uint32 {
+	if x != nil {
+		return x.Repo
+	}
+	return 0
+}
+
+type Scrubber struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Scrubber) Reset() {
+	*x = Scrubber{}
+	mi := &file_cluster_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Scrubber) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Scrubber) ProtoMessage() {}
+
+func (x *Scrubber) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Scrubber.ProtoReflect.Descriptor instead.
+func (*Scrubber) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Scrubber) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type GetCheckpointsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Pushes that the replica can't read.
+	Unreadable    []*LostPush `protobuf:"bytes,2,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetCheckpointsRequest) Reset() {
 	*x = GetCheckpointsRequest{}
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1425,7 @@ func (x *GetCheckpointsRequest) String() string {
 func (*GetCheckpointsRequest) ProtoMessage() {}
 
 func (x *GetCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1438,7 @@ func (x *GetCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetCheckpointsRequest) GetShard() uint32 {
@@ -1322,19 +1448,34 @@ func (x *GetCheckpointsRequest) GetShard() uint32 {
 	return 0
 }
 
+func (x *GetCheckpointsRequest) GetUnreadable() []*LostPush {
+	if x != nil {
+		return x.Unreadable
+	}
+	return nil
+}
+
 type GetCheckpointsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	List  []*Checkpoint          `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
 	Head  uint64                 `protobuf:"varint,2,opt,name=head,proto3" json:"head,omitempty"`
 	// A replica behind this epoch can't catch up from the log.
-	LogFloor      uint64 `protobuf:"varint,3,opt,name=log_floor,json=logFloor,proto3" json:"log_floor,omitempty"`
+	LogFloor uint64 `protobuf:"varint,3,opt,name=log_floor,json=logFloor,proto3" json:"log_floor,omitempty"`
+	// Absent while the checkpoints can be relied on.
+	Renewal *Renewal `protobuf:"bytes,20,opt,name=renewal,proto3" json:"renewal,omitempty"`
+	// Those of the unreadable pushes to go on without.
+	GivenUp []uint64 `protobuf:"varint,21,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	// As in Meta. A request from before it may not know to withhold a repository.
+	LastLoss uint64 `protobuf:"varint,22,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
+	// As in Update, for the entry at head.
+	HeadHash      uint64 `protobuf:"fixed64,23,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetCheckpointsResponse) Reset() {
 	*x = GetCheckpointsResponse{}
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1487,7 @@ func (x *GetCheckpointsResponse) String() string {
 func (*GetCheckpointsResponse) ProtoMessage() {}
 
 func (x *GetCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1500,7 @@ func (x *GetCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetCheckpointsResponse) GetList() []*Checkpoint {
@@ -1383,6 +1524,34 @@ func (x *GetCheckpointsResponse) GetLogFloor() uint64 {
 	return 0
 }
 
+func (x *GetCheckpointsResponse) GetRenewal() *Renewal {
+	if x != nil {
+		return x.Renewal
+	}
+	return nil
+}
+
+func (x *GetCheckpointsResponse) GetGivenUp() []uint64 {
+	if x != nil {
+		return x.GivenUp
+	}
+	return nil
+}
+
+func (x *GetCheckpointsResponse) GetLastLoss() uint64 {
+	if x != nil {
+		return x.LastLoss
+	}
+	return 0
+}
+
+func (x *GetCheckpointsResponse) GetHeadHash() uint64 {
+	if x != nil {
+		return x.HeadHash
+	}
+	return 0
+}
+
 type GetAccessRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1391,7 +1560,7 @@ type GetAccessRequest struct {
 
 func (x *GetAccessRequest) Reset() {
 	*x = GetAccessRequest{}
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1572,7 @@ func (x *GetAccessRequest) String() string {
 func (*GetAccessRequest) ProtoMessage() {}
 
 func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1585,7 @@ func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccessRequest.ProtoReflect.Descriptor instead.
 func (*GetAccessRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{22}
+	return file_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 // AccessPage is part of a copy of an access.Table.
@@ -1436,7 +1605,7 @@ type AccessPage struct {
 
 func (x *AccessPage) Reset() {
 	*x = AccessPage{}
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1617,7 @@ func (x *AccessPage) String() string {
 func (*AccessPage) ProtoMessage() {}
 
 func (x *AccessPage) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1630,7 @@ func (x *AccessPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessPage.ProtoReflect.Descriptor instead.
 func (*AccessPage) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{23}
+	return file_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AccessPage) GetEpoch() uint64 {
@@ -1518,7 +1687,7 @@ type PastWord struct {
 
 func (x *PastWord) Reset() {
 	*x = PastWord{}
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1699,7 @@ func (x *PastWord) String() string {
 func (*PastWord) ProtoMessage() {}
 
 func (x *PastWord) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1712,7 @@ func (x *PastWord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastWord.ProtoReflect.Descriptor instead.
 func (*PastWord) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{24}
+	return file_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PastWord) GetUntil() uint64 {
@@ -1578,7 +1747,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1759,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1772,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{25}
+	return file_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FollowRequest) GetAfter() uint64 {
@@ -1630,7 +1799,7 @@ type Updates struct {
 
 func (x *Updates) Reset() {
 	*x = Updates{}
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1811,7 @@ func (x *Updates) String() string {
 func (*Updates) ProtoMessage() {}
 
 func (x *Updates) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1824,7 @@ func (x *Updates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Updates.ProtoReflect.Descriptor instead.
 func (*Updates) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{26}
+	return file_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Updates) GetList() []*Update {
@@ -1674,7 +1843,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1855,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1868,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{27}
+	return file_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Reports) GetList() []*NodeReport {
@@ -1710,16 +1879,18 @@ func (x *Reports) GetList() []*NodeReport {
 }
 
 type NodeReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Replicas      []*ReplicaReport       `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Node     *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Replicas []*ReplicaReport       `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// Its shards that have no replica here, and no checkpoint that is whole.
+	Unrestorable  []uint32 `protobuf:"varint,20,rep,packed,name=unrestorable,proto3" json:"unrestorable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1902,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1915,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{28}
+	return file_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NodeReport) GetNode() *Node {
@@ -1761,6 +1932,13 @@ func (x *NodeReport) GetReplicas() []*ReplicaReport {
 	return nil
 }
 
+func (x *NodeReport) GetUnrestorable() []uint32 {
+	if x != nil {
+		return x.Unrestorable
+	}
+	return nil
+}
+
 type ReplicaReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1772,14 +1950,16 @@ type ReplicaReport struct {
 	ContentBytes uint64   `protobuf:"varint,6,opt,name=content_bytes,json=contentBytes,proto3" json:"content_bytes,omitempty"`
 	IndexBytes   uint64   `protobuf:"varint,7,opt,name=index_bytes,json=indexBytes,proto3" json:"index_bytes,omitempty"`
 	// It has merges or sealing to do.
-	Merging       bool `protobuf:"varint,8,opt,name=merging,proto3" json:"merging,omitempty"`
+	Merging bool `protobuf:"varint,8,opt,name=merging,proto3" json:"merging,omitempty"`
+	// The pushes that it has long failed to read, from a store that works.
+	Unreadable    []*LostPush `protobuf:"bytes,20,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1971,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1984,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{29}
+	return file_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReplicaReport) GetShard() uint32 {
@@ -1863,6 +2043,13 @@ func (x *ReplicaReport) GetMerging() bool {
 	return false
 }
 
+func (x *ReplicaReport) GetUnreadable() []*LostPush {
+	if x != nil {
+		return x.Unreadable
+	}
+	return nil
+}
+
 // Assignment tells a shard process what to host. An empty one is a sign of life.
 type Assignment struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1879,7 +2066,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_cluster_proto_msgTypes[30]
+	mi := &file_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +2078,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[30]
+	mi := &file_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +2091,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{30}
+	return file_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Assignment) GetCluster() *Cluster {
@@ -1958,7 +2145,7 @@ type SlicesRequest struct {
 
 func (x *SlicesRequest) Reset() {
 	*x = SlicesRequest{}
-	mi := &file_cluster_proto_msgTypes[31]
+	mi := &file_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2157,7 @@ func (x *SlicesRequest) String() string {
 func (*SlicesRequest) ProtoMessage() {}
 
 func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[31]
+	mi := &file_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2170,7 @@ func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesRequest.ProtoReflect.Descriptor instead.
 func (*SlicesRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{31}
+	return file_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SlicesRequest) GetBundle() *BundleRef {
@@ -2024,14 +2211,16 @@ func (x *SlicesRequest) GetKept() bool {
 type SlicesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By shard, as stored. A shard with no slice has no entry.
-	Slices        map[uint32][]byte `protobuf:"bytes,1,rep,name=slices,proto3" json:"slices,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Slices map[uint32][]byte `protobuf:"bytes,1,rep,name=slices,proto3" json:"slices,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The store answered, and its copy is absent or bad. No other copy was found.
+	Damaged       bool `protobuf:"varint,20,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SlicesResponse) Reset() {
 	*x = SlicesResponse{}
-	mi := &file_cluster_proto_msgTypes[32]
+	mi := &file_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2232,7 @@ func (x *SlicesResponse) String() string {
 func (*SlicesResponse) ProtoMessage() {}
 
 func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[32]
+	mi := &file_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2245,7 @@ func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesResponse.ProtoReflect.Descriptor instead.
 func (*SlicesResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{32}
+	return file_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SlicesResponse) GetSlices() map[uint32][]byte {
@@ -2064,6 +2253,13 @@ func (x *SlicesResponse) GetSlices() map[uint32][]byte {
 		return x.Slices
 	}
 	return nil
+}
+
+func (x *SlicesResponse) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
+	}
+	return false
 }
 
 type ClusterStatus struct {
@@ -2085,13 +2281,18 @@ type ClusterStatus struct {
 	PendingPushes uint64        `protobuf:"varint,14,opt,name=pending_pushes,json=pendingPushes,proto3" json:"pending_pushes,omitempty"`
 	Lag           *Lag          `protobuf:"bytes,15,opt,name=lag,proto3" json:"lag,omitempty"`
 	Nodes         []*NodeStatus `protobuf:"bytes,16,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// How many repositories are damaged, and the first of their names.
+	DamagedRepos uint64   `protobuf:"varint,30,opt,name=damaged_repos,json=damagedRepos,proto3" json:"damaged_repos,omitempty"`
+	Damaged      []string `protobuf:"bytes,31,rep,name=damaged,proto3" json:"damaged,omitempty"`
+	// The shards, and the catalog, with a checkpoint that can't be relied on.
+	Renewing      uint32 `protobuf:"varint,32,opt,name=renewing,proto3" json:"renewing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cluster_proto_msgTypes[33]
+	mi := &file_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2304,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[33]
+	mi := &file_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2317,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{33}
+	return file_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ClusterStatus) GetCluster() *Cluster {
@@ -2231,6 +2432,27 @@ func (x *ClusterStatus) GetNodes() []*NodeStatus {
 	return nil
 }
 
+func (x *ClusterStatus) GetDamagedRepos() uint64 {
+	if x != nil {
+		return x.DamagedRepos
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetDamaged() []string {
+	if x != nil {
+		return x.Damaged
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetRenewing() uint32 {
+	if x != nil {
+		return x.Renewing
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -2242,7 +2464,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[34]
+	mi := &file_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2476,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[34]
+	mi := &file_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2489,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{34}
+	return file_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -2308,7 +2530,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x14\n" +
 	"\x05query\x18\x02 \x01(\tR\x05query\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x14\n" +
-	"\x05known\x18\x04 \x01(\x04R\x05known\"\x83\x03\n" +
+	"\x05known\x18\x04 \x01(\x04R\x05known\"\x9d\x03\n" +
 	"\rBeginResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04view\x18\x02 \x01(\v2\n" +
@@ -2325,7 +2547,8 @@ const file_cluster_proto_rawDesc = "" +
 	"fromLeader\x12#\n" +
 	"\rlists_changes\x18\v \x01(\bR\flistsChanges\x12\x18\n" +
 	"\achanged\x18\f \x03(\rR\achanged\x12\x16\n" +
-	"\x06absent\x18\r \x03(\rR\x06absent\"A\n" +
+	"\x06absent\x18\r \x03(\rR\x06absent\x12\x18\n" +
+	"\adamaged\x18\x14 \x03(\tR\adamaged\"A\n" +
 	"\x03Lag\x12\x14\n" +
 	"\x05repos\x18\x01 \x01(\rR\x05repos\x12$\n" +
 	"\x06behind\x18\x02 \x03(\v2\f.spur.BehindR\x06behind\"6\n" +
@@ -2351,7 +2574,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0eGetRepoRequest\x123\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
-	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"\xca\x01\n" +
+	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"\x8c\x02\n" +
 	"\x0fGetRepoResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04repo\x18\x02 \x01(\v2\n" +
@@ -2360,15 +2583,18 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04head\x18\x04 \x01(\x04R\x04head\x12\x1f\n" +
 	"\vlag_seconds\x18\x05 \x01(\x01R\n" +
 	"lagSeconds\x12#\n" +
-	"\rpending_bytes\x18\x06 \x01(\x04R\fpendingBytes\"Z\n" +
+	"\rpending_bytes\x18\x06 \x01(\x04R\fpendingBytes\x12\x18\n" +
+	"\adamaged\x18\x14 \x01(\bR\adamaged\x12&\n" +
+	"\x0fneeds_full_push\x18\x15 \x01(\bR\rneedsFullPush\"Z\n" +
 	"\x10ListReposRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\rR\x05after\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"K\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"e\n" +
 	"\x11ListReposResponse\x12 \n" +
 	"\x05repos\x18\x01 \x03(\v2\n" +
 	".spur.RepoR\x05repos\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"$\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\adamaged\x18\x14 \x03(\rR\adamaged\"$\n" +
 	"\x0eGetTeamRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"4\n" +
 	"\x0fGetTeamResponse\x12!\n" +
@@ -2390,13 +2616,24 @@ const file_cluster_proto_rawDesc = "" +
 	".spur.NodeR\x05nodes\x12/\n" +
 	"\n" +
 	"placements\x18\x04 \x03(\v2\x0f.spur.PlacementR\n" +
-	"placements\"-\n" +
+	"placements\"'\n" +
+	"\x11RepairTreeRequest\x12\x12\n" +
+	"\x04repo\x18\x01 \x01(\rR\x04repo\"\x1e\n" +
+	"\bScrubber\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"]\n" +
 	"\x15GetCheckpointsRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"o\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12.\n" +
+	"\n" +
+	"unreadable\x18\x02 \x03(\v2\x0e.spur.LostPushR\n" +
+	"unreadable\"\xed\x01\n" +
 	"\x16GetCheckpointsResponse\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.spur.CheckpointR\x04list\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x1b\n" +
-	"\tlog_floor\x18\x03 \x01(\x04R\blogFloor\"\x12\n" +
+	"\tlog_floor\x18\x03 \x01(\x04R\blogFloor\x12'\n" +
+	"\arenewal\x18\x14 \x01(\v2\r.spur.RenewalR\arenewal\x12\x19\n" +
+	"\bgiven_up\x18\x15 \x03(\x04R\agivenUp\x12\x1b\n" +
+	"\tlast_loss\x18\x16 \x01(\x04R\blastLoss\x12\x1b\n" +
+	"\thead_hash\x18\x17 \x01(\x06R\bheadHash\"\x12\n" +
 	"\x10GetAccessRequest\"\xaa\x01\n" +
 	"\n" +
 	"AccessPage\x12\x14\n" +
@@ -2416,12 +2653,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\aUpdates\x12 \n" +
 	"\x04list\x18\x01 \x03(\v2\f.spur.UpdateR\x04list\"/\n" +
 	"\aReports\x12$\n" +
-	"\x04list\x18\x01 \x03(\v2\x10.spur.NodeReportR\x04list\"]\n" +
+	"\x04list\x18\x01 \x03(\v2\x10.spur.NodeReportR\x04list\"\x81\x01\n" +
 	"\n" +
 	"NodeReport\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +
 	".spur.NodeR\x04node\x12/\n" +
-	"\breplicas\x18\x02 \x03(\v2\x13.spur.ReplicaReportR\breplicas\"\xed\x01\n" +
+	"\breplicas\x18\x02 \x03(\v2\x13.spur.ReplicaReportR\breplicas\x12\"\n" +
+	"\funrestorable\x18\x14 \x03(\rR\funrestorable\"\x9d\x02\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\breceived\x18\x02 \x01(\x04R\breceived\x12\x1a\n" +
@@ -2431,7 +2669,10 @@ const file_cluster_proto_rawDesc = "" +
 	"\rcontent_bytes\x18\x06 \x01(\x04R\fcontentBytes\x12\x1f\n" +
 	"\vindex_bytes\x18\a \x01(\x04R\n" +
 	"indexBytes\x12\x18\n" +
-	"\amerging\x18\b \x01(\bR\amerging\"\x98\x01\n" +
+	"\amerging\x18\b \x01(\bR\amerging\x12.\n" +
+	"\n" +
+	"unreadable\x18\x14 \x03(\v2\x0e.spur.LostPushR\n" +
+	"unreadable\"\x98\x01\n" +
 	"\n" +
 	"Assignment\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1b\n" +
@@ -2444,12 +2685,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05first\x18\x02 \x01(\rR\x05first\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\rR\x04last\x12\x16\n" +
 	"\x06keeper\x18\x04 \x01(\tR\x06keeper\x12\x12\n" +
-	"\x04kept\x18\x05 \x01(\bR\x04kept\"\x85\x01\n" +
+	"\x04kept\x18\x05 \x01(\bR\x04kept\"\x9f\x01\n" +
 	"\x0eSlicesResponse\x128\n" +
-	"\x06slices\x18\x01 \x03(\v2 .spur.SlicesResponse.SlicesEntryR\x06slices\x1a9\n" +
+	"\x06slices\x18\x01 \x03(\v2 .spur.SlicesResponse.SlicesEntryR\x06slices\x12\x18\n" +
+	"\adamaged\x18\x14 \x01(\bR\adamaged\x1a9\n" +
 	"\vSlicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x82\x04\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xdd\x04\n" +
 	"\rClusterStatus\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -2470,13 +2712,16 @@ const file_cluster_proto_rawDesc = "" +
 	"indexBytes\x12%\n" +
 	"\x0epending_pushes\x18\x0e \x01(\x04R\rpendingPushes\x12\x1b\n" +
 	"\x03lag\x18\x0f \x01(\v2\t.spur.LagR\x03lag\x12&\n" +
-	"\x05nodes\x18\x10 \x03(\v2\x10.spur.NodeStatusR\x05nodes\"^\n" +
+	"\x05nodes\x18\x10 \x03(\v2\x10.spur.NodeStatusR\x05nodes\x12#\n" +
+	"\rdamaged_repos\x18\x1e \x01(\x04R\fdamagedRepos\x12\x18\n" +
+	"\adamaged\x18\x1f \x03(\tR\adamaged\x12\x1a\n" +
+	"\brenewing\x18  \x01(\rR\brenewing\"^\n" +
 	"\n" +
 	"NodeStatus\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +
 	".spur.NodeR\x04node\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x18\n" +
-	"\aserving\x18\x03 \x01(\rR\aserving2\xd5\x05\n" +
+	"\aserving\x18\x03 \x01(\rR\aserving2\xb8\x06\n" +
 	"\aCatalog\x120\n" +
 	"\x05Begin\x12\x12.spur.BeginRequest\x1a\x13.spur.BeginResponse\x129\n" +
 	"\bDescribe\x12\x15.spur.DescribeRequest\x1a\x16.spur.DescribeResponse\x126\n" +
@@ -2491,7 +2736,11 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06Submit\x12\r.spur.Command\x1a\f.spur.Result\x12$\n" +
 	"\x03Pin\x12\x10.spur.PinRequest\x1a\v.spur.Empty\x12$\n" +
 	"\x06Report\x12\r.spur.Reports\x1a\v.spur.Empty\x12*\n" +
-	"\x06Status\x12\v.spur.Empty\x1a\x13.spur.ClusterStatus2\xa2\x01\n" +
+	"\x06Status\x12\v.spur.Empty\x1a\x13.spur.ClusterStatus\x123\n" +
+	"\n" +
+	"RepairTree\x12\x17.spur.RepairTreeRequest\x1a\f.spur.Commit\x12,\n" +
+	"\n" +
+	"ClaimScrub\x12\x0e.spur.Scrubber\x1a\x0e.spur.Scrubber2\xa2\x01\n" +
 	"\x05Relay\x12.\n" +
 	"\x06Follow\x12\x13.spur.FollowRequest\x1a\r.spur.Updates0\x01\x120\n" +
 	"\x06Attend\x12\x10.spur.NodeReport\x1a\x10.spur.Assignment(\x010\x01\x127\n" +
@@ -2515,7 +2764,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_cluster_proto_goTypes = []any{
 	(*RunBytes)(nil),               // 0: spur.RunBytes
 	(*Empty)(nil),                  // 1: spur.Empty
@@ -2537,107 +2786,119 @@ var file_cluster_proto_goTypes = []any{
 	(*PinRequest)(nil),             // 17: spur.PinRequest
 	(*GetMapRequest)(nil),          // 18: spur.GetMapRequest
 	(*Map)(nil),                    // 19: spur.Map
-	(*GetCheckpointsRequest)(nil),  // 20: spur.GetCheckpointsRequest
-	(*GetCheckpointsResponse)(nil), // 21: spur.GetCheckpointsResponse
-	(*GetAccessRequest)(nil),       // 22: spur.GetAccessRequest
-	(*AccessPage)(nil),             // 23: spur.AccessPage
-	(*PastWord)(nil),               // 24: spur.PastWord
-	(*FollowRequest)(nil),          // 25: spur.FollowRequest
-	(*Updates)(nil),                // 26: spur.Updates
-	(*Reports)(nil),                // 27: spur.Reports
-	(*NodeReport)(nil),             // 28: spur.NodeReport
-	(*ReplicaReport)(nil),          // 29: spur.ReplicaReport
-	(*Assignment)(nil),             // 30: spur.Assignment
-	(*SlicesRequest)(nil),          // 31: spur.SlicesRequest
-	(*SlicesResponse)(nil),         // 32: spur.SlicesResponse
-	(*ClusterStatus)(nil),          // 33: spur.ClusterStatus
-	(*NodeStatus)(nil),             // 34: spur.NodeStatus
-	nil,                            // 35: spur.SlicesResponse.SlicesEntry
-	(*Cluster)(nil),                // 36: spur.Cluster
-	(*View)(nil),                   // 37: spur.View
-	(*Repo)(nil),                   // 38: spur.Repo
-	(*SetTeam)(nil),                // 39: spur.SetTeam
-	(*Node)(nil),                   // 40: spur.Node
-	(*Placement)(nil),              // 41: spur.Placement
-	(*Checkpoint)(nil),             // 42: spur.Checkpoint
-	(*Update)(nil),                 // 43: spur.Update
-	(*BundleRef)(nil),              // 44: spur.BundleRef
-	(*Command)(nil),                // 45: spur.Command
-	(*Run)(nil),                    // 46: spur.Run
-	(*Result)(nil),                 // 47: spur.Result
+	(*RepairTreeRequest)(nil),      // 20: spur.RepairTreeRequest
+	(*Scrubber)(nil),               // 21: spur.Scrubber
+	(*GetCheckpointsRequest)(nil),  // 22: spur.GetCheckpointsRequest
+	(*GetCheckpointsResponse)(nil), // 23: spur.GetCheckpointsResponse
+	(*GetAccessRequest)(nil),       // 24: spur.GetAccessRequest
+	(*AccessPage)(nil),             // 25: spur.AccessPage
+	(*PastWord)(nil),               // 26: spur.PastWord
+	(*FollowRequest)(nil),          // 27: spur.FollowRequest
+	(*Updates)(nil),                // 28: spur.Updates
+	(*Reports)(nil),                // 29: spur.Reports
+	(*NodeReport)(nil),             // 30: spur.NodeReport
+	(*ReplicaReport)(nil),          // 31: spur.ReplicaReport
+	(*Assignment)(nil),             // 32: spur.Assignment
+	(*SlicesRequest)(nil),          // 33: spur.SlicesRequest
+	(*SlicesResponse)(nil),         // 34: spur.SlicesResponse
+	(*ClusterStatus)(nil),          // 35: spur.ClusterStatus
+	(*NodeStatus)(nil),             // 36: spur.NodeStatus
+	nil,                            // 37: spur.SlicesResponse.SlicesEntry
+	(*Cluster)(nil),                // 38: spur.Cluster
+	(*View)(nil),                   // 39: spur.View
+	(*Repo)(nil),                   // 40: spur.Repo
+	(*SetTeam)(nil),                // 41: spur.SetTeam
+	(*Node)(nil),                   // 42: spur.Node
+	(*Placement)(nil),              // 43: spur.Placement
+	(*LostPush)(nil),               // 44: spur.LostPush
+	(*Checkpoint)(nil),             // 45: spur.Checkpoint
+	(*Renewal)(nil),                // 46: spur.Renewal
+	(*Update)(nil),                 // 47: spur.Update
+	(*BundleRef)(nil),              // 48: spur.BundleRef
+	(*Command)(nil),                // 49: spur.Command
+	(*Run)(nil),                    // 50: spur.Run
+	(*Result)(nil),                 // 51: spur.Result
+	(*Commit)(nil),                 // 52: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
 	2,  // 0: spur.BeginRequest.credentials:type_name -> spur.Credentials
-	36, // 1: spur.BeginResponse.cluster:type_name -> spur.Cluster
-	37, // 2: spur.BeginResponse.view:type_name -> spur.View
+	38, // 1: spur.BeginResponse.cluster:type_name -> spur.Cluster
+	39, // 2: spur.BeginResponse.view:type_name -> spur.View
 	5,  // 3: spur.BeginResponse.lag:type_name -> spur.Lag
 	7,  // 4: spur.BeginResponse.named:type_name -> spur.RepoName
 	6,  // 5: spur.Lag.behind:type_name -> spur.Behind
 	7,  // 6: spur.DescribeResponse.repos:type_name -> spur.RepoName
 	2,  // 7: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
-	36, // 8: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
-	38, // 9: spur.GetRepoResponse.repo:type_name -> spur.Repo
-	38, // 10: spur.ListReposResponse.repos:type_name -> spur.Repo
-	39, // 11: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	36, // 12: spur.Map.cluster:type_name -> spur.Cluster
-	40, // 13: spur.Map.nodes:type_name -> spur.Node
-	41, // 14: spur.Map.placements:type_name -> spur.Placement
-	42, // 15: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	24, // 16: spur.AccessPage.history:type_name -> spur.PastWord
-	43, // 17: spur.Updates.list:type_name -> spur.Update
-	28, // 18: spur.Reports.list:type_name -> spur.NodeReport
-	40, // 19: spur.NodeReport.node:type_name -> spur.Node
-	29, // 20: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	36, // 21: spur.Assignment.cluster:type_name -> spur.Cluster
-	44, // 22: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	35, // 23: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	36, // 24: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	5,  // 25: spur.ClusterStatus.lag:type_name -> spur.Lag
-	34, // 26: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	40, // 27: spur.NodeStatus.node:type_name -> spur.Node
-	3,  // 28: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	8,  // 29: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	10, // 30: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	12, // 31: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	14, // 32: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	16, // 33: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	18, // 34: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	20, // 35: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	22, // 36: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	25, // 37: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	45, // 38: spur.Catalog.Submit:input_type -> spur.Command
-	17, // 39: spur.Catalog.Pin:input_type -> spur.PinRequest
-	27, // 40: spur.Catalog.Report:input_type -> spur.Reports
-	1,  // 41: spur.Catalog.Status:input_type -> spur.Empty
-	25, // 42: spur.Relay.Follow:input_type -> spur.FollowRequest
-	28, // 43: spur.Relay.Attend:input_type -> spur.NodeReport
-	31, // 44: spur.Relay.ReadSlices:input_type -> spur.SlicesRequest
-	31, // 45: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	46, // 46: spur.Trees.ReadRun:input_type -> spur.Run
-	4,  // 47: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	9,  // 48: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	11, // 49: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	13, // 50: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	15, // 51: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	1,  // 52: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	19, // 53: spur.Catalog.GetMap:output_type -> spur.Map
-	21, // 54: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	23, // 55: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	26, // 56: spur.Catalog.Follow:output_type -> spur.Updates
-	47, // 57: spur.Catalog.Submit:output_type -> spur.Result
-	1,  // 58: spur.Catalog.Pin:output_type -> spur.Empty
-	1,  // 59: spur.Catalog.Report:output_type -> spur.Empty
-	33, // 60: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	26, // 61: spur.Relay.Follow:output_type -> spur.Updates
-	30, // 62: spur.Relay.Attend:output_type -> spur.Assignment
-	32, // 63: spur.Relay.ReadSlices:output_type -> spur.SlicesResponse
-	32, // 64: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	0,  // 65: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	47, // [47:66] is the sub-list for method output_type
-	28, // [28:47] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	38, // 8: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
+	40, // 9: spur.GetRepoResponse.repo:type_name -> spur.Repo
+	40, // 10: spur.ListReposResponse.repos:type_name -> spur.Repo
+	41, // 11: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	38, // 12: spur.Map.cluster:type_name -> spur.Cluster
+	42, // 13: spur.Map.nodes:type_name -> spur.Node
+	43, // 14: spur.Map.placements:type_name -> spur.Placement
+	44, // 15: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	45, // 16: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	46, // 17: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	26, // 18: spur.AccessPage.history:type_name -> spur.PastWord
+	47, // 19: spur.Updates.list:type_name -> spur.Update
+	30, // 20: spur.Reports.list:type_name -> spur.NodeReport
+	42, // 21: spur.NodeReport.node:type_name -> spur.Node
+	31, // 22: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	44, // 23: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	38, // 24: spur.Assignment.cluster:type_name -> spur.Cluster
+	48, // 25: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	37, // 26: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	38, // 27: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	5,  // 28: spur.ClusterStatus.lag:type_name -> spur.Lag
+	36, // 29: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	42, // 30: spur.NodeStatus.node:type_name -> spur.Node
+	3,  // 31: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	8,  // 32: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	10, // 33: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	12, // 34: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	14, // 35: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	16, // 36: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	18, // 37: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	22, // 38: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	24, // 39: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	27, // 40: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	49, // 41: spur.Catalog.Submit:input_type -> spur.Command
+	17, // 42: spur.Catalog.Pin:input_type -> spur.PinRequest
+	29, // 43: spur.Catalog.Report:input_type -> spur.Reports
+	1,  // 44: spur.Catalog.Status:input_type -> spur.Empty
+	20, // 45: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	21, // 46: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	27, // 47: spur.Relay.Follow:input_type -> spur.FollowRequest
+	30, // 48: spur.Relay.Attend:input_type -> spur.NodeReport
+	33, // 49: spur.Relay.ReadSlices:input_type -> spur.SlicesRequest
+	33, // 50: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	50, // 51: spur.Trees.ReadRun:input_type -> spur.Run
+	4,  // 52: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	9,  // 53: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	11, // 54: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	13, // 55: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	15, // 56: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	1,  // 57: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	19, // 58: spur.Catalog.GetMap:output_type -> spur.Map
+	23, // 59: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	25, // 60: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	28, // 61: spur.Catalog.Follow:output_type -> spur.Updates
+	51, // 62: spur.Catalog.Submit:output_type -> spur.Result
+	1,  // 63: spur.Catalog.Pin:output_type -> spur.Empty
+	1,  // 64: spur.Catalog.Report:output_type -> spur.Empty
+	35, // 65: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	52, // 66: spur.Catalog.RepairTree:output_type -> spur.Commit
+	21, // 67: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	28, // 68: spur.Relay.Follow:output_type -> spur.Updates
+	32, // 69: spur.Relay.Attend:output_type -> spur.Assignment
+	34, // 70: spur.Relay.ReadSlices:output_type -> spur.SlicesResponse
+	34, // 71: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	0,  // 72: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	52, // [52:73] is the sub-list for method output_type
+	31, // [31:52] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -2653,7 +2914,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

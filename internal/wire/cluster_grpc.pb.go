@@ -35,6 +35,8 @@ const (
 	Catalog_Pin_FullMethodName            = "/spur.Catalog/Pin"
 	Catalog_Report_FullMethodName         = "/spur.Catalog/Report"
 	Catalog_Status_FullMethodName         = "/spur.Catalog/Status"
+	Catalog_RepairTree_FullMethodName     = "/spur.Catalog/RepairTree"
+	Catalog_ClaimScrub_FullMethodName     = "/spur.Catalog/ClaimScrub"
 )
 
 // CatalogClient is the client API for Catalog service.
@@ -61,6 +63,10 @@ type CatalogClient interface {
 	Pin(ctx context.Context, in *PinRequest, opts ...grpc.CallOption) (*Empty, error)
 	Report(ctx context.Context, in *Reports, opts ...grpc.CallOption) (*Empty, error)
 	Status(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ClusterStatus, error)
+	// RepairTree checks a repository's tree, rebuilds it from the shards if it is bad, and returns its commit.
+	RepairTree(ctx context.Context, in *RepairTreeRequest, opts ...grpc.CallOption) (*Commit, error)
+	// ClaimScrub returns the catalog that scrubs the object store, which is the caller if no other is.
+	ClaimScrub(ctx context.Context, in *Scrubber, opts ...grpc.CallOption) (*Scrubber, error)
 }
 
 type catalogClient struct {
@@ -229,6 +235,26 @@ func (c *catalogClient) Status(ctx context.Context, in *Empty, opts ...grpc.Call
 	return out, nil
 }
 
+func (c *catalogClient) RepairTree(ctx context.Context, in *RepairTreeRequest, opts ...grpc.CallOption) (*Commit, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Commit)
+	err := c.cc.Invoke(ctx, Catalog_RepairTree_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *catalogClient) ClaimScrub(ctx context.Context, in *Scrubber, opts ...grpc.CallOption) (*Scrubber, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Scrubber)
+	err := c.cc.Invoke(ctx, Catalog_ClaimScrub_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CatalogServer is the server API for Catalog service.
 // All implementations must embed UnimplementedCatalogServer
 // for forward compatibility.
@@ -253,6 +279,10 @@ type CatalogServer interface {
 	Pin(context.Context, *PinRequest) (*Empty, error)
 	Report(context.Context, *Reports) (*Empty, error)
 	Status(context.Context, *Empty) (*ClusterStatus, error)
+	// RepairTree checks a repository's tree, rebuilds it from the shards if it is bad, and returns its commit.
+	RepairTree(context.Context, *RepairTreeRequest) (*Commit, error)
+	// ClaimScrub returns the catalog that scrubs the object store, which is the caller if no other is.
+	ClaimScrub(context.Context, *Scrubber) (*Scrubber, error)
 	mustEmbedUnimplementedCatalogServer()
 }
 
@@ -304,6 +334,12 @@ func (UnimplementedCatalogServer) Report(context.Context, *Reports) (*Empty, err
 }
 func (UnimplementedCatalogServer) Status(context.Context, *Empty) (*ClusterStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method Status not implemented")
+}
+func (UnimplementedCatalogServer) RepairTree(context.Context, *RepairTreeRequest) (*Commit, error) {
+	return nil, status.Error(codes.Unimplemented, "method RepairTree not implemented")
+}
+func (UnimplementedCatalogServer) ClaimScrub(context.Context, *Scrubber) (*Scrubber, error) {
+	return nil, status.Error(codes.Unimplemented, "method ClaimScrub not implemented")
 }
 func (UnimplementedCatalogServer) mustEmbedUnimplementedCatalogServer() {}
 func (UnimplementedCatalogServer) testEmbeddedByValue()                 {}
@@ -564,6 +600,42 @@ func _Catalog_Status_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Catalog_RepairTree_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RepairTreeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).RepairTree(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_RepairTree_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).RepairTree(ctx, req.(*RepairTreeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Catalog_ClaimScrub_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Scrubber)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).ClaimScrub(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_ClaimScrub_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).ClaimScrub(ctx, req.(*Scrubber))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Catalog_ServiceDesc is the grpc.ServiceDesc for Catalog service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -618,6 +690,14 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Status",
 			Handler:    _Catalog_Status_Handler,
+		},
+		{
+			MethodName: "RepairTree",
+			Handler:    _Catalog_RepairTree_Handler,
+		},
+		{
+			MethodName: "ClaimScrub",
+			Handler:    _Catalog_ClaimScrub_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -46,7 +46,11 @@ type Batch struct {
 	// it. No command is taken until a later mark is stored, and an entry clears this.
 	Closed bool `protobuf:"varint,20,opt,name=closed,proto3" json:"closed,omitempty"`
 	// Set in the entry with which a recovery begins a generation.
-	Generation    *Generation `protobuf:"bytes,21,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation *Generation `protobuf:"bytes,21,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Pushes that no replica of some shard can read.
+	LostPushes []*LostPush `protobuf:"bytes,24,rep,name=lost_pushes,json=lostPushes,proto3" json:"lost_pushes,omitempty"`
+	// Shards that have neither a replica nor a checkpoint that is whole.
+	LostShards    []uint32 `protobuf:"varint,25,rep,packed,name=lost_shards,json=lostShards,proto3" json:"lost_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +179,20 @@ func (x *Batch) GetClosed() bool {
 func (x *Batch) GetGeneration() *Generation {
 	if x != nil {
 		return x.Generation
+	}
+	return nil
+}
+
+func (x *Batch) GetLostPushes() []*LostPush {
+	if x != nil {
+		return x.LostPushes
+	}
+	return nil
+}
+
+func (x *Batch) GetLostShards() []uint32 {
+	if x != nil {
+		return x.LostShards
 	}
 	return nil
 }
@@ -459,6 +477,8 @@ type Command struct {
 	//	*Command_MoveTree
 	//	*Command_CommitCheckpoint
 	//	*Command_Drain
+	//	*Command_RenewCheckpoints
+	//	*Command_MarkShardRepos
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// If set: the command is overtaken if what it writes was written after this
 	// epoch, which was the newest while its caller was still waiting for it.
@@ -594,6 +614,24 @@ func (x *Command) GetDrain() *Drain {
 	return nil
 }
 
+func (x *Command) GetRenewCheckpoints() *RenewCheckpoints {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RenewCheckpoints); ok {
+			return x.RenewCheckpoints
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetMarkShardRepos() *MarkShardRepos {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_MarkShardRepos); ok {
+			return x.MarkShardRepos
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetUnchangedSince() uint64 {
 	if x != nil {
 		return x.UnchangedSince
@@ -648,6 +686,14 @@ type Command_Drain struct {
 	Drain *Drain `protobuf:"bytes,10,opt,name=drain,proto3,oneof"`
 }
 
+type Command_RenewCheckpoints struct {
+	RenewCheckpoints *RenewCheckpoints `protobuf:"bytes,20,opt,name=renew_checkpoints,json=renewCheckpoints,proto3,oneof"`
+}
+
+type Command_MarkShardRepos struct {
+	MarkShardRepos *MarkShardRepos `protobuf:"bytes,21,opt,name=mark_shard_repos,json=markShardRepos,proto3,oneof"`
+}
+
 func (*Command_SetRepo) isCommand_Kind() {}
 
 func (*Command_DeleteRepo) isCommand_Kind() {}
@@ -665,6 +711,10 @@ func (*Command_MoveTree) isCommand_Kind() {}
 func (*Command_CommitCheckpoint) isCommand_Kind() {}
 
 func (*Command_Drain) isCommand_Kind() {}
+
+func (*Command_RenewCheckpoints) isCommand_Kind() {}
+
+func (*Command_MarkShardRepos) isCommand_Kind() {}
 
 // Precondition is what a command requires of the repository or team that it names.
 type Precondition struct {
@@ -1279,8 +1329,10 @@ type Accept struct {
 	// in none of the bundles. Zero if there is no such blob.
 	Lean uint64 `protobuf:"varint,8,opt,name=lean,proto3" json:"lean,omitempty"`
 	// As in api.PushHeader.
-	Source        string `protobuf:"bytes,9,opt,name=source,proto3" json:"source,omitempty"`
-	TakeOver      bool   `protobuf:"varint,10,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`
+	Source   string `protobuf:"bytes,9,opt,name=source,proto3" json:"source,omitempty"`
+	TakeOver bool   `protobuf:"varint,10,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`
+	// Its operations add every file, and shards first drop all that they have of the repository.
+	Replaces      bool `protobuf:"varint,20,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1381,6 +1433,13 @@ func (x *Accept) GetSource() string {
 func (x *Accept) GetTakeOver() bool {
 	if x != nil {
 		return x.TakeOver
+	}
+	return false
+}
+
+func (x *Accept) GetReplaces() bool {
+	if x != nil {
+		return x.Replaces
 	}
 	return false
 }
@@ -1881,8 +1940,10 @@ func (x *Checkpoints) GetList() []*Checkpoint {
 type CommitCheckpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent for the catalog's own checkpoint.
-	Shard         *uint32     `protobuf:"varint,1,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
-	Checkpoint    *Checkpoint `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Shard      *uint32     `protobuf:"varint,1,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
+	Checkpoint *Checkpoint `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// It is what was left of a lost shard, and takes the place of all earlier ones.
+	Salvaged      bool `protobuf:"varint,20,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1931,6 +1992,337 @@ func (x *CommitCheckpoint) GetCheckpoint() *Checkpoint {
 	return nil
 }
 
+func (x *CommitCheckpoint) GetSalvaged() bool {
+	if x != nil {
+		return x.Salvaged
+	}
+	return false
+}
+
+// RenewCheckpoints asks for new checkpoints, because of damage in the object store.
+type RenewCheckpoints struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for the catalog's own.
+	Shards []uint32 `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// The first part of each file that was found bad.
+	BadFiles []string `protobuf:"bytes,2,rep,name=bad_files,json=badFiles,proto3" json:"bad_files,omitempty"`
+	// A checkpoint up to this epoch may need a bundle that was found bad.
+	Through uint64 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	// The replica that uploads may be the one that asks, so any replica should.
+	ByAnyReplica  bool `protobuf:"varint,4,opt,name=by_any_replica,json=byAnyReplica,proto3" json:"by_any_replica,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewCheckpoints) Reset() {
+	*x = RenewCheckpoints{}
+	mi := &file_log_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewCheckpoints) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewCheckpoints) ProtoMessage() {}
+
+func (x *RenewCheckpoints) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewCheckpoints.ProtoReflect.Descriptor instead.
+func (*RenewCheckpoints) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *RenewCheckpoints) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *RenewCheckpoints) GetBadFiles() []string {
+	if x != nil {
+		return x.BadFiles
+	}
+	return nil
+}
+
+func (x *RenewCheckpoints) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *RenewCheckpoints) GetByAnyReplica() bool {
+	if x != nil {
+		return x.ByAnyReplica
+	}
+	return false
+}
+
+// Renewal is the catalog's row for a shard, or for itself, while a kept checkpoint can't be relied on.
+type Renewal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in RenewCheckpoints.
+	BadFiles     []string `protobuf:"bytes,1,rep,name=bad_files,json=badFiles,proto3" json:"bad_files,omitempty"`
+	Through      uint64   `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	ByAnyReplica bool     `protobuf:"varint,3,opt,name=by_any_replica,json=byAnyReplica,proto3" json:"by_any_replica,omitempty"`
+	// The leader has found that no copy of the shard is whole.
+	Lost          bool `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Renewal) Reset() {
+	*x = Renewal{}
+	mi := &file_log_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Renewal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Renewal) ProtoMessage() {}
+
+func (x *Renewal) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
+func (*Renewal) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Renewal) GetBadFiles() []string {
+	if x != nil {
+		return x.BadFiles
+	}
+	return nil
+}
+
+func (x *Renewal) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Renewal) GetByAnyReplica() bool {
+	if x != nil {
+		return x.ByAnyReplica
+	}
+	return false
+}
+
+func (x *Renewal) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+// LostPush names a push whose part for some shard can't be had.
+type LostPush struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	Repo          uint32                 `protobuf:"varint,2,opt,name=repo,proto3" json:"repo,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostPush) Reset() {
+	*x = LostPush{}
+	mi := &file_log_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostPush) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostPush) ProtoMessage() {}
+
+func (x *LostPush) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostPush.ProtoReflect.Descriptor instead.
+func (*LostPush) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *LostPush) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *LostPush) GetRepo() uint32 {
+	if x != nil {
+		return x.Repo
+	}
+	return 0
+}
+
+// MarkShardRepos marks repositories as damaged by the loss of a shard.
+type MarkShardRepos struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// These, or if there are none, a page of those after this id that may have files
+	// on the shard. The result's repo is then the page's last id, or zero at the end.
+	Repos         []uint32 `protobuf:"varint,2,rep,packed,name=repos,proto3" json:"repos,omitempty"`
+	After         uint32   `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkShardRepos) Reset() {
+	*x = MarkShardRepos{}
+	mi := &file_log_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkShardRepos) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkShardRepos) ProtoMessage() {}
+
+func (x *MarkShardRepos) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkShardRepos.ProtoReflect.Descriptor instead.
+func (*MarkShardRepos) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *MarkShardRepos) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *MarkShardRepos) GetRepos() []uint32 {
+	if x != nil {
+		return x.Repos
+	}
+	return nil
+}
+
+func (x *MarkShardRepos) GetAfter() uint32 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+// Damage is the catalog's row for a repository that has lost data.
+type Damage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its pushes up to this one may be missing from shards.
+	ThroughPush uint64 `protobuf:"varint,1,opt,name=through_push,json=throughPush,proto3" json:"through_push,omitempty"`
+	// A later push that replaces all its files, or zero.
+	HealingPush uint64 `protobuf:"varint,2,opt,name=healing_push,json=healingPush,proto3" json:"healing_push,omitempty"`
+	// When that push was published or the repository deleted, or zero.
+	HealedEpoch   uint64 `protobuf:"varint,3,opt,name=healed_epoch,json=healedEpoch,proto3" json:"healed_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Damage) Reset() {
+	*x = Damage{}
+	mi := &file_log_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Damage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Damage) ProtoMessage() {}
+
+func (x *Damage) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Damage.ProtoReflect.Descriptor instead.
+func (*Damage) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Damage) GetThroughPush() uint64 {
+	if x != nil {
+		return x.ThroughPush
+	}
+	return 0
+}
+
+func (x *Damage) GetHealingPush() uint64 {
+	if x != nil {
+		return x.HealingPush
+	}
+	return 0
+}
+
+func (x *Damage) GetHealedEpoch() uint64 {
+	if x != nil {
+		return x.HealedEpoch
+	}
+	return 0
+}
+
 type Drain struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Machine       string                 `protobuf:"bytes,1,opt,name=machine,proto3" json:"machine,omitempty"`
@@ -1941,7 +2333,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2345,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2358,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{24}
+	return file_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Drain) GetMachine() string {
@@ -1998,7 +2390,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2402,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2415,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{25}
+	return file_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Node) GetName() string {
@@ -2071,7 +2463,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2475,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2488,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{26}
+	return file_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Placement) GetShard() uint32 {
@@ -2141,7 +2533,7 @@ type Repo struct {
 
 func (x *Repo) Reset() {
 	*x = Repo{}
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +2545,7 @@ func (x *Repo) String() string {
 func (*Repo) ProtoMessage() {}
 
 func (x *Repo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +2558,7 @@ func (x *Repo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repo.ProtoReflect.Descriptor instead.
 func (*Repo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{27}
+	return file_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Repo) GetId() uint32 {
@@ -2284,7 +2676,7 @@ type Embargo struct {
 
 func (x *Embargo) Reset() {
 	*x = Embargo{}
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2688,7 @@ func (x *Embargo) String() string {
 func (*Embargo) ProtoMessage() {}
 
 func (x *Embargo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +2701,7 @@ func (x *Embargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Embargo.ProtoReflect.Descriptor instead.
 func (*Embargo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{28}
+	return file_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Embargo) GetRepo() uint32 {
@@ -2360,7 +2752,7 @@ type ReaderList struct {
 
 func (x *ReaderList) Reset() {
 	*x = ReaderList{}
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2372,7 +2764,7 @@ func (x *ReaderList) String() string {
 func (*ReaderList) ProtoMessage() {}
 
 func (x *ReaderList) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +2777,7 @@ func (x *ReaderList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderList.ProtoReflect.Descriptor instead.
 func (*ReaderList) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{29}
+	return file_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReaderList) GetOwner() uint32 {
@@ -2422,7 +2814,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2826,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2839,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{30}
+	return file_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Hold) GetCount() uint64 {
@@ -2486,7 +2878,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +2890,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +2903,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{31}
+	return file_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Push) GetSeq() uint64 {
@@ -2559,13 +2951,15 @@ type PushRow struct {
 	AcceptedMs    int64                  `protobuf:"varint,5,opt,name=accepted_ms,json=acceptedMs,proto3" json:"accepted_ms,omitempty"`
 	// Zero while it is pending.
 	PublishedEpoch uint64 `protobuf:"varint,6,opt,name=published_epoch,json=publishedEpoch,proto3" json:"published_epoch,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in Accept.
+	Replaces      bool `protobuf:"varint,20,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PushRow) Reset() {
 	*x = PushRow{}
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2577,7 +2971,7 @@ func (x *PushRow) String() string {
 func (*PushRow) ProtoMessage() {}
 
 func (x *PushRow) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2590,7 +2984,7 @@ func (x *PushRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRow.ProtoReflect.Descriptor instead.
 func (*PushRow) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{32}
+	return file_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PushRow) GetPush() *Push {
@@ -2635,6 +3029,13 @@ func (x *PushRow) GetPublishedEpoch() uint64 {
 	return 0
 }
 
+func (x *PushRow) GetReplaces() bool {
+	if x != nil {
+		return x.Replaces
+	}
+	return false
+}
+
 // Meta is the catalog's row for its own position and counters.
 type Meta struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -2664,14 +3065,16 @@ type Meta struct {
 	// The first epoch after the latest recovery, or zero.
 	GenerationStart uint64 `protobuf:"varint,24,opt,name=generation_start,json=generationStart,proto3" json:"generation_start,omitempty"`
 	// As in the newest Batch.
-	Closed        bool `protobuf:"varint,25,opt,name=closed,proto3" json:"closed,omitempty"`
+	Closed bool `protobuf:"varint,25,opt,name=closed,proto3" json:"closed,omitempty"`
+	// The newest entry that marked a repository as damaged.
+	LastLoss      uint64 `protobuf:"varint,30,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2683,7 +3086,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2696,7 +3099,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{33}
+	return file_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Meta) GetCluster() *Cluster {
@@ -2839,6 +3242,13 @@ func (x *Meta) GetClosed() bool {
 	return false
 }
 
+func (x *Meta) GetLastLoss() uint64 {
+	if x != nil {
+		return x.LastLoss
+	}
+	return 0
+}
+
 // Update is what one log entry means to shard processes.
 type Update struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2855,14 +3265,18 @@ type Update struct {
 	Accepted  []*Push         `protobuf:"bytes,9,rep,name=accepted,proto3" json:"accepted,omitempty"`
 	Published []uint64        `protobuf:"varint,10,rep,packed,name=published,proto3" json:"published,omitempty"`
 	// The epochs that a recovery skipped just before this one.
-	Skipped       uint64 `protobuf:"varint,20,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	Skipped uint64 `protobuf:"varint,20,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	// Repositories whose locations all end, before this entry's pushes are published.
+	Cleared []uint32 `protobuf:"varint,24,rep,packed,name=cleared,proto3" json:"cleared,omitempty"`
+	// Shards that need a new checkpoint now.
+	Renew         []uint32 `protobuf:"varint,25,rep,packed,name=renew,proto3" json:"renew,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2874,7 +3288,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2887,7 +3301,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{34}
+	return file_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Update) GetEpoch() uint64 {
@@ -2967,6 +3381,20 @@ func (x *Update) GetSkipped() uint64 {
 	return 0
 }
 
+func (x *Update) GetCleared() []uint32 {
+	if x != nil {
+		return x.Cleared
+	}
+	return nil
+}
+
+func (x *Update) GetRenew() []uint32 {
+	if x != nil {
+		return x.Renew
+	}
+	return nil
+}
+
 // AccessChange gives a repository a new access.Word. Zero deletes it.
 type AccessChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2978,7 +3406,7 @@ type AccessChange struct {
 
 func (x *AccessChange) Reset() {
 	*x = AccessChange{}
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2990,7 +3418,7 @@ func (x *AccessChange) String() string {
 func (*AccessChange) ProtoMessage() {}
 
 func (x *AccessChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3003,7 +3431,7 @@ func (x *AccessChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
 func (*AccessChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{35}
+	return file_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *AccessChange) GetRepo() uint32 {
@@ -3030,7 +3458,7 @@ type ListOwner struct {
 
 func (x *ListOwner) Reset() {
 	*x = ListOwner{}
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3042,7 +3470,7 @@ func (x *ListOwner) String() string {
 func (*ListOwner) ProtoMessage() {}
 
 func (x *ListOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3055,7 +3483,7 @@ func (x *ListOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwner.ProtoReflect.Descriptor instead.
 func (*ListOwner) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{36}
+	return file_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListOwner) GetList() uint32 {
@@ -3084,7 +3512,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3096,7 +3524,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3109,7 +3537,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{37}
+	return file_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Slice) GetOps() []*Op {
@@ -3144,7 +3572,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3156,7 +3584,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3169,7 +3597,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{38}
+	return file_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Op) GetTag() uint32 {
@@ -3224,7 +3652,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3236,7 +3664,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3249,7 +3677,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{39}
+	return file_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Blob) GetId() []byte {
@@ -3270,7 +3698,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\x04spur\"\xea\x03\n" +
+	"\tlog.proto\x12\x04spur\"\xbc\x04\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x17\n" +
@@ -3291,7 +3719,11 @@ const file_log_proto_rawDesc = "" +
 	"\x06closed\x18\x14 \x01(\bR\x06closed\x120\n" +
 	"\n" +
 	"generation\x18\x15 \x01(\v2\x10.spur.GenerationR\n" +
-	"generation\"S\n" +
+	"generation\x12/\n" +
+	"\vlost_pushes\x18\x18 \x03(\v2\x0e.spur.LostPushR\n" +
+	"lostPushes\x12\x1f\n" +
+	"\vlost_shards\x18\x19 \x03(\rR\n" +
+	"lostShards\"S\n" +
 	"\n" +
 	"Generation\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12/\n" +
@@ -3312,7 +3744,7 @@ const file_log_proto_rawDesc = "" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x1a\n" +
-	"\breplicas\x18\x03 \x01(\rR\breplicas\"\xbc\x04\n" +
+	"\breplicas\x18\x03 \x01(\rR\breplicas\"\xc5\x05\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
 	"\bset_repo\x18\x02 \x01(\v2\r.spur.SetRepoH\x00R\asetRepo\x123\n" +
@@ -3325,7 +3757,9 @@ const file_log_proto_rawDesc = "" +
 	"\tmove_tree\x18\b \x01(\v2\x0e.spur.MoveTreeH\x00R\bmoveTree\x12E\n" +
 	"\x11commit_checkpoint\x18\t \x01(\v2\x16.spur.CommitCheckpointH\x00R\x10commitCheckpoint\x12#\n" +
 	"\x05drain\x18\n" +
-	" \x01(\v2\v.spur.DrainH\x00R\x05drain\x12'\n" +
+	" \x01(\v2\v.spur.DrainH\x00R\x05drain\x12E\n" +
+	"\x11renew_checkpoints\x18\x14 \x01(\v2\x16.spur.RenewCheckpointsH\x00R\x10renewCheckpoints\x12@\n" +
+	"\x10mark_shard_repos\x18\x15 \x01(\v2\x14.spur.MarkShardReposH\x00R\x0emarkShardRepos\x12'\n" +
 	"\x0funchanged_since\x18  \x01(\x04R\x0eunchangedSince\x126\n" +
 	"\fprecondition\x18! \x01(\v2\x12.spur.PreconditionR\fpreconditionB\x06\n" +
 	"\x04kind\"Z\n" +
@@ -3380,7 +3814,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"6\n" +
 	"\fRevokeTokens\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04user\x18\x02 \x01(\tR\x04user\"\x99\x02\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\"\xb5\x02\n" +
 	"\x06Accept\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x1f\n" +
@@ -3393,7 +3827,8 @@ const file_log_proto_rawDesc = "" +
 	"\x04lean\x18\b \x01(\x04R\x04lean\x12\x16\n" +
 	"\x06source\x18\t \x01(\tR\x06source\x12\x1b\n" +
 	"\ttake_over\x18\n" +
-	" \x01(\bR\btakeOver\"g\n" +
+	" \x01(\bR\btakeOver\x12\x1a\n" +
+	"\breplaces\x18\x14 \x01(\bR\breplaces\"g\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +
@@ -3431,13 +3866,35 @@ const file_log_proto_rawDesc = "" +
 	"\bchecksum\x18\x03 \x01(\fR\bchecksum\x12\x14\n" +
 	"\x05parts\x18\x04 \x03(\tR\x05parts\"3\n" +
 	"\vCheckpoints\x12$\n" +
-	"\x04list\x18\x01 \x03(\v2\x10.spur.CheckpointR\x04list\"i\n" +
+	"\x04list\x18\x01 \x03(\v2\x10.spur.CheckpointR\x04list\"\x85\x01\n" +
 	"\x10CommitCheckpoint\x12\x19\n" +
 	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x88\x01\x01\x120\n" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\v2\x10.spur.CheckpointR\n" +
-	"checkpointB\b\n" +
-	"\x06_shard\"=\n" +
+	"checkpoint\x12\x1a\n" +
+	"\bsalvaged\x18\x14 \x01(\bR\bsalvagedB\b\n" +
+	"\x06_shard\"\x87\x01\n" +
+	"\x10RenewCheckpoints\x12\x16\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x1b\n" +
+	"\tbad_files\x18\x02 \x03(\tR\bbadFiles\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\x12$\n" +
+	"\x0eby_any_replica\x18\x04 \x01(\bR\fbyAnyReplica\"z\n" +
+	"\aRenewal\x12\x1b\n" +
+	"\tbad_files\x18\x01 \x03(\tR\bbadFiles\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\x12$\n" +
+	"\x0eby_any_replica\x18\x03 \x01(\bR\fbyAnyReplica\x12\x12\n" +
+	"\x04lost\x18\x04 \x01(\bR\x04lost\"0\n" +
+	"\bLostPush\x12\x10\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
+	"\x04repo\x18\x02 \x01(\rR\x04repo\"R\n" +
+	"\x0eMarkShardRepos\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05repos\x18\x02 \x03(\rR\x05repos\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\rR\x05after\"q\n" +
+	"\x06Damage\x12!\n" +
+	"\fthrough_push\x18\x01 \x01(\x04R\vthroughPush\x12!\n" +
+	"\fhealing_push\x18\x02 \x01(\x04R\vhealingPush\x12!\n" +
+	"\fhealed_epoch\x18\x03 \x01(\x04R\vhealedEpoch\"=\n" +
 	"\x05Drain\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\"~\n" +
@@ -3490,7 +3947,7 @@ const file_log_proto_rawDesc = "" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12)\n" +
 	"\abundles\x18\x03 \x03(\v2\x0f.spur.BundleRefR\abundles\x12\x16\n" +
 	"\x06shards\x18\x04 \x01(\fR\x06shards\x12\x14\n" +
-	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\"\xd4\x01\n" +
+	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\"\xf0\x01\n" +
 	"\aPushRow\x12\x1e\n" +
 	"\x04push\x18\x01 \x01(\v2\n" +
 	".spur.PushR\x04push\x12$\n" +
@@ -3499,7 +3956,8 @@ const file_log_proto_rawDesc = "" +
 	"\x0eaccepted_epoch\x18\x04 \x01(\x04R\racceptedEpoch\x12\x1f\n" +
 	"\vaccepted_ms\x18\x05 \x01(\x03R\n" +
 	"acceptedMs\x12'\n" +
-	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\"\xf3\x04\n" +
+	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
+	"\breplaces\x18\x14 \x01(\bR\breplaces\"\x90\x05\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -3523,7 +3981,8 @@ const file_log_proto_rawDesc = "" +
 	"\x0eaudiences_from\x18\x11 \x01(\x04R\raudiencesFrom\x12+\n" +
 	"\x11audiences_through\x18\x12 \x01(\rR\x10audiencesThrough\x12)\n" +
 	"\x10generation_start\x18\x18 \x01(\x04R\x0fgenerationStart\x12\x16\n" +
-	"\x06closed\x18\x19 \x01(\bR\x06closed\"\xdf\x02\n" +
+	"\x06closed\x18\x19 \x01(\bR\x06closed\x12\x1b\n" +
+	"\tlast_loss\x18\x1e \x01(\x04R\blastLoss\"\x8f\x03\n" +
 	"\x06Update\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x16\n" +
@@ -3537,7 +3996,9 @@ const file_log_proto_rawDesc = "" +
 	".spur.PushR\baccepted\x12\x1c\n" +
 	"\tpublished\x18\n" +
 	" \x03(\x04R\tpublished\x12\x18\n" +
-	"\askipped\x18\x14 \x01(\x04R\askipped\"6\n" +
+	"\askipped\x18\x14 \x01(\x04R\askipped\x12\x18\n" +
+	"\acleared\x18\x18 \x03(\rR\acleared\x12\x14\n" +
+	"\x05renew\x18\x19 \x03(\rR\x05renew\"6\n" +
 	"\fAccessChange\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x12\n" +
 	"\x04word\x18\x02 \x01(\aR\x04word\"5\n" +
@@ -3573,7 +4034,7 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_log_proto_goTypes = []any{
 	(*Batch)(nil),            // 0: spur.Batch
 	(*Generation)(nil),       // 1: spur.Generation
@@ -3599,67 +4060,75 @@ var file_log_proto_goTypes = []any{
 	(*CheckpointFile)(nil),   // 21: spur.CheckpointFile
 	(*Checkpoints)(nil),      // 22: spur.Checkpoints
 	(*CommitCheckpoint)(nil), // 23: spur.CommitCheckpoint
-	(*Drain)(nil),            // 24: spur.Drain
-	(*Node)(nil),             // 25: spur.Node
-	(*Placement)(nil),        // 26: spur.Placement
-	(*Repo)(nil),             // 27: spur.Repo
-	(*Embargo)(nil),          // 28: spur.Embargo
-	(*ReaderList)(nil),       // 29: spur.ReaderList
-	(*Hold)(nil),             // 30: spur.Hold
-	(*Push)(nil),             // 31: spur.Push
-	(*PushRow)(nil),          // 32: spur.PushRow
-	(*Meta)(nil),             // 33: spur.Meta
-	(*Update)(nil),           // 34: spur.Update
-	(*AccessChange)(nil),     // 35: spur.AccessChange
-	(*ListOwner)(nil),        // 36: spur.ListOwner
-	(*Slice)(nil),            // 37: spur.Slice
-	(*Op)(nil),               // 38: spur.Op
-	(*Blob)(nil),             // 39: spur.Blob
+	(*RenewCheckpoints)(nil), // 24: spur.RenewCheckpoints
+	(*Renewal)(nil),          // 25: spur.Renewal
+	(*LostPush)(nil),         // 26: spur.LostPush
+	(*MarkShardRepos)(nil),   // 27: spur.MarkShardRepos
+	(*Damage)(nil),           // 28: spur.Damage
+	(*Drain)(nil),            // 29: spur.Drain
+	(*Node)(nil),             // 30: spur.Node
+	(*Placement)(nil),        // 31: spur.Placement
+	(*Repo)(nil),             // 32: spur.Repo
+	(*Embargo)(nil),          // 33: spur.Embargo
+	(*ReaderList)(nil),       // 34: spur.ReaderList
+	(*Hold)(nil),             // 35: spur.Hold
+	(*Push)(nil),             // 36: spur.Push
+	(*PushRow)(nil),          // 37: spur.PushRow
+	(*Meta)(nil),             // 38: spur.Meta
+	(*Update)(nil),           // 39: spur.Update
+	(*AccessChange)(nil),     // 40: spur.AccessChange
+	(*ListOwner)(nil),        // 41: spur.ListOwner
+	(*Slice)(nil),            // 42: spur.Slice
+	(*Op)(nil),               // 43: spur.Op
+	(*Blob)(nil),             // 44: spur.Blob
 }
 var file_log_proto_depIdxs = []int32{
 	4,  // 0: spur.Batch.cluster:type_name -> spur.Cluster
 	5,  // 1: spur.Batch.commands:type_name -> spur.Command
-	25, // 2: spur.Batch.nodes:type_name -> spur.Node
-	26, // 3: spur.Batch.placements:type_name -> spur.Placement
+	30, // 2: spur.Batch.nodes:type_name -> spur.Node
+	31, // 3: spur.Batch.placements:type_name -> spur.Placement
 	1,  // 4: spur.Batch.generation:type_name -> spur.Generation
-	2,  // 5: spur.Generation.superseded:type_name -> spur.WriterEnd
-	4,  // 6: spur.LogTail.cluster:type_name -> spur.Cluster
-	20, // 7: spur.LogTail.anchor:type_name -> spur.Checkpoint
-	9,  // 8: spur.Command.set_repo:type_name -> spur.SetRepo
-	11, // 9: spur.Command.delete_repo:type_name -> spur.DeleteRepo
-	12, // 10: spur.Command.set_team:type_name -> spur.SetTeam
-	13, // 11: spur.Command.add_token:type_name -> spur.AddToken
-	14, // 12: spur.Command.revoke_tokens:type_name -> spur.RevokeTokens
-	15, // 13: spur.Command.accept:type_name -> spur.Accept
-	19, // 14: spur.Command.move_tree:type_name -> spur.MoveTree
-	23, // 15: spur.Command.commit_checkpoint:type_name -> spur.CommitCheckpoint
-	24, // 16: spur.Command.drain:type_name -> spur.Drain
-	6,  // 17: spur.Command.precondition:type_name -> spur.Precondition
-	8,  // 18: spur.Result.refusal:type_name -> spur.Refusal
-	10, // 19: spur.SetRepo.readers:type_name -> spur.Readers
-	16, // 20: spur.Accept.commit:type_name -> spur.Commit
-	18, // 21: spur.Accept.bundles:type_name -> spur.BundleRef
-	17, // 22: spur.Commit.tree:type_name -> spur.Run
-	17, // 23: spur.MoveTree.tree:type_name -> spur.Run
-	21, // 24: spur.Checkpoint.files:type_name -> spur.CheckpointFile
-	20, // 25: spur.Checkpoints.list:type_name -> spur.Checkpoint
-	20, // 26: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
-	16, // 27: spur.Repo.acknowledged:type_name -> spur.Commit
-	16, // 28: spur.Repo.indexed:type_name -> spur.Commit
-	18, // 29: spur.Push.bundles:type_name -> spur.BundleRef
-	31, // 30: spur.PushRow.push:type_name -> spur.Push
-	16, // 31: spur.PushRow.commit:type_name -> spur.Commit
-	4,  // 32: spur.Meta.cluster:type_name -> spur.Cluster
-	36, // 33: spur.Update.lists:type_name -> spur.ListOwner
-	35, // 34: spur.Update.access:type_name -> spur.AccessChange
-	31, // 35: spur.Update.accepted:type_name -> spur.Push
-	38, // 36: spur.Slice.ops:type_name -> spur.Op
-	39, // 37: spur.Slice.blobs:type_name -> spur.Blob
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	26, // 5: spur.Batch.lost_pushes:type_name -> spur.LostPush
+	2,  // 6: spur.Generation.superseded:type_name -> spur.WriterEnd
+	4,  // 7: spur.LogTail.cluster:type_name -> spur.Cluster
+	20, // 8: spur.LogTail.anchor:type_name -> spur.Checkpoint
+	9,  // 9: spur.Command.set_repo:type_name -> spur.SetRepo
+	11, // 10: spur.Command.delete_repo:type_name -> spur.DeleteRepo
+	12, // 11: spur.Command.set_team:type_name -> spur.SetTeam
+	13, // 12: spur.Command.add_token:type_name -> spur.AddToken
+	14, // 13: spur.Command.revoke_tokens:type_name -> spur.RevokeTokens
+	15, // 14: spur.Command.accept:type_name -> spur.Accept
+	19, // 15: spur.Command.move_tree:type_name -> spur.MoveTree
+	23, // 16: spur.Command.commit_checkpoint:type_name -> spur.CommitCheckpoint
+	29, // 17: spur.Command.drain:type_name -> spur.Drain
+	24, // 18: spur.Command.renew_checkpoints:type_name -> spur.RenewCheckpoints
+	27, // 19: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
+	6,  // 20: spur.Command.precondition:type_name -> spur.Precondition
+	8,  // 21: spur.Result.refusal:type_name -> spur.Refusal
+	10, // 22: spur.SetRepo.readers:type_name -> spur.Readers
+	16, // 23: spur.Accept.commit:type_name -> spur.Commit
+	18, // 24: spur.Accept.bundles:type_name -> spur.BundleRef
+	17, // 25: spur.Commit.tree:type_name -> spur.Run
+	17, // 26: spur.MoveTree.tree:type_name -> spur.Run
+	21, // 27: spur.Checkpoint.files:type_name -> spur.CheckpointFile
+	20, // 28: spur.Checkpoints.list:type_name -> spur.Checkpoint
+	20, // 29: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
+	16, // 30: spur.Repo.acknowledged:type_name -> spur.Commit
+	16, // 31: spur.Repo.indexed:type_name -> spur.Commit
+	18, // 32: spur.Push.bundles:type_name -> spur.BundleRef
+	36, // 33: spur.PushRow.push:type_name -> spur.Push
+	16, // 34: spur.PushRow.commit:type_name -> spur.Commit
+	4,  // 35: spur.Meta.cluster:type_name -> spur.Cluster
+	41, // 36: spur.Update.lists:type_name -> spur.ListOwner
+	40, // 37: spur.Update.access:type_name -> spur.AccessChange
+	36, // 38: spur.Update.accepted:type_name -> spur.Push
+	43, // 39: spur.Slice.ops:type_name -> spur.Op
+	44, // 40: spur.Slice.blobs:type_name -> spur.Blob
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -3677,6 +4146,8 @@ func file_log_proto_init() {
 		(*Command_MoveTree)(nil),
 		(*Command_CommitCheckpoint)(nil),
 		(*Command_Drain)(nil),
+		(*Command_RenewCheckpoints)(nil),
+		(*Command_MarkShardRepos)(nil),
 	}
 	file_log_proto_msgTypes[9].OneofWrappers = []any{}
 	file_log_proto_msgTypes[23].OneofWrappers = []any{}
@@ -3686,7 +4157,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   40,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
