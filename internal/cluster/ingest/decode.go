@@ -25,7 +25,7 @@ var strict = json.RejectUnknownMembers(true)
 // Nearly all of a push is that one string, which the library reads three times.
 // So it is read here, once, and the library gets the line without it. If the
 // name found here wasn't the line's own member, the rest of the line is invalid
-// too, since no member is an object. The library has the last word on any doubt.
+// too, since no inner object has such a member. The library has the last word on any doubt.
 func decodeLine(text []byte) (line api.PushLine, content []byte, err error) {
 	const space = " \t\r\n"
 	_, rest, _ := bytes.Cut(text, []byte(`"content":`))

@@ -47,7 +47,7 @@ func (o *oldTree) large() bool { return o.sweep && o.tree.Entries() >= largeTree
 func (o *oldTree) memory() int { return 8 * o.tree.Entries() }
 
 func (o *oldTree) fingerprint(e tree.Entry) uint64 {
-	return maphash.Bytes(o.seed, e.Path) ^ maphash.Comparable(o.seed, e.Blob)*3
+	return maphash.Bytes(o.seed, e.Path) ^ maphash.Comparable(o.seed, e.Blob)*3 ^ maphash.Comparable(o.seed, e.Attributes)*5
 }
 
 // prepare must come before markUnchanged.
@@ -89,7 +89,7 @@ func (o *oldTree) markUnchanged(ctx context.Context, files []file) error {
 func (o *oldTree) probe(ctx context.Context, f *file) error {
 	old, found, err := o.tree.Get(ctx, f.Path)
 	if found {
-		f.unchanged = old.Blob == f.Blob
+		f.unchanged = old.SameFile(f.Entry)
 		old.Path = f.Path // Its own path would keep a whole block in memory.
 		o.mu.Lock()
 		defer o.mu.Unlock()

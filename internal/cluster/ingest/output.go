@@ -84,12 +84,14 @@ func (o *output) add(f file) error {
 	if !f.reference {
 		o.builder().AddBlob(f.Blob, f.content)
 	}
-	return o.addOp(&wire.Op{Blob: bytes.Clone(f.Blob[:]), Path: f.Path, Oversized: f.Oversized})
+	return o.addOp(&wire.Op{Blob: bytes.Clone(f.Blob[:]), Path: f.Path, Oversized: f.Oversized, Attributes: uint64(f.Attributes)})
 }
 
 func (o *output) remove(old tree.Entry) error {
 	// A scanned path shares its memory with a whole block's.
-	return o.addOp(&wire.Op{Blob: bytes.Clone(old.Blob[:]), Path: bytes.Clone(old.Path), Oversized: old.Oversized, Remove: true})
+	return o.addOp(&wire.Op{
+		Blob: bytes.Clone(old.Blob[:]), Path: bytes.Clone(old.Path), Oversized: old.Oversized, Attributes: uint64(old.Attributes), Remove: true,
+	})
 }
 
 func (o *output) builder() *bundle.Builder {

@@ -11,6 +11,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/limits"
+	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/store/tree"
 )
 
@@ -26,7 +27,7 @@ type file struct {
 	// content is what goes to the shard with the file's add, unless the line only refers to a blob.
 	content   []byte
 	reference bool
-	// unchanged says that the stored tree has this blob at this path.
+	// unchanged says that the stored tree has this blob at this path, with these attributes.
 	unchanged bool
 }
 
@@ -77,6 +78,9 @@ func (f *file) parse(text []byte) error {
 	}
 	if f.content = line.ContentBase64; line.Content != nil {
 		f.content = content
+	}
+	if !line.Delete {
+		f.Attributes = linguist.PackAttributes(line.Attributes)
 	}
 	switch {
 	case line.Delete:

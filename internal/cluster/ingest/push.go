@@ -238,7 +238,7 @@ func (p *push) removeOld(ctx context.Context) ([]byte, error) {
 			hash.Write(record)
 		}
 		present := next.Path != nil && !next.Deleted
-		if present && old.Path != nil && old.Blob == next.Blob || next.Path == nil && !p.header.Full {
+		if present && old.Path != nil && old.SameFile(next) || next.Path == nil && !p.header.Full {
 			return nil
 		}
 		adds += count(present)

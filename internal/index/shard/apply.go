@@ -144,6 +144,9 @@ func (c *change) publish(seq uint64) error {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	for id := range p.unclassified {
+		return errNoContent(id)
+	}
 	word, owner := c.wordAt(p.repo, c.step.Epoch)
 	add := func(e locations.Event) {
 		if e.Epoch = c.step.Epoch; e.Word != 0 {
@@ -165,12 +168,6 @@ func (c *change) publish(seq uint64) error {
 		c.added = append(c.added, r)
 	}
 	for _, e := range p.loose {
-		add(e)
-	}
-	for _, e := range p.unclassified {
-		if !newClassifier(c.current, e.Blob).classify(&e) {
-			return errNoContent(e.Blob)
-		}
 		add(e)
 	}
 	return nil

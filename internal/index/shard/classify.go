@@ -1,9 +1,13 @@
 package shard
 
 import (
+	"bytes"
+	"strings"
+
 	"github.com/go-enry/go-enry/v2"
 
 	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/shard/locations"
 	"github.com/spur-search/spur/internal/search/linguist"
 )
@@ -18,8 +22,9 @@ type classifier struct {
 	id    blob.ID
 	spans locations.Spans
 
-	text    []byte
-	hasText bool
+	// file is nil until the content has been read. content holds the flags that depend on it alone.
+	file    *linguist.File
+	content locations.Flags
 }
 
 func newClassifier(v *version, id blob.ID) *classifier {
@@ -35,33 +40,57 @@ func (c *classifier) stored() bool {
 	return ok
 }
 
+// readText reports whether the shard has the content.
 func (c *classifier) readText() bool {
 	best, _, _ := c.spans.TierRange()
-	if index, doc, ok := c.v.find(c.id, best); ok {
-		c.setText(c.v.contents[index].AppendText(nil, doc))
+	index, doc, ok := c.v.find(c.id, best)
+	if ok {
+		seg := c.v.contents[index]
+		c.setText(seg.AppendText(nil, doc), seg.Info(doc).Flags)
 	}
-	return c.hasText
+	return ok
 }
 
-func (c *classifier) setText(text []byte) { c.text, c.hasText = text, true }
+// setText is the only step whose cost follows the size of the file.
+func (c *classifier) setText(text []byte, flags segment.Flags) {
+	c.file = linguist.NewFile(text)
+	if flags&segment.Binary != 0 {
+		c.content |= locations.Binary
+	}
+	if flags&segment.Lossy != 0 {
+		c.content |= locations.Lossy
+	}
+	if bytes.Count(text, []byte("\r")) > bytes.Count(text, []byte("\n")) {
+		c.content |= locations.CROnly
+	}
+}
 
 // classify fills in an event's class. It reports false if the blob's content hasn't come,
 // so whatever is classified may be published.
 func (c *classifier) classify(e *locations.Event) bool {
-	if class, ok := c.spans.Class(e.Path); ok && c.stored() {
+	if class, ok := c.spans.Class(e.Path, e.Attributes); ok && c.stored() {
 		e.Class = class
 		return true
 	}
-	if !c.hasText && !c.readText() {
+	return c.classifyByText(e)
+}
+
+// classifyByText is classify without regard to the classes that runs hold.
+func (c *classifier) classifyByText(e *locations.Event) bool {
+	if c.file == nil && !c.readText() {
 		return false
 	}
-	class := linguist.Classify(string(e.Path), func() []byte {
-		if len(c.text) == 0 {
-			return nil
-		}
-		return c.text
-	})
-	e.Class = locations.Class{Language: class.Language, Flags: e.Class.Flags&locations.Oversized | flagsOf(class)}
+	path := string(e.Path)
+	class := e.Attributes.Override(c.file.Classify(path))
+	flags := e.Class.Flags&locations.Oversized | c.content | flagsOf(class)
+	if flags&locations.Binary != 0 && linguist.SuggestsText(path, class.Language) {
+		flags |= locations.BinarySource
+	}
+	// A notebook goes by its name, since projects often give theirs the language of its cells.
+	if strings.HasSuffix(strings.ToLower(path), ".ipynb") {
+		flags |= locations.Notebook
+	}
+	e.Class = locations.Class{Language: class.Language, Flags: flags}
 	return true
 }
 
@@ -73,14 +102,21 @@ func flagsOf(class linguist.Class) locations.Flags {
 	if class.Generated {
 		flags |= locations.Generated
 	}
+	if class.Test {
+		flags |= locations.TestFile
+	}
+	return flags | roleOf(class).Flags()
+}
+
+func roleOf(class linguist.Class) locations.Role {
 	switch {
-	case flags != 0:
-		return flags | locations.Copied.Flags()
+	case class.Vendored || class.Generated:
+		return locations.Copied
 	case class.Test:
-		return locations.Test.Flags()
+		return locations.Test
 	case enry.GetLanguageType(class.Language) == enry.Programming:
-		return locations.Source.Flags()
+		return locations.Source
 	default:
-		return locations.Document.Flags()
+		return locations.Document
 	}
 }

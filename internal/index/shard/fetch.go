@@ -10,6 +10,7 @@ import (
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/shard/locations"
+	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/search/match"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
@@ -67,7 +68,8 @@ func (f *file) describe(want *wire.Want, detail *wire.Detail) *wire.File {
 	var found []locations.Ref
 	if after := want.GetAfterLocation(); detail.GetUnranked() {
 		f.audience, f.exact = reader, true
-		found = f.spans.Page(f.view.ContentEpoch, f, after.GetPath(), after.GetRepo(), limit+1, f.refs)
+		last := locations.Event{Path: after.GetPath(), Attributes: linguist.Attributes(after.GetAttributes()), Repo: after.GetRepo()}
+		found = f.spans.Page(f.view.ContentEpoch, f, last, limit+1, f.refs)
 		if len(found) == 0 && len(f.best(reader, true, 1)) == 0 {
 			return nil
 		}
@@ -88,6 +90,7 @@ func copyLocations(found []locations.Ref) []*wire.Location {
 		}
 		pointers[i] = &values[i]
 		values[i].Repo, values[i].Path, values[i].Language = at.Repo(), path, at.Language()
+		values[i].Attributes = uint64(at.Attributes())
 	}
 	return pointers
 }

@@ -28,6 +28,7 @@ type modelPlace struct {
 	id         blob.ID
 	repo       uint32
 	path       string
+	attributes linguist.Attributes
 	class      linguist.Class
 	oversized  bool
 	born, died uint64
@@ -54,12 +55,13 @@ func (m *model) publish(repo uint32, ops []*wire.Op, epoch uint64) {
 	for _, op := range ops {
 		id := blob.ID(op.Blob)
 		if !op.Remove {
-			class := linguist.Classify(string(op.Path), func() []byte { return m.contents[id].Bytes })
-			m.places = append(m.places, &modelPlace{id, repo, string(op.Path), class, op.Oversized, epoch, latest})
+			attributes := linguist.Attributes(op.Attributes)
+			class := attributes.Override(linguist.NewFile(m.contents[id].Bytes).Classify(string(op.Path)))
+			m.places = append(m.places, &modelPlace{id, repo, string(op.Path), attributes, class, op.Oversized, epoch, latest})
 			continue
 		}
 		for _, p := range m.places {
-			if p.repo == repo && p.id == id && p.path == string(op.Path) && p.died == latest {
+			if p.repo == repo && p.id == id && p.path == string(op.Path) && uint64(p.attributes) == op.Attributes && p.died == latest {
 				p.died = epoch
 			}
 		}
@@ -183,7 +185,9 @@ func (q *modelQuery) hits(run Run, unranked bool) []modelHit {
 	}
 	var hits []modelHit
 	for id, places := range readable {
-		slices.SortFunc(places, func(a, b *modelPlace) int { return cmp.Or(cmp.Compare(a.path, b.path), cmp.Compare(a.repo, b.repo)) })
+		slices.SortFunc(places, func(a, b *modelPlace) int {
+			return cmp.Or(cmp.Compare(a.path, b.path), cmp.Compare(a.attributes, b.attributes), cmp.Compare(a.repo, b.repo))
+		})
 		hit := modelHit{key: append([]byte{0}, id[:]...), places: places}
 		if !unranked {
 			hit.key[0] = tiers[id]

@@ -15,6 +15,7 @@ import (
 	"github.com/spur-search/spur/internal/index/pace"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/shard/locations"
+	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/search/text"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -41,6 +42,8 @@ type stagedPush struct {
 	repo uint32
 	// pins are the blobs that it adds, which no merge may drop. Under Shard.write.
 	pins []blob.ID
+	// awaited holds each blob that has been in unclassified. Under Shard.write.
+	awaited map[blob.ID]bool
 
 	mu   sync.Mutex
 	over bool // published or discarded
@@ -48,7 +51,7 @@ type stagedPush struct {
 	word         access.Word
 	owner        uint32
 	loose        []locations.Event
-	unclassified []locations.Event // their content hadn't come
+	unclassified map[blob.ID][]locations.Event // their content hasn't come
 	runs         []run
 }
 
@@ -122,7 +125,7 @@ func (s *Shard) pin(push *wire.Push, ops []*wire.Op) *stagedPush {
 	}
 	p := s.staged[push.Seq]
 	if p == nil {
-		p = &stagedPush{repo: push.Repo}
+		p = &stagedPush{repo: push.Repo, awaited: map[blob.ID]bool{}, unclassified: map[blob.ID][]locations.Event{}}
 		p.word, p.owner = s.wordAt(push.Repo, s.table.Epoch())
 		s.staged[push.Seq] = p
 	}
@@ -161,7 +164,7 @@ func (s *Shard) stageBatch(ctx context.Context, p *stagedPush, b *batch) error {
 		if raw, sent := b.content[id]; sent && !file.stored() {
 			docs = append(docs, decode(id, raw))
 			doc = &docs[len(docs)-1]
-			file.setText(doc.Text)
+			file.setText(doc.Text, doc.Flags)
 		}
 		for ; len(ops) > 0 && blob.ID(ops[0].Blob) == id; ops = ops[1:] {
 			e := p.event(ops[0])
@@ -179,6 +182,9 @@ func (s *Shard) stageBatch(ctx context.Context, p *stagedPush, b *batch) error {
 		return err
 	}
 	if err := s.keep(ctx, p, events, unclassified); err != nil {
+		return err
+	}
+	if err := s.classifyAwaited(ctx, p, unclassified, b.ops); err != nil {
 		return err
 	}
 	return s.mergeBuffered(ctx)
@@ -199,7 +205,7 @@ func decode(id blob.ID, raw []byte) segment.Doc {
 
 // event copies the path, so that a staged push doesn't keep a whole slice in memory.
 func (p *stagedPush) event(op *wire.Op) locations.Event {
-	e := locations.Event{Blob: blob.ID(op.Blob), Path: slices.Clone(op.Path), Repo: p.repo}
+	e := locations.Event{Blob: blob.ID(op.Blob), Path: slices.Clone(op.Path), Attributes: linguist.Attributes(op.Attributes), Repo: p.repo}
 	if !op.Remove {
 		e.Word, e.Owner = p.word, p.owner
 	}
@@ -261,7 +267,9 @@ func (s *Shard) keep(ctx context.Context, p *stagedPush, events, unclassified []
 		return nil
 	}
 	p.loose = append(p.loose, events...)
-	p.unclassified = append(p.unclassified, unclassified...)
+	for _, e := range unclassified {
+		p.unclassified[e.Blob] = append(p.unclassified[e.Blob], e)
+	}
 	if len(p.loose) < maxLooseEvents {
 		return nil
 	}

@@ -1,10 +1,8 @@
 package linguist
 
 import (
-	"path/filepath"
 	"reflect"
 	"regexp"
-	"strings"
 	"sync"
 
 	"github.com/go-enry/go-enry/v2/data"
@@ -21,10 +19,6 @@ var heuristics = sync.OnceValue(func() map[string]data.Heuristics {
 	}
 	return byExtension
 })
-
-func byHeuristics(path string, text []byte, _ []string) []string {
-	return heuristics()[strings.ToLower(filepath.Ext(path))].Match(text)
-}
 
 // onDFA moves a rule of one regex onto Spur's matcher, and leaves any other as it is.
 // enry doesn't export the regex, so its source is read by reflection. If a new version

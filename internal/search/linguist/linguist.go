@@ -1,13 +1,13 @@
 // Package linguist classifies a file by GitHub Linguist's rules.
 //
 // The rules are go-enry's. This package runs their regexes on Spur's DFA, skips those
-// that can't apply, and bounds the cost of a large file. Replicas classify for themselves,
-// so the answer is a function of the path and the text alone.
+// that can't apply, bounds the cost of a large file, and lets an extension's main language win
+// on weak evidence. Replicas classify for themselves, so the answer is a function of the path
+// and the text alone. A change of the rules needs a new version of the stored locations.
 package linguist
 
 import (
 	"bytes"
-	"maps"
 	"path/filepath"
 	"regexp"
 	"regexp/syntax"
@@ -27,21 +27,40 @@ type Class struct {
 	// Language is Linguist's name for it, or empty if unknown.
 	Language            string
 	Vendored, Generated bool
-	// Test only ranks results. It covers more layouts than enry's rule.
+	// Test covers more layouts than enry's rule.
 	Test bool
 }
 
 // consideredBytes is how much of a file Linguist's own heuristics read.
 const consideredBytes = 50 << 10
 
-// Classify calls content once, for the file's decoded text: a modeline or a "Code generated"
-// comment can override any name. A binary file has no text, and is classified by its path.
-func Classify(path string, content func() []byte) Class {
-	text, name := content(), []byte(path)
+// File is one content, which may lie at many paths. The rules that read text run once for each
+// kind of name, and only on its two ends. It isn't safe for concurrent use.
+type File struct {
+	// ends is the text, less the middle of a large one.
+	ends []byte
+	// longLines is Linguist's test for minified code, on the whole text.
+	longLines bool
+	modeline  func() []string
+
+	languages map[nameKind]string
+	generated map[string]bool // by generatedEnding
+}
+
+// NewFile takes a file's decoded text. A binary file has none, and is classified by its path.
+func NewFile(text []byte) *File {
+	f := &File{ends: withoutMiddle(text), longLines: hasLongLines(text), languages: map[nameKind]string{}, generated: map[string]bool{}}
+	f.modeline = sync.OnceValue(func() []string { return byModeline(f.ends) })
+	return f
+}
+
+// Classify returns the file's class at a path.
+func (f *File) Classify(path string) Class {
+	name := []byte(path)
 	return Class{
-		Language:  language(path, text),
+		Language:  f.language(path),
 		Vendored:  vendorPaths().MatchPath(name),
-		Generated: generatedName(path) || generatedText(path, text),
+		Generated: generatedName(path) || f.generatedText(path),
 		Test:      testPaths().MatchPath(name),
 	}
 }
@@ -84,16 +103,46 @@ func generatedName(path string) bool {
 		slices.ContainsFunc(data.GeneratedCodeNameMatchers, func(matches data.GeneratedCodeNameMatcher) bool { return matches(path) })
 }
 
-func generatedText(path string, text []byte) bool {
-	path = strings.ToLower(path)
-	ext := filepath.Ext(path)
+func (f *File) generatedText(path string) bool {
+	ending := generatedEnding(strings.ToLower(path))
+	generated, known := f.generated[ending]
+	if !known {
+		generated = f.looksGenerated(ending)
+		f.generated[ending] = generated
+	}
+	return generated
+}
+
+// generatedEnding returns as much of a path as enry's rules on text look at.
+func generatedEnding(path string) string {
+	for _, ending := range []string{".js.map", ".css.map", "ppport.h"} {
+		if strings.HasSuffix(path, ending) {
+			return ending
+		}
+	}
+	return filepath.Ext(path)
+}
+
+func (f *File) looksGenerated(ending string) bool {
+	ext := filepath.Ext(ending)
 	if _, ok := data.GeneratedCodeExtensions[ext]; ok {
 		return true
 	}
-	if ext != ".js" && ext != ".css" { // these are minified if the mean of all their lines is long
-		text = withoutMiddle(text)
+	if f.longLines && (ext == ".js" || ext == ".css") {
+		return true
 	}
-	return slices.ContainsFunc(data.GeneratedCodeMatchers, func(matches data.GeneratedCodeMatcher) bool { return matches(path, ext, text) })
+	// The first matcher is the test for minified code, which would misjudge a text without its middle.
+	return slices.ContainsFunc(data.GeneratedCodeMatchers[1:], func(matches data.GeneratedCodeMatcher) bool { return matches(ending, ext, f.ends) })
+}
+
+func hasLongLines(text []byte) bool {
+	const longestMean = 110
+	newlines := bytes.Count(text, []byte("\n"))
+	lines := newlines
+	if !bytes.HasSuffix(text, []byte("\n")) {
+		lines++
+	}
+	return (len(text)-newlines)/lines > longestMean
 }
 
 // withoutMiddle shortens a large text for rules that read its first and last lines.
@@ -102,34 +151,6 @@ func withoutMiddle(text []byte) []byte {
 		return text
 	}
 	return slices.Concat(text[:consideredBytes], text[len(text)-consideredBytes:])
-}
-
-// strategies are enry.DefaultStrategies, with the slow ones replaced.
-var strategies = []enry.Strategy{
-	enry.GetLanguagesByFilename,
-	enry.GetLanguagesByShebang,
-	enry.GetLanguagesByExtension,
-	enry.GetLanguagesByXML,
-	enry.GetLanguagesByManpage,
-	byHeuristics,
-	enry.GetLanguagesByClassifier,
-}
-
-func language(path string, text []byte) string {
-	candidates := byModeline(withoutMiddle(text))
-	text = text[:min(len(text), consideredBytes)]
-	for _, strategy := range strategies {
-		if len(candidates) == 1 {
-			break
-		}
-		if found := strategy(path, text, candidates); len(found) > 0 {
-			candidates = found
-		}
-	}
-	if len(candidates) == 0 {
-		return ""
-	}
-	return candidates[0]
 }
 
 // byModeline runs enry's regexes only if the lines that they read look like a modeline.
@@ -144,14 +165,4 @@ func byModeline(text []byte) []string {
 		return nil
 	}
 	return enry.GetLanguagesByModeline("", text, nil)
-}
-
-// enry's classifier leaves a tie to the order of a map, and ties are common: an empty
-// file is scored by priors alone, and many are equal. A nudge far below the weight of any
-// token makes the first name in the alphabet win.
-func init() {
-	const nudge = 1e-7
-	for i, name := range slices.Sorted(maps.Keys(data.LanguagesLogProbabilities)) {
-		data.LanguagesLogProbabilities[name] -= float64(i) * nudge
-	}
 }

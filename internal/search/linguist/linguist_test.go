@@ -15,7 +15,7 @@ import (
 	"github.com/spur-search/spur/internal/search/text"
 )
 
-func classify(path, text string) Class { return Classify(path, func() []byte { return []byte(text) }) }
+func classify(path, text string) Class { return NewFile([]byte(text)).Classify(path) }
 
 func TestClassify(t *testing.T) {
 	filler := strings.Repeat("x = 1\n", 100_000)
@@ -74,6 +74,10 @@ func TestAgreesWithEnryOnRealFiles(t *testing.T) {
 		}
 		got := classify(path, string(text))
 		want := Class{enry.GetLanguage(path, text), enry.IsVendor(path), enry.IsGenerated(path, text), enry.IsTest(path) || got.Test}
+		// Where enry's classifier only guesses, an extension's main language wins.
+		if main := mainLanguages[strings.ToLower(filepath.Ext(path))]; main != "" && want.Language != main && enry.GetLanguagesByContent(path, text, nil) == nil && got.Language == main {
+			want.Language = main
+		}
 		require.Equal(t, want, got, path)
 		languages[got.Language] = true
 	})
@@ -116,7 +120,7 @@ func BenchmarkClassify(b *testing.B) {
 	files, size := map[string][]byte{}, 0
 	goTree(b, func(path string, text []byte) { files[path], size = text, size+len(text) })
 	for name, classify := range map[string]func(string, []byte){
-		"spur": func(path string, text []byte) { Classify(path, func() []byte { return text }) },
+		"spur": func(path string, text []byte) { NewFile(text).Classify(path) },
 		"enry": func(path string, text []byte) {
 			_, _, _, _ = enry.GetLanguage(path, text), enry.IsVendor(path), enry.IsGenerated(path, text), enry.IsTest(path)
 		},

@@ -9,11 +9,16 @@ import (
 	"sort"
 
 	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/store/frame"
 )
 
 // magic opens a run's index. Its last byte is the format's version.
-const magic = "SPURRUN\x01"
+// Version 1 differs only in that no entry has attributes.
+const (
+	magic   = "SPURRUN\x02"
+	magicV1 = "SPURRUN\x01"
+)
 
 const (
 	// A point lookup decodes one block, so blocks are small: about 12 KB. At
@@ -28,6 +33,7 @@ const (
 const (
 	flagOversized = 1 << iota
 	flagDeleted
+	flagAttributes
 )
 
 // Encoded is a run that hasn't been stored yet.
@@ -58,13 +64,13 @@ type encoder struct {
 
 func (e *encoder) add(entry Entry) {
 	e.paths = appendPath(e.paths, e.previous, entry.Path)
-	switch {
-	case entry.Deleted:
-		e.paths = append(e.paths, flagDeleted)
-	case entry.Oversized:
-		e.paths, e.ids = append(e.paths, flagOversized), append(e.ids, entry.Blob[:]...)
-	default:
-		e.paths, e.ids = append(e.paths, 0), append(e.ids, entry.Blob[:]...)
+	flags := flagsOf(entry)
+	e.paths = append(e.paths, flags)
+	if flags&flagAttributes != 0 {
+		e.paths = binary.AppendUvarint(e.paths, uint64(entry.Attributes))
+	}
+	if !entry.Deleted {
+		e.ids = append(e.ids, entry.Blob[:]...)
 	}
 	e.previous = entry.Path
 	e.run.entries++
@@ -72,6 +78,19 @@ func (e *encoder) add(entry Entry) {
 	if e.pathBytes += len(entry.Path); e.count == blockEntries || e.pathBytes >= blockPathBytes {
 		e.closeBlock()
 	}
+}
+
+func flagsOf(entry Entry) (flags byte) {
+	if entry.Deleted {
+		return flagDeleted
+	}
+	if entry.Oversized {
+		flags |= flagOversized
+	}
+	if entry.Attributes != 0 {
+		flags |= flagAttributes
+	}
+	return flags
 }
 
 func (e *encoder) closeBlock() {
@@ -127,6 +146,9 @@ func decodeIndex(data []byte, size int) ([]block, error) {
 	}
 	body, ok := bytes.CutPrefix(body, []byte(magic))
 	if !ok {
+		body, ok = bytes.CutPrefix(body, []byte(magicV1))
+	}
+	if !ok {
 		return nil, fmt.Errorf("%w: it isn't a run of a version that this release reads", frame.ErrDamaged)
 	}
 	if body, err = frame.Expand(body, maxIndexBytes); err != nil {
@@ -166,8 +188,11 @@ func decodeBlock(data []byte) ([]Entry, error) {
 	for i := range entries {
 		entry := &entries[i]
 		arena, entry.Path = readPath(&paths, arena, previous)
-		flags := paths.Uvarint(flagDeleted)
-		entry.Oversized, entry.Deleted = flags == flagOversized, flags == flagDeleted
+		flags := paths.Uvarint(flagOversized | flagAttributes)
+		entry.Oversized, entry.Deleted = flags&flagOversized != 0, flags&flagDeleted != 0
+		if flags&flagAttributes != 0 {
+			entry.Attributes = linguist.Attributes(paths.Uvarint(math.MaxInt))
+		}
 		if !entry.Deleted {
 			copy(entry.Blob[:], ids.Bytes(len(blob.ID{})))
 		}

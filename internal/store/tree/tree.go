@@ -14,6 +14,7 @@ import (
 	"slices"
 
 	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -22,10 +23,16 @@ const MaxPath = 4096
 
 // Entry is a file, or the deletion of one. Its Path must not be changed.
 type Entry struct {
-	Path      []byte
-	Blob      blob.ID
-	Oversized bool
-	Deleted   bool
+	Path       []byte
+	Blob       blob.ID
+	Oversized  bool
+	Deleted    bool
+	Attributes linguist.Attributes
+}
+
+// SameFile reports whether two files have the same content and attributes.
+func (e Entry) SameFile(other Entry) bool {
+	return e.Blob == other.Blob && e.Attributes == other.Attributes
 }
 
 // Tree is one repository's files at one commit. It is safe for concurrent use.

@@ -13,6 +13,7 @@ import (
 	"github.com/spur-search/spur/internal/index/pace"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/shard/paths"
+	"github.com/spur-search/spur/internal/search/linguist"
 )
 
 const (
@@ -55,16 +56,19 @@ type capacity struct{ blobs, groups, events, pathBytes int }
 type builder struct {
 	Run
 	languageIDs map[string]uint16
-	mappings    []mmap.MMap
+	// There are 27 values of Attributes for each of Linguist's 800 languages, so 16 bits are enough.
+	attributeIDs map[linguist.Attributes]uint16
+	mappings     []mmap.MMap
 }
 
 func build(ctx context.Context, base string, room capacity, fill func(*builder) error) (*Run, error) {
 	if room.events > math.MaxUint32/(int(kinds)+1) {
 		return nil, errors.New("too many locations for one shard")
 	}
-	b := &builder{languageIDs: map[string]uint16{"": 0}}
+	b := &builder{languageIDs: map[string]uint16{"": 0}, attributeIDs: map[linguist.Attributes]uint16{0: 0}}
 	defer b.free()
 	b.names = []byte("\n")
+	b.attributes = []linguist.Attributes{0}
 	b.blobs = scratch[blobRow](b, room.blobs+1)
 	b.groups = scratch[groupRow](b, room.groups+1)
 	b.events = scratch[eventRow](b, room.events)
@@ -73,7 +77,7 @@ func build(ctx context.Context, base string, room capacity, fill func(*builder) 
 		return nil, err
 	}
 	b.blobs = append(b.blobs, blobRow{firstEvent: uint32(len(b.events))})
-	b.startGroup(nil)
+	b.startGroup(groupKey{})
 	for _, step := range []func(){b.fillFanout, b.fillRanked, b.fillKeys} {
 		if err := pace.Pause(ctx); err != nil {
 			return nil, err
@@ -107,8 +111,8 @@ func (b *builder) add(e *Event) {
 	if newBlob {
 		b.blobs = append(b.blobs, blobRow{id: e.Blob, firstEvent: uint32(len(b.events))})
 	}
-	if newBlob || !bytes.Equal(e.Path, b.paths[b.groups[len(b.groups)-1].pathStart():]) {
-		b.startGroup(e.Path)
+	if newBlob || e.groupKey().compare(b.lastGroupKey()) != 0 {
+		b.startGroup(e.groupKey())
 	} else if newer := &b.events[len(b.events)-1]; newer.repo == e.Repo {
 		b.summary.expire(newer.epoch)
 	}
@@ -134,13 +138,28 @@ func (s *summary) expire(epoch uint64) {
 	s.lastExpiry = max(s.lastExpiry, epoch)
 }
 
-func (b *builder) startGroup(path []byte) {
+func (b *builder) lastGroupKey() groupKey {
+	last := &b.groups[len(b.groups)-1]
+	return groupKey{b.paths[last.pathStart():], b.attributes[last.attributes]}
+}
+
+func (b *builder) startGroup(key groupKey) {
 	start := uint64(len(b.paths))
 	b.groups = append(b.groups, groupRow{
 		pathLow: uint32(start), pathHigh: uint8(start >> 32),
-		firstEvent: uint32(len(b.events)), blob: uint32(len(b.blobs) - 1),
+		firstEvent: uint32(len(b.events)), blob: uint32(len(b.blobs) - 1), attributes: b.attributesID(key.attributes),
 	})
-	b.paths = append(b.paths, path...)
+	b.paths = append(b.paths, key.path...)
+}
+
+func (b *builder) attributesID(attributes linguist.Attributes) uint16 {
+	id, ok := b.attributeIDs[attributes]
+	if !ok {
+		id = uint16(len(b.attributes))
+		b.attributeIDs[attributes] = id
+		b.attributes = append(b.attributes, attributes)
+	}
+	return id
 }
 
 func (b *builder) languageID(name string) uint16 {

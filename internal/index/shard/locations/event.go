@@ -16,13 +16,16 @@ import (
 
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/search/linguist"
 )
 
-// Event starts, changes or ends the location (Blob, Path, Repo).
+// Event starts, changes or ends the location (Blob, Path, Attributes, Repo).
 type Event struct {
 	Blob blob.ID
 	Path []byte
-	// Class is a function of Blob and Path. A tombstone needs none.
+	// Attributes are those that the push gave. A file that gets others is a new location.
+	Attributes linguist.Attributes
+	// Class is a function of Blob, Path and Attributes. A tombstone needs none.
 	Class Class
 	Repo  uint32
 	// Word is zero in a tombstone.
@@ -31,15 +34,30 @@ type Event struct {
 	Epoch uint64
 }
 
-// compareLocations is the order of a run: by blob, path and repository.
+// compareLocations is the order of a run: by blob, path, attributes and repository.
 func compareLocations(a, b *Event) int {
 	if c := bytes.Compare(a.Blob[:], b.Blob[:]); c != 0 {
 		return c
 	}
-	if c := bytes.Compare(a.Path, b.Path); c != 0 {
+	if c := a.groupKey().compare(b.groupKey()); c != 0 {
 		return c
 	}
 	return cmp.Compare(a.Repo, b.Repo)
+}
+
+// groupKey tells apart the groups of one blob.
+type groupKey struct {
+	path       []byte
+	attributes linguist.Attributes
+}
+
+func (e *Event) groupKey() groupKey { return groupKey{e.Path, e.Attributes} }
+
+func (k groupKey) compare(other groupKey) int {
+	if c := bytes.Compare(k.path, other.path); c != 0 {
+		return c
+	}
+	return cmp.Compare(k.attributes, other.attributes)
 }
 
 // Class says what kind of file a blob is at a path.
@@ -49,7 +67,7 @@ type Class struct {
 }
 
 // Flags hold a Class's properties, and its Role in the top bits.
-type Flags uint8
+type Flags uint16
 
 // The properties.
 const (
@@ -58,8 +76,16 @@ const (
 	Oversized
 	// classified marks a group that has had an event other than a tombstone.
 	classified
+	TestFile
+	Binary
+	// BinarySource marks a binary file that has the name of a text file.
+	BinarySource
+	Lossy
+	Notebook
+	// CROnly marks a text whose lines mostly end in a lone carriage return.
+	CROnly
 
-	roleShift = 6
+	roleShift = 14
 )
 
 // Role is the major part of a location's rank.

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/search/linguist"
 )
 
 // A run's files are a base name with these endings.
@@ -27,7 +28,7 @@ const (
 )
 
 const (
-	magic = "SPURLOC\x01" // the last byte is the version
+	magic = "SPURLOC\x02" // the last byte is the version
 	// align suits every row, so that tables are read in place.
 	align       = 8
 	checksumLen = 4
@@ -106,7 +107,7 @@ func (t *tables) sections() []section {
 	return []section{
 		rows[summary]{&t.summaries}, rows[blobRow]{&t.blobs}, rows[uint32]{&t.fanout}, rows[groupRow]{&t.groups},
 		rows[eventRow]{&t.events}, rows[byte]{&t.paths}, rows[uint32]{&t.ranked}, rows[uint32]{&t.chunks},
-		rows[keyRow]{&t.keys}, rows[uint32]{&t.postings}, rows[byte]{&t.names},
+		rows[keyRow]{&t.keys}, rows[uint32]{&t.postings}, rows[byte]{&t.names}, rows[linguist.Attributes]{&t.attributes},
 	}
 }
 
@@ -139,11 +140,15 @@ func parse(data []byte) (*Run, error) {
 		return nil, errors.New("location files need a little-endian processor")
 	}
 	r := &Run{data: data}
-	rest, ok := bytes.CutPrefix(data, []byte(magic))
-	if !ok {
-		return nil, damaged("not a location file of version %d", magic[len(magic)-1])
+	sections := r.sections()
+	switch {
+	case bytes.HasPrefix(data, []byte(magicV1)):
+		sections = r.readAsV1()
+	case !bytes.HasPrefix(data, []byte(magic)):
+		return nil, damaged("not a location file of a version that this release reads")
 	}
-	for i, s := range r.sections() {
+	rest := data[len(magic):]
+	for i, s := range sections {
 		if len(rest) < 8 {
 			return nil, damaged("section %d is missing", i)
 		}

@@ -11,7 +11,7 @@ import (
 // Kind is a property by which a run indexes its positions.
 type Kind uint8
 
-// The kinds. The last five list only the positions that have the property, under id 0.
+// The kinds. Those from IsVendored on list only the positions that have the property, under id 0.
 const (
 	ByRepo Kind = iota
 	ByOwner
@@ -22,8 +22,26 @@ const (
 	IsOversized
 	IsFork
 	IsArchived
+	IsTest
+	IsBinary
+	IsBinarySource
+	IsLossy
+	IsNotebook
+	IsCROnly
 	kinds
 )
+
+// flagOf gives the flag that a Kind lists, or zero if it lists something else.
+var flagOf = [kinds]Flags{
+	IsVendored: Vendored, IsGenerated: Generated, IsOversized: Oversized, IsTest: TestFile, IsBinary: Binary,
+	IsBinarySource: BinarySource, IsLossy: Lossy, IsNotebook: Notebook, IsCROnly: CROnly,
+}
+
+// Is reports whether the location has a property, which is a Kind from IsVendored on.
+func (e Ref) Is(kind Kind) bool {
+	_, has := e.key(kind)
+	return has
+}
 
 // keyRow says where the positions that have one value of one Kind begin in postings.
 type keyRow struct{ kind, id, start uint32 }
@@ -38,16 +56,12 @@ func (e Ref) key(kind Kind) (id uint32, has bool) {
 		return e.Word().List(), true
 	case byLanguage:
 		return uint32(e.group().language), e.group().language != 0
-	case IsVendored:
-		return 0, e.Flags()&Vendored != 0
-	case IsGenerated:
-		return 0, e.Flags()&Generated != 0
-	case IsOversized:
-		return 0, e.Flags()&Oversized != 0
 	case IsFork:
 		return 0, e.Word().IsFork()
-	default:
+	case IsArchived:
 		return 0, e.Word().IsArchived()
+	default:
+		return 0, e.Flags()&flagOf[kind] != 0
 	}
 }
 
@@ -56,9 +70,17 @@ func (b *builder) fillKeys() {
 	pairs := scratch[uint64](b, n)
 	b.keys = scratch[keyRow](b, n*int(IsVendored)+int(kinds))
 	b.postings = scratch[uint32](b, n*int(kinds))
+	// One pass over the groups serves all kinds that list a flag.
+	flags := scratch[Flags](b, n)
+	for position := range b.Positions() {
+		flags = append(flags, b.At(position).Flags())
+	}
 	for kind := range kinds {
 		pairs = pairs[:0]
 		for position := range b.Positions() {
+			if flagOf[kind] != 0 && flags[position]&flagOf[kind] == 0 {
+				continue
+			}
 			if id, has := b.At(position).key(kind); has {
 				pairs = append(pairs, uint64(id)<<32|uint64(position))
 			}

@@ -85,13 +85,13 @@ func TestCrowdIsNotWalked(t *testing.T) {
 	require.Empty(t, spans.Best(2, &oneList{list: 3}, 5, nil))
 
 	caller.tests = 0
-	require.EqualValues(t, repos-1, spans.Page(2, caller, nil, 0, 5, nil)[0].Repo())
+	require.EqualValues(t, repos-1, spans.Page(2, caller, Event{}, 5, nil)[0].Repo())
 	require.Less(t, caller.tests, repos/20)
 
 	everyone, count := &oneList{}, 0
-	for page := spans.Page(2, everyone, nil, 0, 100, nil); len(page) > 0; {
+	for page := spans.Page(2, everyone, Event{}, 100, nil); len(page) > 0; {
 		last := page[len(page)-1]
-		count, page = count+len(page), spans.Page(2, everyone, last.Path(), last.Repo(), 100, page)
+		count, page = count+len(page), spans.Page(2, everyone, last.Event(), 100, page)
 	}
 	require.Equal(t, repos-1, count)
 	require.Equal(t, repos, everyone.tests, "paging reads each location once")
@@ -117,12 +117,12 @@ func TestFaultIsDamageOnlyIfAChecksumAgrees(t *testing.T) {
 
 func TestRowsHaveTheDocumentedSizes(t *testing.T) {
 	sizes := []int{sizeOf[summary](), sizeOf[blobRow](), sizeOf[groupRow](), sizeOf[eventRow](), sizeOf[keyRow]()}
-	require.Equal(t, []int{104, 28, 16, 24, 12}, sizes)
+	require.Equal(t, []int{104, 28, 20, 24, 12}, sizes)
 }
 
 // FuzzRun skips the checksum, as a file that changes after Open does. Reading must end, and never crash.
 func FuzzRun(f *testing.F) {
-	names, _ := filepath.Glob("../testdata/v1/*" + Ext)
+	names, _ := filepath.Glob("../testdata/v*/*" + Ext)
 	require.NotEmpty(f, names)
 	for _, name := range names {
 		data, err := os.ReadFile(name)
@@ -137,9 +137,9 @@ func FuzzRun(f *testing.F) {
 			}
 			for id := range r.BestTiers() {
 				spans := Stack{r, r}.Find(id, nil)
-				spans.Class([]byte("a"))
+				spans.Class([]byte("a"), 0)
 				spans.Best(5, &oneList{list: 1}, 3, nil)
-				spans.Page(5, Everything{}, []byte("a"), 1, 3, nil)
+				spans.Page(5, Everything{}, event("a", 1, 0, 0), 3, nil)
 			}
 			for e := range (Stack{r}).LiveIn(5, func(r *Run) []uint32 { return r.Range(ByRepo, 0, 9) }) {
 				r.SeekKey(segment.Key{Tier: e.Tier(), ID: e.Blob()})

@@ -14,10 +14,11 @@ import (
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/search/linguist"
 )
 
-// Run is an immutable list of events, by blob, path and repository, and newest first
-// for one location. The events of one blob at one path form a group.
+// Run is an immutable list of events, by blob, path, attributes and repository, and newest first
+// for one location. The events of one blob at one path with the same attributes form a group.
 //
 // The events that aren't tombstones also have a position, which counts them in rank
 // order: by tier, and then as above. The run's indexes all lead to positions.
@@ -27,6 +28,7 @@ type Run struct {
 	languages []string
 	pathIndex *segment.Segment // nil if there are few paths
 	stamp     uint64
+	outdated  bool
 	// crowdLists holds the reader lists of the crowds that searches have asked about, by their
 	// first event. It takes about two bytes for each of their events, and goes with the run.
 	crowdLists sync.Map
@@ -38,17 +40,18 @@ type Run struct {
 
 // tables are a run's sections. Those marked * end with a sentinel.
 type tables struct {
-	summaries []summary // exactly one
-	blobs     []blobRow // *
-	fanout    []uint32  // * the first blob whose id has these leading bits
-	groups    []groupRow
-	events    []eventRow
-	paths     []byte
-	ranked    []uint32 // the event at each position
-	chunks    []uint32 // * the first position of each doc of pathIndex
-	keys      []keyRow // *
-	postings  []uint32
-	names     []byte // of languages, each followed by a newline
+	summaries  []summary // exactly one
+	blobs      []blobRow // *
+	fanout     []uint32  // * the first blob whose id has these leading bits
+	groups     []groupRow
+	events     []eventRow
+	paths      []byte
+	ranked     []uint32 // the event at each position
+	chunks     []uint32 // * the first position of each doc of pathIndex
+	keys       []keyRow // *
+	postings   []uint32
+	names      []byte                // of languages, each followed by a newline
+	attributes []linguist.Attributes // each value that a group has; the first is zero
 }
 
 type summary struct {
@@ -69,10 +72,12 @@ type blobRow struct {
 type groupRow struct {
 	pathLow    uint32 // the path's offset, with pathHigh
 	pathHigh   uint8
-	flags      Flags
+	_          uint8
 	language   uint16
 	firstEvent uint32
 	blob       uint32
+	flags      Flags
+	attributes uint16 // an index into the run's table
 }
 
 func (g *groupRow) pathStart() uint64 { return uint64(g.pathHigh)<<32 | uint64(g.pathLow) }
@@ -177,7 +182,7 @@ func (r *Run) SeekKey(key segment.Key) uint32 {
 	return r.seekEvent(r.summary.tierStart[key.Tier], key.Tier, r.blobs[n].firstEvent)
 }
 
-// SkipPath returns the first position after this one that has another tier, blob or path.
+// SkipPath returns the first position after this one that has another tier or group.
 func (r *Run) SkipPath(position uint32) uint32 {
 	at := r.At(position)
 	return r.seekEvent(position+1, at.Tier(), at.groupEnd())
@@ -246,9 +251,18 @@ func (r *Run) path(group uint32) []byte {
 	return r.paths[r.groups[group].pathStart():end:end]
 }
 
+// Attributes returns those that the location's push gave.
+func (e Ref) Attributes() linguist.Attributes { return e.run.attributes[e.group().attributes] }
+
+func (e Ref) groupKey() groupKey { return e.run.groupKey(e.row().group) }
+
+func (r *Run) groupKey(group uint32) groupKey {
+	return groupKey{r.path(group), r.attributes[r.groups[group].attributes]}
+}
+
 // Event returns all of the above.
 func (e Ref) Event() Event {
-	return Event{e.Blob(), e.Path(), Class{e.Language(), e.Flags()}, e.Repo(), e.Word(), e.Owner(), e.epoch()}
+	return Event{e.Blob(), e.Path(), e.Attributes(), Class{e.Language(), e.Flags()}, e.Repo(), e.Word(), e.Owner(), e.epoch()}
 }
 
 // Events yields every event, in order.

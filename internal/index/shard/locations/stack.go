@@ -1,12 +1,12 @@
 package locations
 
 import (
-	"bytes"
 	"iter"
 	"math/bits"
 	"sort"
 
 	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/search/linguist"
 )
 
 // Stack is runs, oldest first. No event of a location is older than one in an earlier
@@ -62,7 +62,7 @@ func (e Ref) governs(epoch uint64, newer Spans) bool {
 		}
 	}
 	for _, s := range newer {
-		if s.has(e.Path(), row.repo, epoch) {
+		if s.has(e.groupKey(), row.repo, epoch) {
 			return false
 		}
 	}
@@ -70,14 +70,14 @@ func (e Ref) governs(epoch uint64, newer Spans) bool {
 }
 
 // has reports whether the span holds an event of a location at or before an epoch.
-func (s Span) has(path []byte, repo uint32, epoch uint64) bool {
-	oldest := Ref{s.run, s.after(path, repo) - 1}
-	return oldest.n+1 > s.first && oldest.Repo() == repo && oldest.epoch() <= epoch && bytes.Equal(oldest.Path(), path)
+func (s Span) has(key groupKey, repo uint32, epoch uint64) bool {
+	oldest := Ref{s.run, s.after(key, repo) - 1}
+	return oldest.n+1 > s.first && oldest.Repo() == repo && oldest.epoch() <= epoch && oldest.groupKey().compare(key) == 0
 }
 
 // after returns the first event beyond a location.
-func (s Span) after(path []byte, repo uint32) uint32 {
-	group, found := s.seekGroup(path)
+func (s Span) after(key groupKey, repo uint32) uint32 {
+	group, found := s.seekGroup(key)
 	first := s.run.groups[group].firstEvent
 	if !found {
 		return first
@@ -86,17 +86,17 @@ func (s Span) after(path []byte, repo uint32) uint32 {
 	return first + uint32(sort.Search(len(events), func(i int) bool { return events[i].repo > repo }))
 }
 
-// seekGroup returns the first group at or after a path.
-func (s Span) seekGroup(path []byte) (group uint32, found bool) {
+// seekGroup returns the first group at or after a key.
+func (s Span) seekGroup(key groupKey) (group uint32, found bool) {
 	first, last := s.run.events[s.first].group, s.run.events[s.end-1].group
-	i, found := sort.Find(int(last-first+1), func(i int) int { return bytes.Compare(path, s.run.path(first+uint32(i))) })
+	i, found := sort.Find(int(last-first+1), func(i int) int { return key.compare(s.run.groupKey(first + uint32(i))) })
 	return first + uint32(i), found
 }
 
-// Class returns the blob's class at a path, if any run knows it.
-func (spans Spans) Class(path []byte) (Class, bool) {
+// Class returns the blob's class at a path with these attributes, if any run knows it.
+func (spans Spans) Class(path []byte, attributes linguist.Attributes) (Class, bool) {
 	for _, s := range spans {
-		if group, found := s.seekGroup(path); found && s.run.groups[group].flags&classified != 0 {
+		if group, found := s.seekGroup(groupKey{path, attributes}); found && s.run.groups[group].flags&classified != 0 {
 			e := Ref{s.run, s.run.groups[group].firstEvent}
 			return Class{e.Language(), e.Flags()}, true
 		}

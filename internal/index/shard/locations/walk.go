@@ -1,7 +1,6 @@
 package locations
 
 import (
-	"bytes"
 	"cmp"
 	"math/bits"
 	"slices"
@@ -21,7 +20,7 @@ type Verdict uint8
 // The verdicts.
 const (
 	Reject     Verdict = iota
-	RejectPath         // no repository has the blob at this path in a way that would pass
+	RejectPath         // no repository has the blob at this path, with these attributes, in a way that would pass
 	Accept
 	Stop // give up; the filter remembers why
 )
@@ -74,7 +73,7 @@ func (spans Spans) Crowded() bool { return slices.ContainsFunc(spans, Span.crowd
 
 func (s Span) crowded() bool { return s.end-s.first > crowdSize }
 
-// Best returns the first limit locations, by tier, path and repository, that are live at
+// Best returns the first limit locations, by tier, path, attributes and repository, that are live at
 // an epoch and pass a filter. It reuses buffer's memory.
 func (spans Spans) Best(epoch uint64, f Filter, limit int, buffer []Ref) []Ref {
 	best := ranking{buffer[:0], limit}
@@ -98,7 +97,7 @@ func compareRanks(a, b Ref) int {
 	if c := cmp.Compare(a.Tier(), b.Tier()); c != 0 {
 		return c
 	}
-	return cmp.Or(bytes.Compare(a.Path(), b.Path()), cmp.Compare(a.Repo(), b.Repo()))
+	return cmp.Or(a.groupKey().compare(b.groupKey()), cmp.Compare(a.Repo(), b.Repo()))
 }
 
 func (r *ranking) admits(e Ref) bool {
@@ -171,14 +170,14 @@ func (s Span) positions() *intervals {
 	return &intervals{bounds}
 }
 
-// Page is Best in order of path and repository, starting beyond a given pair; a nil path
+// Page is Best in order of path, attributes and repository, starting beyond the location of an event. A nil path
 // starts at the beginning. It reads only the stretch that it covers, so paging through
 // a crowd is linear in all.
-func (spans Spans) Page(epoch uint64, f Filter, path []byte, repo uint32, limit int, buffer []Ref) []Ref {
+func (spans Spans) Page(epoch uint64, f Filter, after Event, limit int, buffer []Ref) []Ref {
 	rest := slices.Clone(spans)
-	if path != nil {
+	if after.Path != nil {
 		for i, s := range spans {
-			rest[i].first = s.after(path, repo)
+			rest[i].first = s.after(after.groupKey(), after.Repo)
 		}
 	}
 	page := buffer[:0]

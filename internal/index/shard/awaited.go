@@ -1,0 +1,74 @@
+package shard
+
+import (
+	"context"
+
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/index/shard/locations"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// classifyAwaited ends the staging of a batch. An op may be staged before its content, which
+// comes with another slice or an earlier push. Whichever of the two batches gets here last
+// classifies the op, so that Apply, which holds up the whole replica, never reads a text.
+func (s *Shard) classifyAwaited(ctx context.Context, p *stagedPush, unclassified []locations.Event, ops []*wire.Op) error {
+	waiting := s.await(p, unclassified, ops)
+	if len(waiting) == 0 {
+		return nil
+	}
+	snap, err := s.snapshot() // After await, so it has the content of each batch that missed these events.
+	if err != nil {
+		return err
+	}
+	defer snap.release()
+	for push, blobs := range waiting {
+		for _, id := range blobs {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			push.classify(newClassifier(snap.version, id))
+		}
+		if err := s.keep(ctx, push, nil, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// await notes the blobs that p's events lack, and returns those of ops that each push has lacked.
+func (s *Shard) await(p *stagedPush, unclassified []locations.Event, ops []*wire.Op) map[*stagedPush][]blob.ID {
+	s.write.Lock()
+	defer s.write.Unlock()
+	for _, e := range unclassified {
+		p.awaited[e.Blob] = true
+	}
+	waiting := map[*stagedPush][]blob.ID{}
+	for _, push := range s.staged {
+		if len(push.awaited) == 0 {
+			continue
+		}
+		for _, op := range ops {
+			if id := blob.ID(op.Blob); push.awaited[id] {
+				waiting[push] = append(waiting[push], id)
+			}
+		}
+	}
+	return waiting
+}
+
+// classify makes the events that wait for one blob ready to publish, if its content has come.
+func (p *stagedPush) classify(file *classifier) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	events := p.unclassified[file.id]
+	if len(events) == 0 {
+		return
+	}
+	for i := range events {
+		if !file.classify(&events[i]) {
+			return
+		}
+	}
+	p.loose = append(p.loose, events...)
+	delete(p.unclassified, file.id)
+}
