@@ -34,12 +34,12 @@ func (c *Client) As(token string) *Client { return &Client{URL: c.URL, Token: to
 
 // Do sends any request and returns the answer's body. A status other than 200 is a *Refusal.
 func (c *Client) Do(ctx context.Context, method, path string, body io.Reader, header http.Header) ([]byte, error) {
-	answer, _, err := c.exchange(ctx, method, path, body, header)
+	answer, _, err := c.Exchange(ctx, method, path, body, header)
 	return answer, err
 }
 
-// exchange is Do, and returns the answer's header too.
-func (c *Client) exchange(ctx context.Context, method, path string, body io.Reader, header http.Header) ([]byte, http.Header, error) {
+// Exchange is Do, and returns the answer's header too.
+func (c *Client) Exchange(ctx context.Context, method, path string, body io.Reader, header http.Header) ([]byte, http.Header, error) {
 	request, err := http.NewRequestWithContext(ctx, method, c.URL+path, body)
 	if err != nil {
 		return nil, nil, err
@@ -144,7 +144,7 @@ func (c *Client) Repo(ctx context.Context, name, snapshot string) (*Repo, error)
 	if snapshot != "" {
 		path += "?snapshot=" + url.QueryEscape(snapshot)
 	}
-	body, header, err := c.exchange(ctx, http.MethodGet, path, nil, nil)
+	body, header, err := c.Exchange(ctx, http.MethodGet, path, nil, nil)
 	repo, err := decode[Repo](body, err)
 	if err != nil {
 		return nil, err

@@ -27,7 +27,7 @@ func (c *Client) Change(ctx context.Context, method, path string, value any, ifM
 	if ifMatch != "" {
 		condition.Set("If-Match", ifMatch)
 	}
-	answer, header, err := c.exchange(ctx, method, path, &body, condition)
+	answer, header, err := c.Exchange(ctx, method, path, &body, condition)
 	receipt, err := decode[Receipt](answer, err)
 	if err != nil {
 		return nil, err
@@ -45,7 +45,7 @@ type Team struct {
 
 // Team returns a team's state.
 func (c *Client) Team(ctx context.Context, name string) (*Team, error) {
-	body, header, err := c.exchange(ctx, http.MethodGet, "/api/v1/teams/"+name, nil, nil)
+	body, header, err := c.Exchange(ctx, http.MethodGet, "/api/v1/teams/"+name, nil, nil)
 	team, err := decode[Team](body, err)
 	if err != nil {
 		return nil, err
