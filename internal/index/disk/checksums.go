@@ -59,6 +59,9 @@ func ChecksumsOf(data []byte, trailerLen int) *Checksums {
 // Size returns the file's size.
 func (c *Checksums) Size() int64 { return c.body + int64(len(c.trailer)) }
 
+// EndsWith says whether the file's trailer is exactly this.
+func (c *Checksums) EndsWith(trailer []byte) bool { return bytes.Equal(c.trailer, trailer) }
+
 // Digest identifies the file's content. It is cheap to work out, so a manifest can name
 // it and be compared with a file of any size as that is opened.
 func (c *Checksums) Digest() string { return c.digest }

@@ -62,7 +62,11 @@ func (p Path) Damaged(format string, args ...any) error {
 }
 
 // Remove removes the file if it can. What stays only takes space.
-func (p Path) Remove() { _ = p.Disk.Remove(p.Name) }
+func (p Path) Remove() {
+	if p != InMemory {
+		_ = p.Disk.Remove(p.Name)
+	}
+}
 
 // Write makes a file that must not exist yet, and syncs it but not its folder. If it fails, it leaves no file.
 func (p Path) Write(pieces ...[]byte) error {
@@ -120,6 +124,21 @@ func (r *Raw) ReadUnchecked(dst []byte, at int64) error {
 	}
 	// The cause is only quoted, so that nobody takes a file that was cut short for one that has ended.
 	return r.Damaged("can't read %d bytes at %d: %s", len(dst), at, fmt.Sprint(err))
+}
+
+// ReadAllUnchecked reads a whole file that has a checksum of its own, which the caller must check.
+func (p Path) ReadAllUnchecked() (*Memory, error) {
+	raw, err := p.OpenRaw()
+	if err != nil {
+		return nil, err
+	}
+	defer raw.Close()
+	memory := Allocate(int(raw.Size))
+	if err := raw.ReadUnchecked(memory.Bytes, 0); err != nil {
+		memory.Free()
+		return nil, err
+	}
+	return memory, nil
 }
 
 // Close closes the file.

@@ -7,6 +7,9 @@ import (
 )
 
 const (
+	// Slack is the spare capacity after the bytes that Load and a Scanner return. It lets a decoder
+	// read whole words. What is in it means nothing.
+	Slack = 64
 	// maxRead bounds one read into the cache.
 	maxRead = 64 * PageSize
 	// slowRead is ten times what a page takes from the kernel's memory, and less than any disk does.
@@ -133,15 +136,15 @@ func (f *File) Prefetch(at, size int64) {
 	_ = f.raw.file.Prefetch(at, size) // Only advice.
 }
 
-// Load reads a range into memory of its own, past the cache.
+// Load reads a range into memory of its own, with Slack, past the cache.
 func (f *File) Load(at, size int64) (*Memory, error) {
 	if err := f.checkRange(at, size); err != nil {
 		return nil, err
 	}
 	start := at - at%PageSize
 	end := min(PagesIn(at+size)*PageSize, f.sums.body)
-	memory := Allocate(int(end - start))
-	if err := f.readPages(memory.Bytes, start); err != nil {
+	memory := Allocate(int(end-start) + Slack)
+	if err := f.readPages(memory.Bytes[:end-start], start); err != nil {
 		memory.Free()
 		return nil, err
 	}

@@ -27,7 +27,7 @@ type Scanner struct {
 // Scan returns a new Scanner.
 func (f *File) Scan() *Scanner { return &Scanner{file: f} }
 
-// Bytes returns a range of the body, which is valid until the next call.
+// Bytes returns a range of the body, with Slack. It is valid until the next call.
 func (s *Scanner) Bytes(at, size int64) ([]byte, error) {
 	if err := s.file.checkRange(at, size); err != nil {
 		return nil, err
@@ -52,7 +52,7 @@ func (s *Scanner) refill(at, size int64) error {
 		_ = s.file.raw.file.Prefetch(end, 2*scanAhead) // Only advice.
 	}
 	s.start = start
-	s.buffer = slices.Grow(s.buffer[:0], int(end-start))
+	s.buffer = slices.Grow(s.buffer[:0], int(end-start)+Slack)
 	if err := s.file.readPages(s.buffer[:end-start], start); err != nil {
 		return err
 	}
@@ -63,14 +63,21 @@ func (s *Scanner) refill(at, size int64) error {
 // Reader gives the checked bytes of a whole file, past the cache. It is safe for concurrent use.
 type Reader struct{ file File }
 
-// OpenReader opens a file afresh, by its name.
-func (p Path) OpenReader(sums *Checksums) (*Reader, error) {
-	raw, err := p.OpenRaw()
+// Stored is a file's name, and what should be there.
+type Stored struct {
+	Path      Path
+	Checksums *Checksums
+}
+
+// OpenReader opens the file afresh, by its name.
+func (s Stored) OpenReader() (*Reader, error) {
+	sums := s.Checksums
+	raw, err := s.Path.OpenRaw()
 	if err != nil {
 		return nil, err
 	}
 	if raw.Size != sums.Size() {
-		return nil, errors.Join(p.Damaged("it has %d bytes, and had %d", raw.Size, sums.Size()), raw.Close())
+		return nil, errors.Join(raw.Damaged("it has %d bytes, and had %d", raw.Size, sums.Size()), raw.Close())
 	}
 	return &Reader{File{raw: raw, sums: sums}}, nil
 }
@@ -126,8 +133,9 @@ func (r *Reader) readTrailer(dst []byte, at int64) error {
 }
 
 // Verify reads the file that has this name now, and compares every byte with its checksums.
-func (p Path) Verify(ctx context.Context, sums *Checksums) error {
-	r, err := p.OpenReader(sums)
+func (s Stored) Verify(ctx context.Context) error {
+	sums := s.Checksums
+	r, err := s.OpenReader()
 	if err != nil {
 		return err
 	}

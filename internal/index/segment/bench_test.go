@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/lab/corpus"
 	"github.com/spur-search/spur/internal/lab/queries"
 	"github.com/spur-search/spur/internal/search/match"
@@ -28,6 +29,7 @@ var (
 	corpusDir   = flag.String("corpus", "", "the folder that benchmarks index (default: Go's source)")
 	shardCount  = flag.Uint("shards", 1, "how many shards benchmarks split the corpus over")
 	generated   = flag.Int("generate", 0, "search this many generated repositories instead; 100000 is a full shard")
+	cacheMB     = flag.Int64("cache", 1024, "the size of the cache of pages, in MB")
 	segmentsDir = flag.String("segments", "", "a folder that keeps the benchmarks' segments between runs")
 )
 
@@ -60,7 +62,7 @@ func mustCorpus(b *testing.B) []Doc {
 	return docs
 }
 
-func mergeAll(b *testing.B, path string, inputs []*Segment) *Segment {
+func mergeAll(b *testing.B, path disk.Path, inputs []*Segment) *Segment {
 	var order []Source
 	for i, s := range inputs {
 		for doc := range s.Len() {
@@ -94,12 +96,12 @@ func BenchmarkIndex(b *testing.B) {
 				var built []*Segment
 				start := time.Now()
 				for _, part := range group {
-					built = append(built, writeTo(b, "", part))
+					built = append(built, writeTo(b, disk.InMemory, part))
 				}
 				building += time.Since(start)
-				middle = append(middle, mergeAll(b, "", built))
+				middle = append(middle, mergeAll(b, disk.InMemory, built))
 			}
-			s := mergeAll(b, "", middle)
+			s := mergeAll(b, disk.InMemory, middle)
 			stored, total.rawBytes, total.textBytes = stored+s.Size(), total.rawBytes+s.rawBytes, total.textBytes+s.textBytes
 			total.recordBytes, total.listBytes = total.recordBytes+s.recordBytes, total.listBytes+s.listBytes
 		}
@@ -153,11 +155,12 @@ func BenchmarkCold(b *testing.B) {
 
 // corpusSegment returns the whole corpus as one file.
 func corpusSegment(b *testing.B) *Segment {
-	path := filepath.Join(*segmentsDir, "corpus.segment")
-	if *segmentsDir == "" {
-		path = filepath.Join(b.TempDir(), path)
+	dir := *segmentsDir
+	if dir == "" {
+		dir = b.TempDir()
 	}
-	if _, err := os.Stat(path); err != nil && *generated > 0 {
+	path := (&disk.Disk{FS: disk.Local().FS, Cache: disk.NewCache(*cacheMB << 20)}).Path(dir).Join("corpus.segment")
+	if _, err := os.Stat(path.Name); err != nil && *generated > 0 {
 		generateSegment(b, path)
 	} else if err != nil {
 		require.NoError(b, build(b, mustCorpus(b)).WriteFile(path))
@@ -169,7 +172,7 @@ func corpusSegment(b *testing.B) *Segment {
 }
 
 func BenchmarkOpen(b *testing.B) {
-	path := corpusSegment(b).name
+	path := corpusSegment(b).path
 	for b.Loop() {
 		s, err := Open(path)
 		require.NoError(b, err)
@@ -177,7 +180,7 @@ func BenchmarkOpen(b *testing.B) {
 	}
 }
 
-func generateSegment(b *testing.B, path string) {
+func generateSegment(b *testing.B, path disk.Path) {
 	source, err := corpus.GoSource()
 	require.NoError(b, err)
 	model, err := corpus.Learn(source)

@@ -5,9 +5,10 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"sync"
 
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment/codec"
-	"github.com/spur-search/spur/internal/index/segment/grams"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	longBlock = 2 * blockSize
 	// prefetchText is the stored size from which a whole text is worth a system call to read ahead.
 	prefetchText = 32 << 10
+	// maxSpareBuffer is the largest buffer for records that is kept for the next.
+	maxSpareBuffer = 1 << 20
 )
 
 // cutBlock returns the length of text's first block. It spreads the text evenly,
@@ -39,7 +42,7 @@ func (s *Segment) blockEntry(block uint32) blockEntry {
 	if block >= s.blocks {
 		s.fail("no block %d", block)
 	}
-	return blockEntry(le.Uint64(s.read(s.blocksAt+uint64(block)*8, 8)))
+	return blockEntry(le.Uint64(s.blockTable[uint64(block)*8:]))
 }
 
 // extent returns where the stored form of blocks first to end starts and ends.
@@ -54,17 +57,27 @@ func (s *Segment) extent(first, end uint32) (from, to uint64) {
 	return from, to
 }
 
-// filterSize returns the length of a block's filter, which starts 4 bytes after its offset.
-func (s *Segment) filterSize(entry blockEntry) uint64 {
-	size := le.Uint32(s.read(entry.offset(), 4))
+// filter is where a long block's Bloom filter is.
+type filter struct {
+	segment  *Segment
+	at, size uint64
+}
+
+func (s *Segment) filter(entry blockEntry) filter {
+	var header [4]byte
+	at := entry.offset() + uint64(len(header))
+	s.fill(header[:], entry.offset(), at)
+	size := le.Uint32(header[:])
 	if size == 0 {
 		s.fail("the filter at %d is empty", entry.offset())
 	}
-	return uint64(size)
+	return filter{s, at, uint64(size)}
 }
 
-func (s *Segment) filter(entry blockEntry) grams.Filter {
-	return s.read(entry.offset()+4, s.filterSize(entry))
+func (f filter) byteAt(i uint64) byte {
+	var b [1]byte
+	f.segment.fill(b[:], f.at+i, f.at+f.size)
+	return b[0]
 }
 
 // record is a block's stored text.
@@ -74,21 +87,23 @@ type record struct {
 	body      []byte
 }
 
-// record checks a block's own checksum at every read, and not its page's. So
-// text is right even if it was damaged after its first use, and a cold block costs one disk read.
-func (s *Segment) record(block uint32) record {
-	from, to := s.extent(block, block+1)
+// recordExtent is like extent for one block, without its filter.
+func (s *Segment) recordExtent(block uint32) (from, to uint64) {
+	from, to = s.extent(block, block+1)
 	if entry := s.blockEntry(block); entry&hasFilter != 0 {
-		from += 4 + s.filterSize(entry)
+		filter := s.filter(entry)
+		from = filter.at + filter.size
 	}
 	if from+4 > to {
 		s.fail("block %d is too short", block)
 	}
-	if to-from >= prefetchText {
-		s.prefetch(from, to-from)
-	}
-	rest := s.data[from+4 : to]
-	if checksum(rest) != le.Uint32(s.data[from:]) {
+	return from, to
+}
+
+// parseRecord takes the bytes of a block's recordExtent.
+func (s *Segment) parseRecord(block uint32, stored []byte) record {
+	rest := stored[4:]
+	if disk.Checksum(rest) != le.Uint32(stored) {
 		s.fail("bad checksum for block %d", block)
 	}
 	firstLine, rest := s.uvarint(rest)
@@ -108,12 +123,30 @@ func (s *Segment) uvarint(data []byte) (uint64, []byte) {
 }
 
 // FirstLine returns the number of a block's first line in its doc, counting from 1.
-func (s *Segment) FirstLine(block uint32) uint32 { return s.record(block).firstLine }
+func (s *Segment) FirstLine(block uint32) uint32 {
+	from, to := s.recordExtent(block)
+	var space [binary.MaxVarintLen32]byte
+	header := space[:min(uint64(len(space)), to-from-4)]
+	s.fill(header, from+4, to)
+	line, _ := s.uvarint(header)
+	return uint32(line)
+}
+
+var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func spareBuffer(buffer *[]byte) {
+	if cap(*buffer) <= maxSpareBuffer {
+		recordBuffers.Put(buffer)
+	}
+}
 
 // AppendBlock appends a block's lines, each with its newline if it has one.
 // It may write anywhere in dst's spare capacity.
 func (s *Segment) AppendBlock(dst []byte, block uint32) []byte {
-	r := s.record(block)
+	buffer := recordBuffers.Get().(*[]byte)
+	defer spareBuffer(buffer)
+	from, to := s.recordExtent(block)
+	r := s.parseRecord(block, s.read(buffer, from, to-from))
 	if s.small() {
 		return append(dst, r.body...)
 	}
@@ -131,7 +164,7 @@ func (s *Segment) AppendText(dst []byte, doc uint32) []byte {
 		return dst
 	}
 	if from, to := s.extent(first, end); to-from >= prefetchText {
-		s.prefetch(from, to-from)
+		s.prefetch(from, to)
 	}
 	dst = slices.Grow(dst, int(end-first)*blockSize)
 	for block := first; block < end; block++ {
@@ -143,5 +176,5 @@ func (s *Segment) AppendText(dst []byte, doc uint32) []byte {
 // Prefetch starts to read a block from disk, and doesn't wait for it.
 func (s *Segment) Prefetch(block uint32) {
 	start, end := s.extent(block, block+1)
-	s.prefetch(start, end-start)
+	s.prefetch(start, end)
 }

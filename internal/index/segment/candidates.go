@@ -27,7 +27,6 @@ var noCandidates = &Candidates{Iterator: Empty, doc: End}
 
 // Candidates starts a search. A plan of All yields every doc, even one with no text.
 func (s *Segment) Candidates(q *Query) *Candidates {
-	s.checkTail()
 	if q.multiline {
 		return &Candidates{Iterator: s.docsWith(q.root), segment: s, doc: End}
 	}

@@ -1,31 +1,35 @@
 package segment
 
-import (
-	"errors"
-	"fmt"
-	"runtime/debug"
-)
+import "github.com/spur-search/spur/internal/index/disk"
 
 // ErrDamaged marks a segment whose bytes are not those that were written.
-var ErrDamaged = errors.New("damaged segment")
+var ErrDamaged = disk.ErrDamaged
 
 // damage is the panic that carries an ErrDamaged out to Guard.
 type damage struct{ error }
 
+func (s *Segment) fail(format string, args ...any) {
+	panic(damage{s.path.Damaged(format, args...)})
+}
+
+// must takes the error of a read.
+func (s *Segment) must(err error) {
+	if err != nil {
+		panic(damage{err})
+	}
+}
+
 // Guard runs f, and returns as an ErrDamaged any damage that f's goroutine meets
-// in a segment: a bad checksum, or a fault because a mapped file was cut short
-// or its disk failed. Any read of mapped memory can fault, so the methods that
-// read docs and blocks return no errors and must be called inside Guard.
+// in a segment: a bad checksum, a file that was cut short, or a disk that fails.
+// Reads happen deep inside iterators, so the methods that read docs and blocks
+// return no errors and must be called inside Guard.
 // Damage unwinds f as a panic does, so f should release what it holds with defer.
 func Guard(f func() error) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
 		case damage:
 			err = cause.error
-		case interface{ Addr() uintptr }:
-			err = fmt.Errorf("%w: mapped memory at %#x can't be read", ErrDamaged, cause.Addr())
 		default:
 			panic(cause)
 		}

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/index/disk"
+	"github.com/spur-search/spur/internal/index/disk/disktest"
 	"github.com/spur-search/spur/internal/search/planner"
 )
 
@@ -36,13 +39,22 @@ func answers(s *Segment) (said []byte, err error) {
 	return said, err
 }
 
+// openBytes opens a file with these bytes.
+func openBytes(data []byte) (*Segment, error) {
+	path := disktest.New().Disk(4).Path("segment")
+	if err := path.Write(data); err != nil {
+		return nil, err
+	}
+	return Open(path)
+}
+
 // copyAll merges one segment into another just like it.
 func copyAll(s *Segment, docs []Doc) (*Segment, error) {
 	order := make([]Source, len(docs))
 	for i, doc := range docs {
 		order[i] = Source{Doc: uint32(i), Tier: doc.Tier}
 	}
-	return Merge(context.Background(), "", []*Segment{s}, order)
+	return Merge(context.Background(), disk.InMemory, []*Segment{s}, order)
 }
 
 func TestAFlippedBitIsAnErrorOrHarmless(t *testing.T) {
@@ -52,18 +64,18 @@ func TestAFlippedBitIsAnErrorOrHarmless(t *testing.T) {
 			want, err := answers(whole)
 			require.NoError(t, err)
 			for i := range 150 {
-				data := slices.Clone(whole.data)
+				data := bytesOf(t, whole)
 				at := r.IntN(len(data))
 				if i%3 == 0 { // The checksums and the footer get their share.
 					at = len(data) - 1 - r.IntN(len(data)-int(whole.sums))
 				}
 				data[at] ^= 1 << r.IntN(8)
-				s, err := loadBytes(data)
+				s, err := openBytes(data)
 				if err != nil {
 					require.ErrorIs(t, err, ErrDamaged)
 					continue
 				}
-				require.ErrorIs(t, s.Verify(t.Context()), ErrDamaged, "byte %d", at)
+				require.ErrorIs(t, verify(s), ErrDamaged, "byte %d", at)
 				if got, err := answers(s); err != nil {
 					require.ErrorIs(t, err, ErrDamaged)
 				} else {
@@ -74,48 +86,90 @@ func TestAFlippedBitIsAnErrorOrHarmless(t *testing.T) {
 	})
 }
 
+// reopen opens a segment's file again, with a cache of so many pages.
+func reopen(t *testing.T, s *Segment, pages int64) *Segment {
+	again, err := Open((&disk.Disk{FS: s.path.Disk.FS, Cache: disk.NewCache(pages * disk.PageSize)}).Path(s.path.Name))
+	require.NoError(t, err)
+	t.Cleanup(again.Release)
+	return again
+}
+
 func TestDamageAfterFirstUseIsNotServedOrCopied(t *testing.T) {
 	docs := randomDocs(rand.New(rand.NewPCG(1, 0)), 12, 1500)
-	for name, at := range map[string]func(*Segment) uint64{
-		"text": func(s *Segment) uint64 { return s.recordBytes - 1 },
-		"doc":  func(s *Segment) uint64 { return s.docsAt + 5*docSize + docFirstBlock },
-		"list": func(s *Segment) uint64 { return s.listsAt + s.listBytes/2 },
+	for name, section := range map[string]func(*Segment) (from, to uint64){
+		"text":      func(s *Segment) (uint64, uint64) { return 0, s.recordBytes },
+		"lists":     func(s *Segment) (uint64, uint64) { return s.listsAt, s.directoryAt },
+		"tables":    func(s *Segment) (uint64, uint64) { return s.docsAt, s.listsAt },
+		"directory": func(s *Segment) (uint64, uint64) { return s.directoryAt, s.sums },
+		"trailer":   func(s *Segment) (uint64, uint64) { return s.sums, uint64(s.Size()) },
 	} {
-		s, err := loadBytes(slices.Clone(write(t, docs).data))
+		written := write(t, docs)
+		cached, uncached := reopen(t, written, 1000), reopen(t, written, 1)
+		want, err := answers(cached)
 		require.NoError(t, err)
-		s.read(0, s.sums)
-		s.data[at(s)] ^= 1
-		require.ErrorIs(t, s.Verify(t.Context()), ErrDamaged, name)
-		_, err = copyAll(s, docs)
-		require.ErrorIs(t, err, ErrDamaged, name)
-		path := t.TempDir() + "/saved"
-		require.ErrorIs(t, s.WriteFile(path), ErrDamaged, name)
-		require.NoFileExists(t, path)
-		if name != "list" {
-			_, err = answers(s)
-			require.ErrorIs(t, err, ErrDamaged)
+		_, err = answers(uncached)
+		require.NoError(t, err)
+		whole := bytesOf(t, written)
+		data := slices.Clone(whole)
+		from, to := section(written)
+		clear(data[from:to])
+		require.NoError(t, os.WriteFile(written.path.Name, data, 0o600))
+
+		require.ErrorIs(t, verify(cached), ErrDamaged, name)
+		got, err := answers(cached)
+		require.NoError(t, err, name)
+		require.Equal(t, want, got, name)
+		got, readErr := answers(uncached)
+		merged, mergeErr := copyAll(cached, docs)
+		if name == "text" || name == "lists" { // These are read again.
+			require.ErrorIs(t, readErr, ErrDamaged, name)
+			require.ErrorIs(t, mergeErr, ErrDamaged, name)
+			continue
+		}
+		// What is in memory is still good, but may share a page with what isn't.
+		if !errors.Is(readErr, ErrDamaged) {
+			require.Equal(t, want, got, name)
+		}
+		if !errors.Is(mergeErr, ErrDamaged) {
+			require.Equal(t, whole, merged.data, name)
 		}
 	}
 }
 
-func TestAFileCutShortUnderItsMappingIsAnError(t *testing.T) {
+func TestAFileCutShortWhileOpenIsAnError(t *testing.T) {
 	seeded(t, 8, func(t *testing.T, r *rand.Rand) {
 		docs := randomDocs(r, 12, 1500)
-		s := write(t, docs)
-		if r.IntN(2) == 0 {
-			s.read(0, s.sums)
-		}
-		for _, size := range []int64{s.Size() - footerSize - 1, r.Int64N(s.Size() / 2), 0} {
-			require.NoError(t, os.Truncate(s.name, size))
-			_, err := answers(s)
+		s := reopen(t, write(t, docs), 1)
+		_, err := answers(s)
+		require.NoError(t, err)
+		for _, size := range []int64{s.Size() - footerSize - 1, r.Int64N(int64(s.recordBytes)), 0} {
+			require.NoError(t, os.Truncate(s.path.Name, size))
+			if size < int64(s.recordBytes) {
+				_, err = answers(s)
+				require.ErrorIs(t, err, ErrDamaged)
+			}
+			require.ErrorIs(t, verify(s), ErrDamaged)
+			_, err = Open(s.path)
 			require.ErrorIs(t, err, ErrDamaged)
-			require.ErrorIs(t, s.Verify(t.Context()), ErrDamaged)
-			_, err = Open(s.name)
-			require.ErrorIs(t, err, ErrDamaged)
 		}
-		_, err := copyAll(s, docs)
+		_, err = copyAll(s, docs)
 		require.ErrorIs(t, err, ErrDamaged)
 	})
+}
+
+func TestAMeterCountsReadsAndAMergeLeavesTheCacheAlone(t *testing.T) {
+	docs := randomDocs(rand.New(rand.NewPCG(1, 0)), 12, 1500)
+	s := reopen(t, write(t, docs), 1000)
+	_, err := copyAll(s, docs)
+	require.NoError(t, err)
+	var first, second disk.Meter
+	for _, meter := range []*disk.Meter{&first, &second} {
+		_, err = answers(s.Metered(meter))
+		require.NoError(t, err)
+	}
+	require.GreaterOrEqual(t, first.Bytes, s.recordBytes)
+	require.Zero(t, second.Reads)
+	require.Greater(t, second.Hits, first.Hits)
 }
 
 func TestGuardLetsBugsThrough(t *testing.T) {
@@ -126,7 +180,7 @@ func TestGuardLetsBugsThrough(t *testing.T) {
 func TestAnotherVersionIsNamedAndIsNotDamage(t *testing.T) {
 	data := slices.Clone(build(t, nil).data)
 	le.PutUint32(data[len(data)-footerSize+len(magic):], version+1)
-	_, err := loadBytes(reseal(data))
+	_, err := openBytes(reseal(data))
 	require.ErrorContains(t, err, "version 2")
 	require.NotErrorIs(t, err, ErrDamaged)
 }
@@ -137,19 +191,17 @@ func reseal(data []byte) []byte {
 		return data
 	}
 	end := len(data) - footerSize
-	sums := end - (end+pageSize+3)/(pageSize+4)*4
+	sums := end - (end+disk.PageSize+3)/(disk.PageSize+4)*4
 	if sums >= 0 {
-		var out output
-		out.sum(data[:sums])
-		copy(data[sums:end], out.sums)
+		copy(data[sums:end], disk.AppendPageSums(nil, data[:sums]))
 	}
-	le.PutUint32(data[len(data)-4:], checksum(data[end:len(data)-4]))
+	le.PutUint32(data[len(data)-4:], disk.Checksum(data[end:len(data)-4]))
 	return data
 }
 
 // requireNoCrash uses whatever the bytes hold, which may fail but not panic or hang.
 func requireNoCrash(data []byte) {
-	s, err := loadBytes(reseal(data))
+	s, err := openBytes(reseal(data))
 	if err != nil {
 		return
 	}
@@ -170,10 +222,11 @@ func TestNonsenseUnderGoodChecksumsDoesNotCrash(t *testing.T) {
 	seeded(t, 4, func(t *testing.T, r *rand.Rand) {
 		docs := randomDocs(r, 60, 100)
 		for _, s := range []*Segment{build(t, docs), write(t, docs)} {
-			require.Equal(t, s.data, reseal(slices.Clone(s.data)))
-			starts := []uint64{0, s.docsAt, s.blocksAt, s.tiersAt, s.listsAt, s.directoryAt, s.bucketsAt, s.sums, uint64(len(s.data))}
+			whole := bytesOf(t, s)
+			require.Equal(t, whole, reseal(slices.Clone(whole)))
+			starts := []uint64{0, s.docsAt, s.blocksAt, s.tiersAt, s.listsAt, s.directoryAt, s.bucketsAt, s.sums, uint64(len(whole))}
 			for range 40 {
-				data, section := slices.Clone(s.data), r.IntN(len(starts)-1)
+				data, section := slices.Clone(whole), r.IntN(len(starts)-1)
 				part := data[starts[section]:starts[section+1]]
 				for range min(len(part), 1<<r.IntN(8)) {
 					part[r.IntN(len(part))] = byte(r.Uint32() >> r.IntN(32))
@@ -188,7 +241,7 @@ func TestNonsenseUnderGoodChecksumsDoesNotCrash(t *testing.T) {
 // from its end and a new byte. Inputs stay short, though a segment with postings is not.
 func FuzzSegment(f *testing.F) {
 	docs := randomDocs(rand.New(rand.NewPCG(1, 0)), 12, 20)
-	bases := map[bool][]byte{false: build(f, docs).data, true: write(f, docs).data}
+	bases := map[bool][]byte{false: build(f, docs).data, true: bytesOf(f, write(f, docs))}
 	f.Add(false, []byte{60, 0, 9}, uint16(0))
 	f.Add(true, []byte{0, 40, 255}, uint16(0))
 	f.Fuzz(func(_ *testing.T, indexed bool, edits []byte, cut uint16) {

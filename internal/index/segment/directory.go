@@ -55,11 +55,14 @@ type bucketReader struct {
 }
 
 func (s *Segment) readBucket(bucket uint32) (r bucketReader) {
-	bounds := s.read(s.bucketsAt+uint64(bucket)*4, 8)
+	bounds := s.buckets[bucket*4:]
 	from, to := le.Uint32(bounds), le.Uint32(bounds[4:])
+	if from > to || uint64(to) > s.directoryBytes {
+		s.fail("bucket %d is out of range", bucket)
+	}
 	if from != to {
 		r.firstSlot = bucket << s.bucketShift
-		r.at, r.rest = s.uvarint(s.read(s.directoryAt+uint64(from), uint64(to-from)))
+		r.at, r.rest = s.uvarint(s.directory[from:to])
 	}
 	return r
 }
@@ -94,8 +97,9 @@ func (s *Segment) findList(slot uint32) (listPlace, bool) {
 func (s *Segment) findLists(places []listPlace, slots []uint32) ([]listPlace, bool) {
 	var touched byte
 	for _, slot := range slots {
-		from := le.Uint32(s.data[s.bucketsAt+uint64(slot>>s.bucketShift)*4:])
-		touched |= s.data[min(s.directoryAt+uint64(from), s.sums)]
+		if from := le.Uint32(s.buckets[slot>>s.bucketShift*4:]); int(from) < len(s.directory) {
+			touched |= s.directory[from]
+		}
 	}
 	runtime.KeepAlive(touched)
 	for _, slot := range slots {
@@ -112,11 +116,12 @@ func rarestFirst(a, b listPlace) int {
 	return cmp.Or(cmp.Compare(a.count, b.count), cmp.Compare(a.slot, b.slot))
 }
 
-func (s *Segment) openList(place listPlace) postings.List {
-	return postings.Open(s.listData(place), place.count, s.blocks)
+func (s *Segment) openList(list *postings.List, place listPlace) {
+	list.Open((*listReader)(s), s.listsAt+place.at, place.count, s.blocks)
 }
 
+// listData returns a whole list and its slack, from a view made by forScan.
 func (s *Segment) listData(place listPlace) []byte {
 	size := uint64(postings.Size(place.count, s.blocks))
-	return s.read(s.listsAt+place.at, size)[:size+postings.Slack] // The footer is slack enough.
+	return s.read(nil, s.listsAt+place.at, size)[:size+postings.Slack]
 }

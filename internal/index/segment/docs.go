@@ -17,7 +17,7 @@ func (s *Segment) docRow(doc uint32) *[docSize]byte {
 	if doc >= s.docs {
 		s.fail("no doc %d", doc)
 	}
-	return (*[docSize]byte)(s.read(s.docsAt+uint64(doc)*docSize, docSize))
+	return (*[docSize]byte)(s.docTable[uint64(doc)*docSize:])
 }
 
 func rowKey(row *[docSize]byte) Key { return Key{Tier: row[0], ID: blob.ID(row[1:])} }
@@ -42,7 +42,6 @@ func (s *Segment) Info(doc uint32) Info {
 // Blocks returns the range of a doc's blocks. An empty text has none.
 func (s *Segment) Blocks(doc uint32) (first, end uint32) {
 	first, end = s.firstBlock(doc), s.firstBlock(doc+1)
-	// The two tables must agree, so that damage since their pages were checked can't give a doc another's text.
 	if first > end || first < end && (s.blockEntry(first).doc() != doc || s.blockEntry(end-1).doc() != doc) {
 		s.fail("doc %d has blocks %d to %d", doc, first, end)
 	}
@@ -62,14 +61,13 @@ func (s *Segment) tier(i uint32) (first, end uint32) {
 		if i == s.tiers {
 			return s.docs
 		}
-		return le.Uint32(s.read(s.tiersAt+uint64(i)*4, 4))
+		return le.Uint32(s.tierTable[uint64(i)*4:])
 	}
 	return start(i), start(i + 1)
 }
 
 // Find returns the doc that has an id. If several tiers have it, that is the lowest tier's.
 func (s *Segment) Find(id blob.ID) (doc uint32, ok bool) {
-	s.checkTail()
 	for i := range s.tiers {
 		first, end := s.tier(i)
 		if doc := s.seekID(first, end, id); doc < end && s.Key(doc).ID == id {
@@ -81,7 +79,6 @@ func (s *Segment) Find(id blob.ID) (doc uint32, ok bool) {
 
 // SeekKey returns the first doc whose key is not less than key, or Len.
 func (s *Segment) SeekKey(key Key) uint32 {
-	s.checkTail()
 	for i := range s.tiers {
 		first, end := s.tier(i)
 		if tier := s.docRow(first)[0]; tier == key.Tier {

@@ -1,6 +1,10 @@
 package segment
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/spur-search/spur/internal/index/disk"
+)
 
 // The byte layout. docs/formats/segment.md describes it in full.
 //
@@ -63,33 +67,19 @@ func (f *footer) append(dst []byte) []byte {
 	for _, size := range sizes {
 		dst = le.AppendUint64(dst, *size)
 	}
-	return le.AppendUint32(dst, checksum(dst[start:]))
+	return le.AppendUint32(dst, disk.Checksum(dst[start:]))
 }
 
-// checkTail notices a file that was cut short. A read past the cut faults, but
-// one in the page of the cut gives zeros, and that page may have been checked already.
-func (s *Segment) checkTail() {
-	if s.mapped && string(s.data[len(s.data)-footerSize:][:len(magic)]) != magic {
-		s.fail("the footer is gone")
-	}
-}
+// sections are the offsets at which the parts after the records start. The checksums, at sums, cover all before them.
+type sections struct{ docsAt, blocksAt, tiersAt, listsAt, directoryAt, bucketsAt, sums uint64 }
 
-// sections are the offsets at which the parts after the records start.
-type sections struct{ docsAt, blocksAt, tiersAt, listsAt, directoryAt, bucketsAt uint64 }
-
-// readFooter checks the footer and finds the sections. It reads nothing else, so
-// the time to open a segment doesn't grow with its size.
-func (s *Segment) readFooter() error {
-	size := uint64(len(s.data))
-	if size < footerSize {
-		s.fail("too short")
-	}
-	raw := s.data[size-footerSize:]
-	if string(raw[:len(magic)]) != magic || checksum(raw[:footerSize-4]) != le.Uint32(raw[footerSize-4:]) {
-		s.fail("bad footer")
+// parseFooter checks the footer of a segment of this size, and finds the sections.
+func (s *Segment) parseFooter(raw []byte, size uint64) error {
+	if string(raw[:len(magic)]) != magic || disk.Checksum(raw[:footerSize-4]) != le.Uint32(raw[footerSize-4:]) {
+		return s.path.Damaged("bad footer")
 	}
 	if found := le.Uint32(raw[len(magic):]); found != version {
-		return fmt.Errorf("%s is a segment of version %d, and this program reads version %d", s.name, found, version)
+		return fmt.Errorf("%s is a segment of version %d, and this program reads version %d", s.path.Name, found, version)
 	}
 	raw = raw[len(magic)+4:]
 	counts, sizes := s.fields()
@@ -109,11 +99,11 @@ func (s *Segment) readFooter() error {
 	if !s.small() {
 		s.sums += (uint64(bucketCount(s.bucketShift)) + 1) * 4
 	}
-	if max(s.recordBytes, s.listBytes, s.directoryBytes) > size || s.sums+pagesIn(s.sums)*4+footerSize != size {
-		s.fail("the footer doesn't describe %d bytes", size)
+	if max(s.recordBytes, s.listBytes, s.directoryBytes) > size || s.sums+uint64(disk.PagesIn(int64(s.sums)))*4+footerSize != size {
+		return s.path.Damaged("the footer doesn't describe %d bytes", size)
 	}
 	if s.docs > maxDocs || s.blocks > maxBlocks || s.bucketShift > maxBucketShift {
-		s.fail("the footer's counts are out of range")
+		return s.path.Damaged("the footer's counts are out of range")
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/index/disk"
 )
 
 var update = flag.Bool("update", false, "rewrite the stored segments in testdata")
@@ -37,14 +38,14 @@ func TestStoredSegmentsStillRead(t *testing.T) {
 	for name, fresh := range map[string]*Segment{"small": build(t, docs), "indexed": write(t, docs)} {
 		path := "testdata/v1-" + name + ".segment"
 		if *update {
-			require.NoError(t, os.WriteFile(path, fresh.data, 0o644))
+			require.NoError(t, os.WriteFile(path, bytesOf(t, fresh), 0o644))
 		}
-		s, err := Open(path)
+		s, err := Open(disk.Local().Path(path))
 		require.NoError(t, err)
 		requireDocs(t, s, docs)
 		requireCover(t, rand.New(rand.NewPCG(1, 0)), s, docs, 200)
 		require.Contains(t, offered(s, literal("KELVIN"), false), uint32(0))
-		require.Equal(t, fresh.data, s.data, "the writer's output changed")
+		require.Equal(t, bytesOf(t, fresh), bytesOf(t, s), "the writer's output changed")
 		s.Release()
 	}
 }
@@ -52,7 +53,7 @@ func TestStoredSegmentsStillRead(t *testing.T) {
 // The first small segments had no rows, and a filter on every block.
 func TestASmallSegmentWithoutRowsStillReadsAndMerges(t *testing.T) {
 	docs := goldenDocs()
-	s, err := Open("testdata/v1-small-filters.segment")
+	s, err := Open(disk.Local().Path("testdata/v1-small-filters.segment"))
 	require.NoError(t, err)
 	defer s.Release()
 	requireDocs(t, s, docs)

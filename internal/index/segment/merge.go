@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/pace"
 	"github.com/spur-search/spur/internal/index/segment/grams"
 	"github.com/spur-search/spur/internal/index/segment/postings"
@@ -22,17 +23,17 @@ type Source struct {
 const dropped = math.MaxUint32
 
 // Merge makes a segment of the docs in order, whose new keys must increase. It
-// goes in a new file, synced as by Finish, or in memory if path is empty. Inputs'
+// goes in a new file, synced as by Finish, or in memory if path is disk.InMemory. Inputs'
 // docs that order doesn't name are dropped. The caller keeps its references.
 //
 // Blocks are copied still compressed and postings are renumbered, a list at a
 // time; only small inputs are indexed afresh. It takes about 25 bytes of memory
 // for each block and 40 for each doc.
-func Merge(ctx context.Context, path string, inputs []*Segment, order []Source) (merged *Segment, err error) {
+func Merge(ctx context.Context, path disk.Path, inputs []*Segment, order []Source) (merged *Segment, err error) {
 	small, text, size := true, uint64(0), 0
 	sources := make([]*listSource, len(inputs))
 	for i, s := range inputs {
-		small, text, size = small && s.small(), text+s.textBytes, size+len(s.data)
+		small, text, size = small && s.small(), text+s.textBytes, size+int(s.Size())
 		sources[i] = &listSource{from: s.forScan(), renumber: slices.Repeat([]uint32{dropped}, int(s.blocks))}
 	}
 	w, err := newWriter(path, small && staysSmall(path, text, len(order)), size)
@@ -85,7 +86,9 @@ func (w *Writer) copyDoc(ctx context.Context, source *listSource, next Source) e
 		}
 		source.renumber[block] = w.blocks
 		start, stop := from.extent(block, block+1)
-		stored, r := from.read(start, stop-start), from.record(block)
+		recordStart, _ := from.recordExtent(block)
+		stored := from.read(nil, start, stop-start)
+		r := from.parseRecord(block, stored[recordStart-start:])
 		if from.small() {
 			w.addBlock(r.body, int(r.firstLine))
 		} else {

@@ -2,14 +2,17 @@ package segment
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/search/planner"
 )
 
@@ -117,14 +120,31 @@ func build(t testing.TB, docs []Doc) *Segment {
 	return s
 }
 
+func tempPath(t testing.TB) disk.Path { return disk.Local().Path(t.TempDir() + "/segment") }
+
+// bytesOf returns a copy of all of a segment.
+func bytesOf(t testing.TB, s *Segment) []byte {
+	if s.file == nil {
+		return slices.Clone(s.data)
+	}
+	require.NoError(t, verify(s))
+	data, err := os.ReadFile(s.path.Name)
+	require.NoError(t, err)
+	return data
+}
+
+func verify(s *Segment) error {
+	return disk.Stored{Path: s.path, Checksums: s.Checksums()}.Verify(context.Background())
+}
+
 // write makes a file, which has postings however little text it holds.
 func write(t testing.TB, docs []Doc) *Segment {
-	s := writeTo(t, t.TempDir()+"/segment", docs)
+	s := writeTo(t, tempPath(t), docs)
 	t.Cleanup(s.Release)
 	return s
 }
 
-func writeTo(t testing.TB, path string, docs []Doc) *Segment {
+func writeTo(t testing.TB, path disk.Path, docs []Doc) *Segment {
 	w, err := Create(path)
 	require.NoError(t, err)
 	for _, doc := range docs {
@@ -137,7 +157,6 @@ func writeTo(t testing.TB, path string, docs []Doc) *Segment {
 
 // requireDocs checks that a segment holds exactly docs, by every way of reading it.
 func requireDocs(t *testing.T, s *Segment, docs []Doc) {
-	require.NoError(t, s.Verify(t.Context()))
 	require.EqualValues(t, len(docs), s.Len())
 	var raw, size int64
 	for i, doc := range docs {

@@ -1,34 +1,33 @@
 package segment
 
-import "os"
+import (
+	"github.com/spur-search/spur/internal/index/disk"
+)
 
 // flushSize is how much of a segment file is gathered for each write.
-const flushSize = 256 * pageSize
+const flushSize = 256 * disk.PageSize
 
 // output receives a segment's bytes, and ends them with the checksums and the footer.
 // It remembers the first error, and drops what is written after it.
 type output struct {
-	file    *os.File // nil for a segment in memory
-	buffer  []byte   // whatever follows the flushed bytes; callers append to it
+	path    disk.Path
+	file    disk.WriteFile // nil for a segment in memory
+	buffer  []byte         // whatever follows the flushed bytes; callers append to it
 	flushed uint64
-	sums    []byte
+	trailer []byte // the checksums so far, and in the end the footer
 	err     error
 }
 
-// newOutput starts a file, or a segment in memory if path is empty.
-func newOutput(path string, sizeHint int) (*output, error) {
-	if path == "" {
+// newOutput starts a file, or a segment in memory.
+func newOutput(path disk.Path, sizeHint int) (*output, error) {
+	if path == disk.InMemory {
 		return &output{buffer: make([]byte, 0, sizeHint)}, nil
 	}
-	return createOutput(path, sizeHint)
-}
-
-func createOutput(path string, sizeHint int) (*output, error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := path.Disk.Create(path.Name)
 	if err != nil {
 		return nil, err
 	}
-	return &output{file: file, buffer: make([]byte, 0, min(sizeHint, flushSize+flushSize/8))}, nil
+	return &output{path: path, file: file, buffer: make([]byte, 0, min(sizeHint, flushSize+flushSize/8))}, nil
 }
 
 func (o *output) size() uint64 { return o.flushed + uint64(len(o.buffer)) }
@@ -46,15 +45,9 @@ func (o *output) spill() {
 	if o.file == nil || len(o.buffer) < flushSize {
 		return
 	}
-	n := len(o.buffer) - len(o.buffer)%pageSize
-	o.sum(o.buffer[:n])
+	n := len(o.buffer) - len(o.buffer)%disk.PageSize
+	o.trailer = disk.AppendPageSums(o.trailer, o.buffer[:n])
 	o.flush(n)
-}
-
-func (o *output) sum(data []byte) {
-	for ; len(data) > 0; data = data[min(pageSize, len(data)):] {
-		o.sums = le.AppendUint32(o.sums, checksum(data[:min(pageSize, len(data))]))
-	}
 }
 
 func (o *output) flush(n int) {
@@ -67,8 +60,8 @@ func (o *output) flush(n int) {
 
 // close completes the segment. A file is durable when it returns nil.
 func (o *output) close(f *footer) error {
-	o.sum(o.buffer)
-	o.buffer = f.append(append(o.buffer, o.sums...))
+	o.trailer = f.append(disk.AppendPageSums(o.trailer, o.buffer))
+	o.buffer = append(o.buffer, o.trailer...)
 	if o.file == nil {
 		return nil
 	}
@@ -85,11 +78,28 @@ func (o *output) close(f *footer) error {
 	return o.err
 }
 
+// open opens what close has completed. If that fails, it removes the file.
+func (o *output) open() (*Segment, error) {
+	if o.path == disk.InMemory {
+		return fromBytes(o.buffer)
+	}
+	s, err := Open(o.path)
+	if err == nil && !s.checksums.EndsWith(o.trailer) {
+		s.Release()
+		err = o.path.Damaged("it is not the file that was just written")
+	}
+	if err != nil {
+		o.path.Remove()
+		return nil, err
+	}
+	return s, nil
+}
+
 // discard removes the file, unless close has succeeded.
 func (o *output) discard() {
 	if o.file != nil {
-		_ = o.file.Close()           // Its content no longer matters.
-		_ = os.Remove(o.file.Name()) // With no footer, what is left can't be taken for a segment.
+		_ = o.file.Close() // Its content no longer matters.
+		o.path.Remove()    // With no footer, what is left can't be taken for a segment.
 		o.file = nil
 	}
 }

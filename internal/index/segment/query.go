@@ -3,6 +3,7 @@ package segment
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/spur-search/spur/internal/index/segment/grams"
 	"github.com/spur-search/spur/internal/index/segment/postings"
@@ -46,10 +47,10 @@ func compile(plan *planner.Plan) *clause {
 }
 
 // admits says whether a block with this filter may satisfy the clause.
-func (c *clause) admits(filter grams.Filter) bool {
+func (c *clause) admits(filter filter) bool {
 	switch c.op {
 	case planner.Literal:
-		return filter.Admits(&c.literal)
+		return c.literal.InFilter(filter.size, filter.byteAt)
 	case planner.And:
 		return !slices.ContainsFunc(c.kids, func(kid *clause) bool { return !kid.admits(filter) })
 	case planner.Or:
@@ -99,12 +100,23 @@ func (s *Segment) narrowLiteral(literal *grams.Literal, w *postings.Window) {
 		}
 		slices.SortFunc(places, rarestFirst)
 		for _, place := range places {
-			list := s.openList(place)
-			if list.Intersect(w); w.Empty() {
+			s.intersectOnce(place, w)
+			if w.Empty() {
 				return
 			}
 		}
 	}
+}
+
+var spareLists = sync.Pool{New: func() any { return new(postings.List) }}
+
+// intersectOnce opens a list for one window.
+func (s *Segment) intersectOnce(place listPlace, w *postings.Window) {
+	list := spareLists.Get().(*postings.List)
+	s.openList(list, place)
+	list.Intersect(w)
+	list.Close()
+	spareLists.Put(list)
 }
 
 // blockSet is a part of a query, bound to one segment's postings.
@@ -117,16 +129,17 @@ type blockSet interface {
 
 // listSet is one slot's blocks. Its list is opened on first use, since rarer ones often rule out everything.
 type listSet struct {
-	segment *Segment // nil once list is open
+	segment *Segment
 	place   listPlace
-	list    postings.List
+	list    *postings.List
 }
 
 func (l *listSet) most() int { return int(l.place.count) }
 
 func (l *listSet) intersect(w *postings.Window) {
-	if l.segment != nil {
-		l.list, l.segment = l.segment.openList(l.place), nil
+	if l.list == nil {
+		l.list = new(postings.List)
+		l.segment.openList(l.list, l.place)
 	}
 	l.list.Intersect(w)
 }

@@ -3,6 +3,7 @@ package segment
 import (
 	"slices"
 
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment/grams"
 	"github.com/spur-search/spur/internal/index/segment/postings"
 )
@@ -23,9 +24,9 @@ const (
 )
 
 // staysSmall says whether so much text in so many docs is best left unindexed.
-func staysSmall(path string, text uint64, docs int) bool {
+func staysSmall(path disk.Path, text uint64, docs int) bool {
 	size := max(text, uint64(docs)*signatureSize)
-	return size <= SmallText || path == "" && size <= BufferedText
+	return size <= SmallText || path == disk.InMemory && size <= BufferedText
 }
 
 func (w *Writer) sign(block uint32, folded []byte) {
@@ -59,9 +60,14 @@ func (w *Writer) writeRows() {
 // intersectRows clears the blocks of w whose signatures lack one of rows.
 func (s *Segment) intersectRows(rows []uint32, w *postings.Window) {
 	width := (uint64(s.blocks) + 7) / 8
+	if s.listBytes < width {
+		s.fail("the rows are too short")
+	}
 	last := s.listBytes/width - 1
 	for _, row := range rows {
-		if w.IntersectBitmap(s.read(s.listsAt+(uint64(row)&last)*width, width)[:width+postings.Slack]); w.Empty() {
+		start := (uint64(row) & last) * width
+		w.IntersectBitmap(s.rows[start : start+width+postings.Slack])
+		if w.Empty() {
 			return
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment/postings"
 	"github.com/spur-search/spur/internal/search/planner"
 )
@@ -59,7 +60,7 @@ func TestMergeEqualsBuildingAfresh(t *testing.T) {
 			}
 			return r.IntN(5) > 0
 		})
-		merged, err := Merge(t.Context(), []string{"", t.TempDir() + "/merged"}[r.IntN(2)], inputs, order)
+		merged, err := Merge(t.Context(), []disk.Path{disk.InMemory, tempPath(t)}[r.IntN(2)], inputs, order)
 		require.NoError(t, err)
 		defer merged.Release()
 		requireDocs(t, merged, docs)
@@ -67,13 +68,13 @@ func TestMergeEqualsBuildingAfresh(t *testing.T) {
 		if !merged.small() {
 			fresh = write
 		}
-		require.True(t, slices.Equal(fresh(t, docs).data, merged.data), "the bytes differ")
+		require.True(t, slices.Equal(bytesOf(t, fresh(t, docs)), bytesOf(t, merged)), "the bytes differ")
 	})
 }
 
 func TestMergeRefusesABadOrderAndLeavesNoFile(t *testing.T) {
 	docs := []Doc{{Info{Key: Key{ID: blob.ID{1}}}, []byte("one\n")}, {Info{Key: Key{ID: blob.ID{2}}}, []byte("two\n")}}
-	inputs, path := []*Segment{write(t, docs)}, t.TempDir()+"/merged"
+	inputs, path := []*Segment{write(t, docs)}, tempPath(t)
 	for want, order := range map[string][]Source{
 		"out of order":        {{Doc: 1}, {Doc: 0}},
 		"named twice":         {{Doc: 1}, {Doc: 1, Tier: 1}},
@@ -83,34 +84,34 @@ func TestMergeRefusesABadOrderAndLeavesNoFile(t *testing.T) {
 		_, err := Merge(t.Context(), path, inputs, order)
 		require.ErrorContains(t, err, want)
 		require.NotErrorIs(t, err, ErrDamaged)
-		require.NoFileExists(t, path)
+		require.NoFileExists(t, path.Name)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	for _, order := range [][]Source{{{Doc: 0}}, nil} { // While copying docs, and while merging lists.
 		_, err := Merge(ctx, path, inputs, order)
 		require.ErrorIs(t, err, context.Canceled)
-		require.NoFileExists(t, path)
+		require.NoFileExists(t, path.Name)
 	}
 }
 
 func TestAnExistingFileIsNeverReplaced(t *testing.T) {
 	docs := randomDocs(rand.New(rand.NewPCG(1, 0)), 5, 1000)
 	s := write(t, docs)
-	_, err := Create(s.name)
+	_, err := Create(s.path)
 	require.ErrorIs(t, err, fs.ErrExist)
-	require.ErrorIs(t, build(t, nil).WriteFile(s.name), fs.ErrExist)
+	require.ErrorIs(t, build(t, nil).WriteFile(s.path), fs.ErrExist)
 	requireDocs(t, s, docs)
 }
 
-func TestAMappingOutlivesItsFileUntilTheLastRelease(t *testing.T) {
-	docs, path := randomDocs(rand.New(rand.NewPCG(1, 0)), 5, 1000), t.TempDir()+"/saved"
+func TestASegmentOutlivesItsFileUntilTheLastRelease(t *testing.T) {
+	docs, path := randomDocs(rand.New(rand.NewPCG(1, 0)), 5, 1000), tempPath(t)
 	require.NoError(t, build(t, docs).WriteFile(path))
 	s, err := Open(path)
 	require.NoError(t, err)
 	s.Retain()
 	s.Release()
-	require.NoError(t, os.Remove(path))
+	require.NoError(t, os.Remove(path.Name))
 	requireDocs(t, s, docs)
 	s.Release()
 }

@@ -6,8 +6,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
 
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/pace"
 	"github.com/spur-search/spur/internal/index/segment/grams"
 	"github.com/spur-search/spur/internal/index/segment/postings"
@@ -19,8 +19,7 @@ var errTooLarge = errors.New("too much for one segment")
 // Writer builds a segment. It holds about twice the text in memory until Finish,
 // so a large segment is made by merging.
 type Writer struct {
-	path string
-	out  *output
+	out *output
 	footer
 	last                            Key
 	docTable, blockTable, tierTable []byte
@@ -35,7 +34,7 @@ func Build(docs []Doc) (*Segment, error) {
 	for _, doc := range docs {
 		size += len(doc.Text)
 	}
-	w, err := newWriter("", staysSmall("", uint64(size), len(docs)), sizeHint(size, len(docs)))
+	w, err := newWriter(disk.InMemory, staysSmall(disk.InMemory, uint64(size), len(docs)), sizeHint(size, len(docs)))
 	if err != nil {
 		return nil, err
 	}
@@ -50,22 +49,22 @@ func Build(docs []Doc) (*Segment, error) {
 
 // sizeHint is enough for a segment in memory, unless its text is unusual.
 func sizeHint(text, docs int) int {
-	if !staysSmall("", uint64(text), docs) {
+	if !staysSmall(disk.InMemory, uint64(text), docs) {
 		return text + docs*2*docSize
 	}
 	blocks := text/blockSize + docs
 	return text + text/64 + docs*2*docSize + min((blocks+8)*signatureSize, text) + 4*footerSize
 }
 
-// Create starts a segment in a file that must not exist yet, or in memory if path is empty.
-func Create(path string) (*Writer, error) { return newWriter(path, false, flushSize) }
+// Create starts a segment in a file that must not exist yet, or in memory if path is disk.InMemory.
+func Create(path disk.Path) (*Writer, error) { return newWriter(path, false, flushSize) }
 
-func newWriter(path string, small bool, sizeHint int) (*Writer, error) {
+func newWriter(path disk.Path, small bool, sizeHint int) (*Writer, error) {
 	out, err := newOutput(path, sizeHint)
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{path: path, out: out}
+	w := &Writer{out: out}
 	if !small {
 		w.indexer = indexers.Get().(*indexer)
 	}
@@ -133,7 +132,7 @@ func (w *Writer) addBlock(text []byte, firstLine int) {
 		buffer = w.indexer.encoder.Append(buffer, text)
 		w.indexer.add(w.blocks-1, w.folded)
 	}
-	le.PutUint32(buffer[start:], checksum(buffer[start+4:]))
+	le.PutUint32(buffer[start:], disk.Checksum(buffer[start+4:]))
 	w.out.buffer = buffer
 	w.out.spill()
 }
@@ -172,14 +171,7 @@ func (w *Writer) finish(ctx context.Context, sources []*listSource) (*Segment, e
 	if err := w.out.close(&w.footer); err != nil {
 		return nil, err
 	}
-	if w.path == "" {
-		return loadBytes(w.out.buffer)
-	}
-	s, err := Open(w.path)
-	if err != nil {
-		return nil, errors.Join(err, os.Remove(w.path))
-	}
-	return s, nil
+	return w.out.open()
 }
 
 func (w *Writer) writeLists(ctx context.Context, sources []*listSource) error {

@@ -193,7 +193,7 @@ func (c *change) mergeNewest() error {
 	from, events := len(c.runs)-1, c.runs[len(c.runs)-1].Len()
 	for ; from > 0; from-- {
 		older := c.runs[from-1]
-		needsFile := older.mapped || c.now().Sub(older.made) >= maxInMemory
+		needsFile := older.onDisk || c.now().Sub(older.made) >= maxInMemory
 		if older.claimed || needsFile || older.Len() > max(tiny, fanIn*events) || events+older.Len() > maxLooseEvents {
 			break
 		}

@@ -181,7 +181,7 @@ func (h *history) stageSome(p *testPush, n int) {
 
 // restart saves, restores from a checkpoint, or crashes back to the last save.
 func (h *history) restart(shard int) {
-	s, dir := h.shards[shard], h.shards[shard].dir
+	s, dir := h.shards[shard], h.shards[shard].dir.Name
 	switch h.IntN(3) {
 	case 0:
 		h.checkpoint(s)

@@ -84,7 +84,7 @@ func (s *Shard) claim(parts []*part, work func(context.Context, snapshot) error)
 		if err != nil {
 			return err
 		}
-		// Unmapping a removed file can be slow, so this usually last release is outside the lock.
+		// Closing a removed file can be slow, so this usually last release is outside the lock.
 		defer snap.release()
 		defer func() {
 			s.write.Lock()

@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"regexp"
@@ -20,11 +21,15 @@ type manifest struct {
 	Runs     []savedRun
 	// Pending holds an encoded wire.Push each.
 	Pending [][]byte
+
+	version int // as read
 }
 
 type savedPart struct {
 	Name string
 	Made time.Time
+	// Digests has one for each of the part's files. Version 1 has none.
+	Digests []string
 }
 
 type savedSegment struct {
@@ -37,18 +42,23 @@ type savedRun struct {
 	Stamp uint64 `json:",omitempty"`
 }
 
-// manifestHeader gives the version and the CRC-32 of the JSON that follows.
-const manifestHeader = "spur-shard 1 %08x\n"
+const (
+	manifestVersion = 2
+	// manifestHeader gives the version, and a CRC-32 that covers the JSON that follows.
+	manifestHeader = "spur-shard %d %08x\n"
+)
 
 var partName = regexp.MustCompile(`^[a-z2-7]{16}$`)
+
+func (p *part) saved() savedPart { return savedPart{p.name, p.made, p.digests()} }
 
 func newManifest(snap snapshot, pending []*wire.Push) (*manifest, error) {
 	m := &manifest{progress: snap.progress}
 	for _, c := range snap.contents {
-		m.Segments = append(m.Segments, savedSegment{savedPart{c.name, c.made}, c.promoted})
+		m.Segments = append(m.Segments, savedSegment{c.saved(), c.promoted})
 	}
 	for _, r := range snap.runs {
-		m.Runs = append(m.Runs, savedRun{savedPart{r.name, r.made}, r.Stamp()})
+		m.Runs = append(m.Runs, savedRun{r.saved(), r.Stamp()})
 	}
 	for _, push := range pending {
 		encoded, err := push.MarshalVT()
@@ -60,34 +70,51 @@ func newManifest(snap snapshot, pending []*wire.Push) (*manifest, error) {
 	return m, nil
 }
 
-func (m *manifest) encode() ([]byte, error) {
+func (m *manifest) encode(name string) ([]byte, error) {
 	body, err := json.Marshal(m)
-	return withHeader(body), err
+	return withHeader(manifestVersion, name, body), err
 }
 
-func withHeader(body []byte) []byte {
-	return append(fmt.Appendf(nil, manifestHeader, crc32.ChecksumIEEE(body)), body...)
-}
-
-func decodeManifest(data []byte) (*manifest, error) {
-	_, body, _ := bytes.Cut(data, []byte("\n"))
-	if !bytes.Equal(data, withHeader(body)) {
-		return nil, fmt.Errorf("%w: the manifest has a bad checksum or an unknown version", ErrDamaged)
+// withHeader makes a manifest file. Since version 2 the checksum covers its name too,
+// so that an older manifest's bytes don't pass for it.
+func withHeader(version int, name string, body []byte) []byte {
+	var sum uint32
+	if version > 1 {
+		sum = crc32.ChecksumIEEE([]byte(name))
 	}
-	m := new(manifest)
+	sum = crc32.Update(sum, crc32.IEEETable, body)
+	return append(fmt.Appendf(nil, manifestHeader, version, sum), body...)
+}
+
+func manifestBody(data []byte) []byte {
+	_, body, _ := bytes.Cut(data, []byte("\n"))
+	return body
+}
+
+// decodeManifest returns an error only for damage.
+func decodeManifest(name string, data []byte) (*manifest, error) {
+	m, body := new(manifest), manifestBody(data)
+	for version := 1; version <= manifestVersion; version++ {
+		if bytes.Equal(data, withHeader(version, name, body)) {
+			m.version = version
+		}
+	}
+	if m.version == 0 {
+		return nil, errors.New("a bad checksum or an unknown version")
+	}
 	if err := json.Unmarshal(body, m); err != nil {
-		return nil, fmt.Errorf("%w: manifest: %w", ErrDamaged, err)
+		return nil, err
 	}
 	for _, s := range m.Segments {
 		for tier, docs := range s.Promoted {
 			if tier >= locations.Tiers || !slices.IsSorted(docs) {
-				return nil, fmt.Errorf("%w: the manifest has bad promotions", ErrDamaged)
+				return nil, errors.New("bad promotions")
 			}
 		}
 	}
 	if slices.ContainsFunc(m.Segments, func(s savedSegment) bool { return !partName.MatchString(s.Name) }) ||
 		slices.ContainsFunc(m.Runs, func(r savedRun) bool { return !partName.MatchString(r.Name) }) {
-		return nil, fmt.Errorf("%w: the manifest has a bad file name", ErrDamaged)
+		return nil, errors.New("a bad file name")
 	}
 	return m, nil
 }

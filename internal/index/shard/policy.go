@@ -54,11 +54,11 @@ type weight struct {
 	size, dead, misplaced int64
 	gain                  int64 // for each byte of a later part, if more than 1
 	age                   time.Duration
-	mapped, rushed        bool
+	onDisk, rushed        bool
 }
 
 func (s *Shard) weigh(p *part) weight {
-	return weight{size: p.data.Size(), dead: p.dead, age: s.now().Sub(p.made), mapped: p.mapped, rushed: p.rushed}
+	return weight{size: p.data.Size(), dead: p.dead, age: s.now().Sub(p.made), onDisk: p.onDisk, rushed: p.rushed}
 }
 
 func waitFor(size, rate int64) time.Duration {
@@ -73,9 +73,9 @@ func chooseSuffix(parts []weight, quiet time.Duration) int {
 		waste := max(1, p.gain)*rest + p.dead + p.misplaced
 		isQuiet := quiet >= waitFor(p.size, quietRate)
 		switch {
-		case !p.mapped && (quiet >= idleAfter || p.age >= maxInMemory),
-			waste > 0 && p.mapped && isQuiet && (waste >= p.size/quietShare || p.size <= smallPart || p.rushed),
-			waste > 0 && p.mapped && waste >= p.size/busyShare && p.age >= waitFor(p.size, busyRate),
+		case !p.onDisk && (quiet >= idleAfter || p.age >= maxInMemory),
+			waste > 0 && p.onDisk && isQuiet && (waste >= p.size/quietShare || p.size <= smallPart || p.rushed),
+			waste > 0 && p.onDisk && waste >= p.size/busyShare && p.age >= waitFor(p.size, busyRate),
 			p.dead > 0 && (p.age >= min(waitFor(p.size, sweepRate), maxSweep) || min(quiet, p.age) >= waitFor(p.size, idleSweepRate)):
 			from = min(from, i)
 		}
@@ -135,7 +135,7 @@ func (s *Shard) chooseUnindexed(limit int64) []content {
 	if textBytes(waiting) > limit {
 		return waiting
 	}
-	waiting = slices.DeleteFunc(waiting, func(c content) bool { return c.mapped })
+	waiting = slices.DeleteFunc(waiting, func(c content) bool { return c.onDisk })
 	switch n := len(waiting); {
 	case n > maxBuffered:
 		return waiting[min(tieredSuffix(n, func(i int) int64 { return waiting[i].Size() }), n-fanIn):]

@@ -13,7 +13,7 @@ func TestMergesWaitLongerForLessGain(t *testing.T) {
 	const kb, mb, gb, day = 1 << 10, 1 << 20, 1 << 30, 24 * time.Hour
 	files := func(age time.Duration, sizes ...int64) (parts []weight) {
 		for _, size := range sizes {
-			parts = append(parts, weight{size: size, age: age, mapped: true})
+			parts = append(parts, weight{size: size, age: age, onDisk: true})
 		}
 		return parts
 	}
@@ -24,15 +24,15 @@ func TestMergesWaitLongerForLessGain(t *testing.T) {
 	}{
 		"a load waits for a wide merge":        {files(0, gb, 8*mb, 8*mb, 8*mb), 0, 4},
 		"a load merges its like-sized parts":   {files(0, gb, 8*mb, 8*mb, 8*mb, 8*mb, 8*mb, 8*mb, 8*mb, 8*mb), 0, 1},
-		"after a load, all becomes one":        {[]weight{{size: 200 * mb, mapped: true, rushed: true}, {size: kb}}, 6 * time.Second, 0},
+		"after a load, all becomes one":        {[]weight{{size: 200 * mb, onDisk: true, rushed: true}, {size: kb}}, 6 * time.Second, 0},
 		"a few pushes leave a settled part":    {files(day, 30*mb, mb), day, 2},
 		"a busy shard merges for a half":       {files(time.Hour, 10*gb, 400*mb, 200*mb), 0, 1},
 		"an idle shard empties its memory":     {[]weight{{size: kb}}, idleAfter, 0},
 		"so does a busy one, in time":          {[]weight{{size: kb, age: maxInMemory}}, 0, 0},
-		"one dead byte waits in a large part":  {[]weight{{size: 10 * gb, dead: 1, age: time.Hour, mapped: true}}, day, 1},
-		"one dead byte goes in the end":        {[]weight{{size: 10 * gb, dead: 1, age: day, mapped: true}}, 0, 0},
-		"and sooner from an idle shard":        {[]weight{{size: mb, dead: 1, age: time.Minute, mapped: true}}, time.Minute, 0},
-		"misplaced docs are put back in order": {[]weight{{size: mb, misplaced: mb, age: time.Minute, mapped: true}}, 0, 0},
+		"one dead byte waits in a large part":  {[]weight{{size: 10 * gb, dead: 1, age: time.Hour, onDisk: true}}, day, 1},
+		"one dead byte goes in the end":        {[]weight{{size: 10 * gb, dead: 1, age: day, onDisk: true}}, 0, 0},
+		"and sooner from an idle shard":        {[]weight{{size: mb, dead: 1, age: time.Minute, onDisk: true}}, time.Minute, 0},
+		"misplaced docs are put back in order": {[]weight{{size: mb, misplaced: mb, age: time.Minute, onDisk: true}}, 0, 0},
 	} {
 		require.Equal(t, c.from, chooseSuffix(c.parts, c.quiet), name)
 	}

@@ -6,8 +6,8 @@ import (
 	"github.com/spur-search/spur/internal/index/segment"
 )
 
-// A fault on mapped memory blocks its thread, so a scan that waits for each block in turn keeps
-// one disk read in flight for each core. Once a request has seen slow reads, a second pass runs
+// A read from disk blocks its goroutine, so a scan that waits for each block in turn keeps
+// one disk read in flight for each request. Once a request has seen slow reads, a second pass runs
 // ahead of each segment's stream and asks the kernel for the blocks that will be needed.
 const (
 	// slowRead is ten times what a block takes from memory, and less than any disk does.

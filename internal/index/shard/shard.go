@@ -5,7 +5,8 @@
 // all. Its answer depends only on the log, the epochs and the request: never on how content
 // was staged, merged or restored.
 //
-// The folder is a cache. After a crash, Open gives the last Save.
+// The folder is a cache. After a crash, Open gives the last Save. No byte of it is used before
+// package disk has checked it, and damage is an ErrDamaged.
 package shard
 
 import (
@@ -21,14 +22,14 @@ import (
 
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/access"
-	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/shard/locations"
 	"github.com/spur-search/spur/internal/wire"
 )
 
 var (
 	// ErrDamaged marks a replica that must be restored from a checkpoint.
-	ErrDamaged = segment.ErrDamaged
+	ErrDamaged = disk.ErrDamaged
 	// ErrClosed is the error of any call after Close.
 	ErrClosed = errors.New("the shard is closed")
 	// ErrEpoch means that the replica hasn't reached an epoch, or may have collected what was live then.
@@ -74,7 +75,7 @@ type progress struct {
 
 // Shard is one replica. Its methods are safe for concurrent use, but Apply has one caller.
 type Shard struct {
-	dir   string
+	dir   disk.Path
 	table *access.Table
 	now   func() time.Time // only schedules merges
 
@@ -180,23 +181,6 @@ func (s *Shard) call(ctx context.Context, f func(context.Context) error) error {
 	snap, _ := s.snapshot() // Close waits for this call.
 	defer snap.release()
 	return snap.stack.Diagnose(err)
-}
-
-// Scrub reads every stored byte and checks its checksum.
-func (s *Shard) Scrub(ctx context.Context) error {
-	return s.call(ctx, func(ctx context.Context) error {
-		snap, err := s.snapshot()
-		if err != nil {
-			return err
-		}
-		defer snap.release()
-		for p := range snap.parts() {
-			if err := p.data.Verify(ctx); err != nil {
-				return fmt.Errorf("%s: %w", p.name, err)
-			}
-		}
-		return s.checkSavedFiles()
-	})
 }
 
 // Close stops background work and frees the replica, without saving. Searches that have

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/pace"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/shard/locations"
@@ -242,8 +243,8 @@ func (s *Shard) addContent(docs []segment.Doc) error {
 	return nil
 }
 
-func buildSegment(file string, docs []segment.Doc) (*segment.Segment, error) {
-	if file == "" {
+func buildSegment(file disk.Path, docs []segment.Doc) (*segment.Segment, error) {
+	if file == disk.InMemory {
 		return segment.Build(docs)
 	}
 	w, err := segment.Create(file)

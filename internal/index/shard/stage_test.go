@@ -111,10 +111,10 @@ func TestWhatDiesLeavesTheDiskHoweverSmallItsShare(t *testing.T) {
 	onDisk := func() (all string) {
 		w.settle(s)
 		w.checkpoint(s)
-		entries, err := os.ReadDir(s.dir)
+		entries, err := os.ReadDir(s.dir.Name)
 		require.NoError(t, err)
 		for _, entry := range entries {
-			data, err := os.ReadFile(s.dir + "/" + entry.Name())
+			data, err := os.ReadFile(s.dir.Name + "/" + entry.Name())
 			require.NoError(t, err)
 			all += string(data)
 		}

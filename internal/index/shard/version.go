@@ -1,13 +1,10 @@
 package shard
 
 import (
-	"context"
 	"crypto/rand"
 	"iter"
 	"maps"
 	"math"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -16,6 +13,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/shard/locations"
 )
@@ -27,7 +25,6 @@ type partData interface {
 	Retain()
 	Release()
 	Size() int64
-	Verify(context.Context) error
 }
 
 // part is the bookkeeping of one segment or run.
@@ -36,49 +33,14 @@ type part struct {
 	data partData
 	name string // unique in the cluster
 	made time.Time
-	// mapped is false for a part that was built in memory. Save writes its files.
-	mapped bool
+	// onDisk is false for a part that was built in memory. Save writes its files.
+	onDisk bool
 	// rushed means that it was made while the shard was changing.
 	rushed bool
 
 	// Under Shard.write.
 	claimed bool  // by a merge
 	dead    int64 // bytes of a segment's docs that the last audit found unneeded
-}
-
-// storedFiles are files that stay while anyone holds them: the shard or a staged push, the
-// last manifest, each Saved. Readers need no hold, as a mapping outlives its file's name.
-type storedFiles struct {
-	files   []string // with their folder
-	written atomic.Bool
-	holds   atomic.Int32
-}
-
-func (f *storedFiles) hold() { f.holds.Add(1) }
-
-func (f *storedFiles) drop() {
-	if f.holds.Add(-1) == 0 && f.written.Load() {
-		f.remove()
-	}
-}
-
-func (f *storedFiles) remove() {
-	for _, file := range f.files {
-		_ = os.Remove(file) // Open removes what is left behind.
-	}
-}
-
-// writeOnce calls write unless the files exist. The caller has a hold, and Shard.saving.
-func (f *storedFiles) writeOnce(write func() error) error {
-	if f.written.Load() {
-		return nil
-	}
-	if err := write(); err != nil {
-		f.remove()
-		return err
-	}
-	f.written.Store(true)
-	return nil
 }
 
 // letGo ends the hold and the reference that a new part comes with.
@@ -90,9 +52,9 @@ func (p *part) letGo() {
 // place says where a new part goes, and what the policy is to know of it.
 type place struct {
 	name           string
-	base           string // name, with its folder
+	base           disk.Path // name, with its folder
 	made           time.Time
-	mapped, rushed bool
+	onDisk, rushed bool
 }
 
 func randomName() string {
@@ -100,14 +62,14 @@ func randomName() string {
 	return strings.ToLower(rand.Text()[:nameLen])
 }
 
-func (s *Shard) newPlace(mapped bool) place {
-	at := s.savedPlace(savedPart{randomName(), s.now()})
-	at.mapped, at.rushed = mapped, true
+func (s *Shard) newPlace(onDisk bool) place {
+	at := s.savedPlace(savedPart{Name: randomName(), Made: s.now()})
+	at.onDisk, at.rushed = onDisk, true
 	return at
 }
 
 func (s *Shard) savedPlace(saved savedPart) place {
-	return place{name: saved.Name, base: filepath.Join(s.dir, saved.Name), made: saved.Made, mapped: true}
+	return place{name: saved.Name, base: s.dir.Join(saved.Name), made: saved.Made, onDisk: true}
 }
 
 // mergedPlace is where a merge's output goes. What stays in memory is as old as its oldest input.
@@ -115,11 +77,11 @@ func (s *Shard) mergedPlace(inputs []*part, large, quiet bool) place {
 	at := s.newPlace(large || quiet)
 	oldest := at.made
 	for _, p := range inputs {
-		if at.mapped = at.mapped || p.mapped; p.made.Before(oldest) {
+		if at.onDisk = at.onDisk || p.onDisk; p.made.Before(oldest) {
 			oldest = p.made
 		}
 	}
-	if at.mapped = at.mapped || at.made.Sub(oldest) >= maxInMemory; !at.mapped {
+	if at.onDisk = at.onDisk || at.made.Sub(oldest) >= maxInMemory; !at.onDisk {
 		at.made = oldest
 	}
 	at.rushed = !quiet
@@ -127,22 +89,23 @@ func (s *Shard) mergedPlace(inputs []*part, large, quiet bool) place {
 }
 
 // target is the argument that makes a builder write there.
-func (p place) target(ext string) string {
-	if !p.mapped {
-		return ""
+func (p place) target(ext string) disk.Path {
+	if !p.onDisk {
+		return disk.InMemory
 	}
-	return p.base + ext
+	return p.base.WithExt(ext)
 }
 
-func (p place) part(data partData, files []string) *part {
-	made := &part{storedFiles: &storedFiles{files: files}, data: data, name: p.name, made: p.made, mapped: p.mapped, rushed: p.rushed}
-	made.written.Store(p.mapped)
+func (p place) part(data partData, files []disk.Stored) *part {
+	made := &part{storedFiles: &storedFiles{files: files}, data: data, name: p.name, made: p.made, onDisk: p.onDisk, rushed: p.rushed}
+	made.written.Store(p.onDisk)
 	made.hold()
 	return made
 }
 
 func (p place) content(seg *segment.Segment) content {
-	return content{Segment: seg, part: p.part(seg, []string{p.base + segmentExt})}
+	file := disk.Stored{Path: p.base.WithExt(segmentExt), Checksums: seg.Checksums()}
+	return content{Segment: seg, part: p.part(seg, []disk.Stored{file})}
 }
 
 func (p place) run(r *locations.Run) run { return run{r, p.part(r, r.Files(p.base))} }

@@ -213,7 +213,7 @@ func (w *world) checkpoint(s *Shard) string {
 	defer saved.Release()
 	dir := w.t.TempDir()
 	for _, name := range saved.Files {
-		data, err := os.ReadFile(filepath.Join(s.dir, name))
+		data, err := os.ReadFile(filepath.Join(s.dir.Name, name))
 		require.NoError(w.t, err)
 		require.NoError(w.t, os.WriteFile(filepath.Join(dir, name), data, 0o600))
 	}

@@ -53,7 +53,7 @@ func TestABlockHasTheGramsOfItsSubstrings(t *testing.T) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		text := randomText(r)
 		require.Equal(t, naiveSlots(text), slices.Sorted(slices.Values(e.Slots(text))), "seed %d", seed)
-		filter := Filter(AppendFilter([]byte("x"), text)[1:])
+		filter := AppendFilter([]byte("x"), text)[1:]
 		var signatures Signatures
 		signatures.Add(5, text)
 		for range 20 {
@@ -61,7 +61,7 @@ func TestABlockHasTheGramsOfItsSubstrings(t *testing.T) {
 			piece, _, _ = bytes.Cut(piece[:min(len(piece), r.IntN(2*maxLiteral))], []byte("\n"))
 			lit := ForLiteral(string(piece))
 			require.False(t, slices.ContainsFunc(lit.Rows, func(row uint32) bool { return signatures[row] != 1<<5 }), "seed %d", seed)
-			require.True(t, filter.Admits(&lit), "seed %d", seed)
+			require.True(t, lit.InFilter(uint64(len(filter)), func(i uint64) byte { return filter[i] }), "seed %d", seed)
 			require.Equal(t, naiveSlots(piece[:min(len(piece), maxLiteral)]), slices.Sorted(slices.Values(lit.Slots)), "seed %d", seed)
 		}
 	}

@@ -14,9 +14,11 @@ const (
 	spanMask = 1<<span - 1
 )
 
-// List reads an encoded list, forwards only.
+// List reads an encoded list, forwards only. It must not be copied once it is open.
 type List struct {
-	data   []byte
+	source Source
+	start  uint64 // in the source
+	size   uint
 	count  uint
 	bitmap bool
 	shape
@@ -25,17 +27,33 @@ type List struct {
 	value uint // the last value read
 	index uint // how many values have been read
 	at    uint // the first unread bit, counted from highs
+
+	skipBits, highBits, lowBits piece
+	buffer                      [bufferSize]byte
 }
 
-// Open starts reading the list at the start of data, which must hold its Size and Slack.
-func Open(data []byte, count, universe uint32) List {
-	l := List{data: data, count: uint(count), bitmap: dense(count, universe)}
-	if !l.bitmap {
-		l.shape = shapeOf(count, universe)
-		l.advance(0)
+// Open starts reading the list at an offset of source. l may have been used before.
+func (l *List) Open(source Source, start uint64, count, universe uint32) {
+	l.source, l.start, l.size = source, start, uint(Size(count, universe))
+	l.count, l.bitmap = uint(count), dense(count, universe)
+	if l.bitmap {
+		return
 	}
-	return l
+	l.shape, l.index, l.at = shapeOf(count, universe), 0, 0
+	if l.size+Slack <= bufferSize { // One read serves all three parts.
+		whole := piece{data: l.buffer[:]}
+		l.fill(&whole, 0)
+		l.skipBits, l.highBits, l.lowBits = whole, whole, whole
+	} else {
+		l.skipBits = piece{data: l.buffer[:skipsBuffer]}
+		l.highBits = piece{data: l.buffer[skipsBuffer:][:highsBuffer]}
+		l.lowBits = piece{data: l.buffer[skipsBuffer+highsBuffer:][:lowsBuffer]}
+	}
+	l.advance(0)
 }
+
+// Close lets go of the source, so that a spare List keeps nothing in memory.
+func (l *List) Close() { l.source = nil }
 
 // load returns at least span bits from bit position at. Past the end they are
 // all ones, which exhausts a damaged list.
@@ -51,7 +69,7 @@ func load(data []byte, at uint) uint64 {
 // must lie after the last one's.
 func (l *List) Intersect(w *Window) {
 	if l.bitmap {
-		w.IntersectBitmap(l.data)
+		l.intersectBitmap(w)
 		return
 	}
 	todo := w.live
@@ -73,16 +91,33 @@ func (l *List) Intersect(w *Window) {
 	}
 }
 
+// intersectBitmap reads the part of the bitmap that lies under w's values.
+func (l *List) intersectBitmap(w *Window) {
+	if w.Empty() {
+		return
+	}
+	first, end := uint(bits.TrailingZeros64(w.live)), uint(bits.Len64(w.live))
+	l.fill(&piece{data: l.buffer[first*8 : end*8]}, uint(w.base)+first*64)
+	w.intersectWords(l.buffer[:], 0)
+}
+
 // seek moves to the first value at or above target, passing whole buckets unread.
 func (l *List) seek(target uint) {
 	bucket := target >> (l.width & 63)
 	at, passed := l.at, l.at-l.index // each 0 bit ends a bucket
 	if j := bucket / skipBuckets; j*skipBuckets > passed {
 		passed = j * skipBuckets
-		at = passed + uint(uint32(load(l.data, (j-1)*32)))
+		skip := (j - 1) * 32
+		if !l.skipBits.has(skip) {
+			l.fill(&l.skipBits, skip)
+		}
+		at = passed + uint(uint32(l.skipBits.load(skip)))
 	}
 	for passed < bucket && l.highs+at < l.end {
-		zeros := ^load(l.data, l.highs+at) & spanMask
+		if !l.highBits.has(l.highs + at) {
+			l.fill(&l.highBits, l.highs+at)
+		}
+		zeros := ^l.highBits.load(l.highs+at) & spanMask
 		if n := uint(bits.OnesCount64(zeros)); passed+n < bucket {
 			at, passed = at+span, passed+n
 		} else {
@@ -95,15 +130,22 @@ func (l *List) seek(target uint) {
 
 // advance reads values until one is at or above target.
 func (l *List) advance(target uint) {
-	data, at, index, width := l.data, l.at, l.index, l.width&63
+	at, index, width := l.at, l.index, l.width&63
 	for index < l.count {
-		ones := load(data, l.highs+at) & spanMask
+		if !l.highBits.has(l.highs + at) {
+			l.fill(&l.highBits, l.highs+at)
+		}
+		ones := l.highBits.load(l.highs+at) & spanMask
 		if ones == 0 {
 			at += span
 			continue
 		}
 		at += uint(bits.TrailingZeros64(ones))
-		value := (at-index)<<width | uint(load(data, l.lows+index*width))&(1<<width-1)
+		low := l.lows + index*width
+		if !l.lowBits.has(low) {
+			l.fill(&l.lowBits, low)
+		}
+		value := (at-index)<<width | uint(l.lowBits.load(low))&(1<<width-1)
 		at, index = at+1, index+1
 		if value >= target {
 			l.value, l.at, l.index = value, at, index

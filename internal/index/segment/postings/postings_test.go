@@ -28,6 +28,11 @@ func withSlack(r *rand.Rand, data []byte) []byte {
 	return append(data, slices.Repeat([]byte{byte(r.IntN(2) * 255)}, Slack)...)
 }
 
+// stored is a Source that panics if it is asked for bytes that it doesn't have.
+type stored []byte
+
+func (s stored) Fill(dst []byte, at, _ uint64) { copy(dst, slices.Clip(s)[at:][:len(dst)]) }
+
 func valuesOf(w *Window) (values []uint32) {
 	for v, ok := w.Next(0); ok; v, ok = w.Next(v + 1) {
 		values = append(values, v)
@@ -68,7 +73,7 @@ func TestWindowsAgreeWithSets(t *testing.T) {
 		var lists [2]List
 		for i := range sets {
 			sets[i] = randomList(r, universe)
-			lists[i] = Open(withSlack(r, Append(nil, sets[i], universe)), uint32(len(sets[i])), universe)
+			lists[i].Open(stored(Append([]byte("x"), sets[i], universe)), 1, uint32(len(sets[i])), universe)
 		}
 		var first, both Window
 		for from := r.Uint32N(jump); from < universe; {
@@ -105,7 +110,8 @@ func TestGarbageStaysWithinTheWindow(t *testing.T) {
 			data[i] = byte(r.Uint32()) & mask
 		}
 		AppendValues(nil, data, count, universe)
-		list := Open(data, count, universe)
+		var list List
+		list.Open(stored(data[:len(data)-Slack]), 0, count, universe)
 		var w Window
 		for from := uint32(0); from < universe; {
 			end := w.Fill(from, universe)

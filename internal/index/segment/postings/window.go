@@ -76,12 +76,15 @@ func (w *Window) Copy(other *Window) {
 }
 
 // IntersectBitmap clears the values of w whose bits are clear in a bitmap, which Slack must follow.
-func (w *Window) IntersectBitmap(bitmap []byte) {
+func (w *Window) IntersectBitmap(bitmap []byte) { w.intersectWords(bitmap, uint(w.base)) }
+
+// intersectWords is IntersectBitmap for a bitmap whose bit at first stands for w's base.
+func (w *Window) intersectWords(bitmap []byte, first uint) {
 	todo := w.live
 	w.live = 0
 	for ; todo != 0; todo &= todo - 1 {
 		k := uint(bits.TrailingZeros64(todo)) & 63
-		w.set(k, w.words[k]&load(bitmap, uint(w.base)+k*64))
+		w.set(k, w.words[k]&load(bitmap, first+k*64))
 	}
 }
 

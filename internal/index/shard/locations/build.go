@@ -1,15 +1,12 @@
 package locations
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"math"
-	"os"
 	"slices"
 
-	"github.com/edsrzf/mmap-go"
-
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/pace"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/shard/paths"
@@ -19,15 +16,12 @@ import (
 const (
 	// minIndexedPaths: testing fewer paths than this one by one costs about as much as a lookup.
 	minIndexedPaths = 16
-	// minMappedScratch keeps the tables of a large merge, 500 MB for a full shard, off the
-	// Go heap, where they would raise the collector's goal by as much again.
-	minMappedScratch = 1 << 20
-	blobsPerBucket   = 2
+	blobsPerBucket  = 2
 )
 
 // Build makes a run from events of one epoch. Of several for one location, the last wins.
-// The run is stored in files with this base name, or in memory if base is empty.
-func Build(ctx context.Context, base string, events []Event) (*Run, error) {
+// The run is stored in files with this base name, or in memory if base is disk.InMemory.
+func Build(ctx context.Context, base disk.Path, events []Event) (*Run, error) {
 	room := capacity{len(events), len(events), len(events), 0}
 	order := make([]int, len(events))
 	for i := range events {
@@ -58,10 +52,10 @@ type builder struct {
 	languageIDs map[string]uint16
 	// There are 27 values of Attributes for each of Linguist's 800 languages, so 16 bits are enough.
 	attributeIDs map[linguist.Attributes]uint16
-	mappings     []mmap.MMap
+	scratch      []*disk.Memory
 }
 
-func build(ctx context.Context, base string, room capacity, fill func(*builder) error) (*Run, error) {
+func build(ctx context.Context, base disk.Path, room capacity, fill func(*builder) error) (*Run, error) {
 	if room.events > math.MaxUint32/(int(kinds)+1) {
 		return nil, errors.New("too many locations for one shard")
 	}
@@ -90,19 +84,16 @@ func build(ctx context.Context, base string, room capacity, fill func(*builder) 
 
 // scratch returns an empty table with room for n rows, which lasts until free.
 func scratch[T any](b *builder, n int) []T {
-	if size := n * sizeOf[T](); size >= minMappedScratch {
-		if mapping, err := mmap.MapRegion(nil, size, mmap.COPY, mmap.ANON, 0); err == nil {
-			b.mappings = append(b.mappings, mapping)
-			return asRows[T](mapping)[:0]
-		}
-	}
-	return make([]T, 0, n)
+	memory := disk.Allocate(n * sizeOf[T]())
+	b.scratch = append(b.scratch, memory)
+	return asRows[T](memory.Bytes)[:0]
 }
 
 func (b *builder) free() {
-	for _, mapping := range b.mappings {
-		_ = mapping.Unmap() // It fails only for a range that isn't mapped.
+	for _, memory := range b.scratch {
+		memory.Free()
 	}
+	b.scratch = nil
 }
 
 // add takes the events in the run's order.
@@ -215,31 +206,20 @@ func (b *builder) rankedPaths(yield func([]byte) bool) {
 	b.chunks = append(b.chunks, b.Positions())
 }
 
-func (b *builder) finish(base string) (r *Run, err error) {
+func (b *builder) finish(base disk.Path) (r *Run, err error) {
 	var index *segment.Segment
 	if min(len(b.groups), len(b.ranked)) > minIndexedPaths {
-		file := ""
-		if base != "" {
-			file = base + pathsExt
-		}
-		if index, err = paths.Build(file, b.rankedPaths); err != nil {
+		if index, err = paths.Build(base.WithExt(pathsExt), b.rankedPaths); err != nil {
 			return nil, err
 		}
 	}
-	if base == "" {
-		r, err = parse(bytes.Join(b.pieces(), nil)) // Go aligns what it allocates.
-	} else if err = writeFile(base+Ext, b.pieces()...); err == nil {
-		r, err = mapRun(base)
-	}
-	if err == nil {
+	if r, err = b.store(base.WithExt(Ext)); err == nil {
 		r.pathIndex = index
 		return r, nil
 	}
 	if index != nil {
 		index.Release()
-	}
-	if base != "" {
-		_, _ = os.Remove(base+Ext), os.Remove(base+pathsExt) // They may not exist.
+		base.WithExt(pathsExt).Remove()
 	}
 	return nil, err
 }

@@ -2,29 +2,17 @@ package locations
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
-	"os"
 	"runtime"
 	"runtime/debug"
 	"strings"
 	"unsafe"
 
-	"github.com/edsrzf/mmap-go"
-	"golang.org/x/sys/unix"
-
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/search/linguist"
-)
-
-// A run's files are a base name with these endings.
-const (
-	Ext      = ".loc"
-	pathsExt = ".paths"
 )
 
 const (
@@ -58,13 +46,13 @@ func Guard(f func() error) (err error) {
 	return segment.Guard(f)
 }
 
-// Diagnose adds segment.ErrDamaged to an error of Guard's if these runs are its cause. Only
-// Open, Merge and Verify read a run's checksum, so a change to its file in between shows as an
-// index out of range. So does a bug, for which no replica should be thrown away.
+// Diagnose adds segment.ErrDamaged to an error of Guard's if these runs are its cause. They
+// were checked as they were read, but memory can go bad too, and that shows as an index out of range.
+// So does a bug, for which no replica should be thrown away.
 func (s Stack) Diagnose(err error) error {
 	if errors.Is(err, errFault) {
 		for _, r := range s {
-			if damage := r.check(); damage != nil {
+			if damage := checkSum(r.data); damage != nil {
 				return errors.Join(damage, err)
 			}
 		}
@@ -166,108 +154,4 @@ func parse(data []byte) (*Run, error) {
 	r.languages = strings.Split(string(r.names), "\n")
 	r.refs.Store(1)
 	return r, nil
-}
-
-// Open maps the run whose files have this base name, and checks its checksum.
-func Open(base string) (*Run, error) {
-	r, err := mapRun(base)
-	if err != nil || len(r.chunks) == 0 {
-		return r, err
-	}
-	if r.pathIndex, err = segment.Open(base + pathsExt); err != nil {
-		r.Release()
-		return nil, err
-	}
-	return r, nil
-}
-
-func mapRun(base string) (r *Run, err error) {
-	f, err := os.Open(base + Ext)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	if size, err := f.Seek(0, io.SeekEnd); err != nil {
-		return nil, err
-	} else if size == 0 {
-		return nil, damaged("empty file")
-	}
-	mapping, err := mmap.Map(f, mmap.RDONLY, 0)
-	if err != nil {
-		return nil, err
-	}
-	if err = (&Run{data: mapping, mapping: mapping}).check(); err == nil {
-		r, err = parse(mapping)
-	}
-	if err != nil {
-		return nil, errors.Join(err, mapping.Unmap())
-	}
-	r.mapping = mapping
-	return r, nil
-}
-
-// writeFile makes a durable new file. The caller syncs its folder.
-func writeFile(name string, pieces ...[]byte) error {
-	f, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	for _, piece := range pieces {
-		if _, err := f.Write(piece); err != nil {
-			return errors.Join(err, f.Close())
-		}
-	}
-	return errors.Join(f.Sync(), f.Close())
-}
-
-// WriteFiles stores a run that was built in memory. The caller syncs the folder.
-func (r *Run) WriteFiles(base string) error {
-	if r.pathIndex != nil {
-		if err := r.pathIndex.WriteFile(base + pathsExt); err != nil {
-			return err
-		}
-	}
-	return writeFile(base+Ext, r.data)
-}
-
-// Files names the run's files, given their base name.
-func (r *Run) Files(base string) []string {
-	if r.pathIndex == nil {
-		return []string{base + Ext}
-	}
-	return []string{base + Ext, base + pathsExt}
-}
-
-// Verify checks every checksum.
-func (r *Run) Verify(ctx context.Context) error {
-	if err := r.check(); err != nil || r.pathIndex == nil {
-		return err
-	}
-	return r.pathIndex.Verify(ctx)
-}
-
-// check reads the whole run with the kernel's read-ahead on. It is off otherwise, since
-// searches want a row here and there.
-func (r *Run) check() error {
-	if r.mapping != nil {
-		_ = unix.Madvise(r.mapping, unix.MADV_NORMAL) // Only advice.
-		defer func() { _ = unix.Madvise(r.mapping, unix.MADV_RANDOM) }()
-	}
-	return Guard(func() error { return checkSum(r.data) })
-}
-
-// Retain adds a reference. A new run has one.
-func (r *Run) Retain() { r.refs.Add(1) }
-
-// Release drops a reference. The last one unmaps the files.
-func (r *Run) Release() {
-	if r.refs.Add(-1) != 0 {
-		return
-	}
-	if r.pathIndex != nil {
-		r.pathIndex.Release()
-	}
-	if r.mapping != nil {
-		_ = r.mapping.Unmap() // It fails only for a range that isn't mapped.
-	}
 }

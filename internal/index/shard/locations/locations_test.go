@@ -12,11 +12,12 @@ import (
 
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment"
 )
 
 func mustBuild(t testing.TB, events ...Event) *Run {
-	r, err := Build(t.Context(), "", events)
+	r, err := Build(t.Context(), disk.InMemory, events)
 	require.NoError(t, err)
 	return r
 }
@@ -41,7 +42,7 @@ func TestMergeKeepsWhatSomeEpochCanSee(t *testing.T) {
 		{2, false, []string{"brief 2 false", "changed 2 true", "dies 2 false"}},
 		{2, true, []string{"changed 2 true"}},
 	} {
-		merged, err := Merge(t.Context(), "", runs, c.horizon, c.oldest)
+		merged, err := Merge(t.Context(), disk.InMemory, runs, c.horizon, c.oldest)
 		require.NoError(t, err)
 		var got []string
 		for e := range merged.Events() {
@@ -100,7 +101,7 @@ func TestCrowdIsNotWalked(t *testing.T) {
 func TestMergeRefusesADamagedRun(t *testing.T) {
 	r := mustBuild(t, event("a.go", 1, 7, 1))
 	r.paths[0]++
-	_, err := Merge(t.Context(), "", Stack{r}, 0, true)
+	_, err := Merge(t.Context(), disk.InMemory, Stack{r}, 0, true)
 	require.ErrorIs(t, err, segment.ErrDamaged)
 }
 
@@ -120,7 +121,7 @@ func TestRowsHaveTheDocumentedSizes(t *testing.T) {
 	require.Equal(t, []int{104, 28, 20, 24, 12}, sizes)
 }
 
-// FuzzRun skips the checksum, as a file that changes after Open does. Reading must end, and never crash.
+// FuzzRun skips the checksum. Reading must end, and never crash.
 func FuzzRun(f *testing.F) {
 	names, _ := filepath.Glob("../testdata/v*/*" + Ext)
 	require.NotEmpty(f, names)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/pace"
 )
 
@@ -13,11 +14,11 @@ const checkEvery = 1 << 16
 // Merge makes one run of consecutive ones, without the events that no epoch from horizon
 // on can see. If no older run lies under them, tombstones up to horizon go too.
 // The result is stored as for Build.
-func Merge(ctx context.Context, base string, runs Stack, horizon uint64, oldest bool) (*Run, error) {
+func Merge(ctx context.Context, base disk.Path, runs Stack, horizon uint64, oldest bool) (*Run, error) {
 	var room capacity
 	whole := make(Spans, len(runs))
 	for i, r := range runs {
-		if err := r.check(); err != nil { // Or the damage would get a good checksum.
+		if err := checkSum(r.data); err != nil { // Or a bit that flipped in memory would get a good checksum.
 			return nil, err
 		}
 		room = capacity{room.blobs + r.Blobs(), room.groups + len(r.groups), room.events + r.Len(), room.pathBytes + len(r.paths)}

@@ -9,10 +9,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/edsrzf/mmap-go"
-
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/search/linguist"
 )
@@ -33,9 +32,10 @@ type Run struct {
 	// first event. It takes about two bytes for each of their events, and goes with the run.
 	crowdLists sync.Map
 
-	data    []byte
-	mapping mmap.MMap // nil in memory
-	refs    atomic.Int32
+	data      []byte
+	memory    *disk.Memory    // holds data, if that was read from a file
+	checksums *disk.Checksums // of the file
+	refs      atomic.Int32
 }
 
 // tables are a run's sections. Those marked * end with a sentinel.

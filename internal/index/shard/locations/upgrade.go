@@ -3,6 +3,7 @@ package locations
 import (
 	"context"
 
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/search/linguist"
 )
 
@@ -14,7 +15,7 @@ func (r *Run) Outdated() bool { return r.outdated }
 
 // Reclassify makes a run with the same events, and the classes that classify gives them. It calls
 // that in the run's order, for each event but the tombstones. The result is stored as for Build.
-func (r *Run) Reclassify(ctx context.Context, base string, classify func(*Event) error) (*Run, error) {
+func (r *Run) Reclassify(ctx context.Context, base disk.Path, classify func(*Event) error) (*Run, error) {
 	room := capacity{r.Blobs(), len(r.groups), r.Len(), len(r.paths)}
 	return build(ctx, base, room, func(b *builder) error {
 		for e := range r.Events() {

@@ -11,6 +11,7 @@ import (
 	"iter"
 	"unicode/utf8"
 
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/search/text"
 )
@@ -22,8 +23,8 @@ const PerChunk = 16
 const fewChunks = 32
 
 // Build indexes paths: doc n of the result holds paths n*PerChunk and on. It writes
-// to a new file, or to memory if file is empty.
-func Build(file string, all iter.Seq[[]byte]) (*segment.Segment, error) {
+// to a new file, or to memory if file is disk.InMemory.
+func Build(file disk.Path, all iter.Seq[[]byte]) (*segment.Segment, error) {
 	var held []segment.Doc
 	var w *segment.Writer
 	for doc := range chunks(all) {
@@ -51,16 +52,25 @@ func Build(file string, all iter.Seq[[]byte]) (*segment.Segment, error) {
 }
 
 // buildFew gives each chunk a filter instead of postings, which is many times quicker.
-func buildFew(file string, docs []segment.Doc) (*segment.Segment, error) {
+func buildFew(file disk.Path, docs []segment.Doc) (*segment.Segment, error) {
 	index, err := segment.Build(docs)
-	if err != nil || file == "" {
+	if err != nil || file == disk.InMemory {
 		return index, err
 	}
 	defer index.Release()
 	if err := index.WriteFile(file); err != nil {
 		return nil, err
 	}
-	return segment.Open(file)
+	stored, err := segment.Open(file)
+	if err == nil && stored.Checksums().Digest() != index.Checksums().Digest() {
+		stored.Release()
+		err = file.Damaged("it is not the file that was just written")
+	}
+	if err != nil {
+		file.Remove()
+		return nil, err
+	}
+	return stored, nil
 }
 
 func chunks(all iter.Seq[[]byte]) iter.Seq[segment.Doc] {

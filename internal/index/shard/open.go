@@ -1,0 +1,162 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/disk"
+	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/shard/locations"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+var (
+	manifestName = regexp.MustCompile(`^manifest-([0-9a-f]{16})-[a-z2-7]{16}$`)
+	partFile     = regexp.MustCompile(`^[a-z2-7]{16}\.(seg|loc|paths)$`)
+	// ownFile matches whatever a shard may leave in its folder, half-written files included.
+	ownFile = regexp.MustCompile(`^\.?(manifest-[0-9a-f]{16}-|[a-z2-7]{16}\.(seg|loc|paths))`)
+)
+
+// Open loads the last state saved in a folder, or starts an empty shard if the folder has none of
+// a shard's files. It removes the files that a crash left behind. The error for a bad folder
+// is ErrDamaged, and such a folder is left as it is.
+func Open(dir string, table *access.Table) (*Shard, error) {
+	return OpenAt(disk.Local().Path(dir), table)
+}
+
+// OpenAt is Open for a folder on any disk.
+func OpenAt(dir disk.Path, table *access.Table) (*Shard, error) {
+	if err := dir.Disk.MkdirAll(dir.Name); err != nil {
+		return nil, err
+	}
+	names, err := dir.Disk.List(dir.Name)
+	if err != nil {
+		return nil, err
+	}
+	s := &Shard{
+		dir: dir, table: table, now: time.Now, changed: time.Now(), current: newVersion(nil, nil),
+		pending: map[uint64]*wire.Push{}, staged: map[uint64]*stagedPush{}, pins: map[blob.ID]int{}, lastSave: &manifestFile{},
+	}
+	s.closing, s.cancel = context.WithCancel(context.Background())
+	manifests := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !manifestName.MatchString(name) })
+	switch {
+	case len(manifests) > 0:
+		err = s.load(slices.Max(manifests))
+	case slices.ContainsFunc(names, partFile.MatchString):
+		err = dir.Damaged("it has a shard's files and no manifest")
+	default:
+		err = s.saveEmpty()
+	}
+	if err == nil {
+		err = s.removeLeftovers(names)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+// saveEmpty gives a new folder a manifest before any other file, so that the loss of one can be told from a crash.
+func (s *Shard) saveEmpty() error {
+	saved, err := s.Save(context.Background())
+	if err == nil {
+		saved.Release()
+	}
+	return err
+}
+
+func (s *Shard) removeLeftovers(names []string) error {
+	needed := s.lastSave.files.names()
+	leftovers := slices.DeleteFunc(names, func(name string) bool { return !ownFile.MatchString(name) || slices.Contains(needed, name) })
+	if len(leftovers) == 0 {
+		return nil
+	}
+	// The last process may have ended before its manifest's name was durable.
+	if err := s.dir.Disk.SyncDir(s.dir.Name); err != nil {
+		return err
+	}
+	for _, name := range leftovers {
+		s.dir.Join(name).Remove()
+	}
+	return nil
+}
+
+func (s *Shard) load(name string) error {
+	path := s.dir.Join(name)
+	memory, err := path.ReadAllUnchecked()
+	if err != nil {
+		return err
+	}
+	defer memory.Free()
+	data := slices.Clone(memory.Bytes)
+	m, err := decodeManifest(name, data)
+	if err != nil {
+		return path.Damaged("%w", err)
+	}
+	for _, encoded := range m.Pending {
+		push := new(wire.Push)
+		if err := push.UnmarshalVT(encoded); err != nil {
+			return path.Damaged("a pending push: %w", err)
+		}
+		s.pending[push.Seq] = push
+	}
+	var opened version
+	defer func() {
+		for p := range opened.parts() {
+			p.data.Release()
+		}
+	}()
+	if err := s.openParts(m, &opened); err != nil {
+		return err
+	}
+	s.current, s.progress, s.auditDue = newVersion(opened.contents, opened.runs), m.progress, true
+	number, _ := strconv.ParseUint(manifestName.FindStringSubmatch(name)[1], 16, 64) // The pattern checked it.
+	s.lastSave = newManifestFile(number, path, data, s.current)
+	s.lastSave.files.hold()
+	return nil
+}
+
+func (s *Shard) openParts(m *manifest, into *version) error {
+	for _, saved := range m.Segments {
+		at := s.savedPlace(saved.savedPart)
+		seg, err := segment.Open(at.target(segmentExt))
+		if err != nil {
+			return err
+		}
+		c := at.content(seg)
+		c.promoted = saved.Promoted
+		into.contents = append(into.contents, c)
+		if err := m.checkFiles(saved.savedPart, c.part); err != nil {
+			return err
+		}
+	}
+	for _, saved := range m.Runs {
+		at := s.savedPlace(saved.savedPart)
+		opened, err := locations.Open(at.base)
+		if err != nil {
+			return err
+		}
+		opened.SetStamp(saved.Stamp)
+		r := at.run(opened)
+		into.runs = append(into.runs, r)
+		if err := m.checkFiles(saved.savedPart, r.part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkFiles refuses files that are good in themselves, but not those that were saved under their names.
+func (m *manifest) checkFiles(saved savedPart, opened *part) error {
+	if m.version > 1 && !slices.Equal(saved.Digests, opened.digests()) {
+		return fmt.Errorf("%w: the files of %s are not those that the manifest names", ErrDamaged, saved.Name)
+	}
+	return nil
+}
