@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,6 +12,7 @@ import (
 	"github.com/spur-search/spur/internal/lab/corpus"
 	"github.com/spur-search/spur/internal/lab/load"
 	"github.com/spur-search/spur/internal/lab/local"
+	"github.com/spur-search/spur/internal/secret"
 )
 
 // target is the flags that name a cluster. There is no default, because these commands write to it.
@@ -31,8 +31,8 @@ func (t *target) token() (string, error) {
 	if t.data != "" {
 		return local.AdminToken(t.data)
 	}
-	if token := os.Getenv("SPUR_TOKEN"); token != "" {
-		return token, nil
+	if token, err := secret.TokenFromEnv("SPUR_TOKEN"); token != "" || err != nil {
+		return token, err
 	}
 	return "", errors.New("set SPUR_TOKEN to the admin token, or give --data")
 }

@@ -9,11 +9,12 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/cli/local"
+	"github.com/spur-search/spur/internal/secret"
 )
 
 // calling completes a command that calls a server.
 func calling(cmd *cobra.Command, run func(cmd *cobra.Command, c *client.Client, args []string) error) *cobra.Command {
-	server := cmd.Flags().String("server", "", "the server's `URL` (default: $SPUR_SERVER, or the 'spur up' running here); the token is read from $SPUR_TOKEN")
+	server := cmd.Flags().String("server", "", "the server's `URL` (default: $SPUR_SERVER, or the 'spur up' running here); the token is read from $SPUR_TOKEN, or the file $SPUR_TOKEN_FILE")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		config, err := locate(cmd, cmp.Or(*server, os.Getenv("SPUR_SERVER")))
 		if err != nil {
@@ -31,7 +32,10 @@ func calling(cmd *cobra.Command, run func(cmd *cobra.Command, c *client.Client, 
 // locate chooses the server and the token. The admin token of `spur up` is
 // used only together with its URL, so it can't reach a server that the user names.
 func locate(cmd *cobra.Command, server string) (client.Config, error) {
-	token, hasToken := os.LookupEnv("SPUR_TOKEN")
+	token, hasToken, err := givenToken()
+	if err != nil {
+		return client.Config{}, err
+	}
 	if server != "" {
 		return client.Config{Server: server, Token: token}, nil
 	}
@@ -54,4 +58,17 @@ func locate(cmd *cobra.Command, server string) (client.Config, error) {
 		token, err = newest.Token()
 	}
 	return client.Config{Server: newest.URL, Token: token}, err
+}
+
+// givenToken returns the token that the environment names. An empty one may be given, to search as a stranger.
+func givenToken() (token string, given bool, err error) {
+	if _, set := os.LookupEnv("SPUR_TOKEN"); set {
+		token, err = secret.TokenFromEnv("SPUR_TOKEN")
+		return token, true, err
+	}
+	if path := os.Getenv("SPUR_TOKEN_FILE"); path != "" {
+		token, err = secret.Token(path)
+		return token, true, err
+	}
+	return "", false, nil
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,6 +14,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/secret"
 	"github.com/spur-search/spur/internal/sync/mirror"
 )
 
@@ -98,18 +98,18 @@ func (s *syncFlags) run(cmd *cobra.Command, c *client.Client, sources []string) 
 }
 
 func (s *syncFlags) serveWebhooks(m *mirror.Mirror) (*http.Server, error) {
-	secret, err := os.ReadFile(s.secretFile)
+	key, err := secret.Read(s.secretFile)
 	if err != nil {
 		return nil, err
 	}
-	if secret = bytes.TrimSpace(secret); len(secret) == 0 {
+	if key == "" {
 		return nil, fmt.Errorf("%s is empty; make a secret with: openssl rand -hex 32", s.secretFile)
 	}
 	listener, err := net.Listen("tcp", s.listen)
 	if err != nil {
 		return nil, err
 	}
-	server := &http.Server{Handler: m.Webhooks(secret), ReadTimeout: webhookTimeout, WriteTimeout: webhookTimeout}
+	server := &http.Server{Handler: m.Webhooks([]byte(key)), ReadTimeout: webhookTimeout, WriteTimeout: webhookTimeout}
 	server.SetKeepAlivesEnabled(false) // Idle connections would use up the limit.
 	s.config.Log.Info("taking webhooks", "url", "http://"+listener.Addr().String())
 	go func() {

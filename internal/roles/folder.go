@@ -7,10 +7,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"time"
 
+	"github.com/spur-search/spur/internal/secret"
 	"github.com/spur-search/spur/internal/store/durable"
 )
 
@@ -53,20 +53,10 @@ func lockFolder(ctx context.Context, dir string) (*os.File, error) {
 	}
 }
 
-// readToken reads a file that holds one token.
-func readToken(path string) (string, error) {
-	text, err := os.ReadFile(path)
-	token := strings.TrimSpace(string(text))
-	if err == nil && token == "" {
-		err = fmt.Errorf("%s is empty; it should hold a token", path)
-	}
-	return token, err
-}
-
 // ensureToken makes the file dir/name with a new token unless it exists, and returns its path.
 func ensureToken(dir, name string, generate func() string) (string, error) {
 	path := filepath.Join(dir, name)
-	_, err := readToken(path)
+	_, err := secret.Token(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = durable.WriteFile(path, []byte(generate()+"\n"))
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/relay"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/mcpserver"
+	"github.com/spur-search/spur/internal/secret"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/web"
@@ -125,9 +126,9 @@ func (f *gatewayFlags) tlsConfig() (*tls.Config, error) {
 	if f.certFile == "" {
 		return nil, nil
 	}
-	certificate, err := tls.LoadX509KeyPair(f.certFile, f.keyFile)
+	certificate, err := secret.KeyPair(f.certFile, f.keyFile)
 	if err != nil {
 		return nil, fmt.Errorf("--tls-cert-file and --tls-key-file: %w", err)
 	}
-	return &tls.Config{Certificates: []tls.Certificate{certificate}}, nil
+	return &tls.Config{Certificates: []tls.Certificate{*certificate}}, nil
 }

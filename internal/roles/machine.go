@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/spur-search/spur/internal/rpc"
+	"github.com/spur-search/spur/internal/secret"
 )
 
 // metricsOffset leads from a process's port to the port of its metrics.
@@ -107,7 +108,7 @@ func (m *machine) validate() error {
 		return errors.New("--gateway needs --admin-token-file")
 	}
 	if m.gateway {
-		if _, err := readToken(m.tokenFile); err != nil {
+		if _, err := secret.Token(m.tokenFile); err != nil {
 			return err
 		}
 	}

@@ -10,6 +10,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/pflag"
+
+	"github.com/spur-search/spur/internal/secret"
 )
 
 // metricsTimeout drops a connection that sends no request.
@@ -30,7 +32,7 @@ func (f *metricsFlags) serve() (stop func(), err error) {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.Handler())
 	if f.tokenFile != "" {
-		token, err := readToken(f.tokenFile)
+		token, err := secret.Token(f.tokenFile)
 		if err != nil {
 			return nil, err
 		}

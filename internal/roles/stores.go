@@ -1,15 +1,17 @@
 package roles
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
 	"strings"
 
 	"github.com/spf13/pflag"
-	"go.etcd.io/etcd/client/pkg/v3/transport"
 
 	"github.com/spur-search/spur/internal/rpc"
+	"github.com/spur-search/spur/internal/secret"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/store/objstore"
 )
@@ -48,28 +50,28 @@ func (f *storeFlags) open() (objstore.Store, error) {
 	}
 	return objstore.OpenS3(objstore.S3Config{
 		Endpoints: f.endpoints, Bucket: bucket, Region: f.region,
-		AccessKey: os.Getenv("AWS_ACCESS_KEY_ID"), SecretKey: os.Getenv("AWS_SECRET_ACCESS_KEY"),
+		AccessKey: strings.TrimSpace(os.Getenv("AWS_ACCESS_KEY_ID")), SecretKey: strings.TrimSpace(os.Getenv("AWS_SECRET_ACCESS_KEY")),
 	})
 }
 
 // etcdFlags say where etcd is. By default it is `spur etcd`, which shares the cluster secret.
 type etcdFlags struct {
-	addrs addresses
-	plain bool
-	tls   transport.TLSInfo
+	addrs                     addresses
+	plain                     bool
+	caFile, certFile, keyFile string
 }
 
 func (f *etcdFlags) add(flags *pflag.FlagSet) {
 	flags.Var(&f.addrs, "etcd", "client addresses of all etcd members")
 	flags.BoolVar(&f.plain, "etcd-plain", false, "for an existing etcd that has no TLS")
-	flags.StringVar(&f.tls.TrustedCAFile, "etcd-ca-file", "", "for an existing etcd: the PEM `file` of its authority")
-	flags.StringVar(&f.tls.CertFile, "etcd-cert-file", "", "for an existing etcd: the PEM `file` of a client certificate")
-	flags.StringVar(&f.tls.KeyFile, "etcd-key-file", "", "for an existing etcd: the PEM `file` of that certificate's key")
+	flags.StringVar(&f.caFile, "etcd-ca-file", "", "for an existing etcd: the PEM `file` of its authority")
+	flags.StringVar(&f.certFile, "etcd-cert-file", "", "for an existing etcd: the PEM `file` of a client certificate")
+	flags.StringVar(&f.keyFile, "etcd-key-file", "", "for an existing etcd: the PEM `file` of that certificate's key")
 }
 
 // open returns the log. Its connections last as long as the process.
 func (f *etcdFlags) open(p *process) (log.Log, error) {
-	ownTLS := f.tls.TrustedCAFile != "" || !f.tls.Empty()
+	ownTLS := f.caFile != "" || f.certFile != "" || f.keyFile != ""
 	switch {
 	case len(f.addrs) == 0:
 		return nil, errors.New("--etcd is required")
@@ -80,9 +82,35 @@ func (f *etcdFlags) open(p *process) (log.Log, error) {
 	case !ownTLS:
 		return log.NewEtcd(p.Pool, f.addrs), nil
 	}
-	config, err := f.tls.ClientConfig()
+	config, err := f.tlsConfig()
 	if err != nil {
 		return nil, fmt.Errorf("read etcd's TLS files: %w", err)
 	}
 	return log.NewEtcd(rpc.NewPool(config), f.addrs), nil
+}
+
+func (f *etcdFlags) tlsConfig() (*tls.Config, error) {
+	config := &tls.Config{}
+	if f.caFile != "" {
+		authorities, err := secret.Read(f.caFile)
+		if err != nil {
+			return nil, err
+		}
+		config.RootCAs = x509.NewCertPool()
+		if !config.RootCAs.AppendCertsFromPEM([]byte(authorities)) {
+			return nil, fmt.Errorf("%s holds no PEM certificate", f.caFile)
+		}
+	}
+	if f.certFile == "" && f.keyFile == "" {
+		return config, nil
+	}
+	if f.certFile == "" || f.keyFile == "" {
+		return nil, errors.New("--etcd-cert-file and --etcd-key-file go together")
+	}
+	// The files are read for each connection, so a renewed certificate needs no restart.
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return secret.KeyPair(f.certFile, f.keyFile)
+	}
+	_, err := config.GetClientCertificate(nil)
+	return config, err
 }

@@ -16,9 +16,9 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-	"os"
-	"strings"
 	"time"
+
+	"github.com/spur-search/spur/internal/secret"
 )
 
 // ServerName is the name in every process's certificate. A peer is trusted for
@@ -46,15 +46,9 @@ func NewSecret() string { return rand.Text() + rand.Text() }
 
 // LoadTrust reads a file of secrets, one a line, for NewTrust.
 func LoadTrust(path string) (*Trust, error) {
-	text, err := os.ReadFile(path)
+	secrets, err := secret.Lines(path)
 	if err != nil {
 		return nil, fmt.Errorf("read the cluster secret: %w", err)
-	}
-	var secrets []string
-	for line := range strings.Lines(string(text)) {
-		if line = strings.TrimSpace(line); line != "" {
-			secrets = append(secrets, line)
-		}
 	}
 	trust, err := NewTrust(secrets...)
 	if err != nil {

@@ -15,11 +15,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
+
+	"github.com/spur-search/spur/internal/secret"
 )
 
 // Cluster is a running `spur up`.
@@ -99,14 +100,9 @@ func held(path string) bool {
 
 // Token reads the cluster's admin token: the first, while it is being rotated.
 func (c Cluster) Token() (string, error) {
-	token, err := os.ReadFile(c.TokenFile)
+	token, err := secret.Token(c.TokenFile)
 	if err != nil {
 		return "", fmt.Errorf("reading the admin token of %s: %w", c.URL, err)
 	}
-	for line := range strings.Lines(string(token)) {
-		if line = strings.TrimSpace(line); line != "" && line[0] != '#' {
-			return line, nil
-		}
-	}
-	return "", fmt.Errorf("%s holds no token", c.TokenFile)
+	return token, nil
 }

@@ -8,12 +8,12 @@ import (
 	"encoding/hex"
 	"fmt"
 	"log/slog"
-	"os"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
 
+	"github.com/spur-search/spur/internal/secret"
 	"github.com/spur-search/spur/internal/wait"
 )
 
@@ -34,18 +34,13 @@ func LoadAdminTokens(path string) (*AdminTokens, error) {
 }
 
 func (a *AdminTokens) load() error {
-	text, err := os.ReadFile(a.path)
+	tokens, err := secret.Tokens(a.path)
 	if err != nil {
 		return fmt.Errorf("reading the admin token: %w", err)
 	}
 	var hashes [][sha256.Size]byte
-	for line := range strings.Lines(string(text)) {
-		if token := strings.TrimSpace(line); token != "" && !strings.HasPrefix(token, "#") {
-			hashes = append(hashes, sha256.Sum256([]byte(token)))
-		}
-	}
-	if len(hashes) == 0 {
-		return fmt.Errorf("%s holds no admin token; write one with: openssl rand -hex 32", a.path)
+	for _, token := range tokens {
+		hashes = append(hashes, sha256.Sum256([]byte(token)))
 	}
 	a.hashes.Store(&hashes)
 	return nil

@@ -17,6 +17,8 @@ import (
 	"github.com/cenkalti/backoff/v5"
 	"github.com/go-json-experiment/json"
 	"github.com/prometheus/procfs"
+
+	"github.com/spur-search/spur/internal/secret"
 )
 
 // Process is an entry of processes.json.
@@ -39,8 +41,7 @@ func Processes(dir string) ([]Process, error) {
 
 // AdminToken reads the token of the cluster whose data folder is dir.
 func AdminToken(dir string) (string, error) {
-	token, err := os.ReadFile(filepath.Join(dir, "admin-token"))
-	return strings.TrimSpace(string(token)), err
+	return secret.Token(filepath.Join(dir, "admin-token"))
 }
 
 // Usage is what a process has used.

@@ -1,0 +1,115 @@
+// Package secret reads files of tokens, secrets and keys, however an editor
+// saved them: with CRLF, and with a UTF-8 or UTF-16 byte-order mark.
+//
+// No error repeats a file's content.
+package secret
+
+import (
+	"crypto/tls"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	encoding "golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// Read returns a file's text, with LF for CRLF and no space around it.
+func Read(path string) (string, error) {
+	raw, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	return decode(string(raw)), nil
+}
+
+// decode leaves the bytes of a text without a byte-order mark as they are, since a secret may be random bytes.
+func decode(raw string) string {
+	text, _, _ := transform.String(encoding.BOMOverride(transform.Nop), raw) // It replaces what is invalid, and never fails.
+	return strings.TrimSpace(strings.ReplaceAll(text, "\r\n", "\n"))
+}
+
+// Lines returns a file's lines that aren't blank, with no space around them.
+func Lines(path string) ([]string, error) {
+	text, err := Read(path)
+	return lines(text), err
+}
+
+func lines(text string) (kept []string) {
+	for line := range strings.Lines(text) {
+		if line = strings.TrimSpace(line); line != "" {
+			kept = append(kept, line)
+		}
+	}
+	return kept
+}
+
+// Tokens returns the bearer tokens of a file that has one on each line, and may have # comments. There is at least one.
+func Tokens(path string) ([]string, error) {
+	text, err := Read(path)
+	if err != nil {
+		return nil, err
+	}
+	return tokens(path, text)
+}
+
+// Token returns a file's first token.
+func Token(path string) (string, error) {
+	all, err := Tokens(path)
+	if err != nil {
+		return "", err
+	}
+	return all[0], nil
+}
+
+// TokenFromEnv returns the token in a variable, which may hold a whole file, as after TOKEN=$(cat FILE).
+// It returns "" if the variable is blank.
+func TokenFromEnv(name string) (string, error) {
+	value := os.Getenv(name)
+	if !utf8.ValidString(value) {
+		// A shell drops the zero bytes of UTF-16, so the rest can't be decoded.
+		return "", fmt.Errorf("%s isn't UTF-8; if it was read from a file, save that as UTF-8", name)
+	}
+	text := decode(value)
+	if text == "" {
+		return "", nil
+	}
+	all, err := tokens(name, text)
+	if err != nil {
+		return "", err
+	}
+	return all[0], nil
+}
+
+func tokens(where, text string) ([]string, error) {
+	all := slices.DeleteFunc(lines(text), func(line string) bool { return line[0] == '#' })
+	if len(all) == 0 {
+		return nil, fmt.Errorf("%s holds no token; make one with: openssl rand -hex 32", where)
+	}
+	for _, token := range all {
+		if strings.ContainsFunc(token, unicode.IsControl) {
+			return nil, fmt.Errorf("%s holds a control character, which no token can; save it as UTF-8 text", where)
+		}
+	}
+	return all, nil
+}
+
+// KeyPair reads a certificate chain and its key from PEM files.
+func KeyPair(certFile, keyFile string) (*tls.Certificate, error) {
+	chain, err := Read(certFile)
+	if err != nil {
+		return nil, err
+	}
+	key, err := Read(keyFile)
+	if err != nil {
+		return nil, err
+	}
+	pair, err := tls.X509KeyPair([]byte(chain), []byte(key))
+	if err != nil {
+		return nil, err
+	}
+	return &pair, nil
+}
