@@ -148,39 +148,58 @@ paths:
       responses:
         "200":
           description: The repository.
+          headers: {ETag: {description: "For the admin: its version, in quotes.", schema: {type: string}}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Repo"}}}
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: putRepo
       summary: Create a repository, or replace all its settings
       security: [{admin: []}]
+      parameters: &preconditions
+        - $ref: "#/components/parameters/If-Match"
+        - $ref: "#/components/parameters/If-None-Match"
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/RepoSettings"}}}
-      responses: &done
-        "200": {$ref: "#/components/responses/Done"}
+      responses: &changed
+        "200": {$ref: "#/components/responses/Changed"}
         default: {$ref: "#/components/responses/Error"}
     patch:
       operationId: patchRepo
       summary: Change some settings, or rename
       security: [{admin: []}]
+      parameters: *preconditions
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/RepoPatch"}}}
-      responses: *done
+      responses: *changed
     delete:
       operationId: deleteRepo
       summary: Delete a repository
       security: [{admin: []}]
-      responses: *done
+      parameters: *preconditions
+      responses: &done
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
 
   /api/v1/teams/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: getTeam
+      summary: A team's members
+      security: [{admin: []}, {session: []}]
+      responses:
+        "200":
+          description: The team.
+          headers: {ETag: {required: true, description: "Its version, in quotes.", schema: {type: string}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/TeamState"}}}
+        default: {$ref: "#/components/responses/Error"}
     put:
       operationId: putTeam
       summary: Replace a team's members
       security: [{admin: []}]
-      parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+      parameters: *preconditions
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Team"}}}
-      responses: *done
+      responses: *changed
 
   /api/v1/tokens:
     post:
@@ -276,8 +295,14 @@ components:
     path: {name: path, in: query, schema: {type: string}}
     path_base64: {name: path_base64, in: query, description: "In place of path, for one that isn't UTF-8.", schema: {type: string, format: byte}}
     snapshot: {name: snapshot, in: query, description: That of a search. The default is the newest., schema: {type: string}}
+    If-Match: {name: If-Match, in: header, description: "Write only at one of these ETags, or with * only if it exists. Otherwise 412.", schema: {type: string}}
+    If-None-Match: {name: If-None-Match, in: header, description: "Write only if it doesn't exist. Otherwise 412.", schema: {type: string, enum: ["*"]}}
 
   responses:
+    Changed:
+      description: It holds for every request that begins afterwards.
+      headers: {ETag: {required: true, description: "The new version, in quotes.", schema: {type: string}}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Change"}}}
     Done:
       description: It holds for every request that begins afterwards.
       content: {application/json: {schema: {type: object}}}

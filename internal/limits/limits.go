@@ -10,6 +10,8 @@ const (
 	RepoNameBytes = 255
 	// NameBytes bounds a user's or a team's name, and a commit.
 	NameBytes = 255
+	// SourceBytes holds a host's name and the longest path.
+	SourceBytes = 4400
 )
 
 // Requests other than pushes.
@@ -25,6 +27,8 @@ const (
 	TokenLife = 10 * 365 * 24 * time.Hour
 	// FolderEntries is more than anyone scrolls through.
 	FolderEntries = 5_000
+	// GrantWaitTime is how long a change that adds readers waits for earlier pushes to be searchable.
+	GrantWaitTime = 10 * time.Second
 	// RepoPage is the most repositories on one page of the list.
 	RepoPage = 1_000
 )

@@ -34,14 +34,15 @@ func TestDocsStateTheLimitsOfTheCode(t *testing.T) {
 		blob.MaxSize, tree.MaxPath, limits.LineBytes, limits.PushFiles, limits.PushBytes, limits.PushPathBytes, limits.ZstdWindowBytes, api.MaxBlobList,
 		limits.Pushes, int64(limits.PushQueueTime), int64(limits.PushWaitTime),
 
-		limits.RepoNameBytes, limits.NameBytes, limits.Readers, limits.TeamMembers, limits.CommandBytes, int64(limits.TokenLife), limits.RepoPage,
+		limits.RepoNameBytes, limits.NameBytes, limits.SourceBytes, limits.Readers, limits.TeamMembers, limits.CommandBytes,
+		int64(limits.GrantWaitTime), int64(limits.TokenLife), limits.RepoPage,
 
 		limits.RequestBytes, limits.HeaderBytes, int64(limits.StallTime),
 	}, stated)
 }
 
 func TestNames(t *testing.T) {
-	for _, name := range []string{"a/b", "Acme-Inc/.github", "~me/c++", "a/" + strings.Repeat("b", limits.RepoNameBytes-2)} {
+	for _, name := range []string{"a/b", "corp/bank/web", "Acme-Inc/.github", "~me/c++", "a/" + strings.Repeat("b", limits.RepoNameBytes-2)} {
 		require.NoError(t, limits.CheckRepoName(name))
 	}
 	for _, name := range []string{"", "a", "a/", "/b", "a//c", "a/b/", "a/../c", "../b", "a/.", "a/b c", "a/b\n", "a/é", "a/" + strings.Repeat("b", limits.RepoNameBytes-1)} {

@@ -22,6 +22,15 @@ func CheckRepoName(name string) error {
 	return nil
 }
 
+// CheckSource returns an *api.Error unless source can say where a repository comes from. It may be empty.
+func CheckSource(source string) error {
+	if len(source) > SourceBytes || !utf8.ValidString(source) || strings.ContainsFunc(source, unicode.IsControl) {
+		return api.Errorf(api.CodeInvalidRequest, "Use text that has no control characters.",
+			"the source is %.80q, but must be text of at most %d bytes", source, SourceBytes)
+	}
+	return nil
+}
+
 // isDots reports a segment that a URL can't carry.
 func isDots(segment string) bool { return segment == "." || segment == ".." }
 

@@ -27,7 +27,7 @@ func TestAccess(t *testing.T) {
 		"thousands of reader lists":       manyReaderLists,
 		"rename":                          rename,
 		"bad settings change nothing":     badSettings,
-		"a later page sees a new grant":   laterPageSeesGrant,
+		"a later page ignores a grant":    laterPageIgnoresGrant,
 		"an unknown repository is hidden": pushCreatesPrivate,
 	})
 }
@@ -186,7 +186,7 @@ func cursorCarriesNoRights(w *world) {
 	}
 }
 
-func laterPageSeesGrant(w *world) {
+func laterPageIgnoresGrant(w *world) {
 	w.push("r", numbered(20, "granted"))
 	w.put("late", contract.Settings{})
 	w.push("late", numbered(20, "granted"))
@@ -194,7 +194,8 @@ func laterPageSeesGrant(w *world) {
 	w.create("late")
 	rest := w.walk(contract.Search{Query: `granted`, Limit: 5, Cursor: first.Cursor})
 	require.Len(w, rest, 15)
-	require.Len(w, w.describe(rest), 30)
+	require.Len(w, w.describe(rest), 15, "the caller couldn't read late at that snapshot")
+	require.Len(w, w.describe(w.walk(contract.Search{Query: `granted`})), 40, "but a new search sees it")
 }
 
 func snapshotCarriesNoRights(w *world) {

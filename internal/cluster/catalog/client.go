@@ -114,6 +114,11 @@ func (c *Client) ListRepos(ctx context.Context, req *wire.ListReposRequest) (*wi
 	return read(ctx, c, wire.CatalogClient.ListRepos, req)
 }
 
+// GetTeam reads one team.
+func (c *Client) GetTeam(ctx context.Context, req *wire.GetTeamRequest) (*wire.GetTeamResponse, error) {
+	return read(ctx, c, wire.CatalogClient.GetTeam, req)
+}
+
 // GetCheckpoints lists a shard's checkpoints.
 func (c *Client) GetCheckpoints(ctx context.Context, req *wire.GetCheckpointsRequest) (*wire.GetCheckpointsResponse, error) {
 	return read(ctx, c, wire.CatalogClient.GetCheckpoints, req)

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -51,14 +52,14 @@ func (n *names) advance(known uint64, begin *wire.BeginResponse) {
 }
 
 // recall returns what it knows of these repositories that a search's caller may read, and the other ids.
-func (n *names) recall(begin *wire.BeginResponse, reader access.Reader, ids []uint32) (found []*wire.RepoName, rest []uint32) {
+func (n *names) recall(begin *wire.BeginResponse, mayRead func(*wire.RepoName) bool, ids []uint32) (found []*wire.RepoName, rest []uint32) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if begin.Leader != n.leader || begin.View.AccessEpoch > n.epoch {
 		return nil, ids
 	}
 	for _, id := range ids {
-		if repo, ok := n.byID.Get(id); ok && repo.Since <= begin.View.ContentEpoch && reader.CanRead(access.Word(repo.Word)) {
+		if repo, ok := n.byID.Get(id); ok && repo.Since <= begin.View.ContentEpoch && mayRead(repo) {
 			found = append(found, repo)
 		} else {
 			rest = append(rest, id)
@@ -98,21 +99,40 @@ func (c *Client) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.Begin
 // no order. It calls a catalog only for those that it doesn't remember. The caller must not change them.
 func (c *Client) Describe(ctx context.Context, begin *wire.BeginResponse, ids []uint32) ([]*wire.RepoName, error) {
 	view := begin.View
-	lists, err := wire.DecodeBitmap(view.Reader.GetLists())
+	mayRead, err := accessCheck(view)
 	if err != nil {
 		return nil, unavailable("the catalog's answer is malformed: %v", err)
 	}
-	reader := access.Reader{Admin: view.Reader.GetAdmin(), Lists: lists}
-	found, rest := c.names.recall(begin, reader, ids)
+	found, rest := c.names.recall(begin, mayRead, ids)
 	if len(rest) == 0 {
 		return found, nil
 	}
 	resp, err := read(ctx, c, wire.CatalogClient.Describe, &wire.DescribeRequest{
-		ContentEpoch: view.ContentEpoch, AccessEpoch: view.AccessEpoch, Admin: reader.Admin, User: begin.User, Repos: rest,
+		ContentEpoch: view.ContentEpoch, AccessEpoch: view.AccessEpoch, Admin: view.Reader.GetAdmin(), User: begin.User, Repos: rest,
 	})
 	if err != nil {
 		return nil, err
 	}
 	c.names.remember(resp)
 	return append(found, resp.Repos...), nil
+}
+
+// accessCheck returns a view's test of a repository that hasn't changed since the content epoch.
+func accessCheck(view *wire.View) (func(*wire.RepoName) bool, error) {
+	callers := []*wire.Caller{view.Reader}
+	if view.Ranker != nil {
+		callers = append(callers, view.Ranker)
+	}
+	var readers []access.Reader
+	for _, caller := range callers {
+		lists, err := wire.DecodeBitmap(caller.GetLists())
+		if err != nil {
+			return nil, err
+		}
+		readers = append(readers, access.Reader{Admin: caller.GetAdmin(), Lists: lists})
+	}
+	return func(repo *wire.RepoName) bool {
+		refuses := func(reader access.Reader) bool { return !reader.CanRead(access.Word(repo.Word)) }
+		return !view.Withholds(repo.Id) && !slices.ContainsFunc(readers, refuses)
+	}, nil
 }

@@ -79,6 +79,13 @@ func (s *Server) ListRepos(ctx context.Context, req *wire.ListReposRequest) (*wi
 	return readCurrent(ctx, s, func(v *state.View) (*wire.ListReposResponse, error) { return v.ListRepos(req) })
 }
 
+// GetTeam implements wire.CatalogServer.
+func (s *Server) GetTeam(ctx context.Context, req *wire.GetTeamRequest) (*wire.GetTeamResponse, error) {
+	return readCurrent(ctx, s, func(v *state.View) (*wire.GetTeamResponse, error) {
+		return &wire.GetTeamResponse{Team: v.Team(req.Name)}, nil
+	})
+}
+
 // GetCheckpoints implements wire.CatalogServer.
 func (s *Server) GetCheckpoints(ctx context.Context, req *wire.GetCheckpointsRequest) (*wire.GetCheckpointsResponse, error) {
 	return readCurrent(ctx, s, func(v *state.View) (*wire.GetCheckpointsResponse, error) {
@@ -147,8 +154,8 @@ func (s *Server) Submit(ctx context.Context, cmd *wire.Command) (*wire.Result, e
 		return nil, err
 	}
 	result, err := r.submit(ctx, cmd)
-	if err != nil {
-		return nil, err
+	if err != nil || result.Overtaken {
+		return result, err
 	}
 	// A refusal waits too, as it may tell of a change that searches don't see yet.
 	if cmd.GetSetRepo() != nil || cmd.GetDeleteRepo() != nil || cmd.GetSetTeam() != nil {

@@ -97,10 +97,7 @@ func withView[Resp any](peer *Peer, view *wire.View, call func(*wire.View) (Resp
 		return call(view)
 	}
 	if _, sent := peer.lists.Get(string(hash)); sent {
-		resp, err := call(&wire.View{
-			Query: view.Query, ContentEpoch: view.ContentEpoch, AccessEpoch: view.AccessEpoch, Names: view.Names,
-			User: view.User, Background: view.Background, Ranker: view.Ranker, Reader: &wire.Caller{ListsHash: hash},
-		})
+		resp, err := call(view.WithReader(&wire.Caller{ListsHash: hash}))
 		if status.Code(err) != status.Code(ErrUnknownLists) {
 			return resp, err
 		}

@@ -93,10 +93,11 @@ func TestSettings(t *testing.T) {
 	}
 
 	c.ok(root, "PUT teams/o/eng", `{"members": ["u1"]}`)
-	c.ok(root, "PATCH repos/o%2Fr", `{"name": "o/new", "fork": true}`)
+	renamed := as[api.Change](c, c.ok(root, "PATCH repos/o%2Fr", `{"name": "o/new", "fork": true}`))
 	want := api.Repo{Name: "o/new", Stars: 7, Fork: true, AcknowledgedCommit: "c1", IndexedCommit: "c1"}
 	require.Equal(t, want, as[api.Repo](c, c.ok(member, "GET repos/o/new", "")))
 	want.Readers = []string{"team:o/eng", "user:u2"}
+	want.Version = renamed.Version
 	require.Equal(t, want, as[api.Repo](c, c.ok(root, "GET repos/o/new", "")))
 	c.ok(root, "PUT repos/o/new", "")
 	c.refused(api.CodeNotFound, member, "GET repos/o/new", "")

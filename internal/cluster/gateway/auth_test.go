@@ -31,6 +31,7 @@ func (c *cluster) signIn(token string) []string {
 func TestEveryRouteChecksItsCaller(t *testing.T) {
 	c := start(t)
 	user, adminCookie := c.token("u1"), c.signIn(root)
+	c.ok(root, "PUT teams/o/r", "")
 	for _, route := range routes {
 		line := strings.NewReplacer("{name...}", "o/r", "{name}", "m0").Replace(route.pattern)
 		if route.who == readers {

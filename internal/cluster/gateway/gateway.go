@@ -18,7 +18,6 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/ingest"
 	"github.com/spur-search/spur/internal/cluster/verify"
-	"github.com/spur-search/spur/internal/limits"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -27,6 +26,7 @@ import (
 type Catalog interface {
 	ingest.Catalog
 	verify.Catalog
+	GetTeam(context.Context, *wire.GetTeamRequest) (*wire.GetTeamResponse, error)
 	Status(context.Context, *wire.Empty) (*wire.ClusterStatus, error)
 }
 
@@ -106,6 +106,7 @@ var routes = []route{
 	{"PUT /api/v1/repos/{name...}", adminToken, (*Server).putRepo},
 	{"PATCH /api/v1/repos/{name...}", adminToken, (*Server).patchRepo},
 	{"DELETE /api/v1/repos/{name...}", adminToken, (*Server).deleteRepo},
+	{"GET /api/v1/teams/{name...}", adminReader, (*Server).getTeam},
 	{"PUT /api/v1/teams/{name...}", adminToken, (*Server).putTeam},
 	{"POST /api/v1/tokens", adminToken, (*Server).createToken},
 	{"DELETE /api/v1/tokens", adminToken, (*Server).revokeTokens},
@@ -152,21 +153,6 @@ func (s *Server) add(route route) {
 		s.log(c, route, code, took, err)
 		c.linger()
 	})
-}
-
-// submit sends one command to the catalog, and answers once it holds for every later request.
-func (s *Server) submit(c *call, command *wire.Command, answer any) error {
-	if size := command.SizeVT(); size > limits.CommandBytes {
-		return api.Errorf(api.CodeTooLarge, "Use shorter or fewer names, or group them in teams.",
-			"the names take %d KiB, but may take at most %d KiB", size>>10, limits.CommandBytes>>10)
-	}
-	ctx, cancel := c.briefly()
-	defer cancel()
-	if _, err := s.cfg.Catalog.Submit(ctx, command); err != nil {
-		return err
-	}
-	c.changed = true
-	return c.answer(answer)
 }
 
 // nothing is the answer to a write that has nothing to tell.

@@ -45,6 +45,9 @@ func (s *Server) getRepo(c *call) error {
 	}
 	repo := describe(found.Repo, c.caller)
 	repo.LagSeconds = found.LagSeconds
+	if c.caller.Admin {
+		c.setETag(repo.Version)
+	}
 	return c.answer(repo)
 }
 
@@ -54,7 +57,7 @@ func describe(row *wire.Repo, caller *wire.Credentials) api.Repo {
 		AcknowledgedCommit: row.Acknowledged.GetId(), IndexedCommit: row.Indexed.GetId(),
 	}
 	if caller.Admin {
-		repo.Readers = row.Readers
+		repo.Readers, repo.Source, repo.Version = row.Readers, row.Source, formatVersion(row.Version)
 	}
 	return repo
 }
@@ -91,7 +94,9 @@ func (s *Server) putRepo(c *call) error {
 	if err := c.decode(&all); err != nil {
 		return err
 	}
-	return s.setRepo(c, true, api.RepoPatch{Public: &all.Public, Readers: &all.Readers, Stars: &all.Stars, Fork: &all.Fork, Archived: &all.Archived})
+	return s.setRepo(c, true, api.RepoPatch{
+		Public: &all.Public, Readers: &all.Readers, Stars: &all.Stars, Fork: &all.Fork, Archived: &all.Archived, Source: all.Source,
+	})
 }
 
 func (s *Server) patchRepo(c *call) error {
@@ -103,8 +108,11 @@ func (s *Server) patchRepo(c *call) error {
 }
 
 func (s *Server) setRepo(c *call, create bool, patch api.RepoPatch) (err error) {
-	set := &wire.SetRepo{Name: c.r.PathValue("name"), Create: create, NewName: patch.Name, Public: patch.Public, Fork: patch.Fork, Archived: patch.Archived}
-	if err := limits.CheckRepoName(set.Name); err != nil {
+	set := &wire.SetRepo{
+		Name: c.r.PathValue("name"), Create: create, NewName: patch.Name,
+		Public: patch.Public, Fork: patch.Fork, Archived: patch.Archived, Source: patch.Source,
+	}
+	if err := cmp.Or(limits.CheckRepoName(set.Name), limits.CheckSource(set.GetSource())); err != nil {
 		return err
 	}
 	if patch.Name != nil {
@@ -124,7 +132,7 @@ func (s *Server) setRepo(c *call, create bool, patch api.RepoPatch) (err error) 
 			return err
 		}
 	}
-	return s.submit(c, &wire.Command{Kind: &wire.Command_SetRepo{SetRepo: set}}, nothing)
+	return s.change(c, &wire.Command{Kind: &wire.Command_SetRepo{SetRepo: set}})
 }
 
 func (s *Server) deleteRepo(c *call) error {
@@ -132,7 +140,11 @@ func (s *Server) deleteRepo(c *call) error {
 	if err := limits.CheckRepoName(name); err != nil {
 		return err
 	}
-	return s.submit(c, &wire.Command{Kind: &wire.Command_DeleteRepo{DeleteRepo: &wire.DeleteRepo{Name: name}}}, nothing)
+	required, err := c.precondition()
+	if err != nil {
+		return err
+	}
+	return s.submit(c, &wire.Command{Kind: &wire.Command_DeleteRepo{DeleteRepo: &wire.DeleteRepo{Name: name}}, Precondition: required}, nothing)
 }
 
 func checkPrincipal(principal string) error {

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/spur-search/spur/internal/cluster/caller"
 	"github.com/spur-search/spur/internal/limits"
 )
 
@@ -27,7 +28,12 @@ const (
 func (s *Server) Serve(ctx context.Context, listener net.Listener, secure *tls.Config, notice time.Duration) error {
 	requests, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelRequests()
+	// A client that gives up on a request closes its connection, which a write checks for.
+	// In HTTP/2 it would send a frame, which may be read only after that check.
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
 	server := &http.Server{
+		Protocols: &protocols, ConnContext: caller.WithConn,
 		Handler: s, TLSConfig: secure, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: limits.HeaderBytes,
 		BaseContext: func(net.Listener) context.Context { return requests },
 		ErrorLog:    slog.NewLogLogger(s.cfg.Log.Handler(), slog.LevelWarn),

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/caller"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/limits"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wait"
@@ -50,6 +52,12 @@ func (in *Ingester) newPush(header *api.PushHeader, before *wire.GetRepoResponse
 		old:        newOldTree(in.cfg.Trees.Open(last.GetTree()), header.Full, header.Files),
 		references: in.newReferences(before.Cluster, before.Epoch),
 	}
+	if err := limits.CheckSource(header.Source); err != nil {
+		return nil, err
+	}
+	if refusal := state.CheckSource(before.Repo, header.Source, header.TakeOver); refusal != nil {
+		return nil, refusal
+	}
 	if !p.repeat && p.base() != last.GetId() && (header.Base != nil || !header.Full) {
 		return nil, api.Errorf(api.CodeBaseMismatch, "Send the changes from the last acknowledged commit, or a full push.",
 			"the base is %.80q, but the last acknowledged commit of %s is %q", p.base(), header.Repo, last.GetId())
@@ -79,19 +87,46 @@ func (p *push) run(ctx context.Context, lines *lineReader) (*wire.Result, error)
 		return nil, err
 	}
 	if p.repeat {
-		return &wire.Result{Repo: p.before.Repo.Id, PushNumber: p.last.Number}, p.checkRepeat(commit.Digest)
+		if err := p.checkRepeat(commit.Digest); err != nil {
+			return nil, err
+		}
+		return &wire.Result{Repo: p.before.Repo.Id, PushNumber: p.last.Number}, p.recordSource(ctx)
 	}
 	accept := &wire.Accept{
 		Name: p.header.Repo, Repo: p.before.Repo.GetId(), PushNumber: p.last.GetNumber(),
-		Commit: commit, Lean: p.references.lean,
+		Commit: commit, Lean: p.references.lean, Source: p.header.Source, TakeOver: p.header.TakeOver,
 	}
 	if err := p.out.finish(accept); err != nil {
 		return nil, err
 	}
-	ctx, cancel = context.WithTimeout(ctx, catalogTimeout)
-	defer cancel()
 	// Every object is stored. When this succeeds the push is durable, and safe to acknowledge.
-	return p.in.cfg.Catalog.Submit(ctx, &wire.Command{Kind: &wire.Command_Accept{Accept: accept}})
+	return p.submit(ctx, &wire.Command{Kind: &wire.Command_Accept{Accept: accept}})
+}
+
+// submit sends a command unless the client has gone. The repository was read before this
+// check, so the command can't land on top of anything that the client did after leaving.
+func (p *push) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, error) {
+	if err := caller.Check(ctx); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	cmd.UnchangedSince = p.before.Head
+	result, err := p.in.cfg.Catalog.Submit(ctx, cmd)
+	if result.GetOvertaken() {
+		return nil, api.Errorf(api.CodeBaseMismatch, "Read the repository again, and push again.", "%s changed while this push was uploading", p.header.Repo)
+	}
+	return result, err
+}
+
+// recordSource gives the repository the source of a push that changes nothing else.
+func (p *push) recordSource(ctx context.Context) error {
+	source := p.header.Source
+	if source == "" || source == p.before.Repo.Source {
+		return nil
+	}
+	_, err := p.submit(ctx, &wire.Command{Kind: &wire.Command_SetRepo{SetRepo: &wire.SetRepo{Name: p.header.Repo, Source: &source}}})
+	return err
 }
 
 // pin keeps the horizons from passing what a long push has read and stored, until ctx ends.

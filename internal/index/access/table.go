@@ -1,7 +1,6 @@
 package access
 
 import (
-	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
@@ -114,20 +113,6 @@ func (t *Table) Owner(w Word) uint32 {
 		return uint32(w & MaxID)
 	}
 	return t.owners.get(w.List())
-}
-
-// ChangedAfter lists the repositories whose Word changed after an epoch that is
-// not behind Horizon, in order and without repeats.
-func (t *Table) ChangedAfter(epoch uint64) []uint32 {
-	t.mu.RLock()
-	changes := t.after(epoch)
-	repos := make([]uint32, 0, len(changes))
-	for _, c := range changes {
-		repos = append(repos, c.repo)
-	}
-	t.mu.RUnlock()
-	slices.Sort(repos)
-	return slices.Compact(repos)
 }
 
 // after returns the changes after an epoch. The caller holds the lock.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"testing"
 
@@ -58,14 +57,7 @@ func (m *model) check(t *testing.T, table *Table) {
 			}
 		}
 	}
-	since := m.horizon + m.rng.Uint64N(table.Epoch()-m.horizon+1)
-	changed := roaring.New()
-	for _, u := range m.updates[since:] {
-		for _, c := range u.Access {
-			changed.Add(c.Repo)
-		}
-	}
-	require.True(t, slices.Equal(changed.ToArray(), table.ChangedAfter(since)), "changes after %d", since)
+
 }
 
 func TestTableAgreesWithANaiveModel(t *testing.T) {

@@ -66,6 +66,9 @@ func (w Word) List() uint32 {
 	return uint32(w & MaxID)
 }
 
+// Audience is the same for the Words of one owner that have the same readers, and 0 for no repository.
+func (w Word) Audience() uint32 { return uint32(w & (publicBit | MaxID)) }
+
 // Reader is a caller's rights at one epoch.
 type Reader struct {
 	Admin bool

@@ -39,9 +39,8 @@ type file struct {
 type audience uint8
 
 const (
-	reader       audience = iota // the caller at the access epoch
-	ranker                       // the caller at the content epoch
-	readerUnseen                 // the first, but not the second
+	reader audience = iota // the caller at both epochs
+	ranker                 // the caller at the content epoch
 )
 
 // start turns to a blob. If the blob comes from a scan of a segment, from is the scan's cursors.
@@ -86,14 +85,10 @@ func (f *file) Test(at locations.Ref) locations.Verdict {
 }
 
 func (f *file) admits(at locations.Ref) bool {
-	switch f.audience {
-	case reader:
-		return f.canRead(at)
-	case ranker:
-		return f.run.Ranker.CanRead(at.Word())
-	default:
-		return !f.run.Ranker.CanRead(at.Word()) && f.canRead(at)
+	if f.audience == ranker {
+		return f.couldRead(at)
 	}
+	return f.canRead(at)
 }
 
 // evalKnown evaluates the query without reading content, for the location or for any with its path.
@@ -164,15 +159,12 @@ func (f *file) Narrow(crowd locations.Crowd) segment.Iterator {
 		kids = append(kids, it)
 		size = min(size, it.Estimate())
 	}
-	who := f.run.Reader
-	if f.audience == ranker {
-		who = f.run.Ranker
-	}
+	who := f.run.Ranker
 	if who.Admin || size < testsPerLookup {
 		return segment.And(kids...)
 	}
 	if lists := crowd.ListsAmong(who.Lists); lists == nil || lists.GetCardinality()*testsPerLookup <= uint64(size) {
-		kids = append(kids, f.readable(crowd.Run, crowd.First, crowd.End, lists, f.audience != ranker))
+		kids = append(kids, f.readable(crowd.Run, crowd.First, crowd.End, lists))
 	}
 	return segment.And(kids...)
 }

@@ -167,19 +167,27 @@ func (q *modelQuery) tier(p *modelPlace) uint8 {
 	return flagsOf(p.class).Tier(q.word(p.repo, q.view.ContentEpoch))
 }
 
+func (q *modelQuery) couldRead(run Run, p *modelPlace) bool {
+	return run.Ranker.CanRead(q.word(p.repo, q.view.ContentEpoch)) && !slices.Contains(q.view.Withheld, p.repo)
+}
+
+func (q *modelQuery) canRead(run Run, p *modelPlace) bool {
+	return q.couldRead(run, p) && run.Reader.CanRead(q.word(p.repo, q.view.AccessEpoch))
+}
+
 func (q *modelQuery) hits(run Run, unranked bool) []modelHit {
 	readable, tiers := map[blob.ID][]*modelPlace{}, map[blob.ID]uint8{}
 	for _, p := range q.live(q.view.ContentEpoch) {
 		if q.Eval(func(term int) query.Tri { return tri(q.holds(p, term)) }) == query.No {
 			continue
 		}
-		if run.Reader.CanRead(q.word(p.repo, q.view.AccessEpoch)) {
+		if q.canRead(run, p) {
 			readable[p.id] = append(readable[p.id], p)
 		}
 		if _, seen := tiers[p.id]; !seen {
 			tiers[p.id] = lastTier
 		}
-		if run.Ranker.CanRead(q.word(p.repo, q.view.ContentEpoch)) {
+		if q.couldRead(run, p) {
 			tiers[p.id] = min(tiers[p.id], q.tier(p))
 		}
 	}
@@ -211,7 +219,7 @@ func (q *modelQuery) oversized(run Run) (count uint32) {
 		return 0
 	}
 	for _, p := range q.live(q.view.ContentEpoch) {
-		if p.oversized && run.Reader.CanRead(q.word(p.repo, q.view.AccessEpoch)) && q.Eval(func(term int) query.Tri {
+		if p.oversized && q.canRead(run, p) && q.Eval(func(term int) query.Tri {
 			if readsContent(q.Terms[term].Kind) {
 				return query.Maybe
 			}

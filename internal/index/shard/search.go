@@ -179,7 +179,7 @@ func (s *scan) tier(exact bool) (tier uint8, ok bool) {
 	}
 	if s.view.AccessEpoch != s.view.ContentEpoch {
 		if best = s.file.best(ranker, exact, 1); len(best) == 0 {
-			return lastTier, true
+			return 0, false // The work was stopped.
 		}
 	}
 	return best[0].Tier(), true
@@ -188,11 +188,8 @@ func (s *scan) tier(exact bool) (tier uint8, ok bool) {
 // rankedEarlier spares a late page the reading of files that earlier pages held: it reports
 // whether the file's key, if it has one, is surely in a better tier.
 func (s *scan) rankedEarlier(tier uint8) bool {
-	if _, worst, ok := s.file.spans.TierRange(); !ok || worst >= tier {
-		return !ok
-	}
-	return s.view.AccessEpoch == s.view.ContentEpoch ||
-		!s.file.spans.Crowded() && len(s.file.best(readerUnseen, false, 1)) == 0
+	_, worst, ok := s.file.spans.TierRange()
+	return !ok || worst < tier
 }
 
 // remainingBytes supposes that each kind of source will go on costing, for its length,

@@ -47,16 +47,26 @@ func TestLaterPageIsNotAnsweredByAReplicaThatCollectedItsEpoch(t *testing.T) {
 func TestLaterPageIsNotAnsweredByAReplicaThatMissedAChangeOfAccess(t *testing.T) {
 	w := newWorld(t, 1)
 	w.setWord(1, access.Private(1))
-	w.push(1, map[string]string{"a.go": "alpha\n"})
+	w.setWord(2, public)
+	w.setWord(3, public)
+	for repo := range uint32(3) {
+		w.push(repo+1, map[string]string{"a.go": "alpha\n"})
+	}
 	first := w.epoch()
-	w.append(&wire.Update{Access: []*wire.AccessChange{{Repo: 1, Word: uint32(public)}}})
+	w.append(&wire.Update{Access: []*wire.AccessChange{{Repo: 1, Word: uint32(public)}, {Repo: 2, Word: uint32(access.Private(1))}}})
 	later := view("alpha", first, w.epoch())
 	require.False(t, w.answered(w.shards[0], later))
 
 	w.catchUp(w.shards[0], 0)
-	hits := w.search(all(later), Run{}).Hits
+	req := all(later)
+	req.Inline = req.Limit
+	hits := w.search(req, Run{}).Hits
 	require.Len(t, hits, 1)
-	require.Equal(t, lastTier, hits[0].Key[0], "it was on no earlier page, so it must be on a later one")
+	require.Len(t, hits[0].File.Locations, 1)
+	require.EqualValues(t, 3, hits[0].File.Locations[0].Repo, "only that one was readable both then and now")
+
+	later.Withheld = []uint32{3}
+	require.Empty(t, w.search(req, Run{}).Hits)
 }
 
 func TestSmallPushStagedBeforeItsRepositorysEarlierLargeOne(t *testing.T) {

@@ -114,7 +114,7 @@ func (s *placeSource) open() pass { return &placePass{s, s.iterator()} }
 
 func (s *placeSource) iterator() segment.Iterator {
 	if s.expr == nil {
-		return s.readable(s.Run, 0, s.Positions(), s.lists, true)
+		return s.readable(s.Run, 0, s.Positions(), s.lists)
 	}
 	if it := iterate(s.expr, func(term int) segment.Iterator {
 		if it := s.spare[term]; it != nil {

@@ -32,6 +32,7 @@ func (t *txn) moveHorizons() {
 		m.SnapshotHorizon = horizon
 		t.doChores(tableAtHorizon, from, horizon)
 		t.pushes.forget(horizon)
+		t.embargoes.ended = t.embargoes.endedAfter(horizon)
 		t.expireTokens()
 	}
 	floor := m.SnapshotHorizon

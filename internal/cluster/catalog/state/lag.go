@@ -2,11 +2,11 @@ package state
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"time"
 
-	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -17,28 +17,36 @@ const (
 	maxBehind    = 100
 )
 
-// waiting calls each with every push that a snapshot lacks, and since when.
-func (v *View) waiting(epoch uint64, each func(repo uint32, since time.Time)) {
-	for repo, queue := range v.backlog.byRepo {
-		each(repo, queue[0].Since)
-	}
-	for _, push := range v.backlog.publishedAfter(epoch) {
-		each(push.repo, push.since)
+// waiting yields the repository of every push that a snapshot lacks, and since when it has waited.
+func (v *View) waiting(epoch uint64) iter.Seq2[uint32, time.Time] {
+	return func(yield func(uint32, time.Time) bool) {
+		for repo, queue := range v.backlog.byRepo {
+			if !yield(repo, queue[0].Since) {
+				return
+			}
+		}
+		for _, push := range v.backlog.publishedAfter(epoch) {
+			if !yield(push.repo, push.since) {
+				return
+			}
+		}
 	}
 }
 
 // Lag reports on every repository, at the visible epoch.
 func (v *View) Lag(at time.Time) *wire.Lag {
-	return (&scope{View: v, reader: access.Reader{Admin: true}, content: v.meta.Visible, access: v.meta.Visible}).lag(at)
+	return v.newScope(caller{admin: true}, v.meta.Visible, v.meta.Visible).lag(at)
 }
 
+// lag counts a repository that is withheld however young its push is, as the answer has nothing of it.
 func (s *scope) lag(at time.Time) *wire.Lag {
 	ages := map[uint32]time.Duration{}
-	s.waiting(s.content, func(repo uint32, since time.Time) {
-		if age := at.Sub(since); age > lagThreshold && age > ages[repo] && s.concerns(repo) {
+	for repo, since := range s.waiting(s.content) {
+		age := max(at.Sub(since), time.Millisecond)
+		if (age > lagThreshold || s.withholds(repo)) && age > ages[repo] && s.concerns(repo) {
 			ages[repo] = age
 		}
-	})
+	}
 	repos := slices.SortedFunc(maps.Keys(ages), func(a, b uint32) int { return cmp.Or(cmp.Compare(ages[b], ages[a]), cmp.Compare(a, b)) })
 	lag := &wire.Lag{Repos: uint32(len(repos))}
 	for _, id := range repos[:min(len(repos), maxBehind)] {
@@ -50,20 +58,18 @@ func (s *scope) lag(at time.Time) *wire.Lag {
 
 // concerns reports whether the caller can read a repository that the query's names don't rule out.
 func (s *scope) concerns(repo uint32) bool {
-	// A repository that its first push created may be newer than the visible epoch.
-	word := cmp.Or(s.table.Word(repo, s.access), s.table.Word(repo, now))
-	if !s.reader.CanRead(word) {
+	if !s.mayKnow(repo) {
 		return false
 	}
 	if s.query == nil {
 		return true
 	}
-	owner := s.table.Owner(cmp.Or(s.table.Word(repo, s.content), word))
+	owner := s.table.Owner(cmp.Or(s.table.Word(repo, s.content), s.wordOfNew(repo)))
 	return query.No != s.query.Eval(func(i int) query.Tri {
 		switch kind := s.query.Terms[i].Kind; {
 		case kind != query.Repo && kind != query.Org:
 			return query.Maybe
-		case kind == query.Repo && s.names[i] == repo, kind == query.Org && s.names[i] == owner:
+		case kind == query.Repo && (s.terms[i].id == repo || s.terms[i].newer == repo), kind == query.Org && s.terms[i].id == owner:
 			return query.Yes
 		}
 		return query.No

@@ -135,7 +135,7 @@ func (t *txn) accept(c *wire.Accept, result *wire.Result) *api.Error {
 				"%s changed while this push was uploading", c.Name)
 		}
 	}
-	if err := cmp.Or(t.checkLeans(c), t.checkRoom()); err != nil {
+	if err := cmp.Or(CheckSource(repo, c.Source, c.TakeOver), t.checkLeans(c), t.checkRoom()); err != nil {
 		return err
 	}
 	touched, err := wire.DecodeBitmap(c.Shards)
@@ -145,6 +145,12 @@ func (t *txn) accept(c *wire.Accept, result *wire.Result) *api.Error {
 	if repo == nil {
 		repo = t.create(c.Name)
 		t.setWord(repo, t.wordOf(repo))
+	}
+	if t.since(2) {
+		repo.Pushed = t.meta.Epoch
+		if last == nil && repo.Version == 0 || c.Source != "" && c.Source != repo.Source {
+			repo.Source, repo.Version = c.Source, t.version()
+		}
 	}
 	touched.Or(decodeShards(repo.Shards))
 	c.Commit.Number = last.GetNumber() + 1
@@ -163,6 +169,15 @@ func (t *txn) accept(c *wire.Accept, result *wire.Result) *api.Error {
 	t.update.Accepted = append(t.update.Accepted, push)
 	result.Repo, result.PushNumber = repo.Id, c.Commit.Number
 	return nil
+}
+
+// CheckSource refuses a push from one source to a repository that comes from another. repo may be nil.
+func CheckSource(repo *wire.Repo, source string, takeOver bool) *api.Error {
+	if source == "" || repo.GetSource() == "" || source == repo.Source || takeOver {
+		return nil
+	}
+	return api.Errorf(api.CodeOtherSource, "Push to another name, or set take_over to replace that repository and give this one its readers.",
+		"%s comes from %q, not from %q", repo.Name, repo.Source, source)
 }
 
 // checkLeans refuses a push that depends on something that may have been collected.
@@ -208,6 +223,7 @@ func (t *txn) dropPending(repo uint32) {
 // settle ends a push's wait. Its bundles stay until every shard's checkpoints are past this epoch.
 func (t *txn) settle(push *Pending) {
 	t.pushes.removeOldest(push.Push.Repo)
+	t.endEmbargoes(push.Push.Repo, push.Commit.Number)
 	for _, bundle := range push.Push.Bundles {
 		t.later(tableAtFloor, choreRelease, bundleHold(bundle))
 	}

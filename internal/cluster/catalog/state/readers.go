@@ -6,6 +6,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -48,6 +49,14 @@ func (t *txn) useList(owner uint32, principals []string) uint32 {
 	return id
 }
 
+// keepList counts one more use of a list that is in use.
+func (t *txn) keepList(id uint32) {
+	list := &wire.ReaderList{}
+	t.get(listKey(id), list)
+	list.Uses++
+	t.put(listKey(id), list)
+}
+
 func (t *txn) unlist(k key) {
 	list := &wire.ReaderList{}
 	t.get(k, list)
@@ -63,27 +72,43 @@ func (t *txn) unlist(k key) {
 	}
 }
 
-func (t *txn) setTeam(c *wire.SetTeam) {
+// Team returns a team's members and version, or nil if it was never written.
+func (v *View) Team(name string) *wire.SetTeam {
+	team := &wire.SetTeam{}
+	if !v.get(in(tableTeam).text(name), team) {
+		return nil
+	}
+	return team
+}
+
+func (t *txn) setTeam(c *wire.SetTeam, required *wire.Precondition, result *wire.Result) *api.Error {
 	team := "team:" + c.Name
-	before := &wire.SetTeam{}
-	t.get(in(tableTeam).text(c.Name), before)
+	before := t.Team(c.Name)
+	if err := checkPrecondition(required, team, before != nil, before.GetVersion()); err != nil {
+		return err
+	}
 	after := &wire.SetTeam{Members: slices.Compact(slices.Sorted(slices.Values(c.Members)))}
-	for _, user := range before.Members {
+	if t.since(2) {
+		after.Version, result.Version = t.version(), t.version()
+	}
+	for _, user := range before.GetMembers() {
 		if _, stays := slices.BinarySearch(after.Members, user); !stays {
 			t.setTeams(user, slices.DeleteFunc(t.teams(user, now), func(p string) bool { return p == team }))
 		}
 	}
 	for _, user := range after.Members {
-		if _, was := slices.BinarySearch(before.Members, user); !was {
+		if _, was := slices.BinarySearch(before.GetMembers(), user); !was {
 			t.setTeams(user, append(t.teams(user, now), team))
 		}
 	}
-	if k := in(tableTeam).text(c.Name); len(after.Members) == 0 {
+	// An empty team keeps its version, so that no write from before can fill it again.
+	if k := in(tableTeam).text(c.Name); len(after.Members) == 0 && after.Version == 0 {
 		t.delete(k)
 	} else {
 		t.put(k, after)
 	}
 	t.meta.LastChange = t.meta.Epoch
+	return nil
 }
 
 func (t *txn) setTeams(user string, teams []string) {

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -15,6 +14,7 @@ const (
 )
 
 // GetRepo returns a repository's current row, with its watermark at a snapshot.
+// The caller must be able to read it now, and if it existed at the snapshot, then too.
 func (v *View) GetRepo(req *wire.GetRepoRequest, at time.Time) (*wire.GetRepoResponse, error) {
 	who, err := v.authenticate(req.Credentials, at)
 	if err != nil {
@@ -26,16 +26,20 @@ func (v *View) GetRepo(req *wire.GetRepoRequest, at time.Time) (*wire.GetRepoRes
 	}
 	resp := &wire.GetRepoResponse{Cluster: v.meta.Cluster, Epoch: epoch, Head: v.meta.Epoch, PendingBytes: v.backlog.bytes - v.backlog.largest}
 	repo := v.repoNamed(req.Name)
-	if repo == nil || !v.reader(who, now).CanRead(access.Word(repo.Word)) {
+	s := v.newScope(who, epoch, v.meta.Epoch)
+	if repo == nil || !s.mayKnow(repo.Id) {
 		return resp, nil
 	}
-	resp.Repo, repo.Indexed = repo, v.Repo(repo.Id, epoch).GetIndexed()
+	resp.Repo, repo.Indexed = repo, nil
+	if !s.withholds(repo.Id) {
+		repo.Indexed = v.Repo(repo.Id, epoch).GetIndexed()
+	}
 	if repo.Indexed.GetNumber() < repo.Acknowledged.GetNumber() {
-		v.waiting(epoch, func(id uint32, since time.Time) {
+		for id, since := range v.waiting(epoch) {
 			if id == repo.Id {
 				resp.LagSeconds = max(resp.LagSeconds, at.Sub(since).Seconds())
 			}
-		})
+		}
 	}
 	return resp, nil
 }

@@ -66,10 +66,13 @@ func (t *txn) create(name string) *wire.Repo {
 	return &wire.Repo{Id: t.meta.LastRepo, Name: name}
 }
 
-func (t *txn) setRepo(c *wire.SetRepo) *api.Error {
+func (t *txn) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire.Result) *api.Error {
 	repo := t.repoNamed(c.Name)
 	if repo == nil && !c.Create {
 		return errNoRepo(c.Name)
+	}
+	if err := checkPrecondition(required, c.Name, repo != nil, repo.GetVersion()); err != nil {
+		return err
 	}
 	if c.NewName != nil {
 		if holder := t.repoID(*c.NewName, now); holder != 0 && holder != repo.GetId() {
@@ -81,6 +84,13 @@ func (t *txn) setRepo(c *wire.SetRepo) *api.Error {
 	}
 	if repo == nil {
 		repo = t.create(c.Name)
+	}
+	if t.since(2) {
+		if addsReaders(repo, c) {
+			t.beginEmbargo(repo)
+		}
+		repo.Version = t.version()
+		result.Version, result.Repo, result.PushNumber = repo.Version, repo.Id, t.awaitedPush(repo.Id)
 	}
 	if c.NewName != nil {
 		t.setVersion(nameKey(repo.Name), nil)
@@ -94,6 +104,7 @@ func (t *txn) setRepo(c *wire.SetRepo) *api.Error {
 	assign(&repo.Stars, c.Stars)
 	assign(&repo.Fork, c.Fork)
 	assign(&repo.Archived, c.Archived)
+	assign(&repo.Source, c.Source)
 	t.setWord(repo, t.wordOf(repo))
 	t.putRepo(repo)
 	t.meta.LastChange = t.meta.Epoch
@@ -106,10 +117,13 @@ func assign[T any](field, value *T) {
 	}
 }
 
-func (t *txn) deleteRepo(name string) *api.Error {
+func (t *txn) deleteRepo(name string, required *wire.Precondition) *api.Error {
 	repo := t.repoNamed(name)
 	if repo == nil {
 		return errNoRepo(name)
+	}
+	if err := checkPrecondition(required, name, true, repo.Version); err != nil {
+		return err
 	}
 	t.dropPending(repo.Id)
 	t.releaseTree(repo.Id, repo.Indexed.GetTree())
@@ -146,6 +160,9 @@ func (t *txn) setWord(repo *wire.Repo, word access.Word) {
 		return
 	}
 	repo.Word = uint32(word)
+	if t.since(2) {
+		t.moveAudience(repo.Id, old, word)
+	}
 	if k := in(tableWord).id(repo.Id); word == 0 {
 		t.delete(k)
 	} else {

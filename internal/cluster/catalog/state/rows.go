@@ -17,7 +17,10 @@ const (
 	tableRepo       = 'r' // versioned
 	tableName       = 'n' // versioned
 	tableUserTeams  = 'u' // versioned
+	tableAudience   = 'a' // versioned
 	tableHistory    = 'h'
+	tableEmbargo    = 'e'
+	tableTrail      = 'z'
 	tableTeam       = 't'
 	tableOwner      = 'o'
 	tableList       = 'L'

@@ -20,21 +20,26 @@ func (s *State) Snapshot(dir string) (epoch uint64, files []string, err error) {
 	if err := s.db.Checkpoint(dir, pebble.WithFlushedWAL()); err != nil {
 		return 0, nil, err
 	}
-	copied, err := pebble.Open(dir, &pebble.Options{FS: s.fs, ReadOnly: true, Logger: quiet{}, EventListener: s.listener()})
-	if err != nil {
-		return 0, nil, fmt.Errorf("%w: %w", ErrDamaged, err)
-	}
-	r, meta := &rows{from: copied}, &wire.Meta{}
-	r.get(metaKey, meta)
-	if err := errors.Join(r.err, copied.Close()); err != nil {
+	if epoch, err = s.proveCopy(dir); err != nil {
 		return 0, nil, err
 	}
 	files, err = s.fs.List(dir)
-	return meta.Epoch, slices.DeleteFunc(files, func(name string) bool { return name == "LOCK" }), err
+	return epoch, slices.DeleteFunc(files, func(name string) bool { return name == "LOCK" }), err
 }
 
-// Verify checks each block of the tables that a checkpoint of dir doesn't share with
-// its parent. Damage that no read has met yet would otherwise outlive this disk.
+// proveCopy shows that a copy of the database has no hole in its history, and returns its epoch.
+func (s *State) proveCopy(dir string) (uint64, error) {
+	copied, err := openPebble(dir, &pebble.Options{FS: s.fs, ReadOnly: true, Logger: quiet{}, EventListener: s.listener()})
+	if err != nil {
+		return 0, err
+	}
+	meta, err := (&rows{from: copied}).proveWhole()
+	return meta.GetEpoch(), errors.Join(err, copied.Close())
+}
+
+// Verify is called once dir is uploaded. It proves the copy whole again, and checks each
+// block of the tables that the checkpoint doesn't share with its parent. Damage that no
+// read has met yet would otherwise outlive this disk.
 func (s *State) Verify(dir string, c, parent *wire.Checkpoint) error {
 	shared := map[string]bool{}
 	for _, file := range parent.GetFiles() {
@@ -47,7 +52,14 @@ func (s *State) Verify(dir string, c, parent *wire.Checkpoint) error {
 			}
 		}
 	}
-	return nil
+	if !slices.ContainsFunc(c.Files, func(file *wire.CheckpointFile) bool { return !shared[string(file.Checksum)] }) {
+		return nil
+	}
+	epoch, err := s.proveCopy(dir)
+	if err == nil && epoch != c.Epoch {
+		err = fmt.Errorf("%w: its copy was at epoch %d, and is now at %d", ErrDamaged, c.Epoch, epoch)
+	}
+	return err
 }
 
 func (s *State) verifyTable(path string) error {

@@ -23,8 +23,8 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// Format is the version of wire.Batch and of the rows.
-const Format = 1
+// Format is the version of the entries that are written. Older ones are still read.
+const Format = 2
 
 var (
 	// ErrDamaged means that the database can't be trusted and must be restored.
@@ -53,12 +53,13 @@ type State struct {
 	floors map[uint32]uint64
 }
 
-// Open opens or creates the database in dir.
+// Open opens or creates the database in dir. Unless it can show that the database
+// is whole, it fails: with ErrDamaged if the fault is in the files themselves.
 func Open(fs vfs.FS, dir string) (*State, error) {
 	s := &State{fs: fs, table: access.NewTable(), lists: newListCache(), pushes: newPushes(), floors: map[uint32]uint64{}}
 	var err error
-	if s.db, err = pebble.Open(dir, s.options()); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	if s.db, err = openPebble(dir, s.options()); err != nil {
+		return nil, err
 	}
 	if err := s.load(); err != nil {
 		return nil, errors.Join(err, s.db.Close())
@@ -96,15 +97,16 @@ func (quiet) Fatalf(format string, args ...any) { panic("pebble: " + fmt.Sprintf
 // load rebuilds all that is kept in memory.
 func (s *State) load() error {
 	r := &rows{from: s.db}
-	meta := &wire.Meta{}
-	if r.get(metaKey, meta) && meta.Format != Format {
-		return fmt.Errorf("%w: its rows have format %d", ErrDamaged, meta.Format)
+	meta, err := r.proveWhole()
+	if err != nil {
+		return err
 	}
 	s.loadAccess(r, meta)
 	s.loadFloors(r)
 	s.loadPushes(r)
-	if layout := r.loadLayout(meta); r.err == nil {
-		s.issue(moment{meta: meta, layout: layout, changesAfter: meta.Epoch})
+	m := moment{meta: meta, layout: r.loadLayout(meta), embargoes: r.loadEmbargoes(), changesAfter: meta.Epoch}
+	if r.err == nil {
+		s.issue(m)
 	}
 	return r.err
 }
@@ -136,7 +138,7 @@ func PositionOf(meta *wire.Meta) log.Position {
 
 func (s *State) listener() *pebble.EventListener {
 	return &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
-		slog.Error("catalog database damaged", "file", info.Path, "error", info.Details)
+		slog.Error("catalog database damaged", "file", info.Path, "error", info.Details.Error())
 		s.damaged.Store(true)
 	}}
 }
@@ -152,8 +154,11 @@ func (s *State) Apply(entry log.Entry, date func(stamp time.Time) time.Time) (ma
 	if err := batch.UnmarshalVT(entry.Payload); err != nil {
 		return nil, fmt.Errorf("log entry %d: %w", entry.Epoch, err)
 	}
-	if batch.Format != Format {
+	if batch.Format > Format {
 		return nil, fmt.Errorf("log entry %d has format %d: upgrade this catalog", entry.Epoch, batch.Format)
+	}
+	if batch.Format < max(1, s.Meta().Format) {
+		return nil, fmt.Errorf("%w: entry %d has format %d, which is older than that of the entry before", log.ErrDamaged, entry.Epoch, batch.Format)
 	}
 	s.open.RLock()
 	defer s.open.RUnlock()

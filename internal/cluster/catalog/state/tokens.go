@@ -21,6 +21,9 @@ func tokenKeys(token *wire.AddToken) []key {
 }
 
 func (t *txn) addToken(token *wire.AddToken) {
+	if t.since(2) {
+		token.Epoch = t.meta.Epoch
+	}
 	keys := tokenKeys(token)
 	t.put(keys[0], token)
 	for _, index := range keys[1:] {
@@ -37,13 +40,18 @@ func (t *txn) dropToken(hash []byte) {
 	}
 }
 
-func (t *txn) revokeTokens(c *wire.RevokeTokens) {
+// revokeTokens spares a user's tokens that were added after askedAt, unless that is 0.
+func (t *txn) revokeTokens(c *wire.RevokeTokens, askedAt uint64) {
 	if len(c.Hash) > 0 {
 		t.dropToken(c.Hash)
 		return
 	}
 	for _, hash := range t.under(in(tableUserToken).text(c.User)) {
-		t.dropToken(slices.Clone(hash))
+		token := &wire.AddToken{}
+		t.get(in(tableToken).raw(hash), token)
+		if askedAt == 0 || token.Epoch <= askedAt {
+			t.dropToken(slices.Clone(hash))
+		}
 	}
 }
 

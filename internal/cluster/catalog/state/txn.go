@@ -23,15 +23,25 @@ type txn struct {
 	update    *wire.Update
 	listEdits map[string][]listEdit
 	chores    uint32
+	// serial counts the commands before the one that is running.
+	serial int
+	// before is the position and counters that the entry found.
+	before *wire.Meta
 }
+
+// since reports whether the entry has this format or a later one. An older entry must fold
+// as it did when it was written, or a replica that replays it would differ from one that doesn't.
+func (t *txn) since(format uint32) bool { return t.batch.Format >= format }
 
 func (s *State) begin(entry log.Entry, batch *wire.Batch, at time.Time) *txn {
 	m := s.newest.Load().moment
+	before := m.meta
 	m.meta = proto.CloneOf(m.meta)
-	m.meta.Format, m.meta.Epoch, m.meta.Hash, m.meta.Leader = Format, entry.Epoch, entry.Hash[:], batch.Leader
+	m.meta.Format, m.meta.Epoch, m.meta.Hash, m.meta.Leader = batch.Format, entry.Epoch, entry.Hash[:], batch.Leader
 	writes := s.db.NewIndexedBatch()
 	return &txn{
 		View:   View{moment: m, rows: rows{from: writes}},
+		before: before,
 		pushes: &s.pushes, floors: s.floors, writes: writes, batch: batch, when: at, listEdits: map[string][]listEdit{},
 		update: &wire.Update{
 			Epoch:  entry.Epoch,
@@ -47,7 +57,12 @@ func (t *txn) run() map[string]*wire.Result {
 		t.changeLayout()
 	}
 	results := make(map[string]*wire.Result, len(t.batch.Commands))
-	for _, cmd := range t.batch.Commands {
+	if t.since(2) {
+		t.extendTrail()
+		t.listOlderRepos()
+	}
+	for i, cmd := range t.batch.Commands {
+		t.serial = i
 		results[string(cmd.Id)] = t.once(cmd)
 	}
 	for _, seq := range t.batch.Publish {
@@ -73,7 +88,9 @@ func (t *txn) once(cmd *wire.Command) *wire.Result {
 	if t.get(k, result) {
 		return result
 	}
-	if err := t.command(cmd, result); err != nil {
+	if t.overtaken(cmd) {
+		result.Overtaken = true
+	} else if err := t.command(cmd, result); err != nil {
 		result.Refusal = &wire.Refusal{Code: err.Code, Message: err.Message, Hint: err.Hint}
 	}
 	t.put(k, result)
@@ -85,15 +102,15 @@ func (t *txn) once(cmd *wire.Command) *wire.Result {
 func (t *txn) command(cmd *wire.Command, result *wire.Result) *api.Error {
 	switch kind := cmd.Kind.(type) {
 	case *wire.Command_SetRepo:
-		return t.setRepo(kind.SetRepo)
+		return t.setRepo(kind.SetRepo, cmd.Precondition, result)
 	case *wire.Command_DeleteRepo:
-		return t.deleteRepo(kind.DeleteRepo.Name)
+		return t.deleteRepo(kind.DeleteRepo.Name, cmd.Precondition)
 	case *wire.Command_SetTeam:
-		t.setTeam(kind.SetTeam)
+		return t.setTeam(kind.SetTeam, cmd.Precondition, result)
 	case *wire.Command_AddToken:
 		t.addToken(kind.AddToken)
 	case *wire.Command_RevokeTokens:
-		t.revokeTokens(kind.RevokeTokens)
+		t.revokeTokens(kind.RevokeTokens, cmd.UnchangedSince)
 	case *wire.Command_Accept:
 		return t.accept(kind.Accept, result)
 	case *wire.Command_MoveTree:

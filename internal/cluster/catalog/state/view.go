@@ -23,6 +23,8 @@ type moment struct {
 	meta    *wire.Meta
 	layout  *wire.Map
 	backlog backlog
+	// embargoes runs from the snapshot horizon on.
+	embargoes embargoes
 	// changes lists each repository row written after the epoch changesAfter, in order.
 	changes      []change
 	changesAfter uint64

@@ -1,0 +1,98 @@
+package state
+
+import (
+	"github.com/spur-search/spur/internal/index/access"
+)
+
+// A repository's audience is its reader list, or if it is public, everyone. Either belongs to
+// one owner. Listing repositories by audience finds those of an owner that a caller can read
+// without touching any other, so that not even the size of a search's scope tells of those.
+
+const (
+	// maxScopedLists bounds the reader lists that are looked through to find an owner's.
+	maxScopedLists = 16_384
+	// listedPerEntry is how many older repositories one entry lists, in a few milliseconds.
+	listedPerEntry = 4096
+)
+
+func audienceKey(word access.Word) key { return in(tableAudience).id(word.Audience()) }
+
+// moveAudience lists a repository under its new Word, in place of its old one.
+func (t *txn) moveAudience(repo uint32, from, to access.Word) {
+	if from.Audience() == to.Audience() {
+		return
+	}
+	if from != 0 {
+		t.setVersion(audienceKey(from).id(repo), nil)
+	}
+	if to != 0 {
+		t.setVersion(audienceKey(to).id(repo), []byte{1})
+	}
+}
+
+// listOlderRepos goes on listing the repositories that format 1 made, which had no such table.
+func (t *txn) listOlderRepos() {
+	if t.meta.AudiencesFrom != 0 {
+		return
+	}
+	listed := 0
+	for k, value := range t.between(in(tableWord).id(t.meta.AudiencesThrough).end(), in(tableWord).end()) {
+		if listed == listedPerEntry {
+			return
+		}
+		t.meta.AudiencesThrough = readID(k[1:])
+		t.moveAudience(t.meta.AudiencesThrough, 0, access.Word(readID(value)))
+		listed++
+	}
+	t.meta.AudiencesFrom = t.meta.Epoch
+}
+
+// ownerRepos returns the repositories that an owner had at the content epoch, and that the
+// caller may read. If there are over limit, or they would take long to find, ok is false.
+func (s *scope) ownerRepos(owner string, limit int) (repos []uint32, ok bool) {
+	// take returns false once there are too many.
+	take := func(repo uint32) bool {
+		if s.mayRead(repo) {
+			repos = append(repos, repo)
+		}
+		return len(repos) <= limit
+	}
+	if s.reader.Admin {
+		prefix := in(tableName).raw([]byte(owner + "/"))
+		for k, stamped := range s.between(prefix, prefix.end()) {
+			if !take(readID(s.version(k, stamped, s.content))) {
+				return nil, false
+			}
+		}
+		return repos, true
+	}
+	audiences, ok := s.audiences(s.ownerID(owner))
+	for _, word := range audiences {
+		prefix := audienceKey(word)
+		for k, stamped := range s.between(prefix, prefix.end()) {
+			if len(s.version(k, stamped, s.content)) > 0 && !take(readID(k[len(prefix):])) {
+				return nil, false
+			}
+		}
+	}
+	return repos, ok
+}
+
+// audiences returns a Word for each of an owner's audiences that the caller was in at the content epoch.
+func (s *scope) audiences(owner uint32) (words []access.Word, ok bool) {
+	from := s.meta.AudiencesFrom
+	if from == 0 || s.content < from || s.then.Lists.GetCardinality() > maxScopedLists {
+		return nil, false
+	}
+	if owner == 0 {
+		return nil, true
+	}
+	words = append(words, access.Public(owner, 0))
+	s.then.Lists.Iterate(func(list uint32) bool {
+		if s.table.Owner(access.Private(list)) == owner {
+			words = append(words, access.Private(list))
+		}
+		return true
+	})
+	return words, true
+}

@@ -1,0 +1,204 @@
+package state
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// maxScopedOwner bounds the rows read to narrow an org: search. A larger
+// owner's files reach most shards anyway.
+const maxScopedOwner = 32
+
+// scope is what one caller may see of one snapshot, and what a query's names mean there.
+type scope struct {
+	*View
+	// content is the snapshot's epoch, and access the present one.
+	content, access uint64
+	// then is the caller at the first, and reader at the second.
+	then, reader access.Reader
+	// withheld lists, in order, the repositories that the caller may know of but not yet look into.
+	withheld []uint32
+
+	query *query.Query // nil if there is none
+	terms []namedTerm  // by term
+}
+
+// namedTerm is what a repo: or org: term stands for.
+type namedTerm struct {
+	// id is the repository or the owner, or 0 if there is none.
+	id uint32
+	// newer is the repository that has the name now, if it was made after the snapshot.
+	newer uint32
+	// repos lists those that the caller may read, unless there are many.
+	repos []uint32
+	many  bool
+}
+
+func (v *View) newScope(who caller, content, access uint64) *scope {
+	s := &scope{View: v, content: content, access: access, reader: v.reader(who, access)}
+	s.then = s.reader
+	if content != access {
+		s.then = v.reader(who, content)
+	}
+	s.withheld = v.embargoed(s.then, content)
+	return s
+}
+
+// mayRead reports whether the caller could read a repository at the snapshot, and still can.
+func (s *scope) mayRead(repo uint32) bool {
+	return s.then.CanRead(s.table.Word(repo, s.content)) && s.reader.CanRead(s.table.Word(repo, s.access))
+}
+
+// mayKnow is mayRead, but also holds for a readable repository that was made after the snapshot.
+func (s *scope) mayKnow(repo uint32) bool {
+	if s.table.Word(repo, s.content) != 0 {
+		return s.mayRead(repo)
+	}
+	return s.reader.CanRead(s.wordOfNew(repo))
+}
+
+// wordOfNew returns the Word of a repository that the snapshot lacks. One that
+// its first push created may be newer even than the access epoch.
+func (s *scope) wordOfNew(repo uint32) access.Word {
+	if word := s.table.Word(repo, s.access); word != 0 {
+		return word
+	}
+	return s.table.Word(repo, now)
+}
+
+func (s *scope) withholds(repo uint32) bool {
+	_, found := slices.BinarySearch(s.withheld, repo)
+	return found
+}
+
+// resolve looks a query's names up at the content epoch, so that they mean the same on every page.
+func (s *scope) resolve(q *query.Query) {
+	s.query, s.terms = q, make([]namedTerm, len(q.Terms))
+	for i, term := range q.Terms {
+		named := &s.terms[i]
+		switch term.Kind {
+		case query.Org:
+			repos, few := s.ownerRepos(term.Name, maxScopedOwner)
+			*named = namedTerm{id: s.ownerID(term.Name), repos: repos, many: !few}
+		case query.Repo:
+			k := nameKey(term.Name)
+			stamped, _ := s.bytes(k)
+			named.id = readID(s.version(k, stamped, s.content))
+			if s.mayRead(named.id) {
+				named.repos = []uint32{named.id}
+			}
+			if holder := readID(s.version(k, stamped, now)); s.table.Word(holder, s.content) == 0 && s.mayKnow(holder) {
+				named.newer = holder
+			}
+		}
+	}
+}
+
+// named returns the readable repositories that repo: terms name.
+func (s *scope) named() (names []*wire.RepoName) {
+	for i, term := range s.terms {
+		if s.query.Terms[i].Kind != query.Repo {
+			continue
+		}
+		if name := s.describe(term.id); name != nil {
+			names = append(names, name)
+		} else if repo := s.Repo(term.newer, now); repo != nil {
+			names = append(names, &wire.RepoName{Id: repo.Id, Name: repo.Name})
+		}
+	}
+	return names
+}
+
+// absent returns the repo: and org: terms that name nothing that the caller may know of.
+func (s *scope) absent() (terms []uint32) {
+	for i, term := range s.terms {
+		kind := s.query.Terms[i].Kind
+		found := term.many || len(term.repos) > 0 || term.newer != 0
+		if !found && (kind == query.Repo || kind == query.Org && !s.hasNewRepo(term.id)) {
+			terms = append(terms, uint32(i))
+		}
+	}
+	return terms
+}
+
+// hasNewRepo reports whether an owner has a readable repository whose first push the snapshot lacks.
+func (s *scope) hasNewRepo(owner uint32) bool {
+	for repo := range s.waiting(s.content) {
+		if s.mayKnow(repo) && s.table.Owner(s.wordOfNew(repo)) == owner {
+			return true
+		}
+	}
+	return false
+}
+
+// describe returns a repository's name and commit, or nil if the caller may not read it.
+func (s *scope) describe(id uint32) *wire.RepoName {
+	if !s.mayRead(id) {
+		return nil
+	}
+	k := repoKey(id)
+	stamped, _ := s.bytes(k)
+	current := s.decodeRepo(s.version(k, stamped, s.access))
+	if current == nil {
+		return nil // Only if the database has failed.
+	}
+	name := &wire.RepoName{Id: id, Name: current.Name, Word: current.Word}
+	switch written := binary.BigEndian.Uint64(stamped); {
+	case s.withholds(id):
+	case written <= s.content:
+		name.Commit, name.Since = current.Indexed.GetId(), written
+	case s.content == s.access:
+		name.Commit = current.Indexed.GetId()
+	default:
+		name.Commit = s.decodeRepo(s.version(k, stamped, s.content)).GetIndexed().GetId()
+	}
+	return name
+}
+
+// shards returns a superset of the shards on which e can hold, or nil for all.
+func (s *scope) shards(e *query.Expr) *roaring.Bitmap {
+	switch e.Op {
+	case query.And:
+		var common *roaring.Bitmap
+		for _, kid := range e.Kids {
+			if shards := s.shards(kid); common == nil {
+				common = shards
+			} else if shards != nil {
+				common.And(shards)
+			}
+		}
+		return common
+	case query.Or:
+		all := roaring.New()
+		for _, kid := range e.Kids {
+			shards := s.shards(kid)
+			if shards == nil {
+				return nil
+			}
+			all.Or(shards)
+		}
+		return all
+	case query.Leaf:
+		kind := s.query.Terms[e.Term].Kind
+		if term := s.terms[e.Term]; (kind == query.Repo || kind == query.Org) && !term.many {
+			return s.shardsOf(term.repos)
+		}
+	}
+	return nil
+}
+
+func (s *scope) shardsOf(repos []uint32) *roaring.Bitmap {
+	all := roaring.New()
+	for _, id := range repos {
+		if !s.withholds(id) {
+			all.Or(decodeShards(s.Repo(id, s.content).GetShards()))
+		}
+	}
+	return all
+}

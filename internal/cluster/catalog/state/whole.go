@@ -1,0 +1,99 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// Pebble checks each block that it reads, but not that it has all its blocks. If the end of
+// its manifest or a whole log file is lost, it opens with a run of entries missing from the
+// middle of its history, and a revocation may be among them.
+//
+// So each entry writes a row for its own epoch, and deletes that of the entry before.
+// After a hole, the row of the last entry before it is never deleted. If the hole reaches
+// back to the first entry, the row that only that entry wrote is missing.
+
+var trailStart = trailKey(0)
+
+func trailKey(epoch uint64) key { return in(tableTrail).epoch(epoch) }
+
+func (t *txn) extendTrail() {
+	if t.before.Format < 2 {
+		t.set(trailStart, nil)
+	} else {
+		t.delete(trailKey(t.before.Epoch))
+	}
+	t.set(trailKey(t.meta.Epoch), nil)
+}
+
+// proveWhole returns the database's position, if it holds every entry up to there.
+func (r *rows) proveWhole() (*wire.Meta, error) {
+	meta := &wire.Meta{}
+	var whole bool
+	switch found := r.get(metaKey, meta); {
+	case !found:
+		whole = r.holdsOnly(nil, nil)
+	case meta.Format > Format:
+		return nil, fmt.Errorf("the catalog's database has format %d: upgrade this catalog", meta.Format)
+	case meta.Format == 1:
+		whole = r.holdsUpdates(meta) && r.holdsOnly(in(tableTrail), in(tableTrail).end())
+	default:
+		whole = r.holdsOnly(in(tableTrail), in(tableTrail).end(), trailStart, trailKey(meta.Epoch))
+	}
+	if !whole {
+		r.check(fmt.Errorf("some entries before epoch %d are missing from it", meta.Epoch))
+	}
+	return meta, r.err
+}
+
+// holdsOnly reports whether the keys in [from, to) are exactly these.
+func (r *rows) holdsOnly(from, to key, want ...key) bool {
+	for k := range r.between(from, to) {
+		if len(want) == 0 || !bytes.Equal(k, want[0]) {
+			return false
+		}
+		want = want[1:]
+	}
+	return len(want) == 0
+}
+
+// holdsUpdates is the proof for format 1, which has no trail. Its entries each
+// wrote an update, and deleted those that the log floor had passed.
+func (r *rows) holdsUpdates(meta *wire.Meta) bool {
+	next := meta.LogFloor + 1
+	for k := range r.between(in(tableUpdate), in(tableUpdate).end()) {
+		if !bytes.Equal(k, in(tableUpdate).epoch(next)) {
+			return false
+		}
+		next++
+	}
+	return next == meta.Epoch+1
+}
+
+// notDamage lists the errors that tell of the machine, and not of the database's files.
+// EAGAIN and EACCES also mean that another process has the lock.
+var notDamage = []syscall.Errno{
+	syscall.EAGAIN, syscall.EACCES, syscall.EPERM, syscall.EROFS, syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM,
+}
+
+// openPebble tells a database that is damaged from one that can't be opened just now.
+func openPebble(dir string, options *pebble.Options) (db *pebble.DB, err error) {
+	defer func() {
+		// Pebble asserts some of what a damaged file can make false.
+		if failure := recover(); failure != nil {
+			err = fmt.Errorf("%w: %v", ErrDamaged, failure)
+		}
+	}()
+	db, err = pebble.Open(dir, options)
+	if err == nil || slices.ContainsFunc(notDamage, func(errno syscall.Errno) bool { return errors.Is(err, errno) }) {
+		return db, err
+	}
+	return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+}
