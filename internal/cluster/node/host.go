@@ -109,7 +109,7 @@ func (h *host) restore(failures int) error {
 	}
 	defer h.feed.restores.Release(1)
 	slog.Info("restoring a replica", "shard", h.number, "epoch", list[0].Epoch)
-	err = checkpoint.Restore(h.ctx, h.feed.Store, list, h.dir)
+	_, err = checkpoint.Replace(h.ctx, h.feed.Store, list, h.dir)
 	if errors.Is(err, checkpoint.ErrDamaged) && kept.LogFloor == 0 {
 		return nil // The whole log is still there.
 	}

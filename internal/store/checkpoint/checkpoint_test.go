@@ -173,6 +173,65 @@ func TestDownloadClearsItsOwnLeftoversAndNothingElse(t *testing.T) {
 	require.NoDirExists(t, filepath.Join(dir, "leftover"))
 }
 
+func (f *folder) flip(name string) {
+	data, err := os.ReadFile(filepath.Join(f.dir, name))
+	require.NoError(f.t, err)
+	data[0] ^= 1
+	require.NoError(f.t, os.WriteFile(filepath.Join(f.dir, name), data, 0o600))
+}
+
+func TestReplaceJoinsTheGoodFilesOfAFolderAndTheStore(t *testing.T) {
+	f := newFolder(t, map[string]int{"a": 10, "b": 10})
+	kept := []*wire.Checkpoint{f.upload(1, nil)}
+	a, b := kept[0].Files[0].ID(), kept[0].Files[1].ID()
+	good, err := f.store.Get(t.Context(), b, 0, -1)
+	require.NoError(t, err)
+	f.store.Plant(a, make([]byte, 10))
+	f.store.Plant(b, nil)
+	f.flip("b")
+
+	bad, err := Replace(t.Context(), f.store, kept, f.dir)
+	require.ErrorIs(t, err, ErrDamaged)
+	require.Equal(t, []string{b}, bad)
+	require.FileExists(t, filepath.Join(f.dir, "a"), "the last good copy")
+
+	f.store.Plant(b, good)
+	_, err = Replace(t.Context(), f.store, kept, f.dir)
+	require.NoError(t, err)
+	require.Equal(t, f.want, restore(t, f.store, f.upload(2, nil)))
+}
+
+func TestMendFetchesOnlyWhatIsBad(t *testing.T) {
+	f := newFolder(t, map[string]int{"flipped": 10, "good": 10, "removed": 10, "unwanted": 10})
+	kept := []*wire.Checkpoint{f.upload(1, nil)}
+	f.write("newer", 10)
+	f.flip("flipped")
+	require.NoError(t, errors.Join(os.Remove(filepath.Join(f.dir, "removed")), os.Remove(filepath.Join(f.dir, "unwanted"))))
+	delete(f.want, "unwanted")
+	mended, err := Mend(t.Context(), f.store, kept, f.dir, slices.Sorted(maps.Keys(f.want)))
+	require.NoError(t, err)
+	require.Equal(t, 2, mended)
+	require.Equal(t, f.want, restore(t, f.store, f.upload(2, nil)))
+}
+
+func TestScrubFindsWhatTheNextUploadMustNotInherit(t *testing.T) {
+	f := newFolder(t, map[string]int{"empty": 0, "good": 10, "gone": 10, "second part": partSize + 1})
+	parent := f.upload(1, nil)
+	require.NoError(t, f.store.Delete(t.Context(), parent.Files[1].Parts[0]))
+	last, err := f.store.Get(t.Context(), parent.Files[3].Parts[1], 0, -1)
+	require.NoError(t, err)
+	f.store.Plant(parent.Files[3].Parts[1], []byte{last[0] ^ 1})
+
+	var bad []string
+	require.NoError(t, Scrub(t.Context(), f.store, 0,
+		func() ([]*wire.Checkpoint, error) { return []*wire.Checkpoint{parent, parent}, nil },
+		func(id string) error { bad = append(bad, id); return nil }))
+	require.ElementsMatch(t, []string{parent.Files[1].ID(), parent.Files[3].ID()}, bad)
+	child := f.upload(2, Without(parent, bad))
+	require.Equal(t, f.want, restore(t, f.store, child))
+	require.Equal(t, parent.Files[2].Parts, child.Files[2].Parts)
+}
+
 // The fixture pins the layout of the folder store too.
 func TestStoredFormat(t *testing.T) {
 	root := t.TempDir()

@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,56 +14,73 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/spur-search/spur/internal/store/durable"
+	"github.com/spur-search/spur/internal/store/frame"
 	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/store/scrub"
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// ErrDamaged means that the store's bytes aren't those that the checkpoint lists.
-var ErrDamaged = errors.New("the checkpoint is damaged")
+// ErrDamaged means that the store lacks a checkpoint's objects, or that their bytes aren't those that it lists.
+var ErrDamaged = fmt.Errorf("the checkpoint has %w", frame.ErrDamaged)
 
-// Download restores a checkpoint as dir, which must be absent or empty. It works
-// in dir+".partial", so dir appears whole and durable, or not at all.
+// The folders beside a folder that is being restored: the new one, and then the old.
+const (
+	partialSuffix  = ".partial"
+	replacedSuffix = ".replaced"
+)
+
+// Download restores a checkpoint as dir, which must be absent or empty.
 func Download(ctx context.Context, store objstore.Store, checkpoint *wire.Checkpoint, dir string) error {
-	dir = filepath.Clean(dir)
 	if err := os.Remove(dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	partial := dir + ".partial"
-	if err := os.RemoveAll(partial); err != nil {
-		return err
-	}
-	defer os.RemoveAll(partial)
-	if err := durable.MkdirAll(partial); err != nil {
-		return err
-	}
-	if err := fetchAll(ctx, store, checkpoint.GetFiles(), partial); err != nil {
-		return err
-	}
-	if err := os.Rename(partial, dir); err != nil {
-		return err
-	}
-	return durable.Sync(filepath.Dir(dir))
+	_, err := assemble(ctx, store, checkpoint, filepath.Clean(dir))
+	return err
 }
 
 // fetcher shares one bound on memory between the files of a download.
 type fetcher struct {
 	store objstore.Store
 	parts *semaphore.Weighted
+	// spare is a folder that may have some of the files already.
+	spare string
 }
 
-func fetchAll(ctx context.Context, store objstore.Store, files []*wire.CheckpointFile, dir string) error {
-	f := fetcher{store, semaphore.NewWeighted(parallelParts)}
+// fetchAll makes dir a folder of these files. It goes on past those that are damaged,
+// leaves them out, and returns their ids with ErrDamaged.
+func fetchAll(ctx context.Context, store objstore.Store, files []*wire.CheckpointFile, spare, dir string) (bad []string, err error) {
+	if err := os.RemoveAll(dir); err != nil {
+		return nil, err
+	}
+	if err := durable.MkdirAll(dir); err != nil {
+		return nil, err
+	}
+	f := fetcher{store, semaphore.NewWeighted(parallelParts), spare}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelParts)
-	for _, file := range files {
+	damage := make([]error, len(files))
+	for i, file := range files {
 		group.Go(func() error {
-			if err := f.file(ctx, file, dir); err != nil {
-				return fmt.Errorf("download %q: %w", file.Name, err)
+			err := f.file(ctx, file, dir)
+			if err == nil {
+				return nil
 			}
+			err = fmt.Errorf("download %q: %w", file.Name, err)
+			if !errors.Is(err, ErrDamaged) {
+				return err
+			}
+			damage[i] = err
 			return nil
 		})
 	}
-	return group.Wait()
+	err = group.Wait()
+	for i, file := range files {
+		if damage[i] != nil {
+			scrub.Found(scrub.Checkpoint, file.ID(), damage[i])
+			bad = append(bad, file.ID())
+		}
+	}
+	return bad, cmp.Or(err, errors.Join(damage...))
 }
 
 func (f fetcher) file(ctx context.Context, file *wire.CheckpointFile, dir string) error {
@@ -73,6 +91,26 @@ func (f fetcher) file(ctx context.Context, file *wire.CheckpointFile, dir string
 	if err := durable.MkdirAll(filepath.Dir(path)); err != nil {
 		return err
 	}
+	if spare := filepath.Join(f.spare, file.Name); !holds(spare, file) || os.Link(spare, path) != nil {
+		if err := f.download(ctx, file, path); err != nil {
+			return errors.Join(err, os.RemoveAll(path))
+		}
+	}
+	return errors.Join(durable.Sync(path), durable.Sync(filepath.Dir(path)))
+}
+
+// holds reports whether path can be read, and has the bytes that a checkpoint lists.
+func holds(path string, file *wire.CheckpointFile) bool {
+	local, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer local.Close()
+	sum, err := checksum(local, int64(file.Size)+1) // One more byte shows a file that has grown.
+	return err == nil && bytes.Equal(sum, file.Checksum)
+}
+
+func (f fetcher) download(ctx context.Context, file *wire.CheckpointFile, path string) error {
 	target, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
@@ -81,33 +119,38 @@ func (f fetcher) file(ctx context.Context, file *wire.CheckpointFile, dir string
 	if err := f.fill(ctx, file, target); err != nil {
 		return err
 	}
-	if sum, err := checksum(target, int64(file.Size)); err != nil {
-		return err
-	} else if !bytes.Equal(sum, file.Checksum) {
+	sum, err := checksum(target, int64(file.Size))
+	if err == nil && !bytes.Equal(sum, file.Checksum) {
 		return ErrDamaged
 	}
-	return errors.Join(target.Sync(), durable.Sync(filepath.Dir(path)))
+	return err
 }
 
 func (f fetcher) fill(ctx context.Context, file *wire.CheckpointFile, target *os.File) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for i, object := range file.Parts {
+	for i := range file.Parts {
 		if err := f.parts.Acquire(ctx, 1); err != nil {
 			return errors.Join(group.Wait(), err)
 		}
 		group.Go(func() error {
 			defer f.parts.Release(1)
-			offset := uint64(i) * partSize
-			part, err := f.store.Get(ctx, object, 0, -1)
-			if err != nil {
-				return err
+			part, err := readPart(ctx, f.store, file, i)
+			if err == nil {
+				_, err = target.WriteAt(part, int64(i)*partSize)
 			}
-			if uint64(len(part)) != min(partSize, file.Size-offset) {
-				return ErrDamaged
-			}
-			_, err = target.WriteAt(part, int64(offset))
 			return err
 		})
 	}
 	return group.Wait()
+}
+
+func readPart(ctx context.Context, store objstore.Store, file *wire.CheckpointFile, i int) ([]byte, error) {
+	part, err := store.Get(ctx, file.Parts[i], 0, -1)
+	if objstore.IsDamage(err) {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	if err == nil && uint64(len(part)) != min(partSize, file.Size-uint64(i)*partSize) {
+		return nil, fmt.Errorf("%w: %s has the wrong size", ErrDamaged, file.Parts[i])
+	}
+	return part, err
 }

@@ -3,19 +3,108 @@ package checkpoint
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
 
+	"github.com/spur-search/spur/internal/store/durable"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// Restore downloads the first of these checkpoints that can be had whole.
-func Restore(ctx context.Context, store objstore.Store, newestFirst []*wire.Checkpoint, dir string) (err error) {
+// Replace makes dir a copy of the first of these checkpoints that can be had whole.
+// If dir exists, its good files are used in place of the store's, and it is left as
+// it is unless Replace succeeds.
+//
+// bad holds the ID of each file that was found damaged, also on success. The
+// error is ErrDamaged only if every checkpoint is.
+func Replace(ctx context.Context, store objstore.Store, newestFirst []*wire.Checkpoint, dir string) (bad []string, err error) {
+	dir = filepath.Clean(dir)
+	var damage, other error
 	for _, c := range newestFirst {
-		failure := Download(ctx, store, c, dir)
-		if failure == nil {
-			return nil
+		found, err := assemble(ctx, store, c, dir)
+		bad = append(bad, found...)
+		switch {
+		case err == nil:
+			return bad, nil
+		case errors.Is(err, ErrDamaged):
+			damage = errors.Join(damage, err)
+		default:
+			other = errors.Join(other, err)
 		}
-		err = errors.Join(err, failure)
 	}
+	if other != nil {
+		return bad, other
+	}
+	return bad, damage
+}
+
+// Salvage puts into the folder target, which it empties first, the files of a
+// checkpoint that the store or the folder spare has whole.
+func Salvage(ctx context.Context, store objstore.Store, c *wire.Checkpoint, spare, target string) error {
+	_, err := fetchAll(ctx, store, c.GetFiles(), spare, target)
+	if errors.Is(err, ErrDamaged) {
+		return nil
+	}
+	return err
+}
+
+// Mend fetches again each named file of dir that is absent or differs from what a
+// checkpoint lists under that name, and returns how many it replaced. It is for
+// folders in which a name always means the same bytes.
+func Mend(ctx context.Context, store objstore.Store, kept []*wire.Checkpoint, dir string, names []string) (mended int, err error) {
+	scratch := filepath.Clean(dir) + partialSuffix
+	defer os.RemoveAll(scratch)
+	for _, c := range kept {
+		for _, file := range c.Files {
+			path := filepath.Join(dir, file.Name)
+			if !slices.Contains(names, file.Name) {
+				continue
+			}
+			if !holds(path, file) {
+				if _, err := fetchAll(ctx, store, []*wire.CheckpointFile{file}, dir, scratch); errors.Is(err, ErrDamaged) {
+					continue
+				} else if err != nil {
+					return mended, err
+				}
+				if err := os.Rename(filepath.Join(scratch, file.Name), path); err != nil {
+					return mended, err
+				}
+				mended++
+			}
+			names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == file.Name })
+		}
+	}
+	return mended, durable.Sync(dir)
+}
+
+// assemble works in a folder beside dir, so dir is replaced whole and durably, or not at all.
+func assemble(ctx context.Context, store objstore.Store, c *wire.Checkpoint, dir string) (bad []string, err error) {
+	partial := dir + partialSuffix
+	defer os.RemoveAll(partial)
+	if bad, err = fetchAll(ctx, store, c.GetFiles(), dir, partial); err != nil {
+		return bad, err
+	}
+	replaced := dir + replacedSuffix
+	if err := os.RemoveAll(replaced); err != nil {
+		return nil, err
+	}
+	if err := os.Rename(dir, replaced); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if err := os.Rename(partial, dir); err != nil {
+		return nil, err
+	}
+	if err := durable.Sync(filepath.Dir(dir)); err != nil {
+		return nil, fmt.Errorf("restore %s: %w", dir, err)
+	}
+	return nil, os.RemoveAll(replaced)
+}
+
+// Restore is Replace for a caller that can't act on which files were bad.
+func Restore(ctx context.Context, store objstore.Store, newestFirst []*wire.Checkpoint, dir string) error {
+	_, err := Replace(ctx, store, newestFirst, dir)
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/spur-search/spur/internal/hedge"
+	"github.com/spur-search/spur/internal/store/frame"
 )
 
 const (
@@ -109,6 +111,7 @@ type request[T any] struct {
 
 // try returns the first success of do on any host. It gives ErrNotFound only if
 // every host says so, because a replaced host denies objects until it is refilled.
+// Likewise an object is damaged only if each host either lacks it or has it corrupt.
 func try[T any](ctx context.Context, h *hosts, patience time.Duration, do func(*attempt) (T, error)) (none T, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -117,6 +120,8 @@ func try[T any](ctx context.Context, h *hosts, patience time.Duration, do func(*
 		outcomes: make(chan outcome[T], limit), late: make(chan struct{}, 1)}
 	var failure error
 	denials := 0
+	// corrupt holds the hosts whose last answer failed its checksum.
+	corrupt := map[*host]error{}
 	h.budget.Earn(1)
 	for r.start(ctx); len(r.running) > 0; {
 		select {
@@ -126,6 +131,7 @@ func try[T any](ctx context.Context, h *hosts, patience time.Duration, do func(*
 			return none, ctx.Err()
 		case result := <-r.outcomes:
 			r.running = slices.DeleteFunc(r.running, func(a *attempt) bool { return a == result.attempt })
+			delete(corrupt, result.attempt.host)
 			switch {
 			case ctx.Err() != nil:
 				return none, ctx.Err()
@@ -135,6 +141,10 @@ func try[T any](ctx context.Context, h *hosts, patience time.Duration, do func(*
 				denials++
 			default:
 				failure = fmt.Errorf("%s: %w", result.attempt.EndpointURL().Host, result.err)
+				if errors.Is(result.err, frame.ErrDamaged) {
+					corrupt[result.attempt.host] = failure
+					failure = errors.New(failure.Error())
+				}
 				result.attempt.shun()
 				r.queue = append(r.queue, result.attempt.host)
 			}
@@ -143,6 +153,9 @@ func try[T any](ctx context.Context, h *hosts, patience time.Duration, do func(*
 	}
 	if denials == len(h.list) {
 		return none, ErrNotFound
+	}
+	if denials+len(corrupt) == len(h.list) {
+		return none, errors.Join(slices.Collect(maps.Values(corrupt))...)
 	}
 	return none, failure
 }

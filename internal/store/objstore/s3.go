@@ -3,6 +3,7 @@ package objstore
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -21,6 +22,8 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 	"golang.org/x/time/rate"
+
+	"github.com/spur-search/spur/internal/store/frame"
 )
 
 const (
@@ -131,21 +134,34 @@ func (s *s3Store) PutAs(ctx context.Context, name string, data []byte) error {
 
 // upload is what the attempts to store one object share.
 type upload struct {
-	body             *loan
-	size             int64
-	sha256, checksum string
+	body                  *loan
+	size                  int64
+	sha256, md5, checksum string
 }
 
 func newUpload(data []byte) *upload {
-	digest := sha256.Sum256(data)
-	return &upload{body: &loan{data: data}, size: int64(len(data)), sha256: hex.EncodeToString(digest[:]), checksum: checksum(data)}
+	signed, etag := sha256.Sum256(data), md5.Sum(data)
+	return &upload{
+		body: &loan{data: data}, size: int64(len(data)),
+		sha256: hex.EncodeToString(signed[:]), md5: hex.EncodeToString(etag[:]), checksum: checksum(data),
+	}
 }
 
 // send makes one PUT. The server checks the signed SHA-256.
+//
+// A 200 may come from a proxy that stored nothing, so it counts only with the content's
+// MD5 as its ETag. A bucket that encrypts gives other ETags, and is asked for the object.
 func (s *s3Store) send(a *attempt, name string, u *upload) error {
 	options := minio.PutObjectOptions{UserMetadata: map[string]string{checksumKey: u.checksum}, DisableContentSha256: true}
-	_, err := a.PutObject(a.ctx, s.bucket, name, io.NewSectionReader(u.body, 0, u.size), u.size, "", u.sha256, options)
-	return err
+	answer, err := a.PutObject(a.ctx, s.bucket, name, io.NewSectionReader(u.body, 0, u.size), u.size, "", u.sha256, options)
+	if err != nil || strings.EqualFold(answer.ETag, u.md5) {
+		return err
+	}
+	stored, err := a.StatObject(a.ctx, s.bucket, name, minio.StatObjectOptions{})
+	if err != nil || stored.Size != u.size || stored.UserMetadata[checksumKey] != u.checksum {
+		return errors.New("the PUT was answered, but the object isn't there; is a proxy answering in the store's place?")
+	}
+	return nil
 }
 
 // loan is a caller's slice, which net/http may go on reading for an attempt that
@@ -211,7 +227,7 @@ func (s *s3Store) get(a *attempt, name string, offset, length int64) ([]byte, er
 		return nil, fmt.Errorf("the body was cut short: %w", err)
 	}
 	if want := info.UserMetadata[checksumKey]; length == size && want != "" && want != checksum(data) {
-		return nil, errors.New("the body fails its checksum")
+		return nil, fmt.Errorf("%w: the body fails its checksum", frame.ErrDamaged)
 	}
 	return data, nil
 }

@@ -238,3 +238,41 @@ func TestARefusedDeleteIsAnError(t *testing.T) {
 		require.ErrorContains(t, s.store.Delete(t.Context(), "object"), code)
 	}
 }
+
+func TestAPutCountsOnlyIfTheStoreTookIt(t *testing.T) {
+	t.Parallel()
+	s := newFakeS3(t, 1)
+	s.hosts[0].fault.Store(new(fault(func(w http.ResponseWriter, r *http.Request, _ http.HandlerFunc) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		w.Header().Set("ETag", `"sign-in-page"`)
+		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		fmt.Fprint(w, "sign in")
+	})))
+	_, err := s.store.Put(t.Context(), "c", "test", 1, []byte("content"))
+	require.ErrorContains(t, err, "the object isn't there")
+	require.Error(t, objstore.Probe(t.Context(), s.store, "c"))
+
+	// A bucket that encrypts has ETags that aren't the content's MD5.
+	s.hosts[0].fault.Store(new(fault(func(w http.ResponseWriter, r *http.Request, healthy http.HandlerFunc) {
+		recorded := httptest.NewRecorder()
+		healthy(recorded, r)
+		maps.Copy(w.Header(), recorded.Header())
+		w.Header().Set("ETag", `"opaque"`)
+		w.WriteHeader(recorded.Code)
+		_, _ = w.Write(recorded.Body.Bytes())
+	})))
+	require.NoError(t, objstore.Probe(t.Context(), s.store, "c"))
+}
+
+func TestAnObjectIsDamagedOnlyIfNoHostMayHaveItWhole(t *testing.T) {
+	t.Parallel()
+	s := newFakeS3(t, 2)
+	object := put(t, s.store, "c", []byte("content"))
+	s.hosts[0].fault.Store(new(readFaults["garbled"]))
+	for other, damaged := range map[string]bool{"garbled": true, "not refilled": true, "failing": false} {
+		s.hosts[1].fault.Store(new(readFaults[other]))
+		_, err := s.store.Get(t.Context(), object, 0, -1)
+		require.Error(t, err)
+		require.Equal(t, damaged, objstore.IsDamage(err), "%s: %v", other, err)
+	}
+}

@@ -1,0 +1,44 @@
+package bundle
+
+import (
+	"fmt"
+	"hash/crc32"
+	"math"
+
+	"github.com/spur-search/spur/internal/store/frame"
+)
+
+// Check verifies every checksum of a whole bundle. If its table is good, bad lists
+// the shards whose slices aren't. If it isn't, any shard may have lost its slice.
+func Check(data []byte) (bad []uint32, err error) {
+	offset := tableLength(data)
+	table, err := parseTable(data[:offset])
+	if err != nil {
+		return nil, err
+	}
+	for _, row := range table {
+		if _, err := frame.Unseal(data[offset:][:row.length]); err != nil {
+			bad = append(bad, row.shard)
+		}
+		offset += int(row.length)
+	}
+	if len(bad) > 0 {
+		return bad, fmt.Errorf("%w: the slices of shards %v", frame.ErrDamaged, bad)
+	}
+	return nil, nil
+}
+
+// tableLength finds the row at which the table and its slices make up all of data. It returns 0 if there is none.
+func tableLength(data []byte) int {
+	r := frame.Reader{Rest: data}
+	r.Bytes(len(magic))
+	slices := 0
+	for r.Err() == nil && slices+crc32.Size < len(r.Rest) {
+		r.Uvarint(math.MaxInt32)
+		slices += r.Uvarint(maxSlice)
+	}
+	if r.Err() != nil || slices+crc32.Size != len(r.Rest) {
+		return 0
+	}
+	return len(data) - slices
+}
