@@ -38,7 +38,7 @@ paths:
     get:
       operationId: downloadExport
       summary: Every match at one snapshot, as a download
-      parameters: [{$ref: "#/components/parameters/q"}]
+      parameters: [{$ref: "#/components/parameters/q"}, {$ref: "#/components/parameters/session"}]
       responses:
         "200": {$ref: "#/components/responses/Export"}
         default: {$ref: "#/components/responses/Error"}
@@ -230,6 +230,8 @@ paths:
       responses: &session
         "200":
           description: The caller.
+          headers:
+            Spur-Session: {description: "On GET: a name for the request's cookie, or for its having none.", schema: {type: string}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Session"}}}
         default: {$ref: "#/components/responses/Error"}
     post:
@@ -291,6 +293,11 @@ components:
 
   parameters:
     q: {name: q, in: query, required: true, description: The query., schema: {type: string}}
+    session:
+      name: session
+      in: query
+      description: A Spur-Session header's value. Without a bearer token, any read that has it gets 401 unless the cookie is still that one.
+      schema: {type: string}
     repo: {name: repo, in: query, required: true, schema: {type: string}}
     path: {name: path, in: query, schema: {type: string}}
     path_base64: {name: path_base64, in: query, description: "In place of path, for one that isn't UTF-8.", schema: {type: string, format: byte}}

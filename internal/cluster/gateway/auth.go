@@ -49,8 +49,13 @@ func (s *Server) identify(c *call) (err error) {
 		c.caller, err = s.credentials(c.r, token)
 		return err
 	}
+	// This comes first, since a refusal by cookie would clear the other session's.
+	if err := c.checkSession(); err != nil {
+		return err
+	}
 	cookie, err := c.r.Cookie(cookieName)
-	switch c.byCookie = err == nil; {
+	c.byCookie = err == nil
+	switch {
 	case !c.byCookie:
 		c.caller, err = new(wire.Credentials), nil
 	case s.cfg.Admin.signed(cookie.Value, c.began):

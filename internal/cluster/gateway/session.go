@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"crypto/sha256"
+	"encoding/hex"
 	"net/http"
 	"strings"
 	"time"
@@ -22,7 +23,27 @@ func (s *Server) getSession(c *call) error {
 	if err != nil {
 		return err
 	}
+	c.w.Header().Set("Spur-Session", c.sessionID())
 	return c.answer(session)
+}
+
+// sessionID names the request's cookie without giving it away. It is "none" if there is no cookie.
+func (c *call) sessionID() string {
+	cookie, err := c.r.Cookie(cookieName)
+	if err != nil {
+		return "none"
+	}
+	sum := sha256.Sum256([]byte("spur session id\x00" + cookie.Value))
+	return hex.EncodeToString(sum[:8])
+}
+
+// checkSession refuses a request whose session parameter names another session than its cookie.
+// A browser's tabs share one cookie, so a tab that says "ada" could otherwise be answered as no one.
+func (c *call) checkSession() error {
+	if expected := c.r.URL.Query().Get("session"); expected != "" && expected != c.sessionID() {
+		return api.Errorf(api.CodeUnauthenticated, "Load the page again.", "you have signed out, or signed in anew, since the page was loaded")
+	}
+	return nil
 }
 
 // signIn checks a token and puts it in a cookie. The token is checked again on every request.
