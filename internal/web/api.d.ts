@@ -15,16 +15,34 @@ declare namespace API {
     cursor?: string;
   }
 
-  interface SearchResponse {
-    results: Result[];
+  interface Error {
+    code: string;
+    message: string;
+    hint: string;
+    suggestion?: string;
+  }
+
+  /** What a page of results and an export's closing line both say of how complete they are. */
+  interface Coverage {
     partial_reasons: string[];
     oversized_files?: number;
+    damaged?: string[];
     hint?: string;
-    cursor: string;
-    snapshot: string;
+    suggestion?: string;
     shards: { total: number; missing: number };
     lag: Lag;
+  }
+
+  interface SearchResponse extends Coverage {
+    results: Result[];
+    cursor: string;
+    snapshot: string;
     stats: { took_ms: number };
+  }
+
+  interface ExportDone extends Coverage {
+    done: true;
+    files: number;
   }
 
   interface Result {

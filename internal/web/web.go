@@ -1,4 +1,4 @@
-// Package web serves the web page: static files that use only the public API.
+// Package web serves the web page: static files that get all their data from the public API.
 //
 // The page builds its DOM from text nodes and never parses HTML. The content security
 // policy has the browser enforce that, and refuse anything from another site.
@@ -29,6 +29,7 @@ func Handler() http.Handler {
 	for _, route := range []string{"/{$}", "/file", "/tree", "/status", "/signin"} {
 		mux.HandleFunc("GET "+route, func(w http.ResponseWriter, r *http.Request) { serve(w, r, "index.html") })
 	}
+	mux.HandleFunc("GET /edit-query", serveEdit)
 	mux.HandleFunc("GET /assets/{name...}", func(w http.ResponseWriter, r *http.Request) { serve(w, r, "assets/"+r.PathValue("name")) })
 	return gzhttp.GzipHandler(mux)
 }

@@ -3,6 +3,7 @@ package web_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,6 +12,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
@@ -33,6 +35,8 @@ type tab struct {
 	t    *testing.T
 	ctx  context.Context
 	site string
+	// downloads is set by allowDownloads.
+	downloads string
 }
 
 // newTab fails the test if the page throws, or if the browser reports a breach of its policy.
@@ -140,4 +144,34 @@ func (b *tab) screenshot(name string) {
 		require.NoError(b.t, err)
 		require.NoError(b.t, os.WriteFile(filepath.Join(dir, name+".png"), image, 0o644))
 	}
+}
+
+// sibling opens another tab of the same browser.
+func (b *tab) sibling() *tab {
+	ctx, stop := chromedp.NewContext(b.ctx)
+	b.t.Cleanup(stop)
+	require.NoError(b.t, chromedp.Do(ctx))
+	return &tab{t: b.t, ctx: ctx, site: b.site}
+}
+
+// allowDownloads has the browser save files in b.downloads.
+func (b *tab) allowDownloads() {
+	b.t.Helper()
+	b.downloads = b.t.TempDir()
+	_, err := chromedp.Call(b.ctx, browser.SetDownloadBehavior, browser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: b.downloads})
+	require.NoError(b.t, err)
+}
+
+// downloaded waits for a file. The browser gives it its name once it is whole.
+func (b *tab) downloaded(name string) string {
+	b.t.Helper()
+	var content []byte
+	harness.Eventually(b.t, "the download of "+name, func(context.Context) (err error) {
+		content, err = os.ReadFile(filepath.Join(b.downloads, name))
+		if err == nil && len(content) == 0 {
+			return errors.New("it is empty")
+		}
+		return err
+	})
+	return string(content)
 }

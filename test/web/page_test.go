@@ -1,13 +1,9 @@
 package web_test
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
 	"net/url"
 	"strings"
 	"testing"
@@ -42,6 +38,12 @@ func fill(t *testing.T, c *harness.Cluster) {
 		contract.File{Path: "d\xE9r/r\xE9s.txt", Content: "latin caf\xE9\n"})
 	push(t, c, "acme/copy", "c1", public, contract.File{Path: "old/server.go", Content: server})
 	push(t, c, "acme/secret", "c1", contract.Settings{Readers: []string{"user:ada"}}, contract.File{Path: "key.txt", Content: "classified\n"})
+	push(t, c, "acme/odd", "c1", public,
+		contract.File{Path: "two.c", Content: "return  0;\n"},
+		contract.File{Path: "one.c", Content: "return 0;\n"},
+		contract.File{Path: "pkg/mounts.go", Content: "open(`/proc`)\n"},
+		contract.File{Path: "wide.txt", Content: strings.Repeat("é", 9000) + "faraway" + strings.Repeat("y", 9000) + "\n"},
+		contract.File{Path: "latest", Symlink: true})
 	var many []contract.File
 	for i := range 45 {
 		many = append(many,
@@ -67,6 +69,24 @@ func TestPage(t *testing.T) {
 		"sign in":                    signIn,
 		"dark mode and a phone":      darkAndNarrow,
 		"lag and an old link":        lagAndOldLink,
+
+		"a sign-out in another tab is shown":         signOutElsewhere,
+		"the end of a token is shown":                tokenEnds,
+		"an export never changes hands":              exportAfterSignOut,
+		"Back shows nothing private once it is out":  backAfterSignOut,
+		"a sign-out that fails says so":              signOutFails,
+		"an unknown session is not a signed-out one": sessionUnknown,
+		"an export that fails saves nothing":         exportFails,
+		"a refusal offers the export that it names":  refusalOffersExport,
+		"filters leave the rest of a query alone":    filtersKeepTheQuery,
+		"a second language means either":             secondFilter,
+		"damage, unknown reasons and suggestions":    newReasons,
+		"a slow server gets a message":               slowServer,
+		"the reader keeps their place":               placeIsKept,
+		"j and k keep their place":                   keysKeepTheirPlace,
+		"lines are chosen without a mouse":           choosingLines,
+		"a click leads to the match":                 clickLeadsToMatch,
+		"a phone keeps its bearings":                 phoneBearings,
 	} {
 		t.Run(name, func(t *testing.T) { test(newTab(t, c.URL), c) })
 	}
@@ -122,7 +142,10 @@ func moreOnDemand(b *tab, _ *harness.Cluster) {
 	b.expectCount(".result", 45)
 	b.expect("scrollY > 0", "true")
 
-	export := b.eval(`fetch(document.querySelector("a[download]").href).then((r) => r.text())`)
+	b.allowDownloads()
+	b.click("a[download]")
+	b.expectSays(".export", "lists 45 files")
+	export := b.downloaded("spur-export.jsonl")
 	require.Equal(b.t, 46, strings.Count(export, "\n"))
 	require.Contains(b.t, export, `"done":true`)
 
@@ -255,13 +278,7 @@ func darkAndNarrow(b *tab, _ *harness.Cluster) {
 
 // lagAndOldLink puts a proxy before the gateway, since real lag takes 10 seconds and a real expiry 5 minutes.
 func lagAndOldLink(b *tab, c *harness.Cluster) {
-	target, err := url.Parse(c.URL)
-	require.NoError(b.t, err)
-	proxy := httputil.NewSingleHostReverseProxy(target)
-	proxy.ModifyResponse = degrade
-	front := httptest.NewServer(proxy)
-	defer front.Close()
-	b.site = front.URL
+	b.throughProxy(degrade)
 
 	push(b.t, c, "acme/moving", "first", contract.Settings{Public: true}, contract.File{Path: "a.txt", Content: "moving one\n"})
 	b.open(search("content:moving"))
@@ -298,11 +315,7 @@ func degrade(response *http.Response) error {
 	default:
 		return nil
 	}
-	var body bytes.Buffer
-	response.Body.Close()
-	response.Body = io.NopCloser(&body)
-	response.Header.Del("Content-Length")
-	return api.Encode(&body, replacement)
+	return replaceJSON(response, replacement)
 }
 
 func missingShards(b *tab, c *harness.Cluster) {
@@ -312,4 +325,10 @@ func missingShards(b *tab, c *harness.Cluster) {
 	b.open(search("numbered") + "#token=" + c.AdminToken)
 	b.expectTexts(".notice.warning strong", "2 of 4 shards didn't answer")
 	b.expectTexts("footer", "That's all that could be searched.")
+
+	b.allowDownloads()
+	b.click("a[download]")
+	b.expectTexts(".export .warning strong", "The export is incomplete", "2 of 4 shards didn't answer")
+	require.Contains(b.t, b.downloaded("spur-export-incomplete.jsonl"), `"shards_missing"`)
+	b.screenshot("export-incomplete")
 }

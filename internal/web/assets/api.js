@@ -1,37 +1,109 @@
-// Calls the public API. The session cookie goes with each request, and scripts never see it.
+// Calls the server. The session cookie goes with each request, and scripts never see it.
 
 /** A refusal from the server, or a failure to reach it. */
 export class Refusal extends Error {
-  /** @param {{code: string, message: string, hint: string}} error */
-  constructor({ code, message, hint }) {
+  /** @param {API.Error} error */
+  constructor({ code, message, hint, suggestion }) {
     super(message);
     this.code = code;
     this.hint = hint;
+    this.suggestion = suggestion;
   }
 }
 
+/** @type {(message: string, hint: string) => Refusal} */
+export const unavailable = (message, hint) => new Refusal({ code: "unavailable", message, hint });
+
+// A search gives up after 3 s, so a request that takes this long deserves a word.
+const slowMS = 5000;
+// Longer than any of the gateway's own timeouts.
+const giveUpMS = 30_000;
+
+/** Reports "slow", whose detail says whether any request is, and "unauthenticated". */
+export const requests = new EventTarget();
+let slowRequests = 0;
+
+/** @param {1 | -1} change */
+function countSlow(change) {
+  slowRequests += change;
+  requests.dispatchEvent(new CustomEvent("slow", { detail: slowRequests > 0 }));
+}
+
+let sessionID = "";
+
 /**
- * @param {string} path after /api/v1/
- * @param {{method?: string, json?: object, signal?: AbortSignal}} options
+ * Has the server refuse every later call that isn't from this session.
+ * @param {string} id
  */
-export async function call(path, { method = "GET", json, signal } = {}) {
+export function expectSession(id) {
+  sessionID = id;
+}
+
+/** @param {string} path after /api/v1/ */
+export const apiURL = (path) => `/api/v1/${path}${path.includes("?") ? "&" : "?"}session=${sessionID}`;
+
+/** @typedef {{method?: string, json?: object, signal?: AbortSignal}} Options */
+
+/**
+ * Sends a request, and returns once a successful answer has begun. It may wait for ever.
+ * @param {string} url
+ * @param {Options} options
+ */
+export async function open(url, { method = "GET", json, signal }) {
   let response;
   try {
     const headers = json && { "Content-Type": "application/json" };
-    response = await fetch(`/api/v1/${path}`, { method, signal, headers, body: json && JSON.stringify(json) });
+    response = await fetch(url, { method, signal, headers, body: json && JSON.stringify(json) });
   } catch {
-    throw new Refusal({ code: "unavailable", message: "The server didn't answer.", hint: "Check your connection, then try again." });
+    throw unavailable("The server didn't answer.", "Check your connection, then try again.");
   }
   if (response.ok) return response;
   const body = await response.json().catch(() => null);
-  throw new Refusal(body?.error ?? { code: "unavailable", message: `The server answered ${response.status}.`, hint: "Try again in a moment." });
+  if (response.status === 401 && url.includes("session=")) requests.dispatchEvent(new Event("unauthenticated"));
+  throw body?.error?.code ? new Refusal(body.error) : unavailable(`The server answered ${response.status}.`, "Try again in a moment.");
 }
 
 /**
- * @param {API.SearchRequest} request
+ * Sends a request and reads the whole answer.
+ * @param {string} url
+ * @param {Options} [options]
+ */
+export async function request(url, options = {}) {
+  const patience = new AbortController();
+  const signal = AbortSignal.any(options.signal ? [options.signal, patience.signal] : [patience.signal]);
+  let slow = false;
+  const slowTimer = setTimeout(() => {
+    slow = true;
+    countSlow(1);
+  }, slowMS);
+  const giveUpTimer = setTimeout(() => patience.abort(), giveUpMS);
+  try {
+    const response = await open(url, { ...options, signal });
+    // A large file may take longer than that to arrive.
+    clearTimeout(giveUpTimer);
+    const body = await response.text().catch(() => {
+      throw unavailable("The answer was cut off.", "Check your connection, then try again.");
+    });
+    return { headers: response.headers, body };
+  } finally {
+    clearTimeout(slowTimer);
+    clearTimeout(giveUpTimer);
+    if (slow) countSlow(-1);
+  }
+}
+
+/**
+ * Calls the public API, as the session that the page shows.
+ * @param {string} path after /api/v1/
+ * @param {Options} [options]
+ */
+export const call = (path, options) => request(apiURL(path), options);
+
+/**
+ * @param {API.SearchRequest} json
  * @param {AbortSignal} [signal]
  * @returns {Promise<API.SearchResponse>}
  */
-export async function search(request, signal) {
-  return (await call("search", { method: "POST", json: request, signal })).json();
+export async function search(json, signal) {
+  return JSON.parse((await call("search", { method: "POST", json, signal })).body);
 }

@@ -1,7 +1,8 @@
 // The header's search box and theme button, and the keyboard.
 import { byId } from "./dom.js";
 import { navigate, searchURL } from "./links.js";
-import { hasTerm, withoutTerm } from "./terms.js";
+import { step } from "./position.js";
+import { editQuery } from "./query.js";
 
 export const queryBox = /** @type {HTMLInputElement} */ (byId("q"));
 
@@ -11,8 +12,28 @@ export function setQuery(query) {
   showCase();
 }
 
-function showCase() {
-  byId("case").ariaPressed = String(hasTerm(queryBox.value, "case:yes"));
+/**
+ * If the server can't say, the search will report that.
+ * @param {string} query
+ */
+async function hasExactCase(query) {
+  return query.includes("case:") && editQuery(query, {}).then((edited) => edited.exact_case, () => false);
+}
+
+async function showCase() {
+  const query = queryBox.value;
+  const exact = await hasExactCase(query);
+  if (queryBox.value === query) byId("case").ariaPressed = String(exact);
+}
+
+async function toggleCase() {
+  const query = queryBox.value.trim();
+  if (query === "" || query === "case:yes") {
+    setQuery(query ? "" : "case:yes ");
+    queryBox.focus();
+    return;
+  }
+  navigate(searchURL(query, { case: (await hasExactCase(query)) ? "no" : "yes" }));
 }
 
 export function startControls() {
@@ -21,12 +42,7 @@ export function startControls() {
     navigate(searchURL(queryBox.value.trim()));
   });
   queryBox.addEventListener("input", showCase);
-  byId("case").addEventListener("click", () => {
-    const rest = withoutTerm(queryBox.value, "case:yes");
-    setQuery(hasTerm(queryBox.value, "case:yes") ? rest : `${rest} case:yes `.trimStart());
-    if (rest) navigate(searchURL(queryBox.value.trim()));
-    else queryBox.focus();
-  });
+  byId("case").addEventListener("click", toggleCase);
   for (const example of byId("help").querySelectorAll("a")) example.href = searchURL(example.text);
   addEventListener("keydown", onKey);
   startTheme();
@@ -39,28 +55,25 @@ function onKey(event) {
   else if (event.target instanceof HTMLInputElement) {
     if (event.key === "Escape") event.target.blur();
     return;
-  } else if (event.key === "/") selectQuery();
+  } else if (event.key === "/") select(queryBox);
   else if (event.key === "?") byId("help").togglePopover();
   else if (event.key === "j") step(1);
   else if (event.key === "k") step(-1);
+  else if (event.key === "f") focusFilters();
+  else if (event.key === "l") select(document.querySelector("#lines"));
   else return;
   event.preventDefault();
 }
 
-function selectQuery() {
-  queryBox.focus();
-  queryBox.select();
+/** @param {HTMLInputElement | null} input */
+function select(input) {
+  input?.focus();
+  input?.select();
 }
 
-/**
- * Moves the focus to the next or the previous result, or entry of a folder.
- * @param {1 | -1} by
- */
-function step(by) {
-  const stops = /** @type {HTMLElement[]} */ ([...document.querySelectorAll(".stop")]);
-  const next = stops[Math.max(stops.findIndex((stop) => stop === document.activeElement) + by, 0)];
-  next?.focus({ preventScroll: true });
-  (next?.closest("article") ?? next)?.scrollIntoView({ block: "nearest" });
+function focusFilters() {
+  document.querySelector(".filters details")?.setAttribute("open", "");
+  /** @type {HTMLElement | null} */ (document.querySelector(".filters :is(a, input)"))?.focus();
 }
 
 /** The system's theme holds until the user picks the other. */

@@ -1,7 +1,7 @@
 // The sidebar: narrows a search by writing qualifiers into its query.
-import { h } from "./dom.js";
+import { count, fill, h } from "./dom.js";
 import { navigate, searchURL } from "./links.js";
-import { filtersOf, qualifier, withFilter, withoutTerm } from "./terms.js";
+import { qualifier } from "./query.js";
 
 const maxChoices = 6;
 
@@ -12,28 +12,47 @@ const facets = [
   { title: "Path", name: "path", example: "Folder or *.ext", values: ({ locations }) => locations.map(({ path }) => path.slice(0, path.indexOf("/") + 1)) },
 ];
 
+const exclusions = [["vendored", "Vendored files"], ["generated", "Generated files"], ["fork", "Forks"], ["archived", "Archived repositories"]];
+
+/**
+ * A file has one language and one repository, so a second of those means either.
+ * @param {string} query
+ * @param {string} filter
+ */
+const filterURL = (query, filter) => searchURL(query, /^(lang|repo):/.test(filter) ? { allow: filter } : { require: filter });
+
 /**
  * @param {string} query
- * @param {API.Result[]} results those loaded so far, which the choices and their counts come from
+ * @param {string[]} active the filters that it has
  */
-export function filterPanel(query, results) {
-  const active = filtersOf(query);
-  const chips = active.map((filter) => h("a", { class: "chip", href: searchURL(withoutTerm(query, filter)), "aria-label": `Remove ${filter}` }, filter));
+export function filterPanel(query, active) {
+  const chips = active.map((filter) => h("a", { class: "chip", href: searchURL(query, { remove: filter }), "aria-label": `Remove ${filter}`, title: `Remove ${filter}` }, filter));
   const choice = (/** @type {string} */ filter, /** @type {string} */ label, number = "") =>
-    !active.includes(filter) && h("li", {}, h("a", { href: searchURL(withFilter(query, filter)), title: filter }, h("span", {}, label), h("small", {}, number)));
+    !active.includes(filter) && h("li", {}, h("a", { href: filterURL(query, filter), title: filter }, h("span", {}, label), h("small", {}, number)));
 
-  const sections = facets.map(({ title, name, example, values }) => {
-    const choices = tally(results.flatMap((result) => [...new Set(values(result))]));
-    return h("section", { "data-filter": name }, h("h2", {}, title),
-      h("ul", {}, ...choices.map(([value, n]) => choice(name === "path" ? folderFilter(value) : qualifier(name, value), value, String(n)))),
-      typedFilter(query, title, name, example));
-  });
-  const exclusions = [["vendored", "Vendored files"], ["generated", "Generated files"], ["fork", "Forks"], ["archived", "Archived repositories"]];
-  return [
-    chips.length > 0 && h("div", { class: "chips" }, ...chips),
-    ...sections,
-    h("section", {}, h("h2", {}, "Leave out"), h("ul", {}, ...exclusions.map(([kind, label]) => choice(`-is:${kind}`, label)))),
-  ];
+  const lists = facets.map(() => h("ul", {}));
+  const caveat = h("p", { class: "caveat" });
+  const folded = h("details", {}, h("summary", {}, "Filters"), h("div", {}, caveat,
+    ...facets.map(({ title, name, example }, i) => h("section", { "data-filter": name }, h("h2", {}, title), lists[i], typedFilter(query, title, name, example))),
+    h("section", {}, h("h2", {}, "Leave out"), h("ul", {}, ...exclusions.map(([kind, label]) => choice(`-is:${kind}`, label))))));
+  folded.open = matchMedia("(width >= 800px)").matches;
+
+  /**
+   * Offers the values in the results loaded so far.
+   * @param {API.Result[]} results
+   * @param {boolean} complete there are no other results
+   */
+  const show = (results, complete) => {
+    const exact = complete && !results.some((result) => result.more_locations);
+    fill(caveat, !exact && results.length > 0 && `Counts cover only the ${count(results.length, "file")} shown.`);
+    facets.forEach(({ name, values }, i) => {
+      const choices = tally(results.flatMap((result) => [...new Set(values(result))]));
+      fill(lists[i], ...choices.map(([value, n]) => choice(name === "path" ? folderFilter(value) : qualifier(name, value), value, exact ? `${n}` : `${n}+`)));
+    });
+  };
+  // The chips stay in sight when the rest is folded away.
+  const element = h("aside", { class: "filters", "aria-label": "Filters" }, chips.length > 0 && h("div", { class: "chips" }, ...chips), folded);
+  return { element, show };
 }
 
 /**
@@ -65,8 +84,9 @@ function typedFilter(query, title, name, example) {
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     const value = input.value.trim();
-    const isGlob = name === "path" && /^[^\s"]+$/.test(value);
-    navigate(searchURL(withFilter(query, isGlob ? `path:${value}` : qualifier(name, value))));
+    // A path's glob or regex, and a list of languages, are syntax, which quotes would turn into text.
+    const isSyntax = /^[^\s"]+$/.test(value) && (name === "path" || (name === "lang" && value.includes(",")));
+    if (value) navigate(filterURL(query, isSyntax ? `${name}:${value}` : qualifier(name, value)));
   });
   return form;
 }

@@ -45,8 +45,11 @@ export const fileURL = (place) => `/file?${placeQuery(place)}`;
 /** @param {Place} place */
 export const treeURL = (place) => `/tree?${placeQuery(place)}`;
 
-/** @param {string} query */
-export const searchURL = (query) => `/?${new URLSearchParams({ q: query })}`;
+/**
+ * @param {string} query
+ * @param {import("./query.js").Edit} [edit] made when the link is followed
+ */
+export const searchURL = (query, edit) => `/?${new URLSearchParams({ q: query, ...edit })}`;
 
 /**
  * Goes to one of the page's URLs, without loading the page again.
@@ -54,4 +57,9 @@ export const searchURL = (query) => `/?${new URLSearchParams({ q: query })}`;
  */
 export function navigate(url) {
   dispatchEvent(new CustomEvent("spur:navigate", { detail: url }));
+}
+
+/** Loads the current view again, at the reader's position. */
+export function retryView() {
+  dispatchEvent(new Event("spur:retry"));
 }

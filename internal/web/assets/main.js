@@ -1,11 +1,15 @@
 // Starts the page, and shows the view that the URL names. The URL is all the state that a view has.
+import { requests } from "./api.js";
 import { fileView, treeView } from "./browse.js";
 import { queryBox, setQuery, startControls } from "./controls.js";
 import { byId, fill, h } from "./dom.js";
-import { refusalNotice } from "./notices.js";
+import { refusalNotice, slowNotice } from "./notices.js";
+import { currentPosition, measureBars, restorePosition } from "./position.js";
 import { searchView } from "./search.js";
-import { accountLinks, currentSession, signInFromLink, signInView } from "./session.js";
+import { checkSession, knownSession, signInFromLink, signInView, watchSession } from "./session.js";
 import { statusView } from "./status.js";
+
+/** @typedef {import("./position.js").Position} Position */
 
 /**
  * @typedef {object} Page
@@ -14,79 +18,115 @@ import { statusView } from "./status.js";
  * @property {string} [query] for the search box, if that is empty
  * @property {HTMLElement} [focus]
  * @property {() => void} [followHash] called once the content is shown, and when the URL's fragment changes
- * @property {boolean} [keep] Back returns to this content as it was left, without asking again
+ * @property {boolean} [keep] Back returns to this content as it was left, without searching again
+ * @property {boolean} [failed] it stands in for the view, whose position stays saved
  */
 
-/** @typedef {(request: {params: URLSearchParams, session: API.Session, signal: AbortSignal, previous: string}) => Promise<Page>} View */
+/** @typedef {(request: {params: URLSearchParams, session: import("./session.js").Session, signal: AbortSignal, position?: Position}) => Promise<Page>} View */
 
 /** The server's routes, in web.go, are the same. */
 const views = new Map([["/", searchView], ["/file", fileView], ["/tree", treeView], ["/status", statusView], ["/signin", signInView]]);
 
 // Enough to step back through a few refinements of a search.
 const maxKept = 5;
-/** @type {Map<string, {page: Page, scroll: number, focus: Element | null}>} */
+/** @type {Map<string, {page: Page, position: Position}>} */
 const kept = new Map();
 
 /** @type {{url: string, page: Page} | undefined} */
 let shown;
 let loading = new AbortController();
-/** @type {API.Session} */
-let session;
 
 const currentURL = () => location.pathname + location.search;
 
 /** @param {boolean} returning by Back or Forward */
 async function render(returning) {
-  const url = currentURL();
-  const params = new URLSearchParams(location.search);
-  const saved = returning ? kept.get(url) : undefined;
   keepShown();
+  const saved = returning ? kept.get(currentURL()) : undefined;
+  /** @type {Position | undefined} */
+  const position = saved?.position ?? history.state?.position;
   loading.abort();
-  const { signal } = (loading = new AbortController());
+  loading = new AbortController();
+  const { signal } = loading;
+  const params = new URLSearchParams(location.search);
   if (location.pathname === "/") setQuery(params.get("q") ?? "");
   byId("help").hidePopover();
   byId("view").ariaBusy = "true";
 
-  const view = views.get(location.pathname) ?? searchView;
-  const page = saved?.page ?? (await view({ params, session, signal, previous: shown?.url ?? "/" }).catch(failurePage));
+  const load = async () => {
+    // Kept results are shown only to the session that they were found for. If it has changed, this render is aborted.
+    const session = await (saved ? checkSession() : knownSession());
+    const view = views.get(location.pathname) ?? searchView;
+    return saved?.page ?? view({ params, session, signal, position });
+  };
+  const page = await load().catch(failurePage);
   if (signal.aborted) return;
-  display(url, page);
-  scrollTo(0, saved?.scroll ?? 0);
-  if (saved?.focus instanceof HTMLElement) saved.focus.focus({ preventScroll: true });
+  display(page);
+  scrollTo(0, 0);
   page.followHash?.();
+  if (position && !page.failed) restorePosition(position);
 }
 
 function keepShown() {
   if (!shown?.page.keep) return;
   kept.delete(shown.url);
-  kept.set(shown.url, { page: shown.page, scroll: scrollY, focus: document.activeElement });
+  kept.set(shown.url, { page: shown.page, position: currentPosition() });
   for (const url of [...kept.keys()].slice(0, -maxKept)) kept.delete(url);
+}
+
+function savePosition() {
+  if (shown?.url !== currentURL() || shown.page.failed || byId("view").ariaBusy) return;
+  history.replaceState({ ...history.state, position: currentPosition() }, "");
+}
+
+let saveTimer = 0;
+
+/** Browsers limit how often the history may be written. */
+function savePositionSoon() {
+  clearTimeout(saveTimer);
+  saveTimer = setTimeout(savePosition, 300);
+}
+
+/** Drops everything that the server has shown. */
+function forget() {
+  loading.abort();
+  kept.clear();
+  shown = undefined;
+  document.title = "Spur";
+  fill(byId("view"));
+  fill(byId("outcome"));
 }
 
 /**
  * @param {unknown} error
  * @returns {Page}
  */
-const failurePage = (error) => ({ title: "", content: h("div", { class: "browse" }, refusalNotice(error)) });
+const failurePage = (error) => ({ title: "", content: h("div", { class: "browse" }, refusalNotice(error)), failed: true });
 
-/**
- * @param {string} url
- * @param {Page} page
- */
-function display(url, page) {
-  shown = { url, page };
+/** @param {Page} page */
+function display(page) {
+  shown = { url: currentURL(), page };
   const home = page.content.matches(".home");
   document.title = page.title ? `${page.title} · Spur` : "Spur";
   document.body.classList.toggle("at-home", home);
   fill(byId("view"), page.content);
+  fill(byId("outcome"));
   byId("view").ariaBusy = null;
+  measureBars();
   if (page.query && !queryBox.value) setQuery(page.query);
   (home ? queryBox : page.focus)?.focus();
 }
 
 /** @param {string} url */
 function go(url) {
-  if (new URL(url, location.href).href !== location.href) history.pushState(null, "", url);
+  const target = new URL(url, location.href);
+  savePosition();
+  if (target.href !== location.href) history.pushState(target.pathname === "/signin" ? { afterSignIn: location.href } : null, "", url);
+  else history.replaceState({ ...history.state, position: undefined }, "");
+  render(false);
+}
+
+function retry() {
+  savePosition();
   render(false);
 }
 
@@ -110,13 +150,26 @@ function onHistory() {
 
 history.scrollRestoration = "manual";
 startControls();
+requests.addEventListener("slow", (event) => fill(byId("waiting"), /** @type {CustomEvent<boolean>} */ (event).detail && slowNotice()));
 const badLink = await signInFromLink().then(() => undefined, failurePage);
-session = await currentSession();
-fill(byId("account"), ...accountLinks(session));
+watchSession(() => {
+  savePosition();
+  forget();
+  render(false);
+});
 addEventListener("click", onClick);
 addEventListener("popstate", onHistory);
-// The browser may keep this whole page for Back, private results included, past a sign-out.
+addEventListener("resize", measureBars);
+for (const type of ["scroll", "focusin", "click"]) addEventListener(type, savePositionSoon);
+addEventListener("beforeunload", savePosition);
+// The browser may keep this whole page for Back, past a sign-out. So it is kept empty, and loads again.
+addEventListener("pagehide", forget);
 addEventListener("pageshow", (event) => event.persisted && location.reload());
 addEventListener("spur:navigate", (event) => go(/** @type {CustomEvent<string>} */ (event).detail));
-if (badLink) display(currentURL(), badLink);
-else render(false);
+addEventListener("spur:retry", retry);
+if (badLink) {
+  display(badLink);
+  await knownSession().catch(() => {}); // The page already says that something failed.
+} else {
+  render(false);
+}

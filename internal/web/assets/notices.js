@@ -1,7 +1,7 @@
 // Says plainly what went wrong, or what an answer lacks. That there are more results is neither.
 import { Refusal } from "./api.js";
 import { button, count, duration, h } from "./dom.js";
-import { navigate } from "./links.js";
+import { retryView, searchURL } from "./links.js";
 
 /**
  * @param {"info" | "warning" | "error"} level
@@ -12,49 +12,101 @@ export function notice(level, title, ...detail) {
   return h("div", { class: `notice ${level}`, role: level === "error" ? "alert" : "status" }, h("strong", {}, title), h("p", {}, ...detail));
 }
 
-const titles = new Map([
-  ["invalid_query", "This query isn't valid"],
-  ["too_broad", "This query is too broad"],
-  ["not_found", "Not found"],
-  ["unauthenticated", "You aren't signed in"],
-  ["forbidden", "You aren't allowed to see this"],
-  ["snapshot_expired", "These results have expired"],
-  ["rate_limited", "Too many requests"],
-  ["too_large", "This is too large to show"],
-  ["unavailable", "Spur is unavailable"],
+/**
+ * The page's words for each refusal. A hint here replaces one that the API writes for programs.
+ * @type {Map<string, {title: string, hint?: string}>}
+ */
+const wording = new Map([
+  ["invalid_query", { title: "This query isn't valid" }],
+  ["too_broad", { title: "This query is too broad" }],
+  ["not_found", { title: "Not found", hint: "It may have been moved or deleted, or you may not have access to it." }],
+  ["unauthenticated", { title: "You aren't signed in", hint: "Sign in with a current token." }],
+  ["forbidden", { title: "You aren't allowed to see this", hint: "Sign in as someone who is." }],
+  ["snapshot_expired", { title: "These results have expired", hint: "Results last a few minutes. Trying again loads the current ones." }],
+  ["rate_limited", { title: "Too many requests" }],
+  ["too_large", { title: "This is too large to show" }],
+  ["unavailable", { title: "Spur is unavailable" }],
 ]);
 
-const again = (/** @type {string} */ label) => button(label, "link", () => navigate(location.href));
+export const signInLink = () => h("a", { href: "/signin" }, "Sign in");
 
-/** @param {unknown} error */
-export function refusalNotice(error) {
-  if (!(error instanceof Refusal)) return notice("error", "Something went wrong", String(error));
-  const sentence = error.message.replace(/^./, (first) => first.toUpperCase()).replace(/\.?$/, ". ");
-  const element = notice("error", titles.get(error.code) ?? "This can't be shown", sentence, h("span", { class: "hint" }, error.hint));
-  if (["unavailable", "rate_limited", "snapshot_expired"].includes(error.code)) element.append(again("Try again"));
-  const needsSignIn = ["unauthenticated", "forbidden"].includes(error.code) && location.pathname !== "/signin";
-  if (needsSignIn) element.append(h("a", { href: "/signin" }, "Sign in"));
+/** @param {string | undefined} query */
+const suggestionLink = (query) => !!query && h("span", { class: "suggestion" }, "Search for ", h("a", { href: searchURL(query) }, h("code", {}, query)));
+
+export const slowNotice = () => notice("warning", "The server hasn't answered yet", "Still waiting. ", button("Try again", "link", retryView));
+
+/**
+ * @param {unknown} error
+ * @param {{retry?: () => unknown, title?: string}} [options] retry repeats what failed, if that is less than the whole view
+ */
+export function refusalNotice(error, { retry = retryView, title } = {}) {
+  if (!(error instanceof Refusal)) return notice("error", title ?? "Something went wrong", `${error} `, button("Try again", "link", retry));
+  const words = wording.get(error.code);
+  const sentence = error.message.replace(/^[a-z](?=[a-z]* )/, (first) => first.toUpperCase()).replace(/\.?$/, ". ");
+  const hint = (words?.hint ?? error.hint).replace(/ A write has landed.*/, "");
+  const element = notice("error", title ?? words?.title ?? "This can't be shown",
+    error.code !== "snapshot_expired" && sentence, h("span", { class: "hint" }, hint), suggestionLink(error.suggestion));
+  if (["unavailable", "rate_limited"].includes(error.code)) element.append(button("Try again", "link", retry));
+  if (error.code === "snapshot_expired") element.append(button("Try again", "link", retryView));
+  const signedOut = !!document.querySelector('#account a[href="/signin"]');
+  const needsSignIn = ["unauthenticated", "forbidden"].includes(error.code) || (error.code === "not_found" && signedOut);
+  if (needsSignIn && location.pathname !== "/signin") element.append(signInLink());
   return element;
 }
 
-/** @param {API.SearchResponse} page */
-export function pageNotices({ shards, partial_reasons: reasons, hint, oversized_files: oversized = 0, lag }) {
-  const stopped = reasons.includes("budget");
+// What these leave out is a click away.
+const pagingReasons = ["limit", "lines", "locations"];
+const wordedReasons = ["shards_missing", "budget", "oversized_files", "damaged"];
+
+/**
+ * The reasons why matches may be missing for good. One that the page doesn't know is among them.
+ * @param {API.Coverage} answer
+ */
+export const gapsOf = ({ partial_reasons: reasons }) => (reasons ?? []).filter((reason) => !pagingReasons.includes(reason));
+
+/**
+ * @param {API.Coverage} answer
+ * @param {"search" | "export"} job
+ * @param {() => unknown} again
+ */
+export function coverageNotices(answer, job, again) {
+  const { shards, hint, suggestion, oversized_files: oversized = 0, lag } = answer;
+  const gaps = gapsOf(answer);
+  const stopped = gaps.includes("budget");
+  const unknown = gaps.filter((reason) => !wordedReasons.includes(reason));
+  const againButton = () => button(job === "search" ? "Search again" : "Export again", "link", again);
   return [
     shards.missing > 0 &&
       notice("warning", `${shards.missing.toLocaleString("en")} of ${count(shards.total, "shard")} didn't answer`,
-        "Matches on them are missing. What is shown is right. ", again("Search again")),
-    stopped && notice("warning", "The search stopped early", "Some matches may be missing. ", hint),
-    !stopped && !!hint && notice("info", "Hint", hint),
+        "Part of the index is out of reach, so matches are missing. Those that were found are right. ", againButton()),
+    stopped && notice("warning", `The ${job} stopped early`, "Some matches may be missing. ", hint, suggestionLink(suggestion)),
+    gaps.includes("damaged") && damageNotice(answer.damaged ?? []),
+    unknown.length > 0 && notice("warning", "Some matches may be missing", `The server gave this reason: ${unknown.join(", ")}. `, againButton()),
+    !stopped && !!(hint || suggestion) && notice("info", "Hint", hint, suggestionLink(suggestion)),
     oversized > 0 && notice("info", `${count(oversized, "file is", "files are")} too large to search`, "A file over 100 MiB is found by its path only."),
     lag.repos > 0 && lagNotice(lag),
   ];
 }
 
+/**
+ * Lists the first few names, and counts the rest.
+ * @param {string[]} names
+ * @param {number} total
+ */
+function someOf(names, total) {
+  const named = names.slice(0, 5);
+  return named.join(", ") + (total > named.length ? `, and ${count(total - named.length, "other")}` : "");
+}
+
+/** @param {string[]} names */
+function damageNotice(names) {
+  return notice("warning", "Damaged repositories were left out",
+    `Spur has lost part of its copy of ${someOf(names, names.length) || "some repositories"}, and shows no matches from there. An admin can repair that with a full push.`);
+}
+
 /** @param {API.Lag} lag */
 function lagNotice({ repos, behind }) {
-  const named = behind.slice(0, 5).map(({ repo, seconds }) => `${repo} (${duration(seconds)})`);
-  const others = repos > named.length ? `, and ${count(repos - named.length, "other")}` : "";
+  const names = behind.map(({ repo, seconds }) => `${repo} (${duration(seconds)})`);
   return notice("info", `Recent pushes to ${count(repos, "repository", "repositories")} aren't searchable yet`,
-    `Results come from an earlier commit of ${named.join(", ")}${others}.`);
+    `Results come from an earlier commit of ${someOf(names, repos)}.`);
 }

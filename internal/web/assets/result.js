@@ -2,9 +2,9 @@
 import { search } from "./api.js";
 import { codeBlock } from "./code.js";
 import { button, count, h } from "./dom.js";
-import { fileURL, toBytes, treeURL } from "./links.js";
+import { fileURL, navigate, retryView, toBytes, treeURL } from "./links.js";
 import { refusalNotice } from "./notices.js";
-import { qualifier, withFilter } from "./terms.js";
+import { editQuery, qualifier } from "./query.js";
 
 // A result starts with this many lines, so that several files fit on a screen.
 const firstLines = 3;
@@ -13,8 +13,8 @@ const mostLines = 500;
 const mostLocations = 500;
 
 /**
- * The request and the snapshot that a result came from.
- * @typedef {{request: API.SearchRequest, snapshot: string}} Origin
+ * The search that a result came from.
+ * @typedef {{request: API.SearchRequest, snapshot: string, exporting: import("./export.js").Exporter}} Origin
  */
 
 /**
@@ -24,16 +24,61 @@ const mostLocations = 500;
 export function resultCard(result, origin) {
   const [first] = result.locations;
   const place = placeOf(first, origin);
-  const linkTo = (/** @type {number} */ line) => `${fileURL(place)}#L${line}`;
-  const title = pathLink(first, result.lines.length > 0 ? linkTo(result.lines[0].number) : fileURL(place));
+  const title = pathLink(first, matchURL(place, result.lines[0]));
   title.classList.add("stop");
   const header = h("header", {},
     h("h2", {}, h("a", { class: "repo", href: treeURL({ ...place, bytes: "" }) }, first.repo), title),
     result.lossy && h("span", { class: "tag", title: "Invalid bytes are shown as \uFFFD" }, "not UTF-8"),
     result.lines.length === 0 && h("span", { class: "tag" }, "no matching lines"),
     h("span", { class: "language" }, result.language));
-  return h("article", { class: "card result" }, header, ...linesOf(result, origin, linkTo, firstLines), alsoIn(result, origin));
+  const card = h("article", { class: "card result" }, header, ...linesOf(result, origin, firstLines), alsoIn(result, origin));
+  card.addEventListener("click", (event) => {
+    const link = event.target instanceof Element && event.target.closest("code")?.parentElement?.querySelector("a");
+    // A drag selects text to copy, and opens nothing.
+    if (!link || !getSelection()?.isCollapsed) return;
+    title.focus({ preventScroll: true });
+    if (event.ctrlKey || event.metaKey) window.open(link.href);
+    else navigate(link.href);
+  });
+  return card;
 }
+
+/**
+ * Links to a matching line. If that is too long to show whole, the link also names the match's columns.
+ * @param {import("./links.js").Place} place
+ * @param {API.Line | undefined} line
+ */
+function matchURL(place, line) {
+  if (!line) return fileURL(place);
+  const { number, offset, ranges: [range] } = line;
+  if (offset === 0 || !range) return `${fileURL(place)}#L${number}`;
+  return `${fileURL(place)}#L${number}C${offset + range[0] + 1}-L${number}C${offset + range[1] + 1}`;
+}
+
+/**
+ * Runs what a button on a card asks for, and shows a failure beside the button.
+ * @param {string} label
+ * @param {(button: HTMLButtonElement) => Promise<void>} action
+ */
+function moreButton(label, action) {
+  /** @type {HTMLElement | undefined} */
+  let failure;
+  return button(label, "more", async (clicked) => {
+    const title = /** @type {HTMLElement | null | undefined} */ (clicked.closest("article")?.querySelector(".stop"));
+    failure?.remove();
+    try {
+      await action(clicked);
+    } catch (error) {
+      failure = refusalNotice(error, { retry: () => clicked.click() });
+      clicked.after(failure);
+    }
+    // The focus went with the button. Put it back on the card, so that j and k go on from here.
+    if (document.activeElement === document.body) title?.focus({ preventScroll: true });
+  });
+}
+
+/** Says that a second search didn't find a result as it was. */
+const changedNote = () => h("p", { class: "more" }, "This file has changed, or couldn't be searched just now. ", button("Search again", "link", retryView));
 
 /**
  * @param {API.Location} location
@@ -56,39 +101,42 @@ function pathLink({ path }, href) {
  * The first matching lines, and a way to the rest.
  * @param {API.Result} result
  * @param {Origin} origin
- * @param {(line: number) => string} linkTo
  * @param {number} shown
  * @returns {HTMLElement[]}
  */
-function linesOf(result, origin, linkTo, shown) {
+function linesOf(result, origin, shown) {
+  const place = placeOf(result.locations[0], origin);
+  const linkTo = (/** @type {number} */ number) => {
+    const line = result.lines.find((line) => line.number === number);
+    return line ? matchURL(place, line) : `${fileURL(place)}#L${number}`;
+  };
   const code = codeBlock(rowsOf(result.lines, shown), result.language, linkTo);
   const hidden = result.lines.length - shown;
   if (hidden <= 0 && !result.more_lines) return [code];
-  if (shown === mostLines) return [code, h("a", { class: "more", href: linkTo(result.lines[result.lines.length - 1].number) }, "Open the file for the rest")];
+  if (shown === mostLines) return [code, h("a", { class: "more", href: matchURL(place, result.lines.at(-1)) }, "Open the file for the rest")];
 
   const label = result.more_lines ? "Show more matching lines" : `Show ${count(hidden, "more matching line")}`;
-  return [code, button(label, "more", async (more) => {
-    try {
-      const whole = result.more_lines ? await withMoreLines(result, origin) : result;
-      code.remove();
-      more.replaceWith(...linesOf(whole, origin, linkTo, mostLines));
-    } catch (error) {
-      more.replaceWith(refusalNotice(error));
-    }
+  return [code, moreButton(label, async (more) => {
+    const whole = result.more_lines ? await withMoreLines(result, origin) : result;
+    if (!whole) return more.replaceWith(changedNote());
+    code.remove();
+    more.replaceWith(...linesOf(whole, origin, mostLines));
   })];
 }
 
 /**
- * Searches again, in just this file. If it has changed since, the result stays as it was.
+ * Searches again, in just this file. It finds nothing if the file has changed since.
  * @param {API.Result} result
  * @param {Origin} origin
  */
 async function withMoreLines(result, { request }) {
   const [{ repo, path }] = result.locations;
   const exactPath = path.replace(/[^\w-]/gu, (c) => `\\x{${c.codePointAt(0)?.toString(16)}}`);
-  const query = withFilter(withFilter(request.query, qualifier("repo", repo)), `path:/^${exactPath}$/`);
+  const inRepo = await editQuery(request.query, { require: qualifier("repo", repo) });
+  const { query } = await editQuery(inRepo.query, { require: `path:/^${exactPath}$/` });
   const page = await search({ ...request, query, cursor: "", max_lines: mostLines });
-  return page.results.find(({ blob }) => blob === result.blob) ?? result;
+  const found = page.results.find(({ blob }) => blob === result.blob);
+  return found && { ...found, locations: result.locations };
 }
 
 /**
@@ -115,25 +163,21 @@ function rowsOf(lines, shown) {
  * @param {Origin} origin
  * @returns {HTMLDetailsElement | undefined}
  */
-function alsoIn({ blob, locations, more_locations: more }, origin) {
+function alsoIn({ blob, lines, locations, more_locations: more }, origin) {
   const others = locations.slice(1);
   if (others.length === 0) return undefined;
   const number = more ? `more than ${others.length} other places` : count(others.length, "other place");
   const details = h("details", { class: "also" },
     h("summary", {}, `Also in ${number}`, h("span", {}, [...new Set(others.map(({ repo }) => repo))].slice(0, 3).join(", "))),
-    h("ul", {}, ...others.map((other) => h("li", {}, h("span", { class: "repo" }, other.repo), pathLink(other, fileURL(placeOf(other, origin)))))));
-  if (more && locations.length >= mostLocations) details.append(h("p", { class: "more" }, "Export lists every place."));
+    h("ul", {}, ...others.map((other) => h("li", {}, h("span", { class: "repo" }, other.repo), pathLink(other, matchURL(placeOf(other, origin), lines[0]))))));
+  if (more && locations.length >= mostLocations) details.append(origin.exporting.link("Export all, for every place", "more"));
   else if (more) {
-    details.append(button("Show more places", "more", async (clicked) => {
-      try {
-        const page = await search({ ...origin.request, max_lines: 1, context: 0, max_locations: mostLocations });
-        const found = page.results.find((result) => result.blob === blob);
-        const longer = found && alsoIn(found, { ...origin, snapshot: page.snapshot });
-        if (longer) details.replaceWith(Object.assign(longer, { open: true }));
-        else clicked.replaceWith(h("p", { class: "more" }, "The results have changed. Search again to see every place."));
-      } catch (error) {
-        clicked.replaceWith(refusalNotice(error));
-      }
+    details.append(moreButton("Show more places", async (clicked) => {
+      const page = await search({ ...origin.request, max_lines: 1, context: 0, max_locations: mostLocations });
+      const found = page.results.find((result) => result.blob === blob);
+      const longer = found && alsoIn({ ...found, lines }, { ...origin, snapshot: page.snapshot });
+      if (longer) details.replaceWith(Object.assign(longer, { open: true }));
+      else clicked.replaceWith(changedNote());
     }));
   }
   return details;

@@ -1,20 +1,104 @@
-// Signing in and out. A token is exchanged for a cookie at once, and is never stored here.
-import { call } from "./api.js";
-import { button, fill, h } from "./dom.js";
-import { refusalNotice } from "./notices.js";
+// Who the page is signed in as. A token is exchanged for a cookie at once, and is never stored here.
+// All tabs share the cookie, so it can change or end at any time without this page doing anything.
+import { expectSession, Refusal, request, requests, unavailable } from "./api.js";
+import { button, byId, fill, h } from "./dom.js";
+import { notice, refusalNotice, signInLink } from "./notices.js";
 
-/** @returns {Promise<API.Session>} */
-export async function currentSession() {
+/**
+ * @typedef {object} Session
+ * @property {string} id the server's name for the cookie
+ * @property {string} name empty if no one is signed in
+ * @property {boolean} admin
+ * @property {boolean} ended someone was signed in, and no longer is
+ */
+
+const endpoint = "/api/v1/session";
+const otherTabs = new BroadcastChannel("spur-session");
+
+/** @type {Session | undefined} */
+let current;
+let onChange = () => {};
+// Counts checks, so that a late answer can't replace a newer one.
+let checksBegun = 0;
+let checkShown = 0;
+
+/**
+ * Checks the session whenever it may have changed.
+ * @param {() => void} changed must drop everything that the last session was shown
+ */
+export function watchSession(changed) {
+  onChange = changed;
+  // If the server can't be reached, the next request says so.
+  const check = () => checkSession().catch(() => {});
+  requests.addEventListener("unauthenticated", check);
+  otherTabs.addEventListener("message", check);
+  document.addEventListener("visibilitychange", () => document.hidden || check());
+}
+
+/** Asks the server only the first time. */
+export const knownSession = async () => current ?? checkSession();
+
+/**
+ * Asks the server who is signed in, and shows that. It fails if the server can't say.
+ * @returns {Promise<Session>}
+ */
+export async function checkSession() {
+  const check = ++checksBegun;
+  const session = await askSession();
+  if (current && (check < checkShown || current.id === session.id)) return current;
+  const previous = current;
+  session.ended ||= !!previous?.name && !session.name;
+  current = session;
+  checkShown = check;
+  expectSession(session.id);
+  show(session);
+  if (previous) onChange();
+  return session;
+}
+
+/** @returns {Promise<Session>} */
+async function askSession() {
   try {
-    return await (await call("session")).json();
-  } catch {
-    // An expired cookie has now been cleared. Any other fault shows in the view's own request.
-    return { user: "", admin: false };
+    const { headers, body } = await request(endpoint);
+    /** @type {API.Session} */
+    const { user, admin } = JSON.parse(body);
+    return { id: headers.get("Spur-Session") ?? "", name: admin ? "admin" : user, admin, ended: false };
+  } catch (error) {
+    if (!(error instanceof Refusal) || error.code !== "unauthenticated") throw error;
+    // The token has ended, and that refusal has cleared its cookie.
+    return { id: "none", name: "", admin: false, ended: true };
   }
 }
 
+/** @param {Session} session */
+function show({ name, admin, ended }) {
+  if (name) fill(byId("account"), admin && h("a", { href: "/status" }, "Status"), h("span", { class: "user" }, name), button("Sign out", "link", signOut));
+  else fill(byId("account"), signInLink());
+  fill(byId("session"), ended && notice("warning", "You are signed out",
+    "Your sign-in has ended, or you signed out in another tab. Only public repositories are shown. ", signInLink()));
+}
+
+async function signOut() {
+  try {
+    await request(endpoint, { method: "DELETE" });
+  } catch (error) {
+    fill(byId("session"), notice("error", "Signing out failed", "You are still signed in. ",
+      error instanceof Refusal && `${error.hint} `, button("Try again", "link", signOut)));
+    byId("session").scrollIntoView({ block: "nearest" });
+    return;
+  }
+  otherTabs.postMessage("changed");
+  // Loading the page again drops every result that it holds.
+  location.assign("/");
+}
+
 /** @param {string} token */
-const signIn = (token) => call("session", { method: "POST", json: { token } });
+async function signIn(token) {
+  await request(endpoint, { method: "POST", json: { token } });
+  otherTabs.postMessage("changed");
+  const { name } = await askSession();
+  if (!name) throw unavailable("The browser didn't keep the sign-in.", "Allow cookies for this site.");
+}
 
 /** Signs in from a link that ends in #token=, and first takes the token out of the address and the history. */
 export async function signInFromLink() {
@@ -24,19 +108,8 @@ export async function signInFromLink() {
   await signIn(decodeURIComponent(token));
 }
 
-/** @param {API.Session} session */
-export function accountLinks({ user, admin }) {
-  if (!user && !admin) return [h("a", { href: "/signin" }, "Sign in")];
-  const signOut = button("Sign out", "link", async () => {
-    await call("session", { method: "DELETE" });
-    // Loading the page again drops every result that it holds.
-    location.assign("/");
-  });
-  return [admin && h("a", { href: "/status" }, "Status"), h("span", { class: "user" }, admin ? "admin" : user), signOut];
-}
-
 /** @type {import("./main.js").View} */
-export async function signInView({ previous }) {
+export async function signInView() {
   const token = h("input", { id: "token", type: "password", required: "", autocomplete: "off" });
   const problem = h("div", {});
   const form = h("form", { class: "card signin" }, h("h1", {}, "Sign in"),
@@ -46,9 +119,9 @@ export async function signInView({ previous }) {
     event.preventDefault();
     try {
       await signIn(token.value.trim());
-      location.replace(previous.startsWith("/signin") ? "/" : previous);
+      location.replace(history.state?.afterSignIn ?? "/");
     } catch (error) {
-      fill(problem, refusalNotice(error));
+      fill(problem, refusalNotice(error, { retry: () => form.requestSubmit() }));
     }
   });
   return { title: "Sign in", content: form, focus: token };

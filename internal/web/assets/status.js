@@ -1,7 +1,7 @@
 // The admin's view of the cluster.
 import { call } from "./api.js";
-import { button, count, duration, h, milliseconds } from "./dom.js";
-import { navigate, searchURL, treeURL } from "./links.js";
+import { button, count, duration, h, milliseconds, size } from "./dom.js";
+import { retryView, searchURL, treeURL } from "./links.js";
 import { notice } from "./notices.js";
 
 /** @typedef {import("./dom.js").Child} Child */
@@ -9,11 +9,11 @@ import { notice } from "./notices.js";
 /** @type {import("./main.js").View} */
 export async function statusView({ signal }) {
   /** @type {API.Status} */
-  const status = await (await call("status", { signal })).json();
+  const status = JSON.parse((await call("status", { signal })).body);
   const { shards, lag } = status;
   const machines = status.machines.toSorted((a, b) => Number(a.up) - Number(b.up) || a.name.localeCompare(b.name, "en", { numeric: true }));
   const content = h("div", { class: "status" },
-    h("div", { class: "bar" }, h("h1", {}, "Status"), button("Refresh", "", () => navigate(location.href))),
+    h("div", { class: "bar" }, h("h1", {}, "Status"), button("Refresh", "", retryView)),
     shards.serving < shards.total &&
       notice("warning", `${count(shards.total - shards.serving, "shard is", "shards are")} not serving`, "Searches leave them out, and say so."),
     h("dl", { class: "tiles" },
@@ -31,12 +31,6 @@ export async function statusView({ signal }) {
 }
 
 const number = (/** @type {number} */ n) => n.toLocaleString("en");
-
-/** @param {number} bytes */
-function size(bytes) {
-  const power = Math.min(Math.floor(Math.log10(Math.max(bytes, 1)) / 3), 4);
-  return `${(bytes / 1000 ** power).toFixed(power > 0 ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
-}
 
 /** @param {API.Status["machines"][number]} machine */
 function state({ up, draining, serving, shards }) {

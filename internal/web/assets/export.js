@@ -1,0 +1,113 @@
+// Downloads every match of a query. Only an export's last line says whether it is whole,
+// so the page reads all of it before it saves any.
+import { apiURL, open, Refusal, unavailable } from "./api.js";
+import { button, byId, count, fill, h, size } from "./dom.js";
+import { coverageNotices, gapsOf, notice, refusalNotice } from "./notices.js";
+
+// Far more than a closing line takes.
+const tailBytes = 1 << 20;
+
+/**
+ * @typedef {object} Exporter
+ * @property {(label: string, style: string) => HTMLElement} link makes a control that starts the export
+ * @property {HTMLElement} report shows its progress and outcome
+ */
+
+/**
+ * @param {string} query
+ * @param {import("./session.js").Session} session
+ * @returns {Exporter}
+ */
+export function exporter(query, session) {
+  const url = apiURL(`export?${new URLSearchParams({ q: query })}`);
+  const report = h("div", { class: "export", tabindex: "-1" });
+  let running = false;
+
+  /** @param {import("./dom.js").Child[]} notices */
+  const conclude = (...notices) => {
+    fill(report);
+    // The reader may have gone on to another view.
+    fill(report.isConnected ? report : byId("outcome"), ...notices);
+  };
+
+  const run = async () => {
+    if (running) return;
+    running = true;
+    const stop = new AbortController();
+    const progress = h("span", { "aria-hidden": "true" });
+    fill(report, notice("info", "Exporting", "The file is saved once it has all arrived. ", progress, button("Cancel", "link", () => stop.abort())));
+    report.focus();
+    try {
+      const { file, closing } = await download(url, stop.signal, (bytes) => fill(progress, `${size(bytes)} so far. `));
+      const name = gapsOf(closing).length > 0 ? "spur-export-incomplete.jsonl" : "spur-export.jsonl";
+      save(file, name);
+      conclude(savedNotice(closing, name, session), ...coverageNotices(closing, "export", run));
+    } catch (error) {
+      conclude(stop.signal.aborted ? notice("info", "The export was cancelled", "Nothing was saved.")
+        : refusalNotice(error, { retry: run, title: "The export failed, and nothing was saved" }));
+    } finally {
+      running = false;
+    }
+  };
+
+  /** @type {Exporter["link"]} */
+  const link = (label, style) => {
+    const element = h("a", { class: style, href: url, download: "spur-export.jsonl", title: "Download every match as JSON Lines" }, label);
+    element.addEventListener("click", (event) => {
+      event.preventDefault();
+      run();
+    });
+    return element;
+  };
+  return { link, report };
+}
+
+/**
+ * @param {string} url
+ * @param {AbortSignal} signal
+ * @param {(bytes: number) => void} onProgress
+ * @returns {Promise<{file: Blob, closing: API.ExportDone}>}
+ */
+async function download(url, signal, onProgress) {
+  const response = await open(url, { signal });
+  let bytes = 0;
+  const counter = new TransformStream({
+    transform(/** @type {Uint8Array} */ chunk, output) {
+      bytes += chunk.length;
+      onProgress(bytes);
+      output.enqueue(chunk);
+    },
+  });
+  let file, last;
+  try {
+    file = await new Response(response.body?.pipeThrough(counter), { headers: { "Content-Type": "application/x-ndjson" } }).blob();
+    const tail = (await file.slice(-tailBytes).text()).trimEnd();
+    last = JSON.parse(tail.slice(tail.lastIndexOf("\n") + 1));
+  } catch {
+    // The connection broke, or the last line is half of one.
+  }
+  if (last?.error) throw new Refusal(last.error);
+  if (!file || !last?.done) throw unavailable(`It was cut off after ${size(bytes)}.`, "Check your connection, then try again.");
+  return { file, closing: last };
+}
+
+/**
+ * @param {Blob} file
+ * @param {string} name
+ */
+function save(file, name) {
+  const href = URL.createObjectURL(file);
+  h("a", { href, download: name }).click();
+  // The browser doesn't say when it has begun to read the file.
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
+}
+
+/**
+ * @param {API.ExportDone} closing
+ * @param {string} name
+ * @param {import("./session.js").Session} session
+ */
+function savedNotice(closing, name, session) {
+  const saved = `${name} lists ${count(closing.files, "file")}${session.name ? "" : ", from public repositories only"}.`;
+  return gapsOf(closing).length > 0 ? notice("warning", "The export is incomplete", saved) : notice("info", "The export is saved", saved);
+}

@@ -1,0 +1,47 @@
+// Edits a query. The server does that (edit.go), since only its parser knows where a term ends.
+import { Refusal, request } from "./api.js";
+
+/**
+ * One change to a query. A filter is a qualifier with its value, such as lang:go. `allow` makes it
+ * an alternative to the filters of its kind, and `require` a further condition.
+ * @typedef {{require?: string, allow?: string, remove?: string, case?: string}} Edit
+ */
+
+/**
+ * @typedef {object} EditedQuery
+ * @property {string} query
+ * @property {string[]} filters those that can be removed
+ * @property {boolean} exact_case
+ */
+
+/**
+ * @param {string} query
+ * @param {Edit} edit
+ * @param {AbortSignal} [signal]
+ * @returns {Promise<EditedQuery>}
+ */
+export async function editQuery(query, edit, signal) {
+  const { body } = await request(`/edit-query?${new URLSearchParams({ q: query, ...edit })}`, { signal });
+  const answer = JSON.parse(body);
+  if (answer.error) throw new Refusal(answer.error);
+  return answer;
+}
+
+/**
+ * The edit that a filter's link asks for.
+ * @param {URLSearchParams} params
+ * @returns {Edit | undefined}
+ */
+export function editOf(params) {
+  const asked = [...params].find(([name]) => ["require", "allow", "remove", "case"].includes(name));
+  return asked && Object.fromEntries([asked]);
+}
+
+/**
+ * Writes a qualifier whose value is taken as it stands.
+ * @param {string} name
+ * @param {string} value
+ */
+export function qualifier(name, value) {
+  return /^[\w.+#-][\w./+#-]*$/.test(value) ? `${name}:${value}` : `${name}:"${value.replace(/["\\]/g, "\\$&")}"`;
+}

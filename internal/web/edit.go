@@ -1,0 +1,71 @@
+package web
+
+import (
+	"errors"
+	"net/http"
+	"net/url"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/search/query"
+)
+
+// editedQuery is a query, and what the page's controls need to know of it.
+type editedQuery struct {
+	Query     string   `json:"query"`
+	Filters   []string `json:"filters"`
+	ExactCase bool     `json:"exact_case"`
+	// Error says why the edit wasn't made.
+	Error *api.Error `json:"error,omitempty"`
+}
+
+// serveEdit edits a query for the page's filters, so that the page needs no parser of its own.
+// It reads no data, and so needs no credentials.
+func serveEdit(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Cache-Control", "no-store")
+	_ = api.Encode(w, edit(r.URL.Query())) // If the client has gone, there is no one to tell.
+}
+
+func edit(params url.Values) editedQuery {
+	src := params.Get("q")
+	draft, err := query.NewDraft(src)
+	if err != nil {
+		return editedQuery{Query: src, Filters: []string{}} // Searching for it will say what is wrong.
+	}
+	unchanged := describe(src, draft)
+	text, err := apply(draft, params)
+	if err == nil {
+		draft, err = query.NewDraft(text)
+	}
+	if err != nil {
+		unchanged.Error, _ = errors.AsType[*api.Error](err)
+		return unchanged
+	}
+	return describe(text, draft)
+}
+
+func describe(text string, draft *query.Draft) editedQuery {
+	return editedQuery{Query: text, Filters: append([]string{}, draft.Filters()...), ExactCase: draft.ExactCase()}
+}
+
+// apply makes the one edit that params names, if any.
+func apply(draft *query.Draft, params url.Values) (string, error) {
+	var err error
+	switch {
+	case params.Has("require"):
+		err = draft.Require(params.Get("require"))
+	case params.Has("allow"):
+		err = draft.Allow(params.Get("allow"))
+	case params.Has("remove"):
+		draft.Remove(params.Get("remove"))
+	case params.Has("case"):
+		draft.SetExactCase(params.Get("case") == "yes")
+	default:
+		return params.Get("q"), nil
+	}
+	if err != nil {
+		return "", err
+	}
+	return draft.Text()
+}

@@ -1,0 +1,133 @@
+package web_test
+
+import (
+	"net/http"
+	"strings"
+	"sync/atomic"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/test/harness"
+)
+
+// signInAndSearch ends with a private result on the page, and returns the token.
+func signInAndSearch(b *tab, c *harness.Cluster) string {
+	token, err := c.Admin.NewToken(b.t.Context(), "ada", 3600)
+	require.NoError(b.t, err)
+	b.open(search("classified") + "#token=" + token)
+	b.expectTexts("mark", "classified")
+	return token
+}
+
+// dropCookie ends the session without a word to the page.
+func (b *tab) dropCookie() { b.eval(`fetch("/api/v1/session", {method: "DELETE"})`) }
+
+func (b *tab) expectSignedOut() {
+	b.t.Helper()
+	b.expectSays(".notice", "You are signed out")
+	b.expectTexts("#account a", "Sign in")
+	b.expectTexts(".empty h2", "No matches in public repositories")
+	b.expectCount(".result", 0)
+}
+
+func signOutElsewhere(b *tab, c *harness.Cluster) {
+	signInAndSearch(b, c)
+	other := b.sibling()
+	other.open("/")
+	other.click("#account button")
+	other.expectTexts("#account a", "Sign in")
+	b.expectSignedOut()
+
+	other.open("/signin#token=" + c.AdminToken)
+	b.expectTexts(".user", "admin")
+	b.expectTexts("mark", "classified")
+	b.expectCount(".notice", 0)
+}
+
+func tokenEnds(b *tab, c *harness.Cluster) {
+	revoke := func(token string) {
+		request, err := http.NewRequestWithContext(b.t.Context(), http.MethodDelete, c.URL+"/api/v1/tokens", strings.NewReader(`{"token": "`+token+`"}`))
+		require.NoError(b.t, err)
+		request.Header.Set("Authorization", "Bearer "+c.AdminToken)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(b.t, err)
+		defer response.Body.Close()
+		require.Equal(b.t, http.StatusOK, response.StatusCode)
+	}
+	revoke(signInAndSearch(b, c))
+	b.typeInto("#q", "\r")
+	b.expectSignedOut()
+	b.screenshot("signed-out")
+
+	b.open("/signin")
+	revoke(signInAndSearch(b, c))
+	b.do(chromedp.Reload())
+	b.expectSignedOut()
+}
+
+func exportAfterSignOut(b *tab, c *harness.Cluster) {
+	signInAndSearch(b, c)
+	b.allowDownloads()
+	b.dropCookie()
+	require.Equal(b.t, "401", b.eval(`fetch(document.querySelector("a[download]").href).then((r) => r.status)`))
+	b.click("a[download]")
+	b.expectSignedOut()
+	require.Empty(b.t, harness.Files(b.downloads))
+}
+
+func backAfterSignOut(b *tab, c *harness.Cluster) {
+	signInAndSearch(b, c)
+	b.click(".result .stop")
+	b.expectCount(".file", 1)
+	b.dropCookie()
+	b.eval("history.back()")
+	b.expectSignedOut()
+
+	// Leaving for another document lets the browser keep this one whole.
+	b.open("/signin")
+	signInAndSearch(b, c)
+	b.eval(`addEventListener("pageshow", () => localStorage.setItem("restored", document.querySelectorAll(".result").length))`)
+	b.open("/signin")
+	b.dropCookie()
+	b.eval("history.back()")
+	b.expectSays(".empty", "Only public repositories were searched")
+	b.expect(`localStorage.getItem("restored") ?? 0`, "0")
+}
+
+func signOutFails(b *tab, c *harness.Cluster) {
+	var mended atomic.Bool
+	b.throughProxy(func(response *http.Response) error {
+		if isCall(response, http.MethodDelete, "session") && !mended.Load() {
+			return refuse(response, api.CodeUnavailable, "Try again shortly.")
+		}
+		return nil
+	})
+	signInAndSearch(b, c)
+	b.click("#account button")
+	b.expectSays(".notice.error", "You are still signed in")
+	b.expectTexts(".user", "ada")
+	mended.Store(true)
+	b.click(".notice.error button")
+	b.expectTexts("#account a", "Sign in")
+}
+
+func sessionUnknown(b *tab, c *harness.Cluster) {
+	var broken atomic.Bool
+	b.throughProxy(func(response *http.Response) error {
+		if isCall(response, http.MethodGet, "session") && broken.Load() {
+			return refuse(response, api.CodeUnavailable, "Try again shortly.")
+		}
+		return nil
+	})
+	signInAndSearch(b, c)
+	broken.Store(true)
+	b.do(chromedp.Reload())
+	b.expectTexts(".notice.error strong", "Spur is unavailable")
+	b.expectCount("#account a", 0)
+	broken.Store(false)
+	b.click(".notice.error button")
+	b.expectTexts(".user", "ada")
+	b.expectTexts("mark", "classified")
+}
