@@ -16,7 +16,7 @@ const searchDescription = `Search code with GitHub's code search syntax. Files c
 
 word  "two words"  /regex/   a literal or a Go (RE2) regex, in the content or the path; matched line by line; case is ignored
 a b   a OR b   NOT a   ( )   combined on whole files
-repo:owner/name  org:owner  lang:go  path:*.go  path:/regex/  content:word  -is:vendored  -is:generated  case:yes
+repo:owner/name  org:owner  lang:go  path:*.go  path:/regex/  content:word  -is:vendored  -is:generated  -is:test  case:yes
 
 Examples: /func \w+Error\(/ lang:go     "connection refused" org:acme -path:test     repo:acme/api path:*.md
 

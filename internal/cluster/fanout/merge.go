@@ -25,6 +25,7 @@ func mergeSearch(req *wire.SearchRequest, parts []part[*wire.SearchResponse]) *w
 		} else {
 			maps.Copy(merged.Oversized, resp.Oversized)
 		}
+		merged.Obstacles |= resp.Obstacles
 		merged.Work.Add(resp.Work)
 	}
 	slices.SortFunc(merged.Hits, func(a, b *wire.Hit) int { return bytes.Compare(a.Key, b.Key) })

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -145,6 +146,7 @@ func (e *export) account(resp *wire.SearchResponse, silent *roaring.Bitmap) bool
 	defer e.mu.Unlock()
 	e.gaps.missing.Or(silent)
 	e.gaps.oversized += countOversized(resp)
+	e.gaps.obstacles |= query.Obstacles(resp.Obstacles)
 	e.verified += resp.Work.GetVerifiedBytes()
 	if e.verified > exportBytes && len(resp.Covered) > 0 {
 		e.gaps.outOfBudget = true

@@ -1,6 +1,7 @@
 package searcher
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -23,6 +24,11 @@ func (j *job) advise(ctx context.Context, empty bool) query.Advice {
 		Empty: empty, Absent: j.begin.Absent,
 		Readable: func(names []query.Term) []bool { return j.readable(ctx, names) },
 	})
+	if empty {
+		files := j.query.Explain(j.gaps.obstacles)
+		advice.Hint = strings.TrimSpace(advice.Hint + " " + files.Hint)
+		advice.Suggestion = cmp.Or(advice.Suggestion, files.Suggestion)
+	}
 	if j.gaps.outOfBudget {
 		advice.Hint = strings.TrimSpace("The search stopped before it had read every candidate. " + narrowing + " " + advice.Hint)
 	}

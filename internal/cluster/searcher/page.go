@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -153,6 +154,7 @@ func (p *page) take(resp *wire.SearchResponse) {
 	p.lose(unheard(p.shards, resp.Answered))
 	p.hits = append(p.hits, resp.Hits...)
 	p.gaps.oversized = max(p.gaps.oversized, countOversized(resp))
+	p.gaps.obstacles |= query.Obstacles(resp.Obstacles)
 	p.gaps.outOfBudget = p.gaps.outOfBudget || resp.OutOfBudget
 	if p.after = resp.Covered; len(p.after) == 0 {
 		p.after = p.until

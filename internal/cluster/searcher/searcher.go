@@ -66,6 +66,7 @@ type gaps struct {
 	missing     *roaring.Bitmap
 	outOfBudget bool
 	oversized   int
+	obstacles   query.Obstacles
 }
 
 func (s *Searcher) start(ctx context.Context, req *wire.BeginRequest) (*job, error) {

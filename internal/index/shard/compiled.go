@@ -6,6 +6,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/search/match"
 	"github.com/spur-search/spur/internal/search/planner"
 	"github.com/spur-search/spur/internal/search/query"
@@ -25,6 +26,9 @@ type compiled struct {
 	contentTerms, lineTerms []int
 	// readsRepo means that some term tells apart two repositories that have a blob at one path.
 	readsRepo bool
+	// dialects holds, for each language term, all the languages that it finds.
+	dialects  [][]string
+	obstacles query.Obstacles
 }
 
 type pattern struct {
@@ -44,10 +48,13 @@ func compile(source string) (*compiled, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &compiled{Query: q, patterns: make([]pattern, len(q.Terms))}
+	c := &compiled{Query: q, patterns: make([]pattern, len(q.Terms)), dialects: make([][]string, len(q.Terms)), obstacles: q.Obstacles()}
 	for i, term := range q.Terms {
 		if term.Pattern != nil {
 			c.patterns[i] = compilePattern(term.Pattern)
+		}
+		if term.Kind == query.Language {
+			c.dialects[i] = linguist.WithDialects(term.Name)
 		}
 		if readsContent(term.Kind) {
 			c.contentTerms = append(c.contentTerms, i)
@@ -78,19 +85,6 @@ func readsContent(kind query.Kind) bool { return kind == query.Text || kind == q
 
 func readsRepo(kind query.Kind) bool {
 	return kind == query.Repo || kind == query.Org || kind == query.Fork || kind == query.Archived
-}
-
-// needsContent reports whether any term under e reads content.
-func (c *compiled) needsContent(e *query.Expr) bool {
-	if e.Op == query.Leaf {
-		return readsContent(c.Terms[e.Term].Kind)
-	}
-	for _, kid := range e.Kids {
-		if c.needsContent(kid) {
-			return true
-		}
-	}
-	return false
 }
 
 // iterate combines the iterators that leaf gives into one that yields a superset of where e

@@ -53,7 +53,7 @@ func (r *request) newCoverer(s *shardView) *coverer {
 
 func (c *coverer) cover(e *query.Expr) cover {
 	switch {
-	case !c.needsContent(e):
+	case !c.ReadsContent(e):
 		return cover{places: c.places(e)}
 	case e.Op == query.And:
 		return c.coverAnd(e)
@@ -85,7 +85,7 @@ func (c *coverer) coverAnd(e *query.Expr) cover {
 	var covers []cover
 	for _, kid := range e.Kids {
 		var s side
-		if c.needsContent(kid) {
+		if c.ReadsContent(kid) {
 			covers = append(covers, c.cover(kid))
 			if last := len(covers) - 1; covers[last].empty() {
 				return cover{}

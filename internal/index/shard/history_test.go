@@ -208,7 +208,7 @@ func (h *history) query(depth int) string {
 	word := pick(h.Rand, vocabulary...)
 	return pick(h.Rand, word, word, word, "content:"+word, fmt.Sprint("rare", h.IntN(300)), `/\w+ rare\d5$/`, `/\d\n`+word+`/`,
 		"/"+word+"|omega/", "path:"+word, "path:*.go", "path:/^pkg1/", fmt.Sprint("repo:o/", h.Uint32N(h.lastRepo+2)), fmt.Sprint("org:", h.IntN(4)),
-		"lang:go", "lang:python", "is:vendored", "is:generated", "is:fork", "is:archived")
+		"lang:go", "lang:python", "is:vendored", "is:generated", "is:fork", "is:archived", "is:test", "is:binary", "is:lossy")
 }
 
 func (h *history) caller() access.Reader {

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/access"
@@ -151,11 +150,17 @@ func (q *modelQuery) holds(p *modelPlace, i int) bool {
 		}
 		return ownerOfList(w.List()) == q.view.Names[i]
 	case query.Language:
-		return strings.EqualFold(p.class.Language, term.Name)
+		return slices.Contains(linguist.WithDialects(term.Name), p.class.Language)
 	case query.Vendored:
 		return p.class.Vendored
 	case query.Generated:
 		return p.class.Generated
+	case query.Test:
+		return p.class.Test
+	case query.Binary:
+		return q.contents[p.id].Binary
+	case query.Lossy:
+		return q.contents[p.id].Lossy
 	case query.Fork:
 		return w.IsFork()
 	default:

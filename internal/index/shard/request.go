@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -197,18 +198,19 @@ func (r *request) holdsAt(term int, at locations.Ref) bool {
 	case query.Org:
 		return at.Owner() == r.name(term) && at.Owner() != 0
 	case query.Language:
-		return at.Language() == t.Name
-	case query.Vendored:
-		return at.Flags()&locations.Vendored != 0
-	case query.Generated:
-		return at.Flags()&locations.Generated != 0
-	case query.Fork:
-		return at.Word().IsFork()
-	case query.Archived:
-		return at.Word().IsArchived()
-	default:
+		return slices.Contains(r.dialects[term], at.Language())
+	case query.Content:
 		return false
+	default:
+		return at.Is(propertyOf[t.Kind])
 	}
+}
+
+// propertyOf gives what each is: term asks of a location.
+var propertyOf = [...]locations.Kind{
+	query.Vendored: locations.IsVendored, query.Generated: locations.IsGenerated, query.Test: locations.IsTest,
+	query.Fork: locations.IsFork, query.Archived: locations.IsArchived,
+	query.Binary: locations.IsBinary, query.Lossy: locations.IsLossy, query.CROnly: locations.IsCROnly,
 }
 
 // positions returns a superset of a run's positions for which holdsAt is true.
@@ -222,15 +224,21 @@ func (r *request) positions(term int, in *locations.Run) segment.Iterator {
 	case query.Org:
 		list = in.With(locations.ByOwner, r.name(term))
 	case query.Language:
-		list = in.WithLanguage(t.Name)
-	case query.Vendored:
-		list = in.With(locations.IsVendored, 0)
-	case query.Generated:
-		list = in.With(locations.IsGenerated, 0)
-	case query.Fork:
-		list = in.With(locations.IsFork, 0)
-	case query.Archived:
-		list = in.With(locations.IsArchived, 0)
+		return withLanguages(in, r.dialects[term])
+	case query.Content:
+		return segment.Empty
+	default:
+		list = in.With(propertyOf[t.Kind], 0)
 	}
 	return &list
+}
+
+func withLanguages(in *locations.Run, names []string) segment.Iterator {
+	var lists []segment.Iterator
+	for _, name := range names {
+		if list := in.WithLanguage(name); len(list) > 0 {
+			lists = append(lists, &list)
+		}
+	}
+	return segment.Or(lists...)
 }

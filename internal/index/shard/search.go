@@ -8,7 +8,6 @@ import (
 
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/shard/locations"
-	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -67,6 +66,9 @@ func (s *scan) serve(req *wire.SearchRequest) error {
 	s.resp.Work, s.err, s.deadline = s.work, nil, time.Time{} // The count must be whole.
 	if req.CountOversized && len(s.contentTerms) > 0 {
 		s.countOversized()
+		if len(req.After) == 0 && len(s.resp.Hits) == 0 {
+			s.resp.Obstacles = uint32(s.findObstacles())
+		}
 	}
 	return s.err
 }
@@ -227,12 +229,7 @@ func (s *scan) countOversized() {
 			if !s.spend(costOfSeek) {
 				return
 			}
-			if !s.canRead(at) || s.Eval(func(term int) query.Tri {
-				if readsContent(s.Terms[term].Kind) {
-					return query.Maybe
-				}
-				return tri(s.holdsAt(term, at))
-			}) == query.No {
+			if !s.inScope(at) {
 				continue
 			}
 			if s.resp.Oversized == nil {

@@ -3,10 +3,10 @@ package linguist
 import (
 	"strings"
 
-	"github.com/go-enry/go-enry/v2"
 	"github.com/go-enry/go-enry/v2/data"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/search/query"
 )
 
 // Attributes is what a push said of one file, which overrides the rules. Zero says nothing.
@@ -27,7 +27,7 @@ const (
 // PackAttributes leaves out a language that Linguist doesn't know, as GitHub does.
 func PackAttributes(given api.Attributes) Attributes {
 	packed := said(given.Vendored)<<vendoredShift | said(given.Generated)<<generatedShift | said(given.Test)<<testShift
-	if name, ok := Named(given.Language); ok {
+	if name, ok := query.LookUpLanguage(strings.ToLower(given.Language)); ok {
 		packed |= Attributes(data.IDByLanguage[name]+1) << languageShift
 	}
 	return packed
@@ -65,23 +65,3 @@ func (a Attributes) property(shift int, byRule bool) bool {
 		return byRule
 	}
 }
-
-// Named returns Linguist's own name for a language, given a name or an alias in any case.
-// A hyphen may stand for a space, as it must in .gitattributes.
-func Named(alias string) (name string, ok bool) {
-	if name, ok := enry.GetLanguageByAlias(alias); ok {
-		return name, true
-	}
-	if name, ok := byHyphenatedName[strings.ToLower(alias)]; ok {
-		return name, true
-	}
-	return "", false
-}
-
-var byHyphenatedName = func() map[string]string {
-	names := map[string]string{}
-	for name := range data.IDByLanguage {
-		names[strings.ToLower(strings.ReplaceAll(name, " ", "-"))] = name
-	}
-	return names
-}()

@@ -134,6 +134,7 @@ var moreDialects = map[string][]string{
 	"SQL":      {"HiveQL", "PLSQL", "PLpgSQL", "SQLPL", "TSQL"},
 	"JSON":     {"JSON5", "JSONLD", "OASv2-json", "OASv3-json"},
 	"YAML":     {"MiniYAML", "OASv2-yaml", "OASv3-yaml"},
+	"XML":      {"Ant Build System"},
 	"Kotlin":   {"Gradle Kotlin DSL"},
 	"Groovy":   {"Gradle"},
 	"PHP":      {"Blade", "HTML+PHP"},

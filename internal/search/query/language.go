@@ -39,8 +39,8 @@ var languageKeys = sync.OnceValue(func() map[string]string {
 	return keys
 })
 
-// lookUpLanguage takes, in lower case, a name or alias in any spelling, or an extension that only one language has.
-func lookUpLanguage(name string) (language string, ok bool) {
+// LookUpLanguage takes, in lower case, a name or alias in any spelling, or an extension that only one language has.
+func LookUpLanguage(name string) (language string, ok bool) {
 	if language, ok := data.LanguageByAliasMap[strings.ReplaceAll(name, " ", "_")]; ok {
 		return language, true
 	}

@@ -283,10 +283,10 @@ func (p *parser) nameTerm(t token) (Term, error) {
 		if kind := slices.Index(kindNames[:], name); kind >= int(Vendored) {
 			return Term{Kind: Kind(kind)}, nil
 		}
-		return Term{}, invalid(p.src, t.at, "Use is:vendored, is:generated, is:fork or is:archived.", "is: doesn't know %q", t.value).
+		return Term{}, invalid(p.src, t.at, "Use is:vendored, is:generated, is:test, is:fork, is:archived, is:binary, is:lossy or is:cr-only.", "is: doesn't know %q", t.value).
 			mend(p.likelyClass(t))
 	default:
-		if language, ok := lookUpLanguage(name); ok {
+		if language, ok := LookUpLanguage(name); ok {
 			return Term{Kind: Language, Name: language}, nil
 		}
 		return Term{}, p.unknownLanguage(t)

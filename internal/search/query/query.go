@@ -43,9 +43,15 @@ const (
 	Generated
 	Fork
 	Archived
+	Test
+	Binary
+	Lossy
+	CROnly
 )
 
-var kindNames = [...]string{"text", "content", "path", "repo", "org", "language", "vendored", "generated", "fork", "archived"}
+var kindNames = [...]string{
+	"text", "content", "path", "repo", "org", "language", "vendored", "generated", "fork", "archived", "test", "binary", "lossy", "cr-only",
+}
 
 func (k Kind) String() string { return kindNames[k] }
 

@@ -151,7 +151,7 @@ func (p *parser) unknownLanguage(t token) error {
 	}
 	if next := p.neighbour(t, 1); isOnly && next.isText() {
 		joined := strings.Trim(t.value+"-"+next.value, "'`")
-		if _, ok := lookUpLanguage(strings.ToLower(joined)); ok {
+		if _, ok := LookUpLanguage(strings.ToLower(joined)); ok {
 			return fault.mend(edit{t.valueAt, next.end, joined})
 		}
 	}

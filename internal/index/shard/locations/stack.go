@@ -50,6 +50,11 @@ func (s Stack) LiveIn(epoch uint64, positions func(*Run) []uint32) iter.Seq[Ref]
 	}
 }
 
+// LiveUnder reports whether e makes its location live at an epoch, given the runs that are newer than its own.
+func (e Ref) LiveUnder(newer Stack, epoch uint64) bool {
+	return e.governs(epoch, newer.Find(e.Blob(), nil))
+}
+
 // governs reports whether e makes its location live at an epoch, given the blob's events in newer runs.
 func (e Ref) governs(epoch uint64, newer Spans) bool {
 	row := e.row()

@@ -1,0 +1,82 @@
+package shard
+
+import (
+	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/shard/locations"
+	"github.com/spur-search/spur/internal/search/query"
+)
+
+// fewToTest locations cost less to test one by one than the lookups that would narrow them.
+const fewToTest = 48
+
+var obstacleLists = []struct {
+	obstacle query.Obstacles
+	kind     locations.Kind
+}{
+	{query.BinarySources, locations.IsBinarySource},
+	{query.LossyFiles, locations.IsLossy},
+	{query.Notebooks, locations.IsNotebook},
+	{query.CROnlyFiles, locations.IsCROnly},
+}
+
+// findObstacles says what may have kept the scan from a hit. One location in any of the request's
+// shards proves an obstacle, and runs list those locations, so it reads no content and seldom more than a few rows.
+func (s *scan) findObstacles() (found query.Obstacles) {
+	for _, list := range obstacleLists {
+		if s.obstacles&list.obstacle == 0 {
+			continue
+		}
+		for _, s.reading = range s.shards {
+			if s.hasInScope(list.kind) {
+				found |= list.obstacle
+				break
+			}
+		}
+	}
+	return found
+}
+
+// hasInScope reports whether the shard being read has a live location in scope with a property.
+func (s *scan) hasInScope(kind locations.Kind) bool {
+	for i, in := range s.reading.stack {
+		list := in.With(kind, 0)
+		if len(list) == 0 {
+			continue
+		}
+		positions := s.narrowToScope(in, list)
+		for position := positions.Seek(0); position != segment.End && s.spend(costOfTest); position = positions.Seek(position + 1) {
+			at := in.At(position)
+			if s.inScope(at) && at.LiveUnder(s.reading.stack[i+1:], s.view.ContentEpoch) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// narrowToScope returns a part of list that holds all of it that the qualifiers allow.
+func (s *scan) narrowToScope(in *locations.Run, list locations.List) segment.Iterator {
+	if len(list) <= fewToTest {
+		return &list
+	}
+	allowed := iterate(s.Root, func(term int) segment.Iterator {
+		if readsContent(s.Terms[term].Kind) {
+			return nil
+		}
+		return s.positions(term, in)
+	})
+	if allowed == nil {
+		return &list
+	}
+	return segment.And(&list, allowed)
+}
+
+// inScope reports whether the caller can read a location, and the qualifiers don't rule it out.
+func (s *scan) inScope(at locations.Ref) bool {
+	return s.canRead(at) && s.Eval(func(term int) query.Tri {
+		if readsContent(s.Terms[term].Kind) {
+			return query.Maybe
+		}
+		return tri(s.holdsAt(term, at))
+	}) != query.No
+}
