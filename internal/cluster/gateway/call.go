@@ -179,7 +179,11 @@ func (c *call) refusalOf(err error) *api.Error {
 	if refusal, ok := errors.AsType[*api.Error](err); ok {
 		return refusal
 	}
-	return api.Errorf(api.CodeUnavailable, "Try again shortly. A write has landed whole or not at all.",
+	hint := "Try again shortly."
+	if mayWrite := c.caller.GetAdmin() && !c.byCookie; mayWrite {
+		hint += " A write has landed whole or not at all."
+	}
+	return api.Errorf(api.CodeUnavailable, hint,
 		"a part of the cluster isn't answering; the gateway's log has the cause, under request %s", c.id)
 }
 
