@@ -41,10 +41,8 @@ func piecesOf(src string) ([]piece, error) {
 	var pieces []piece
 	space := " "
 	for i, t := range tokens[:len(tokens)-1] {
-		written := src[t.at:tokens[i+1].at]
-		text := strings.TrimRight(written, " \t\r\n")
-		pieces = append(pieces, piece{t, space, text})
-		space = written[len(text):]
+		pieces = append(pieces, piece{t, space, src[t.at:t.end]})
+		space = src[t.end:tokens[i+1].at]
 	}
 	return pieces, nil
 }
@@ -259,8 +257,8 @@ func (d *Draft) SetExactCase(exact bool) {
 
 // isSpare reports whether no operator or group would be left without a term if piece i went.
 func (d *Draft) isSpare(i int) bool {
-	followsTerm := slices.Contains([]tokenKind{tokenTerm, tokenCase, tokenClose}, d.kindAt(i-1))
-	leadsTerm := slices.Contains([]tokenKind{tokenTerm, tokenCase, tokenOpen, tokenNot}, d.kindAt(i+1))
+	followsTerm := i > 0 && d.pieces[i-1].endsTerm()
+	leadsTerm := i+1 < len(d.pieces) && d.pieces[i+1].startsTerm()
 	return followsTerm || leadsTerm || len(d.pieces) == 1
 }
 
@@ -277,10 +275,8 @@ func (d *Draft) Text() (string, error) {
 			return text, nil
 		}
 	}
-	return "", api.Errorf(api.CodeInvalidQuery, "Edit the query in the search box.", "this filter can't be changed without changing the rest of the query")
+	return "", api.Errorf(api.CodeInvalidQuery, "Edit the query in the search box.", "this filter would change how the rest of the query is read")
 }
-
-var escaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 
 // spell puts quotes around the bare literals that quoting picks.
 func (d *Draft) spell(quoting func(piece) bool) string {
@@ -293,10 +289,8 @@ func (d *Draft) spell(quoting func(piece) bool) string {
 			text.WriteString(p.text)
 			continue
 		}
-		if p.qualifier != "" {
-			text.WriteString(p.text[:strings.IndexByte(p.text, ':')+1])
-		}
-		text.WriteString(`"` + escaper.Replace(p.value) + `"`)
+		qualifier := p.text[:p.valueAt-p.at]
+		text.WriteString(qualifier + Quote(p.value))
 	}
 	return text.String()
 }

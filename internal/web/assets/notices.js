@@ -43,7 +43,7 @@ export function refusalNotice(error, { retry = retryView, title } = {}) {
   if (!(error instanceof Refusal)) return notice("error", title ?? "Something went wrong", `${error} `, button("Try again", "link", retry));
   const words = wording.get(error.code);
   const sentence = error.message.replace(/^[a-z](?=[a-z]* )/, (first) => first.toUpperCase()).replace(/\.?$/, ". ");
-  const hint = (words?.hint ?? error.hint).replace(/ A write has landed.*/, "");
+  const hint = words?.hint ?? error.hint;
   const element = notice("error", title ?? words?.title ?? "This can't be shown",
     error.code !== "snapshot_expired" && sentence, h("span", { class: "hint" }, hint), suggestionLink(error.suggestion));
   if (["unavailable", "rate_limited"].includes(error.code)) element.append(button("Try again", "link", retry));
