@@ -76,9 +76,9 @@ func (s *Segment) Indexed() bool { return !s.small() }
 func (s *Segment) Checksums() *disk.Checksums { return s.checksums }
 
 // Metered returns a view of the segment that counts its reading in meter, for the meter's
-// goroutine. The view has no reference of its own.
+// goroutine. The view has no reference of its own. meter may be nil.
 func (s *Segment) Metered(meter *disk.Meter) *Segment {
-	if s.file == nil {
+	if s.file == nil || meter == nil {
 		return s
 	}
 	return &Segment{stored: s.stored, meter: meter}

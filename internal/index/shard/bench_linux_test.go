@@ -16,6 +16,7 @@ import (
 
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/lab/corpus"
 	"github.com/spur-search/spur/internal/lab/queries"
 	"github.com/spur-search/spur/internal/wire"
@@ -66,6 +67,7 @@ func (n *bench) benchPages(b *testing.B, run Run, pages ...*wire.SearchRequest) 
 	var hits, verified, count float64
 	var slowest time.Duration
 	var slowestQuery string
+	run.Disk = new(disk.Meter)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	cpu := cpuTime()
@@ -90,6 +92,7 @@ func (n *bench) benchPages(b *testing.B, run Run, pages ...*wire.SearchRequest) 
 	if len(pages) > 1 {
 		b.Log("slowest:", slowestQuery)
 	}
+	b.ReportMetric(float64(run.Disk.Reads)/count, "reads/query")
 	b.ReportMetric(hits/count, "hits/query")
 	b.ReportMetric(verified/count/1000, "KB-verified/query")
 	b.ReportMetric(float64(after.Mallocs-before.Mallocs)/count, "allocs/query")
@@ -202,7 +205,6 @@ func (n *bench) benchLoad(b *testing.B, perSecond int) {
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(waits[len(waits)/2].Seconds()*1000, "p50-ms")
 	b.ReportMetric(waits[len(waits)*99/100].Seconds()*1000, "p99-ms")
-	b.ReportMetric(float64(after.Majflt-before.Majflt)/float64(len(waits)), "disk-reads/query")
 	b.ReportMetric(float64(after.Inblock-before.Inblock)/2/float64(len(waits)), "disk-KB/query")
 	b.ReportMetric(float64(memory.HeapAlloc)/1e6, "heap-MB")
 }

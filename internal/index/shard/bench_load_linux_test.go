@@ -21,6 +21,7 @@ import (
 
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/lab/corpus"
 	"github.com/spur-search/spur/internal/lab/queries"
 	"github.com/spur-search/spur/internal/wire"
@@ -30,6 +31,7 @@ import (
 var (
 	benchDir    = flag.String("dir", "", "keep the benchmarks' shard in this folder, and use it again (default: a temporary one)")
 	benchRepos  = flag.Int("repos", 15_000, "generated repositories; 1500000 make a full-size shard")
+	benchCache  = flag.Int64("cache", 1024, "the size of the shard's cache of pages, in MB")
 	benchCold   = flag.Bool("cold", false, "start with none of the shard in the page cache")
 	benchSource = flag.String("source", "", "index this folder of OWNER/NAME folders instead of generated repositories")
 )
@@ -75,7 +77,7 @@ func openBench(b *testing.B) *bench {
 	}
 	began := time.Now()
 	var err error
-	n.Shard, err = Open(dir, n.table)
+	n.Shard, err = OpenAt((&disk.Disk{FS: disk.Local().FS, Cache: disk.NewCache(*benchCache << 20)}).Path(dir), n.table)
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, n.Close()) })
 	b.Logf("opened in %v", time.Since(began))
@@ -128,7 +130,7 @@ func (n *bench) setWords(count int, word func(index int) (w access.Word, listOwn
 	}
 }
 
-// evict drops a folder's files from the page cache. They must not be mapped.
+// evict drops a folder's files from the page cache.
 func evict(b *testing.B, dir string) {
 	files, err := filepath.Glob(filepath.Join(dir, "*"))
 	require.NoError(b, err)

@@ -42,7 +42,7 @@ func (r *request) newCoverer(s *shardView) *coverer {
 	c := &coverer{r, s, make([]cursors, len(s.contents)), make([][]segment.Iterator, len(s.runs))}
 	terms := make([]cursor, len(s.contents)*len(r.Terms))
 	for i := range s.contents {
-		c.cursors[i] = cursors{s.contents[i].Segment, r, terms[i*len(r.Terms):][:len(r.Terms)]}
+		c.cursors[i] = cursors{s.contents[i].Metered(r.run.Disk), r, terms[i*len(r.Terms):][:len(r.Terms)]}
 	}
 	all := make([]segment.Iterator, len(s.runs)*len(r.Terms))
 	for i := range s.runs {

@@ -15,7 +15,7 @@ type cursors struct {
 }
 
 func (r *request) newCursors(seg *segment.Segment) *cursors {
-	return &cursors{seg, r, make([]cursor, len(r.Terms))}
+	return &cursors{seg.Metered(r.run.Disk), r, make([]cursor, len(r.Terms))}
 }
 
 func (c *cursors) term(term int) *cursor {

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/disk/disktest"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -286,4 +287,19 @@ func TestAFolderOfVersion1IsBoundToItsFilesByItsNextSave(t *testing.T) {
 	require.NoError(t, os.Rename(segments[0]+".old", segments[1]))
 	_, err = Open(upgraded, w.table)
 	require.ErrorIs(t, err, ErrDamaged)
+}
+
+func TestARequestsReadsAreCounted(t *testing.T) {
+	w := newWorld(t, 1)
+	w.push(1, numbered(600, "alpha"))
+	w.settle(w.shards[0])
+	for _, source := range []string{"path:f55", "content:alpha"} {
+		req := &wire.SearchRequest{View: w.now(source), Limit: 10}
+		var first, second disk.Meter
+		w.search(req, Run{Disk: &first})
+		w.search(req, Run{Disk: &second})
+		require.Positive(t, first.Reads, source)
+		require.Zero(t, second.Reads, source)
+		require.Positive(t, second.Hits, source)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/shard/locations"
 	"github.com/spur-search/spur/internal/search/match"
@@ -21,6 +22,8 @@ type Run struct {
 	Reader, Ranker access.Reader
 	// Yield, if set, is called between slices of work. Its error ends the request.
 	Yield func() error
+	// Disk, if set, counts the request's reads of lists and text.
+	Disk *disk.Meter
 }
 
 // Work is reckoned in rough nanoseconds, which say when to look at the clock.
@@ -218,7 +221,7 @@ func (r *request) positions(term int, in *locations.Run) segment.Iterator {
 	var list locations.List
 	switch t := &r.Terms[term]; t.Kind {
 	case query.Text, query.Path:
-		return in.WithPath(r.patterns[term].inPaths)
+		return in.WithPath(r.patterns[term].inPaths, r.run.Disk)
 	case query.Repo:
 		list = in.With(locations.ByRepo, r.name(term))
 	case query.Org:

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/shard/paths"
 )
@@ -121,12 +122,12 @@ func (r *Run) WithLanguage(name string) List {
 	return nil
 }
 
-// WithPath returns a superset of the positions whose path satisfies a plan.
-func (r *Run) WithPath(q *segment.Query) segment.Iterator {
+// WithPath returns a superset of the positions whose path satisfies a plan. meter may be nil.
+func (r *Run) WithPath(q *segment.Query, meter *disk.Meter) segment.Iterator {
 	if r.pathIndex == nil {
 		return r.All()
 	}
-	if docs := r.pathIndex.Candidates(q); docs.Estimate() > 0 {
+	if docs := r.pathIndex.Metered(meter).Candidates(q); docs.Estimate() > 0 {
 		return &chunkIterator{docs: docs, starts: r.chunks}
 	}
 	return segment.Empty
