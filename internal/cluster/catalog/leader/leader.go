@@ -1,9 +1,10 @@
 // Package leader makes the catalog's decisions: when a push is published, when an
-// epoch becomes visible, how far the horizons move, and where replicas live.
+// epoch becomes visible, how far the horizons move, and where replicas live, and
+// which data is lost.
 //
 // It does no I/O and reads no clock. No decision of its can make an answer wrong,
 // since a replica answers only for epochs that it has applied. A bad one costs
-// time, or a counted gap.
+// time, or a gap that the answer names.
 package leader
 
 import (
@@ -92,9 +93,10 @@ func (l *Leader) Decide(now time.Time, v *state.View) (batch *wire.Batch, urgent
 			batch.Placements = batch.Placements[v.Dealt():]
 		}
 	}
+	batch.LostPushes, batch.LostShards = s.losses(v)
 	batch.Nodes, batch.Placements = fit(batch.Nodes), fit(batch.Placements)
 	batch.ForgetNodes = batch.ForgetNodes[:min(len(batch.ForgetNodes), maxForget)]
-	urgent = len(batch.Publish)+len(batch.Nodes)+len(batch.Placements)+len(batch.ForgetNodes) > 0 ||
+	urgent = len(batch.Publish)+len(batch.Nodes)+len(batch.Placements)+len(batch.ForgetNodes)+len(batch.LostPushes)+len(batch.LostShards) > 0 ||
 		batch.Visible > meta.Visible && meta.LastChange > meta.Visible
 	return batch, urgent
 }

@@ -32,6 +32,8 @@ type node struct {
 	logged, reported *wire.Node
 	heard            time.Time
 	replicas         map[uint32]*wire.ReplicaReport
+	// troubled lists the shards that it can't restore, or of which it can't read a push.
+	troubled []uint32
 }
 
 func (r *roster) node(name string) *node {
@@ -66,8 +68,12 @@ func (l *Leader) Report(now time.Time, report *wire.NodeReport) {
 	n := l.roster.node(report.Node.Name)
 	n.reported, n.heard = report.Node, now
 	n.replicas = make(map[uint32]*wire.ReplicaReport, len(report.Replicas))
+	n.troubled = slices.Clip(report.Unrestorable)
 	for _, replica := range report.Replicas {
 		n.replicas[replica.Shard] = replica
+		if len(replica.Unreadable) > 0 {
+			n.troubled = append(n.troubled, replica.Shard)
+		}
 	}
 }
 
@@ -145,8 +151,9 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 	status := &wire.ClusterStatus{
 		Cluster: meta.Cluster, Leader: meta.Leader, Head: meta.Epoch, Visible: meta.Visible,
 		SnapshotHorizon: meta.SnapshotHorizon, ObjectHorizon: meta.ObjectHorizon,
-		Repos: meta.Repos, PendingPushes: uint64(v.PendingPushes()), Lag: v.Lag(now),
+		Repos: meta.Repos, PendingPushes: uint64(v.PendingPushes()), Lag: v.Lag(now), Renewing: v.Renewing(),
 	}
+	status.DamagedRepos, status.Damaged = v.DamagedRepos()
 	byNode := map[string]*wire.NodeStatus{}
 	for _, n := range v.Map().Nodes {
 		byNode[n.Name] = &wire.NodeStatus{Node: n}

@@ -2,6 +2,7 @@ package state
 
 import (
 	"crypto/sha256"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -48,6 +49,10 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 		view.Ranker = encodeCaller(s.then)
 	}
 	s.resolve(q)
+	if damaged, names := s.damaged(); len(damaged) > 0 {
+		view.Withheld = slices.Compact(slices.Sorted(slices.Values(append(damaged, s.withheld...))))
+		resp.Damaged = names
+	}
 	for _, term := range s.terms {
 		view.Names = append(view.Names, term.id)
 	}

@@ -31,7 +31,14 @@ func (v *View) CheckpointsAfter(c *wire.CommitCheckpoint) (*wire.Checkpoints, *a
 	if len(kept) > 0 {
 		parent = kept[0]
 	}
-	if c.Checkpoint.Parent != parent.GetId() || c.Checkpoint.Epoch < parent.GetEpoch() {
+	earliest := parent.GetEpoch()
+	if c.Salvaged {
+		if !v.Renewal(c.Shard).GetLost() {
+			return nil, errNotLost(c.GetShard())
+		}
+		kept, earliest = nil, v.meta.LogFloor
+	}
+	if c.Checkpoint.Parent != parent.GetId() || c.Checkpoint.Epoch < earliest {
 		return nil, api.Errorf(api.CodeBaseMismatch, "Begin again from the newest checkpoint.", "another checkpoint came first")
 	}
 	for part := range c.Checkpoint.Parts() {
@@ -51,12 +58,13 @@ func (t *txn) commitCheckpoint(c *wire.CommitCheckpoint) *api.Error {
 	for part := range c.Checkpoint.Parts() {
 		t.hold(holdsOn(part), &wire.Hold{})
 	}
-	if before := t.Checkpoints(c.Shard); len(before) == keptCheckpoints {
-		for part := range before[keptCheckpoints-1].Parts() {
+	for _, dropped := range t.Checkpoints(c.Shard)[len(kept.List)-1:] {
+		for part := range dropped.Parts() {
 			t.later(tableAtHorizon, choreRelease, holdsOn(part))
 		}
 	}
 	t.put(checkpointKey(c.Shard), kept)
+	t.changeRenewal(c.Shard, func(row *wire.Renewal) { row.Lost = false })
 	if c.Shard != nil {
 		t.floors[*c.Shard] = floor(kept.List)
 	}

@@ -7,10 +7,11 @@ import (
 
 // A chore is work on one key that waits for a horizon. Nothing is deleted in any other way.
 const (
-	choreDelete  = iota + 1
-	choreBury    // drop a versioned row, if it is still deleted
-	choreUnlist  // end one use of a reader list
-	choreRelease // end one hold on an object
+	choreDelete       = iota + 1
+	choreBury         // drop a versioned row, if it is still deleted
+	choreUnlist       // end one use of a reader list
+	choreRelease      // end one hold on an object
+	choreForgetDamage // drop a repository's damage, if it is still healed
 )
 
 // later queues a chore for when the horizon of that table reaches this epoch.
@@ -33,6 +34,7 @@ func (t *txn) moveHorizons() {
 		t.doChores(tableAtHorizon, from, horizon)
 		t.pushes.forget(horizon)
 		t.embargoes.ended = t.embargoes.endedAfter(horizon)
+		t.damage.healed = t.damage.healedAfter(horizon)
 		t.expireTokens()
 	}
 	floor := m.SnapshotHorizon
@@ -63,6 +65,8 @@ func (t *txn) doChores(table byte, after, through uint64) {
 			t.unlist(target)
 		case choreRelease:
 			t.release(target)
+		case choreForgetDamage:
+			t.forgetDamage(target, through)
 		}
 	}
 }

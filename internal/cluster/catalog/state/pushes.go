@@ -159,11 +159,12 @@ func (t *txn) accept(c *wire.Accept, result *wire.Result) *api.Error {
 
 	t.meta.LastPush++
 	push := &wire.Push{Seq: t.meta.LastPush, Repo: repo.Id, Bundles: c.Bundles, Shards: c.Shards, Bytes: c.Bytes}
-	row := &wire.PushRow{Push: push, Commit: c.Commit, Lean: c.Lean, AcceptedEpoch: t.meta.Epoch, AcceptedMs: t.batch.TimeMs}
+	t.acceptWhileDamaged(push, c.Replaces)
+	row := &wire.PushRow{Push: push, Commit: c.Commit, Lean: c.Lean, Replaces: c.Replaces, AcceptedEpoch: t.meta.Epoch, AcceptedMs: t.batch.TimeMs}
 	t.put(pushKey(push.Seq), row)
 	t.pushes.add(&t.rows, row, t.when)
 	t.holdTree(repo.Id, c.Commit.Tree)
-	for _, bundle := range c.Bundles {
+	for _, bundle := range push.Bundles {
 		t.hold(bundleHold(bundle), &wire.Hold{})
 	}
 	t.update.Accepted = append(t.update.Accepted, push)
@@ -201,6 +202,9 @@ func (t *txn) publish(seq uint64) {
 	repo := t.Repo(push.Push.Repo, now)
 	if repo == nil {
 		return // Only if the database has failed.
+	}
+	if push.Replaces && !t.clearFor(push.Push) {
+		return // The leader will publish it in the next entry.
 	}
 	t.releaseTree(repo.Id, repo.Indexed.GetTree())
 	repo.Indexed = push.Commit

@@ -31,6 +31,7 @@ func (v *View) GetRepo(req *wire.GetRepoRequest, at time.Time) (*wire.GetRepoRes
 		return resp, nil
 	}
 	resp.Repo, repo.Indexed = repo, nil
+	resp.Damaged, resp.NeedsFullPush = v.Damaged(repo.Id, epoch), v.needsFullPush(repo.Id)
 	if !s.withholds(repo.Id) {
 		repo.Indexed = v.Repo(repo.Id, epoch).GetIndexed()
 	}
@@ -53,6 +54,9 @@ func (v *View) ListRepos(req *wire.ListReposRequest) (*wire.ListReposResponse, e
 	resp := &wire.ListReposResponse{Epoch: epoch}
 	for k, stamped := range v.between(repoKey(req.After).end(), in(tableRepo).end()) {
 		if repo := v.decodeRepo(v.version(k, stamped, epoch)); repo != nil {
+			if v.Damaged(repo.Id, epoch) {
+				resp.Damaged = append(resp.Damaged, repo.Id)
+			}
 			if resp.Repos = append(resp.Repos, repo); len(resp.Repos) >= int(min(req.Limit, maxListed)) {
 				break
 			}
@@ -62,9 +66,12 @@ func (v *View) ListRepos(req *wire.ListReposRequest) (*wire.ListReposResponse, e
 }
 
 // Searchable reports whether every search from now on sees a push. That is an
-// error once its repository is deleted.
+// error once its repository is deleted, or damaged with no full push on the way.
 func (v *View) Searchable(req *wire.AwaitPushRequest) (bool, error) {
-	if v.Repo(req.Repo, v.meta.Visible).GetIndexed().GetNumber() >= req.PushNumber {
+	if v.needsFullPush(req.Repo) {
+		return false, api.Errorf(api.CodeBaseMismatch, "Send a full push.", "the repository has lost data")
+	}
+	if v.Repo(req.Repo, v.meta.Visible).GetIndexed().GetNumber() >= req.PushNumber && !v.Damaged(req.Repo, v.meta.Visible) {
 		return true, nil
 	}
 	if req.Repo <= v.meta.LastRepo && v.table.Word(req.Repo, now) == 0 {

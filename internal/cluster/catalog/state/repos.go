@@ -126,6 +126,7 @@ func (t *txn) deleteRepo(name string, required *wire.Precondition) *api.Error {
 		return err
 	}
 	t.dropPending(repo.Id)
+	t.endDamage(repo.Id)
 	t.releaseTree(repo.Id, repo.Indexed.GetTree())
 	t.setWord(repo, 0)
 	t.setVersion(nameKey(repo.Name), nil)

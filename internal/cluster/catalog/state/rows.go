@@ -37,6 +37,8 @@ const (
 	tableHold       = 'H'
 	tableSparse     = 'S'
 	tableCheckpoint = 'C'
+	tableRenewal    = 'R'
+	tableDamage     = 'D'
 	tableNode       = 'N'
 	tablePlacement  = 'P'
 	// Chores that fall due at the snapshot horizon, and at the log floor.

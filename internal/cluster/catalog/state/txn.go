@@ -65,6 +65,8 @@ func (t *txn) run() map[string]*wire.Result {
 		t.serial = i
 		results[string(cmd.Id)] = t.once(cmd)
 	}
+	t.losePushes()
+	t.loseShards()
 	for _, seq := range t.batch.Publish {
 		t.publish(seq)
 	}
@@ -117,6 +119,10 @@ func (t *txn) command(cmd *wire.Command, result *wire.Result) *api.Error {
 		return t.moveTree(kind.MoveTree)
 	case *wire.Command_CommitCheckpoint:
 		return t.commitCheckpoint(kind.CommitCheckpoint)
+	case *wire.Command_RenewCheckpoints:
+		t.renewCheckpoints(kind.RenewCheckpoints)
+	case *wire.Command_MarkShardRepos:
+		return t.markShardRepos(kind.MarkShardRepos, result)
 	case *wire.Command_Drain:
 		return t.drain(kind.Drain)
 	default:

@@ -25,6 +25,7 @@ type moment struct {
 	backlog backlog
 	// embargoes runs from the snapshot horizon on.
 	embargoes embargoes
+	damage    damage
 	// changes lists each repository row written after the epoch changesAfter, in order.
 	changes      []change
 	changesAfter uint64

@@ -1,0 +1,217 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// A repository is damaged once the log says that some of its data is gone for good.
+// Shards may then leave out any of its pushes so far, so it is withheld at every epoch
+// until a later push that replaces all its files is published.
+
+// markedAtOnce keeps the fold of one MarkShardRepos to tens of milliseconds.
+const markedAtOnce = 2000
+
+// damage indexes the rows of tableDamage. Readers share it, so it is copied before a change.
+type damage struct {
+	current *roaring.Bitmap
+	// healed is kept back to the snapshot horizon, by epoch.
+	healed []healing
+}
+
+type healing struct {
+	repo  uint32
+	epoch uint64
+}
+
+func damageKey(repo uint32) key { return in(tableDamage).id(repo) }
+
+func (r *rows) loadDamage() damage {
+	d := damage{current: roaring.New()}
+	for k, value := range r.under(in(tableDamage)) {
+		row := &wire.Damage{}
+		r.decode(value, row)
+		if row.HealedEpoch == 0 {
+			d.current.Add(readID(k))
+		} else {
+			d.healed = append(d.healed, healing{readID(k), row.HealedEpoch})
+		}
+	}
+	slices.SortStableFunc(d.healed, func(a, b healing) int { return cmp.Compare(a.epoch, b.epoch) })
+	return d
+}
+
+func (d damage) healedAfter(epoch uint64) []healing {
+	return d.healed[sort.Search(len(d.healed), func(i int) bool { return d.healed[i].epoch > epoch }):]
+}
+
+// at returns the repositories that are withheld at an epoch. The caller must not change the result.
+func (d damage) at(epoch uint64) *roaring.Bitmap {
+	healed := d.healedAfter(epoch)
+	if len(healed) == 0 {
+		return d.current
+	}
+	repos := d.current.Clone()
+	for _, h := range healed {
+		repos.Add(h.repo)
+	}
+	return repos
+}
+
+// Damaged reports whether a repository is withheld at an epoch because it has lost data.
+func (v *View) Damaged(repo uint32, epoch uint64) bool {
+	return v.damage.current.Contains(repo) || slices.ContainsFunc(v.damage.healedAfter(epoch), func(h healing) bool { return h.repo == repo })
+}
+
+// DamagedRepos counts the repositories that are withheld from first pages, and names the first.
+func (v *View) DamagedRepos() (count uint64, names []string) {
+	s := v.newScope(caller{admin: true}, v.meta.Visible, v.meta.Visible)
+	repos, names := s.damaged()
+	return uint64(len(repos)), names
+}
+
+// damaged lists, in order, the damaged repositories that concern a search, and names the first.
+func (s *scope) damaged() (repos []uint32, names []string) {
+	for id := range roaring.Values(s.damage.at(s.content)) {
+		if !s.concerns(id) {
+			continue
+		}
+		repos = append(repos, id)
+		if len(names) < api.MaxDamaged {
+			names = append(names, cmp.Or(s.Repo(id, s.access), s.Repo(id, now)).GetName())
+		}
+	}
+	slices.Sort(names)
+	return repos, names
+}
+
+// damageRow returns a repository's row, or nil if it has none.
+func (v *View) damageRow(repo uint32) *wire.Damage {
+	if row := (&wire.Damage{}); v.get(damageKey(repo), row) {
+		return row
+	}
+	return nil
+}
+
+// needsFullPush reports whether a repository is damaged, and no accepted push will heal it.
+func (v *View) needsFullPush(repo uint32) bool {
+	return v.damage.current.Contains(repo) && v.damageRow(repo).GetHealingPush() == 0
+}
+
+// GivenUp reports whether shards may go on without a push.
+func (v *View) GivenUp(push *wire.LostPush) bool {
+	return push.Seq <= v.damageRow(push.Repo).GetThroughPush()
+}
+
+// losePushes records the leader's finding that some pushes can't be read.
+func (t *txn) losePushes() {
+	var repos []uint32
+	for _, push := range t.batch.LostPushes {
+		if !t.GivenUp(push) {
+			repos = append(repos, push.Repo)
+		}
+	}
+	t.markDamaged(repos)
+}
+
+func (t *txn) markDamaged(repos []uint32) {
+	if len(repos) == 0 {
+		return
+	}
+	t.damage.current = t.damage.current.Clone()
+	t.damage.current.AddMany(repos)
+	t.meta.LastLoss, t.meta.LastChange = t.meta.Epoch, t.meta.Epoch
+	for _, repo := range slices.Compact(slices.Sorted(slices.Values(repos))) {
+		t.put(damageKey(repo), &wire.Damage{ThroughPush: t.meta.LastPush})
+		// A replica that replays the log must still get past the pushes of a deleted repository.
+		if t.Repo(repo, now) == nil {
+			t.endDamage(repo)
+		}
+	}
+}
+
+// markShardRepos marks the repositories that a lost shard takes with it.
+func (t *txn) markShardRepos(c *wire.MarkShardRepos, result *wire.Result) *api.Error {
+	if !t.Renewal(&c.Shard).GetLost() {
+		return errNotLost(c.Shard)
+	}
+	if len(c.Repos) > 0 {
+		t.markDamaged(c.Repos)
+		return nil
+	}
+	var repos []uint32
+	seen := 0
+	for k, stamped := range t.between(repoKey(c.After).end(), in(tableRepo).end()) {
+		if repo := t.decodeRepo(t.rows.version(k, stamped, now)); repo != nil && ShardsOf(repo).Contains(c.Shard) {
+			repos = append(repos, repo.Id)
+		}
+		seen++
+		if seen == markedAtOnce {
+			result.Repo = readID(k[1:])
+			break
+		}
+	}
+	t.markDamaged(repos)
+	return nil
+}
+
+// ShardsOf returns a superset of the shards that hold a repository's files.
+func ShardsOf(repo *wire.Repo) *roaring.Bitmap { return decodeShards(repo.GetShards()) }
+
+// acceptWhileDamaged notes a push that will heal its repository. Any other changes only
+// the tree: it may lean on what was lost, and the healing push would undo it anyway.
+func (t *txn) acceptWhileDamaged(push *wire.Push, replaces bool) {
+	if !t.needsFullPush(push.Repo) {
+		return
+	}
+	if !replaces {
+		push.Bundles, push.Shards, push.Bytes = nil, nil, 0
+		return
+	}
+	row := t.damageRow(push.Repo)
+	row.HealingPush = push.Seq
+	t.put(damageKey(push.Repo), row)
+}
+
+// clearFor has shards drop a repository's locations for a push that replaces them. They drop
+// what earlier entries published, so it reports false if this entry has published any.
+func (t *txn) clearFor(push *wire.Push) bool {
+	if slices.ContainsFunc(t.pushes.publishedAfter(t.meta.Epoch-1), func(p published) bool { return p.repo == push.Repo }) {
+		return false
+	}
+	t.update.Cleared = append(t.update.Cleared, push.Repo)
+	if t.damageRow(push.Repo).GetHealingPush() == push.Seq {
+		t.endDamage(push.Repo)
+	}
+	return true
+}
+
+// endDamage notes that a repository is healed or deleted. Its row stays while the log can be replayed from before.
+func (t *txn) endDamage(repo uint32) {
+	if !t.damage.current.Contains(repo) {
+		return
+	}
+	row := t.damageRow(repo)
+	if row == nil {
+		return // Only if the database has failed.
+	}
+	row.HealedEpoch = t.meta.Epoch
+	t.put(damageKey(repo), row)
+	t.later(tableAtFloor, choreForgetDamage, damageKey(repo))
+	t.damage.current = t.damage.current.Clone()
+	t.damage.current.Remove(repo)
+	t.damage.healed = append(t.damage.healed, healing{repo, t.meta.Epoch})
+}
+
+// forgetDamage deletes a row, unless its repository has been damaged again since an epoch.
+func (t *txn) forgetDamage(k key, through uint64) {
+	if row := (&wire.Damage{}); t.get(k, row) && row.HealedEpoch != 0 && row.HealedEpoch <= through {
+		t.delete(k)
+	}
+}

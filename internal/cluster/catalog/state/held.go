@@ -1,0 +1,58 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// HeldObjects returns, in order, up to limit of the objects that are still needed and sort after a name.
+func (v *View) HeldObjects(after string, limit int) (objects []string) {
+	for k := range v.between(holdsOn(after).end(), in(tableHold).end()) {
+		object, _, _ := bytes.Cut(k[1:], []byte{0})
+		if len(objects) > 0 && objects[len(objects)-1] == string(object) {
+			continue
+		}
+		if len(objects) == limit {
+			break
+		}
+		objects = append(objects, string(object))
+	}
+	return objects
+}
+
+// RunsIn returns, by repository, the runs in a tree object that belong to its indexed or acknowledged commit.
+func (v *View) RunsIn(object string) map[uint32][]*wire.Run {
+	runs := map[uint32][]*wire.Run{}
+	for hold := range v.under(holdsOn(object)) {
+		id := readID(hold)
+		if runs[id] != nil {
+			continue
+		}
+		repo := v.Repo(id, now)
+		for _, run := range slices.Concat(repo.GetIndexed().GetTree(), repo.GetAcknowledged().GetTree()) {
+			if run.Object == object {
+				runs[id] = append(runs[id], run)
+			}
+		}
+	}
+	for id, own := range runs {
+		slices.SortFunc(own, func(a, b *wire.Run) int { return cmp.Compare(a.Offset, b.Offset) })
+		runs[id] = slices.CompactFunc(own, func(a, b *wire.Run) bool { return a.Offset == b.Offset })
+	}
+	return runs
+}
+
+// Awaits reports whether a push that is still to be published is in a bundle.
+func (v *View) Awaits(bundle string) bool {
+	for _, queue := range v.backlog.byRepo {
+		for _, push := range queue {
+			if slices.ContainsFunc(push.Push.Bundles, func(ref *wire.BundleRef) bool { return ref.Object == bundle }) {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,92 @@
+package state
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// Damage to a checkpoint or a bundle is repaired by taking new checkpoints, until no
+// kept one has the bad file or needs the bundle. The wish for them is kept in the log,
+// so it holds for whichever process uploads next.
+
+func renewalKey(shard *uint32) key { return in(tableRenewal).raw(checkpointKey(shard)[1:]) }
+
+// Renewal returns why a shard, or with nil the catalog, needs a new checkpoint, or nil if it doesn't.
+func (v *View) Renewal(shard *uint32) *wire.Renewal {
+	if row := (&wire.Renewal{}); v.get(renewalKey(shard), row) {
+		return row
+	}
+	return nil
+}
+
+// Renewing counts the shards, and the catalog, that need a new checkpoint.
+func (v *View) Renewing() (count uint32) {
+	for range v.under(in(tableRenewal)) {
+		count++
+	}
+	return count
+}
+
+// GetCheckpoints tells a replica what it can restore from, and what it may go on without.
+func (v *View) GetCheckpoints(req *wire.GetCheckpointsRequest) *wire.GetCheckpointsResponse {
+	head := PositionOf(v.meta)
+	resp := &wire.GetCheckpointsResponse{
+		List: v.Checkpoints(&req.Shard), Renewal: v.Renewal(&req.Shard), LogFloor: v.meta.LogFloor, LastLoss: v.meta.LastLoss,
+		Head: head.Epoch, HeadHash: binary.BigEndian.Uint64(head.Hash[:]),
+	}
+	for _, push := range req.Unreadable {
+		if v.GivenUp(push) {
+			resp.GivenUp = append(resp.GivenUp, push.Seq)
+		}
+	}
+	return resp
+}
+
+func errNotLost(shard uint32) *api.Error {
+	return api.Errorf(api.CodeBaseMismatch, "Restore from its newest checkpoint.", "shard %d isn't lost", shard)
+}
+
+func (t *txn) renewCheckpoints(c *wire.RenewCheckpoints) {
+	ask := func(row *wire.Renewal) {
+		row.BadFiles = slices.Compact(slices.Sorted(slices.Values(append(row.BadFiles, c.BadFiles...))))
+		row.Through = max(row.Through, min(c.Through, t.meta.Epoch))
+		row.ByAnyReplica = row.ByAnyReplica || c.ByAnyReplica
+	}
+	if len(c.Shards) == 0 {
+		t.changeRenewal(nil, ask)
+	}
+	for _, shard := range c.Shards {
+		t.changeRenewal(&shard, ask)
+	}
+}
+
+// loseShards records the leader's finding that no copy of some shards is whole.
+func (t *txn) loseShards() {
+	for _, shard := range t.batch.LostShards {
+		t.changeRenewal(&shard, func(row *wire.Renewal) { row.Lost = true })
+	}
+}
+
+// changeRenewal edits a row, and keeps only as much of it as still bears on the kept checkpoints.
+func (t *txn) changeRenewal(shard *uint32, change func(*wire.Renewal)) {
+	row, kept := &wire.Renewal{}, t.Checkpoints(shard)
+	existed := t.get(renewalKey(shard), row)
+	change(row)
+	row.BadFiles = slices.DeleteFunc(row.BadFiles, func(id string) bool { return !wire.ListsFile(kept, id) })
+	if len(kept) > 0 && kept[len(kept)-1].Epoch > row.Through {
+		row.Through = 0
+	}
+	if len(row.BadFiles) == 0 && row.Through == 0 && !row.Lost {
+		if existed {
+			t.delete(renewalKey(shard))
+		}
+		return
+	}
+	t.put(renewalKey(shard), row)
+	if shard != nil {
+		t.update.Renew = append(t.update.Renew, *shard)
+	}
+}
