@@ -12,8 +12,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -48,10 +50,20 @@ type history struct {
 }
 
 func newHistory(t testing.TB, seed uint64) *history {
-	return &history{
+	h := &history{
 		world: newWorld(t, []int{1, 2, 5}[seed%3]), Rand: rand.New(rand.NewPCG(seed, 0)), publicOneIn: []int{2, 2, 2, 30}[seed%4],
 		pool: []string{"", "alpha crowd\n", "a\x00binary alpha"}, unstaged: map[*testPush][]*wire.Op{}, leans: map[*testPush]uint64{},
 	}
+	h.attributes = h.someAttributes
+	return h
+}
+
+func (h *history) someAttributes() linguist.Attributes {
+	if h.IntN(4) != 0 {
+		return 0
+	}
+	return linguist.PackAttributes(pick(h.Rand,
+		api.Attributes{Vendored: new(false)}, api.Attributes{Generated: new(true)}, api.Attributes{Test: new(true), Language: "python"}))
 }
 
 func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
@@ -152,7 +164,7 @@ func (h *history) accept(repo uint32) *wire.Push {
 	}
 	for _, path := range slices.Sorted(maps.Keys(h.trees[repo])) {
 		if h.IntN(6) == 0 {
-			files[path] = pick(h.Rand, deleted, deleted, deleted, h.content(), oversized)
+			files[path] = pick(h.Rand, deleted, deleted, deleted, h.content(), oversized, string(h.raw[blob.ID(h.trees[repo][path].Blob)]))
 		}
 	}
 	if h.IntN(12) == 0 { // Crowds, with many paths.

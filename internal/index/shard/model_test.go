@@ -224,14 +224,32 @@ func (q *modelQuery) oversized(run Run) (count uint32) {
 		return 0
 	}
 	for _, p := range q.live(q.view.ContentEpoch) {
-		if p.oversized && q.canRead(run, p) && q.Eval(func(term int) query.Tri {
-			if readsContent(q.Terms[term].Kind) {
-				return query.Maybe
-			}
-			return tri(q.holds(p, term))
-		}) != query.No {
+		if p.oversized && q.inScope(run, p) {
 			count++
 		}
 	}
 	return count
+}
+
+func (q *modelQuery) inScope(run Run, p *modelPlace) bool {
+	return q.canRead(run, p) && q.Eval(func(term int) query.Tri {
+		if readsContent(q.Terms[term].Kind) {
+			return query.Maybe
+		}
+		return tri(q.holds(p, term))
+	}) != query.No
+}
+
+// obstacles leaves out notebooks and CR-only files, which no history has.
+func (q *modelQuery) obstacles(run Run) (found query.Obstacles) {
+	for _, p := range q.live(q.view.ContentEpoch) {
+		content := q.contents[p.id]
+		if content.Binary && linguist.SuggestsText(p.path, p.class.Language) && q.inScope(run, p) {
+			found |= query.BinarySources
+		}
+		if content.Lossy && q.inScope(run, p) {
+			found |= query.LossyFiles
+		}
+	}
+	return found & q.Obstacles()
 }

@@ -25,7 +25,7 @@ var (
 )
 
 // Open loads the last state saved in a folder, or starts an empty shard if the folder has none of
-// a shard's files. It removes the files that a crash left behind. The error for a bad folder
+// a shard's files. It removes the files that a crash left behind, and upgrades those of an earlier release. The error for a bad folder
 // is ErrDamaged, and such a folder is left as it is.
 func Open(dir string, table *access.Table) (*Shard, error) {
 	return OpenAt(disk.Local().Path(dir), table)
@@ -52,10 +52,14 @@ func OpenAt(dir disk.Path, table *access.Table) (*Shard, error) {
 	case slices.ContainsFunc(names, partFile.MatchString):
 		err = dir.Damaged("it has a shard's files and no manifest")
 	default:
-		err = s.saveEmpty()
+		// A manifest comes before any other file, so that the loss of one can be told from a crash.
+		err = s.saveNow()
 	}
 	if err == nil {
 		err = s.removeLeftovers(names)
+	}
+	if err == nil {
+		err = s.upgrade()
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -63,8 +67,7 @@ func OpenAt(dir disk.Path, table *access.Table) (*Shard, error) {
 	return s, nil
 }
 
-// saveEmpty gives a new folder a manifest before any other file, so that the loss of one can be told from a crash.
-func (s *Shard) saveEmpty() error {
+func (s *Shard) saveNow() error {
 	saved, err := s.Save(context.Background())
 	if err == nil {
 		saved.Release()

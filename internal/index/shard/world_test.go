@@ -19,6 +19,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/search/text"
 	"github.com/spur-search/spur/internal/wire"
@@ -53,6 +54,8 @@ type world struct {
 	pushes  []*testPush // by seq, from 1
 	trees   map[uint32]map[string]*wire.Op
 	raw     map[blob.ID][]byte
+	// attributes gives those of each file that is pushed.
+	attributes func() linguist.Attributes
 }
 
 type testPush struct {
@@ -65,6 +68,7 @@ type testPush struct {
 func newWorld(t testing.TB, shards int) *world {
 	w := &world{t: t, table: access.NewTable(), trees: map[uint32]map[string]*wire.Op{}, raw: map[blob.ID][]byte{}}
 	w.model = model{contents: map[blob.ID]text.Text{}, words: map[uint32][]wordSince{}}
+	w.attributes = func() linguist.Attributes { return 0 }
 	for range shards {
 		w.shards = append(w.shards, w.open(t.TempDir()))
 	}
@@ -95,14 +99,15 @@ func (w *world) newPush(repo uint32, files map[string]string) *testPush {
 		if files[path] == oversized {
 			id, raw = blob.Oversized([]byte(path)), nil
 		}
-		if old != nil && blob.ID(old.Blob) == id {
+		attributes := uint64(w.attributes())
+		if old != nil && blob.ID(old.Blob) == id && old.Attributes == attributes {
 			continue
 		}
 		if delete(w.trees[repo], path); old != nil {
-			p.ops = append(p.ops, &wire.Op{Blob: old.Blob, Path: old.Path, Oversized: old.Oversized, Remove: true})
+			p.ops = append(p.ops, &wire.Op{Blob: old.Blob, Path: old.Path, Oversized: old.Oversized, Attributes: old.Attributes, Remove: true})
 		}
 		if files[path] != deleted {
-			op := &wire.Op{Blob: id[:], Path: []byte(path), Oversized: files[path] == oversized}
+			op := &wire.Op{Blob: id[:], Path: []byte(path), Oversized: files[path] == oversized, Attributes: attributes}
 			p.ops, w.trees[repo][path] = append(p.ops, op), op
 			w.raw[id], w.contents[id], p.sent[id] = raw, text.Decode(raw), true
 		}
@@ -276,6 +281,9 @@ func (w *world) check(req *wire.SearchRequest, run Run) {
 			count += n
 		}
 		require.Equal(t, q.oversized(run), count, "oversized files of %v", req)
+		if len(req.After) == 0 && len(resp.Hits) == 0 {
+			require.Equal(t, q.obstacles(run), query.Obstacles(resp.Obstacles), "obstacles of %v", req)
+		}
 		for _, hit := range resp.Hits {
 			require.Less(t, got, len(want), "an extra hit %x for %v", hit.Key, req)
 			require.Equal(t, want[got].key, hit.Key, "hit %d of %v", got, req)

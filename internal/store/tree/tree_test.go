@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/store/frame"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
@@ -294,6 +295,19 @@ func TestOpensTheStoredFixtureWhereverItLies(t *testing.T) {
 	files, err := r.scan()
 	require.NoError(t, err)
 	require.Equal(t, sample(), files)
+}
+
+func TestAttributesAreKept(t *testing.T) {
+	files := sample()
+	for i := 0; i < len(files); i += 3 {
+		files[i].Attributes = linguist.Attributes(i+1)<<30 | 1
+	}
+	r := newRepo(t)
+	r.apply(slices.Values(files))
+	r.restart()
+	stored, err := r.scan()
+	require.NoError(t, err)
+	require.Equal(t, files, stored)
 }
 
 func TestDamageIsAnErrorAndIsNotCached(t *testing.T) {

@@ -15,14 +15,12 @@ func (r *Run) Outdated() bool { return r.outdated }
 
 // Reclassify makes a run with the same events, and the classes that classify gives them. It calls
 // that in the run's order, for each event but the tombstones. The result is stored as for Build.
-func (r *Run) Reclassify(ctx context.Context, base disk.Path, classify func(*Event) error) (*Run, error) {
+func (r *Run) Reclassify(ctx context.Context, base disk.Path, classify func(*Event)) (*Run, error) {
 	room := capacity{r.Blobs(), len(r.groups), r.Len(), len(r.paths)}
 	return build(ctx, base, room, func(b *builder) error {
 		for e := range r.Events() {
 			if e.Word != 0 {
-				if err := classify(&e); err != nil {
-					return err
-				}
+				classify(&e)
 			}
 			b.add(&e)
 		}

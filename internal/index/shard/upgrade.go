@@ -1,0 +1,60 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/spur-search/spur/internal/index/shard/locations"
+)
+
+// upgrade classifies anew, from the stored text, each run that an earlier release wrote. It is
+// part of opening a folder, so no replica ever answers by the old rules. It saves after each run,
+// and after a crash goes on with the next.
+func (s *Shard) upgrade() error {
+	for _, old := range s.current.runs {
+		if !old.Outdated() {
+			continue
+		}
+		slog.Info("upgrading a replica's locations", "shard", s.progress.Shard, "locations", old.Len())
+		err := s.call(context.Background(), func(ctx context.Context) error {
+			return bulk.Whole(ctx, func() error { return s.reclassify(ctx, old) })
+		})
+		if err != nil {
+			return fmt.Errorf("upgrading %s: %w", old.name, err)
+		}
+		if err := s.saveNow(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// reclassify replaces a run. Nothing else uses the shard yet.
+func (s *Shard) reclassify(ctx context.Context, old run) error {
+	var file *classifier
+	at := s.savedPlace(savedPart{Name: randomName(), Made: old.made})
+	rebuilt, err := old.Reclassify(ctx, at.target(""), func(e *locations.Event) {
+		if file == nil || file.id != e.Blob {
+			file = newClassifier(s.current, e.Blob)
+		}
+		file.classifyByText(e) // A blob with no content keeps its class, and is damage to the search that meets it.
+	})
+	if err != nil {
+		return err
+	}
+	replacement := at.run(rebuilt)
+	defer replacement.letGo()
+
+	s.write.Lock()
+	defer s.write.Unlock()
+	runs := slices.Clone(s.current.runs)
+	runs[slices.Index(runs, old)] = replacement
+	contents := slices.Clone(s.current.contents)
+	for i := range contents {
+		contents[i] = contents[i].promote(rebuilt) // A new class may have a better tier.
+	}
+	s.install(contents, runs, nil)
+	return nil
+}
