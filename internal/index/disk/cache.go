@@ -11,7 +11,7 @@ import (
 const (
 	// By default the cache may take one part in defaultShare of the memory. Unlike the kernel's
 	// cache, which stands behind it and has the rest, it can't be taken back.
-	defaultShare = 16
+	defaultShare = 8
 	// slabFrames is the step in which the cache grows: 2 MB.
 	slabFrames = 512
 	// growPause is how long the cache keeps its size once it has found the machine short of memory.

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment/codec"
 )
 
@@ -100,13 +99,10 @@ func (s *Segment) recordExtent(block uint32) (from, to uint64) {
 	return from, to
 }
 
-// parseRecord takes the bytes of a block's recordExtent.
+// parseRecord takes the bytes of a block's recordExtent. It skips the record's own checksum,
+// since the bytes of a file have just been checked by page.
 func (s *Segment) parseRecord(block uint32, stored []byte) record {
-	rest := stored[4:]
-	if disk.Checksum(rest) != le.Uint32(stored) {
-		s.fail("bad checksum for block %d", block)
-	}
-	firstLine, rest := s.uvarint(rest)
+	firstLine, rest := s.uvarint(stored[4:])
 	size, body := s.uvarint(rest)
 	if firstLine > math.MaxUint32 || size > uint64(len(body))*codec.MaxRatio {
 		s.fail("block %d has a bad header", block)

@@ -88,7 +88,11 @@ func (w *Writer) copyDoc(ctx context.Context, source *listSource, next Source) e
 		start, stop := from.extent(block, block+1)
 		recordStart, _ := from.recordExtent(block)
 		stored := from.read(nil, start, stop-start)
-		r := from.parseRecord(block, stored[recordStart-start:])
+		record := stored[recordStart-start:]
+		if disk.Checksum(record[4:]) != le.Uint32(record) { // Or a bit that flipped in memory would get a good checksum.
+			from.fail("bad checksum for block %d", block)
+		}
+		r := from.parseRecord(block, record)
 		if from.small() {
 			w.addBlock(r.body, int(r.firstLine))
 		} else {
