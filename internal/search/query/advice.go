@@ -33,7 +33,7 @@ const (
 	// uncover another, as in “r:https://host/a/b”.
 	maxRounds = 6
 	// maxCauses keeps a hint short enough to be read.
-	maxCauses = 3
+	maxCauses = 4
 )
 
 // confidence is how sure a rule is that a part of a query is a mistake.
@@ -60,7 +60,8 @@ func found(c confidence, hint string, edits ...edit) *finding { return &finding{
 
 // tokenRules each look at one token. The first that finds a mistake in it decides.
 var tokenRules = []func(r *review, i int) *finding{
-	wrongName,
+	grepCommand, grepFlag, singleQuotes, wrongName, splitLanguage, foreignQualifier, regexFlags, wrongPath, excludedWord,
+	foreignOperator, pastedOperator, swallowedOperator, severalLines, wildcards, missingSlashes, misleadingRegex, pastedPath,
 }
 
 // queryRules look at how terms are combined.
@@ -115,6 +116,9 @@ type review struct {
 
 // findings returns the mistakes that are worth pointing out. If text doesn't parse, err says why.
 func (r *review) findings(text string, err error, mayGuess bool) []*finding {
+	if odd := oddCharacters(r, text); len(odd) > 0 {
+		return odd // They hide where terms begin and end.
+	}
 	if fault, ok := errors.AsType[*refusal](err); ok {
 		return []*finding{found(sure, fault.hint, fault.remedy)}
 	}
@@ -128,12 +132,6 @@ func (r *review) findings(text string, err error, mayGuess bool) []*finding {
 			guesses = append(guesses, f)
 		}
 	}
-	for _, rule := range queryRules {
-		keep(rule(r), r.Empty)
-		if len(kept) > 0 {
-			return kept // Its edits span terms, which the next round will look at.
-		}
-	}
 	mendedTo := 0
 	for i, t := range r.tokens {
 		if t.kind == tokenEnd || t.at < mendedTo {
@@ -141,9 +139,16 @@ func (r *review) findings(text string, err error, mayGuess bool) []*finding {
 		}
 		f := r.firstFinding(i)
 		keep(f, r.Empty || !r.required(t))
-		if f != nil && len(f.edits) > 0 && f.edits[0].text != "" {
+		if f != nil && len(f.edits) > 0 && f.edits[0].start >= t.at && f.edits[0].text != "" {
 			mendedTo = f.edits[0].end
 		}
+	}
+	for _, rule := range queryRules {
+		f := rule(r)
+		if f != nil && len(kept) > 0 {
+			f.edits = nil // They span terms that are being mended, so they wait for the next round.
+		}
+		keep(f, r.Empty)
 	}
 	if len(kept) > 0 {
 		return kept

@@ -51,7 +51,7 @@ func exclusive(a, b Term) bool {
 		a, b = b, a
 	}
 	switch {
-	case (a.Kind == Repo || a.Kind == Org) && !(isPossible(a) && isPossible(b)):
+	case (a.Kind == Repo || a.Kind == Org) && (!isPossible(a) || !isPossible(b)):
 		return false // The fault is in a name.
 	case a.Kind == Repo && b.Kind == Org:
 		return !strings.HasPrefix(a.Name, b.Name+"/")

@@ -172,3 +172,12 @@ func (r *review) firstReadable(readings []Term) (Term, bool) {
 	}
 	return Term{}, false
 }
+
+// splitLanguage finds lang:emacs lisp, whose first word happens to be a language too.
+func splitLanguage(r *review, i int) *finding {
+	remedy, ok := joinedLanguage(r.tokens[i], tokenAt(r.tokens, i+1))
+	if !ok {
+		return nil
+	}
+	return found(guess, "A space ends a language's name. Write it with a hyphen, or in quotes.", remedy)
+}

@@ -36,6 +36,9 @@ func literalRegexp(literal string, flags syntax.Flags) *syntax.Regexp {
 		}
 		start = end
 	}
+	if done == 0 {
+		return exactly(literal)
+	}
 	if done < len(literal) {
 		sequence.Sub = append(sequence.Sub, exactly(literal[done:]))
 	}
@@ -45,6 +48,11 @@ func literalRegexp(literal string, flags syntax.Flags) *syntax.Regexp {
 // unicodeForms returns the ways to write one character with its marks.
 func unicodeForms(character string) []string {
 	decomposed := norm.NFD.String(character)
+	if utf8.RuneCountInString(decomposed) == 1 {
+		// Unicode maps the Kelvin sign to K, and the Greek question mark to a semicolon. Nothing
+		// is composed there, and whoever searches for such a look-alike doesn't want the other.
+		return []string{character}
+	}
 	forms := []string{character, norm.NFC.String(character), decomposed}
 	// Vietnamese keyboards compose one of two marks, and leave the other to follow.
 	if parts := strings.Split(decomposed, ""); len(parts) == 3 && parts[0][0] < utf8.RuneSelf {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/agnivade/levenshtein"
@@ -140,6 +141,19 @@ func (p *parser) likelyClass(t token) edit {
 // namesInRegex drops the slashes of repo:/a\/b/. What is left is then reviewed as a name.
 func namesInRegex(t token) edit { return edit{t.valueAt, t.end, t.value} }
 
+// popularLanguages win where a misspelling is as near to a rare one, as pyton is to pycon.
+var popularLanguages = strings.Fields("python javascript typescript java go golang rust ruby php kotlin swift scala shell html css sql yaml json markdown")
+
+// joinedLanguage reports whether t is a lang: term whose name goes on in the next token.
+func joinedLanguage(t, next token) (remedy edit, ok bool) {
+	if t.qualifier != "lang" && t.qualifier != "language" || t.form != bare || !next.isWord() {
+		return edit{}, false
+	}
+	joined := strings.Trim(t.value+"-"+next.value, "'`")
+	_, ok = LookUpLanguage(strings.ToLower(joined))
+	return edit{t.valueAt, next.end, joined}, ok && strings.ContainsFunc(next.value, unicode.IsLetter)
+}
+
 func (p *parser) unknownLanguage(t token) error {
 	fault := invalid(p.src, t.at, `Use a name or alias from GitHub Linguist, such as lang:go, lang:c++ or lang:emacs-lisp. For an extension, use path:*.ext.`,
 		"%q is not a known language", t.value)
@@ -149,19 +163,19 @@ func (p *parser) unknownLanguage(t token) error {
 	replace := func(with string) error {
 		return fault.mend(edit{whole.valueAt, whole.end, strings.Replace(p.src[whole.valueAt:whole.end], t.value, with, 1)})
 	}
-	if next := p.neighbour(t, 1); isOnly && next.isText() {
-		joined := strings.Trim(t.value+"-"+next.value, "'`")
-		if _, ok := LookUpLanguage(strings.ToLower(joined)); ok {
-			return fault.mend(edit{t.valueAt, next.end, joined})
-		}
+	if remedy, ok := joinedLanguage(whole, p.neighbour(t, 1)); ok {
+		return fault.mend(remedy)
 	}
+	_, knownUnquoted := LookUpLanguage(name)
 	switch {
+	case knownUnquoted:
+		return replace(name)
 	case strings.Contains(name, "|"):
 		return replace(strings.ReplaceAll(strings.Trim(name, "()"), "|", ","))
 	case isOnly && len(languagesOfExtension(name)) > 0:
 		return fault.mend(edit{t.at, t.end, t.sign() + "path:*." + strings.TrimLeft(name, "*.")})
 	}
-	if key := nearest(separators.Replace(name), slices.Sorted(maps.Keys(languageKeys()))); key != "" {
+	if key := nearest(separators.Replace(name), slices.Concat(popularLanguages, slices.Sorted(maps.Keys(languageKeys())))); key != "" {
 		return replace(key)
 	}
 	if isOnly {

@@ -1,0 +1,138 @@
+package query
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
+const grepHint = "A query takes no command or flags of grep: they were searched for as text. Use path:, lang:, case:yes, NOT and /regex/."
+
+var (
+	grepCommands = []string{"grep", "egrep", "fgrep", "rg", "ag", "ack"}
+	// switches are the short flags that take no value.
+	switches = regexp.MustCompile(`^-[rRnHhIilLcoEFPsSuwv]{1,5}$`)
+	// commonSwitches are typed out of habit even without the command.
+	commonSwitches = regexp.MustCompile(`^-(?:[iwvlnEF]|[rR][inwlIE]{0,3}|[inw]{1,2}r[inw]?)$`)
+	longSwitches   = map[string]string{
+		"--ignore-case": "i", "--smart-case": "i", "--case-sensitive": "s", "--word-regexp": "w", "--invert-match": "v", "--fixed-strings": "F",
+		"--recursive": "r", "--line-number": "n", "--files-with-matches": "l", "--extended-regexp": "E", "--hidden": "u", "--no-ignore": "u",
+	}
+	// valueFlags maps the flags that take a value to what goes before it in a query. That is nothing where the flag can go.
+	valueFlags = map[string]string{
+		"--include": "path:", "--glob": "path:", "--iglob": "path:", "-g": "path:", "--exclude": "-path:", "--exclude-dir": "-path:",
+		"--type": "lang:", "-t": "lang:", "--type-not": "-lang:", "-T": "-lang:",
+		"-A": "", "-B": "", "-C": "", "-m": "", "--context": "", "--color": "",
+	}
+	joinedValue = regexp.MustCompile(`^(-[ABCm])(\d+)$|^(-[tT])(\w+)$|^(--[a-z-]+)=(.+)$`)
+)
+
+// commandLength returns how many tokens at the start of the query name a search command.
+func (r *review) commandLength() int {
+	start := 0
+	if r.tokens[0].isWord() && r.tokens[0].value == "git" {
+		start = 1
+	}
+	if t := r.tokens[start]; t.isWord() && slices.Contains(grepCommands, t.value) && r.tokens[start+1].isText() {
+		return start + 1
+	}
+	return 0
+}
+
+func (r *review) isCommand() bool { return r.commandLength() > 0 }
+
+// grepCommand finds the name of a pasted command, and the folder at its end.
+func grepCommand(r *review, i int) *finding {
+	t, length := r.tokens[i], r.commandLength()
+	switch {
+	case length == 0:
+		return nil
+	case i == 0:
+		return found(likely, grepHint, edit{t.at, r.tokens[length].at, ""})
+	case i > length && t.isWord() && slices.Contains([]string{".", "./", "*", "--", "-e"}, t.value), i == length && t.value == "-e":
+		return found(likely, grepHint, r.dropping(i, i))
+	}
+	return nil
+}
+
+// dropping takes out a run of tokens. Unlike removal, it never overlaps its neighbours' edits.
+func (r *review) dropping(first, last int) edit {
+	return edit{r.tokens[first].at, r.tokens[last+1].at, ""}
+}
+
+// grepFlag finds the flags of grep and ripgrep, and writes what they do in the query language.
+func grepFlag(r *review, i int) *finding {
+	t := r.tokens[i]
+	if !t.isWord() || len(r.Terms) < 2 {
+		return nil
+	}
+	if f := r.valueFlag(i); f != nil {
+		return f
+	}
+	letters, isLong := longSwitches[t.value]
+	if !isLong && (commonSwitches.MatchString(t.value) || r.isCommand() && switches.MatchString(t.value)) {
+		letters = t.value[1:]
+	}
+	if letters == "" {
+		return nil
+	}
+	certainty := guess
+	switch {
+	case r.isCommand():
+		certainty = likely
+	case i == 0 && r.tokens[1].isText():
+		certainty = sure
+	}
+	flag := r.dropping(i, i)
+	if strings.Contains(letters, "s") {
+		flag.text = "case:yes "
+	}
+	edits := []edit{flag}
+	pattern := slices.IndexFunc(r.tokens[r.commandLength():], func(t token) bool { return t.isText() && !strings.HasPrefix(t.value, "-") })
+	if pattern < 0 {
+		return nil
+	}
+	p := r.tokens[r.commandLength()+pattern]
+	if strings.Contains(letters, "v") {
+		edits = append(edits, edit{p.at, p.at, "NOT "})
+	}
+	if word := strings.Trim(p.value, "'"); strings.Contains(letters, "w") && !strings.ContainsFunc(word, func(c rune) bool { return !isWordRune(c) }) {
+		edits = append(edits, edit{p.at, p.end, wholeWord(word)})
+	}
+	return found(certainty, grepHint, edits...)
+}
+
+// valueFlag reviews --include=*.go, -t go and the like.
+func (r *review) valueFlag(i int) *finding {
+	flag, value, last := r.tokens[i].value, "", i
+	if match := joinedValue.FindStringSubmatch(flag); match != nil {
+		flag, value = match[1]+match[3]+match[5], match[2]+match[4]+match[6]
+	} else if next := r.tokens[i+1]; next.isText() {
+		value, last = next.value, i+1
+	}
+	qualifier, ok := valueFlags[flag]
+	value = strings.Trim(value, `'"`)
+	_, isLanguage := LookUpLanguage(strings.ToLower(value))
+	switch {
+	case !ok, value == "":
+		return nil
+	case strings.HasSuffix(qualifier, "lang:") && !isLanguage && len(languagesOfExtension(value)) == 0:
+		return nil
+	case qualifier == "" && (!r.isCommand() || flag != "--color" && strings.Trim(value, "0123456789") != ""):
+		return nil
+	}
+	certainty := guess
+	if r.isCommand() || strings.HasSuffix(qualifier, "path:") && (strings.Contains(value, "*") || flag == "--exclude-dir") {
+		certainty = likely
+	}
+	if qualifier == "" {
+		return found(certainty, grepHint, r.dropping(i, last))
+	}
+	if excluded, ok := strings.CutPrefix(value, "!"); ok && qualifier == "path:" {
+		qualifier, value = "-path:", excluded
+	}
+	if flag == "--exclude-dir" {
+		value = strings.TrimSuffix(value, "/") + "/**"
+	}
+	return found(certainty, grepHint, edit{r.tokens[i].at, r.tokens[last].end, qualifier + asValue(value)})
+}

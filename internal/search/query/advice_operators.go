@@ -1,0 +1,101 @@
+package query
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// oftenExcluded are words that follow a dash far more often to be excluded than to be found.
+var oftenExcluded = []string{"test", "tests", "spec", "mock", "mocks", "vendor", "node_modules", "generated", "docs", "example", "examples"}
+
+// dashedWord matches a dash before a word of two or more letters, a phrase, a regex or a group.
+var dashedWord = regexp.MustCompile(`^[-!](?:\pL[\pL\pN_./*-]+$|".+"$|/.+/$|\(.)`)
+
+// excludedWord finds "a -b". A dash negates only a qualifier, so that -Wall can be searched for.
+func excludedWord(r *review, i int) *finding {
+	t := r.tokens[i]
+	if !t.isWord() || len(r.Terms) < 2 {
+		return nil
+	}
+	typed := r.typed(t)
+	if word, ok := strings.CutPrefix(typed, "+"); ok && word != "" && isWordRune([]rune(word)[0]) {
+		return found(guess, "Every term is required anyway, and a + before one is searched for.", edit{t.at, t.at + 1, ""})
+	}
+	if !dashedWord.MatchString(typed) || !r.Terms[r.termOf(t)].Positive {
+		return nil
+	}
+	certainty := guess
+	switch {
+	case typed[0] == '-' && slices.Contains(oftenExcluded, strings.ToLower(typed[1:])):
+		certainty = sure
+	case typed[0] == '-' && strings.ContainsAny(typed[1:2], `"/`):
+		certainty = likely
+	}
+	return found(certainty, fmt.Sprintf("%s was searched for with its %c. To exclude files that have a term, put NOT before it.", brief(typed), typed[0]),
+		edit{t.at, t.at + 1, "NOT "})
+}
+
+// foreignOperator finds or, not, || and the like between terms.
+func foreignOperator(r *review, i int) *finding {
+	t, before, after := r.tokens[i], tokenAt(r.tokens, i-1), tokenAt(r.tokens, i+1)
+	if !t.isWord() || !after.startsTerm() {
+		return nil
+	}
+	// Beside a qualifier or a group, it can't be a word of a sentence or of pasted code.
+	besideSyntax := after.kind == tokenOpen || after.qualifier != "" && (before.qualifier != "" || strings.EqualFold(t.value, "not"))
+	var texts int
+	for _, other := range r.tokens {
+		if other.isText() {
+			texts++
+		}
+	}
+	var operator string
+	certainty := guess
+	switch word := strings.ToLower(t.value); {
+	case word == "not" && (besideSyntax || strings.EqualFold(before.value, "and") || texts == 3 && before.isText()):
+		operator = "NOT"
+	case !before.endsTerm():
+		return nil
+	case word == "or", word == "|", word == "||":
+		operator = "OR"
+		if word == "or" && texts == 3 && before.isText() && after.isText() {
+			certainty = sure // "or" is in nearly every file, so results are those that have both.
+		}
+	case word == "and", word == "&&":
+		operator = "AND"
+	default:
+		return nil
+	}
+	if besideSyntax && before.qualifier == after.qualifier && after.qualifier != "" {
+		certainty = sure
+	}
+	return found(certainty, fmt.Sprintf("%s was searched for as text. The operators are AND, OR and NOT, in capitals.", t.value), edit{t.at, t.end, operator})
+}
+
+// sqlKeywords are those that follow each of the query language's operators in SQL.
+var sqlKeywords = map[tokenKind][]string{tokenNot: {"NULL", "EXISTS", "IN", "LIKE", "FOUND"}, tokenOr: {"REPLACE", "IGNORE", "ALTER"}}
+
+// pastedOperator finds SQL such as IS NOT NULL, which excludes the very files that were wanted.
+func pastedOperator(r *review, i int) *finding {
+	t, after := r.tokens[i], tokenAt(r.tokens, i+1)
+	if !after.isWord() || !slices.Contains(sqlKeywords[t.kind], strings.TrimRight(after.value, ",;")) {
+		return nil
+	}
+	phrase := r.source[t.at:after.end]
+	return found(sure, fmt.Sprintf("%s is an operator. To search for %s, put it in quotes.", t.value, brief(phrase)), edit{t.at, after.end, Quote(phrase)})
+}
+
+// swallowedOperator finds log(" OR print(", whose two quotation marks make one string of the operator.
+func swallowedOperator(r *review, i int) *finding {
+	t := r.tokens[i]
+	if !t.isWord() || !strings.Contains(t.value, `" OR `) {
+		return nil
+	}
+	choices := strings.Split(t.value, " OR ")
+	for i, choice := range choices {
+		choices[i] = Quote(choice)
+	}
+	return found(likely, "A quoted string inside a term keeps its spaces, so this OR was searched for as text.", edit{t.at, t.end, strings.Join(choices, " OR ")})
+}

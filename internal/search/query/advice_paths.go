@@ -1,0 +1,113 @@
+package query
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
+var (
+	pathRegexSigns = regexp.MustCompile(`\\[.wdb/]\W|\\\.\w+(?:\$|\)|\||$)|\\\.\(|^\^|\$$|^\.\*[^/]*[./]|/\.\*/|\.\+|\(.*\|.*\)`)
+	extensionGroup = regexp.MustCompile(`^(?:[\w/*]*/)?\*\.\([\w|]+\)$`)
+	letterClass    = regexp.MustCompile(`\[(\w+)\]`)
+	lineNumber     = regexp.MustCompile(`^(.*\.\w+)(?::\d+(?::\d+)?:?|#L\d+(?:-L\d+)?|\(\d+(?:,\d+)?\))$`)
+	relativeStart  = regexp.MustCompile(`^(?:\.\.?/)+`)
+)
+
+// wrongPath reviews the value of a path: term.
+func wrongPath(r *review, i int) *finding {
+	t := r.tokens[i]
+	if t.qualifier != "path" || t.form == slashed {
+		return nil
+	}
+	typed, value := r.typedValue(t), t.value
+	mend := func(certainty confidence, hint, value string) *finding {
+		return found(certainty, hint, edit{t.valueAt, t.end, value})
+	}
+	const fromRoot = "Paths start at the repository's root, with no ./ before them. A leading / anchors one there."
+	switch {
+	case value == "./" || value == "." && r.Empty:
+		return found(likely, fromRoot, removal(r.tokens, i))
+	case strings.HasPrefix(value, "./"):
+		return mend(likely, fromRoot, anchored(value[1:]))
+	case relativeStart.MatchString(value) && relativeStart.ReplaceAllString(value, "") != "":
+		return mend(likely, fromRoot, asValue(relativeStart.ReplaceAllString(value, "")))
+	case strings.HasPrefix(value, "!") && len(value) > 1 && !t.negated:
+		return found(likely, "To exclude paths, write -path:.", edit{t.at, t.end, "-path:" + asValue(value[1:])})
+	case extensionGroup.MatchString(typed):
+		return mend(likely, "A glob has no (a|b). Write {a,b}.", strings.NewReplacer("(", "{", "|", ",", ")", "}").Replace(typed))
+	case t.form == bare && pathRegexSigns.MatchString(typed) && asRegex(typed) != "":
+		return mend(likely, "A regex after path: goes between slashes. Without them it is a glob, or a part of the path.", asRegex(typed))
+	case strings.Contains(value, `\`):
+		return mend(likely, `Folders are separated by /, not by \.`, asValue(strings.ReplaceAll(value, `\`, "/")))
+	case t.form == quoted && strings.Contains(value, "*"):
+		return mend(likely, "In quotes, * is no wildcard. In a glob, ? can stand for a space.", strings.ReplaceAll(value, " ", "?"))
+	case t.form == quoted && strings.HasPrefix(value, "/") && len(value) > 1:
+		return mend(guess, "In quotes, a leading / doesn't anchor a path at the root.", anchored(value))
+	case lineNumber.MatchString(value):
+		return mend(likely, "A path has no line number.", asValue(lineNumber.ReplaceAllString(value, "$1")))
+	case t.form == quoted:
+		return nil
+	case strings.ContainsAny(value, ",|") && !strings.Contains(value, "{"):
+		return listedPaths(t)
+	case !hasWildcard(value):
+		return nil
+	case strings.HasSuffix(value, "/"):
+		return mend(likely, "A glob must reach the end of a file's path. To take all that is in a folder, end it with /**.", value+"**")
+	case strings.Contains(value, ".[") && letterClass.MatchString(value):
+		either := func(class string) string {
+			return "{" + strings.Join(strings.Split(strings.Trim(class, "[]"), ""), ",") + "}"
+		}
+		return mend(likely, "A glob has no [ab]. Write {a,b}.", letterClass.ReplaceAllStringFunc(value, either))
+	case strings.Contains(value, "*.{") && !strings.Contains(value, ",") && strings.HasSuffix(value, "}"):
+		return mend(likely, "Braces make a choice only if they hold a comma.", strings.NewReplacer("{", "", "}", "").Replace(value))
+	case strings.HasSuffix(value, "**"):
+		return nil
+	case strings.HasSuffix(value, "*"):
+		return mend(guess, "* stays in one folder, and ** crosses them.", value+"*")
+	case !strings.Contains(value[strings.LastIndex(value, "/")+1:], "."):
+		return mend(guess, "A glob must reach the end of a file's path. To take all that is in a folder, end it with /**.", value+"/**")
+	}
+	return nil
+}
+
+// anchored writes a path with a leading slash so that it isn't read as a regex or split at a space.
+func anchored(path string) string {
+	if strings.ContainsAny(path, spaces+`"()`) {
+		return "/^" + slashEscaper.Replace(regexp.QuoteMeta(path[1:])) + "/"
+	}
+	if strings.HasSuffix(path, "/") {
+		return path + "**"
+	}
+	return path
+}
+
+func listedPaths(t token) *finding {
+	paths := strings.FieldsFunc(t.value, func(r rune) bool { return r == ',' || r == '|' })
+	if len(paths) < 2 || slices.ContainsFunc(paths, func(path string) bool { return path != asValue(path) }) {
+		return nil
+	}
+	either := "(path:" + strings.Join(paths, " OR path:") + ")"
+	if t.negated {
+		either = "NOT " + either
+	}
+	return found(likely, "path: takes one value. Join several with OR, or use a glob such as *.{a,b}.", edit{t.at, t.end, either})
+}
+
+var pastedFile = regexp.MustCompile(`^[\w./@-]+\.[a-zA-Z]\w*$`)
+
+// pastedPath finds a file's name as a compiler or a shell prints it: ./src/a.go:12.
+func pastedPath(r *review, i int) *finding {
+	t := r.tokens[i]
+	if !t.isWord() {
+		return nil
+	}
+	path := relativeStart.ReplaceAllString(lineNumber.ReplaceAllString(t.value, "$1"), "")
+	// A name with a number after it may as well be a host and a port.
+	ending := path[strings.LastIndex(path, ".")+1:]
+	isHost := !strings.Contains(t.value, "/") && (len(languagesOfExtension(ending)) == 0 || slices.Contains([]string{"com", "org", "io"}, ending))
+	if path == t.value || isHost || !pastedFile.MatchString(path) {
+		return nil
+	}
+	return found(guess, "A file's path has no ./ before it and no line number after it.", edit{t.at, t.end, "path:" + path})
+}

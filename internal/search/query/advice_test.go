@@ -1,0 +1,133 @@
+package query
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+)
+
+var update = flag.Bool("update", false, "rewrite testdata/advice.txt with today's advice; read the difference before you keep it")
+
+// isReadable stands for a caller who can read three repositories.
+func isReadable(term Term) bool {
+	return slices.ContainsFunc([]string{"acme/api", "acme/web", "corp/bank/web"}, func(repo string) bool {
+		return term.Kind == Repo && repo == term.Name || term.Kind == Org && strings.Split(repo, "/")[0] == term.Name
+	})
+}
+
+// adviceOn returns what that caller is told of a query, and whether it was refused.
+func adviceOn(src string, empty bool) (advice Advice, refused bool) {
+	q, err := Parse(src)
+	if refusal, ok := errors.AsType[*api.Error](err); ok {
+		return Advice{refusal.Hint, refusal.Suggestion}, true
+	}
+	facts := Facts{Empty: empty, Readable: func(terms []Term) (readable []bool) {
+		for _, term := range terms {
+			readable = append(readable, isReadable(term))
+		}
+		return readable
+	}}
+	for i, term := range q.Terms {
+		if (term.Kind == Repo || term.Kind == Org) && !isReadable(term) {
+			facts.Absent = append(facts.Absent, uint32(i))
+		}
+	}
+	return q.Advise(facts), false
+}
+
+// codePoint is how the transcript spells a character that can't be seen, as in <00a0>.
+var codePoint = regexp.MustCompile(`<[0-9a-f]{4}>`)
+
+// transcript returns the lines of testdata/advice.txt that are headings or queries. Advice is indented.
+func transcript(t testing.TB) (whole string, lines []string) {
+	data, err := os.ReadFile("testdata/advice.txt")
+	require.NoError(t, err)
+	lines = slices.DeleteFunc(strings.Split(string(data), "\n"), func(line string) bool { return line == "" || line[0] == '\t' })
+	return string(data), lines
+}
+
+func decoded(line string) string {
+	return codePoint.ReplaceAllStringFunc(line, func(spelled string) string {
+		code, _ := strconv.ParseInt(spelled[1:5], 16, 32)
+		return string(rune(code))
+	})
+}
+
+func TestAdviceOnQueriesAsPeopleTypeThem(t *testing.T) {
+	want, lines := transcript(t)
+	var got strings.Builder
+	for _, line := range lines {
+		if strings.HasPrefix(line, "# ") {
+			fmt.Fprintf(&got, "\n%s\n", line)
+			continue
+		}
+		fmt.Fprintln(&got, line)
+		advice, refused := adviceOn(decoded(line), true)
+		withResults, _ := adviceOn(decoded(line), false)
+		switch {
+		case refused:
+			fmt.Fprintf(&got, "\trefused: %s\n", advice.Hint)
+		case withResults.Hint != "":
+			fmt.Fprintf(&got, "\talways: %s\n", advice.Hint)
+		case advice.Hint != "":
+			fmt.Fprintf(&got, "\tif empty: %s\n", advice.Hint)
+		}
+		if advice.Suggestion != "" {
+			fmt.Fprintf(&got, "\ttry: %s\n", advice.Suggestion)
+		}
+	}
+	if *update {
+		require.NoError(t, os.WriteFile("testdata/advice.txt", []byte(got.String()), 0o644))
+		return
+	}
+	require.Equal(t, want, got.String())
+}
+
+func TestRemovalTakesSpareOperatorsWithIt(t *testing.T) {
+	for src, want := range map[string]string{
+		`x a`: `a`, `a  x   b`: `a   b`, `a AND x`: `a`, `x AND a`: `a`, `a OR x`: `a`, `x OR a`: `a`, `a OR x OR b`: `a OR b`,
+		`a OR x b`: `a OR b`, `a OR x AND b`: `a OR b`, `a x OR b`: `a OR b`, `a NOT (x) b`: `a b`, `(x a) b`: `(a) b`, `(a OR NOT x) b`: `(a) b`,
+	} {
+		tokens := mustParse(t, src).tokens
+		i := slices.IndexFunc(tokens, func(t token) bool { return t.value == "x" })
+		require.Equal(t, want, apply(src, []edit{removal(tokens, i)}), src)
+	}
+}
+
+func TestAdviceAsksAboutFewNames(t *testing.T) {
+	var asked int
+	q := mustParse(t, strings.Repeat("repo:https://host/"+strings.Repeat("a/", 20)+" OR ", 100)+"x")
+	q.Advise(Facts{Readable: func(terms []Term) []bool {
+		asked += len(terms)
+		return nil
+	}})
+	require.Positive(t, asked)
+	require.LessOrEqual(t, asked, 3*maxLookups*maxNameParts)
+}
+
+func FuzzSuggestionsParse(f *testing.F) {
+	_, lines := transcript(f)
+	for i, line := range lines {
+		f.Add(decoded(line), true)
+		f.Add(decoded(line+" "+lines[i*7%len(lines)]), i%2 == 0)
+	}
+	f.Fuzz(func(t *testing.T, src string, empty bool) {
+		advice, _ := adviceOn(src, empty)
+		require.Less(t, len(advice.Hint), 2*MaxLength+1000)
+		if advice.Suggestion != "" {
+			require.NotEmpty(t, advice.Hint)
+			require.NotEqual(t, src, advice.Suggestion)
+			mustParse(t, advice.Suggestion)
+		}
+	})
+}
