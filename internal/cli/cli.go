@@ -95,6 +95,9 @@ func report(stderr io.Writer, err error) {
 	notef(stderr, "%v", err)
 	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Hint != "" {
 		notef(stderr, "%s", refusal.Hint)
+		if refusal.Suggestion != "" {
+			notef(stderr, "%s", suggest(refusal.Suggestion))
+		}
 	} else if errors.Is(err, syscall.ECONNREFUSED) {
 		notef(stderr, "Is the server running? Start one with 'spur up', or name another with --server.")
 	}

@@ -3,20 +3,22 @@ package cli
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/terminal"
 )
 
 // outcome is what a page and an export both say about themselves.
 type outcome struct {
-	files     int
-	reasons   []string
-	oversized int
-	hint      string
-	shards    api.Shards
-	lag       api.Lag
+	files            int
+	reasons          []string
+	oversized        int
+	hint, suggestion string
+	shards           api.Shards
+	lag              api.Lag
 }
 
 // notes says all that the answer leaves out, a line for each thing.
@@ -31,7 +33,18 @@ func (o outcome) notes() []string {
 	if o.hint != "" {
 		notes = append(notes, o.hint)
 	}
+	if o.suggestion != "" {
+		notes = append(notes, suggest(o.suggestion))
+	}
 	return notes
+}
+
+// suggest writes a query so that it can be pasted in place of the one that was given.
+func suggest(query string) string {
+	if strings.HasPrefix(query, "-") {
+		return "try this query: -- " + terminal.ShellWord(query)
+	}
+	return "try this query: " + terminal.ShellWord(query)
 }
 
 func (o outcome) explain(reason string) string {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"strconv"
+	"strings"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/terminal"
@@ -63,7 +64,7 @@ func (p *printer) file(result api.Result) error {
 		fmt.Fprint(p, "\n")
 	}
 	for _, at := range result.Locations {
-		name := p.paint(colorName, at.Repo+"/"+api.DecodePath(at.Path, at.PathBase64))
+		name := p.paint(colorName, fileName(at))
 		switch {
 		case p.counts:
 			fmt.Fprintf(p, "%s:%d\n", name, len(result.Lines))
@@ -82,6 +83,16 @@ func (p *printer) file(result api.Result) error {
 	}
 	_, err := p.WriteString("") // A bufio.Writer keeps its first error.
 	return outputError(err)
+}
+
+// fileName joins a repository's name to a path. One slash would leave it open where a
+// name of more than two parts ends, so such a name is followed by two.
+func fileName(at api.Location) string {
+	separator := "/"
+	if strings.Count(at.Repo, "/") > 1 {
+		separator = "//"
+	}
+	return at.Repo + separator + api.DecodePath(at.Path, at.PathBase64)
 }
 
 func (p *printer) rows(name string, result api.Result) {

@@ -14,6 +14,7 @@ import (
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/search/planner"
 	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/terminal"
 )
 
 // queryFlags turn a command's arguments into a query.
@@ -25,12 +26,10 @@ func (q *queryFlags) register(flags *pflag.FlagSet) {
 	flags.BoolVarP(&q.fixed, "fixed-strings", "F", false, "take the first argument as one literal, whatever it holds")
 }
 
-var quoter = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
-
 func (q *queryFlags) query(args []string) string {
 	terms := slices.Clone(args)
 	if q.fixed {
-		terms[0] = `"` + quoter.Replace(terms[0]) + `"`
+		terms[0] = query.Quote(terms[0])
 	}
 	if q.caseSensitive && !q.ignoreCase {
 		terms = slices.Insert(terms, 0, "case:yes")
@@ -117,6 +116,9 @@ func (s *searchFlags) run(cmd *cobra.Command, c *client.Client, args []string) e
 	for _, note := range outcome.notes() {
 		notef(cmd.ErrOrStderr(), "%s", note)
 	}
+	if s.fixed && outcome.suggestion != "" {
+		notef(cmd.ErrOrStderr(), "that is a whole query, so leave out -F")
+	}
 	return outcome.status()
 }
 
@@ -142,7 +144,7 @@ func (s *searchFlags) page(cmd *cobra.Command, c *client.Client, out *printer) (
 	if s.namesOnly {
 		reasons = slices.DeleteFunc(reasons, func(reason string) bool { return reason == api.ReasonLines })
 	}
-	return outcome{len(answer.Results), reasons, answer.OversizedFiles, answer.Hint, answer.Shards, answer.Lag}, err
+	return outcome{len(answer.Results), reasons, answer.OversizedFiles, answer.Hint, answer.Suggestion, answer.Shards, answer.Lag}, err
 }
 
 func (s *searchFlags) export(cmd *cobra.Command, c *client.Client, out *printer) (outcome, error) {
@@ -167,7 +169,16 @@ func (s *searchFlags) export(cmd *cobra.Command, c *client.Client, out *printer)
 	if s.json {
 		err = printJSON(out, done)
 	}
-	return outcome{done.Files, done.PartialReasons, done.OversizedFiles, done.Hint, done.Shards, done.Lag}, err
+	return outcome{done.Files, done.PartialReasons, done.OversizedFiles, done.Hint, done.Suggestion, done.Shards, done.Lag}, err
+}
+
+// safeLines is terminal.Safe for a text of several lines.
+func safeLines(text string) string {
+	lines := strings.Split(text, "\n")
+	for i, line := range lines {
+		lines[i] = terminal.Safe(line)
+	}
+	return strings.Join(lines, "\n")
 }
 
 func explainCommand() *cobra.Command {
@@ -181,7 +192,7 @@ func explainCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			_, err = fmt.Fprint(cmd.OutOrStdout(), planner.Explain(parsed))
+			_, err = fmt.Fprint(cmd.OutOrStdout(), safeLines(planner.Explain(parsed)))
 			return outputError(err)
 		},
 	}

@@ -1,24 +1,26 @@
 package mcpserver
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
 )
 
 // maxRequest is far more than a query and a cursor need.
 const maxRequest = 1 << 20
 
-// Handler serves MCP over streamable HTTP. Its tools call api, the handler of
+// Handler serves MCP over streamable HTTP. Its tools call spur, the handler of
 // /api/v1/, in this process, with each request's Authorization header and no
 // cookie. It keeps no sessions, so any gateway can take any request.
-func Handler(api http.Handler, version string) http.Handler {
-	return mcp.NewStreamableHTTPHandler(func(r *http.Request) *mcp.Server {
-		c, err := client.New(client.Config{Server: "http://spur", Transport: inProcess{api, r}, RetryFor: -1})
+func Handler(spur http.Handler, version string) http.Handler {
+	return guard(spur, mcp.NewStreamableHTTPHandler(func(r *http.Request) *mcp.Server {
+		c, err := clientFor(spur, r)
 		if err != nil {
 			return nil
 		}
@@ -31,7 +33,59 @@ func Handler(api http.Handler, version string) http.Handler {
 		// The check would refuse every request from a reverse proxy on the same machine, and
 		// guards nothing here: a caller gets only what the API gives to the same Host and token.
 		DisableLocalhostProtection: true,
+	}))
+}
+
+// guard refuses a request from another site's page, or with a bad token, as MCP asks: with
+// an HTTP status and before any message is read, so that a client knows to sign in again.
+func guard(spur, next http.Handler) http.Handler {
+	var origins http.CrossOriginProtection
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// The check lets every GET pass, and MCP makes no such exception.
+		if origins.Check(&http.Request{Method: http.MethodPost, Host: r.Host, URL: r.URL, Header: r.Header}) != nil {
+			refuse(w, api.Errorf(api.CodeForbidden, "Call /mcp from a program, which sends no Origin header.", "the request comes from another site"))
+			return
+		}
+		if err := checkToken(spur, r); err != nil {
+			refuse(w, err)
+			return
+		}
+		next.ServeHTTP(w, r)
 	})
+}
+
+// checkToken asks the API who the caller is. A request with no token reads public repositories.
+func checkToken(spur http.Handler, r *http.Request) error {
+	if len(r.Header["Authorization"]) == 0 {
+		return nil
+	}
+	c, err := clientFor(spur, r)
+	if err != nil {
+		return err
+	}
+	_, err = c.Session(r.Context())
+	return err
+}
+
+func refuse(w http.ResponseWriter, err error) {
+	refusal, ok := errors.AsType[*api.Error](err)
+	if !ok {
+		refusal = api.Errorf(api.CodeUnavailable, "Try again in a moment.", "the token could not be checked")
+	}
+	switch refusal.Status() {
+	case http.StatusUnauthorized:
+		w.Header().Set("WWW-Authenticate", `Bearer realm="spur", error="invalid_token"`)
+	case http.StatusServiceUnavailable, http.StatusTooManyRequests:
+		w.Header().Set("Retry-After", "1")
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(refusal.Status())
+	_ = api.Encode(w, api.ErrorResponse{Error: refusal}) // It fails only if the caller has gone.
+}
+
+// clientFor returns a client of the API that acts as the sender of r.
+func clientFor(spur http.Handler, r *http.Request) (*client.Client, error) {
+	return client.New(client.Config{Server: "http://spur", Transport: inProcess{spur, r}, RetryFor: -1})
 }
 
 // inProcess carries calls to a handler as if they came from the sender of caller.

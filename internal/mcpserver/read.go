@@ -22,7 +22,7 @@ const (
 )
 
 type readInput struct {
-	Repo      string `json:"repo" jsonschema:"the repository, as owner/name"`
+	Repo      string `json:"repo" jsonschema:"the repository's whole name, as search gives it after repo=; it may have more than two parts"`
 	Path      string `json:"path" jsonschema:"the file's path in the repository"`
 	StartLine int    `json:"start_line,omitempty" jsonschema:"the first line to return, counting from 1; default 1"`
 	EndLine   int    `json:"end_line,omitempty" jsonschema:"the last line to return; default 499 after start_line"`

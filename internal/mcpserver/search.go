@@ -10,17 +10,18 @@ import (
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/terminal"
 )
 
 const searchDescription = `Search code with GitHub's code search syntax. Files come best first, and identical files are one result.
 
 word  "two words"  /regex/   a literal or a Go (RE2) regex, in the content or the path; matched line by line; case is ignored
 a b   a OR b   NOT a   ( )   combined on whole files
-repo:owner/name  org:owner  lang:go  path:*.go  path:/regex/  content:word  -is:vendored  -is:generated  -is:test  case:yes
+repo:owner/name  org:owner  lang:go,c  path:*.{ts,tsx}  path:/regex/  content:word  -is:vendored  -is:generated  -is:test  case:yes
 
 Examples: /func \w+Error\(/ lang:go     "connection refused" org:acme -path:test     repo:acme/api path:*.md
 
-The first line says whether the answer is complete. Only a complete answer shows that something doesn't exist.`
+The first line says whether the answer is complete. Only a complete answer with no hint after that line shows that something doesn't exist.`
 
 // An agent's context is scarcer than a screen, and it waits more patiently than a person.
 const (
@@ -86,7 +87,10 @@ func summary(page *api.SearchResponse, shortened bool) string {
 		fmt.Fprintf(&out, "- Recent changes may be absent: %s.\n", page.Lag)
 	}
 	if page.Hint != "" {
-		fmt.Fprintf(&out, "- %s\n", page.Hint)
+		fmt.Fprintf(&out, "- %s\n", terminal.Safe(page.Hint))
+	}
+	if page.Suggestion != "" {
+		fmt.Fprintf(&out, "- %s\n", suggest(page.Suggestion))
 	}
 	return out.String()
 }

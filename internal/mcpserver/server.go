@@ -13,6 +13,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/terminal"
 )
 
 // maxAnswer is about 15,000 tokens: under what agents accept from one tool call.
@@ -43,7 +44,18 @@ func answer(text string) (*mcp.CallToolResult, any, error) {
 // failure passes a refusal's hint on, so that the agent can mend its call.
 func failure(err error) (*mcp.CallToolResult, any, error) {
 	if refusal, ok := errors.AsType[*api.Error](err); ok {
-		err = fmt.Errorf("%s: %w\n%s", refusal.Code, err, refusal.Hint)
+		err = fmt.Errorf("%s: %w\n%s", refusal.Code, err, terminal.Safe(refusal.Hint))
+		if refusal.Suggestion != "" {
+			err = fmt.Errorf("%w\n%s", err, suggest(refusal.Suggestion))
+		}
 	}
 	return nil, nil, err
+}
+
+// suggest writes a query on one line, for the agent to pass back as it stands.
+func suggest(query string) string {
+	if terminal.Safe(query) != query {
+		return fmt.Sprintf("Try the query that this string spells: %q", query)
+	}
+	return "Try this query: " + query
 }

@@ -44,3 +44,15 @@ func Safe(s string) string {
 	}
 	return out.String() + s[copied:]
 }
+
+var dollarEscaper = strings.NewReplacer(`\`, `\\`, `'`, `\'`, "\t", `\t`)
+
+// ShellWord writes s so that it can be shown on a terminal, and pasted into a shell as
+// one argument. It uses no double quotes, in which an interactive shell expands "!".
+func ShellWord(s string) string {
+	if Safe(s) == s && !strings.Contains(s, "\t") {
+		return "'" + strings.ReplaceAll(s, "'", `'\''`) + "'"
+	}
+	// Inside $'…', a shell reads Safe's escapes back.
+	return "$'" + Safe(dollarEscaper.Replace(s)) + "'"
+}

@@ -2,6 +2,7 @@ package terminal_test
 
 import (
 	"encoding/json"
+	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,4 +28,17 @@ func TestSafeKeepsTheValueOfJSON(t *testing.T) {
 	var decoded string
 	require.NoError(t, json.Unmarshal([]byte(terminal.Safe(string(encoded))), &decoded))
 	require.Equal(t, text, decoded)
+}
+
+func TestShellWordComesBackFromAShell(t *testing.T) {
+	if _, err := exec.LookPath("bash"); err != nil {
+		t.Skip("needs bash")
+	}
+	for _, text := range []string{"", `a "b" $HOME !x \n *`, "don't `id`", "é\tx", "a\nb\x1b[2Ja'\\"} {
+		word := terminal.ShellWord(text)
+		require.Equal(t, word, terminal.Safe(word))
+		out, err := exec.CommandContext(t.Context(), "bash", "-c", "printf %s "+word).Output()
+		require.NoError(t, err)
+		require.Equal(t, text, string(out))
+	}
 }

@@ -1,0 +1,13 @@
+package client
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/spur-search/spur/api"
+)
+
+// Session says whom the client's token stands for.
+func (c *Client) Session(ctx context.Context) (*api.Session, error) {
+	return call[api.Session](ctx, c, request{method: http.MethodGet, path: "session"}, nil)
+}
