@@ -111,7 +111,7 @@ func issue(authority *x509.Certificate, signer ed25519.PrivateKey) (tls.Certific
 		return tls.Certificate{}, err
 	}
 	der, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
-		Subject:     pkix.Name{CommonName: ServerName},
+		Subject:     pkix.Name{CommonName: ServerName, OrganizationalUnit: []string{protocol}},
 		DNSNames:    []string{ServerName},
 		NotBefore:   notBefore,
 		NotAfter:    notAfter,
@@ -128,12 +128,13 @@ func (t *Trust) TLS() *tls.Config {
 		pool.AddCert(authority)
 	}
 	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{t.identity},
-		ServerName:   ServerName,
-		RootCAs:      pool,
-		ClientCAs:    pool,
-		ClientAuth:   tls.RequireAndVerifyClientCert,
+		MinVersion:       tls.VersionTLS13,
+		Certificates:     []tls.Certificate{t.identity},
+		ServerName:       ServerName,
+		RootCAs:          pool,
+		ClientCAs:        pool,
+		ClientAuth:       tls.RequireAndVerifyClientCert,
+		VerifyConnection: checkProtocol,
 		// Small first records help browsers, and cost us a system call each.
 		DynamicRecordSizingDisabled: true,
 	}
