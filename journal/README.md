@@ -6,6 +6,9 @@ Each entry is one design decision: the problem, the options and their numbers, a
 |---|---|
 | **Consistency** | |
 | [snapshot-protocol](snapshot-protocol.md) | How one epoch stands for every repository's commit |
+| [new-readers](new-readers.md) | What someone who is given access may see of the past |
+| [abandoned-writes](abandoned-writes.md) | How a write that was given up on is kept from undoing a later one |
+| [catalog-proves-itself](catalog-proves-itself.md) | How the catalog knows that its database has no hole |
 | [begin-read](begin-read.md) | Whether a search begins with a read of etcd or a lease |
 | [etcd-rejoin](etcd-rejoin.md) | How an etcd member returns when its disk can't be trusted |
 | [catalog-at-full-size](catalog-at-full-size.md) | What the catalog needed for 40 M repositories |

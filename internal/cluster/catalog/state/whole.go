@@ -22,6 +22,8 @@ import (
 
 var trailStart = trailKey(0)
 
+var errHole = errors.New("some of the entries that it has applied are missing from it")
+
 func trailKey(epoch uint64) key { return in(tableTrail).epoch(epoch) }
 
 func (t *txn) extendTrail() {
@@ -48,7 +50,7 @@ func (r *rows) proveWhole() (*wire.Meta, error) {
 		whole = r.holdsOnly(in(tableTrail), in(tableTrail).end(), trailStart, trailKey(meta.Epoch))
 	}
 	if !whole {
-		r.check(fmt.Errorf("some entries before epoch %d are missing from it", meta.Epoch))
+		r.check(errHole)
 	}
 	return meta, r.err
 }

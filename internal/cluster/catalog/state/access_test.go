@@ -1,0 +1,172 @@
+package state
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+func (h *history) repo(name string) (repo *wire.Repo) {
+	require.NoError(h.t, h.Read(func(v *View) error {
+		repo = v.repoNamed(name)
+		return nil
+	}))
+	return repo
+}
+
+// push accepts a commit that touches one shard, and returns the push's seq.
+func (h *history) push(name, commit string, shard uint32) uint64 {
+	before := h.repo(name)
+	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_Accept{Accept: &wire.Accept{
+		Name: name, Repo: before.GetId(), PushNumber: before.GetAcknowledged().GetNumber(),
+		Commit: &wire.Commit{Id: commit}, Shards: wire.EncodeBitmap(roaring.BitmapOf(shard)),
+	}}})
+	return h.Meta().LastPush
+}
+
+func (h *history) publish(seq uint64) { h.write(&wire.Batch{Publish: []uint64{seq}}) }
+
+func (h *history) begin(user, text string, snapshot uint64) (resp *wire.BeginResponse) {
+	q, err := query.Parse(text)
+	require.NoError(h.t, err)
+	require.NoError(h.t, h.Read(func(v *View) (err error) {
+		resp, err = v.Begin(&wire.BeginRequest{Credentials: &wire.Credentials{User: user}, Query: text, Snapshot: snapshot}, q, dawn)
+		return err
+	}))
+	return resp
+}
+
+// sees says what each user is shown of o/r: its commit, "wait" if it is withheld, or "-".
+func (h *history) sees(snapshot uint64, users ...string) (shown string) {
+	for _, user := range users {
+		switch resp := h.begin(user, "repo:o/r", snapshot); {
+		case len(resp.Named) == 0:
+			shown += " -"
+		case resp.View.Withholds(resp.Named[0].Id):
+			require.Equal(h.t, []any{"", uint32(1)}, []any{resp.Named[0].Commit, resp.Lag.Repos})
+			shown += " wait"
+		default:
+			shown += " " + resp.Named[0].Commit
+		}
+	}
+	return shown[1:]
+}
+
+func setPublic(name string, public bool) *wire.Command {
+	return &wire.Command{Kind: &wire.Command_SetRepo{SetRepo: &wire.SetRepo{Name: name, Create: true, Public: &public, Readers: &wire.Readers{}}}}
+}
+
+func TestEachNewReaderWaitsForThePushesBeforeTheirGrant(t *testing.T) {
+	dir := t.TempDir()
+	h := openAt(t, dir)
+	h.write(&wire.Batch{Cluster: &wire.Cluster{Id: "example", Shards: 16, Replicas: 1}}, setReaders("o/r", "user:old", "user:gone"))
+	h.publish(h.push("o/r", "c1", 0))
+	second := h.push("o/r", "c2", 0)
+	h.write(&wire.Batch{}, setReaders("o/r", "user:old", "user:early"))
+	third := h.push("o/r", "c3", 0)
+	users := []string{"old", "gone", "early", ""}
+	require.Equal(t, "c1 - wait -", h.sees(0, users...))
+
+	// The lists of the old readers stay in use, however far the horizon moves.
+	h.write(&wire.Batch{}, setPublic("o/r", true))
+	h.write(&wire.Batch{SnapshotHorizon: h.Meta().Epoch})
+	require.NoError(t, h.Close())
+	h = openAt(t, dir)
+	require.Equal(t, "c1 wait wait wait", h.sees(0, users...))
+	opened := h.Meta().Epoch
+
+	h.publish(second)
+	require.Equal(t, "c2 wait c2 wait", h.sees(0, users...))
+	h.publish(third)
+	require.Equal(t, "c3 c3 c3 c3", h.sees(0, users...))
+	require.Equal(t, "c1 wait wait wait", h.sees(opened, users...), "a snapshot keeps its embargoes")
+
+	h.write(&wire.Batch{SnapshotHorizon: h.Meta().Epoch})
+	require.NoError(t, h.Read(func(v *View) error {
+		require.True(t, v.holdsOnly(in(tableEmbargo), in(tableEmbargo).end()))
+		require.True(t, v.holdsOnly(in(tableList), in(tableList).end()))
+		require.Empty(t, v.embargoes.ended)
+		return nil
+	}))
+}
+
+func TestAFirstPushReplacesNothing(t *testing.T) {
+	h := newHistory(t)
+	first := h.push("o/r", "c1", 0)
+	h.write(&wire.Batch{}, setPublic("o/r", true))
+	require.Empty(t, h.begin("", "needle", 0).View.Withheld)
+	h.publish(first)
+	require.Equal(t, "c1", h.sees(0, ""))
+}
+
+func TestACommandIsOvertakenOnlyByAWriteThatItCouldUndo(t *testing.T) {
+	remove := func() *wire.Command {
+		return &wire.Command{Kind: &wire.Command_DeleteRepo{DeleteRepo: &wire.DeleteRepo{Name: "o/r"}}}
+	}
+	team := func(members ...string) *wire.Command {
+		return &wire.Command{Kind: &wire.Command_SetTeam{SetTeam: &wire.SetTeam{Name: "t", Members: members}}}
+	}
+	writes := func(cmd *wire.Command) func(*history) { return func(h *history) { h.write(&wire.Batch{}, cmd) } }
+	pushes := func(h *history) { h.push("o/r", "later", 0) }
+	for name, c := range map[string]struct {
+		slow      *wire.Command
+		later     func(*history)
+		overtaken bool
+	}{
+		"a grant, by a revocation of nothing": {setReaders("o/r", "user:a", "user:b"), writes(setReaders("o/r", "user:a")), true},
+		"a grant, by a push":                  {setPublic("o/r", true), pushes, true},
+		"a revocation, by a push":             {setReaders("o/r"), pushes, false},
+		"a grant, by another repository":      {setPublic("o/r", true), writes(setReaders("o/other")), false},
+		"a deletion, by a push":               {remove(), pushes, true},
+		"a PUT, by a deletion":                {setReaders("o/r"), writes(remove()), true},
+		"a PUT, by a deletion long ago": {setReaders("o/r"), func(h *history) {
+			h.write(&wire.Batch{}, remove())
+			h.write(&wire.Batch{SnapshotHorizon: h.Meta().Epoch})
+		}, true},
+		"a team, by an empty one": {team("a"), writes(team()), true},
+	} {
+		h := newHistory(t)
+		h.write(&wire.Batch{}, setReaders("o/r", "user:a"))
+		c.slow.Id, c.slow.UnchangedSince = []byte("slow"), h.Meta().Epoch
+		c.later(h)
+		entry := h.Position().Next(encoded(&wire.Batch{Format: Format, Commands: []*wire.Command{c.slow}}))
+		results, err := h.Apply(entry, func(stamp time.Time) time.Time { return stamp })
+		require.NoError(t, err)
+		require.Equal(t, c.overtaken, results["slow"].Overtaken, name)
+	}
+}
+
+func TestAnOwnersScopeComesFromReadableRepositoriesAlone(t *testing.T) {
+	h := openAt(t, t.TempDir())
+	// These are of format 1, so they are listed by audience only afterwards, in two entries.
+	old := &wire.Batch{Format: 1, Visible: 1, Cluster: &wire.Cluster{Id: "example", Shards: 16, Replicas: 1}}
+	for i := range listedPerEntry + 1 {
+		old.Commands = append(old.Commands, setReaders(fmt.Sprint("o/", i), "user:staff"))
+	}
+	old.Commands = append(old.Commands, setReaders("o/r", "user:guest"))
+	for i, cmd := range old.Commands {
+		cmd.Id = fmt.Append(nil, "old", i)
+	}
+	h.apply(h.Position().Next(encoded(old)))
+	seq := h.push("o/r", "c1", 3)
+	require.False(t, h.begin("", "org:o", 0).Scoped)
+	require.False(t, h.begin("", "org:nobody", 0).Scoped)
+	h.publish(seq)
+
+	scope := func(user, text string) []any {
+		resp := h.begin(user, text, 0)
+		return []any{resp.Scoped, resp.Shards, resp.Absent}
+	}
+	require.Equal(t, scope("", "org:nobody"), scope("", "org:o"))
+	require.Equal(t, []any{true, []uint32{}, []uint32{0}}, scope("", "org:o"))
+	require.Equal(t, []any{true, []uint32{3}, []uint32(nil)}, scope("guest", "org:o"))
+	require.Equal(t, []any{false, []uint32(nil), []uint32(nil)}, scope("staff", "org:o"))
+	h.write(&wire.Batch{}, setPublic("o/r", true))
+	require.Equal(t, []any{true, []uint32{3}, []uint32(nil)}, scope("", "org:o"))
+}
