@@ -60,9 +60,6 @@ type queue struct{ oldest, newest, len uint32 }
 
 // NewCache returns a cache of at most so many bytes, or of one page. It takes memory only as it fills, and never gives it back.
 func NewCache(size int64) *Cache {
-	if size < 0 { // See mapped.go.
-		return nil
-	}
 	frames := max(size/PageSize, 1) + 1
 	return &Cache{
 		memory:  Allocate(int(frames * PageSize)).Bytes,

@@ -4,8 +4,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -32,11 +30,10 @@ type Meter struct {
 
 // File gives out the checked bytes of a file's body. It is safe for concurrent use.
 type File struct {
-	raw     *Raw
-	sums    *Checksums
-	cache   *Cache
-	id      uint64
-	mapping []byte
+	raw   *Raw
+	sums  *Checksums
+	cache *Cache
+	id    uint64
 	// frames says where in the cache each page was last put. Another page may have taken its place since.
 	frames []atomic.Uint32
 }
@@ -44,9 +41,6 @@ type File struct {
 // Checked returns the file for reading through the cache. Close that in place of r.
 func (r *Raw) Checked(sums *Checksums) *File {
 	cache := r.Disk.Cache
-	if cache == nil {
-		return r.mapped(sums)
-	}
 	return &File{raw: r, sums: sums, cache: cache, id: cache.lastFile.Add(1), frames: make([]atomic.Uint32, PagesIn(sums.body))}
 }
 
@@ -56,9 +50,6 @@ func (f *File) Close() {
 		if frame := f.frames[page].Load(); frame != noFrame {
 			f.cache.forget(frame, f.key(int64(page)))
 		}
-	}
-	if f.Mapped() {
-		_ = unix.Munmap(f.mapping) // It fails only for memory that isn't mapped.
 	}
 	_ = f.raw.Close() // Nothing was written to it.
 }
@@ -78,9 +69,6 @@ func (f *File) checkRange(at, size int64) error {
 func (f *File) Read(dst []byte, at, ahead int64, meter *Meter) error {
 	if err := f.checkRange(at, int64(len(dst))); err != nil {
 		return err
-	}
-	if f.Mapped() {
-		return f.readMapped(dst, at)
 	}
 	for len(dst) > 0 {
 		page := at / PageSize
@@ -142,7 +130,7 @@ func (f *File) readPages(dst []byte, at int64) error {
 // Prefetch starts to read a range from disk, unless the cache has both its ends, and doesn't wait for it.
 func (f *File) Prefetch(at, size int64) {
 	size = min(size, f.sums.body-at)
-	if at < 0 || size <= 0 || !f.Mapped() && f.isCached(at/PageSize) && f.isCached((at+size-1)/PageSize) {
+	if at < 0 || size <= 0 || f.isCached(at/PageSize) && f.isCached((at+size-1)/PageSize) {
 		return
 	}
 	_ = f.raw.file.Prefetch(at, size) // Only advice.

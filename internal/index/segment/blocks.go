@@ -142,7 +142,7 @@ func (s *Segment) AppendBlock(dst []byte, block uint32) []byte {
 	buffer := recordBuffers.Get().(*[]byte)
 	defer spareBuffer(buffer)
 	from, to := s.recordExtent(block)
-	r := s.parseRecord(block, s.readRecord(buffer, from, to-from))
+	r := s.parseRecord(block, s.read(buffer, from, to-from))
 	if s.small() {
 		return append(dst, r.body...)
 	}

@@ -38,20 +38,6 @@ func (s *Segment) read(buffer *[]byte, at, size uint64) []byte {
 	return *buffer
 }
 
-// readRecord is read, but of a mapped file it copies only the record, and uses its own checksum.
-func (s *Segment) readRecord(buffer *[]byte, at, size uint64) []byte {
-	if s.file == nil || !s.file.Mapped() {
-		return s.read(buffer, at, size)
-	}
-	record := slices.Grow((*buffer)[:0], int(size)+disk.Slack)[:size]
-	*buffer = record
-	s.must(s.file.CopyUnchecked(record, int64(at)))
-	if disk.Checksum(record[4:]) != le.Uint32(record) {
-		s.fail("bad checksum for the record at %d", at)
-	}
-	return record
-}
-
 // prefetch starts to read a range from disk, and doesn't wait for it.
 func (s *Segment) prefetch(from, to uint64) {
 	if s.file != nil {
