@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,8 +32,8 @@ const (
 // Then it joins the main queue, where it goes round for as long as it is used. So a scan
 // replaces only the trial queue.
 type Cache struct {
-	memory   []byte
-	slabs    []*[slabFrames]frame // each is set before any of its frames is given out
+	limit    uint32  // frames
+	slabs    []*slab // each is set before any of its frames is given out
 	mayGrow  func() bool
 	lastFile atomic.Uint64
 	puts     atomic.Uint32 // a clock, which may wrap
@@ -41,6 +42,12 @@ type Cache struct {
 	made              uint32     // frames
 	growAfter         time.Time
 	free, trial, main queue
+}
+
+// slab is the memory of some frames.
+type slab struct {
+	pages  []byte
+	frames [slabFrames]frame
 }
 
 // frame describes the place for one page.
@@ -58,14 +65,11 @@ type frame struct {
 // queue is a list of frames.
 type queue struct{ oldest, newest, len uint32 }
 
-// NewCache returns a cache of at most so many bytes, or of one page. It takes memory only as it fills, and never gives it back.
+// NewCache returns a cache of at most so many bytes, or of one page. It takes memory
+// only as it fills, and never gives it back.
 func NewCache(size int64) *Cache {
-	frames := max(size/PageSize, 1) + 1
-	return &Cache{
-		memory:  Allocate(int(frames * PageSize)).Bytes,
-		slabs:   make([]*[slabFrames]frame, frames/slabFrames+1),
-		mayGrow: func() bool { return true },
-	}
+	limit := uint32(min(max(size/PageSize, 1), math.MaxInt32))
+	return &Cache{limit: limit, slabs: make([]*slab, limit/slabFrames+1), mayGrow: func() bool { return true }}
 }
 
 // defaultCache stops growing when the machine has less than half of its memory to spare.
@@ -76,9 +80,11 @@ func defaultCache() *Cache {
 	return c
 }
 
-func (c *Cache) frame(n uint32) *frame { return &c.slabs[n/slabFrames][n%slabFrames] }
+func (c *Cache) frame(n uint32) *frame { return &c.slabs[n/slabFrames].frames[n%slabFrames] }
 
-func (c *Cache) page(n uint32) []byte { return c.memory[int(n)*PageSize:][:PageSize] }
+func (c *Cache) page(n uint32) []byte {
+	return c.slabs[n/slabFrames].pages[n%slabFrames*PageSize:][:PageSize]
+}
 
 // get copies from an offset in a page, if frame n still has it, and returns how many bytes.
 func (c *Cache) get(dst []byte, n uint32, key uint64, offset int) (copied int) {
@@ -173,18 +179,19 @@ func (f *frame) takeUsed() bool {
 // grow adds a frame, if there is room.
 func (c *Cache) grow() bool {
 	n := c.made + 1
-	if int(n) >= len(c.memory)/PageSize {
+	if n > c.limit {
 		return false
 	}
-	if slab := n / slabFrames; c.slabs[slab] == nil {
+	if i := n / slabFrames; c.slabs[i] == nil {
 		if time.Now().Before(c.growAfter) {
 			return false
 		}
-		if slab > 0 && !c.mayGrow() {
+		if i > 0 && !c.mayGrow() {
 			c.growAfter = time.Now().Add(growPause)
 			return false
 		}
-		c.slabs[slab] = new([slabFrames]frame)
+		frames := min(slabFrames, c.limit+1-i*slabFrames)
+		c.slabs[i] = &slab{pages: Allocate(int(frames) * PageSize).Bytes}
 	}
 	c.made = n
 	return true
