@@ -47,6 +47,7 @@ func TestContract(t *testing.T) {
 	}
 	rules := map[string]func(*testing.T, log.Log){
 		"append": testAppend, "limits": testLimits, "racing writers": testRacingWriters, "trim": testTrim, "fork": testFork,
+		"read": testRead, "start": testStart,
 	}
 	for name, open := range logs {
 		for rule, test := range rules {
@@ -67,6 +68,33 @@ func fill(t *testing.T, l log.Log, n int) (entries []log.Entry) {
 		entries, head = append(entries, entry), entry.Position
 	}
 	return entries
+}
+
+func testRead(t *testing.T, l log.Log) {
+	entries := fill(t, l, 5)
+	require.NoError(t, l.Trim(t.Context(), 2))
+	for from, want := range map[uint64][]log.Entry{1: entries[2:], 4: entries[3:], 6: nil} {
+		got, err := l.Read(t.Context(), from)
+		require.NoError(t, err)
+		require.Equal(t, want, append([]log.Entry(nil), got...), "from %d", from)
+	}
+}
+
+func testStart(t *testing.T, l log.Log) {
+	recovered := log.Position{Epoch: 1 << 40, Hash: [32]byte{7}}
+	first := recovered.Next([]byte("first"))
+	require.NoError(t, l.Start(t.Context(), first, []byte("anchor")))
+	require.ErrorIs(t, l.Start(t.Context(), recovered.Next([]byte("another")), nil), log.ErrConflict)
+	second, err := l.Append(t.Context(), first.Position, []byte("second"), nil)
+	require.NoError(t, err)
+	got, err := follow(t.Context(), l, recovered, 2)
+	require.NoError(t, err)
+	require.Equal(t, []log.Entry{first, second}, got)
+	_, err = follow(t.Context(), l, log.Position{Epoch: 9}, 1)
+	require.ErrorIs(t, err, log.ErrTrimmed)
+	anchor, err := l.Anchor(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, "anchor", string(anchor))
 }
 
 // follow returns the n entries after a position.

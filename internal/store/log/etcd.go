@@ -60,12 +60,40 @@ func (l *Etcd) get(ctx context.Context, key []byte) (*pb.RangeResponse, error) {
 	})
 }
 
+// Read returns a page of entries.
+func (l *Etcd) Read(ctx context.Context, from uint64) ([]Entry, error) {
+	request := &pb.RangeRequest{Key: entryKey(from), RangeEnd: entryKey(math.MaxUint64), Limit: pageEntries}
+	response, err := ask(ctx, l, 2*readHedge, func(ctx context.Context, member *grpc.ClientConn) (*pb.RangeResponse, error) {
+		return pb.NewKVClient(member).Range(ctx, request)
+	})
+	if err != nil {
+		return nil, err
+	}
+	entries := make([]Entry, len(response.Kvs))
+	for i, kv := range response.Kvs {
+		if entries[i], err = decodeEntry(kv); err != nil {
+			return nil, err
+		}
+	}
+	return entries, nil
+}
+
 // Append adds an entry if the head is still after.
 func (l *Etcd) Append(ctx context.Context, after Position, payload, anchor []byte) (Entry, error) {
-	if err := CheckAppend(payload, anchor); err != nil {
+	return l.write(ctx, after, after.Next(payload), anchor)
+}
+
+// Start gives an empty log its first entry, at any epoch.
+func (l *Etcd) Start(ctx context.Context, entry Entry, anchor []byte) error {
+	_, err := l.write(ctx, Position{}, entry, anchor)
+	return err
+}
+
+// write makes entry the head, if the head is still after.
+func (l *Etcd) write(ctx context.Context, after Position, entry Entry, anchor []byte) (Entry, error) {
+	if err := CheckAppend(entry.Payload, anchor); err != nil {
 		return Entry{}, err
 	}
-	entry := after.Next(payload)
 	key, value := entryKey(entry.Epoch), encodeEntry(entry)
 	txn := &pb.TxnRequest{
 		Compare: []*pb.Compare{headIs(after)},

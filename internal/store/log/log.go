@@ -55,6 +55,11 @@ type Log interface {
 	// Follow passes on each later entry, and waits out outages. It ends with ctx's
 	// error, each's, ErrTrimmed, ErrDamaged or ErrForked (also if the head is behind after).
 	Follow(ctx context.Context, after Position, each func(Entry) error) error
+	// Read returns a few consecutive entries, from the oldest kept one at or after an epoch.
+	Read(ctx context.Context, from uint64) ([]Entry, error)
+	// Start makes an empty log continue a recovered history: entry becomes its head,
+	// as if all before it were trimmed. It returns ErrConflict if the log isn't empty.
+	Start(ctx context.Context, entry Entry, anchor []byte) error
 	// Anchor returns the newest anchor, or nil. It tells a reader where to start.
 	Anchor(ctx context.Context) ([]byte, error)
 	// Trim drops the entries up to and including an epoch, and frees their space.

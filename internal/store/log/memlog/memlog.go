@@ -45,13 +45,43 @@ func (l *Log) Append(ctx context.Context, after log.Position, payload, anchor []
 		}
 		return log.Entry{}, log.ErrConflict
 	}
+	l.add(entry, anchor)
+	return entry, nil
+}
+
+// Start gives an empty log its first entry, at any epoch.
+func (l *Log) Start(ctx context.Context, entry log.Entry, anchor []byte) error {
+	if err := errors.Join(ctx.Err(), log.CheckAppend(entry.Payload, anchor)); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.head.Epoch != 0 {
+		return log.ErrConflict
+	}
+	l.add(entry, anchor)
+	return nil
+}
+
+func (l *Log) add(entry log.Entry, anchor []byte) {
 	l.head, l.entries[entry.Epoch] = entry.Position, &entry
 	if anchor != nil {
 		l.anchor = slices.Clone(anchor)
 	}
 	close(l.appended)
 	l.appended = make(chan struct{})
-	return entry, nil
+}
+
+// Read returns all the kept entries from an epoch on.
+func (l *Log) Read(ctx context.Context, from uint64) (entries []log.Entry, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, epoch := range slices.Sorted(maps.Keys(l.entries)) {
+		if epoch >= from {
+			entries = append(entries, *l.entries[epoch])
+		}
+	}
+	return entries, ctx.Err()
 }
 
 // Follow passes on each entry later than after.
