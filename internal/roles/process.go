@@ -49,6 +49,8 @@ type process struct {
 	// Data is a folder that exists, and that this process has locked.
 	Data  string
 	Store objstore.Store
+	// CreateStore is for the one who begins a cluster.
+	CreateStore func() error
 }
 
 // roleFlags are the flags that all roles share.
@@ -105,7 +107,7 @@ func unlessStopped(ctx context.Context, err error) error {
 func (r role) start(ctx context.Context, f *roleFlags, log *slog.Logger) (err error) {
 	slog.SetDefault(log)
 	r.tuneRuntime()
-	p := &process{Log: log, Listen: f.listen, Data: f.data}
+	p := &process{Log: log, Listen: f.listen, Data: f.data, CreateStore: f.store.create}
 	if p.Addr, err = advertised(f.listen, f.advertise); err != nil {
 		return err
 	}

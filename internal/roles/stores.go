@@ -38,15 +38,28 @@ func (f *storeFlags) args() []string {
 	return []string{"--store", f.location, "--s3-endpoints", strings.Join(f.endpoints, ","), "--s3-region", f.region}
 }
 
+// isFolder reports whether the store is in a folder.
+func (f *storeFlags) isFolder() bool { return !strings.Contains(f.location, "://") }
+
+// create makes a store in a folder that has none. A bucket is the operator's to make.
+func (f *storeFlags) create() error {
+	if !f.isFolder() {
+		return nil
+	}
+	_, err := objstore.OpenDir(f.location)
+	return err
+}
+
+// open never creates a store, since its folder may only be waiting to be mounted.
 func (f *storeFlags) open() (objstore.Store, error) {
 	bucket, isS3 := strings.CutPrefix(f.location, s3Scheme)
 	switch {
-	case !isS3 && strings.Contains(f.location, "://"):
+	case !isS3 && !f.isFolder():
 		return nil, fmt.Errorf("--store: %q is neither a folder nor s3://BUCKET", f.location)
 	case !isS3 && len(f.endpoints) > 0:
 		return nil, errors.New("--s3-endpoints needs --store s3://BUCKET")
 	case !isS3:
-		return objstore.OpenDir(f.location)
+		return objstore.AttachDir(f.location), nil
 	}
 	return objstore.OpenS3(objstore.S3Config{
 		Endpoints: f.endpoints, Bucket: bucket, Region: f.region,

@@ -13,6 +13,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -24,6 +25,9 @@ import (
 
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/aside"
+	"github.com/spur-search/spur/internal/store/durable"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wait"
@@ -39,6 +43,8 @@ type Config struct {
 	Address string
 	Log     log.Log
 	Store   objstore.Store
+	// CreateStore, if set, is called before a new cluster begins.
+	CreateStore func() error
 	// Shards and Replicas shape a new cluster. An existing one keeps its own.
 	Shards, Replicas uint32
 	CheckpointEvery  time.Duration
@@ -57,21 +63,29 @@ type Server struct {
 // New returns a replica that refuses calls until Run has caught it up.
 func New(config Config) *Server { return &Server{config: config} }
 
-// Run follows the log until ctx ends. It restores a disk that is empty, too old,
-// damaged or another cluster's, and stops with an error if the log was rewound.
+// Run follows the log until ctx ends. It restores a disk that is empty, too old or
+// damaged, and first sets aside one that is another history's. It stops with an error if
+// the log was rewound or lost, and then leaves its disk as it is.
 func (s *Server) Run(ctx context.Context) error {
 	for {
 		err := s.runReplica(ctx)
 		switch {
 		case ctx.Err() != nil:
 			return nil //nolint:nilerr // Whatever failed was told to stop.
-		case errors.Is(err, state.ErrDamaged), errors.Is(err, log.ErrTrimmed), errors.Is(err, errOtherCluster):
+		case errors.Is(err, errOtherHistory):
+			slog.Warn("setting the catalog's disk aside", "reason", err)
+			if err := aside.Move(s.databaseDir()); err != nil {
+				return err
+			}
+		case errors.Is(err, state.ErrDamaged), errors.Is(err, log.ErrTrimmed):
 			slog.Warn("discarding the catalog's disk", "reason", err)
-			if err := os.RemoveAll(s.databaseDir()); err != nil {
+			if err := s.discardDatabase(); err != nil {
 				return err
 			}
 		case errors.Is(err, log.ErrForked), errors.Is(err, log.ErrDamaged):
-			return fmt.Errorf("refusing to answer: %w", err)
+			return fmt.Errorf("refusing to answer: %w. If etcd's data is lost or damaged, stop the cluster and run `spur recover`", err)
+		case errors.Is(err, archive.ErrUsed), errors.Is(err, errBehindStore):
+			return fmt.Errorf("refusing to start: %w", err)
 		default:
 			slog.Warn("catalog can't start yet", "error", err)
 		}
@@ -79,7 +93,24 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 }
 
-func (s *Server) databaseDir() string { return filepath.Join(s.config.Dir, "db") }
+// DatabaseDir returns where a replica with this folder keeps its database.
+func DatabaseDir(dir string) string { return filepath.Join(dir, "db") }
+
+func (s *Server) databaseDir() string { return DatabaseDir(s.config.Dir) }
+
+// discardedDir holds a database that was given up, until another has taken its place.
+func (s *Server) discardedDir() string { return s.databaseDir() + ".discarded" }
+
+// discardDatabase renames the database, since half of one that was being removed might open.
+func (s *Server) discardDatabase() error {
+	if err := os.RemoveAll(s.discardedDir()); err != nil {
+		return err
+	}
+	if err := os.Rename(s.databaseDir(), s.discardedDir()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return durable.Sync(s.config.Dir)
+}
 
 // replica is the life of one open database.
 type replica struct {
@@ -96,6 +127,14 @@ type replica struct {
 	// applied fires after each entry, and each new lease.
 	applied wait.Signal
 
+	archiver archiver
+	// termStart is the first epoch of this replica's latest term as the leader.
+	termStart atomic.Uint64
+	// storeChecked is set once the store is known not to be ahead of the log.
+	storeChecked atomic.Bool
+	// founding says that the log and the store were both found empty, so a cluster may be begun.
+	founding bool
+
 	// applyMu orders entries, which come from the log's stream and from this replica's own appends.
 	applyMu sync.Mutex
 	// mu guards the fields below. No read takes it.
@@ -107,31 +146,41 @@ type replica struct {
 	lastEntry time.Time
 }
 
-func (s *Server) runReplica(ctx context.Context) error {
-	st, err := s.open(ctx)
+func (s *Server) runReplica(running context.Context) error {
+	st, founding, err := s.open(running)
 	if err != nil {
 		return err
 	}
 	defer st.Close()
-	ctx, fail := context.WithCancelCause(ctx)
+	ctx, fail := context.WithCancelCause(running)
 	defer fail(nil)
 	r := &replica{
-		Config: s.config, name: s.config.Address + nameSeparator + rand.Text()[:6], state: st, ctx: ctx, fail: fail,
-		leader: leader.New(s.config.Config), last: st.Meta(), lastEntry: time.Now(), queue: newQueue(),
+		Config: s.config, name: s.config.Address + nameSeparator + rand.Text()[:10], state: st, ctx: ctx, fail: fail,
+		leader: leader.New(s.config.Config), last: st.Meta(), lastEntry: time.Now(), queue: newQueue(), founding: founding,
 	}
 	r.lease.Store(&lease{})
 	var group errgroup.Group
-	for _, loop := range []func(){r.follow, r.lead, r.keepCheckpoints, r.collect, r.repack} {
+	admitted := make(chan struct{})
+	group.Go(func() error { r.follow(); return nil })
+	group.Go(func() error { r.checkStoreAtStart(admitted); return nil })
+	<-admitted
+	for _, loop := range []func(){r.lead, r.keepArchive, r.keepCheckpoints, r.collect, r.repack} {
 		group.Go(func() error { loop(); return nil })
 	}
 	// Regular reads also show a rewound log, and date the entries that come after them.
 	for wait.Sleep(ctx, s.checkDelay()) {
-		if r.sync(ctx) == nil && st.Meta().Epoch > 0 {
-			s.live.Store(r)
+		if r.sync(ctx) != nil || st.Meta().Epoch == 0 {
+			continue
+		}
+		if s.live.Swap(r) == nil {
+			_ = os.RemoveAll(s.discardedDir()) // It only takes room.
 		}
 	}
 	s.live.Store(nil)
 	_ = group.Wait()
+	if errors.Is(context.Cause(ctx), context.Cause(running)) {
+		r.closeLog()
+	}
 	return context.Cause(ctx)
 }
 
@@ -159,20 +208,39 @@ func (r *replica) apply(entry log.Entry) error {
 		r.fail(err)
 		return err
 	}
+	r.archiver.recent.add(entry)
 	now, meta := time.Now(), r.state.Meta()
 	r.mu.Lock()
 	if leads := meta.Leader == r.name; leads != r.leading {
 		slog.Info("catalog leader changed", "leader", meta.Leader, "epoch", meta.Epoch)
 		r.leading = leads
+		r.termStart.Store(meta.Epoch)
 		r.leader.TakeOffice(now)
 	}
 	r.last, r.lastEntry = meta, now
 	r.leader.Observe(now, meta)
 	r.mu.Unlock()
-	r.queue.answer(results)
+	if len(results) > 0 {
+		go r.answerOnceSynced(r.queue.settle(results))
+	}
 	r.applied.Fire()
 	observeEntry(meta, meta.Leader == r.name, now.Sub(began))
 	return nil
+}
+
+// syncPatience bounds what a stalled disk adds to a write, which etcd already holds.
+const syncPatience = time.Second
+
+// answerOnceSynced lets a recovery from this disk find every write that was answered.
+// Pebble otherwise keeps the end of its log in this process's memory.
+func (r *replica) answerOnceSynced(answer func()) {
+	once := sync.OnceFunc(answer)
+	impatient := time.AfterFunc(syncPatience, once)
+	defer impatient.Stop()
+	if err := r.state.Sync(); errors.Is(err, state.ErrDamaged) {
+		r.fail(err)
+	}
+	once()
 }
 
 // read runs f on the state, and retires this replica if that shows damage.

@@ -212,7 +212,9 @@ func (c *Client) Follow(ctx context.Context, after uint64, each func([]*wire.Upd
 		err := rpc.Listen(ctx, streamSilence, func(ctx context.Context) (grpc.ServerStreamingClient[wire.Updates], error) {
 			return c.replicas[turn%len(c.replicas)].Follow(ctx, &wire.FollowRequest{After: after})
 		}, func(updates *wire.Updates) error {
-			after += uint64(len(updates.List))
+			for _, update := range updates.List {
+				after = update.Epoch
+			}
 			stop = each(updates.List)
 			return stop
 		})

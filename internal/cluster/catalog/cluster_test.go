@@ -18,6 +18,7 @@ import (
 
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/store/frame"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/store/log/memlog"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
@@ -27,7 +28,8 @@ import (
 
 func TestMain(m *testing.M) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
-	// The compressor makes a channel at its first use, which must not belong to one test's bubble.
+	// A compressor makes a channel at its first use, which must not belong to one test's bubble.
+	_, _ = frame.Expand(frame.Compress(nil, make([]byte, 1024)), 1024)
 	_, _ = state.EncodeAnchor(&wire.Checkpoint{Id: "first use"})
 	os.Exit(m.Run())
 }

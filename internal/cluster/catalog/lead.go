@@ -72,10 +72,10 @@ func (r *replica) stand() {
 	if strings.HasPrefix(meta.Leader, r.Address+nameSeparator) {
 		due = succession // It has this address, so it is almost surely dead.
 	}
-	if meta.Epoch > 0 && still < due {
+	if meta.Epoch > 0 && still < due || meta.Epoch == 0 && !r.founding {
 		return
 	}
-	batch, after := &wire.Batch{}, state.PositionOf(meta)
+	batch, after := &wire.Batch{Closed: meta.Closed}, state.PositionOf(meta)
 	if after.Epoch == 0 {
 		batch.Cluster = &wire.Cluster{Id: strings.ToLower(crand.Text()[:10]), Shards: r.Shards, Replicas: r.Replicas}
 	}
@@ -95,12 +95,16 @@ func (r *replica) write() (nodes int, wrote bool) {
 			return nil
 		}
 		decided, urgent := r.leader.Decide(now, v)
-		if !urgent && r.queue.empty() && now.Sub(r.lastEntry) < heartbeat-tick {
+		closed := r.awaitsArchive()
+		if !urgent && (closed || r.queue.empty()) && now.Sub(r.lastEntry) < heartbeat-tick {
 			return nil
 		}
 		batch = decided
 		r.leader.MoveHorizons(now, batch)
-		batch.Commands = r.queue.take()
+		batch.Closed = closed
+		if !closed {
+			batch.Commands = r.queue.take()
+		}
 		var err error
 		anchor, err = anchorAfter(v, batch.Commands)
 		return err
@@ -127,22 +131,9 @@ func anchorAfter(v *state.View, commands []*wire.Command) ([]byte, error) {
 	return nil, nil
 }
 
-// append is the point at which commands become durable.
+// append sends the callers of a batch that fails off to retry.
 func (r *replica) append(after log.Position, batch *wire.Batch, anchor []byte) {
-	r.dropLease()
-	began := time.Now()
-	batch.Format, batch.Leader, batch.TimeMs = state.Format, r.name, began.UnixMilli()
-	payload, err := batch.MarshalVT()
-	if err == nil {
-		ctx, cancel := context.WithTimeout(r.ctx, appendTimeout)
-		defer cancel()
-		var entry log.Entry
-		if entry, err = r.Log.Append(ctx, after, payload, anchor); err == nil {
-			r.lease.Store(&lease{epoch: entry.Epoch, visible: batch.Visible, from: began})
-			r.applied.Fire()
-			err = r.apply(entry)
-		}
-	}
+	err := r.tryAppend(r.ctx, after, batch, anchor)
 	if err == nil || r.ctx.Err() != nil {
 		return
 	}
@@ -151,4 +142,24 @@ func (r *replica) append(after log.Position, batch *wire.Batch, anchor []byte) {
 	}
 	r.queue.abandon()
 	wait.Sleep(r.ctx, tick)
+}
+
+// tryAppend is the point at which commands become durable.
+func (r *replica) tryAppend(ctx context.Context, after log.Position, batch *wire.Batch, anchor []byte) error {
+	r.dropLease()
+	began := time.Now()
+	batch.Format, batch.Leader, batch.TimeMs = state.Format, r.name, began.UnixMilli()
+	payload, err := batch.MarshalVT()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, appendTimeout)
+	defer cancel()
+	entry, err := r.Log.Append(ctx, after, payload, anchor)
+	if err != nil {
+		return err
+	}
+	r.lease.Store(&lease{epoch: entry.Epoch, visible: batch.Visible, from: began})
+	r.applied.Fire()
+	return r.apply(entry)
 }

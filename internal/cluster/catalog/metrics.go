@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,12 +20,28 @@ var (
 		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 12),
 	})
 	upkeepFailures = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "spur_catalog_upkeep_failures_total", Help: "Failed checkpoints, collections and repacks.",
+		Name: "spur_catalog_upkeep_failures_total", Help: "Failed checkpoints, collections, repacks and copies of the log.",
 	}, []string{"task"}) // Prometheus keeps the label "job" for itself.
+	_ = promauto.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "spur_catalog_archive_lag_seconds", Help: "On the leader, the age of the log's copy in the object store.",
+	}, archiveLag)
+	storeShared = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "spur_catalog_store_shared", Help: "1 if another copy of this cluster has written to the object store.",
+	})
 	objectsDeleted = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "spur_catalog_objects_deleted_total", Help: "Objects that garbage collection has deleted.",
 	})
 )
+
+// archivedAt is when the archive was last current, or nil if this catalog doesn't lead.
+var archivedAt atomic.Pointer[time.Time]
+
+func archiveLag() float64 {
+	if at := archivedAt.Load(); at != nil {
+		return time.Since(*at).Seconds()
+	}
+	return 0
+}
 
 func observeEntry(meta *wire.Meta, leads bool, took time.Duration) {
 	leading.Set(map[bool]float64{true: 1}[leads])

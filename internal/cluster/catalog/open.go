@@ -11,16 +11,59 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
 )
 
-var errOtherCluster = errors.New("the disk belongs to another cluster")
+var errOtherHistory = errors.New("the disk belongs to another cluster, or is from before a recovery")
 
 // open opens this replica's database, restoring the newest checkpoint if it has none.
-func (s *Server) open(ctx context.Context) (*state.State, error) {
+// founding says that neither the log nor the store has ever been used.
+func (s *Server) open(ctx context.Context) (st *state.State, founding bool, err error) {
+	if founding, err = s.prepareLog(ctx); err != nil {
+		return nil, false, err
+	}
+	st, err = s.openDatabase(ctx)
+	if err != nil {
+		return nil, false, err
+	}
+	if founding && st.Meta().Epoch == 0 && s.config.CreateStore != nil {
+		if err := s.config.CreateStore(); err != nil {
+			return nil, false, errors.Join(err, st.Close())
+		}
+	}
+	return st, founding, nil
+}
+
+// prepareLog lets an empty log stay so only if the store is unused. It fills one from a recovery's seed.
+func (s *Server) prepareLog(ctx context.Context) (founding bool, err error) {
+	l := s.config.Log
+	if head, err := l.Head(ctx); err != nil || head.Epoch > 0 {
+		return false, err
+	}
+	seed, refusal := archive.ForEmptyLog(ctx, s.config.Store)
+	// Another replica may have begun the cluster meanwhile, and used the store.
+	if head, err := l.Head(ctx); err != nil || head.Epoch > 0 {
+		return false, err
+	}
+	if refusal != nil && !errors.Is(refusal, objstore.ErrNoStore) {
+		return false, refusal
+	}
+	if seed == nil {
+		return true, nil
+	}
+	anchor, err := state.EncodeAnchor(seed.Anchor...)
+	if err != nil {
+		return false, err
+	}
+	slog.Info("starting the log from a recovery", "recovered", seed.Recovered, "epoch", seed.After)
+	return false, l.Start(ctx, archive.Entries(seed)[0], anchor)
+}
+
+func (s *Server) openDatabase(ctx context.Context) (*state.State, error) {
 	raw, err := s.config.Log.Anchor(ctx)
 	if err != nil {
 		return nil, err
@@ -43,8 +86,11 @@ func (s *Server) open(ctx context.Context) (*state.State, error) {
 	if err != nil {
 		return nil, err
 	}
-	if own := st.Meta().Cluster; own != nil && cluster != "" && own.Id != cluster {
-		return nil, errors.Join(errOtherCluster, st.Close())
+	meta := st.Meta()
+	otherCluster := meta.Cluster != nil && cluster != "" && meta.Cluster.Id != cluster
+	otherGeneration := meta.Epoch > 0 && len(anchor) > 0 && anchor[0].Epoch >= meta.Epoch+wire.GenerationGap
+	if otherCluster || otherGeneration {
+		return nil, errors.Join(errOtherHistory, st.Close())
 	}
 	return st, nil
 }

@@ -98,14 +98,19 @@ func (q *queue) empty() bool {
 	return len(q.waiting) == 0
 }
 
-func (q *queue) answer(results map[string]*wire.Result) {
+// settle takes the commands that have results off the queue. Their callers wait until answer is called.
+func (q *queue) settle(results map[string]*wire.Result) (answer func()) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for id, result := range results {
-		for _, t := range q.sent[id] {
-			t.result <- result
-		}
+	var settled []*ticket
+	for id := range results {
+		settled = append(settled, q.sent[id]...)
 		delete(q.sent, id)
+	}
+	return func() {
+		for _, t := range settled {
+			t.result <- results[string(t.cmd.Id)]
+		}
 	}
 }
 

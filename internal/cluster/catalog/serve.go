@@ -143,7 +143,7 @@ func (s *Server) Follow(req *wire.FollowRequest, stream grpc.ServerStreamingServ
 		if err != nil {
 			return err
 		}
-		after += uint64(len(updates))
+		after = updates[len(updates)-1].Epoch
 	}
 }
 

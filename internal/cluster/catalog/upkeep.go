@@ -9,20 +9,11 @@ import (
 	"path/filepath"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/wait"
 	"github.com/spur-search/spur/internal/wire"
-)
-
-const (
-	// sweepsPerAge makes a dead object outstay the object horizon by a quarter at most.
-	sweepsPerAge = 4
-	// parallelDeletes keeps up with peak traffic and leaves the store room for it.
-	parallelDeletes = 8
 )
 
 // every runs a job of the leader's at intervals. A failed one just waits for its next turn.
@@ -54,7 +45,7 @@ func (r *replica) command(ctx context.Context, cmd *wire.Command) (*wire.Refusal
 }
 
 // keepCheckpoints copies the database to the store. It holds the updates that
-// shards may still need, so it is also the log's archive, and etcd can be trimmed.
+// shards may still need, so etcd can be trimmed.
 func (r *replica) keepCheckpoints() {
 	uploader := &checkpoint.Uploader{Store: r.Store}
 	r.every(r.CheckpointEvery, "checkpoint", func(ctx context.Context) error {
@@ -107,23 +98,4 @@ func (r *replica) checkpoint(ctx context.Context, uploader *checkpoint.Uploader)
 		return err
 	}
 	return r.Log.Trim(ctx, parent.Epoch)
-}
-
-// collect deletes the objects that nothing holds, whether they were once needed
-// or were left by a writer that died.
-func (r *replica) collect() {
-	r.every(r.ObjectAge/sweepsPerAge, "collect", func(ctx context.Context) error {
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(parallelDeletes)
-		err := r.Store.List(ctx, func(name string) error {
-			var dead bool
-			err := r.read(func(v *state.View) error { dead = v.Collectable(name); return nil })
-			if dead && err == nil {
-				objectsDeleted.Inc()
-				group.Go(func() error { return r.Store.Delete(ctx, name) })
-			}
-			return err
-		})
-		return errors.Join(group.Wait(), err)
-	})
 }

@@ -21,7 +21,7 @@ func (v *View) snapshot(epoch uint64) (uint64, error) {
 	if epoch == 0 {
 		return v.meta.Visible, nil
 	}
-	if epoch < v.meta.SnapshotHorizon || epoch > v.meta.Visible {
+	if epoch < max(v.meta.SnapshotHorizon, v.meta.GenerationStart) || epoch > v.meta.Visible {
 		return 0, api.Errorf(api.CodeSnapshotExpired, "Search again from the first page.", "that snapshot is no longer kept")
 	}
 	return epoch, nil

@@ -41,6 +41,10 @@ func (v *View) CheckpointsAfter(c *wire.CommitCheckpoint) (*wire.Checkpoints, *a
 	if c.Checkpoint.Parent != parent.GetId() || c.Checkpoint.Epoch < earliest {
 		return nil, api.Errorf(api.CodeBaseMismatch, "Begin again from the newest checkpoint.", "another checkpoint came first")
 	}
+	// It may be of a replica that has yet to find that a recovery has ended its history.
+	if c.Checkpoint.Epoch < v.meta.GenerationStart {
+		return nil, errStale("checkpoint")
+	}
 	for part := range c.Checkpoint.Parts() {
 		if v.Collectable(part) {
 			return nil, errStale("checkpoint")

@@ -43,8 +43,8 @@ func (t *txn) moveHorizons() {
 	}
 	if floor > m.LogFloor {
 		t.doChores(tableAtFloor, m.LogFloor, floor)
-		for epoch := m.LogFloor + 1; epoch <= floor; epoch++ {
-			t.delete(in(tableUpdate).epoch(epoch))
+		for k := range t.between(in(tableUpdate).epoch(m.LogFloor+1), in(tableUpdate).epoch(floor+1)) {
+			t.delete(k)
 		}
 		m.LogFloor = floor
 	}

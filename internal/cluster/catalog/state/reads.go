@@ -90,6 +90,9 @@ func (v *View) Updates(after uint64) ([]*wire.Update, error) {
 	for _, value := range v.between(in(tableUpdate).epoch(after+1), in(tableUpdate).end()) {
 		update := &wire.Update{}
 		v.decode(value, update)
+		if len(updates) == 0 && update.Previous() != after {
+			return nil, api.Errorf(api.CodeSnapshotExpired, "Restore from a checkpoint.", "epoch %d was lost in a recovery", after)
+		}
 		updates = append(updates, update)
 		if size += len(value); size >= maxUpdateBytes {
 			break

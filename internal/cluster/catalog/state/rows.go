@@ -40,6 +40,7 @@ const (
 	tableRenewal    = 'R'
 	tableDamage     = 'D'
 	tableNode       = 'N'
+	tableWriter     = 'Y'
 	tablePlacement  = 'P'
 	// Chores that fall due at the snapshot horizon, and at the log floor.
 	tableAtHorizon = 'q'

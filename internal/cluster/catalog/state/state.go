@@ -165,7 +165,7 @@ func (s *State) Apply(entry log.Entry, date func(stamp time.Time) time.Time) (ma
 	if s.closed {
 		return nil, errClosed
 	}
-	if p := s.Position(); entry.Epoch != p.Epoch+1 || entry.Parent != p.Hash {
+	if p := s.Position(); epochBefore(entry, batch) != p.Epoch || entry.Parent != p.Hash {
 		return nil, fmt.Errorf("entry %d after %d: %w", entry.Epoch, p.Epoch, log.ErrForked)
 	}
 	t := s.begin(entry, batch, date(time.UnixMilli(batch.TimeMs)))

@@ -59,6 +59,7 @@ func (t *txn) run() map[string]*wire.Result {
 	results := make(map[string]*wire.Result, len(t.batch.Commands))
 	if t.since(2) {
 		t.extendTrail()
+		t.recordLineage()
 		t.listOlderRepos()
 	}
 	for i, cmd := range t.batch.Commands {

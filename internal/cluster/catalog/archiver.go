@@ -1,0 +1,230 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/log"
+	"github.com/spur-search/spur/internal/wait"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// archiveEvery leaves four of the five seconds that a recovery may lose to a slow store.
+	archiveEvery = time.Second
+	// archiveTimeout gives a large object time, and gives up on a store that hangs.
+	archiveTimeout = 30 * time.Second
+	// maxNewBytes bounds the entries that one object adds. It is 15 seconds at peak.
+	maxNewBytes = 8 << 20
+	// maxRecent entries, of maxNewBytes in all, are kept in memory. That spares etcd the
+	// reads, and lets the last entries reach the store after etcd is lost.
+	maxRecent = 256
+)
+
+// archiver copies the log to the object store while this replica leads. Each object
+// holds the entries that are new, and again those that were new in the one before.
+type archiver struct {
+	// secured is the last epoch that two objects hold.
+	secured atomic.Uint64
+	recent  recentEntries
+
+	// One goroutine at a time uses the rest. term is the first epoch of the term that they are for.
+	term uint64
+	// next is the first epoch that no object holds, and once the entries that only one does.
+	next uint64
+	once []log.Entry
+	// anchorCopies counts the objects that list the checkpoint anchorID.
+	anchorID     string
+	anchorCopies int
+}
+
+// recentEntries holds the newest entries that were applied.
+type recentEntries struct {
+	mu      sync.Mutex
+	entries []log.Entry
+	bytes   int
+}
+
+func (r *recentEntries) add(entry log.Entry) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.entries = append(r.entries, entry)
+	r.bytes += len(entry.Payload)
+	for len(r.entries) > maxRecent || r.bytes > maxNewBytes {
+		r.bytes -= len(r.entries[0].Payload)
+		r.entries = r.entries[1:]
+	}
+}
+
+// from returns the entries from an epoch on, or nil if that one isn't held.
+func (r *recentEntries) from(epoch uint64) []log.Entry {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	i := slices.IndexFunc(r.entries, func(e log.Entry) bool { return e.Epoch == epoch })
+	if i < 0 {
+		return nil
+	}
+	return slices.Clone(r.entries[i:])
+}
+
+// keepArchive stores an object each second, and at once while writes wait for one.
+func (r *replica) keepArchive() {
+	var lastTry, lastComplaint time.Time
+	defer archivedAt.Store(nil)
+	for wait.Sleep(r.ctx, tick) {
+		if !r.leads() {
+			archivedAt.Store(nil)
+			continue
+		}
+		archivedAt.CompareAndSwap(nil, new(time.Now()))
+		if !r.storeChecked.Load() || time.Since(lastTry) < archiveEvery && !r.awaitsArchive() {
+			continue
+		}
+		lastTry = time.Now()
+		err := r.catchUpArchive(r.ctx, archive.Open)
+		if err == nil {
+			archivedAt.Store(new(lastTry))
+			continue
+		}
+		if r.ctx.Err() != nil || errors.Is(err, errNotLeader) {
+			continue
+		}
+		upkeepFailures.WithLabelValues("archive").Inc()
+		if time.Since(lastComplaint) > archiveTimeout {
+			lastComplaint = time.Now()
+			slog.Warn("can't copy the log to the object store; the newest writes are only in etcd", "error", err)
+		}
+		wait.Sleep(r.ctx, heartbeat)
+	}
+}
+
+// catchUpArchive stores objects until one ends with the entry that is now the newest. That one has the given kind.
+func (r *replica) catchUpArchive(ctx context.Context, kind archive.Kind) error {
+	var meta *wire.Meta
+	var anchor []*wire.Checkpoint
+	if err := r.read(func(v *state.View) error {
+		meta, anchor = v.Meta(), v.Checkpoints(nil)
+		return nil
+	}); err != nil {
+		return err
+	}
+	// An object is known for this history's by its writer, who must have an entry at or after its end.
+	if meta.Leader != r.name {
+		return errNotLeader
+	}
+	for {
+		if err := r.extendArchive(ctx, kind, meta, anchor); err != nil {
+			return err
+		}
+		if r.archiver.next > meta.Epoch {
+			return nil
+		}
+	}
+}
+
+// extendArchive stores one object, which goes no further than meta's epoch.
+func (r *replica) extendArchive(ctx context.Context, kind archive.Kind, meta *wire.Meta, anchor []*wire.Checkpoint) error {
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	a := &r.archiver
+	if err := r.resumeArchive(ctx); err != nil {
+		return err
+	}
+	fresh, err := r.entriesBetween(ctx, a.next, meta.Epoch)
+	if err != nil {
+		return err
+	}
+	if len(fresh) > 0 && fresh[0].Epoch != a.next {
+		a.once = nil // What lay between was trimmed, so a checkpoint holds it.
+	}
+	entries := slices.Concat(a.once, fresh)
+	if len(entries) == 0 {
+		return nil
+	}
+	last := entries[len(entries)-1]
+	tail := archive.NewTail(meta.Cluster, entries)
+	tail.TimeMs = stampOf(last)
+	if last.Epoch < meta.Epoch {
+		kind = archive.Open
+	} else if len(anchor) > 0 && (anchor[0].Id != a.anchorID || a.anchorCopies < 2) {
+		tail.Anchor = anchor
+	}
+	if err := archive.Write(ctx, r.Store, kind, archive.WriterOf(r.name), tail); err != nil {
+		return err
+	}
+	a.noteStored(tail, fresh)
+	return nil
+}
+
+func (a *archiver) noteStored(tail *wire.LogTail, fresh []log.Entry) {
+	if len(a.once) > 0 {
+		a.secured.Store(a.once[len(a.once)-1].Epoch)
+	}
+	a.once, a.next = fresh, tail.After+uint64(len(tail.Payloads))+1
+	if len(tail.Anchor) == 0 {
+		return
+	}
+	if tail.Anchor[0].Id != a.anchorID {
+		a.anchorID, a.anchorCopies = tail.Anchor[0].Id, 0
+	}
+	a.anchorCopies++
+}
+
+func stampOf(entry log.Entry) int64 {
+	batch := &wire.Batch{}
+	_ = batch.UnmarshalVT(entry.Payload) // It was applied, so it parses.
+	return batch.TimeMs
+}
+
+// resumeArchive finds where to go on from, once in each term. That is the start of the
+// newest object, whose last entries may be in no other.
+func (r *replica) resumeArchive(ctx context.Context) error {
+	a, term := &r.archiver, r.termStart.Load()
+	if a.term == term {
+		return nil
+	}
+	listing, err := archive.List(ctx, r.Store)
+	if err != nil {
+		return err
+	}
+	return r.read(func(v *state.View) error {
+		own := listing.Of(v.Meta().Cluster.Id).Where(v.Owns)
+		a.term, a.next, a.once, a.anchorID = term, own.Newest().After+1, nil, ""
+		return nil
+	})
+}
+
+// entriesBetween returns consecutive entries in [from, through], of about maxNewBytes
+// at most. They begin after from if the log was trimmed.
+func (r *replica) entriesBetween(ctx context.Context, from, through uint64) (entries []log.Entry, err error) {
+	for size := 0; from <= through; {
+		page := r.archiver.recent.from(from)
+		if page == nil {
+			if page, err = r.Log.Read(ctx, from); err != nil {
+				return nil, err
+			}
+		}
+		if len(page) == 0 || page[0].Epoch > through {
+			return nil, fmt.Errorf("entry %d: %w", through, log.ErrTrimmed)
+		}
+		if page[0].Epoch != from {
+			entries, size = nil, 0
+		}
+		for _, entry := range page {
+			if entry.Epoch > through || size >= maxNewBytes {
+				return entries, nil
+			}
+			entries = append(entries, entry)
+			size, from = size+len(entry.Payload), entry.Epoch+1
+		}
+	}
+	return entries, nil
+}

@@ -1,0 +1,94 @@
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/log"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// Two clusters that began as copies of one have the same id and the same epochs.
+// What tells their histories apart is who wrote them: a leader is one run of one
+// process, on one etcd. So the state keeps the last epoch that each has written.
+
+func writerKey(writer uint64) key { return in(tableWriter).epoch(writer) }
+
+// writerEnd returns the last epoch that a writer has in this history, or that a recovery has superseded.
+func (v *View) writerEnd(writer uint64) uint64 {
+	value, _ := v.bytes(writerKey(writer))
+	if len(value) < 8 {
+		return 0
+	}
+	return binary.BigEndian.Uint64(value)
+}
+
+// Owns reports whether an object of the archive is of this history, or of one that
+// a recovery has ended. v must hold every entry written before the object was listed.
+func (v *View) Owns(o archive.Object) bool {
+	if o.Kind == archive.Backup {
+		return o.Last <= v.meta.Epoch
+	}
+	return o.Last <= v.writerEnd(o.Writer)
+}
+
+// Continues reports whether v's history passed through an older state, or superseded it.
+func (v *View) Continues(older *wire.Meta) bool {
+	if older.Epoch < v.meta.GenerationStart {
+		return true
+	}
+	if older.Format < 2 {
+		return older.Epoch <= v.meta.Epoch // Its writers weren't recorded.
+	}
+	return older.Epoch <= v.writerEnd(archive.WriterOf(older.Leader))
+}
+
+// Outgrown reports whether an object of the archive is no longer needed to restore from either checkpoint.
+// Once true it stays true.
+func (v *View) Outgrown(o archive.Object) bool {
+	return o.Cluster == v.meta.Cluster.GetId() && o.Last < min(v.meta.ObjectHorizon, floor(v.Checkpoints(nil))) && v.Owns(o)
+}
+
+// recordLineage notes who wrote the entry, and begins a generation if it is a recovery's.
+func (t *txn) recordLineage() {
+	t.meta.Closed = t.batch.Closed
+	t.setWriterEnd(archive.WriterOf(t.batch.Leader), t.meta.Epoch)
+	generation := t.batch.Generation
+	if generation == nil {
+		return
+	}
+	for _, end := range generation.Superseded {
+		t.setWriterEnd(end.Writer, max(end.Epoch, t.writerEnd(end.Writer)))
+	}
+	t.update.Skipped = t.meta.Epoch - 1 - generation.After
+	// Moving the object horizon refuses any push that was begun in the lost history.
+	t.meta.GenerationStart, t.meta.Visible, t.meta.ObjectHorizon = t.meta.Epoch, t.meta.Epoch, t.meta.Epoch
+	// A relay or a shard process that has a map of the lost history takes only a later one.
+	t.changeLayout()
+}
+
+func (t *txn) setWriterEnd(writer, epoch uint64) { t.set(writerKey(writer), key{}.epoch(epoch)) }
+
+// epochBefore returns the epoch that an entry follows. Only a recovery's skips any.
+func epochBefore(entry log.Entry, batch *wire.Batch) uint64 {
+	if batch.Generation != nil {
+		return batch.Generation.After
+	}
+	return entry.Epoch - 1
+}
+
+// Sync returns once all that was applied before the call would outlive this process, or a power cut.
+func (s *State) Sync() error {
+	s.open.RLock()
+	defer s.open.RUnlock()
+	if s.closed {
+		return errClosed
+	}
+	if err := s.db.LogData(nil, pebble.Sync); err != nil {
+		return errors.Join(ErrDamaged, err)
+	}
+	return nil
+}
