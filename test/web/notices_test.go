@@ -109,6 +109,13 @@ func newReasons(b *tab, _ *harness.Cluster) {
 	}
 }
 
+func realSuggestion(b *tab, _ *harness.Cluster) {
+	b.open(search("greeting repo:acme/api repo:acme/copy"))
+	b.click(".suggestion a")
+	b.expectTexts(".chip", "repo:acme/api", "repo:acme/copy")
+	b.expectCount(".result", 2)
+}
+
 func slowServer(b *tab, _ *harness.Cluster) {
 	var mended atomic.Bool
 	b.throughProxy(func(response *http.Response) error {

@@ -81,11 +81,14 @@ func TestPage(t *testing.T) {
 		"filters leave the rest of a query alone":    filtersKeepTheQuery,
 		"a second language means either":             secondFilter,
 		"damage, unknown reasons and suggestions":    newReasons,
+		"the server's suggestion is a link":          realSuggestion,
 		"a slow server gets a message":               slowServer,
 		"the reader keeps their place":               placeIsKept,
 		"j and k keep their place":                   keysKeepTheirPlace,
 		"lines are chosen without a mouse":           choosingLines,
 		"a click leads to the match":                 clickLeadsToMatch,
+		"names of many parts":                        longNames,
+		"line numbers are legible":                   legibleNumbers,
 		"a phone keeps its bearings":                 phoneBearings,
 	} {
 		t.Run(name, func(t *testing.T) { test(newTab(t, c.URL), c) })

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
 )
 
@@ -173,4 +174,47 @@ func phoneBearings(b *tab, _ *harness.Cluster) {
 	b.expect("location.hash", "#L300-L304")
 	b.expect("document.documentElement.scrollWidth", "360")
 	b.screenshot("phone-range")
+}
+
+func longNames(b *tab, c *harness.Cluster) {
+	const longName = "corp/bank/retail-payments-platform/settlement-and-reconciliation/web"
+	public := contract.Settings{Public: true}
+	push(b.t, c, longName, "c1", public, contract.File{Path: "src/ledger.go", Content: "package deeply\n"})
+	push(b.t, c, "corp/bank", "c1", public, contract.File{Path: "ledger.go", Content: "package deeply // not so\n"})
+	b.open(search("deeply org:corp"))
+	b.expectCount(".result", 2)
+	b.screenshot("long-names")
+	b.click(`.filters a[title="repo:` + longName + `"]`)
+	b.expectTexts(".result .repo", longName)
+
+	b.do(chromedp.EmulateViewport(360, 740, chromedp.EmulateMobile))
+	b.expect("document.documentElement.scrollWidth", "360")
+	b.screenshot("phone-long-result")
+	b.click(".result .stop")
+	b.expectTexts(".crumbs :is(a, b)", longName, "src", "ledger.go")
+	b.expect("document.documentElement.scrollWidth", "360")
+	b.screenshot("phone-long-file")
+	b.click(".crumbs a")
+	b.expectTexts(".tree a", "src")
+	b.do(chromedp.Reload())
+	b.expect("q.value", "repo:"+longName+" ")
+}
+
+func legibleNumbers(b *tab, _ *harness.Cluster) {
+	// WCAG's contrast ratio of a context line's number against its card.
+	const contrast = `(() => {
+		const style = getComputedStyle(document.querySelector(".line:not(.hit) .number"));
+		const channels = (colour) => colour.match(/\d+/g).map(Number);
+		const back = channels(getComputedStyle(document.querySelector(".card")).backgroundColor);
+		const front = channels(style.color).map((c, i) => c * style.opacity + back[i] * (1 - style.opacity));
+		const linear = (c) => (c <= 10 ? c / 255 / 12.92 : ((c / 255 + 0.055) / 1.055) ** 2.4);
+		const light = ([r, g, b]) => 0.2126 * linear(r) + 0.7152 * linear(g) + 0.0722 * linear(b) + 0.05;
+		return Math.max(light(front), light(back)) / Math.min(light(front), light(back));
+	})()`
+	b.open(search("greeting"))
+	b.expectCount(".result", 2)
+	b.expect(contrast+" >= 4.5", "true")
+	b.click("#theme")
+	b.expect(contrast+" >= 4.5", "true")
+	b.screenshot("dark")
 }

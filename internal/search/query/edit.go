@@ -47,8 +47,8 @@ func piecesOf(src string) ([]piece, error) {
 	return pieces, nil
 }
 
-func syntaxPiece(kind tokenKind, space, text string) piece {
-	return piece{token{kind: kind}, space, text}
+func syntaxPiece(kind tokenKind, text string) piece {
+	return piece{token{kind: kind}, " ", text}
 }
 
 func (p piece) isFilter() bool {
@@ -152,7 +152,7 @@ func (d *Draft) Require(filter string) error {
 		}
 	}
 	if d.hasOuterOr() {
-		d.pieces = slices.Concat([]piece{syntaxPiece(tokenOpen, " ", "(")}, d.pieces, []piece{syntaxPiece(tokenClose, " ", ")")})
+		d.pieces = slices.Concat([]piece{syntaxPiece(tokenOpen, "(")}, d.pieces, []piece{syntaxPiece(tokenClose, ")")})
 	}
 	d.pieces = append(d.pieces, added)
 	return nil
@@ -206,14 +206,14 @@ func (d *Draft) rewrite(c clause, filters []piece) {
 	var written []piece
 	for i, filter := range filters {
 		if i > 0 {
-			written = append(written, syntaxPiece(tokenOr, " ", "OR"))
+			written = append(written, syntaxPiece(tokenOr, "OR"))
 		}
 		filter.space = " "
 		written = append(written, filter)
 	}
 	switch {
 	case len(filters) > 1:
-		written = slices.Concat([]piece{syntaxPiece(tokenOpen, " ", "(")}, written, []piece{syntaxPiece(tokenClose, " ", ")")})
+		written = slices.Concat([]piece{syntaxPiece(tokenOpen, "(")}, written, []piece{syntaxPiece(tokenClose, ")")})
 	case len(filters) == 0 && d.kindAt(c.from-1) == tokenAnd:
 		c.from--
 	case len(filters) == 0 && d.kindAt(c.to) == tokenAnd:

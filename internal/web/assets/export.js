@@ -23,11 +23,11 @@ export function exporter(query, session) {
   const report = h("div", { class: "export", tabindex: "-1" });
   let running = false;
 
-  /** @param {import("./dom.js").Child[]} notices */
-  const conclude = (...notices) => {
+  /** @param {HTMLElement} outcome */
+  const conclude = (outcome) => {
     fill(report);
     // The reader may have gone on to another view.
-    fill(report.isConnected ? report : byId("outcome"), ...notices);
+    fill(report.isConnected ? report : byId("outcome"), outcome);
   };
 
   const run = async () => {
@@ -41,7 +41,9 @@ export function exporter(query, session) {
       const { file, closing } = await download(url, stop.signal, (bytes) => fill(progress, `${size(bytes)} so far. `));
       const name = gapsOf(closing).length > 0 ? "spur-export-incomplete.jsonl" : "spur-export.jsonl";
       save(file, name);
-      conclude(savedNotice(closing, name, session), ...coverageNotices(closing, "export", run));
+      const saved = savedNotice(closing, name, session);
+      fill(saved, ...saved.children, ...coverageNotices(closing, "export", run));
+      conclude(saved);
     } catch (error) {
       conclude(stop.signal.aborted ? notice("info", "The export was cancelled", "Nothing was saved.")
         : refusalNotice(error, { retry: run, title: "The export failed, and nothing was saved" }));
