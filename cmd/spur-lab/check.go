@@ -33,6 +33,8 @@ func checkCommand() *cobra.Command {
 	flags.IntVar(&config.Searchers, "searchers", 4, "how many clients search on each gateway")
 	flags.DurationVar(&config.Pause, "pause", 300*time.Millisecond, "a client's mean rest between two steps")
 	flags.DurationVar(&config.SnapshotAge, "snapshot-age", 5*time.Minute, "how long a snapshot must stay usable")
+	flags.BoolVar(&config.Proxied, "proxied", false, "the servers are load balancers, which may hide from a gateway that its caller has gone")
+	flags.BoolVar(&config.MayLoseData, "may-lose-data", false, "the faults may destroy every copy of something, so a repository may be withheld as damaged")
 	judge := addJudgement(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		config.Gateways = t.servers

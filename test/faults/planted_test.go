@@ -17,7 +17,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
+	"github.com/stretchr/testify/assert"
 
 	"github.com/spur-search/spur/internal/lab/checker"
 	"github.com/spur-search/spur/internal/lab/checker/contract"
@@ -28,8 +28,19 @@ import (
 type exchange struct {
 	method, path string
 	body         []byte
-	// forward returns the real cluster's answer to a body.
-	forward func(body []byte) ([]byte, error)
+	header       http.Header
+	// caller ends when the client hangs up.
+	caller  context.Context
+	gateway string
+	// etag receives that of the real cluster's answer.
+	etag *string
+}
+
+// forward returns the real cluster's answer to a body.
+func (e exchange) forward(body []byte) ([]byte, error) {
+	answer, header, err := (&contract.Client{URL: e.gateway}).Exchange(e.caller, e.method, e.path, bytes.NewReader(body), e.header)
+	*e.etag = header.Get("ETag")
+	return answer, err
 }
 
 // push decodes the request if it is a push of changes.
@@ -107,9 +118,9 @@ func hidesLag(e exchange) ([]byte, error) {
 func behind(t *testing.T, gateway string, planted bug) string {
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body) // a cut-off body is the gateway's to refuse
-		answer, err := planted(exchange{r.Method, r.RequestURI, body, func(body []byte) ([]byte, error) {
-			return (&contract.Client{URL: gateway}).Do(r.Context(), r.Method, r.RequestURI, bytes.NewReader(body), r.Header)
-		}})
+		var etag string
+		answer, err := planted(exchange{r.Method, r.RequestURI, body, r.Header, r.Context(), gateway, &etag})
+		w.Header().Set("ETag", etag)
 		if refusal, ok := errors.AsType[*contract.Refusal](err); ok {
 			w.Header().Set("Retry-After", refusal.RetryAfter)
 			w.WriteHeader(refusal.Status)
@@ -123,44 +134,66 @@ func behind(t *testing.T, gateway string, planted bug) string {
 	return proxy.URL
 }
 
-// The checker's own load must run into each bug, and its rules must name it. The trial's load goes
-// straight to the same cluster, and finds nothing.
-func TestTheCheckerCatchesPlantedBugs(t *testing.T) {
-	shape := lean(2, 1)
-	shape.Members[harness.Relay] = 1
-	tr := begin(t, 60, shape)
-	bugs := []struct {
-		name    string
-		planted bug
-		rule    checker.Rule
-		load    *checker.Load
-	}{
-		{name: "stale permission", planted: forgetsRevocations, rule: checker.RuleAccess},
-		{name: "mixed commit", planted: mixesCommits(), rule: checker.RuleOneCommit},
-		{name: "silently dropped shard", planted: dropsAShard, rule: checker.RuleComplete},
-		{name: "lost push", planted: losesPushes, rule: checker.RuleDurable},
-		{name: "leftover file", planted: leavesDeletedFiles, rule: checker.RuleInCommit},
-		{name: "unreported lag", planted: hidesLag, rule: checker.RuleLag},
-	}
-	dir := t.TempDir()
-	for i, b := range bugs {
-		gateways := []string{behind(t, tr.admin.URL, b.planted)}
-		bugs[i].load = startLoad(t, checker.Config{Gateways: gateways, AdminToken: tr.AdminToken, Record: filepath.Join(dir, b.name), Seed: 61})
+// planting is a load behind a proxy with a bug, and the rules of which the checker must name one.
+type planting struct {
+	name    string
+	planted bug
+	rules   []checker.Rule
+	load    *checker.Load
+	record  string
+}
+
+func plant(name string, planted bug, rules ...checker.Rule) *planting {
+	return &planting{name: name, planted: planted, rules: rules}
+}
+
+// catches runs a load for each bug, and does something to the cluster once all are well under way. The
+// checker's own load must run into each bug, and its rules must name it. The trial's load goes straight
+// to the same cluster, and finds nothing.
+func (tr *trial) catches(pushes int64, then func(), bugs ...*planting) {
+	dir := tr.TempDir()
+	for _, b := range bugs {
+		b.record = filepath.Join(dir, b.name)
+		gateways := []string{behind(tr.T, tr.admin.URL, b.planted)}
+		b.load = startLoad(tr.T, checker.Config{Gateways: gateways, AdminToken: tr.AdminToken, Record: b.record, Seed: 61})
 	}
 	for _, b := range bugs {
 		tr.Await("enough pushes for "+b.name, func(context.Context) error {
-			if pushes, _ := b.load.Progress(); pushes < 200 {
+			if done, _ := b.load.Progress(); done < pushes {
 				return errors.New("too few")
 			}
 			return nil
 		})
 	}
-	undo := tr.starve(tr.Members(harness.Relay)[0])
-	time.Sleep(13 * time.Second)
-	undo()
+	then()
 	for _, b := range bugs {
-		report := finishLoad(t, b.load, filepath.Join(dir, b.name), harness.Patience)
-		require.Contains(t, report.Broken, b.rule, "%s: %s", b.name, report)
+		report := finishLoad(tr.T, b.load, b.record, harness.Patience)
+		tr.Logf("%s: %v", b.name, report.Broken)
+		named := slices.ContainsFunc(b.rules, func(rule checker.Rule) bool { return report.Broken[rule] > 0 })
+		assert.True(tr, named, "%s breaks none of %v: %s", b.name, b.rules, report)
 	}
 	tr.end()
+}
+
+// beginWithARelay also returns a function that keeps pushes from being indexed until their lag is due.
+func beginWithARelay(t *testing.T, seed uint64) (tr *trial, delayIndexing func()) {
+	shape := lean(2, 1)
+	shape.Members[harness.Relay] = 1
+	tr = begin(t, seed, shape)
+	return tr, func() {
+		undo := tr.starve(tr.Members(harness.Relay)[0])
+		time.Sleep(13 * time.Second)
+		undo()
+	}
+}
+
+func TestTheCheckerCatchesPlantedBugs(t *testing.T) {
+	tr, delayIndexing := beginWithARelay(t, 60)
+	tr.catches(200, delayIndexing,
+		plant("stale permission", forgetsRevocations, checker.RuleAccess),
+		plant("mixed commit", mixesCommits(), checker.RuleOneCommit),
+		plant("silently dropped shard", dropsAShard, checker.RuleComplete),
+		plant("lost push", losesPushes, checker.RuleDurable),
+		plant("leftover file", leavesDeletedFiles, checker.RuleInCommit),
+		plant("unreported lag", hidesLag, checker.RuleLag))
 }

@@ -9,20 +9,26 @@ import (
 // register holds every write to one setting. It starts as T's zero value.
 type register[T any] []assignment[T]
 
-// assignment ends never if its outcome is unknown.
-type assignment[T any] struct {
+// effect is the window in which a write may take effect. It ends never if the outcome is unknown.
+type effect struct {
 	window
+	// fenced is the time from which any write that begins is ordered after this one, or never.
+	fenced time.Duration
+}
+
+type assignment[T any] struct {
+	effect
 	value T
 }
 
-func (r *register[T]) assign(during window, value *T) {
+func (r *register[T]) assign(during effect, value *T) {
 	if value != nil {
 		*r = append(*r, assignment[T]{during, *value})
 	}
 }
 
 // during returns every value that the setting may have had at some instant of w. A value is ruled
-// out only by a write that began after its own was answered, and was itself answered before w.
+// out only by a write that began after its own was fenced, and was itself answered before w.
 func (r register[T]) during(w window) (values []T) {
 	overwritten := time.Duration(-1)
 	for _, a := range r {
@@ -34,7 +40,7 @@ func (r register[T]) during(w window) (values []T) {
 		values = make([]T, 1)
 	}
 	for _, a := range r {
-		if a.Start <= w.End && a.End >= overwritten {
+		if a.Start <= w.End && a.fenced >= overwritten {
 			values = append(values, a.value)
 		}
 	}
@@ -76,8 +82,11 @@ type repository struct {
 	name             register[string] // "" while it doesn't exist
 	public, archived register[bool]
 	readers          register[[]string]
-	root             *commit // stands for no commit
-	lifetime         window  // outside which it certainly doesn't exist
+	versions         register[version]
+	settings         []*write // the puts and patches that may have landed
+	root             *commit  // stands for no commit
+	heldBack         *commit  // stands for no commit too, to a new reader who must wait for a push
+	lifetime         window   // outside which it certainly doesn't exist
 }
 
 func (r *repository) named(name string, w window) certainty {
@@ -90,17 +99,35 @@ func (h *history) canRead(user string, repo *repository, w window) certainty {
 	if user == admin {
 		return exists
 	}
-	listed := across(repo.readers.during(w), func(readers []string) certainty {
-		granted := sure(slices.Contains(readers, "user:"+user))
+	return min(exists, h.admitted(user, repo, w, w))
+}
+
+// admitted says whether the repository's settings during one window let in a user, who is in the
+// teams of another.
+func (h *history) admitted(user string, repo *repository, settings, teams window) certainty {
+	listed := across(repo.readers.during(settings), func(readers []string) certainty {
+		granted := impossible
 		for _, reader := range readers {
-			if team, ok := strings.CutPrefix(reader, "team:"); ok {
-				isMember := func(members []string) certainty { return sure(slices.Contains(members, user)) }
-				granted = max(granted, across(h.teams[team].during(w), isMember))
-			}
+			granted = max(granted, h.covers(reader, user, teams))
 		}
 		return granted
 	})
-	return min(exists, max(across(repo.public.during(w), sure), listed))
+	return max(across(repo.public.during(settings), sure), listed)
+}
+
+// covers says whether an entry of a list of readers stands for the user.
+func (h *history) covers(reader, user string, w window) certainty {
+	team, isTeam := strings.CutPrefix(reader, "team:")
+	if !isTeam {
+		return sure(reader == "user:"+user)
+	}
+	return across(h.teams[team].during(w), func(members []string) certainty { return sure(slices.Contains(members, user)) })
+}
+
+// barredThen reports whether the repository certainly existed, and the user certainly couldn't read it.
+// The API leaves open whether one that is younger than a snapshot is unknown there, or merely empty.
+func (h *history) barredThen(user string, repo *repository, taken window) bool {
+	return repo.named("", taken) == impossible && h.canRead(user, repo, taken) == impossible
 }
 
 // canReadAs says whether the user could read the repository under this name.

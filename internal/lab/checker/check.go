@@ -18,6 +18,11 @@ type Rule string
 const (
 	RuleMatch     Rule = "match"
 	RuleAccess    Rule = "access"
+	RuleSnapshot  Rule = "snapshot"
+	RuleReplaced  Rule = "replaced"
+	RuleToken     Rule = "token"
+	RuleVersion   Rule = "version"
+	RuleDamaged   Rule = "damaged"
 	RuleOneCommit Rule = "one-commit"
 	RuleInCommit  Rule = "in-commit"
 	RuleComplete  Rule = "complete"
@@ -76,7 +81,7 @@ func (j judge) event(e *event) error {
 		j.on(e.Write.call, "%s %s", e.Write.Kind, e.Write.Name).write(e.Write)
 	case e.Read != nil:
 		r := e.Read
-		j.on(r.call, "%s reads %s %s at snapshot %q", r.User, r.Name, r.Path, r.Snapshot).read(r)
+		j.on(r.call, "%s by %s of %s %s at snapshot %q", r.kind(), r.User, r.Name, r.Path, r.Snapshot).read(r)
 	case e.Search != nil:
 		return j.search(e.Search)
 	}
@@ -98,6 +103,7 @@ func (j judge) outcome() {
 
 var codesOfStatus = map[int][]string{
 	http.StatusNotFound: {"not_found"}, http.StatusConflict: {"base_mismatch"}, http.StatusGone: {"snapshot_expired"},
+	http.StatusUnauthorized: {"unauthenticated"}, http.StatusPreconditionFailed: {"changed"},
 	http.StatusUnprocessableEntity: {"too_broad", "missing_blobs"},
 	http.StatusTooManyRequests:     {"rate_limited"}, http.StatusServiceUnavailable: {"unavailable"},
 }
@@ -132,13 +138,25 @@ func (j judge) expiry(taken time.Duration) {
 const longestWait = 60 * time.Second
 
 func (j judge) write(w *write) {
-	if w.Kind != writePush {
-		j.refusal("not_found")
-		if w.is(http.StatusNotFound) && (w.Kind == writeTeam || j.byID[w.Repo].named(w.Name, w.window) == certain) {
+	switch w.Kind {
+	case writePush:
+		j.push(w)
+	case writeToken, writeRevoke:
+		j.refusal()
+	case writeTeam:
+		j.refusal("changed")
+		j.versioned(w, j.teamVersions[w.Name])
+	default:
+		j.refusal("not_found", "changed")
+		repo := j.byID[w.Repo]
+		j.versioned(w, repo.versions)
+		if w.is(http.StatusNotFound) && repo.named(w.Name, w.window) == certain {
 			j.broke(RuleDurable, "it isn't found")
 		}
-		return
 	}
+}
+
+func (j judge) push(w *write) {
 	j.refusal("base_mismatch", "missing_blobs")
 	c := j.commits[w.Push.Commit]
 	switch {

@@ -15,8 +15,9 @@ func (w *walk) completeness() map[*repository][]*commit {
 	last := w.pages[len(w.pages)-1].Answer
 	fitting, silent := map[*repository][]*commit{}, map[int]bool{}
 	for _, repo := range w.alive(w.whole) {
-		indexed := w.indexed(repo, last.Snapshot, w.first)
-		if fitting[repo] = indexed; w.canRead(w.User, repo, w.whole) != certain {
+		indexed := w.visible(w.User, repo, last.Snapshot, w.first)
+		fitting[repo] = indexed
+		if w.canRead(w.User, repo, w.whole) != certain || w.damaged[repo] {
 			continue
 		}
 		w.namedCommit(repo, indexed)
@@ -30,7 +31,8 @@ func (w *walk) completeness() map[*repository][]*commit {
 				last.Reasons, w.omissions(c, last).unexcused, repo.name.during(w.whole), c.id, len(indexed)-1)
 			continue
 		}
-		if fitting[repo] = fits; len(fits) == 1 {
+		fitting[repo] = fits
+		if len(fits) == 1 {
 			maps.Copy(silent, w.omissions(fits[0], last).shards)
 		}
 	}

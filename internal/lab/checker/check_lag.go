@@ -38,13 +38,17 @@ func (j judge) overdue(c *commit) time.Duration {
 func (w *walk) lag(lag contract.Lag, fitting map[*repository][]*commit) {
 	for repo, commits := range fitting {
 		// The newest commit is the one that asks least of the report.
-		overdue := w.overdue(commits[len(commits)-1])
-		if overdue == 0 || w.canRead(w.User, repo, w.whole) != certain || w.admits(repo) != certain {
+		newest := commits[len(commits)-1]
+		overdue, heldBack := w.overdue(newest), newest == repo.heldBack
+		if overdue == 0 && !heldBack || w.canRead(w.User, repo, w.whole) != certain || w.admits(repo) != certain {
 			continue
 		}
 		i := slices.IndexFunc(lag.Behind, func(b contract.Behind) bool { return repo.named(b.Repo, w.call.window) != impossible })
+		unreported := i < 0 && lag.Repos <= len(lag.Behind)
 		switch {
-		case i < 0 && lag.Repos <= len(lag.Behind):
+		case unreported && heldBack:
+			w.broke(RuleLag, "%s is held back from its new reader, and isn't reported", repo.name.during(w.whole))
+		case unreported:
 			w.broke(RuleLag, "%s lacks a push that was acknowledged %v before, and isn't reported", repo.name.during(w.whole), overdue)
 		case i >= 0 && lag.Behind[i].Seconds < (overdue-slack).Seconds():
 			w.broke(RuleLagExact, "%+v is reported for a push that was acknowledged %v before", lag.Behind[i], overdue)
@@ -62,9 +66,10 @@ func (w *walk) admits(repo *repository) certainty {
 }
 
 // isBehind checks that a reported repository is readable and in scope, and lacks a push of that age.
+// One that is held back from the caller lacks all its pushes, and is reported at any age.
 func (w *walk) isBehind(behind contract.Behind, fitting map[*repository][]*commit) {
 	age := max(lagAfter, time.Duration(behind.Seconds*float64(time.Second)))
-	lacksOne := func(c *commit) bool { return len(c.successors(w.call.End-age+slack)) > 0 }
+	lacksOne := func(c *commit) bool { return c == c.repo.heldBack || len(c.successors(w.call.End-age+slack)) > 0 }
 	meant := w.mayName(behind.Repo)
 	if len(meant) > 0 && !slices.ContainsFunc(meant, func(repo *repository) bool {
 		return w.admits(repo) != impossible && slices.ContainsFunc(fitting[repo], lacksOne)

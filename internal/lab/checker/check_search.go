@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/internal/lab/checker/oracle"
@@ -24,6 +25,8 @@ type walk struct {
 	places map[place]bool
 	// blobs holds those returned, and whether the answer excuses some of their locations.
 	blobs map[string]bool
+	// damaged holds the repositories that some page may have withheld for that reason.
+	damaged map[*repository]bool
 }
 
 type place struct {
@@ -36,7 +39,8 @@ func (j judge) search(s *search) error {
 	if err != nil || len(s.Pages) == 0 {
 		return fmt.Errorf("the record's search for %s is damaged: %w", s.Request.Query, err)
 	}
-	w := &walk{judge: j, search: s, matcher: matcher, pages: s.answered(), places: map[place]bool{}, blobs: map[string]bool{}}
+	w := &walk{judge: j, search: s, matcher: matcher, pages: s.answered(), places: map[place]bool{}, blobs: map[string]bool{},
+		damaged: map[*repository]bool{}}
 	for i, p := range s.Pages {
 		w.turnTo(p, i)
 		w.refusal(w.excuses()...)
@@ -57,6 +61,7 @@ func (j judge) search(s *search) error {
 			w.continues(w.pages[i-1].Answer, p.Answer)
 		}
 		w.shownCommits(p)
+		w.damage(p)
 		w.results(p.Answer)
 	}
 	w.turnTo(w.pages[0], 0)
@@ -97,6 +102,7 @@ func (w *walk) form(p page) {
 		"limit doesn't go with a full page":      len(a.Results) > w.limit || a.Has(contract.ReasonLimit) && len(a.Results) < w.limit,
 		"locations is given and none were cut":   a.Has(contract.ReasonLocations) && !slices.ContainsFunc(a.Results, atBound),
 		"budget comes with no hint":              a.Has(contract.ReasonBudget) && a.Hint == "",
+		"damaged doesn't go with a list":         a.Has(contract.ReasonDamaged) != (len(a.Damaged) > 0),
 		"there is no snapshot":                   a.Snapshot == "",
 		"the closing line miscounts its files":   p.Export != nil && p.Export.Closing.Files != len(p.Export.Files),
 		"lag's totals don't go with its list":    !addsUp(a.Lag),
@@ -132,6 +138,10 @@ func (w *walk) shownCommits(p page) {
 		}
 		if w.canReadAs(w.User, c.repo, name, p.window) == impossible {
 			w.broke(RuleAccess, "it shows %s, whose names were %q and readers %q", name, c.repo.name.during(p.window), c.repo.readers.during(p.window))
+		} else if w.canRead(w.User, c.repo, w.first) == impossible {
+			w.broke(RuleSnapshot, "it shows %s, whose readers were %q when the snapshot was taken", name, c.repo.readers.during(w.first))
+		} else if w.replacedBefore(w.User, c, w.first) {
+			w.broke(RuleReplaced, "it shows %s at %s, which was replaced at %v, before the caller was let in", name, id, c.next().known)
 		}
 		if other := w.pinned[repoAt{c.repo, p.Answer.Snapshot}]; other != c && other != nil {
 			w.broke(RuleOneCommit, "%s is at both %s and %s in snapshot %s", name, id, other.id, p.Answer.Snapshot)
@@ -152,8 +162,35 @@ func (w *walk) mayName(name string) []*repository {
 	})
 	if len(repos) == 0 {
 		w.broke(RuleAccess, "it names %s, which the caller can't read", name)
+		return nil
+	}
+	repos = slices.DeleteFunc(repos, func(repo *repository) bool { return w.barredThen(w.User, repo, w.first) })
+	if len(repos) == 0 {
+		w.broke(RuleSnapshot, "it names %s, which the caller couldn't read when the snapshot was taken", name)
 	}
 	return repos
+}
+
+// damage checks the repositories that a page withholds for having lost data.
+func (w *walk) damage(p page) {
+	for _, name := range p.Answer.Damaged {
+		if !strings.HasPrefix(name, w.Namespace) {
+			continue
+		}
+		if !w.MayLoseData {
+			w.broke(RuleDamaged, "%s is withheld, though a good copy of everything was left", name)
+		}
+		for _, repo := range w.mayName(name) {
+			w.damaged[repo] = true
+		}
+	}
+	for _, result := range p.Answer.Results {
+		for _, location := range result.Locations {
+			if slices.Contains(p.Answer.Damaged, location.Repo) {
+				w.broke(RuleDamaged, "%s is to be withheld whole, and %s is shown", location.Repo, location.Path)
+			}
+		}
+	}
 }
 
 func (w *walk) results(a *contract.Page) {

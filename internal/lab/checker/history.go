@@ -15,12 +15,14 @@ import (
 // changed, so answers can be checked against it in parallel.
 type history struct {
 	header
-	footer  *footer
-	repos   []*repository
-	byID    map[int]*repository
-	teams   map[string]register[[]string]
-	commits map[string]*commit
-	texts   map[string]*oracle.Text // by blob id
+	footer       *footer
+	repos        []*repository
+	byID         map[int]*repository
+	teams        map[string]register[[]string]
+	teamVersions map[string]register[version]
+	tokens       map[string]register[int] // by user: the newest token's number, or 0 after a revocation
+	commits      map[string]*commit
+	texts        map[string]*oracle.Text // by blob id
 	// snapshots holds the window of a first page that gave each one.
 	snapshots map[string]window
 	// pinned holds the first commit that any answer gave for a repository at a snapshot.
@@ -36,6 +38,7 @@ type repoAt struct {
 func readHistory(path string) (*history, error) {
 	h := &history{
 		byID: map[int]*repository{}, teams: map[string]register[[]string]{}, commits: map[string]*commit{},
+		teamVersions: map[string]register[version]{}, tokens: map[string]register[int]{},
 		texts: map[string]*oracle.Text{contract.BlobID(""): {}}, snapshots: map[string]window{}, pinned: map[repoAt]*commit{},
 	}
 	if err := scanRecord(path, h.addEvent, "header", "write", "footer"); err != nil {
@@ -58,8 +61,8 @@ func (h *history) addEvent(e *event) error {
 	switch {
 	case e.Header != nil:
 		h.header = *e.Header
-	case h.Version != recordVersion:
-		return fmt.Errorf("its version is %d, and this program reads version %d", h.Version, recordVersion)
+	case h.Version < 1 || h.Version > recordVersion:
+		return fmt.Errorf("its version is %d, and this program reads up to version %d", h.Version, recordVersion)
 	case e.Footer != nil:
 		h.footer = e.Footer
 	case e.Write != nil:
@@ -69,6 +72,8 @@ func (h *history) addEvent(e *event) error {
 	case e.Read != nil && e.Read.Repo != nil:
 		h.commits[e.Read.Repo.Acknowledged].markKnown(e.Read.End)
 		h.addSighting(e.Read.Repo.Indexed, e.Read.Snapshot, e.Read.window, e.Read.Snapshot == "")
+	case e.Read != nil && e.Read.Tree != nil:
+		h.addSighting(e.Read.Tree.Commit, e.Read.Snapshot, e.Read.window, e.Read.Snapshot == "")
 	}
 	return nil
 }
@@ -76,7 +81,7 @@ func (h *history) addEvent(e *event) error {
 func (h *history) repository(w *write) *repository {
 	if h.byID[w.Repo] == nil {
 		repo := &repository{lifetime: window{never, never}}
-		repo.root = &commit{repo: repo}
+		repo.root, repo.heldBack = &commit{repo: repo}, &commit{repo: repo}
 		h.byID[w.Repo], h.repos = repo, append(h.repos, repo)
 	}
 	repo := h.byID[w.Repo]
@@ -85,33 +90,45 @@ func (h *history) repository(w *write) *repository {
 }
 
 func (h *history) addWrite(w *write) error {
-	effect := w.window
-	if w.unknown() {
-		effect.End = never
-	}
-	if w.Kind == writeTeam {
+	switch w.Kind {
+	case writePush:
+		return h.addPush(w, h.repository(w))
+	case writeTeam:
 		if !w.void() {
-			h.teams[w.Name] = append(h.teams[w.Name], assignment[[]string]{effect, w.Members})
+			h.teams[w.Name] = append(h.teams[w.Name], assignment[[]string]{w.effect(), w.Members})
+			h.teamVersions[w.Name] = append(h.teamVersions[w.Name], assignment[version]{w.effect(), version{w}})
 		}
-		return nil
+	case writeToken, writeRevoke:
+		// Nobody holds a token that wasn't answered.
+		if w.ok() || w.Kind == writeRevoke && w.unknown() {
+			h.tokens[w.Name] = append(h.tokens[w.Name], assignment[int]{w.effect(), w.Token})
+		}
+	default:
+		h.repository(w).addChange(w)
 	}
-	repo := h.repository(w)
+	return nil
+}
+
+// addChange adds a put, a patch or a deletion.
+func (r *repository) addChange(w *write) {
 	if w.Kind == writeDelete {
 		w.Change.Name = new("")
 	}
-	switch {
-	case w.Kind == writePush:
-		return h.addPush(w, repo, effect)
-	case w.void() && !repo.confirms(w):
-		return nil
-	case w.Kind == writePut:
+	if w.void() && !r.confirms(w) {
+		return
+	}
+	// A patch that is answered found the repository under this name, and so fences an abandoned deletion.
+	if w.Kind == writePut || w.ok() && w.Change.Name == nil {
 		w.Change.Name = &w.Name
 	}
-	repo.name.assign(effect, w.Change.Name)
-	repo.public.assign(effect, w.Change.Public)
-	repo.readers.assign(effect, w.Change.Readers)
-	repo.archived.assign(effect, w.Change.Archived)
-	return nil
+	if w.Kind != writeDelete {
+		r.settings = append(r.settings, w)
+	}
+	r.name.assign(w.effect(), w.Change.Name)
+	r.public.assign(w.effect(), w.Change.Public)
+	r.readers.assign(w.effect(), w.Change.Readers)
+	r.archived.assign(w.effect(), w.Change.Archived)
+	r.versions.assign(w.effect(), &version{w})
 }
 
 // confirms reports whether this is the retry of a rename or a deletion, whose 404 says that the
@@ -121,7 +138,7 @@ func (r *repository) confirms(w *write) bool {
 		slices.ContainsFunc(r.name, func(a assignment[string]) bool { return a.End == never && a.value == *w.Change.Name })
 }
 
-func (h *history) addPush(w *write, repo *repository, effect window) error {
+func (h *history) addPush(w *write, repo *repository) error {
 	if w.Push == nil || w.Push.Base == nil {
 		return errors.New("a push has no base")
 	}
@@ -143,7 +160,8 @@ func (h *history) addPush(w *write, repo *repository, effect window) error {
 		return nil
 	}
 	if base == repo.root {
-		repo.name.assign(effect, &w.Name)
+		repo.name.assign(w.effect(), &w.Name)
+		repo.versions.assign(w.effect(), &version{w})
 	}
 	c.sent = min(c.sent, w.Start)
 	if w.Ack != nil {

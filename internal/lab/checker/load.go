@@ -26,6 +26,11 @@ type Config struct {
 	Pause time.Duration
 	// SnapshotAge is how long the cluster promises to keep a snapshot.
 	SnapshotAge time.Duration
+	// Proxied says that something before the gateways, such as a load balancer, ends the clients'
+	// connections. A client then can't know what a gateway has seen, so it abandons no write.
+	Proxied bool
+	// MayLoseData says that the faults may destroy every copy of something, which allows `damaged`.
+	MayLoseData bool
 }
 
 const (
@@ -35,6 +40,8 @@ const (
 	longTimeout = 70 * time.Second
 	// retryAfter is short, so that a retry often races its first attempt.
 	retryAfter = 100 * time.Millisecond
+	// meanPatience is how long a client waits before it abandons a write: about as long as one takes.
+	meanPatience = 2 * time.Millisecond
 	// Few users and teams, so that most changes of access matter to the next search.
 	userCount, teamCount = 4, 3
 )
@@ -69,7 +76,7 @@ func Start(ctx context.Context, config Config) (*Load, error) {
 	now := time.Now()
 	l := &Load{config: config, live: map[int]string{}, header: header{
 		Version: recordVersion, Namespace: "chk" + strconv.FormatInt(now.UnixMicro(), 36), Seed: config.Seed,
-		Started: now, Gateways: config.Gateways, SnapshotAge: config.SnapshotAge,
+		Started: now, Gateways: config.Gateways, SnapshotAge: config.SnapshotAge, MayLoseData: config.MayLoseData,
 	}}
 	if err := l.signIn(ctx); err != nil {
 		return nil, err
@@ -83,8 +90,10 @@ func Start(ctx context.Context, config Config) (*Load, error) {
 	return l, nil
 }
 
+// ttlSeconds is longer than any run.
+const ttlSeconds = 7 * 24 * 3600
+
 func (l *Load) signIn(ctx context.Context) error {
-	const ttlSeconds = 7 * 24 * 3600 // longer than any run
 	ctx, cancel := context.WithTimeout(ctx, longTimeout)
 	defer cancel()
 	l.tokens = map[string]string{admin: l.config.AdminToken, anonymous: ""}
@@ -132,6 +141,7 @@ func (l *Load) startClients() {
 			l.clients.Go(func() { c.keepSearching(gateway) })
 		}
 	}
+	l.clients.Go(next().keepTokens)
 }
 
 // Progress returns how many pushes have been acknowledged, and how many pages answered.
@@ -184,54 +194,90 @@ func (c client) newName() string {
 	return fmt.Sprintf("%s/n%d", c.owners()[c.IntN(2)], c.serial.Add(1))
 }
 
+// newRepoName has two to four parts. Names that differ only in the middle are common.
+func (c client) newRepoName() string {
+	return c.newName() + oracle.Pick(c.Generator, "", "", "/api", "/backend/api")
+}
+
 // timed makes one request. Stopping the load doesn't cancel it, which would only lose its outcome.
-func (c client) timed(gateway int, user string, timeout time.Duration, request func(context.Context, *contract.Client) error) call {
+func (c client) timed(gateway int, token string, timeout time.Duration, request func(context.Context, *contract.Client) error) call {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	outcome := call{Gateway: gateway}
 	outcome.Start = c.now()
-	err := request(ctx, &contract.Client{URL: c.config.Gateways[gateway], Token: c.tokens[user]})
+	err := request(ctx, &contract.Client{URL: c.config.Gateways[gateway], Token: token})
 	outcome.End = c.now()
 	outcome.setError(err)
 	return outcome
 }
 
-// send makes and records one attempt at a write.
-func (c client) send(gateway int, w write) call {
+// submit makes the request, and keeps what its answer says.
+func (w *write) submit(ctx context.Context, host *contract.Client) (err error) {
+	switch w.Kind {
+	case writePut:
+		w.Receipt, err = host.Change(ctx, http.MethodPut, "/api/v1/repos/"+w.Name, w.Change, w.IfMatch)
+	case writePatch:
+		w.Receipt, err = host.Change(ctx, http.MethodPatch, "/api/v1/repos/"+w.Name, w.Change, w.IfMatch)
+	case writeDelete:
+		_, err = host.Change(ctx, http.MethodDelete, "/api/v1/repos/"+w.Name, nil, w.IfMatch)
+	case writeTeam:
+		w.Receipt, err = host.Change(ctx, http.MethodPut, "/api/v1/teams/"+w.Name, contract.Team{Members: w.Members}, w.IfMatch)
+	case writeToken:
+		w.secret, err = host.NewToken(ctx, w.Name, ttlSeconds)
+	case writeRevoke:
+		_, err = host.JSON(ctx, http.MethodDelete, "/api/v1/tokens", map[string]string{"user": w.Name})
+	case writePush:
+		push := *w.Push
+		push.Files, push.Wait = w.Files, w.Wait
+		if w.Baseless {
+			push.Base = nil
+		}
+		w.Ack, err = host.Push(ctx, push)
+	}
+	return err
+}
+
+// send makes and records one attempt at a write, and returns it with its outcome.
+func (c client) send(gateway int, w write) *write {
 	timeout := callTimeout
 	if w.Wait {
 		timeout = longTimeout
 	}
-	w.call = c.timed(gateway, admin, timeout, func(ctx context.Context, host *contract.Client) (err error) {
-		switch w.Kind {
-		case writePut:
-			_, err = host.JSON(ctx, http.MethodPut, "/api/v1/repos/"+w.Name, w.Change)
-		case writePatch:
-			_, err = host.JSON(ctx, http.MethodPatch, "/api/v1/repos/"+w.Name, w.Change)
-		case writeDelete:
-			err = host.DeleteRepo(ctx, w.Name)
-		case writeTeam:
-			err = host.PutTeam(ctx, w.Name, w.Members...)
-		case writePush:
-			push := *w.Push
-			push.Files, push.Wait = w.Files, w.Wait
-			w.Ack, err = host.Push(ctx, push)
-		}
+	w.call = c.timed(gateway, c.tokens[admin], timeout, w.submit)
+	w.Gone = !c.config.Proxied && w.is(http.StatusServiceUnavailable) && w.Refusal.Code == "unavailable"
+	return c.keep(&w)
+}
+
+func (l *Load) mayAbandon() bool { return contract.SeesCloses && !l.config.Proxied }
+
+// abandon is send by a caller who hangs up almost at once. The answer may still be quicker.
+func (c client) abandon(w write) *write {
+	patience := time.Duration(c.ExpFloat64() * float64(meanPatience))
+	w.call = c.timed(c.anyGateway(), c.tokens[admin], callTimeout, func(ctx context.Context, host *contract.Client) error {
+		err := host.Abandon(ctx, patience, w.submit)
+		w.Gone = errors.Is(err, contract.ErrAbandoned) || contract.StatusOf(err) == http.StatusServiceUnavailable
 		return err
 	})
+	if !w.ok() {
+		w.Ack, w.Receipt = nil, nil
+	}
+	return c.keep(&w)
+}
+
+func (c client) keep(w *write) *write {
 	if w.Ack != nil {
 		c.pushes.Add(1)
 	}
-	c.recorder.add(event{Write: &w})
-	return w.call
+	c.recorder.add(event{Write: w})
+	return w
 }
 
 // insist repeats a write until it has a lasting answer or the load stops. stray says that some
-// attempt may still land.
-func (c client) insist(w write) (last call, stray bool) {
+// attempt may still land on top of a later write.
+func (c client) insist(w write) (last *write, stray bool) {
 	for {
 		last = c.send(c.anyGateway(), w)
-		stray = stray || last.unknown()
+		stray = stray || last.stray()
 		if !last.transient() || !c.sleep(retryAfter) {
 			return last, stray
 		}

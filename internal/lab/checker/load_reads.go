@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"net/http"
 	"slices"
 	"time"
 
@@ -40,11 +39,23 @@ func (c client) keepProbing(gateway int) {
 // lookAt reads a repository as anyone, in any way, on any gateway.
 func (c client) lookAt(name string) {
 	if c.OneIn(3) {
-		c.read(c.anyGateway(), read{User: c.anyCaller(), Name: name, Path: oracle.Pick(c.Generator, "", markerPath)})
+		c.read(c.anyGateway(), c.anyRead(c.anyCaller(), name, ""))
 		return
 	}
 	scope := oracle.Pick(c.Generator, oracle.Term(oracle.OpRepo, name), c.markers("").Query.Root)
 	c.search(c.anyGateway(), search{User: c.anyCaller(), Query: oracle.Query{Root: scope}}, 1)
+}
+
+// anyRead asks for a repository's state, its marker or its top folder.
+func (c client) anyRead(user, name, snapshot string) read {
+	r := read{User: user, Name: name, Snapshot: snapshot}
+	switch c.IntN(4) {
+	case 0:
+		r.Path = markerPath
+	case 1:
+		r.Folder = true
+	}
+	return r
 }
 
 func (c client) keepSearching(gateway int) {
@@ -82,22 +93,32 @@ func (c client) newSearch(names []string) search {
 // followUp reads a result's file, or any repository's state, perhaps at the page's snapshot and
 // perhaps as another caller.
 func (c client) followUp(from *contract.Page, name string) {
-	r := read{User: c.anyCaller(), Name: name, Snapshot: oracle.Pick(c.Generator, from.Snapshot, from.Snapshot, "")}
+	r := c.anyRead(c.anyCaller(), name, oracle.Pick(c.Generator, from.Snapshot, from.Snapshot, ""))
 	if len(from.Results) > 0 && c.OneIn(2) {
 		for _, location := range oracle.Pick(c.Generator, from.Results...).Locations {
-			r.Name, r.Path = location.Repo, location.RawPath()
+			r.Name, r.Path, r.Folder = location.Repo, location.RawPath(), false
 		}
 	}
 	c.read(c.anyGateway(), r)
 }
 
-// search records up to this many pages. Later ones go to any gateway, and a failed one is tried again.
+// search records up to this many pages.
 func (c client) search(gateway int, s search, pages int) search {
+	return c.resume(c.open(gateway, s), pages)
+}
+
+// open asks for the first page. The caller must resume the search, which records it.
+func (c client) open(gateway int, s search) search {
 	s.Request.Query = s.Query.String()
+	s.Pages = []page{c.page(gateway, s, s.Request)}
+	return s
+}
+
+// resume follows the cursor. Later pages go to any gateway, and a failed one is tried again.
+func (c client) resume(s search, pages int) search {
 	request := s.Request
 	for {
-		p := c.page(gateway, s, request)
-		s.Pages = append(s.Pages, p)
+		p := s.Pages[len(s.Pages)-1]
 		if p.Answer != nil {
 			request.Cursor = p.Answer.Cursor
 		}
@@ -107,7 +128,7 @@ func (c client) search(gateway int, s search, pages int) search {
 		if c.OneIn(300) {
 			c.sleep(time.Duration(c.Int64N(int64(longestHold))))
 		}
-		gateway = c.anyGateway()
+		s.Pages = append(s.Pages, c.page(c.anyGateway(), s, request))
 	}
 	c.recorder.add(event{Search: &s})
 	return s
@@ -115,13 +136,13 @@ func (c client) search(gateway int, s search, pages int) search {
 
 func (c client) page(gateway int, s search, request contract.Search) (p page) {
 	if s.Export {
-		p.call = c.timed(gateway, s.User, longTimeout, func(ctx context.Context, caller *contract.Client) (err error) {
+		p.call = c.timed(gateway, c.tokens[s.User], longTimeout, func(ctx context.Context, caller *contract.Client) (err error) {
 			p.Export, err = caller.Export(ctx, request.Query)
 			return err
 		})
 		return p
 	}
-	p.call = c.timed(gateway, s.User, callTimeout, func(ctx context.Context, caller *contract.Client) (err error) {
+	p.call = c.timed(gateway, c.tokens[s.User], callTimeout, func(ctx context.Context, caller *contract.Client) (err error) {
 		p.Answer, err = caller.Search(ctx, request)
 		return err
 	})
@@ -131,14 +152,22 @@ func (c client) page(gateway int, s search, request contract.Search) (p page) {
 	return p
 }
 
-func (c client) read(gateway int, r read) read {
-	r.call = c.timed(gateway, r.User, callTimeout, func(ctx context.Context, caller *contract.Client) (err error) {
-		if r.Path == "" {
+func (c client) read(gateway int, r read) read { return c.readWith(c.tokens[r.User], gateway, r) }
+
+func (c client) readWith(token string, gateway int, r read) read {
+	r.call = c.timed(gateway, token, callTimeout, func(ctx context.Context, caller *contract.Client) (err error) {
+		switch r.kind() {
+		case readFile:
+			var text string
+			text, err = caller.File(ctx, r.Name, r.Path, r.Snapshot)
+			r.Text = []byte(text)
+		case readTree:
+			r.Tree, err = caller.Tree(ctx, r.Name, r.Snapshot)
+		case readTeam:
+			r.Team, err = caller.Team(ctx, r.Name)
+		default:
 			r.Repo, err = caller.Repo(ctx, r.Name, r.Snapshot)
-			return err
 		}
-		text, err := caller.File(ctx, r.Name, r.Path, r.Snapshot)
-		r.Text = []byte(text)
 		return err
 	})
 	c.recorder.add(event{Read: &r})
@@ -151,7 +180,8 @@ func (c client) closingPass(ctx context.Context) error {
 	for _, name := range slices.Sorted(maps.Values(c.live)) {
 		err := persist(ctx, func() error {
 			r := c.read(c.anyGateway(), read{User: admin, Name: name})
-			if r.is(http.StatusNotFound) || r.ok() && r.Repo.Indexed == r.Repo.Acknowledged {
+			// A lasting refusal is for Check to judge.
+			if !r.ok() && !r.transient() || r.ok() && r.Repo.Indexed == r.Repo.Acknowledged {
 				return nil
 			}
 			return fmt.Errorf("%s isn't indexed: %+v %s", name, r.Repo, r.outcome())

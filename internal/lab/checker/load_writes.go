@@ -27,7 +27,7 @@ const (
 
 // repoWriter is the only client that writes to its repository.
 //
-// A write without an answer may land at any later time, and would make every later setting
+// A stray write may land at any later time, and would make every later setting
 // uncertain. So after one the writer changes no more settings, and soon moves to a new repository
 // with a new name. Pushes need no such care, since their base fences them.
 type repoWriter struct {
@@ -37,14 +37,15 @@ type repoWriter struct {
 	head     string
 	trees    map[string]map[string]string // contents by path, of the head and of its unanswered children
 	steps    int                          // that are left
+	etags    etags
 	frozen   bool
-	// haunted says that a first push had no answer. It could create the repository again after a
+	// haunted says that a first push, or one without its base, is stray. It could create the repository again after a
 	// deletion, so there is none.
 	haunted bool
 }
 
 func (c client) keepRepositories(slot int) {
-	for name := c.newName(); c.running.Err() == nil; {
+	for name := c.newRepoName(); c.running.Err() == nil; {
 		w := &repoWriter{client: c, id: int(c.serial.Add(1)), slot: slot, trees: map[string]map[string]string{"": {}}}
 		// Most lives are short, so that even a short run sees deletions.
 		w.steps = 5 + c.IntN(1+c.IntN(1+c.IntN(longestLife)))
@@ -58,7 +59,7 @@ func (c client) keepRepositories(slot int) {
 		for ; w.steps > 0 && c.rest(); w.steps-- {
 			w.step()
 		}
-		name = c.newName()
+		name = c.newRepoName()
 		if w.retire() && c.OneIn(2) {
 			name = w.name
 		}
@@ -74,21 +75,25 @@ func (w *repoWriter) setName(name string) {
 
 func (w *repoWriter) step() {
 	settings := w.newSettings()
-	switch choice := w.IntN(20); {
+	switch choice := w.IntN(24); {
 	case choice < 2:
 		w.race()
 	case choice < 14 || w.frozen:
 		w.push()
 	case choice == 14:
-		w.settle(write{Kind: writePut, Change: settings})
+		w.settle(write{Kind: writePut, Change: settings, IfMatch: w.etags.any(w.client)})
 	case choice == 15:
-		name := w.newName()
+		name := w.newRepoName()
 		if last := w.settle(write{Kind: writePatch, Change: change{Name: &name}}); last.ok() || last.is(http.StatusNotFound) {
 			w.setName(name)
 		}
+	case choice == 16:
+		w.openUp()
+	case choice < 20 && w.mayAbandon():
+		w.changeMind()
 	default:
-		w.settle(write{Kind: writePatch, Change: oracle.Pick(w.Generator,
-			change{Public: settings.Public}, change{Readers: settings.Readers}, change{Public: new(false), Readers: new([]string{})},
+		w.settle(write{Kind: writePatch, IfMatch: w.etags.any(w.client), Change: oracle.Pick(w.Generator,
+			change{Public: settings.Public}, change{Readers: settings.Readers}, closed(),
 			change{Archived: settings.Archived, Stars: settings.Stars})})
 	}
 }
@@ -111,12 +116,13 @@ func (c client) someOf(prefix string, names []string) []string {
 }
 
 // settle makes a write that isn't a push, and at once looks whether it holds.
-func (w *repoWriter) settle(request write) call {
+func (w *repoWriter) settle(request write) *write {
 	request.Repo, request.Name = w.id, w.name
 	last, stray := w.insist(request)
 	if stray {
 		w.freeze()
 	}
+	w.etags.add(last)
 	w.lookAt(w.name)
 	return last
 }
@@ -133,12 +139,16 @@ func (w *repoWriter) retire() bool {
 	w.mu.Lock()
 	delete(w.live, w.id)
 	w.mu.Unlock()
+	if !w.frozen && w.mayAbandon() && w.OneIn(4) {
+		w.walkAway(write{Kind: writePut, Change: w.newSettings()})
+	}
 	last := w.settle(write{Kind: writeDelete})
 	return last.ok() && !w.frozen
 }
 
-func (w *repoWriter) push() {
-	request := w.newPush()
+func (w *repoWriter) push() { w.deliver(w.newPush(w.OneIn(8))) }
+
+func (w *repoWriter) deliver(request write) {
 	last := w.attempt(request)
 	// Usually the client retries. Sometimes it moves on, and the push may land behind its back.
 	for last.transient() && !w.OneIn(8) && w.sleep(retryAfter) {
@@ -161,14 +171,14 @@ func (w *repoWriter) push() {
 	}
 }
 
-func (w *repoWriter) attempt(request write) call {
+func (w *repoWriter) attempt(request write) *write {
 	outcome := w.send(w.anyGateway(), request)
 	w.note(outcome)
 	return outcome
 }
 
-func (w *repoWriter) note(push call) {
-	if push.unknown() && w.head == "" {
+func (w *repoWriter) note(push *write) {
+	if push.stray() && w.head == "" {
 		w.haunted = true
 		w.freeze()
 	}
@@ -176,9 +186,9 @@ func (w *repoWriter) note(push call) {
 
 // race sends two pushes on the same base at once.
 func (w *repoWriter) race() {
-	var outcomes [2]call
+	var outcomes [2]*write
 	var racers sync.WaitGroup
-	requests := [2]write{w.newPush(), w.newPush()}
+	requests := [2]write{w.newPush(w.OneIn(8)), w.newPush(w.OneIn(8))}
 	for i, request := range requests {
 		gateway := w.anyGateway()
 		racers.Go(func() { outcomes[i] = w.send(gateway, request) })
@@ -205,8 +215,8 @@ func (w *repoWriter) moveTo(commit string) {
 	w.head, w.trees = commit, map[string]map[string]string{commit: tree}
 }
 
-func (w *repoWriter) newPush() write {
-	push := &contract.Push{Repo: w.name, Commit: fmt.Sprintf("%s-c%d", w.header.Namespace, w.serial.Add(1)), Base: new(w.head), Full: w.OneIn(8)}
+func (w *repoWriter) newPush(full bool) write {
+	push := &contract.Push{Repo: w.name, Commit: fmt.Sprintf("%s-c%d", w.header.Namespace, w.serial.Add(1)), Base: new(w.head), Full: full}
 	old := w.trees[w.head]
 	paths := slices.Sorted(maps.Keys(old))
 	changes := map[string]contract.File{}
@@ -274,19 +284,4 @@ func withContents(files []contract.File) []contract.File {
 // newContent holds the namespace, by which a query with no repo: or org: keeps to this run's files.
 func (c client) newContent() string {
 	return c.Content(5, fmt.Sprint(strings.ToUpper(c.header.Namespace), " ", c.Uint32()))
-}
-
-// keepTeams changes a team's members. After a write without an answer it moves on to a new team.
-func (c client) keepTeams(slot int) {
-	for step := 1; c.rest(); step++ {
-		c.mu.Lock()
-		team := c.teams[slot]
-		c.mu.Unlock()
-		if _, stray := c.insist(write{Kind: writeTeam, Name: team, Members: c.someOf("", c.users)}); stray || step%longestLife == 0 {
-			c.mu.Lock()
-			c.teams[slot] = c.newName()
-			c.mu.Unlock()
-		}
-		c.search(c.anyGateway(), c.markers(c.anyCaller()), 1)
-	}
 }

@@ -2,8 +2,9 @@
 //
 // A Load plays pushes, changes of access and searches, and records all that it sends and gets
 // back. Check reads the record and nothing else. It knows only when each call began and ended, so it
-// allows every order that those times allow, and takes a write without an answer to land at any
-// later time or never. A violation is therefore a fault of the cluster, whatever failed meanwhile.
+// allows every order that those times allow. A write without an answer may land at any later time or
+// never, unless the gateway could tell that its caller had gone: then it can't land on top of a later
+// write. A violation is therefore a fault of the cluster, whatever failed meanwhile.
 //
 // Nothing here imports the system's own code. docs/promises.md lists the rules.
 package checker
@@ -28,7 +29,8 @@ import (
 	"github.com/spur-search/spur/internal/lab/checker/oracle"
 )
 
-const recordVersion = 1
+// recordVersion is the version that is written. Each one only adds fields, so older records read as they are.
+const recordVersion = 2
 
 // event is one line of a record. Exactly one field is set.
 type event struct {
@@ -46,6 +48,7 @@ type header struct {
 	Started     time.Time     `json:"started"`
 	Gateways    []string      `json:"gateways"`
 	SnapshotAge time.Duration `json:"snapshot_age"`
+	MayLoseData bool          `json:"may_lose_data,omitempty"`
 }
 
 type footer struct {
@@ -109,6 +112,8 @@ const (
 	writeDelete = "delete"
 	writeTeam   = "team"
 	writePush   = "push"
+	writeToken  = "token"
+	writeRevoke = "revoke" // of all of a user's tokens
 )
 
 type write struct {
@@ -117,13 +122,39 @@ type write struct {
 	// Repo numbers the repository that the client meant. It lasts through renames, and a later
 	// repository of the same name has another.
 	Repo    int             `json:"repo,omitempty"`
-	Name    string          `json:"name"` // of the repository or the team
+	Name    string          `json:"name"` // of the repository, the team or the user
 	Change  change          `json:"change,omitzero"`
 	Members []string        `json:"members,omitempty"`
+	Token   int             `json:"token,omitempty"` // numbers the token that is made
+	IfMatch string          `json:"if_match,omitempty"`
 	Push    *contract.Push  `json:"push,omitempty"`
 	Files   []contract.File `json:"files,omitempty"`
 	Wait    bool            `json:"wait,omitempty"`
-	Ack     *contract.Ack   `json:"ack,omitempty"`
+	// Baseless says that a full push was sent without its base, so that only the cluster can fence it.
+	Baseless bool `json:"baseless,omitempty"`
+
+	Ack     *contract.Ack     `json:"ack,omitempty"`
+	Receipt *contract.Receipt `json:"receipt,omitempty"`
+	// Gone says that the outcome is unknown, and that by End the gateway could tell that nobody
+	// waited for it: it had answered 503, or its machine had acknowledged the close.
+	Gone bool `json:"gone,omitempty"`
+
+	secret string // of the token that was made
+}
+
+// stray reports whether the write may yet land on top of a later one.
+func (w *write) stray() bool { return w.unknown() && !w.Gone }
+
+// effect says when the write may take effect.
+func (w *write) effect() effect {
+	e := effect{window: w.window, fenced: w.End}
+	if w.unknown() {
+		e.End = never
+	}
+	if w.stray() {
+		e.fenced = never
+	}
+	return e
 }
 
 // change is the body of a patch, or of a put, which sets all but Name.
@@ -156,15 +187,45 @@ type page struct {
 	Export *contract.Export `json:"export,omitempty"`
 }
 
-// read asks for a file's text or, with no Path, for a repository's state.
+// read asks for a file's text, for the top folder, for a team, or otherwise for a repository's state.
 type read struct {
 	call
-	User     string         `json:"user"`
-	Name     string         `json:"name"`
-	Path     string         `json:"path,omitempty"`
-	Snapshot string         `json:"snapshot,omitempty"`
-	Repo     *contract.Repo `json:"repo,omitempty"`
-	Text     []byte         `json:"text,omitempty"`
+	User     string `json:"user"`
+	Name     string `json:"name"`
+	Path     string `json:"path,omitempty"`
+	Folder   bool   `json:"folder,omitempty"`
+	OfTeam   bool   `json:"of_team,omitempty"`
+	Snapshot string `json:"snapshot,omitempty"`
+	// Token numbers the token that is being tried, on a repository that doesn't exist.
+	Token int `json:"token,omitempty"`
+
+	Repo *contract.Repo `json:"repo,omitempty"`
+	Text []byte         `json:"text,omitempty"`
+	Tree *contract.Tree `json:"tree,omitempty"`
+	Team *contract.Team `json:"team,omitempty"`
+}
+
+// The kinds of read.
+const (
+	readRepo  = "repo"
+	readFile  = "file"
+	readTree  = "tree"
+	readTeam  = "team read"
+	readToken = "token use"
+)
+
+func (r *read) kind() string {
+	switch {
+	case r.Token != 0:
+		return readToken
+	case r.OfTeam:
+		return readTeam
+	case r.Folder:
+		return readTree
+	case r.Path != "":
+		return readFile
+	}
+	return readRepo
 }
 
 // recorder writes events as JSON Lines under zstd, whose frame carries a checksum.

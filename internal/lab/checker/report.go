@@ -96,14 +96,23 @@ func (r *Report) add(v Violation) {
 func (r *Report) tally(h *history, e *event) {
 	switch {
 	case e.Write != nil:
-		r.tallyCall(e.Write.Kind, e.Write.call)
-	case e.Read != nil && e.Read.Path == "":
-		r.tallyCall("repo", e.Read.call)
+		r.tallyWrite(e.Write)
 	case e.Read != nil:
-		r.tallyCall("file", e.Read.call)
+		r.tallyCall(e.Read.kind(), e.Read.call)
 	case e.Search != nil:
 		r.tallySearch(h, e.Search)
 	}
+}
+
+func (r *Report) tallyWrite(w *write) {
+	if w.Gone && w.Refusal == nil {
+		r.Checked["abandoned "+w.Kind]++
+		return
+	}
+	if w.Receipt != nil && w.Receipt.Pending {
+		r.Checked["pending grant"]++
+	}
+	r.tallyCall(w.Kind, w.call)
 }
 
 func (r *Report) tallySearch(h *history, s *search) {

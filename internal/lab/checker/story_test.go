@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"maps"
 	"net/http"
 	"path/filepath"
@@ -18,9 +19,10 @@ const repoName = "ns/r"
 
 // story builds a record about one repository. Each call follows the one before.
 type story struct {
-	events    []event
-	now       time.Duration
-	unsettled string
+	events      []event
+	now         time.Duration
+	unsettled   string
+	mayLoseData bool
 }
 
 // newStory starts with a repository that ann can read, searchable at c1 with the files a and b.
@@ -42,6 +44,9 @@ func (s *story) write(w write) *write {
 	if w.call, w.Repo = s.call(), 1; w.Name == "" {
 		w.Name = repoName
 	}
+	if w.Kind == writePut || w.Kind == writePatch || w.Kind == writeTeam {
+		w.Receipt = &contract.Receipt{ETag: s.now.String()}
+	}
 	s.events = append(s.events, event{Write: &w})
 	return &w
 }
@@ -60,10 +65,15 @@ func (s *story) pushC2() *write {
 	return s.push("c2", "c1", file("a", "word a2"), file("b", "word b2"))
 }
 
-func (w *write) unanswered() { w.Ack, w.Failure = nil, "timeout" }
+func (w *write) unanswered() { w.Ack, w.Receipt, w.Failure = nil, nil, "timeout" }
+
+func (w *write) abandoned() {
+	w.unanswered()
+	w.Gone = true
+}
 
 func (w *write) refused(status int, code string) {
-	w.Ack, w.Refusal = nil, &contract.Refusal{Status: status, Code: code, Hint: "hint"}
+	w.Ack, w.Receipt, w.Refusal = nil, nil, &contract.Refusal{Status: status, Code: code, Hint: "hint"}
 }
 
 // hit is the result for a content "word PATH+N", which is at PATH in commit cN unless another is given.
@@ -103,9 +113,10 @@ func (s *story) tooBroad(root oracle.Node) {
 	s.events = append(s.events, event{Search: &search{User: "ann", Query: oracle.Query{Root: root}, Pages: []page{refused}}})
 }
 
-func (s *story) read(r read) {
-	r.call, r.User, r.Name = s.call(), "ann", repoName
+func (s *story) read(r read) *read {
+	r.call, r.User, r.Name = s.call(), cmp.Or(r.User, "ann"), cmp.Or(r.Name, repoName)
 	s.events = append(s.events, event{Read: &r})
+	return &r
 }
 
 func (s *story) state(acknowledged, indexed string) {
@@ -130,7 +141,7 @@ func lagging(answer *contract.Page, seconds float64) {
 
 func (s *story) save(t *testing.T) string {
 	path := filepath.Join(t.TempDir(), "record")
-	record, err := newRecorder(path, &header{Version: recordVersion, Namespace: "ns", SnapshotAge: time.Minute})
+	record, err := newRecorder(path, &header{Version: recordVersion, Namespace: "ns", SnapshotAge: time.Minute, MayLoseData: s.mayLoseData})
 	require.NoError(t, err)
 	for _, e := range s.events {
 		record.add(e)

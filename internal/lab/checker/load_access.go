@@ -1,0 +1,176 @@
+package checker
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/spur-search/spur/internal/lab/checker/oracle"
+)
+
+// etags holds the versions that a client's writes were answered with, oldest first.
+type etags []string
+
+func (e *etags) add(w *write) {
+	if w.Receipt != nil {
+		*e = append(*e, w.Receipt.ETag)
+	}
+}
+
+// any returns no condition, the newest version, or one of the two before it.
+func (e etags) any(c client) string {
+	if len(e) == 0 || c.OneIn(2) {
+		return ""
+	}
+	return e[max(0, len(e)-oracle.Pick(c.Generator, 1, 1, 1, 2, 3))]
+}
+
+// closed shuts everybody out.
+func closed() change { return change{Public: new(false), Readers: new([]string{})} }
+
+// openUp is a user who removes a secret and at once makes the repository readable, while its new
+// reader watches, and holds a cursor and a snapshot from before.
+func (w *repoWriter) openUp() {
+	w.settle(write{Kind: writePatch, Change: closed()})
+	if w.frozen {
+		return
+	}
+	reader := oracle.Pick(w.Generator, w.users...)
+	grant := oracle.Pick(w.Generator, change{Public: new(true)}, change{Readers: &[]string{"user:" + reader}})
+	before := w.markers(reader)
+	before.Request.Limit = 1
+	before = w.open(w.anyGateway(), before)
+
+	replacement := w.newPush(true)
+	replacement.Wait = false
+	w.deliver(replacement)
+	var granting sync.WaitGroup
+	watcher, name := w.fork(), w.name
+	granting.Go(func() { w.settle(write{Kind: writePatch, Change: grant}) })
+	for range 3 {
+		scope := oracle.Query{Root: oracle.Term(oracle.OpRepo, name)}
+		watcher.search(watcher.anyGateway(), search{User: reader, Query: scope}, 1)
+		watcher.read(watcher.anyGateway(), watcher.anyRead(reader, name, ""))
+	}
+	granting.Wait()
+
+	w.resume(before, mostPages)
+	if first := before.Pages[0].Answer; first != nil {
+		w.read(w.anyGateway(), w.anyRead(reader, name, first.Snapshot))
+	}
+}
+
+// fork returns a client for another goroutine.
+func (c client) fork() client { return client{c.Load, oracle.NewGenerator(c.Uint64(), 0)} }
+
+// changeMind abandons a write, and makes another that the first would undo by landing late.
+func (w *repoWriter) changeMind() {
+	switch choice := w.IntN(4); {
+	case choice == 0:
+		w.spare()
+	// A push without its base could rightly land on an earlier one that is still unanswered.
+	case choice == 1 && len(w.trees) == 1 && w.head != "":
+		w.pushAgain()
+	default:
+		grant := w.newSettings()
+		grant.Public = new(true)
+		w.walkAway(write{Kind: oracle.Pick(w.Generator, writePut, writePatch), Change: grant})
+		if !w.frozen {
+			w.settle(write{Kind: writePatch, Change: closed()})
+		}
+	}
+	// Some rest lets it land, if it is going to.
+	if w.rest() {
+		w.askForHead()
+	}
+}
+
+// walkAway abandons a write that isn't a push.
+func (w *repoWriter) walkAway(request write) {
+	request.Repo, request.Name = w.id, w.name
+	attempt := w.abandon(request)
+	w.etags.add(attempt)
+	if attempt.stray() {
+		w.freeze()
+	}
+}
+
+// spare abandons a deletion, and goes on with the repository if a patch still finds it.
+func (w *repoWriter) spare() {
+	w.walkAway(write{Kind: writeDelete})
+	if w.frozen || !w.settle(write{Kind: writePatch, Change: change{Stars: new(1)}}).ok() {
+		w.frozen, w.steps = true, 0
+	}
+}
+
+// pushAgain abandons a full push that names no base, and pushes something else.
+func (w *repoWriter) pushAgain() {
+	request := w.newPush(true)
+	request.Files, request.Baseless, request.Wait = withContents(request.Files), true, false
+	attempt := w.abandon(request)
+	switch {
+	case attempt.ok():
+		w.moveTo(request.Push.Commit)
+	case attempt.stray():
+		w.haunted, w.steps = true, 0
+	default:
+		w.push()
+	}
+}
+
+// keepTeams changes a team's members. After a stray write it moves on to a new team.
+func (c client) keepTeams(slot int) {
+	var versions etags
+	for step := 1; c.rest(); step++ {
+		c.mu.Lock()
+		team := c.teams[slot]
+		c.mu.Unlock()
+		c.read(c.anyGateway(), read{User: admin, Name: team, OfTeam: true})
+		stray := false
+		if c.mayAbandon() && c.OneIn(5) {
+			stray = c.abandon(write{Kind: writeTeam, Name: team, Members: c.users}).stray()
+		}
+		if !stray {
+			var last *write
+			last, stray = c.insist(write{Kind: writeTeam, Name: team, Members: c.someOf("", c.users), IfMatch: versions.any(c)})
+			versions.add(last)
+		}
+		if stray || step%longestLife == 0 {
+			versions = nil
+			c.mu.Lock()
+			c.teams[slot] = c.newName()
+			c.mu.Unlock()
+		}
+		c.search(c.anyGateway(), c.markers(c.anyCaller()), 1)
+	}
+}
+
+// keepTokens signs users in and out. Each lasts until a revocation is stray.
+func (c client) keepTokens() {
+	for c.running.Err() == nil {
+		user := fmt.Sprintf("%s-visitor%d", c.header.Namespace, c.serial.Add(1))
+		for range longestLife {
+			if !c.visit(user) {
+				break
+			}
+		}
+	}
+}
+
+// visit makes a token and revokes it, and reports whether the user can do so again.
+func (c client) visit(user string) bool {
+	revocation := write{Kind: writeRevoke, Name: user}
+	if !c.rest() || c.mayAbandon() && c.OneIn(2) && c.abandon(revocation).stray() {
+		return false
+	}
+	made, _ := c.insist(write{Kind: writeToken, Name: user, Token: int(c.serial.Add(1))})
+	if !made.ok() {
+		return false
+	}
+	// Only a token that works gets 404.
+	use := read{User: user, Name: c.owners()[0] + "/absent", Token: made.Token}
+	c.rest()
+	c.readWith(made.secret, c.anyGateway(), use)
+	_, stray := c.insist(revocation)
+	c.readWith(made.secret, c.anyGateway(), use)
+	return !stray
+}
