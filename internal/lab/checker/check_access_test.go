@@ -96,8 +96,14 @@ func TestNewReadersNeverSeeAReplacedCommit(t *testing.T) {
 		}),
 		"a reader who was out for a moment": breaks(RuleReplaced, func(s *story) { s.pushC2(); s.revoke(); s.publish().unanswered(); s.findsC1("ann") }),
 
-		"held back and lagging":         allowed(func(s *story) { opened(s); lagging(s.finds("bob"), 1); s.read(notIndexed(1)) }),
-		"held back in silence":          breaks(RuleLag, func(s *story) { opened(s); s.findsC1("ann"); s.sameSnapshot(s.finds("bob")) }),
+		"held back and lagging": allowed(func(s *story) { opened(s); lagging(s.finds("bob"), 1); s.read(notIndexed(1)) }),
+		"held back in silence":  breaks(RuleLag, func(s *story) { opened(s); s.findsC1("ann"); s.sameSnapshot(s.finds("bob")) }),
+		"held back in silence, before the grant is answered": breaks(RuleLag, func(s *story) {
+			s.pushC2()
+			grant := s.publish()
+			s.finds("bob").Commits[repoName] = ""
+			grant.End = s.now
+		}),
 		"held back with no lag_seconds": breaks(RuleLag, func(s *story) { opened(s); s.read(notIndexed(0)) }),
 		"held back after the push shows": breaks(RuleMonotonic, func(s *story) {
 			opened(s)

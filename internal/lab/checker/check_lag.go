@@ -40,7 +40,11 @@ func (w *walk) lag(lag contract.Lag, fitting map[*repository][]*commit) {
 		// The newest commit is the one that asks least of the report.
 		newest := commits[len(commits)-1]
 		overdue, heldBack := w.overdue(newest), newest == repo.heldBack
-		if overdue == 0 && !heldBack || w.canRead(w.User, repo, w.whole) != certain || w.admits(repo) != certain {
+		due := (overdue > 0 || heldBack) && w.canRead(w.User, repo, w.whole) == certain
+		if w.showsHeldBack(repo, commits) {
+			due, heldBack = true, true
+		}
+		if !due || w.admits(repo) != certain {
 			continue
 		}
 		i := slices.IndexFunc(lag.Behind, func(b contract.Behind) bool { return repo.named(b.Repo, w.call.window) != impossible })
@@ -59,6 +63,20 @@ func (w *walk) lag(lag contract.Lag, fitting map[*repository][]*commit) {
 			w.isBehind(behind, fitting)
 		}
 	}
+}
+
+// showsHeldBack reports whether a single page says that a repository has no commit, though it has. So
+// the page itself shows that the caller is a new reader, even if the grant is still unanswered.
+func (w *walk) showsHeldBack(repo *repository, commits []*commit) bool {
+	if len(w.pages) > 1 || commits[0] != repo.heldBack || slices.Contains(commits, repo.root) {
+		return false
+	}
+	for name, id := range w.pages[0].Answer.Commits {
+		if id == "" && repo.named(name, w.first) == certain {
+			return true
+		}
+	}
+	return false
 }
 
 func (w *walk) admits(repo *repository) certainty {
