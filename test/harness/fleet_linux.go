@@ -41,6 +41,8 @@ type Shape struct {
 	StoreFlags []string
 	// Secret is the cluster's secret. The default is a random one.
 	Secret string
+	// Supervised has Await restart a member that has ended by itself. A panic still fails the test.
+	Supervised bool
 }
 
 // Fleet is a cluster whose processes the test starts itself, each as if on its own machine. Nothing
@@ -198,11 +200,16 @@ func (f *Fleet) Heal() {
 	})
 }
 
-// Await is Eventually, and fails at once if a member has ended by itself.
+// Await is Eventually, and fails at once if a member that isn't supervised has ended by itself.
 func (f *Fleet) Await(what string, try func(context.Context) error) {
 	f.t.Helper()
 	Eventually(f.t, what, func(ctx context.Context) error {
 		for _, m := range f.members {
+			if f.shape.Supervised && m.child != nil && !m.child.running() {
+				f.t.Logf("restarting %s, which has ended: %v", m.Name, m.child.err)
+				m.Start()
+				return fmt.Errorf("%s keeps ending", m.Name)
+			}
 			require.True(f.t, m.child == nil || m.child.running(), "%s has ended by itself, while waiting for %s", m.Name, what)
 		}
 		return try(ctx)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -65,6 +66,12 @@ func (m *Member) Resume() { m.child.Resume(m.fleet.t) }
 
 // Backup copies the running member's disk as it is at one instant, and returns the copy's path.
 func (m *Member) Backup() string { return m.child.Backup(m.fleet.t) }
+
+// Log returns what the member has printed, through all of its restarts.
+func (m *Member) Log() string {
+	log, _ := os.ReadFile(m.fleet.path(m.Name + ".log"))
+	return string(log)
+}
 
 // FillDisk makes every write to a file fail, until the returned function is called.
 func (m *Member) FillDisk() (free func()) {

@@ -62,6 +62,9 @@ type Load struct {
 
 	serial, pushes, searches atomic.Int64
 
+	// writing is held for reading by each write in flight.
+	writing sync.RWMutex
+
 	mu    sync.Mutex
 	slots []string       // the latest name in each writer's hands, then the one before
 	live  map[int]string // every repository that wasn't deleted
@@ -146,6 +149,12 @@ func (l *Load) startClients() {
 
 // Progress returns how many pushes have been acknowledged, and how many pages answered.
 func (l *Load) Progress() (pushes, searches int64) { return l.pushes.Load(), l.searches.Load() }
+
+// HoldWrites returns once no write is in flight, and lets none begin until resume is called.
+func (l *Load) HoldWrites() (resume func()) {
+	l.writing.Lock()
+	return l.writing.Unlock
+}
 
 // Finish stops the load, makes the closing pass and closes the record. The pass waits until ctx ends
 // for the cluster to heal; that it didn't is for Check to report.
@@ -239,6 +248,8 @@ func (w *write) submit(ctx context.Context, host *contract.Client) (err error) {
 
 // send makes and records one attempt at a write, and returns it with its outcome.
 func (c client) send(gateway int, w write) *write {
+	c.writing.RLock()
+	defer c.writing.RUnlock()
 	timeout := callTimeout
 	if w.Wait {
 		timeout = longTimeout
@@ -252,6 +263,8 @@ func (l *Load) mayAbandon() bool { return contract.SeesCloses && !l.config.Proxi
 
 // abandon is send by a caller who hangs up almost at once. The answer may still be quicker.
 func (c client) abandon(w write) *write {
+	c.writing.RLock()
+	defer c.writing.RUnlock()
 	patience := time.Duration(c.ExpFloat64() * float64(meanPatience))
 	w.call = c.timed(c.anyGateway(), c.tokens[admin], callTimeout, func(ctx context.Context, host *contract.Client) error {
 		err := host.Abandon(ctx, patience, w.submit)

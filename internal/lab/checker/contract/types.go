@@ -94,6 +94,9 @@ type Status struct {
 	IndexBytes    int64     `json:"index_bytes"`
 	PendingPushes int64     `json:"pending_pushes"`
 	Machines      []Machine `json:"machines"`
+	DamagedRepos  int64     `json:"damaged_repos"`
+	// Repairing counts the shards, and the catalog, whose copy in the object store is being written again.
+	Repairing int `json:"repairing"`
 }
 
 // Machine is a shard process, with the replicas placed on it and those of them that have caught up.
