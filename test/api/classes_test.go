@@ -151,8 +151,8 @@ func filesThatAreNotText(w *world) {
 	for _, c := range []struct{ repo, path, content, query, lists, unaffected string }{
 		{"gbk", "a.c", "// \xc4\xe3\xba\xc3\n", "你好", "is:lossy", "needle"},
 		{"latin", "a.txt", "caf\xe9\n", "café", "is:lossy", "/[a-z]+needle/"},
-		{"wide", "a.ps1", "n\x00e\x00e\x00d\x00l\x00e\x00", "needle", "is:binary", "path:needle"},
-		{"nul", "a.go", "needle\n\x00\n", "needle", "is:binary", "path:needle"},
+		{"wide", "a.ps1", "n\x00e\x00e\x00d\x00l\x00e\x00", "needle", "is:binary-source", "path:needle"},
+		{"nul", "a.go", "needle\n\x00\n", "needle", "is:binary-source", "path:needle"},
 		{"book", "a.ipynb", `{"source": ["print(\"hi\")\n"]}`, `print("hi")`, "path:*.ipynb", "needle"},
 		{"mac", "a.py", "x = 1\rimport os\r", "/^import/", "is:cr-only", "needle"},
 	} {
@@ -166,6 +166,7 @@ func filesThatAreNotText(w *world) {
 	w.push("images", files{"logo.png": "\x89PNG\x00\x00", "de.mo": "\xde\x12\x04\x95\x00", "tool": "\x7fELF\x00"})
 	require.Empty(w, w.hintOfEmpty("needle repo:@/images"))
 	w.finds("is:binary repo:@/images", "images/logo.png", "images/de.mo", "images/tool")
+	w.finds("is:binary-source org:@", "wide/a.ps1", "nul/a.go")
 }
 
 func onlyFilesInScope(w *world) {

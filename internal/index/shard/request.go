@@ -61,8 +61,7 @@ type request struct {
 	work       *wire.Work
 	inText     func() error // yieldInText, bound once
 
-	reads, slow int      // blocks: see timedRead
-	changed     []uint32 // see changedRepos
+	reads, slow int // blocks: see timedRead
 }
 
 // buffers are reused from one request to the next.
@@ -213,7 +212,8 @@ func (r *request) holdsAt(term int, at locations.Ref) bool {
 var propertyOf = [...]locations.Kind{
 	query.Vendored: locations.IsVendored, query.Generated: locations.IsGenerated, query.Test: locations.IsTest,
 	query.Fork: locations.IsFork, query.Archived: locations.IsArchived,
-	query.Binary: locations.IsBinary, query.Lossy: locations.IsLossy, query.CROnly: locations.IsCROnly,
+	query.Binary: locations.IsBinary, query.BinarySource: locations.IsBinarySource,
+	query.Lossy: locations.IsLossy, query.CROnly: locations.IsCROnly,
 }
 
 // positions returns a superset of a run's positions for which holdsAt is true.

@@ -283,7 +283,7 @@ func (p *parser) nameTerm(t token) (Term, error) {
 		if kind := slices.Index(kindNames[:], name); kind >= int(Vendored) {
 			return Term{Kind: Kind(kind)}, nil
 		}
-		return Term{}, invalid(p.src, t.at, "Use is:vendored, is:generated, is:test, is:fork, is:archived, is:binary, is:lossy or is:cr-only.", "is: doesn't know %q", t.value).
+		return Term{}, invalid(p.src, t.at, "Use is:vendored, is:generated, is:test, is:fork, is:archived, is:binary, is:binary-source, is:lossy or is:cr-only.", "is: doesn't know %q", t.value).
 			mend(p.likelyClass(t))
 	default:
 		if language, ok := LookUpLanguage(name); ok {

@@ -45,12 +45,13 @@ const (
 	Archived
 	Test
 	Binary
+	BinarySource
 	Lossy
 	CROnly
 )
 
 var kindNames = [...]string{
-	"text", "content", "path", "repo", "org", "language", "vendored", "generated", "fork", "archived", "test", "binary", "lossy", "cr-only",
+	"text", "content", "path", "repo", "org", "language", "vendored", "generated", "fork", "archived", "test", "binary", "binary-source", "lossy", "cr-only",
 }
 
 func (k Kind) String() string { return kindNames[k] }

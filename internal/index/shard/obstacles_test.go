@@ -1,0 +1,43 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// BenchmarkEmptySearch gives what looking for obstacles adds. The shard has 3,000 binary
+// source files, as a full one of real code would, and one repository without any.
+func BenchmarkEmptySearch(b *testing.B) {
+	w := newWorld(b, 1)
+	w.push(1, numbered(5000, "alpha"))
+	for repo := uint32(2); repo < 302; repo++ {
+		w.setWord(repo, access.Private(1))
+		w.push(repo, numbered(10, fmt.Sprint("binary\x00", repo)))
+	}
+	w.settle(w.shards[0])
+	for _, c := range []struct {
+		name, query string
+		run         Run
+	}{
+		{"one is readable", "absent", member(1)},
+		{"none is in the repository", "absent repo:o/1", member(1)},
+		{"none is in the language", "absent lang:rust", member(1)},
+		{"none is readable", "absent", Run{}},
+	} {
+		for _, look := range []bool{false, true} {
+			b.Run(fmt.Sprint(c.name, "/look=", look), func(b *testing.B) {
+				req := &wire.SearchRequest{View: w.now(c.query), CountOversized: look}
+				for b.Loop() {
+					if _, err := Search(b.Context(), w.shards, req, c.run); err != nil {
+						require.NoError(b, err)
+					}
+				}
+			})
+		}
+	}
+}
