@@ -25,6 +25,7 @@ Each entry is one design decision: the problem, the options and their numbers, a
 | [planner](planner.md) | How a regex becomes required substrings |
 | [matcher](matcher.md) | How candidates are verified |
 | [linguist](linguist.md) | How files are classified |
+| [classes](classes.md) | Where attributes live, what `lang:` finds, and how an empty answer knows of files that aren't text |
 | **A search across the cluster** | |
 | [fan-out](fan-out.md) | How one search reaches 2,000 shards |
 | [placement-and-publishing](placement-and-publishing.md) | Who the leader waits for, where replicas go, and how objects are collected |
