@@ -49,6 +49,33 @@ The last was a real hole, for two reasons. A small cluster sends lines with the 
 round. And a kill seldom falls in a gap of a millisecond. `TestConnectionsKeepBreaking` has 100 shards and breaks a
 connection at one packet in 40, and finds 48 violations with that line changed.
 
+## Stricter rules of access
+
+The first checker passed a release in which a snapshot gained what was opened after it, a new reader saw a commit that had
+been replaced, and an abandoned grant undid a later revocation. It had been written to a contract that allowed all three.
+
+The hard question was what a client knows after it hangs up. These were weighed on paper.
+
+| Option | Verdict |
+|---|---|
+| A write is fenced once the client closes its socket | Unsound. A network can deliver the request and hold the FIN, and then no gateway can tell |
+| Never fenced, as before | Sound, and blind to the bug |
+| Fenced once the FIN is acknowledged (`SIOCOUTQ` is 0 after a half-close), or after a 503 | Chosen. A paused gateway's kernel still acknowledges. A proxy would too, hence `--proxied` |
+
+Each assignment to a register now has a second time, from which later writes are ordered after it. That one field covers
+settings, teams, names, versions and tokens. An `ETag` is one more register, and shows a late write even where it sets
+another field than the write that it overtook. Pushes were already fenced by their bases, so the load sends some full pushes
+without one, and only when no other push of that repository is unanswered.
+
+A new reader needs two rules, since the contract leaves room between them. A commit is forbidden if, at some instant after
+its replacement, the settings were shut to the caller and to all the caller's teams. No commit at all is allowed if no
+single entry of the settings let the caller in throughout. Someone who is moved from one team to another may get either.
+
+One planted bug survived at first: a gateway that leaves a held-back repository out of `lag` for its first 10 seconds. The
+grant is unanswered for just those seconds, so the checker couldn't know that the caller was a reader. But such a page
+names the repository in `commits` with no commit, which proves it. With that rule the bug gave 8 violations. The other ten
+new bugs, five of them late writes of each kind, gave from 17 to over 2,000 each in their first run.
+
 ## What the faults found
 
 No wrong answer and no lost push. The longest run was `go test ./test/faults -run Random -rounds 60` with the seeds 101 and

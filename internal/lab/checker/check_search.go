@@ -136,11 +136,12 @@ func (w *walk) shownCommits(p page) {
 			w.broke(RuleAtomic, "%s is at %s, which was refused or not yet sent", name, id)
 			continue
 		}
-		if w.canReadAs(w.User, c.repo, name, p.window) == impossible {
+		switch {
+		case w.canReadAs(w.User, c.repo, name, p.window) == impossible:
 			w.broke(RuleAccess, "it shows %s, whose names were %q and readers %q", name, c.repo.name.during(p.window), c.repo.readers.during(p.window))
-		} else if w.canRead(w.User, c.repo, w.first) == impossible {
+		case w.canRead(w.User, c.repo, w.first) == impossible:
 			w.broke(RuleSnapshot, "it shows %s, whose readers were %q when the snapshot was taken", name, c.repo.readers.during(w.first))
-		} else if w.replacedBefore(w.User, c, w.first) {
+		case w.replacedBefore(w.User, c, w.first):
 			w.broke(RuleReplaced, "it shows %s at %s, which was replaced at %v, before the caller was let in", name, id, c.next().known)
 		}
 		if other := w.pinned[repoAt{c.repo, p.Answer.Snapshot}]; other != c && other != nil {

@@ -34,9 +34,11 @@ func (c *Client) Abandon(ctx context.Context, patience time.Duration, call func(
 	sent := make(chan struct{})
 	markSent := sync.OnceFunc(func() { close(sent) })
 	trace := &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { markSent() }}
-	outcome := make(chan error, 1)
+	var outcome error
+	ended := make(chan struct{})
 	go func() {
-		outcome <- call(httptrace.WithClientTrace(ctx, trace), &Client{URL: c.URL, Token: c.Token, transport: transport})
+		defer close(ended)
+		outcome = call(httptrace.WithClientTrace(ctx, trace), &Client{URL: c.URL, Token: c.Token, transport: transport})
 		markSent()
 	}()
 
@@ -46,16 +48,17 @@ func (c *Client) Abandon(ctx context.Context, patience time.Duration, call func(
 	case conn = <-dialled:
 		defer conn.Close()
 	default:
-		return <-outcome
+		<-ended
+		return outcome
 	}
 	select {
-	case err := <-outcome:
-		return err
+	case <-ended:
+		return outcome
 	case <-time.After(patience):
 	}
 	acknowledged := hangUp(ctx, conn)
 	cancel()
-	<-outcome
+	<-ended
 	if acknowledged {
 		return ErrAbandoned
 	}
