@@ -7,7 +7,7 @@ classifying one large file could stop a replica for minutes.
 ## Languages
 
 Measured on 70,847 distinct files: Go's source, a Go module cache, npm, PostgreSQL, rust-analyzer, Excalidraw and Microsoft's SQL
-Server samples (those four cut to 300 KB a file). Of them, 51,106 have one of 42 common extensions, whose language is model-labelled.
+Server samples (those four cut to 300 KB a file). Of them, 51,106 have one of 44 common extensions, whose language is model-labelled.
 A miss is a file that `lang:` with that language doesn't find.
 
 | Extension | Files | Missed by 3d6f28c | Missed now |
@@ -59,7 +59,7 @@ In the sample above, 2,483 files are binary, and 33 of those have the name of a 
 
 ## The cost of a class
 
-A 26 MB file of one line took 2.5 ms to classify, so our first attempt to repeat the fault failed: it counts as minified, and no other rule runs.
+A 26 MB file of one line took only 2.5 ms to classify: it counts as minified, and no other rule runs.
 With 300,000 short lines after the long one it isn't minified, and it took 914 ms for each path. Now rules read only a text's two ends, once
 for each kind of name: 2.8 ms for all 200 paths. The test for minified code still counts the whole text's lines, and no file
 of the sample changed its generated flag.
