@@ -90,6 +90,8 @@ declare namespace API {
     content_bytes: number;
     index_bytes: number;
     pending_pushes: number;
+    damaged_repos: number;
+    damaged?: string[];
     lag: Lag;
     machines: { name: string; machine: string; address: string; up: boolean; draining: boolean; shards: number; serving: number }[];
     slow_queries?: { query: string; took_ms: number }[];

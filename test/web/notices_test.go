@@ -66,11 +66,12 @@ func refusalOffersExport(b *tab, _ *harness.Cluster) {
 	b.screenshot("too-broad")
 }
 
-func newReasons(b *tab, _ *harness.Cluster) {
+func newReasons(b *tab, c *harness.Cluster) {
 	var additions atomic.Pointer[map[string]any]
 	b.throughProxy(func(response *http.Response) error {
 		added := additions.Load()
-		if !isCall(response, http.MethodPost, "search") || added == nil {
+		wanted := isCall(response, http.MethodPost, "search") || isCall(response, http.MethodGet, "status")
+		if !wanted || added == nil {
 			return nil
 		}
 		var answer map[string]any
@@ -107,6 +108,10 @@ func newReasons(b *tab, _ *harness.Cluster) {
 		b.click(".suggestion a")
 		b.expectTexts(".result h2 .path", "two.c")
 	}
+
+	additions.Store(&map[string]any{"damaged_repos": 3, "damaged": []string{"corp/bank/web"}})
+	b.open("/status#token=" + c.AdminToken)
+	b.expectSays(".notice.warning", "corp/bank/web, and 2 others")
 }
 
 func realSuggestion(b *tab, _ *harness.Cluster) {

@@ -98,10 +98,13 @@ function someOf(names, total) {
   return named.join(", ") + (total > named.length ? `, and ${count(total - named.length, "other")}` : "");
 }
 
-/** @param {string[]} names */
-function damageNotice(names) {
-  return notice("warning", "Damaged repositories were left out",
-    `Spur has lost part of its copy of ${someOf(names, names.length) || "some repositories"}, and shows no matches from there. An admin can repair that with a full push.`);
+/**
+ * @param {string[]} names
+ * @param {number} total
+ */
+export function damageNotice(names, total = names.length) {
+  return notice("warning", "Damaged repositories are left out",
+    `Spur has lost part of its copy of ${someOf(names, total) || "some repositories"}, and shows no matches from there. An admin can repair that with a full push.`);
 }
 
 /** @param {API.Lag} lag */

@@ -2,7 +2,7 @@
 import { call } from "./api.js";
 import { button, count, duration, h, milliseconds, size } from "./dom.js";
 import { retryView, searchURL, treeURL } from "./links.js";
-import { notice } from "./notices.js";
+import { damageNotice, notice } from "./notices.js";
 
 /** @typedef {import("./dom.js").Child} Child */
 
@@ -16,6 +16,7 @@ export async function statusView({ signal }) {
     h("div", { class: "bar" }, h("h1", {}, "Status"), button("Refresh", "", retryView)),
     shards.serving < shards.total &&
       notice("warning", `${count(shards.total - shards.serving, "shard is", "shards are")} not serving`, "Searches leave them out, and say so."),
+    status.damaged_repos > 0 && damageNotice(status.damaged ?? [], status.damaged_repos),
     h("dl", { class: "tiles" },
       tile("Shards serving", `${number(shards.serving)} of ${number(shards.total)}`, `${number(shards.replicated)} on all replicas, ${number(shards.merging)} merging`),
       tile("Repositories", number(status.repos), count(status.blobs, "distinct file")),
