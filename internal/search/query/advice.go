@@ -60,8 +60,9 @@ func found(c confidence, hint string, edits ...edit) *finding { return &finding{
 
 // tokenRules each look at one token. The first that finds a mistake in it decides.
 var tokenRules = []func(r *review, i int) *finding{
-	grepCommand, grepFlag, singleQuotes, wrongName, splitLanguage, foreignQualifier, regexFlags, wrongPath, excludedWord,
+	grepCommand, grepFlag, singleQuotes, escapedSpace, wrongName, splitLanguage, foreignQualifier, regexFlags, wrongPath, excludedWord,
 	foreignOperator, pastedOperator, swallowedOperator, severalLines, wildcards, missingSlashes, misleadingRegex, pastedPath,
+	fuzzyMark, pastedRepo,
 }
 
 // queryRules look at how terms are combined.
@@ -119,6 +120,9 @@ func (r *review) findings(text string, err error, mayGuess bool) []*finding {
 	if odd := oddCharacters(r, text); len(odd) > 0 {
 		return odd // They hide where terms begin and end.
 	}
+	if groups := groupedValues(r, text); len(groups) > 0 {
+		return groups
+	}
 	if fault, ok := errors.AsType[*refusal](err); ok {
 		return []*finding{found(sure, fault.hint, fault.remedy)}
 	}
@@ -138,8 +142,11 @@ func (r *review) findings(text string, err error, mayGuess bool) []*finding {
 			continue
 		}
 		f := r.firstFinding(i)
+		if f == nil {
+			continue
+		}
 		keep(f, r.Empty || !r.required(t))
-		if f != nil && len(f.edits) > 0 && f.edits[0].start >= t.at && f.edits[0].text != "" {
+		if len(f.edits) > 0 && f.edits[0].start >= t.at && f.edits[0].text != "" {
 			mendedTo = f.edits[0].end
 		}
 	}

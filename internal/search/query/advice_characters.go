@@ -22,22 +22,25 @@ func oddCharacters(r *review, text string) (findings []*finding) {
 		enclosing[match[2]], enclosing[match[4]] = true, true
 	}
 	byHint := map[string]*finding{}
+	skipTo := 0
+	var t token
 	for at, c := range text {
 		plain, hint := plainCharacter(c)
-		if hint == "" {
+		if hint == "" || at < skipTo {
 			continue
 		}
 		if enclosing[at] {
 			plain = `"`
 		}
-		if r.Query != nil {
-			t := r.tokens[indexOf(r.tokens, at+1)-1]
+		if r.Query != nil && at >= t.end {
+			t = r.tokens[indexOf(r.tokens, at+1)-1]
 			if r.isDeliberate(t) {
+				skipTo = t.end
 				continue
 			}
-			if t.form == quoted && plain == `"` {
-				plain = `\"`
-			}
+		}
+		if t.form == quoted && plain == `"` {
+			plain = `\"`
 		}
 		if byHint[hint] == nil {
 			byHint[hint] = found(sure, hint)
@@ -104,4 +107,14 @@ func singleQuotes(r *review, i int) *finding {
 		return found(likely, hint, edit{t.valueAt, end, Quote(phrase)})
 	}
 	return found(guess, hint, edit{t.valueAt, end, Quote(phrase)})
+}
+
+// escapedSpace finds my\ docs, as a shell writes it.
+func escapedSpace(r *review, i int) *finding {
+	t, next := r.tokens[i], tokenAt(r.tokens, i+1)
+	if t.kind != tokenTerm || t.form != bare || len(t.value) < 2 || !strings.HasSuffix(t.value, `\`) || !next.isWord() || next.at != t.end+1 {
+		return nil
+	}
+	return found(likely, "A backslash doesn't escape a space. Put the phrase in quotes.",
+		edit{t.valueAt, next.end, Quote(strings.TrimSuffix(t.value, `\`) + " " + next.value)})
 }

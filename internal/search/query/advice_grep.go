@@ -30,8 +30,10 @@ var (
 // commandLength returns how many tokens at the start of the query name a search command.
 func (r *review) commandLength() int {
 	start := 0
-	if r.tokens[0].isWord() && r.tokens[0].value == "git" {
-		start = 1
+	for _, word := range []string{"$", "git"} {
+		if r.tokens[start].isWord() && r.tokens[start].value == word {
+			start++
+		}
 	}
 	if t := r.tokens[start]; t.isWord() && slices.Contains(grepCommands, t.value) && r.tokens[start+1].isText() {
 		return start + 1
@@ -111,7 +113,7 @@ func (r *review) valueFlag(i int) *finding {
 		value, last = next.value, i+1
 	}
 	qualifier, ok := valueFlags[flag]
-	value = strings.Trim(value, `'"`)
+	value = strings.ReplaceAll(strings.Trim(value, `'"`), `\*`, "*")
 	_, isLanguage := LookUpLanguage(strings.ToLower(value))
 	switch {
 	case !ok, value == "":

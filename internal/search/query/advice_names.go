@@ -21,6 +21,8 @@ var (
 	hostPrefix = regexp.MustCompile(`^(?:[a-z+]+://[^/]*/?|[\w.-]+@[\w.-]+:)`)
 	// pageSuffix matches what a code host's address has after the repository's name.
 	pageSuffix = regexp.MustCompile(`/(?:-|blob|tree|pulls?|issues|commits?|releases|actions|blame|src)(?:/.*)?$`)
+	// fileInAddress matches what stands around a file's path in the rest of such an address.
+	fileInAddress = regexp.MustCompile(`^(?:-/)?(?:blob|tree|blame)/[^/]+|[?#:].*$`)
 	// regexMarks strips what a name takes on as a regex, or as text in a sentence.
 	regexMarks = strings.NewReplacer(`\`, "", "^", "", "$", "", "'", "", "`", "", "<", "", ">", "")
 )
@@ -42,13 +44,9 @@ func wrongName(r *review, i int) *finding {
 	}
 	if names := listedNames(t.value); len(names) > 1 {
 		for i, name := range names {
-			names[i] = t.qualifier + ":" + asValue(name)
+			names[i] = asValue(name)
 		}
-		either := "(" + strings.Join(names, " OR ") + ")"
-		if t.negated {
-			either = "NOT " + either
-		}
-		return found(sure, t.qualifier+": takes one name. Join several with OR.", edit{t.at, t.end, either})
+		return found(sure, t.qualifier+": takes one name. Join several with OR.", edit{t.at, t.end, anyOf(t.qualifier, names, t.negated)})
 	}
 	hint := nameHint(t, term)
 	readings := r.readings(t)
@@ -58,6 +56,9 @@ func wrongName(r *review, i int) *finding {
 	}
 	if reading, ok := r.firstReadable(readings); ok {
 		return found(sure, hint, edit{t.at, t.end, t.sign() + reading.String()})
+	}
+	if t.qualifier == "user" && len(r.Terms) == 1 {
+		return found(sure, hint+" To search for the text, put it in quotes.", edit{t.at, t.end, Quote(r.typed(t))})
 	}
 	return found(sure, hint, removal(r.tokens, i))
 }
@@ -81,7 +82,7 @@ func listedNames(value string) []string {
 		prefix, suffix, value = value[:open], value[end+1:], value[open+1:end]
 	}
 	names := strings.FieldsFunc(value, func(r rune) bool { return r == ',' || r == '|' })
-	if len(names) > MaxTerms {
+	if len(names) > MaxTerms || len(prefix)+len(suffix) > limits.RepoNameBytes {
 		return nil
 	}
 	for i, name := range names {
@@ -154,16 +155,41 @@ func readingsOfPath(parts []string) []Term {
 	return append(terms, Term{Kind: Org, Name: parts[0]})
 }
 
+// lookUp is Facts.Readable within the bound on its calls.
+func (r *review) lookUp(names []Term) []bool {
+	if r.Readable == nil || r.lookups == maxLookups || len(names) == 0 {
+		return nil
+	}
+	r.lookups++
+	return r.Readable(names)
+}
+
+// pastedRepo finds a word or a path that starts with the name or the address of a readable repository.
+func pastedRepo(r *review, i int) *finding {
+	t := r.tokens[i]
+	if !r.Empty || !t.isWord() && t.qualifier != "path" || t.form != bare || !strings.Contains(t.value, "/") || !r.required(t) {
+		return nil
+	}
+	repos := slices.DeleteFunc(r.readings(t), func(reading Term) bool { return reading.Kind != Repo })
+	known := slices.Index(r.lookUp(repos), true)
+	if known < 0 {
+		return nil
+	}
+	scope := repos[known].String()
+	// The name is in lower case. A path is matched in any case too.
+	_, rest, _ := strings.Cut(strings.ToLower(t.value), repos[known].Name+"/")
+	if path := strings.TrimLeft(fileInAddress.ReplaceAllString(rest, ""), "/"); path != "" {
+		scope += " path:" + asValue(path)
+	}
+	return found(guess, "A file's path doesn't hold its repository's name. Use repo: for that.", edit{t.at, t.end, scope})
+}
+
 // firstReadable picks a reading that names something. If that can't be asked, it picks the likeliest.
 func (r *review) firstReadable(readings []Term) (Term, bool) {
 	if len(readings) == 0 {
 		return Term{}, false
 	}
-	var readable []bool
-	if r.Readable != nil && r.lookups < maxLookups {
-		r.lookups++
-		readable = r.Readable(readings)
-	}
+	readable := r.lookUp(readings)
 	if readable == nil {
 		return readings[0], true
 	}
@@ -178,6 +204,9 @@ func splitLanguage(r *review, i int) *finding {
 	remedy, ok := joinedLanguage(r.tokens[i], tokenAt(r.tokens, i+1))
 	if !ok {
 		return nil
+	}
+	if strings.HasSuffix(r.tokens[i].value, ",") {
+		return found(sure, "A space ends a list of languages. Leave it out after the comma.", remedy)
 	}
 	return found(guess, "A space ends a language's name. Write it with a hyphen, or in quotes.", remedy)
 }

@@ -99,3 +99,40 @@ func swallowedOperator(r *review, i int) *finding {
 	}
 	return found(likely, "A quoted string inside a term keeps its spaces, so this OR was searched for as text.", edit{t.at, t.end, strings.Join(choices, " OR ")})
 }
+
+var groupAfterQualifier = regexp.MustCompile(`(?:^|[ (])((-?)(repo|org|user|lang|language|path|content):\(([^()]+ (?:OR|or) [^()]+)\))`)
+
+// groupedValues finds lang:(go OR c). It works on the text, which may not parse. r.Query is nil in that case.
+func groupedValues(r *review, text string) (findings []*finding) {
+	for _, match := range groupAfterQualifier.FindAllStringSubmatchIndex(text, -1) {
+		start, end := match[2], match[3]
+		if r.Query != nil && tokenAt(r.tokens, indexOf(r.tokens, start)).at != start {
+			continue // It is inside a literal.
+		}
+		values := strings.Split(strings.ReplaceAll(text[match[8]:match[9]], " or ", " OR "), " OR ")
+		either := anyOf(text[match[6]:match[7]], values, match[4] < match[5])
+		findings = append(findings, found(sure, "A qualifier takes no group. Repeat it before each value.", edit{start, end, either}))
+	}
+	return findings
+}
+
+// anyOf writes a group that holds where a qualifier has any of the values, or if negated, none.
+func anyOf(qualifier string, values []string, negated bool) string {
+	group := "(" + qualifier + ":" + strings.Join(values, " OR "+qualifier+":") + ")"
+	if negated {
+		return "NOT " + group
+	}
+	return group
+}
+
+var fuzzyTerm = regexp.MustCompile(`^(\w{3,}|".+")~\d?$`)
+
+// fuzzyMark finds Lucene's word~2 and "two words"~3.
+func fuzzyMark(r *review, i int) *finding {
+	t := r.tokens[i]
+	match := fuzzyTerm.FindStringSubmatch(r.typed(t))
+	if !t.isWord() || match == nil {
+		return nil
+	}
+	return found(guess, "Spur has no fuzzy or proximity search, so the ~ was searched for as text.", edit{t.at, t.end, match[1]})
+}

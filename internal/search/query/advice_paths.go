@@ -11,6 +11,7 @@ var (
 	extensionGroup = regexp.MustCompile(`^(?:[\w/*]*/)?\*\.\([\w|]+\)$`)
 	letterClass    = regexp.MustCompile(`\[(\w+)\]`)
 	lineNumber     = regexp.MustCompile(`^(.*\.\w+)(?::\d+(?::\d+)?:?|#L\d+(?:-L\d+)?|\(\d+(?:,\d+)?\))$`)
+	absolutePath   = regexp.MustCompile(`^(?:/(?:home|Users)/|[A-Za-z]:[/\\]).*[^/\\]$`)
 	relativeStart  = regexp.MustCompile(`^(?:\.\.?/)+`)
 )
 
@@ -38,6 +39,8 @@ func wrongPath(r *review, i int) *finding {
 		return mend(likely, "A glob has no (a|b). Write {a,b}.", strings.NewReplacer("(", "{", "|", ",", ")", "}").Replace(typed))
 	case t.form == bare && pathRegexSigns.MatchString(typed) && asRegex(typed) != "":
 		return mend(likely, "A regex after path: goes between slashes. Without them it is a glob, or a part of the path.", asRegex(typed))
+	case absolutePath.MatchString(value):
+		return mend(likely, "Paths start at the repository's root, not at a disk's.", asValue(value[strings.LastIndexAny(value, `/\`)+1:]))
 	case strings.Contains(value, `\`):
 		return mend(likely, `Folders are separated by /, not by \.`, asValue(strings.ReplaceAll(value, `\`, "/")))
 	case t.form == quoted && strings.Contains(value, "*"):
@@ -87,11 +90,7 @@ func listedPaths(t token) *finding {
 	if len(paths) < 2 || slices.ContainsFunc(paths, func(path string) bool { return path != asValue(path) }) {
 		return nil
 	}
-	either := "(path:" + strings.Join(paths, " OR path:") + ")"
-	if t.negated {
-		either = "NOT " + either
-	}
-	return found(likely, "path: takes one value. Join several with OR, or use a glob such as *.{a,b}.", edit{t.at, t.end, either})
+	return found(likely, "path: takes one value. Join several with OR, or use a glob such as *.{a,b}.", edit{t.at, t.end, anyOf("path", paths, t.negated)})
 }
 
 var pastedFile = regexp.MustCompile(`^[\w./@-]+\.[a-zA-Z]\w*$`)

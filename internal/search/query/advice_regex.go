@@ -21,6 +21,7 @@ var regexSigns = regexp.MustCompile(strings.Join([]string{
 	`^\^[\pL(\[#]|[\pL\pN)\];]\$$`,       // ^a and a$
 	`\[\^|\[[^\]]*(?:a-[fz]|A-[FZ]|0-9)`, // [a-z]
 	`\[\pL{2}\][\pL*+]`,                  // [Ee]rror
+	`^\w+\\s\w+$|\w\{\d+,\d*\}`,          // a\sb and a{2,}
 	`\(\?[:ims]`,                         // (?i)
 	`[\pL)\]]\?[\pL:]`,                   // colou?r
 }, "|"))
@@ -54,7 +55,7 @@ func (t token) readsContent() bool {
 }
 
 // flaggedRegex matches /regex/flags at the start of a text.
-var flaggedRegex = regexp.MustCompile(`^/((?:\\.|[^\\/])+)/([gimsu]{1,4})(?:[\s)]|$)`)
+var flaggedRegex = regexp.MustCompile(`^/((?:\\.|\[[^\]]*\]|[^\\/])+)/([gimsu]{1,4})(?:[\s)]|$)`)
 
 // regexFlags finds /retry/i, which is a literal, as /usr/bin is.
 func regexFlags(r *review, i int) *finding {
@@ -104,6 +105,8 @@ func missingSlashes(r *review, i int) *finding {
 	}
 	hint, certainty, end := regexHint, likely, t.end
 	switch {
+	case t.form == quoted && len(source) > 2 && source[0] == '/' && source[len(source)-1] == '/':
+		hint, source = "In quotes, a regex is searched for as it stands.", source[1:len(source)-1]
 	case t.form == quoted && !r.isCommand():
 		certainty = guess // Quotes are how one asks for text as it stands.
 	case t.form == bare && len(source) > 2 && source[0] == '/' && source[len(source)-1] == '/':
@@ -155,6 +158,7 @@ var (
 	boundaryAfterLetter  = regexp.MustCompile(`([^\P{L}\x00-\x7f]\]?[?+*]?(?:(?:\|[^()]*)?\))?)\\b`)
 	boundaryBesideMark   = regexp.MustCompile(`^\\b(\\[$.+*]|[@#-])|(\\[+)$*\]]|[#;:!=])\\b$`)
 	bareNamedClass       = regexp.MustCompile(`(^|[^\[\\^])(\[:(?:alpha|digit|alnum|space|upper|lower|punct|xdigit|blank):\])`)
+	openRepeat           = regexp.MustCompile(`\{,(\d+)\}`)
 	grepRepeat           = regexp.MustCompile(`\\\{(\d+,?\d*)\\\}`)
 	grepGroup            = regexp.MustCompile(`\\\(([^()]*\\\|[^()]*)\\\)`)
 	grepSigns            = regexp.MustCompile(`[\pL\pN]\\\|[\pL\pN]|\\<\pL+\\>|\\\{\d+,?\d*\\\}`)
@@ -173,6 +177,8 @@ func misleadingRegex(r *review, i int) *finding {
 	switch {
 	case bareNamedClass.MatchString(t.value) && !strings.Contains(t.value, "[[") && !strings.Contains(t.value, ":]]"):
 		return found(sure, "A named class goes inside another pair of brackets, as in [[:alpha:]].", mend(bareNamedClass.ReplaceAllString(t.value, "$1[$2]")))
+	case openRepeat.MatchString(t.value):
+		return found(likely, "In Go's syntax, {,n} is text. Write {0,n}.", mend(openRepeat.ReplaceAllString(t.value, "{0,$1}")))
 	case boundaryBesideMark.MatchString(t.value):
 		return found(likely, `\b beside punctuation needs a letter or digit on its other side.`, mend(boundaryBesideMark.ReplaceAllString(t.value, "$1$2")))
 	case grepSigns.MatchString(t.value):
@@ -187,7 +193,9 @@ func misleadingRegex(r *review, i int) *finding {
 }
 
 var (
-	emptyCall   = regexp.MustCompile(`(\w)\(\)`)
+	emptyCall = regexp.MustCompile(`(\w)\(\)`)
+	// plainCode has a call or an index, and no other regex syntax.
+	plainCode   = regexp.MustCompile(`^[\w. ,=;]*\w(?:\([\w., ]+\)|\[\w\])[\w. ,=;]*$`)
 	dollarStart = regexp.MustCompile(`(^|[^\\\[])\$([a-zA-Z_{])`)
 )
 
@@ -199,6 +207,8 @@ func unescapedCode(t token, mend func(string) edit) *finding {
 		return found(likely, fmt.Sprintf(hint, "$ is the end of a line"), mend(dollarStart.ReplaceAllString(t.value, `$1\$$$2`)))
 	case emptyCall.MatchString(t.value):
 		return found(sure, fmt.Sprintf(hint, "a parenthesis makes a group"), mend(emptyCall.ReplaceAllString(t.value, `$1\(\)`)))
+	case plainCode.MatchString(t.value):
+		return found(likely, "In a regex, parentheses and brackets are syntax. Quotes search for code as it stands.", edit{t.valueAt, t.end, Quote(t.value)})
 	}
 	return nil
 }

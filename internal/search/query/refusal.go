@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 	"unicode/utf8"
 
@@ -142,12 +143,20 @@ func (p *parser) likelyClass(t token) edit {
 func namesInRegex(t token) edit { return edit{t.valueAt, t.end, t.value} }
 
 // popularLanguages win where a misspelling is as near to a rare one, as pyton is to pycon.
-var popularLanguages = strings.Fields("python javascript typescript java go golang rust ruby php kotlin swift scala shell html css sql yaml json markdown")
+var popularLanguages = strings.Fields("python javascript typescript java go golang rust ruby php kotlin swift scala shell html css sql yaml json markdown dockerfile")
+
+var languageSpellings = sync.OnceValue(func() []string {
+	return slices.Concat(popularLanguages, slices.Sorted(maps.Keys(languageKeys())))
+})
 
 // joinedLanguage reports whether t is a lang: term whose name goes on in the next token.
 func joinedLanguage(t, next token) (remedy edit, ok bool) {
 	if t.qualifier != "lang" && t.qualifier != "language" || t.form != bare || !next.isWord() {
 		return edit{}, false
+	}
+	if strings.HasSuffix(t.value, ",") {
+		_, ok = LookUpLanguage(strings.ToLower(strings.TrimSuffix(next.value, ",")))
+		return edit{t.end, next.at, ""}, ok
 	}
 	joined := strings.Trim(t.value+"-"+next.value, "'`")
 	_, ok = LookUpLanguage(strings.ToLower(joined))
@@ -170,12 +179,12 @@ func (p *parser) unknownLanguage(t token) error {
 	switch {
 	case knownUnquoted:
 		return replace(name)
-	case strings.Contains(name, "|"):
-		return replace(strings.ReplaceAll(strings.Trim(name, "()"), "|", ","))
-	case isOnly && len(languagesOfExtension(name)) > 0:
+	case strings.ContainsAny(name, "|/;"):
+		return replace(strings.NewReplacer("|", ",", "/", ",", ";", ",").Replace(strings.Trim(name, "()")))
+	case isOnly && (len(languagesOfExtension(name)) > 0 || strings.HasPrefix(name, "*.")):
 		return fault.mend(edit{t.at, t.end, t.sign() + "path:*." + strings.TrimLeft(name, "*.")})
 	}
-	if key := nearest(separators.Replace(name), slices.Concat(popularLanguages, slices.Sorted(maps.Keys(languageKeys())))); key != "" {
+	if key := nearest(separators.Replace(name), languageSpellings()); key != "" {
 		return replace(key)
 	}
 	if isOnly {
@@ -190,11 +199,14 @@ func nearest(word string, words []string) string {
 	// One slip in a short word, or two in a longer one. Swapping two letters counts as two.
 	best, least := "", min(len(word)/2, 2)+1
 	for _, candidate := range words {
+		if len(word) > 3 && best == "" && strings.HasPrefix(candidate, word) {
+			best, least = candidate, 2 // A word that was cut short is as near as one with two slips.
+		}
 		if max(len(word)-len(candidate), len(candidate)-len(word)) >= least {
 			continue
 		}
 		distance := levenshtein.ComputeDistance(word, candidate)
-		if distance < least && (distance < 2 || candidate[0] == word[0]) {
+		if distance < least && (distance < 2 && len(word) > 3 || candidate[0] == word[0] && len(word) > 2) {
 			best, least = candidate, distance
 		}
 	}
