@@ -22,6 +22,7 @@ Each entry is one design decision: the problem, the options and their numbers, a
 | [indexing-behind-searches](indexing-behind-searches.md) | How bulk indexing yields to searches |
 | **Queries** | |
 | [query-syntax](query-syntax.md) | How syntax is told from pasted code |
+| [query-advice](query-advice.md) | What a mistaken query is told, and how a literal matches both Unicode forms |
 | [planner](planner.md) | How a regex becomes required substrings |
 | [matcher](matcher.md) | How candidates are verified |
 | [linguist](linguist.md) | How files are classified |

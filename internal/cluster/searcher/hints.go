@@ -5,20 +5,16 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// lookupPatience bounds what looking up the readings of a mistyped name may add to an answer.
-const lookupPatience = 200 * time.Millisecond
-
 // advise gives an answer its hint and suggestion. empty means that the whole search,
 // and not just this page, found nothing. All that it uses must come from the query, or
 // from what the caller can read.
 func (j *job) advise(ctx context.Context, empty bool) query.Advice {
-	ctx, cancel := context.WithTimeout(ctx, lookupPatience)
+	ctx, cancel := context.WithTimeout(ctx, catalogPatience)
 	defer cancel()
 	advice := j.query.Advise(query.Facts{
 		Empty: empty, Absent: j.begin.Absent,

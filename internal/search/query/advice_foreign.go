@@ -52,7 +52,7 @@ func foreignQualifier(r *review, i int) *finding {
 		if separator == "=" {
 			return replace(guess, "Use "+own+":.", sign+own+":"+value)
 		}
-		return replace(likely, "Use "+sign+own+":, in lower case.", sign+own+":"+value)
+		return replace(likely, "Use "+sign+own+":.", sign+own+":"+value)
 	}
 	if separator == "=" {
 		return nil

@@ -90,7 +90,11 @@ func TestAdviceOnQueriesAsPeopleTypeThem(t *testing.T) {
 		require.NoError(t, os.WriteFile("testdata/advice.txt", []byte(got.String()), 0o644))
 		return
 	}
-	require.Equal(t, want, got.String())
+	wantLines, gotLines := strings.Split(want, "\n"), strings.Split(got.String(), "\n")
+	for i := range min(len(wantLines), len(gotLines)) {
+		require.Equal(t, wantLines[i], gotLines[i], "line %d; run with -update to see every difference", i+1)
+	}
+	require.Equal(t, len(wantLines), len(gotLines))
 }
 
 func TestRemovalTakesSpareOperatorsWithIt(t *testing.T) {
