@@ -68,7 +68,9 @@ type family struct {
 
 func (f *family) addEtcd(name string, at endpoint, peerListen string, members []string) {
 	args := []string{"--name", name, "--members", strings.Join(members, ","), "--peer-listen", peerListen}
-	f.add(supervisor.Child{Role: "etcd", Name: name, Dir: filepath.Join(f.dir, name), Durable: true},
+	// The operator's word about a disk doesn't hold for a restart that they know nothing of.
+	checked := []string{variableOf("unchecked") + "=false"}
+	f.add(supervisor.Child{Role: "etcd", Name: name, Dir: filepath.Join(f.dir, name), Durable: true, RestartEnv: checked},
 		at, args, f.pass(passedToEtcd))
 }
 

@@ -10,6 +10,8 @@ func Commands() []*cobra.Command {
 	return []*cobra.Command{
 		upCommand(),
 		machineCommand(),
+		backupCommand(),
+		recoverCommand(),
 		etcdCommand(),
 		catalogCommand(),
 		relayCommand(),

@@ -34,6 +34,9 @@ type settings struct {
 	S3Endpoints []string       `json:"s3_endpoints,omitempty"`
 	S3Region    string         `json:"s3_region"`
 	Ports       map[string]int `json:"ports"`
+
+	// resumed says that the folder had settings before this run.
+	resumed bool
 }
 
 func (s *settings) add(flags *pflag.FlagSet) {
@@ -46,25 +49,48 @@ func (s *settings) add(flags *pflag.FlagSet) {
 	flags.IntVar(&s.Gateways, "gateways", 1, "number of gateways; the first has --listen")
 }
 
-// settle completes the flags' settings with those of the last run in dir, if there was one.
-func (s *settings) settle(dir string, flags *pflag.FlagSet) error {
+// defaultSettings returns those of a run with no flags.
+func defaultSettings() *settings {
+	s := &settings{}
+	s.add(pflag.NewFlagSet("", pflag.ContinueOnError))
+	return s
+}
+
+// loadSettings returns those of the last run in dir, or nil if there was none.
+func loadSettings(dir string) (*settings, error) {
 	path := filepath.Join(dir, settingsFile)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		s.Replicas = min(s.Replicas, s.Nodes)
-		return s.validate()
+		return nil, nil
 	} else if err != nil {
+		return nil, err
+	}
+	last := &settings{}
+	if json.Unmarshal(text, last) != nil || last.Format != settingsFormat {
+		return nil, fmt.Errorf("%s is damaged, or from a newer spur; remove it, and give the flags of the first run", path)
+	}
+	return last, nil
+}
+
+// settle completes the flags' settings with those of the last run in dir, if there was one.
+func (s *settings) settle(dir string, flags *pflag.FlagSet) error {
+	last, err := loadSettings(dir)
+	if err != nil {
 		return err
 	}
-	var last settings
-	if json.Unmarshal(text, &last) != nil || last.Format != settingsFormat {
-		return fmt.Errorf("%s is damaged, or from a newer spur; remove it, and give the flags of the first run", path)
+	if last == nil {
+		s.Replicas = min(s.Replicas, s.Nodes)
+		return s.validate()
 	}
-	if err := s.inherit(&last, flags); err != nil {
+	s.resumed = true
+	if err := s.inherit(last, flags); err != nil {
 		return fmt.Errorf("%s holds a cluster with %w; leave that flag out, or give another --data", dir, err)
 	}
 	return s.validate()
 }
+
+// ownStore is the store of a `spur up` that was given none.
+func ownStore(dir string) string { return filepath.Join(dir, "objects") }
 
 // inherit takes from last whatever no flag set. Its error names a setting that can't change.
 func (s *settings) inherit(last *settings, flags *pflag.FlagSet) error {

@@ -1,6 +1,7 @@
 package roles
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -22,12 +23,49 @@ const s3Scheme = "s3://"
 type storeFlags struct {
 	location, region string
 	endpoints        []string
+	// flag is the name of the flag that gives location, if it isn't --store.
+	flag string
 }
 
 func (f *storeFlags) add(flags *pflag.FlagSet) {
 	flags.StringVar(&f.location, "store", "", "the object store: a `folder`, or s3://BUCKET with keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	flags.StringSliceVar(&f.endpoints, "s3-endpoints", nil, "`URLs` of the S3 servers, one for each host")
 	flags.StringVar(&f.region, "s3-region", "us-east-1", "the bucket's `region`")
+}
+
+// addAs adds the flags of a second store. A bucket has the first store's servers and keys unless it is given its own.
+func (f *storeFlags) addAs(flags *pflag.FlagSet, name, help string) {
+	f.flag = name
+	flags.StringVar(&f.location, name, "", fmt.Sprintf("%s: a `folder`, or s3://BUCKET with keys in %s and %s if they aren't the store's",
+		help, variableOf(name+"-access-key-id"), variableOf(name+"-secret-access-key")))
+	flags.StringSliceVar(&f.endpoints, name+"-s3-endpoints", nil, "`URLs` of that bucket's servers, if not the store's")
+	flags.StringVar(&f.region, name+"-s3-region", "", "that bucket's `region`, if not the store's")
+}
+
+// openBeside opens a store that was added with addAs.
+func (f *storeFlags) openBeside(first storeFlags) (objstore.Store, error) {
+	f.region = cmp.Or(f.region, first.region)
+	if !f.isFolder() && len(f.endpoints) == 0 {
+		f.endpoints = first.endpoints
+	}
+	return f.open()
+}
+
+// key returns one of the bucket's two keys from the environment.
+func (f *storeFlags) key(name string) string {
+	value := os.Getenv("AWS_" + name)
+	if f.flag != "" {
+		value = cmp.Or(os.Getenv(variableOf(f.flag)+"_"+name), value)
+	}
+	return strings.TrimSpace(value)
+}
+
+// checkMounted returns objstore.ErrNoStore for a folder that holds no store.
+func (f *storeFlags) checkMounted() error {
+	if !f.isFolder() {
+		return nil
+	}
+	return objstore.CheckDir(f.location)
 }
 
 // args returns the flags that name the same store.
@@ -55,7 +93,9 @@ func (f *storeFlags) open() (objstore.Store, error) {
 	bucket, isS3 := strings.CutPrefix(f.location, s3Scheme)
 	switch {
 	case !isS3 && !f.isFolder():
-		return nil, fmt.Errorf("--store: %q is neither a folder nor s3://BUCKET", f.location)
+		return nil, fmt.Errorf("--%s: %q is neither a folder nor s3://BUCKET", cmp.Or(f.flag, "store"), f.location)
+	case !isS3 && len(f.endpoints) > 0 && f.flag != "":
+		return nil, fmt.Errorf("--%[1]s-s3-endpoints needs --%[1]s s3://BUCKET", f.flag)
 	case !isS3 && len(f.endpoints) > 0:
 		return nil, errors.New("--s3-endpoints needs --store s3://BUCKET")
 	case !isS3:
@@ -63,7 +103,7 @@ func (f *storeFlags) open() (objstore.Store, error) {
 	}
 	return objstore.OpenS3(objstore.S3Config{
 		Endpoints: f.endpoints, Bucket: bucket, Region: f.region,
-		AccessKey: strings.TrimSpace(os.Getenv("AWS_ACCESS_KEY_ID")), SecretKey: strings.TrimSpace(os.Getenv("AWS_SECRET_ACCESS_KEY")),
+		AccessKey: f.key("ACCESS_KEY_ID"), SecretKey: f.key("SECRET_ACCESS_KEY"),
 	})
 }
 

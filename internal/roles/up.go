@@ -63,6 +63,9 @@ func (u *up) run(ctx context.Context) error {
 	if err := u.settleFlags(); err != nil {
 		return err
 	}
+	if err := u.checkStore(ctx); err != nil {
+		return err
+	}
 	ports := &ports{last: u.Ports, taken: map[string]int{}}
 	defer ports.release()
 	family, err := u.plan(ports)
@@ -96,7 +99,7 @@ func (u *up) settleFlags() (err error) {
 	}
 	u.store = storeFlags{location: u.Store, endpoints: u.S3Endpoints, region: u.S3Region}
 	if u.Store == "" {
-		u.store.location = filepath.Join(u.data, "objects")
+		u.store.location = ownStore(u.data)
 	}
 	return nil
 }

@@ -25,12 +25,12 @@ const (
 )
 
 // runOnce runs the child until it ends. The error says how it did.
-func (s *Supervisor) runOnce(stop context.Context, child *Child, output *output) (failed bool, _ error) {
+func (s *Supervisor) runOnce(stop context.Context, child *Child, env []string, output *output) (failed bool, _ error) {
 	// Linux's parent-death signal comes when the thread that forked ends.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	cmd := exec.CommandContext(stop, child.Args[0], child.Args[1:]...)
-	cmd.Env, cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = child.Env, output, output, []*os.File{s.Lock}
+	cmd.Env, cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = env, output, output, []*os.File{s.Lock}
 	cmd.SysProcAttr = procattr.Child()
 	cmd.Cancel = func() error {
 		// A paused child can't stop.

@@ -31,6 +31,8 @@ type Child struct {
 	// Args begins with the program, which must stop when its standard input closes.
 	Args []string `json:"-"`
 	Env  []string `json:"-"`
+	// RestartEnv is added to Env for every start but the first.
+	RestartEnv []string `json:"-"`
 }
 
 // Supervisor runs children. Its fields must be set before Run.
@@ -87,8 +89,8 @@ func (s *Supervisor) Run(ctx context.Context) error {
 func (s *Supervisor) keep(ctx, stop context.Context, child *Child) {
 	output := newOutput(filepath.Join(s.Dir, "logs", child.Name+".log"))
 	defer output.Close()
-	for ctx.Err() == nil {
-		failed, err := s.runOnce(stop, child, output)
+	for env := child.Env; ctx.Err() == nil; env = slices.Concat(child.Env, child.RestartEnv) {
+		failed, err := s.runOnce(stop, child, env, output)
 		if ctx.Err() != nil {
 			return
 		}

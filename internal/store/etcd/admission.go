@@ -75,10 +75,12 @@ func (m *member) join(ctx context.Context) (*etcdserver.EtcdServer, error) {
 	if len(m.Members) == 1 {
 		return m.start(true)
 	}
-	if m.Unchecked {
-		m.Log.Warn("starting unchecked: if this disk is old, acknowledged writes may be lost")
-		m.admitted.Store(true)
-		return m.start(false)
+	unchecked, err := m.disk.spendOverride(m.Unchecked)
+	if err != nil {
+		return nil, err
+	}
+	if m.Unchecked && !unchecked {
+		m.Log.Warn("ignoring --unchecked, which was used for an earlier start; to use it again, first start without it")
 	}
 	complained := time.Now()
 	for {
@@ -86,6 +88,12 @@ func (m *member) join(ctx context.Context) (*etcdserver.EtcdServer, error) {
 		if m.admitted.Store(err == nil); err == nil {
 			m.Log.Info("starting", "rejoining", how == rejoin, "term", m.disk.tail.Term, "index", m.disk.tail.Index)
 			return m.start(how == elect)
+		}
+		// The override is the last resort, as it may have been left set on a disk that is new.
+		if unchecked {
+			m.Log.Warn("starting unchecked: if this disk is old, acknowledged writes may be lost", "overriding", err)
+			m.admitted.Store(true)
+			return m.start(false)
 		}
 		if time.Since(complained) >= complainEvery {
 			complained = time.Now()

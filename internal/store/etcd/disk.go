@@ -91,6 +91,28 @@ func readTail(dir string) (tail, error) {
 	return tail{last.GetTerm(), last.GetIndex()}, nil
 }
 
+// HasData reports whether a member has ever run in a folder.
+func HasData(dir string) bool {
+	_, err := os.Stat(datadir.ToMemberDir(dir))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// overrideMarker records that the last start was unchecked.
+func (d disk) overrideMarker() string { return filepath.Join(d.dir, "started-unchecked") }
+
+// spendOverride reports whether this start may be unchecked. The flag is the operator's
+// word about one moment, so it counts again only after a start without it.
+func (d disk) spendOverride(asked bool) (bool, error) {
+	_, err := os.Stat(d.overrideMarker())
+	switch spent := err == nil; {
+	case asked && !spent:
+		return true, durable.WriteFile(d.overrideMarker(), nil)
+	case !asked && spent:
+		return false, os.Remove(d.overrideMarker())
+	}
+	return false, nil
+}
+
 func (d disk) empty() bool { return !wal.Exist(datadir.ToWALDir(d.dir)) }
 
 func (d disk) marker() string { return filepath.Join(d.dir, "starting") }

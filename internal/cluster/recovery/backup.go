@@ -1,0 +1,208 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/wait"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// A backup is a store of its own: the objects that the catalog needed at one epoch, under
+// their own names, a checkpoint of the catalog at that epoch, and last a mark in the archive
+// that names the checkpoint. Until a run stores its mark, the backup is still the one before.
+//
+// It holds no horizon back. If an object is collected before it is copied, the archive
+// already has a state that doesn't need it, and the backup moves on to that.
+
+const (
+	// listEvery is how often the archive is listed while waiting for it to grow.
+	listEvery = 500 * time.Millisecond
+	// backupWriter marks a backup's objects in the archive, as no leader wrote them.
+	backupWriter = 0
+)
+
+// BackupConfig describes one run of a backup.
+type BackupConfig struct {
+	From, To objstore.Store
+	// Cluster picks one by its id, if From holds several.
+	Cluster string
+	// Work is a folder with room for two copies of the catalog.
+	Work string
+	// Verify reads what To already has, and replaces what is damaged.
+	Verify bool
+}
+
+// BackupResult describes a backup that is complete.
+type BackupResult struct {
+	// AsOf is the time of its last entry.
+	AsOf  time.Time
+	Repos uint64
+	// These count what this run did.
+	Copied, CopiedBytes, Replaced, Removed int64
+}
+
+// Backup brings a backup up to date with every write that was answered before the call,
+// if the cluster's archive is. It may run while the cluster does.
+func Backup(ctx context.Context, config BackupConfig) (*BackupResult, error) {
+	listing, err := archive.List(ctx, config.From)
+	if err != nil {
+		return nil, err
+	}
+	if len(listing) == 0 {
+		return nil, errors.New("the store has no copy of the log; check --store, and that this release has run on it")
+	}
+	id, err := pickCluster(config.Cluster, listing, nil)
+	if err != nil {
+		return nil, err
+	}
+	earlier, err := claimTarget(ctx, config.To, id)
+	if err != nil {
+		return nil, err
+	}
+	c := newCopier(config)
+	for {
+		h, err := current(ctx, &source{store: config.From, work: config.Work}, id)
+		if err != nil {
+			return nil, err
+		}
+		err = c.finish(ctx, h, earlier)
+		h.close()
+		if !errors.Is(err, errMoveOn) {
+			return c.result(), err
+		}
+		slog.Info("some objects are gone or damaged; going on from a later state of the cluster")
+	}
+}
+
+// claimTarget refuses a target that is anything but empty or this cluster's backup, and returns its marks.
+func claimTarget(ctx context.Context, target objstore.Store, cluster string) (archive.Listing, error) {
+	marks, err := archive.List(ctx, target)
+	if err != nil {
+		return nil, err
+	}
+	errTaken := errors.New("the destination is a cluster's own store, or another cluster's backup; give an empty folder or bucket")
+	for _, o := range marks {
+		if o.Kind != archive.Backup || o.Cluster != cluster {
+			return nil, errTaken
+		}
+	}
+	if len(marks) > 0 {
+		return marks, nil
+	}
+	if _, err := archive.ForEmptyLog(ctx, target); errors.Is(err, archive.ErrUsed) {
+		return nil, errTaken
+	} else if err != nil {
+		return nil, err
+	}
+	// This mark names no checkpoint. It tells the next run whose objects these are, if this one is cut short.
+	if err := archive.Write(ctx, target, archive.Backup, backupWriter, &wire.LogTail{Cluster: &wire.Cluster{Id: cluster}}); err != nil {
+		return nil, err
+	}
+	return archive.List(ctx, target)
+}
+
+// current returns the cluster's history as of some moment after the call.
+func current(ctx context.Context, s *source, cluster string) (*history, error) {
+	if err := s.listOnceCurrent(ctx, cluster); err != nil {
+		return nil, err
+	}
+	h, err := s.fromStore(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if h == nil {
+		return nil, errors.New("no checkpoint of the catalog in the store is whole")
+	}
+	// The newest object has no overlap yet, so only the one before it must be reached.
+	newest := s.listing.Newest()
+	older := s.listing.Where(func(o archive.Object) bool { return o.Last < newest.Last })
+	if reached := h.epoch(); reached < older.Newest().Last || reached < newest.Last && newest.Kind != archive.Open {
+		h.close()
+		return nil, fmt.Errorf("the store's copy of the log can't be followed past epoch %d; a running cluster mends that with its next checkpoint", reached)
+	}
+	return h, nil
+}
+
+// listOnceCurrent waits for two more objects, the second of which was begun after the call, unless the cluster has stopped.
+func (s *source) listOnceCurrent(ctx context.Context, cluster string) error {
+	ends := map[uint64]bool{}
+	for grew := time.Now(); ; {
+		listing, err := archive.List(ctx, s.store)
+		if err != nil {
+			return err
+		}
+		s.listing = listing.Of(cluster)
+		newest := s.listing.Newest()
+		if !ends[newest.Last] {
+			ends[newest.Last], grew = true, time.Now()
+		}
+		if len(ends) > 2 || newest.Kind != archive.Open || time.Since(grew) > quietFor {
+			return nil
+		}
+		if !wait.Sleep(ctx, listEvery) {
+			return ctx.Err()
+		}
+	}
+}
+
+// finish makes the target a backup of h, and removes what only earlier ones needed.
+func (c *copier) finish(ctx context.Context, h *history, earlier archive.Listing) error {
+	meta := h.Meta()
+	if meta.Epoch < earlier.Newest().Last {
+		return errors.New("the destination holds a later backup than this store would give, and is left as it is")
+	}
+	c.asOf, c.repos = h.asOf, meta.Repos
+	parent, err := c.copyAll(ctx, h)
+	if err != nil {
+		return err
+	}
+	if meta.Epoch == earlier.Newest().Last && !c.Verify {
+		return nil
+	}
+	uploaded, err := h.checkpoint(ctx, c.To, parent)
+	if err != nil {
+		return err
+	}
+	mark := &wire.LogTail{Cluster: meta.Cluster, After: meta.Epoch, Parent: meta.Hash, Anchor: []*wire.Checkpoint{uploaded}, TimeMs: h.asOf.UnixMilli()}
+	if err := archive.WriteTwice(ctx, c.To, archive.Backup, backupWriter, mark); err != nil {
+		return err
+	}
+	return c.prune(ctx, h, earlier)
+}
+
+// prune deletes by the collector's rule, so no later state of the cluster needs what it takes.
+func (c *copier) prune(ctx context.Context, h *history, earlier archive.Listing) error {
+	// If a cluster was recovered into the target meanwhile, it is that cluster's to collect.
+	if _, err := claimTarget(ctx, c.To, h.Meta().Cluster.Id); err != nil {
+		return err
+	}
+	for _, mark := range earlier {
+		if err := c.To.Delete(ctx, mark.Name); err != nil {
+			return err
+		}
+	}
+	deletes, ctx := errgroup.WithContext(ctx)
+	deletes.SetLimit(parallelCopies)
+	err := c.To.List(ctx, func(name string) error {
+		var dead bool
+		err := h.Read(func(v *state.View) error {
+			dead = v.Collectable(name)
+			return nil
+		})
+		if dead && err == nil {
+			c.removed.Add(1)
+			deletes.Go(func() error { return c.To.Delete(ctx, name) })
+		}
+		return err
+	})
+	return errors.Join(deletes.Wait(), err)
+}

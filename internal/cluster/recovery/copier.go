@@ -1,0 +1,299 @@
+package recovery
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/store/bundle"
+	"github.com/spur-search/spur/internal/store/checkpoint"
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/store/tree"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// parallelCopies leaves a small store room for its cluster. Most objects are under 24 MiB.
+	parallelCopies = 8
+	// heldPage is how many names are read from the catalog at a time.
+	heldPage = 1000
+	// maxPasses gives up on a destination that keeps losing what it took.
+	maxPasses = 4
+)
+
+// errMoveOn means that the source lacks something that a later state may not need.
+var errMoveOn = errors.New("some objects can't be had")
+
+// copier copies the objects that a state needs, each only once its checksums have held.
+type copier struct {
+	BackupConfig
+	asOf                                   time.Time
+	repos                                  uint64
+	copied, copiedBytes, replaced, removed atomic.Int64
+
+	// has holds the target's names as last listed, as hashes: there may be 100 million.
+	has map[[16]byte]struct{}
+	// verifying is set for the first pass of a run with Verify.
+	verifying bool
+	// lacked holds what the source has lacked for any state so far.
+	lacked map[string]error
+
+	mu sync.Mutex
+	// lacking holds what it lacks in this pass, and why.
+	lacking map[string]error
+}
+
+func newCopier(config BackupConfig) *copier {
+	return &copier{BackupConfig: config, verifying: config.Verify, lacked: map[string]error{}}
+}
+
+func (c *copier) result() *BackupResult {
+	return &BackupResult{
+		AsOf: c.asOf, Repos: c.repos,
+		Copied: c.copied.Load(), CopiedBytes: c.copiedBytes.Load(), Replaced: c.replaced.Load(), Removed: c.removed.Load(),
+	}
+}
+
+func hashOf(name string) [16]byte {
+	sum := sha256.Sum256([]byte(name))
+	return [16]byte(sum[:16])
+}
+
+func (c *copier) targetHas(name string) bool {
+	_, ok := c.has[hashOf(name)]
+	return ok
+}
+
+// copyAll makes passes until a fresh listing of the target shows all that h needs. It
+// returns the catalog's own newest checkpoint if the target now has that whole.
+func (c *copier) copyAll(ctx context.Context, h *history) (own *wire.Checkpoint, err error) {
+	for range maxPasses {
+		c.has, c.lacking = map[[16]byte]struct{}{}, map[string]error{}
+		if err := c.To.List(ctx, func(name string) error {
+			c.has[hashOf(name)] = struct{}{}
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+		before := c.copied.Load()
+		if err := h.Read(func(v *state.View) (err error) {
+			own, err = c.pass(ctx, v)
+			return err
+		}); err != nil {
+			return nil, err
+		}
+		c.verifying = false
+		if len(c.lacking) > 0 {
+			return nil, c.judgeLacking()
+		}
+		if c.copied.Load() == before {
+			return own, nil
+		}
+	}
+	return nil, errors.New("the destination doesn't list the objects that it has taken")
+}
+
+// judgeLacking gives up on what two states have both needed, since that wasn't collected.
+func (c *copier) judgeLacking() error {
+	for _, what := range slices.Sorted(maps.Keys(c.lacking)) {
+		if c.lacked[what] != nil {
+			return fmt.Errorf("the store lacks %d things that the cluster needs, so the backup stays as it was. "+
+				"A running cluster repairs its store; try again once `spur status` shows that it has. One is %w", len(c.lacking), c.lacking[what])
+		}
+	}
+	maps.Copy(c.lacked, c.lacking)
+	return errMoveOn
+}
+
+// note turns damage in the source into a record of it, so that the rest is still copied.
+func (c *copier) note(what string, err error) error {
+	if !unusable(err) {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lacking[what] = fmt.Errorf("%s: %w", what, err)
+	return nil
+}
+
+func (c *copier) pass(ctx context.Context, v *state.View) (own *wire.Checkpoint, err error) {
+	copies, ctx := errgroup.WithContext(ctx)
+	copies.SetLimit(parallelCopies)
+	// It only saves storing the catalog's files anew each time, so the backup can do without it.
+	if kept := v.Checkpoints(nil); len(kept) > 0 {
+		copies.Go(func() error {
+			err := c.copyCheckpoints(ctx, kept[:1])
+			if err == nil {
+				own = kept[0]
+			}
+			if unusable(err) {
+				return nil
+			}
+			return err
+		})
+	}
+	for shard := range v.Meta().Cluster.Shards {
+		if kept := v.Checkpoints(&shard); len(kept) > 0 {
+			copies.Go(func() error {
+				return c.note(fmt.Sprintf("checkpoint %s of shard %d", kept[0].Id, shard), c.copyCheckpoints(ctx, kept))
+			})
+		}
+	}
+	pending := pendingRuns(v)
+	for page := v.HeldObjects("", heldPage); len(page) > 0 && ctx.Err() == nil; page = v.HeldObjects(page[len(page)-1], heldPage) {
+		for _, name := range page {
+			if c.targetHas(name) && !c.verifying {
+				continue
+			}
+			if check := checkerOf(v, name, pending[name]); check != nil {
+				copies.Go(func() error { return c.note(name, c.copyObject(ctx, name, check)) })
+			}
+		}
+	}
+	err = copies.Wait()
+	return own, err
+}
+
+// pendingRuns returns, by object, the trees of the pushes that are yet to be published.
+func pendingRuns(v *state.View) map[string][]*wire.Run {
+	runs := map[string][]*wire.Run{}
+	for _, queue := range v.Pending() {
+		for _, push := range queue {
+			for _, run := range push.Commit.Tree {
+				runs[run.Object] = append(runs[run.Object], run)
+			}
+		}
+	}
+	return runs
+}
+
+// checkerOf returns the check of a held object's bytes, or nil if it isn't copied by itself.
+// A checkpoint's parts go with their file, and a tree that only old snapshots use isn't needed.
+func checkerOf(v *state.View, name string, pending []*wire.Run) func([]byte) error {
+	if _, kind, _, _ := objstore.ParseName(name); kind == "bundle" {
+		return func(data []byte) error {
+			_, err := bundle.Check(data)
+			return err
+		}
+	}
+	runs := slices.Concat(append(slices.Collect(maps.Values(v.RunsIn(name))), pending)...)
+	if len(runs) == 0 {
+		return nil
+	}
+	return func(data []byte) error {
+		for _, run := range runs {
+			if _, err := tree.CheckRun(run, data); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+func (c *copier) copyObject(ctx context.Context, name string, check func([]byte) error) error {
+	read := func(store objstore.Store) ([]byte, error) {
+		data, err := store.Get(ctx, name, 0, -1)
+		if err != nil {
+			return nil, err
+		}
+		return data, check(data)
+	}
+	if c.targetHas(name) {
+		_, err := read(c.To)
+		if err := c.dropIfDamaged(ctx, name, err); !errors.Is(err, errDropped) {
+			return err
+		}
+	}
+	data, err := read(c.From)
+	if err != nil {
+		return err
+	}
+	return c.put(ctx, name, data)
+}
+
+var errDropped = errors.New("the backup's copy was damaged")
+
+// dropIfDamaged takes the outcome of checking the target's copy. A damaged one is deleted, so that it can't pass for copied.
+func (c *copier) dropIfDamaged(ctx context.Context, name string, outcome error) error {
+	if !unusable(outcome) {
+		return outcome
+	}
+	slog.Warn("the backup has a damaged object", "object", name, "reason", outcome)
+	c.replaced.Add(1)
+	if err := c.To.Delete(ctx, name); err != nil {
+		return err
+	}
+	return errDropped
+}
+
+func (c *copier) put(ctx context.Context, name string, data []byte) error {
+	c.copied.Add(1)
+	c.copiedBytes.Add(int64(len(data)))
+	return c.To.PutAs(ctx, name, data)
+}
+
+// copyCheckpoints copies all that is good of one folder's checkpoints. One of them whole is enough.
+func (c *copier) copyCheckpoints(ctx context.Context, kept []*wire.Checkpoint) error {
+	outcomes := map[string]error{}
+	var damage error
+	whole := false
+	for _, one := range kept {
+		var failures error
+		for _, file := range one.Files {
+			err, tried := outcomes[file.ID()]
+			if !tried {
+				err = c.copyFile(ctx, file)
+				outcomes[file.ID()] = err
+			}
+			if err != nil && !unusable(err) {
+				return err
+			}
+			failures = errors.Join(failures, err)
+		}
+		whole, damage = whole || failures == nil, errors.Join(damage, failures)
+	}
+	if whole {
+		return nil
+	}
+	return damage
+}
+
+// copyFile relies on EachPart: a file whose last part is in the target was checked whole.
+func (c *copier) copyFile(ctx context.Context, file *wire.CheckpointFile) error {
+	if !slices.ContainsFunc(file.Parts, func(name string) bool { return !c.targetHas(name) }) {
+		if !c.verifying || len(file.Parts) == 0 {
+			return nil
+		}
+		err := checkpoint.EachPart(ctx, c.To, file, func(int, []byte) error { return nil })
+		if err := c.dropIfDamaged(ctx, file.Parts[len(file.Parts)-1], err); !errors.Is(err, errDropped) {
+			return err
+		}
+	}
+	var written []string
+	err := checkpoint.EachPart(ctx, c.From, file, func(i int, part []byte) error {
+		written = append(written, file.Parts[i])
+		return c.To.PutAs(ctx, file.Parts[i], part)
+	})
+	if err == nil {
+		c.copied.Add(int64(len(written)))
+		c.copiedBytes.Add(int64(file.Size))
+		return nil
+	}
+	// These are unchecked, and the target may still have the last part from an earlier run.
+	for _, name := range written {
+		if failure := c.To.Delete(context.WithoutCancel(ctx), name); failure != nil {
+			return failure
+		}
+	}
+	return err
+}

@@ -1,0 +1,108 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// disk is a catalog's database that has survived.
+type disk struct {
+	path string
+	meta *wire.Meta
+}
+
+// readDisks returns those of the databases that prove whole, the furthest on first.
+func readDisks(paths []string) ([]disk, error) {
+	var disks []disk
+	for _, path := range paths {
+		st, err := state.Open(vfs.Default, path)
+		if unusable(err) {
+			slog.Warn("passing over a catalog's disk", "disk", path, "reason", err)
+			continue
+		}
+		if err != nil {
+			return nil, fmt.Errorf("open %s (is its catalog still running?): %w", path, err)
+		}
+		if meta := st.Meta(); meta.Epoch > 0 {
+			disks = append(disks, disk{path, meta})
+		}
+		if err := st.Close(); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortFunc(disks, func(a, b disk) int { return cmp.Compare(b.meta.Epoch, a.meta.Epoch) })
+	return disks, nil
+}
+
+// copyTo links the database into dir, and checks every block of it.
+func (d disk) copyTo(dir string) (err error) {
+	st, err := state.Open(vfs.Default, d.path)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, st.Close()) }()
+	epoch, files, err := st.Snapshot(dir)
+	if err != nil {
+		return err
+	}
+	copied := &wire.Checkpoint{Epoch: epoch}
+	for _, name := range files {
+		copied.Files = append(copied.Files, &wire.CheckpointFile{Name: name})
+	}
+	return st.Verify(dir, copied, nil)
+}
+
+// fromDisks begins with the first disk that is good. It returns nil if none is.
+func (s *source) fromDisks(ctx context.Context, disks []disk) (*history, error) {
+	for _, d := range disks {
+		h, err := s.fold(ctx, d.copyTo)
+		if unusable(err) {
+			slog.Warn("passing over a catalog's disk", "disk", d.path, "reason", err)
+			continue
+		}
+		if err == nil {
+			h.disk = d.path
+		}
+		return h, err
+	}
+	return nil, nil
+}
+
+// longest returns the longest history that has all that the best disk had, or nil if there is none.
+func (s *source) longest(ctx context.Context, disks []disk) (*history, error) {
+	kept, err := s.fromDisks(ctx, disks)
+	if err != nil || kept != nil && kept.epoch() >= s.listing.Newest().Last {
+		return kept, err
+	}
+	stored, err := s.fromStore(ctx)
+	if kept == nil {
+		return stored, err
+	}
+	superseded := false
+	if stored != nil {
+		err = stored.Read(func(v *state.View) error {
+			superseded = v.Continues(kept.Meta())
+			return nil
+		})
+	}
+	if superseded {
+		kept, stored = stored, kept
+	}
+	if stored != nil {
+		stored.close()
+	}
+	if err != nil {
+		kept.close()
+		return nil, err
+	}
+	return kept, nil
+}

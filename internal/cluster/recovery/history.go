@@ -1,0 +1,171 @@
+// Package recovery restarts a cluster that has lost etcd, and makes backups.
+//
+// Both begin by folding the log again: from a catalog's disk or a checkpoint, on through
+// the log's archive. Neither talks to a running process or to etcd, and neither changes
+// or deletes anything in the store that it reads. docs/recovery.md is the manual.
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/checkpoint"
+	"github.com/spur-search/spur/internal/store/log"
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// history is a private copy of the catalog, folded as far as the archive continues it.
+type history struct {
+	*state.State
+	// dir holds the database and its snapshots.
+	dir string
+	// disk is the catalog's disk that it began from, if any.
+	disk string
+	// asOf is a time by the leader's clock up to which it has every write, or zero.
+	asOf time.Time
+}
+
+func (h *history) epoch() uint64 { return h.Meta().Epoch }
+
+func (h *history) close() {
+	if h.State != nil {
+		_ = h.Close() // Nothing in it is needed any more.
+	}
+	_ = os.RemoveAll(h.dir)
+}
+
+// source is one cluster's archive in a store.
+type source struct {
+	store   objstore.Store
+	listing archive.Listing
+	// work is a folder for copies of the catalog.
+	work string
+}
+
+// unusable reports whether an error is the fault of the bytes, so that other copies are worth trying.
+func unusable(err error) bool {
+	return objstore.IsDamage(err) || errors.Is(err, checkpoint.ErrDamaged) || errors.Is(err, state.ErrDamaged)
+}
+
+// fold opens the database that fill makes, and replays the archive onto it.
+func (s *source) fold(ctx context.Context, fill func(db string) error) (_ *history, err error) {
+	h := &history{}
+	if h.dir, err = os.MkdirTemp(s.work, "catalog-"); err != nil {
+		return nil, err
+	}
+	db := filepath.Join(h.dir, "db")
+	err = fill(db)
+	if err == nil {
+		h.State, err = state.Open(vfs.Default, db)
+	}
+	if err == nil {
+		err = s.replay(ctx, h)
+	}
+	if err != nil {
+		h.close()
+		return nil, err
+	}
+	return h, nil
+}
+
+// fromStore begins with the newest checkpoint that can be had whole, or else with the
+// log's first entry. It returns nil if the store has neither.
+func (s *source) fromStore(ctx context.Context) (*history, error) {
+	tried := map[string]bool{}
+	for _, o := range slices.Backward(s.listing) {
+		tail, err := s.read(ctx, o)
+		if err != nil {
+			return nil, err
+		}
+		for _, c := range tail.GetAnchor() {
+			if tried[c.Id] {
+				continue
+			}
+			tried[c.Id] = true
+			h, err := s.fold(ctx, func(db string) error { return checkpoint.Download(ctx, s.store, c, db) })
+			if !unusable(err) {
+				return h, err
+			}
+			slog.Warn("passing over a checkpoint of the catalog", "epoch", c.Epoch, "reason", err)
+		}
+	}
+	h, err := s.fold(ctx, func(string) error { return nil })
+	if err == nil && h.epoch() == 0 {
+		h.close()
+		return nil, nil
+	}
+	return h, err
+}
+
+// read returns nil for an object that is damaged or gone. Its neighbours hold the same entries.
+func (s *source) read(ctx context.Context, o archive.Object) (*wire.LogTail, error) {
+	tail, err := archive.Read(ctx, s.store, o)
+	if unusable(err) {
+		slog.Warn("passing over an object of the log's archive", "reason", err)
+		return nil, nil
+	}
+	return tail, err
+}
+
+// replay applies the archived entries that continue h's chain of hashes.
+func (s *source) replay(ctx context.Context, h *history) error {
+	for _, o := range s.listing {
+		if o.After > h.epoch() || o.Last < h.epoch() {
+			continue
+		}
+		tail, err := s.read(ctx, o)
+		if err != nil {
+			return err
+		}
+		if tail == nil {
+			continue
+		}
+		if err := h.apply(archive.Entries(tail)); err != nil {
+			return err
+		}
+		if h.epoch() == o.Last {
+			h.asOf = time.UnixMilli(tail.TimeMs)
+		}
+	}
+	return nil
+}
+
+func (h *history) apply(entries []log.Entry) error {
+	for _, entry := range entries {
+		if at := h.Position(); entry.Epoch != at.Epoch+1 || entry.Parent != at.Hash {
+			continue
+		}
+		if _, err := h.Apply(entry, asStamped); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func asStamped(stamp time.Time) time.Time { return stamp }
+
+// checkpoint uploads the database as it stands. It shares what it can with parent, which may be nil.
+func (h *history) checkpoint(ctx context.Context, store objstore.Store, parent *wire.Checkpoint) (*wire.Checkpoint, error) {
+	dir := filepath.Join(h.dir, "outgoing")
+	defer os.RemoveAll(dir)
+	epoch, files, err := h.Snapshot(dir)
+	if err != nil {
+		return nil, err
+	}
+	uploaded, err := (&checkpoint.Uploader{Store: store}).Upload(ctx, h.Meta().Cluster.Id, epoch, epoch, dir, files, parent)
+	if err != nil {
+		return nil, fmt.Errorf("store the catalog: %w", err)
+	}
+	return uploaded, h.Verify(dir, uploaded, parent)
+}

@@ -1,0 +1,53 @@
+package recovery
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/store/archive"
+)
+
+const whatLossMeans = "Any kind of write may be among them: pushes, and revocations too. A reader who was removed, a token\n" +
+	"that was revoked or a repository that was deleted or made private then comes back as it was before."
+
+// describeLoss says which answered writes a history may lack, or "" if the archive proves that it lacks none.
+func (s *source) describeLoss(h *history) (string, error) {
+	var lost archive.Listing
+	if err := h.Read(func(v *state.View) error {
+		lost = s.listing.Where(func(o archive.Object) bool { return !v.Owns(o) })
+		return nil
+	}); err != nil {
+		return "", err
+	}
+	end := s.listing.Newest()
+	var loss string
+	switch {
+	case len(lost) > 0:
+		loss = fmt.Sprintf("The store's copy of the log has later entries that can't be used: objects are damaged, or two copies of\n"+
+			"the cluster have used this store. Writes that were answered after %s may be lost.", h.when())
+	case end.Kind == archive.Closed && end.Last == h.epoch():
+		return "", nil
+	case end.Kind == archive.Backup:
+		loss = fmt.Sprintf("This is a backup. Every write that was answered after %s is lost.", h.when())
+	case len(s.listing) == 0:
+		loss = fmt.Sprintf("The store has no copy of the log, so all comes from %s.\n"+
+			"Writes that were answered just before that catalog stopped, or afterwards, may be lost.", h.disk)
+	case h.disk != "":
+		loss = fmt.Sprintf("The cluster didn't stop cleanly. Every write in the store or on %s is kept.\n"+
+			"If that disk is an old copy, or another catalog led last, writes may be lost that were answered\n"+
+			"in the cluster's last 5 seconds, or while the store was down.", h.disk)
+	default:
+		loss = fmt.Sprintf("The cluster didn't stop cleanly, and the store has its log up to %s. Writes may be\n"+
+			"lost that were answered in the cluster's last 5 seconds, or while the store was down. A catalog's disk\n"+
+			"may have them: if one has survived, run this on its machine.", h.when())
+	}
+	return loss + "\n" + whatLossMeans, nil
+}
+
+func (h *history) when() string {
+	if h.asOf.IsZero() {
+		return fmt.Sprint("epoch ", h.epoch())
+	}
+	return h.asOf.UTC().Format(time.DateTime + " MST")
+}

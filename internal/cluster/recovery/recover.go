@@ -1,0 +1,263 @@
+package recovery
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/log"
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/wait"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// quietFor is how long the archive must stand still before its cluster is taken for
+// stopped. A leader extends it each second, and another takes over within two.
+const quietFor = 4 * time.Second
+
+var errRunning = errors.New("a cluster is running on this store; stop it first, or recover from a backup into another store")
+
+// Config says what a recovery can draw on.
+type Config struct {
+	Store objstore.Store
+	// Disks are the databases of the catalogs that have survived.
+	Disks []string
+	// Cluster picks one by its id, if the store holds several.
+	Cluster string
+	// Work is a folder with room for two copies of the catalog.
+	Work string
+}
+
+// Recovery is one that is worked out, and has changed nothing yet.
+type Recovery struct {
+	Cluster *wire.Cluster
+	// Repos counts the repositories that it brings back.
+	Repos uint64
+	// Loss says which answered writes may be missing. It is empty if provably none is.
+	Loss string
+
+	store objstore.Store
+	// listing is the whole archive, as it was at listed.
+	listing archive.Listing
+	listed  time.Time
+	history *history
+	// reached is the last epoch that any disk or object shows to have been used.
+	reached uint64
+	// done says that an earlier recovery, which no cluster has started from yet, had more.
+	done bool
+}
+
+// Prepare finds the longest history that is left. The caller must Close the result.
+func Prepare(ctx context.Context, config Config) (*Recovery, error) {
+	listing, err := archive.List(ctx, config.Store)
+	if err != nil {
+		return nil, err
+	}
+	r := &Recovery{store: config.Store, listing: listing, listed: time.Now(), reached: listing.Newest().Last}
+	disks, err := readDisks(config.Disks)
+	if err != nil {
+		return nil, err
+	}
+	id, err := pickCluster(config.Cluster, listing, disks)
+	if err != nil {
+		return nil, err
+	}
+	disks = slices.DeleteFunc(disks, func(d disk) bool { return d.meta.Cluster.Id != id })
+	if len(disks) > 0 {
+		r.reached = max(r.reached, disks[0].meta.Epoch)
+	}
+	// A seed that no cluster has started from is made again, in case these disks have more.
+	s := &source{store: config.Store, listing: listing.Of(id), work: config.Work}
+	for s.listing.Newest().Kind == archive.Seed {
+		s.listing = s.listing[:len(s.listing)-1]
+	}
+	if s.listing.Newest().Kind == archive.Backup {
+		disks = nil // One that is further on names objects that the backup lacks.
+	}
+	if r.history, err = s.longest(ctx, disks); err != nil {
+		return nil, err
+	}
+	if err := r.assess(ctx, s, listing.Of(id)); err != nil {
+		r.Close()
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *Recovery) assess(ctx context.Context, s *source, withSeeds archive.Listing) (err error) {
+	if withSeeds.Newest().Kind == archive.Seed {
+		seed, err := archive.ReadNewest(ctx, r.store, withSeeds)
+		if err != nil && !unusable(err) {
+			return err
+		}
+		if err == nil && (r.history == nil || r.history.epoch() < seed.Recovered) {
+			r.Cluster, r.done = seed.Cluster, true
+			return nil
+		}
+	}
+	if r.history == nil {
+		return errors.New("no checkpoint of the catalog in the store is whole, and no catalog's disk is; recover from a backup that is complete")
+	}
+	meta := r.history.Meta()
+	r.Cluster, r.Repos = meta.Cluster, meta.Repos
+	if len(s.listing) == 0 && meta.LastPush > 0 {
+		if err := checkHolds(ctx, r.store, meta.Cluster.Id); err != nil {
+			return err
+		}
+	}
+	if err := r.checkStopped(ctx); err != nil {
+		return err
+	}
+	r.Loss, err = s.describeLoss(r.history)
+	return err
+}
+
+// pickCluster goes by the caller's word, then by the archive, then by the disks.
+func pickCluster(asked string, listing archive.Listing, disks []disk) (string, error) {
+	found := map[string]bool{}
+	for _, o := range listing {
+		found[o.Cluster] = true
+	}
+	for _, d := range disks {
+		if id := d.meta.Cluster.Id; asked == "" && found[id] || asked == id || asked == "" && len(listing) == 0 {
+			return id, nil
+		}
+	}
+	ids := slices.Sorted(maps.Keys(found))
+	switch {
+	case found[asked]:
+		return asked, nil
+	case len(ids) == 0:
+		return "", errors.New("the store has no copy of the log, and no catalog's disk was found, so there is nothing to recover from; " +
+			"check --store, and give --catalog-disk if one has survived")
+	case len(ids) > 1 || asked != "":
+		return "", fmt.Errorf("pick one of the store's clusters with --cluster: %s", strings.Join(ids, ", "))
+	}
+	return ids[0], nil
+}
+
+// checkHolds guards against a wrong store where no archive can: version 1 kept none.
+func checkHolds(ctx context.Context, store objstore.Store, cluster string) error {
+	found := errors.New("found")
+	err := store.List(ctx, func(name string) error {
+		if owner, _, _, _ := objstore.ParseName(name); owner == cluster {
+			return found
+		}
+		return nil
+	})
+	switch {
+	case errors.Is(err, found):
+		return nil
+	case err != nil:
+		return err
+	}
+	return fmt.Errorf("the store has no object of the cluster %s, whose catalog this is; check --store", cluster)
+}
+
+// checkStopped fails if the archive has grown since it was listed.
+func (r *Recovery) checkStopped(ctx context.Context) error {
+	before := r.listing.Of(r.Cluster.Id).Newest()
+	if before.Kind == archive.Open && !wait.Sleep(ctx, quietFor-time.Since(r.listed)) {
+		return ctx.Err()
+	}
+	now, err := archive.List(ctx, r.store)
+	if err == nil && now.Of(r.Cluster.Id).Newest().Last > before.Last {
+		return errRunning
+	}
+	return err
+}
+
+// Done reports whether an earlier recovery that had more is waiting in the store. Commit then does nothing.
+func (r *Recovery) Done() bool { return r.done }
+
+// Commit begins a new generation: it stores a checkpoint, and then the seed from which the
+// first catalog to find etcd empty starts the log. Until the seed, it may be cut short harmlessly.
+func (r *Recovery) Commit(ctx context.Context) error {
+	if r.done {
+		return nil
+	}
+	h, name := r.history, "recovery#"+rand.Text()
+	recovered := h.Position()
+	skipTo := log.Position{Epoch: r.reached + r.epochsToSkip(), Hash: recovered.Hash}
+	first, err := h.append(skipTo, name, &wire.Batch{Generation: &wire.Generation{After: recovered.Epoch, Superseded: r.writerEnds()}})
+	if err != nil {
+		return err
+	}
+	// It shares nothing with older checkpoints, whose objects may be what was damaged.
+	uploaded, err := h.checkpoint(ctx, r.store, nil)
+	if err != nil {
+		return err
+	}
+	if err := h.Read(func(v *state.View) error {
+		if kept := v.Checkpoints(nil); len(kept) > 0 {
+			uploaded.Parent = kept[0].Id
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	commit := &wire.Command{Id: []byte(rand.Text()), Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: &wire.CommitCheckpoint{Checkpoint: uploaded}}}
+	second, err := h.append(first.Position, name, &wire.Batch{Commands: []*wire.Command{commit}})
+	if err != nil {
+		return err
+	}
+	if err := r.checkStopped(ctx); err != nil {
+		return err
+	}
+	seed := archive.NewTail(r.Cluster, []log.Entry{second})
+	seed.Anchor, seed.Recovered, seed.TimeMs = []*wire.Checkpoint{uploaded}, recovered.Epoch, time.Now().UnixMilli()
+	return archive.WriteTwice(ctx, r.store, archive.Seed, archive.WriterOf(name), seed)
+}
+
+// epochsToSkip is twice the gap, so that even the end of the lost history is a whole gap
+// behind. The time since the last entry keeps two recoveries from one backup apart: it grows
+// by 1,000 a second, and the log of the earlier one by 50 at most.
+func (r *Recovery) epochsToSkip() uint64 {
+	if r.history.asOf.IsZero() {
+		return 2 * wire.GenerationGap
+	}
+	return 2*wire.GenerationGap + uint64(max(0, time.Since(r.history.asOf).Milliseconds()))
+}
+
+// writerEnds lists all that the new generation replaces. If a writer goes on past that, it is another live cluster.
+func (r *Recovery) writerEnds() (ends []*wire.WriterEnd) {
+	last := map[uint64]uint64{}
+	for _, o := range r.listing.Of(r.Cluster.Id) {
+		last[o.Writer] = o.Last
+	}
+	for _, writer := range slices.Sorted(maps.Keys(last)) {
+		ends = append(ends, &wire.WriterEnd{Writer: writer, Epoch: last[writer]})
+	}
+	return ends
+}
+
+// append applies an entry of the recovery's own.
+func (h *history) append(after log.Position, leader string, batch *wire.Batch) (log.Entry, error) {
+	batch.Format, batch.Leader, batch.TimeMs, batch.Closed = state.Format, leader, time.Now().UnixMilli(), true
+	payload, err := batch.MarshalVT()
+	if err != nil {
+		return log.Entry{}, err
+	}
+	entry := after.Next(payload)
+	results, err := h.Apply(entry, asStamped)
+	for _, result := range results {
+		if result.Refusal != nil {
+			return entry, errors.New(result.Refusal.Message)
+		}
+	}
+	return entry, err
+}
+
+// Close removes the recovery's copy of the catalog.
+func (r *Recovery) Close() {
+	if r.history != nil {
+		r.history.close()
+	}
+}

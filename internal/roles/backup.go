@@ -1,0 +1,131 @@
+package roles
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/spur-search/spur/internal/cluster/recovery"
+)
+
+// clusterStore is the flags by which `recover` and `backup` find a cluster's store.
+type clusterStore struct {
+	data, cluster string
+	store         storeFlags
+	// settings are those that `spur up` has left in --data, if any.
+	settings *settings
+}
+
+func (c *clusterStore) add(flags *pflag.FlagSet, defaultData string) {
+	flags.StringVar(&c.data, "data", defaultData, "the `folder` of spur up, which knows its store, or of spur machine")
+	flags.StringVar(&c.cluster, "cluster", "", "the cluster's `id`, if the store holds several")
+	c.store.add(flags)
+}
+
+// settle takes from the settings in --data whatever no flag set.
+func (c *clusterStore) settle(flags *pflag.FlagSet) (err error) {
+	if c.data, err = filepath.Abs(c.data); err != nil {
+		return err
+	}
+	last, err := loadSettings(c.data)
+	if err != nil {
+		return err
+	}
+	c.settings = last
+	if last != nil && !flags.Changed("store") {
+		c.store.location = last.Store
+		inherit(flags, "s3-endpoints", &c.store.endpoints, last.S3Endpoints)
+		inherit(flags, "s3-region", &c.store.region, last.S3Region)
+	}
+	if c.store.location == "" {
+		c.store.location = ownStore(c.data)
+	}
+	if c.store.isFolder() {
+		c.store.location, err = filepath.Abs(c.store.location)
+	}
+	return err
+}
+
+// children returns the folders that `up` or `machine` has made in --data for a role.
+func (c *clusterStore) children(role string) (dirs []string, err error) {
+	entries, err := os.ReadDir(c.data)
+	for _, entry := range entries {
+		if name := entry.Name(); name == role || strings.HasPrefix(name, role+"-") {
+			dirs = append(dirs, filepath.Join(c.data, name))
+		}
+	}
+	return dirs, err
+}
+
+// backingUp is one run of `spur backup`.
+type backingUp struct {
+	clusterStore
+	to     storeFlags
+	work   string
+	verify bool
+	logs   logFlags
+}
+
+func backupCommand() *cobra.Command {
+	var b backingUp
+	cmd := newCommand("backup", "Copy a cluster's data to a folder or another bucket, while it runs",
+		"The copy is the cluster at one moment, with every write that was answered before the command began.\n"+
+			"Run again with the same --to, it copies only what is new, and removes what is no longer needed.\n"+
+			"`spur recover --from` restores it. It holds all code, so guard it as you do the store.")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		slog.SetDefault(b.logs.logger(cmd.ErrOrStderr()))
+		return b.run(cmd.Context(), cmd)
+	}
+	flags := cmd.Flags()
+	b.clusterStore.add(flags, defaultData())
+	b.to.addAs(flags, "to", "where the backup goes")
+	flags.StringVar(&b.work, "work-dir", os.TempDir(), "a `folder` with room for two copies of the catalog")
+	flags.BoolVar(&b.verify, "verify", false, "also read all that the backup already has, and replace what is damaged")
+	b.logs.add(flags)
+	markRequired(cmd, "to")
+	return cmd
+}
+
+func (b *backingUp) run(ctx context.Context, cmd *cobra.Command) (err error) {
+	if err := b.settle(cmd.Flags()); err != nil {
+		return err
+	}
+	config := recovery.BackupConfig{Cluster: b.cluster, Work: b.work, Verify: b.verify}
+	if config.From, err = b.store.open(); err != nil {
+		return err
+	}
+	if config.To, err = b.to.openBeside(b.store); err != nil {
+		return err
+	}
+	if err := b.createTarget(); err != nil {
+		return err
+	}
+	result, err := recovery.Backup(ctx, config)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(cmd.OutOrStdout(), "The backup has %d repositories as of %s.\nCopied %d objects (%.1f MB), of which %d replace damaged ones. Removed %d.\n",
+		result.Repos, result.AsOf.UTC().Format(time.DateTime+" MST"), result.Copied, float64(result.CopiedBytes)/1e6, result.Replaced, result.Removed)
+	return err
+}
+
+// createTarget makes the backup's own folder but not its parent, which may be a disk that isn't mounted.
+func (b *backingUp) createTarget() error {
+	if !b.to.isFolder() {
+		return nil
+	}
+	if err := b.store.checkMounted(); err != nil {
+		return err
+	}
+	if _, err := os.Stat(filepath.Dir(filepath.Clean(b.to.location))); err != nil {
+		return fmt.Errorf("--to must be in a folder that exists: %w", err)
+	}
+	return b.to.create()
+}

@@ -1,0 +1,50 @@
+package roles
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/etcd"
+	"github.com/spur-search/spur/internal/terminal"
+)
+
+// preflightPatience is how long the store gets to answer. If it doesn't, the catalog makes the same check later.
+const preflightPatience = 3 * time.Second
+
+// checkStore refuses, before any process starts, a store that is missing, or that etcd has lost.
+func (u *up) checkStore(ctx context.Context) error {
+	store, err := u.store.open()
+	if err != nil {
+		return err
+	}
+	hasLog := slices.ContainsFunc(numbered("etcd", u.EtcdMembers), func(name string) bool { return etcd.HasData(filepath.Join(u.data, name)) })
+	if !hasLog && !u.resumed {
+		if err := u.store.create(); err != nil {
+			return err
+		}
+	}
+	if err := u.store.checkMounted(); err != nil {
+		return fmt.Errorf("%w\nIf it is lost for good, restore a backup with `spur recover --from`; see docs/recovery.md", err)
+	}
+	if hasLog {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, preflightPatience)
+	defer cancel()
+	if _, err := archive.ForEmptyLog(ctx, store); errors.Is(err, archive.ErrUsed) {
+		return fmt.Errorf("%w.\nTo recover: spur recover %s", err, u.recoverFlags())
+	}
+	return nil
+}
+
+func (u *up) recoverFlags() string {
+	if u.resumed || u.Store == "" {
+		return "--data " + terminal.ShellWord(u.data)
+	}
+	return "--data " + terminal.ShellWord(u.data) + ", with the same --store"
+}

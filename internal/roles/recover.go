@@ -1,0 +1,192 @@
+package roles
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/spur-search/spur/internal/cluster/catalog"
+	"github.com/spur-search/spur/internal/cluster/recovery"
+	"github.com/spur-search/spur/internal/store/aside"
+	"github.com/spur-search/spur/internal/store/etcd"
+	"github.com/spur-search/spur/internal/store/objstore"
+)
+
+// recovering is one run of `spur recover`.
+type recovering struct {
+	clusterStore
+	from       storeFlags
+	disks      []string
+	acceptLoss bool
+	logs       logFlags
+
+	cmd *cobra.Command
+}
+
+func recoverCommand() *cobra.Command {
+	var r recovering
+	cmd := newCommand("recover", "Bring a stopped cluster back after etcd was lost, from its object store or a backup",
+		"It goes on from the store's copy of the log, and from any catalog's disk in --data. Unless it can\n"+
+			"prove that no answered write is missing, it says what may be, and changes nothing without\n"+
+			"--accept-loss. Then start the cluster as usual. docs/recovery.md has the steps for several machines.")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		r.cmd = cmd
+		slog.SetDefault(r.logs.logger(cmd.ErrOrStderr()))
+		return r.run(cmd.Context())
+	}
+	flags := cmd.Flags()
+	r.clusterStore.add(flags, "")
+	r.from.addAs(flags, "from", "a backup to copy into the store first, which must be empty")
+	flags.StringArrayVar(&r.disks, "catalog-disk", nil, "the `folder` of a catalog that isn't in --data; may be repeated")
+	flags.BoolVar(&r.acceptLoss, "accept-loss", false, "go on although answered writes, revocations included, may be lost")
+	r.logs.add(flags)
+	markRequired(cmd, "data")
+	// Consent is for one run, so it can't be left in the environment.
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		typed := r.acceptLoss
+		err := readEnvironment(cmd.Flags())
+		r.acceptLoss = typed
+		return err
+	}
+	return cmd
+}
+
+func (r *recovering) run(ctx context.Context) error {
+	lock, err := lockFolder(ctx, r.data)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := r.settle(r.cmd.Flags()); err != nil {
+		return err
+	}
+	config := recovery.Config{Cluster: r.cluster, Work: filepath.Join(r.data, "recovering")}
+	if config.Disks, err = r.findDisks(); err != nil {
+		return err
+	}
+	if err := errors.Join(os.RemoveAll(config.Work), os.Mkdir(config.Work, 0o700)); err != nil {
+		return err
+	}
+	defer os.RemoveAll(config.Work)
+	if config.Store, err = r.store.open(); err != nil {
+		return err
+	}
+	if r.from.location != "" {
+		if err := r.copyBackup(ctx, config); err != nil {
+			return err
+		}
+	}
+	plan, err := recovery.Prepare(ctx, config)
+	if errors.Is(err, objstore.ErrNoStore) {
+		return fmt.Errorf("%w\nName the store with --store, or a backup with --from", err)
+	} else if err != nil {
+		return err
+	}
+	defer plan.Close()
+	if plan.Loss != "" && !r.acceptLoss {
+		return errLoss(plan.Loss)
+	}
+	if err := plan.Commit(ctx); err != nil {
+		return err
+	}
+	if err := r.prepareFolder(plan); err != nil {
+		return err
+	}
+	r.report(plan)
+	return nil
+}
+
+// findDisks returns the catalogs' databases: those in --data, as `up` and `machine` name them, and those given.
+func (r *recovering) findDisks() (databases []string, err error) {
+	own, err := r.children("catalog")
+	if err != nil {
+		return nil, err
+	}
+	for _, dir := range slices.Concat(r.disks, own) {
+		_, err := os.Stat(catalog.DatabaseDir(dir))
+		switch {
+		case err == nil:
+			databases = append(databases, catalog.DatabaseDir(dir))
+		case !errors.Is(err, fs.ErrNotExist) || slices.Contains(r.disks, dir):
+			return nil, fmt.Errorf("%s isn't a catalog's folder: %w", dir, err)
+		}
+	}
+	return databases, nil
+}
+
+// copyBackup fills the store from the backup, once the loss that this means is accepted.
+func (r *recovering) copyBackup(ctx context.Context, config recovery.Config) error {
+	backup, err := r.from.openBeside(r.store)
+	if err != nil {
+		return err
+	}
+	if !r.acceptLoss {
+		plan, err := recovery.Prepare(ctx, recovery.Config{Store: backup, Cluster: r.cluster, Work: config.Work})
+		if err != nil {
+			return err
+		}
+		plan.Close()
+		return errLoss(cmp.Or(plan.Loss, "A copy can't show that its cluster was never started again."))
+	}
+	if err := r.store.create(); err != nil {
+		return err
+	}
+	_, err = recovery.Backup(ctx, recovery.BackupConfig{From: backup, To: config.Store, Cluster: r.cluster, Work: config.Work})
+	if err != nil {
+		return fmt.Errorf("copy the backup to %s: %w", r.store.location, err)
+	}
+	return nil
+}
+
+func errLoss(loss string) error {
+	return fmt.Errorf("answered writes may be lost, so nothing was changed.\n%s\nTo go on, run this again with --accept-loss", loss)
+}
+
+// prepareFolder leaves --data ready to start, with an empty etcd.
+func (r *recovering) prepareFolder(plan *recovery.Recovery) error {
+	members, err := r.children("etcd")
+	if err != nil {
+		return err
+	}
+	for _, dir := range slices.DeleteFunc(members, func(dir string) bool { return !etcd.HasData(dir) }) {
+		if err := aside.Move(dir); err != nil {
+			return err
+		}
+	}
+	return r.saveSettings(plan)
+}
+
+// saveSettings tells `spur up` where the store is, or it would begin a new cluster on one of its own.
+func (r *recovering) saveSettings(plan *recovery.Recovery) error {
+	if os.Getenv(variableOf("host")) != "" {
+		return nil // The folder is for `spur machine`, which keeps no settings.
+	}
+	s := cmp.Or(r.settings, defaultSettings())
+	s.Shards, s.Replicas = int(plan.Cluster.Shards), int(plan.Cluster.Replicas)
+	s.Store, s.S3Endpoints, s.S3Region = r.store.location, r.store.endpoints, r.store.region
+	if s.Store == ownStore(r.data) {
+		s.Store = ""
+	}
+	return s.save(r.data)
+}
+
+func (r *recovering) report(plan *recovery.Recovery) {
+	out := r.cmd.OutOrStdout()
+	switch {
+	case plan.Done():
+		fmt.Fprintln(out, "The store already holds a recovery that has more than this machine could add.")
+	case plan.Loss == "":
+		fmt.Fprintf(out, "Recovered %d repositories. No answered write is missing.\n", plan.Repos)
+	default:
+		fmt.Fprintf(out, "%s\n\nRecovered %d repositories. Have the code host send its recent pushes and changes of access again.\n", plan.Loss, plan.Repos)
+	}
+	fmt.Fprintln(out, "Start the cluster as usual. On several machines, first run this on each one that has etcd or a catalog.")
+}
