@@ -89,7 +89,7 @@ func (s *Server) GetTeam(ctx context.Context, req *wire.GetTeamRequest) (*wire.G
 // GetCheckpoints implements wire.CatalogServer.
 func (s *Server) GetCheckpoints(ctx context.Context, req *wire.GetCheckpointsRequest) (*wire.GetCheckpointsResponse, error) {
 	return readCurrent(ctx, s, func(v *state.View) (*wire.GetCheckpointsResponse, error) {
-		return &wire.GetCheckpointsResponse{List: v.Checkpoints(&req.Shard), Head: v.Meta().Epoch, LogFloor: v.Meta().LogFloor}, nil
+		return v.GetCheckpoints(req), nil
 	})
 }
 

@@ -117,6 +117,8 @@ func (n *Node) sendReports(ctx context.Context, send func(*wire.NodeReport) erro
 		for _, h := range *n.hosted.Load() {
 			if r := h.open.Load(); r != nil {
 				report.Replicas = append(report.Replicas, r.report())
+			} else if h.unrestorable.Load() {
+				report.Unrestorable = append(report.Unrestorable, h.number)
 			}
 		}
 		if send(report) != nil {

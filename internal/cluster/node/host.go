@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/spur-search/spur/internal/index/shard"
-	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/wait"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -21,8 +19,13 @@ var discarded = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "spur_shard_replicas_discarded_total", Help: "Replicas restored because their disk was damaged, too old or from another history.",
 })
 
-// errUnusable marks a replica whose folder must go.
-var errUnusable = errors.New("the replica can't follow this log")
+// Why a replica is retired, besides shard.ErrDamaged.
+var (
+	errForeign = errors.New("the replica is from another history")
+	errTooOld  = errors.New("the log no longer reaches back to the replica")
+	// errOvertaken leaves the folder good, in case the checkpoint can't be had.
+	errOvertaken = errors.New("a checkpoint is past the push that the replica can't read")
+)
 
 // host keeps one shard's replica open, and replaces it whenever it goes bad.
 type host struct {
@@ -35,6 +38,8 @@ type host struct {
 	done    chan struct{}
 	// open is nil while there is no replica.
 	open atomic.Pointer[replica]
+	// unrestorable is set once it is sure that neither the folder nor any checkpoint is whole.
+	unrestorable atomic.Bool
 }
 
 func newHost(ctx context.Context, f *feed, cluster string, number uint32) *host {
@@ -50,68 +55,59 @@ func (h *host) stop() {
 
 func (h *host) run() {
 	defer close(h.done)
-	for failures := 0; ; {
-		err := h.runReplica(failures)
+	folder := &restorer{host: h}
+	for {
+		kept, err := folder.prepare()
+		if err == nil {
+			err = h.runReplica(kept)
+			folder.note(err)
+		}
 		if h.ctx.Err() != nil {
 			return
 		}
-		if errors.Is(err, shard.ErrDamaged) || errors.Is(err, errUnusable) || isExpired(err) {
-			slog.Warn("discarding a replica", "shard", h.number, "reason", err)
-			discarded.Inc()
-			failures++
-			err = os.RemoveAll(h.dir)
-		}
-		if err != nil {
-			slog.Warn("can't open a replica yet", "shard", h.number, "error", err)
-		}
+		slog.Warn("a replica is out of service", "shard", h.number, "reason", err)
 		wait.Sleep(h.ctx, retryPause)
 	}
 }
 
-func (h *host) runReplica(failures int) error {
-	if err := h.restore(failures); err != nil {
-		return err
-	}
+// runReplica returns why the replica couldn't be opened, or was retired.
+func (h *host) runReplica(kept *wire.GetCheckpointsResponse) error {
 	engine, err := shard.Open(h.dir, h.feed.table)
 	if err != nil {
 		return err
 	}
 	defer engine.Close()
-	// The table is newer than anything that this process or its forerunners have applied.
-	if at := engine.Position(); at.Epoch > 0 && (at.Cluster != h.cluster || at.Shard != h.number || at.Epoch > h.feed.table.Epoch()) {
-		return fmt.Errorf("%w: it is shard %d of cluster %s at epoch %d", errUnusable, at.Shard, at.Cluster, at.Epoch)
+	if at := engine.Position(); h.feed.foreign(at, h.cluster, h.number) {
+		return fmt.Errorf("%w: it is shard %d of cluster %s at epoch %d", errForeign, at.Shard, at.Cluster, at.Epoch)
 	}
 	r := newReplica(h, engine)
+	r.lastLoss.Store(kept.LastLoss)
+	if kept.Renewal != nil {
+		r.askToRenew()
+	}
 	h.open.Store(r)
 	defer h.open.Store(nil)
 	return r.run()
 }
 
-// restore downloads a checkpoint if the folder is absent and the shard has one.
-func (h *host) restore(failures int) error {
-	if _, err := os.Stat(h.dir); err == nil {
-		return nil
-	}
-	kept, err := h.feed.Catalog.GetCheckpoints(h.ctx, &wire.GetCheckpointsRequest{Shard: h.number})
-	if err != nil || len(kept.List) == 0 {
-		return err
-	}
-	if err := h.feed.advanced.Until(h.ctx, func() bool { return h.feed.table.Epoch() >= kept.List[0].Epoch }); err != nil {
-		return err
-	}
-	// If a restored replica goes bad too, the fault may be in the newest checkpoint.
-	list := kept.List
-	if failures > 0 && failures%2 == 0 {
-		list = list[len(list)-1:]
-	}
-	if err := h.feed.restores.Acquire(h.ctx, 1); err != nil {
-		return err
-	}
-	defer h.feed.restores.Release(1)
-	slog.Info("restoring a replica", "shard", h.number, "epoch", list[0].Epoch)
-	_, err = checkpoint.Replace(h.ctx, h.feed.Store, list, h.dir)
-	if errors.Is(err, checkpoint.ErrDamaged) && kept.LogFloor == 0 {
-		return nil // The whole log is still there.
-	}
+// foreign reports whether a folder can't be this shard's at any point of this log.
+// The table is newer than anything that this process or its forerunners have applied.
+func (f *feed) foreign(at shard.Position, cluster string, number uint32) bool {
+	return at.Epoch > 0 && (at.Cluster != cluster || at.Shard != number || at.Epoch > f.table.Epoch())
+}
+
+// predatesRecovery reports whether a folder may hold what a recovery lost.
+func (f *feed) predatesRecovery(at shard.Position) bool {
+	return at.Epoch > 0 && f.table.Epoch() >= at.Epoch+wire.GenerationGap
+}
+
+func (h *host) checkpoints(ctx context.Context, unreadable ...*wire.LostPush) (*wire.GetCheckpointsResponse, error) {
+	return h.feed.Catalog.GetCheckpoints(ctx, &wire.GetCheckpointsRequest{Shard: h.number, Unreadable: unreadable})
+}
+
+// askForCheckpoints logs that the shard's checkpoints must be taken anew.
+func (h *host) askForCheckpoints(ctx context.Context, why *wire.RenewCheckpoints) error {
+	why.Shards = []uint32{h.number}
+	_, err := h.feed.Catalog.Submit(ctx, &wire.Command{Kind: &wire.Command_RenewCheckpoints{RenewCheckpoints: why}})
 	return err
 }

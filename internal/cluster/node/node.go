@@ -4,18 +4,15 @@
 // Its disk is a cache. A replica that is absent, too old, damaged or from another
 // history is restored from a checkpoint and the log, and until it has applied the
 // epoch that a request names it is left out of the answer.
+//
+// It also repairs the store: a good replica takes new checkpoints in place of those that
+// are damaged or need a bad bundle. It goes on without some data only when the log says so.
 package node
 
 import (
 	"context"
 	"log/slog"
-	"maps"
-	"os"
-	"path/filepath"
 	"runtime"
-	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,6 +55,7 @@ type Config struct {
 // Node is a shard process.
 type Node struct {
 	wire.UnimplementedShardsServer
+	wire.UnimplementedReplicasServer
 	Config
 	relays    *relays
 	scheduler *scheduler
@@ -87,8 +85,11 @@ func New(config Config) *Node {
 	return n
 }
 
-// Register adds the Shards service to a server.
-func (n *Node) Register(server grpc.ServiceRegistrar) { wire.RegisterShardsServer(server, n) }
+// Register adds the Shards and Replicas services to a server.
+func (n *Node) Register(server grpc.ServiceRegistrar) {
+	wire.RegisterShardsServer(server, n)
+	wire.RegisterReplicasServer(server, n)
+}
 
 // Run hosts replicas until ctx ends.
 func (n *Node) Run(ctx context.Context) error {
@@ -134,26 +135,6 @@ func (n *Node) hostWith(ctx context.Context, table *access.Table) error {
 				h.stop()
 			}
 		}
-		n.dropStrays(slices.Collect(maps.Keys(hosted)))
-	}
-}
-
-const shardPrefix = "shard-"
-
-func (n *Node) shardDir(shard uint32) string {
-	return filepath.Join(n.Dir, shardPrefix+strconv.Itoa(int(shard)))
-}
-
-// dropStrays removes the folders of replicas that now live elsewhere.
-func (n *Node) dropStrays(keep []uint32) {
-	entries, err := os.ReadDir(n.Dir)
-	for _, entry := range entries {
-		number, ours := strings.CutPrefix(strings.TrimSuffix(entry.Name(), filepath.Ext(entry.Name())), shardPrefix)
-		if shard, bad := strconv.ParseUint(number, 10, 32); ours && bad == nil && !slices.Contains(keep, uint32(shard)) && err == nil {
-			err = os.RemoveAll(filepath.Join(n.Dir, entry.Name()))
-		}
-	}
-	if err != nil {
-		slog.Warn("can't remove replicas that have moved", "error", err)
+		f.dropStrays(ctx, last.Cluster.Id, hosted)
 	}
 }

@@ -34,12 +34,18 @@ type replica struct {
 	moved wait.Signal
 	// behindSince is when a request first found it behind, or nil if the last one didn't.
 	behindSince atomic.Pointer[time.Time]
+	// lastLoss is an epoch by which the log had given up every push that the replica went on without.
+	lastLoss atomic.Uint64
+	// renewals wakes renewCheckpoints, and obstructed clearObstacles.
+	renewals   chan struct{}
+	obstructed wait.Signal
 
 	mu   sync.Mutex
 	hash uint64 // of the last update received
 	// pending holds the pushes not yet published, and unstaged those not yet staged, as of received.
 	pending, unstaged map[uint64]*staging
 	steps             []step
+	obstacles         map[*obstacle]bool
 }
 
 type step struct {
@@ -49,6 +55,7 @@ type step struct {
 
 func newReplica(h *host, engine *shard.Shard) *replica {
 	r := &replica{host: h, engine: engine, pending: map[uint64]*staging{}, unstaged: map[uint64]*staging{}}
+	r.renewals, r.obstacles = make(chan struct{}, 1), map[*obstacle]bool{}
 	r.ctx, r.fail = context.WithCancelCause(h.ctx)
 	at := engine.Position()
 	r.hash = at.Hash
@@ -62,8 +69,9 @@ func newReplica(h *host, engine *shard.Shard) *replica {
 
 // run returns why the replica was retired.
 func (r *replica) run() error {
-	r.tasks.Go(r.applySteps)
-	r.tasks.Go(r.keep)
+	for _, task := range []func(){r.applySteps, r.keep, r.renewCheckpoints, r.clearObstacles, r.scrubDisk, r.scrubCheckpoints} {
+		r.tasks.Go(task)
+	}
 	for range mergers {
 		r.tasks.Go(r.merge)
 	}
@@ -86,13 +94,16 @@ func (r *replica) receive(u update) {
 		return
 	}
 	if u.Parent != r.hash {
-		r.fail(fmt.Errorf("%w: entry %d has another parent", errUnusable, u.Epoch))
+		r.fail(fmt.Errorf("%w: entry %d has another parent", errForeign, u.Epoch))
 		return
 	}
 	next := step{Step: shard.Step{
 		Position: shard.Position{Cluster: r.cluster, Shard: r.number, Epoch: u.Epoch, Hash: u.Hash},
-		Horizon:  u.SnapshotHorizon, Access: u.Access,
+		Horizon:  u.SnapshotHorizon, Access: u.Access, Cleared: u.Cleared,
 	}}
+	if slices.Contains(u.Renew, r.number) {
+		r.askToRenew()
+	}
 	for i, push := range u.Accepted {
 		if u.shards[i].Contains(r.number) {
 			next.Accepted = append(next.Accepted, push)
@@ -145,13 +156,46 @@ func (r *replica) apply(s step) bool {
 			return false
 		}
 	}
-	if !r.retry(r.ctx, "apply", func() error { return r.engine.Apply(s.Step) }) {
+	if !r.applyOrAwaitContent(s) {
 		return false
 	}
 	r.applied.Store(s.Epoch)
 	r.moved.Fire()
 	r.feed.progress.Fire()
 	return true
+}
+
+// applyOrAwaitContent treats a push that names absent content like one that can't be read:
+// the push that brought the content may have been given up.
+func (r *replica) applyOrAwaitContent(s step) bool {
+	var lacking []*obstacle
+	defer func() {
+		for _, o := range lacking {
+			r.forget(o)
+		}
+	}()
+	return r.retry(r.ctx, "apply", func() error {
+		for _, needed := range s.needs {
+			if needed.lostAt.Load() == 0 {
+				continue
+			}
+			if err := r.skip(needed, s.Epoch); err != nil {
+				return err
+			}
+		}
+		err := r.engine.Apply(s.Step)
+		gap, ok := errors.AsType[*shard.NoContentError](err)
+		if !ok {
+			return err
+		}
+		push := s.needs[slices.Index(s.Published, gap.Seq)]
+		if !slices.ContainsFunc(lacking, func(o *obstacle) bool { return o.pushes[0] == push }) {
+			o := &obstacle{pushes: []*staging{push}, noContent: err}
+			lacking = append(lacking, o)
+			r.meet(o)
+		}
+		return fmt.Errorf("push %d names content that the replica lacks", gap.Seq)
+	})
 }
 
 // retry repeats work that fails, say for a full disk or an unreachable store. It
@@ -183,6 +227,6 @@ func (r *replica) report() *wire.ReplicaReport {
 	defer r.mu.Unlock()
 	return &wire.ReplicaReport{
 		Shard: r.number, Received: r.received.Load(), Unstaged: slices.Sorted(maps.Keys(r.unstaged)), Applied: r.applied.Load(),
-		Blobs: stats.Blobs, ContentBytes: stats.ContentBytes, IndexBytes: stats.IndexBytes, Merging: stats.Merging,
+		Blobs: stats.Blobs, ContentBytes: stats.ContentBytes, IndexBytes: stats.IndexBytes, Merging: stats.Merging, Unreadable: r.unreadable(),
 	}
 }

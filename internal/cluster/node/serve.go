@@ -98,7 +98,7 @@ func evaluate[Resp any](ctx context.Context, n *Node, view *wire.View, shards []
 			return nil, err
 		}
 	}
-	replicas := n.ready(ctx, shards, view.AccessEpoch)
+	replicas := slices.DeleteFunc(n.ready(ctx, shards, view.AccessEpoch), func(r *replica) bool { return r.mayMislead(view.AccessEpoch) })
 	turn, err := n.scheduler.begin(ctx, view, stop)
 	if err != nil {
 		return nil, err

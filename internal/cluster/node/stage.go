@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/spur-search/spur/internal/store/bundle"
+	"github.com/spur-search/spur/internal/store/scrub"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -28,6 +30,8 @@ type staging struct {
 	ctx       context.Context
 	cancel    context.CancelFunc
 	abandoned atomic.Bool
+	// lostAt is an epoch by which the log had given it up, or zero.
+	lostAt atomic.Uint64
 	// left counts the bundles to go. done is closed after the last.
 	left atomic.Int32
 	done chan struct{}
@@ -78,14 +82,28 @@ func (r *replica) abandon(repo uint32) {
 	}
 }
 
-// stageBundle stages this shard's slice of a bundle. One that can't be had is retried, never taken as empty.
+// stageBundle stages this shard's slice of a bundle. One that can't be had is retried,
+// and never taken as empty unless the log gives up its pushes.
 func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, patience time.Duration, shares ...share) {
+	unread := &obstacle{}
+	for _, s := range shares {
+		unread.pushes = append(unread.pushes, s.staging)
+	}
+	defer r.forget(unread)
 	staged := r.retry(ctx, "stage", func() error {
+		if len(unread.unsettled()) == 0 {
+			return nil
+		}
 		if err := lane.Acquire(ctx, 1); err != nil {
 			return err
 		}
 		defer lane.Release(1)
 		slice, err := r.fetch(ctx, shares[0].ref, patience)
+		if !errors.Is(err, errUnreadable) {
+			r.forget(unread)
+		} else if r.meet(unread) {
+			scrub.Found(scrub.Bundle, shares[0].ref.Object, err)
+		}
 		if err != nil {
 			patience = min(2*patience, time.Minute)
 			return err
@@ -133,6 +151,9 @@ func (r *replica) fetch(ctx context.Context, ref *wire.BundleRef, patience time.
 			r.feed.relays.fail(i)
 		}
 		return nil, fmt.Errorf("bundle %s: %w", ref.Object, err)
+	}
+	if resp.Damaged {
+		return nil, fmt.Errorf("bundle %s: %w", ref.Object, errUnreadable)
 	}
 	raw, ok := resp.Slices[r.number]
 	if !ok {

@@ -5,17 +5,13 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/spur-search/spur/internal/index/shard"
-	"github.com/spur-search/spur/internal/store/checkpoint"
+	"github.com/spur-search/spur/internal/store/scrub"
 	"github.com/spur-search/spur/internal/wait"
-	"github.com/spur-search/spur/internal/wire"
 )
 
 const (
@@ -29,7 +25,7 @@ const (
 )
 
 var upkeepFailures = promauto.NewCounterVec(prometheus.CounterOpts{
-	Name: "spur_shard_upkeep_failures_total", Help: "Failed merges, saves, scrubs and checkpoints.",
+	Name: "spur_shard_upkeep_failures_total", Help: "Failed merges, saves, scrubs, checkpoints and repairs.",
 }, []string{"task"})
 
 // attempt runs a job that can wait for its next turn if it fails.
@@ -56,23 +52,18 @@ func (r *replica) merge() {
 	}
 }
 
-// keep saves the replica, scrubs it, and uploads its checkpoints.
+// keep saves the replica, and uploads its checkpoints.
 func (r *replica) keep() {
-	uploader := &checkpoint.Uploader{Store: r.feed.Store}
 	every := r.feed.CheckpointEvery
-	nextUpload, nextScrub := time.Now().Add(every/2+rand.N(every)), time.Now().Add(jitter(r.feed.ScrubEvery))
+	nextUpload := time.Now().Add(every/2 + rand.N(every))
 	for applied := r.applied.Load(); wait.Sleep(r.ctx, jitter(min(saveEvery, every/2))); applied = r.applied.Load() {
 		now := time.Now()
 		if r.applied.Load() == applied {
 			r.attempt("check", r.checkFloor)
 		}
-		if now.After(nextScrub) {
-			nextScrub = now.Add(r.feed.ScrubEvery)
-			r.attempt("scrub", func() error { return r.engine.Scrub(r.ctx) })
-		}
 		if now.After(nextUpload) && r.feed.uploads(r.number) {
 			nextUpload = now.Add(every)
-			r.attempt("checkpoint", func() error { return r.checkpoint(uploader) })
+			r.attempt("checkpoint", r.checkpoint)
 		} else {
 			r.attempt("save", func() error { return r.save(r.ctx) })
 		}
@@ -95,53 +86,17 @@ func (r *replica) saveOnExit() {
 
 // checkFloor retires a replica that is stuck so far back that its slices may be gone.
 func (r *replica) checkFloor() error {
-	kept, err := r.feed.Catalog.GetCheckpoints(r.ctx, &wire.GetCheckpointsRequest{Shard: r.number})
+	kept, err := r.checkpoints(r.ctx)
 	if applied := r.applied.Load(); err == nil && applied < kept.LogFloor {
-		r.fail(fmt.Errorf("%w: it is at epoch %d, and the log starts at %d", errUnusable, applied, kept.LogFloor))
+		r.fail(fmt.Errorf("%w: it is at epoch %d, and the log starts at %d", errTooOld, applied, kept.LogFloor))
 	}
 	return err
 }
 
-func (r *replica) checkpoint(uploader *checkpoint.Uploader) error {
-	ctx, cancel := context.WithCancel(r.ctx)
-	defer cancel()
-	if err := r.feed.uploading.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer r.feed.uploading.Release(1)
-	catalog := r.feed.Catalog
-	kept, err := catalog.GetCheckpoints(ctx, &wire.GetCheckpointsRequest{Shard: r.number})
-	if err != nil {
-		return err
-	}
-	var parent *wire.Checkpoint
-	if len(kept.List) > 0 {
-		parent = kept.List[0]
-	}
-	saved, err := r.engine.Save(ctx)
-	if err != nil {
-		return err
-	}
-	defer saved.Release()
-	if saved.Epoch <= parent.GetEpoch() {
-		return nil
-	}
-	if err := catalog.HoldPin(ctx, &wire.PinRequest{Objects: kept.Head}); err != nil {
-		return err
-	}
-	uploaded, err := uploader.Upload(ctx, r.cluster, kept.Head, saved.Epoch, r.dir, saved.Files, parent)
-	if err != nil {
-		return err
-	}
-	// Damage that no search has met must not be committed, or it would outlive this disk.
-	for _, file := range uploaded.Files {
-		if slices.ContainsFunc(parent.GetFiles(), func(old *wire.CheckpointFile) bool { return slices.Equal(old.Parts, file.Parts) }) {
-			continue
-		}
-		if err := shard.VerifyFile(ctx, filepath.Join(r.dir, file.Name)); err != nil {
-			return err
-		}
-	}
-	_, err = catalog.Submit(ctx, &wire.Command{Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: &wire.CommitCheckpoint{Shard: &r.number, Checkpoint: uploaded}}})
-	return err
+// scrubDisk reads the replica's own files, for damage that no search has met.
+func (r *replica) scrubDisk() {
+	scrub.Passes(r.ctx, r.feed.ScrubEvery, func() {
+		pacer := scrub.NewPacer(r.engine.DiskBytes(), r.feed.ScrubEvery)
+		r.attempt("scrub", func() error { return r.engine.Scrub(r.ctx, pacer.Did) })
+	})
 }

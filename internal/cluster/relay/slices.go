@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/lru"
 	"github.com/spur-search/spur/internal/store/bundle"
+	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -54,13 +56,28 @@ func (r *Relay) ReadSlices(ctx context.Context, req *wire.SlicesRequest) (*wire.
 		}))
 	}
 	for first := req.First - req.First%fanout.RangeSize; first <= req.Last; first += fanout.RangeSize {
-		if err := add(r.slices.once(ctx, fmt.Sprint(req.Bundle.Object, " ", first), func(ctx context.Context) (slicesOfRange, error) {
+		err := add(r.slices.once(ctx, fmt.Sprint(req.Bundle.Object, " ", first), func(ctx context.Context) (slicesOfRange, error) {
 			return r.load(ctx, &wire.SlicesRequest{Bundle: req.Bundle, First: first, Last: first + fanout.RangeSize - 1, Kept: true}, req.Keeper)
-		})); err != nil {
+		}))
+		if objstore.IsDamage(err) {
+			return r.readAlone(ctx, req)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
 	return resp, nil
+}
+
+// readAlone reads only the slices asked for out of a damaged bundle, since the damage may be to others.
+func (r *Relay) readAlone(ctx context.Context, req *wire.SlicesRequest) (*wire.SlicesResponse, error) {
+	// With no size given, a small bundle that was cut short isn't asked for whole.
+	ref := &wire.BundleRef{Object: req.Bundle.Object, HeaderLength: req.Bundle.HeaderLength}
+	slices, err := bundle.ReadSlices(ctx, r.config.Store, ref, req.First, req.Last)
+	if objstore.IsDamage(err) {
+		return &wire.SlicesResponse{Damaged: true}, nil
+	}
+	return &wire.SlicesResponse{Slices: slices}, err
 }
 
 type source func(context.Context) (slicesOfRange, error)
@@ -131,7 +148,7 @@ func (r *Relay) load(ctx context.Context, req *wire.SlicesRequest, keeper string
 			if o.err == nil {
 				return o.slices, nil
 			}
-			failed, failure = failed+1, o.err
+			failed, failure = failed+1, errors.Join(failure, o.err)
 		case <-slow:
 		}
 	}

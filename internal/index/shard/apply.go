@@ -18,7 +18,9 @@ type Step struct {
 	// Accepted and Published name only pushes that touch this shard.
 	Accepted []*wire.Push
 	// Access holds every change in the entry. The table must have applied them.
-	Access    []*wire.AccessChange
+	Access []*wire.AccessChange
+	// Cleared names repositories whose locations all end. Their pending pushes stay.
+	Cleared   []uint32
 	Published []uint64
 }
 
@@ -33,7 +35,7 @@ func (s *Shard) Apply(step Step) error {
 	if step.Epoch <= s.progress.Epoch {
 		return nil
 	}
-	if len(step.Access) == 0 && len(step.Published) == 0 {
+	if len(step.Access)+len(step.Cleared)+len(step.Published) == 0 {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.advance(step)
@@ -82,6 +84,9 @@ type change struct {
 func (c *change) prepare() error {
 	for i, a := range c.step.Access {
 		c.changeAccess(a, c.step.Access[i+1:])
+	}
+	for _, repo := range c.step.Cleared {
+		c.changeAccess(&wire.AccessChange{Repo: repo}, nil)
 	}
 	for _, seq := range c.step.Published {
 		if err := c.publish(seq); err != nil {
@@ -145,7 +150,7 @@ func (c *change) publish(seq uint64) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for id := range p.unclassified {
-		return errNoContent(id)
+		return &NoContentError{seq, errNoContent(id)}
 	}
 	word, owner := c.wordAt(p.repo, c.step.Epoch)
 	add := func(e locations.Event) {

@@ -40,7 +40,7 @@ func (h *history) recovers(fs *disktest.FS, epoch uint64) {
 	require.NoError(h.t, err)
 	defer s.Close()
 	require.GreaterOrEqual(h.t, s.Position().Epoch, epoch)
-	require.NoError(h.t, s.Scrub(h.t.Context()))
+	require.NoError(h.t, s.Scrub(h.t.Context(), nil))
 	running := h.shards[0]
 	h.shards[0] = s
 	h.catchUp(s, 0)
@@ -170,7 +170,7 @@ func (w *world) useEverything(fs *disktest.FS) error {
 			return err
 		}
 	}
-	return s.Scrub(ctx)
+	return s.Scrub(ctx, nil)
 }
 
 func readSaved(saved *Saved, name string) ([]byte, error) {
@@ -264,7 +264,7 @@ func TestAFolderProvesThatItIsWhole(t *testing.T) {
 		require.NoError(t, harm(dir))
 		before := listDir(t, dir)
 
-		require.ErrorIs(t, running.Scrub(t.Context()), ErrDamaged, name)
+		require.ErrorIs(t, running.Scrub(t.Context(), nil), ErrDamaged, name)
 		require.True(t, slices.ContainsFunc(saved.Files, func(file string) bool {
 			_, err := readSaved(saved, file)
 			return errors.Is(err, ErrDamaged)

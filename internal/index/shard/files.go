@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"context"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -114,31 +113,4 @@ func (s *Saved) Open(name string) (*disk.Reader, error) {
 		return nil, fmt.Errorf("%s is not a file of the saved shard", name)
 	}
 	return s.stored[i].OpenReader()
-}
-
-// Scrub reads every stored byte from disk and checks it. That finds what no search would, such as
-// a file that is gone or has changed since it was read into memory, before a restart needs it.
-func (s *Shard) Scrub(ctx context.Context) error {
-	return s.call(ctx, func(ctx context.Context) error {
-		held := s.holdAllFiles()
-		defer held.drop()
-		for _, file := range held.written() {
-			if err := file.Verify(ctx); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-// holdAllFiles holds the files of the current version and of the last save.
-func (s *Shard) holdAllFiles() fileSet {
-	s.saving.Lock()
-	defer s.saving.Unlock()
-	s.write.Lock()
-	defer s.write.Unlock()
-	unsaved := slices.DeleteFunc(filesOf(s.current), func(f *storedFiles) bool { return slices.Contains(s.lastSave.files, f) })
-	all := slices.Concat(unsaved, s.lastSave.files)
-	all.hold()
-	return all
 }

@@ -209,7 +209,7 @@ func (h *history) restart(shard int) {
 		pending = append(pending, p.Seq)
 	}
 	require.Len(h.t, pending, len(h.pending))
-	require.NoError(h.t, h.shards[shard].Scrub(h.t.Context()))
+	require.NoError(h.t, h.shards[shard].Scrub(h.t.Context(), nil))
 }
 
 func (h *history) query(depth int) string {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -32,7 +33,10 @@ func Open(dir string, table *access.Table) (*Shard, error) {
 }
 
 // OpenAt is Open for a folder on any disk.
-func OpenAt(dir disk.Path, table *access.Table) (*Shard, error) {
+func OpenAt(dir disk.Path, table *access.Table) (*Shard, error) { return open(dir, table, false) }
+
+// open with salvage leaves out the segments that are damaged.
+func open(dir disk.Path, table *access.Table, salvage bool) (*Shard, error) {
 	if err := dir.Disk.MkdirAll(dir.Name); err != nil {
 		return nil, err
 	}
@@ -48,7 +52,7 @@ func OpenAt(dir disk.Path, table *access.Table) (*Shard, error) {
 	manifests := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !manifestName.MatchString(name) })
 	switch {
 	case len(manifests) > 0:
-		err = s.load(slices.Max(manifests))
+		err = s.load(slices.Max(manifests), salvage)
 	case slices.ContainsFunc(names, partFile.MatchString):
 		err = dir.Damaged("it has a shard's files and no manifest")
 	default:
@@ -91,17 +95,25 @@ func (s *Shard) removeLeftovers(names []string) error {
 	return nil
 }
 
-func (s *Shard) load(name string) error {
-	path := s.dir.Join(name)
+func readManifest(path disk.Path) (data []byte, m *manifest, err error) {
 	memory, err := path.ReadAllUnchecked()
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	defer memory.Free()
-	data := slices.Clone(memory.Bytes)
-	m, err := decodeManifest(name, data)
+	data = slices.Clone(memory.Bytes)
+	m, err = decodeManifest(filepath.Base(path.Name), data)
 	if err != nil {
-		return path.Damaged("%w", err)
+		return nil, nil, path.Damaged("%w", err)
+	}
+	return data, m, nil
+}
+
+func (s *Shard) load(name string, salvage bool) error {
+	path := s.dir.Join(name)
+	data, m, err := readManifest(path)
+	if err != nil {
+		return err
 	}
 	for _, encoded := range m.Pending {
 		push := new(wire.Push)
@@ -116,7 +128,7 @@ func (s *Shard) load(name string) error {
 			p.data.Release()
 		}
 	}()
-	if err := s.openParts(m, &opened); err != nil {
+	if err := s.openParts(m, &opened, salvage); err != nil {
 		return err
 	}
 	s.current, s.progress, s.auditDue = newVersion(opened.contents, opened.runs), m.progress, true
@@ -126,10 +138,13 @@ func (s *Shard) load(name string) error {
 	return nil
 }
 
-func (s *Shard) openParts(m *manifest, into *version) error {
+func (s *Shard) openParts(m *manifest, into *version, salvage bool) error {
 	for _, saved := range m.Segments {
 		at := s.savedPlace(saved.savedPart)
 		seg, err := segment.Open(at.target(segmentExt))
+		if salvage && errors.Is(err, ErrDamaged) {
+			continue
+		}
 		if err != nil {
 			return err
 		}

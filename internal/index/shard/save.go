@@ -6,12 +6,9 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/spur-search/spur/internal/index/disk"
-	"github.com/spur-search/spur/internal/index/segment"
-	"github.com/spur-search/spur/internal/index/shard/locations"
 )
 
 // The manifest with the highest number is the folder's state. Its random part keeps
@@ -114,33 +111,4 @@ func (s *Shard) store(ctx context.Context, snap snapshot, m *manifestFile) error
 		return err
 	}
 	return s.dir.Disk.SyncDir(s.dir.Name)
-}
-
-// VerifyFile checks all checksums of one of a Saved's files, as it is on disk now.
-func VerifyFile(ctx context.Context, file string) error {
-	path := disk.Local().Path(file)
-	if name := filepath.Base(file); manifestName.MatchString(name) {
-		memory, err := path.ReadAllUnchecked()
-		if err != nil {
-			return err
-		}
-		defer memory.Free()
-		if _, err = decodeManifest(name, memory.Bytes); err != nil {
-			return path.Damaged("%w", err)
-		}
-		return nil
-	}
-	if base, ok := strings.CutSuffix(file, locations.Ext); ok {
-		r, err := locations.Open(disk.Local().Path(base))
-		if err == nil {
-			r.Release()
-		}
-		return err
-	}
-	seg, err := segment.Open(path)
-	if err != nil {
-		return err
-	}
-	defer seg.Release()
-	return disk.Stored{Path: path, Checksums: seg.Checksums()}.Verify(ctx)
 }

@@ -48,7 +48,7 @@ func TestStoredFixtureOpens(t *testing.T) {
 	w.shards[0] = w.open(dir)
 	require.Equal(t, position, w.shards[0].Position())
 	require.Len(t, w.shards[0].Pending(), 1)
-	require.NoError(t, w.shards[0].Scrub(t.Context()))
+	require.NoError(t, w.shards[0].Scrub(t.Context(), nil))
 	for _, source := range []string{"alpha", "path:f14", "lang:python", "org:1 path:f1.go"} {
 		w.check(all(w.now(source)), Run{})
 		w.check(all(view(source, 2, w.epoch())), Run{})
@@ -115,7 +115,7 @@ func TestEveryDamagedFileIsReported(t *testing.T) {
 			}
 			s, err := Open(filepath.Dir(file), w.table)
 			if err == nil {
-				err = s.Scrub(t.Context())
+				err = s.Scrub(t.Context(), nil)
 				require.NoError(t, s.Close())
 			}
 			require.ErrorIs(t, err, ErrDamaged, "%s %s", name, harm)
@@ -142,7 +142,7 @@ func TestDamageUnderASearchNamesItsShard(t *testing.T) {
 			require.ErrorIs(t, err, ErrDamaged)
 			require.EqualValues(t, 1, damage.Shard)
 		}
-		require.ErrorIs(t, s.Scrub(t.Context()), ErrDamaged)
+		require.ErrorIs(t, s.Scrub(t.Context(), nil), ErrDamaged)
 		require.True(t, w.answered(w.shards[0], w.now("alpha")))
 	}
 }

@@ -157,7 +157,7 @@ func TestSearchesSeeWholePushesWhileEverythingElseRuns(t *testing.T) {
 	}
 	repeat(func() {
 		if saved, err := s.Save(t.Context()); assert.NoError(t, err) {
-			assert.NoError(t, s.Scrub(t.Context()))
+			assert.NoError(t, s.Scrub(t.Context(), nil))
 			saved.Release()
 		}
 	})

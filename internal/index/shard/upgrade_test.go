@@ -50,6 +50,6 @@ func TestEarlierReleasesLocationsAreClassifiedAnewOnce(t *testing.T) {
 	require.NoError(t, w.shards[0].Close())
 	w.shards[0] = w.open(dir)
 	require.Equal(t, upgraded, listDir(t, dir))
-	require.NoError(t, w.shards[0].Scrub(t.Context()))
+	require.NoError(t, w.shards[0].Scrub(t.Context(), nil))
 	w.check(all(w.now("alpha")), Run{})
 }

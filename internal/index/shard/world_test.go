@@ -155,7 +155,7 @@ func (w *world) append(u *wire.Update) {
 }
 
 func stepOf(u *wire.Update, shard int) Step {
-	return Step{Position{"test", uint32(shard), u.Epoch, ^u.Epoch}, u.SnapshotHorizon, u.Accepted, u.Access, u.Published}
+	return Step{Position{"test", uint32(shard), u.Epoch, ^u.Epoch}, u.SnapshotHorizon, u.Accepted, u.Access, nil, u.Published}
 }
 
 // apply appends an entry and gives it to every shard.

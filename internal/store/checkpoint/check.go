@@ -45,7 +45,16 @@ func Scrub(ctx context.Context, store objstore.Store, over time.Duration, kept f
 		if !wire.ListsFile(list, file.ID()) {
 			continue
 		}
-		bad, err := scrub.Check(ctx, store, scrub.Checkpoint, file.ID(), func() error { return checkFile(ctx, store, file, pacer) })
+		bad, err := scrub.Check(ctx, store, scrub.Checkpoint, file.ID(), func() error {
+			failure := checkFile(ctx, store, file, pacer)
+			if failure == nil {
+				return nil
+			}
+			if list, err := kept(); err == nil && !wire.ListsFile(list, file.ID()) {
+				return nil // It may have been collected meanwhile.
+			}
+			return failure
+		})
 		if bad {
 			err = report(file.ID())
 		}

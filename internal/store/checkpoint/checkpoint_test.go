@@ -190,13 +190,13 @@ func TestReplaceJoinsTheGoodFilesOfAFolderAndTheStore(t *testing.T) {
 	f.store.Plant(b, nil)
 	f.flip("b")
 
-	bad, err := Replace(t.Context(), f.store, kept, f.dir)
+	bad, err := Replace(t.Context(), f.store, kept, f.dir, f.dir)
 	require.ErrorIs(t, err, ErrDamaged)
 	require.Equal(t, []string{b}, bad)
 	require.FileExists(t, filepath.Join(f.dir, "a"), "the last good copy")
 
 	f.store.Plant(b, good)
-	_, err = Replace(t.Context(), f.store, kept, f.dir)
+	_, err = Replace(t.Context(), f.store, kept, f.dir, f.dir)
 	require.NoError(t, err)
 	require.Equal(t, f.want, restore(t, f.store, f.upload(2, nil)))
 }
@@ -208,7 +208,7 @@ func TestMendFetchesOnlyWhatIsBad(t *testing.T) {
 	f.flip("flipped")
 	require.NoError(t, errors.Join(os.Remove(filepath.Join(f.dir, "removed")), os.Remove(filepath.Join(f.dir, "unwanted"))))
 	delete(f.want, "unwanted")
-	mended, err := Mend(t.Context(), f.store, kept, f.dir, slices.Sorted(maps.Keys(f.want)))
+	mended, err := Mend(t.Context(), f.store, kept, f.dir, func(name string) bool { return name != "unwanted" })
 	require.NoError(t, err)
 	require.Equal(t, 2, mended)
 	require.Equal(t, f.want, restore(t, f.store, f.upload(2, nil)))

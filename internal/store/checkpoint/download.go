@@ -34,7 +34,7 @@ func Download(ctx context.Context, store objstore.Store, checkpoint *wire.Checkp
 	if err := os.Remove(dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	_, err := assemble(ctx, store, checkpoint, filepath.Clean(dir))
+	_, err := assemble(ctx, store, checkpoint, dir, filepath.Clean(dir))
 	return err
 }
 

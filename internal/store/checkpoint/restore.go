@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/spur-search/spur/internal/store/durable"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -15,16 +14,16 @@ import (
 )
 
 // Replace makes dir a copy of the first of these checkpoints that can be had whole.
-// If dir exists, its good files are used in place of the store's, and it is left as
-// it is unless Replace succeeds.
+// Good files of the folder spare, which may be dir or absent, are used in place of the
+// store's. dir is left as it is unless Replace succeeds.
 //
 // bad holds the ID of each file that was found damaged, also on success. The
 // error is ErrDamaged only if every checkpoint is.
-func Replace(ctx context.Context, store objstore.Store, newestFirst []*wire.Checkpoint, dir string) (bad []string, err error) {
+func Replace(ctx context.Context, store objstore.Store, newestFirst []*wire.Checkpoint, spare, dir string) (bad []string, err error) {
 	dir = filepath.Clean(dir)
 	var damage, other error
 	for _, c := range newestFirst {
-		found, err := assemble(ctx, store, c, dir)
+		found, err := assemble(ctx, store, c, spare, dir)
 		bad = append(bad, found...)
 		switch {
 		case err == nil:
@@ -51,40 +50,42 @@ func Salvage(ctx context.Context, store objstore.Store, c *wire.Checkpoint, spar
 	return err
 }
 
-// Mend fetches again each named file of dir that is absent or differs from what a
+// Mend fetches again each file that dir needs and that is absent or differs from what a
 // checkpoint lists under that name, and returns how many it replaced. It is for
 // folders in which a name always means the same bytes.
-func Mend(ctx context.Context, store objstore.Store, kept []*wire.Checkpoint, dir string, names []string) (mended int, err error) {
+func Mend(ctx context.Context, store objstore.Store, kept []*wire.Checkpoint, dir string, needs func(name string) bool) (mended int, err error) {
 	scratch := filepath.Clean(dir) + partialSuffix
 	defer os.RemoveAll(scratch)
+	good := map[string]bool{}
 	for _, c := range kept {
 		for _, file := range c.Files {
 			path := filepath.Join(dir, file.Name)
-			if !slices.Contains(names, file.Name) {
+			if good[file.Name] || !needs(file.Name) || holds(path, file) {
+				good[file.Name] = true
 				continue
 			}
-			if !holds(path, file) {
-				if _, err := fetchAll(ctx, store, []*wire.CheckpointFile{file}, dir, scratch); errors.Is(err, ErrDamaged) {
-					continue
-				} else if err != nil {
-					return mended, err
-				}
-				if err := os.Rename(filepath.Join(scratch, file.Name), path); err != nil {
-					return mended, err
-				}
-				mended++
+			_, err := fetchAll(ctx, store, []*wire.CheckpointFile{file}, dir, scratch)
+			if errors.Is(err, ErrDamaged) {
+				continue
 			}
-			names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == file.Name })
+			if err == nil {
+				err = os.Rename(filepath.Join(scratch, file.Name), path)
+			}
+			if err != nil {
+				return mended, err
+			}
+			good[file.Name] = true
+			mended++
 		}
 	}
 	return mended, durable.Sync(dir)
 }
 
 // assemble works in a folder beside dir, so dir is replaced whole and durably, or not at all.
-func assemble(ctx context.Context, store objstore.Store, c *wire.Checkpoint, dir string) (bad []string, err error) {
+func assemble(ctx context.Context, store objstore.Store, c *wire.Checkpoint, spare, dir string) (bad []string, err error) {
 	partial := dir + partialSuffix
 	defer os.RemoveAll(partial)
-	if bad, err = fetchAll(ctx, store, c.GetFiles(), dir, partial); err != nil {
+	if bad, err = fetchAll(ctx, store, c.GetFiles(), spare, partial); err != nil {
 		return bad, err
 	}
 	replaced := dir + replacedSuffix
@@ -105,6 +106,6 @@ func assemble(ctx context.Context, store objstore.Store, c *wire.Checkpoint, dir
 
 // Restore is Replace for a caller that can't act on which files were bad.
 func Restore(ctx context.Context, store objstore.Store, newestFirst []*wire.Checkpoint, dir string) error {
-	_, err := Replace(ctx, store, newestFirst, dir)
+	_, err := Replace(ctx, store, newestFirst, dir, dir)
 	return err
 }

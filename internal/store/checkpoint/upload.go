@@ -53,8 +53,6 @@ type summed struct {
 type upload struct {
 	put    func(part []byte) (name string, err error)
 	puts   *errgroup.Group
-	last   map[string]summed
-	seen   map[string]summed
 	parent map[string]*wire.CheckpointFile
 }
 
@@ -64,18 +62,54 @@ type upload struct {
 func (u *Uploader) Upload(ctx context.Context, cluster string, begun, epoch uint64, dir string, files []string, parent *wire.Checkpoint) (*wire.Checkpoint, error) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	seen := map[string]summed{}
+	result, err := uploadAll(ctx, u.Store, cluster, begun, epoch, files, parent, func(ctx context.Context, call *upload, name string) (*wire.CheckpointFile, error) {
+		return u.file(ctx, call, dir, name, seen)
+	})
+	if err == nil {
+		u.last = seen
+	}
+	return result, err
+}
+
+// File is one file to upload.
+type File interface {
+	io.ReaderAt
+	io.Closer
+	Size() int64
+}
+
+// UploadImmutable is Upload for files whose names always mean the same bytes, so that what
+// parent holds needn't be read. open gives the others, and may check them as they are read.
+func UploadImmutable(ctx context.Context, store objstore.Store, cluster string, begun, epoch uint64, files []string, open func(name string) (File, error), parent *wire.Checkpoint) (*wire.Checkpoint, error) {
+	return uploadAll(ctx, store, cluster, begun, epoch, files, parent, func(ctx context.Context, call *upload, name string) (*wire.CheckpointFile, error) {
+		if old := call.parent[name]; old != nil {
+			return old, nil
+		}
+		source, err := open(name)
+		if err != nil {
+			return nil, err
+		}
+		defer source.Close()
+		return call.send(ctx, name, source, source.Size())
+	})
+}
+
+func uploadAll(ctx context.Context, store objstore.Store, cluster string, begun, epoch uint64, files []string, parent *wire.Checkpoint,
+	one func(ctx context.Context, call *upload, name string) (*wire.CheckpointFile, error),
+) (*wire.Checkpoint, error) {
 	puts, ctx := errgroup.WithContext(ctx)
 	puts.SetLimit(parallelParts - 1) // One more part is being read.
-	call := upload{
-		puts: puts, last: u.last, seen: map[string]summed{}, parent: map[string]*wire.CheckpointFile{},
-		put: func(part []byte) (string, error) { return u.Store.Put(ctx, cluster, Kind, begun, part) },
+	call := &upload{
+		puts: puts, parent: map[string]*wire.CheckpointFile{},
+		put: func(part []byte) (string, error) { return store.Put(ctx, cluster, Kind, begun, part) },
 	}
 	for _, file := range parent.GetFiles() {
 		call.parent[file.Name] = file
 	}
 	result := &wire.Checkpoint{Id: rand.Text(), Parent: parent.GetId(), Epoch: epoch}
 	for _, name := range files {
-		file, err := call.file(ctx, dir, name)
+		file, err := one(ctx, call, name)
 		if err != nil {
 			return nil, fmt.Errorf("upload %s: %w", name, errors.Join(puts.Wait(), err))
 		}
@@ -84,11 +118,10 @@ func (u *Uploader) Upload(ctx context.Context, cluster string, begun, epoch uint
 	if err := puts.Wait(); err != nil {
 		return nil, fmt.Errorf("upload a checkpoint: %w", err)
 	}
-	u.last = call.seen
 	return result, nil
 }
 
-func (u *upload) file(ctx context.Context, dir, name string) (*wire.CheckpointFile, error) {
+func (u *Uploader) file(ctx context.Context, call *upload, dir, name string, seen map[string]summed) (*wire.CheckpointFile, error) {
 	if !filepath.IsLocal(name) {
 		return nil, errors.New("the name must be relative, and inside the folder")
 	}
@@ -101,26 +134,25 @@ func (u *upload) file(ctx context.Context, dir, name string) (*wire.CheckpointFi
 	if err != nil {
 		return nil, err
 	}
-	file, err := u.reuse(name, source, info)
+	file, err := u.reuse(call.parent[name], source, info)
 	if file == nil && err == nil {
-		file, err = u.send(ctx, name, source, info.Size())
+		file, err = call.send(ctx, name, source, info.Size())
 	}
 	if err != nil {
 		return nil, err
 	}
 	if info.Size() >= rememberFrom {
-		u.seen[name] = summed{info, file.Checksum}
+		seen[name] = summed{info, file.Checksum}
 	}
 	return file, nil
 }
 
 // reuse returns the parent's record of the file, or nil if the file differs.
-func (u *upload) reuse(name string, source *os.File, info os.FileInfo) (*wire.CheckpointFile, error) {
-	old := u.parent[name]
+func (u *Uploader) reuse(old *wire.CheckpointFile, source *os.File, info os.FileInfo) (*wire.CheckpointFile, error) {
 	if old == nil || old.Size != uint64(info.Size()) {
 		return nil, nil
 	}
-	known, ok := u.last[name]
+	known, ok := u.last[old.Name]
 	if !ok || !os.SameFile(known.info, info) || known.info.Size() != info.Size() || !known.info.ModTime().Equal(info.ModTime()) {
 		var err error
 		if known.checksum, err = checksum(source, info.Size()); err != nil {
@@ -134,7 +166,7 @@ func (u *upload) reuse(name string, source *os.File, info os.FileInfo) (*wire.Ch
 }
 
 // send starts the upload of each part, which fills in its name. The checksum is of the very bytes sent.
-func (u *upload) send(ctx context.Context, name string, source *os.File, size int64) (*wire.CheckpointFile, error) {
+func (u *upload) send(ctx context.Context, name string, source io.ReaderAt, size int64) (*wire.CheckpointFile, error) {
 	file := &wire.CheckpointFile{Name: name, Size: uint64(size), Parts: make([]string, (size+partSize-1)/partSize)}
 	hash := sha256.New()
 	for i := range file.Parts {

@@ -1,0 +1,104 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/spur-search/spur/internal/index/shard"
+	"github.com/spur-search/spur/internal/store/checkpoint"
+	"github.com/spur-search/spur/internal/store/scrub"
+	"github.com/spur-search/spur/internal/wait"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// renewPause spaces a replica's attempts at a checkpoint that was asked for.
+const renewPause = time.Second
+
+// checkpoint uploads the replica, unless the newest checkpoint is as new, or it
+// hasn't got past a bad bundle that its checkpoint would then need.
+func (r *replica) checkpoint() error {
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	if err := r.feed.uploading.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.feed.uploading.Release(1)
+	kept, err := r.checkpoints(ctx)
+	if err != nil {
+		return err
+	}
+	var parent *wire.Checkpoint
+	if len(kept.List) > 0 {
+		parent = kept.List[0]
+	}
+	saved, err := r.engine.Save(ctx)
+	if err != nil {
+		return err
+	}
+	defer saved.Release()
+	if saved.Epoch <= max(parent.GetEpoch(), kept.Renewal.GetThrough()) {
+		return nil
+	}
+	if err := r.feed.Catalog.HoldPin(ctx, &wire.PinRequest{Objects: kept.Head}); err != nil {
+		return err
+	}
+	return r.upload(ctx, saved, kept.Head, checkpoint.Without(parent, kept.Renewal.GetBadFiles()), false)
+}
+
+// upload stores a saved state and commits it. The caller has pinned begun.
+func (h *host) upload(ctx context.Context, saved *shard.Saved, begun uint64, parent *wire.Checkpoint, salvaged bool) error {
+	open := func(name string) (checkpoint.File, error) { return saved.Open(name) }
+	uploaded, err := checkpoint.UploadImmutable(ctx, h.feed.Store, h.cluster, begun, saved.Epoch, saved.Files, open, parent)
+	if err != nil {
+		return err
+	}
+	commit := &wire.CommitCheckpoint{Shard: &h.number, Checkpoint: uploaded, Salvaged: salvaged}
+	_, err = h.feed.Catalog.Submit(ctx, &wire.Command{Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: commit}})
+	return err
+}
+
+// askToRenew wakes renewCheckpoints. It never waits.
+func (r *replica) askToRenew() {
+	select {
+	case r.renewals <- struct{}{}:
+	default:
+	}
+}
+
+// renewCheckpoints takes checkpoints out of turn, while the log says that the kept ones can't be relied on.
+func (r *replica) renewCheckpoints() {
+	for {
+		select {
+		case <-r.renewals:
+		case <-r.ctx.Done():
+			return
+		}
+		kept, err := r.checkpoints(r.ctx)
+		if err == nil {
+			why := kept.Renewal
+			if why == nil || !why.ByAnyReplica && !why.Lost && !r.feed.uploads(r.number) {
+				continue
+			}
+			r.attempt("checkpoint", r.checkpoint)
+		}
+		r.askToRenew()
+		wait.Sleep(r.ctx, jitter(renewPause))
+	}
+}
+
+// scrubCheckpoints reads the shard's checkpoints from the store, if this replica is the one that uploads them.
+func (r *replica) scrubCheckpoints() {
+	kept := func() ([]*wire.Checkpoint, error) {
+		if !r.feed.uploads(r.number) {
+			return nil, nil
+		}
+		resp, err := r.checkpoints(r.ctx)
+		return resp.GetList(), err
+	}
+	report := func(id string) error {
+		return r.askForCheckpoints(r.ctx, &wire.RenewCheckpoints{BadFiles: []string{id}})
+	}
+	scrub.Passes(r.ctx, r.feed.ScrubEvery, func() {
+		r.attempt("scrub", func() error { return checkpoint.Scrub(r.ctx, r.feed.Store, r.feed.ScrubEvery, kept, report) })
+	})
+}

@@ -1,0 +1,165 @@
+package node
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spur-search/spur/internal/index/shard"
+	"github.com/spur-search/spur/internal/store/aside"
+	"github.com/spur-search/spur/internal/store/checkpoint"
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/wait"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// restorer makes a host's folder fit to open. It never removes a folder before its
+// replacement is whole, since the folder may have the last good copy of some file.
+type restorer struct {
+	*host
+	// unfit is why the folder's last replica was retired, until the folder is mended or replaced.
+	unfit error
+	// failures counts the times that the folder was found damaged.
+	failures int
+	// strandedSince is when every checkpoint was first found damaged, or zero.
+	strandedSince time.Time
+}
+
+// note takes the reason for which a replica ended.
+func (r *restorer) note(reason error) {
+	switch {
+	case r.ctx.Err() != nil:
+		return
+	case errors.Is(reason, shard.ErrDamaged):
+		r.failures++
+	case isExpired(reason):
+		reason = errTooOld
+	case !errors.Is(reason, errForeign) && !errors.Is(reason, errTooOld) && !errors.Is(reason, errOvertaken):
+		return
+	}
+	discarded.Inc()
+	r.unfit = reason
+}
+
+// prepare returns nil once the folder may be opened.
+func (r *restorer) prepare() (*wire.GetCheckpointsResponse, error) {
+	kept, err := r.checkpoints(r.ctx)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := os.Stat(r.dir); r.unfit == nil && !errors.Is(err, fs.ErrNotExist) {
+		return kept, err
+	}
+	began := time.Now()
+	err = r.repair(kept)
+	if errors.Is(err, checkpoint.ErrDamaged) {
+		return nil, errors.Join(err, r.awaitRepair(kept, time.Since(began)))
+	}
+	r.strandedSince = time.Time{}
+	r.unrestorable.Store(false)
+	if err == nil {
+		r.unfit = nil
+	}
+	return kept, err
+}
+
+func (r *restorer) repair(kept *wire.GetCheckpointsResponse) error {
+	contents, _ := shard.Inspect(r.dir) // It is nil if the folder or its manifest is lost.
+	list := kept.List
+	switch {
+	case errors.Is(r.unfit, errForeign), errors.Is(r.unfit, errTooOld) && contents != nil && r.feed.predatesRecovery(contents.Position):
+		if err := aside.Move(r.dir); err != nil {
+			return err
+		}
+	case errors.Is(r.unfit, errOvertaken) && contents != nil:
+		newer := slices.DeleteFunc(slices.Clone(list), func(c *wire.Checkpoint) bool { return c.Epoch <= contents.Epoch || kept.Renewal.Spoils(c) })
+		if err := r.download(newer); err != nil {
+			slog.Warn("can't restore the newer checkpoint", "shard", r.number, "error", err)
+		}
+		return nil
+	case errors.Is(r.unfit, shard.ErrDamaged) && contents != nil:
+		mended, err := checkpoint.Mend(r.ctx, r.feed.Store, list, r.dir, contents.Needs)
+		if mended > 0 {
+			slog.Info("fetched a replica's bad files again", "shard", r.number, "files", mended)
+			r.failures--
+		}
+		if mended > 0 || err != nil {
+			return err
+		}
+	}
+	if len(list) == 0 {
+		return os.RemoveAll(r.dir) // The whole log is still there.
+	}
+	// If a restored replica goes bad too, the fault may be in the newest checkpoint.
+	if r.failures > 0 && r.failures%2 == 0 {
+		list = slices.Clone(list)
+		slices.Reverse(list)
+	}
+	err := r.download(list)
+	switch {
+	case !errors.Is(err, checkpoint.ErrDamaged):
+		return err
+	case kept.LogFloor == 0:
+		return os.RemoveAll(r.dir)
+	case kept.Renewal.GetLost() && r.unrestorable.Load():
+		return errors.Join(err, r.salvage(kept)) // The next round restores what was salvaged.
+	}
+	return err
+}
+
+// download replaces the folder with the first of these checkpoints that is whole, and reports any that isn't.
+func (r *restorer) download(list []*wire.Checkpoint) error {
+	if len(list) == 0 {
+		return nil
+	}
+	newest := max(list[0].Epoch, list[len(list)-1].Epoch)
+	if err := r.feed.advanced.Until(r.ctx, func() bool { return r.feed.table.Epoch() >= newest }); err != nil {
+		return err
+	}
+	if err := r.feed.restores.Acquire(r.ctx, 1); err != nil {
+		return err
+	}
+	defer r.feed.restores.Release(1)
+	slog.Info("restoring a replica", "shard", r.number, "epoch", list[0].Epoch)
+	bad, err := checkpoint.Replace(r.ctx, r.feed.Store, list, r.dir, r.dir)
+	if len(bad) == 0 {
+		return err
+	}
+	unreported := objstore.Probe(r.ctx, r.feed.Store, r.cluster)
+	if unreported == nil {
+		unreported = r.askForCheckpoints(r.ctx, &wire.RenewCheckpoints{BadFiles: bad, ByAnyReplica: err != nil})
+	}
+	if err != nil && unreported != nil {
+		return unreported // Nothing is known of the checkpoints while the store doesn't work.
+	}
+	return err
+}
+
+// awaitRepair is called when every checkpoint is damaged. It returns when it is worth
+// trying again: at once when another replica has uploaded one.
+func (r *restorer) awaitRepair(tried *wire.GetCheckpointsResponse, took time.Duration) error {
+	if r.strandedSince.IsZero() {
+		r.strandedSince = time.Now()
+	}
+	r.unrestorable.Store(time.Since(r.strandedSince) >= sureAfter)
+	// An attempt may download a whole shard, so most of the time goes to waiting.
+	again := time.Now().Add(max(sureAfter/4, 4*took))
+	for time.Now().Before(again) && wait.Sleep(r.ctx, retryPause) {
+		kept, err := r.checkpoints(r.ctx)
+		if err != nil {
+			return err
+		}
+		if len(kept.List) == 0 || kept.List[0].Id != tried.List[0].Id {
+			r.strandedSince = time.Time{}
+			r.unrestorable.Store(false)
+			break
+		}
+		if kept.Renewal.GetLost() != tried.Renewal.GetLost() {
+			break
+		}
+	}
+	return nil
+}

@@ -1,0 +1,156 @@
+package node
+
+import (
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/wait"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// sureAfter is how long the store must call an object absent or corrupt, while it
+	// serves others, before a replica says that it can't be had.
+	sureAfter = 10 * time.Second
+	// obstacleCheck spaces a blocked replica's questions to the catalog.
+	obstacleCheck = 500 * time.Millisecond
+)
+
+// errUnreadable means that the store answered, and that a slice is absent or corrupt.
+var errUnreadable = errors.New("no good copy of the slice was found")
+
+// obstacle is something that keeps a replica from taking some pushes. The replica gets
+// past it with a checkpoint of another replica, or when the log gives the pushes up.
+type obstacle struct {
+	pushes []*staging
+	// noContent is set if the push was read, and names content that the replica lacks.
+	noContent error
+
+	// Under replica.mu.
+	since time.Time
+	sure  bool
+}
+
+// unsettled returns the pushes that still have to be read.
+func (o *obstacle) unsettled() (pushes []*wire.LostPush) {
+	for _, s := range o.pushes {
+		if !s.abandoned.Load() && s.lostAt.Load() == 0 {
+			pushes = append(pushes, &wire.LostPush{Seq: s.push.Seq, Repo: s.push.Repo})
+		}
+	}
+	return pushes
+}
+
+// meet notes that an obstacle is still there, and reports whether it is new.
+func (r *replica) meet(o *obstacle) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.obstacles[o] {
+		return false
+	}
+	r.obstacles[o], o.since, o.sure = true, time.Now(), false
+	r.obstructed.Fire()
+	return true
+}
+
+// forget is called when an obstacle is gone, or when a failure says nothing about it.
+func (r *replica) forget(o *obstacle) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.obstacles, o)
+}
+
+func (r *replica) listObstacles() []*obstacle {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Collect(maps.Keys(r.obstacles))
+}
+
+// unreadable returns the pushes that the replica is sure that it can't take. The caller holds mu.
+func (r *replica) unreadable() (pushes []*wire.LostPush) {
+	for o := range r.obstacles {
+		if o.sure {
+			pushes = append(pushes, o.unsettled()...)
+		}
+	}
+	return pushes
+}
+
+// clearObstacles looks for a way past the obstacles for as long as there are any.
+func (r *replica) clearObstacles() {
+	for r.obstructed.Until(r.ctx, func() bool { return len(r.listObstacles()) > 0 }) == nil {
+		applied := r.applied.Load()
+		if !wait.Sleep(r.ctx, obstacleCheck) {
+			return
+		}
+		blocked := r.applied.Load() == applied && r.received.Load() > applied
+		r.attempt("repair", func() error { return r.seekWayPast(r.listObstacles(), blocked) })
+	}
+}
+
+func (r *replica) seekWayPast(obstacles []*obstacle, blocked bool) error {
+	var unsettled []*wire.LostPush
+	for _, o := range obstacles {
+		unsettled = append(unsettled, o.unsettled()...)
+	}
+	if len(unsettled) == 0 {
+		return nil
+	}
+	kept, err := r.checkpoints(r.ctx, unsettled...)
+	if err != nil {
+		return err
+	}
+	for _, o := range obstacles {
+		if o.noContent != nil && kept.LastLoss == 0 {
+			return o.noContent // No push was ever given up, so the fault is this replica's own.
+		}
+		for _, s := range o.pushes {
+			if slices.Contains(kept.GivenUp, s.push.Seq) && s.lostAt.Swap(kept.LastLoss) == 0 {
+				slog.Error("going on without a push that is lost", "shard", r.number, "push", s.push.Seq, "repo", s.push.Repo)
+			}
+		}
+	}
+	if len(kept.GivenUp) > 0 {
+		return nil
+	}
+	applied := r.applied.Load()
+	if slices.ContainsFunc(kept.List, func(c *wire.Checkpoint) bool { return c.Epoch > applied && !kept.Renewal.Spoils(c) }) {
+		r.fail(errOvertaken)
+		return nil
+	}
+	through := max(applied, 1)
+	if blocked && (kept.Renewal.GetThrough() < through || !kept.Renewal.GetByAnyReplica()) {
+		if err := r.askForCheckpoints(r.ctx, &wire.RenewCheckpoints{Through: through, ByAnyReplica: true}); err != nil {
+			return err
+		}
+	}
+	return r.confirm(obstacles)
+}
+
+// confirm becomes sure of the obstacles that have lasted, if the store works. If it doesn't, their time starts again.
+func (r *replica) confirm(obstacles []*obstacle) error {
+	down := objstore.Probe(r.ctx, r.feed.Store, r.cluster)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, o := range obstacles {
+		if down != nil {
+			o.since = time.Now()
+		}
+		o.sure = o.noContent != nil || time.Since(o.since) >= sureAfter
+	}
+	return down
+}
+
+// skip leaves a push that was given up with nothing to publish at an epoch.
+func (r *replica) skip(s *staging, epoch uint64) error {
+	// A search from after the publication may be from before the loss, and not withhold the repository.
+	if lostAt := s.lostAt.Load(); epoch < lostAt {
+		r.lastLoss.Store(max(r.lastLoss.Load(), lostAt))
+	}
+	r.engine.Discard(s.push.Seq)
+	return r.engine.Stage(r.ctx, s.push, nil, nil)
+}

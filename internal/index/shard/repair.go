@@ -1,0 +1,127 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/disk"
+	"github.com/spur-search/spur/internal/index/shard/locations"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// NoContentError says that a push names a blob whose content this replica lacks. It is an
+// ErrDamaged, unless an earlier push that brought the content was given up.
+type NoContentError struct {
+	Seq uint64
+	Err error
+}
+
+func (e *NoContentError) Error() string { return e.Err.Error() }
+
+func (e *NoContentError) Unwrap() error { return e.Err }
+
+// Files passes each the operations that would add a repository's files on this shard at an epoch.
+func (s *Shard) Files(epoch uint64, repo uint32, each func(*wire.Op) error) error {
+	return s.read(epoch, func(snap snapshot) error {
+		for at := range snap.stack.LiveIn(epoch, func(r *locations.Run) []uint32 { return r.With(locations.ByRepo, repo) }) {
+			id := at.Blob()
+			op := &wire.Op{Blob: id[:], Path: slices.Clone(at.Path()), Oversized: at.Flags()&locations.Oversized != 0, Attributes: uint64(at.Attributes())}
+			if err := each(op); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// Contents is what a folder's manifest says.
+type Contents struct {
+	Position
+	parts []string
+}
+
+// Needs reports whether the folder needs a file of this name, besides its manifest.
+func (c *Contents) Needs(name string) bool {
+	part, _, _ := strings.Cut(name, ".")
+	return slices.Contains(c.parts, part)
+}
+
+// Inspect reads a folder's manifest, and none of the files that it names.
+func Inspect(dir string) (*Contents, error) {
+	m, err := newestManifest(disk.Local().Path(dir))
+	if err != nil {
+		return nil, err
+	}
+	c := &Contents{Position: m.Position}
+	for _, segment := range m.Segments {
+		c.parts = append(c.parts, segment.Name)
+	}
+	for _, run := range m.Runs {
+		c.parts = append(c.parts, run.Name)
+	}
+	return c, nil
+}
+
+func newestManifest(dir disk.Path) (*manifest, error) {
+	names, err := dir.Disk.List(dir.Name)
+	if err != nil {
+		return nil, err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return !manifestName.MatchString(name) })
+	if len(names) == 0 {
+		return nil, dir.Damaged("it has no manifest")
+	}
+	_, m, err := readManifest(dir.Join(slices.Max(names)))
+	return m, err
+}
+
+// Salvage opens a folder that has lost segments. It ends every location of each repository
+// that had a file in them, and returns those repositories. The shard then answers for no
+// earlier epoch. The error is ErrDamaged if anything else is lost, since the shard
+// can't tell whose locations are gone.
+func Salvage(dir string, table *access.Table) (s *Shard, repos []uint32, err error) {
+	if _, err := Inspect(dir); err != nil {
+		return nil, nil, err
+	}
+	s, err = open(disk.Local().Path(dir), table, true)
+	if err != nil {
+		return nil, nil, err
+	}
+	err = s.call(context.Background(), func(context.Context) error {
+		s.write.Lock()
+		defer s.write.Unlock()
+		repos = s.reposWithoutContent()
+		c := change{Shard: s, step: Step{Position: s.progress.Position, Cleared: repos}}
+		defer func() { letGo(c.made) }()
+		if err := c.prepare(); err != nil {
+			return err
+		}
+		c.commit()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.progress.Floor = max(s.progress.Floor, s.progress.Epoch)
+		return nil
+	})
+	if err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("salvage %s: %w", dir, err), s.Close())
+	}
+	return s, repos, nil
+}
+
+// reposWithoutContent is called with write held.
+func (s *Shard) reposWithoutContent() []uint32 {
+	repos := map[uint32]bool{}
+	every := func(r *locations.Run) []uint32 { return r.Range(locations.ByRepo, 0, math.MaxUint32) }
+	for at := range s.current.stack.LiveIn(latest, every) {
+		if _, _, stored := s.current.find(at.Blob(), at.Tier()); !stored {
+			repos[at.Repo()] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(repos))
+}

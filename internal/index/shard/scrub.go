@@ -1,0 +1,81 @@
+package shard
+
+import (
+	"context"
+	"slices"
+
+	"github.com/spur-search/spur/internal/index/disk"
+)
+
+// scrubPiece is how much a scrub reads between pauses.
+const scrubPiece = 1 << 20
+
+// Scrub reads every stored byte from disk and checks it. That finds what no search would, such as
+// a file that is gone or has changed since it was read into memory, before a restart needs it.
+//
+// After each piece it calls pause, which may be nil, with the piece's size. It holds no file
+// meanwhile, so a slow scrub doesn't keep what a merge has replaced.
+func (s *Shard) Scrub(ctx context.Context, pause func(ctx context.Context, bytes int) error) error {
+	return s.call(ctx, func(ctx context.Context) error {
+		buffer := make([]byte, scrubPiece)
+		for _, part := range s.filesOnDisk() {
+			for _, file := range part.files {
+				for at := int64(0); at < file.Checksums.Size() && part.holdIfKept(); at += scrubPiece {
+					piece := buffer[:min(scrubPiece, file.Checksums.Size()-at)]
+					err := readAfresh(file, piece, at)
+					part.drop()
+					if err == nil && pause != nil {
+						err = pause(ctx, len(piece))
+					}
+					if err != nil {
+						return err
+					}
+				}
+			}
+		}
+		return ctx.Err()
+	})
+}
+
+// DiskBytes returns how much a scrub has to read.
+func (s *Shard) DiskBytes() (size uint64) {
+	for _, file := range s.filesOnDisk().written() {
+		size += uint64(file.Checksums.Size())
+	}
+	return size
+}
+
+// filesOnDisk lists the files of the current version and of the last save. It doesn't hold them.
+func (s *Shard) filesOnDisk() fileSet {
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	s.write.Lock()
+	defer s.write.Unlock()
+	if s.current == nil {
+		return nil
+	}
+	unsaved := slices.DeleteFunc(filesOf(s.current), func(f *storedFiles) bool {
+		return !f.written.Load() || slices.Contains(s.lastSave.files, f)
+	})
+	return slices.Concat(unsaved, s.lastSave.files)
+}
+
+// holdIfKept takes a hold, unless the last one has been dropped.
+func (f *storedFiles) holdIfKept() bool {
+	for holds := f.holds.Load(); holds > 0; holds = f.holds.Load() {
+		if f.holds.CompareAndSwap(holds, holds+1) {
+			return true
+		}
+	}
+	return false
+}
+
+func readAfresh(file disk.Stored, into []byte, at int64) error {
+	reader, err := file.OpenReader()
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	_, err = reader.ReadAt(into, at)
+	return err
+}
