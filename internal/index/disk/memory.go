@@ -16,6 +16,7 @@ type Memory struct {
 func Allocate(size int) *Memory {
 	if size >= minOffHeap {
 		if mapping, err := mmap.MapRegion(nil, size, mmap.COPY, mmap.ANON, 0); err == nil {
+			preferHugePages(mapping)
 			return &Memory{mapping, mapping}
 		}
 	}
