@@ -28,12 +28,14 @@ func pushCommand() *cobra.Command {
 		Long: `Send each PATH to the server: a git repository's HEAD, a plain folder's files,
 or every repository under a folder. Only what the server lacks is uploaded.
 
-A repository is named after the last two parts of its path, and starts private.`,
+A repository under a folder is named by its path from there, and any other by the
+last two parts of its path. It starts private. A name that came from another
+source is refused, unless --repo gives it.`,
 		Example: `  spur push --repo acme/api --wait .
   spur push --public ~/src`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	cmd.Flags().StringVar(&p.repo, "repo", "", "push the one PATH as the repository `OWNER/NAME`")
+	cmd.Flags().StringVar(&p.repo, "repo", "", "push the one PATH as the repository `OWNER/NAME`, even if that came from another source")
 	cmd.Flags().BoolVar(&p.public, "public", false, "let anyone read it; --public=false makes it private; other settings stay")
 	cmd.Flags().BoolVar(&p.wait, "wait", false, "return once it is searchable, not once it is stored")
 	cmd.Flags().BoolVar(&p.json, "json", false, "print a line of JSON for each repository")
@@ -74,7 +76,7 @@ func (p *pushFlags) find(paths []string) (gitpush.Found, error) {
 	if err != nil {
 		return gitpush.Found{}, err
 	}
-	source.Name = p.repo
+	source.NameAs(p.repo)
 	return gitpush.Found{Sources: []*gitpush.Source{source}}, nil
 }
 
@@ -93,6 +95,9 @@ func (p *pushFlags) print(cmd *cobra.Command, result gitpush.Result) error {
 	}
 	if result.Oversized > 0 {
 		what += fmt.Sprintf(", %d over 100 MiB and found by path only", result.Oversized)
+	}
+	if result.Pending {
+		what += "; public once it is searchable"
 	}
 	_, err := fmt.Fprintln(cmd.OutOrStdout(), terminal.Safe(fmt.Sprintf("%s %s: %s", result.Repo, short(result.Commit), what)))
 	return outputError(err)

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/limits"
 	"github.com/spur-search/spur/internal/secret"
 	"github.com/spur-search/spur/internal/sync/mirror"
 )
@@ -44,8 +45,9 @@ func syncCommand() *cobra.Command {
 A SOURCE is a git URL, a folder of repositories, or a file with one URL a line,
 each followed by OWNER/NAME if wished. Files and folders are read again for each pass.
 
-A repository that leaves its file or folder is deleted from the index. One whose
-remote is down, or refuses the credentials, stays as it is.`,
+A repository that leaves its file or folder is deleted from the index, or emptied
+if it has settings to keep. One whose remote is down, or refuses the credentials,
+stays as it is. A name that came from another source is refused, unless --repo gives it.`,
 		Example: `  spur sync --once --public https://github.com/golang/go
   spur sync /srv/git
   spur sync --webhook-listen 127.0.0.1:7080 --webhook-secret-file secret urls.txt`,
@@ -55,9 +57,10 @@ remote is down, or refuses the credentials, stays as it is.`,
 	flags.DurationVar(&s.every, "every", time.Minute, "how often to poll")
 	flags.BoolVar(&s.once, "once", false, "make one pass, wait until it is searchable, and exit")
 	flags.BoolVar(&s.config.Public, "public", false, "make new repositories public; those that exist keep their settings")
+	flags.StringVar(&s.config.Repo, "repo", "", "mirror the one SOURCE as the repository `OWNER/NAME`, even if that came from another source")
 	flags.StringVar(&s.config.Data, "data", "", "the `DIR` for clones, and the record of what was mirrored (default: spur/sync in the user's cache folder)")
 	flags.IntVar(&s.config.MaxDelete, "max-delete", defaultMaxDelete, "delete nothing if more than `N` repositories have left at once")
-	flags.StringVar(&s.listen, "webhook-listen", "", "take GitHub, GitLab and Gitea webhooks at this `ADDRESS`")
+	flags.StringVar(&s.listen, "webhook-listen", "", "take GitHub, GitLab, Gitea and Bitbucket webhooks at this `ADDRESS`")
 	flags.StringVar(&s.secretFile, "webhook-secret-file", "", "the `FILE` with the webhooks' secret")
 	cmd.MarkFlagsRequiredTogether("webhook-listen", "webhook-secret-file")
 	cmd.MarkFlagsMutuallyExclusive("once", "every")
@@ -68,6 +71,14 @@ remote is down, or refuses the credentials, stays as it is.`,
 func (s *syncFlags) run(cmd *cobra.Command, c *client.Client, sources []string) error {
 	if s.every <= 0 || s.config.MaxDelete < 0 {
 		return errors.New("--every must be above 0, and --max-delete at least 0")
+	}
+	if s.config.Repo != "" {
+		if len(sources) > 1 {
+			return errors.New("--repo names one repository, so give one SOURCE")
+		}
+		if err := limits.CheckRepoName(s.config.Repo); err != nil {
+			return err
+		}
 	}
 	if s.config.Data == "" {
 		cache, err := os.UserCacheDir()

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,6 +22,10 @@ import (
 
 // exitGrace is how long git has to remove its lock files once told to stop.
 const exitGrace = 5 * time.Second
+
+// noPrompts keeps git, ssh and Git Credential Manager from asking, on a terminal or in a
+// window. An empty GIT_ASKPASS also overrides core.askPass and SSH_ASKPASS.
+var noPrompts = []string{"GIT_TERMINAL_PROMPT=0", "GIT_ASKPASS=", "SSH_ASKPASS_REQUIRE=never", "GCM_INTERACTIVE=never"}
 
 // Repo is a git directory: a bare repository, or a work tree's .git.
 type Repo struct {
@@ -43,12 +48,15 @@ func Find(path string) (Repo, bool) {
 	if dotGit := filepath.Join(path, ".git"); exists(dotGit) {
 		return Repo{Dir: dotGit}, true
 	}
-	for _, name := range []string{"HEAD", "objects", "refs"} {
-		if !exists(filepath.Join(path, name)) {
-			return Repo{}, false
-		}
+	if !IsBare(path) {
+		return Repo{}, false
 	}
 	return Repo{Dir: path}, true
+}
+
+// IsBare reports whether path is itself a git directory.
+func IsBare(path string) bool {
+	return exists(filepath.Join(path, "HEAD")) && exists(filepath.Join(path, "objects")) && exists(filepath.Join(path, "refs"))
 }
 
 func exists(path string) bool {
@@ -70,7 +78,7 @@ func (r Repo) Command(ctx context.Context, args ...string) *Command {
 		global = append(global, "-c", setting)
 	}
 	cmd := &Command{Cmd: exec.CommandContext(ctx, "git", slices.Concat(global, args)...), verb: args[0]}
-	cmd.Env = slices.Concat(slices.DeleteFunc(cmd.Environ(), namesRepo), r.Env, []string{"GIT_TERMINAL_PROMPT=0", "GIT_ALLOW_PROTOCOL=" + r.Protocols})
+	cmd.Env = slices.Concat(slices.DeleteFunc(cmd.Environ(), namesRepo), r.Env, noPrompts, []string{"GIT_ALLOW_PROTOCOL=" + r.Protocols})
 	cmd.Stderr = &cmd.stderr
 	// In a session of its own, git has no terminal for ssh to prompt on, and its helpers stop with it.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
@@ -130,8 +138,39 @@ func (r Repo) Head(ctx context.Context) (string, error) {
 	if _, born := branches[head]; born {
 		return "", headErr
 	}
+	if err := r.CheckRefs(ctx); err != nil {
+		return "", err
+	}
 	branch, err := DefaultBranch(branches)
 	return branches[branch], err
+}
+
+// CheckRefs finds the damage that git passes over as if those branches had never been there.
+func (r Repo) CheckRefs(ctx context.Context) error {
+	common, err := r.Run(ctx, "rev-parse", "--git-common-dir")
+	if err != nil {
+		return err
+	}
+	// Git always begins this file with a header. A crash or a full disk leaves it empty.
+	packed := filepath.Join(common, "packed-refs")
+	if info, err := os.Stat(packed); err == nil && info.Size() == 0 {
+		return &Error{"refs", packed + " is empty, so branches have been lost; restore it, or remove it if there were none"}
+	}
+	return filepath.WalkDir(filepath.Join(common, "refs"), func(_ string, _ fs.DirEntry, err error) error {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return &Error{"refs", err.Error()}
+		}
+		return nil
+	})
+}
+
+// HasCommit reports whether the repository holds a commit. Any string may be asked about.
+func (r Repo) HasCommit(ctx context.Context, commit string) bool {
+	if !IsID(commit) {
+		return false
+	}
+	_, err := r.Run(ctx, "cat-file", "-e", commit+"^{commit}")
+	return err == nil
 }
 
 // ParseRefs reads lines of an object id and a name into a map by name.

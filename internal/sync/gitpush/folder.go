@@ -14,7 +14,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/sync/git"
 )
 
 const (
@@ -23,6 +26,10 @@ const (
 	timestampGrain = 2 * time.Second
 	// restlessFor is how recently a file was written to count as one that may keep changing.
 	restlessFor = time.Minute
+	// folderPrefix begins the commit of a plain folder.
+	folderPrefix = "folder-"
+	// sampleFiles is how many paths are looked up to tell whether a repository came from a folder.
+	sampleFiles = 16
 )
 
 // errChanged means that a folder changed between being listed and being sent.
@@ -63,7 +70,7 @@ func (f *folder) head(ctx context.Context) (string, error) {
 			fmt.Fprint(sum, time.Now().UnixNano()) // Nobody knows what it will hold, so no later listing may match.
 		}
 	}
-	return fmt.Sprintf("folder-%.16x", sum.Sum(nil)), nil
+	return fmt.Sprintf("%s%.16x", folderPrefix, sum.Sum(nil)), nil
 }
 
 func (f *folder) list(ctx context.Context) ([]entry, error) {
@@ -81,7 +88,7 @@ func (f *folder) list(ctx context.Context) ([]entry, error) {
 			return nil
 		case err != nil:
 			return err
-		case d.IsDir() && (d.Name() == ".git" || isSpurData(path)):
+		case d.IsDir() && (d.Name() == ".git" || isSpurData(path) || git.IsBare(path)):
 			return fs.SkipDir
 		case d.Name() == ".git" || (!info.Mode().IsRegular() && d.Type() != fs.ModeSymlink):
 			return ctx.Err()
@@ -156,13 +163,32 @@ func (f *folder) load(path string) ([]byte, blob.ID, error) {
 // changes always gives the whole tree, where an unchanged file costs only its id.
 func (f *folder) changes(_ context.Context, _, commit string) change {
 	entries := f.entries
-	return change{commit: commit, full: true, files: func(yield func(file, error) bool) {
+	files := func(yield func(file, error) bool) {
 		for _, e := range entries {
 			if !yield(e.file, nil) {
 				return
 			}
 		}
-	}}
+	}
+	return change{commit: commit, full: true, files: files, rules: files}
+}
+
+// resembles reports whether a repository is likely an earlier state of the folder. A folder has no
+// history to prove that, so it is enough that the repository has half of a sample of its paths.
+func (f *folder) resembles(ctx context.Context, c *client.Client, repo *api.Repo) bool {
+	commit, err := f.head(ctx)
+	if err != nil || commit == repo.AcknowledgedCommit {
+		return err == nil
+	}
+	samples, shared := min(len(f.entries), sampleFiles), 0
+	for i := range samples {
+		content, err := c.File(ctx, repo.Name, f.entries[i*len(f.entries)/samples].path, "")
+		if err == nil {
+			shared++
+			_ = content.Close() // Only the path matters.
+		}
+	}
+	return shared > 0 && 2*shared >= samples
 }
 
 func (f *folder) read(_ context.Context, files iter.Seq2[file, error], wanted func(file) bool) iter.Seq2[loaded, error] {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -20,6 +22,8 @@ const (
 	idleShare = 20
 	// retryEvery keeps a source that can't be pushed from being uploaded over and over.
 	retryEvery = 30 * time.Second
+	// damageEvery is how often the server is asked whether a repository needs all its files again.
+	damageEvery = 30 * time.Second
 )
 
 // FollowConfig says what Follow keeps indexed.
@@ -46,6 +50,7 @@ func Follow(ctx context.Context, config FollowConfig) error {
 	f.first(ctx, found)
 	for pause := followEvery; wait.Sleep(ctx, pause); {
 		began := time.Now()
+		f.noteDamage(ctx)
 		changed := f.changed(ctx)
 		pause = max(followEvery, idleShare*time.Since(began))
 		PushAll(ctx, f.Client, changed, Options{}, io.Discard, func(source *Source, result Result, err error) {
@@ -61,6 +66,8 @@ type follower struct {
 	FollowConfig
 	// known is by path.
 	known map[string]*followed
+	// askedAt is when the server was last asked about damage.
+	askedAt time.Time
 }
 
 type followed struct {
@@ -106,13 +113,30 @@ func (f *follower) record(ctx context.Context, source *Source, result Result, er
 	return false
 }
 
+// noteDamage makes the repositories that have lost data due for a push.
+func (f *follower) noteDamage(ctx context.Context) {
+	if time.Since(f.askedAt) < damageEvery {
+		return
+	}
+	f.askedAt = time.Now()
+	status, err := f.Client.Status(ctx)
+	if err != nil {
+		return // It is asked again later.
+	}
+	for _, state := range f.known {
+		if slices.ContainsFunc(status.Damaged, func(name string) bool { return strings.EqualFold(name, state.source.Name) }) {
+			state.pushed = ""
+		}
+	}
+}
+
 // changed returns the sources that need a push. It doesn't call the server.
 func (f *follower) changed(ctx context.Context) []*Source {
 	found, _ := Discover(existing(f.Paths)) // A path that can't be read now may be back for the next pass.
 	var changed []*Source
 	for _, source := range found.Sources {
 		state := f.known[source.Path]
-		if state == nil || state.source.Name != source.Name || state.source.IsGit() != source.IsGit() {
+		if state == nil || state.source.Origin != source.Origin || state.source.IsGit() != source.IsGit() {
 			f.known[source.Path] = &followed{source: source}
 			changed = append(changed, source)
 		} else if state.due(ctx) {

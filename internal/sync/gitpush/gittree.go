@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"maps"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,6 +22,8 @@ const (
 	pipeBuffer = 64 << 10
 	// readAhead is how many files git may be asked for before their turn, so that it never waits for a request.
 	readAhead = 256
+	// maxArguments is the bytes of paths that git is given, well within any system's limit.
+	maxArguments = 64 << 10
 )
 
 // gitTree is the default branch of a git repository.
@@ -28,15 +32,35 @@ type gitTree struct{ repo git.Repo }
 func (g gitTree) head(ctx context.Context) (string, error) { return g.repo.Head(ctx) }
 
 func (g gitTree) changes(ctx context.Context, base, commit string) change {
+	all := g.list(ctx, []string{"ls-tree", "-r", "-z", "--full-tree", commit}, nextEntry)
+	whole := change{commit: commit, full: true, files: all, rules: all}
+	if !git.IsID(base) || len(base) != len(commit) {
+		return whole
+	}
 	// The difference is between two trees, so it serves after a force-push too.
-	// A trial run shows that all of the old tree is still here.
-	diff := []string{"diff-tree", "-r", "-z", "--no-renames", "--ignore-submodules=none", base, commit}
-	if git.IsID(base) && len(base) == len(commit) {
-		if cmd := g.repo.Command(ctx, diff...); cmd.Run() == nil {
-			return change{commit: commit, files: g.list(ctx, diff, nextDifference)}
+	diff := g.list(ctx, []string{"diff-tree", "-r", "-z", "--no-renames", "--ignore-submodules=none", base, commit}, nextDifference)
+	rulePaths, size := map[string]bool{attributesFile: true}, 0
+	for f, err := range diff {
+		// Part of the old tree may be gone. And new rules can change any file's attributes.
+		if err != nil || isAttributesFile(f) {
+			return whole
+		}
+		for dir := path.Dir(f.path); size <= maxArguments; dir = path.Dir(dir) {
+			name := path.Join(dir, attributesFile)
+			if rulePaths[name] {
+				break
+			}
+			rulePaths[name] = true
+			size += len(name)
 		}
 	}
-	return change{commit: commit, full: true, files: g.list(ctx, []string{"ls-tree", "-r", "-z", "--full-tree", commit}, nextEntry)}
+	if size > maxArguments {
+		return change{commit: commit, files: diff, rules: all}
+	}
+	// Asking only for the rules above the changed files keeps a small push small.
+	g.repo.Env = []string{"GIT_LITERAL_PATHSPECS=1"}
+	args := slices.AppendSeq([]string{"ls-tree", "-z", "--full-tree", commit, "--"}, maps.Keys(rulePaths))
+	return change{commit: commit, files: diff, rules: g.list(ctx, args, nextEntry)}
 }
 
 // list yields the files that next reads from a command's output. Submodules are other repositories' business.

@@ -6,8 +6,11 @@
 // put an older state over a newer one. A source that can't be read whole
 // changes nothing.
 //
+// The server keeps each repository's Origin. A source changes neither the files
+// nor the settings of another's repository, unless the user named that.
+//
 // Memory is one file's content, and some 100 bytes for each distinct blob. A
-// plain folder's list of files is held too.
+// plain folder's list of files is held too, and so are the paths that have attributes.
 package gitpush
 
 import (
@@ -57,6 +60,8 @@ type change struct {
 	full   bool
 	// files yields the same files each time.
 	files iter.Seq2[file, error]
+	// rules includes every .gitattributes of the commit that bears on files. It may be nil.
+	rules iter.Seq2[file, error]
 }
 
 // tree is a git repository or a plain folder.
@@ -81,6 +86,8 @@ type loaded struct {
 type Options struct {
 	// Public, if set, changes that one setting of the repository.
 	Public *bool
+	// CreatePublic makes the repository public if this push creates it.
+	CreatePublic bool
 	// Wait returns only once the commit is searchable.
 	Wait bool
 	// Progress, if set, is told the share of files sent so far, from 0 to 1.
@@ -91,6 +98,8 @@ type Options struct {
 type Result struct {
 	Repo   string `json:"repo"`
 	Commit string `json:"commit"`
+	// Origin is the repository's, now.
+	Origin Origin `json:"-"`
 	// Changed is false if the server had the commit already.
 	Changed bool `json:"changed"`
 	Full    bool `json:"full"`
@@ -101,24 +110,32 @@ type Result struct {
 	// Oversized counts the files that can be found by their path only.
 	Oversized  int  `json:"oversized"`
 	Searchable bool `json:"searchable"`
+	// Pending says that it was made public, but shows its new readers nothing until the commit is searchable.
+	Pending bool `json:"pending,omitzero"`
 }
 
-// Push makes the repository source.Name hold what the source holds.
+// Push makes the source's repository hold what the source holds.
 func Push(ctx context.Context, c *client.Client, source *Source, options Options) (Result, error) {
+	if len(source.Aliases) > 0 {
+		if _, err := source.Locate(ctx, c); err != nil {
+			return Result{}, err
+		}
+	}
 	p := pusher{client: c, source: source, options: options}
 	// A repository turns private before new content arrives, and public only after.
+	// The server then hides the replaced commit from the new readers.
 	if options.Public != nil && !*options.Public {
-		if err := p.setPublic(ctx); err != nil && !api.HasCode(err, api.CodeNotFound) {
+		if _, err := source.SetPublic(ctx, c, false); err != nil && !api.HasCode(err, api.CodeNotFound) {
 			return Result{}, err
 		}
 	}
 	result, err := p.pushUntilSettled(ctx)
 	if err == nil && options.Public != nil && *options.Public {
-		err = p.setPublic(ctx)
+		result.Pending, err = p.publish(ctx)
 	}
-	if err == nil && options.Wait && !result.Searchable {
+	if err == nil && options.Wait && (!result.Searchable || result.Pending) {
 		err = p.await(ctx, result.Commit)
-		result.Searchable = err == nil
+		result.Searchable, result.Pending = err == nil, false
 	}
 	return result, err
 }
@@ -131,8 +148,11 @@ type pusher struct {
 	uploadAll bool
 }
 
-func (p *pusher) setPublic(ctx context.Context) error {
-	return p.client.PatchRepo(ctx, p.source.Name, api.RepoPatch{Public: p.options.Public})
+// publish makes the repository public, unless another source has taken it since the push.
+func (p *pusher) publish(ctx context.Context) (pending bool, err error) {
+	own := p.source.Identity
+	own.TakeOver = false
+	return own.SetPublic(ctx, p.client, true)
 }
 
 func (p *pusher) pushUntilSettled(ctx context.Context) (result Result, err error) {
@@ -143,7 +163,7 @@ func (p *pusher) pushUntilSettled(ctx context.Context) (result Result, err error
 		case api.HasCode(err, api.CodeMissingBlobs):
 			// Asking again mostly does. If blobs keep going away, stop relying on any.
 			p.uploadAll, refusedBlobs = refusedBlobs, true
-		case !api.HasCode(err, api.CodeBaseMismatch) && !errors.Is(err, errChanged):
+		case !api.HasCode(err, api.CodeBaseMismatch) && !api.HasCode(err, api.CodeChanged) && !errors.Is(err, errChanged):
 			return result, err
 		}
 	}
@@ -151,30 +171,127 @@ func (p *pusher) pushUntilSettled(ctx context.Context) (result Result, err error
 }
 
 func (p *pusher) attempt(ctx context.Context) (Result, error) {
-	repo, err := p.client.Repo(ctx, p.source.Name)
-	absent := api.HasCode(err, api.CodeNotFound)
-	if absent {
-		repo = &api.Repo{}
-	} else if err != nil {
+	repo, err := Lookup(ctx, p.client, p.source.Name)
+	if err != nil {
 		return Result{}, err
 	}
-	base := repo.AcknowledgedCommit
 	commit, err := p.source.tree.head(ctx)
 	if err != nil {
 		return Result{}, err
 	}
-	result := Result{Repo: p.source.Name, Commit: commit}
-	switch {
-	case commit == "" && absent:
-		result.Searchable = true
-		return result, p.client.PutRepo(ctx, p.source.Name, api.RepoSettings{})
-	case commit == base, commit == "" && base == noCommit:
-		result.Commit, result.Searchable = base, repo.IndexedCommit == base
-		return result, nil
-	case commit == "":
-		return p.send(ctx, base, change{commit: noCommit, full: true, files: func(func(file, error) bool) {}})
+	if repo == nil {
+		return p.create(ctx, commit)
 	}
-	return p.send(ctx, base, p.source.tree.changes(ctx, base, commit))
+	if err := p.source.check(ctx, p.client, repo); err != nil {
+		return Result{}, err
+	}
+	base := repo.AcknowledgedCommit
+	switch {
+	case commit == "" && isBlank(repo):
+		return p.leave(ctx, repo)
+	case commit == "":
+		return p.replace(ctx, repo, change{commit: noCommit, full: true, files: each(nil)})
+	case repo.Damaged:
+		return p.replace(ctx, repo, p.source.tree.changes(ctx, "", commit))
+	case repo.Source == "" && !isBlank(repo):
+		return p.adopt(ctx, repo, commit)
+	case commit == base:
+		return p.leave(ctx, repo)
+	}
+	return p.replace(ctx, repo, p.source.tree.changes(ctx, base, commit))
+}
+
+// create makes the repository. A push alone makes a private one.
+func (p *pusher) create(ctx context.Context, commit string) (Result, error) {
+	repo := &api.Repo{Source: p.source.Origin.String()}
+	if commit == "" || p.options.CreatePublic {
+		settings := api.RepoSettings{Public: p.options.CreatePublic, Source: &repo.Source}
+		if _, err := p.client.CreateRepo(ctx, p.source.Name, settings); err != nil {
+			return Result{}, err
+		}
+	}
+	if commit == "" {
+		return Result{Repo: p.source.Name, Origin: p.source.Origin, Searchable: true}, nil
+	}
+	return p.replace(ctx, repo, p.source.tree.changes(ctx, "", commit))
+}
+
+// leave records the source of a repository that has the commit already.
+func (p *pusher) leave(ctx context.Context, repo *api.Repo) (Result, error) {
+	commit := repo.AcknowledgedCommit
+	result := Result{Repo: p.source.Name, Commit: commit, Origin: p.source.originAfter(repo, false), Searchable: repo.IndexedCommit == commit}
+	return result, p.recordSource(ctx, repo, result.Origin.String())
+}
+
+func (p *pusher) recordSource(ctx context.Context, repo *api.Repo, source string) error {
+	if source == repo.Source {
+		return nil
+	}
+	_, err := p.client.PatchRepoAt(ctx, p.source.Name, repo.Version, api.RepoPatch{Source: &source})
+	return err
+}
+
+// replace sends a change to the commit that repo has.
+func (p *pusher) replace(ctx context.Context, repo *api.Repo, change change) (Result, error) {
+	attributes, err := readAttributes(ctx, p.source.tree, change)
+	if err != nil {
+		return Result{}, err
+	}
+	header := p.header(repo, true)
+	if repo.Source != "" && !header.TakeOver {
+		// Unlike take_over, this fails if another source has had the repository since it was checked.
+		if err := p.recordSource(ctx, repo, header.Source); err != nil {
+			return Result{}, err
+		}
+	}
+	return p.send(ctx, header, change, attributes)
+}
+
+func (p *pusher) header(repo *api.Repo, pushing bool) api.PushHeader {
+	return api.PushHeader{
+		Repo: p.source.Name, Base: &repo.AcknowledgedCommit,
+		Source: p.source.originAfter(repo, pushing).String(), TakeOver: p.source.TakeOver,
+	}
+}
+
+// adopt pushes to a repository that has files but no source. Whatever pushed those didn't
+// send their attributes either, so all are sent again if any has some.
+func (p *pusher) adopt(ctx context.Context, repo *api.Repo, commit string) (Result, error) {
+	whole := p.source.tree.changes(ctx, "", commit)
+	attributes, err := readAttributes(ctx, p.source.tree, whole)
+	if err != nil {
+		return Result{}, err
+	}
+	isNew := commit != repo.AcknowledgedCommit
+	header := p.header(repo, isNew)
+	switch {
+	case len(attributes) == 0 && isNew:
+		return p.replace(ctx, repo, p.source.tree.changes(ctx, repo.AcknowledgedCommit, commit))
+	case len(attributes) == 0:
+		return p.leave(ctx, repo)
+	case isNew:
+		return p.send(ctx, header, whole, attributes)
+	}
+	// The server refuses its current commit with other files, so they arrive under another name first.
+	whole.commit += "+attributes"
+	result, err := p.send(ctx, header, whole, attributes)
+	if err != nil {
+		return Result{}, err
+	}
+	header.Base = &whole.commit
+	renamed, err := p.send(ctx, header, change{commit: commit, files: each(nil)}, nil)
+	result.Commit, result.Searchable = commit, renamed.Searchable
+	return result, err
+}
+
+// Empty takes all files out of a repository, and leaves its settings.
+func Empty(ctx context.Context, c *client.Client, repo *api.Repo, wait bool) error {
+	if isBlank(repo) {
+		return nil
+	}
+	header := api.PushHeader{Repo: repo.Name, Commit: noCommit, Base: &repo.AcknowledgedCommit, Full: true, Source: repo.Source}
+	_, err := c.Push(ctx, client.Push{Header: header, Wait: wait})
+	return err
 }
 
 // noCommit stands for a repository whose last branch was deleted, as it does in git's own protocol.

@@ -28,7 +28,7 @@ func tryPush(t *testing.T, s *pushtest.Server, name, path string, options gitpus
 	if err != nil {
 		return gitpush.Result{}, err
 	}
-	source.Name = name
+	source.NameAs(name)
 	return gitpush.Push(t.Context(), s.Client, source, options)
 }
 
@@ -36,6 +36,8 @@ func push(t *testing.T, s *pushtest.Server, name, path string) gitpush.Result {
 	t.Helper()
 	result, err := tryPush(t, s, name, path, gitpush.Options{})
 	require.NoError(t, err)
+	require.Equal(t, gitpush.Origin{Place: gitpush.LocalPlace(path)}, result.Origin)
+	result.Origin = gitpush.Origin{}
 	return result
 }
 

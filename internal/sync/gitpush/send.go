@@ -23,7 +23,7 @@ type idSet = map[blob.ID]bool
 
 // send goes over the files twice, so that it never holds their list: first to
 // count them and learn which blobs the cluster has, then to stream them.
-func (p *pusher) send(ctx context.Context, base string, change change) (Result, error) {
+func (p *pusher) send(ctx context.Context, header api.PushHeader, change change, attributes map[string]api.Attributes) (Result, error) {
 	count, held, err := p.survey(ctx, change.files)
 	if err != nil {
 		return Result{}, err
@@ -32,7 +32,9 @@ func (p *pusher) send(ctx context.Context, base string, change change) (Result, 
 	lines := func(yield func(api.PushLine, error) bool) {
 		result = Result{Repo: p.source.Name, Commit: change.commit, Changed: true, Full: change.full}
 		for file, err := range p.source.tree.read(ctx, change.files, firstSight(held)) {
-			if !yield(result.line(file), err) {
+			line := result.line(file)
+			line.Attributes = attributes[file.path]
+			if !yield(line, err) {
 				return
 			}
 			if p.options.Progress != nil {
@@ -40,15 +42,12 @@ func (p *pusher) send(ctx context.Context, base string, change change) (Result, 
 			}
 		}
 	}
-	answer, err := p.client.Push(ctx, client.Push{
-		Header: api.PushHeader{Repo: p.source.Name, Commit: change.commit, Base: &base, Full: change.full, Files: count},
-		Lines:  lines,
-		Wait:   p.options.Wait,
-	})
+	header.Commit, header.Full, header.Files = change.commit, change.full, count
+	answer, err := p.client.Push(ctx, client.Push{Header: header, Lines: lines, Wait: p.options.Wait})
 	if err != nil {
 		return Result{}, err
 	}
-	result.Searchable = answer.Searchable
+	result.Origin, result.Searchable = ParseOrigin(header.Source), answer.Searchable
 	return result, nil
 }
 

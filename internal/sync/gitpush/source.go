@@ -1,32 +1,25 @@
 package gitpush
 
 import (
-	"crypto/sha256"
+	"context"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/sync/git"
-)
-
-const (
-	// searchDepth finds src/HOST/GROUP/SUBGROUP/NAME without walking all of a large plain folder.
-	searchDepth = 4
-	// maxNamePart keeps both halves of a name, with their suffixes, within the server's limit.
-	maxNamePart = 80
 )
 
 // Source is a git repository or a plain folder, and the repository that it is
 // pushed to. It is for one goroutine at a time.
 type Source struct {
-	// Name is owner/name on the server.
-	Name string
+	Identity
 	// Path is absolute.
 	Path string
 	tree tree
@@ -46,11 +39,31 @@ func Open(path string) (*Source, error) {
 	if filepath.Base(path) == ".git" {
 		path = filepath.Dir(path)
 	}
-	source := &Source{Name: Name(filepath.Base(filepath.Dir(path)), filepath.Base(path)), Path: path, tree: &folder{root: path}}
+	source := &Source{Path: path, tree: &folder{root: path}}
 	if repo, ok := git.Find(path); ok {
 		source.tree = gitTree{repo}
 	}
+	source.Identity = Identity{
+		Name: shortName(path), Origin: Origin{Place: LocalPlace(path)},
+		Aliases: NamesOfPath(path), ShortNames: ShortNames(path), Holds: HoldsAt(path),
+	}
 	return source, nil
+}
+
+// HoldsAt is the Witness of the repository or folder at path.
+func HoldsAt(path string) Witness {
+	return func(ctx context.Context, c *client.Client, pushed *api.Repo) bool {
+		if strings.HasPrefix(pushed.AcknowledgedCommit, folderPrefix) {
+			return (&folder{root: path}).resembles(ctx, c, pushed)
+		}
+		repo, ok := git.Find(path)
+		return ok && repo.HasCommit(ctx, pushed.AcknowledgedCommit)
+	}
+}
+
+// NameAs makes the source replace the repository of this name, wherever that came from.
+func (s *Source) NameAs(name string) {
+	s.Name, s.Aliases, s.TakeOver = name, nil, true
 }
 
 // IsGit tells a git repository from a plain folder.
@@ -58,25 +71,6 @@ func (s *Source) IsGit() bool {
 	_, ok := s.tree.(gitTree)
 	return ok
 }
-
-var oddCharacters = regexp.MustCompile(`[^\w.+@~-]+`)
-
-// Name makes a valid repository name from any two strings. A part that has to
-// be changed gains a hash of what it was, so that different parts stay different.
-func Name(owner, name string) string {
-	return namePart(owner) + "/" + namePart(strings.TrimSuffix(name, ".git"))
-}
-
-func namePart(part string) string {
-	valid := oddCharacters.ReplaceAllString(part, "-")
-	if valid == part && len(part) <= maxNamePart && strings.Trim(part, ".") != "" {
-		return part
-	}
-	valid = strings.Trim(valid[:min(len(valid), maxNamePart)], "-.")
-	return strings.TrimPrefix(valid+suffix(part), "-")
-}
-
-func suffix(of string) string { return fmt.Sprintf("-%.4x", sha256.Sum256([]byte(of))) }
 
 // Found is what Discover finds.
 type Found struct {
@@ -94,87 +88,92 @@ func (f *Found) LooseNotice() string {
 	return fmt.Sprintf("Left out %s lying beside the repositories, such as %q.\n", english.Plural(len(f.Loose), "file", ""), f.Loose[0])
 }
 
-// Discover opens each path as one source or, if git repositories lie under it,
-// as those and the plain folders beside them. Hidden plain folders there are passed over.
+// Discover opens each path as one source or, if git repositories lie under it, as those and the
+// plain folders beside them, each named by its path from there. Hidden plain folders are passed over.
 func Discover(paths []string) (Found, error) {
 	var found Found
 	for _, path := range paths {
-		source, err := Open(path)
+		root, err := Open(path)
 		if err != nil {
 			return Found{}, err
 		}
-		inside, err := source.split(searchDepth)
+		if root.IsGit() {
+			found.Sources = append(found.Sources, root)
+			continue
+		}
+		inside, err := search(root.Path)
 		if err != nil {
 			return Found{}, err
 		}
-		found.add(inside)
+		if inside.repos == 0 {
+			found.Sources = append(found.Sources, root)
+			continue
+		}
+		found.Loose = append(found.Loose, inside.loose...)
+		for _, path := range inside.paths {
+			source, err := Open(path)
+			if err != nil {
+				continue // It has just gone.
+			}
+			source.Name = nameUnder(root.Path, path)
+			found.Sources = append(found.Sources, source)
+		}
 	}
-	slices.SortFunc(found.Sources, func(a, b *Source) int { return strings.Compare(a.Path, b.Path) })
+	slices.SortStableFunc(found.Sources, func(a, b *Source) int { return strings.Compare(a.Path, b.Path) })
 	found.Sources = slices.CompactFunc(found.Sources, func(a, b *Source) bool { return a.Path == b.Path })
-	found.separateNames()
+	separateNames(found.Sources)
+	introducePeers(found.Sources)
 	return found, nil
 }
 
-func (f *Found) add(more Found) {
-	f.Sources = append(f.Sources, more.Sources...)
-	f.Loose = append(f.Loose, more.Loose...)
+// contents is what lies under a plain folder.
+type contents struct {
+	// paths are of its git repositories, at any depth, and of the plain folders beside them.
+	paths []string
+	loose []string
+	repos int
+	empty bool
 }
 
-// split returns the source itself, unless git repositories lie within depth of it.
-func (s *Source) split(depth int) (Found, error) {
-	whole := Found{Sources: []*Source{s}}
-	if s.IsGit() || depth == 0 {
-		return whole, nil
-	}
-	children, err := os.ReadDir(s.Path)
+func search(dir string) (contents, error) {
+	children, err := os.ReadDir(dir)
 	if err != nil {
-		return Found{}, err
+		return contents{}, err
 	}
-	var parts Found
+	found := contents{empty: len(children) == 0}
 	for _, child := range children {
-		path := filepath.Join(s.Path, child.Name())
-		if strings.HasPrefix(child.Name(), ".") && !isRepo(path) {
-			continue
-		}
+		path := filepath.Join(dir, child.Name())
+		switch {
 		// A link is followed only straight to a repository, so there are no cycles.
-		if !child.IsDir() && (child.Type() != fs.ModeSymlink || !isRepo(path)) {
-			parts.Loose = append(parts.Loose, path)
-			continue
+		case (child.IsDir() || child.Type() == fs.ModeSymlink) && isRepo(path):
+			found.paths = append(found.paths, path)
+			found.repos++
+		case strings.HasPrefix(child.Name(), "."):
+		case !child.IsDir():
+			found.loose = append(found.loose, path)
+		case !isSpurData(path):
+			found.addFolder(path)
 		}
-		source, err := Open(path)
-		if err != nil || isSpurData(path) {
-			continue // It has just gone, or is not for searching.
-		}
-		inside, err := source.split(depth - 1)
-		if err != nil {
-			inside = Found{Sources: []*Source{source}} // Its push will say what is wrong, and spare the others.
-		}
-		parts.add(inside)
 	}
-	if len(children) == 0 && depth < searchDepth {
-		return Found{}, nil // An empty folder is a repository only if the user names it.
+	return found, nil
+}
+
+func (c *contents) addFolder(path string) {
+	inside, err := search(path)
+	switch {
+	case inside.empty:
+		// An empty folder is a repository only if the user names it.
+	case err != nil || inside.repos == 0:
+		// If it can't be read, its push will say so, and spare the others.
+		c.paths = append(c.paths, path)
+	default:
+		c.paths = append(c.paths, inside.paths...)
+		c.loose = append(c.loose, inside.loose...)
+		c.repos += inside.repos
 	}
-	if !slices.ContainsFunc(parts.Sources, (*Source).IsGit) {
-		return whole, nil
-	}
-	return parts, nil
 }
 
 func isRepo(path string) bool {
 	_, ok := git.Find(path)
 	return ok
-}
-
-// separateNames gives a suffix to every source that shares a name. None keeps
-// the plain one, since that repository's readers may not be meant to see it.
-func (f *Found) separateNames() {
-	uses := map[string]int{}
-	for _, source := range f.Sources {
-		uses[strings.ToLower(source.Name)]++
-	}
-	for _, source := range f.Sources {
-		if uses[strings.ToLower(source.Name)] > 1 {
-			source.Name += suffix(source.Path)
-		}
-	}
 }

@@ -34,7 +34,7 @@ func TestDiscover(t *testing.T) {
 	require.NoError(t, os.Symlink(".", src.Join("cycle")))
 
 	names, found := discover(t, src.Path, src.Join("flat"), src.Join("flat/.git"))
-	require.Equal(t, []string{"acme/bare", "src/flat", "acme/api", "src/linked", "src/notes"}, names)
+	require.Equal(t, []string{"acme/bare", "src/flat", "host/acme/api", "src/linked", "src/notes"}, names)
 	require.Equal(t, []string{src.Join("cycle"), src.Join("loose.txt")}, found.Loose)
 
 	names, found = discover(t, src.Join("notes"))
@@ -64,7 +64,7 @@ func TestSourcesThatShareANameAllGetAnother(t *testing.T) {
 	for _, path := range []string{"one/acme/api", "two/acme/API", "two/acme/api.git"} {
 		pushtest.Init(t, root.Join(path))
 	}
-	names, _ := discover(t, root.Path)
+	names, _ := discover(t, root.Join("one"), root.Join("two"))
 	distinct := map[string]bool{}
 	for _, name := range names {
 		require.Regexp(t, `(?i)^acme/api-[0-9a-f]{8}$`, name)

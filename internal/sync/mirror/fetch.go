@@ -23,12 +23,14 @@ const (
 type clone struct {
 	git.Repo
 	url string
+	// folder is the remote's, if it is on this machine.
+	folder string
 }
 
 func (t target) clone() clone {
 	config, env := t.remote.credentials()
-	return clone{url: t.remote.url, Repo: git.Repo{
-		Dir:       filepath.Join(t.from.dir, t.key()+cloneSuffix),
+	return clone{url: t.remote.url, folder: t.remote.folder, Repo: git.Repo{
+		Dir:       t.record.cloneDir(),
 		Protocols: "http:https:ssh:git:file",
 		Config:    append(config, "http.lowSpeedLimit=1", "http.lowSpeedTime=60", "gc.autoDetach=false", "gc.pruneExpire=now"),
 		Env:       env,
@@ -72,6 +74,12 @@ func (c clone) remoteHead(ctx context.Context) (ref, commit string, err error) {
 	refs := git.ParseRefs(listing)
 	if commit, ok := refs["HEAD"]; ok {
 		return "HEAD", commit, nil
+	}
+	// Git lists no branch that it has lost, and says nothing. Only on this machine can that be seen.
+	if local, ok := git.Find(c.folder); ok && c.folder != "" {
+		if err := local.CheckRefs(ctx); err != nil {
+			return "", "", err
+		}
 	}
 	if len(refs) == 0 {
 		return "", "", c.confirmEmpty(ctx)
@@ -117,6 +125,28 @@ func (c clone) fetch(ctx context.Context, ref string) error {
 	// The old commit must outlive the fetch, as the base of the next push; tidy comes after that.
 	_, err := c.Run(ctx, "fetch", "--quiet", "--depth=1", "--no-tags", "--no-auto-gc", "--no-recurse-submodules", "--", c.url, "+"+ref+":"+branch)
 	return err
+}
+
+// remoteHas reports whether the remote holds a commit. Only a fetch can tell, and only into an empty clone.
+func (c clone) remoteHas(ctx context.Context, commit string) (bool, error) {
+	if !git.IsID(commit) {
+		return false, nil
+	}
+	dir, err := os.MkdirTemp(filepath.Dir(c.Dir), "probe-")
+	if err != nil {
+		return false, err
+	}
+	defer os.RemoveAll(dir)
+	c.Dir = dir
+	if err := c.create(ctx, commit); err != nil {
+		return false, err
+	}
+	if c.fetch(ctx, commit) == nil {
+		return true, nil
+	}
+	// A refusal counts only from a remote that answers.
+	_, _, err = c.remoteHead(ctx)
+	return false, err
 }
 
 // tidy drops old commits once enough have gathered, so a clone stays near the size of one.

@@ -2,9 +2,9 @@
 // bare repositories, by polling and by webhooks.
 //
 // A failure is never taken for a deletion. A repository leaves the index only
-// if this mirror pushed it, and then it left its list or folder, or its host
-// said in a signed webhook that it was deleted. Credentials in URLs reach only
-// the git processes that need them.
+// if this mirror pushed it, and then it left its list or folder, or if its host
+// said in a signed webhook that it was deleted. The mirror makes nothing public
+// that has been private. Credentials in URLs reach only the git processes that need them.
 package mirror
 
 import (
@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -23,7 +22,6 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
-	"github.com/spur-search/spur/internal/sync/git"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
@@ -32,9 +30,11 @@ type Config struct {
 	Client *client.Client
 	// Sources are git URLs, files that list them, and folders of repositories.
 	Sources []string
+	// Repo, if set, is the repository that the only source replaces, wherever that came from.
+	Repo string
 	// Data is a folder for clones, and for the record of what was pushed.
 	Data string
-	// Public makes public the repositories that the mirror creates.
+	// Public makes public the repositories that are new to the server.
 	Public bool
 	// Wait counts a push as done only once it is searchable.
 	Wait bool
@@ -49,6 +49,7 @@ type Mirror struct {
 	sources []*source
 	locks   []*flock.Flock
 	jobs    *scheduler
+	records ledger
 	// plan is the last one that could be made.
 	plan     atomic.Pointer[plan]
 	failures atomic.Int64
@@ -59,7 +60,7 @@ func Open(ctx context.Context, config Config) (_ *Mirror, err error) {
 	if config.Data, err = filepath.Abs(config.Data); err != nil {
 		return nil, err
 	}
-	m := &Mirror{config: config}
+	m := &Mirror{config: config, records: ledger{records: map[*record]bool{}}}
 	m.jobs = newScheduler(ctx, gitpush.Workers(), m.failed)
 	for _, arg := range config.Sources {
 		if err := m.add(arg); err != nil {
@@ -67,13 +68,38 @@ func Open(ctx context.Context, config Config) (_ *Mirror, err error) {
 			return nil, err
 		}
 	}
-	first, err := makePlan(m.sources)
-	if err != nil {
+	if err := m.start(); err != nil {
 		m.Close()
 		return nil, err
 	}
-	m.plan.Store(&first)
 	return m, nil
+}
+
+// start loads the records, and makes the first plan.
+func (m *Mirror) start() error {
+	listed, err := listTargets(m.sources)
+	if err != nil {
+		return err
+	}
+	for _, s := range m.sources {
+		if err := upgradeMarks(s, listed); err != nil {
+			return err
+		}
+		records, err := loadRecords(s.dir)
+		if err != nil {
+			return err
+		}
+		m.records.add(records...)
+	}
+	return m.adoptPlan(listed)
+}
+
+func (m *Mirror) adoptPlan(listed []target) error {
+	p, err := makePlan(listed, &m.records)
+	if err == nil {
+		m.plan.Store(p)
+	}
+	return err
 }
 
 func (m *Mirror) add(arg string) error {
@@ -130,80 +156,41 @@ func (m *Mirror) Run(every time.Duration) {
 }
 
 func (m *Mirror) pass() {
-	var gone []target
-	current, err := makePlan(m.sources)
-	if err == nil {
-		m.plan.Store(&current)
-		gone, err = m.departures(current)
-	}
+	gone, err := m.replan()
 	if err != nil {
 		m.failures.Add(1)
 		m.config.Log.Error("deleting nothing in this pass", "error", err)
 	}
-	current = *m.plan.Load()
-	for _, t := range gone {
-		m.jobs.poll(t, m.remove)
+	for _, r := range gone {
+		s := r.get()
+		m.jobs.poll(job{record: r, name: s.Name, origin: s.Key, do: func(ctx context.Context) error { return m.withdraw(ctx, r) }})
 	}
-	for _, key := range slices.Sorted(maps.Keys(current)) {
-		m.jobs.poll(current[key], m.sync)
+	for _, t := range m.plan.Load().targets {
+		m.jobs.poll(m.syncJob(t))
 	}
 }
 
-func (m *Mirror) failed(t target, err error) {
+// replan reads the sources again, and returns what has left them. If it fails, the last plan stays.
+func (m *Mirror) replan() (gone []*record, err error) {
+	listed, err := listTargets(m.sources)
+	if err != nil {
+		return nil, err
+	}
+	if err := m.adoptPlan(listed); err != nil {
+		return nil, err
+	}
+	return m.departures(m.plan.Load())
+}
+
+func (m *Mirror) syncJob(t target) job {
+	return job{record: t.record, name: t.name, origin: t.origin(), do: func(ctx context.Context) error { return m.sync(ctx, t) }}
+}
+
+func (m *Mirror) failed(j job, err error) {
 	m.failures.Add(1)
-	m.config.Log.Warn("not in step; the index keeps what it has", "repo", t.name, "from", t.origin(), "error", err)
-}
-
-// sync brings one repository in step.
-func (m *Mirror) sync(ctx context.Context, t target) error {
-	if t.path != "" {
-		_, err := m.push(ctx, t, t.path)
-		return err
+	log := m.config.Log.With("repo", j.name, "from", j.origin, "error", err)
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Hint != "" {
+		log = log.With("hint", refusal.Hint)
 	}
-	clone := t.clone()
-	if err := clone.update(ctx); err != nil {
-		return err
-	}
-	changed, err := m.push(ctx, t, clone.Dir)
-	if _, damaged := errors.AsType[*git.Error](err); (damaged || errors.Is(err, gitpush.ErrNoContent)) && ctx.Err() == nil {
-		return errors.Join(err, os.RemoveAll(clone.Dir))
-	}
-	if err != nil || !changed {
-		return err
-	}
-	return clone.tidy(ctx)
-}
-
-func (m *Mirror) push(ctx context.Context, t target, path string) (changed bool, err error) {
-	repo, err := gitpush.Open(path)
-	if err != nil {
-		return false, err
-	}
-	if !repo.IsGit() {
-		return false, fmt.Errorf("%s is no longer a git repository", path)
-	}
-	repo.Name = t.name
-	if m.config.Public && !t.owned() {
-		if err := m.createPublic(ctx, t.name); err != nil {
-			return false, err
-		}
-	}
-	result, err := gitpush.Push(ctx, m.config.Client, repo, gitpush.Options{Wait: m.config.Wait})
-	if err != nil {
-		return false, err
-	}
-	if result.Changed {
-		m.config.Log.Info("pushed", "repo", t.name, "commit", result.Commit, "files", result.Files, "bytes", result.Bytes)
-	}
-	return result.Changed, t.own()
-}
-
-// createPublic leaves a repository that exists as it is, so that an admin's
-// choice to make it private outlasts even the loss of the data folder.
-func (m *Mirror) createPublic(ctx context.Context, name string) error {
-	_, err := m.config.Client.Repo(ctx, name)
-	if api.HasCode(err, api.CodeNotFound) {
-		return m.config.Client.PutRepo(ctx, name, api.RepoSettings{Public: true})
-	}
-	return err
+	log.Warn("not in step; the index keeps what it has")
 }

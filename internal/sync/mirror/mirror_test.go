@@ -226,7 +226,7 @@ func TestDamagedCloneMendsItself(t *testing.T) {
 	repo := w.repo("o/r", files{"a": "1"})
 	w.list("o/r")
 	w.syncsTo("o/r", files{"a": "1"})
-	clones, err := filepath.Glob(w.home.Join("data/*/o/r.git"))
+	clones, err := filepath.Glob(w.home.Join("data/*/*.git"))
 	require.NoError(t, err)
 	for _, junk := range []string{"shallow.lock", "HEAD", "refs/heads/main"} {
 		require.NoError(t, os.WriteFile(filepath.Join(clones[0], junk), []byte("junk"), 0o600))
@@ -262,4 +262,51 @@ func TestCredentialsAreUsedButNeverWritten(t *testing.T) {
 		require.NotContains(t, path+string(content), "hunter2")
 		return err
 	}))
+}
+
+func TestRemotesThatWantOneNameHoldUpNoOthers(t *testing.T) {
+	w := newWorld(t)
+	w.repo("o/r", files{"a": "first"})
+	w.repo("o/_git/r", files{"a": "second"})
+	w.repo("o/other", files{"a": "other"})
+	w.list("o/r", "o/_git/r", "o/other")
+	require.Error(t, w.once())
+	require.Contains(t, w.log(), "would both be")
+	require.Nil(t, w.spur.Files("o/r"))
+	require.NotNil(t, w.spur.Files("o/other"))
+
+	w.list("o/r", "o/other")
+	w.syncsTo("o/r", files{"a": "first"})
+	w.list("o/_git/r", "o/r", "o/other")
+	require.Error(t, w.once())
+	require.Equal(t, files{"a": "first"}, w.spur.Files("o/r"))
+}
+
+func TestANameInTheListFollowsItsLine(t *testing.T) {
+	w := newWorld(t)
+	w.repo("o/r", files{"a": "first"})
+	w.repo("moved/r", files{"a": "second"})
+	w.list("o/r")
+	w.syncsTo("o/r", files{"a": "first"})
+	require.NoError(t, w.spur.Client.PatchRepo(t.Context(), "o/r", api.RepoPatch{Readers: &[]string{"user:ann"}}))
+	for _, step := range []struct{ line, want string }{{"o/r o/r", "first"}, {"moved/r o/r", "second"}, {"o/r o/r", "first"}, {"o/r", "first"}} {
+		w.list(step.line)
+		w.syncsTo("o/r", files{"a": step.want})
+	}
+	repo, err := w.spur.Client.Repo(t.Context(), "o/r")
+	require.NoError(t, err)
+	require.Equal(t, []string{"user:ann"}, repo.Readers)
+
+	w.home.Write(files{"other list": w.url + "/moved/r o/r"})
+	w.config.Sources = []string{w.home.Join("other list")}
+	require.Error(t, w.once(), "another list's line takes nothing over")
+}
+
+func TestRepositoryThatLostDataIsSentAgain(t *testing.T) {
+	w := newWorld(t)
+	w.repo("o/r", files{"a": "1"})
+	w.list("o/r")
+	w.syncsTo("o/r", files{"a": "1"})
+	w.spur.Damage("o/r")
+	w.syncsTo("o/r", files{"a": "1"})
 }

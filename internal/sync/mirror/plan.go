@@ -1,130 +1,29 @@
 package mirror
 
 import (
-	"crypto/sha256"
-	"errors"
+	"cmp"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
-	"github.com/spur-search/spur/internal/limits"
-	"github.com/spur-search/spur/internal/search/text"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
-// maxList holds a million URLs.
-const maxList = 128 << 20
-
-// source is what the user named: a URL, a file of URLs, or a folder of repositories.
-type source struct {
-	// label has no credentials, so a changed password leaves it the same source.
-	label string
-	// dir holds what is kept about its repositories.
-	dir  string
-	list func() ([]target, error)
+// plan is what a pass works from.
+type plan struct {
+	// targets are the repositories to keep in step. Each has a record of its own.
+	targets []target
+	// unlisted are the records that no target has.
+	unlisted []*record
+	// moved are those, and the records of repositories that their host has renamed.
+	// A new target may be one of them under another name.
+	moved []*record
 }
 
-// target is a repository to keep in step.
-type target struct {
-	name string
-	// Either remote is set, or path is that of a repository on this machine.
-	remote remote
-	path   string
-	from   *source
-}
-
-// key is the name as the server compares it.
-func (t target) key() string { return strings.ToLower(t.name) }
-
-func (t target) origin() string { return t.remote.url + t.path }
-
-func newSource(arg string, config Config) (*source, error) {
-	path, err := filepath.Abs(arg)
-	if err != nil {
-		return nil, err
-	}
-	s := &source{label: path}
-	switch info, statErr := os.Stat(path); {
-	case statErr == nil && info.IsDir():
-		s.list = func() ([]target, error) { return readFolder(path) }
-	case statErr == nil && info.Mode().IsRegular():
-		s.list = func() ([]target, error) { return readList(path) }
-	case statErr == nil:
-		return nil, fmt.Errorf("%s is not a regular file, so it can't be read again for each pass", arg)
-	case !strings.ContainsAny(arg, ":@"):
-		return nil, statErr
-	default:
-		r, err := parseRemote(arg)
-		if err != nil {
-			return nil, err
-		}
-		s.label, s.list = r.url, func() ([]target, error) { return []target{{name: r.name(), remote: r}}, nil }
-	}
-	s.dir = filepath.Join(config.Data, fmt.Sprintf("%.8x", sha256.Sum256([]byte(config.Client.Server()+"\n"+s.label))))
-	return s, nil
-}
-
-func readFolder(path string) ([]target, error) {
-	found, err := gitpush.Discover([]string{path})
-	var targets []target
-	for _, repo := range found.Sources {
-		if repo.IsGit() {
-			targets = append(targets, target{name: repo.Name, path: repo.Path})
-		}
-	}
-	return targets, err
-}
-
-func readList(path string) ([]target, error) {
-	if info, err := os.Stat(path); err == nil && info.Size() > maxList {
-		return nil, fmt.Errorf("%s is over %d MiB; is it a list of git URLs?", path, maxList>>20)
-	}
-	raw, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	list := text.Decode(raw)
-	if list.Binary {
-		return nil, fmt.Errorf("%s is not text; save the list as UTF-8", path)
-	}
-	var targets []target
-	for i, line := range strings.Split(strings.ReplaceAll(string(list.Bytes), "\r", "\n"), "\n") {
-		fields := strings.Fields(line)
-		if comment := slices.IndexFunc(fields, func(f string) bool { return f[0] == '#' }); comment >= 0 {
-			fields = fields[:comment]
-		}
-		if len(fields) == 0 {
-			continue
-		}
-		t, err := parseLine(fields)
-		if err != nil {
-			return nil, fmt.Errorf("%s, line %d: %w", path, i+1, err)
-		}
-		targets = append(targets, t)
-	}
-	return targets, nil
-}
-
-// parseLine reads "URL [OWNER/NAME]".
-func parseLine(fields []string) (target, error) {
-	r, err := parseRemote(fields[0])
-	if err != nil || len(fields) == 1 {
-		return target{name: r.name(), remote: r}, err
-	}
-	if len(fields) > 2 || limits.CheckRepoName(fields[1]) != nil {
-		return target{}, errors.New("only a repository name such as acme/api, or a # comment, may follow the URL")
-	}
-	return target{name: fields[1], remote: r}, nil
-}
-
-// plan is every repository to keep in step, by key.
-type plan map[string]target
-
-// makePlan fails as a whole, so that nothing is deleted for a list that was only partly understood.
-func makePlan(sources []*source) (plan, error) {
-	p := plan{}
+// listTargets fails as a whole, so that nothing is deleted for a list that was only partly understood.
+func listTargets(sources []*source) ([]target, error) {
+	var all []target
+	seen, named := map[string]bool{}, map[string]target{}
 	for _, s := range sources {
 		targets, err := s.list()
 		if err != nil {
@@ -135,18 +34,128 @@ func makePlan(sources []*source) (plan, error) {
 			return nil, fmt.Errorf("%s holds no git repositories; to remove the last one from the index, use 'spur repo delete'", s.label)
 		}
 		for _, t := range targets {
+			if seen[t.id()] {
+				continue
+			}
+			seen[t.id()] = true
+			if other, taken := named[strings.ToLower(t.name)]; taken && t.named {
+				return nil, errSameName(other, t)
+			}
+			if t.named {
+				named[strings.ToLower(t.name)] = t
+			}
 			t.from = s
-			other, taken := p[t.key()]
-			if !taken {
-				p[t.key()] = t
-			} else if !t.sameRepo(other) {
-				return nil, fmt.Errorf("%s and %s would both be %s; in a list, put another OWNER/NAME after one of them", other.origin(), t.origin(), t.name)
+			all = append(all, t)
+		}
+	}
+	return all, nil
+}
+
+func errSameName(a, b target) error {
+	return fmt.Errorf("%s and %s would both be %s; in a list, put another OWNER/NAME after one of them", a.origin(), b.origin(), b.name)
+}
+
+// makePlan gives each target its record, and so the name that it has had so far.
+func makePlan(listed []target, records *ledger) (*plan, error) {
+	byKey := map[string][]*record{}
+	for _, r := range records.all() {
+		byKey[r.get().Key] = append(byKey[r.get().Key], r)
+	}
+	p := &plan{}
+	taken := map[*record]bool{}
+	var fresh []target
+	// Those with a given name choose first.
+	for _, named := range []bool{true, false} {
+		for _, t := range listed {
+			if t.named == named && !p.addKnown(t, byKey[t.key()], taken) && !repeats(t, byKey[t.key()]) {
+				fresh = append(fresh, t)
 			}
 		}
 	}
+	unlisted := map[string]*record{}
+	for _, r := range records.all() {
+		if !taken[r] {
+			unlisted[strings.ToLower(cmp.Or(r.get().Name, r.path))] = r
+			p.unlisted = append(p.unlisted, r)
+		}
+	}
+	for _, t := range fresh {
+		t.record = newRecord(t.from.dir, t.id(), state{Key: t.key(), Named: t.named, Path: t.path})
+		records.add(t.record)
+		p.targets = append(p.targets, t)
+		if old := unlisted[strings.ToLower(t.name)]; old != nil && t.named {
+			if err := p.inherit(t, old, records); err != nil {
+				return nil, err
+			}
+		}
+	}
+	p.moved = slices.Clone(p.unlisted)
+	for _, t := range p.targets {
+		if t.record.get().Host.MovedTo != "" {
+			p.moved = append(p.moved, t.record)
+		}
+	}
+	p.separate()
 	return p, nil
 }
 
-func (t target) sameRepo(other target) bool {
-	return t.path == other.path && t.remote.host == other.remote.host && t.remote.path == other.remote.path
+// addKnown adds the target once for each record that is its own, and reports whether any is.
+// There are several only where an earlier release pushed one repository under two names.
+func (p *plan) addKnown(t target, candidates []*record, taken map[*record]bool) (known bool) {
+	for _, r := range candidates {
+		s := r.get()
+		fits := r.is(t) || strings.EqualFold(s.Name, t.name) || (!t.named && !s.Named)
+		if taken[r] || !fits {
+			continue
+		}
+		own := t
+		own.record, own.name = r, cmp.Or(s.Name, t.name)
+		p.targets = append(p.targets, own)
+		taken[r], known = true, true
+	}
+	return known
+}
+
+// repeats reports a target whose repository another line of the list has, under the same name.
+func repeats(t target, candidates []*record) bool {
+	return slices.ContainsFunc(candidates, func(r *record) bool { return r.is(t) || strings.EqualFold(r.get().Name, t.name) })
+}
+
+// inherit hands a repository to the URL that the user has put before its name.
+func (p *plan) inherit(t target, old *record, records *ledger) error {
+	was := old.get()
+	err := t.record.update(func(s *state) {
+		s.Name, s.Replaces, s.Adopt = was.Name, cmp.Or(was.Place, was.Replaces), was.Adopt
+	})
+	if err != nil {
+		return err
+	}
+	p.unlisted = slices.DeleteFunc(p.unlisted, func(r *record) bool { return r == old })
+	return records.forget(old)
+}
+
+// separate deals with new targets that want another's name. None gets it, since the
+// readers of that name may be meant for either. A folder on this machine takes its whole path instead.
+func (p *plan) separate() {
+	byName, peers := map[string][]int{}, map[string][]gitpush.Witness{}
+	for i, t := range p.targets {
+		byName[strings.ToLower(t.name)] = append(byName[strings.ToLower(t.name)], i)
+		short := strings.ToLower(t.shortNames()[0])
+		peers[short] = append(peers[short], t.holds())
+	}
+	for i := range p.targets {
+		t := &p.targets[i]
+		t.peers = peers[strings.ToLower(t.shortNames()[0])]
+		if t.named || t.record.get().Name != "" {
+			continue
+		}
+		for _, other := range byName[strings.ToLower(t.name)] {
+			if p.targets[other].key() != t.key() {
+				t.clash = errSameName(p.targets[other], *t)
+			}
+		}
+		if t.clash != nil && t.remote.host == "" {
+			t.name, t.clash = gitpush.Name(strings.Split(t.hostPath(), "/")...), nil
+		}
+	}
 }

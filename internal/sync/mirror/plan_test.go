@@ -12,9 +12,9 @@ func planOf(t *testing.T, list string) (map[string]string, error) {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "urls")
 	require.NoError(t, os.WriteFile(path, []byte(list), 0o600))
-	p, err := makePlan([]*source{{list: func() ([]target, error) { return readList(path) }}})
+	targets, err := listTargets([]*source{{list: func() ([]target, error) { return readList(path) }}})
 	urls := map[string]string{}
-	for _, target := range p {
+	for _, target := range targets {
 		urls[target.name] = target.origin()
 	}
 	return urls, err
@@ -33,7 +33,7 @@ func TestList(t *testing.T) {
 	require.Equal(t, map[string]string{
 		"acme/api":             "https://git.example/acme/api.git",
 		"other/api":            "https://other.example/acme/api/",
-		"sub/deep":             "ssh://git@git.example:2222/group/sub/deep.git",
+		"group/sub/deep":       "ssh://git@git.example:2222/group/sub/deep.git",
 		"git.example/alone":    "git://git.example/alone.git",
 		"git/local":            "/srv/git/local.git",
 		"git/my-repo-fc8ee3fa": "file:///srv/git/my%20repo",
@@ -54,6 +54,6 @@ func TestBadLineIsNamedButNotRepeated(t *testing.T) {
 }
 
 func TestTwoRemotesMayNotShareAName(t *testing.T) {
-	_, err := planOf(t, "https://one.example/acme/api\nhttps://two.example/Acme/API")
+	_, err := planOf(t, "https://one.example/a/b acme/api\nhttps://two.example/a/b Acme/API")
 	require.ErrorContains(t, err, "would both be")
 }

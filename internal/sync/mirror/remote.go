@@ -2,9 +2,11 @@ package mirror
 
 import (
 	"errors"
+	"net"
 	"net/url"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/spur-search/spur/internal/sync/gitpush"
@@ -15,7 +17,11 @@ type remote struct {
 	url string
 	// host has no port, and path no ".git" or outer slashes. Both are as webhooks name a repository.
 	host, path string
-	login      *url.Userinfo
+	// port is empty if it is the protocol's usual one.
+	port string
+	// folder is where it is, if that is on this machine.
+	folder string
+	login  *url.Userinfo
 }
 
 // scpLike is git's short form for ssh, [user@]host:path.
@@ -35,12 +41,21 @@ func parseRemote(text string) (remote, error) {
 		return remote{}, err
 	}
 	r.host = strings.ToLower(r.host)
-	r.path = strings.Trim(strings.TrimSuffix(strings.TrimRight(r.path, "/"), ".git"), "/")
+	if r.host == "" {
+		r.folder = path.Clean(r.path)
+	}
+	r.path = trimPath(r.path)
 	if r.path == "" || strings.ContainsAny(r.path, `,;"`) { // The second is a spreadsheet's row.
 		return remote{}, errNotURL
 	}
 	return r, nil
 }
+
+func trimPath(path string) string {
+	return strings.Trim(strings.TrimSuffix(strings.TrimRight(path, "/"), ".git"), "/")
+}
+
+var usualPorts = map[string]string{"http": "80", "https": "443", "ssh": "22", "git": "9418"}
 
 func (r *remote) parseURL(text string) error {
 	u, err := url.Parse(text)
@@ -61,11 +76,40 @@ func (r *remote) parseURL(text string) error {
 		return errNotURL
 	}
 	r.url, r.host, r.path = u.String(), u.Hostname(), u.Path
+	if u.Port() != usualPorts[u.Scheme] {
+		r.port = u.Port()
+	}
 	return nil
 }
 
-// name is the last two parts of the path, or the host and its only part.
+// key is the same for a repository by any protocol and login.
+func (r remote) key() string {
+	if r.port != "" {
+		return gitpush.RemotePlace(net.JoinHostPort(r.host, r.port), r.path)
+	}
+	return gitpush.RemotePlace(r.host, r.path)
+}
+
+// name is the whole path on its host. A folder on this machine has no such root, and takes its short name.
 func (r remote) name() string {
+	parts := strings.FieldsFunc(r.path, func(c rune) bool { return c == '/' })
+	// Azure DevOps has ORG/PROJECT/_git/NAME, and v3/ORG/PROJECT/NAME by ssh.
+	if last := len(parts) - 1; last > 0 && parts[last-1] == "_git" {
+		parts = slices.Delete(parts, last-1, last)
+	} else if parts[0] == "v3" && (r.host == "ssh.dev.azure.com" || r.host == "vs-ssh.visualstudio.com") {
+		parts = parts[1:]
+	}
+	switch {
+	case r.host == "" || len(parts) == 0:
+		return r.shortName()
+	case len(parts) == 1:
+		return gitpush.Name(r.host, parts[0])
+	}
+	return gitpush.Name(parts...)
+}
+
+// shortName is the last two parts of the path, or the host and its only part.
+func (r remote) shortName() string {
 	folder, base := path.Split(r.path)
 	if folder == "" {
 		return gitpush.Name(r.host, base)

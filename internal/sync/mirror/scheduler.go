@@ -5,7 +5,13 @@ import (
 	"sync"
 )
 
-type job func(context.Context, target) error
+// job is work on one repository.
+type job struct {
+	record *record
+	// name and origin are for the log.
+	name, origin string
+	do           func(context.Context) error
+}
 
 // scheduler runs one job at a time for each repository, so there is at most a
 // goroutine for each. Polls and webhooks have slots of their own: remotes that
@@ -14,50 +20,50 @@ type scheduler struct {
 	ctx                  context.Context
 	stop                 context.CancelFunc
 	pollSlots, hookSlots chan struct{}
-	failed               func(target, error)
+	failed               func(job, error)
 
 	mu sync.Mutex
-	// busy has the key of each repository with a job, and the job to run after it, if any.
-	busy map[string]func()
+	// busy has the record of each repository with a job, and the job to run after it, if any.
+	busy map[*record]func()
 	idle sync.Cond
 }
 
-func newScheduler(ctx context.Context, slots int, failed func(target, error)) *scheduler {
-	s := &scheduler{pollSlots: make(chan struct{}, slots), hookSlots: make(chan struct{}, slots), failed: failed, busy: map[string]func(){}}
+func newScheduler(ctx context.Context, slots int, failed func(job, error)) *scheduler {
+	s := &scheduler{pollSlots: make(chan struct{}, slots), hookSlots: make(chan struct{}, slots), failed: failed, busy: map[*record]func(){}}
 	s.ctx, s.stop = context.WithCancel(ctx)
 	s.idle.L = &s.mu
 	return s
 }
 
 // poll starts the job once a slot is free, unless the repository is busy; the next pass will do then.
-func (s *scheduler) poll(t target, do job) {
+func (s *scheduler) poll(j job) {
 	s.pollSlots <- struct{}{}
-	if !s.start(t.key(), func() { s.run(t, do, s.pollSlots) }, false) {
+	if !s.start(j.record, func() { s.run(j, s.pollSlots) }, false) {
 		<-s.pollSlots
 	}
 }
 
 // urge runs the job soon. A job that is under way may have missed the news, so
 // this one follows it; any number of such calls share one run.
-func (s *scheduler) urge(t target, do job) {
-	s.start(t.key(), func() {
+func (s *scheduler) urge(j job) {
+	s.start(j.record, func() {
 		s.hookSlots <- struct{}{}
-		s.run(t, do, s.hookSlots)
+		s.run(j, s.hookSlots)
 	}, true)
 }
 
 // run runs a job, and frees the slot that it holds.
-func (s *scheduler) run(t target, do job, slots chan struct{}) {
+func (s *scheduler) run(j job, slots chan struct{}) {
 	defer func() { <-slots }()
 	if s.ctx.Err() != nil {
 		return
 	}
-	if err := do(s.ctx, t); err != nil && s.ctx.Err() == nil {
-		s.failed(t, err)
+	if err := j.do(s.ctx); err != nil && s.ctx.Err() == nil {
+		s.failed(j, err)
 	}
 }
 
-func (s *scheduler) start(key string, work func(), orFollow bool) (started bool) {
+func (s *scheduler) start(key *record, work func(), orFollow bool) (started bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if _, busy := s.busy[key]; busy {
@@ -75,7 +81,7 @@ func (s *scheduler) start(key string, work func(), orFollow bool) (started bool)
 	return true
 }
 
-func (s *scheduler) next(key string) func() {
+func (s *scheduler) next(key *record) func() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	work := s.busy[key]

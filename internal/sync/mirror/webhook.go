@@ -8,24 +8,31 @@ import (
 	_ "embed" // For PostReceiveHook.
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
+	"time"
 )
 
-// maxPayload is the largest webhook that GitHub sends.
-const maxPayload = 25 << 20
+const (
+	// maxPayload is the largest webhook that GitHub sends.
+	maxPayload = 25 << 20
+	// privateWithin is how long a webhook's answer waits for the server. Hosts give up after 10 seconds.
+	privateWithin = 5 * time.Second
+)
 
 // PostReceiveHook is a git hook that pushes its repository to Spur.
 //
 //go:embed post-receive
 var PostReceiveHook string
 
-// Webhooks returns the handler for GitHub, GitLab and Gitea, which refuses
-// everything if secret is empty. An event only says which repository to look at:
-// what is fetched, and from where, never comes from a request.
+// Webhooks returns the handler for GitHub, GitLab, Gitea and Bitbucket, which refuses everything
+// if secret is empty. An event can hide or delete a repository, and never opens one.
+// What is fetched, and from where, never comes from a request.
 func (m *Mirror) Webhooks(secret []byte) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST /", func(w http.ResponseWriter, r *http.Request) {
@@ -34,19 +41,28 @@ func (m *Mirror) Webhooks(secret []byte) http.Handler {
 			http.Error(w, "The body is cut off, or over 25 MiB.", http.StatusRequestEntityTooLarge)
 			return
 		}
-		if !authentic(r.Header, body, secret) {
+		// A form's signature is of the whole body at GitHub, and of the JSON alone at Gitea.
+		payload, isForm := formPayload(body)
+		signed := authentic(r.Header, body, secret) || (isForm && authentic(r.Header, payload, secret))
+		if !signed {
 			m.config.Log.Warn("refused a webhook whose signature is wrong or absent", "from", r.RemoteAddr)
 			http.Error(w, "Set this webhook's secret to the one in spur sync's --webhook-secret-file.", http.StatusUnauthorized)
 			return
 		}
-		e, err := parseEvent(r.Header, body)
+		e, err := parseEvent(r.Header, payload)
 		if err != nil {
 			http.Error(w, "The body is not a webhook's JSON.", http.StatusBadRequest)
 			return
 		}
+		concerned, err := m.react(r.Context(), e)
+		if err != nil {
+			m.config.Log.Error("can't save what a webhook said; a restart may forget it", "error", err)
+			http.Error(w, "spur sync can't write to its --data folder.", http.StatusInternalServerError)
+			return
+		}
 		// Not an error even for none: hosts switch off a webhook that fails, and one may cover a whole organisation.
 		w.Header().Set("Content-Type", "text/plain; charset=utf-8")
-		fmt.Fprintf(w, "Mirrored repositories that this concerns: %d\n", m.react(e))
+		fmt.Fprintf(w, "Mirrored repositories that this concerns: %d\n", concerned)
 	})
 	return mux
 }
@@ -54,81 +70,46 @@ func (m *Mirror) Webhooks(secret []byte) http.Handler {
 func authentic(header http.Header, body, secret []byte) bool {
 	mac := hmac.New(sha256.New, secret)
 	mac.Write(body)
-	signature, _ := hex.DecodeString(cmp.Or(strings.TrimPrefix(header.Get("X-Hub-Signature-256"), "sha256="), header.Get("X-Gitea-Signature")))
+	// X-Hub-Signature is Bitbucket's. GitHub and Gitea put an SHA-1 there, so it comes last.
+	signed := cmp.Or(header.Get("X-Hub-Signature-256"), header.Get("X-Gitea-Signature"), header.Get("X-Hub-Signature"))
+	signature, _ := hex.DecodeString(strings.TrimPrefix(signed, "sha256="))
 	// GitLab sends the secret itself. Hashing it first hides its length.
 	token, want := sha256.Sum256([]byte(header.Get("X-Gitlab-Token"))), sha256.Sum256(secret)
 	return len(secret) > 0 && (hmac.Equal(signature, mac.Sum(nil)) || hmac.Equal(token[:], want[:]))
 }
 
-// event says that something happened to a repository.
-type event struct {
-	host, path string
-	deleted    bool
-}
-
-func parseEvent(header http.Header, body []byte) (event, error) {
-	// GitHub's default is a form with the JSON in one field.
-	if form, ok := strings.CutPrefix(string(body), "payload="); ok {
-		decoded, err := url.QueryUnescape(form)
-		if err != nil {
-			return event{}, err
+// formPayload returns the JSON of a form that has it in one field. Any other body is the JSON itself.
+func formPayload(body []byte) (payload []byte, isForm bool) {
+	if !json.Valid(body) {
+		if form, err := url.ParseQuery(string(body)); err == nil && form.Has("payload") {
+			return []byte(form.Get("payload")), true
 		}
-		body = []byte(decoded)
 	}
-	var payload struct {
-		// GitHub and Gitea.
-		Action     string `json:"action"`
-		Repository struct {
-			FullName string `json:"full_name"`
-			HTMLURL  string `json:"html_url"`
-		} `json:"repository"`
-		// GitLab, whose system hooks name the project at the top.
-		EventName string `json:"event_name"`
-		Path      string `json:"path_with_namespace"`
-		Project   struct {
-			Path string `json:"path_with_namespace"`
-		} `json:"project"`
-	}
-	if err := json.Unmarshal(body, &payload); err != nil {
-		return event{}, err
-	}
-	kind := cmp.Or(header.Get("X-GitHub-Event"), header.Get("X-Gitea-Event"))
-	e := event{
-		path:    cmp.Or(payload.Repository.FullName, payload.Project.Path, payload.Path),
-		deleted: kind == "repository" && payload.Action == "deleted" || payload.EventName == "project_destroy",
-	}
-	if site, err := url.Parse(cmp.Or(payload.Repository.HTMLURL, header.Get("X-Gitlab-Instance"))); err == nil {
-		e.host = strings.ToLower(site.Hostname())
-	}
-	return e, nil
+	return body, false
 }
 
-// react starts a job for each repository that the event may concern, and counts them.
-func (m *Mirror) react(e event) (concerned int) {
+// react saves what the event says, starts a job for each repository that it may concern, and counts them.
+func (m *Mirror) react(ctx context.Context, e event) (concerned int, err error) {
 	if e.path == "" {
-		return 0
+		return 0, nil
 	}
-	for _, t := range *m.plan.Load() {
-		// A needless fetch is harmless, so the path alone will do: a host may go by
-		// several names, or be served under a prefix. A deletion needs the host too.
-		where := "/" + cmp.Or(t.remote.path, t.name)
-		if len(where) <= len(e.path) || !strings.EqualFold(where[len(where)-len(e.path)-1:], "/"+e.path) {
-			continue
+	ctx, cancel := context.WithTimeout(ctx, privateWithin)
+	defer cancel()
+	targets := m.plan.Load().targets
+	// A host may go by several names. So its name rules a repository out only if another fits better.
+	ownHostOnly := slices.ContainsFunc(targets, func(t target) bool { return e.isFrom(t) && (e.isAt(t, e.path) || e.isAt(t, e.from)) })
+	for _, t := range targets {
+		atPath := (e.isAt(t, e.path) || e.isAt(t, e.from)) && (e.isFrom(t) || !ownHostOnly)
+		meant := atPath || (e.isFrom(t) && e.hasID(t.record.get().Host))
+		if meant {
+			err = errors.Join(err, t.record.update(func(s *state) { e.note(t, &s.Host) }))
+			// The job may have to wait for a long fetch. If this fails, the job tries again, and logs why.
+			_ = m.makePrivate(ctx, t.record, t.identity())
 		}
-		concerned++
-		if e.deleted && e.host != "" && e.host == t.remote.host && strings.EqualFold(t.remote.path, e.path) {
-			m.jobs.urge(t, m.removeIfGone)
-		} else {
-			m.jobs.urge(t, m.sync)
+		if meant || e.mayConcern(t) {
+			concerned++
+			m.jobs.urge(m.syncJob(t))
 		}
 	}
-	return concerned
-}
-
-// removeIfGone acts on news of a deletion, unless the remote still answers: an old event can be delivered again.
-func (m *Mirror) removeIfGone(ctx context.Context, t target) error {
-	if t.clone().update(ctx) == nil {
-		return m.sync(ctx, t)
-	}
-	return m.remove(ctx, t)
+	return concerned, err
 }

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"testing"
 
@@ -32,11 +34,14 @@ type Server struct {
 
 	mu    sync.Mutex
 	repos map[string]*repo
+	// versions counts the changes of settings.
+	versions int
 }
 
 type repo struct {
 	api.Repo
-	files Files
+	files      Files
+	attributes map[string]api.Attributes
 }
 
 // NewServer starts a server that ends with the test.
@@ -45,6 +50,7 @@ func NewServer(t testing.TB) *Server {
 	mux := http.NewServeMux()
 	mux.Handle("/api/v1/repos/{name...}", s.handle(s.settings))
 	mux.Handle("POST /api/v1/blobs/missing", s.handle(s.missing))
+	mux.Handle("GET /api/v1/file", s.handle(s.file))
 	mux.HandleFunc("POST /api/v1/push", func(w http.ResponseWriter, r *http.Request) {
 		if s.BeforePush != nil {
 			s.BeforePush()
@@ -69,6 +75,20 @@ func (s *Server) Files(name string) Files {
 	return nil
 }
 
+// Damage makes a repository lose its files, until a full push.
+func (s *Server) Damage(name string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.repos[name].Damaged, s.repos[name].files = true, Files{}
+}
+
+// Attributes returns those of a repository's files that have any.
+func (s *Server) Attributes(name string) map[string]api.Attributes {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return maps.Clone(s.repos[name].attributes)
+}
+
 func (s *Server) handle(serve func(*http.Request, *json.Decoder) (any, *api.Error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		s.mu.Lock()
@@ -91,19 +111,45 @@ var (
 func (s *Server) settings(r *http.Request, body *json.Decoder) (any, *api.Error) {
 	name := r.PathValue("name")
 	current := s.repos[name]
+	version := strings.Trim(r.Header.Get("If-Match"), `"`)
+	if current != nil && (r.Header.Get("If-None-Match") == "*" || (version != "" && version != current.Version)) {
+		return nil, &api.Error{Code: api.CodeChanged, Message: "changed"}
+	}
 	if r.Method == http.MethodPut {
-		current = cmp.Or(current, &repo{files: Files{}})
+		current = cmp.Or(current, s.newRepo(name))
 		current.Public, current.Readers, s.repos[name] = false, nil, current
 	}
 	switch {
 	case current == nil:
 		return nil, errNotFound
+	case r.Method == http.MethodGet:
 	case r.Method == http.MethodDelete:
 		delete(s.repos, name)
-	case r.Method != http.MethodGet && body.Decode(&current.Repo) != nil:
+	case body.Decode(&current.Repo) != nil:
 		return nil, errInvalid
+	default:
+		current.Version = s.nextVersion()
 	}
 	return current.Repo, nil
+}
+
+func (s *Server) newRepo(name string) *repo {
+	return &repo{Repo: api.Repo{Name: name, Version: s.nextVersion()}, files: Files{}, attributes: map[string]api.Attributes{}}
+}
+
+func (s *Server) nextVersion() string {
+	s.versions++
+	return strconv.Itoa(s.versions)
+}
+
+// file answers with a file's content, as a JSON string.
+func (s *Server) file(r *http.Request, _ *json.Decoder) (any, *api.Error) {
+	if repo := s.repos[r.FormValue("repo")]; repo != nil {
+		if content, ok := repo.files[r.FormValue("path")]; ok {
+			return content, nil
+		}
+	}
+	return nil, errNotFound
 }
 
 // blobs returns every content that some repository holds, by id.
@@ -137,12 +183,21 @@ func (s *Server) push(_ *http.Request, body *json.Decoder) (any, *api.Error) {
 	if body.Decode(&header) != nil {
 		return nil, errInvalid
 	}
-	next := *cmp.Or(s.repos[header.Repo], &repo{files: Files{}})
+	next := *cmp.Or(s.repos[header.Repo], s.newRepo(header.Repo))
+	if header.Source != "" && header.Source != next.Source {
+		if next.Source != "" && !header.TakeOver {
+			return nil, &api.Error{Code: api.CodeOtherSource, Message: "other source"}
+		}
+		next.Source = header.Source
+	}
 	if header.Base != nil && *header.Base != next.AcknowledgedCommit {
 		return nil, &api.Error{Code: api.CodeBaseMismatch, Message: "wrong base"}
 	}
-	if next.files = maps.Clone(next.files); header.Full {
+	next.files, next.attributes = maps.Clone(next.files), maps.Clone(next.attributes)
+	if header.Full {
 		clear(next.files)
+		clear(next.attributes)
+		next.Damaged = false
 	}
 	held := s.blobs()
 	for range header.Files {
@@ -152,6 +207,10 @@ func (s *Server) push(_ *http.Request, body *json.Decoder) (any, *api.Error) {
 		}
 		if refusal := apply(line, next.files, held); refusal != nil {
 			return nil, refusal
+		}
+		delete(next.attributes, line.Path)
+		if line.Attributes != (api.Attributes{}) {
+			next.attributes[line.Path] = line.Attributes
 		}
 	}
 	if _, err := body.Token(); err != io.EOF { //nolint:errorlint // Only a clean end will do.

@@ -1,0 +1,178 @@
+package gitpush
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/client"
+)
+
+// Witness reports whether a source holds what a repository on the server was last pushed with.
+// It is safe for concurrent use.
+type Witness func(ctx context.Context, c *client.Client, repo *api.Repo) bool
+
+// Identity decides which repository on the server is a source's own.
+type Identity struct {
+	// Name is the repository to push to.
+	Name   string
+	Origin Origin
+
+	// Aliases are other names under which it may have been pushed. Locate tries them.
+	Aliases []string
+	// ShortNames are those of the aliases that it had when Spur kept no sources, and names had two parts.
+	ShortNames []string
+	// Holds speaks for this source, and Peers for all that have the same short name, this one included.
+	Holds Witness
+	Peers []Witness
+
+	// TakeOver says that the user named the repository, so it becomes this source's, whoever had it.
+	TakeOver bool
+	// Replaces is a place that the user has exchanged for this one.
+	Replaces string
+	// Adopt says that the repository is this source's if it has no source.
+	Adopt bool
+}
+
+// introducePeers fills in Peers, for sources that are pushed together.
+func introducePeers(sources []*Source) {
+	peers := map[string][]Witness{}
+	for _, source := range sources {
+		short := strings.ToLower(source.ShortNames[0])
+		peers[short] = append(peers[short], source.Holds)
+	}
+	for _, source := range sources {
+		source.Peers = peers[strings.ToLower(source.ShortNames[0])]
+	}
+}
+
+// Lookup returns a repository, or nil if there is none of that name.
+func Lookup(ctx context.Context, c *client.Client, name string) (*api.Repo, error) {
+	repo, err := c.Repo(ctx, name)
+	if api.HasCode(err, api.CodeNotFound) {
+		return nil, nil
+	}
+	return repo, err
+}
+
+// Locate sets Name to that of the repository that the source already has, and reports whether there is one.
+// So a repository keeps its name and its readers, however it is reached and whatever lies beside it.
+func (id *Identity) Locate(ctx context.Context, c *client.Client) (found bool, err error) {
+	var sourceless []*api.Repo
+	for i, name := range append([]string{id.Name}, id.Aliases...) {
+		if i > 0 && name == id.Name {
+			continue
+		}
+		repo, err := Lookup(ctx, c, name)
+		if err != nil {
+			return false, err
+		}
+		switch {
+		case repo == nil:
+		case ParseOrigin(repo.Source).Place == id.Origin.Place, id.cameFromSamePath(ctx, c, repo):
+			id.Name, id.Aliases = name, nil
+			return true, nil
+		case repo.Source == "" && slices.Contains(id.ShortNames, name):
+			sourceless = append(sourceless, repo)
+		}
+	}
+	for _, repo := range sourceless {
+		if id.aloneHolds(ctx, c, repo) {
+			id.Name, id.Aliases = repo.Name, nil
+			return true, nil
+		}
+	}
+	id.Aliases = nil
+	return false, ctx.Err()
+}
+
+// aloneHolds is false for a repository and its fork, since either may be the one that its readers may see.
+func (id *Identity) aloneHolds(ctx context.Context, c *client.Client, repo *api.Repo) bool {
+	if isBlank(repo) || !id.Holds(ctx, c, repo) {
+		return false
+	}
+	if len(id.Peers) < 2 || !strings.EqualFold(repo.Name, id.ShortNames[0]) {
+		return true
+	}
+	holders := 0
+	for _, holds := range id.Peers {
+		if holds(ctx, c, repo) {
+			holders++
+		}
+	}
+	return holders == 1
+}
+
+// cameFromSamePath allows for a machine that has a new name, as a container does at each start.
+func (id *Identity) cameFromSamePath(ctx context.Context, c *client.Client, repo *api.Repo) bool {
+	recorded := ParseOrigin(repo.Source)
+	return !recorded.Former && samePath(recorded.Place, id.Origin.Place) && (isBlank(repo) || id.Holds(ctx, c, repo))
+}
+
+// isBlank reports a repository that has no files to lose.
+func isBlank(repo *api.Repo) bool {
+	return repo.AcknowledgedCommit == "" || repo.AcknowledgedCommit == noCommit
+}
+
+// check returns an error unless this source may change the repository.
+func (id *Identity) check(ctx context.Context, c *client.Client, repo *api.Repo) error {
+	const hint = "To keep both, give this one another name with --repo. To replace that one and take over its readers, give its name with --repo."
+	recorded := ParseOrigin(repo.Source)
+	switch {
+	case id.TakeOver:
+		return nil
+	case repo.Source == "":
+		if id.Adopt || isBlank(repo) || id.Holds(ctx, c, repo) {
+			return nil
+		}
+		return api.Errorf(api.CodeOtherSource, hint, "%s holds a commit that %s doesn't have, so it may be another repository", id.Name, id.Origin.Place)
+	case recorded.Former && recorded.Place == id.Origin.Place:
+		return api.Errorf(api.CodeOtherSource, "To start afresh, use 'spur repo delete'. To let the new one take over its readers, give its name with --repo.",
+			"%s is now another repository than the one that %s holds", id.Origin.Place, id.Name)
+	case recorded.Place == id.Origin.Place, recorded.Place == id.Replaces, id.cameFromSamePath(ctx, c, repo):
+		return nil
+	}
+	return api.Errorf(api.CodeOtherSource, hint, "%s comes from %s, not from %s", id.Name, recorded.Place, id.Origin.Place)
+}
+
+// SetPublic changes that one setting, if the repository is this source's. It
+// reports whether its new readers still wait for a push to be searchable.
+func (id *Identity) SetPublic(ctx context.Context, c *client.Client, public bool) (pending bool, err error) {
+	for range maxAttempts {
+		var change *api.Change
+		change, err = id.patch(ctx, c, api.RepoPatch{Public: &public})
+		if err == nil {
+			return change.Pending, nil
+		}
+		if !api.HasCode(err, api.CodeChanged) {
+			break
+		}
+	}
+	return false, err
+}
+
+func (id *Identity) patch(ctx context.Context, c *client.Client, patch api.RepoPatch) (*api.Change, error) {
+	repo, err := c.Repo(ctx, id.Name)
+	if err != nil {
+		return nil, err
+	}
+	if err := id.check(ctx, c, repo); err != nil {
+		return nil, err
+	}
+	return c.PatchRepoAt(ctx, id.Name, repo.Version, patch)
+}
+
+// originAfter is the repository's origin once this source has had its turn. A
+// sync earns the right to delete by pushing, not by finding the commit there.
+func (id *Identity) originAfter(repo *api.Repo, pushing bool) Origin {
+	recorded := ParseOrigin(repo.Source)
+	after := Origin{Place: id.Origin.Place}
+	switch {
+	case id.Origin.Sync != "" && (pushing || id.Adopt):
+		after.Sync = id.Origin.Sync
+	case recorded.Place == after.Place, recorded.Place == id.Replaces, samePath(recorded.Place, after.Place):
+		after.Sync = recorded.Sync
+	}
+	return after
+}

@@ -1,0 +1,91 @@
+package gitpush_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/limits"
+	"github.com/spur-search/spur/internal/sync/gitpush"
+	"github.com/spur-search/spur/internal/sync/pushtest"
+)
+
+// pushUnnamed pushes as `spur push PATH...` does, and returns the names, or "refused".
+func pushUnnamed(t *testing.T, s *pushtest.Server, paths ...string) (names []string) {
+	t.Helper()
+	_, found := discover(t, paths...)
+	for _, source := range found.Sources {
+		result, err := gitpush.Push(t.Context(), s.Client, source, gitpush.Options{})
+		if api.HasCode(err, api.CodeOtherSource) {
+			names = append(names, "refused")
+			continue
+		}
+		require.NoError(t, err)
+		names = append(names, result.Repo)
+	}
+	return names
+}
+
+func setSource(t *testing.T, s *pushtest.Server, name, source string) {
+	require.NoError(t, s.Client.PatchRepo(t.Context(), name, api.RepoPatch{Source: &source}))
+}
+
+func TestASourceKeepsItsNameWhenAnotherWantsIt(t *testing.T) {
+	s, root := pushtest.NewServer(t), pushtest.Folder(t, t.TempDir(), files{"p/svc/pay/f": "p", "q/svc/pay/f": "q"})
+	first, second := root.Join("p/svc/pay"), root.Join("q/svc/pay")
+	require.Equal(t, []string{"svc/pay"}, pushUnnamed(t, s, first))
+	require.Equal(t, []string{"refused"}, pushUnnamed(t, s, second))
+	both := pushUnnamed(t, s, first, second)
+	require.Equal(t, "svc/pay", both[0])
+	require.Equal(t, both[1:], pushUnnamed(t, s, second))
+	require.Equal(t, files{"f": "p"}, s.Files("svc/pay"))
+}
+
+func TestTheSamePathOnAnotherMachine(t *testing.T) {
+	s, root := pushtest.NewServer(t), pushtest.Folder(t, t.TempDir(), nil)
+	repo, other := pushtest.Init(t, root.Join("o/r")), pushtest.Init(t, root.Join("o/other"))
+	_, path, _ := strings.Cut(strings.TrimPrefix(gitpush.LocalPlace(repo.Path), "file://"), "/")
+	repo.Commit(files{"f": "1"})
+	other.Commit(files{"f": "other"})
+
+	push(t, s, "o/r", other.Path)
+	setSource(t, s, "o/r", "file://elsewhere/"+path)
+	require.Equal(t, []string{"refused"}, pushUnnamed(t, s, repo.Path))
+
+	push(t, s, "o/r", repo.Path)
+	setSource(t, s, "o/r", "file://elsewhere/"+path)
+	repo.Commit(files{"f": "2"})
+	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path), "it has the commit, so the machine only has a new name")
+}
+
+func TestNeitherARepositoryNorItsForkAdoptsTheirShortName(t *testing.T) {
+	s, root := pushtest.NewServer(t), pushtest.Folder(t, t.TempDir(), nil)
+	repo := pushtest.Init(t, root.Join("x/ops/deploy"))
+	repo.Commit(files{"f": "1"})
+	push(t, s, "ops/deploy", repo.Path)
+	setSource(t, s, "ops/deploy", "")
+	root.Git("clone", repo.Path, "a/ops/deploy")
+	require.Equal(t, []string{"a/ops/deploy", "x/ops/deploy"}, pushUnnamed(t, s, root.Path))
+}
+
+func TestAPlainFolderAdoptsARepositoryThatHasItsPaths(t *testing.T) {
+	s, root := pushtest.NewServer(t), pushtest.Folder(t, t.TempDir(), files{"p/my/notes/todo": "1", "q/my/notes/diary": "2"})
+	push(t, s, "my/notes", root.Join("p/my/notes"))
+	setSource(t, s, "my/notes", "")
+	require.Equal(t, []string{"refused"}, pushUnnamed(t, s, root.Join("q/my/notes")))
+	root.Write(files{"p/my/notes/todo": "3"})
+	require.Equal(t, []string{"my/notes"}, pushUnnamed(t, s, root.Join("p/my/notes")))
+}
+
+func TestLongPathsFitTheServersLimits(t *testing.T) {
+	parts := strings.Split(strings.Repeat("folder/", 100)+"name", "/")
+	other := append([]string{"folder"}, parts...)
+	require.NoError(t, limits.CheckRepoName(gitpush.Name(parts...)))
+	require.NotEqual(t, gitpush.Name(parts...), gitpush.Name(other...))
+
+	origin := gitpush.Origin{Place: gitpush.LocalPlace("/\xe9 (sync 1)/" + strings.Join(parts, "/")), Sync: "0123456789abcdef", Former: true}
+	require.NoError(t, limits.CheckSource(origin.String()))
+	require.Equal(t, origin, gitpush.ParseOrigin(origin.String()))
+}

@@ -1,0 +1,86 @@
+package gitpush
+
+import (
+	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+)
+
+const (
+	// maxPlace leaves room for the rest of an Origin within 255 bytes.
+	maxPlace = 200
+	// maxHost leaves most of maxPlace to the path.
+	maxHost = 64
+)
+
+// Origin is what Spur's own clients keep as a repository's source on the server.
+// A source that another program wrote is all Place.
+type Origin struct {
+	// Place is file://MACHINE/PATH, or a remote's HOST/PATH. It never holds a login.
+	Place string
+	// Sync identifies the list, folder or URL from which `spur sync` pushed, and which may therefore delete.
+	Sync string
+	// Former says that the place now holds another repository than the one that was pushed.
+	Former bool
+}
+
+var originText = regexp.MustCompile(`(?s)^(formerly )?(.*?)(?: \(sync ([0-9a-f]+)\))?$`)
+
+// ParseOrigin undoes String.
+func ParseOrigin(source string) Origin {
+	parts := originText.FindStringSubmatch(source)
+	return Origin{Former: parts[1] != "", Place: parts[2], Sync: parts[3]}
+}
+
+func (o Origin) String() string {
+	text := o.Place
+	if o.Former {
+		text = "formerly " + text
+	}
+	if o.Sync != "" {
+		text += " (sync " + o.Sync + ")"
+	}
+	return text
+}
+
+// LocalPlace names the folder at an absolute path, the same through any link.
+func LocalPlace(path string) string {
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		path = resolved
+	}
+	if filepath.Base(path) == ".git" {
+		path = filepath.Dir(path)
+	}
+	machine, _ := os.Hostname() // Without one, the path still tells folders apart.
+	return "file://" + shorten(url.PathEscape(machine), maxHost) + shorten(escapePath(path), maxPlace-maxHost)
+}
+
+// RemotePlace names a repository on a git host, the same by any protocol.
+func RemotePlace(host, path string) string { return shorten(host+"/"+escapePath(path), maxPlace) }
+
+func escapePath(path string) string { return (&url.URL{Path: path}).EscapedPath() }
+
+// shorten cuts ASCII text to limit bytes. It adds a hash, so that different texts stay different.
+func shorten(text string, limit int) string {
+	if len(text) <= limit {
+		return text
+	}
+	hash := suffix(text)
+	return text[:limit-len(hash)] + hash
+}
+
+// samePath reports two folders with one path, on whichever machines.
+func samePath(a, b string) bool {
+	return localPath(a) != "" && localPath(a) == localPath(b)
+}
+
+func localPath(place string) string {
+	rest, local := strings.CutPrefix(place, "file://")
+	if !local {
+		return ""
+	}
+	_, path, _ := strings.Cut(rest, "/")
+	return path
+}

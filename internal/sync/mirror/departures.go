@@ -1,0 +1,95 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/sync/gitpush"
+)
+
+// departures lists the repositories that have left their list or folder, unless they are too many to be believed.
+func (m *Mirror) departures(p *plan) ([]*record, error) {
+	var gone []*record
+	var pushed []string
+	for _, r := range p.unlisted {
+		s := r.get()
+		// A folder that is still there, but doesn't read as a repository, may only be unreadable.
+		if _, err := os.Lstat(s.Path); s.Left || (s.Path != "" && !errors.Is(err, fs.ErrNotExist)) {
+			continue
+		}
+		gone = append(gone, r)
+		if s.Pushed {
+			pushed = append(pushed, s.Name)
+		}
+	}
+	if len(pushed) > m.config.MaxDelete {
+		return nil, fmt.Errorf("%d repositories have left their list or folder, such as %s; none is deleted until --max-delete is at least that", len(pushed), slices.Min(pushed))
+	}
+	return gone, nil
+}
+
+// isOwn reports an origin that one of this mirror's sources pushed.
+func (m *Mirror) isOwn(origin gitpush.Origin) bool {
+	return slices.ContainsFunc(m.sources, func(s *source) bool { return s.id == origin.Sync })
+}
+
+// withdraw takes a repository that has left out of the index, if this mirror pushed it.
+//
+// It may be back: a folder can be away for a while. So one with settings that its return wouldn't
+// restore is only emptied. The settings stay on the server, where the admin can still change them.
+func (m *Mirror) withdraw(ctx context.Context, r *record) error {
+	s := r.get()
+	if s.Name == "" {
+		return m.records.forget(r)
+	}
+	repo, err := gitpush.Lookup(ctx, m.config.Client, s.Name)
+	if err != nil {
+		return err
+	}
+	switch {
+	case repo == nil || !m.pushed(s, repo):
+	case m.hasOwnSettings(repo):
+		if err := gitpush.Empty(ctx, m.config.Client, repo, m.config.Wait); err != nil {
+			return err
+		}
+		m.config.Log.Info("emptied; its settings stay until 'spur repo delete'", "repo", repo.Name)
+	default:
+		if err := m.delete(ctx, repo); err != nil {
+			return err
+		}
+		if repo.Public {
+			return m.records.forget(r)
+		}
+	}
+	// The record stays, so that --public doesn't apply to its return.
+	return errors.Join(r.update(func(s *state) { s.Left = true }), os.RemoveAll(r.cloneDir()))
+}
+
+// pushed reports whether the server's repository is still the one that this mirror pushed.
+func (m *Mirror) pushed(s state, repo *api.Repo) bool {
+	if repo.Source == "" {
+		return s.Adopt
+	}
+	origin := gitpush.ParseOrigin(repo.Source)
+	return m.isOwn(origin) && origin.Place == cmp.Or(s.Place, s.Replaces)
+}
+
+func (m *Mirror) hasOwnSettings(repo *api.Repo) bool {
+	return len(repo.Readers) > 0 || (m.config.Public && !repo.Public) || repo.Stars > 0 || repo.Fork || repo.Archived
+}
+
+// delete deletes a repository, unless its settings have changed since they were read.
+func (m *Mirror) delete(ctx context.Context, repo *api.Repo) error {
+	err := m.config.Client.DeleteRepoAt(ctx, repo.Name, repo.Version)
+	if err != nil && !api.HasCode(err, api.CodeNotFound) {
+		return err
+	}
+	m.config.Log.Info("deleted", "repo", repo.Name)
+	return nil
+}

@@ -1,0 +1,214 @@
+package mirror
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/url"
+	"path"
+	"regexp"
+	"strings"
+)
+
+// event says that something happened to a repository, or to a group of them.
+type event struct {
+	// host has no port. prefix is where the host's paths begin, if it isn't served at its root.
+	host, prefix string
+	// path is the repository's, and from what that was before a rename.
+	path, from string
+	// id is the host's own, if it gives one.
+	id string
+	// group says that path and from are those of a group, with all the repositories under it.
+	group bool
+
+	created, deleted bool
+	// retired says that GitLab has set it aside, to delete it some days later.
+	retired bool
+	// private is nil if the event doesn't say. privatized says that this change is what the event is about.
+	private    *bool
+	privatized bool
+}
+
+// payload has the fields of every host's events.
+type payload struct {
+	// GitHub, Gitea and Bitbucket.
+	Action     string     `json:"action"`
+	Repository repository `json:"repository"`
+	Changes    struct {
+		Repository struct{ Name struct{ From string } }
+		Owner      struct {
+			From struct{ User, Organization struct{ Login string } }
+		}
+		FullName struct{ Old string } `json:"full_name"`
+	} `json:"changes"`
+	// Bitbucket Data Center's repo:modified.
+	Old, New repository
+
+	// GitLab, whose system hooks have the project's fields at the top.
+	EventName   string      `json:"event_name"`
+	ProjectID   json.Number `json:"project_id"`
+	Path        string      `json:"path_with_namespace"`
+	OldPath     string      `json:"old_path_with_namespace"`
+	Visibility  string      `json:"project_visibility"`
+	GroupPath   string      `json:"full_path"`
+	OldFullPath string      `json:"old_full_path"`
+	Project     struct {
+		ID              json.Number `json:"id"`
+		Path            string      `json:"path_with_namespace"`
+		WebURL          string      `json:"web_url"`
+		VisibilityLevel *int        `json:"visibility_level"`
+	} `json:"project"`
+}
+
+type repository struct {
+	// GitHub and Gitea.
+	ID       json.Number `json:"id"`
+	FullName string      `json:"full_name"`
+	HTMLURL  string      `json:"html_url"`
+	Private  *bool       `json:"private"`
+	Internal bool        `json:"internal"`
+	// Bitbucket Cloud.
+	UUID      string `json:"uuid"`
+	IsPrivate *bool  `json:"is_private"`
+	Links     struct{ HTML struct{ Href string } }
+	// Bitbucket Data Center.
+	Slug    string `json:"slug"`
+	Project struct{ Key string }
+}
+
+func (r repository) path() string {
+	if r.FullName == "" && r.Slug != "" {
+		return r.Project.Key + "/" + r.Slug
+	}
+	return r.FullName
+}
+
+// gitLabPublic is the visibility_level of a project that anyone may read.
+const gitLabPublic = 20
+
+// setAside is what GitLab adds to the path of a project or group that it is going to delete.
+var setAside = regexp.MustCompile(`-(?:deletion_scheduled|deleted)-\d+(/|$)`)
+
+func parseEvent(header http.Header, body []byte) (event, error) {
+	var p payload
+	// Hosts use some of the same names for other things, which are passed over.
+	err := json.Unmarshal(body, &p)
+	if _, otherType := errors.AsType[*json.UnmarshalTypeError](err); err != nil && !otherType {
+		return event{}, err
+	}
+	if p.Repository.path() == "" && p.New.path() != "" {
+		p.Repository = p.New
+	}
+	e := event{
+		path: cmp.Or(p.Repository.path(), p.Project.Path, p.Path),
+		id:   cmp.Or(p.Repository.UUID, p.Repository.ID.String(), p.Project.ID.String(), p.ProjectID.String()),
+	}
+	e.from, e.private = p.oldPath(), p.private()
+	kind := cmp.Or(header.Get("X-GitHub-Event"), header.Get("X-Gitea-Event"))
+	switch cmp.Or(p.EventName, header.Get("X-Event-Key"), kind+" "+p.Action) {
+	case "repository created", "project_create", "repo:created":
+		e.created = true
+	case "repository deleted", "project_destroy", "repo:deleted":
+		e.deleted = true
+	case "repository privatized":
+		e.private, e.privatized = new(true), true
+	case "group_rename":
+		e = event{group: true, path: p.GroupPath, from: p.OldFullPath}
+	case "group_destroy":
+		e = event{group: true, path: p.GroupPath, deleted: true}
+	}
+	site := cmp.Or(p.Repository.HTMLURL, p.Repository.Links.HTML.Href, p.Project.WebURL, header.Get("X-Gitlab-Instance"))
+	if u, err := url.Parse(site); err == nil {
+		e.host = strings.ToLower(u.Hostname())
+		e.prefix = strings.Trim(strings.TrimSuffix(strings.ToLower(u.Path), strings.ToLower(e.path)), "/")
+	}
+	if header.Get("X-Gitlab-Token") != "" && setAside.MatchString(e.path) {
+		e.path, e.retired = setAside.ReplaceAllString(e.path, "$1"), !e.deleted
+	}
+	return e, nil
+}
+
+func (p *payload) oldPath() string {
+	owner, name := path.Split(p.Repository.FullName)
+	oldOwner := cmp.Or(p.Changes.Owner.From.Organization.Login, p.Changes.Owner.From.User.Login)
+	oldName := p.Changes.Repository.Name.From
+	if oldOwner != "" || oldName != "" {
+		return path.Join(cmp.Or(oldOwner, owner), cmp.Or(oldName, name))
+	}
+	return cmp.Or(p.OldPath, p.Changes.FullName.Old, p.Old.path())
+}
+
+// private counts a repository that only signed-in users may read as private.
+func (p *payload) private() *bool {
+	switch {
+	case p.Visibility != "":
+		return new(p.Visibility != "public")
+	case p.Project.VisibilityLevel != nil:
+		return new(*p.Project.VisibilityLevel < gitLabPublic)
+	case p.Repository.Internal:
+		return new(true)
+	}
+	return cmp.Or(p.Repository.Private, p.Repository.IsPrivate)
+}
+
+// isAt reports whether a target has one of the event's paths, on whichever host.
+func (e event) isAt(t target, at string) bool {
+	if at == "" {
+		return false
+	}
+	own, at := strings.ToLower(t.hostPath()), strings.ToLower(at)
+	if e.group {
+		own, at = own+"/", at+"/"
+		return strings.HasPrefix(own, at) || strings.HasPrefix(own, path.Join(e.prefix, at)+"/")
+	}
+	if t.remote.host == "" {
+		return strings.HasSuffix("/"+own, "/"+at)
+	}
+	// Bitbucket Data Center serves git under /scm.
+	return own == at || own == path.Join(e.prefix, at) || own == "scm/"+at
+}
+
+// mayConcern reports whether a target's path ends as the event's does. That is reason enough for a fetch.
+func (e event) mayConcern(t target) bool {
+	return strings.HasSuffix(strings.ToLower("/"+t.hostPath()), strings.ToLower("/"+e.path))
+}
+
+func (e event) hasID(news hostNews) bool { return e.id != "" && e.id == news.ID }
+
+// note adds to what is known about a target that has the event's path, its old path or its id.
+// Ids and deletions count only from the target's own host.
+func (e event) note(t target, news *hostNews) {
+	ownHost, here := e.isFrom(t), e.isAt(t, e.path)
+	if ownHost && e.id != "" && news.ID != "" && e.id != news.ID {
+		if e.deleted || e.retired {
+			return // It is about a repository that had the path before.
+		}
+		news.Replaced = true
+	}
+	if e.private != nil {
+		// Only a change counts, so that a push doesn't undo an admin's choice to make it public after all.
+		news.MakePrivate = news.MakePrivate || e.privatized || (*e.private && !news.Private)
+		news.Private = *e.private
+	}
+	switch {
+	case e.deleted || e.retired:
+		if ownHost {
+			news.Deleted = news.Deleted || e.deleted || !news.Retired
+			news.Retired = news.Retired || e.retired
+		}
+	case !here:
+		news.MovedTo = e.path
+	default:
+		news.Created = news.Created || (e.created && !e.hasID(*news))
+		news.Retired = news.Retired && !ownHost
+		if ownHost && e.hasID(*news) {
+			news.MovedTo = ""
+		}
+	}
+	if ownHost && e.id != "" {
+		news.ID = e.id
+	}
+}
+
+func (e event) isFrom(t target) bool { return e.host != "" && e.host == t.remote.host }

@@ -1,0 +1,172 @@
+package mirror
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/google/renameio/v2"
+)
+
+// A source's folder holds ID.json for each repository, and ID.git if that is a remote's clone.
+// docs/formats/sync.md describes them.
+const (
+	recordSuffix = ".json"
+	cloneSuffix  = ".git"
+	recordFormat = 2
+)
+
+// state is what the mirror remembers about one repository.
+type state struct {
+	Format int `json:"format"`
+	// Key is that of its target.
+	Key string `json:"key"`
+	// Name is its name on the server. It is empty until the repository has been there.
+	Name string `json:"name,omitempty"`
+	// Named says that the user gave the name.
+	Named bool `json:"named,omitzero"`
+	// Path is that of a repository in a mirrored folder.
+	Path string `json:"path,omitempty"`
+	// Place and Commit are what the server had after the last pass.
+	Place  string `json:"place,omitempty"`
+	Commit string `json:"commit,omitempty"`
+	// Pushed says that the server's source names this mirror as its pusher.
+	Pushed bool `json:"pushed,omitzero"`
+	// Adopt says that it was pushed before the server kept sources.
+	Adopt bool `json:"adopt,omitzero"`
+	// Replaces is the place that its line in the list had before.
+	Replaces string `json:"replaces,omitempty"`
+	// Left says that it has left its list or folder, and that this has been dealt with.
+	Left bool `json:"left,omitzero"`
+
+	Host hostNews `json:"host,omitzero"`
+}
+
+// hostNews is what webhooks have said about a repository. It is saved before
+// a webhook is answered, so neither a restart nor an outage of Spur loses it.
+type hostNews struct {
+	// ID is the host's own id, which stays through renames.
+	ID string `json:"id,omitempty"`
+	// Private is the host's last word, and MakePrivate says that the server has yet to hear it.
+	Private     bool `json:"private,omitzero"`
+	MakePrivate bool `json:"make_private,omitzero"`
+	// MovedTo is its path since a rename. Its URL redirects only until another repository takes the old path.
+	MovedTo string `json:"moved_to,omitempty"`
+	// Created, Deleted and Replaced have yet to be acted on. Replaced says that its path has come with another id.
+	Created  bool `json:"created,omitzero"`
+	Deleted  bool `json:"deleted,omitzero"`
+	Replaced bool `json:"replaced,omitzero"`
+	// Retired says that the host has set it aside for deletion. Its URL may still answer.
+	Retired bool `json:"retired,omitzero"`
+}
+
+// record is a state and its file. It is safe for concurrent use.
+type record struct {
+	// path lacks the suffix.
+	path string
+
+	mu    sync.Mutex
+	state state
+}
+
+// newRecord returns a record that isn't on disk until it changes.
+func newRecord(dir, id string, s state) *record {
+	s.Format = recordFormat
+	return &record{path: filepath.Join(dir, hash(id)), state: s}
+}
+
+func hash(text string) string { return fmt.Sprintf("%.8x", sha256.Sum256([]byte(text))) }
+
+func loadRecords(dir string) ([]*record, error) {
+	names, err := fs.Glob(os.DirFS(dir), "*"+recordSuffix)
+	if err != nil {
+		return nil, err
+	}
+	var records []*record
+	for _, name := range names {
+		path := filepath.Join(dir, name)
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		r := &record{path: strings.TrimSuffix(path, recordSuffix)}
+		if json.Unmarshal(text, &r.state) != nil || r.state.Format != recordFormat {
+			return nil, fmt.Errorf("%s is damaged, or from a newer spur; remove it to go on without it", path)
+		}
+		records = append(records, r)
+	}
+	return records, nil
+}
+
+func (r *record) get() state {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.state
+}
+
+// update changes the state and saves it. The change holds in memory even if that fails.
+func (r *record) update(change func(*state)) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	before := r.state
+	change(&r.state)
+	if r.state == before {
+		return nil
+	}
+	text, err := json.Marshal(r.state)
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(r.path+recordSuffix, text, 0o600)
+}
+
+// is reports whether the record was made for this target.
+func (r *record) is(t target) bool { return filepath.Base(r.path) == hash(t.id()) }
+
+func (r *record) cloneDir() string { return r.path + cloneSuffix }
+
+// erase removes the record and the clone from disk.
+func (r *record) erase() error {
+	return errors.Join(os.RemoveAll(r.cloneDir()), os.RemoveAll(r.path+recordSuffix))
+}
+
+// ledger is the records of all sources. It is safe for concurrent use.
+type ledger struct {
+	mu      sync.Mutex
+	records map[*record]bool
+}
+
+func (l *ledger) add(records ...*record) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, r := range records {
+		l.records[r] = true
+	}
+}
+
+func (l *ledger) all() []*record {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Collect(maps.Keys(l.records))
+}
+
+func (l *ledger) has(r *record) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.records[r]
+}
+
+func (l *ledger) forget(r *record) error {
+	l.mu.Lock()
+	delete(l.records, r)
+	l.mu.Unlock()
+	return r.erase()
+}

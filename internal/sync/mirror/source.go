@@ -1,0 +1,128 @@
+package mirror
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/spur-search/spur/internal/limits"
+	"github.com/spur-search/spur/internal/search/text"
+	"github.com/spur-search/spur/internal/sync/gitpush"
+)
+
+// maxList holds a million URLs.
+const maxList = 128 << 20
+
+// source is what the user named: a URL, a file of URLs, or a folder of repositories.
+type source struct {
+	// label has no credentials, so a changed password leaves it the same source.
+	label string
+	// id stands for it in the origins of the repositories that it has pushed.
+	id string
+	// dir holds what is kept about its repositories.
+	dir string
+	// list returns all that it holds now.
+	list func() ([]target, error)
+	// mayTakeOver is set until --repo has had its effect.
+	mayTakeOver atomic.Bool
+}
+
+func newSource(arg string, config Config) (*source, error) {
+	path, err := filepath.Abs(arg)
+	if err != nil {
+		return nil, err
+	}
+	s := &source{label: path}
+	switch info, statErr := os.Stat(path); {
+	case config.Repo != "":
+		if statErr == nil && info.IsDir() {
+			arg = path
+		}
+		r, err := parseRemote(arg)
+		if err != nil || (statErr == nil && !info.IsDir()) {
+			return nil, errors.New("--repo names one repository, so give its URL or its folder")
+		}
+		s.mayTakeOver.Store(true)
+		s.label, s.list = r.url, only(target{name: config.Repo, named: true, takeOver: true, remote: r})
+	case statErr == nil && info.IsDir():
+		s.list = func() ([]target, error) { return readFolder(path) }
+	case statErr == nil && info.Mode().IsRegular():
+		s.list = func() ([]target, error) { return readList(path) }
+	case statErr == nil:
+		return nil, fmt.Errorf("%s is not a regular file, so it can't be read again for each pass", arg)
+	case !strings.ContainsAny(arg, ":@"):
+		return nil, statErr
+	default:
+		r, err := parseRemote(arg)
+		if err != nil {
+			return nil, err
+		}
+		s.label, s.list = r.url, only(target{name: r.name(), remote: r})
+	}
+	s.id, s.dir = hash(s.label), filepath.Join(config.Data, hash(config.Client.Server()+"\n"+s.label))
+	return s, nil
+}
+
+func only(t target) func() ([]target, error) {
+	return func() ([]target, error) { return []target{t}, nil }
+}
+
+func readFolder(path string) ([]target, error) {
+	found, err := gitpush.Discover([]string{path})
+	var targets []target
+	for _, repo := range found.Sources {
+		if repo.IsGit() {
+			targets = append(targets, target{name: repo.Name, path: repo.Path})
+		}
+	}
+	return targets, err
+}
+
+func readList(path string) ([]target, error) {
+	if info, err := os.Stat(path); err == nil && info.Size() > maxList {
+		return nil, fmt.Errorf("%s is over %d MiB; is it a list of git URLs?", path, maxList>>20)
+	}
+	raw, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	list := text.Decode(raw)
+	if list.Binary {
+		return nil, fmt.Errorf("%s is not text; save the list as UTF-8", path)
+	}
+	var targets []target
+	for i, line := range strings.Split(strings.ReplaceAll(string(list.Bytes), "\r", "\n"), "\n") {
+		fields := strings.Fields(line)
+		if comment := slices.IndexFunc(fields, func(f string) bool { return f[0] == '#' }); comment >= 0 {
+			fields = fields[:comment]
+		}
+		if len(fields) == 0 {
+			continue
+		}
+		t, err := parseLine(fields)
+		if err != nil {
+			return nil, fmt.Errorf("%s, line %d: %w", path, i+1, err)
+		}
+		targets = append(targets, t)
+	}
+	return targets, nil
+}
+
+// parseLine reads "URL [OWNER/NAME]".
+func parseLine(fields []string) (target, error) {
+	r, err := parseRemote(fields[0])
+	if err != nil {
+		return target{}, err
+	}
+	if len(fields) == 1 {
+		return target{name: r.name(), remote: r}, nil
+	}
+	if len(fields) > 2 || limits.CheckRepoName(fields[1]) != nil {
+		return target{}, errors.New("only a repository name such as acme/api, or a # comment, may follow the URL")
+	}
+	return target{name: fields[1], named: true, remote: r}, nil
+}

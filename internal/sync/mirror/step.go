@@ -1,0 +1,236 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/sync/git"
+	"github.com/spur-search/spur/internal/sync/gitpush"
+)
+
+// step brings one repository in step, once.
+type step struct {
+	*Mirror
+	target
+	id gitpush.Identity
+}
+
+func (m *Mirror) sync(ctx context.Context, t target) error {
+	s := step{Mirror: m, target: t, id: t.identity()}
+	if len(s.id.Aliases) > 0 {
+		found, err := s.id.Locate(ctx, m.config.Client)
+		if err != nil {
+			return err
+		}
+		if !found && t.clash != nil {
+			return t.clash
+		}
+	}
+	// This can't wait for the fetch, which may fail now that the repository is private.
+	if err := m.makePrivate(ctx, t.record, s.id); err != nil {
+		return err
+	}
+	if t.path == "" {
+		return s.syncRemote(ctx)
+	}
+	_, err := s.push(ctx, t.path)
+	return err
+}
+
+func (s *step) syncRemote(ctx context.Context) error {
+	clone := s.clone()
+	fetchErr := clone.update(ctx)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if withdrawn, err := s.obeyDeletion(ctx, fetchErr == nil); withdrawn || err != nil {
+		return err
+	}
+	if fetchErr != nil {
+		return fetchErr
+	}
+	changed, err := s.push(ctx, clone.Dir)
+	if _, damaged := errors.AsType[*git.Error](err); (damaged || errors.Is(err, gitpush.ErrNoContent)) && ctx.Err() == nil {
+		return errors.Join(err, os.RemoveAll(clone.Dir))
+	}
+	if err != nil || !changed {
+		return err
+	}
+	return clone.tidy(ctx)
+}
+
+func (s *step) push(ctx context.Context, path string) (changed bool, err error) {
+	local, err := gitpush.Open(path)
+	if err != nil {
+		return false, err
+	}
+	if !local.IsGit() {
+		return false, fmt.Errorf("%s is no longer a git repository", path)
+	}
+	local.Identity = s.id
+	if err := s.obeyReplacement(ctx, path); err != nil {
+		return false, err
+	}
+	// A webhook may have come during the fetch.
+	if err := s.makePrivate(ctx, s.record, s.id); err != nil {
+		return false, err
+	}
+	public, err := s.startsPublic(ctx, path)
+	if err != nil {
+		return false, err
+	}
+	result, err := gitpush.Push(ctx, s.config.Client, local, gitpush.Options{Wait: s.config.Wait, CreatePublic: public})
+	if err != nil {
+		return false, err
+	}
+	if result.Changed {
+		s.config.Log.Info("pushed", "repo", result.Repo, "commit", result.Commit, "files", result.Files, "bytes", result.Bytes)
+	}
+	if s.takeOver {
+		s.from.mayTakeOver.Store(false)
+	}
+	return result.Changed, s.record.update(func(state *state) {
+		state.Name, state.Place, state.Commit = result.Repo, result.Origin.Place, result.Commit
+		state.Pushed = s.isOwn(result.Origin)
+		state.Adopt, state.Replaces, state.Left = false, "", false
+	})
+}
+
+// startsPublic decides for a repository that the server may lack. --public is for code that
+// is new to Spur. What has been there and comes back, under whichever name, may have been made private meanwhile.
+func (s *step) startsPublic(ctx context.Context, path string) (bool, error) {
+	own := s.record.get()
+	if !s.config.Public || own.Name != "" || own.Host.Private {
+		return false, nil
+	}
+	local, _ := git.Find(path)
+	for _, r := range s.plan.Load().moved {
+		other := r.get()
+		same := other.Key == own.Key || strings.EqualFold(other.Name, s.id.Name) || strings.EqualFold(other.Host.MovedTo, s.hostPath())
+		if other.Name == "" || (!same && !local.HasCommit(ctx, other.Commit)) {
+			continue
+		}
+		repo, err := gitpush.Lookup(ctx, s.config.Client, other.Name)
+		if err != nil {
+			return false, err
+		}
+		// A record that the ledger has forgotten was of a public repository.
+		if (repo != nil && !repo.Public) || (repo == nil && s.records.has(r)) {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+// makePrivate tells the server what the host has said, if it hasn't heard yet.
+func (m *Mirror) makePrivate(ctx context.Context, r *record, id gitpush.Identity) error {
+	if !r.get().Host.MakePrivate {
+		return nil
+	}
+	_, err := id.SetPublic(ctx, m.config.Client, false)
+	switch {
+	case api.HasCode(err, api.CodeNotFound), api.HasCode(err, api.CodeOtherSource):
+		return nil // There is nothing of this repository to hide yet, but there may be after this pass.
+	case err != nil:
+		return err
+	}
+	m.config.Log.Info("private, as its host says", "repo", id.Name)
+	return r.update(func(s *state) { s.Host.MakePrivate = false })
+}
+
+// obeyDeletion acts on the host's word that the repository is deleted, and reports whether there is nothing to push.
+func (s *step) obeyDeletion(ctx context.Context, answers bool) (withdrawn bool, err error) {
+	known := s.record.get()
+	if !known.Host.Deleted && !known.Host.Retired {
+		return false, nil
+	}
+	head, _ := s.clone().Head(ctx) // A clone that was never fetched has none.
+	if !known.Host.Deleted {
+		// A retired repository stays out of the index until it is restored, or changes.
+		if !answers || head == known.Commit {
+			return true, nil
+		}
+		return false, s.record.update(func(state *state) { state.Host.Retired = false })
+	}
+	if answers && !known.Host.Retired {
+		// An old event can be delivered again. Or another repository has the path by now.
+		alive, err := s.stillHas(ctx, s.clone().Dir, known.Commit)
+		if err != nil {
+			return false, err
+		}
+		if alive {
+			return false, s.record.update(func(state *state) { state.Host.Deleted = false })
+		}
+	}
+	if err := s.deleteWithdrawn(ctx); err != nil {
+		return false, err
+	}
+	err = s.record.update(func(state *state) {
+		state.Name, state.Commit, state.Pushed = s.id.Name, head, false
+		state.Host = hostNews{Private: state.Host.Private, Retired: state.Host.Retired}
+	})
+	if !answers {
+		err = errors.Join(err, os.RemoveAll(s.clone().Dir))
+	}
+	return known.Host.Retired || !answers, err
+}
+
+func (s *step) deleteWithdrawn(ctx context.Context) error {
+	repo, err := gitpush.Lookup(ctx, s.config.Client, s.id.Name)
+	if err != nil || repo == nil {
+		return err
+	}
+	if gitpush.ParseOrigin(repo.Source).Place != s.id.Origin.Place && (repo.Source != "" || !s.id.Adopt) {
+		return nil
+	}
+	return s.delete(ctx, repo)
+}
+
+// obeyReplacement checks whether the repository at path is still the one that was pushed, if a webhook gave
+// cause for doubt. If it isn't, the server is told so, and refuses it until the user has decided.
+func (s *step) obeyReplacement(ctx context.Context, path string) error {
+	news := s.record.get().Host
+	if !news.Replaced && !news.Created && news.MovedTo == "" {
+		return nil
+	}
+	repo, err := gitpush.Lookup(ctx, s.config.Client, s.id.Name)
+	if err != nil {
+		return err
+	}
+	if repo != nil && gitpush.ParseOrigin(repo.Source).Place == s.id.Origin.Place && !s.id.TakeOver {
+		same, err := s.stillHas(ctx, path, repo.AcknowledgedCommit)
+		if err != nil {
+			return err
+		}
+		if same && !news.Replaced {
+			return s.record.update(func(state *state) { state.Host.Created = false })
+		}
+		// It turns private, since the host's word on it is no longer followed, and a poll may have come before the webhook.
+		origin := gitpush.ParseOrigin(repo.Source)
+		origin.Former = true
+		patch := api.RepoPatch{Public: new(false), Source: new(origin.String())}
+		if _, err := s.config.Client.PatchRepoAt(ctx, repo.Name, repo.Version, patch); err != nil {
+			return err
+		}
+	}
+	return s.record.update(func(state *state) { state.Host.Replaced, state.Host.Created, state.Host.MovedTo = false, false, "" })
+}
+
+// stillHas reports whether a commit is in the history of the target, whose latest is at path.
+func (s *step) stillHas(ctx context.Context, path, commit string) (bool, error) {
+	local, _ := git.Find(path)
+	head, err := local.Head(ctx)
+	switch {
+	case err != nil:
+		return false, err
+	case head == commit || strings.Trim(commit, "0") == "":
+		return true, nil
+	case s.path != "":
+		return local.HasCommit(ctx, commit), nil
+	}
+	return s.clone().remoteHas(ctx, commit)
+}

@@ -1,0 +1,91 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/sync/gitpush"
+)
+
+// target is a repository to keep in step.
+type target struct {
+	name string
+	// named says that the user gave the name, and takeOver that they did so with --repo.
+	named, takeOver bool
+	// Either remote is set, or path is that of a repository on this machine.
+	remote remote
+	path   string
+
+	// The plan fills in the rest.
+	from   *source
+	record *record
+	peers  []gitpush.Witness
+	// clash says why it can't be created under its name.
+	clash error
+}
+
+// key tells repositories apart, whatever their names.
+func (t target) key() string {
+	if t.path != "" {
+		return t.path
+	}
+	return t.remote.key()
+}
+
+// id is the same for lines of a list that ask for the same thing.
+func (t target) id() string {
+	if t.named {
+		return t.key() + "\n" + strings.ToLower(t.name)
+	}
+	return t.key()
+}
+
+func (t target) origin() string { return t.remote.url + t.path }
+
+// localPath is its folder, if it is on this machine.
+func (t target) localPath() string { return cmp.Or(t.path, t.remote.folder) }
+
+// hostPath is its whole path, without ".git" or outer slashes.
+func (t target) hostPath() string { return cmp.Or(t.remote.path, trimPath(t.path)) }
+
+func (t target) shortNames() []string {
+	if t.path != "" {
+		return gitpush.ShortNames(t.path)
+	}
+	return []string{t.remote.shortName()}
+}
+
+func (t target) holds() gitpush.Witness {
+	if t.localPath() != "" {
+		return gitpush.HoldsAt(t.localPath())
+	}
+	return func(ctx context.Context, _ *client.Client, repo *api.Repo) bool {
+		has, _ := t.clone().remoteHas(ctx, repo.AcknowledgedCommit) // A remote that is down proves nothing.
+		return has
+	}
+}
+
+// identity says which repository on the server is the target's.
+func (t target) identity() gitpush.Identity {
+	s := t.record.get()
+	id := gitpush.Identity{
+		Name:   cmp.Or(s.Name, t.name),
+		Origin: gitpush.Origin{Place: t.remote.key(), Sync: t.from.id},
+		Holds:  t.holds(), Peers: t.peers, ShortNames: t.shortNames(),
+		TakeOver: t.takeOver && t.from.mayTakeOver.Load(), Replaces: s.Replaces, Adopt: s.Adopt,
+	}
+	if t.localPath() != "" {
+		id.Origin.Place = gitpush.LocalPlace(t.localPath())
+	}
+	switch {
+	case t.named || s.Name != "":
+	case t.localPath() != "":
+		id.Aliases = gitpush.NamesOfPath(t.localPath())
+	default:
+		id.Aliases = id.ShortNames
+	}
+	return id
+}
