@@ -30,7 +30,7 @@ func catalogCommand() *cobra.Command {
 			server := catalog.New(catalog.Config{
 				Config: leader.Config{MinNodes: s.Nodes, SnapshotAge: timing.snapshotAge, ObjectAge: timing.objectAge, RebuildAfter: timing.rebuildAfter},
 				Dir:    p.Data, Address: p.Addr, Log: log, Store: p.Store, Shards: uint32(s.Shards), Replicas: uint32(s.Replicas), CheckpointEvery: timing.checkpointEvery,
-				ScrubEvery: timing.scrubEvery, CreateStore: p.CreateStore,
+				ScrubEvery: timing.scrubEvery, Pool: p.Pool, CreateStore: p.CreateStore,
 			})
 			server.Register(p.Server)
 			return p.serve(ctx, server.Run)

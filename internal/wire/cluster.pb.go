@@ -1315,8 +1315,10 @@ func (x *Map) GetPlacements() []*Placement {
 }
 
 type RepairTreeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Repo          uint32                 `protobuf:"varint,1,opt,name=repo,proto3" json:"repo,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Repo  uint32                 `protobuf:"varint,1,opt,name=repo,proto3" json:"repo,omitempty"`
+	// Answer at once, with an empty commit.
+	InBackground  bool `protobuf:"varint,2,opt,name=in_background,json=inBackground,proto3" json:"in_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1356,6 +1358,13 @@ func (x *RepairTreeRequest) GetRepo() uint32 {
 		return x.Repo
 	}
 	return 0
+}
+
+func (x *RepairTreeRequest) GetInBackground() bool {
+	if x != nil {
+		return x.InBackground
+	}
+	return false
 }
 
 type Scrubber struct {
@@ -2616,9 +2625,10 @@ const file_cluster_proto_rawDesc = "" +
 	".spur.NodeR\x05nodes\x12/\n" +
 	"\n" +
 	"placements\x18\x04 \x03(\v2\x0f.spur.PlacementR\n" +
-	"placements\"'\n" +
+	"placements\"L\n" +
 	"\x11RepairTreeRequest\x12\x12\n" +
-	"\x04repo\x18\x01 \x01(\rR\x04repo\"\x1e\n" +
+	"\x04repo\x18\x01 \x01(\rR\x04repo\x12#\n" +
+	"\rin_background\x18\x02 \x01(\bR\finBackground\"\x1e\n" +
 	"\bScrubber\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"]\n" +
 	"\x15GetCheckpointsRequest\x12\x14\n" +

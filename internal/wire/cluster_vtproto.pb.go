@@ -1283,6 +1283,16 @@ func (m *RepairTreeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InBackground {
+		i--
+		if m.InBackground {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Repo != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Repo))
 		i--
@@ -2886,6 +2896,9 @@ func (m *RepairTreeRequest) SizeVT() (n int) {
 	_ = l
 	if m.Repo != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Repo))
+	}
+	if m.InBackground {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6362,6 +6375,26 @@ func (m *RepairTreeRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

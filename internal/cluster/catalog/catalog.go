@@ -25,6 +25,7 @@ import (
 
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/aside"
 	"github.com/spur-search/spur/internal/store/durable"
@@ -41,8 +42,10 @@ type Config struct {
 	Dir string
 	// Address is where others reach it.
 	Address string
-	Log     log.Log
-	Store   objstore.Store
+	// Pool reaches the leader and shard processes, to repair the store.
+	Pool  *rpc.Pool
+	Log   log.Log
+	Store objstore.Store
 	// CreateStore, if set, is called before a new cluster begins.
 	CreateStore func() error
 	// Shards and Replicas shape a new cluster. An existing one keeps its own.
@@ -127,6 +130,9 @@ type replica struct {
 	// applied fires after each entry, and each new lease.
 	applied wait.Signal
 
+	scrubClaim scrubClaim
+	rebuilds   rebuilds
+
 	archiver archiver
 	// termStart is the first epoch of this replica's latest term as the leader.
 	termStart atomic.Uint64
@@ -164,7 +170,7 @@ func (s *Server) runReplica(running context.Context) error {
 	group.Go(func() error { r.follow(); return nil })
 	group.Go(func() error { r.checkStoreAtStart(admitted); return nil })
 	<-admitted
-	for _, loop := range []func(){r.lead, r.keepArchive, r.keepCheckpoints, r.collect, r.repack} {
+	for _, loop := range []func(){r.lead, r.keepArchive, r.keepCheckpoints, r.collect, r.repack, r.scrubStore} {
 		group.Go(func() error { loop(); return nil })
 	}
 	// Regular reads also show a rewound log, and date the entries that come after them.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/store/log/memlog"
+	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -126,19 +127,40 @@ func TestSparseTreeObjectIsRepackedAndTheDeadAreCollected(t *testing.T) {
 			require.NoError(t, err)
 			return name
 		}
-		shared := put(begin.Cluster.Id, "replaced|kept")
+		runs := c.writeRuns(begin, strings.Repeat("replaced", 20), "kept", "bad")
+		shared, err := c.store.Get(t.Context(), runs[0].Object, 0, -1)
+		require.NoError(t, err)
+		shared[runs[2].Offset] ^= 1
+		c.store.Plant(runs[0].Object, shared)
 		put(begin.Cluster.Id, "left by a gateway that died")
 		foreign := put("another", "another cluster's")
-		c.push("o/replaced", "1", &wire.Run{Object: shared, Length: 9, ObjectSize: 13})
-		c.push("o/kept", "1", &wire.Run{Object: shared, Offset: 9, Length: 4, ObjectSize: 13})
+		c.push("o/replaced", "1", runs[0])
+		c.push("o/kept", "1", runs[1])
+		c.push("o/bad", "1", runs[2])
 		c.push("o/replaced", "2")
 		time.Sleep(4 * objectAge)
 
 		moved := c.members[0].repo("o/kept").Indexed.Tree[0]
 		data, err := c.store.Get(t.Context(), moved.Object, 0, -1)
 		require.NoError(t, err)
-		require.Equal(t, []any{"kept", uint64(0), uint64(4)}, []any{string(data), moved.Offset, moved.ObjectSize})
+		require.Equal(t, []any{shared[runs[1].Offset:][:runs[1].Length], uint64(0), runs[1].Length}, []any{data, moved.Offset, moved.ObjectSize})
+		require.Empty(t, c.members[0].repo("o/bad").Indexed.Tree, "it is rebuilt from its shards, which are none")
 		trees := slices.DeleteFunc(c.store.Names(), func(name string) bool { return !strings.Contains(name, ".tree.") })
 		require.ElementsMatch(t, []string{moved.Object, foreign}, trees)
 	})
+}
+
+// writeRuns stores one object with a run of one file for each path.
+func (c *cluster) writeRuns(begin *wire.BeginResponse, paths ...string) []*wire.Run {
+	trees := tree.NewStore(c.store, 1<<20)
+	var runs []*tree.Encoded
+	for _, path := range paths {
+		var file tree.Changes
+		require.NoError(c.t, file.Add(tree.Entry{Path: []byte(path)}))
+		_, err := trees.Open(nil).Apply(c.t.Context(), &file, func(run *tree.Encoded) error { runs = append(runs, run); return nil })
+		require.NoError(c.t, err)
+	}
+	refs, err := trees.Write(c.t.Context(), begin.Cluster.Id, begin.Head, runs)
+	require.NoError(c.t, err)
+	return refs
 }

@@ -145,6 +145,12 @@ func (c *Client) Report(ctx context.Context, req *wire.Reports) (*wire.Empty, er
 	return lead(ctx, c, wire.CatalogClient.Report, req)
 }
 
+// RepairTree has a repository's tree checked, and rebuilt from the shards if it is bad. It
+// returns the acknowledged commit with its good tree. The repair goes on if ctx ends first.
+func (c *Client) RepairTree(ctx context.Context, req *wire.RepairTreeRequest) (*wire.Commit, error) {
+	return lead(ctx, c, wire.CatalogClient.RepairTree, req)
+}
+
 // Pin holds the horizons back for a few seconds.
 func (c *Client) Pin(ctx context.Context, req *wire.PinRequest) (*wire.Empty, error) {
 	return lead(ctx, c, wire.CatalogClient.Pin, req)

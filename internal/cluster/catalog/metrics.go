@@ -20,7 +20,7 @@ var (
 		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 12),
 	})
 	upkeepFailures = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "spur_catalog_upkeep_failures_total", Help: "Failed checkpoints, collections, repacks and copies of the log.",
+		Name: "spur_catalog_upkeep_failures_total", Help: "Failed checkpoints, collections, repacks, scrubs, rebuilds of trees and copies of the log.",
 	}, []string{"task"}) // Prometheus keeps the label "job" for itself.
 	_ = promauto.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "spur_catalog_archive_lag_seconds", Help: "On the leader, the age of the log's copy in the object store.",

@@ -78,7 +78,7 @@ func (s *Server) openDatabase(ctx context.Context) (*state.State, error) {
 	}
 	if _, err := os.Stat(s.databaseDir()); errors.Is(err, fs.ErrNotExist) && len(anchor) > 0 {
 		slog.Info("restoring the catalog", "epoch", anchor[0].Epoch)
-		if err := checkpoint.Restore(ctx, s.config.Store, anchor, s.databaseDir()); err != nil {
+		if err := s.restore(ctx, anchor); err != nil {
 			return nil, err
 		}
 	}
@@ -93,6 +93,19 @@ func (s *Server) openDatabase(ctx context.Context) (*state.State, error) {
 		return nil, errors.Join(errOtherHistory, st.Close())
 	}
 	return st, nil
+}
+
+// restore uses the good files of a discarded database too. If a checkpoint is damaged, it has the leader take new ones.
+func (s *Server) restore(ctx context.Context, anchor []*wire.Checkpoint) error {
+	bad, err := checkpoint.Replace(ctx, s.config.Store, anchor, s.discardedDir(), s.databaseDir())
+	switch {
+	case len(bad) == 0:
+	case err == nil:
+		go s.reportBadFiles(ctx, bad) // The leader may be this very replica, once it is up.
+	default:
+		s.reportBadFiles(ctx, bad)
+	}
+	return err
 }
 
 // clusterOf returns the id of the cluster that a log belongs to, or "" if it is empty.

@@ -1,12 +1,14 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -75,31 +77,12 @@ func (r *replica) rewrite(ctx context.Context, p *treePack) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	meta := r.state.Meta()
-	r.pinObjects(ctx, meta.Epoch)
-	var data []byte
-	var moved []*wire.Run
-	var kind string
-	for object := range p.live {
-		old, err := r.Store.Get(ctx, object, 0, -1)
-		if err != nil {
-			return err
-		}
-		_, kind, _, _ = objstore.ParseName(object)
-		for _, repo := range p.repos {
-			for _, run := range repo.Indexed.Tree {
-				if run.Object != object {
-					continue
-				}
-				if _, err := objstore.RangeLength(object, int64(len(old)), int64(run.Offset), int64(run.Length)); err != nil {
-					return err
-				}
-				data = append(data, old[run.Offset:][:run.Length]...)
-				run.Offset = uint64(len(data)) - run.Length
-				moved = append(moved, run)
-			}
-		}
+	r.pin(ctx, &wire.PinRequest{Objects: meta.Epoch})
+	data, moved, err := r.copyRuns(ctx, p)
+	if err != nil || len(p.repos) == 0 {
+		return err
 	}
-	name, err := r.Store.Put(ctx, meta.Cluster.Id, kind, meta.Epoch, data)
+	name, err := r.Store.Put(ctx, meta.Cluster.Id, tree.Kind, meta.Epoch, data)
 	if err != nil {
 		return err
 	}
@@ -115,4 +98,40 @@ func (r *replica) rewrite(ctx context.Context, p *treePack) error {
 		})
 	}
 	return group.Wait()
+}
+
+// copyRuns joins the pack's runs, checked, and gives each its offset in the result.
+// A repository with a bad run leaves the pack, and has its tree rebuilt instead.
+func (r *replica) copyRuns(ctx context.Context, p *treePack) (data []byte, moved []*wire.Run, err error) {
+	checked := map[*wire.Run][]byte{}
+	for object := range p.live {
+		old, err := r.Store.Get(ctx, object, 0, -1)
+		if err != nil && !objstore.IsDamage(err) {
+			return nil, nil, err
+		}
+		for id, repo := range p.repos {
+			for _, run := range repo.Indexed.Tree {
+				if run.Object != object {
+					continue
+				}
+				good, err := tree.CheckRun(run, old)
+				if err != nil {
+					delete(p.repos, id)
+					_, err := r.beginRebuild(id)
+					noteFailure(ctx, "rebuild", err)
+					break
+				}
+				checked[run] = bytes.Clone(good) // The rest of the object is mostly dead.
+			}
+		}
+	}
+	for _, repo := range p.repos {
+		for _, run := range repo.Indexed.Tree {
+			if good, ok := checked[run]; ok {
+				run.Offset = uint64(len(data))
+				data, moved = append(data, good...), append(moved, run)
+			}
+		}
+	}
+	return data, moved, nil
 }

@@ -16,24 +16,32 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
+// renewalCheck is how soon the leader acts on damage to its checkpoints.
+const renewalCheck = time.Second
+
 // every runs a job of the leader's at intervals. A failed one just waits for its next turn.
 func (r *replica) every(interval time.Duration, name string, job func(context.Context) error) {
 	for wait.Sleep(r.ctx, interval) {
 		if !r.leads() {
 			continue
 		}
-		if err := job(r.ctx); err != nil && r.ctx.Err() == nil {
-			upkeepFailures.WithLabelValues(name).Inc()
-			slog.Warn("catalog upkeep failed", "job", name, "error", err)
-		}
+		noteFailure(r.ctx, name, job(r.ctx))
 	}
 }
 
-// pinObjects keeps the objects that a job begins from being collected until ctx ends.
-func (r *replica) pinObjects(ctx context.Context, begun uint64) {
+// noteFailure counts and logs a job's error, unless there is none or the job was told to stop.
+func noteFailure(ctx context.Context, job string, err error) {
+	if err != nil && ctx.Err() == nil {
+		upkeepFailures.WithLabelValues(job).Inc()
+		slog.Warn("catalog upkeep failed", "job", job, "error", err)
+	}
+}
+
+// pin keeps what a job reads, and the objects that it begins, from being collected until ctx ends.
+func (r *replica) pin(ctx context.Context, req *wire.PinRequest) {
 	go func() {
 		for ok := true; ok; ok = wait.Sleep(ctx, leader.PinRenewal) {
-			_ = r.asLeader(func(l *leader.Leader) { l.Pin(time.Now(), &wire.PinRequest{Objects: begun}) })
+			_ = r.asLeader(func(l *leader.Leader) { l.Pin(time.Now(), req) })
 		}
 	}()
 }
@@ -45,10 +53,20 @@ func (r *replica) command(ctx context.Context, cmd *wire.Command) (*wire.Refusal
 }
 
 // keepCheckpoints copies the database to the store. It holds the updates that
-// shards may still need, so etcd can be trimmed.
+// shards may still need, so etcd can be trimmed. It doesn't wait for the
+// next turn while a kept checkpoint is known to be damaged.
 func (r *replica) keepCheckpoints() {
 	uploader := &checkpoint.Uploader{Store: r.Store}
-	r.every(r.CheckpointEvery, "checkpoint", func(ctx context.Context) error {
+	due := time.Now().Add(r.CheckpointEvery)
+	r.every(min(r.CheckpointEvery, renewalCheck), "checkpoint", func(ctx context.Context) error {
+		var renewal *wire.Renewal
+		if err := r.read(func(v *state.View) error { renewal = v.Renewal(nil); return nil }); err != nil {
+			return err
+		}
+		if renewal == nil && time.Now().Before(due) {
+			return nil
+		}
+		due = time.Now().Add(r.CheckpointEvery)
 		err := r.checkpoint(ctx, uploader)
 		if errors.Is(err, state.ErrDamaged) {
 			r.fail(err)
@@ -63,7 +81,7 @@ func (r *replica) checkpoint(ctx context.Context, uploader *checkpoint.Uploader)
 	var parent *wire.Checkpoint
 	if err := r.read(func(v *state.View) error {
 		if kept := v.Checkpoints(nil); len(kept) > 0 {
-			parent = kept[0]
+			parent = checkpoint.Without(kept[0], v.Renewal(nil).GetBadFiles())
 		}
 		return nil
 	}); err != nil {
@@ -78,7 +96,7 @@ func (r *replica) checkpoint(ctx context.Context, uploader *checkpoint.Uploader)
 	if err != nil {
 		return err
 	}
-	r.pinObjects(ctx, epoch)
+	r.pin(ctx, &wire.PinRequest{Objects: epoch})
 	uploaded, err := uploader.Upload(ctx, r.state.Meta().Cluster.Id, epoch, epoch, dir, files, parent)
 	if err != nil {
 		return err

@@ -12,6 +12,9 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
+// Kind marks the names of trees' objects.
+const Kind = "tree"
+
 const (
 	// wholeRead is the size up to which a run is read in one request and cached
 	// whole: about 10,000 files. A request costs the store far more than these bytes.
@@ -60,7 +63,7 @@ func (s *Store) Write(ctx context.Context, cluster string, begun uint64, runs []
 	for _, run := range runs[1:] {
 		data = append(data, run.data...)
 	}
-	name, err := s.objects.Put(ctx, cluster, "tree", begun, data)
+	name, err := s.objects.Put(ctx, cluster, Kind, begun, data)
 	if err != nil {
 		return nil, err
 	}

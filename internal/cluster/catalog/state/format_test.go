@@ -41,7 +41,7 @@ func restoreFixture(t *testing.T) *history {
 	require.NoError(t, err)
 	kept, err := DecodeAnchor(anchor)
 	require.NoError(t, err)
-	require.NoError(t, checkpoint.Restore(t.Context(), store, kept, dir))
+	require.NoError(t, checkpoint.Download(t.Context(), store, kept[0], dir))
 	return openAt(t, dir)
 }
 

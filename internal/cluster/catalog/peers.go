@@ -1,0 +1,72 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"strings"
+	"time"
+
+	"github.com/spur-search/spur/internal/rpc"
+	"github.com/spur-search/spur/internal/store/log"
+	"github.com/spur-search/spur/internal/wait"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// peerTimeout bounds a catalog's call to the leader. Whatever fails is tried again later.
+const peerTimeout = 5 * time.Second
+
+// dialLeader returns a client for the catalog that wrote an entry under this name.
+func dialLeader(pool *rpc.Pool, name string) wire.CatalogClient {
+	address, _, _ := strings.Cut(name, nameSeparator)
+	return wire.NewCatalogClient(pool.Mux(address))
+}
+
+// callLeader calls the catalog that wrote the newest entry, which may be this one.
+func callLeader[Req, Resp any](ctx context.Context, r *replica, m method[Req, Resp], req Req) (none Resp, _ error) {
+	name := r.state.Meta().Leader
+	if name == "" {
+		return none, errNotLeader
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	return m(dialLeader(r.Pool, name), ctx, req)
+}
+
+func renewCommand(why *wire.RenewCheckpoints) *wire.Command {
+	return &wire.Command{Id: newCommandID(), Kind: &wire.Command_RenewCheckpoints{RenewCheckpoints: why}}
+}
+
+// reportBadFiles tells the leader of damage that a restore has met in the catalog's checkpoints.
+// It needs no database. It gives up after patience, since the scrub finds the damage too.
+func (s *Server) reportBadFiles(ctx context.Context, bad []string) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for {
+		name, err := nextLeader(ctx, s.config.Log)
+		if err == nil {
+			_, err = dialLeader(s.config.Pool, name).Submit(ctx, renewCommand(&wire.RenewCheckpoints{BadFiles: bad}))
+		}
+		if err == nil {
+			return
+		}
+		if !wait.Sleep(ctx, heartbeat) {
+			slog.Warn("no catalog that could replace the damaged checkpoint has answered", "error", err)
+			return
+		}
+	}
+}
+
+// nextLeader waits for the log's next entry, and returns who wrote it.
+func nextLeader(ctx context.Context, l log.Log) (string, error) {
+	head, err := l.Head(ctx)
+	if err != nil {
+		return "", err
+	}
+	next, done := &wire.Batch{}, errors.New("read the next entry")
+	err = l.Follow(ctx, head, func(entry log.Entry) error { return errors.Join(next.UnmarshalVT(entry.Payload), done) })
+	if next.Leader == "" {
+		return "", err
+	}
+	return next.Leader, nil
+}

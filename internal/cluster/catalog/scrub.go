@@ -1,0 +1,232 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/store/bundle"
+	"github.com/spur-search/spur/internal/store/checkpoint"
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/store/scrub"
+	"github.com/spur-search/spur/internal/store/tree"
+	"github.com/spur-search/spur/internal/wait"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// One catalog scrubs the bundles, the trees and the catalog's checkpoints: a follower if
+// there is one. Shard processes scrub their own checkpoints.
+
+const (
+	claimEvery = time.Second
+	claimLife  = 10 * claimEvery
+	// heldAtOnce keeps one read of the state to a few milliseconds.
+	heldAtOnce = 1000
+)
+
+// scrubClaim is the leader's note of which catalog scrubs.
+type scrubClaim struct {
+	mu      sync.Mutex
+	holder  string
+	renewed time.Time
+}
+
+// ClaimScrub implements wire.CatalogServer.
+func (s *Server) ClaimScrub(_ context.Context, req *wire.Scrubber) (*wire.Scrubber, error) {
+	r, err := s.replica()
+	if err != nil {
+		return nil, err
+	}
+	if !r.leads() {
+		return nil, errNotLeader
+	}
+	claim := &r.scrubClaim
+	claim.mu.Lock()
+	defer claim.mu.Unlock()
+	if claim.holder == req.Name || claim.holder == r.name || time.Since(claim.renewed) > claimLife {
+		claim.holder, claim.renewed = req.Name, time.Now()
+	}
+	return &wire.Scrubber{Name: claim.holder}, nil
+}
+
+// scrubStore scrubs while this replica holds the claim.
+func (r *replica) scrubStore() {
+	for r.ScrubEvery > 0 && r.awaitClaim(true) {
+		ctx, stop := context.WithCancel(r.ctx)
+		var scrubs sync.WaitGroup
+		objects := &objectScrub{replica: r}
+		for _, pass := range []func(context.Context) error{objects.pass, r.scrubCheckpoints} {
+			scrubs.Go(func() { scrub.Passes(ctx, r.ScrubEvery, func() { noteFailure(ctx, "scrub", pass(ctx)) }) })
+		}
+		r.awaitClaim(false)
+		stop()
+		scrubs.Wait()
+	}
+}
+
+// awaitClaim claims the scrub until the leader says that this replica has it, or that it doesn't.
+func (r *replica) awaitClaim(held bool) bool {
+	for wait.Sleep(r.ctx, claimEvery) {
+		holder, err := callLeader(r.ctx, r, wire.CatalogClient.ClaimScrub, &wire.Scrubber{Name: r.name})
+		if err == nil && (holder.Name == r.name) == held {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *replica) scrubCheckpoints(ctx context.Context) error {
+	kept := func() (list []*wire.Checkpoint, err error) {
+		err = r.read(func(v *state.View) error { list = v.Checkpoints(nil); return nil })
+		return list, err
+	}
+	return checkpoint.Scrub(ctx, r.Store, r.ScrubEvery, kept, func(id string) error {
+		return r.askForCheckpoints(ctx, &wire.RenewCheckpoints{BadFiles: []string{id}})
+	})
+}
+
+func (r *replica) askForCheckpoints(ctx context.Context, why *wire.RenewCheckpoints) error {
+	_, err := callLeader(ctx, r, wire.CatalogClient.Submit, renewCommand(why))
+	return err
+}
+
+// objectScrub reads the bundles and trees that are held.
+type objectScrub struct {
+	*replica
+	// dealtWith holds the bad bundles, of this pass and the one before, that new checkpoints
+	// make needless. They stay held until every shard's checkpoints are past them.
+	dealtWith, dealtWithBefore map[string]bool
+}
+
+// pass starts at a random object, so that passes that are cut short still cover them all in the end.
+func (s *objectScrub) pass(ctx context.Context) error {
+	s.dealtWithBefore, s.dealtWith = s.dealtWith, map[string]bool{}
+	var count uint64
+	var start string
+	if err := s.eachHeld("", "", func(name string) error {
+		count++
+		if rand.Uint64N(count) == 0 {
+			start = name
+		}
+		return ctx.Err()
+	}); err != nil || count == 0 {
+		return err
+	}
+	pacer := scrub.NewPacer(count, s.ScrubEvery)
+	check := func(name string) error {
+		// One object that can't be checked must not keep the scrub from the rest.
+		noteFailure(ctx, "scrub", s.check(ctx, name))
+		return pacer.Did(ctx, 1)
+	}
+	if err := s.eachHeld(start, "", check); err != nil {
+		return err
+	}
+	return s.eachHeld("", start, check)
+}
+
+// eachHeld visits the bundles and trees in (after, through]. An empty through is no bound.
+func (s *objectScrub) eachHeld(after, through string, each func(name string) error) error {
+	for {
+		var names []string
+		if err := s.read(func(v *state.View) error { names = v.HeldObjects(after, heldAtOnce); return nil }); err != nil || len(names) == 0 {
+			return err
+		}
+		for _, name := range names {
+			if through != "" && name > through {
+				return nil
+			}
+			if _, kind, _, _ := objstore.ParseName(name); kind == checkpoint.Kind {
+				continue
+			}
+			if err := each(name); err != nil {
+				return err
+			}
+		}
+		after = names[len(names)-1]
+	}
+}
+
+func (s *objectScrub) check(ctx context.Context, name string) error {
+	if _, kind, _, _ := objstore.ParseName(name); kind == tree.Kind {
+		return s.checkTrees(ctx, name)
+	}
+	return s.checkBundle(ctx, name)
+}
+
+func (s *objectScrub) checkTrees(ctx context.Context, name string) error {
+	var runs map[uint32][]*wire.Run
+	if err := s.read(func(v *state.View) error { runs = v.RunsIn(name); return nil }); err != nil || len(runs) == 0 {
+		return err
+	}
+	var suspects []uint32
+	bad, err := scrub.Check(ctx, s.Store, scrub.Tree, name, func() error {
+		data, unread := s.Store.Get(ctx, name, 0, -1)
+		var failure error
+		suspects = nil
+		for repo, own := range runs {
+			for _, run := range own {
+				if _, err := tree.CheckRun(run, data); err != nil {
+					suspects, failure = append(suspects, repo), err
+					break
+				}
+			}
+		}
+		if unread != nil {
+			return unread
+		}
+		return failure
+	})
+	if !bad {
+		return err
+	}
+	for _, repo := range suspects {
+		_, failure := callLeader(ctx, s.replica, wire.CatalogClient.RepairTree, &wire.RepairTreeRequest{Repo: repo, InBackground: true})
+		err = errors.Join(err, failure)
+	}
+	return err
+}
+
+// checkBundle repairs a bundle by making it needless: the shards that it was for take checkpoints past it.
+func (s *objectScrub) checkBundle(ctx context.Context, name string) error {
+	if s.dealtWithBefore[name] {
+		s.dealtWith[name] = true
+		return nil
+	}
+	why := &wire.RenewCheckpoints{}
+	var awaited bool
+	bad, err := scrub.Check(ctx, s.Store, scrub.Bundle, name, func() error {
+		data, failure := s.Store.Get(ctx, name, 0, -1)
+		why.Shards = nil
+		if failure == nil {
+			why.Shards, failure = bundle.Check(data)
+		}
+		if failure == nil {
+			return nil
+		}
+		if err := s.catchUp(ctx); err != nil {
+			return err
+		}
+		return s.read(func(v *state.View) error {
+			if v.Collectable(name) {
+				return nil
+			}
+			why.Through, awaited = v.Meta().Epoch, v.Awaits(name)
+			return failure
+		})
+	})
+	// A replica that has yet to stage the push meets the damage itself.
+	if !bad || awaited || why.Through == 0 {
+		return err
+	}
+	if why.Shards == nil {
+		for shard := range s.state.Meta().Cluster.GetShards() {
+			why.Shards = append(why.Shards, shard)
+		}
+	}
+	err = s.askForCheckpoints(ctx, why)
+	s.dealtWith[name] = err == nil
+	return err
+}
