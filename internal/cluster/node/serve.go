@@ -11,6 +11,7 @@ import (
 
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -88,8 +89,8 @@ func (n *Node) reader(c *wire.Caller) (access.Reader, error) {
 
 // evaluate runs a query's work on the replicas that are ready, in its turn. A
 // damaged one is retired, and the work is done again without it.
-func evaluate[Resp any](ctx context.Context, n *Node, view *wire.View, shards []uint32, stop time.Time, work func([]*shard.Shard, shard.Run, *turn) (*Resp, error)) (resp *Resp, err error) {
-	var run shard.Run
+func evaluate[Resp any](ctx context.Context, n *Node, view *wire.View, shards []uint32, stop time.Time, work func([]*shard.Shard, scan.Run, *turn) (*Resp, error)) (resp *Resp, err error) {
+	var run scan.Run
 	if run.Reader, err = n.reader(view.Reader); err != nil {
 		return nil, err
 	}
@@ -111,7 +112,7 @@ func evaluate[Resp any](ctx context.Context, n *Node, view *wire.View, shards []
 			engines[i] = r.engine
 		}
 		resp, err = work(engines, run, turn)
-		var damage *shard.DamageError
+		var damage *scan.DamageError
 		if !errors.As(err, &damage) {
 			return resp, err
 		}
@@ -135,11 +136,11 @@ func (n *Node) Search(ctx context.Context, req *wire.SearchRequest) (*wire.Searc
 			stop = time.Now().Add(time.Until(deadline) * 7 / 8)
 		}
 	}
-	return evaluate(ctx, n, req.View, req.Shards, stop, func(engines []*shard.Shard, run shard.Run, t *turn) (*wire.SearchResponse, error) {
+	return evaluate(ctx, n, req.View, req.Shards, stop, func(engines []*shard.Shard, run scan.Run, t *turn) (*wire.SearchResponse, error) {
 		if req.BudgetMs > 0 {
 			req.BudgetMs = uint32(max(1, time.Until(stop).Milliseconds()+1))
 		}
-		resp, err := shard.Search(ctx, engines, req, run)
+		resp, err := scan.Search(ctx, engines, req, run)
 		if err == nil && req.BudgetBytes > 0 {
 			resp.Work.BusyUs = uint64(t.busy().Microseconds())
 		}
@@ -158,8 +159,8 @@ func shardsOf(wants []*wire.Want) []uint32 {
 
 // Fetch implements wire.ShardsServer.
 func (n *Node) Fetch(ctx context.Context, req *wire.FetchRequest) (*wire.FetchResponse, error) {
-	return evaluate(ctx, n, req.View, shardsOf(req.Wants), time.Time{}, func(engines []*shard.Shard, run shard.Run, _ *turn) (*wire.FetchResponse, error) {
-		return shard.Fetch(ctx, engines, req, run)
+	return evaluate(ctx, n, req.View, shardsOf(req.Wants), time.Time{}, func(engines []*shard.Shard, run scan.Run, _ *turn) (*wire.FetchResponse, error) {
+		return scan.Fetch(ctx, engines, req, run)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/index/shard/locations"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -150,7 +151,7 @@ func (c *change) publish(seq uint64) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for id := range p.unclassified {
-		return &NoContentError{seq, errNoContent(id)}
+		return &NoContentError{seq, scan.NoContent(id)}
 	}
 	word, owner := c.wordAt(p.repo, c.step.Epoch)
 	add := func(e locations.Event) {

@@ -20,7 +20,7 @@ func (s *Shard) classifyAwaited(ctx context.Context, p *stagedPush, unclassified
 	if err != nil {
 		return err
 	}
-	defer snap.release()
+	defer snap.Release()
 	for push, blobs := range waiting {
 		for _, id := range blobs {
 			if err := ctx.Err(); err != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/disk"
+	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/lab/corpus"
 	"github.com/spur-search/spur/internal/lab/queries"
 	"github.com/spur-search/spur/internal/wire"
@@ -63,7 +64,7 @@ func (n *bench) pages(list []queries.Query, qualifiers string) (pages []*wire.Se
 }
 
 // benchPages goes through all pages in each iteration, and reports means for one.
-func (n *bench) benchPages(b *testing.B, run Run, pages ...*wire.SearchRequest) {
+func (n *bench) benchPages(b *testing.B, run scan.Run, pages ...*wire.SearchRequest) {
 	var hits, verified, count float64
 	var slowest time.Duration
 	var slowestQuery string
@@ -75,7 +76,7 @@ func (n *bench) benchPages(b *testing.B, run Run, pages ...*wire.SearchRequest) 
 		slowest = 0
 		for _, page := range pages {
 			began := time.Now()
-			resp, err := Search(b.Context(), []*Shard{n.Shard}, page, run)
+			resp, err := scan.Search(b.Context(), []*Shard{n.Shard}, page, run)
 			if err != nil || len(resp.Answered) != 1 {
 				b.Fatal(page, resp, err)
 			}
@@ -151,7 +152,7 @@ func (n *bench) benchAccess(b *testing.B) {
 	}
 	for _, c := range []struct {
 		name, query string
-		run         Run
+		run         scan.Run
 	}{
 		{"unshared_file", n.corpus.Plant(0).Word, admin},
 		{"shared_file", corpus.SharedMark, member()},
@@ -180,7 +181,7 @@ func (n *bench) benchLoad(b *testing.B, perSecond int) {
 	var wg sync.WaitGroup
 	wg.Go(func() { n.churn(b) })
 	waits := make([]time.Duration, loadSeconds*perSecond)
-	random, run := rand.New(rand.NewPCG(2, 2)), Run{Yield: func() error { runtime.Gosched(); return nil }}
+	random, run := rand.New(rand.NewPCG(2, 2)), scan.Run{Yield: func() error { runtime.Gosched(); return nil }}
 	var before, after syscall.Rusage
 	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
 	cpu, due := cpuTime(), time.Now()
@@ -189,7 +190,7 @@ func (n *bench) benchLoad(b *testing.B, perSecond int) {
 		time.Sleep(time.Until(due))
 		source, due := n.fresh[i].String(), due
 		wg.Go(func() {
-			resp, err := Search(b.Context(), []*Shard{n.Shard}, n.page(source), run)
+			resp, err := scan.Search(b.Context(), []*Shard{n.Shard}, n.page(source), run)
 			if waits[i] = time.Since(due); assert.NoError(b, err) {
 				assert.Len(b, resp.Answered, 1)
 			}
@@ -300,7 +301,7 @@ func BenchmarkEmptyFile(b *testing.B) {
 			want, count := &wire.Want{Blob: blob.Empty[:]}, 0
 			req := &wire.FetchRequest{View: n.page("__init__").View, Wants: []*wire.Want{want}, Detail: &wire.Detail{MaxLocations: 1000, Unranked: true}}
 			for more := true; more; {
-				resp, err := Fetch(b.Context(), []*Shard{n.Shard}, req, Run{})
+				resp, err := scan.Fetch(b.Context(), []*Shard{n.Shard}, req, scan.Run{})
 				require.NoError(b, err)
 				found := resp.Files[0].Locations
 				want.AfterLocation, count, more = found[len(found)-1], count+len(found), resp.Files[0].MoreLocations

@@ -16,6 +16,7 @@ import (
 
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/lab/corpus"
 	"github.com/spur-search/spur/internal/lab/queries"
 	"github.com/spur-search/spur/internal/wire"
@@ -202,7 +203,7 @@ func (m *machine) search(ctx context.Context, b *testing.B, requests []*wire.Sea
 	run := member(m.private[:20]...)
 	for i, req := range requests {
 		req.View.ContentEpoch, req.View.AccessEpoch = m.epoch, m.epoch
-		resp, err := Search(ctx, m.shards[i*processShards%machineShards:][:processShards], req, run)
+		resp, err := scan.Search(ctx, m.shards[i*processShards%machineShards:][:processShards], req, run)
 		if err != nil || len(resp.Answered) != processShards {
 			b.Fatal(req, resp, err)
 		}

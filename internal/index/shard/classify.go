@@ -35,7 +35,7 @@ func newClassifier(v *version, id blob.ID) *classifier {
 func (c *classifier) stored() bool {
 	best, _, ok := c.spans.TierRange()
 	if !ok {
-		_, _, ok = c.v.find(c.id, best)
+		_, _, ok = c.v.Find(c.id, best)
 	}
 	return ok
 }
@@ -43,7 +43,7 @@ func (c *classifier) stored() bool {
 // readText reports whether the shard has the content.
 func (c *classifier) readText() bool {
 	best, _, _ := c.spans.TierRange()
-	index, doc, ok := c.v.find(c.id, best)
+	index, doc, ok := c.v.Find(c.id, best)
 	if ok {
 		seg := c.v.contents[index]
 		c.setText(seg.AppendText(nil, doc), seg.Info(doc).Flags)

@@ -17,6 +17,7 @@ import (
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/disk/disktest"
+	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -143,7 +144,7 @@ func (w *world) useEverything(fs *disktest.FS) error {
 	defer s.Close()
 	epoch := s.Position().Epoch
 	for _, source := range []string{"alpha path:f14", "beta", "path:f55"} {
-		if _, err := Search(ctx, []*Shard{s}, all(view(source, epoch, epoch)), admin); err != nil {
+		if _, err := scan.Search(ctx, []*Shard{s}, all(view(source, epoch, epoch)), admin); err != nil {
 			return err
 		}
 	}
@@ -296,8 +297,8 @@ func TestARequestsReadsAreCounted(t *testing.T) {
 	for _, source := range []string{"path:f55", "content:alpha"} {
 		req := &wire.SearchRequest{View: w.now(source), Limit: 10}
 		var first, second disk.Meter
-		w.search(req, Run{Disk: &first})
-		w.search(req, Run{Disk: &second})
+		w.search(req, scan.Run{Disk: &first})
+		w.search(req, scan.Run{Disk: &second})
 		require.Positive(t, first.Reads, source)
 		require.Zero(t, second.Reads, source)
 		require.Positive(t, second.Hits, source)

@@ -15,6 +15,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -224,7 +225,7 @@ func (h *history) query(depth int) string {
 }
 
 func (h *history) caller() access.Reader {
-	return pick(h.Rand, admin, Run{}, member(1+h.Uint32N(5)), member(1+h.Uint32N(5), 1+h.Uint32N(5))).Reader
+	return pick(h.Rand, admin, scan.Run{}, member(1+h.Uint32N(5)), member(1+h.Uint32N(5), 1+h.Uint32N(5))).Reader
 }
 
 // oldEpoch is any epoch that can still be searched.
@@ -242,7 +243,7 @@ func (h *history) ask() {
 	if h.IntN(5) == 0 {
 		req.Until = []byte{byte(h.IntN(int(lastTier))), byte(h.Uint32())}
 	}
-	run := Run{Reader: h.caller()}
+	run := scan.Run{Reader: h.caller()}
 	e := pick(h.Rand, h.epoch(), h.oldEpoch())
 	a := pick(h.Rand, e, h.epoch())
 	if run.Ranker = run.Reader; a != e && h.IntN(2) == 0 {

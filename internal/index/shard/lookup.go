@@ -1,11 +1,11 @@
 package shard
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/shard/locations"
 	"github.com/spur-search/spur/internal/wire"
@@ -17,8 +17,8 @@ func (s *Shard) read(epoch uint64, f func(snapshot) error) error {
 	if err != nil {
 		return err
 	}
-	defer snap.release()
-	if !snap.answers(epoch, epoch) {
+	defer snap.Release()
+	if !snap.Answers(epoch, epoch) {
 		return ErrEpoch
 	}
 	return snap.stack.Diagnose(locations.Guard(func() error { return f(snap) }))
@@ -31,7 +31,7 @@ func (s *Shard) Lookup(req *wire.LookupRequest) (found []*wire.Found, err error)
 		var spans locations.Spans
 		var live []locations.Ref
 		for _, want := range req.Wants {
-			id, err := wantedBlob(want)
+			id, err := scan.WantedBlob(want)
 			if err != nil {
 				return err
 			}
@@ -39,9 +39,9 @@ func (s *Shard) Lookup(req *wire.LookupRequest) (found []*wire.Found, err error)
 			if live = spans.Best(req.Epoch, locations.Everything{}, 1, live); len(live) == 0 {
 				continue
 			}
-			index, doc, ok := snap.find(id, live[0].Tier())
+			index, doc, ok := snap.Find(id, live[0].Tier())
 			if !ok {
-				return errNoContent(id)
+				return scan.NoContent(id)
 			}
 			c := snap.contents[index]
 			flags := c.Info(doc).Flags
@@ -56,15 +56,13 @@ func (s *Shard) Lookup(req *wire.LookupRequest) (found []*wire.Found, err error)
 	return found, err
 }
 
-func errNoContent(id blob.ID) error { return fmt.Errorf("%w: blob %s has no content", ErrDamaged, id) }
-
 // Digest sums up each repository in the request's range that has files here, in order of id.
 func (s *Shard) Digest(req *wire.DigestRequest) (digests []*wire.RepoDigest, err error) {
 	err = s.read(req.Epoch, func(snap snapshot) error {
 		byRepo := map[uint32]*wire.RepoDigest{}
 		inRange := func(r *locations.Run) []uint32 { return r.Range(locations.ByRepo, req.First, req.Last) }
 		for at := range snap.stack.LiveIn(req.Epoch, inRange) {
-			if _, _, stored := snap.find(at.Blob(), at.Tier()); !stored {
+			if _, _, stored := snap.Find(at.Blob(), at.Tier()); !stored {
 				continue
 			}
 			d := byRepo[at.Repo()]

@@ -85,7 +85,7 @@ func (s *Shard) claim(parts []*part, work func(context.Context, snapshot) error)
 			return err
 		}
 		// Closing a removed file can be slow, so this usually last release is outside the lock.
-		defer snap.release()
+		defer snap.Release()
 		defer func() {
 			s.write.Lock()
 			defer s.write.Unlock()
@@ -144,7 +144,7 @@ func (s *Shard) audit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer snap.release()
+	defer snap.Release()
 
 	var spans locations.Spans
 	for _, c := range snap.contents {

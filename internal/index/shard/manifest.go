@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/index/shard/locations"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -34,7 +35,7 @@ type savedPart struct {
 
 type savedSegment struct {
 	savedPart
-	Promoted promotions `json:",omitempty"`
+	Promoted scan.Promotions `json:",omitempty"`
 }
 
 type savedRun struct {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/search/text"
@@ -172,15 +173,15 @@ func (q *modelQuery) tier(p *modelPlace) uint8 {
 	return flagsOf(p.class).Tier(q.word(p.repo, q.view.ContentEpoch))
 }
 
-func (q *modelQuery) couldRead(run Run, p *modelPlace) bool {
+func (q *modelQuery) couldRead(run scan.Run, p *modelPlace) bool {
 	return run.Ranker.CanRead(q.word(p.repo, q.view.ContentEpoch)) && !slices.Contains(q.view.Withheld, p.repo)
 }
 
-func (q *modelQuery) canRead(run Run, p *modelPlace) bool {
+func (q *modelQuery) canRead(run scan.Run, p *modelPlace) bool {
 	return q.couldRead(run, p) && run.Reader.CanRead(q.word(p.repo, q.view.AccessEpoch))
 }
 
-func (q *modelQuery) hits(run Run, unranked bool) []modelHit {
+func (q *modelQuery) hits(run scan.Run, unranked bool) []modelHit {
 	readable, tiers := map[blob.ID][]*modelPlace{}, map[blob.ID]uint8{}
 	for _, p := range q.live(q.view.ContentEpoch) {
 		if q.Eval(func(term int) query.Tri { return tri(q.holds(p, term)) }) == query.No {
@@ -219,7 +220,7 @@ func (q *modelQuery) hits(run Run, unranked bool) []modelHit {
 	return hits
 }
 
-func (q *modelQuery) oversized(run Run) (count uint32) {
+func (q *modelQuery) oversized(run scan.Run) (count uint32) {
 	if !slices.ContainsFunc(q.Terms, func(t query.Term) bool { return readsContent(t.Kind) }) {
 		return 0
 	}
@@ -231,7 +232,7 @@ func (q *modelQuery) oversized(run Run) (count uint32) {
 	return count
 }
 
-func (q *modelQuery) inScope(run Run, p *modelPlace) bool {
+func (q *modelQuery) inScope(run scan.Run, p *modelPlace) bool {
 	return q.canRead(run, p) && q.Eval(func(term int) query.Tri {
 		if readsContent(q.Terms[term].Kind) {
 			return query.Maybe
@@ -241,7 +242,7 @@ func (q *modelQuery) inScope(run Run, p *modelPlace) bool {
 }
 
 // obstacles leaves out notebooks and CR-only files, which no history has.
-func (q *modelQuery) obstacles(run Run) (found query.Obstacles) {
+func (q *modelQuery) obstacles(run scan.Run) (found query.Obstacles) {
 	for _, p := range q.live(q.view.ContentEpoch) {
 		content := q.contents[p.id]
 		if content.Binary && linguist.SuggestsText(p.path, p.class.Language) && q.inScope(run, p) {
@@ -252,4 +253,13 @@ func (q *modelQuery) obstacles(run Run) (found query.Obstacles) {
 		}
 	}
 	return found & q.Obstacles()
+}
+
+func readsContent(kind query.Kind) bool { return kind == query.Text || kind == query.Content }
+
+func tri(holds bool) query.Tri {
+	if holds {
+		return query.Yes
+	}
+	return query.No
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -22,18 +23,18 @@ func BenchmarkEmptySearch(b *testing.B) {
 	w.settle(w.shards[0])
 	for _, c := range []struct {
 		name, query string
-		run         Run
+		run         scan.Run
 	}{
 		{"one is readable", "absent", member(1)},
 		{"none is in the repository", "absent repo:o/1", member(1)},
 		{"none is in the language", "absent lang:rust", member(1)},
-		{"none is readable", "absent", Run{}},
+		{"none is readable", "absent", scan.Run{}},
 	} {
 		for _, look := range []bool{false, true} {
 			b.Run(fmt.Sprint(c.name, "/look=", look), func(b *testing.B) {
 				req := &wire.SearchRequest{View: w.now(c.query), CountOversized: look}
 				for b.Loop() {
-					if _, err := Search(b.Context(), w.shards, req, c.run); err != nil {
+					if _, err := scan.Search(b.Context(), w.shards, req, c.run); err != nil {
 						require.NoError(b, err)
 					}
 				}

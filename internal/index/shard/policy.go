@@ -104,7 +104,7 @@ func (s *Shard) freeContents() ([]content, []weight) {
 	weights := make([]weight, len(free))
 	for i, c := range free {
 		weights[i] = s.weigh(c.part)
-		weights[i].misplaced = promotionWeight * int64(max(0, c.promoted.count()-freePromotions)) * (c.Size() / int64(c.Len()))
+		weights[i].misplaced = promotionWeight * int64(max(0, c.promoted.Count()-freePromotions)) * (c.Size() / int64(c.Len()))
 	}
 	return free, weights
 }

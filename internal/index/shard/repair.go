@@ -119,7 +119,7 @@ func (s *Shard) reposWithoutContent() []uint32 {
 	repos := map[uint32]bool{}
 	every := func(r *locations.Run) []uint32 { return r.Range(locations.ByRepo, 0, math.MaxUint32) }
 	for at := range s.current.stack.LiveIn(latest, every) {
-		if _, _, stored := s.current.find(at.Blob(), at.Tier()); !stored {
+		if _, _, stored := s.current.Find(at.Blob(), at.Tier()); !stored {
 			repos[at.Repo()] = true
 		}
 	}

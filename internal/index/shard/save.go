@@ -39,7 +39,7 @@ func (s *Shard) Save(ctx context.Context) (saved *Saved, err error) {
 		if err != nil {
 			return err
 		}
-		defer snap.release()
+		defer snap.Release()
 		if bytes.Equal(manifestBody(next.data), manifestBody(s.lastSave.data)) {
 			next.files.drop()
 		} else if err := s.store(ctx, snap, next); err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -50,8 +51,8 @@ func TestStoredFixtureOpens(t *testing.T) {
 	require.Len(t, w.shards[0].Pending(), 1)
 	require.NoError(t, w.shards[0].Scrub(t.Context(), nil))
 	for _, source := range []string{"alpha", "path:f14", "lang:python", "org:1 path:f1.go"} {
-		w.check(all(w.now(source)), Run{})
-		w.check(all(view(source, 2, w.epoch())), Run{})
+		w.check(all(w.now(source)), scan.Run{})
+		w.check(all(view(source, 2, w.epoch())), scan.Run{})
 	}
 }
 
@@ -136,8 +137,8 @@ func TestDamageUnderASearchNamesItsShard(t *testing.T) {
 		if pattern == "*.loc" { // Locations are in memory, where they are still good.
 			w.check(all(w.now("alpha OR path:f14")), admin)
 		} else {
-			_, err = Search(t.Context(), w.shards, all(w.now("alpha OR path:f14")), admin)
-			var damage *DamageError
+			_, err = scan.Search(t.Context(), w.shards, all(w.now("alpha OR path:f14")), admin)
+			var damage *scan.DamageError
 			require.ErrorAs(t, err, &damage, pattern)
 			require.ErrorIs(t, err, ErrDamaged)
 			require.EqualValues(t, 1, damage.Shard)

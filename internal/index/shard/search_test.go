@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"strings"
@@ -10,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/index/access"
-	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -19,7 +18,7 @@ func TestRankIsRoleThenPopularity(t *testing.T) {
 	w.setWord(2, access.Public(1, 5000))
 	w.push(1, map[string]string{"a.go": "alpha 1\n", "a.md": "alpha 2\n", "a_test.go": "alpha 3\n"})
 	w.push(2, map[string]string{"b.go": "alpha 4\n", "vendor/b.go": "alpha 5\n"})
-	require.Equal(t, []string{"2:b.go", "1:a.go", "1:a.md", "1:a_test.go", "2:vendor/b.go"}, w.find("alpha", Run{}))
+	require.Equal(t, []string{"2:b.go", "1:a.go", "1:a.md", "1:a_test.go", "2:vendor/b.go"}, w.find("alpha", scan.Run{}))
 }
 
 func TestFilesMoveUpWhenTheirRepositoryGainsStars(t *testing.T) {
@@ -29,10 +28,10 @@ func TestFilesMoveUpWhenTheirRepositoryGainsStars(t *testing.T) {
 	w.settle(w.shards[0])
 	before := w.epoch()
 	w.setWord(2, access.Public(1, 5000))
-	require.Equal(t, 200, w.shards[0].current.contents[0].promoted.count())
+	require.Equal(t, 200, w.shards[0].current.contents[0].promoted.Count())
 	for _, source := range []string{"alpha", "/alpha ... 77/", "NOT 5"} {
-		w.check(all(w.now(source)), Run{})
-		w.check(all(view(source, before, w.epoch())), Run{})
+		w.check(all(w.now(source)), scan.Run{})
+		w.check(all(view(source, before, w.epoch())), scan.Run{})
 	}
 }
 
@@ -41,8 +40,8 @@ func TestWholeQueryHoldsAtOneLocation(t *testing.T) {
 	w.setWord(2, access.Private(1))
 	w.push(1, map[string]string{"open.go": "alpha\n"})
 	w.push(2, map[string]string{"hidden.py": "alpha\n"})
-	require.Empty(t, w.find("alpha lang:python", Run{}))
-	require.Empty(t, w.find("hidden", Run{}))
+	require.Empty(t, w.find("alpha lang:python", scan.Run{}))
+	require.Empty(t, w.find("hidden", scan.Run{}))
 	require.Empty(t, w.find("alpha path:open repo:o/2", admin))
 	require.Equal(t, []string{"2:hidden.py"}, w.find("alpha NOT open", admin))
 }
@@ -54,7 +53,7 @@ func TestWorkCountsOnlyWhatMustBeRead(t *testing.T) {
 	w.push(2, numbered(500, "alpha hidden"))
 	w.push(3, map[string]string{"one.go": "alpha\n"})
 	w.settle(w.shards[0])
-	work := func(req *wire.SearchRequest) *wire.Work { return w.search(req, Run{}).Work }
+	work := func(req *wire.SearchRequest) *wire.Work { return w.search(req, scan.Run{}).Work }
 
 	require.Less(t, work(all(w.now("hidden"))).VerifiedBytes, uint64(500), "only the index's few false positives")
 	require.EqualValues(t, 1, work(all(w.now("alpha repo:o/3"))).Candidates)
@@ -64,7 +63,7 @@ func TestWorkCountsOnlyWhatMustBeRead(t *testing.T) {
 	require.Zero(t, work(late).VerifiedBytes, "earlier pages' files aren't read again")
 }
 
-func TestScanFollowsWhatTheCallerCanReadWhereMostIsPrivate(t *testing.T) {
+func TestAnswersAreRightWhereMostIsPrivate(t *testing.T) {
 	w := newWorld(t, 1)
 	for repo, files := range []int{2000, 20, 20} {
 		w.setWord(uint32(repo+1), access.Private(uint32(repo+1)))
@@ -74,13 +73,6 @@ func TestScanFollowsWhatTheCallerCanReadWhereMostIsPrivate(t *testing.T) {
 	w.setWord(3, access.Private(2))
 	for _, v := range []*wire.View{w.now("alpha"), view("alpha", before, w.epoch())} {
 		w.check(all(v), member(2))
-		_, err := serve(t.Context(), w.shards, v, member(2), func(r *request) error {
-			r.reading = r.shards[0]
-			_, chosen := r.readableSources(r.newCoverer(r.reading).cover(r.Root).cost())
-			require.True(t, chosen)
-			return nil
-		})
-		require.NoError(t, err)
 	}
 }
 
@@ -96,7 +88,7 @@ func TestBudgetStopsInsideOneHugeFile(t *testing.T) {
 			require.Empty(t, resp.Hits)
 
 			stop := errors.New("stop")
-			_, err := Search(t.Context(), w.shards, all(w.now(`content:/\w\w\w\w/`)), Run{Yield: func() error { return stop }})
+			_, err := scan.Search(t.Context(), w.shards, all(w.now(`content:/\w\w\w\w/`)), scan.Run{Yield: func() error { return stop }})
 			require.ErrorIs(t, err, stop)
 		})
 	}
@@ -141,7 +133,7 @@ func TestSharedBlobIsRightInEachRepository(t *testing.T) {
 	for range 2 {
 		require.Equal(t, []string{"499:vendor/pad.js", "502:vendor/pad.js"}, w.find("leftpad", member(499, 500, 501, 503)))
 		for _, source := range []string{"leftpad", "leftpad repo:o/590", "path:pad org:2", "leftpad NOT repo:o/502"} {
-			for _, run := range []Run{admin, {}, member(500, 590), manyLists} {
+			for _, run := range []scan.Run{admin, {}, member(500, 590), manyLists} {
 				w.check(all(w.now(source)), run)
 				w.check(all(view(source, before, w.epoch())), run)
 			}
@@ -165,38 +157,5 @@ func TestExportPagesThroughTheEmptyFile(t *testing.T) {
 	for _, source := range []string{"__init__", "pkg77", "pkg2394", "repo:o/4"} {
 		w.check(&wire.SearchRequest{View: w.now(source), Unranked: true, Detail: &wire.Detail{MaxLocations: 100, Unranked: true}}, admin)
 		w.check(all(w.now(source)), admin)
-	}
-}
-
-func FuzzKeyBounds(f *testing.F) {
-	f.Add([]byte{0})
-	f.Add(append([]byte{3}, bytes.Repeat([]byte{0xff}, 20)...))
-	f.Add(append([]byte{lastTier}, bytes.Repeat([]byte{0xff}, 25)...))
-	f.Add([]byte{0xff, 1})
-	f.Fuzz(func(t *testing.T, bound []byte) {
-		if len(bound) == 0 {
-			return
-		}
-		next := firstKeyAfter(bound)
-		require.True(t, next == beyond || bytes.Compare(encodeKey(next), bound) > 0)
-		require.True(t, next == segment.Key{} || bytes.Compare(lastKeyBefore(next), bound) <= 0)
-		require.Equal(t, next, firstKeyAfter(lastKeyBefore(next)))
-	})
-}
-
-func TestReadingAheadChangesNoAnswer(t *testing.T) {
-	w := newWorld(t, 1)
-	w.push(1, numbered(300, strings.Repeat("filler\n", 300)+"alpha"))
-	w.settle(w.shards[0])
-	for _, source := range []string{"alpha", "/alpha 1.5/ OR /alpha 7/", "filler NOT 3"} {
-		req := &wire.SearchRequest{View: w.now(source), After: []byte{3, 0x40}}
-		s := scan{window: newWindow(req.After, nil, false), resp: new(wire.SearchResponse)}
-		_, err := serve(t.Context(), w.shards, req.View, admin, func(r *request) error {
-			s.request, r.slow = r, slowReads
-			return s.serve(req)
-		})
-		require.NoError(t, err)
-		require.Equal(t, w.search(req, admin).Hits, s.resp.Hits)
-		require.True(t, source != "alpha" || s.streams[0].scout != nil)
 	}
 }

@@ -1,4 +1,4 @@
-// Package shard is one replica of one shard: its content, its locations, and search over them.
+// Package shard is one replica of one shard: its content and its locations. Package scan searches it.
 //
 // All that a search reads is immutable and hangs off a version, which Stage, Apply and merges
 // replace whole. So a search takes no lock while it works, and sees a step entirely or not at
@@ -13,7 +13,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -23,6 +22,7 @@ import (
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/disk"
+	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/index/shard/locations"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -35,16 +35,6 @@ var (
 	// ErrEpoch means that the replica hasn't reached an epoch, or may have collected what was live then.
 	ErrEpoch = errors.New("the shard can't answer for that epoch")
 )
-
-// DamageError says which shard of a request is damaged.
-type DamageError struct {
-	Shard uint32
-	Err   error
-}
-
-func (e *DamageError) Error() string { return fmt.Sprintf("shard %d: %v", e.Shard, e.Err) }
-
-func (e *DamageError) Unwrap() error { return e.Err }
 
 // Position is the last log entry that a replica has applied.
 type Position struct {
@@ -154,9 +144,23 @@ func (s *Shard) snapshot() (snapshot, error) {
 	return snapshot{s.current, s.progress, s.table}, nil
 }
 
-// answers reports whether the snapshot is right for a content epoch and an access epoch.
-// The table's horizon moves on, so a reader asks again after reading.
-func (s snapshot) answers(content, access uint64) bool {
+// Snapshot implements scan.Replica.
+func (s *Shard) Snapshot(view *wire.View) (scan.Snapshot, error) {
+	s.searched.Store(true)
+	if !view.Background {
+		bulk.Searched()
+	}
+	snap, err := s.snapshot()
+	if err != nil {
+		return scan.Snapshot{}, err
+	}
+	return scan.Snapshot{
+		Shard: snap.Shard, Contents: snap.searchable, Stack: snap.stack, Table: snap.table, ContentBytes: snap.stats.ContentBytes, Holder: snap,
+	}, nil
+}
+
+// Answers implements scan.Holder.
+func (s snapshot) Answers(content, access uint64) bool {
 	return max(content, access) <= s.Epoch && content >= max(s.Horizon, s.Floor, s.table.Horizon())
 }
 
@@ -179,7 +183,7 @@ func (s *Shard) call(ctx context.Context, f func(context.Context) error) error {
 		return nil
 	}
 	snap, _ := s.snapshot() // Close waits for this call.
-	defer snap.release()
+	defer snap.Release()
 	return snap.stack.Diagnose(err)
 }
 
@@ -201,7 +205,7 @@ func (s *Shard) Close() error {
 	s.current = nil
 	s.mu.Unlock()
 	if v != nil {
-		v.release()
+		v.Release()
 	}
 	return nil
 }

@@ -8,13 +8,14 @@ import (
 
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
 )
 
 func (w *world) answered(s *Shard, v *wire.View) bool {
-	resp, err := Search(w.t.Context(), []*Shard{s}, &wire.SearchRequest{View: v}, admin)
+	resp, err := scan.Search(w.t.Context(), []*Shard{s}, &wire.SearchRequest{View: v}, admin)
 	require.NoError(w.t, err)
-	fetched, err := Fetch(w.t.Context(), []*Shard{s}, &wire.FetchRequest{View: v}, admin)
+	fetched, err := scan.Fetch(w.t.Context(), []*Shard{s}, &wire.FetchRequest{View: v}, admin)
 	require.NoError(w.t, err)
 	require.Equal(w.t, resp.Answered, fetched.Answered)
 	return len(resp.Answered) == 1
@@ -60,13 +61,13 @@ func TestLaterPageIsNotAnsweredByAReplicaThatMissedAChangeOfAccess(t *testing.T)
 	w.catchUp(w.shards[0], 0)
 	req := all(later)
 	req.Inline = req.Limit
-	hits := w.search(req, Run{}).Hits
+	hits := w.search(req, scan.Run{}).Hits
 	require.Len(t, hits, 1)
 	require.Len(t, hits[0].File.Locations, 1)
 	require.EqualValues(t, 3, hits[0].File.Locations[0].Repo, "only that one was readable both then and now")
 
 	later.Withheld = []uint32{3}
-	require.Empty(t, w.search(req, Run{}).Hits)
+	require.Empty(t, w.search(req, scan.Run{}).Hits)
 }
 
 func TestSmallPushStagedBeforeItsRepositorysEarlierLargeOne(t *testing.T) {
@@ -131,14 +132,14 @@ func TestBlobReturnsWhileAMergeIsDroppingIt(t *testing.T) {
 	// A merge has chosen what to keep, and hasn't finished.
 	snap, err := s.snapshot()
 	require.NoError(t, err)
-	defer snap.release()
+	defer snap.Release()
 	order, err := s.mergeOrder(t.Context(), snap, snap.contents)
 	require.NoError(t, err)
 	require.Len(t, order, 1)
 
 	w.push(1, map[string]string{"back.go": "alpha\n"})
 	id, _ := blob.Hash([]byte("alpha\n"))
-	index, _, ok := s.current.find(id, 0)
+	index, _, ok := s.current.Find(id, 0)
 	require.True(t, ok)
 	require.NotSame(t, snap.contents[0].Segment, s.current.contents[index].Segment)
 	w.settle(s)
@@ -169,7 +170,7 @@ func TestReplicaCatchesUpFromBehindTheAccessTablesHorizon(t *testing.T) {
 
 	w.log = log
 	w.catchUp(w.shards[0], 0)
-	require.Equal(t, []string{"2:b.go"}, w.find("alpha", Run{}))
+	require.Equal(t, []string{"2:b.go"}, w.find("alpha", scan.Run{}))
 
 	w.table = access.NewTable() // Another node's table may keep more, but the replica's Words are still guesses.
 	require.False(t, w.answered(w.open(checkpoint), view("alpha", early, early)))

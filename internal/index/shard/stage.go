@@ -154,7 +154,7 @@ func (s *Shard) stageBatch(ctx context.Context, p *stagedPush, b *batch) error {
 	if err != nil {
 		return err
 	}
-	defer snap.release()
+	defer snap.Release()
 
 	var docs []segment.Doc
 	var events, unclassified []locations.Event

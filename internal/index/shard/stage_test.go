@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -38,7 +39,7 @@ func TestLargePushIsStampedOrRewrittenAtPublish(t *testing.T) {
 			for range 2 {
 				w.check(all(view(`/ 20\d$/`, before, w.epoch())), admin)
 				w.check(all(w.now(`/ 20\d$/ org:3`)), member(2))
-				w.check(all(w.now("path:f77")), Run{})
+				w.check(all(w.now("path:f77")), scan.Run{})
 				w.settle(w.shards[0])
 			}
 		})
@@ -164,7 +165,7 @@ func TestSearchesSeeWholePushesWhileEverythingElseRuns(t *testing.T) {
 	repeat(func() {
 		epoch := s.Position().Epoch
 		req := &wire.SearchRequest{View: view("round", epoch, epoch), Inline: 99, Detail: &wire.Detail{MaxLines: 1}}
-		resp, err := Search(t.Context(), []*Shard{s}, req, Run{})
+		resp, err := scan.Search(t.Context(), []*Shard{s}, req, scan.Run{})
 		if assert.NoError(t, err) && len(resp.Answered) > 0 && assert.Len(t, resp.Hits, files) {
 			for _, hit := range resp.Hits {
 				assert.Equal(t, unpack(t, resp.Hits[0].File)[0].Text[:6], unpack(t, hit.File)[0].Text[:6])

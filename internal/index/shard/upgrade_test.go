@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/index/shard/locations"
 )
 
@@ -41,8 +42,8 @@ func TestEarlierReleasesLocationsAreClassifiedAnewOnce(t *testing.T) {
 	require.False(t, slices.ContainsFunc(w.shards[0].current.stack, (*locations.Run).Outdated))
 	require.Equal(t, []string{"1:mac.py"}, w.find("is:cr-only", admin))
 	for _, source := range []string{"alpha", "content:/u64|alpha/", "lang:rust", "lang:c++", "is:test", "is:binary", "is:lossy", "absenté", "path:f204"} {
-		w.check(all(w.now(source)), Run{})
-		w.check(all(view(source, 2, w.epoch())), Run{})
+		w.check(all(w.now(source)), scan.Run{})
+		w.check(all(view(source, 2, w.epoch())), scan.Run{})
 	}
 
 	upgraded := listDir(t, dir)
@@ -51,5 +52,5 @@ func TestEarlierReleasesLocationsAreClassifiedAnewOnce(t *testing.T) {
 	w.shards[0] = w.open(dir)
 	require.Equal(t, upgraded, listDir(t, dir))
 	require.NoError(t, w.shards[0].Scrub(t.Context(), nil))
-	w.check(all(w.now("alpha")), Run{})
+	w.check(all(w.now("alpha")), scan.Run{})
 }

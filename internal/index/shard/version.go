@@ -14,6 +14,7 @@ import (
 
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/disk"
+	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/shard/locations"
 )
@@ -110,14 +111,11 @@ func (p place) content(seg *segment.Segment) content {
 
 func (p place) run(r *locations.Run) run { return run{r, p.part(r, r.Files(p.base))} }
 
-// content is a segment as one version sees it. A blob may be in several.
-//
-// For at least one copy of each blob, the doc's tier in the segment, or one that promoted
-// gives it, is a lower bound on the tier of its key in any search.
+// content is a scan.Content with its bookkeeping.
 type content struct {
 	*segment.Segment
 	*part
-	promoted promotions
+	promoted scan.Promotions
 	// doomed holds the docs that a merge is dropping, which no new push may lean on. It may be nil.
 	doomed *roaring.Bitmap
 }
@@ -134,8 +132,10 @@ type version struct {
 	contents []content
 	runs     []run // oldest first
 	stack    locations.Stack
-	stats    Stats
-	refs     atomic.Int32
+	// searchable has one for each of contents.
+	searchable []scan.Content
+	stats      Stats
+	refs       atomic.Int32
 }
 
 func stackOf(runs []run) locations.Stack {
@@ -154,6 +154,7 @@ func newVersion(contents []content, runs []run) *version {
 		v.stats.IndexBytes += uint64(p.data.Size())
 	}
 	for _, c := range contents {
+		v.searchable = append(v.searchable, scan.Content{Segment: c.Segment, Promoted: c.promoted})
 		v.stats.Blobs += uint64(c.Len())
 		v.stats.ContentBytes += uint64(c.RawBytes())
 	}
@@ -176,7 +177,8 @@ func (v *version) parts() iter.Seq[*part] {
 	}
 }
 
-func (v *version) release() {
+// Release ends one reference.
+func (v *version) Release() {
 	if v.refs.Add(-1) == 0 {
 		for p := range v.parts() {
 			p.data.Release()
@@ -184,9 +186,9 @@ func (v *version) release() {
 	}
 }
 
-// find returns where a blob's content is to stay: an index into contents, and a doc.
+// Find returns where a blob's content is to stay: an index into contents, and a doc.
 // The blob's best tier is a hint, which saves looking in each of the others.
-func (v *version) find(id blob.ID, tier uint8) (index int, doc uint32, ok bool) {
+func (v *version) Find(id blob.ID, tier uint8) (index int, doc uint32, ok bool) {
 	key := segment.Key{Tier: tier, ID: id}
 	for i := range v.contents {
 		if c := &v.contents[i]; tier <= lastTier {
@@ -219,26 +221,15 @@ func (s *Shard) install(contents []content, runs []run, also func()) {
 	for p := range old.parts() {
 		p.drop()
 	}
-	old.release()
-}
-
-// promotions lists, for each tier, the docs that have gained a location of that tier
-// since their segment gave them a worse one. It is nil if there are none.
-type promotions map[uint8]locations.List
-
-func (p promotions) count() (n int) {
-	for _, docs := range p {
-		n += len(docs)
-	}
-	return n
+	old.Release()
 }
 
 // with returns c with more promotions, which need not be sorted.
-func (c content) with(gained promotions) content {
+func (c content) with(gained scan.Promotions) content {
 	if len(gained) == 0 {
 		return c
 	}
-	all := promotions{}
+	all := scan.Promotions{}
 	maps.Copy(all, c.promoted)
 	for tier, docs := range gained {
 		docs = append(docs, all[tier]...)
@@ -251,7 +242,7 @@ func (c content) with(gained promotions) content {
 
 // promote returns c with the promotions that a run calls for, by walking whichever is quicker.
 func (c content) promote(r *locations.Run) content {
-	gained := promotions{}
+	gained := scan.Promotions{}
 	note := func(doc uint32, tier uint8) {
 		if tier < c.Key(doc).Tier {
 			gained[tier] = append(gained[tier], doc)

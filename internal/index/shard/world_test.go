@@ -19,6 +19,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/search/text"
@@ -33,12 +34,12 @@ const (
 
 var (
 	public = access.Public(1, 0)
-	admin  = Run{Reader: access.Reader{Admin: true}, Ranker: access.Reader{Admin: true}}
+	admin  = scan.Run{Reader: access.Reader{Admin: true}, Ranker: access.Reader{Admin: true}}
 )
 
-func member(lists ...uint32) Run {
+func member(lists ...uint32) scan.Run {
 	who := access.Reader{Lists: roaring.BitmapOf(lists...)}
-	return Run{Reader: who, Ranker: who}
+	return scan.Run{Reader: who, Ranker: who}
 }
 
 // world plays the log, the gateways and a node, for some shards and for the model.
@@ -244,15 +245,15 @@ func view(source string, content, accessEpoch uint64) *wire.View {
 
 func (w *world) now(source string) *wire.View { return view(source, w.epoch(), w.epoch()) }
 
-func (w *world) search(req *wire.SearchRequest, run Run) *wire.SearchResponse {
-	resp, err := Search(w.t.Context(), w.shards, req, run)
+func (w *world) search(req *wire.SearchRequest, run scan.Run) *wire.SearchResponse {
+	resp, err := scan.Search(w.t.Context(), w.shards, req, run)
 	require.NoError(w.t, err)
 	require.Len(w.t, resp.Answered, len(w.shards))
 	return resp
 }
 
 // find returns "repo:path" for each location that a query finds now, in rank order.
-func (w *world) find(source string, run Run) (found []string) {
+func (w *world) find(source string, run scan.Run) (found []string) {
 	req := &wire.SearchRequest{View: w.now(source), Inline: 1000, Detail: &wire.Detail{MaxLocations: 1000}}
 	for _, hit := range w.search(req, run).Hits {
 		found = append(found, names(hit.File.Locations)...)
@@ -268,7 +269,7 @@ func names(found []*wire.Location) (all []string) {
 }
 
 // check pages through a request, and compares all that comes with the model.
-func (w *world) check(req *wire.SearchRequest, run Run) {
+func (w *world) check(req *wire.SearchRequest, run scan.Run) {
 	t, q := w.t, w.ask(req.View)
 	want := slices.DeleteFunc(q.hits(run, req.Unranked), func(h modelHit) bool {
 		return bytes.Compare(h.key, req.After) <= 0 || len(req.Until) > 0 && bytes.Compare(h.key, req.Until) > 0
@@ -305,11 +306,11 @@ func (w *world) check(req *wire.SearchRequest, run Run) {
 	}
 }
 
-func (w *world) checkFile(req *wire.SearchRequest, run Run, hit *wire.Hit, want modelHit) {
+func (w *world) checkFile(req *wire.SearchRequest, run scan.Run, hit *wire.Hit, want modelHit) {
 	t, detail := w.t, req.Detail
 	ask := &wire.Want{Blob: hit.Key[1:], Shard: blob.ID(hit.Key[1:]).Shard(uint32(len(w.shards)))}
 	fetch := func() *wire.File {
-		resp, err := Fetch(t.Context(), w.shards, &wire.FetchRequest{View: req.View, Wants: []*wire.Want{ask}, Detail: detail}, run)
+		resp, err := scan.Fetch(t.Context(), w.shards, &wire.FetchRequest{View: req.View, Wants: []*wire.Want{ask}, Detail: detail}, run)
 		require.NoError(t, err)
 		require.Len(t, resp.Files, 1)
 		return resp.Files[0]

@@ -1,4 +1,4 @@
-package shard
+package scan
 
 import (
 	"bytes"
@@ -46,7 +46,7 @@ const (
 // start turns to a blob. If the blob comes from a scan of a segment, from is the scan's cursors.
 func (f *file) start(id blob.ID, from *cursors, doc uint32) {
 	f.id, f.cursors, f.doc, f.probed, f.buffered = id, from, doc, false, noText
-	f.spans = f.reading.stack.Find(id, f.spans)
+	f.spans = f.reading.Stack.Find(id, f.spans)
 	for _, term := range f.contentTerms {
 		f.truth[term], f.misses[term] = query.Maybe, 0
 	}
@@ -176,17 +176,17 @@ func (f *file) locate() bool {
 	}
 	s := f.reading
 	best, _, _ := f.spans.TierRange()
-	index, doc, ok := s.find(f.id, best)
+	index, doc, ok := s.Find(f.id, best)
 	if !ok {
-		f.err = errNoContent(f.id)
+		f.err = NoContent(f.id)
 		return false
 	}
-	key := probeKey{index, s.contents[index].Key(doc).Tier}
+	key := probeKey{index, s.Contents[index].Key(doc).Tier}
 	if s.probes[key] == nil {
 		if s.probes == nil {
 			s.probes = map[probeKey]*cursors{}
 		}
-		s.probes[key] = f.newCursors(s.contents[index].Segment)
+		s.probes[key] = f.newCursors(s.Contents[index].Segment)
 	}
 	f.cursors, f.doc = s.probes[key], doc
 	return true

@@ -1,4 +1,4 @@
-package shard
+package scan
 
 import (
 	"bytes"
@@ -18,7 +18,7 @@ import (
 
 // Fetch gives the locations and lines of the wanted files that are in these shards, in the
 // order asked. It leaves out a file that is no hit for the view. Otherwise it is like Search.
-func Fetch(ctx context.Context, shards []*Shard, req *wire.FetchRequest, run Run) (*wire.FetchResponse, error) {
+func Fetch[R Replica](ctx context.Context, shards []R, req *wire.FetchRequest, run Run) (*wire.FetchResponse, error) {
 	resp := new(wire.FetchResponse)
 	answered, err := serve(ctx, shards, req.View, run, func(r *request) error {
 		byNumber := make(map[uint32]*shardView, len(r.shards))
@@ -26,7 +26,7 @@ func Fetch(ctx context.Context, shards []*Shard, req *wire.FetchRequest, run Run
 			byNumber[s.Shard] = s
 		}
 		for _, want := range req.Wants {
-			id, err := wantedBlob(want)
+			id, err := WantedBlob(want)
 			if err != nil {
 				return err
 			}
@@ -49,7 +49,8 @@ func Fetch(ctx context.Context, shards []*Shard, req *wire.FetchRequest, run Run
 	return resp, nil
 }
 
-func wantedBlob(want *wire.Want) (blob.ID, error) {
+// WantedBlob returns the id that a want names.
+func WantedBlob(want *wire.Want) (blob.ID, error) {
 	if len(want.Blob) != len(blob.ID{}) {
 		return blob.ID{}, fmt.Errorf("a wanted blob's id has %d bytes", len(want.Blob))
 	}

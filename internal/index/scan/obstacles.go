@@ -1,4 +1,4 @@
-package shard
+package scan
 
 import (
 	"github.com/spur-search/spur/internal/index/segment"
@@ -38,7 +38,7 @@ func (s *scan) findObstacles() (found query.Obstacles) {
 
 // hasInScope reports whether the shard being read has a live location in scope with a property.
 func (s *scan) hasInScope(kind locations.Kind) bool {
-	for i, in := range s.reading.stack {
+	for i, in := range s.reading.Stack {
 		list := in.With(kind, 0)
 		if len(list) == 0 {
 			continue
@@ -46,7 +46,7 @@ func (s *scan) hasInScope(kind locations.Kind) bool {
 		positions := s.narrowToScope(in, list)
 		for position := positions.Seek(0); position != segment.End && s.spend(costOfTest); position = positions.Seek(position + 1) {
 			at := in.At(position)
-			if s.inScope(at) && at.LiveUnder(s.reading.stack[i+1:], s.view.ContentEpoch) {
+			if s.inScope(at) && at.LiveUnder(s.reading.Stack[i+1:], s.view.ContentEpoch) {
 				return true
 			}
 		}

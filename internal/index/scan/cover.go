@@ -1,4 +1,4 @@
-package shard
+package scan
 
 import (
 	"slices"
@@ -39,13 +39,13 @@ type coverer struct {
 }
 
 func (r *request) newCoverer(s *shardView) *coverer {
-	c := &coverer{r, s, make([]cursors, len(s.contents)), make([][]segment.Iterator, len(s.runs))}
-	terms := make([]cursor, len(s.contents)*len(r.Terms))
-	for i := range s.contents {
-		c.cursors[i] = cursors{s.contents[i].Metered(r.run.Disk), r, terms[i*len(r.Terms):][:len(r.Terms)]}
+	c := &coverer{r, s, make([]cursors, len(s.Contents)), make([][]segment.Iterator, len(s.Stack))}
+	terms := make([]cursor, len(s.Contents)*len(r.Terms))
+	for i := range s.Contents {
+		c.cursors[i] = cursors{s.Contents[i].Metered(r.run.Disk), r, terms[i*len(r.Terms):][:len(r.Terms)]}
 	}
-	all := make([]segment.Iterator, len(s.runs)*len(r.Terms))
-	for i := range s.runs {
+	all := make([]segment.Iterator, len(s.Stack)*len(r.Terms))
+	for i := range s.Stack {
 		c.positions[i] = all[i*len(r.Terms):][:len(r.Terms)]
 	}
 	return c
@@ -65,7 +65,7 @@ func (c *coverer) cover(e *query.Expr) cover {
 		}
 		return all
 	case e.Op == query.Not || c.patterns[e.Term].unplanned: // Every blob has a doc.
-		return cover{content: c.content(e, func(i int) int { return int(c.shard.contents[i].Len()) })}
+		return cover{content: c.content(e, func(i int) int { return int(c.shard.Contents[i].Len()) })}
 	}
 	leaf := cover{content: c.content(e, func(i int) int { return c.cursors[i].term(e.Term).Estimate() })}
 	if c.Terms[e.Term].Kind == query.Text {
@@ -180,7 +180,7 @@ func (c *coverer) places(e *query.Expr) side {
 }
 
 func (c *coverer) countPlaces(e *query.Expr, run int) int {
-	r := c.shard.stack[run]
+	r := c.shard.Stack[run]
 	count := int(r.Positions())
 	switch e.Op {
 	case query.Leaf:

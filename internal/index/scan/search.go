@@ -1,4 +1,4 @@
-package shard
+package scan
 
 import (
 	"container/heap"
@@ -14,7 +14,7 @@ import (
 // Search runs a request over shards as one scan in key order, on the calling goroutine.
 // It leaves out of Answered any shard that is closed or can't answer for the view's epochs.
 // Damage is a *DamageError.
-func Search(ctx context.Context, shards []*Shard, req *wire.SearchRequest, run Run) (*wire.SearchResponse, error) {
+func Search[R Replica](ctx context.Context, shards []R, req *wire.SearchRequest, run Run) (*wire.SearchResponse, error) {
 	resp := new(wire.SearchResponse)
 	answered, err := serve(ctx, shards, req.View, run, func(r *request) error {
 		r.budget = req.BudgetBytes * uint64(len(r.shards))
@@ -225,7 +225,7 @@ func (s *scan) remainingBytes(reached segment.Key) uint64 {
 func (s *scan) countOversized() {
 	oversized := func(r *locations.Run) []uint32 { return r.With(locations.IsOversized, 0) }
 	for _, s.reading = range s.shards {
-		for at := range s.reading.stack.LiveIn(s.view.ContentEpoch, oversized) {
+		for at := range s.reading.Stack.LiveIn(s.view.ContentEpoch, oversized) {
 			if !s.spend(costOfSeek) {
 				return
 			}

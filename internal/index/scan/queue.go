@@ -1,4 +1,4 @@
-package shard
+package scan
 
 import (
 	"container/heap"
@@ -44,7 +44,7 @@ func (s *scan) enqueue(e entry) {
 func (s *scan) addShard() {
 	shard, c := s.reading, s.newCoverer(s.reading)
 	cover := c.cover(s.Root)
-	s.work.ContentBytes += shard.stats.ContentBytes
+	s.work.ContentBytes += shard.ContentBytes
 	if cover.empty() {
 		return
 	}
@@ -55,14 +55,14 @@ func (s *scan) addShard() {
 		return
 	}
 	if cover.content.expr != nil {
-		for i := range shard.contents {
+		for i := range shard.Contents {
 			if c.cursors[i].mayYield(cover.content.expr) {
-				s.addContent(&contentSource{s.request, &shard.contents[i], cover.content.expr, &c.cursors[i]})
+				s.addContent(&contentSource{s.request, &shard.Contents[i], cover.content.expr, &c.cursors[i]})
 			}
 		}
 	}
 	if cover.places.expr != nil {
-		for i, r := range shard.stack {
+		for i, r := range shard.Stack {
 			if c.countPlaces(cover.places.expr, i) > 0 {
 				s.addPlaces(&placeSource{request: s.request, Run: r, expr: cover.places.expr, spare: c.positions[i]})
 			}
@@ -78,13 +78,13 @@ func (s *scan) addPlaces(src *placeSource) {
 
 func (s *scan) addContent(src *contentSource) {
 	const fewPromotions = 64 // cost less to probe than a gather that fails
-	if (!s.sorted() || src.promoted.count() > fewPromotions) && s.gather(src) {
+	if (!s.sorted() || src.Promoted.Count() > fewPromotions) && s.gather(src) {
 		return
 	}
 	if s.addStreams(src); s.unranked {
 		return
 	}
-	for tier := range src.promoted {
+	for tier := range src.Promoted {
 		start := segment.Key{Tier: tier}
 		if tier <= s.from.Tier {
 			start = s.from
@@ -132,7 +132,7 @@ func (s *scan) gather(src source) bool {
 func (s *scan) addPromoted(p *promotedDocs) {
 	src := p.source
 	probes := src.newCursors(src.Segment)
-	for _, doc := range src.promoted[p.tier] {
+	for _, doc := range src.Promoted[p.tier] {
 		if !s.spend(costOfSeek) {
 			return
 		}

@@ -1,4 +1,4 @@
-package shard
+package scan
 
 import (
 	"github.com/RoaringBitmap/roaring/v2"
@@ -24,7 +24,7 @@ func (r *request) canRead(at locations.Ref) bool {
 	if !r.couldRead(at) {
 		return false
 	}
-	return r.view.AccessEpoch == r.view.ContentEpoch || r.run.Reader.CanRead(r.reading.table.Word(at.Repo(), r.view.AccessEpoch))
+	return r.view.AccessEpoch == r.view.ContentEpoch || r.run.Reader.CanRead(r.reading.Table.Word(at.Repo(), r.view.AccessEpoch))
 }
 
 // readable returns a run's positions in [first, end) that are public or have one of lists, which may be nil.
@@ -50,7 +50,7 @@ func (r *request) readableSources(cost int) (sources []*placeSource, ok bool) {
 	if r.run.Ranker.Admin {
 		return nil, false
 	}
-	for _, in := range r.reading.stack {
+	for _, in := range r.reading.Stack {
 		if cost -= placeWeight * len(in.With(locations.ByReaders, 0)); cost <= 0 {
 			return nil, false
 		}
@@ -59,7 +59,7 @@ func (r *request) readableSources(cost int) (sources []*placeSource, ok bool) {
 	if lists != nil && lists.GetCardinality() > maxScopeLists {
 		return nil, false
 	}
-	for _, in := range r.reading.stack {
+	for _, in := range r.reading.Stack {
 		src := &placeSource{request: r, Run: in, lists: lists}
 		cost -= placeWeight * (src.iterator().Estimate() - len(in.With(locations.ByReaders, 0)))
 		sources = append(sources, src)

@@ -1,4 +1,4 @@
-package shard
+package scan
 
 import (
 	"bytes"
@@ -38,7 +38,7 @@ type pass interface {
 
 type contentSource struct {
 	*request
-	*content
+	*Content
 	expr  *query.Expr
 	spare *cursors // unused so far
 }
@@ -57,7 +57,7 @@ func (s *contentSource) weight(doc uint32) float64 {
 
 func (s *contentSource) bound(doc uint32) segment.Key {
 	key := s.Key(doc)
-	for tier, docs := range s.promoted {
+	for tier, docs := range s.Promoted {
 		if _, ok := slices.BinarySearch(docs, doc); ok {
 			key.Tier = min(key.Tier, tier)
 		}

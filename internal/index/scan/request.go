@@ -1,4 +1,4 @@
-package shard
+package scan
 
 import (
 	"context"
@@ -77,7 +77,7 @@ var bufferPool = sync.Pool{New: func() any { return new(buffers) }}
 
 // shardView is one shard as a request sees it.
 type shardView struct {
-	snapshot
+	Snapshot
 	// probes holds cursors for docs that come from elsewhere than a scan of their segment.
 	// Such docs come in order of id, so each tier of a segment has its own.
 	probes map[probeKey]*cursors
@@ -89,7 +89,7 @@ type probeKey struct {
 }
 
 // serve runs work over the shards that can answer for a view, and returns those that did.
-func serve(ctx context.Context, shards []*Shard, view *wire.View, run Run, work func(*request) error) (answered []uint32, err error) {
+func serve[R Replica](ctx context.Context, shards []R, view *wire.View, run Run, work func(*request) error) (answered []uint32, err error) {
 	c, err := compile(view.GetQuery())
 	if err != nil {
 		return nil, err
@@ -101,22 +101,22 @@ func serve(ctx context.Context, shards []*Shard, view *wire.View, run Run, work 
 		r.run.Ranker = run.Reader
 	}
 	defer r.close()
-	if !view.Background {
-		bulk.Searched()
-	}
 	for _, s := range shards {
-		s.searched.Store(true)
-		if snap, err := s.snapshot(); err == nil && snap.answers(view.ContentEpoch, view.AccessEpoch) {
-			r.shards = append(r.shards, &shardView{snapshot: snap})
-		} else if err == nil {
-			snap.release()
+		snap, err := s.Snapshot(view)
+		if err != nil {
+			continue
+		}
+		if snap.Answers(view.ContentEpoch, view.AccessEpoch) {
+			r.shards = append(r.shards, &shardView{Snapshot: snap})
+		} else {
+			snap.Release()
 		}
 	}
 	if err := locations.Guard(func() error { return work(r) }); err != nil {
 		return nil, r.blame(err)
 	}
 	for _, s := range r.shards {
-		if s.answers(view.ContentEpoch, view.AccessEpoch) {
+		if s.Answers(view.ContentEpoch, view.AccessEpoch) {
 			answered = append(answered, s.Shard)
 		}
 	}
@@ -127,7 +127,7 @@ func (r *request) blame(err error) error {
 	if r.reading == nil {
 		return err
 	}
-	if err = r.reading.stack.Diagnose(err); errors.Is(err, ErrDamaged) {
+	if err = r.reading.Stack.Diagnose(err); errors.Is(err, segment.ErrDamaged) {
 		return &DamageError{r.reading.Shard, err}
 	}
 	return err
@@ -135,7 +135,7 @@ func (r *request) blame(err error) error {
 
 func (r *request) close() {
 	for _, s := range r.shards {
-		s.release()
+		s.Release()
 	}
 	if cap(r.text) <= maxKeptBytes {
 		clear(r.refs[:cap(r.refs)])

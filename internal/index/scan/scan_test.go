@@ -1,0 +1,69 @@
+package scan_test
+
+// The answers of a scan are checked against a model in package shard. These tests are of how it gets them.
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/scan"
+	"github.com/spur-search/spur/internal/index/shard"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// newShard returns a shard at epoch 1 whose nth repository has so many files, and the reader list n.
+func newShard(t *testing.T, text string, files ...int) *shard.Shard {
+	table, update := access.NewTable(), &wire.Update{Epoch: 1}
+	s, err := shard.Open(t.TempDir(), table)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, s.Close()) })
+	for i := range uint32(len(files)) {
+		update.Access = append(update.Access, &wire.AccessChange{Repo: i + 1, Word: uint32(access.Private(i + 1))})
+	}
+	table.Apply(update)
+	step := shard.Step{Position: shard.Position{Epoch: 1}, Access: update.Access}
+	for i, count := range files {
+		push := &wire.Push{Seq: uint64(i + 1), Repo: uint32(i + 1)}
+		var ops []*wire.Op
+		var blobs []*wire.Blob
+		for n := range count {
+			content := fmt.Appendf(nil, "%s %d of %d\n", text, n, i)
+			id, _ := blob.Hash(content)
+			ops = append(ops, &wire.Op{Blob: id[:], Path: fmt.Appendf(nil, "f%d.go", n)})
+			blobs = append(blobs, &wire.Blob{Id: id[:], Content: content})
+		}
+		require.NoError(t, s.Stage(t.Context(), push, ops, blobs))
+		step.Accepted, step.Published = append(step.Accepted, push), append(step.Published, push.Seq)
+	}
+	require.NoError(t, s.Apply(step))
+	return s
+}
+
+func view(query string) *wire.View { return &wire.View{Query: query, ContentEpoch: 1, AccessEpoch: 1} }
+
+func TestAScanFollowsWhatTheCallerCanReadWhereMostIsPrivate(t *testing.T) {
+	member := scan.Run{Reader: access.Reader{Lists: roaring.BitmapOf(2)}}
+	chosen, err := scan.FollowsReaders(t.Context(), newShard(t, "alpha", 2000, 20, 20), view("alpha"), member)
+	require.NoError(t, err)
+	require.True(t, chosen)
+}
+
+func TestReadingAheadChangesNoAnswer(t *testing.T) {
+	s, admin := newShard(t, strings.Repeat("filler\n", 3000)+"alpha", 300), scan.Run{Reader: access.Reader{Admin: true}}
+	for _, source := range []string{"alpha", "/alpha 1.5/ OR /alpha 7/", "filler NOT 3"} {
+		req := &wire.SearchRequest{View: view(source), After: []byte{3, 0x40}}
+		want, err := scan.Search(t.Context(), []scan.Replica{s}, req, admin)
+		require.NoError(t, err)
+		require.NotEmpty(t, want.Hits)
+		hits, readAhead, err := scan.SearchSlowDisk(t.Context(), s, req, admin)
+		require.NoError(t, err)
+		require.Equal(t, want.Hits, hits)
+		require.True(t, source != "alpha" || readAhead)
+	}
+}

@@ -1,0 +1,80 @@
+// Package scan runs queries over shards: it chooses where to look, intersects posting lists,
+// checks access, verifies candidates in rank order, and collects their lines.
+//
+// It owns no data. All that it reads is in immutable snapshots, so it takes no lock, and its
+// answer depends only on what they hold at the request's epochs: never on how that is
+// divided into segments and runs.
+package scan
+
+import (
+	"fmt"
+
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/shard/locations"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// Replica is a shard that can be searched.
+type Replica interface {
+	// Snapshot returns the replica as it is now, for a request with this view. It fails if the replica is closed.
+	Snapshot(view *wire.View) (Snapshot, error)
+}
+
+// Snapshot is one replica at one moment. Its holder must release it.
+type Snapshot struct {
+	Shard    uint32
+	Contents []Content
+	Stack    locations.Stack
+	Table    *access.Table
+	// ContentBytes is the size of the blobs that it stores.
+	ContentBytes uint64
+	Holder
+}
+
+// Holder is what a Snapshot needs of the shard that it came from.
+type Holder interface {
+	// Answers reports whether the snapshot is right for a content epoch and an access epoch.
+	// The access table's horizon moves on, so a reader asks again after reading.
+	Answers(content, access uint64) bool
+	// Find returns where a blob's content is: an index into Contents, and a doc. The blob's best tier is a hint.
+	Find(id blob.ID, tier uint8) (index int, doc uint32, ok bool)
+	Release()
+}
+
+// Content is a segment as one snapshot sees it. A blob may be in several.
+//
+// For at least one copy of each blob, the doc's tier in the segment, or one that Promoted
+// gives it, is a lower bound on the tier of its key in any search.
+type Content struct {
+	*segment.Segment
+	Promoted Promotions
+}
+
+// Promotions lists, for each tier, the docs that have gained a location of that tier
+// since their segment gave them a worse one. It is nil if there are none.
+type Promotions map[uint8]locations.List
+
+// Count returns how many there are in all.
+func (p Promotions) Count() (n int) {
+	for _, docs := range p {
+		n += len(docs)
+	}
+	return n
+}
+
+// DamageError says which shard of a request is damaged.
+type DamageError struct {
+	Shard uint32
+	Err   error
+}
+
+func (e *DamageError) Error() string { return fmt.Sprintf("shard %d: %v", e.Shard, e.Err) }
+
+func (e *DamageError) Unwrap() error { return e.Err }
+
+// NoContent is the damage of a blob that has a location and no content.
+func NoContent(id blob.ID) error {
+	return fmt.Errorf("%w: blob %s has no content", segment.ErrDamaged, id)
+}
