@@ -11,6 +11,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/wait"
 )
@@ -107,7 +108,11 @@ func (f *follower) record(ctx context.Context, source *Source, result Result, er
 		return true
 	}
 	if err.Error() != state.failure && ctx.Err() == nil {
-		f.Log.Warn("can't index this yet, and will try again", "path", source.Path, "error", err)
+		log := f.Log.With("path", source.Path, "error", err)
+		if api.HasCode(err, api.CodeOtherSource) {
+			log = log.With("hint", "To replace that repository and take over its readers, run 'spur push --repo NAME PATH' once.")
+		}
+		log.Warn("can't index this yet, and will try again")
 	}
 	state.failure, state.retry = err.Error(), time.Now().Add(retryEvery)
 	return false

@@ -89,7 +89,7 @@ func (id *Identity) Locate(ctx context.Context, c *client.Client) (found bool, e
 
 // aloneHolds is false for a repository and its fork, since either may be the one that its readers may see.
 func (id *Identity) aloneHolds(ctx context.Context, c *client.Client, repo *api.Repo) bool {
-	if isBlank(repo) || !id.Holds(ctx, c, repo) {
+	if IsBlank(repo) || !id.Holds(ctx, c, repo) {
 		return false
 	}
 	if len(id.Peers) < 2 || !strings.EqualFold(repo.Name, id.ShortNames[0]) {
@@ -107,11 +107,11 @@ func (id *Identity) aloneHolds(ctx context.Context, c *client.Client, repo *api.
 // cameFromSamePath allows for a machine that has a new name, as a container does at each start.
 func (id *Identity) cameFromSamePath(ctx context.Context, c *client.Client, repo *api.Repo) bool {
 	recorded := ParseOrigin(repo.Source)
-	return !recorded.Former && samePath(recorded.Place, id.Origin.Place) && (isBlank(repo) || id.Holds(ctx, c, repo))
+	return !recorded.Former && samePath(recorded.Place, id.Origin.Place) && (IsBlank(repo) || id.Holds(ctx, c, repo))
 }
 
-// isBlank reports a repository that has no files to lose.
-func isBlank(repo *api.Repo) bool {
+// IsBlank reports a repository that has no files to lose.
+func IsBlank(repo *api.Repo) bool {
 	return repo.AcknowledgedCommit == "" || repo.AcknowledgedCommit == noCommit
 }
 
@@ -123,7 +123,7 @@ func (id *Identity) check(ctx context.Context, c *client.Client, repo *api.Repo)
 	case id.TakeOver:
 		return nil
 	case repo.Source == "":
-		if id.Adopt || isBlank(repo) || id.Holds(ctx, c, repo) {
+		if id.Adopt || IsBlank(repo) || id.Holds(ctx, c, repo) {
 			return nil
 		}
 		return api.Errorf(api.CodeOtherSource, hint, "%s holds a commit that %s doesn't have, so it may be another repository", id.Name, id.Origin.Place)

@@ -187,13 +187,13 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 	}
 	base := repo.AcknowledgedCommit
 	switch {
-	case commit == "" && isBlank(repo):
+	case commit == "" && IsBlank(repo):
 		return p.leave(ctx, repo)
 	case commit == "":
 		return p.replace(ctx, repo, change{commit: noCommit, full: true, files: each(nil)})
 	case repo.Damaged:
 		return p.replace(ctx, repo, p.source.tree.changes(ctx, "", commit))
-	case repo.Source == "" && !isBlank(repo):
+	case repo.Source == "" && !IsBlank(repo):
 		return p.adopt(ctx, repo, commit)
 	case commit == base:
 		return p.leave(ctx, repo)
@@ -286,7 +286,7 @@ func (p *pusher) adopt(ctx context.Context, repo *api.Repo, commit string) (Resu
 
 // Empty takes all files out of a repository, and leaves its settings.
 func Empty(ctx context.Context, c *client.Client, repo *api.Repo, wait bool) error {
-	if isBlank(repo) {
+	if IsBlank(repo) {
 		return nil
 	}
 	header := api.PushHeader{Repo: repo.Name, Commit: noCommit, Base: &repo.AcknowledgedCommit, Full: true, Source: repo.Source}

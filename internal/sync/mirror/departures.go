@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/spur-search/spur/api"
@@ -19,8 +20,11 @@ func (m *Mirror) departures(p *plan) ([]*record, error) {
 	var pushed []string
 	for _, r := range p.unlisted {
 		s := r.get()
+		if s.Left || slices.ContainsFunc(m.sources, func(from *source) bool { return from.single && from.dir == filepath.Dir(r.path) }) {
+			continue
+		}
 		// A folder that is still there, but doesn't read as a repository, may only be unreadable.
-		if _, err := os.Lstat(s.Path); s.Left || (s.Path != "" && !errors.Is(err, fs.ErrNotExist)) {
+		if _, err := os.Lstat(s.Path); s.Path != "" && !errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
 		gone = append(gone, r)

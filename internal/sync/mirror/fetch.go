@@ -3,6 +3,7 @@ package mirror
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -17,6 +18,8 @@ const (
 	fetchTimeout = time.Hour
 	// listTimeout is for listing refs, which is quick on any remote that is up.
 	listTimeout = time.Minute
+	// probePrefix begins the name of a clone that is needed for one question only.
+	probePrefix = "probe-"
 )
 
 // clone is a cache of one commit of a remote: a bare repository of depth 1.
@@ -132,7 +135,7 @@ func (c clone) remoteHas(ctx context.Context, commit string) (bool, error) {
 	if !git.IsID(commit) {
 		return false, nil
 	}
-	dir, err := os.MkdirTemp(filepath.Dir(c.Dir), "probe-")
+	dir, err := os.MkdirTemp(filepath.Dir(c.Dir), probePrefix)
 	if err != nil {
 		return false, err
 	}
@@ -147,6 +150,15 @@ func (c clone) remoteHas(ctx context.Context, commit string) (bool, error) {
 	// A refusal counts only from a remote that answers.
 	_, _, err = c.remoteHead(ctx)
 	return false, err
+}
+
+// removeProbes clears away what a process that was killed has left in a source's folder.
+func removeProbes(dir string) error {
+	names, err := fs.Glob(os.DirFS(dir), probePrefix+"*")
+	for _, name := range names {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))
+	}
+	return err
 }
 
 // tidy drops old commits once enough have gathered, so a clone stays near the size of one.

@@ -85,6 +85,9 @@ func (m *Mirror) start() error {
 		if err := upgradeMarks(s, listed); err != nil {
 			return err
 		}
+		if err := removeProbes(s.dir); err != nil {
+			return err
+		}
 		records, err := loadRecords(s.dir)
 		if err != nil {
 			return err

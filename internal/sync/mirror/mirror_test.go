@@ -310,3 +310,33 @@ func TestRepositoryThatLostDataIsSentAgain(t *testing.T) {
 	w.spur.Damage("o/r")
 	w.syncsTo("o/r", files{"a": "1"})
 }
+
+func TestOnlyTheRepositoryThatLeftGetsItsReadersBack(t *testing.T) {
+	w := newWorld(t)
+	repo := w.repo("o/r", files{"a": "1"})
+	w.repo("o/stays", files{"a": "1"})
+	w.config.Sources = []string{w.host.Path}
+	w.syncsTo("o/r", files{"a": "1"})
+	require.NoError(t, w.spur.Client.PatchRepo(t.Context(), "o/r", api.RepoPatch{Readers: &[]string{"user:ann"}}))
+	repo.Commit(files{"a": "2"})
+	require.NoError(t, os.Rename(repo.Path, w.home.Join("aside")))
+	w.syncsTo("o/r", files{})
+	require.NoError(t, os.Rename(w.home.Join("aside"), repo.Path))
+	w.syncsTo("o/r", files{"a": "2"})
+
+	require.NoError(t, os.RemoveAll(repo.Path))
+	w.syncsTo("o/r", files{})
+	w.repo("o/r", files{"a": "not for ann"})
+	require.Error(t, w.once())
+	require.Equal(t, files{}, w.spur.Files("o/r"))
+}
+
+func TestAURLUnderASecondNameDeletesNothing(t *testing.T) {
+	w := newWorld(t)
+	w.repo("o/r", files{"a": "1"})
+	w.config.Sources = []string{w.url + "/o/r"}
+	w.syncsTo("o/r", files{"a": "1"})
+	w.config.Repo = "second/name"
+	w.syncsTo("second/name", files{"a": "1"})
+	require.NotNil(t, w.spur.Files("o/r"))
+}

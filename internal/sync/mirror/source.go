@@ -27,6 +27,8 @@ type source struct {
 	dir string
 	// list returns all that it holds now.
 	list func() ([]target, error)
+	// single says that it is one repository, which therefore never leaves it.
+	single bool
 	// mayTakeOver is set until --repo has had its effect.
 	mayTakeOver atomic.Bool
 }
@@ -47,7 +49,7 @@ func newSource(arg string, config Config) (*source, error) {
 			return nil, errors.New("--repo names one repository, so give its URL or its folder")
 		}
 		s.mayTakeOver.Store(true)
-		s.label, s.list = r.url, only(target{name: config.Repo, named: true, takeOver: true, remote: r})
+		s.label, s.single, s.list = r.url, true, only(target{name: config.Repo, named: true, takeOver: true, remote: r})
 	case statErr == nil && info.IsDir():
 		s.list = func() ([]target, error) { return readFolder(path) }
 	case statErr == nil && info.Mode().IsRegular():
@@ -61,7 +63,7 @@ func newSource(arg string, config Config) (*source, error) {
 		if err != nil {
 			return nil, err
 		}
-		s.label, s.list = r.url, only(target{name: r.name(), remote: r})
+		s.label, s.single, s.list = r.url, true, only(target{name: r.name(), remote: r})
 	}
 	s.id, s.dir = hash(s.label), filepath.Join(config.Data, hash(config.Client.Server()+"\n"+s.label))
 	return s, nil

@@ -190,11 +190,12 @@ func (s *step) deleteWithdrawn(ctx context.Context) error {
 	return s.delete(ctx, repo)
 }
 
-// obeyReplacement checks whether the repository at path is still the one that was pushed, if a webhook gave
-// cause for doubt. If it isn't, the server is told so, and refuses it until the user has decided.
+// obeyReplacement checks whether the repository at path is still the one that was pushed, if a webhook or its
+// absence gave cause for doubt. If it isn't, the server is told so, and refuses it until the user has decided.
 func (s *step) obeyReplacement(ctx context.Context, path string) error {
-	news := s.record.get().Host
-	if !news.Replaced && !news.Created && news.MovedTo == "" {
+	known := s.record.get()
+	news := known.Host
+	if !known.Left && !news.Replaced && !news.Created && news.MovedTo == "" {
 		return nil
 	}
 	repo, err := gitpush.Lookup(ctx, s.config.Client, s.id.Name)
@@ -202,7 +203,11 @@ func (s *step) obeyReplacement(ctx context.Context, path string) error {
 		return err
 	}
 	if repo != nil && gitpush.ParseOrigin(repo.Source).Place == s.id.Origin.Place && !s.id.TakeOver {
-		same, err := s.stillHas(ctx, path, repo.AcknowledgedCommit)
+		last := repo.AcknowledgedCommit
+		if known.Left && gitpush.IsBlank(repo) {
+			last = known.Commit // It was emptied when it left.
+		}
+		same, err := s.stillHas(ctx, path, last)
 		if err != nil {
 			return err
 		}
