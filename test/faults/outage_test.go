@@ -226,8 +226,8 @@ func TestOnARealS3Server(t *testing.T) {
 		t.Skip("SPUR_TEST_S3_ENDPOINTS isn't set; .ci/with-garage starts a server and sets it")
 	}
 	shape := lean(2, 2)
-	shape.StoreFlags = []string{"--store", "s3://" + os.Getenv("SPUR_TEST_S3_BUCKET"), "--s3-endpoints", endpoints}
-	shape.Env = []string{"AWS_ACCESS_KEY_ID=" + os.Getenv("SPUR_TEST_S3_ACCESS_KEY"), "AWS_SECRET_ACCESS_KEY=" + os.Getenv("SPUR_TEST_S3_SECRET_KEY")}
+	server := harness.NewS3(t)
+	shape.StoreFlags, shape.Env = []string{"--store", server.NewBucket(), "--s3-endpoints", endpoints}, server.Env
 	tr := begin(t, 36, shape)
 	tr.servesFor(long)
 	tr.KillAll()
