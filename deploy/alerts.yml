@@ -60,6 +60,25 @@ groups:
         annotations:
           summary: Over 1% of pushes are not acknowledged.
           description: The gateways' logs name the cause. Check the object store and etcd first.
+      - alert: SpurReposDamaged
+        expr: max(spur_damaged_repos) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} repositories have lost data, and are left out of all answers."
+          description: "`spur status` names them. A full push brings each back; `spur push` and `spur sync` send one by themselves."
+      - alert: SpurStoreDamage
+        expr: sum(increase(spur_store_damage_found_total[1h])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: Objects in the store were found absent or corrupt.
+          description: Spur writes them again by itself. The logs name the objects; check the store's disks.
+      - alert: SpurStoreNotRepaired
+        expr: max(spur_store_repairing) > 0
+        for: 1h
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards or catalogs still have a damaged copy in the object store."
+          description: Their own disks may hold the only good copy. Don't wipe any; check that they are up and can write to the store.
       - alert: SpurUpkeepFails
         # Collection runs every 30 minutes, and a shorter window would go quiet between its failures.
         expr: increase(spur_catalog_upkeep_failures_total[35m]) > 0 or increase(spur_shard_upkeep_failures_total[35m]) > 0

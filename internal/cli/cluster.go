@@ -45,6 +45,12 @@ func printStatus(w io.Writer, s *api.Status) error {
 	table.row("content", content)
 	table.row("index", humanize.Bytes(uint64(s.IndexBytes))+" for each replica")
 	table.row("pushes", fmt.Sprintf("%d pending; %s", s.PendingPushes, s.Lag))
+	if s.DamagedRepos > 0 {
+		table.row("damaged", fmt.Sprintf("%s in all: %s", humanize.Comma(s.DamagedRepos), api.DescribeDamaged(s.Damaged)))
+	}
+	if s.Repairing > 0 {
+		table.row("store", "writing new checkpoints for "+english.Plural(s.Repairing, "damaged copy", "damaged copies"))
+	}
 	table.row()
 	table.row("PROCESS", "MACHINE", "STATE", "SHARDS SERVING")
 	for _, m := range s.Machines {
@@ -66,7 +72,7 @@ func verifyCommand() *cobra.Command {
 		Short: "Compare every repository's stored tree with what the shards hold",
 		Long: `Compare every repository's stored tree with what the shards hold, at one snapshot.
 
-The exit status is 0 if they agree, 1 if they differ, and 2 if shards are missing.`,
+The exit status is 0 if they agree, 1 if they differ or something is damaged, and 2 if shards are missing.`,
 		Args: cobra.NoArgs,
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print the API's answer")
@@ -84,7 +90,7 @@ The exit status is 0 if they agree, 1 if they differ, and 2 if shards are missin
 		if !*asJSON {
 			err = printVerified(cmd.OutOrStdout(), found)
 		}
-		if err == nil && len(found.Mismatches) > 0 {
+		if err == nil && len(found.Mismatches)+len(found.Damaged)+len(found.BadTrees) > 0 {
 			return exitNegative
 		}
 		return err
@@ -95,6 +101,12 @@ func printVerified(w io.Writer, found *api.VerifyReport) error {
 	table := newTable(w)
 	for _, m := range found.Mismatches {
 		table.row(m.Repo, short(m.Commit), fmt.Sprintf("differs: %d files stored, %d on the shards", m.StoredFiles, m.IndexedFiles))
+	}
+	for _, repo := range found.Damaged {
+		table.row(repo, "", "has lost data, and needs a full push")
+	}
+	for _, repo := range found.BadTrees {
+		table.row(repo, "", "its stored tree is damaged, and is being rebuilt")
 	}
 	table.row(fmt.Sprintf("Compared %s files in %s: %s.", humanize.Comma(found.Files),
 		english.Plural(int(found.Repos), "repository", "repositories"), english.Plural(len(found.Mismatches), "mismatch", "")))

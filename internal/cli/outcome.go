@@ -16,6 +16,7 @@ type outcome struct {
 	files            int
 	reasons          []string
 	oversized        int
+	damaged          []string
 	hint, suggestion string
 	shards           api.Shards
 	lag              api.Lag
@@ -59,6 +60,8 @@ func (o outcome) explain(reason string) string {
 		return fmt.Sprintf("partial answer: %d of %d shards are missing, and so are their matches", o.shards.Missing, o.shards.Total)
 	case api.ReasonBudget:
 		return "partial answer: the search stopped early"
+	case api.ReasonDamaged:
+		return "partial answer: " + api.DescribeDamaged(o.damaged)
 	case api.ReasonOversizedFiles:
 		return fmt.Sprintf("partial answer: %s over 100 MiB, searched by path only", english.Plural(o.oversized, "file is", "files are"))
 	}
@@ -68,7 +71,7 @@ func (o outcome) explain(reason string) string {
 // status keeps a script from taking "couldn't look everywhere" for "isn't there".
 func (o outcome) status() error {
 	switch {
-	case o.shards.Missing > 0 || slices.Contains(o.reasons, api.ReasonBudget):
+	case o.shards.Missing > 0 || len(o.damaged) > 0 || slices.Contains(o.reasons, api.ReasonBudget):
 		return exitError
 	case o.files == 0:
 		return exitNegative

@@ -144,7 +144,7 @@ func (s *searchFlags) page(cmd *cobra.Command, c *client.Client, out *printer) (
 	if s.namesOnly {
 		reasons = slices.DeleteFunc(reasons, func(reason string) bool { return reason == api.ReasonLines })
 	}
-	return outcome{len(answer.Results), reasons, answer.OversizedFiles, answer.Hint, answer.Suggestion, answer.Shards, answer.Lag}, err
+	return outcome{len(answer.Results), reasons, answer.OversizedFiles, answer.Damaged, answer.Hint, answer.Suggestion, answer.Shards, answer.Lag}, err
 }
 
 func (s *searchFlags) export(cmd *cobra.Command, c *client.Client, out *printer) (outcome, error) {
@@ -169,7 +169,7 @@ func (s *searchFlags) export(cmd *cobra.Command, c *client.Client, out *printer)
 	if s.json {
 		err = printJSON(out, done)
 	}
-	return outcome{done.Files, done.PartialReasons, done.OversizedFiles, done.Hint, done.Suggestion, done.Shards, done.Lag}, err
+	return outcome{done.Files, done.PartialReasons, done.OversizedFiles, done.Damaged, done.Hint, done.Suggestion, done.Shards, done.Lag}, err
 }
 
 // safeLines is terminal.Safe for a text of several lines.

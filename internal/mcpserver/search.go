@@ -107,6 +107,8 @@ func explain(reason string, page *api.SearchResponse) string {
 		return fmt.Sprintf("%d of %d shards of the index are down, so matches may be missing. Try again later.", page.Shards.Missing, page.Shards.Total)
 	case api.ReasonBudget:
 		return "The search stopped early, so matches may be missing."
+	case api.ReasonDamaged:
+		return "Matches may be missing: " + api.DescribeDamaged(page.Damaged) + ". Trying again won't help."
 	case api.ReasonOversizedFiles:
 		return fmt.Sprintf("%s over 100 MiB, and searched by path only.", english.Plural(page.OversizedFiles, "file is", "files are"))
 	}

@@ -13,12 +13,17 @@ import (
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/limits"
+	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// viewTimeout is enough to read a cold tree and then the largest file.
-const viewTimeout = 20 * time.Second
+const (
+	// viewTimeout is enough to read a cold tree and then the largest file.
+	viewTimeout = 20 * time.Second
+	// repairPatience is how long a view waits for a bad tree to be rebuilt.
+	repairPatience = 3 * time.Second
+)
 
 // view is a path in a readable repository, at its indexed commit at one snapshot.
 type view struct {
@@ -37,12 +42,30 @@ func (s *Server) openView(c *call) (*view, error) {
 	if err != nil {
 		return nil, err
 	}
+	if found.Damaged {
+		return nil, api.Errorf(api.CodeUnavailable, "Read it on the code host. A full push brings it back.", "%s is damaged: it has lost data, and is withheld", found.Repo.Name)
+	}
 	return &view{found, s.cfg.Trees.Open(found.Repo.Indexed.GetTree()), api.DecodePath(p.Get("path"), exact)}, nil
 }
 
 func (v *view) lacks(what string) error {
 	return api.Errorf(api.CodeNotFound, "Check the path. To read a search's result, pass that search's snapshot.",
 		"%s has no %s %.200q at its indexed commit", v.Repo.Name, what, v.path)
+}
+
+// readTree runs read on the view's tree. If that is damaged, it has it rebuilt and runs read again.
+func (s *Server) readTree(ctx context.Context, v *view, read func(tree.Tree) error) error {
+	err := read(v.tree)
+	if !objstore.IsDamage(err) {
+		return err
+	}
+	repair, cancel := context.WithTimeout(ctx, repairPatience)
+	defer cancel()
+	rebuilt, failure := s.cfg.Catalog.RepairTree(repair, &wire.RepairTreeRequest{Repo: v.Repo.Id})
+	if failure != nil || rebuilt.Number != v.Repo.Indexed.GetNumber() {
+		return err
+	}
+	return read(s.cfg.Trees.Open(rebuilt.Tree))
 }
 
 // unreadableTree keeps the cause for the log, and tells the caller only which part failed.
@@ -77,7 +100,12 @@ func (s *Server) file(c *call) error {
 
 func (s *Server) readFile(ctx context.Context, v *view) (*wire.Found, error) {
 	const elsewhere = "Read it on the code host. Spur finds it by path only."
-	entry, ok, err := v.tree.Get(ctx, []byte(v.path))
+	var entry tree.Entry
+	var ok bool
+	err := s.readTree(ctx, v, func(t tree.Tree) (err error) {
+		entry, ok, err = t.Get(ctx, []byte(v.path))
+		return err
+	})
 	switch {
 	case err != nil:
 		return nil, unreadableTree(err)
@@ -105,7 +133,11 @@ func (s *Server) folder(c *call) error {
 	v.path = strings.Trim(v.path, "/")
 	ctx, cancel := context.WithTimeout(c.r.Context(), viewTimeout)
 	defer cancel()
-	children, err := v.tree.List(ctx, []byte(v.path), limits.FolderEntries+1)
+	var children []tree.Child
+	err = s.readTree(ctx, v, func(t tree.Tree) (err error) {
+		children, err = t.List(ctx, []byte(v.path), limits.FolderEntries+1)
+		return err
+	})
 	if err != nil {
 		return unreadableTree(err)
 	}

@@ -76,6 +76,8 @@ var clusterGauges = map[*prometheus.Desc]func(*wire.ClusterStatus) float64{
 	gauge("spur_shards_serving", "Shards with a replica that is caught up."):    func(s *wire.ClusterStatus) float64 { return float64(s.Serving) },
 	gauge("spur_shards_replicated", "Shards with all their replicas serving."):  func(s *wire.ClusterStatus) float64 { return float64(s.Replicated) },
 	gauge("spur_repos", "Repositories."):                                        func(s *wire.ClusterStatus) float64 { return float64(s.Repos) },
+	gauge("spur_damaged_repos", "Repositories withheld for lost data."):         func(s *wire.ClusterStatus) float64 { return float64(s.DamagedRepos) },
+	gauge("spur_store_repairing", "Shards and catalogs whose copy is bad."):     func(s *wire.ClusterStatus) float64 { return float64(s.Renewing) },
 	gauge("spur_content_bytes", "Unique content."):                              func(s *wire.ClusterStatus) float64 { return float64(s.ContentBytes) },
 	gauge("spur_index_bytes", "All that one replica of each shard stores."):     func(s *wire.ClusterStatus) float64 { return float64(s.IndexBytes) },
 	gauge("spur_pending_pushes", "Pushes acknowledged and not yet searchable."): func(s *wire.ClusterStatus) float64 { return float64(s.PendingPushes) },

@@ -44,7 +44,7 @@ func (s *Server) getRepo(c *call) error {
 		return err
 	}
 	repo := describe(found.Repo, c.caller)
-	repo.LagSeconds = found.LagSeconds
+	repo.LagSeconds, repo.Damaged = found.LagSeconds, found.Damaged
 	if c.caller.Admin {
 		c.setETag(repo.Version)
 	}
@@ -81,7 +81,9 @@ func (s *Server) listRepos(c *call) error {
 	}
 	var list api.RepoList
 	for _, row := range page.Repos {
-		list.Repos = append(list.Repos, describe(row, c.caller))
+		repo := describe(row, c.caller)
+		repo.Damaged = slices.Contains(page.Damaged, row.Id)
+		list.Repos = append(list.Repos, repo)
 	}
 	if len(page.Repos) == limit {
 		list.Cursor = strconv.FormatUint(uint64(page.Repos[limit-1].Id), 10)

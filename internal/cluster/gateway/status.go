@@ -31,6 +31,7 @@ func (s *Server) status(c *call) error {
 		Shards: api.ShardStatus{Total: int(now.Cluster.GetShards()), Serving: int(now.Serving), Replicated: int(now.Replicated), Merging: int(now.Merging)},
 		Repos:  int64(now.Repos), Blobs: int64(now.Blobs), ContentBytes: int64(now.ContentBytes), IndexBytes: int64(now.IndexBytes),
 		PendingPushes: int64(now.PendingPushes), Lag: searcher.Lag(now.Lag), SlowQueries: s.slow.list(c.began),
+		DamagedRepos: int64(now.DamagedRepos), Damaged: now.Damaged, Repairing: int(now.Renewing),
 		Log: api.LogStatus{Leader: now.Leader, Head: now.Head, Visible: now.Visible, SnapshotHorizon: now.SnapshotHorizon, ObjectHorizon: now.ObjectHorizon},
 	}
 	for _, n := range now.Nodes {

@@ -95,6 +95,10 @@ func (c *cluster) HoldPin(ctx context.Context, pin *wire.PinRequest) error {
 	return nil
 }
 
+func (c *cluster) RepairTree(context.Context, *wire.RepairTreeRequest) (*wire.Commit, error) {
+	return nil, errors.New("the model has no shards to rebuild a tree from")
+}
+
 func (c *cluster) AwaitPush(ctx context.Context, _ *wire.AwaitPushRequest) (_ *wire.Empty, err error) {
 	var down bool
 	if c.change(func() { down = c.shardsDown }); down {

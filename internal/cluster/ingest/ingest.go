@@ -32,6 +32,7 @@ type Catalog interface {
 	Submit(context.Context, *wire.Command) (*wire.Result, error)
 	AwaitPush(context.Context, *wire.AwaitPushRequest) (*wire.Empty, error)
 	HoldPin(context.Context, *wire.PinRequest) error
+	RepairTree(context.Context, *wire.RepairTreeRequest) (*wire.Commit, error)
 }
 
 // Blobs says which blobs are searchable at an epoch. A searcher.Searcher is one.

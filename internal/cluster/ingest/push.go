@@ -13,6 +13,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/caller"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/limits"
+	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wait"
 	"github.com/spur-search/spur/internal/wire"
@@ -36,6 +37,8 @@ type push struct {
 	last   *wire.Commit
 	// repeat says that the push names the last acknowledged commit. It is then only compared, and stores nothing.
 	repeat bool
+	// replaces says that the push takes nothing from the repository as it was. See replaceAll.
+	replaces bool
 
 	old        *oldTree
 	changes    tree.Changes
@@ -62,6 +65,9 @@ func (in *Ingester) newPush(header *api.PushHeader, before *wire.GetRepoResponse
 		return nil, api.Errorf(api.CodeBaseMismatch, "Send the changes from the last acknowledged commit, or a full push.",
 			"the base is %.80q, but the last acknowledged commit of %s is %q", p.base(), header.Repo, last.GetId())
 	}
+	if header.Full && before.NeedsFullPush {
+		p.replaceAll()
+	}
 	return p, nil
 }
 
@@ -83,6 +89,8 @@ func (p *push) run(ctx context.Context, lines *lineReader) (*wire.Result, error)
 	commit, err := p.resolve(ctx, lines)
 	if twice := new(tree.DuplicateError); errors.As(err, &twice) {
 		return nil, api.Errorf(api.CodeInvalidRequest, "Give each path once.", "%v", twice)
+	} else if objstore.IsDamage(err) {
+		return nil, p.refuseForTree(ctx, err)
 	} else if err != nil {
 		return nil, err
 	}
@@ -94,7 +102,7 @@ func (p *push) run(ctx context.Context, lines *lineReader) (*wire.Result, error)
 	}
 	accept := &wire.Accept{
 		Name: p.header.Repo, Repo: p.before.Repo.GetId(), PushNumber: p.last.GetNumber(),
-		Commit: commit, Lean: p.references.lean, Source: p.header.Source, TakeOver: p.header.TakeOver,
+		Commit: commit, Replaces: p.replaces, Lean: p.references.lean, Source: p.header.Source, TakeOver: p.header.TakeOver,
 	}
 	if err := p.out.finish(accept); err != nil {
 		return nil, err
@@ -154,7 +162,7 @@ func (p *push) resolve(ctx context.Context, lines *lineReader) (*wire.Commit, er
 		}
 		defer release()
 	}
-	if err := p.old.prepare(ctx); err != nil {
+	if err := p.prepareOld(ctx); err != nil {
 		first.release()
 		return nil, err
 	}
@@ -167,6 +175,12 @@ func (p *push) resolve(ctx context.Context, lines *lineReader) (*wire.Commit, er
 	commit := &wire.Commit{Id: p.header.Commit, Tree: p.last.GetTree()}
 	if commit.Digest, err = p.removeOld(ctx); err != nil {
 		return nil, err
+	}
+	if p.replaces {
+		commit.Tree = nil
+		if err := p.checkSameFiles(ctx, commit.Digest); err != nil {
+			return nil, err
+		}
 	}
 	if err := p.references.refusal(); err != nil || p.repeat || p.adds+p.removes == 0 {
 		return commit, err
@@ -298,6 +312,10 @@ func (p *push) checkRepeat(digest []byte) error {
 	if p.adds+p.removes == 0 && (sameLines || p.header.Full || p.base() == p.header.Commit) {
 		return nil
 	}
+	return p.errOtherFiles()
+}
+
+func (p *push) errOtherFiles() error {
 	return api.Errorf(api.CodeInvalidRequest, "Give each new state of the tree its own commit.",
 		"%s is at commit %q already, with other files", p.header.Repo, p.header.Commit)
 }

@@ -99,7 +99,7 @@ func (p *page) answer() (*api.SearchResponse, error) {
 	}
 	closing := p.closing(reason{api.ReasonLimit, more}, reason{api.ReasonLines, cutLines}, reason{api.ReasonLocations, cutLocations})
 	resp.Partial, resp.PartialReasons, resp.OversizedFiles = closing.Partial, closing.PartialReasons, closing.OversizedFiles
-	resp.Snapshot, resp.Shards, resp.Lag = closing.Snapshot, closing.Shards, closing.Lag
+	resp.Snapshot, resp.Shards, resp.Lag, resp.Damaged = closing.Snapshot, closing.Shards, closing.Lag, closing.Damaged
 	return resp, nil
 }
 
@@ -111,7 +111,7 @@ type reason struct {
 // closing says what an answer covers and leaves out.
 func (j *job) closing(reasons ...reason) *api.ExportDone {
 	done := &api.ExportDone{
-		Done: true, OversizedFiles: j.gaps.oversized,
+		Done: true, OversizedFiles: j.gaps.oversized, Damaged: j.begin.Damaged,
 		Snapshot: FormatSnapshot(j.begin.Cluster, j.begin.View.ContentEpoch),
 		Shards:   api.Shards{Total: int(j.begin.Cluster.Shards), Missing: int(j.gaps.missing.GetCardinality())},
 		Lag:      Lag(j.begin.Lag),
@@ -119,6 +119,7 @@ func (j *job) closing(reasons ...reason) *api.ExportDone {
 	for _, r := range append(reasons,
 		reason{api.ReasonShardsMissing, done.Shards.Missing > 0},
 		reason{api.ReasonBudget, j.gaps.outOfBudget},
+		reason{api.ReasonDamaged, len(done.Damaged) > 0},
 		reason{api.ReasonOversizedFiles, j.gaps.oversized > 0}) {
 		if r.holds {
 			done.Partial, done.PartialReasons = true, append(done.PartialReasons, r.name)

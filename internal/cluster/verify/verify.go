@@ -17,6 +17,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/cluster/searcher"
+	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -37,6 +38,7 @@ type Catalog interface {
 	Begin(context.Context, *wire.BeginRequest) (*wire.BeginResponse, error)
 	ListRepos(context.Context, *wire.ListReposRequest) (*wire.ListReposResponse, error)
 	HoldPin(context.Context, *wire.PinRequest) error
+	RepairTree(context.Context, *wire.RepairTreeRequest) (*wire.Commit, error)
 }
 
 // Shards is the part of searcher.Searcher that Run uses.
@@ -46,6 +48,12 @@ type Shards interface {
 
 // total is what one side holds of one repository.
 type total struct{ files, sum uint64 }
+
+// treeSum is what a stored tree holds, unless it is bad.
+type treeSum struct {
+	total
+	bad bool
+}
 
 type run struct {
 	catalog Catalog
@@ -59,7 +67,8 @@ type run struct {
 }
 
 // Run compares all repositories. Files on a shard that doesn't answer are left
-// out on both sides, and the shard is counted as missing.
+// out on both sides, and the shard is counted as missing. A repository that is damaged
+// or has a bad tree is reported and not compared, and the repair of such a tree is begun.
 func Run(ctx context.Context, catalog Catalog, shards Shards, trees *tree.Store) (*api.VerifyReport, error) {
 	ctx, cancel := context.WithCancel(ctx) // Ends the pin.
 	defer cancel()
@@ -71,7 +80,7 @@ func Run(ctx context.Context, catalog Catalog, shards Shards, trees *tree.Store)
 	if err := catalog.HoldPin(ctx, &wire.PinRequest{Snapshot: r.epoch, Objects: r.epoch}); err != nil {
 		return nil, err
 	}
-	for after := uint32(0); after < math.MaxUint32 && len(r.report.Mismatches) < maxMismatches; {
+	for after := uint32(0); after < math.MaxUint32 && len(r.report.Mismatches)+len(r.report.BadTrees) < maxMismatches; {
 		if after, err = r.page(ctx, after); err != nil {
 			return nil, err
 		}
@@ -102,22 +111,26 @@ func (r *run) page(ctx context.Context, after uint32) (last uint32, err error) {
 	if err != nil {
 		return 0, err
 	}
-	r.compare(list.Repos, stored, digest.Digests)
+	r.compare(ctx, list, stored, digest.Digests)
 	return last, nil
 }
 
-func (r *run) sumTrees(ctx context.Context, repos []*wire.Repo, silent *roaring.Bitmap) ([]total, error) {
-	totals := make([]total, len(repos))
+func (r *run) sumTrees(ctx context.Context, repos []*wire.Repo, silent *roaring.Bitmap) ([]treeSum, error) {
+	totals := make([]treeSum, len(repos))
 	scans, ctx := errgroup.WithContext(ctx)
 	scans.SetLimit(treesAtOnce)
 	for i, repo := range repos {
 		scans.Go(func() error {
 			for file, err := range r.trees.Open(repo.Indexed.GetTree()).Scan(ctx) {
+				if objstore.IsDamage(err) {
+					totals[i].bad = true
+					return nil
+				}
 				if err != nil {
 					return api.Errorf(api.CodeUnavailable, "Check the object store, and verify again.", "the tree of %s can't be read: %v", repo.Name, err)
 				}
 				if !silent.Contains(file.Blob.Shard(r.cluster.GetShards())) {
-					totals[i] = total{totals[i].files + 1, totals[i].sum + blob.LocationHash(file.Blob, file.Path)}
+					totals[i].total = total{totals[i].files + 1, totals[i].sum + blob.LocationHash(file.Blob, file.Path)}
 				}
 			}
 			return nil
@@ -126,15 +139,25 @@ func (r *run) sumTrees(ctx context.Context, repos []*wire.Repo, silent *roaring.
 	return totals, scans.Wait()
 }
 
-func (r *run) compare(repos []*wire.Repo, stored []total, digests []*wire.RepoDigest) {
+func (r *run) compare(ctx context.Context, list *wire.ListReposResponse, stored []treeSum, digests []*wire.RepoDigest) {
 	indexed := map[uint32]total{}
 	for _, d := range digests {
 		indexed[d.Repo] = total{indexed[d.Repo].files + d.Files, indexed[d.Repo].sum + d.Sum}
 	}
-	for i, repo := range repos {
-		r.report.Repos++
-		r.report.Files += int64(stored[i].files)
-		r.note(repo.Name, repo.Indexed.GetId(), stored[i], indexed[repo.Id])
+	for i, repo := range list.Repos {
+		switch {
+		case slices.Contains(list.Damaged, repo.Id):
+			if len(r.report.Damaged) < api.MaxDamaged {
+				r.report.Damaged = append(r.report.Damaged, repo.Name)
+			}
+		case stored[i].bad:
+			r.report.BadTrees = append(r.report.BadTrees, repo.Name)
+			_, _ = r.catalog.RepairTree(ctx, &wire.RepairTreeRequest{Repo: repo.Id, InBackground: true}) // If this fails, the scrub asks again.
+		default:
+			r.report.Repos++
+			r.report.Files += int64(stored[i].files)
+			r.note(repo.Name, repo.Indexed.GetId(), stored[i].total, indexed[repo.Id])
+		}
 		delete(indexed, repo.Id)
 	}
 	for _, id := range slices.Sorted(maps.Keys(indexed)) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
@@ -24,6 +25,7 @@ type cluster struct {
 	locations []location
 	answering []uint32
 	pinned    uint64
+	repairs   []uint32
 }
 
 type location struct {
@@ -109,9 +111,22 @@ func TestMissingShardIsCountedAndIsNoMismatch(t *testing.T) {
 	require.InDelta(t, 1500, report.Files, 100)
 }
 
-func TestUnreadableTreeFailsTheRun(t *testing.T) {
+func (c *cluster) RepairTree(_ context.Context, req *wire.RepairTreeRequest) (*wire.Commit, error) {
+	c.repairs = append(c.repairs, req.Repo)
+	return &wire.Commit{}, nil
+}
+
+func TestBadTreeIsReportedAndTheRestAreCompared(t *testing.T) {
 	c := newCluster(t)
 	c.repos[3].Indexed.Tree[0].Object = "lost"
-	_, err := Run(t.Context(), c, c, c.trees)
-	require.ErrorContains(t, err, "the tree of o/8")
+	report, err := Run(t.Context(), c, c, c.trees)
+	require.NoError(t, err)
+	require.Equal(t, &api.VerifyReport{Snapshot: "c-7", Repos: 1000, Files: 2000, Shards: api.Shards{Total: testShards}, BadTrees: []string{"o/8"}}, report)
+	require.Equal(t, []uint32{8}, c.repairs)
+}
+
+func TestUnreachableStoreFailsTheRun(t *testing.T) {
+	c := newCluster(t)
+	_, err := Run(t.Context(), c, c, tree.NewStore(objstore.AttachDir(t.TempDir()), 1<<20))
+	require.ErrorContains(t, err, "can't be read")
 }

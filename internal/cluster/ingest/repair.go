@@ -1,0 +1,80 @@
+package ingest
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/store/tree"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// repairPatience is how long a push waits for its repository's tree to be rebuilt. The rebuild goes on without it.
+const repairPatience = 3 * time.Second
+
+// replaceAll makes a full push one that trusts nothing stored: it adds every file, and
+// shards first drop all that they have of the repository.
+func (p *push) replaceAll() {
+	p.replaces, p.repeat = true, false
+	p.old = newOldTree(p.in.cfg.Trees.Open(nil), true, p.header.Files)
+}
+
+// prepareOld prepares the stored tree. If that is damaged, it is rebuilt from the
+// shards. If they are down too, only a full push can go on.
+func (p *push) prepareOld(ctx context.Context) error {
+	damage := p.old.prepare(ctx)
+	if !objstore.IsDamage(damage) {
+		return damage
+	}
+	rebuilt, err := p.repairTree(ctx, &wire.RepairTreeRequest{})
+	switch {
+	case err == nil && rebuilt.Number == p.last.Number:
+		p.last = rebuilt
+		p.old = newOldTree(p.in.cfg.Trees.Open(rebuilt.Tree), p.header.Full, p.header.Files)
+	case p.header.Full:
+		p.replaceAll()
+	case api.HasCode(err, api.CodeBaseMismatch):
+		return err
+	default:
+		return damage
+	}
+	return p.old.prepare(ctx)
+}
+
+func (p *push) repairTree(ctx context.Context, req *wire.RepairTreeRequest) (*wire.Commit, error) {
+	ctx, cancel := context.WithTimeout(ctx, repairPatience)
+	defer cancel()
+	req.Repo = p.before.Repo.GetId()
+	return p.in.cfg.Catalog.RepairTree(ctx, req)
+}
+
+// refuseForTree starts the repair of a tree that was found damaged too late for this push.
+func (p *push) refuseForTree(ctx context.Context, damage error) error {
+	_, _ = p.repairTree(ctx, &wire.RepairTreeRequest{InBackground: true}) // The next push, or the scrub, asks again.
+	return api.Errorf(api.CodeUnavailable, "Nothing has changed. Send the push again shortly, or send a full push.",
+		"the stored tree of %s is damaged, and is being rebuilt: %v", p.header.Repo, damage)
+}
+
+// checkSameFiles refuses a replacing push that gives the acknowledged commit other files,
+// as far as that can still be told. Attributes may differ, since no shard keeps the old ones.
+func (p *push) checkSameFiles(ctx context.Context, digest []byte) error {
+	if p.header.Commit != p.last.GetId() {
+		return nil
+	}
+	err := pair(p.in.cfg.Trees.Open(p.last.Tree).Scan(ctx), p.changes.Sorted(ctx), func(old, next tree.Entry) error {
+		if (old.Path == nil) != (next.Path == nil || next.Deleted) || old.Blob != next.Blob {
+			return p.errOtherFiles()
+		}
+		return nil
+	})
+	if !objstore.IsDamage(err) {
+		return err
+	}
+	// A digest's first byte says whether its push was full, and so listed every file.
+	if bytes.HasPrefix(p.last.Digest, digest[:1]) && !bytes.Equal(p.last.Digest, digest) {
+		return p.errOtherFiles()
+	}
+	return nil
+}
