@@ -35,3 +35,5 @@ URL leaves a clone folder too, and removing the line would then delete somebody 
 The first version also used this record to apply `--public` once. But the record lives in a cache folder, so clearing
 the cache would have made public again what an admin had made private. `--public` now applies only when the server
 has no such repository.
+
+[Sources](sources.md) has since moved the right to delete to the server, and keeps the settings of a repository that leaves.
