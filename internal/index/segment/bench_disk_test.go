@@ -13,12 +13,12 @@ func BenchmarkDiskReads(b *testing.B) {
 	s := corpusSegment(b)
 	searches := freshSearches(b, s, warming+counted)
 	var r searcher
-	for _, q := range searches[:warming] {
+	for _, q := range searches[:len(searches)-counted] {
 		r.run(s, q, files)
 	}
 	var meter disk.Meter
 	var reads []uint64
-	for _, q := range searches[warming:] {
+	for _, q := range searches[len(searches)-counted:] {
 		before := meter.Reads
 		r.run(s.Metered(&meter), q, files)
 		reads = append(reads, meter.Reads-before)

@@ -242,7 +242,8 @@ func freshSearches(b *testing.B, s *Segment, n int) []search {
 	source := func(r *rand.Rand) []byte { return s.AppendText(nil, r.Uint32N(s.Len())) }
 	sampler, err := queries.NewSampler(random, source)
 	require.NoError(b, err)
-	return prepare(b, sampler.Sample(random, source, n))
+	tooLong := func(q queries.Query) bool { return len(q.InContent()) > query.MaxLength }
+	return prepare(b, slices.DeleteFunc(sampler.Sample(random, source, n), tooLong))
 }
 
 // searcher finds the first matching block of each of the first files that match.

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/spur-search/spur/internal/index/segment/codec"
 )
@@ -17,8 +16,6 @@ const (
 	longBlock = 2 * blockSize
 	// prefetchText is the stored size from which a whole text is worth a system call to read ahead.
 	prefetchText = 32 << 10
-	// maxSpareBuffer is the largest buffer for records that is kept for the next.
-	maxSpareBuffer = 1 << 20
 )
 
 // cutBlock returns the length of text's first block. It spreads the text evenly,
@@ -128,21 +125,16 @@ func (s *Segment) FirstLine(block uint32) uint32 {
 	return uint32(line)
 }
 
-var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
-func spareBuffer(buffer *[]byte) {
-	if cap(*buffer) <= maxSpareBuffer {
-		recordBuffers.Put(buffer)
-	}
-}
-
 // AppendBlock appends a block's lines, each with its newline if it has one.
 // It may write anywhere in dst's spare capacity.
 func (s *Segment) AppendBlock(dst []byte, block uint32) []byte {
-	buffer := recordBuffers.Get().(*[]byte)
-	defer spareBuffer(buffer)
 	from, to := s.recordExtent(block)
-	r := s.parseRecord(block, s.read(buffer, from, to-from))
+	var r record
+	if s.file == nil {
+		r = s.parseRecord(block, s.view(from, to-from))
+	} else {
+		dst, r = s.readRecord(dst, block, from, to)
+	}
 	if s.small() {
 		return append(dst, r.body...)
 	}
@@ -151,6 +143,18 @@ func (s *Segment) AppendBlock(dst []byte, block uint32) []byte {
 		s.fail("block %d doesn't decompress", block)
 	}
 	return dst
+}
+
+// readRecord reads a record into dst's spare capacity, and leaves its body past the place where its text will go.
+func (s *Segment) readRecord(dst []byte, block uint32, from, to uint64) ([]byte, record) {
+	dst = slices.Grow(dst, int(to-from))
+	stored := dst[len(dst):][:to-from]
+	s.fill(stored, from, to)
+	r := s.parseRecord(block, stored)
+	room := r.size + codec.Slack
+	dst = slices.Grow(dst, room+len(r.body)+codec.Slack)
+	r.body = append(dst[len(dst):len(dst)+room][room:], r.body...)
+	return dst, r
 }
 
 // AppendText appends a doc's whole text. It may write anywhere in dst's spare capacity.

@@ -123,5 +123,5 @@ func (s *Segment) openList(list *postings.List, place listPlace) {
 // listData returns a whole list and its slack, from a view made by forScan.
 func (s *Segment) listData(place listPlace) []byte {
 	size := uint64(postings.Size(place.count, s.blocks))
-	return s.read(nil, s.listsAt+place.at, size)[:size+postings.Slack]
+	return s.view(s.listsAt+place.at, size)[:size+postings.Slack]
 }

@@ -87,7 +87,7 @@ func (w *Writer) copyDoc(ctx context.Context, source *listSource, next Source) e
 		source.renumber[block] = w.blocks
 		start, stop := from.extent(block, block+1)
 		recordStart, _ := from.recordExtent(block)
-		stored := from.read(nil, start, stop-start)
+		stored := from.view(start, stop-start)
 		record := stored[recordStart-start:]
 		if disk.Checksum(record[4:]) != le.Uint32(record) { // Or a bit that flipped in memory would get a good checksum.
 			from.fail("bad checksum for block %d", block)

@@ -1,11 +1,6 @@
 package segment
 
-import (
-	"encoding/binary"
-	"slices"
-
-	"github.com/spur-search/spur/internal/index/disk"
-)
+import "encoding/binary"
 
 var le = binary.LittleEndian
 
@@ -13,29 +8,24 @@ var le = binary.LittleEndian
 func (s *Segment) fill(dst []byte, at, end uint64) {
 	size := uint64(len(dst))
 	if s.file == nil || s.scan != nil {
-		copy(dst, s.read(nil, at, size))
+		copy(dst, s.view(at, size))
 		return
 	}
 	s.must(s.file.Read(dst, int64(at), int64(end-at-size), s.meter))
 }
 
-// read returns size bytes at an offset, with disk.Slack spare capacity. They are valid until the
-// view's next read. Bytes from the cache are put in *buffer, which grows as needed.
-func (s *Segment) read(buffer *[]byte, at, size uint64) []byte {
-	if at > s.sums || size > s.sums-at {
-		s.fail("%d bytes at %d are out of range", size, at)
-	}
-	if s.file == nil {
-		return s.data[at : at+size] // The footer is slack enough.
-	}
+// view returns size bytes at an offset, with disk.Slack spare capacity. It is for a segment in
+// memory, or one from forScan, whose next read may overwrite them.
+func (s *Segment) view(at, size uint64) []byte {
 	if s.scan != nil {
 		data, err := s.scan.Bytes(int64(at), int64(size))
 		s.must(err)
 		return data
 	}
-	*buffer = slices.Grow((*buffer)[:0], int(size)+disk.Slack)[:size]
-	s.must(s.file.Read(*buffer, int64(at), 0, s.meter))
-	return *buffer
+	if at > s.sums || size > s.sums-at {
+		s.fail("%d bytes at %d are out of range", size, at)
+	}
+	return s.data[at : at+size] // The footer is slack enough.
 }
 
 // prefetch starts to read a range from disk, and doesn't wait for it.

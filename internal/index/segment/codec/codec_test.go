@@ -37,16 +37,16 @@ func randomText(r *rand.Rand, size int) []byte {
 }
 
 // decodeBoth checks that whatever the fast decoder accepts, the library decodes
-// alike, and that the fast one writes nowhere outside of its slack.
+// alike, and that the fast one writes nowhere outside of its Slack.
 func decodeBoth(t *testing.T, block []byte, size int) (text []byte, ok, fast bool) {
 	const margin = 64
 	text = make([]byte, size)
 	ok = decodePortable(text, block)
-	space := make([]byte, margin+size+slack+margin)
-	if fast = len(block) > 0 && decodeFast(space[margin:margin+size], slices.Grow(block, slack)); fast {
+	space := make([]byte, margin+size+Slack+margin)
+	if fast = len(block) > 0 && decodeFast(space[margin:margin+size], slices.Grow(block, Slack)); fast {
 		require.True(t, ok && bytes.Equal(text, space[margin:margin+size]), "the decoders differ on %x", block)
 	}
-	require.Equal(t, make([]byte, 2*margin), slices.Concat(space[:margin], space[margin+size+slack:]))
+	require.Equal(t, make([]byte, 2*margin), slices.Concat(space[:margin], space[margin+size+Slack:]))
 	return text, ok, fast
 }
 
@@ -113,7 +113,7 @@ func BenchmarkCodec(b *testing.B) {
 	e, buffer := NewEncoder(), make([]byte, size, 2*size)
 	var blocks [][]byte
 	for piece := range slices.Chunk(text, size) {
-		blocks = append(blocks, slices.Grow(e.Append(nil, piece), slack))
+		blocks = append(blocks, slices.Grow(e.Append(nil, piece), Slack))
 	}
 	b.Logf("compressed to %.4f", float64(len(slices.Concat(blocks...)))/float64(len(text)))
 	run := func(name string, each func(i int)) {
