@@ -3,7 +3,6 @@ package shard
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -167,22 +166,21 @@ func (w *world) useEverything(fs *disktest.FS) error {
 	}
 	defer saved.Release()
 	for _, name := range saved.Files {
-		if _, err := readSaved(saved, name); err != nil {
+		if err := readSaved(saved, name); err != nil {
 			return err
 		}
 	}
 	return s.Scrub(ctx, nil)
 }
 
-func readSaved(saved *Saved, name string) ([]byte, error) {
+func readSaved(saved *Saved, name string) error {
 	r, err := saved.Open(name)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer r.Close()
-	data := make([]byte, r.Size())
-	_, err = io.ReadFull(io.NewSectionReader(r, 0, r.Size()), data)
-	return data, err
+	_, err = r.ReadAt(make([]byte, r.Size()), 0)
+	return err
 }
 
 func TestEachReadThatFailsOrLiesIsNoticedAndLeavesNoTrace(t *testing.T) {
@@ -267,8 +265,7 @@ func TestAFolderProvesThatItIsWhole(t *testing.T) {
 
 		require.ErrorIs(t, running.Scrub(t.Context(), nil), ErrDamaged, name)
 		require.True(t, slices.ContainsFunc(saved.Files, func(file string) bool {
-			_, err := readSaved(saved, file)
-			return errors.Is(err, ErrDamaged)
+			return errors.Is(readSaved(saved, file), ErrDamaged)
 		}), name)
 		_, err = Open(dir, w.table)
 		require.ErrorIs(t, err, ErrDamaged, name)
