@@ -27,14 +27,15 @@ its own CRC. For a piece of a list, its whole page is copied and checked. The si
 
 The shard held Go's source and module cache: 837 MB in 49,000 blobs, 370 MB stored, all in the kernel's cache. Each figure
 is the median of 7 runs, taken in turn on one core of a shared 32-vCPU AMD EPYC VM at a load average of up to 53. The VM
-counts no instructions. The first three rows are CPU time of `BenchmarkShard`, and the last is wall time of `BenchmarkSearch`.
+counts no instructions. The first three rows are CPU time of `BenchmarkShard`, and the others wall time of `BenchmarkSearch`.
 
 | µs a query (worst run) | Unchecked | Cache, 1 GB | With huge pages | Cache, 16 MB | Mapped and copied |
 |---|---|---|---|---|---|
 | A page of 100 files | 310 (337) | 324 (339) | 320 (404) | 403 (417) | 332 (351) |
 | 10 keys | 95 (104) | 101 (112) | 96 (104) | 131 (136) | 109 (113) |
 | An export's page | 377 (395) | 397 (429) | 384 (392) | 471 (499) | 423 (441) |
-| The segment alone, fresh queries | 194 (201) | 216 (220) | 206 (247) | 314 (805) | 229 (297) |
+| The segment alone, fresh queries, 10 files | 64 (87) | 70 (76) | 66 (69) | 108 (188) | 81 (130) |
+| The same, 100 files | 194 (201) | 216 (220) | 206 (247) | 314 (805) | 229 (297) |
 
 From an empty kernel cache, three runs of the first row took 1,409 to 1,553 µs unchecked, 1,431 to 2,113 with the cache and huge
 pages, and 1,369 to 1,471 mapped and copied. Reading from disk hides the difference.
@@ -43,8 +44,8 @@ pages, and 1,369 to 1,471 mapped and copied. Reading from disk hides the differe
 
 ## The choice
 
-Neither wins everywhere. The cache costs 1 to 6% when it holds what searches use, and 25 to 60% when it is so small that
-most pages come from the kernel's, at about 2 µs each. Mapping costs 7 to 18% whatever the memory.
+Neither wins everywhere. With huge pages the cache costs 1 to 6% when it holds what searches use, and 25 to 70% when it is so small that
+most pages come from the kernel's, at about 2 µs each. Mapping costs 7 to 27% whatever the memory.
 
 The cache stays. It is the only one that met the aim in every row at some size. The other reasons are reasoned and not measured:
 
@@ -74,4 +75,4 @@ A new folder gets an empty manifest before anything else. Without it, a crash be
 - The first version still checked each record's own CRC after its page's. That was 2% of a search for nothing.
 - It also read records into pooled buffers, which allocate under the race detector. They now go in the caller's buffer.
 - The cache first reserved its whole limit at once, which a system that doesn't overcommit would charge to every process.
-- Two runs of the same binary differed by up to 20%, more than the effect sought. Only many short runs in turn were of use.
+- Two runs of the same binary often differed by 20% and sometimes by far more, which is more than the effect sought. Only many short runs in turn were of use.

@@ -153,7 +153,7 @@ func (s *Segment) readRecord(dst []byte, block uint32, from, to uint64) ([]byte,
 	r := s.parseRecord(block, stored)
 	room := r.size + codec.Slack
 	dst = slices.Grow(dst, room+len(r.body)+codec.Slack)
-	r.body = append(dst[len(dst):len(dst)+room][room:], r.body...)
+	r.body = append(dst[len(dst) : len(dst)+room][room:], r.body...)
 	return dst, r
 }
 
