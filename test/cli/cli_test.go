@@ -30,6 +30,7 @@ type user struct {
 func newUser(t *testing.T, args ...string) user {
 	harness.Binary(t) // Built before Go's own caches are hidden.
 	home := t.TempDir()
+	t.Setenv("GORACE", "atexit_sleep_ms=0") // Otherwise each command of a race build idles for a second.
 	t.Setenv("HOME", home)
 	t.Setenv("XDG_CACHE_HOME", filepath.Join(home, "cache"))
 	for _, name := range []string{"SPUR_SERVER", "SPUR_TOKEN"} {
