@@ -216,8 +216,8 @@ type SearchRequest struct {
 	Limit uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Give every file tier 0, so that keys are in blob order. For export.
 	Unranked bool `protobuf:"varint,6,opt,name=unranked,proto3" json:"unranked,omitempty"`
-	// Stop after verifying this many bytes for each shard asked. Zero is no limit.
-	BudgetBytes uint64 `protobuf:"varint,7,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
+	// Stop a scan once it has been charged this many microseconds of a core. Zero is no limit.
+	BudgetUs uint64 `protobuf:"varint,7,opt,name=budget_us,json=budgetUs,proto3" json:"budget_us,omitempty"`
 	// Stop after this long, with what there is.
 	BudgetMs uint32 `protobuf:"varint,8,opt,name=budget_ms,json=budgetMs,proto3" json:"budget_ms,omitempty"`
 	// If there are at most this many hits, fill in their files, which saves a Fetch.
@@ -300,9 +300,9 @@ func (x *SearchRequest) GetUnranked() bool {
 	return false
 }
 
-func (x *SearchRequest) GetBudgetBytes() uint64 {
+func (x *SearchRequest) GetBudgetUs() uint64 {
 	if x != nil {
-		return x.BudgetBytes
+		return x.BudgetUs
 	}
 	return 0
 }
@@ -485,13 +485,24 @@ func (x *Hit) GetFile() *File {
 	return nil
 }
 
-// Work counts only files that the caller can read, as it may show in an answer.
+// Work is what a request took. Package cost prices it.
 type Work struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Candidates    uint64                 `protobuf:"varint,1,opt,name=candidates,proto3" json:"candidates,omitempty"`
-	VerifiedBytes uint64                 `protobuf:"varint,2,opt,name=verified_bytes,json=verifiedBytes,proto3" json:"verified_bytes,omitempty"`
-	// If a budget stopped the scan: an estimate of the bytes left to verify.
-	RemainingBytes uint64 `protobuf:"varint,3,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These count only work on files that the caller can read.
+	Candidates uint64 `protobuf:"varint,1,opt,name=candidates,proto3" json:"candidates,omitempty"`
+	// Text that was read to find hits, and to show their lines.
+	VerifiedBytes uint64 `protobuf:"varint,2,opt,name=verified_bytes,json=verifiedBytes,proto3" json:"verified_bytes,omitempty"`
+	ShownBytes    uint64 `protobuf:"varint,6,opt,name=shown_bytes,json=shownBytes,proto3" json:"shown_bytes,omitempty"`
+	// Terms evaluated on locations.
+	Tests uint64 `protobuf:"varint,7,opt,name=tests,proto3" json:"tests,omitempty"`
+	// Bytes that a matcher passed, with the DFA states that it built.
+	MatchSteps  uint64 `protobuf:"varint,8,opt,name=match_steps,json=matchSteps,proto3" json:"match_steps,omitempty"`
+	DiskReads   uint64 `protobuf:"varint,9,opt,name=disk_reads,json=diskReads,proto3" json:"disk_reads,omitempty"`
+	AnswerBytes uint64 `protobuf:"varint,10,opt,name=answer_bytes,json=answerBytes,proto3" json:"answer_bytes,omitempty"`
+	// If a budget stopped the scan: an estimate of what the rest would be charged.
+	RemainingUs uint64 `protobuf:"varint,3,opt,name=remaining_us,json=remainingUs,proto3" json:"remaining_us,omitempty"`
+	// The work in the index, which lists everyone's files. It must never show to a caller, or decide a refusal.
+	IndexNs uint64 `protobuf:"varint,11,opt,name=index_ns,json=indexNs,proto3" json:"index_ns,omitempty"`
 	// The size of the shards asked. It scales the budget, and shows in no answer.
 	ContentBytes uint64 `protobuf:"varint,4,opt,name=content_bytes,json=contentBytes,proto3" json:"content_bytes,omitempty"`
 	// The time spent, without waits for a core.
@@ -544,9 +555,51 @@ func (x *Work) GetVerifiedBytes() uint64 {
 	return 0
 }
 
-func (x *Work) GetRemainingBytes() uint64 {
+func (x *Work) GetShownBytes() uint64 {
 	if x != nil {
-		return x.RemainingBytes
+		return x.ShownBytes
+	}
+	return 0
+}
+
+func (x *Work) GetTests() uint64 {
+	if x != nil {
+		return x.Tests
+	}
+	return 0
+}
+
+func (x *Work) GetMatchSteps() uint64 {
+	if x != nil {
+		return x.MatchSteps
+	}
+	return 0
+}
+
+func (x *Work) GetDiskReads() uint64 {
+	if x != nil {
+		return x.DiskReads
+	}
+	return 0
+}
+
+func (x *Work) GetAnswerBytes() uint64 {
+	if x != nil {
+		return x.AnswerBytes
+	}
+	return 0
+}
+
+func (x *Work) GetRemainingUs() uint64 {
+	if x != nil {
+		return x.RemainingUs
+	}
+	return 0
+}
+
+func (x *Work) GetIndexNs() uint64 {
+	if x != nil {
+		return x.IndexNs
 	}
 	return 0
 }
@@ -766,6 +819,7 @@ type FetchResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Answered      []uint32               `protobuf:"varint,1,rep,packed,name=answered,proto3" json:"answered,omitempty"`
 	Files         []*File                `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
+	Work          *Work                  `protobuf:"bytes,14,opt,name=work,proto3" json:"work,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -810,6 +864,13 @@ func (x *FetchResponse) GetAnswered() []uint32 {
 func (x *FetchResponse) GetFiles() []*File {
 	if x != nil {
 		return x.Files
+	}
+	return nil
+}
+
+func (x *FetchResponse) GetWork() *Work {
+	if x != nil {
+		return x.Work
 	}
 	return nil
 }
@@ -1456,7 +1517,7 @@ const file_search_proto_rawDesc = "" +
 	"\x05admin\x18\x01 \x01(\bR\x05admin\x12\x14\n" +
 	"\x05lists\x18\x02 \x01(\fR\x05lists\x12\x1d\n" +
 	"\n" +
-	"lists_hash\x18\x03 \x01(\fR\tlistsHash\"\xcc\x02\n" +
+	"lists_hash\x18\x03 \x01(\fR\tlistsHash\"\xc6\x02\n" +
 	"\rSearchRequest\x12\x1e\n" +
 	"\x04view\x18\x01 \x01(\v2\n" +
 	".spur.ViewR\x04view\x12\x16\n" +
@@ -1464,8 +1525,8 @@ const file_search_proto_rawDesc = "" +
 	"\x05after\x18\x03 \x01(\fR\x05after\x12\x14\n" +
 	"\x05until\x18\x04 \x01(\fR\x05until\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1a\n" +
-	"\bunranked\x18\x06 \x01(\bR\bunranked\x12!\n" +
-	"\fbudget_bytes\x18\a \x01(\x04R\vbudgetBytes\x12\x1b\n" +
+	"\bunranked\x18\x06 \x01(\bR\bunranked\x12\x1b\n" +
+	"\tbudget_us\x18\a \x01(\x04R\bbudgetUs\x12\x1b\n" +
 	"\tbudget_ms\x18\b \x01(\rR\bbudgetMs\x12\x16\n" +
 	"\x06inline\x18\t \x01(\rR\x06inline\x12$\n" +
 	"\x06detail\x18\n" +
@@ -1486,13 +1547,23 @@ const file_search_proto_rawDesc = "" +
 	"\x03Hit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1e\n" +
 	"\x04file\x18\x02 \x01(\v2\n" +
-	".spur.FileR\x04file\"\xb4\x01\n" +
+	".spur.FileR\x04file\"\xe3\x02\n" +
 	"\x04Work\x12\x1e\n" +
 	"\n" +
 	"candidates\x18\x01 \x01(\x04R\n" +
 	"candidates\x12%\n" +
-	"\x0everified_bytes\x18\x02 \x01(\x04R\rverifiedBytes\x12'\n" +
-	"\x0fremaining_bytes\x18\x03 \x01(\x04R\x0eremainingBytes\x12#\n" +
+	"\x0everified_bytes\x18\x02 \x01(\x04R\rverifiedBytes\x12\x1f\n" +
+	"\vshown_bytes\x18\x06 \x01(\x04R\n" +
+	"shownBytes\x12\x14\n" +
+	"\x05tests\x18\a \x01(\x04R\x05tests\x12\x1f\n" +
+	"\vmatch_steps\x18\b \x01(\x04R\n" +
+	"matchSteps\x12\x1d\n" +
+	"\n" +
+	"disk_reads\x18\t \x01(\x04R\tdiskReads\x12!\n" +
+	"\fanswer_bytes\x18\n" +
+	" \x01(\x04R\vanswerBytes\x12!\n" +
+	"\fremaining_us\x18\x03 \x01(\x04R\vremainingUs\x12\x19\n" +
+	"\bindex_ns\x18\v \x01(\x04R\aindexNs\x12#\n" +
 	"\rcontent_bytes\x18\x04 \x01(\x04R\fcontentBytes\x12\x17\n" +
 	"\abusy_us\x18\x05 \x01(\x04R\x06busyUs\"\x80\x01\n" +
 	"\x06Detail\x12\x1b\n" +
@@ -1511,11 +1582,13 @@ const file_search_proto_rawDesc = "" +
 	"\x04blob\x18\x02 \x01(\fR\x04blob\x12\x1d\n" +
 	"\n" +
 	"after_line\x18\x03 \x01(\rR\tafterLine\x125\n" +
-	"\x0eafter_location\x18\x04 \x01(\v2\x0e.spur.LocationR\rafterLocation\"M\n" +
+	"\x0eafter_location\x18\x04 \x01(\v2\x0e.spur.LocationR\rafterLocation\"m\n" +
 	"\rFetchResponse\x12\x1a\n" +
 	"\banswered\x18\x01 \x03(\rR\banswered\x12 \n" +
 	"\x05files\x18\x02 \x03(\v2\n" +
-	".spur.FileR\x05files\"\xda\x01\n" +
+	".spur.FileR\x05files\x12\x1e\n" +
+	"\x04work\x18\x0e \x01(\v2\n" +
+	".spur.WorkR\x04work\"\xda\x01\n" +
 	"\x04File\x12\x12\n" +
 	"\x04blob\x18\x01 \x01(\fR\x04blob\x12,\n" +
 	"\tlocations\x18\x02 \x03(\v2\x0e.spur.LocationR\tlocations\x12%\n" +
@@ -1624,23 +1697,24 @@ var file_search_proto_depIdxs = []int32{
 	6,  // 10: spur.FetchRequest.detail:type_name -> spur.Detail
 	11, // 11: spur.Want.after_location:type_name -> spur.Location
 	10, // 12: spur.FetchResponse.files:type_name -> spur.File
-	11, // 13: spur.File.locations:type_name -> spur.Location
-	8,  // 14: spur.LookupRequest.wants:type_name -> spur.Want
-	14, // 15: spur.LookupResponse.found:type_name -> spur.Found
-	17, // 16: spur.DigestResponse.digests:type_name -> spur.RepoDigest
-	2,  // 17: spur.Shards.Search:input_type -> spur.SearchRequest
-	7,  // 18: spur.Shards.Fetch:input_type -> spur.FetchRequest
-	12, // 19: spur.Shards.Lookup:input_type -> spur.LookupRequest
-	15, // 20: spur.Shards.Digest:input_type -> spur.DigestRequest
-	3,  // 21: spur.Shards.Search:output_type -> spur.SearchResponse
-	9,  // 22: spur.Shards.Fetch:output_type -> spur.FetchResponse
-	13, // 23: spur.Shards.Lookup:output_type -> spur.LookupResponse
-	16, // 24: spur.Shards.Digest:output_type -> spur.DigestResponse
-	21, // [21:25] is the sub-list for method output_type
-	17, // [17:21] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	5,  // 13: spur.FetchResponse.work:type_name -> spur.Work
+	11, // 14: spur.File.locations:type_name -> spur.Location
+	8,  // 15: spur.LookupRequest.wants:type_name -> spur.Want
+	14, // 16: spur.LookupResponse.found:type_name -> spur.Found
+	17, // 17: spur.DigestResponse.digests:type_name -> spur.RepoDigest
+	2,  // 18: spur.Shards.Search:input_type -> spur.SearchRequest
+	7,  // 19: spur.Shards.Fetch:input_type -> spur.FetchRequest
+	12, // 20: spur.Shards.Lookup:input_type -> spur.LookupRequest
+	15, // 21: spur.Shards.Digest:input_type -> spur.DigestRequest
+	3,  // 22: spur.Shards.Search:output_type -> spur.SearchResponse
+	9,  // 23: spur.Shards.Fetch:output_type -> spur.FetchResponse
+	13, // 24: spur.Shards.Lookup:output_type -> spur.LookupResponse
+	16, // 25: spur.Shards.Digest:output_type -> spur.DigestResponse
+	22, // [22:26] is the sub-list for method output_type
+	18, // [18:22] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_search_proto_init() }

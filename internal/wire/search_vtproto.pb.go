@@ -262,8 +262,8 @@ func (m *SearchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x40
 	}
-	if m.BudgetBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BudgetBytes))
+	if m.BudgetUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BudgetUs))
 		i--
 		dAtA[i] = 0x38
 	}
@@ -521,6 +521,36 @@ func (m *Work) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IndexNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IndexNs))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.AnswerBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnswerBytes))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.DiskReads != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskReads))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.MatchSteps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MatchSteps))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.Tests != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Tests))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.ShownBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShownBytes))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.BusyUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BusyUs))
 		i--
@@ -531,8 +561,8 @@ func (m *Work) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.RemainingBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemainingBytes))
+	if m.RemainingUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemainingUs))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -761,6 +791,16 @@ func (m *FetchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Work != nil {
+		size, err := m.Work.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x72
 	}
 	if len(m.Files) > 0 {
 		for iNdEx := len(m.Files) - 1; iNdEx >= 0; iNdEx-- {
@@ -1507,8 +1547,8 @@ func (m *SearchRequest) SizeVT() (n int) {
 	if m.Unranked {
 		n += 2
 	}
-	if m.BudgetBytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.BudgetBytes))
+	if m.BudgetUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BudgetUs))
 	}
 	if m.BudgetMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BudgetMs))
@@ -1602,14 +1642,32 @@ func (m *Work) SizeVT() (n int) {
 	if m.VerifiedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.VerifiedBytes))
 	}
-	if m.RemainingBytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemainingBytes))
+	if m.RemainingUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemainingUs))
 	}
 	if m.ContentBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContentBytes))
 	}
 	if m.BusyUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BusyUs))
+	}
+	if m.ShownBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShownBytes))
+	}
+	if m.Tests != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Tests))
+	}
+	if m.MatchSteps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MatchSteps))
+	}
+	if m.DiskReads != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskReads))
+	}
+	if m.AnswerBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AnswerBytes))
+	}
+	if m.IndexNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IndexNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1703,6 +1761,10 @@ func (m *FetchResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Work != nil {
+		l = m.Work.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2703,9 +2765,9 @@ func (m *SearchRequest) UnmarshalVT(dAtA []byte) error {
 			m.Unranked = bool(v != 0)
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BudgetBytes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BudgetUs", wireType)
 			}
-			m.BudgetBytes = 0
+			m.BudgetUs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2715,7 +2777,7 @@ func (m *SearchRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.BudgetBytes |= uint64(b&0x7F) << shift
+				m.BudgetUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3395,9 +3457,9 @@ func (m *Work) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RemainingBytes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RemainingUs", wireType)
 			}
-			m.RemainingBytes = 0
+			m.RemainingUs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3407,7 +3469,7 @@ func (m *Work) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RemainingBytes |= uint64(b&0x7F) << shift
+				m.RemainingUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3446,6 +3508,120 @@ func (m *Work) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BusyUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShownBytes", wireType)
+			}
+			m.ShownBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShownBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tests", wireType)
+			}
+			m.Tests = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Tests |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MatchSteps", wireType)
+			}
+			m.MatchSteps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MatchSteps |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskReads", wireType)
+			}
+			m.DiskReads = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskReads |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnswerBytes", wireType)
+			}
+			m.AnswerBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AnswerBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexNs", wireType)
+			}
+			m.IndexNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IndexNs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4052,6 +4228,42 @@ func (m *FetchResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Files = append(m.Files, &File{})
 			if err := m.Files[len(m.Files)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Work", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Work == nil {
+				m.Work = &Work{}
+			}
+			if err := m.Work.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

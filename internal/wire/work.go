@@ -4,7 +4,13 @@ package wire
 func (w *Work) Add(other *Work) {
 	w.Candidates += other.GetCandidates()
 	w.VerifiedBytes += other.GetVerifiedBytes()
-	w.RemainingBytes += other.GetRemainingBytes()
+	w.ShownBytes += other.GetShownBytes()
+	w.Tests += other.GetTests()
+	w.MatchSteps += other.GetMatchSteps()
+	w.DiskReads += other.GetDiskReads()
+	w.AnswerBytes += other.GetAnswerBytes()
+	w.RemainingUs += other.GetRemainingUs()
+	w.IndexNs += other.GetIndexNs()
 	w.ContentBytes += other.GetContentBytes()
 	w.BusyUs += other.GetBusyUs()
 }

@@ -64,7 +64,7 @@ func (s *Spread) Search(ctx context.Context, req *wire.SearchRequest) (*wire.Sea
 		return withView(peer, req.View, func(view *wire.View) (*wire.SearchResponse, error) {
 			return peer.client.Search(ctx, &wire.SearchRequest{
 				View: view, Shards: shards, Limit: Quota(req.Limit, len(shards), len(req.Shards)),
-				After: req.After, Until: req.Until, Unranked: req.Unranked, BudgetBytes: req.BudgetBytes, BudgetMs: req.BudgetMs,
+				After: req.After, Until: req.Until, Unranked: req.Unranked, BudgetUs: req.BudgetUs, BudgetMs: req.BudgetMs,
 				Inline: req.Inline, Detail: req.Detail, CountOversized: req.CountOversized,
 			})
 		})
@@ -80,10 +80,11 @@ func (s *Spread) Fetch(ctx context.Context, req *wire.FetchRequest) (*wire.Fetch
 			return peer.client.Fetch(ctx, &wire.FetchRequest{View: view, Wants: wants.of(shards), Detail: req.Detail})
 		})
 	})
-	merged := &wire.FetchResponse{}
+	merged := &wire.FetchResponse{Work: &wire.Work{}}
 	for _, part := range parts {
 		merged.Answered = append(merged.Answered, part.fresh...)
 		merged.Files = append(merged.Files, part.resp.Files...)
+		merged.Work.Add(part.resp.Work)
 	}
 	return merged, err
 }

@@ -105,7 +105,7 @@ func evaluate[Resp any](ctx context.Context, n *Node, view *wire.View, shards []
 		return nil, err
 	}
 	defer turn.end()
-	run.Yield = turn.yield
+	run.Yield = func(time.Duration) error { return turn.yield() }
 	for len(replicas) > 0 {
 		engines := make([]*shard.Shard, len(replicas))
 		for i, r := range replicas {
@@ -140,8 +140,9 @@ func (n *Node) Search(ctx context.Context, req *wire.SearchRequest) (*wire.Searc
 		if req.BudgetMs > 0 {
 			req.BudgetMs = uint32(max(1, time.Until(stop).Milliseconds()+1))
 		}
+		req.BudgetUs *= uint64(len(engines))
 		resp, err := scan.Search(ctx, engines, req, run)
-		if err == nil && req.BudgetBytes > 0 {
+		if err == nil && req.BudgetUs > 0 {
 			resp.Work.BusyUs = uint64(t.busy().Microseconds())
 		}
 		return resp, err

@@ -90,13 +90,13 @@ func (e *export) probe(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, exportSlack)
 	defer cancel()
 	resp, err := e.Shards.Search(ctx, &wire.SearchRequest{
-		View: e.begin.View, Shards: e.sample(), Limit: math.MaxInt32, Unranked: true, BudgetBytes: e.probeBudget() / sampleShards,
+		View: e.begin.View, Shards: e.sample(), Limit: math.MaxInt32, Unranked: true, BudgetUs: e.probeBudget() / sampleShards / bytesPerUs,
 	})
 	if err != nil {
 		return err
 	}
 	verified := resp.Work.GetVerifiedBytes()
-	if e.scaled(resp, verified+resp.Work.GetRemainingBytes()) > exportBytes && (!e.scoped() || verified > smallScope) {
+	if e.scaled(resp, verified+resp.Work.GetRemainingUs()*bytesPerUs) > exportBytes && (!e.scoped() || verified > smallScope) {
 		return errTooBroad("an export", "")
 	}
 	return nil

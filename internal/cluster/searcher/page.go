@@ -119,7 +119,7 @@ func (p *page) ask(req *wire.SearchRequest, share float64) (*wire.SearchResponse
 // request asks all shards for what the page still lacks.
 func (p *page) request() *wire.SearchRequest {
 	req := &wire.SearchRequest{
-		Shards: p.shards, Until: p.until, Limit: uint32(p.limit + 1 - len(p.hits)), BudgetBytes: p.budget, CountOversized: true,
+		Shards: p.shards, Until: p.until, Limit: uint32(p.limit + 1 - len(p.hits)), BudgetUs: p.budget / bytesPerUs, CountOversized: true,
 	}
 	// Lines come with the hits where most of those will be on the page: from few
 	// shards, or from a process that has hardly any. That saves the round to fetch them.

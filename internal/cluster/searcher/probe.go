@@ -15,6 +15,7 @@ const (
 	fewShards    = 64
 	// probeBytes is about 2,000 files or 20 ms of verifying, across the sample.
 	probeBytes = 16 << 20
+	bytesPerUs = 400
 	probeShare = 0.4
 	// probeMs ends the probe of a pattern that is slow to match.
 	probeMs = 100
@@ -46,7 +47,7 @@ func (p *page) probe() error {
 		req = &wire.SearchRequest{Shards: p.sample(), Limit: fanout.Quota(req.Limit, sampleShards, len(p.shards))}
 		share = probeShare
 	}
-	req.BudgetBytes = p.probeBudget() / uint64(len(req.Shards))
+	req.BudgetUs = p.probeBudget() / uint64(len(req.Shards)) / bytesPerUs
 	if !p.scoped() {
 		req.BudgetMs = probeMs
 	}
@@ -126,7 +127,7 @@ func sawLittle(probe *wire.SearchResponse) bool {
 // cost estimates the bytes to verify until the page is full or the candidates end.
 func (p *page) cost(probe *wire.SearchResponse) uint64 {
 	verified := probe.Work.GetVerifiedBytes()
-	cost := p.scaled(probe, verified+probe.Work.GetRemainingBytes())
+	cost := p.scaled(probe, verified+probe.Work.GetRemainingUs()*bytesPerUs)
 	if hits := uint64(len(probe.Hits)); hits > 0 {
 		cost = min(cost, verified*uint64(p.limit+1)/hits)
 	}

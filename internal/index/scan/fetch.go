@@ -40,6 +40,7 @@ func Fetch[R Replica](ctx context.Context, shards []R, req *wire.FetchRequest, r
 				resp.Files = append(resp.Files, file)
 			}
 		}
+		resp.Work = r.finishWork()
 		return r.err
 	})
 	if err != nil {
@@ -79,6 +80,7 @@ func (f *file) describe(want *wire.Want, detail *wire.Detail) *wire.File {
 	}
 	out.MoreLocations = len(found) > limit
 	out.Locations = copyLocations(found[:min(limit, len(found))])
+	f.chargeAnswer(out)
 	return out
 }
 
@@ -156,7 +158,7 @@ func (f *file) collect(firstLine uint32) (done bool) {
 	if f.err == nil {
 		f.err = err
 	}
-	return !f.spend(len(f.text)*costOfByte) || full
+	return !f.chargeShown() || full
 }
 
 // chunkAt returns the block that holds a line.
@@ -165,7 +167,7 @@ func (f *file) chunkAt(line uint32) (match.Chunk, error) {
 	first, end := seg.Blocks(f.doc)
 	block := first + uint32(sort.Search(int(end-first-1), func(i int) bool { return seg.FirstLine(first+uint32(i)+1) > line }))
 	f.read(block)
-	f.spend(len(f.text) * costOfByte)
+	f.chargeShown()
 	chunk := match.Chunk{Text: f.text, FirstLine: seg.FirstLine(block)}
 	if block+1 == end && line-chunk.FirstLine > uint32(bytes.Count(f.text[:len(f.text)-1], []byte("\n"))) {
 		return match.Chunk{}, f.err

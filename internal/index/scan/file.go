@@ -68,6 +68,7 @@ func (f *file) Test(at locations.Ref) locations.Verdict {
 	if !f.admits(at) {
 		return locations.Reject
 	}
+	f.chargeTest()
 	result := f.evalKnown(at, true)
 	if result == query.Maybe && f.exact {
 		result = f.evalExact(at)
@@ -118,6 +119,7 @@ func (f *file) matchPath(term int, at locations.Ref) query.Tri {
 	}
 	if f.inPath[term] == query.Maybe {
 		f.inPath[term] = tri(f.holdsAt(term, at))
+		f.chargeSteps(len(f.path))
 	}
 	return f.inPath[term]
 }
@@ -235,6 +237,7 @@ const wholeText, noText = segment.End, segment.End - 1
 
 // read puts a block in the text buffer.
 func (f *file) read(block uint32) {
+	defer f.chargeReadsSince(*f.run.Disk)
 	switch block {
 	case f.buffered:
 	case wholeText:
@@ -246,12 +249,12 @@ func (f *file) read(block uint32) {
 }
 
 func (f *file) matches(term int, block uint32) bool {
-	if !f.mayVerify() {
+	if f.err != nil {
 		return false
 	}
 	f.read(block)
-	f.work.VerifiedBytes += uint64(len(f.text))
-	found, err := f.patterns[term].matcher().MatchYield(f.text, f.inText)
-	f.spend(len(f.text) * costOfByte)
+	found, steps, err := f.patterns[term].matcher().MatchYield(f.text, f.inText)
+	f.chargeVerified()
+	f.chargeSteps(steps)
 	return found && err == nil
 }

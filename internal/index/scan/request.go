@@ -20,28 +20,19 @@ import (
 type Run struct {
 	// Reader and Ranker are the View's callers, decoded. Ranker counts only if the View has one.
 	Reader, Ranker access.Reader
-	// Yield, if set, is called between slices of work. Its error ends the request.
-	Yield func() error
+	// Yield, if set, is called between slices of work, with all the work so far. Its error ends the request.
+	Yield func(worked time.Duration) error
 	// Disk, if set, counts the request's reads of lists and text.
 	Disk *disk.Meter
 }
 
-// Work is reckoned in rough nanoseconds, which say when to look at the clock.
-const (
-	costOfTest   = 50
-	costOfSeek   = 1000
-	costOfByte   = 1
-	clockEvery   = 25_000
-	sliceOfWork  = 150 * time.Microsecond
-	maxKeptBytes = 1 << 20 // of a pooled text buffer
-)
-
-var errBudget = errors.New("out of budget")
+const maxKeptBytes = 1 << 20 // of a pooled text buffer
 
 // request is the state of one Search or Fetch. It belongs to one goroutine.
 type request struct {
 	*compiled
 	*buffers
+	meter
 	ctx  context.Context
 	run  Run
 	view *wire.View
@@ -53,13 +44,8 @@ type request struct {
 
 	// err is why the work must stop. Loops that can't return it leave early, and
 	// their callers check it before they trust what they got.
-	err        error
-	spent      int
-	sliceBegan time.Time
-	deadline   time.Time // zero for none
-	budget     uint64    // zero for none
-	work       *wire.Work
-	inText     func() error // yieldInText, bound once
+	err    error
+	inText func() error // yieldInText, bound once
 
 	reads, slow int // blocks: see timedRead
 }
@@ -94,7 +80,11 @@ func serve[R Replica](ctx context.Context, shards []R, view *wire.View, run Run,
 	if err != nil {
 		return nil, err
 	}
-	r := &request{compiled: c, buffers: bufferPool.Get().(*buffers), ctx: ctx, run: run, view: view, sliceBegan: time.Now(), work: new(wire.Work)}
+	r := &request{compiled: c, buffers: bufferPool.Get().(*buffers), ctx: ctx, run: run, view: view}
+	r.meter = meter{work: new(wire.Work), sliceBegan: time.Now()}
+	if run.Disk == nil {
+		r.run.Disk = new(disk.Meter)
+	}
 	r.file = file{request: r, truth: make([]query.Tri, len(c.Terms)), inPath: make([]query.Tri, len(c.Terms)), misses: make([]int, len(c.Terms))}
 	r.inText = r.yieldInText
 	if view.Ranker == nil {
@@ -142,44 +132,6 @@ func (r *request) close() {
 		clear(r.matchers)
 		bufferPool.Put(r.buffers)
 	}
-}
-
-// spend counts work, pauses if a slice of it is done, and reports whether to go on.
-func (r *request) spend(cost int) bool {
-	if r.spent += cost; r.spent >= clockEvery && r.err == nil {
-		r.pause()
-	}
-	return r.err == nil
-}
-
-func (r *request) pause() {
-	r.spent = 0
-	if time.Since(r.sliceBegan) < sliceOfWork {
-		return
-	}
-	if r.err = r.ctx.Err(); r.err == nil && r.run.Yield != nil {
-		r.err = r.run.Yield()
-	}
-	r.sliceBegan = time.Now()
-	if r.err == nil && !r.deadline.IsZero() && r.sliceBegan.After(r.deadline) {
-		r.err = errBudget
-	}
-}
-
-// mayVerify reports whether the budget allows for more text.
-func (r *request) mayVerify() bool {
-	if r.budget != 0 && r.work.VerifiedBytes >= r.budget && r.err == nil {
-		r.err = errBudget
-	}
-	return r.err == nil
-}
-
-// yieldInText is called by matchers inside a huge text.
-func (r *request) yieldInText() error {
-	if r.mayVerify() {
-		r.pause()
-	}
-	return r.err
 }
 
 // name returns the id that a repo: or org: term names, or 0.

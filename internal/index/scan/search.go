@@ -17,7 +17,7 @@ import (
 func Search[R Replica](ctx context.Context, shards []R, req *wire.SearchRequest, run Run) (*wire.SearchResponse, error) {
 	resp := new(wire.SearchResponse)
 	answered, err := serve(ctx, shards, req.View, run, func(r *request) error {
-		r.budget = req.BudgetBytes * uint64(len(r.shards))
+		r.budget = time.Duration(req.BudgetUs) * time.Microsecond
 		if req.BudgetMs > 0 {
 			r.deadline = r.sliceBegan.Add(time.Duration(req.BudgetMs) * time.Millisecond)
 		}
@@ -40,6 +40,8 @@ type scan struct {
 	resp    *wire.SearchResponse
 	queue   queue
 	streams []*stream
+	// interrupted is what was charged for the candidate in which the scan was stopped.
+	interrupted time.Duration
 }
 
 func (s *scan) serve(req *wire.SearchRequest) error {
@@ -54,7 +56,7 @@ func (s *scan) serve(req *wire.SearchRequest) error {
 	}
 	if errors.Is(s.err, errBudget) {
 		s.resp.OutOfBudget, s.resp.Covered = true, lastKeyBefore(reached)
-		s.work.RemainingBytes = s.remainingBytes(reached)
+		s.work.RemainingUs = uint64(s.remaining(reached).Microseconds())
 	} else if s.err != nil {
 		return s.err
 	}
@@ -63,13 +65,14 @@ func (s *scan) serve(req *wire.SearchRequest) error {
 			hit.File = nil
 		}
 	}
-	s.resp.Work, s.err, s.deadline = s.work, nil, time.Time{} // The count must be whole.
+	s.err, s.budget, s.deadline = nil, 0, time.Time{} // The count must be whole.
 	if req.CountOversized && len(s.contentTerms) > 0 {
 		s.countOversized()
 		if len(req.After) == 0 && len(s.resp.Hits) == 0 {
 			s.resp.Obstacles = uint32(s.findObstacles())
 		}
 	}
+	s.resp.Work = s.finishWork()
 	return s.err
 }
 
@@ -90,20 +93,23 @@ func (s *scan) fill(req *wire.SearchRequest) segment.Key {
 			}
 			continue
 		case e.key != settled && (e.stream == nil || e.stream.candidate):
-			before := s.work.VerifiedBytes
-			full := s.consider(e) && s.addHit(e.key, req)
-			verified := s.work.VerifiedBytes - before
-			if e.stream != nil {
-				e.stream.verified += verified
+			charged, verified := s.charged(), s.work.VerifiedBytes
+			full := s.settle(e, req)
+			if s.err != nil {
+				s.interrupted = s.charged() - charged
+			} else if e.stream != nil {
+				e.stream.charged += s.charged() - charged
 			}
-			if settled = e.key; full || s.err != nil {
+			settled = e.key
+			if full || s.err != nil {
 				return e.key
 			}
 			if e.stream != nil {
-				s.readAhead(e.stream, verified > 0)
+				s.readAhead(e.stream, s.work.VerifiedBytes > verified)
 			}
 		}
 		s.advanceFirst()
+		s.checkBudget()
 	}
 	if errors.Is(s.err, errBudget) { // It ran out with nothing left to do.
 		s.err = nil
@@ -111,15 +117,25 @@ func (s *scan) fill(req *wire.SearchRequest) segment.Key {
 	return s.to
 }
 
+// settle considers a candidate, and reports whether that filled the page. The budget may stop
+// it only once the file itself has cost that much, so that a scan which goes on loses little.
+func (s *scan) settle(e entry, req *wire.SearchRequest) (full bool) {
+	if budget := s.budget; budget != 0 {
+		s.budget += s.charged()
+		defer func() { s.budget = budget }()
+	}
+	return s.consider(e) && s.addHit(e.key, req)
+}
+
 // addHit reports whether the page is full. It describes the file now if that may be
 // wanted, while its text and its place in the postings are at hand.
 func (s *scan) addHit(key segment.Key, req *wire.SearchRequest) (full bool) {
 	hit := &wire.Hit{}
 	if len(s.resp.Hits) < int(req.Inline) {
-		budget, verified := s.budget, s.work.VerifiedBytes
+		budget := s.budget
 		s.budget = 0
 		hit.File = s.file.describe(nil, req.Detail)
-		s.budget, s.work.VerifiedBytes = budget, verified
+		s.budget = budget
 	}
 	if s.err != nil {
 		return false
@@ -141,12 +157,20 @@ func (s *scan) unsettled(key, settled segment.Key) segment.Key {
 
 // advanceFirst moves the first entry on. Whatever was queued meanwhile is after it.
 func (s *scan) advanceFirst() {
-	if e := &s.queue[0]; e.stream != nil && e.stream.advance() {
+	if e := &s.queue[0]; e.stream != nil && s.advance(e.stream) {
 		e.key = e.stream.key()
 		heap.Fix(&s.queue, 0)
 	} else {
 		heap.Pop(&s.queue)
 	}
+}
+
+// advance moves a stream on, and puts the paths that it tests down to it.
+func (s *scan) advance(st *stream) bool {
+	before := s.charged()
+	more := st.advance()
+	st.charged += s.charged() - before
+	return more
 }
 
 // consider reports whether a candidate is a hit at this key. If it may be one at a later key,
@@ -163,7 +187,7 @@ func (s *scan) consider(e entry) bool {
 	}
 	tier, ok := s.tier(false)
 	if ok && tier <= e.key.Tier {
-		s.work.Candidates++
+		s.chargeCandidate()
 		tier, ok = s.tier(true)
 	}
 	if ok && tier > e.key.Tier {
@@ -192,34 +216,6 @@ func (s *scan) tier(exact bool) (tier uint8, ok bool) {
 func (s *scan) rankedEarlier(tier uint8) bool {
 	_, worst, ok := s.file.spans.TierRange()
 	return !ok || worst < tier
-}
-
-// remainingBytes supposes that each kind of source will go on costing, for its length,
-// what it has cost up to the key reached.
-func (s *scan) remainingBytes(reached segment.Key) uint64 {
-	var kinds [2]struct{ verified, behind, ahead float64 }
-	for _, st := range s.streams {
-		kind := &kinds[0]
-		if _, ok := st.source.(*placeSource); ok {
-			kind = &kinds[1]
-		}
-		done := st.source.weight(st.before(reached))
-		kind.verified += float64(st.verified)
-		kind.behind += done - st.source.weight(st.first)
-		if st.at < st.end {
-			kind.ahead += st.source.weight(st.end) - done
-		}
-	}
-	remaining := 0.0
-	for _, kind := range kinds {
-		remaining += kind.verified / max(1, kind.behind) * kind.ahead
-	}
-	for _, e := range s.queue {
-		if e.stream == nil {
-			remaining += float64(s.work.VerifiedBytes) / float64(max(1, s.work.Candidates))
-		}
-	}
-	return uint64(remaining)
 }
 
 func (s *scan) countOversized() {

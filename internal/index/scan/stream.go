@@ -3,6 +3,7 @@ package scan
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -151,7 +152,11 @@ func (p *placePass) next(position uint32) (uint32, bool) {
 		}) != query.No {
 			return position, true
 		}
-		s.spent += costOfTest
+		s.spend(costOfTest)
+		if s.canRead(at) {
+			s.chargeTest()
+			s.chargeSteps(len(at.Path()) * len(s.Terms))
+		}
 		position = s.SkipPath(position)
 	}
 	return position, false
@@ -170,8 +175,8 @@ type stream struct {
 	// If fixed, all of it has one tier in the source, and enters the scan at this one instead.
 	fixed bool
 	tier  uint8
-	// verified counts the bytes read for its candidates.
-	verified uint64
+	// charged is the cost of its candidates so far.
+	charged time.Duration
 	// Of the candidates seen, how many were read; and how many more the scout has prefetched.
 	seen, read, lead int
 	scout            *stream

@@ -181,7 +181,7 @@ func (n *bench) benchLoad(b *testing.B, perSecond int) {
 	var wg sync.WaitGroup
 	wg.Go(func() { n.churn(b) })
 	waits := make([]time.Duration, loadSeconds*perSecond)
-	random, run := rand.New(rand.NewPCG(2, 2)), scan.Run{Yield: func() error { runtime.Gosched(); return nil }}
+	random, run := rand.New(rand.NewPCG(2, 2)), scan.Run{Yield: func(time.Duration) error { runtime.Gosched(); return nil }}
 	var before, after syscall.Rusage
 	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
 	cpu, due := cpuTime(), time.Now()

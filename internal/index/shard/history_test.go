@@ -234,7 +234,7 @@ func (h *history) oldEpoch() uint64 { return h.horizon + h.Uint64N(h.epoch()-h.h
 func (h *history) ask() {
 	req := &wire.SearchRequest{
 		Limit: pick[uint32](h.Rand, 3, 20, 1000), Unranked: h.IntN(4) == 0, Inline: pick[uint32](h.Rand, 0, 20),
-		BudgetBytes: pick[uint64](h.Rand, 0, 0, 2000),
+		BudgetUs: pick[uint64](h.Rand, 0, 0, 10),
 	}
 	req.Detail = &wire.Detail{MaxLines: pick[uint32](h.Rand, 0, 2, 50), MaxLocations: pick[uint32](h.Rand, 0, 1, 5, 500), Context: h.Uint32N(3)}
 	if req.Unranked {

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/cluster/cost"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
@@ -81,38 +83,44 @@ func TestBudgetStopsInsideOneHugeFile(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 1)
 			w.push(1, map[string]string{"huge.txt": content})
-			resp := w.search(&wire.SearchRequest{View: w.now(`content:/\w\w\w\w/`), BudgetBytes: 10_000}, admin)
+			resp := w.search(&wire.SearchRequest{View: w.now(`content:/\w\w\w\w/`), BudgetUs: 20}, admin)
 			require.True(t, resp.OutOfBudget)
 			require.NotEmpty(t, resp.Covered)
-			require.NotZero(t, resp.Work.RemainingBytes)
+			require.NotZero(t, resp.Work.RemainingUs)
 			require.Empty(t, resp.Hits)
 
 			stop := errors.New("stop")
-			_, err := scan.Search(t.Context(), w.shards, all(w.now(`content:/\w\w\w\w/`)), scan.Run{Yield: func() error { return stop }})
+			_, err := scan.Search(t.Context(), w.shards, all(w.now(`content:/\w\w\w\w/`)), scan.Run{Yield: func(time.Duration) error { return stop }})
 			require.ErrorIs(t, err, stop)
 		})
 	}
 }
 
-func TestRemainingBytesEstimatesTheRest(t *testing.T) {
+func TestRemainingCostEstimatesTheRest(t *testing.T) {
 	w := newWorld(t, 40)
 	w.push(1, numbered(4000, strings.Repeat("abc ", 50)))
 	for _, source := range []string{`content:/\w\w\w\w\w/`, `/abc abc\w/`, `/abc\w/ repo:o/1`} {
 		req := &wire.SearchRequest{View: w.now(source)}
-		whole := w.search(req, admin).Work.VerifiedBytes
-		req.BudgetBytes = whole / 40 / 20
+		whole := cost.Charged(w.search(req, admin).Work)
+		req.BudgetUs = uint64(whole.Microseconds() / 20)
 		work := w.search(req, admin).Work
-		require.InEpsilon(t, whole, work.VerifiedBytes+work.RemainingBytes, 0.2, source)
+		require.InEpsilon(t, whole, estimatedWhole(work), 0.2, source)
 	}
 }
 
-func TestRemainingBytesIsNotMisledByTinyFilesThatRankFirst(t *testing.T) {
+func TestRemainingCostIsNotMisledByTinyFilesThatRankFirst(t *testing.T) {
 	w := newWorld(t, 2)
 	w.setWord(2, access.Public(1, 5000))
 	w.push(2, numbered(200, "x"))
 	w.push(1, numbered(100, strings.Repeat("abc def\n", 8000)))
-	work := w.search(&wire.SearchRequest{View: w.now(`content:/\w\w\w\w/`), BudgetBytes: 500_000}, admin).Work
-	require.InEpsilon(t, 100*64_000, work.VerifiedBytes+work.RemainingBytes, 0.3)
+	req := &wire.SearchRequest{View: w.now(`content:/\w\w\w\w/`)}
+	whole := cost.Charged(w.search(req, admin).Work)
+	req.BudgetUs = uint64(whole.Microseconds() / 6)
+	require.InEpsilon(t, whole, estimatedWhole(w.search(req, admin).Work), 0.3)
+}
+
+func estimatedWhole(work *wire.Work) time.Duration {
+	return cost.Charged(work) + time.Duration(work.RemainingUs)*time.Microsecond
 }
 
 func TestSharedBlobIsRightInEachRepository(t *testing.T) {

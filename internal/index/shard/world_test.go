@@ -300,7 +300,7 @@ func (w *world) check(req *wire.SearchRequest, run scan.Run) {
 		require.True(t, resp.OutOfBudget || len(resp.Hits) == int(req.Limit))
 		require.GreaterOrEqual(t, resp.Covered, req.After[:min(len(req.After), 1)])
 		if bytes.Compare(resp.Covered, req.After) <= 0 {
-			req.BudgetBytes *= 2 // One file needs more.
+			req.BudgetUs *= 2 // One file needs more.
 		}
 		req.After = resp.Covered
 	}

@@ -51,19 +51,19 @@ func Compile(p *query.Pattern) *Matcher {
 // Match reports whether the pattern matches a run of whole lines of decoded text, or
 // for a Multiline pattern, the whole text.
 func (m *Matcher) Match(text []byte) bool {
-	matched, _ := m.MatchYield(text, nil)
+	matched, _, _ := m.MatchYield(text, nil)
 	return matched
 }
 
 // MatchYield is Match for a text that may be huge, or a pattern that may be slow. It calls
-// yield after about every quarter of a millisecond of work, and stops with its error.
-func (m *Matcher) MatchYield(text []byte, yield func() error) (bool, error) {
+// yield after every StepsPerYield steps, and stops with its error. It returns the steps since the last call.
+func (m *Matcher) MatchYield(text []byte, yield func() error) (matched bool, steps int, err error) {
 	work := meter{yield: yield}
 	var s scan
 	s.begin(m, text, &work)
-	matched := s.any(&work)
+	matched = s.any(&work)
 	s.release()
-	return matched && work.err == nil, work.err
+	return matched && work.err == nil, work.spent, work.err
 }
 
 // MatchPath reports whether the pattern matches a path, which need not be UTF-8.

@@ -140,7 +140,7 @@ func TestYieldStopsEveryKindOfSearch(t *testing.T) {
 	} {
 		matchers, calls := compile(t, c.query), 0
 		yield := func() error { calls++; return stop }
-		matched, err := matchers[0].MatchYield(c.text, yield)
+		matched, _, err := matchers[0].MatchYield(c.text, yield)
 		require.ErrorIs(t, err, stop, c.query)
 		require.False(t, matched)
 		require.Equal(t, 1, calls)

@@ -4,6 +4,9 @@ package match
 // scanned by the DFA. It comes to a quarter of a millisecond.
 const yieldEvery = 128 << 10
 
+// StepsPerYield tells a caller how much was done between two calls of its yield function.
+const StepsPerYield = yieldEvery
+
 // meter lets a caller pause or stop a long search. Once it has an error, every search
 // under it returns "no match" at once, and the caller must report err instead.
 type meter struct {
