@@ -429,6 +429,7 @@ components:
           items: {type: array, items: {type: integer}, minItems: 2, maxItems: 2}
         before: {$ref: "#/components/schemas/Strings"}
         after: {$ref: "#/components/schemas/Strings"}
+        definition: {type: boolean, description: The line defines a name in the query.}
     Shards:
       type: object
       required: [total, missing]

@@ -136,6 +136,8 @@ type Line struct {
 	Ranges [][2]int `json:"ranges"`
 	Before []string `json:"before,omitempty"`
 	After  []string `json:"after,omitempty"`
+	// Definition marks a line that defines a name in the query.
+	Definition bool `json:"definition,omitempty"`
 }
 
 // Shards counts the shards of the cluster, and those that an answer lacks.

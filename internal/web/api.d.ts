@@ -67,6 +67,7 @@ declare namespace API {
     text: string;
     offset: number;
     ranges: [number, number][];
+    definition?: boolean;
     before?: string[];
     after?: string[];
   }

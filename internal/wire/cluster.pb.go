@@ -1961,7 +1961,9 @@ type ReplicaReport struct {
 	// It has merges or sealing to do.
 	Merging bool `protobuf:"varint,8,opt,name=merging,proto3" json:"merging,omitempty"`
 	// The pushes that it has long failed to read, from a store that works.
-	Unreadable    []*LostPush `protobuf:"bytes,20,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
+	Unreadable []*LostPush `protobuf:"bytes,20,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
+	// Content that an earlier release indexed, and that has yet to be indexed again.
+	OutdatedBytes uint64 `protobuf:"varint,40,opt,name=outdated_bytes,json=outdatedBytes,proto3" json:"outdated_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2057,6 +2059,13 @@ func (x *ReplicaReport) GetUnreadable() []*LostPush {
 		return x.Unreadable
 	}
 	return nil
+}
+
+func (x *ReplicaReport) GetOutdatedBytes() uint64 {
+	if x != nil {
+		return x.OutdatedBytes
+	}
+	return 0
 }
 
 // Assignment tells a shard process what to host. An empty one is a sign of life.
@@ -2294,7 +2303,10 @@ type ClusterStatus struct {
 	DamagedRepos uint64   `protobuf:"varint,30,opt,name=damaged_repos,json=damagedRepos,proto3" json:"damaged_repos,omitempty"`
 	Damaged      []string `protobuf:"bytes,31,rep,name=damaged,proto3" json:"damaged,omitempty"`
 	// The shards, and the catalog, with a checkpoint that can't be relied on.
-	Renewing      uint32 `protobuf:"varint,32,opt,name=renewing,proto3" json:"renewing,omitempty"`
+	Renewing uint32 `protobuf:"varint,32,opt,name=renewing,proto3" json:"renewing,omitempty"`
+	// Searches don't rank by class yet. outdated_bytes sums up each shard's slowest replica.
+	Reindexing    bool   `protobuf:"varint,40,opt,name=reindexing,proto3" json:"reindexing,omitempty"`
+	OutdatedBytes uint64 `protobuf:"varint,41,opt,name=outdated_bytes,json=outdatedBytes,proto3" json:"outdated_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2458,6 +2470,20 @@ func (x *ClusterStatus) GetDamaged() []string {
 func (x *ClusterStatus) GetRenewing() uint32 {
 	if x != nil {
 		return x.Renewing
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetReindexing() bool {
+	if x != nil {
+		return x.Reindexing
+	}
+	return false
+}
+
+func (x *ClusterStatus) GetOutdatedBytes() uint64 {
+	if x != nil {
+		return x.OutdatedBytes
 	}
 	return 0
 }
@@ -2669,7 +2695,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\v2\n" +
 	".spur.NodeR\x04node\x12/\n" +
 	"\breplicas\x18\x02 \x03(\v2\x13.spur.ReplicaReportR\breplicas\x12\"\n" +
-	"\funrestorable\x18\x14 \x03(\rR\funrestorable\"\x9d\x02\n" +
+	"\funrestorable\x18\x14 \x03(\rR\funrestorable\"\xc4\x02\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\breceived\x18\x02 \x01(\x04R\breceived\x12\x1a\n" +
@@ -2682,7 +2708,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\amerging\x18\b \x01(\bR\amerging\x12.\n" +
 	"\n" +
 	"unreadable\x18\x14 \x03(\v2\x0e.spur.LostPushR\n" +
-	"unreadable\"\x98\x01\n" +
+	"unreadable\x12%\n" +
+	"\x0eoutdated_bytes\x18( \x01(\x04R\routdatedBytes\"\x98\x01\n" +
 	"\n" +
 	"Assignment\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1b\n" +
@@ -2701,7 +2728,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\adamaged\x18\x14 \x01(\bR\adamaged\x1a9\n" +
 	"\vSlicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xdd\x04\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xa4\x05\n" +
 	"\rClusterStatus\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -2725,7 +2752,11 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05nodes\x18\x10 \x03(\v2\x10.spur.NodeStatusR\x05nodes\x12#\n" +
 	"\rdamaged_repos\x18\x1e \x01(\x04R\fdamagedRepos\x12\x18\n" +
 	"\adamaged\x18\x1f \x03(\tR\adamaged\x12\x1a\n" +
-	"\brenewing\x18  \x01(\rR\brenewing\"^\n" +
+	"\brenewing\x18  \x01(\rR\brenewing\x12\x1e\n" +
+	"\n" +
+	"reindexing\x18( \x01(\bR\n" +
+	"reindexing\x12%\n" +
+	"\x0eoutdated_bytes\x18) \x01(\x04R\routdatedBytes\"^\n" +
 	"\n" +
 	"NodeStatus\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +

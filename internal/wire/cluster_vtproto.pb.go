@@ -1910,6 +1910,13 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OutdatedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutdatedBytes))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.Unreadable) > 0 {
 		for iNdEx := len(m.Unreadable) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Unreadable[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2241,6 +2248,25 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OutdatedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutdatedBytes))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.Reindexing {
+		i--
+		if m.Reindexing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Renewing != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Renewing))
@@ -3155,6 +3181,9 @@ func (m *ReplicaReport) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.OutdatedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutdatedBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3313,6 +3342,12 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	}
 	if m.Renewing != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Renewing))
+	}
+	if m.Reindexing {
+		n += 3
+	}
+	if m.OutdatedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutdatedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8050,6 +8085,25 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutdatedBytes", wireType)
+			}
+			m.OutdatedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutdatedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9172,6 +9226,45 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Renewing |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reindexing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reindexing = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutdatedBytes", wireType)
+			}
+			m.OutdatedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutdatedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

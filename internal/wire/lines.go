@@ -15,7 +15,7 @@ import (
 // may be joined end to end. Every number is a uvarint.
 //
 //	run   = count of lines, count of their ranges, line...
-//	line  = number, offset, text, count of ranges, (start, end)..., texts before, texts after
+//	line  = number, offset, 1 for a definition or 0, text, count of ranges, (start, end)..., texts before, texts after
 //	texts = count, text...
 //	text  = length, bytes
 
@@ -26,6 +26,7 @@ type Line struct {
 	// Ranges holds the start and the end of each range.
 	Ranges        []uint32
 	Before, After [][]byte
+	Definition    bool
 }
 
 // packing holds scratch buffers, so that a result is allocated once and at its size.
@@ -45,7 +46,8 @@ func PackLines(lines []Line) []byte {
 	b := appendNumber(appendNumber((*scratch)[:0], len(lines)), ranges)
 	for i := range lines {
 		line := &lines[i]
-		b = appendText(appendNumber(appendNumber(b, line.Number), line.Offset), line.Text)
+		b = appendNumber(appendNumber(b, line.Number), line.Offset)
+		b = appendText(appendFlag(b, line.Definition), line.Text)
 		b = appendNumber(b, len(line.Ranges)/2)
 		for _, bound := range line.Ranges {
 			b = appendNumber(b, bound)
@@ -57,6 +59,13 @@ func PackLines(lines []Line) []byte {
 }
 
 func appendNumber[T int | uint32](b []byte, n T) []byte { return binary.AppendUvarint(b, uint64(n)) }
+
+func appendFlag(b []byte, set bool) []byte {
+	if set {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
 
 func appendText(b, text []byte) []byte { return append(appendNumber(b, len(text)), text...) }
 
@@ -77,7 +86,7 @@ func UnpackLines(packed []byte, spare []api.Line) ([]api.Line, error) {
 		ranges := make([][2]int, 0, rangeCount)
 		lines = slices.Grow(lines, count)
 		for range count {
-			line, first := api.Line{Number: u.number(), Offset: u.number(), Text: u.nextText()}, len(ranges)
+			line, first := api.Line{Number: u.number(), Offset: u.number(), Definition: u.number() != 0, Text: u.nextText()}, len(ranges)
 			for range u.count() {
 				ranges = append(ranges, [2]int{u.number(), u.number()})
 			}

@@ -50,7 +50,9 @@ type Batch struct {
 	// Pushes that no replica of some shard can read.
 	LostPushes []*LostPush `protobuf:"bytes,24,rep,name=lost_pushes,json=lostPushes,proto3" json:"lost_pushes,omitempty"`
 	// Shards that have neither a replica nor a checkpoint that is whole.
-	LostShards    []uint32 `protobuf:"varint,25,rep,packed,name=lost_shards,json=lostShards,proto3" json:"lost_shards,omitempty"`
+	LostShards []uint32 `protobuf:"varint,25,rep,packed,name=lost_shards,json=lostShards,proto3" json:"lost_shards,omitempty"`
+	// The replicas have indexed the definitions and words of all that format 1 stored.
+	Reindexed     bool `protobuf:"varint,40,opt,name=reindexed,proto3" json:"reindexed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +197,13 @@ func (x *Batch) GetLostShards() []uint32 {
 		return x.LostShards
 	}
 	return nil
+}
+
+func (x *Batch) GetReindexed() bool {
+	if x != nil {
+		return x.Reindexed
+	}
+	return false
 }
 
 // Generation continues a history after a recovery, at an epoch that the lost entries can't have reached.
@@ -3231,9 +3240,13 @@ type Meta struct {
 	// As in the newest Batch.
 	Closed bool `protobuf:"varint,25,opt,name=closed,proto3" json:"closed,omitempty"`
 	// The newest entry that marked a repository as damaged.
-	LastLoss      uint64 `protobuf:"varint,30,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastLoss uint64 `protobuf:"varint,30,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
+	// The epoch from which searches rank by class and know symbol:, or zero until there is one.
+	ClassesFrom uint64 `protobuf:"varint,40,opt,name=classes_from,json=classesFrom,proto3" json:"classes_from,omitempty"`
+	// The repositories up to this id have the steps of popularity of format 2.
+	PopularityThrough uint32 `protobuf:"varint,41,opt,name=popularity_through,json=popularityThrough,proto3" json:"popularity_through,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Meta) Reset() {
@@ -3409,6 +3422,20 @@ func (x *Meta) GetClosed() bool {
 func (x *Meta) GetLastLoss() uint64 {
 	if x != nil {
 		return x.LastLoss
+	}
+	return 0
+}
+
+func (x *Meta) GetClassesFrom() uint64 {
+	if x != nil {
+		return x.ClassesFrom
+	}
+	return 0
+}
+
+func (x *Meta) GetPopularityThrough() uint32 {
+	if x != nil {
+		return x.PopularityThrough
 	}
 	return 0
 }
@@ -3862,7 +3889,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\x04spur\"\xbc\x04\n" +
+	"\tlog.proto\x12\x04spur\"\xda\x04\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x17\n" +
@@ -3887,7 +3914,8 @@ const file_log_proto_rawDesc = "" +
 	"\vlost_pushes\x18\x18 \x03(\v2\x0e.spur.LostPushR\n" +
 	"lostPushes\x12\x1f\n" +
 	"\vlost_shards\x18\x19 \x03(\rR\n" +
-	"lostShards\"S\n" +
+	"lostShards\x12\x1c\n" +
+	"\treindexed\x18( \x01(\bR\treindexed\"S\n" +
 	"\n" +
 	"Generation\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12/\n" +
@@ -4135,7 +4163,7 @@ const file_log_proto_rawDesc = "" +
 	"\vaccepted_ms\x18\x05 \x01(\x03R\n" +
 	"acceptedMs\x12'\n" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
-	"\breplaces\x18\x14 \x01(\bR\breplaces\"\x90\x05\n" +
+	"\breplaces\x18\x14 \x01(\bR\breplaces\"\xe2\x05\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -4160,7 +4188,9 @@ const file_log_proto_rawDesc = "" +
 	"\x11audiences_through\x18\x12 \x01(\rR\x10audiencesThrough\x12)\n" +
 	"\x10generation_start\x18\x18 \x01(\x04R\x0fgenerationStart\x12\x16\n" +
 	"\x06closed\x18\x19 \x01(\bR\x06closed\x12\x1b\n" +
-	"\tlast_loss\x18\x1e \x01(\x04R\blastLoss\"\x8f\x03\n" +
+	"\tlast_loss\x18\x1e \x01(\x04R\blastLoss\x12!\n" +
+	"\fclasses_from\x18( \x01(\x04R\vclassesFrom\x12-\n" +
+	"\x12popularity_through\x18) \x01(\rR\x11popularityThrough\"\x8f\x03\n" +
 	"\x06Update\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x16\n" +

@@ -49,6 +49,18 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Reindexed {
+		i--
+		if m.Reindexed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.LostShards) > 0 {
 		var pksize2 int
 		for _, num := range m.LostShards {
@@ -2988,6 +3000,20 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PopularityThrough != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PopularityThrough))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.ClassesFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClassesFrom))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.LastLoss != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastLoss))
 		i--
@@ -3641,6 +3667,9 @@ func (m *Batch) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Reindexed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4870,6 +4899,12 @@ func (m *Meta) SizeVT() (n int) {
 	if m.LastLoss != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastLoss))
 	}
+	if m.ClassesFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClassesFrom))
+	}
+	if m.PopularityThrough != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PopularityThrough))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5614,6 +5649,26 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostShards", wireType)
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reindexed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reindexed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12812,6 +12867,44 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastLoss |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClassesFrom", wireType)
+			}
+			m.ClassesFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClassesFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PopularityThrough", wireType)
+			}
+			m.PopularityThrough = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PopularityThrough |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

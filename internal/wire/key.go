@@ -1,0 +1,9 @@
+package wire
+
+import "github.com/spur-search/spur/internal/blob"
+
+// KeyLen is the length of a Hit's key: two bytes of rank, and then the blob's id. Keys sort as bytes.
+const KeyLen = 2 + len(blob.ID{})
+
+// Blob returns the id of the hit's blob.
+func (h *Hit) Blob() []byte { return h.Key[len(h.Key)-len(blob.ID{}):] }
