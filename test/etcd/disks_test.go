@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -150,6 +151,23 @@ func TestTwoLostDisksNeedTheOperator(t *testing.T) {
 	c.await(survivor, first, second)
 	c.write(5)
 	c.requireNothingLost()
+}
+
+func TestUncheckedLastsOneStart(t *testing.T) {
+	t.Parallel()
+	c := startTrio(t)
+	c.write(5)
+	c.crashAll()
+	first, second := c.members[0], c.members[1]
+	first.spawn("--unchecked")
+	second.spawn("--unchecked")
+	c.await(first, second)
+
+	first.Crash()
+	first.spawn("--unchecked")
+	first.awaitOutput("ignoring --unchecked")
+	first.awaitOutput("held back from voting")
+	require.Equal(t, 1, strings.Count(first.Output(), "starting unchecked"))
 }
 
 // Each round crashes some members at staggered times under writes, and takes at most one disk back.

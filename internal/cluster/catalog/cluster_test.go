@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,6 +47,8 @@ type cluster struct {
 	log     log.Log
 	store   *memstore.Store
 	members []*member
+	// storeFull makes the store refuse the members' new objects.
+	storeFull atomic.Bool
 	// visible is the newest visible epoch in the log.
 	visible atomic.Uint64
 	*Client
@@ -95,7 +98,7 @@ func newCluster(t *testing.T, replicas int) *cluster {
 func (m *member) start() {
 	server := New(Config{
 		Config: leader.Config{MinNodes: 1, SnapshotAge: snapshotAge, ObjectAge: objectAge, RebuildAfter: time.Minute},
-		Dir:    m.dir, Address: m.address, Log: link{m.log, m}, Store: m.store, Shards: 4, Replicas: 1, CheckpointEvery: checkpointEvery,
+		Dir:    m.dir, Address: m.address, Log: link{m.log, m}, Store: fullStore{m.store, &m.storeFull}, Shards: 4, Replicas: 1, CheckpointEvery: checkpointEvery,
 	})
 	m.server.Store(server)
 	ctx, cancel := context.WithCancel(context.Background())
@@ -132,6 +135,19 @@ func (m *member) Invoke(ctx context.Context, method string, req, resp any, _ ...
 // NewStream implements grpc.ClientConnInterface.
 func (m *member) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
 	return nil, os.ErrInvalid
+}
+
+// fullStore is the store as the members reach it.
+type fullStore struct {
+	*memstore.Store
+	full *atomic.Bool
+}
+
+func (s fullStore) Put(ctx context.Context, cluster, kind string, begun uint64, data []byte) (string, error) {
+	if s.full.Load() {
+		return "", syscall.ENOSPC
+	}
+	return s.Store.Put(ctx, cluster, kind, begun, data)
 }
 
 // link is the log as one member reaches it.

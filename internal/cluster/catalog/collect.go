@@ -21,6 +21,8 @@ const (
 	parallelDeletes = 8
 	// deletesPerCheck makes the checks before deleting, which take two seconds, a small part of a sweep.
 	deletesPerCheck = 10_000
+	// archivePatience is time for two objects, with one to spare.
+	archivePatience = 3 * archiveEvery
 	// storePatience is how long a starting replica waits to hear from the store. Searches don't need it.
 	storePatience = 2 * time.Second
 )
@@ -38,7 +40,8 @@ func (r *replica) collect() {
 		var dead []string
 		err := r.Store.List(ctx, func(name string) error {
 			err := r.read(func(v *state.View) error {
-				if o, ok := archive.Parse(name); ok && v.Outgrown(o) || v.Collectable(name) {
+				o, inArchive := archive.Parse(name)
+				if inArchive && v.Outgrown(o, r.archiver.secured.Load()) || v.Collectable(name) {
 					dead = append(dead, name)
 				}
 				return nil
@@ -56,13 +59,16 @@ func (r *replica) collect() {
 	})
 }
 
-// deleteAll deletes objects that the state has let go of. First the archive must hold that
-// state, or a recovery could go back to one that needs them. The look for other
-// histories comes after, so that of two which share a store at least one sees the other.
+// deleteAll deletes objects that the state has let go of, unless another history may need them.
+//
+// No archived state needs them, since the snapshot horizon stays behind the archive. One may
+// still list them as held, so this gives the archive time to catch up. It doesn't insist:
+// a store that is full takes no object until some are deleted.
 func (r *replica) deleteAll(ctx context.Context, names []string) error {
-	for decided := r.state.Meta().Epoch; len(names) > 0 && r.archiver.secured.Load() < decided; {
-		if !r.leads() || !wait.Sleep(ctx, tick) {
-			return nil
+	decided, deadline := r.state.Meta().Epoch, time.Now().Add(archivePatience)
+	for len(names) > 0 && r.archiver.secured.Load() < decided && time.Now().Before(deadline) {
+		if !wait.Sleep(ctx, tick) {
+			return ctx.Err()
 		}
 	}
 	if err := r.checkOwnStore(ctx); err != nil {

@@ -101,6 +101,8 @@ func (r *replica) write() (nodes int, wrote bool) {
 		}
 		batch = decided
 		r.leader.MoveHorizons(now, batch)
+		// Objects are released at this horizon, and a recovery may go back to where the archive ends.
+		batch.SnapshotHorizon = min(batch.SnapshotHorizon, r.archiver.secured.Load())
 		batch.Closed = closed
 		if !closed {
 			batch.Commands = r.queue.take()

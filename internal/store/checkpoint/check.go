@@ -1,10 +1,7 @@
 package checkpoint
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -72,23 +69,12 @@ func lastPartOffset(file *wire.CheckpointFile) uint64 { return uint64(len(file.P
 
 // checkFile pauses between parts, but not after the last, so that damage is reported as soon as it is known.
 func checkFile(ctx context.Context, store objstore.Store, file *wire.CheckpointFile, pacer *scrub.Pacer) error {
-	hash := sha256.New()
-	for i := range file.Parts {
-		if i > 0 {
-			if err := pacer.Did(ctx, partSize); err != nil {
-				return err
-			}
+	return EachPart(ctx, store, file, func(i int, _ []byte) error {
+		if i == len(file.Parts)-1 {
+			return nil
 		}
-		part, err := readPart(ctx, store, file, i)
-		if err != nil {
-			return err
-		}
-		hash.Write(part)
-	}
-	if !bytes.Equal(hash.Sum(nil), file.Checksum) {
-		return fmt.Errorf("%w: %s fails its checksum", ErrDamaged, file.Name)
-	}
-	return nil
+		return pacer.Did(ctx, partSize)
+	})
 }
 
 // Without returns a checkpoint less the files with these ids. As the parent of an

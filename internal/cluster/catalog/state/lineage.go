@@ -46,10 +46,11 @@ func (v *View) Continues(older *wire.Meta) bool {
 	return older.Epoch <= v.writerEnd(archive.WriterOf(older.Leader))
 }
 
-// Outgrown reports whether an object of the archive is no longer needed to restore from either checkpoint.
-// Once true it stays true.
-func (v *View) Outgrown(o archive.Object) bool {
-	return o.Cluster == v.meta.Cluster.GetId() && o.Last < min(v.meta.ObjectHorizon, floor(v.Checkpoints(nil))) && v.Owns(o)
+// Outgrown reports whether an object of the archive is no longer needed to restore from
+// either checkpoint, given the epoch that the archive has reached.
+func (v *View) Outgrown(o archive.Object, archived uint64) bool {
+	older := floor(v.Checkpoints(nil))
+	return o.Cluster == v.meta.Cluster.GetId() && v.Owns(o) && older <= archived && o.Last < min(older, v.meta.ObjectHorizon)
 }
 
 // recordLineage notes who wrote the entry, and begins a generation if it is a recovery's.

@@ -1,0 +1,151 @@
+package recovery_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/internal/rpc"
+	"github.com/spur-search/spur/test/harness"
+)
+
+// site is hosts that each run `spur machine` with every role, on a shared folder.
+type site struct {
+	harness.Workshop
+	t        *testing.T
+	hosts    []string
+	store    string
+	machines map[string]*harness.Spawned
+	admin    *contract.Client
+}
+
+func newSite(t *testing.T, hosts int) *site {
+	s := &site{Workshop: harness.NewWorkshop(t), t: t, machines: map[string]*harness.Spawned{}}
+	for range hosts {
+		host, _, _ := net.SplitHostPort(harness.FreeAddress(t))
+		s.hosts = append(s.hosts, host)
+	}
+	s.store = filepath.Join(s.Dir, "store")
+	s.admin = &contract.Client{URL: "http://" + s.hosts[0] + ":7070", Token: rpc.NewSecret()}
+	require.NoError(t, os.WriteFile(filepath.Join(s.Dir, "secret"), []byte(rpc.NewSecret()), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(s.Dir, "admin-token"), []byte(s.admin.Token), 0o600))
+	return s
+}
+
+func (s *site) spawn(hosts ...string) {
+	all := strings.Join(s.hosts, ",")
+	for _, host := range hosts {
+		s.machines[host] = s.Spawn(host, "machine", "--host", host, "--data", filepath.Join(s.Dir, host), "--store", s.store,
+			"--secret-file", filepath.Join(s.Dir, "secret"), "--etcd-hosts", all, "--catalog-hosts", all, "--relay-hosts", all,
+			"--shards", "3", "--replicas", "1", "--min-nodes", "1", "--restart-after", "200ms",
+			"--gateway", "--http", host+":7070", "--admin-token-file", filepath.Join(s.Dir, "admin-token"))
+	}
+}
+
+func (s *site) start() {
+	s.spawn(s.hosts...)
+	harness.Eventually(s.t, "the site", s.admin.Ready)
+	harness.AwaitSettled(s.t, s.admin)
+}
+
+func (s *site) crash() {
+	for _, machine := range s.machines {
+		machine.Crash()
+	}
+}
+
+// awaitLog waits for words in a process's log, during which the site must not be ready.
+func (s *site) awaitLog(host, process, words string) {
+	s.t.Helper()
+	harness.Eventually(s.t, process+" to say "+words, func(ctx context.Context) error {
+		require.Error(s.t, s.admin.Ready(ctx), "the cluster has started")
+		log, err := os.ReadFile(filepath.Join(s.Dir, host, "logs", process+".log"))
+		if !strings.Contains(string(log), words) {
+			return errors.Join(err, errors.New("it hasn't"))
+		}
+		return nil
+	})
+}
+
+func TestThreeMachinesRecoverWithTheBestOfTheirDisks(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.start()
+	push(t, s.admin, "o/a", "one")
+	stored := archived(t, s.store)
+	push(t, s.admin, "o/a", "two")
+	archived(t, s.store) // By now every catalog has applied it.
+	s.crash()
+	rewindArchive(t, s.store, stored)
+	lose(t, s.Dir, "*/etcd-*", s.hosts[0]+"/catalog", s.hosts[2]+"/catalog")
+
+	s.spawn(s.hosts...)
+	s.awaitLog(s.hosts[0], "catalog", "spur recover")
+	s.crash()
+	var said string
+	for _, host := range s.hosts {
+		said = succeed(t, "recover", "--data", filepath.Join(s.Dir, host), "--store", s.store, "--accept-loss")
+	}
+	require.Contains(t, said, "already holds a recovery")
+	s.start()
+	requireSees(t, s.admin, "o/a@two")
+	push(t, s.admin, "o/b", "three")
+	verify(t, s.admin)
+}
+
+func TestAMachineWaitsForItsStoreToBeMounted(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.start()
+	push(t, s.admin, "o/a", "one")
+	s.machines[s.hosts[0]].Stop() // The replicas save what they have, and so can start without the store.
+	require.NoError(t, os.Rename(s.store, s.store+".unmounted"))
+
+	s.start()
+	requireSees(t, s.admin, "o/a@one")
+	_, err := s.admin.Push(t.Context(), commitOf("o/a", "refused"))
+	require.Error(t, err)
+	require.NoDirExists(t, s.store)
+	require.NoError(t, os.Rename(s.store+".unmounted", s.store))
+	push(t, s.admin, "o/a", "two")
+}
+
+// The manual says that it is best to stop them, but on a thousand machines some process will be missed.
+func TestProcessesThatOutliveARecoveryForgetWhatWasLost(t *testing.T) {
+	t.Parallel()
+	store := filepath.Join(t.TempDir(), "store")
+	fleet := harness.NewFleet(t, harness.Shape{
+		Members: map[string]int{harness.Etcd: 1, harness.Catalog: 1, harness.Relay: 1, harness.Gateway: 1, harness.Shard: 2},
+		Shards:  4, Replicas: 2, StoreFlags: []string{"--store", store},
+	})
+	admin := fleet.Members(harness.Gateway)[0].Admin
+	push(t, admin, "o/private", "kept")
+	stored := archived(t, store)
+	require.NoError(t, admin.PutRepo(t.Context(), "o/private", contract.Settings{Public: true}))
+	push(t, admin, "o/private", "lost")
+	require.NoError(t, admin.PutRepo(t.Context(), "o/lost", contract.Settings{Public: true}))
+	push(t, admin, "o/lost", "lost")
+	requireSees(t, admin.As(""), "o/private@lost", "o/lost@lost")
+	for _, m := range fleet.Members(harness.Etcd, harness.Catalog) {
+		m.Kill()
+		require.NoError(t, os.RemoveAll(m.Dir))
+	}
+	rewindArchive(t, store, stored)
+
+	succeed(t, "recover", "--data", t.TempDir(), "--store", store, "--accept-loss")
+	fleet.StartAll()
+	requireSees(t, admin.As(""))
+	// This takes the id of the public repository that was lost.
+	push(t, admin, "o/secret", "new")
+	requireSees(t, admin.As(""))
+	requireSees(t, admin, "o/private@kept", "o/secret@new")
+	fleet.AwaitHealthy()
+	verify(t, admin)
+}

@@ -1,0 +1,115 @@
+package recovery_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/test/harness"
+)
+
+// copied returns a stopped cluster with a store of its own, and a copy of its folder.
+func copied(t *testing.T) (original, duplicate *harness.Cluster, store string) {
+	store = filepath.Join(t.TempDir(), "store")
+	original = harness.Up(t, slices.Concat(small, []string{"--store", store})...)
+	push(t, original.Admin, "o/shared", "before")
+	require.NoError(t, original.Stop(syscall.SIGTERM))
+	duplicate = harness.NewCluster(t)
+	harness.ReplaceDir(t, duplicate.Dir, original.Dir)
+	return original, duplicate, store
+}
+
+func TestACopyOfTheFolderCannotTakeOverTheStore(t *testing.T) {
+	t.Parallel()
+	original, duplicate, store := copied(t)
+	original.Start(churning...)
+	push(t, original.Admin, "o/own", "one")
+	require.Contains(t, refusal(t, duplicate.Dir, churning...), "a copy of the cluster uses this store")
+
+	// The copy has left no trace, so the original goes on collecting.
+	awaitCollected(t, archived(t, store)[0])
+	requireRebuilds(t, original, "o/shared@before", "o/own@one")
+}
+
+func TestTwoCopiesThatStartTogetherDeleteNothing(t *testing.T) {
+	t.Parallel()
+	original, duplicate, store := copied(t)
+	// With the archive hidden from the second as it starts, neither knows of the other.
+	before := glob(t, store, "_log", "*")
+	original.Start()
+	push(t, original.Admin, "o/shared", "original")
+	require.NoError(t, original.Stop(syscall.SIGTERM))
+	hidden := t.TempDir()
+	move(t, without(glob(t, store, "_log", "*"), before), hidden)
+	duplicate.Start()
+	push(t, duplicate.Admin, "o/own", "duplicate")
+	require.NoError(t, duplicate.Stop(syscall.SIGTERM))
+	move(t, glob(t, hidden, "*"), filepath.Join(store, "_log"))
+
+	objects := glob(t, store, "??", "*")
+	for _, c := range []*harness.Cluster{original, duplicate} {
+		c.Start(churning...)
+	}
+	for _, c := range []*harness.Cluster{original, duplicate} {
+		harness.Eventually(t, "the collector to hold back for longer than objects are kept", func(context.Context) error {
+			log, err := os.ReadFile(filepath.Join(c.Dir, "logs", "catalog-0.log"))
+			if strings.Count(string(log), "nothing is deleted") < 8 {
+				return errors.Join(err, errors.New("it hasn't said so often enough"))
+			}
+			return nil
+		})
+	}
+	require.Subset(t, glob(t, store, "??", "*"), objects)
+	requireRebuilds(t, duplicate, "o/shared@before", "o/own@duplicate")
+	requireRebuilds(t, original, "o/shared@original")
+
+	// A recovery of the one to keep ends the other, and collection goes on.
+	require.NoError(t, original.Stop(syscall.SIGTERM))
+	archived(t, store) // The other now has the newer log.
+	require.NoError(t, duplicate.Stop(syscall.SIGTERM))
+	require.Contains(t, fail(t, "recover", "--data", original.Dir), "two copies")
+	succeed(t, "recover", "--data", original.Dir, "--accept-loss")
+	original.Start(churning...)
+	awaitCollected(t, before[0])
+	requireSees(t, original.Admin, "o/shared@original")
+}
+
+func move(t *testing.T, paths []string, dir string) {
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		require.NoError(t, os.Rename(path, filepath.Join(dir, filepath.Base(path))))
+	}
+}
+
+// requireRebuilds shows that the store has all that a cluster needs.
+func requireRebuilds(t *testing.T, c *harness.Cluster, want ...string) {
+	t.Helper()
+	c.Crash()
+	lose(t, c.Dir, "catalog-0", "shard-*")
+	c.Start()
+	requireSees(t, c.Admin, want...)
+	verify(t, c.Admin)
+}
+
+func TestAStoreThatIsNotMountedIsNotMadeAnew(t *testing.T) {
+	t.Parallel()
+	mountPoint, disk := t.TempDir(), filepath.Join(t.TempDir(), "disk")
+	c := harness.Up(t, slices.Concat(small, []string{"--store", mountPoint})...)
+	push(t, c.Admin, "o/a", "one")
+	require.NoError(t, c.Stop(syscall.SIGTERM))
+	require.NoError(t, os.Rename(mountPoint, disk))
+	require.NoError(t, os.Mkdir(mountPoint, 0o700))
+
+	require.Contains(t, refusal(t, c.Dir), "is its disk mounted?")
+	require.NoError(t, os.Remove(mountPoint), "it must still be empty")
+	require.NoError(t, os.Rename(disk, mountPoint))
+	c.Start()
+	push(t, c.Admin, "o/a", "two")
+}
