@@ -71,7 +71,7 @@ func as(t *testing.T, admin *contract.Client, user string) *contract.Client {
 	return admin.As(token)
 }
 
-func succeed(t *testing.T, args ...string) string {
+func succeed(t testing.TB, args ...string) string {
 	t.Helper()
 	output := harness.Run(t, "", args...)
 	require.Zero(t, output.ExitCode, "spur %v: %s", args, output.Stderr)

@@ -113,3 +113,27 @@ func TestAStoreThatIsNotMountedIsNotMadeAnew(t *testing.T) {
 	c.Start()
 	push(t, c.Admin, "o/a", "two")
 }
+
+func TestALostStoreIsWrittenAgainFromTheCaches(t *testing.T) {
+	t.Parallel()
+	flags := slices.Concat(small, churning, []string{"--scrub-every", "2s"})
+	c := harness.Up(t, flags...)
+	store := filepath.Join(c.Dir, "objects")
+	push(t, c.Admin, "o/a", "one")
+	awaitCollected(t, archived(t, store)[0])
+	require.NoError(t, c.Stop(syscall.SIGTERM))
+	require.NoError(t, os.RemoveAll(store))
+	require.NoError(t, os.MkdirAll(filepath.Join(store, "tmp"), 0o700))
+
+	c.Start(flags...)
+	backup := filepath.Join(t.TempDir(), "backup")
+	harness.Eventually(t, "the store to be whole enough for a backup", func(context.Context) error {
+		if output := harness.Run(t, "", "backup", "--data", c.Dir, "--to", backup); output.ExitCode != 0 {
+			return errors.New(output.Stderr)
+		}
+		return nil
+	})
+	restored := restore(t, backup)
+	requireSees(t, restored.Admin, "o/a@one")
+	verify(t, restored.Admin)
+}
