@@ -79,6 +79,19 @@ groups:
         annotations:
           summary: "{{ $value }} shards or catalogs still have a damaged copy in the object store."
           description: Their own disks may hold the only good copy. Don't wipe any; check that they are up and can write to the store.
+      - alert: SpurArchiveBehind
+        expr: spur_catalog_archive_lag_seconds > 5
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The newest writes aren't reaching the object store.
+          description: A recovery without etcd or a catalog's disk would lose them, and backups lack them. The catalog's log names the cause.
+      - alert: SpurStoreShared
+        expr: spur_catalog_store_shared > 0
+        labels: {severity: page}
+        annotations:
+          summary: Another copy of this cluster has written to its object store.
+          description: Nothing is collected until one copy is chosen. See docs/recovery.md.
       - alert: SpurUpkeepFails
         # Collection runs every 30 minutes, and a shorter window would go quiet between its failures.
         expr: increase(spur_catalog_upkeep_failures_total[35m]) > 0 or increase(spur_shard_upkeep_failures_total[35m]) > 0

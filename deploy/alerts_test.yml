@@ -23,6 +23,8 @@ tests:
       - {series: spur_shards, values: 4x120}
       - {series: spur_shards_serving, values: 3x120}
       - {series: spur_lag_seconds, values: 0+60x120}
+      - {series: spur_catalog_archive_lag_seconds, values: 0+60x120}
+      - {series: spur_catalog_store_shared, values: 1x120}
       - {series: spur_damaged_repos, values: 2x120}
       - {series: spur_store_repairing, values: 1x120}
       - {series: 'spur_store_damage_found_total{kind="tree"}', values: 0x100 1x19}
@@ -39,4 +41,6 @@ tests:
           - {labels: '{alertname="SpurStoreDamage"}', value: 1}
           - {labels: '{alertname="SpurStoreNotRepaired"}', value: 1}
           - {labels: '{alertname="SpurSearchesCutShort"}', value: 1}
+          - {labels: '{alertname="SpurArchiveBehind"}', value: 1}
+          - {labels: '{alertname="SpurStoreShared"}', value: 1}
           - {labels: '{alertname="SpurUpkeepFails"}', value: 1}
