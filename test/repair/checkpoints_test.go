@@ -1,0 +1,124 @@
+//go:build linux
+
+package repair
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/test/harness"
+)
+
+const often = "--checkpoint-every=1s"
+
+func (c *cluster) fill() world {
+	w := world{"o/both": files("both", 20), "o/first": files("first", 5, 0), "o/second": files("second", 5, 1)}
+	for repo, list := range w {
+		c.pushFull(repo, "1", list)
+	}
+	return w
+}
+
+// firstShardFiles returns the files of shard 0 that have this ending, on any process.
+func (c *cluster) firstShardFiles(ending string) []string {
+	paths, err := filepath.Glob(filepath.Join(c.Dir(), "shard?", "shard-0", "*"+ending))
+	require.NoError(c.t, err)
+	require.NotEmpty(c.t, paths)
+	return paths
+}
+
+func TestWipedReplicaIsRebuiltBesideItsTwinThoughEveryCheckpointIsBad(t *testing.T) {
+	c := start(t, 1, 2, often)
+	w := c.fill()
+	c.settleCheckpoints()
+	// One of the two uploads the checkpoints, and must be helped by the other as well.
+	for i, damage := range []func(...string){c.flip, c.remove} {
+		damage(c.objects("part1")...)
+		c.wipe(c.Members(harness.Shard)[i])
+		c.AwaitHealthy()
+		c.awaitRepaired()
+	}
+	c.wipe(c.Members(harness.Shard)...)
+	c.requireAll(w)
+}
+
+func TestWipedCatalogIsRebuiltBesideItsTwinThoughEveryCheckpointIsBad(t *testing.T) {
+	c := start(t, 2, 2, often)
+	w := c.fill()
+	c.settleCheckpoints()
+	c.flip(c.objects("part1")...)
+	leader, follower := c.Leader(harness.Catalog), c.Follower(harness.Catalog)
+	c.wipe(follower)
+	c.Await("the wiped catalog to follow the log", func(ctx context.Context) error {
+		_, err := follower.Metric(ctx, `spur_catalog_epoch{mark="head"}`)
+		return err
+	})
+	c.awaitRepaired()
+	c.wipe(leader, follower)
+	c.requireAll(w)
+}
+
+func TestScrubRepairsWhatNoReaderHasMet(t *testing.T) {
+	c := start(t, 2, 2, often)
+	w := c.fill()
+	c.settleCheckpoints("--scrub-every=1s")
+	w["o/late"] = files("late", 5)
+	c.pushFull("o/late", "1", w["o/late"])
+	bundles := c.objects("bundle")
+	bad := slices.Concat(c.objects("part1"), c.objects("tree"), bundles)
+	c.flip(bad...)
+	c.Await("every bad object to be needless, and collected", func(context.Context) error {
+		return none(slices.DeleteFunc(slices.Clone(bad), func(path string) bool { _, err := os.Stat(path); return err != nil }))
+	})
+	require.Contains(t, c.Follower(harness.Catalog).Log(), "found damage", "a follower spares the leader the scrub")
+
+	c.restart(harness.Gateway)
+	c.wipe(c.Members(harness.Shard, harness.Catalog)...)
+	c.requireAll(w)
+	c.AwaitHealthy()
+	verified := c.spur("verify")
+	require.Zero(t, verified.ExitCode, "%+v", verified)
+}
+
+func TestReplicaWithOneBadFileKeepsTheGoodOnesThatTheStoreLacks(t *testing.T) {
+	c := start(t, 1, 1, often)
+	w := c.fill()
+	c.settleCheckpoints()
+	c.kill(harness.Shard)
+	c.flip(c.copies(c.firstShardFiles(".seg")...)...)
+	c.flip(c.firstShardFiles(".loc")...)
+	c.StartAll()
+	c.requireAll(w)
+}
+
+func TestPartThatIsBadInEveryCopyCostsOnlyTheRepositoriesThatItHeld(t *testing.T) {
+	for ending, damaged := range map[string][]string{
+		".seg": {"o/both", "o/first"},
+		// Without its locations a shard can't tell which repositories it had, so all that may have files there count.
+		".loc": {"o/both", "o/first", "o/late"},
+	} {
+		t.Run(ending, func(t *testing.T) {
+			c := start(t, 1, 2, often)
+			w := c.fill()
+			c.settleCheckpoints()
+			c.flip(c.copies(c.firstShardFiles(ending)...)...)
+			w["o/late"] = files("late", 5)
+			c.pushFull("o/late", "1", w["o/late"])
+			c.wipe(c.Members(harness.Shard)...)
+			c.requireAll(w, damaged...)
+			c.AwaitHealthy()
+
+			for _, repo := range damaged {
+				c.pushFull(repo, "1", w[repo])
+			}
+			c.requireAll(w)
+			c.wipe(c.Members(harness.Shard)...)
+			c.requireAll(w)
+		})
+	}
+}
