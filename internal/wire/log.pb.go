@@ -1931,9 +1931,11 @@ type Checkpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The checkpoint that was newest when this one was begun.
-	Parent        string            `protobuf:"bytes,2,opt,name=parent,proto3" json:"parent,omitempty"`
-	Epoch         uint64            `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Files         []*CheckpointFile `protobuf:"bytes,4,rep,name=files,proto3" json:"files,omitempty"`
+	Parent string            `protobuf:"bytes,2,opt,name=parent,proto3" json:"parent,omitempty"`
+	Epoch  uint64            `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Files  []*CheckpointFile `protobuf:"bytes,4,rep,name=files,proto3" json:"files,omitempty"`
+	// For a shard, if not zero: no repository with a higher id has files in it. The catalog sets it.
+	LastRepo      uint32 `protobuf:"varint,20,opt,name=last_repo,json=lastRepo,proto3" json:"last_repo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1994,6 +1996,13 @@ func (x *Checkpoint) GetFiles() []*CheckpointFile {
 		return x.Files
 	}
 	return nil
+}
+
+func (x *Checkpoint) GetLastRepo() uint32 {
+	if x != nil {
+		return x.LastRepo
+	}
+	return 0
 }
 
 type CheckpointFile struct {
@@ -2375,8 +2384,10 @@ type MarkShardRepos struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// These, or if there are none, a page of those after this id that may have files
 	// on the shard. The result's repo is then the page's last id, or zero at the end.
-	Repos         []uint32 `protobuf:"varint,2,rep,packed,name=repos,proto3" json:"repos,omitempty"`
-	After         uint32   `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	Repos []uint32 `protobuf:"varint,2,rep,packed,name=repos,proto3" json:"repos,omitempty"`
+	After uint32   `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	// If not zero, the pages end at this id.
+	Through       uint32 `protobuf:"varint,4,opt,name=through,proto3" json:"through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2428,6 +2439,13 @@ func (x *MarkShardRepos) GetRepos() []uint32 {
 func (x *MarkShardRepos) GetAfter() uint32 {
 	if x != nil {
 		return x.After
+	}
+	return 0
+}
+
+func (x *MarkShardRepos) GetThrough() uint32 {
+	if x != nil {
+		return x.Through
 	}
 	return 0
 }
@@ -4059,13 +4077,14 @@ const file_log_proto_rawDesc = "" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x1f\n" +
 	"\vpush_number\x18\x02 \x01(\x04R\n" +
 	"pushNumber\x12\x1d\n" +
-	"\x04tree\x18\x03 \x03(\v2\t.spur.RunR\x04tree\"v\n" +
+	"\x04tree\x18\x03 \x03(\v2\t.spur.RunR\x04tree\"\x93\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\tR\x06parent\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12*\n" +
-	"\x05files\x18\x04 \x03(\v2\x14.spur.CheckpointFileR\x05files\"j\n" +
+	"\x05files\x18\x04 \x03(\v2\x14.spur.CheckpointFileR\x05files\x12\x1b\n" +
+	"\tlast_repo\x18\x14 \x01(\rR\blastRepo\"j\n" +
 	"\x0eCheckpointFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
@@ -4092,11 +4111,12 @@ const file_log_proto_rawDesc = "" +
 	"\x04lost\x18\x04 \x01(\bR\x04lost\"0\n" +
 	"\bLostPush\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
-	"\x04repo\x18\x02 \x01(\rR\x04repo\"R\n" +
+	"\x04repo\x18\x02 \x01(\rR\x04repo\"l\n" +
 	"\x0eMarkShardRepos\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05repos\x18\x02 \x03(\rR\x05repos\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\rR\x05after\"q\n" +
+	"\x05after\x18\x03 \x01(\rR\x05after\x12\x18\n" +
+	"\athrough\x18\x04 \x01(\rR\athrough\"q\n" +
 	"\x06Damage\x12!\n" +
 	"\fthrough_push\x18\x01 \x01(\x04R\vthroughPush\x12!\n" +
 	"\fhealing_push\x18\x02 \x01(\x04R\vhealingPush\x12!\n" +

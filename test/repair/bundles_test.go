@@ -105,7 +105,10 @@ func TestLostBundleCostsOnlyItsRepositoriesUntilAFullPush(t *testing.T) {
 	_, err = c.admin.Push(ctx, contract.Push{Repo: "o/secret", Commit: "4", Full: true, Files: stale})
 	require.Equal(t, http.StatusBadRequest, contract.StatusOf(err), "that commit has other files")
 
+	before := c.search(c.admin, "needle repo:o/secret")
 	c.pushFull("o/secret", "4", w["o/secret"])
+	_, err = c.admin.File(ctx, "o/secret", copied.Path, before.Snapshot)
+	require.Error(t, err, "an older snapshot still withholds it")
 	require.Zero(t, c.spur("push", "--wait", "--repo", "o/git", folder.Path).ExitCode)
 	require.NoError(t, c.admin.DeleteRepo(ctx, "o/deleted"))
 	w = w.without("o/deleted")

@@ -3,6 +3,7 @@
 package repair
 
 import (
+	"bytes"
 	"context"
 	"os"
 	"path/filepath"
@@ -30,6 +31,14 @@ func (c *cluster) firstShardFiles(ending string) []string {
 	require.NoError(c.t, err)
 	require.NotEmpty(c.t, paths)
 	return paths
+}
+
+// firstShardManifests returns the objects that hold a manifest of shard 0.
+func (c *cluster) firstShardManifests() []string {
+	return slices.DeleteFunc(c.objects("part1"), func(path string) bool {
+		data, _ := os.ReadFile(path) // It may have been collected.
+		return !bytes.HasPrefix(data, []byte("spur-shard ")) || !bytes.Contains(data, []byte(`"Shard":0,`))
+	})
 }
 
 func TestWipedReplicaIsRebuiltBesideItsTwinThoughEveryCheckpointIsBad(t *testing.T) {
@@ -99,14 +108,21 @@ func TestReplicaWithOneBadFileKeepsTheGoodOnesThatTheStoreLacks(t *testing.T) {
 func TestPartThatIsBadInEveryCopyCostsOnlyTheRepositoriesThatItHeld(t *testing.T) {
 	for ending, damaged := range map[string][]string{
 		".seg": {"o/both", "o/first"},
-		// Without its locations a shard can't tell which repositories it had, so all that may have files there count.
-		".loc": {"o/both", "o/first", "o/late"},
+		".loc": {"o/both", "o/first"},
+		// An index of paths can be made again.
+		".paths": nil,
+		// With no file left, the shard can't even tell where in the log it was.
+		"": {"o/both", "o/first", "o/late"},
 	} {
-		t.Run(ending, func(t *testing.T) {
+		t.Run("*"+ending, func(t *testing.T) {
 			c := start(t, 1, 2, often)
 			w := c.fill()
 			c.settleCheckpoints()
-			c.flip(c.copies(c.firstShardFiles(ending)...)...)
+			bad := c.copies(c.firstShardFiles(ending)...)
+			if ending == "" {
+				bad = append(bad, c.firstShardManifests()...)
+			}
+			c.flip(bad...)
 			w["o/late"] = files("late", 5)
 			c.pushFull("o/late", "1", w["o/late"])
 			c.wipe(c.Members(harness.Shard)...)

@@ -183,7 +183,7 @@ func (j *rebuild) isBad(ctx context.Context, trees *tree.Store, commit *wire.Com
 	if len(commit.Tree) == 0 {
 		return false, nil
 	}
-	return scrub.Check(ctx, j.Store, scrub.Tree, commit.Tree[0].Object, func() error {
+	return j.checkObject(ctx, scrub.Tree, commit.Tree[0].Object, func() error {
 		for _, err := range trees.Open(commit.Tree).Scan(ctx) {
 			if err != nil {
 				return err

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -17,8 +19,8 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// One catalog scrubs the bundles, the trees and the catalog's checkpoints: a follower if
-// there is one. Shard processes scrub their own checkpoints.
+// One catalog scrubs the bundles, the trees, the catalog's checkpoints and the log's archive:
+// a follower if there is one. Shard processes scrub their own checkpoints.
 
 const (
 	claimEvery = time.Second
@@ -58,7 +60,7 @@ func (r *replica) scrubStore() {
 		ctx, stop := context.WithCancel(r.ctx)
 		var scrubs sync.WaitGroup
 		objects := &objectScrub{replica: r}
-		for _, pass := range []func(context.Context) error{objects.pass, r.scrubCheckpoints} {
+		for _, pass := range []func(context.Context) error{objects.pass, r.scrubCheckpoints, r.scrubArchive} {
 			scrubs.Go(func() { scrub.Passes(ctx, r.ScrubEvery, func() { noteFailure(ctx, "scrub", pass(ctx)) }) })
 		}
 		r.awaitClaim(false)
@@ -83,9 +85,47 @@ func (r *replica) scrubCheckpoints(ctx context.Context) error {
 		err = r.read(func(v *state.View) error { list = v.Checkpoints(nil); return nil })
 		return list, err
 	}
-	return checkpoint.Scrub(ctx, r.Store, r.ScrubEvery, kept, func(id string) error {
+	return checkpoint.Scrub(ctx, r.Store, r.state.Meta().Cluster.GetId(), r.ScrubEvery, kept, func(id string) error {
 		return r.askForCheckpoints(ctx, &wire.RenewCheckpoints{BadFiles: []string{id}})
 	})
+}
+
+// scrubArchive reads the part of the log's archive that a restore from either checkpoint needs.
+func (r *replica) scrubArchive(ctx context.Context) error {
+	listing, err := archive.List(ctx, r.Store)
+	if err != nil {
+		return err
+	}
+	needed := func(o archive.Object) (is bool) {
+		_ = r.read(func(v *state.View) error { // After a failure nothing is needed of this replica.
+			kept := v.Checkpoints(nil)
+			is = o.Cluster == v.Meta().Cluster.GetId() && v.Owns(o) && (len(kept) == 0 || o.Last >= kept[len(kept)-1].Epoch)
+			return nil
+		})
+		return is
+	}
+	listing = listing.Where(needed)
+	pacer := scrub.NewPacer(uint64(len(listing)), r.ScrubEvery)
+	for _, o := range listing {
+		if !needed(o) {
+			continue
+		}
+		bad, err := r.checkObject(ctx, scrub.Archive, o.Name, func() error {
+			_, err := archive.Read(ctx, r.Store, o)
+			return err
+		})
+		if bad {
+			err = r.askForCheckpoints(ctx, &wire.RenewCheckpoints{Through: o.Last})
+		}
+		if err = cmp.Or(err, pacer.Did(ctx, 1)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *replica) checkObject(ctx context.Context, kind scrub.Kind, name string, read func() error) (bad bool, err error) {
+	return scrub.Check(ctx, r.Store, r.state.Meta().Cluster.GetId(), kind, name, read)
 }
 
 func (r *replica) askForCheckpoints(ctx context.Context, why *wire.RenewCheckpoints) error {
@@ -162,7 +202,7 @@ func (s *objectScrub) checkTrees(ctx context.Context, name string) error {
 		return err
 	}
 	var suspects []uint32
-	bad, err := scrub.Check(ctx, s.Store, scrub.Tree, name, func() error {
+	bad, err := s.checkObject(ctx, scrub.Tree, name, func() error {
 		data, unread := s.Store.Get(ctx, name, 0, -1)
 		var failure error
 		suspects = nil
@@ -197,7 +237,7 @@ func (s *objectScrub) checkBundle(ctx context.Context, name string) error {
 	}
 	why := &wire.RenewCheckpoints{}
 	var awaited bool
-	bad, err := scrub.Check(ctx, s.Store, scrub.Bundle, name, func() error {
+	bad, err := s.checkObject(ctx, scrub.Bundle, name, func() error {
 		data, failure := s.Store.Get(ctx, name, 0, -1)
 		why.Shards = nil
 		if failure == nil {

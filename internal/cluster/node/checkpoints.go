@@ -99,6 +99,6 @@ func (r *replica) scrubCheckpoints() {
 		return r.askForCheckpoints(r.ctx, &wire.RenewCheckpoints{BadFiles: []string{id}})
 	}
 	scrub.Passes(r.ctx, r.feed.ScrubEvery, func() {
-		r.attempt("scrub", func() error { return checkpoint.Scrub(r.ctx, r.feed.Store, r.feed.ScrubEvery, kept, report) })
+		r.attempt("scrub", func() error { return checkpoint.Scrub(r.ctx, r.feed.Store, r.cluster, r.feed.ScrubEvery, kept, report) })
 	})
 }

@@ -26,7 +26,7 @@ func (h *host) salvage(kept *wire.GetCheckpointsResponse) error {
 	}
 	dir := h.dir + ".salvage"
 	defer os.RemoveAll(dir)
-	engine, err := h.salvageSegments(ctx, kept, dir)
+	engine, err := h.salvageFiles(ctx, kept, dir)
 	if errors.Is(err, shard.ErrDamaged) {
 		engine, err = h.beginEmpty(ctx, kept, dir)
 	}
@@ -46,42 +46,63 @@ func (h *host) salvage(kept *wire.GetCheckpointsResponse) error {
 	return aside.Move(h.dir)
 }
 
-// salvageSegments opens a checkpoint that has lost only content, which costs only the repositories that had it.
-func (h *host) salvageSegments(ctx context.Context, kept *wire.GetCheckpointsResponse, dir string) (engine *shard.Shard, err error) {
-	var repos []uint32
-	for _, c := range kept.List {
-		if err := checkpoint.Salvage(ctx, h.feed.Store, c, h.dir, dir); err != nil {
-			return nil, err
-		}
-		engine, repos, err = shard.Salvage(dir, h.feed.table)
-		if !errors.Is(err, shard.ErrDamaged) {
-			break
+// salvageFiles opens what is left of the checkpoint that has lost least. It is shard.ErrDamaged if none has its manifest.
+func (h *host) salvageFiles(ctx context.Context, kept *wire.GetCheckpointsResponse, dir string) (*shard.Shard, error) {
+	// Lost content costs the repositories that had it. Lost locations cost all that were there, so they are the last choice.
+	for _, withLocations := range []bool{true, false} {
+		for _, c := range kept.List {
+			if err := checkpoint.Salvage(ctx, h.feed.Store, c, h.dir, dir); err != nil {
+				return nil, err
+			}
+			engine, loss, err := shard.Salvage(dir, h.feed.table)
+			switch {
+			case errors.Is(err, shard.ErrDamaged):
+				continue
+			case err != nil:
+				return nil, err
+			case loss.Everything && withLocations:
+				_ = engine.Close() // It has nothing to save.
+				continue
+			case loss.Everything:
+				err = h.markAll(ctx, c.LastRepo)
+			default:
+				err = h.markSome(ctx, loss.Repos)
+			}
+			if err != nil {
+				return nil, errors.Join(err, engine.Close())
+			}
+			return engine, nil
 		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	slog.Error("a shard has lost content for good", "shard", h.number, "repositories", len(repos))
-	for some := range slices.Chunk(repos, markedAtOnce) {
-		if _, err := h.mark(ctx, &wire.MarkShardRepos{Repos: some}); err != nil {
-			return nil, errors.Join(err, engine.Close())
-		}
-	}
-	return engine, nil
+	return nil, shard.ErrDamaged
 }
 
-// beginEmpty starts the shard afresh at the log's head, which costs every repository that may have files on it.
-func (h *host) beginEmpty(ctx context.Context, kept *wire.GetCheckpointsResponse, dir string) (*shard.Shard, error) {
-	slog.Error("a shard has lost its locations for good, and starts empty", "shard", h.number)
+func (h *host) markSome(ctx context.Context, repos []uint32) error {
+	slog.Error("a shard has lost files for good", "shard", h.number, "repositories", len(repos))
+	for some := range slices.Chunk(repos, markedAtOnce) {
+		if _, err := h.mark(ctx, &wire.MarkShardRepos{Repos: some}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// markAll marks every repository that may have files on the shard, up to an id unless that is zero.
+func (h *host) markAll(ctx context.Context, through uint32) error {
+	slog.Error("a shard has lost its locations for good", "shard", h.number)
 	for after := uint32(0); ; {
-		result, err := h.mark(ctx, &wire.MarkShardRepos{After: after})
-		if err != nil {
-			return nil, err
+		result, err := h.mark(ctx, &wire.MarkShardRepos{After: after, Through: through})
+		if err != nil || result.Repo == 0 {
+			return err
 		}
 		after = result.Repo
-		if after == 0 {
-			break
-		}
+	}
+}
+
+// beginEmpty starts the shard afresh at the log's head.
+func (h *host) beginEmpty(ctx context.Context, kept *wire.GetCheckpointsResponse, dir string) (*shard.Shard, error) {
+	if err := h.markAll(ctx, 0); err != nil {
+		return nil, err
 	}
 	if err := os.RemoveAll(dir); err != nil {
 		return nil, err

@@ -33,10 +33,10 @@ func Open(dir string, table *access.Table) (*Shard, error) {
 }
 
 // OpenAt is Open for a folder on any disk.
-func OpenAt(dir disk.Path, table *access.Table) (*Shard, error) { return open(dir, table, false) }
+func OpenAt(dir disk.Path, table *access.Table) (*Shard, error) { return open(dir, table, nil) }
 
-// open with salvage leaves out the segments that are damaged.
-func open(dir disk.Path, table *access.Table, salvage bool) (*Shard, error) {
+// open, given a Loss to fill in, takes what is left of a damaged folder.
+func open(dir disk.Path, table *access.Table, loss *Loss) (*Shard, error) {
 	if err := dir.Disk.MkdirAll(dir.Name); err != nil {
 		return nil, err
 	}
@@ -52,7 +52,7 @@ func open(dir disk.Path, table *access.Table, salvage bool) (*Shard, error) {
 	manifests := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !manifestName.MatchString(name) })
 	switch {
 	case len(manifests) > 0:
-		err = s.load(slices.Max(manifests), salvage)
+		err = s.load(slices.Max(manifests), loss)
 	case slices.ContainsFunc(names, partFile.MatchString):
 		err = dir.Damaged("it has a shard's files and no manifest")
 	default:
@@ -61,6 +61,9 @@ func open(dir disk.Path, table *access.Table, salvage bool) (*Shard, error) {
 	}
 	if err == nil {
 		err = s.removeLeftovers(names)
+	}
+	if err == nil && loss != nil {
+		err = s.dropWhatIsLost(loss)
 	}
 	if err == nil {
 		err = s.upgrade()
@@ -109,7 +112,7 @@ func readManifest(path disk.Path) (data []byte, m *manifest, err error) {
 	return data, m, nil
 }
 
-func (s *Shard) load(name string, salvage bool) error {
+func (s *Shard) load(name string, loss *Loss) error {
 	path := s.dir.Join(name)
 	data, m, err := readManifest(path)
 	if err != nil {
@@ -128,7 +131,7 @@ func (s *Shard) load(name string, salvage bool) error {
 			p.data.Release()
 		}
 	}()
-	if err := s.openParts(m, &opened, salvage); err != nil {
+	if err := s.openParts(m, &opened, loss); err != nil {
 		return err
 	}
 	s.current, s.progress, s.auditDue = newVersion(opened.contents, opened.runs), m.progress, true
@@ -138,11 +141,11 @@ func (s *Shard) load(name string, salvage bool) error {
 	return nil
 }
 
-func (s *Shard) openParts(m *manifest, into *version, salvage bool) error {
+func (s *Shard) openParts(m *manifest, into *version, loss *Loss) error {
 	for _, saved := range m.Segments {
 		at := s.savedPlace(saved.savedPart)
 		seg, err := segment.Open(at.target(segmentExt))
-		if salvage && errors.Is(err, ErrDamaged) {
+		if loss != nil && errors.Is(err, ErrDamaged) {
 			continue
 		}
 		if err != nil {
@@ -158,13 +161,21 @@ func (s *Shard) openParts(m *manifest, into *version, salvage bool) error {
 	for _, saved := range m.Runs {
 		at := s.savedPlace(saved.savedPart)
 		opened, err := locations.Open(at.base)
+		lacksFiles := loss != nil && errors.Is(err, ErrDamaged)
+		if lacksFiles {
+			opened, err = locations.OpenTables(at.base)
+		}
+		if lacksFiles && errors.Is(err, ErrDamaged) {
+			loss.Everything = true
+			continue
+		}
 		if err != nil {
 			return err
 		}
 		opened.SetStamp(saved.Stamp)
 		r := at.run(opened)
 		into.runs = append(into.runs, r)
-		if err := m.checkFiles(saved.savedPart, r.part); err != nil {
+		if err := m.checkFiles(saved.savedPart, r.part); err != nil && !lacksFiles {
 			return err
 		}
 	}

@@ -2,8 +2,6 @@ package shard
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -81,37 +79,54 @@ func newestManifest(dir disk.Path) (*manifest, error) {
 	return m, err
 }
 
-// Salvage opens a folder that has lost segments. It ends every location of each repository
-// that had a file in them, and returns those repositories. The shard then answers for no
-// earlier epoch. The error is ErrDamaged if anything else is lost, since the shard
-// can't tell whose locations are gone.
-func Salvage(dir string, table *access.Table) (s *Shard, repos []uint32, err error) {
+// Loss says which repositories a salvaged shard no longer has.
+type Loss struct {
+	// Repos had files in a segment that is gone.
+	Repos []uint32
+	// Everything is set instead if a run of locations is gone, since the shard can't tell whose they were.
+	Everything bool
+}
+
+// Salvage opens a folder that has lost files, and drops every location of each repository
+// that they held. The shard then answers for no earlier epoch. It is ErrDamaged if the manifest is lost.
+func Salvage(dir string, table *access.Table) (*Shard, *Loss, error) {
 	if _, err := Inspect(dir); err != nil {
 		return nil, nil, err
 	}
-	s, err = open(disk.Local().Path(dir), table, true)
-	if err != nil {
-		return nil, nil, err
-	}
-	err = s.call(context.Background(), func(context.Context) error {
+	loss := &Loss{}
+	s, err := open(disk.Local().Path(dir), table, loss)
+	return s, loss, err
+}
+
+// dropWhatIsLost leaves one run, with only the locations that are live and whole. No trace of
+// the others may stay, since a blob that has an event is taken to have its content.
+func (s *Shard) dropWhatIsLost(loss *Loss) error {
+	return s.call(context.Background(), func(ctx context.Context) error {
 		s.write.Lock()
 		defer s.write.Unlock()
-		repos = s.reposWithoutContent()
-		c := change{Shard: s, step: Step{Position: s.progress.Position, Cleared: repos}}
-		defer func() { letGo(c.made) }()
-		if err := c.prepare(); err != nil {
-			return err
+		var runs []run
+		if !loss.Everything && len(s.current.runs) > 0 {
+			loss.Repos = s.reposWithoutContent()
+			c := change{Shard: s, step: Step{Position: s.progress.Position}}
+			defer func() { letGo(c.made) }()
+			for _, repo := range loss.Repos {
+				c.changeAccess(&wire.AccessChange{Repo: repo}, nil)
+			}
+			if err := c.seal(); err != nil {
+				return err
+			}
+			merged, err := s.mergeRuns(ctx, slices.Concat(s.current.runs, c.added), s.progress.Epoch, true, false)
+			if err != nil {
+				return err
+			}
+			defer merged.letGo()
+			if merged.Len() > 0 {
+				runs = []run{merged}
+			}
 		}
-		c.commit()
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.progress.Floor = max(s.progress.Floor, s.progress.Epoch)
+		s.install(s.current.contents, runs, func() { s.progress.Floor = max(s.progress.Floor, s.progress.Epoch) })
 		return nil
 	})
-	if err != nil {
-		return nil, nil, errors.Join(fmt.Errorf("salvage %s: %w", dir, err), s.Close())
-	}
-	return s, repos, nil
 }
 
 // reposWithoutContent is called with write held.

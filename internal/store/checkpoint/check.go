@@ -16,7 +16,7 @@ import (
 // file, so that passes that are cut short still cover them all in the end.
 //
 // kept lists the checkpoints. It is called again for each file, since a pass may outlast them.
-func Scrub(ctx context.Context, store objstore.Store, over time.Duration, kept func() ([]*wire.Checkpoint, error), report func(id string) error) error {
+func Scrub(ctx context.Context, store objstore.Store, cluster string, over time.Duration, kept func() ([]*wire.Checkpoint, error), report func(id string) error) error {
 	list, err := kept()
 	if err != nil {
 		return err
@@ -42,7 +42,7 @@ func Scrub(ctx context.Context, store objstore.Store, over time.Duration, kept f
 		if !wire.ListsFile(list, file.ID()) {
 			continue
 		}
-		bad, err := scrub.Check(ctx, store, scrub.Checkpoint, file.ID(), func() error {
+		bad, err := scrub.Check(ctx, store, cluster, scrub.Checkpoint, file.ID(), func() error {
 			failure := checkFile(ctx, store, file, pacer)
 			if failure == nil {
 				return nil

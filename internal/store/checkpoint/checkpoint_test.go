@@ -223,7 +223,7 @@ func TestScrubFindsWhatTheNextUploadMustNotInherit(t *testing.T) {
 	f.store.Plant(parent.Files[3].Parts[1], []byte{last[0] ^ 1})
 
 	var bad []string
-	require.NoError(t, Scrub(t.Context(), f.store, 0,
+	require.NoError(t, Scrub(t.Context(), f.store, "cluster", 0,
 		func() ([]*wire.Checkpoint, error) { return []*wire.Checkpoint{parent, parent}, nil },
 		func(id string) error { bad = append(bad, id); return nil }))
 	require.ElementsMatch(t, []string{parent.Files[1].ID(), parent.Files[3].ID()}, bad)

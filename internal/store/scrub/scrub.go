@@ -25,10 +25,10 @@ const (
 
 var (
 	checked = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "spur_store_scrubbed_total", Help: "Bundles, tree objects and checkpoint files that the scrub has read.",
+		Name: "spur_store_scrubbed_total", Help: "Objects and checkpoints' files that the scrub has read.",
 	}, []string{"kind"})
 	found = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "spur_store_damage_found_total", Help: "Bundles, trees and checkpoint files found absent or corrupt, by the scrub or a reader.",
+		Name: "spur_store_damage_found_total", Help: "Objects and checkpoints' files found absent or corrupt, by the scrub or a reader.",
 	}, []string{"kind"})
 )
 
@@ -40,11 +40,12 @@ const (
 	Bundle     Kind = "bundle"
 	Tree       Kind = "tree"
 	Checkpoint Kind = "checkpoint"
+	Archive    Kind = "archive"
 )
 
 func init() {
 	// An alert on an increase misses a counter's first step unless it starts at zero.
-	for _, kind := range []Kind{Bundle, Tree, Checkpoint} {
+	for _, kind := range []Kind{Bundle, Tree, Checkpoint, Archive} {
 		found.WithLabelValues(string(kind))
 	}
 }
@@ -58,8 +59,7 @@ func Found(kind Kind, object string, cause error) {
 // Check runs read, and reports whether the object needs repair: if the store calls it
 // damaged, or if it fails again and again while the store works, as a bad block does on
 // Garage. Its error means that nothing is known.
-func Check(ctx context.Context, store objstore.Store, kind Kind, object string, read func() error) (bad bool, err error) {
-	cluster, _, _, _ := objstore.ParseName(object)
+func Check(ctx context.Context, store objstore.Store, cluster string, kind Kind, object string, read func() error) (bad bool, err error) {
 	for attempt := 1; ; attempt++ {
 		err := read()
 		if err == nil {

@@ -67,6 +67,12 @@ func (t *txn) commitCheckpoint(c *wire.CommitCheckpoint) *api.Error {
 			t.later(tableAtHorizon, choreRelease, holdsOn(part))
 		}
 	}
+	if t.since(2) && c.Shard != nil {
+		c.Checkpoint.LastRepo = t.meta.LastRepo
+	}
+	if c.Salvaged {
+		t.meta.LastLoss = t.meta.Epoch
+	}
 	t.put(checkpointKey(c.Shard), kept)
 	t.changeRenewal(c.Shard, func(row *wire.Renewal) { row.Lost = false })
 	if c.Shard != nil {

@@ -26,6 +26,10 @@ func Open(base disk.Path) (*Run, error) {
 	return r, nil
 }
 
+// OpenTables is Open for a run that has lost its path index. The result is only fit to
+// be merged, which makes a new index.
+func OpenTables(base disk.Path) (*Run, error) { return readTables(base.WithExt(Ext)) }
+
 func readTables(path disk.Path) (*Run, error) {
 	memory, err := path.ReadAllUnchecked()
 	if err != nil {
