@@ -112,7 +112,9 @@ type Credentials struct {
 	// The gateway has checked a JWT for this user.
 	User string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
 	// SHA-256 of any other bearer token.
-	TokenHash     []byte `protobuf:"bytes,3,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
+	TokenHash []byte `protobuf:"bytes,3,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
+	// Where a caller without a token is. It gives no rights, and only tells such callers apart.
+	Address       string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -166,6 +168,13 @@ func (x *Credentials) GetTokenHash() []byte {
 		return x.TokenHash
 	}
 	return nil
+}
+
+func (x *Credentials) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
 }
 
 type BeginRequest struct {
@@ -2555,12 +2564,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\rcluster.proto\x12\x04spur\x1a\tlog.proto\x1a\fsearch.proto\"\x1e\n" +
 	"\bRunBytes\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\a\n" +
-	"\x05Empty\"V\n" +
+	"\x05Empty\"p\n" +
 	"\vCredentials\x12\x14\n" +
 	"\x05admin\x18\x01 \x01(\bR\x05admin\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
-	"token_hash\x18\x03 \x01(\fR\ttokenHash\"\x8b\x01\n" +
+	"token_hash\x18\x03 \x01(\fR\ttokenHash\x12\x18\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\"\x8b\x01\n" +
 	"\fBeginRequest\x123\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x14\n" +
 	"\x05query\x18\x02 \x01(\tR\x05query\x12\x1a\n" +

@@ -224,8 +224,13 @@ type SearchRequest struct {
 	Inline         uint32  `protobuf:"varint,9,opt,name=inline,proto3" json:"inline,omitempty"`
 	Detail         *Detail `protobuf:"bytes,10,opt,name=detail,proto3" json:"detail,omitempty"`
 	CountOversized bool    `protobuf:"varint,11,opt,name=count_oversized,json=countOversized,proto3" json:"count_oversized,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a search that goes on past its allowance: the budget for each shard, in place of budget_us.
+	// It runs behind other searches and on several cores, and only the clock stops it inside a file.
+	FurtherUs uint64 `protobuf:"varint,20,opt,name=further_us,json=furtherUs,proto3" json:"further_us,omitempty"`
+	// The shards that begin after a later key than the others.
+	Resume        map[uint32][]byte `protobuf:"bytes,21,rep,name=resume,proto3" json:"resume,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchRequest) Reset() {
@@ -335,6 +340,20 @@ func (x *SearchRequest) GetCountOversized() bool {
 	return false
 }
 
+func (x *SearchRequest) GetFurtherUs() uint64 {
+	if x != nil {
+		return x.FurtherUs
+	}
+	return 0
+}
+
+func (x *SearchRequest) GetResume() map[uint32][]byte {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
 type SearchResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Answered []uint32               `protobuf:"varint,1,rep,packed,name=answered,proto3" json:"answered,omitempty"`
@@ -349,7 +368,10 @@ type SearchResponse struct {
 	Work      *Work             `protobuf:"bytes,6,opt,name=work,proto3" json:"work,omitempty"`
 	// A query.Obstacles: what may hide a match in readable files that the query doesn't rule out.
 	// Only a scan that counts oversized files, has no after and finds no hit looks for them.
-	Obstacles     uint32 `protobuf:"varint,15,opt,name=obstacles,proto3" json:"obstacles,omitempty"`
+	Obstacles uint32 `protobuf:"varint,15,opt,name=obstacles,proto3" json:"obstacles,omitempty"`
+	// In a merged answer to a ranked request: the shards that a budget stopped short of covered, with the key that each did cover.
+	Stopped       map[uint32][]byte `protobuf:"bytes,20,rep,name=stopped,proto3" json:"stopped,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Load          *Load             `protobuf:"bytes,21,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -431,6 +453,20 @@ func (x *SearchResponse) GetObstacles() uint32 {
 		return x.Obstacles
 	}
 	return 0
+}
+
+func (x *SearchResponse) GetStopped() map[uint32][]byte {
+	if x != nil {
+		return x.Stopped
+	}
+	return nil
+}
+
+func (x *SearchResponse) GetLoad() *Load {
+	if x != nil {
+		return x.Load
+	}
+	return nil
 }
 
 type Hit struct {
@@ -618,6 +654,86 @@ func (x *Work) GetBusyUs() uint64 {
 	return 0
 }
 
+// Load is what shard processes say of themselves. A merged one sums theirs.
+type Load struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Processes uint32                 `protobuf:"varint,1,opt,name=processes,proto3" json:"processes,omitempty"`
+	// The processes' cores, in proportion to the part of their replicas that was asked.
+	Cores float64 `protobuf:"fixed64,2,opt,name=cores,proto3" json:"cores,omitempty"`
+	// For each process, how many tasks wait for each of its threads.
+	Queued float64 `protobuf:"fixed64,3,opt,name=queued,proto3" json:"queued,omitempty"`
+	// The first shard of the process that took longest, and how long.
+	SlowestShard  uint32 `protobuf:"varint,4,opt,name=slowest_shard,json=slowestShard,proto3" json:"slowest_shard,omitempty"`
+	SlowestUs     uint64 `protobuf:"varint,5,opt,name=slowest_us,json=slowestUs,proto3" json:"slowest_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Load) Reset() {
+	*x = Load{}
+	mi := &file_search_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Load) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Load) ProtoMessage() {}
+
+func (x *Load) ProtoReflect() protoreflect.Message {
+	mi := &file_search_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Load.ProtoReflect.Descriptor instead.
+func (*Load) Descriptor() ([]byte, []int) {
+	return file_search_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Load) GetProcesses() uint32 {
+	if x != nil {
+		return x.Processes
+	}
+	return 0
+}
+
+func (x *Load) GetCores() float64 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
+}
+
+func (x *Load) GetQueued() float64 {
+	if x != nil {
+		return x.Queued
+	}
+	return 0
+}
+
+func (x *Load) GetSlowestShard() uint32 {
+	if x != nil {
+		return x.SlowestShard
+	}
+	return 0
+}
+
+func (x *Load) GetSlowestUs() uint64 {
+	if x != nil {
+		return x.SlowestUs
+	}
+	return 0
+}
+
 type Detail struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	MaxLines     uint32                 `protobuf:"varint,1,opt,name=max_lines,json=maxLines,proto3" json:"max_lines,omitempty"`
@@ -631,7 +747,7 @@ type Detail struct {
 
 func (x *Detail) Reset() {
 	*x = Detail{}
-	mi := &file_search_proto_msgTypes[6]
+	mi := &file_search_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +759,7 @@ func (x *Detail) String() string {
 func (*Detail) ProtoMessage() {}
 
 func (x *Detail) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[6]
+	mi := &file_search_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +772,7 @@ func (x *Detail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detail.ProtoReflect.Descriptor instead.
 func (*Detail) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{6}
+	return file_search_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Detail) GetMaxLines() uint32 {
@@ -698,7 +814,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_search_proto_msgTypes[7]
+	mi := &file_search_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +826,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[7]
+	mi := &file_search_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +839,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{7}
+	return file_search_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FetchRequest) GetView() *View {
@@ -759,7 +875,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_search_proto_msgTypes[8]
+	mi := &file_search_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +887,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[8]
+	mi := &file_search_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +900,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{8}
+	return file_search_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Want) GetShard() uint32 {
@@ -816,17 +932,19 @@ func (x *Want) GetAfterLocation() *Location {
 }
 
 type FetchResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Answered      []uint32               `protobuf:"varint,1,rep,packed,name=answered,proto3" json:"answered,omitempty"`
-	Files         []*File                `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
-	Work          *Work                  `protobuf:"bytes,14,opt,name=work,proto3" json:"work,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Answered []uint32               `protobuf:"varint,1,rep,packed,name=answered,proto3" json:"answered,omitempty"`
+	Files    []*File                `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
+	Work     *Work                  `protobuf:"bytes,14,opt,name=work,proto3" json:"work,omitempty"`
+	// The time ran out, so a file that isn't here may yet be a hit.
+	OutOfBudget   bool `protobuf:"varint,15,opt,name=out_of_budget,json=outOfBudget,proto3" json:"out_of_budget,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_search_proto_msgTypes[9]
+	mi := &file_search_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +956,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[9]
+	mi := &file_search_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +969,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{9}
+	return file_search_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FetchResponse) GetAnswered() []uint32 {
@@ -875,6 +993,13 @@ func (x *FetchResponse) GetWork() *Work {
 	return nil
 }
 
+func (x *FetchResponse) GetOutOfBudget() bool {
+	if x != nil {
+		return x.OutOfBudget
+	}
+	return false
+}
+
 type File struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Blob          []byte                 `protobuf:"bytes,1,opt,name=blob,proto3" json:"blob,omitempty"`
@@ -892,7 +1017,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_search_proto_msgTypes[10]
+	mi := &file_search_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1029,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[10]
+	mi := &file_search_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1042,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{10}
+	return file_search_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *File) GetBlob() []byte {
@@ -982,7 +1107,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_search_proto_msgTypes[11]
+	mi := &file_search_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1119,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[11]
+	mi := &file_search_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1132,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{11}
+	return file_search_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Location) GetRepo() uint32 {
@@ -1050,7 +1175,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_search_proto_msgTypes[12]
+	mi := &file_search_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1187,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[12]
+	mi := &file_search_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1200,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{12}
+	return file_search_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LookupRequest) GetEpoch() uint64 {
@@ -1109,7 +1234,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_search_proto_msgTypes[13]
+	mi := &file_search_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1246,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[13]
+	mi := &file_search_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1259,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{13}
+	return file_search_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LookupResponse) GetAnswered() []uint32 {
@@ -1164,7 +1289,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_search_proto_msgTypes[14]
+	mi := &file_search_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1301,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[14]
+	mi := &file_search_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1314,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{14}
+	return file_search_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Found) GetBlob() []byte {
@@ -1233,7 +1358,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_search_proto_msgTypes[15]
+	mi := &file_search_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1370,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[15]
+	mi := &file_search_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1383,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{15}
+	return file_search_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DigestRequest) GetEpoch() uint64 {
@@ -1299,7 +1424,7 @@ type DigestResponse struct {
 
 func (x *DigestResponse) Reset() {
 	*x = DigestResponse{}
-	mi := &file_search_proto_msgTypes[16]
+	mi := &file_search_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1436,7 @@ func (x *DigestResponse) String() string {
 func (*DigestResponse) ProtoMessage() {}
 
 func (x *DigestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[16]
+	mi := &file_search_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1449,7 @@ func (x *DigestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestResponse.ProtoReflect.Descriptor instead.
 func (*DigestResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{16}
+	return file_search_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DigestResponse) GetAnswered() []uint32 {
@@ -1354,7 +1479,7 @@ type RepoDigest struct {
 
 func (x *RepoDigest) Reset() {
 	*x = RepoDigest{}
-	mi := &file_search_proto_msgTypes[17]
+	mi := &file_search_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1491,7 @@ func (x *RepoDigest) String() string {
 func (*RepoDigest) ProtoMessage() {}
 
 func (x *RepoDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[17]
+	mi := &file_search_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1504,7 @@ func (x *RepoDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepoDigest.ProtoReflect.Descriptor instead.
 func (*RepoDigest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{17}
+	return file_search_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RepoDigest) GetShard() uint32 {
@@ -1426,7 +1551,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_search_proto_msgTypes[18]
+	mi := &file_search_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1563,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[18]
+	mi := &file_search_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1576,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{18}
+	return file_search_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Cursor) GetCluster() string {
@@ -1517,7 +1642,7 @@ const file_search_proto_rawDesc = "" +
 	"\x05admin\x18\x01 \x01(\bR\x05admin\x12\x14\n" +
 	"\x05lists\x18\x02 \x01(\fR\x05lists\x12\x1d\n" +
 	"\n" +
-	"lists_hash\x18\x03 \x01(\fR\tlistsHash\"\xc6\x02\n" +
+	"lists_hash\x18\x03 \x01(\fR\tlistsHash\"\xd9\x03\n" +
 	"\rSearchRequest\x12\x1e\n" +
 	"\x04view\x18\x01 \x01(\v2\n" +
 	".spur.ViewR\x04view\x12\x16\n" +
@@ -1531,7 +1656,13 @@ const file_search_proto_rawDesc = "" +
 	"\x06inline\x18\t \x01(\rR\x06inline\x12$\n" +
 	"\x06detail\x18\n" +
 	" \x01(\v2\f.spur.DetailR\x06detail\x12'\n" +
-	"\x0fcount_oversized\x18\v \x01(\bR\x0ecountOversized\"\xc8\x02\n" +
+	"\x0fcount_oversized\x18\v \x01(\bR\x0ecountOversized\x12\x1d\n" +
+	"\n" +
+	"further_us\x18\x14 \x01(\x04R\tfurtherUs\x127\n" +
+	"\x06resume\x18\x15 \x03(\v2\x1f.spur.SearchRequest.ResumeEntryR\x06resume\x1a9\n" +
+	"\vResumeEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xe1\x03\n" +
 	"\x0eSearchResponse\x12\x1a\n" +
 	"\banswered\x18\x01 \x03(\rR\banswered\x12\x1d\n" +
 	"\x04hits\x18\x02 \x03(\v2\t.spur.HitR\x04hits\x12\x18\n" +
@@ -1540,10 +1671,16 @@ const file_search_proto_rawDesc = "" +
 	"\toversized\x18\x05 \x03(\v2#.spur.SearchResponse.OversizedEntryR\toversized\x12\x1e\n" +
 	"\x04work\x18\x06 \x01(\v2\n" +
 	".spur.WorkR\x04work\x12\x1c\n" +
-	"\tobstacles\x18\x0f \x01(\rR\tobstacles\x1a<\n" +
+	"\tobstacles\x18\x0f \x01(\rR\tobstacles\x12;\n" +
+	"\astopped\x18\x14 \x03(\v2!.spur.SearchResponse.StoppedEntryR\astopped\x12\x1e\n" +
+	"\x04load\x18\x15 \x01(\v2\n" +
+	".spur.LoadR\x04load\x1a<\n" +
 	"\x0eOversizedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"7\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a:\n" +
+	"\fStoppedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"7\n" +
 	"\x03Hit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1e\n" +
 	"\x04file\x18\x02 \x01(\v2\n" +
@@ -1565,7 +1702,14 @@ const file_search_proto_rawDesc = "" +
 	"\fremaining_us\x18\x03 \x01(\x04R\vremainingUs\x12\x19\n" +
 	"\bindex_ns\x18\v \x01(\x04R\aindexNs\x12#\n" +
 	"\rcontent_bytes\x18\x04 \x01(\x04R\fcontentBytes\x12\x17\n" +
-	"\abusy_us\x18\x05 \x01(\x04R\x06busyUs\"\x80\x01\n" +
+	"\abusy_us\x18\x05 \x01(\x04R\x06busyUs\"\x96\x01\n" +
+	"\x04Load\x12\x1c\n" +
+	"\tprocesses\x18\x01 \x01(\rR\tprocesses\x12\x14\n" +
+	"\x05cores\x18\x02 \x01(\x01R\x05cores\x12\x16\n" +
+	"\x06queued\x18\x03 \x01(\x01R\x06queued\x12#\n" +
+	"\rslowest_shard\x18\x04 \x01(\rR\fslowestShard\x12\x1d\n" +
+	"\n" +
+	"slowest_us\x18\x05 \x01(\x04R\tslowestUs\"\x80\x01\n" +
 	"\x06Detail\x12\x1b\n" +
 	"\tmax_lines\x18\x01 \x01(\rR\bmaxLines\x12#\n" +
 	"\rmax_locations\x18\x02 \x01(\rR\fmaxLocations\x12\x18\n" +
@@ -1582,13 +1726,14 @@ const file_search_proto_rawDesc = "" +
 	"\x04blob\x18\x02 \x01(\fR\x04blob\x12\x1d\n" +
 	"\n" +
 	"after_line\x18\x03 \x01(\rR\tafterLine\x125\n" +
-	"\x0eafter_location\x18\x04 \x01(\v2\x0e.spur.LocationR\rafterLocation\"m\n" +
+	"\x0eafter_location\x18\x04 \x01(\v2\x0e.spur.LocationR\rafterLocation\"\x91\x01\n" +
 	"\rFetchResponse\x12\x1a\n" +
 	"\banswered\x18\x01 \x03(\rR\banswered\x12 \n" +
 	"\x05files\x18\x02 \x03(\v2\n" +
 	".spur.FileR\x05files\x12\x1e\n" +
 	"\x04work\x18\x0e \x01(\v2\n" +
-	".spur.WorkR\x04work\"\xda\x01\n" +
+	".spur.WorkR\x04work\x12\"\n" +
+	"\rout_of_budget\x18\x0f \x01(\bR\voutOfBudget\"\xda\x01\n" +
 	"\x04File\x12\x12\n" +
 	"\x04blob\x18\x01 \x01(\fR\x04blob\x12,\n" +
 	"\tlocations\x18\x02 \x03(\v2\x0e.spur.LocationR\tlocations\x12%\n" +
@@ -1660,7 +1805,7 @@ func file_search_proto_rawDescGZIP() []byte {
 	return file_search_proto_rawDescData
 }
 
-var file_search_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_search_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_search_proto_goTypes = []any{
 	(*View)(nil),           // 0: spur.View
 	(*Caller)(nil),         // 1: spur.Caller
@@ -1668,53 +1813,59 @@ var file_search_proto_goTypes = []any{
 	(*SearchResponse)(nil), // 3: spur.SearchResponse
 	(*Hit)(nil),            // 4: spur.Hit
 	(*Work)(nil),           // 5: spur.Work
-	(*Detail)(nil),         // 6: spur.Detail
-	(*FetchRequest)(nil),   // 7: spur.FetchRequest
-	(*Want)(nil),           // 8: spur.Want
-	(*FetchResponse)(nil),  // 9: spur.FetchResponse
-	(*File)(nil),           // 10: spur.File
-	(*Location)(nil),       // 11: spur.Location
-	(*LookupRequest)(nil),  // 12: spur.LookupRequest
-	(*LookupResponse)(nil), // 13: spur.LookupResponse
-	(*Found)(nil),          // 14: spur.Found
-	(*DigestRequest)(nil),  // 15: spur.DigestRequest
-	(*DigestResponse)(nil), // 16: spur.DigestResponse
-	(*RepoDigest)(nil),     // 17: spur.RepoDigest
-	(*Cursor)(nil),         // 18: spur.Cursor
-	nil,                    // 19: spur.SearchResponse.OversizedEntry
+	(*Load)(nil),           // 6: spur.Load
+	(*Detail)(nil),         // 7: spur.Detail
+	(*FetchRequest)(nil),   // 8: spur.FetchRequest
+	(*Want)(nil),           // 9: spur.Want
+	(*FetchResponse)(nil),  // 10: spur.FetchResponse
+	(*File)(nil),           // 11: spur.File
+	(*Location)(nil),       // 12: spur.Location
+	(*LookupRequest)(nil),  // 13: spur.LookupRequest
+	(*LookupResponse)(nil), // 14: spur.LookupResponse
+	(*Found)(nil),          // 15: spur.Found
+	(*DigestRequest)(nil),  // 16: spur.DigestRequest
+	(*DigestResponse)(nil), // 17: spur.DigestResponse
+	(*RepoDigest)(nil),     // 18: spur.RepoDigest
+	(*Cursor)(nil),         // 19: spur.Cursor
+	nil,                    // 20: spur.SearchRequest.ResumeEntry
+	nil,                    // 21: spur.SearchResponse.OversizedEntry
+	nil,                    // 22: spur.SearchResponse.StoppedEntry
 }
 var file_search_proto_depIdxs = []int32{
 	1,  // 0: spur.View.reader:type_name -> spur.Caller
 	1,  // 1: spur.View.ranker:type_name -> spur.Caller
 	0,  // 2: spur.SearchRequest.view:type_name -> spur.View
-	6,  // 3: spur.SearchRequest.detail:type_name -> spur.Detail
-	4,  // 4: spur.SearchResponse.hits:type_name -> spur.Hit
-	19, // 5: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
-	5,  // 6: spur.SearchResponse.work:type_name -> spur.Work
-	10, // 7: spur.Hit.file:type_name -> spur.File
-	0,  // 8: spur.FetchRequest.view:type_name -> spur.View
-	8,  // 9: spur.FetchRequest.wants:type_name -> spur.Want
-	6,  // 10: spur.FetchRequest.detail:type_name -> spur.Detail
-	11, // 11: spur.Want.after_location:type_name -> spur.Location
-	10, // 12: spur.FetchResponse.files:type_name -> spur.File
-	5,  // 13: spur.FetchResponse.work:type_name -> spur.Work
-	11, // 14: spur.File.locations:type_name -> spur.Location
-	8,  // 15: spur.LookupRequest.wants:type_name -> spur.Want
-	14, // 16: spur.LookupResponse.found:type_name -> spur.Found
-	17, // 17: spur.DigestResponse.digests:type_name -> spur.RepoDigest
-	2,  // 18: spur.Shards.Search:input_type -> spur.SearchRequest
-	7,  // 19: spur.Shards.Fetch:input_type -> spur.FetchRequest
-	12, // 20: spur.Shards.Lookup:input_type -> spur.LookupRequest
-	15, // 21: spur.Shards.Digest:input_type -> spur.DigestRequest
-	3,  // 22: spur.Shards.Search:output_type -> spur.SearchResponse
-	9,  // 23: spur.Shards.Fetch:output_type -> spur.FetchResponse
-	13, // 24: spur.Shards.Lookup:output_type -> spur.LookupResponse
-	16, // 25: spur.Shards.Digest:output_type -> spur.DigestResponse
-	22, // [22:26] is the sub-list for method output_type
-	18, // [18:22] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	7,  // 3: spur.SearchRequest.detail:type_name -> spur.Detail
+	20, // 4: spur.SearchRequest.resume:type_name -> spur.SearchRequest.ResumeEntry
+	4,  // 5: spur.SearchResponse.hits:type_name -> spur.Hit
+	21, // 6: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
+	5,  // 7: spur.SearchResponse.work:type_name -> spur.Work
+	22, // 8: spur.SearchResponse.stopped:type_name -> spur.SearchResponse.StoppedEntry
+	6,  // 9: spur.SearchResponse.load:type_name -> spur.Load
+	11, // 10: spur.Hit.file:type_name -> spur.File
+	0,  // 11: spur.FetchRequest.view:type_name -> spur.View
+	9,  // 12: spur.FetchRequest.wants:type_name -> spur.Want
+	7,  // 13: spur.FetchRequest.detail:type_name -> spur.Detail
+	12, // 14: spur.Want.after_location:type_name -> spur.Location
+	11, // 15: spur.FetchResponse.files:type_name -> spur.File
+	5,  // 16: spur.FetchResponse.work:type_name -> spur.Work
+	12, // 17: spur.File.locations:type_name -> spur.Location
+	9,  // 18: spur.LookupRequest.wants:type_name -> spur.Want
+	15, // 19: spur.LookupResponse.found:type_name -> spur.Found
+	18, // 20: spur.DigestResponse.digests:type_name -> spur.RepoDigest
+	2,  // 21: spur.Shards.Search:input_type -> spur.SearchRequest
+	8,  // 22: spur.Shards.Fetch:input_type -> spur.FetchRequest
+	13, // 23: spur.Shards.Lookup:input_type -> spur.LookupRequest
+	16, // 24: spur.Shards.Digest:input_type -> spur.DigestRequest
+	3,  // 25: spur.Shards.Search:output_type -> spur.SearchResponse
+	10, // 26: spur.Shards.Fetch:output_type -> spur.FetchResponse
+	14, // 27: spur.Shards.Lookup:output_type -> spur.LookupResponse
+	17, // 28: spur.Shards.Digest:output_type -> spur.DigestResponse
+	25, // [25:29] is the sub-list for method output_type
+	21, // [21:25] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_search_proto_init() }
@@ -1728,7 +1879,7 @@ func file_search_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_search_proto_rawDesc), len(file_search_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,47 @@
+package admit
+
+import (
+	"encoding/hex"
+
+	"github.com/cespare/xxhash/v2"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// Caller names whoever work belongs to: "admin", "user:NAME" or "address:IP". It carries no rights.
+type Caller string
+
+// ID is the caller as shards know it, in wire.View.User.
+func (c Caller) ID() uint64 { return xxhash.Sum64String(string(c)) }
+
+// names holds the users of recent tokens by the tokens' hashes, so that a request can wait before it has cost the catalog anything.
+type names = lru.Cache[string, string]
+
+func newNames() *names {
+	cache, _ := lru.New[string, string](100_000) // It fails only for a size under 1.
+	return cache
+}
+
+// Caller returns whom a request's work belongs to. A token is a caller of its own until Learn names its user.
+func (q *Queue) Caller(who *wire.Credentials) Caller {
+	switch {
+	case who.GetAdmin():
+		return "admin"
+	case who.GetUser() != "":
+		return Caller("user:" + who.User)
+	case len(who.GetTokenHash()) == 0:
+		return Caller("address:" + who.GetAddress())
+	}
+	if user, ok := q.names.Get(string(who.TokenHash)); ok {
+		return Caller("user:" + user)
+	}
+	return Caller("token:" + hex.EncodeToString(who.TokenHash[:min(8, len(who.TokenHash))]))
+}
+
+// Learn notes the user that the catalog found for a request's token, if it had one.
+func (q *Queue) Learn(who *wire.Credentials, user string) {
+	if hash := who.GetTokenHash(); len(hash) > 0 {
+		q.names.Add(string(hash), user)
+	}
+}
