@@ -3,6 +3,7 @@ package scan
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -36,11 +37,15 @@ func Fetch[R Replica](ctx context.Context, shards []R, req *wire.FetchRequest, r
 			if r.file.start(id, nil, 0); !r.spend(costOfSeek) || len(r.file.best(reader, false, 1)) == 0 {
 				continue
 			}
-			if file := r.file.describe(want, req.Detail); file != nil {
+			if file := r.file.describe(want, req.Detail); file != nil && r.err == nil {
 				resp.Files = append(resp.Files, file)
 			}
 		}
 		resp.Work = r.finishWork()
+		if errors.Is(r.err, errBudget) {
+			resp.OutOfBudget = true
+			return nil
+		}
 		return r.err
 	})
 	if err != nil {

@@ -22,6 +22,8 @@ type Run struct {
 	Reader, Ranker access.Reader
 	// Yield, if set, is called between slices of work, with all the work so far. Its error ends the request.
 	Yield func(worked time.Duration) error
+	// Deadline, if set, is when to stop and answer with what there is.
+	Deadline time.Time
 	// Disk, if set, counts the request's reads of lists and text.
 	Disk *disk.Meter
 }
@@ -81,7 +83,7 @@ func serve[R Replica](ctx context.Context, shards []R, view *wire.View, run Run,
 		return nil, err
 	}
 	r := &request{compiled: c, buffers: bufferPool.Get().(*buffers), ctx: ctx, run: run, view: view}
-	r.meter = meter{work: new(wire.Work), sliceBegan: time.Now()}
+	r.meter = meter{work: new(wire.Work), deadline: run.Deadline, sliceBegan: time.Now()}
 	if run.Disk == nil {
 		r.run.Disk = new(disk.Meter)
 	}

@@ -119,9 +119,13 @@ func (s *scan) fill(req *wire.SearchRequest) segment.Key {
 
 // settle considers a candidate, and reports whether that filled the page. The budget may stop
 // it only once the file itself has cost that much, so that a scan which goes on loses little.
+// One that has gone on already finishes the file.
 func (s *scan) settle(e entry, req *wire.SearchRequest) (full bool) {
 	if budget := s.budget; budget != 0 {
 		s.budget += s.charged()
+		if req.FurtherUs > 0 {
+			s.budget = 0
+		}
 		defer func() { s.budget = budget }()
 	}
 	return s.consider(e) && s.addHit(e.key, req)
