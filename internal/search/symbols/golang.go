@@ -1,25 +1,66 @@
 package symbols
 
-// findGo finds the functions, methods, types and constants that start a line.
+// findGo reads a package's declarations. Bodies of functions and of types are skipped.
 func findGo(l *lexer) {
-	for l.next(); l.kind != endOfText; l.next() {
+	for l.next() {
 		switch {
-		case !l.startsLine:
+		case l.kind == '{':
+			l.skipBlock()
+		case l.kind == '(':
+			l.skipGroup()
+		case !l.startsLine && l.previous.kind != ';':
 		case l.is("func"):
-			l.next()
-			if l.kind == '(' {
-				for l.kind != ')' && l.kind != endOfText {
-					l.next()
-				}
+			if l.peek() == '(' { // a receiver
 				l.next()
+				l.skipGroup()
 			}
-			l.define(l.token, Function)
+			l.next()
+			if l.peek() == '(' || l.peek() == '[' {
+				l.define(l.token, Function)
+			}
+			if l.kind == '{' {
+				l.skipBlock()
+			}
 		case l.is("type"):
-			l.next()
-			l.define(l.token, Type)
+			findGoSpecs(l, Type)
 		case l.is("const"):
-			l.next()
-			l.define(l.token, Constant)
+			findGoSpecs(l, Constant)
+		case l.is("var"):
+			findGoSpecs(l, Variable)
 		}
+	}
+}
+
+// findGoSpecs reads what follows type, const or var: a list of names, or a group with one on each line.
+func findGoSpecs(l *lexer, kind Kind) {
+	l.next()
+	if l.kind != '(' {
+		findGoNames(l, kind)
+		return
+	}
+	for l.next() && l.kind != ')' {
+		switch l.kind {
+		case '{':
+			l.skipBlock()
+		case '(', '[':
+			l.skipGroup()
+		case word:
+			switch l.previous.kind {
+			case '(', ';':
+				findGoNames(l, kind)
+			case word, literal, ')', ']', '}': // Only after these does a newline end a statement.
+				if l.startsLine {
+					findGoNames(l, kind)
+				}
+			}
+		}
+	}
+}
+
+func findGoNames(l *lexer, kind Kind) {
+	l.define(l.token, kind)
+	for l.peek() == ',' {
+		l.next()
+		l.defineNext(kind)
 	}
 }

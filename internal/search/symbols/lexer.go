@@ -5,9 +5,20 @@ import "bytes"
 // A token's kind is one of these, or else the punctuation character itself.
 const (
 	endOfText byte = 0
-	word      byte = 'a'
-	literal   byte = '0'
+	word      byte = 'a' // a name or a keyword
+	literal   byte = '0' // a number, a string or a regex
+	arrow     byte = 'r' // => or ->
+	scope     byte = 's' // ::
+	compare   byte = 'c' // == or =~
+	branch    byte = 'b' // an #else that changed the depth of braces
+	comment   byte = 'n' // never the current token
 )
+
+// maxNesting bounds every stack and every recursion. What lies deeper is skipped.
+const maxNesting = 64
+
+// maxName is the longest name that counts. It bounds the cost of a rule that looks at one name many times.
+const maxName = 255
 
 type token struct {
 	start, end int
@@ -15,25 +26,159 @@ type token struct {
 	startsLine bool
 }
 
+// lexer splits a text into tokens, and collects the definitions. It only moves forward, which keeps time linear.
 type lexer struct {
-	token
+	token          // the current one
+	previous token // the one before it
+	depth    int   // braces that are open after the current token
+
 	grammar Grammar
+	classes *[256]byteClass
 	text    []byte
 	found   []Definition
+
+	nesting      int // how deep the recursion is, through scopes and through code within strings
+	heredocs     heredocs
+	conditionals conditionals
 }
 
-func isWordByte(c byte) bool {
-	return c == '_' || c >= 0x80 || c|0x20 >= 'a' && c|0x20 <= 'z' || c >= '0' && c <= '9'
-}
+// byteClass says what a byte may begin. Loops compare classes, so their order matters.
+type byteClass uint8
 
-func (l *lexer) is(s string) bool { return string(l.text[l.start:l.end]) == s }
+const (
+	letter byteClass = iota
+	digit
+	space
+	punctuation
+	operator // may begin a token of two characters
+	newline
+	brace
+	opener // may begin a comment, a literal or a directive
+)
 
-func (l *lexer) define(t token, kind Kind) {
-	if t.kind == word {
-		l.found = append(l.found, Definition{t.start, t.end, kind})
+var byteClasses = func() (all [Shell + 1][256]byteClass) {
+	openers := [...]string{
+		C: "/#", CSharp: "/#", Go: "/`", Java: "/", Kotlin: "/`", Scala: "/`", Swift: "/`", JavaScript: "/`",
+		Python: "#", Ruby: "#/`%<?$=", PHP: "/#`<?", Rust: "/", Shell: "#`<\\(",
+	}
+	letters := [...]string{C: "$", Java: "$", Scala: "$", JavaScript: "$", PHP: "$", Shell: "-:.+@/$"}
+	for g := range all {
+		set := func(class byteClass, members string) {
+			for _, c := range []byte(members) {
+				all[g][c] = class
+			}
+		}
+		for c := range byte(' ' + 1) {
+			all[g][c] = space
+		}
+		set(newline, "\n")
+		set(digit, "0123456789")
+		set(punctuation, "!#$%&()*+,./;<>?@[\\]^`|~\x7f")
+		set(operator, "=-:")
+		set(brace, "{}")
+		set(opener, `"'`+openers[g])
+		set(letter, letters[g])
+	}
+	return all
+}()
+
+// begin moves past what precedes the code.
+func (l *lexer) begin() {
+	switch {
+	case l.grammar == PHP:
+		l.end = l.pastHTML(0)
+	case l.hasAt(0, "#!/"):
+		l.end = l.lineEnd(0)
 	}
 }
 
+// next moves to the next token, and reports whether there is one.
+func (l *lexer) next() bool {
+	l.previous = l.token
+	text, classes := l.text, l.classes
+	startsLine := l.end == 0
+	for i := l.end; i < len(text); {
+		kind, end := text[i], i+1
+		switch classes[kind] {
+		case space:
+			for end < len(text) && text[end] == ' ' {
+				end++
+			}
+			i = end
+			continue
+		case newline:
+			startsLine = true
+			i = end
+			if l.heredocs.count > 0 {
+				i = l.pastHeredocs(i)
+			}
+			continue
+		case letter:
+			kind, end = word, l.wordEnd(end)
+		case digit:
+			kind, end = literal, l.wordEnd(end)
+		case operator:
+			kind, end = l.operatorAt(i)
+		case brace:
+			l.countBrace(kind)
+		case opener:
+			kind, end = l.openAt(i)
+			if kind == comment {
+				i = end
+				continue
+			}
+		}
+		l.start, l.end, l.kind, l.startsLine = i, end, kind, startsLine
+		return true
+	}
+	l.token = token{start: len(text), end: len(text), kind: endOfText, startsLine: true}
+	return false
+}
+
+func (l *lexer) wordEnd(i int) int {
+	text, classes := l.text, l.classes
+	for i < len(text) && classes[text[i]] <= digit {
+		i++
+	}
+	return i
+}
+
+func (l *lexer) operatorAt(i int) (kind byte, end int) {
+	first, second := l.text[i], l.at(i+1)
+	switch {
+	case first == ':' && second == ':':
+		return scope, i + 2
+	case first != ':' && second == '>':
+		return arrow, i + 2
+	case first == '=' && (second == '=' || second == '~'):
+		return compare, i + 2
+	}
+	return first, i + 1
+}
+
+func (l *lexer) countBrace(c byte) {
+	if c == '{' {
+		l.depth++
+	} else if l.depth > 0 {
+		l.depth--
+	}
+}
+
+// at returns the byte at an offset, or 0 outside the text.
+func (l *lexer) at(i int) byte {
+	if i < 0 || i >= len(l.text) {
+		return 0
+	}
+	return l.text[i]
+}
+
+func (l *lexer) hasAt(i int, s string) bool {
+	return i+len(s) <= len(l.text) && string(l.text[i:i+len(s)]) == s
+}
+
+func (l *lexer) isWordAt(i int) bool { return l.classes[l.at(i)] <= digit }
+
+// past returns the offset after the next closer, or the text's end.
 func (l *lexer) past(i int, closer string) int {
 	n := bytes.Index(l.text[i:], []byte(closer))
 	if n < 0 {
@@ -42,30 +187,77 @@ func (l *lexer) past(i int, closer string) int {
 	return i + n + len(closer)
 }
 
-func (l *lexer) next() {
-	text := l.text
-	for i := l.end; i < len(text); {
-		c := text[i]
-		l.token = token{start: i, end: i + 1, kind: c, startsLine: i == 0 || text[i-1] == '\n'}
-		switch {
-		case c <= ' ':
-			i++
-			continue
-		case bytes.HasPrefix(text[i:], []byte("//")):
-			i = l.past(i, "\n")
-			continue
-		case bytes.HasPrefix(text[i:], []byte("/*")):
-			i = l.past(i+2, "*/")
-			continue
-		case c == '`':
-			l.kind, l.end = literal, l.past(i+1, "`")
-		case isWordByte(c):
-			l.kind = word
-			for l.end < len(text) && isWordByte(text[l.end]) {
-				l.end++
-			}
-		}
+// lineEnd returns the offset of the next newline, or the text's end.
+func (l *lexer) lineEnd(i int) int {
+	n := bytes.IndexByte(l.text[i:], '\n')
+	if n < 0 {
+		return len(l.text)
+	}
+	return i + n
+}
+
+func (l *lexer) pastBlanks(i int) int {
+	for l.at(i) == ' ' || l.at(i) == '\t' {
+		i++
+	}
+	return i
+}
+
+// peek returns the first byte after the current token that isn't blank.
+func (l *lexer) peek() byte { return l.at(l.pastBlanks(l.end)) }
+
+// peekAssignment reports whether a plain = follows the current token.
+func (l *lexer) peekAssignment() bool {
+	i := l.pastBlanks(l.end)
+	if l.at(i) != '=' {
+		return false
+	}
+	kind, _ := l.operatorAt(i)
+	return kind == '='
+}
+
+func (l *lexer) bytesOf(t token) []byte { return l.text[t.start:t.end] }
+
+func (l *lexer) is(s string) bool { return string(l.bytesOf(l.token)) == s }
+
+func (l *lexer) follows(s string) bool { return string(l.bytesOf(l.previous)) == s }
+
+// define records a token as a definition, if it is a name.
+func (l *lexer) define(t token, kind Kind) {
+	if t.kind != word || t.end-t.start > maxName || string(l.bytesOf(t)) == "_" {
 		return
 	}
-	l.token = token{start: len(text), end: len(text)}
+	if l.text[t.start] == '`' {
+		t.start, t.end = t.start+1, t.end-1
+	}
+	l.found = append(l.found, Definition{t.start, t.end, kind})
+}
+
+// defineNext moves to the next token, and records it if it is a name.
+func (l *lexer) defineNext(kind Kind) {
+	l.next()
+	l.define(l.token, kind)
+}
+
+func isUpper(c byte) bool { return 'A' <= c && c <= 'Z' }
+
+func isLower(c byte) bool { return 'a' <= c && c <= 'z' }
+
+// isCapitalized reports whether a name begins with a capital, after any underscores.
+func (l *lexer) isCapitalized(t token) bool {
+	name := bytes.TrimLeft(l.bytesOf(t), "_")
+	return len(name) > 0 && isUpper(name[0])
+}
+
+// isAllCaps reports whether a name is written as macros and constants usually are.
+func (l *lexer) isAllCaps(t token) bool {
+	if t.end-t.start > maxName {
+		return false
+	}
+	for _, c := range l.bytesOf(t) {
+		if isLower(c) {
+			return false
+		}
+	}
+	return l.isCapitalized(t)
 }

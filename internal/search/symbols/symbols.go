@@ -14,7 +14,7 @@ import (
 
 // Definition is the place where a name is defined.
 type Definition struct {
-	// Start and End delimit the name's bytes in the text. The name is never empty, and lies within one line.
+	// Start and End delimit the name's bytes in the text. The name has 1 to 255 bytes, and lies within one line.
 	Start, End int
 	Kind       Kind
 }
@@ -28,6 +28,7 @@ const (
 	Type     Kind = 2 // also a class, an interface, a trait, an enumeration or an alias
 	Macro    Kind = 3
 	Constant Kind = 4 // also a member of an enumeration
+	Variable Kind = 5 // only one that is declared outside every function and type
 )
 
 func (k Kind) String() string {
@@ -40,6 +41,8 @@ func (k Kind) String() string {
 		return "macro"
 	case Constant:
 		return "constant"
+	case Variable:
+		return "variable"
 	}
 	return "unknown"
 }
@@ -100,10 +103,36 @@ func GrammarOf(language string) Grammar {
 
 // Find appends the definitions in a decoded text to into, sorted by Start. No two of them overlap.
 func Find(g Grammar, text []byte, into []Definition) []Definition {
-	l := lexer{grammar: g, text: text, found: into}
+	if g == None || g > Shell {
+		return into
+	}
+	l := lexer{grammar: g, classes: &byteClasses[g], text: text, found: into}
+	l.begin()
 	switch g {
+	case C:
+		findC(&l)
+	case CSharp, Java:
+		findMembers(&l, outsideTypes)
 	case Go:
 		findGo(&l)
+	case Kotlin:
+		findKotlin(&l)
+	case Scala:
+		findScala(&l)
+	case Swift:
+		findSwift(&l)
+	case JavaScript:
+		findJavaScript(&l)
+	case Python:
+		findPython(&l)
+	case Ruby:
+		findRuby(&l)
+	case PHP:
+		findPHP(&l)
+	case Rust:
+		findRust(&l)
+	case Shell:
+		findShell(&l)
 	}
 	// A rule may settle on a name only after it has read later definitions, such as a macro among the parameters.
 	added := l.found[len(into):]

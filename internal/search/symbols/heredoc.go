@@ -1,0 +1,54 @@
+package symbols
+
+import "bytes"
+
+// heredocs are those that were opened on the current line. Their bodies begin on the next.
+type heredocs struct {
+	terminators [4][]byte
+	count       int
+}
+
+// openHeredoc reads the terminator that stands at i, bare or in quotes, and returns its end.
+func (l *lexer) openHeredoc(i int) int {
+	end := l.wordEnd(i)
+	terminator := l.text[i:end]
+	if quote := l.at(i); quote == '"' || quote == '\'' {
+		end = l.pastString(i+1, quoting{closer: delimiter(quote), oneLine: true})
+		terminator = bytes.Trim(l.text[i:end], `"'`)
+	}
+	if len(terminator) > 0 && l.heredocs.count < len(l.heredocs.terminators) {
+		l.heredocs.terminators[l.heredocs.count] = terminator
+		l.heredocs.count++
+	}
+	return end
+}
+
+// pastHeredocs returns the end of the bodies that begin at i.
+func (l *lexer) pastHeredocs(i int) int {
+	for _, terminator := range l.heredocs.terminators[:l.heredocs.count] {
+		for i < len(l.text) {
+			start, end := l.pastBlanks(i), l.lineEnd(i)
+			rest, found := bytes.CutPrefix(l.text[start:end], terminator)
+			if found && l.grammar == PHP && !l.isWordAt(end-len(rest)) { // Code goes on after the terminator.
+				i = end - len(rest)
+				break
+			}
+			i = min(end+1, len(l.text))
+			if found && len(bytes.TrimSpace(rest)) == 0 {
+				break
+			}
+		}
+	}
+	l.heredocs.count = 0
+	return i
+}
+
+// delimiter returns a punctuation character as a string, without allocating.
+func delimiter(c byte) string { return delimiters[c] }
+
+var delimiters = func() (all [256]string) {
+	for c := range all {
+		all[c] = string([]byte{byte(c)})
+	}
+	return all
+}()

@@ -1,0 +1,394 @@
+package symbols
+
+import "bytes"
+
+// jsBracket says what an open bracket of JavaScript or TypeScript holds.
+type jsBracket uint8
+
+const (
+	jsBlock jsBracket = iota // statements, or a type's fields
+	jsGroup                  // ( or [
+	jsObject
+	jsClass
+	jsInterface // also the braces of a type's alias
+)
+
+// jsFrame is an open bracket.
+type jsFrame struct {
+	holds jsBracket
+	// method is the name before this (. It is an object's method if a body follows the ).
+	method token
+	// assigned is the name that this ( is assigned to. It is a function if => follows the ).
+	assigned token
+	// assignedKind is what that name is otherwise, if anything.
+	assignedKind Kind
+	// nextBrace is what the next { directly inside this bracket will hold, if that is known.
+	nextBrace jsBracket
+}
+
+// jsReader reads every token, since a file's functions often lie within one that wraps them.
+type jsReader struct {
+	*lexer
+	frames [maxNesting]jsFrame
+	open   int // It may exceed the number of frames.
+	// upcoming is for the bracket that is about to open.
+	upcoming jsFrame
+}
+
+func findJavaScript(l *lexer) {
+	r := jsReader{lexer: l}
+	for r.next() {
+		// A rule that stops at a token which it can't use has that token read again.
+		for start := -1; start != r.start; {
+			start = r.start
+			r.readToken()
+		}
+	}
+}
+
+func (r *jsReader) top() *jsFrame { return &r.frames[min(r.open, maxNesting-1)] }
+
+func (r *jsReader) push(frame jsFrame) {
+	r.open++
+	*r.top() = frame
+	r.upcoming = jsFrame{}
+}
+
+func (r *jsReader) readToken() {
+	switch r.kind {
+	case word:
+		r.readWord()
+	case '(', '[':
+		r.upcoming.holds = jsGroup
+		r.push(r.upcoming)
+	case '{':
+		r.push(jsFrame{holds: r.braceHolds()})
+	case ')', ']':
+		if r.top().holds == jsGroup {
+			r.closeGroup()
+		}
+	case '}':
+		// Brackets that were left open, as in the text of JSX, end here too.
+		for r.open > 0 && r.top().holds == jsGroup {
+			r.open--
+		}
+		r.open = max(r.open-1, 0)
+	case ';':
+		r.top().nextBrace = jsBlock
+	}
+}
+
+func (r *jsReader) braceHolds() jsBracket {
+	top := r.top()
+	if holds := top.nextBrace; holds != jsBlock {
+		top.nextBrace = jsBlock
+		return holds
+	}
+	switch r.previous.kind {
+	case '(', '[', ',', '=', '?', '.':
+		return jsObject
+	case '|', '&':
+		if r.at(r.previous.start-1) == r.previous.kind {
+			return jsObject
+		}
+	case ':':
+		if top.holds == jsObject {
+			return jsObject
+		}
+	case word:
+		if r.follows("return") || r.follows("default") {
+			return jsObject
+		}
+	}
+	return jsBlock
+}
+
+func (r *jsReader) closeGroup() {
+	group := *r.top()
+	r.open = max(r.open-1, 0)
+	if group.method.kind != word && group.assigned.kind != word {
+		return
+	}
+	r.next()
+	if r.kind == '{' || r.kind == ':' {
+		r.define(group.method, Function)
+	}
+	if r.kind == arrow || r.kind == ':' {
+		r.define(group.assigned, Function)
+	} else if group.assignedKind != 0 {
+		r.define(group.assigned, group.assignedKind)
+	}
+}
+
+func (r *jsReader) readWord() {
+	holds := r.top().holds
+	switch {
+	case holds >= jsObject && r.startsMember(holds):
+		r.readMember(holds)
+		return
+	case r.previous.kind == '.':
+		if r.peekAssignment() && !r.is("exports") {
+			r.readProperty(r.token, r.open == 0)
+		}
+		return
+	}
+	switch string(r.bytesOf(r.token)) {
+	case "function":
+		if r.peek() == '*' {
+			r.next()
+		}
+		if r.classes[r.peek()] == letter && r.next() && (r.peek() == '(' || r.peek() == '<') {
+			r.define(r.token, Function)
+		}
+	case "class":
+		if c := r.peek(); r.classes[c] == letter || c == '{' {
+			r.readTypeHeader(jsClass)
+		}
+	case "interface":
+		if r.classes[r.peek()] == letter && r.startsStatement() {
+			r.readTypeHeader(jsInterface)
+		}
+	case "enum":
+		if r.classes[r.peek()] == letter && r.next() && r.peek() == '{' {
+			r.define(r.token, Type)
+			r.next()
+			r.findEnumerators()
+			r.push(jsFrame{}) // for the current }
+		}
+	case "type":
+		if r.classes[r.peek()] == letter && r.startsStatement() {
+			r.readAlias()
+		}
+	case "const", "let", "var":
+		if r.classes[r.peek()] == letter && !r.hasAt(r.pastBlanks(r.end), "enum ") && !r.follows("as") {
+			r.readVariable()
+		}
+	}
+}
+
+func (r *jsReader) startsStatement() bool {
+	return r.startsLine || r.previous.kind == ';' || r.previous.kind == '{' || r.previous.kind == '}' ||
+		r.follows("export") || r.follows("declare") || r.follows("default")
+}
+
+// startsMember reports whether the current word may name a member of an object, a class or an interface.
+func (r *jsReader) startsMember(holds jsBracket) bool {
+	switch r.previous.kind {
+	case '{', ',', '#':
+		return true
+	case '*':
+		return r.peek() == '('
+	case word:
+		switch string(r.bytesOf(r.previous)) {
+		case "async", "get", "set", "static", "public", "private", "protected", "abstract", "override", "readonly":
+			return !r.is("function")
+		case "new", "await", "typeof":
+			return false
+		}
+		return holds != jsObject && r.startsLine
+	case ';', '}', ')':
+		return holds != jsObject
+	case literal, ']', '>':
+		return holds != jsObject && r.startsLine
+	}
+	return false
+}
+
+func (r *jsReader) readMember(holds jsBracket) {
+	name := r.token
+	if holds != jsObject && r.peek() == '?' {
+		r.next()
+	}
+	c := r.peek()
+	switch {
+	case (c == '(' || c == '<') && holds != jsObject:
+		r.define(name, Function)
+	case c == '(':
+		r.upcoming.method = name
+	case c == '<':
+		r.next()
+		r.skipAngles()
+		if r.peek() == '(' {
+			r.upcoming.method = name
+		}
+	case c == ':' && holds == jsObject:
+		r.readProperty(name, r.open == 1)
+	case holds == jsClass && r.peekAssignment():
+		var otherwise Kind
+		if r.isAllCaps(name) {
+			otherwise = Constant
+		}
+		r.next()
+		r.readValue(name, otherwise)
+	}
+}
+
+// readProperty reads what is assigned to an object's property. Below the top of a file, an arrow function there is
+// nearly always a callback that is being passed, such as "onError: (e) => ...", and defines nothing.
+func (r *jsReader) readProperty(name token, atTop bool) {
+	r.next()
+	value := r.pastBlanks(r.end)
+	if atTop || r.hasAt(value, "function") || r.hasAt(value, "async function") || r.hasAt(value, "class ") {
+		r.readValue(name, 0)
+	}
+}
+
+// readTypeHeader reads the name of a class or an interface. What it extends is read as ordinary code.
+func (r *jsReader) readTypeHeader(body jsBracket) {
+	r.next()
+	if r.kind == word && !r.is("extends") && !r.is("implements") {
+		name := r.token
+		r.next()
+		if r.kind != '{' && r.kind != '<' && !r.is("extends") && !r.is("implements") {
+			return // prose in JSX
+		}
+		r.define(name, Type)
+	}
+	for r.kind == word || r.kind == '.' || r.kind == ',' || r.kind == '<' {
+		if r.kind == '<' {
+			r.skipAngles()
+		}
+		r.next()
+	}
+	r.top().nextBrace = body
+}
+
+func (r *jsReader) readAlias() {
+	r.next()
+	name := r.token
+	r.next()
+	if r.kind == '<' {
+		r.skipAngles()
+		r.next()
+	}
+	if r.kind != '=' {
+		return
+	}
+	r.define(name, Type)
+	if r.peek() == '{' {
+		r.top().nextBrace = jsInterface
+	}
+}
+
+// readVariable reads a declaration. At the top of a file, it is a definition whatever its value.
+func (r *jsReader) readVariable() {
+	var otherwise Kind
+	if r.open == 0 {
+		otherwise = Variable
+		if r.is("const") {
+			otherwise = Constant
+		}
+	}
+	r.next()
+	name := r.token
+	if r.isAllCaps(name) && name.end-name.start > 2 { // Shorter ones are a minifier's.
+		otherwise = Constant
+	}
+	r.next()
+	if r.kind == ':' {
+		r.skipType()
+	}
+	if r.kind == '=' {
+		r.readValue(name, otherwise)
+	} else if otherwise != 0 {
+		r.define(name, otherwise)
+	}
+}
+
+// skipType moves from the colon of a variable's type to the token after the type.
+func (r *jsReader) skipType() {
+	for r.next() {
+		switch r.kind {
+		case '<':
+			r.skipAngles()
+		case '(', '[':
+			r.skipGroup()
+		case '{':
+			for depth := r.depth; r.depth >= depth && r.next(); {
+			}
+		case word:
+			if r.startsLine {
+				return
+			}
+		case '=', ';', ',', ')', '}':
+			return
+		}
+	}
+}
+
+// readValue reads the start of what is assigned to a name. The name is a definition if the value is a function or a
+// class, never if it is an import, and of the kind otherwise in any other case, unless that is 0.
+func (r *jsReader) readValue(name token, otherwise Kind) {
+	r.next()
+	if r.is("async") || r.is("await") {
+		r.next()
+	}
+	if r.kind == '<' && r.isAtTypeParameters() {
+		r.skipAngles()
+		r.next()
+	}
+	switch {
+	case r.kind == '(':
+		r.upcoming = jsFrame{assigned: name, assignedKind: otherwise}
+	case r.is("function") && r.isNamedAgain(name): // The function's own name is the definition.
+	case r.is("function"), r.kind == word && r.hasAt(r.pastBlanks(r.end), "=>"):
+		r.define(name, Function)
+	case r.is("class"):
+		r.define(name, Type)
+	case r.is("require"), r.is("import"):
+	case otherwise != 0:
+		r.define(name, otherwise)
+	}
+}
+
+func (r *jsReader) isNamedAgain(name token) bool {
+	start := r.pastBlanks(r.end)
+	return bytes.Equal(r.text[start:r.wordEnd(start)], r.bytesOf(name))
+}
+
+// isAtTypeParameters tells the < of "<T,>(x: T) => x" from that of a JSX element.
+func (r *jsReader) isAtTypeParameters() bool {
+	end := r.wordEnd(r.end)
+	return r.hasAt(end, ",") || r.hasAt(end, ">(") || r.hasAt(end, " extends ") || r.hasAt(end, " = ") || r.at(r.end) == '\n'
+}
+
+// expectsOperand reports whether a / after the current token of JavaScript begins a regex.
+func (l *lexer) expectsOperand() bool {
+	switch l.kind {
+	case literal, ')', ']', '}', '<': // </ closes a JSX element.
+		return false
+	case '+', '-':
+		return l.at(l.start-1) != l.kind // not i++ / 2
+	case '!':
+		return !l.isWordAt(l.start-1) && l.at(l.start-1) != ')' || l.follows("return") // not TypeScript's x! / 2
+	case word:
+		switch string(l.bytesOf(l.token)) {
+		case "return", "typeof", "case", "in", "of", "else", "void", "throw", "yield", "await", "default", "delete", "do":
+			return true
+		}
+		return false
+	}
+	return true
+}
+
+// pastRegex returns the end of a regex literal, or of its line.
+func (l *lexer) pastRegex(i int) int {
+	inClass := false
+	for i++; i < len(l.text); i++ {
+		switch l.text[i] {
+		case '\\':
+			i++
+		case '[':
+			inClass = true
+		case ']':
+			inClass = false
+		case '\n':
+			return i
+		case '/':
+			if !inClass {
+				return i + 1
+			}
+		}
+	}
+	return len(l.text)
+}

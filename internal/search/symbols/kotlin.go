@@ -1,0 +1,81 @@
+package symbols
+
+func findKotlin(l *lexer) {
+	parentheses := 0
+	for l.next() {
+		switch l.kind {
+		case '(':
+			parentheses++
+		case ')':
+			parentheses = max(parentheses-1, 0)
+		}
+		if l.kind != word || l.previous.kind == '.' || l.previous.kind == scope {
+			continue
+		}
+		switch string(l.bytesOf(l.token)) {
+		case "fun":
+			l.define(kotlinName(l), Function)
+		case "class", "interface", "object", "typealias":
+			isEnum := l.follows("enum")
+			if c := l.peek(); l.classes[c] == letter || c == '`' {
+				l.defineNext(Type)
+			}
+			if isEnum {
+				findKotlinEntries(l)
+			}
+		case "val", "var":
+			findKotlinProperty(l, l.depth == 0 && parentheses == 0)
+		}
+	}
+}
+
+// kotlinName returns the name after fun or val, which may follow type parameters and a receiver's type.
+func kotlinName(l *lexer) (name token) {
+	if l.is("fun") && l.hasAt(l.pastBlanks(l.end), "interface ") {
+		return token{}
+	}
+	for {
+		switch c := l.peek(); {
+		case c == '<':
+			l.next()
+			l.skipAngles()
+		case c == '.' || c == '?':
+			l.next()
+			name = token{}
+		case c == '(' && name.kind != word: // a receiver that is a function's type, or an anonymous function
+			l.next()
+			l.skipGroup()
+			if l.peek() != '.' {
+				return token{}
+			}
+		case (l.classes[c] == letter || c == '`') && name.kind != word:
+			l.next()
+			name = l.token
+		default:
+			return name
+		}
+	}
+}
+
+func findKotlinProperty(l *lexer, topLevel bool) {
+	isConst, isValue := l.follows("const"), l.is("val")
+	name := kotlinName(l)
+	switch {
+	case isConst, isValue && l.isCapitalized(name):
+		l.define(name, Constant)
+	case topLevel:
+		l.define(name, Variable)
+	}
+}
+
+func findKotlinEntries(l *lexer) {
+	depth := l.depth
+	for l.next() && l.depth == depth {
+		if l.kind == '(' {
+			l.skipGroup()
+		}
+	}
+	if l.kind == '{' {
+		l.findEnumerators()
+	}
+}

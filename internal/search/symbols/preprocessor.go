@@ -1,0 +1,94 @@
+package symbols
+
+// conditionals holds the depth of braces at each open #if. Every branch starts from that depth, because two
+// branches often open the same block in two ways.
+type conditionals struct {
+	depths [maxNesting]int
+	open   int
+}
+
+// directiveAt reads a line of the preprocessor of C or C#, and records the macro that it defines.
+func (l *lexer) directiveAt(hash int) (kind byte, end int) {
+	before := hash - 1
+	for l.classes[l.at(before)] == space && before >= 0 {
+		before--
+	}
+	if before >= 0 && l.text[before] != '\n' {
+		return '#', hash + 1
+	}
+	start := l.pastBlanks(hash + 1)
+	end = l.wordEnd(start)
+	argument := l.pastBlanks(end)
+	c := &l.conditionals
+	kind = comment
+	switch string(l.text[start:end]) {
+	case "define":
+		if l.classes[l.at(argument)] == letter {
+			l.define(token{start: argument, end: l.wordEnd(argument), kind: word}, Macro)
+		}
+	case "if", "ifdef", "ifndef":
+		if c.open < maxNesting {
+			c.depths[c.open] = l.depth
+		}
+		c.open++
+		if l.at(argument) == '0' && !l.isWordAt(argument+1) && !l.hasAt(l.pastBlanks(argument+1), "||") {
+			return comment, l.pastDisabled(argument)
+		}
+	case "else", "elif", "elifdef", "elifndef":
+		if c.open > 0 && c.open <= maxNesting && l.depth != c.depths[c.open-1] {
+			l.depth = c.depths[c.open-1]
+			kind = branch
+		}
+	case "endif":
+		c.open = max(c.open-1, 0)
+	}
+	if l.grammar == CSharp {
+		return kind, l.lineEnd(end)
+	}
+	return kind, l.directiveEnd(end)
+}
+
+// directiveEnd returns the end of a directive, which backslashes and comments may continue over several lines.
+func (l *lexer) directiveEnd(i int) int {
+	for i < len(l.text) {
+		switch c := l.text[i]; {
+		case c == '\n':
+			return i
+		case c == '\\':
+			i += 2
+		case c == '"' || c == '\'':
+			i = l.pastString(i+1, quoting{closer: delimiter(c), oneLine: true})
+		case c == '/' && l.at(i+1) == '*':
+			i = l.pastBlockComment(i)
+		case c == '/' && l.at(i+1) == '/':
+			i = l.lineEnd(i)
+			if l.text[i-1] == '\\' {
+				i++
+			}
+		default:
+			i++
+		}
+	}
+	return len(l.text)
+}
+
+// pastDisabled returns the start of the line that ends an #if 0, which is a comment in all but name.
+func (l *lexer) pastDisabled(i int) int {
+	for open := 1; i < len(l.text); {
+		i = l.past(i, "\n")
+		hash := l.pastBlanks(i)
+		if l.at(hash) != '#' {
+			continue
+		}
+		name := l.pastBlanks(hash + 1)
+		switch {
+		case l.hasAt(name, "if"):
+			open++
+		case open == 1 && (l.hasAt(name, "endif") || l.hasAt(name, "el")):
+			return i - 1
+		case l.hasAt(name, "endif"):
+			open--
+		}
+	}
+	return i
+}

@@ -1,0 +1,137 @@
+package symbols
+
+import "strings"
+
+func findRuby(l *lexer) {
+	for l.next() {
+		// A keyword may also be a method's name, a symbol or a key.
+		if l.kind != word || l.previous.kind == '.' || l.at(l.start-1) == '@' || l.at(l.start-1) == ':' && l.previous.kind == ':' {
+			continue
+		}
+		if l.at(l.end) == ':' {
+			continue
+		}
+		switch string(l.bytesOf(l.token)) {
+		case "def":
+			l.next()
+			if l.at(l.end) == '.' { // def self.name
+				l.next()
+				l.next()
+			}
+			defineRubyMethod(l)
+		case "class", "module":
+			findRubyClass(l)
+		case "attr_reader", "attr_writer", "attr_accessor":
+			for defineRubySymbol(l) && l.peek() == ',' {
+				l.next()
+			}
+		case "alias_method", "define_method":
+			defineRubySymbol(l)
+		case "alias":
+			if !defineRubySymbol(l) && l.kind == word && !l.startsLine {
+				defineRubyMethod(l)
+			}
+		case "__END__":
+			if l.startsLine {
+				return
+			}
+		default:
+			if isUpper(l.text[l.start]) && l.peekAssignment() {
+				l.define(l.token, Constant)
+			}
+		}
+	}
+}
+
+// defineRubyMethod records the current word, with the ?, ! or = that ends it.
+func defineRubyMethod(l *lexer) {
+	if l.kind == word && strings.IndexByte("?!=", l.at(l.end)) >= 0 {
+		l.end++
+	}
+	l.define(l.token, Function)
+}
+
+// defineRubySymbol records the :name that follows as a method, and reports whether one does.
+func defineRubySymbol(l *lexer) bool {
+	l.next()
+	if l.kind == '(' {
+		l.next()
+	}
+	if l.kind != ':' {
+		return false
+	}
+	l.next()
+	defineRubyMethod(l)
+	return true
+}
+
+// findRubyClass records the last part of Outer::Name.
+func findRubyClass(l *lexer) {
+	if !isUpper(l.peek()) && l.peek() != ':' {
+		return
+	}
+	for l.next() && (l.kind == scope || l.kind == word && l.hasAt(l.end, "::")) {
+	}
+	l.define(l.token, Type)
+}
+
+// rubyExpectsOperand reports whether the /, % or ? at i begins a literal, and isn't an operator.
+func (l *lexer) rubyExpectsOperand(i int) bool {
+	if l.end < i && l.text[l.end] == '\n' {
+		return true
+	}
+	switch l.kind {
+	case literal, ')', ']', '}', '.':
+		return false
+	case ':':
+		return l.end < i || l.isWordAt(l.start-1) // not the symbol :/
+	case word:
+		// As Ruby does, read "name /x" as a call with a regex, and "name / x" as a division.
+		return l.end < i && !l.is("def") && (l.at(i+1) != ' ' && l.at(i+1) != '=' || l.is("when") || l.is("if"))
+	}
+	return true
+}
+
+func (l *lexer) rubyOpenerAt(i int) (kind byte, end int) {
+	c, next := l.text[i], l.at(i+1)
+	switch {
+	case c == '=' && (i == 0 || l.text[i-1] == '\n') && l.hasAt(i, "=begin"):
+		return comment, l.past(i, "\n=end")
+	case c == '=':
+		return l.operatorAt(i)
+	case c == '$' && next > ' ': // a global, such as $' or $/
+		return literal, l.wordEnd(i + 2)
+	case c == '?' && next > ' ' && !l.isWordAt(i-1) && !l.isWordAt(i+2) && l.rubyExpectsOperand(i): // a character, such as ?"
+		return literal, i + 2
+	case c == '%' && l.rubyExpectsOperand(i):
+		return l.percentLiteralAt(i)
+	case c == '<' && next == '<':
+		name := i + 2
+		if l.at(name) == '~' || l.at(name) == '-' {
+			name++
+		}
+		first := l.at(name)
+		if isUpper(first) || first == '"' || first == '\'' || name > i+2 && l.classes[first] == letter {
+			return literal, l.openHeredoc(name)
+		}
+		return c, i + 2
+	}
+	return c, i + 1
+}
+
+// percentLiteralAt reads a literal such as %w[a b] or %r{x}.
+func (l *lexer) percentLiteralAt(i int) (kind byte, end int) {
+	open := i + 1
+	if strings.IndexByte("qQwWiIrsx", l.at(open)) >= 0 {
+		open++
+	}
+	c := l.at(open)
+	if c <= ' ' || c == '=' || l.isWordAt(open) {
+		return '%', i + 1
+	}
+	q := quoting{closer: delimiter(closingBracket(c))}
+	if closingBracket(c) != c {
+		q.nests = c
+	}
+	return literal, l.pastString(open+1, q)
+}

@@ -1,0 +1,79 @@
+package symbols
+
+// findRust finds items wherever they are, since functions and macro calls often hold some.
+func findRust(l *lexer) {
+	for l.next() {
+		if l.kind != word || l.previous.kind == '$' || l.previous.kind == '#' { // not $type or r#type
+			continue
+		}
+		switch string(l.bytesOf(l.token)) {
+		case "fn":
+			defineRustName(l, Function)
+		case "struct", "trait", "type":
+			defineRustName(l, Type)
+		case "union":
+			if l.classes[l.peek()] == letter && isUpper(l.peek()) {
+				defineRustName(l, Type)
+			}
+		case "enum":
+			findRustEnum(l)
+		case "const", "static":
+			findRustConstant(l)
+		case "macro_rules":
+			if l.peek() == '!' {
+				l.next()
+				defineRustName(l, Macro)
+			}
+		case "extern":
+			// A block of foreign items holds only prototypes.
+			if l.peek() == '"' {
+				l.next()
+			}
+			if l.peek() == '{' {
+				l.next()
+				l.skipBlock()
+			}
+		}
+	}
+}
+
+func defineRustName(l *lexer, kind Kind) {
+	l.next()
+	if l.is("r") && l.at(l.end) == '#' {
+		l.next()
+		l.next()
+	}
+	l.define(l.token, kind)
+}
+
+func findRustEnum(l *lexer) {
+	defineRustName(l, Type)
+	if l.kind != word {
+		return
+	}
+	depth := l.depth
+	for l.next() && l.kind != ';' && l.depth == depth {
+	}
+	if l.kind == '{' {
+		l.findEnumerators()
+	}
+}
+
+func findRustConstant(l *lexer) {
+	if before := l.previous.kind; before == '*' || before == '<' || before == ',' { // a pointer or a generic parameter
+		return
+	}
+	kind := Constant
+	if l.is("static") {
+		kind = Variable
+	}
+	l.next()
+	if l.is("mut") || l.is("ref") {
+		l.next()
+	}
+	if l.is("fn") {
+		defineRustName(l, Function)
+	} else if l.peek() == ':' || l.peek() == '=' { // Flags in a macro's call have no type.
+		l.define(l.token, kind)
+	}
+}

@@ -1,0 +1,83 @@
+package symbols
+
+import "strings"
+
+func findScala(l *lexer) {
+	enumIndent := -1 // that of the enum whose cases may follow. Scala 3 needs no braces.
+	indent := 0
+	for l.next() {
+		if l.startsLine {
+			indent = l.column()
+			if indent <= enumIndent && l.kind != ')' {
+				enumIndent = -1
+			}
+		}
+		if l.kind != word || l.previous.kind == '.' {
+			continue
+		}
+		switch string(l.bytesOf(l.token)) {
+		case "def":
+			findScalaMethod(l)
+		case "class", "trait", "object", "type":
+			l.defineNext(Type)
+		case "enum":
+			if isUpper(l.peek()) {
+				enumIndent = indent
+				l.defineNext(Type)
+			}
+		case "case":
+			if enumIndent >= 0 && isUpper(l.peek()) {
+				l.findCases()
+			}
+		case "val":
+			// Constants are capitalized by convention. With parentheses, the name is a pattern's.
+			if isUpper(l.peek()) && l.next() && l.peek() != '(' && l.peek() != '.' {
+				l.define(l.token, Constant)
+			}
+		case "given":
+			if isLower(l.peek()) && l.next() && strings.IndexByte(":[(", l.peek()) >= 0 {
+				l.define(l.token, Constant)
+			}
+		}
+	}
+}
+
+func findScalaMethod(l *lexer) {
+	l.next()
+	if !l.is("this") {
+		l.define(l.token, Function)
+	}
+}
+
+// findCases reads the names after a case of Scala or Swift, unless it turns out to be a pattern's.
+func (l *lexer) findCases() {
+	before := len(l.found)
+	for {
+		l.defineNext(Constant)
+		if l.peek() == '(' {
+			l.next()
+			l.skipGroup()
+		}
+		if l.grammar == Swift && l.peekAssignment() {
+			l.next()
+			l.next()
+		}
+		if l.peek() != ',' {
+			break
+		}
+		l.next()
+	}
+	rest := l.pastBlanks(l.end)
+	if l.hasAt(rest, "=>") || l.hasAt(rest, "if ") || strings.IndexByte("|.:@", l.at(rest)) >= 0 {
+		l.found = l.found[:before]
+	}
+}
+
+// column returns how many blanks stand before a token that starts a line.
+func (l *lexer) column() int {
+	i := l.start
+	for l.at(i-1) == ' ' || l.at(i-1) == '\t' {
+		i--
+	}
+	return l.start - i
+}

@@ -1,0 +1,141 @@
+package symbols
+
+// skipBlock moves from a { to its }.
+func (l *lexer) skipBlock() { l.skipToDepth(l.depth - 1) }
+
+// skipToDepth moves to the } that leaves so many braces open.
+func (l *lexer) skipToDepth(depth int) { l.skipCode(depth, nil) }
+
+// skipCode is skipToDepth, but stops before a line whose first word stopsAt accepts, and reports whether it did.
+//
+// Most code lies in the bodies of functions, so this looks only at braces and at what may hide them. It doesn't
+// serve languages with regex literals or heredocs.
+func (l *lexer) skipCode(depth int, stopsAt func(l *lexer, i int) bool) (stopped bool) {
+	text, classes := l.text, l.classes
+	least := brace
+	if stopsAt != nil {
+		least = newline
+	}
+	i := l.end
+	for l.depth > depth && !stopped {
+		for i < len(text) && classes[text[i]] < least {
+			i++
+		}
+		if i == len(text) {
+			break
+		}
+		switch classes[text[i]] {
+		case newline:
+			i = l.pastBlanks(i + 1)
+			stopped = stopsAt(l, i)
+		case brace:
+			l.countBrace(text[i])
+			i++
+		default:
+			_, i = l.openAt(i)
+		}
+	}
+	l.token = token{start: i, end: i, kind: '}'}
+	return stopped
+}
+
+// skipGroup moves from a ( or [ to its partner, and returns the last name directly inside. So that one stray
+// bracket doesn't hide the rest of a file, it also stops where the enclosing braces close.
+func (l *lexer) skipGroup() (last token) {
+	depth := l.depth
+	for open := 1; open > 0 && l.depth >= depth && l.next(); {
+		switch l.kind {
+		case '(', '[':
+			open++
+		case ')', ']':
+			open--
+		case word:
+			if open == 1 {
+				last = l.token
+			}
+		}
+	}
+	return last
+}
+
+// skipAngles moves from a < to its >. If the < turns out to compare, it stops at the end of the statement.
+func (l *lexer) skipAngles() {
+	depth := l.depth
+	for open := 1; open > 0 && l.depth >= depth && l.next(); {
+		switch l.kind {
+		case '<':
+			open++
+		case '>':
+			open--
+		case '(', '[':
+			l.skipGroup()
+		case ';':
+			if l.depth == depth {
+				return
+			}
+		case '{':
+			if l.grammar != JavaScript { // TypeScript has braces in types.
+				return
+			}
+		}
+	}
+}
+
+// skipExpression moves to the comma, semicolon or } that ends the expression after the current token.
+func (l *lexer) skipExpression() {
+	depth := l.depth
+	for l.next() && l.depth >= depth {
+		switch l.kind {
+		case ',', ';':
+			return
+		case '(', '[':
+			l.skipGroup()
+		case '{':
+			l.skipBlock()
+		}
+	}
+}
+
+// skipStatement moves to the next semicolon, or to the } of the enclosing block.
+func (l *lexer) skipStatement() {
+	l.skipExpression()
+	for l.kind == ',' {
+		l.skipExpression()
+	}
+}
+
+// findEnumerators reads the members of an enumeration, from its { to its } or to a semicolon.
+func (l *lexer) findEnumerators() {
+	depth := l.depth
+	for l.next() && l.depth >= depth && l.kind != ';' {
+		switch l.kind {
+		case '@':
+			l.skipAnnotation()
+		case '(', '[':
+			l.skipGroup()
+		case word:
+			// In C, this is a macro that expands to members.
+			if l.grammar == C && l.peek() == '(' {
+				continue
+			}
+			l.define(l.token, Constant)
+			l.skipExpression()
+			if l.kind != ',' {
+				return
+			}
+		}
+	}
+}
+
+// skipAnnotation moves from an @ to the end of a dotted name and its arguments.
+func (l *lexer) skipAnnotation() {
+	l.next()
+	for l.at(l.end) == '.' || l.at(l.end) == ':' {
+		l.next()
+		l.next()
+	}
+	if l.peek() == '(' {
+		l.next()
+		l.skipGroup()
+	}
+}

@@ -1,0 +1,53 @@
+package symbols
+
+func findSwift(l *lexer) {
+	// Bit n says whether the brace at depth n opened an enum. A case anywhere else is a pattern's.
+	var enums uint64
+	enumFollows := false
+	for l.next() {
+		if l.kind == '{' {
+			enums &^= 1 << l.depth
+			if enumFollows {
+				enums |= 1 << l.depth
+			}
+			enumFollows = false
+		}
+		if l.kind != word || l.previous.kind == '.' {
+			continue
+		}
+		switch string(l.bytesOf(l.token)) {
+		case "import":
+			l.next() // It may be a keyword, as in "import struct Foundation.URL".
+		case "func":
+			if l.peek() != ':' {
+				l.defineNext(Function)
+			}
+		case "class", "struct", "enum", "protocol", "actor", "typealias", "associatedtype":
+			// A lowercase word would be the rest of "class func" or of "actor in".
+			if c := l.peek(); isUpper(c) || c == '_' || c == '`' || c >= 0x80 || isLower(c) && !l.is("class") && !l.is("actor") && !l.is("protocol") {
+				enumFollows = l.is("enum")
+				l.defineNext(Type)
+			}
+		case "macro":
+			if l.classes[l.peek()] == letter && l.next() && (l.peek() == '(' || l.peek() == '<') {
+				l.define(l.token, Macro)
+			}
+		case "case":
+			if enums&(1<<l.depth) != 0 {
+				l.findCases()
+			}
+		case "let":
+			if l.follows("static") || isSwiftGlobal(l) {
+				l.defineNext(Constant)
+			}
+		case "var":
+			if isSwiftGlobal(l) {
+				l.defineNext(Variable)
+			}
+		}
+	}
+}
+
+func isSwiftGlobal(l *lexer) bool {
+	return l.depth == 0 && l.previous.kind != ',' && !l.follows("if") && !l.follows("guard") && !l.follows("while") && !l.follows("case")
+}
