@@ -25,6 +25,7 @@ func rootCommand() *cobra.Command {
 	root.AddCommand(
 		corpusCommand(),
 		benchCommand(),
+		rankingCommand(),
 		loadCommand(),
 		checkCommand(),
 		recheckCommand(),

@@ -1,0 +1,100 @@
+package main
+
+import (
+	"errors"
+	"math/rand/v2"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/lab/bench"
+	"github.com/spur-search/spur/internal/lab/ranking"
+)
+
+func rankingCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "ranking", Short: "Judge definitions and the order of results by Universal Ctags"}
+	cmd.AddCommand(definitionsCommand(), namesCommand())
+	return cmd
+}
+
+// judgeFlags are those of every comparison with Ctags.
+type judgeFlags struct {
+	ctags    string
+	seed     uint64
+	examples int
+}
+
+func (j *judgeFlags) add(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&j.ctags, "ctags", "ctags", "the Universal Ctags `program`, built with JSON output")
+	cmd.Flags().Uint64Var(&j.seed, "seed", 1, "the seed of the samples")
+	cmd.Flags().IntVar(&j.examples, "examples", 0, "how many disagreements of each kind to show")
+}
+
+func (j *judgeFlags) random() *rand.Rand { return rand.New(rand.NewPCG(j.seed, 0)) }
+
+func (j *judgeFlags) read(cmd *cobra.Command, dir string) (*bench.Folder, []*ranking.File, error) {
+	folder, err := bench.ReadFolder(cmd.Context(), dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	cmd.PrintErrln("running Ctags")
+	files, err := ranking.Judge(cmd.Context(), j.ctags, folder.Files())
+	return folder, files, err
+}
+
+func definitionsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "definitions FOLDER",
+		Short: "Compare Spur's definitions with those of Ctags, in the repositories at FOLDER/OWNER/NAME",
+		Args:  cobra.ExactArgs(1),
+	}
+	var j judgeFlags
+	j.add(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		_, files, err := j.read(cmd, args[0])
+		if err != nil {
+			return err
+		}
+		ranking.PrintAgreements(cmd.OutOrStdout(), ranking.CompareDefinitions(files), j.random(), j.examples)
+		return nil
+	}
+	return cmd
+}
+
+func namesCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "names FOLDER",
+		Short: "Search for names from the repositories at FOLDER/OWNER/NAME, and print where their definitions rank",
+		Args:  cobra.ExactArgs(1),
+	}
+	var t target
+	var j judgeFlags
+	t.addFlags(cmd)
+	j.add(cmd)
+	names := cmd.Flags().Int("names", 1000, "how many names to sample for each row")
+	peer := cmd.Flags().String("peer", "", "the `URL` of a zoekt-webserver -rpc with the same repositories")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *names < 1 {
+			return errors.New("--names must be at least 1")
+		}
+		spur, _, err := t.spur(cmd, bench.Spur{})
+		if err != nil {
+			return err
+		}
+		server, err := client.New(client.Config{Server: spur.URL, Token: spur.Token})
+		if err != nil {
+			return err
+		}
+		folder, files, err := j.read(cmd, args[0])
+		if err != nil {
+			return err
+		}
+		c := ranking.Comparison{Files: files, Engines: []ranking.Engine{ranking.Spur(server)}, Names: *names, Examples: j.examples}
+		if *peer != "" {
+			c.Engines = append(c.Engines, ranking.Zoekt(strings.TrimRight(*peer, "/"), folder))
+		}
+		return c.Print(cmd.Context(), cmd.OutOrStdout(), j.random())
+	}
+	return cmd
+}

@@ -1,0 +1,92 @@
+package ranking
+
+import (
+	"bytes"
+	"regexp"
+	"strings"
+)
+
+// ctagsLine is a line of Ctags's output.
+type ctagsLine struct {
+	Name    string `json:"name"`
+	File    int    `json:"path,string"`
+	Line    int    `json:"line"`
+	Kind    string `json:"kind"`
+	Typeref string `json:"typeref"`
+}
+
+var (
+	identifier = regexp.MustCompile(`^[\pL_$][\pL\pN_$:.+@-]*[?!=]?$`)
+	allCaps    = regexp.MustCompile(`^_*[A-Z][A-Z0-9_]+$`)
+)
+
+// tag says whether Ctags reported a definition with a name, and whether Spur must find it. source is the tag's line.
+func (c ctagsLine) tag(parser string, source []byte) (tag Tag, isDefinition bool) {
+	tag = Tag{Name: c.plainName(parser), Kind: c.Kind, Line: c.Line}
+	isNamed := identifier.MatchString(tag.Name) || parser == "Kotlin" && tag.Name != c.Name // Backquotes may hold anything.
+	if !isNamed || tag.Name == "_" || c.isKnownMistake(parser, source) {
+		return tag, false
+	}
+	switch c.Kind {
+	case "function", "func", "method", "singletonMethod", "generator", "getter", "setter", "macro", "define",
+		"class", "struct", "union", "enum", "interface", "trait", "object", "annotation", "typedef", "type", "talias", "typealias",
+		"const", "enumerator", "enumConstant":
+		tag.Required = true
+	case "accessor": // Ruby's attr_accessor :name is one place, though it makes name= too.
+		tag.Required = tag.Name == c.Name
+	case "module": // In other languages, this is a namespace.
+		tag.Required = true
+		return tag, parser == "Ruby"
+	case "alias": // In PHP, this is an import.
+		tag.Required = true
+		return tag, parser != "PHP"
+	case "constant": // In these languages, Ctags says so of every local const or val too.
+		tag.Required = parser != "JavaScript" && parser != "TypeScript" && parser != "Kotlin" || allCaps.MatchString(c.Name)
+	case "member": // Python's methods, and other languages' fields
+		tag.Required = parser == "Python"
+	case "variable", "field": // These languages have no kind for constants, which are in capitals.
+		tag.Required = (parser == "Python" || parser == "Java" || parser == "C#") && allCaps.MatchString(c.Name)
+	case "var", "property":
+	default:
+		return tag, false
+	}
+	return tag, true
+}
+
+// plainName is the name as Spur delimits it.
+func (c ctagsLine) plainName(parser string) string {
+	switch {
+	case parser == "C++": // ~Destructor
+		return strings.TrimPrefix(c.Name, "~")
+	case parser == "C#": // Interface.Method
+		return c.Name[strings.LastIndexByte(c.Name, '.')+1:]
+	case parser == "Kotlin":
+		return strings.Trim(c.Name, "`")
+	case c.Kind == "accessor":
+		return strings.TrimSuffix(c.Name, "=")
+	}
+	return c.Name
+}
+
+// isKnownMistake reports whether a tag is one of the imports and uses that Ctags regularly takes for definitions.
+// It looks only at the tag and its line, never at what Spur found. docs/performance/ranking.md lists the cases.
+func (c ctagsLine) isKnownMistake(parser string, source []byte) bool {
+	has := func(s string) bool { return bytes.Contains(source, []byte(s)) }
+	switch parser {
+	case "C", "C++": // a macro's call before a block, such as TEST(a, b) { ... }
+		return c.Kind == "function" && c.Typeref == "" && allCaps.MatchString(c.Name)
+	case "C#": // using Name = Imported.Name;
+		return c.Kind == "typedef"
+	case "Kotlin": // the variable of a loop or a lambda, and a companion object without a name
+		return c.Kind == "method" && !has("fun ") || c.Kind == "object" && !has(c.Name)
+	case "JavaScript", "TypeScript":
+		switch c.Kind {
+		case "alias": // import type { Name }
+			return !has("type "+c.Name+" =") && !has("type "+c.Name+"<")
+		case "constant": // const { NAME } = require(...), and [NAME] within a value
+			return allCaps.MatchString(c.Name) && !has(c.Name+" =") && !has(c.Name+"=") && !has(c.Name+":")
+		}
+		return c.Name == "exports" // module.exports = function
+	}
+	return false
+}

@@ -1,0 +1,243 @@
+package ranking
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/lab/bench"
+	"github.com/spur-search/spur/internal/search/symbols"
+)
+
+const (
+	pageSize = 20
+	// A name is common if more than this many distinct files have it as a whole word, in its exact case.
+	commonFiles = 50
+)
+
+// plainName is a name that both engines read as a literal, and that is long enough to have a trigram.
+var plainName = regexp.MustCompile(`^[A-Za-z_]\w{2,}$`)
+
+// Name is one that Ctags says is defined somewhere.
+type Name struct {
+	Text string
+	// Files counts the distinct files that have it as a whole word.
+	Files     int
+	DefinedIn []*File
+}
+
+// Names lists every plain name with a required definition, sorted.
+func Names(files []*File) []*Name {
+	names := map[string]*Name{}
+	for _, file := range files {
+		for _, tag := range file.Tags {
+			if !tag.Required || !plainName.MatchString(tag.Name) {
+				continue
+			}
+			if names[tag.Name] == nil {
+				names[tag.Name] = &Name{Text: tag.Name}
+			}
+			name := names[tag.Name]
+			if n := len(name.DefinedIn); n == 0 || name.DefinedIn[n-1] != file {
+				name.DefinedIn = append(name.DefinedIn, file)
+			}
+		}
+	}
+	lastSeenIn := map[*Name]*File{}
+	for _, file := range files {
+		for word := range bytes.FieldsFuncSeq(file.Text, separatesWords) {
+			if name := names[string(word)]; name != nil && lastSeenIn[name] != file {
+				lastSeenIn[name] = file
+				name.Files++
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(names), func(a, b *Name) int { return strings.Compare(a.Text, b.Text) })
+}
+
+func separatesWords(r rune) bool { return r != '_' && !unicode.IsLetter(r) && !unicode.IsDigit(r) }
+
+// Engine is a search engine to judge.
+type Engine struct {
+	Name string
+	// Page returns the blobs on the first page for a name, best first.
+	Page func(ctx context.Context, name string, onlyDefinitions bool) ([]string, error)
+}
+
+// Spur searches as a user would: the bare name, or symbol:name.
+func Spur(server *client.Client) Engine {
+	return Engine{"Spur", func(ctx context.Context, name string, onlyDefinitions bool) ([]string, error) {
+		query := `"` + name + `"` // The quotes matter only for AND, NOT and OR.
+		if onlyDefinitions {
+			query = "symbol:" + name
+		}
+		answer, err := server.Search(ctx, api.SearchRequest{Query: query, Limit: pageSize, MaxLines: 1, MaxLocations: 1})
+		if err != nil {
+			return nil, err
+		}
+		blobs := make([]string, len(answer.Results))
+		for i, result := range answer.Results {
+			blobs[i] = result.Blob
+		}
+		return blobs, nil
+	}}
+}
+
+// Zoekt searches a zoekt-webserver -rpc with its default rule for case, which is exact if the name has a capital.
+func Zoekt(url string, folder *bench.Folder) Engine {
+	return Engine{"Zoekt", func(ctx context.Context, name string, onlyDefinitions bool) ([]string, error) {
+		query := `"` + name + `"`
+		if onlyDefinitions {
+			query = "sym:" + name
+		}
+		return bench.Zoekt{Limit: pageSize}.Page(ctx, url, folder, query)
+	}}
+}
+
+// Outcome is where an engine put a name's definition.
+type Outcome struct {
+	Name *Name
+	// Rank is that of the first file that defines the name, from 1. It is 0 if the page has none.
+	Rank int
+	// First is the blob that came first, if any did.
+	First string
+	// Refused says that the engine wouldn't run the query.
+	Refused bool
+}
+
+// Ask searches for each name.
+func Ask(ctx context.Context, engine Engine, names []*Name, onlyDefinitions bool) ([]Outcome, error) {
+	outcomes := make([]Outcome, len(names))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(4) // Few enough that no search is cut short by the others.
+	for i, name := range names {
+		group.Go(func() error {
+			page, err := engine.Page(ctx, name.Text, onlyDefinitions)
+			refusal, _ := errors.AsType[*api.Error](err)
+			refused := refusal != nil && (refusal.Code == api.CodeInvalidQuery || refusal.Code == api.CodeTooBroad)
+			if err != nil && !refused {
+				return fmt.Errorf("asking %s for %s: %w", engine.Name, name.Text, err)
+			}
+			defines := func(blob string) bool {
+				return slices.ContainsFunc(name.DefinedIn, func(f *File) bool { return f.Blob == blob })
+			}
+			outcomes[i] = Outcome{Name: name, Rank: slices.IndexFunc(page, defines) + 1, Refused: refused}
+			if len(page) > 0 {
+				outcomes[i].First = page[0]
+			}
+			return nil
+		})
+	}
+	return outcomes, group.Wait()
+}
+
+// MeanReciprocalRank also returns the half-width of its 95% confidence interval.
+func MeanReciprocalRank(outcomes []Outcome) (mean, margin float64) {
+	var sum, squares float64
+	for _, o := range outcomes {
+		if o.Rank > 0 {
+			sum += 1 / float64(o.Rank)
+			squares += 1 / float64(o.Rank*o.Rank)
+		}
+	}
+	n := float64(max(len(outcomes), 1))
+	mean = sum / n
+	return mean, 1.96 * math.Sqrt(max(squares/n-mean*mean, 0)/n)
+}
+
+// Comparison judges engines that hold the same files.
+type Comparison struct {
+	Files   []*File
+	Engines []Engine
+	// Names is how many to sample for each row, and Examples how many of the first engine's misses to show.
+	Names, Examples int
+}
+
+// Print writes a table of mean reciprocal ranks, then the misses.
+func (c Comparison) Print(ctx context.Context, out io.Writer, random *rand.Rand) error {
+	all := Names(c.Files)
+	if len(all) == 0 {
+		return errors.New("the files have no definitions that Ctags knows")
+	}
+	common := slices.DeleteFunc(slices.Clone(all), func(n *Name) bool { return n.Files <= commonFiles })
+	fmt.Fprintf(out, "%d names are defined, and %d of them are in over %d files.\n\n", len(all), len(common), commonFiles)
+	common, all = sample(random, common, c.Names), sample(random, all, c.Names)
+
+	var misses []string
+	fmt.Fprintln(out, "| Query | Names | Engine | MRR | First | Not on the page | Refused |\n|---|---|---|---|---|---|---|")
+	for _, row := range []struct {
+		title           string
+		names           []*Name
+		onlyDefinitions bool
+	}{{"Common name", common, false}, {"Any name", all, false}, {"symbol: common name", common, true}, {"symbol: any name", all, true}} {
+		for i, engine := range c.Engines {
+			outcomes, err := Ask(ctx, engine, row.names, row.onlyDefinitions)
+			if err != nil {
+				return err
+			}
+			printRow(out, row.title, engine.Name, outcomes)
+			if i == 0 {
+				misses = append(misses, c.describeMisses(row.title, outcomes)...)
+			}
+		}
+	}
+	for _, miss := range misses {
+		fmt.Fprintln(out, miss)
+	}
+	return nil
+}
+
+func printRow(out io.Writer, title, engine string, outcomes []Outcome) {
+	var first, absent, refused int
+	for _, o := range outcomes {
+		switch {
+		case o.Refused:
+			refused++
+		case o.Rank == 0:
+			absent++
+		case o.Rank == 1:
+			first++
+		}
+	}
+	mean, margin := MeanReciprocalRank(outcomes)
+	fmt.Fprintf(out, "| %s | %d | %s | %.3f ± %.3f | %d | %d | %d |\n", title, len(outcomes), engine, mean, margin, first, absent, refused)
+}
+
+func (c Comparison) describeMisses(title string, outcomes []Outcome) (lines []string) {
+	for _, o := range outcomes {
+		if o.Rank == 1 || len(lines) >= c.Examples {
+			continue
+		}
+		first := "nothing"
+		if i := slices.IndexFunc(c.Files, func(f *File) bool { return f.Blob == o.First }); i >= 0 {
+			first = describeFirst(c.Files[i], o.Name.Text)
+		}
+		wanted := o.Name.DefinedIn[0]
+		tag := wanted.Tags[slices.IndexFunc(wanted.Tags, func(t Tag) bool { return t.Required && t.Name == o.Name.Text })]
+		lines = append(lines, fmt.Sprintf("%s, rank %d: %s\n    wanted: %s\n    first:  %s", title, o.Rank, o.Name.Text, Disagreement{wanted, tag}, first))
+	}
+	return lines
+}
+
+// describeFirst shows what Spur takes for the name's definition in a file, if anything.
+func describeFirst(file *File, name string) string {
+	for _, tag := range asTags(file.Text, symbols.Find(symbols.GrammarOf(file.Language), file.Text, nil)) {
+		if tag.Name == name {
+			return Disagreement{file, tag}.String()
+		}
+	}
+	return fmt.Sprintf("no definition in %q", file.Repo+"/"+file.Path)
+}
