@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/spur-search/spur/internal/cluster/recovery"
+	"github.com/spur-search/spur/internal/store/objstore"
 )
 
 // clusterStore is the flags by which `recover` and `backup` find a cluster's store.
@@ -127,5 +129,18 @@ func (b *backingUp) createTarget() error {
 	if _, err := os.Stat(filepath.Dir(filepath.Clean(b.to.location))); err != nil {
 		return fmt.Errorf("--to must be in a folder that exists: %w", err)
 	}
-	return b.to.create()
+	return b.to.createAlone()
+}
+
+// createAlone is create, for a folder that must hold nothing but a store.
+func (f *storeFlags) createAlone() error {
+	entries, _ := os.ReadDir(f.location) // If it is absent or unreadable, create says what is wrong.
+	if f.isFolder() && !slices.ContainsFunc(entries, func(e os.DirEntry) bool { return e.Name() == objstore.Archive }) {
+		for _, entry := range entries {
+			if name := entry.Name(); name != "tmp" && name != "lost+found" && !strings.HasPrefix(name, ".") {
+				return fmt.Errorf("%s holds %q, and no backup; give an empty folder", f.location, name)
+			}
+		}
+	}
+	return f.create()
 }

@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -65,6 +67,9 @@ func (r *recovering) run(ctx context.Context) error {
 		return err
 	}
 	defer lock.Close()
+	if err := checkOwner(lock); err != nil {
+		return err
+	}
 	if err := r.settle(r.cmd.Flags()); err != nil {
 		return err
 	}
@@ -92,7 +97,7 @@ func (r *recovering) run(ctx context.Context) error {
 	}
 	defer plan.Close()
 	if plan.Loss != "" && !r.acceptLoss {
-		return errLoss(plan.Loss)
+		return errLoss(plan.Loss + r.noteEtcd())
 	}
 	if err := plan.Commit(ctx); err != nil {
 		return err
@@ -101,6 +106,18 @@ func (r *recovering) run(ctx context.Context) error {
 		return err
 	}
 	r.report(plan)
+	return nil
+}
+
+// checkOwner keeps root from leaving files that the cluster's own user can't open.
+func checkOwner(folder *os.File) error {
+	info, err := folder.Stat()
+	if err != nil {
+		return err
+	}
+	if owner := int(info.Sys().(*syscall.Stat_t).Uid); os.Geteuid() == 0 && owner != 0 {
+		return fmt.Errorf("%s belongs to the user with the id %d; run this as that user", folder.Name(), owner)
+	}
 	return nil
 }
 
@@ -136,18 +153,33 @@ func (r *recovering) copyBackup(ctx context.Context, config recovery.Config) err
 		plan.Close()
 		return errLoss(cmp.Or(plan.Loss, "A copy can't show that its cluster was never started again."))
 	}
-	if err := r.store.create(); err != nil {
+	if err := r.store.createAlone(); err != nil {
 		return err
 	}
-	_, err = recovery.Backup(ctx, recovery.BackupConfig{From: backup, To: config.Store, Cluster: r.cluster, Work: config.Work})
+	result, err := recovery.Backup(ctx, recovery.BackupConfig{From: backup, To: config.Store, Cluster: r.cluster, Work: config.Work, Salvage: true})
 	if err != nil {
 		return fmt.Errorf("copy the backup to %s: %w", r.store.location, err)
+	}
+	if len(result.Damaged) > 0 {
+		const shown = 10
+		fmt.Fprintf(r.cmd.OutOrStdout(), "THE BACKUP IS DAMAGED in %d places, such as:\n  %s\n"+
+			"The cluster repairs what it can. `spur status` will name the repositories that need a full push.\n\n",
+			len(result.Damaged), strings.Join(result.Damaged[:min(shown, len(result.Damaged))], "\n  "))
 	}
 	return nil
 }
 
 func errLoss(loss string) error {
 	return fmt.Errorf("answered writes may be lost, so nothing was changed.\n%s\nTo go on, run this again with --accept-loss", loss)
+}
+
+// noteEtcd warns one who may not need a recovery at all.
+func (r *recovering) noteEtcd() string {
+	members, _ := r.children("etcd") // The folder has been read before.
+	if !slices.ContainsFunc(members, etcd.HasData) {
+		return ""
+	}
+	return "\netcd still has a folder here. If the cluster starts with it, start it instead: that loses nothing."
 }
 
 // prepareFolder leaves --data ready to start, with an empty etcd.

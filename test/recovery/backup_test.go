@@ -126,13 +126,15 @@ func TestABackupTakesAndGivesOnlyCheckedBytes(t *testing.T) {
 	require.Contains(t, succeed(t, run...), "Copied 1 objects", "the failed run had copied the tree")
 	require.Contains(t, succeed(t, run...), "Copied 0 objects")
 
-	// Damage in the backup stops a restore, until --verify has mended it.
+	// --verify mends each kind of damage in the backup.
 	for _, kind := range []string{"bundle", "tree", "part1"} {
 		for _, path := range glob(t, backup, "??", "*."+kind+".*") {
 			flip(t, path)
 		}
-		fail(t, "recover", "--data", t.TempDir(), "--from", backup, "--accept-loss")
+		output := harness.Run(t, "", "recover", "--data", t.TempDir(), "--from", backup, "--accept-loss")
+		require.Regexp(t, "THE BACKUP IS DAMAGED|no checkpoint of the catalog in the store is whole", output.Stdout+output.Stderr)
 		succeed(t, append(run, "--verify")...)
+		require.NotContains(t, succeed(t, "recover", "--data", t.TempDir(), "--from", backup, "--accept-loss"), "DAMAGED")
 	}
 	flip(t, glob(t, backup, "_log", "*")[0])
 	require.Contains(t, fail(t, "recover", "--data", t.TempDir(), "--from", backup), "This is a backup")
@@ -140,4 +142,34 @@ func TestABackupTakesAndGivesOnlyCheckedBytes(t *testing.T) {
 
 	require.Contains(t, fail(t, "backup", "--store", backup, "--to", store), "a cluster's own store")
 	require.Contains(t, fail(t, "backup", "--data", c.Dir, "--to", filepath.Join(backup, "not", "mounted")), "a folder that exists")
+	require.Contains(t, fail(t, "backup", "--data", c.Dir, "--to", c.Dir), "give an empty folder")
+}
+
+func TestDamageToABackupCostsOnlyWhatItHeld(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, small...)
+	store, backup := filepath.Join(c.Dir, "objects"), filepath.Join(t.TempDir(), "backup")
+	push(t, c.Admin, "o/hit", "one")
+	hit := filepath.Base(glob(t, store, "??", "*.bundle.*")[0])
+	push(t, c.Admin, "o/spared", "two")
+	succeed(t, "backup", "--data", c.Dir, "--to", backup)
+	c.Crash()
+	flip(t, glob(t, backup, "??", hit)[0])
+
+	// Any one object of the catalog has a spare.
+	for _, part := range glob(t, backup, "??", "*.part1.*") {
+		flip(t, part)
+		require.Contains(t, succeed(t, "recover", "--data", t.TempDir(), "--from", backup, "--accept-loss"), "Recovered 2 repositories")
+		flip(t, part)
+	}
+	restored := restore(t, backup)
+	harness.Eventually(t, "the loss to be named", func(ctx context.Context) error {
+		page, err := restored.Admin.Search(ctx, contract.Search{Query: "needle", TimeoutMS: 10_000})
+		if err == nil && (!slices.Equal(page.Damaged, []string{"o/hit"}) || len(page.Results) != files) {
+			err = fmt.Errorf("there are %d results, with %+v", len(page.Results), page.Coverage)
+		}
+		return err
+	})
+	push(t, restored.Admin, "o/hit", "one")
+	requireSees(t, restored.Admin, "o/hit@one", "o/spared@two")
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,6 +40,8 @@ type BackupConfig struct {
 	Work string
 	// Verify reads what To already has, and replaces what is damaged.
 	Verify bool
+	// Salvage goes on past what is damaged in From. It is for restoring, when there is no better copy to wait for.
+	Salvage bool
 }
 
 // BackupResult describes a backup that is complete.
@@ -46,6 +49,8 @@ type BackupResult struct {
 	// AsOf is the time of its last entry.
 	AsOf  time.Time
 	Repos uint64
+	// Damaged names what Salvage went past.
+	Damaged []string
 	// These count what this run did.
 	Copied, CopiedBytes, Replaced, Removed int64
 }
@@ -172,15 +177,31 @@ func (c *copier) finish(ctx context.Context, h *history, earlier archive.Listing
 	if err != nil {
 		return err
 	}
-	mark := &wire.LogTail{Cluster: meta.Cluster, After: meta.Epoch, Parent: meta.Hash, Anchor: []*wire.Checkpoint{uploaded}, TimeMs: h.asOf.UnixMilli()}
+	// Without the catalog all the rest is of no use, so there is a spare that shares no object with it.
+	spare, err := h.checkpoint(ctx, c.To, c.earlierSpare(ctx, earlier))
+	if err != nil {
+		return err
+	}
+	mark := &wire.LogTail{Cluster: meta.Cluster, After: meta.Epoch, Parent: meta.Hash, Anchor: []*wire.Checkpoint{uploaded, spare}, TimeMs: h.asOf.UnixMilli()}
 	if err := archive.WriteTwice(ctx, c.To, archive.Backup, backupWriter, mark); err != nil {
 		return err
 	}
-	return c.prune(ctx, h, earlier)
+	return c.prune(ctx, h, earlier, slices.Collect(spare.Parts()))
+}
+
+// earlierSpare returns what can be used again of the last run's spare, or nil.
+func (c *copier) earlierSpare(ctx context.Context, earlier archive.Listing) *wire.Checkpoint {
+	mark, err := archive.ReadNewest(ctx, c.To, earlier)
+	if err != nil || len(mark.Anchor) < 2 || c.Verify {
+		return nil
+	}
+	spare := mark.Anchor[1]
+	spare.Files = slices.DeleteFunc(spare.Files, func(file *wire.CheckpointFile) bool { return !c.targetHasAll(file) })
+	return spare
 }
 
 // prune deletes by the collector's rule, so no later state of the cluster needs what it takes.
-func (c *copier) prune(ctx context.Context, h *history, earlier archive.Listing) error {
+func (c *copier) prune(ctx context.Context, h *history, earlier archive.Listing, keep []string) error {
 	// If a cluster was recovered into the target meanwhile, it is that cluster's to collect.
 	if _, err := claimTarget(ctx, c.To, h.Meta().Cluster.Id); err != nil {
 		return err
@@ -198,7 +219,7 @@ func (c *copier) prune(ctx context.Context, h *history, earlier archive.Listing)
 			dead = v.Collectable(name)
 			return nil
 		})
-		if dead && err == nil {
+		if dead && err == nil && !slices.Contains(keep, name) {
 			c.removed.Add(1)
 			deletes.Go(func() error { return c.To.Delete(ctx, name) })
 		}

@@ -58,8 +58,12 @@ func newCopier(config BackupConfig) *copier {
 }
 
 func (c *copier) result() *BackupResult {
+	var damaged []string
+	if c.Salvage {
+		damaged = slices.Sorted(maps.Keys(c.lacked))
+	}
 	return &BackupResult{
-		AsOf: c.asOf, Repos: c.repos,
+		Damaged: damaged, AsOf: c.asOf, Repos: c.repos,
 		Copied: c.copied.Load(), CopiedBytes: c.copiedBytes.Load(), Replaced: c.replaced.Load(), Removed: c.removed.Load(),
 	}
 }
@@ -93,9 +97,10 @@ func (c *copier) copyAll(ctx context.Context, h *history) (own *wire.Checkpoint,
 			return nil, err
 		}
 		c.verifying = false
-		if len(c.lacking) > 0 {
+		if len(c.lacking) > 0 && !c.Salvage {
 			return nil, c.judgeLacking()
 		}
+		maps.Copy(c.lacked, c.lacking)
 		if c.copied.Load() == before {
 			return own, nil
 		}
@@ -200,40 +205,40 @@ func checkerOf(v *state.View, name string, pending []*wire.Run) func([]byte) err
 	}
 }
 
+// copyObject replaces a damaged copy in the target only with a good one, as parts of it may be the last that are good.
 func (c *copier) copyObject(ctx context.Context, name string, check func([]byte) error) error {
-	read := func(store objstore.Store) ([]byte, error) {
-		data, err := store.Get(ctx, name, 0, -1)
-		if err != nil {
-			return nil, err
-		}
-		return data, check(data)
-	}
 	if c.targetHas(name) {
-		_, err := read(c.To)
-		if err := c.dropIfDamaged(ctx, name, err); !errors.Is(err, errDropped) {
+		data, err := c.To.Get(ctx, name, 0, -1)
+		if err == nil {
+			err = check(data)
+		}
+		if !c.noteReplacing(name, err) {
 			return err
 		}
 	}
-	data, err := read(c.From)
+	data, err := c.From.Get(ctx, name, 0, -1)
 	if err != nil {
 		return err
 	}
-	return c.put(ctx, name, data)
+	damage := check(data)
+	if damage != nil && !c.Salvage {
+		return damage
+	}
+	// Each slice and run has its own checksum, so a cluster can use those that are still good.
+	if err := c.put(ctx, name, data); err != nil {
+		return err
+	}
+	return damage
 }
 
-var errDropped = errors.New("the backup's copy was damaged")
-
-// dropIfDamaged takes the outcome of checking the target's copy. A damaged one is deleted, so that it can't pass for copied.
-func (c *copier) dropIfDamaged(ctx context.Context, name string, outcome error) error {
+// noteReplacing takes the outcome of checking the target's copy, and reports whether that is damaged.
+func (c *copier) noteReplacing(name string, outcome error) bool {
 	if !unusable(outcome) {
-		return outcome
+		return false
 	}
 	slog.Warn("the backup has a damaged object", "object", name, "reason", outcome)
 	c.replaced.Add(1)
-	if err := c.To.Delete(ctx, name); err != nil {
-		return err
-	}
-	return errDropped
+	return true
 }
 
 func (c *copier) put(ctx context.Context, name string, data []byte) error {
@@ -270,30 +275,31 @@ func (c *copier) copyCheckpoints(ctx context.Context, kept []*wire.Checkpoint) e
 
 // copyFile relies on EachPart: a file whose last part is in the target was checked whole.
 func (c *copier) copyFile(ctx context.Context, file *wire.CheckpointFile) error {
-	if !slices.ContainsFunc(file.Parts, func(name string) bool { return !c.targetHas(name) }) {
-		if !c.verifying || len(file.Parts) == 0 {
+	check := func(store objstore.Store) error {
+		return checkpoint.EachPart(ctx, store, file, func(int, []byte) error { return nil })
+	}
+	if c.targetHasAll(file) {
+		if !c.verifying {
 			return nil
 		}
-		err := checkpoint.EachPart(ctx, c.To, file, func(int, []byte) error { return nil })
-		if err := c.dropIfDamaged(ctx, file.Parts[len(file.Parts)-1], err); !errors.Is(err, errDropped) {
+		if err := check(c.To); !c.noteReplacing(file.ID(), err) {
 			return err
 		}
 	}
-	var written []string
-	err := checkpoint.EachPart(ctx, c.From, file, func(i int, part []byte) error {
-		written = append(written, file.Parts[i])
-		return c.To.PutAs(ctx, file.Parts[i], part)
-	})
-	if err == nil {
-		c.copied.Add(int64(len(written)))
-		c.copiedBytes.Add(int64(file.Size))
-		return nil
-	}
-	// These are unchecked, and the target may still have the last part from an earlier run.
-	for _, name := range written {
-		if failure := c.To.Delete(context.WithoutCancel(ctx), name); failure != nil {
-			return failure
+	// A part is unchecked as it is copied, and must not replace one that is good.
+	if slices.ContainsFunc(file.Parts, c.targetHas) {
+		if err := check(c.From); err != nil {
+			return err
 		}
 	}
+	err := checkpoint.EachPart(ctx, c.From, file, func(i int, part []byte) error { return c.To.PutAs(ctx, file.Parts[i], part) })
+	if err == nil {
+		c.copied.Add(int64(len(file.Parts)))
+		c.copiedBytes.Add(int64(file.Size))
+	}
 	return err
+}
+
+func (c *copier) targetHasAll(file *wire.CheckpointFile) bool {
+	return !slices.ContainsFunc(file.Parts, func(name string) bool { return !c.targetHas(name) })
 }

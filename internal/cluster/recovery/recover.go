@@ -69,7 +69,12 @@ func Prepare(ctx context.Context, config Config) (*Recovery, error) {
 	if err != nil {
 		return nil, err
 	}
-	disks = slices.DeleteFunc(disks, func(d disk) bool { return d.meta.Cluster.Id != id })
+	isOwn := func(d disk) bool { return d.meta.Cluster.Id == id }
+	if len(disks) > 0 && config.Cluster == "" && !slices.ContainsFunc(disks, isOwn) {
+		return nil, fmt.Errorf("%s is of the cluster %s, but the store holds %s; check --data and --store, or insist with --cluster %[3]s",
+			disks[0].path, disks[0].meta.Cluster.Id, id)
+	}
+	disks = slices.DeleteFunc(disks, func(d disk) bool { return !isOwn(d) })
 	if len(disks) > 0 {
 		r.reached = max(r.reached, disks[0].meta.Epoch)
 	}

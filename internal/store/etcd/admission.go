@@ -65,7 +65,7 @@ func judge(self state, others []state) (verdict, error) {
 		return 0, errors.New("a member with a longer log starts first")
 	}
 	if self.Tail == (tail{}) && slices.ContainsFunc(others, func(s state) bool { return s.Tail.used() }) {
-		return 0, errors.New("two members have lost their disks, so acknowledged writes may be gone; --unchecked accepts that")
+		return 0, errors.New("two members have lost their disks, so acknowledged writes may be gone; --unchecked accepts that, or `spur recover` goes on from the object store")
 	}
 	return elect, nil
 }

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"sync/atomic"
 	"time"
 
@@ -196,10 +197,17 @@ func (s *dirStore) listFolder(ctx context.Context, i uint64, each func(name stri
 	return nil
 }
 
+// temporaryName is a dot, an object's name, and the digits that renameio adds.
+var temporaryName = regexp.MustCompile(`^\.[\w-]+\.[\w-]+\.\d+\.[a-z2-7]{16}\d+$`)
+
 // removeAbandoned removes what crashed writers left. What it can't remove waits for its next call.
 func (s *dirStore) removeAbandoned() {
 	entries, _ := os.ReadDir(s.temporary())
 	for _, entry := range entries {
+		// The folder may have been someone's own before it was named as a store.
+		if !temporaryName.MatchString(entry.Name()) {
+			continue
+		}
 		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > abandonedAfter {
 			_ = os.Remove(filepath.Join(s.temporary(), entry.Name()))
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/renameio/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -14,10 +15,17 @@ import (
 func TestOpenDirKeepsObjectsAndRemovesOnlyAbandonedWrites(t *testing.T) {
 	root := t.TempDir()
 	kept := put(t, openDir(t, root), "c", []byte("x"))
-	abandoned, underWay := filepath.Join(root, "tmp", "abandoned"), filepath.Join(root, "tmp", "under-way")
-	require.NoError(t, os.WriteFile(abandoned, nil, 0o600))
-	require.NoError(t, os.WriteFile(underWay, nil, 0o600))
-	require.NoError(t, os.Chtimes(abandoned, time.Time{}, time.Now().Add(-time.Hour)))
+	begin := func() string {
+		file, err := renameio.TempFile(filepath.Join(root, "tmp"), objstore.NewName("c", "test", 7))
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+		return file.Name()
+	}
+	abandoned, underWay, someones := begin(), begin(), filepath.Join(root, "tmp", "notes.txt")
+	require.NoError(t, os.WriteFile(someones, nil, 0o600))
+	for _, old := range []string{abandoned, someones} {
+		require.NoError(t, os.Chtimes(old, time.Time{}, time.Now().Add(-time.Hour)))
+	}
 
 	var names []string
 	require.NoError(t, openDir(t, root).List(t.Context(), func(name string) error {
@@ -27,6 +35,7 @@ func TestOpenDirKeepsObjectsAndRemovesOnlyAbandonedWrites(t *testing.T) {
 	require.Equal(t, []string{kept}, names)
 	require.NoFileExists(t, abandoned)
 	require.FileExists(t, underWay)
+	require.FileExists(t, someones)
 }
 
 func TestFolderThatIsNotMountedIsNeitherCreatedNorTakenForEmpty(t *testing.T) {
