@@ -47,3 +47,17 @@ can't heal it.
 - The first version gave up a whole shard for any lost file but a segment. A path index holds nothing of its own, and a checkpoint
   can't hold repositories newer than itself, so both cases were narrowed.
 - Lost locations could be rebuilt from the trees, with no loss at all. That means reading every tree, and wasn't built.
+
+## What damage costs a search
+
+Damaged repositories ride on the list that a search already sends to shards for embargoes. Measured on the catalog's `Begin` alone, with public repositories, as the
+mean of 20 calls on a busy 32-vCPU VM:
+
+| Damaged | No scope | With `repo:` | Bytes sent to each shard process, no scope |
+|---|---|---|---|
+| 0 | 0.007 ms | 0.015 ms | 24 |
+| 1,000 | 4.7 ms | 0.04 ms | 1,901 |
+| 100,000 | 25 ms | 6.4 ms | 283,520 |
+
+That is fine for lost bundles. A large segment of a full-size shard, lost in the store and on both replicas, would damage millions, and peak load couldn't
+be served until they were healed. The remedy would be for shard processes to keep the set themselves, beside the access table.

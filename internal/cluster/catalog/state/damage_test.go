@@ -1,0 +1,106 @@
+package state
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// replace accepts a push that replaces all of o/r, and returns its seq.
+func (h *history) replace(commit string) uint64 {
+	before := h.repo("o/r")
+	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_Accept{Accept: &wire.Accept{
+		Name: before.Name, Repo: before.Id, PushNumber: before.Acknowledged.Number, Commit: &wire.Commit{Id: commit}, Replaces: true,
+	}}})
+	return h.Meta().LastPush
+}
+
+func (h *history) lose(seq uint64, repo uint32) {
+	h.write(&wire.Batch{LostPushes: []*wire.LostPush{{Seq: seq, Repo: repo}}})
+}
+
+func (h *history) view(f func(*View)) {
+	require.NoError(h.t, h.Read(func(v *View) error { f(v); return nil }))
+}
+
+func (h *history) lastUpdate() (u *wire.Update) {
+	h.view(func(v *View) {
+		updates, err := v.Updates(v.meta.Epoch - 1)
+		require.NoError(h.t, err)
+		u = updates[0]
+	})
+	return u
+}
+
+func TestOnlyAReplacingPushFromAfterTheLossHeals(t *testing.T) {
+	dir := t.TempDir()
+	h := openAt(t, dir)
+	h.write(&wire.Batch{Cluster: &wire.Cluster{Id: "example", Shards: 16, Replicas: 1}}, setReaders("o/r", "user:u"))
+	damaged := func(snapshot uint64) bool {
+		resp := h.begin("u", "word", snapshot)
+		require.Equal(t, len(resp.Damaged) > 0, resp.View.Withholds(1))
+		return len(resp.Damaged) > 0
+	}
+	lost := h.push("o/r", "c1", 0)
+	early := h.replace("c2")
+	h.lose(lost, 1)
+	h.publish(lost)
+	h.publish(early)
+	require.True(t, damaged(0), "shards may leave out that push too")
+	require.Empty(t, h.begin("stranger", "word", 0).Damaged)
+
+	change := h.push("o/r", "c3", 0)
+	require.Empty(t, h.lastUpdate().Accepted[0].Shards, "a change may lean on what was lost")
+	healing := h.replace("c3")
+	h.write(&wire.Batch{Publish: []uint64{change, healing}})
+	require.Equal(t, []uint64{change}, h.lastUpdate().Published, "shards can drop only what earlier entries published")
+	before := h.Meta().Epoch
+	h.publish(healing)
+	require.Equal(t, []uint32{1}, h.lastUpdate().Cleared)
+
+	require.NoError(t, h.Close())
+	h = openAt(t, dir)
+	require.False(t, damaged(0))
+	require.True(t, damaged(before))
+	h.lose(lost, 1)
+	require.False(t, damaged(0), "a replica that replays the log reports the same loss again")
+	h.lose(healing, 1)
+	require.True(t, damaged(0))
+}
+
+func TestAPushOfADeletedRepositoryCanBeGivenUp(t *testing.T) {
+	h := newHistory(t)
+	first, second := h.push("o/r", "c1", 0), h.push("o/r", "c2", 0)
+	h.write(&wire.Batch{Publish: []uint64{first, second}})
+	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_DeleteRepo{DeleteRepo: &wire.DeleteRepo{Name: "o/r"}}})
+	lost := []*wire.LostPush{{Seq: first, Repo: 1}, {Seq: second, Repo: 1}}
+	h.write(&wire.Batch{LostPushes: lost})
+	h.view(func(v *View) {
+		require.Equal(t, []uint64{first, second}, v.GetCheckpoints(&wire.GetCheckpointsRequest{Unreadable: lost}).GivenUp)
+		require.NotZero(t, v.damageRow(1).HealedEpoch)
+		count, _ := v.DamagedRepos()
+		require.Zero(t, count)
+	})
+}
+
+func TestRenewalLastsUntilNoKeptCheckpointHasTheBadFile(t *testing.T) {
+	h := newHistory(t)
+	shard, parent := uint32(3), ""
+	commit := func(part string) (renewal *wire.Renewal) {
+		c := &wire.Checkpoint{Id: fmt.Sprint(h.Meta().Epoch), Parent: parent, Epoch: h.Meta().Epoch, Files: []*wire.CheckpointFile{{Parts: []string{part}}}}
+		parent = c.Id
+		h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: &wire.CommitCheckpoint{Shard: &shard, Checkpoint: c}}})
+		h.view(func(v *View) { renewal = v.Renewal(&shard) })
+		return renewal
+	}
+	commit("bad")
+	why := &wire.RenewCheckpoints{Shards: []uint32{shard}, BadFiles: []string{"bad", "collected long ago"}}
+	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_RenewCheckpoints{RenewCheckpoints: why}})
+	require.Equal(t, []string{"bad"}, commit("bad").BadFiles, "this upload began before the report")
+	require.Equal(t, []uint32{shard}, h.lastUpdate().Renew)
+	require.NotNil(t, commit("good"))
+	require.Nil(t, commit("good"))
+}
