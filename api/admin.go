@@ -17,9 +17,18 @@ type RevokeRequest struct {
 	User  string `json:"user,omitempty"`
 }
 
+// SignedIn, among a repository's readers, stands for every user.
+const SignedIn = "user:*"
+
 // Team is the body of PUT /api/v1/teams/{name}.
 type Team struct {
 	Members []string `json:"members"`
+}
+
+// TeamPatch is the body of PATCH /api/v1/teams/{name}. Other members stay as they are.
+type TeamPatch struct {
+	Add    []string `json:"add,omitempty"`
+	Remove []string `json:"remove,omitempty"`
 }
 
 // TeamState is the answer of GET /api/v1/teams/{name}.

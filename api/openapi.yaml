@@ -200,6 +200,14 @@ paths:
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Team"}}}
       responses: *changed
+    patch:
+      operationId: patchTeam
+      summary: Add and remove members
+      security: [{admin: []}]
+      parameters: *preconditions
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/TeamPatch"}}}
+      responses: *changed
 
   /api/v1/tokens:
     post:
@@ -586,6 +594,9 @@ components:
     Team:
       type: object
       properties: {members: {$ref: "#/components/schemas/Strings"}}
+    TeamPatch:
+      type: object
+      properties: {add: {$ref: "#/components/schemas/Strings"}, remove: {$ref: "#/components/schemas/Strings"}}
     TeamState:
       type: object
       required: [name, members, version]

@@ -57,6 +57,11 @@ func (c *Client) PutTeam(ctx context.Context, name string, members []string) err
 	return c.do(ctx, request{method: http.MethodPut, path: "teams/" + name}, api.Team{Members: members})
 }
 
+// PatchTeam adds and removes members of a team, and creates it if need be.
+func (c *Client) PatchTeam(ctx context.Context, name string, patch api.TeamPatch) error {
+	return c.do(ctx, request{method: http.MethodPatch, path: "teams/" + name}, patch)
+}
+
 // CreateToken makes a token that reads as the given user.
 func (c *Client) CreateToken(ctx context.Context, token api.TokenRequest) (*api.Token, error) {
 	return call[api.Token](ctx, c, request{method: http.MethodPost, path: "tokens"}, token)

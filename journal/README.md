@@ -12,6 +12,7 @@ Each entry is one design decision: the problem, the options and their numbers, a
 | [begin-read](begin-read.md) | Whether a search begins with a read of etcd or a lease |
 | [etcd-rejoin](etcd-rejoin.md) | How an etcd member returns when its disk can't be trusted |
 | [catalog-at-full-size](catalog-at-full-size.md) | What the catalog needed for 40 M repositories |
+| [catalog-with-age](catalog-with-age.md) | How teams, late pages, ids and horizons stay bounded |
 | **The index** | |
 | [index-layout](index-layout.md) | Which grams are indexed, and what a posting points to |
 | [block-compression](block-compression.md) | How 2 KB blocks of text are compressed |

@@ -16,11 +16,12 @@ const (
 
 // Requests other than pushes.
 const (
-	// RequestBytes holds the longest blob list. The next three keep a command within one log entry.
+	// RequestBytes holds the longest blob list. The next two keep a command within one log entry.
 	RequestBytes = 8 << 20
 	CommandBytes = 500 << 10
 	Readers      = 10_000
-	TeamMembers  = 50_000
+	// TeamMembers keeps the entry that makes a whole team to about a second.
+	TeamMembers = 200_000
 	// HeaderBytes holds a GET search with the longest query and cursor.
 	HeaderBytes = 256 << 10
 	// TokenLife is the longest that a user's token may last.

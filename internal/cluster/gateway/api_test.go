@@ -140,7 +140,7 @@ func TestBadRequests(t *testing.T) {
 		api.CodeTooLarge: {
 			{"POST search", strings.Repeat(" ", limits.RequestBytes+1)},
 			{"PUT repos/o/r", `{"readers": [` + list("user:u", limits.Readers+1) + `]}`},
-			{"PUT teams/t", `{"members": [` + strings.Join(longNames, ",") + `]}`},
+			{"PATCH teams/t", `{"add": [` + strings.Join(longNames, ",") + `]}`},
 			{"POST blobs/missing", `{"blobs": [` + list(blob.Empty.String(), api.MaxBlobList+1) + `]}`},
 		},
 	} {

@@ -108,6 +108,7 @@ var routes = []route{
 	{"DELETE /api/v1/repos/{name...}", adminToken, (*Server).deleteRepo},
 	{"GET /api/v1/teams/{name...}", adminReader, (*Server).getTeam},
 	{"PUT /api/v1/teams/{name...}", adminToken, (*Server).putTeam},
+	{"PATCH /api/v1/teams/{name...}", adminToken, (*Server).patchTeam},
 	{"POST /api/v1/tokens", adminToken, (*Server).createToken},
 	{"DELETE /api/v1/tokens", adminToken, (*Server).revokeTokens},
 

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/limits"
 	"github.com/spur-search/spur/internal/wire"
@@ -57,7 +58,7 @@ func describe(row *wire.Repo, caller *wire.Credentials) api.Repo {
 		AcknowledgedCommit: row.Acknowledged.GetId(), IndexedCommit: row.Indexed.GetId(),
 	}
 	if caller.Admin {
-		repo.Readers, repo.Source, repo.Version = row.Readers, row.Source, formatVersion(row.Version)
+		repo.Readers, repo.Source, repo.Version = replaceReader(row.Readers, state.SignedIn, api.SignedIn), row.Source, formatVersion(row.Version)
 	}
 	return repo
 }
@@ -133,6 +134,7 @@ func (s *Server) setRepo(c *call, create bool, patch api.RepoPatch) (err error) 
 		if set.Readers.Principals, err = nameSet(*patch.Readers, "readers", limits.Readers, checkPrincipal); err != nil {
 			return err
 		}
+		set.Readers.Principals = replaceReader(set.Readers.Principals, api.SignedIn, state.SignedIn)
 	}
 	return s.change(c, &wire.Command{Kind: &wire.Command_SetRepo{SetRepo: set}})
 }
@@ -147,6 +149,15 @@ func (s *Server) deleteRepo(c *call) error {
 		return err
 	}
 	return s.submit(c, &wire.Command{Kind: &wire.Command_DeleteRepo{DeleteRepo: &wire.DeleteRepo{Name: name}}, Precondition: required}, nothing)
+}
+
+// replaceReader translates the name for everyone who is signed in. The catalog has one of its
+// own, so that an api.SignedIn that was stored when it meant nothing grants nothing.
+func replaceReader(readers []string, from, to string) []string {
+	if i := slices.Index(readers, from); i >= 0 {
+		readers[i] = to
+	}
+	return readers
 }
 
 func checkPrincipal(principal string) error {

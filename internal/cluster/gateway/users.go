@@ -20,37 +20,6 @@ const (
 
 func checkUser(name string) error { return limits.CheckName("a user's name", name) }
 
-func (s *Server) getTeam(c *call) error {
-	name := c.r.PathValue("name")
-	if err := limits.CheckName("a team's name", name); err != nil {
-		return err
-	}
-	ctx, cancel := c.briefly()
-	defer cancel()
-	found, err := s.cfg.Catalog.GetTeam(ctx, &wire.GetTeamRequest{Name: name})
-	if err != nil {
-		return err
-	}
-	if found.Team == nil {
-		return api.Errorf(api.CodeNotFound, "Check the name, or create the team with PUT.", "there is no team %q", name)
-	}
-	team := api.TeamState{Name: name, Members: found.Team.Members, Version: formatVersion(found.Team.Version)}
-	c.setETag(team.Version)
-	return c.answer(team)
-}
-
-func (s *Server) putTeam(c *call) (err error) {
-	var team api.Team
-	set := &wire.SetTeam{Name: c.r.PathValue("name")}
-	if err := cmp.Or(limits.CheckName("a team's name", set.Name), c.decode(&team)); err != nil {
-		return err
-	}
-	if set.Members, err = nameSet(team.Members, "members", limits.TeamMembers, checkUser); err != nil {
-		return err
-	}
-	return s.change(c, &wire.Command{Kind: &wire.Command_SetTeam{SetTeam: set}})
-}
-
 func (s *Server) createToken(c *call) error {
 	var req api.TokenRequest
 	if err := c.decode(&req); err != nil {

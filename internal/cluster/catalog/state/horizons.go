@@ -12,6 +12,7 @@ const (
 	choreUnlist       // end one use of a reader list
 	choreRelease      // end one hold on an object
 	choreForgetDamage // drop a repository's damage, if it is still healed
+	choreSet          // write an empty row
 )
 
 // later queues a chore for when the horizon of that table reaches this epoch.
@@ -28,7 +29,8 @@ func (t *txn) moveHorizons() {
 		return
 	}
 	// The leader couldn't know of pushes accepted in this very entry, so the limit is applied here.
-	if horizon := t.pushes.oldestLean(min(t.batch.SnapshotHorizon, m.Visible)); horizon > m.SnapshotHorizon {
+	wanted := t.pushes.oldestLean(min(t.batch.SnapshotHorizon, m.Visible))
+	if horizon := t.reach(tableAtHorizon, m.SnapshotHorizon, wanted); horizon > m.SnapshotHorizon {
 		from := m.SnapshotHorizon
 		m.SnapshotHorizon = horizon
 		t.doChores(tableAtHorizon, from, horizon)
@@ -41,6 +43,7 @@ func (t *txn) moveHorizons() {
 	for shard := range m.Cluster.GetShards() {
 		floor = min(floor, t.floors[shard])
 	}
+	floor = t.reach(tableUpdate, m.LogFloor, t.reach(tableAtFloor, m.LogFloor, floor))
 	if floor > m.LogFloor {
 		t.doChores(tableAtFloor, m.LogFloor, floor)
 		for k := range t.between(in(tableUpdate).epoch(m.LogFloor+1), in(tableUpdate).epoch(floor+1)) {
@@ -48,6 +51,26 @@ func (t *txn) moveHorizons() {
 		}
 		m.LogFloor = floor
 	}
+}
+
+// maxStep is how many rows a horizon passes in one entry: about two seconds of peak
+// traffic, in some tens of milliseconds. One that was held back catches up in many steps.
+const maxStep = 8192
+
+// reach returns how far a horizon may move towards an epoch, given a table whose keys begin with epochs.
+// It passes whole entries, and at least one.
+func (t *txn) reach(table byte, from, wanted uint64) uint64 {
+	if !t.since(2) || wanted <= from {
+		return wanted
+	}
+	rows := 0
+	for k := range t.between(in(table).epoch(from+1), in(table).epoch(wanted+1)) {
+		rows++
+		if rows == maxStep {
+			return binary.BigEndian.Uint64(k[1:])
+		}
+	}
+	return wanted
 }
 
 // doChores does the chores of the epochs in (after, through].
@@ -65,6 +88,8 @@ func (t *txn) doChores(table byte, after, through uint64) {
 			t.unlist(target)
 		case choreRelease:
 			t.release(target)
+		case choreSet:
+			t.set(target, nil)
 		case choreForgetDamage:
 			t.forgetDamage(target, through)
 		}

@@ -3,7 +3,6 @@ package state
 import (
 	"cmp"
 	"iter"
-	"maps"
 	"slices"
 	"time"
 
@@ -17,16 +16,23 @@ const (
 	maxBehind    = 100
 )
 
-// waiting yields the repository of every push that a snapshot lacks, and since when it has waited.
+// waiting yields, once, each repository that has a push that a snapshot lacks, and since when the oldest has waited.
 func (v *View) waiting(epoch uint64) iter.Seq2[uint32, time.Time] {
 	return func(yield func(uint32, time.Time) bool) {
-		for repo, queue := range v.backlog.byRepo {
-			if !yield(repo, queue[0].Since) {
+		yielded := map[uint32]bool{} // of those that also have a pending push
+		for _, push := range v.backlog.publishedAfter(epoch) {
+			if push.before > epoch {
+				continue
+			}
+			if len(v.backlog.byRepo[push.repo]) > 0 {
+				yielded[push.repo] = true
+			}
+			if !yield(push.repo, push.since) {
 				return
 			}
 		}
-		for _, push := range v.backlog.publishedAfter(epoch) {
-			if !yield(push.repo, push.since) {
+		for repo, queue := range v.backlog.byRepo {
+			if !yielded[repo] && !yield(repo, queue[0].Since) {
 				return
 			}
 		}
@@ -40,36 +46,73 @@ func (v *View) Lag(at time.Time) *wire.Lag {
 
 // lag counts a repository that is withheld however young its push is, as the answer has nothing of it.
 func (s *scope) lag(at time.Time) *wire.Lag {
-	ages := map[uint32]time.Duration{}
+	lag := &wire.Lag{}
+	var worst furthestBehind
 	for repo, since := range s.waiting(s.content) {
 		age := max(at.Sub(since), time.Millisecond)
-		if (age > lagThreshold || s.withholds(repo)) && age > ages[repo] && s.concerns(repo) {
-			ages[repo] = age
+		if (age > lagThreshold || s.withholds(repo)) && s.concerns(repo) {
+			lag.Repos++
+			worst.add(behind{repo, age})
 		}
 	}
-	repos := slices.SortedFunc(maps.Keys(ages), func(a, b uint32) int { return cmp.Or(cmp.Compare(ages[b], ages[a]), cmp.Compare(a, b)) })
-	lag := &wire.Lag{Repos: uint32(len(repos))}
-	for _, id := range repos[:min(len(repos), maxBehind)] {
-		repo := cmp.Or(s.Repo(id, s.access), s.Repo(id, now))
-		lag.Behind = append(lag.Behind, &wire.Behind{Repo: repo.GetName(), Seconds: ages[id].Seconds()})
+	for _, b := range worst.cut() {
+		repo := s.Repo(b.repo, s.access)
+		if repo == nil {
+			repo = s.Repo(b.repo, now)
+		}
+		lag.Behind = append(lag.Behind, &wire.Behind{Repo: repo.GetName(), Seconds: b.age.Seconds()})
 	}
 	return lag
 }
 
+type behind struct {
+	repo uint32
+	age  time.Duration
+}
+
+func (a behind) compare(b behind) int {
+	return cmp.Or(cmp.Compare(b.age, a.age), cmp.Compare(a.repo, b.repo))
+}
+
+// furthestBehind keeps the first maxBehind of what it is given. A late page may have 100,000 to choose from.
+type furthestBehind struct {
+	list []behind
+	// full says that list begins with maxBehind sorted entries.
+	full bool
+}
+
+func (f *furthestBehind) add(b behind) {
+	if f.full && b.compare(f.list[maxBehind-1]) > 0 {
+		return
+	}
+	f.list = append(f.list, b)
+	if len(f.list) == 2*maxBehind {
+		f.list, f.full = f.cut(), true
+	}
+}
+
+func (f *furthestBehind) cut() []behind {
+	slices.SortFunc(f.list, behind.compare)
+	return f.list[:min(len(f.list), maxBehind)]
+}
+
 // concerns reports whether the caller can read a repository that the query's names don't rule out.
 func (s *scope) concerns(repo uint32) bool {
-	if !s.mayKnow(repo) {
-		return false
-	}
-	if s.query == nil {
-		return true
-	}
-	owner := s.table.Owner(cmp.Or(s.table.Word(repo, s.content), s.wordOfNew(repo)))
+	return (!s.hasNames || s.namesAllow(repo)) && s.mayKnow(repo)
+}
+
+func (s *scope) namesAllow(repo uint32) bool {
 	return query.No != s.query.Eval(func(i int) query.Tri {
-		switch kind := s.query.Terms[i].Kind; {
-		case kind != query.Repo && kind != query.Org:
+		term, matches := &s.terms[i], false
+		switch s.query.Terms[i].Kind {
+		case query.Repo:
+			matches = term.id == repo || term.newer == repo
+		case query.Org:
+			matches = term.id == s.ownerOf(repo)
+		default:
 			return query.Maybe
-		case kind == query.Repo && (s.terms[i].id == repo || s.terms[i].newer == repo), kind == query.Org && s.terms[i].id == owner:
+		}
+		if matches {
 			return query.Yes
 		}
 		return query.No

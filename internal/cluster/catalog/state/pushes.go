@@ -24,12 +24,16 @@ type published struct {
 	repo  uint32
 	epoch uint64
 	since time.Time
+	// before is the epoch that published the repository's push before it, or 0 if the horizon has passed that.
+	before uint64
 }
 
 // pushes indexes the rows of recent pushes.
 type pushes struct {
 	backlog
 	bySeq map[uint64]*Pending
+	// lastPublished holds, by repository, the epoch of its last entry in published.
+	lastPublished map[uint32]uint64
 }
 
 // backlog is what readers need of them. Its slices only lose their starts and grow, so copies can share them.
@@ -42,7 +46,7 @@ type backlog struct {
 }
 
 func newPushes() pushes {
-	return pushes{bySeq: map[uint64]*Pending{}, backlog: backlog{byRepo: map[uint32][]*Pending{}}}
+	return pushes{bySeq: map[uint64]*Pending{}, lastPublished: map[uint32]uint64{}, backlog: backlog{byRepo: map[uint32][]*Pending{}}}
 }
 
 func (p *pushes) add(r *rows, row *wire.PushRow, since time.Time) {
@@ -93,10 +97,25 @@ func (p *backlog) publishedAfter(epoch uint64) []published {
 	return p.published[i:]
 }
 
-func (p *pushes) forget(horizon uint64) { p.published = p.publishedAfter(horizon) }
+// notePublished is called in the order of publication.
+func (p *pushes) notePublished(push published) {
+	push.before, p.lastPublished[push.repo] = p.lastPublished[push.repo], push.epoch
+	p.published = append(p.published, push)
+}
+
+func (p *pushes) forget(horizon uint64) {
+	kept := p.publishedAfter(horizon)
+	for _, push := range p.published[:len(p.published)-len(kept)] {
+		if p.lastPublished[push.repo] == push.epoch {
+			delete(p.lastPublished, push.repo)
+		}
+	}
+	p.published = kept
+}
 
 func (s *State) loadPushes(r *rows) {
 	opened := time.Now()
+	var done []published
 	for _, value := range r.under(in(tablePush)) {
 		row := &wire.PushRow{}
 		r.decode(value, row)
@@ -105,10 +124,13 @@ func (s *State) loadPushes(r *rows) {
 		if row.PublishedEpoch == 0 {
 			s.pushes.add(r, row, since)
 		} else {
-			s.pushes.published = append(s.pushes.published, published{row.Push.Repo, row.PublishedEpoch, since})
+			done = append(done, published{repo: row.Push.Repo, epoch: row.PublishedEpoch, since: since})
 		}
 	}
-	slices.SortStableFunc(s.pushes.published, func(a, b published) int { return cmp.Compare(a.epoch, b.epoch) })
+	slices.SortStableFunc(done, func(a, b published) int { return cmp.Compare(a.epoch, b.epoch) })
+	for _, push := range done {
+		s.pushes.notePublished(push)
+	}
 }
 
 // Pending returns each repository's pending pushes, oldest first, in no order of repositories.
@@ -212,7 +234,7 @@ func (t *txn) publish(seq uint64) {
 	t.settle(push)
 	t.put(pushKey(seq), &wire.PushRow{Push: &wire.Push{Repo: repo.Id}, AcceptedMs: push.AcceptedMs, PublishedEpoch: t.meta.Epoch})
 	t.later(tableAtHorizon, choreDelete, pushKey(seq))
-	t.pushes.published = append(t.pushes.published, published{repo.Id, t.meta.Epoch, push.Since})
+	t.pushes.notePublished(published{repo: repo.Id, epoch: t.meta.Epoch, since: push.Since})
 	t.update.Published = append(t.update.Published, seq)
 }
 

@@ -52,7 +52,8 @@ func errNoRepo(name string) *api.Error {
 
 // checkRoom refuses a change that might need an id when there is none left.
 func (t *txn) checkRoom() *api.Error {
-	if t.meta.LastRepo == math.MaxUint32 || max(t.meta.LastOwner, t.meta.LastList) == access.MaxID {
+	noList := t.meta.LastList == access.MaxID && t.holdsOnly(in(tableFreeList), in(tableFreeList).end())
+	if t.meta.LastRepo == math.MaxUint32 || t.meta.LastOwner == access.MaxID || noList {
 		return api.Errorf(api.CodeTooLarge, "Push the repositories to a new cluster.", "the cluster has used up its ids")
 	}
 	return nil

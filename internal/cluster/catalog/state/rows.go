@@ -19,6 +19,10 @@ const (
 	tableUserTeams  = 'u' // versioned
 	tableAudience   = 'a' // versioned
 	tableHistory    = 'h'
+	tableMembership = 'M' // versioned
+	tableMember     = 'T'
+	tableDraft      = 'd'
+	tableFreeList   = 'F'
 	tableEmbargo    = 'e'
 	tableTrail      = 'z'
 	tableTeam       = 't'

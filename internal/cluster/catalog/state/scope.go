@@ -27,6 +27,8 @@ type scope struct {
 
 	query *query.Query // nil if there is none
 	terms []namedTerm  // by term
+	// hasNames says that the query has a repo: or org: term.
+	hasNames bool
 }
 
 // namedTerm is what a repo: or org: term stands for.
@@ -72,6 +74,15 @@ func (s *scope) wordOfNew(repo uint32) access.Word {
 	return s.table.Word(repo, now)
 }
 
+// ownerOf returns a repository's owner at the snapshot, or if it is newer, since.
+func (s *scope) ownerOf(repo uint32) uint32 {
+	word := s.table.Word(repo, s.content)
+	if word == 0 {
+		word = s.wordOfNew(repo)
+	}
+	return s.table.Owner(word)
+}
+
 func (s *scope) withholds(repo uint32) bool {
 	_, found := slices.BinarySearch(s.withheld, repo)
 	return found
@@ -82,6 +93,7 @@ func (s *scope) resolve(q *query.Query) {
 	s.query, s.terms = q, make([]namedTerm, len(q.Terms))
 	for i, term := range q.Terms {
 		named := &s.terms[i]
+		s.hasNames = s.hasNames || term.Kind == query.Org || term.Kind == query.Repo
 		switch term.Kind {
 		case query.Org:
 			repos, few := s.ownerRepos(term.Name, maxScopedOwner)
@@ -130,7 +142,7 @@ func (s *scope) absent() (terms []uint32) {
 // hasNewRepo reports whether an owner has a readable repository whose first push the snapshot lacks.
 func (s *scope) hasNewRepo(owner uint32) bool {
 	for repo := range s.waiting(s.content) {
-		if s.mayKnow(repo) && s.table.Owner(s.wordOfNew(repo)) == owner {
+		if s.mayKnow(repo) && s.ownerOf(repo) == owner {
 			return true
 		}
 	}

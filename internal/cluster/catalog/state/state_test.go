@@ -26,17 +26,17 @@ var dawn = time.Unix(1e9, 0)
 // history is a State whose entries are visible at once.
 type history struct {
 	*State
-	t *testing.T
+	t testing.TB
 }
 
-func openAt(t *testing.T, dir string) *history {
+func openAt(t testing.TB, dir string) *history {
 	s, err := Open(vfs.Default, dir)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, s.Close()) })
 	return &history{State: s, t: t}
 }
 
-func newHistory(t *testing.T) *history {
+func newHistory(t testing.TB) *history {
 	h := openAt(t, t.TempDir())
 	h.write(&wire.Batch{Cluster: &wire.Cluster{Id: "example", Shards: 16, Replicas: 1}})
 	return h

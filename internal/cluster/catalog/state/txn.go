@@ -110,6 +110,10 @@ func (t *txn) command(cmd *wire.Command, result *wire.Result) *api.Error {
 		return t.deleteRepo(kind.DeleteRepo.Name, cmd.Precondition)
 	case *wire.Command_SetTeam:
 		return t.setTeam(kind.SetTeam, cmd.Precondition, result)
+	case *wire.Command_ChangeTeam:
+		return t.changeTeam(kind.ChangeTeam, cmd.Precondition, result)
+	case *wire.Command_DraftTeam:
+		t.draftTeam(kind.DraftTeam)
 	case *wire.Command_AddToken:
 		t.addToken(kind.AddToken)
 	case *wire.Command_RevokeTokens:

@@ -50,7 +50,9 @@ func (t *txn) overtaken(cmd *wire.Command) bool {
 		repo := t.repoNamed(kind.DeleteRepo.Name)
 		return t.nameChanged(kind.DeleteRepo.Name, since) || max(epochOf(repo.GetVersion()), repo.GetPushed()) > since
 	case *wire.Command_SetTeam:
-		return epochOf(t.Team(kind.SetTeam.Name).GetVersion()) > since
+		return epochOf(t.teamRow(kind.SetTeam.Name).GetVersion()) > since
+	case *wire.Command_ChangeTeam:
+		return epochOf(t.teamRow(kind.ChangeTeam.Name).GetVersion()) > since
 	case *wire.Command_Drain:
 		return t.meta.MapEpoch > since
 	case *wire.Command_Accept:

@@ -1,0 +1,158 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// BenchmarkLatePage begins a page whose snapshot is five minutes of peak traffic old.
+func BenchmarkLatePage(b *testing.B) {
+	const repos, perEntry, entries = 100_000, 1000, 150
+	h := newHistory(b)
+	for first := 0; first < repos; first += perEntry {
+		var commands []*wire.Command
+		for i := range perEntry {
+			commands = append(commands, setPublic(fmt.Sprintf("o%d/r", first+i), true))
+		}
+		h.write(&wire.Batch{}, commands...)
+	}
+	snapshot := h.Meta().Epoch
+	for entry := range entries {
+		var commands []*wire.Command
+		var seqs []uint64
+		for i := range perEntry {
+			n := entry*perEntry + i
+			accept := &wire.Accept{Repo: uint32(n%repos + 1), PushNumber: uint64(n / repos), Commit: &wire.Commit{Id: fmt.Sprint(n)}}
+			commands, seqs = append(commands, &wire.Command{Kind: &wire.Command_Accept{Accept: accept}}), append(seqs, uint64(n+1))
+		}
+		h.write(&wire.Batch{Publish: seqs}, commands...)
+	}
+	for text, behind := range map[string]uint32{"needle": repos, "needle repo:o7/r": 1} {
+		b.Run(text, func(b *testing.B) {
+			q, err := query.Parse(text)
+			require.NoError(b, err)
+			for b.Loop() {
+				require.NoError(b, h.Read(func(v *View) error {
+					resp, err := v.Begin(&wire.BeginRequest{Query: text, Snapshot: snapshot}, q, dawn.Add(time.Minute))
+					require.Equal(b, behind, resp.GetLag().GetRepos())
+					return err
+				}))
+			}
+		})
+	}
+}
+
+// BenchmarkManyTeams puts 5,000 people in each of 200 teams, and reports the size of the rows.
+func BenchmarkManyTeams(b *testing.B) {
+	for b.Loop() {
+		h := newHistory(b)
+		for team := range 200 {
+			h.write(&wire.Batch{}, setTeam(fmt.Sprint("acme/team-", team), people(0, 5000)...))
+		}
+		h.write(&wire.Batch{}, setReaders("o/r", "team:acme/team-7"))
+		began := time.Now()
+		for range 1000 {
+			require.True(b, h.canRead(people(0, 1)[0], "o/r"))
+		}
+		b.ReportMetric(float64(time.Since(began).Microseconds())/1000, "µs/begin")
+		size := 0
+		require.NoError(b, h.Read(func(v *View) error {
+			for k, value := range v.between(nil, nil) {
+				size += len(k) + len(value)
+			}
+			return nil
+		}))
+		b.ReportMetric(float64(size)/1e6, "MB")
+	}
+}
+
+func people(first, end int) (names []string) {
+	for i := first; i < end; i++ {
+		names = append(names, fmt.Sprintf("user%06d", i))
+	}
+	return names
+}
+
+func setTeam(name string, members ...string) *wire.Command {
+	return &wire.Command{Kind: &wire.Command_SetTeam{SetTeam: &wire.SetTeam{Name: name, Members: members}}}
+}
+
+func TestReaderListsTakeFreedIDs(t *testing.T) {
+	h := newHistory(t)
+	for i, user := range people(0, 200) {
+		h.write(&wire.Batch{SnapshotHorizon: h.Meta().Epoch}, setReaders("o/a", "user:"+user))
+		for j, other := range people(max(0, i-8), i+1) {
+			require.Equal(t, other == user, h.canRead(other, "o/a"), "user %d of round %d", j, i)
+		}
+	}
+	require.LessOrEqual(t, h.Meta().LastList, uint32(5))
+}
+
+func TestAHorizonThatWasHeldBackCatchesUpInSteps(t *testing.T) {
+	h := newHistory(t)
+	const entries, perEntry = 24, 1000
+	for entry := range entries {
+		var commands []*wire.Command
+		for _, user := range people(entry*perEntry, (entry+1)*perEntry) {
+			commands = append(commands, addToken(user, user)) // Each leaves one chore.
+		}
+		h.write(&wire.Batch{}, commands...)
+	}
+	var reached []uint64
+	for wanted := h.Meta().Epoch; h.Meta().SnapshotHorizon < wanted; reached = append(reached, h.Meta().SnapshotHorizon) {
+		h.write(&wire.Batch{SnapshotHorizon: wanted})
+	}
+	require.Equal(t, []uint64{10, 19, 25}, reached)
+}
+
+func TestLagListsTheFurthestBehindOnceEach(t *testing.T) {
+	h := newHistory(t)
+	names := people(0, 5*maxBehind)
+	for _, name := range names {
+		h.write(&wire.Batch{}, setPublic("o/"+name, true))
+	}
+	h.publish(h.push("o/"+names[0], "before", 0))
+	snapshot := h.Meta().Epoch
+	for _, name := range slices.Backward(names) {
+		h.publish(h.push("o/"+name, "first", 0))
+		h.publish(h.push("o/"+name, "second", 0))
+		h.push("o/"+name, "pending", 0)
+	}
+	require.NoError(t, h.Read(func(v *View) error {
+		lag := v.newScope(caller{}, snapshot, v.meta.Visible).lag(dawn.Add(time.Minute))
+		require.EqualValues(t, len(names), lag.Repos)
+		require.Len(t, lag.Behind, maxBehind)
+		for i, behind := range lag.Behind {
+			require.Equal(t, "o/"+names[i], behind.Repo, "of equal ages, the oldest repositories come first")
+		}
+		return nil
+	}))
+}
+
+func TestATeamOfFormat1KeepsItsMembersAndItsPast(t *testing.T) {
+	h := openAt(t, t.TempDir())
+	old := []*wire.Command{setTeam("t", "stays", "leaves"), setTeam("other", "leaves"), setReaders("o/r", "team:t"), setReaders("o/other", "team:other")}
+	for i, cmd := range old {
+		cmd.Id = fmt.Append(nil, "old", i)
+	}
+	h.apply(h.Position().Next(encoded(&wire.Batch{Format: 1, Visible: 1, Cluster: &wire.Cluster{Id: "example"}, Commands: old})))
+	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_ChangeTeam{ChangeTeam: &wire.ChangeTeam{
+		Name: "t", Add: []string{"joins", "stays"}, Remove: []string{"leaves", "never"},
+	}}})
+	require.NoError(t, h.Read(func(v *View) error {
+		require.Equal(t, []any{[]string{"joins", "stays"}, uint32(2)}, []any{v.Team("t").Members, v.Team("t").Size})
+		for user, want := range map[string][2][]string{
+			"stays": {{"team:t"}, {"team:t"}}, "leaves": {{"team:t", "team:other"}, {"team:other"}}, "joins": {nil, {"team:t"}},
+		} {
+			require.Equal(t, want, [2][]string{v.teams(user, 1), v.teams(user, 2)}, user)
+		}
+		return nil
+	}))
+}

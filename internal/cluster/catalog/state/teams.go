@@ -1,0 +1,156 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/limits"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// A membership has a row under its user, which keeps its history, and one under its team.
+// So a change costs only the members that it changes. Format 1 kept a list in each team's row
+// and in each user's instead. A team is moved out of those lists when it is next written.
+
+func teamKey(name string) key             { return in(tableTeam).text(name) }
+func membersOf(team string) key           { return in(tableMember).text(team) }
+func membershipKey(user, team string) key { return in(tableMembership).text(user).text(team) }
+
+// withoutEnd returns the name that key.text appended.
+func withoutEnd(text key) string { return string(text[:len(text)-1]) }
+
+// teamRow returns nil for a team that was never written.
+func (v *View) teamRow(name string) *wire.SetTeam {
+	team := &wire.SetTeam{}
+	if !v.get(teamKey(name), team) {
+		return nil
+	}
+	return team
+}
+
+// Team returns a team's members, in order, and its version. It is nil if it was never written.
+func (v *View) Team(name string) *wire.SetTeam {
+	team := v.teamRow(name)
+	for user := range v.under(membersOf(name)) {
+		team.Members = append(team.Members, withoutEnd(user))
+	}
+	return team
+}
+
+// teams returns the principals of a user's teams.
+func (v *View) teams(user string, epoch uint64) []string {
+	teams := v.listedTeams(user, epoch)
+	prefix := in(tableMembership).text(user)
+	for k, stamped := range v.between(prefix, prefix.end()) {
+		if len(v.version(k, stamped, epoch)) > 0 {
+			teams = append(teams, "team:"+withoutEnd(k[len(prefix):]))
+		}
+	}
+	return teams
+}
+
+func sortedSet(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
+
+// without returns the names of one sorted list that another lacks.
+func without(names, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		_, found := slices.BinarySearch(others, name)
+		return found
+	})
+}
+
+func (t *txn) draftTeam(c *wire.DraftTeam) {
+	k := in(tableDraft).raw(c.Id)
+	t.put(k, c)
+	t.later(tableAtHorizon, choreDelete, k)
+}
+
+func (t *txn) setTeam(c *wire.SetTeam, required *wire.Precondition, result *wire.Result) *api.Error {
+	if !t.since(2) {
+		t.listMembers(c.Name, sortedSet(c.Members))
+		return nil
+	}
+	before := t.Team(c.Name)
+	if err := checkPrecondition(required, "team:"+c.Name, before != nil, before.GetVersion()); err != nil {
+		return err
+	}
+	members := c.Members
+	for _, id := range c.Drafts {
+		draft := &wire.DraftTeam{}
+		if !t.get(in(tableDraft).raw(id), draft) {
+			return errStale("change")
+		}
+		members = append(members, draft.Members...)
+	}
+	members = sortedSet(members)
+	result.Version = t.moveMembers(c.Name, without(members, before.GetMembers()), without(before.GetMembers(), members))
+	return nil
+}
+
+func (t *txn) changeTeam(c *wire.ChangeTeam, required *wire.Precondition, result *wire.Result) *api.Error {
+	row := t.teamRow(c.Name)
+	if err := checkPrecondition(required, "team:"+c.Name, row != nil, row.GetVersion()); err != nil {
+		return err
+	}
+	isMember := func(user string) bool {
+		_, listed := slices.BinarySearch(row.GetMembers(), user)
+		_, hasRow := t.bytes(membersOf(c.Name).text(user))
+		return listed || hasRow
+	}
+	joining := slices.DeleteFunc(sortedSet(c.Add), isMember)
+	leaving := slices.DeleteFunc(sortedSet(c.Remove), func(user string) bool { return !isMember(user) })
+	if int(row.GetSize())+len(row.GetMembers())+len(joining)-len(leaving) > limits.TeamMembers {
+		return api.Errorf(api.CodeTooLarge, "Spread them over several teams.", "a team may have at most %d members", limits.TeamMembers)
+	}
+	result.Version = t.moveMembers(c.Name, joining, leaving)
+	return nil
+}
+
+// moveMembers adds users who aren't members, removes some who are, and returns the team's new version.
+func (t *txn) moveMembers(team string, joining, leaving []string) uint64 {
+	row := t.teamRow(team)
+	size := len(row.GetMembers()) + int(row.GetSize()) + len(joining) - len(leaving)
+	if listed := row.GetMembers(); len(listed) > 0 {
+		t.listMembers(team, nil)
+		joining, leaving = append(joining, without(listed, leaving)...), nil
+	}
+	for _, user := range joining {
+		t.set(membersOf(team).text(user), nil)
+		t.setVersion(membershipKey(user, team), []byte{1})
+	}
+	for _, user := range leaving {
+		t.delete(membersOf(team).text(user))
+		t.setVersion(membershipKey(user, team), nil)
+	}
+	// An empty team keeps its row, so that no write from before can fill it again.
+	t.put(teamKey(team), &wire.SetTeam{Version: t.version(), Size: uint32(size)})
+	t.meta.LastChange = t.meta.Epoch
+	return t.version()
+}
+
+// listMembers sets a team's members in the lists of format 1.
+func (t *txn) listMembers(name string, members []string) {
+	principal, before := "team:"+name, t.teamRow(name).GetMembers()
+	setTeams := func(user string, teams []string) {
+		t.setVersion(in(tableUserTeams).text(user), t.encode(&wire.Readers{Principals: teams}))
+	}
+	for _, user := range without(before, members) {
+		setTeams(user, slices.DeleteFunc(t.listedTeams(user, now), func(p string) bool { return p == principal }))
+	}
+	for _, user := range without(members, before) {
+		setTeams(user, append(t.listedTeams(user, now), principal))
+	}
+	if len(members) == 0 {
+		t.delete(teamKey(name))
+	} else {
+		t.put(teamKey(name), &wire.SetTeam{Members: members})
+	}
+	t.meta.LastChange = t.meta.Epoch
+}
+
+// listedTeams returns the principals in a user's list of format 1.
+func (v *View) listedTeams(user string, epoch uint64) []string {
+	teams := &wire.Readers{}
+	v.decode(v.at(in(tableUserTeams).text(user), epoch), teams)
+	return teams.Principals
+}
