@@ -34,7 +34,7 @@ type View struct {
 	AccessEpoch uint64 `protobuf:"varint,3,opt,name=access_epoch,json=accessEpoch,proto3" json:"access_epoch,omitempty"`
 	// The caller at A.
 	Reader *Caller `protobuf:"bytes,4,opt,name=reader,proto3" json:"reader,omitempty"`
-	// The same caller at E; absent when A = E. A file ranks by the best tier among its
+	// The same caller at E; absent when A = E. A file ranks by the best of its
 	// matching locations that ranker could read at E, so no change of access moves it between pages.
 	Ranker *Caller `protobuf:"bytes,5,opt,name=ranker,proto3" json:"ranker,omitempty"`
 	// For each of the query's terms: the id that a repo: or org: term names, else 0.
@@ -44,7 +44,9 @@ type View struct {
 	// Runs behind interactive searches.
 	Background bool `protobuf:"varint,8,opt,name=background,proto3" json:"background,omitempty"`
 	// Repositories that count as unreadable at E, whatever their readers are. Sorted.
-	Withheld      []uint32 `protobuf:"varint,9,rep,packed,name=withheld,proto3" json:"withheld,omitempty"`
+	Withheld []uint32 `protobuf:"varint,9,rep,packed,name=withheld,proto3" json:"withheld,omitempty"`
+	// E is from before the replicas had definitions and words, so every file is in the last class.
+	ByTierOnly    bool `protobuf:"varint,40,opt,name=by_tier_only,json=byTierOnly,proto3" json:"by_tier_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +144,13 @@ func (x *View) GetWithheld() []uint32 {
 	return nil
 }
 
+func (x *View) GetByTierOnly() bool {
+	if x != nil {
+		return x.ByTierOnly
+	}
+	return false
+}
+
 type Caller struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Admin bool                   `protobuf:"varint,1,opt,name=admin,proto3" json:"admin,omitempty"`
@@ -204,7 +213,7 @@ func (x *Caller) GetListsHash() []byte {
 	return nil
 }
 
-// A key is a tier byte followed by a blob id. Lower keys rank first.
+// A key is two bytes of rank (see scan.Rank) followed by a blob id. Lower keys rank first.
 type SearchRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	View   *View                  `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`
@@ -214,7 +223,7 @@ type SearchRequest struct {
 	Until []byte `protobuf:"bytes,4,opt,name=until,proto3" json:"until,omitempty"`
 	// Stop after this many hits in all.
 	Limit uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
-	// Give every file tier 0, so that keys are in blob order. For export.
+	// Give every file rank 0, so that keys are in blob order. For export.
 	Unranked bool `protobuf:"varint,6,opt,name=unranked,proto3" json:"unranked,omitempty"`
 	// Stop a scan once it has been charged this many microseconds of a core. Zero is no limit.
 	BudgetUs uint64 `protobuf:"varint,7,opt,name=budget_us,json=budgetUs,proto3" json:"budget_us,omitempty"`
@@ -1625,7 +1634,7 @@ var File_search_proto protoreflect.FileDescriptor
 
 const file_search_proto_rawDesc = "" +
 	"\n" +
-	"\fsearch.proto\x12\x04spur\"\x96\x02\n" +
+	"\fsearch.proto\x12\x04spur\"\xb8\x02\n" +
 	"\x04View\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12#\n" +
 	"\rcontent_epoch\x18\x02 \x01(\x04R\fcontentEpoch\x12!\n" +
@@ -1637,7 +1646,9 @@ const file_search_proto_rawDesc = "" +
 	"\n" +
 	"background\x18\b \x01(\bR\n" +
 	"background\x12\x1a\n" +
-	"\bwithheld\x18\t \x03(\rR\bwithheld\"S\n" +
+	"\bwithheld\x18\t \x03(\rR\bwithheld\x12 \n" +
+	"\fby_tier_only\x18( \x01(\bR\n" +
+	"byTierOnly\"S\n" +
 	"\x06Caller\x12\x14\n" +
 	"\x05admin\x18\x01 \x01(\bR\x05admin\x12\x14\n" +
 	"\x05lists\x18\x02 \x01(\fR\x05lists\x12\x1d\n" +

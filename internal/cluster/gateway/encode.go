@@ -69,6 +69,9 @@ func appendLine(b []byte, l *api.Line) []byte {
 	if len(l.After) > 0 {
 		b = appendList(b, `,"after":`, l.After, appendString)
 	}
+	if l.Definition {
+		b = append(b, `,"definition":true`...)
+	}
 	return append(b, '}')
 }
 
