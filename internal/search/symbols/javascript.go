@@ -1,7 +1,5 @@
 package symbols
 
-import "bytes"
-
 // jsBracket says what an open bracket of JavaScript or TypeScript holds.
 type jsBracket uint8
 
@@ -73,6 +71,11 @@ func (r *jsReader) readToken() {
 			r.open--
 		}
 		r.open = max(r.open-1, 0)
+	case '<':
+		// Among members, these are type arguments, whose commas don't separate members.
+		if r.top().holds >= jsClass && r.previous.kind == word && r.previous.end == r.start {
+			r.skipAngles()
+		}
 	case ';':
 		r.top().nextBrace = jsBlock
 	}
@@ -163,6 +166,11 @@ func (r *jsReader) readWord() {
 		if r.classes[r.peek()] == letter && !r.hasAt(r.pastBlanks(r.end), "enum ") && !r.follows("as") {
 			r.readVariable()
 		}
+	default:
+		// This is a later name of a declaration, as in "var a, b = function", or one that was declared earlier.
+		if r.peekAssignment() {
+			r.readProperty(r.token, false)
+		}
 	}
 }
 
@@ -177,11 +185,13 @@ func (r *jsReader) startsMember(holds jsBracket) bool {
 	case '{', ',', '#':
 		return true
 	case '*':
-		return r.peek() == '('
+		return r.peek() == '(' || r.at(r.end) == '<'
 	case word:
 		switch string(r.bytesOf(r.previous)) {
-		case "async", "get", "set", "static", "public", "private", "protected", "abstract", "override", "readonly":
+		case "async", "get", "set", "static", "public", "private", "protected", "abstract", "override":
 			return !r.is("function")
+		case "readonly":
+			return r.peek() != '<' // not the type readonly List<T>[]
 		case "new", "await", "typeof":
 			return false
 		}
@@ -202,7 +212,9 @@ func (r *jsReader) readMember(holds jsBracket) {
 	c := r.peek()
 	switch {
 	case (c == '(' || c == '<') && holds != jsObject:
-		r.define(name, Function)
+		if !r.is("new") {
+			r.define(name, Function)
+		}
 	case c == '(':
 		r.upcoming.method = name
 	case c == '<':
@@ -213,23 +225,8 @@ func (r *jsReader) readMember(holds jsBracket) {
 		}
 	case c == ':' && holds == jsObject:
 		r.readProperty(name, r.open == 1)
-	case holds == jsClass && r.peekAssignment():
-		var otherwise Kind
-		if r.isAllCaps(name) {
-			otherwise = Constant
-		}
-		r.next()
-		r.readValue(name, otherwise)
-	}
-}
-
-// readProperty reads what is assigned to an object's property. Below the top of a file, an arrow function there is
-// nearly always a callback that is being passed, such as "onError: (e) => ...", and defines nothing.
-func (r *jsReader) readProperty(name token, atTop bool) {
-	r.next()
-	value := r.pastBlanks(r.end)
-	if atTop || r.hasAt(value, "function") || r.hasAt(value, "async function") || r.hasAt(value, "class ") {
-		r.readValue(name, 0)
+	case holds == jsClass && (c == ':' || c == '='):
+		r.readDeclarator(name, 0)
 	}
 }
 
@@ -268,88 +265,6 @@ func (r *jsReader) readAlias() {
 	if r.peek() == '{' {
 		r.top().nextBrace = jsInterface
 	}
-}
-
-// readVariable reads a declaration. At the top of a file, it is a definition whatever its value.
-func (r *jsReader) readVariable() {
-	var otherwise Kind
-	if r.open == 0 {
-		otherwise = Variable
-		if r.is("const") {
-			otherwise = Constant
-		}
-	}
-	r.next()
-	name := r.token
-	if r.isAllCaps(name) && name.end-name.start > 2 { // Shorter ones are a minifier's.
-		otherwise = Constant
-	}
-	r.next()
-	if r.kind == ':' {
-		r.skipType()
-	}
-	if r.kind == '=' {
-		r.readValue(name, otherwise)
-	} else if otherwise != 0 {
-		r.define(name, otherwise)
-	}
-}
-
-// skipType moves from the colon of a variable's type to the token after the type.
-func (r *jsReader) skipType() {
-	for r.next() {
-		switch r.kind {
-		case '<':
-			r.skipAngles()
-		case '(', '[':
-			r.skipGroup()
-		case '{':
-			for depth := r.depth; r.depth >= depth && r.next(); {
-			}
-		case word:
-			if r.startsLine {
-				return
-			}
-		case '=', ';', ',', ')', '}':
-			return
-		}
-	}
-}
-
-// readValue reads the start of what is assigned to a name. The name is a definition if the value is a function or a
-// class, never if it is an import, and of the kind otherwise in any other case, unless that is 0.
-func (r *jsReader) readValue(name token, otherwise Kind) {
-	r.next()
-	if r.is("async") || r.is("await") {
-		r.next()
-	}
-	if r.kind == '<' && r.isAtTypeParameters() {
-		r.skipAngles()
-		r.next()
-	}
-	switch {
-	case r.kind == '(':
-		r.upcoming = jsFrame{assigned: name, assignedKind: otherwise}
-	case r.is("function") && r.isNamedAgain(name): // The function's own name is the definition.
-	case r.is("function"), r.kind == word && r.hasAt(r.pastBlanks(r.end), "=>"):
-		r.define(name, Function)
-	case r.is("class"):
-		r.define(name, Type)
-	case r.is("require"), r.is("import"):
-	case otherwise != 0:
-		r.define(name, otherwise)
-	}
-}
-
-func (r *jsReader) isNamedAgain(name token) bool {
-	start := r.pastBlanks(r.end)
-	return bytes.Equal(r.text[start:r.wordEnd(start)], r.bytesOf(name))
-}
-
-// isAtTypeParameters tells the < of "<T,>(x: T) => x" from that of a JSX element.
-func (r *jsReader) isAtTypeParameters() bool {
-	end := r.wordEnd(r.end)
-	return r.hasAt(end, ",") || r.hasAt(end, ">(") || r.hasAt(end, " extends ") || r.hasAt(end, " = ") || r.at(r.end) == '\n'
 }
 
 // expectsOperand reports whether a / after the current token of JavaScript begins a regex.

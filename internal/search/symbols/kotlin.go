@@ -2,12 +2,20 @@ package symbols
 
 func findKotlin(l *lexer) {
 	parentheses := 0
+	entriesDepth := -1 // the depth of an enum's braces, from its keyword until its entries end
 	for l.next() {
 		switch l.kind {
 		case '(':
 			parentheses++
 		case ')':
 			parentheses = max(parentheses-1, 0)
+		case '}':
+			if l.depth < entriesDepth && parentheses == 0 {
+				entriesDepth = -1
+			}
+		}
+		if l.depth == entriesDepth && parentheses == 0 && !readKotlinEntry(l) {
+			entriesDepth = -1
 		}
 		if l.kind != word || l.previous.kind == '.' || l.previous.kind == scope {
 			continue
@@ -16,17 +24,29 @@ func findKotlin(l *lexer) {
 		case "fun":
 			l.define(kotlinName(l), Function)
 		case "class", "interface", "object", "typealias":
-			isEnum := l.follows("enum")
+			if l.follows("enum") {
+				entriesDepth = l.depth + 1
+			}
 			if c := l.peek(); l.classes[c] == letter || c == '`' {
 				l.defineNext(Type)
-			}
-			if isEnum {
-				findKotlinEntries(l)
 			}
 		case "val", "var":
 			findKotlinProperty(l, l.depth == 0 && parentheses == 0)
 		}
 	}
+}
+
+// readKotlinEntry reads a token directly within an enum's braces, and reports whether more entries may follow.
+func readKotlinEntry(l *lexer) bool {
+	switch {
+	case l.kind == ';', l.is("fun"), l.is("val"), l.is("companion"):
+		return false
+	case l.kind == '@':
+		l.skipAnnotation()
+	case l.kind == word:
+		l.define(l.token, Constant)
+	}
+	return true
 }
 
 // kotlinName returns the name after fun or val, which may follow type parameters and a receiver's type.
@@ -65,17 +85,5 @@ func findKotlinProperty(l *lexer, topLevel bool) {
 		l.define(name, Constant)
 	case topLevel:
 		l.define(name, Variable)
-	}
-}
-
-func findKotlinEntries(l *lexer) {
-	depth := l.depth
-	for l.next() && l.depth == depth {
-		if l.kind == '(' {
-			l.skipGroup()
-		}
-	}
-	if l.kind == '{' {
-		l.findEnumerators()
 	}
 }
