@@ -38,7 +38,11 @@ paths:
     get:
       operationId: downloadExport
       summary: Every match at one snapshot, as a download
-      parameters: [{$ref: "#/components/parameters/q"}, {$ref: "#/components/parameters/session"}]
+      parameters:
+        - $ref: "#/components/parameters/q"
+        - $ref: "#/components/parameters/session"
+        - {name: cursor, in: query, schema: {type: string}}
+        - {name: timeout_ms, in: query, schema: {type: integer}}
       responses:
         "200": {$ref: "#/components/responses/Export"}
         default: {$ref: "#/components/responses/Error"}
@@ -62,6 +66,8 @@ paths:
         - $ref: "#/components/parameters/path"
         - $ref: "#/components/parameters/path_base64"
         - $ref: "#/components/parameters/snapshot"
+        - {name: start_line, in: query, description: The first line to send., schema: {type: integer, minimum: 1}}
+        - {name: end_line, in: query, description: The last line to send., schema: {type: integer, minimum: 1}}
       responses:
         "200":
           description: The decoded text.
@@ -461,7 +467,10 @@ components:
     ExportRequest:
       type: object
       required: [query]
-      properties: {query: {type: string}}
+      properties:
+        query: {type: string}
+        cursor: {type: string, description: From the closing line of an export that ended at its deadline.}
+        timeout_ms: {type: integer, minimum: 0, maximum: 300000, default: 300000}
     ExportFile:
       type: object
       required: [repo, commit, path, blob, lines]
@@ -488,6 +497,7 @@ components:
         snapshot: {type: string}
         shards: {$ref: "#/components/schemas/Shards"}
         lag: {$ref: "#/components/schemas/Lag"}
+        cursor: {type: string, description: Resumes an export that ended at its deadline.}
 
     Tree:
       type: object

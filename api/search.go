@@ -18,6 +18,11 @@ const (
 	MaxTimeoutMS = 10_000
 	// MaxContext is two screens of text. For more, read the file.
 	MaxContext = 100
+	// MaxPageBytes of results make a page full. No one result takes much more.
+	MaxPageBytes = 32 << 20
+
+	// MaxExportMS is the deadline of one export request.
+	MaxExportMS = 300_000
 )
 
 // The reasons why an answer is partial. Each excuses only its own omission.
@@ -179,6 +184,10 @@ type Stats struct {
 // ExportRequest is the body of POST /api/v1/export.
 type ExportRequest struct {
 	Query string `json:"query"`
+	// Cursor resumes an export of the same query that ended at its deadline.
+	Cursor string `json:"cursor,omitempty"`
+	// TimeoutMS shortens the deadline. Zero means MaxExportMS.
+	TimeoutMS int `json:"timeout_ms,omitzero"`
 }
 
 // ExportFile is a line of an export: one location, with all its matching lines.
@@ -205,4 +214,6 @@ type ExportDone struct {
 	Snapshot       string   `json:"snapshot"`
 	Shards         Shards   `json:"shards"`
 	Lag            Lag      `json:"lag"`
+	// Cursor comes with ReasonBudget, and resumes the export.
+	Cursor string `json:"cursor,omitempty"`
 }

@@ -1157,9 +1157,11 @@ func (x *AwaitPushRequest) GetPushNumber() uint64 {
 
 // PinRequest keeps the horizons from passing these epochs for a few seconds. Zero pins nothing.
 type PinRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Snapshot      uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Objects       uint64                 `protobuf:"varint,2,opt,name=objects,proto3" json:"objects,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Objects  uint64                 `protobuf:"varint,2,opt,name=objects,proto3" json:"objects,omitempty"`
+	// Keep the snapshot for as long as a new one is kept, with no renewal.
+	Linger        bool `protobuf:"varint,3,opt,name=linger,proto3" json:"linger,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1206,6 +1208,13 @@ func (x *PinRequest) GetObjects() uint64 {
 		return x.Objects
 	}
 	return 0
+}
+
+func (x *PinRequest) GetLinger() bool {
+	if x != nil {
+		return x.Linger
+	}
+	return false
 }
 
 type GetMapRequest struct {
@@ -2647,11 +2656,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\x10AwaitPushRequest\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x1f\n" +
 	"\vpush_number\x18\x02 \x01(\x04R\n" +
-	"pushNumber\"B\n" +
+	"pushNumber\"Z\n" +
 	"\n" +
 	"PinRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x18\n" +
-	"\aobjects\x18\x02 \x01(\x04R\aobjects\"%\n" +
+	"\aobjects\x18\x02 \x01(\x04R\aobjects\x12\x16\n" +
+	"\x06linger\x18\x03 \x01(\bR\x06linger\"%\n" +
 	"\rGetMapRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\"\x97\x01\n" +
 	"\x03Map\x12'\n" +

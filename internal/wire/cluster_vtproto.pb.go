@@ -1137,6 +1137,16 @@ func (m *PinRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Linger {
+		i--
+		if m.Linger {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Objects != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Objects))
 		i--
@@ -2878,6 +2888,9 @@ func (m *PinRequest) SizeVT() (n int) {
 	}
 	if m.Objects != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Objects))
+	}
+	if m.Linger {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6139,6 +6152,26 @@ func (m *PinRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Linger", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Linger = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -230,7 +230,9 @@ type SearchRequest struct {
 	// Stop after this long, with what there is.
 	BudgetMs uint32 `protobuf:"varint,8,opt,name=budget_ms,json=budgetMs,proto3" json:"budget_ms,omitempty"`
 	// If there are at most this many hits, fill in their files, which saves a Fetch.
-	Inline         uint32  `protobuf:"varint,9,opt,name=inline,proto3" json:"inline,omitempty"`
+	Inline uint32 `protobuf:"varint,9,opt,name=inline,proto3" json:"inline,omitempty"`
+	// Fill in only whole files, and only up to this weight in all (see Line.Weight). Zero is no limit.
+	InlineBytes    uint32  `protobuf:"varint,30,opt,name=inline_bytes,json=inlineBytes,proto3" json:"inline_bytes,omitempty"`
 	Detail         *Detail `protobuf:"bytes,10,opt,name=detail,proto3" json:"detail,omitempty"`
 	CountOversized bool    `protobuf:"varint,11,opt,name=count_oversized,json=countOversized,proto3" json:"count_oversized,omitempty"`
 	// For a search that goes on past its allowance: the budget for each shard, in place of budget_us.
@@ -331,6 +333,13 @@ func (x *SearchRequest) GetBudgetMs() uint32 {
 func (x *SearchRequest) GetInline() uint32 {
 	if x != nil {
 		return x.Inline
+	}
+	return 0
+}
+
+func (x *SearchRequest) GetInlineBytes() uint32 {
+	if x != nil {
+		return x.InlineBytes
 	}
 	return 0
 }
@@ -813,10 +822,12 @@ func (x *Detail) GetUnranked() bool {
 }
 
 type FetchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	View          *View                  `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`
-	Wants         []*Want                `protobuf:"bytes,2,rep,name=wants,proto3" json:"wants,omitempty"`
-	Detail        *Detail                `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	View   *View                  `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`
+	Wants  []*Want                `protobuf:"bytes,2,rep,name=wants,proto3" json:"wants,omitempty"`
+	Detail *Detail                `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	// Stop once the files weigh this much, and say in each what remains. Zero is no limit.
+	MaxBytes      uint32 `protobuf:"varint,30,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -872,12 +883,31 @@ func (x *FetchRequest) GetDetail() *Detail {
 	return nil
 }
 
+func (x *FetchRequest) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+// Want names a file, and the place at which to go on with it. Its locations come before its lines.
 type Want struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Blob          []byte                 `protobuf:"bytes,2,opt,name=blob,proto3" json:"blob,omitempty"`
-	AfterLine     uint32                 `protobuf:"varint,3,opt,name=after_line,json=afterLine,proto3" json:"after_line,omitempty"`
-	AfterLocation *Location              `protobuf:"bytes,4,opt,name=after_location,json=afterLocation,proto3" json:"after_location,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Blob      []byte                 `protobuf:"bytes,2,opt,name=blob,proto3" json:"blob,omitempty"`
+	AfterLine uint32                 `protobuf:"varint,3,opt,name=after_line,json=afterLine,proto3" json:"after_line,omitempty"`
+	// For unranked locations. Ranked ones go on after locations_given.
+	AfterLocation *Location `protobuf:"bytes,4,opt,name=after_location,json=afterLocation,proto3" json:"after_location,omitempty"`
+	SkipLocations bool      `protobuf:"varint,5,opt,name=skip_locations,json=skipLocations,proto3" json:"skip_locations,omitempty"`
+	SkipLines     bool      `protobuf:"varint,6,opt,name=skip_lines,json=skipLines,proto3" json:"skip_lines,omitempty"`
+	// What earlier pieces held. It counts towards the Detail's limits.
+	LocationsGiven  uint32 `protobuf:"varint,7,opt,name=locations_given,json=locationsGiven,proto3" json:"locations_given,omitempty"`
+	LinesGiven      uint32 `protobuf:"varint,8,opt,name=lines_given,json=linesGiven,proto3" json:"lines_given,omitempty"`
+	DefinitionGiven bool   `protobuf:"varint,9,opt,name=definition_given,json=definitionGiven,proto3" json:"definition_given,omitempty"`
+	// Where multi-line patterns had got to, so that the text isn't searched again. See match.Result.
+	Matches []uint32 `protobuf:"varint,10,rep,packed,name=matches,proto3" json:"matches,omitempty"`
+	// For a Lookup: the bytes to skip of the line after after_line.
+	Offset        uint32 `protobuf:"varint,11,opt,name=offset,proto3" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -938,6 +968,55 @@ func (x *Want) GetAfterLocation() *Location {
 		return x.AfterLocation
 	}
 	return nil
+}
+
+func (x *Want) GetSkipLocations() bool {
+	if x != nil {
+		return x.SkipLocations
+	}
+	return false
+}
+
+func (x *Want) GetSkipLines() bool {
+	if x != nil {
+		return x.SkipLines
+	}
+	return false
+}
+
+func (x *Want) GetLocationsGiven() uint32 {
+	if x != nil {
+		return x.LocationsGiven
+	}
+	return 0
+}
+
+func (x *Want) GetLinesGiven() uint32 {
+	if x != nil {
+		return x.LinesGiven
+	}
+	return 0
+}
+
+func (x *Want) GetDefinitionGiven() bool {
+	if x != nil {
+		return x.DefinitionGiven
+	}
+	return false
+}
+
+func (x *Want) GetMatches() []uint32 {
+	if x != nil {
+		return x.Matches
+	}
+	return nil
+}
+
+func (x *Want) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
 }
 
 type FetchResponse struct {
@@ -1018,6 +1097,8 @@ type File struct {
 	Lines     []byte `protobuf:"bytes,4,opt,name=lines,proto3" json:"lines,omitempty"`
 	MoreLines bool   `protobuf:"varint,5,opt,name=more_lines,json=moreLines,proto3" json:"more_lines,omitempty"`
 	Lossy     bool   `protobuf:"varint,6,opt,name=lossy,proto3" json:"lossy,omitempty"`
+	// If set, this is only a piece of the file, perhaps an empty one, and rest asks for the next.
+	Rest *Want `protobuf:"bytes,30,opt,name=rest,proto3" json:"rest,omitempty"`
 	// A match looks like a definition.
 	Definition    bool `protobuf:"varint,7,opt,name=definition,proto3" json:"definition,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1094,6 +1175,13 @@ func (x *File) GetLossy() bool {
 		return x.Lossy
 	}
 	return false
+}
+
+func (x *File) GetRest() *Want {
+	if x != nil {
+		return x.Rest
+	}
+	return nil
 }
 
 func (x *File) GetDefinition() bool {
@@ -1174,10 +1262,12 @@ func (x *Location) GetAttributes() uint64 {
 
 // LookupRequest asks which blobs have a location that is live at epoch.
 type LookupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Wants         []*Want                `protobuf:"bytes,2,rep,name=wants,proto3" json:"wants,omitempty"`
-	Text          bool                   `protobuf:"varint,3,opt,name=text,proto3" json:"text,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Wants []*Want                `protobuf:"bytes,2,rep,name=wants,proto3" json:"wants,omitempty"`
+	Text  bool                   `protobuf:"varint,3,opt,name=text,proto3" json:"text,omitempty"`
+	// With text: stop at about this many bytes of each. Zero is no limit.
+	MaxBytes      uint32 `protobuf:"varint,30,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1231,6 +1321,13 @@ func (x *LookupRequest) GetText() bool {
 		return x.Text
 	}
 	return false
+}
+
+func (x *LookupRequest) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
 }
 
 type LookupResponse struct {
@@ -1289,9 +1386,11 @@ type Found struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Blob  []byte                 `protobuf:"bytes,1,opt,name=blob,proto3" json:"blob,omitempty"`
 	// The decoded text, if asked for. Empty for a binary file.
-	Text          []byte `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
-	Binary        bool   `protobuf:"varint,3,opt,name=binary,proto3" json:"binary,omitempty"`
-	Lossy         bool   `protobuf:"varint,4,opt,name=lossy,proto3" json:"lossy,omitempty"`
+	Text   []byte `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	Binary bool   `protobuf:"varint,3,opt,name=binary,proto3" json:"binary,omitempty"`
+	// The text goes on past max_bytes.
+	More          bool `protobuf:"varint,30,opt,name=more,proto3" json:"more,omitempty"`
+	Lossy         bool `protobuf:"varint,4,opt,name=lossy,proto3" json:"lossy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1343,6 +1442,13 @@ func (x *Found) GetText() []byte {
 func (x *Found) GetBinary() bool {
 	if x != nil {
 		return x.Binary
+	}
+	return false
+}
+
+func (x *Found) GetMore() bool {
+	if x != nil {
+		return x.More
 	}
 	return false
 }
@@ -1630,6 +1736,159 @@ func (x *Cursor) GetOutOfBudget() bool {
 	return false
 }
 
+// ExportCursor is where an export goes on. Like Cursor, it carries no rights.
+type ExportCursor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its after and out_of_budget are unused.
+	Search *Cursor `protobuf:"bytes,1,opt,name=search,proto3" json:"search,omitempty"`
+	// When the first request began, in seconds since 1970.
+	Began int64 `protobuf:"varint,2,opt,name=began,proto3" json:"began,omitempty"`
+	// One for each run of shards.
+	Places    []*ExportPlace `protobuf:"bytes,3,rep,name=places,proto3" json:"places,omitempty"`
+	Oversized uint32         `protobuf:"varint,4,opt,name=oversized,proto3" json:"oversized,omitempty"`
+	// Some earlier request gave a location.
+	Found         bool `protobuf:"varint,5,opt,name=found,proto3" json:"found,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportCursor) Reset() {
+	*x = ExportCursor{}
+	mi := &file_search_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportCursor) ProtoMessage() {}
+
+func (x *ExportCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_search_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportCursor.ProtoReflect.Descriptor instead.
+func (*ExportCursor) Descriptor() ([]byte, []int) {
+	return file_search_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ExportCursor) GetSearch() *Cursor {
+	if x != nil {
+		return x.Search
+	}
+	return nil
+}
+
+func (x *ExportCursor) GetBegan() int64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
+}
+
+func (x *ExportCursor) GetPlaces() []*ExportPlace {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
+func (x *ExportCursor) GetOversized() uint32 {
+	if x != nil {
+		return x.Oversized
+	}
+	return 0
+}
+
+func (x *ExportCursor) GetFound() bool {
+	if x != nil {
+		return x.Found
+	}
+	return false
+}
+
+// ExportPlace is how far an export has got in a run of shards.
+type ExportPlace struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Every file up to this key has been given.
+	After []byte `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	// If set: the next file, and the last of its locations that has been given.
+	Partly *Want `protobuf:"bytes,2,opt,name=partly,proto3" json:"partly,omitempty"`
+	Done   bool  `protobuf:"varint,3,opt,name=done,proto3" json:"done,omitempty"`
+	// Its oversized files have been counted.
+	Counted       bool `protobuf:"varint,4,opt,name=counted,proto3" json:"counted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportPlace) Reset() {
+	*x = ExportPlace{}
+	mi := &file_search_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportPlace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportPlace) ProtoMessage() {}
+
+func (x *ExportPlace) ProtoReflect() protoreflect.Message {
+	mi := &file_search_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportPlace.ProtoReflect.Descriptor instead.
+func (*ExportPlace) Descriptor() ([]byte, []int) {
+	return file_search_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ExportPlace) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *ExportPlace) GetPartly() *Want {
+	if x != nil {
+		return x.Partly
+	}
+	return nil
+}
+
+func (x *ExportPlace) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
+func (x *ExportPlace) GetCounted() bool {
+	if x != nil {
+		return x.Counted
+	}
+	return false
+}
+
 var File_search_proto protoreflect.FileDescriptor
 
 const file_search_proto_rawDesc = "" +
@@ -1653,7 +1912,7 @@ const file_search_proto_rawDesc = "" +
 	"\x05admin\x18\x01 \x01(\bR\x05admin\x12\x14\n" +
 	"\x05lists\x18\x02 \x01(\fR\x05lists\x12\x1d\n" +
 	"\n" +
-	"lists_hash\x18\x03 \x01(\fR\tlistsHash\"\xd9\x03\n" +
+	"lists_hash\x18\x03 \x01(\fR\tlistsHash\"\xfc\x03\n" +
 	"\rSearchRequest\x12\x1e\n" +
 	"\x04view\x18\x01 \x01(\v2\n" +
 	".spur.ViewR\x04view\x12\x16\n" +
@@ -1664,7 +1923,8 @@ const file_search_proto_rawDesc = "" +
 	"\bunranked\x18\x06 \x01(\bR\bunranked\x12\x1b\n" +
 	"\tbudget_us\x18\a \x01(\x04R\bbudgetUs\x12\x1b\n" +
 	"\tbudget_ms\x18\b \x01(\rR\bbudgetMs\x12\x16\n" +
-	"\x06inline\x18\t \x01(\rR\x06inline\x12$\n" +
+	"\x06inline\x18\t \x01(\rR\x06inline\x12!\n" +
+	"\finline_bytes\x18\x1e \x01(\rR\vinlineBytes\x12$\n" +
 	"\x06detail\x18\n" +
 	" \x01(\v2\f.spur.DetailR\x06detail\x12'\n" +
 	"\x0fcount_oversized\x18\v \x01(\bR\x0ecountOversized\x12\x1d\n" +
@@ -1725,26 +1985,37 @@ const file_search_proto_rawDesc = "" +
 	"\tmax_lines\x18\x01 \x01(\rR\bmaxLines\x12#\n" +
 	"\rmax_locations\x18\x02 \x01(\rR\fmaxLocations\x12\x18\n" +
 	"\acontext\x18\x03 \x01(\rR\acontext\x12\x1a\n" +
-	"\bunranked\x18\x04 \x01(\bR\bunranked\"v\n" +
+	"\bunranked\x18\x04 \x01(\bR\bunranked\"\x93\x01\n" +
 	"\fFetchRequest\x12\x1e\n" +
 	"\x04view\x18\x01 \x01(\v2\n" +
 	".spur.ViewR\x04view\x12 \n" +
 	"\x05wants\x18\x02 \x03(\v2\n" +
 	".spur.WantR\x05wants\x12$\n" +
-	"\x06detail\x18\x03 \x01(\v2\f.spur.DetailR\x06detail\"\x86\x01\n" +
+	"\x06detail\x18\x03 \x01(\v2\f.spur.DetailR\x06detail\x12\x1b\n" +
+	"\tmax_bytes\x18\x1e \x01(\rR\bmaxBytes\"\xf3\x02\n" +
 	"\x04Want\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04blob\x18\x02 \x01(\fR\x04blob\x12\x1d\n" +
 	"\n" +
 	"after_line\x18\x03 \x01(\rR\tafterLine\x125\n" +
-	"\x0eafter_location\x18\x04 \x01(\v2\x0e.spur.LocationR\rafterLocation\"\x91\x01\n" +
+	"\x0eafter_location\x18\x04 \x01(\v2\x0e.spur.LocationR\rafterLocation\x12%\n" +
+	"\x0eskip_locations\x18\x05 \x01(\bR\rskipLocations\x12\x1d\n" +
+	"\n" +
+	"skip_lines\x18\x06 \x01(\bR\tskipLines\x12'\n" +
+	"\x0flocations_given\x18\a \x01(\rR\x0elocationsGiven\x12\x1f\n" +
+	"\vlines_given\x18\b \x01(\rR\n" +
+	"linesGiven\x12)\n" +
+	"\x10definition_given\x18\t \x01(\bR\x0fdefinitionGiven\x12\x18\n" +
+	"\amatches\x18\n" +
+	" \x03(\rR\amatches\x12\x16\n" +
+	"\x06offset\x18\v \x01(\rR\x06offset\"\x91\x01\n" +
 	"\rFetchResponse\x12\x1a\n" +
 	"\banswered\x18\x01 \x03(\rR\banswered\x12 \n" +
 	"\x05files\x18\x02 \x03(\v2\n" +
 	".spur.FileR\x05files\x12\x1e\n" +
 	"\x04work\x18\x0e \x01(\v2\n" +
 	".spur.WorkR\x04work\x12\"\n" +
-	"\rout_of_budget\x18\x0f \x01(\bR\voutOfBudget\"\xda\x01\n" +
+	"\rout_of_budget\x18\x0f \x01(\bR\voutOfBudget\"\xfa\x01\n" +
 	"\x04File\x12\x12\n" +
 	"\x04blob\x18\x01 \x01(\fR\x04blob\x12,\n" +
 	"\tlocations\x18\x02 \x03(\v2\x0e.spur.LocationR\tlocations\x12%\n" +
@@ -1753,6 +2024,8 @@ const file_search_proto_rawDesc = "" +
 	"\n" +
 	"more_lines\x18\x05 \x01(\bR\tmoreLines\x12\x14\n" +
 	"\x05lossy\x18\x06 \x01(\bR\x05lossy\x12\x1e\n" +
+	"\x04rest\x18\x1e \x01(\v2\n" +
+	".spur.WantR\x04rest\x12\x1e\n" +
 	"\n" +
 	"definition\x18\a \x01(\bR\n" +
 	"definition\"n\n" +
@@ -1762,19 +2035,21 @@ const file_search_proto_rawDesc = "" +
 	"\blanguage\x18\x03 \x01(\tR\blanguage\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x04 \x01(\x04R\n" +
-	"attributes\"[\n" +
+	"attributes\"x\n" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
 	"\x05wants\x18\x02 \x03(\v2\n" +
 	".spur.WantR\x05wants\x12\x12\n" +
-	"\x04text\x18\x03 \x01(\bR\x04text\"O\n" +
+	"\x04text\x18\x03 \x01(\bR\x04text\x12\x1b\n" +
+	"\tmax_bytes\x18\x1e \x01(\rR\bmaxBytes\"O\n" +
 	"\x0eLookupResponse\x12\x1a\n" +
 	"\banswered\x18\x01 \x03(\rR\banswered\x12!\n" +
-	"\x05found\x18\x02 \x03(\v2\v.spur.FoundR\x05found\"]\n" +
+	"\x05found\x18\x02 \x03(\v2\v.spur.FoundR\x05found\"q\n" +
 	"\x05Found\x12\x12\n" +
 	"\x04blob\x18\x01 \x01(\fR\x04blob\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\fR\x04text\x12\x16\n" +
-	"\x06binary\x18\x03 \x01(\bR\x06binary\x12\x14\n" +
+	"\x06binary\x18\x03 \x01(\bR\x06binary\x12\x12\n" +
+	"\x04more\x18\x1e \x01(\bR\x04more\x12\x14\n" +
 	"\x05lossy\x18\x04 \x01(\bR\x05lossy\"g\n" +
 	"\rDigestRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1797,7 +2072,19 @@ const file_search_proto_rawDesc = "" +
 	"query_hash\x18\x03 \x01(\x06R\tqueryHash\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\fR\x05after\x12\x18\n" +
 	"\amissing\x18\x05 \x01(\fR\amissing\x12\"\n" +
-	"\rout_of_budget\x18\x06 \x01(\bR\voutOfBudget2\xd9\x01\n" +
+	"\rout_of_budget\x18\x06 \x01(\bR\voutOfBudget\"\xa9\x01\n" +
+	"\fExportCursor\x12$\n" +
+	"\x06search\x18\x01 \x01(\v2\f.spur.CursorR\x06search\x12\x14\n" +
+	"\x05began\x18\x02 \x01(\x03R\x05began\x12)\n" +
+	"\x06places\x18\x03 \x03(\v2\x11.spur.ExportPlaceR\x06places\x12\x1c\n" +
+	"\toversized\x18\x04 \x01(\rR\toversized\x12\x14\n" +
+	"\x05found\x18\x05 \x01(\bR\x05found\"u\n" +
+	"\vExportPlace\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\fR\x05after\x12\"\n" +
+	"\x06partly\x18\x02 \x01(\v2\n" +
+	".spur.WantR\x06partly\x12\x12\n" +
+	"\x04done\x18\x03 \x01(\bR\x04done\x12\x18\n" +
+	"\acounted\x18\x04 \x01(\bR\acounted2\xd9\x01\n" +
 	"\x06Shards\x123\n" +
 	"\x06Search\x12\x13.spur.SearchRequest\x1a\x14.spur.SearchResponse\x120\n" +
 	"\x05Fetch\x12\x12.spur.FetchRequest\x1a\x13.spur.FetchResponse\x123\n" +
@@ -1816,7 +2103,7 @@ func file_search_proto_rawDescGZIP() []byte {
 	return file_search_proto_rawDescData
 }
 
-var file_search_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_search_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_search_proto_goTypes = []any{
 	(*View)(nil),           // 0: spur.View
 	(*Caller)(nil),         // 1: spur.Caller
@@ -1838,20 +2125,22 @@ var file_search_proto_goTypes = []any{
 	(*DigestResponse)(nil), // 17: spur.DigestResponse
 	(*RepoDigest)(nil),     // 18: spur.RepoDigest
 	(*Cursor)(nil),         // 19: spur.Cursor
-	nil,                    // 20: spur.SearchRequest.ResumeEntry
-	nil,                    // 21: spur.SearchResponse.OversizedEntry
-	nil,                    // 22: spur.SearchResponse.StoppedEntry
+	(*ExportCursor)(nil),   // 20: spur.ExportCursor
+	(*ExportPlace)(nil),    // 21: spur.ExportPlace
+	nil,                    // 22: spur.SearchRequest.ResumeEntry
+	nil,                    // 23: spur.SearchResponse.OversizedEntry
+	nil,                    // 24: spur.SearchResponse.StoppedEntry
 }
 var file_search_proto_depIdxs = []int32{
 	1,  // 0: spur.View.reader:type_name -> spur.Caller
 	1,  // 1: spur.View.ranker:type_name -> spur.Caller
 	0,  // 2: spur.SearchRequest.view:type_name -> spur.View
 	7,  // 3: spur.SearchRequest.detail:type_name -> spur.Detail
-	20, // 4: spur.SearchRequest.resume:type_name -> spur.SearchRequest.ResumeEntry
+	22, // 4: spur.SearchRequest.resume:type_name -> spur.SearchRequest.ResumeEntry
 	4,  // 5: spur.SearchResponse.hits:type_name -> spur.Hit
-	21, // 6: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
+	23, // 6: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
 	5,  // 7: spur.SearchResponse.work:type_name -> spur.Work
-	22, // 8: spur.SearchResponse.stopped:type_name -> spur.SearchResponse.StoppedEntry
+	24, // 8: spur.SearchResponse.stopped:type_name -> spur.SearchResponse.StoppedEntry
 	6,  // 9: spur.SearchResponse.load:type_name -> spur.Load
 	11, // 10: spur.Hit.file:type_name -> spur.File
 	0,  // 11: spur.FetchRequest.view:type_name -> spur.View
@@ -1861,22 +2150,26 @@ var file_search_proto_depIdxs = []int32{
 	11, // 15: spur.FetchResponse.files:type_name -> spur.File
 	5,  // 16: spur.FetchResponse.work:type_name -> spur.Work
 	12, // 17: spur.File.locations:type_name -> spur.Location
-	9,  // 18: spur.LookupRequest.wants:type_name -> spur.Want
-	15, // 19: spur.LookupResponse.found:type_name -> spur.Found
-	18, // 20: spur.DigestResponse.digests:type_name -> spur.RepoDigest
-	2,  // 21: spur.Shards.Search:input_type -> spur.SearchRequest
-	8,  // 22: spur.Shards.Fetch:input_type -> spur.FetchRequest
-	13, // 23: spur.Shards.Lookup:input_type -> spur.LookupRequest
-	16, // 24: spur.Shards.Digest:input_type -> spur.DigestRequest
-	3,  // 25: spur.Shards.Search:output_type -> spur.SearchResponse
-	10, // 26: spur.Shards.Fetch:output_type -> spur.FetchResponse
-	14, // 27: spur.Shards.Lookup:output_type -> spur.LookupResponse
-	17, // 28: spur.Shards.Digest:output_type -> spur.DigestResponse
-	25, // [25:29] is the sub-list for method output_type
-	21, // [21:25] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	9,  // 18: spur.File.rest:type_name -> spur.Want
+	9,  // 19: spur.LookupRequest.wants:type_name -> spur.Want
+	15, // 20: spur.LookupResponse.found:type_name -> spur.Found
+	18, // 21: spur.DigestResponse.digests:type_name -> spur.RepoDigest
+	19, // 22: spur.ExportCursor.search:type_name -> spur.Cursor
+	21, // 23: spur.ExportCursor.places:type_name -> spur.ExportPlace
+	9,  // 24: spur.ExportPlace.partly:type_name -> spur.Want
+	2,  // 25: spur.Shards.Search:input_type -> spur.SearchRequest
+	8,  // 26: spur.Shards.Fetch:input_type -> spur.FetchRequest
+	13, // 27: spur.Shards.Lookup:input_type -> spur.LookupRequest
+	16, // 28: spur.Shards.Digest:input_type -> spur.DigestRequest
+	3,  // 29: spur.Shards.Search:output_type -> spur.SearchResponse
+	10, // 30: spur.Shards.Fetch:output_type -> spur.FetchResponse
+	14, // 31: spur.Shards.Lookup:output_type -> spur.LookupResponse
+	17, // 32: spur.Shards.Digest:output_type -> spur.DigestResponse
+	29, // [29:33] is the sub-list for method output_type
+	25, // [25:29] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_search_proto_init() }
@@ -1890,7 +2183,7 @@ func file_search_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_search_proto_rawDesc), len(file_search_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
