@@ -62,23 +62,21 @@ type SearchRequest struct {
 
 // Normalize fills in the defaults, and returns an *Error if a number is out of range.
 func (r *SearchRequest) Normalize() error {
-	for _, field := range []struct {
-		name            string
-		value           *int
-		fallback, limit int
-	}{
-		{"limit", &r.Limit, DefaultLimit, MaxLimit},
-		{"max_lines", &r.MaxLines, DefaultMaxLines, MaxLines},
-		{"max_locations", &r.MaxLocations, DefaultMaxLocations, MaxLocations},
-		{"context", &r.Context, 0, MaxContext},
-		{"timeout_ms", &r.TimeoutMS, DefaultTimeoutMS, MaxTimeoutMS},
-	} {
-		if *field.value < 0 || *field.value > field.limit {
-			return Errorf(CodeInvalidRequest, "Leave it out for the default. To get every match, use export.",
-				"%s is %d, but must be between %d and %d", field.name, *field.value, min(field.fallback, 1), field.limit)
-		}
-		*field.value = cmp.Or(*field.value, field.fallback)
+	const hint = "Leave it out for the default. To get every match, use export."
+	return cmp.Or(
+		normalize("limit", &r.Limit, DefaultLimit, MaxLimit, hint),
+		normalize("max_lines", &r.MaxLines, DefaultMaxLines, MaxLines, hint),
+		normalize("max_locations", &r.MaxLocations, DefaultMaxLocations, MaxLocations, hint),
+		normalize("context", &r.Context, 0, MaxContext, hint),
+		normalize("timeout_ms", &r.TimeoutMS, DefaultTimeoutMS, MaxTimeoutMS, hint))
+}
+
+// normalize checks a request's number, and replaces zero with its default.
+func normalize(name string, value *int, fallback, limit int, hint string) error {
+	if *value < 0 || *value > limit {
+		return Errorf(CodeInvalidRequest, hint, "%s is %d, but must be between %d and %d", name, *value, min(fallback, 1), limit)
 	}
+	*value = cmp.Or(*value, fallback)
 	return nil
 }
 

@@ -23,6 +23,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type CountRequest_By int32
+
+const (
+	CountRequest_NOTHING  CountRequest_By = 0
+	CountRequest_REPO     CountRequest_By = 1
+	CountRequest_OWNER    CountRequest_By = 2
+	CountRequest_LANGUAGE CountRequest_By = 3
+)
+
+// Enum value maps for CountRequest_By.
+var (
+	CountRequest_By_name = map[int32]string{
+		0: "NOTHING",
+		1: "REPO",
+		2: "OWNER",
+		3: "LANGUAGE",
+	}
+	CountRequest_By_value = map[string]int32{
+		"NOTHING":  0,
+		"REPO":     1,
+		"OWNER":    2,
+		"LANGUAGE": 3,
+	}
+)
+
+func (x CountRequest_By) Enum() *CountRequest_By {
+	p := new(CountRequest_By)
+	*p = x
+	return p
+}
+
+func (x CountRequest_By) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CountRequest_By) Descriptor() protoreflect.EnumDescriptor {
+	return file_search_proto_enumTypes[0].Descriptor()
+}
+
+func (CountRequest_By) Type() protoreflect.EnumType {
+	return &file_search_proto_enumTypes[0]
+}
+
+func (x CountRequest_By) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CountRequest_By.Descriptor instead.
+func (CountRequest_By) EnumDescriptor() ([]byte, []int) {
+	return file_search_proto_rawDescGZIP(), []int{13, 0}
+}
+
 // View is a query, with who asks and when.
 type View struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1260,6 +1312,335 @@ func (x *Location) GetAttributes() uint64 {
 	return 0
 }
 
+type CountRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	View   *View                  `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`
+	Shards []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	By     CountRequest_By        `protobuf:"varint,3,opt,name=by,proto3,enum=spur.CountRequest_By" json:"by,omitempty"`
+	// The chance that a location is looked at. At 1 the count is exact.
+	Rate float64 `protobuf:"fixed64,4,opt,name=rate,proto3" json:"rate,omitempty"`
+	// As in a SearchRequest.
+	BudgetUs uint64 `protobuf:"varint,5,opt,name=budget_us,json=budgetUs,proto3" json:"budget_us,omitempty"`
+	BudgetMs uint32 `protobuf:"varint,6,opt,name=budget_ms,json=budgetMs,proto3" json:"budget_ms,omitempty"`
+	// Groups beyond this average put a process out of budget.
+	GroupsPerShard uint32 `protobuf:"varint,7,opt,name=groups_per_shard,json=groupsPerShard,proto3" json:"groups_per_shard,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CountRequest) Reset() {
+	*x = CountRequest{}
+	mi := &file_search_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountRequest) ProtoMessage() {}
+
+func (x *CountRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_search_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
+func (*CountRequest) Descriptor() ([]byte, []int) {
+	return file_search_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *CountRequest) GetView() *View {
+	if x != nil {
+		return x.View
+	}
+	return nil
+}
+
+func (x *CountRequest) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *CountRequest) GetBy() CountRequest_By {
+	if x != nil {
+		return x.By
+	}
+	return CountRequest_NOTHING
+}
+
+func (x *CountRequest) GetRate() float64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *CountRequest) GetBudgetUs() uint64 {
+	if x != nil {
+		return x.BudgetUs
+	}
+	return 0
+}
+
+func (x *CountRequest) GetBudgetMs() uint32 {
+	if x != nil {
+		return x.BudgetMs
+	}
+	return 0
+}
+
+func (x *CountRequest) GetGroupsPerShard() uint32 {
+	if x != nil {
+		return x.GroupsPerShard
+	}
+	return 0
+}
+
+type CountResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Answered []uint32               `protobuf:"varint,1,rep,packed,name=answered,proto3" json:"answered,omitempty"`
+	// For each shard with a match. Empty if out_of_budget.
+	Counts      []*ShardCount `protobuf:"bytes,2,rep,name=counts,proto3" json:"counts,omitempty"`
+	OutOfBudget bool          `protobuf:"varint,3,opt,name=out_of_budget,json=outOfBudget,proto3" json:"out_of_budget,omitempty"`
+	// Below a rate of 1: estimates of what an exact count would be charged, in all and in the busiest process.
+	ExactUs        uint64 `protobuf:"varint,4,opt,name=exact_us,json=exactUs,proto3" json:"exact_us,omitempty"`
+	LongestExactUs uint64 `protobuf:"varint,5,opt,name=longest_exact_us,json=longestExactUs,proto3" json:"longest_exact_us,omitempty"`
+	// As in a SearchResponse.
+	Oversized     map[uint32]uint32 `protobuf:"bytes,6,rep,name=oversized,proto3" json:"oversized,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Obstacles     uint32            `protobuf:"varint,7,opt,name=obstacles,proto3" json:"obstacles,omitempty"`
+	Work          *Work             `protobuf:"bytes,8,opt,name=work,proto3" json:"work,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountResponse) Reset() {
+	*x = CountResponse{}
+	mi := &file_search_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountResponse) ProtoMessage() {}
+
+func (x *CountResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_search_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
+func (*CountResponse) Descriptor() ([]byte, []int) {
+	return file_search_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *CountResponse) GetAnswered() []uint32 {
+	if x != nil {
+		return x.Answered
+	}
+	return nil
+}
+
+func (x *CountResponse) GetCounts() []*ShardCount {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+func (x *CountResponse) GetOutOfBudget() bool {
+	if x != nil {
+		return x.OutOfBudget
+	}
+	return false
+}
+
+func (x *CountResponse) GetExactUs() uint64 {
+	if x != nil {
+		return x.ExactUs
+	}
+	return 0
+}
+
+func (x *CountResponse) GetLongestExactUs() uint64 {
+	if x != nil {
+		return x.LongestExactUs
+	}
+	return 0
+}
+
+func (x *CountResponse) GetOversized() map[uint32]uint32 {
+	if x != nil {
+		return x.Oversized
+	}
+	return nil
+}
+
+func (x *CountResponse) GetObstacles() uint32 {
+	if x != nil {
+		return x.Obstacles
+	}
+	return 0
+}
+
+func (x *CountResponse) GetWork() *Work {
+	if x != nil {
+		return x.Work
+	}
+	return nil
+}
+
+// ShardCount counts the matching locations among those that were looked at.
+type ShardCount struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Files         uint64                 `protobuf:"varint,2,opt,name=files,proto3" json:"files,omitempty"`
+	Groups        []*Group               `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardCount) Reset() {
+	*x = ShardCount{}
+	mi := &file_search_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardCount) ProtoMessage() {}
+
+func (x *ShardCount) ProtoReflect() protoreflect.Message {
+	mi := &file_search_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardCount.ProtoReflect.Descriptor instead.
+func (*ShardCount) Descriptor() ([]byte, []int) {
+	return file_search_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ShardCount) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardCount) GetFiles() uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *ShardCount) GetGroups() []*Group {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type Group struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A repository or an owner, or else a language.
+	Id       uint32 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Language string `protobuf:"bytes,2,opt,name=language,proto3" json:"language,omitempty"`
+	// A repository with one of the locations. It gives an owner its name.
+	Repo          uint32 `protobuf:"varint,3,opt,name=repo,proto3" json:"repo,omitempty"`
+	Files         uint64 `protobuf:"varint,4,opt,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Group) Reset() {
+	*x = Group{}
+	mi := &file_search_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Group) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Group) ProtoMessage() {}
+
+func (x *Group) ProtoReflect() protoreflect.Message {
+	mi := &file_search_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Group.ProtoReflect.Descriptor instead.
+func (*Group) Descriptor() ([]byte, []int) {
+	return file_search_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Group) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Group) GetLanguage() string {
+	if x != nil {
+		return x.Language
+	}
+	return ""
+}
+
+func (x *Group) GetRepo() uint32 {
+	if x != nil {
+		return x.Repo
+	}
+	return 0
+}
+
+func (x *Group) GetFiles() uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
 // LookupRequest asks which blobs have a location that is live at epoch.
 type LookupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1274,7 +1655,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_search_proto_msgTypes[13]
+	mi := &file_search_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1667,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[13]
+	mi := &file_search_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1680,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{13}
+	return file_search_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LookupRequest) GetEpoch() uint64 {
@@ -1340,7 +1721,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_search_proto_msgTypes[14]
+	mi := &file_search_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1733,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[14]
+	mi := &file_search_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1746,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{14}
+	return file_search_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LookupResponse) GetAnswered() []uint32 {
@@ -1397,7 +1778,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_search_proto_msgTypes[15]
+	mi := &file_search_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1790,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[15]
+	mi := &file_search_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1803,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{15}
+	return file_search_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Found) GetBlob() []byte {
@@ -1473,7 +1854,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_search_proto_msgTypes[16]
+	mi := &file_search_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1866,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[16]
+	mi := &file_search_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1879,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{16}
+	return file_search_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DigestRequest) GetEpoch() uint64 {
@@ -1539,7 +1920,7 @@ type DigestResponse struct {
 
 func (x *DigestResponse) Reset() {
 	*x = DigestResponse{}
-	mi := &file_search_proto_msgTypes[17]
+	mi := &file_search_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1932,7 @@ func (x *DigestResponse) String() string {
 func (*DigestResponse) ProtoMessage() {}
 
 func (x *DigestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[17]
+	mi := &file_search_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1945,7 @@ func (x *DigestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestResponse.ProtoReflect.Descriptor instead.
 func (*DigestResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{17}
+	return file_search_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DigestResponse) GetAnswered() []uint32 {
@@ -1594,7 +1975,7 @@ type RepoDigest struct {
 
 func (x *RepoDigest) Reset() {
 	*x = RepoDigest{}
-	mi := &file_search_proto_msgTypes[18]
+	mi := &file_search_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1987,7 @@ func (x *RepoDigest) String() string {
 func (*RepoDigest) ProtoMessage() {}
 
 func (x *RepoDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[18]
+	mi := &file_search_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +2000,7 @@ func (x *RepoDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepoDigest.ProtoReflect.Descriptor instead.
 func (*RepoDigest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{18}
+	return file_search_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RepoDigest) GetShard() uint32 {
@@ -1666,7 +2047,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_search_proto_msgTypes[19]
+	mi := &file_search_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +2059,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[19]
+	mi := &file_search_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +2072,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{19}
+	return file_search_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Cursor) GetCluster() string {
@@ -1754,7 +2135,7 @@ type ExportCursor struct {
 
 func (x *ExportCursor) Reset() {
 	*x = ExportCursor{}
-	mi := &file_search_proto_msgTypes[20]
+	mi := &file_search_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +2147,7 @@ func (x *ExportCursor) String() string {
 func (*ExportCursor) ProtoMessage() {}
 
 func (x *ExportCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[20]
+	mi := &file_search_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +2160,7 @@ func (x *ExportCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportCursor.ProtoReflect.Descriptor instead.
 func (*ExportCursor) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{20}
+	return file_search_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExportCursor) GetSearch() *Cursor {
@@ -1833,7 +2214,7 @@ type ExportPlace struct {
 
 func (x *ExportPlace) Reset() {
 	*x = ExportPlace{}
-	mi := &file_search_proto_msgTypes[21]
+	mi := &file_search_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +2226,7 @@ func (x *ExportPlace) String() string {
 func (*ExportPlace) ProtoMessage() {}
 
 func (x *ExportPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[21]
+	mi := &file_search_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +2239,7 @@ func (x *ExportPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPlace.ProtoReflect.Descriptor instead.
 func (*ExportPlace) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{21}
+	return file_search_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExportPlace) GetAfter() []byte {
@@ -2035,7 +2416,44 @@ const file_search_proto_rawDesc = "" +
 	"\blanguage\x18\x03 \x01(\tR\blanguage\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x04 \x01(\x04R\n" +
-	"attributes\"x\n" +
+	"attributes\"\x9b\x02\n" +
+	"\fCountRequest\x12\x1e\n" +
+	"\x04view\x18\x01 \x01(\v2\n" +
+	".spur.ViewR\x04view\x12\x16\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\x12%\n" +
+	"\x02by\x18\x03 \x01(\x0e2\x15.spur.CountRequest.ByR\x02by\x12\x12\n" +
+	"\x04rate\x18\x04 \x01(\x01R\x04rate\x12\x1b\n" +
+	"\tbudget_us\x18\x05 \x01(\x04R\bbudgetUs\x12\x1b\n" +
+	"\tbudget_ms\x18\x06 \x01(\rR\bbudgetMs\x12(\n" +
+	"\x10groups_per_shard\x18\a \x01(\rR\x0egroupsPerShard\"4\n" +
+	"\x02By\x12\v\n" +
+	"\aNOTHING\x10\x00\x12\b\n" +
+	"\x04REPO\x10\x01\x12\t\n" +
+	"\x05OWNER\x10\x02\x12\f\n" +
+	"\bLANGUAGE\x10\x03\"\xfc\x02\n" +
+	"\rCountResponse\x12\x1a\n" +
+	"\banswered\x18\x01 \x03(\rR\banswered\x12(\n" +
+	"\x06counts\x18\x02 \x03(\v2\x10.spur.ShardCountR\x06counts\x12\"\n" +
+	"\rout_of_budget\x18\x03 \x01(\bR\voutOfBudget\x12\x19\n" +
+	"\bexact_us\x18\x04 \x01(\x04R\aexactUs\x12(\n" +
+	"\x10longest_exact_us\x18\x05 \x01(\x04R\x0elongestExactUs\x12@\n" +
+	"\toversized\x18\x06 \x03(\v2\".spur.CountResponse.OversizedEntryR\toversized\x12\x1c\n" +
+	"\tobstacles\x18\a \x01(\rR\tobstacles\x12\x1e\n" +
+	"\x04work\x18\b \x01(\v2\n" +
+	".spur.WorkR\x04work\x1a<\n" +
+	"\x0eOversizedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"]\n" +
+	"\n" +
+	"ShardCount\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05files\x18\x02 \x01(\x04R\x05files\x12#\n" +
+	"\x06groups\x18\x03 \x03(\v2\v.spur.GroupR\x06groups\"]\n" +
+	"\x05Group\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1a\n" +
+	"\blanguage\x18\x02 \x01(\tR\blanguage\x12\x12\n" +
+	"\x04repo\x18\x03 \x01(\rR\x04repo\x12\x14\n" +
+	"\x05files\x18\x04 \x01(\x04R\x05files\"x\n" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
 	"\x05wants\x18\x02 \x03(\v2\n" +
@@ -2084,10 +2502,11 @@ const file_search_proto_rawDesc = "" +
 	"\x06partly\x18\x02 \x01(\v2\n" +
 	".spur.WantR\x06partly\x12\x12\n" +
 	"\x04done\x18\x03 \x01(\bR\x04done\x12\x18\n" +
-	"\acounted\x18\x04 \x01(\bR\acounted2\xd9\x01\n" +
+	"\acounted\x18\x04 \x01(\bR\acounted2\x8b\x02\n" +
 	"\x06Shards\x123\n" +
 	"\x06Search\x12\x13.spur.SearchRequest\x1a\x14.spur.SearchResponse\x120\n" +
-	"\x05Fetch\x12\x12.spur.FetchRequest\x1a\x13.spur.FetchResponse\x123\n" +
+	"\x05Fetch\x12\x12.spur.FetchRequest\x1a\x13.spur.FetchResponse\x120\n" +
+	"\x05Count\x12\x12.spur.CountRequest\x1a\x13.spur.CountResponse\x123\n" +
 	"\x06Lookup\x12\x13.spur.LookupRequest\x1a\x14.spur.LookupResponse\x123\n" +
 	"\x06Digest\x12\x13.spur.DigestRequest\x1a\x14.spur.DigestResponseB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
 
@@ -2103,73 +2522,88 @@ func file_search_proto_rawDescGZIP() []byte {
 	return file_search_proto_rawDescData
 }
 
-var file_search_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_search_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_search_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_search_proto_goTypes = []any{
-	(*View)(nil),           // 0: spur.View
-	(*Caller)(nil),         // 1: spur.Caller
-	(*SearchRequest)(nil),  // 2: spur.SearchRequest
-	(*SearchResponse)(nil), // 3: spur.SearchResponse
-	(*Hit)(nil),            // 4: spur.Hit
-	(*Work)(nil),           // 5: spur.Work
-	(*Load)(nil),           // 6: spur.Load
-	(*Detail)(nil),         // 7: spur.Detail
-	(*FetchRequest)(nil),   // 8: spur.FetchRequest
-	(*Want)(nil),           // 9: spur.Want
-	(*FetchResponse)(nil),  // 10: spur.FetchResponse
-	(*File)(nil),           // 11: spur.File
-	(*Location)(nil),       // 12: spur.Location
-	(*LookupRequest)(nil),  // 13: spur.LookupRequest
-	(*LookupResponse)(nil), // 14: spur.LookupResponse
-	(*Found)(nil),          // 15: spur.Found
-	(*DigestRequest)(nil),  // 16: spur.DigestRequest
-	(*DigestResponse)(nil), // 17: spur.DigestResponse
-	(*RepoDigest)(nil),     // 18: spur.RepoDigest
-	(*Cursor)(nil),         // 19: spur.Cursor
-	(*ExportCursor)(nil),   // 20: spur.ExportCursor
-	(*ExportPlace)(nil),    // 21: spur.ExportPlace
-	nil,                    // 22: spur.SearchRequest.ResumeEntry
-	nil,                    // 23: spur.SearchResponse.OversizedEntry
-	nil,                    // 24: spur.SearchResponse.StoppedEntry
+	(CountRequest_By)(0),   // 0: spur.CountRequest.By
+	(*View)(nil),           // 1: spur.View
+	(*Caller)(nil),         // 2: spur.Caller
+	(*SearchRequest)(nil),  // 3: spur.SearchRequest
+	(*SearchResponse)(nil), // 4: spur.SearchResponse
+	(*Hit)(nil),            // 5: spur.Hit
+	(*Work)(nil),           // 6: spur.Work
+	(*Load)(nil),           // 7: spur.Load
+	(*Detail)(nil),         // 8: spur.Detail
+	(*FetchRequest)(nil),   // 9: spur.FetchRequest
+	(*Want)(nil),           // 10: spur.Want
+	(*FetchResponse)(nil),  // 11: spur.FetchResponse
+	(*File)(nil),           // 12: spur.File
+	(*Location)(nil),       // 13: spur.Location
+	(*CountRequest)(nil),   // 14: spur.CountRequest
+	(*CountResponse)(nil),  // 15: spur.CountResponse
+	(*ShardCount)(nil),     // 16: spur.ShardCount
+	(*Group)(nil),          // 17: spur.Group
+	(*LookupRequest)(nil),  // 18: spur.LookupRequest
+	(*LookupResponse)(nil), // 19: spur.LookupResponse
+	(*Found)(nil),          // 20: spur.Found
+	(*DigestRequest)(nil),  // 21: spur.DigestRequest
+	(*DigestResponse)(nil), // 22: spur.DigestResponse
+	(*RepoDigest)(nil),     // 23: spur.RepoDigest
+	(*Cursor)(nil),         // 24: spur.Cursor
+	(*ExportCursor)(nil),   // 25: spur.ExportCursor
+	(*ExportPlace)(nil),    // 26: spur.ExportPlace
+	nil,                    // 27: spur.SearchRequest.ResumeEntry
+	nil,                    // 28: spur.SearchResponse.OversizedEntry
+	nil,                    // 29: spur.SearchResponse.StoppedEntry
+	nil,                    // 30: spur.CountResponse.OversizedEntry
 }
 var file_search_proto_depIdxs = []int32{
-	1,  // 0: spur.View.reader:type_name -> spur.Caller
-	1,  // 1: spur.View.ranker:type_name -> spur.Caller
-	0,  // 2: spur.SearchRequest.view:type_name -> spur.View
-	7,  // 3: spur.SearchRequest.detail:type_name -> spur.Detail
-	22, // 4: spur.SearchRequest.resume:type_name -> spur.SearchRequest.ResumeEntry
-	4,  // 5: spur.SearchResponse.hits:type_name -> spur.Hit
-	23, // 6: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
-	5,  // 7: spur.SearchResponse.work:type_name -> spur.Work
-	24, // 8: spur.SearchResponse.stopped:type_name -> spur.SearchResponse.StoppedEntry
-	6,  // 9: spur.SearchResponse.load:type_name -> spur.Load
-	11, // 10: spur.Hit.file:type_name -> spur.File
-	0,  // 11: spur.FetchRequest.view:type_name -> spur.View
-	9,  // 12: spur.FetchRequest.wants:type_name -> spur.Want
-	7,  // 13: spur.FetchRequest.detail:type_name -> spur.Detail
-	12, // 14: spur.Want.after_location:type_name -> spur.Location
-	11, // 15: spur.FetchResponse.files:type_name -> spur.File
-	5,  // 16: spur.FetchResponse.work:type_name -> spur.Work
-	12, // 17: spur.File.locations:type_name -> spur.Location
-	9,  // 18: spur.File.rest:type_name -> spur.Want
-	9,  // 19: spur.LookupRequest.wants:type_name -> spur.Want
-	15, // 20: spur.LookupResponse.found:type_name -> spur.Found
-	18, // 21: spur.DigestResponse.digests:type_name -> spur.RepoDigest
-	19, // 22: spur.ExportCursor.search:type_name -> spur.Cursor
-	21, // 23: spur.ExportCursor.places:type_name -> spur.ExportPlace
-	9,  // 24: spur.ExportPlace.partly:type_name -> spur.Want
-	2,  // 25: spur.Shards.Search:input_type -> spur.SearchRequest
-	8,  // 26: spur.Shards.Fetch:input_type -> spur.FetchRequest
-	13, // 27: spur.Shards.Lookup:input_type -> spur.LookupRequest
-	16, // 28: spur.Shards.Digest:input_type -> spur.DigestRequest
-	3,  // 29: spur.Shards.Search:output_type -> spur.SearchResponse
-	10, // 30: spur.Shards.Fetch:output_type -> spur.FetchResponse
-	14, // 31: spur.Shards.Lookup:output_type -> spur.LookupResponse
-	17, // 32: spur.Shards.Digest:output_type -> spur.DigestResponse
-	29, // [29:33] is the sub-list for method output_type
-	25, // [25:29] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	2,  // 0: spur.View.reader:type_name -> spur.Caller
+	2,  // 1: spur.View.ranker:type_name -> spur.Caller
+	1,  // 2: spur.SearchRequest.view:type_name -> spur.View
+	8,  // 3: spur.SearchRequest.detail:type_name -> spur.Detail
+	27, // 4: spur.SearchRequest.resume:type_name -> spur.SearchRequest.ResumeEntry
+	5,  // 5: spur.SearchResponse.hits:type_name -> spur.Hit
+	28, // 6: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
+	6,  // 7: spur.SearchResponse.work:type_name -> spur.Work
+	29, // 8: spur.SearchResponse.stopped:type_name -> spur.SearchResponse.StoppedEntry
+	7,  // 9: spur.SearchResponse.load:type_name -> spur.Load
+	12, // 10: spur.Hit.file:type_name -> spur.File
+	1,  // 11: spur.FetchRequest.view:type_name -> spur.View
+	10, // 12: spur.FetchRequest.wants:type_name -> spur.Want
+	8,  // 13: spur.FetchRequest.detail:type_name -> spur.Detail
+	13, // 14: spur.Want.after_location:type_name -> spur.Location
+	12, // 15: spur.FetchResponse.files:type_name -> spur.File
+	6,  // 16: spur.FetchResponse.work:type_name -> spur.Work
+	13, // 17: spur.File.locations:type_name -> spur.Location
+	10, // 18: spur.File.rest:type_name -> spur.Want
+	1,  // 19: spur.CountRequest.view:type_name -> spur.View
+	0,  // 20: spur.CountRequest.by:type_name -> spur.CountRequest.By
+	16, // 21: spur.CountResponse.counts:type_name -> spur.ShardCount
+	30, // 22: spur.CountResponse.oversized:type_name -> spur.CountResponse.OversizedEntry
+	6,  // 23: spur.CountResponse.work:type_name -> spur.Work
+	17, // 24: spur.ShardCount.groups:type_name -> spur.Group
+	10, // 25: spur.LookupRequest.wants:type_name -> spur.Want
+	20, // 26: spur.LookupResponse.found:type_name -> spur.Found
+	23, // 27: spur.DigestResponse.digests:type_name -> spur.RepoDigest
+	24, // 28: spur.ExportCursor.search:type_name -> spur.Cursor
+	26, // 29: spur.ExportCursor.places:type_name -> spur.ExportPlace
+	10, // 30: spur.ExportPlace.partly:type_name -> spur.Want
+	3,  // 31: spur.Shards.Search:input_type -> spur.SearchRequest
+	9,  // 32: spur.Shards.Fetch:input_type -> spur.FetchRequest
+	14, // 33: spur.Shards.Count:input_type -> spur.CountRequest
+	18, // 34: spur.Shards.Lookup:input_type -> spur.LookupRequest
+	21, // 35: spur.Shards.Digest:input_type -> spur.DigestRequest
+	4,  // 36: spur.Shards.Search:output_type -> spur.SearchResponse
+	11, // 37: spur.Shards.Fetch:output_type -> spur.FetchResponse
+	15, // 38: spur.Shards.Count:output_type -> spur.CountResponse
+	19, // 39: spur.Shards.Lookup:output_type -> spur.LookupResponse
+	22, // 40: spur.Shards.Digest:output_type -> spur.DigestResponse
+	36, // [36:41] is the sub-list for method output_type
+	31, // [31:36] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_search_proto_init() }
@@ -2182,13 +2616,14 @@ func file_search_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_search_proto_rawDesc), len(file_search_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   25,
+			NumEnums:      1,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_search_proto_goTypes,
 		DependencyIndexes: file_search_proto_depIdxs,
+		EnumInfos:         file_search_proto_enumTypes,
 		MessageInfos:      file_search_proto_msgTypes,
 	}.Build()
 	File_search_proto = out.File

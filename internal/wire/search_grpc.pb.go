@@ -23,6 +23,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Shards_Search_FullMethodName = "/spur.Shards/Search"
 	Shards_Fetch_FullMethodName  = "/spur.Shards/Fetch"
+	Shards_Count_FullMethodName  = "/spur.Shards/Count"
 	Shards_Lookup_FullMethodName = "/spur.Shards/Lookup"
 	Shards_Digest_FullMethodName = "/spur.Shards/Digest"
 )
@@ -36,6 +37,7 @@ const (
 type ShardsClient interface {
 	Search(ctx context.Context, in *SearchRequest, opts ...grpc.CallOption) (*SearchResponse, error)
 	Fetch(ctx context.Context, in *FetchRequest, opts ...grpc.CallOption) (*FetchResponse, error)
+	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error)
 	Lookup(ctx context.Context, in *LookupRequest, opts ...grpc.CallOption) (*LookupResponse, error)
 	Digest(ctx context.Context, in *DigestRequest, opts ...grpc.CallOption) (*DigestResponse, error)
 }
@@ -62,6 +64,16 @@ func (c *shardsClient) Fetch(ctx context.Context, in *FetchRequest, opts ...grpc
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(FetchResponse)
 	err := c.cc.Invoke(ctx, Shards_Fetch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *shardsClient) Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CountResponse)
+	err := c.cc.Invoke(ctx, Shards_Count_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -97,6 +109,7 @@ func (c *shardsClient) Digest(ctx context.Context, in *DigestRequest, opts ...gr
 type ShardsServer interface {
 	Search(context.Context, *SearchRequest) (*SearchResponse, error)
 	Fetch(context.Context, *FetchRequest) (*FetchResponse, error)
+	Count(context.Context, *CountRequest) (*CountResponse, error)
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
 	Digest(context.Context, *DigestRequest) (*DigestResponse, error)
 	mustEmbedUnimplementedShardsServer()
@@ -114,6 +127,9 @@ func (UnimplementedShardsServer) Search(context.Context, *SearchRequest) (*Searc
 }
 func (UnimplementedShardsServer) Fetch(context.Context, *FetchRequest) (*FetchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Fetch not implemented")
+}
+func (UnimplementedShardsServer) Count(context.Context, *CountRequest) (*CountResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Count not implemented")
 }
 func (UnimplementedShardsServer) Lookup(context.Context, *LookupRequest) (*LookupResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Lookup not implemented")
@@ -178,6 +194,24 @@ func _Shards_Fetch_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Shards_Count_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CountRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ShardsServer).Count(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Shards_Count_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ShardsServer).Count(ctx, req.(*CountRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Shards_Lookup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(LookupRequest)
 	if err := dec(in); err != nil {
@@ -228,6 +262,10 @@ var Shards_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Fetch",
 			Handler:    _Shards_Fetch_Handler,
+		},
+		{
+			MethodName: "Count",
+			Handler:    _Shards_Count_Handler,
 		},
 		{
 			MethodName: "Lookup",

@@ -1,0 +1,85 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+)
+
+// What a count can be grouped by.
+const (
+	ByRepo     = "repo"
+	ByOrg      = "org"
+	ByLanguage = "language"
+)
+
+// The default and the limit of CountRequest.Limit.
+const (
+	DefaultGroups = 1000
+	MaxGroups     = 100_000
+)
+
+// ReasonGroups means that a count doesn't list every group. Its total leaves none out.
+const ReasonGroups = "groups"
+
+// CountRequest is the body of POST /api/v1/count. A zero number means its default.
+type CountRequest struct {
+	Query string `json:"query"`
+	// By is ByRepo, ByOrg or ByLanguage, or empty for the total alone.
+	By string `json:"by,omitempty"`
+	// Limit is the most groups to list.
+	Limit     int `json:"limit,omitzero"`
+	TimeoutMS int `json:"timeout_ms,omitzero"`
+}
+
+// Normalize fills in the defaults, and returns an *Error if a field is out of range.
+func (r *CountRequest) Normalize() error {
+	if r.By != "" && r.By != ByRepo && r.By != ByOrg && r.By != ByLanguage {
+		return Errorf(CodeInvalidRequest, "Leave it out for the total alone.", "by is %.40q, but must be repo, org or language", r.By)
+	}
+	const hint = "Leave it out for the default."
+	return cmp.Or(
+		normalize("limit", &r.Limit, DefaultGroups, MaxGroups, hint),
+		normalize("timeout_ms", &r.TimeoutMS, DefaultTimeoutMS, MaxTimeoutMS, hint))
+}
+
+// Tally is a number of locations: exact, or an estimate with its bounds.
+type Tally struct {
+	Files int64 `json:"files"`
+	// Low and High come with an estimate. The true number lies between them 99 times in 100.
+	Low  *int64 `json:"low,omitzero"`
+	High *int64 `json:"high,omitzero"`
+}
+
+// String gives the number, and says so if it is an estimate.
+func (t Tally) String() string {
+	if t.Low == nil || t.High == nil {
+		return strconv.FormatInt(t.Files, 10)
+	}
+	return fmt.Sprintf("about %d (%d to %d)", t.Files, *t.Low, *t.High)
+}
+
+// CountResponse counts the readable locations that match a query at Snapshot, apart from what PartialReasons names.
+type CountResponse struct {
+	Tally
+	// Exact is false if the numbers are estimates.
+	Exact bool `json:"exact"`
+	// Groups is largest first. An estimate lists only those that its sample can measure.
+	Groups         []Group  `json:"groups"`
+	Partial        bool     `json:"partial"`
+	PartialReasons []string `json:"partial_reasons"`
+	Damaged        []string `json:"damaged,omitempty"`
+	OversizedFiles int      `json:"oversized_files,omitzero"`
+	Hint           string   `json:"hint,omitempty"`
+	Suggestion     string   `json:"suggestion,omitempty"`
+	Snapshot       string   `json:"snapshot"`
+	Shards         Shards   `json:"shards"`
+	Lag            Lag      `json:"lag"`
+	Stats          Stats    `json:"stats"`
+}
+
+// Group is the part of a count that is in one repository, owner or language. Files of no known language have the name "".
+type Group struct {
+	Name string `json:"name"`
+	Tally
+}
