@@ -241,7 +241,7 @@ func (w *walk) content(result contract.Result, a *contract.Page) (cut bool) {
 	if a.Has(contract.ReasonBudget) {
 		shown = min(shown, len(result.Lines))
 	}
-	if err := oracle.CompareLines(result.Lines, want[:min(len(want), shown)]); err != nil {
+	if err := oracle.CompareLines(result.Lines, oracle.Shown(want, result.Lines, shown)); err != nil {
 		w.broke(RuleMatch, "%s %s: %v", best.Repo, best.Path, err)
 	}
 	language := oracle.Language(best.Path)

@@ -191,6 +191,8 @@ type Line struct {
 	Ranges [][2]int `json:"ranges"`
 	Before []string `json:"before,omitempty"`
 	After  []string `json:"after,omitempty"`
+	// Definition says that the line defines a name in the query.
+	Definition bool `json:"definition,omitempty"`
 }
 
 // Exported is one location in an export.

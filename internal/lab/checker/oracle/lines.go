@@ -46,6 +46,20 @@ func union(ranges [][2]int) (joined [][2]int) {
 	return joined
 }
 
+// Shown returns which of all matching lines an answer must hold under max_lines: the first, except that
+// a definition may displace the last. The oracle knows no definitions, and takes the answer's word.
+func Shown(all, got []contract.Line, maxLines int) []contract.Line {
+	shown := slices.Clone(all[:min(len(all), maxLines)])
+	last := len(shown) - 1
+	if last < 0 || len(got) != len(shown) || !got[last].Definition {
+		return shown
+	}
+	if i := slices.IndexFunc(all, func(line contract.Line) bool { return line.Number == got[last].Number }); i > last {
+		shown[last] = all[i]
+	}
+	return shown
+}
+
 // CompareLines returns the first way in which got isn't a right rendering of want, or nil.
 func CompareLines(got, want []contract.Line) error {
 	for i := range min(len(got), len(want)) {

@@ -105,3 +105,10 @@ func TestGeneratedQueriesTellFilesApart(t *testing.T) {
 	}
 	require.Greater(t, telling, queries/2)
 }
+
+func TestOnlyADefinitionDisplacesTheLastLine(t *testing.T) {
+	all := []contract.Line{{Number: 1}, {Number: 2}, {Number: 5}}
+	require.Equal(t, []contract.Line{all[0], all[2]}, Shown(all, []contract.Line{{Number: 1}, {Number: 5, Definition: true}}, 2))
+	require.Equal(t, all[:2], Shown(all, []contract.Line{{Number: 1}, {Number: 5}}, 2))
+	require.Equal(t, all[:2], Shown(all, []contract.Line{{Number: 1}, {Number: 4, Definition: true}}, 2), "that line doesn't match")
+}
