@@ -140,7 +140,7 @@ type Line struct {
 	Before []string `json:"before,omitempty"`
 	After  []string `json:"after,omitempty"`
 	// Definition marks a line that defines a name in the query.
-	Definition bool `json:"definition,omitempty"`
+	Definition bool `json:"definition,omitzero"`
 }
 
 // Shards counts the shards of the cluster, and those that an answer lacks.
