@@ -77,6 +77,8 @@ func (c ctagsLine) isKnownMistake(parser string, source []byte) bool {
 		return c.Kind == "function" && c.Typeref == "" && allCaps.MatchString(c.Name)
 	case "C#": // using Name = Imported.Name;
 		return c.Kind == "typedef"
+	case "Ruby": // local = Class.new
+		return (c.Kind == "class" || c.Kind == "module") && c.Name[0] >= 'a' && c.Name[0] <= 'z'
 	case "Kotlin": // the variable of a loop or a lambda, and a companion object without a name
 		return c.Kind == "method" && !has("fun ") || c.Kind == "object" && !has(c.Name)
 	case "JavaScript", "TypeScript":

@@ -112,14 +112,17 @@ type Outcome struct {
 	Name *Name
 	// Rank is that of the first file that defines the name, from 1. It is 0 if the page has none.
 	Rank int
-	// First is the blob that came first, if any did.
-	First string
+	// JudgedRank is the rank without the files of languages that Spur knows and Ctags doesn't, such as Scala.
+	// Those may well define the name, but can never count.
+	JudgedRank int
+	// First is the file that came first, if any did.
+	First *File
 	// Refused says that the engine wouldn't run the query.
 	Refused bool
 }
 
-// Ask searches for each name.
-func Ask(ctx context.Context, engine Engine, names []*Name, onlyDefinitions bool) ([]Outcome, error) {
+// ask searches for each name.
+func ask(ctx context.Context, engine Engine, byBlob map[string]*File, names []*Name, onlyDefinitions bool) ([]Outcome, error) {
 	outcomes := make([]Outcome, len(names))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(4) // Few enough that no search is cut short by the others.
@@ -131,31 +134,45 @@ func Ask(ctx context.Context, engine Engine, names []*Name, onlyDefinitions bool
 			if err != nil && !refused {
 				return fmt.Errorf("asking %s for %s: %w", engine.Name, name.Text, err)
 			}
-			defines := func(blob string) bool {
-				return slices.ContainsFunc(name.DefinedIn, func(f *File) bool { return f.Blob == blob })
-			}
-			outcomes[i] = Outcome{Name: name, Rank: slices.IndexFunc(page, defines) + 1, Refused: refused}
-			if len(page) > 0 {
-				outcomes[i].First = page[0]
-			}
+			outcomes[i] = judgePage(name, page, byBlob)
+			outcomes[i].Refused = refused
 			return nil
 		})
 	}
 	return outcomes, group.Wait()
 }
 
-// MeanReciprocalRank also returns the half-width of its 95% confidence interval.
-func MeanReciprocalRank(outcomes []Outcome) (mean, margin float64) {
-	var sum, squares float64
-	for _, o := range outcomes {
-		if o.Rank > 0 {
-			sum += 1 / float64(o.Rank)
-			squares += 1 / float64(o.Rank*o.Rank)
+func judgePage(name *Name, page []string, byBlob map[string]*File) Outcome {
+	outcome := Outcome{Name: name}
+	unjudged := 0
+	for i, blob := range page {
+		file := byBlob[blob]
+		if i == 0 {
+			outcome.First = file
+		}
+		if slices.Contains(name.DefinedIn, file) {
+			outcome.Rank, outcome.JudgedRank = i+1, i+1-unjudged
+			break
+		}
+		if file != nil && file.Parser == "" && symbols.GrammarOf(file.Language) != symbols.None {
+			unjudged++
 		}
 	}
-	n := float64(max(len(outcomes), 1))
-	mean = sum / n
-	return mean, 1.96 * math.Sqrt(max(squares/n-mean*mean, 0)/n)
+	return outcome
+}
+
+// meanReciprocal returns the mean reciprocal rank, with its 95% confidence interval.
+func meanReciprocal(ranks []int) string {
+	var sum, squares float64
+	for _, rank := range ranks {
+		if rank > 0 {
+			sum += 1 / float64(rank)
+			squares += 1 / float64(rank*rank)
+		}
+	}
+	n := float64(max(len(ranks), 1))
+	mean := sum / n
+	return fmt.Sprintf("%.3f ± %.3f", mean, 1.96*math.Sqrt(max(squares/n-mean*mean, 0)/n))
 }
 
 // Comparison judges engines that hold the same files.
@@ -176,15 +193,19 @@ func (c Comparison) Print(ctx context.Context, out io.Writer, random *rand.Rand)
 	fmt.Fprintf(out, "%d names are defined, and %d of them are in over %d files.\n\n", len(all), len(common), commonFiles)
 	common, all = sample(random, common, c.Names), sample(random, all, c.Names)
 
+	byBlob := map[string]*File{}
+	for _, file := range c.Files {
+		byBlob[file.Blob] = file
+	}
 	var misses []string
-	fmt.Fprintln(out, "| Query | Names | Engine | MRR | First | Not on the page | Refused |\n|---|---|---|---|---|---|---|")
+	fmt.Fprintln(out, "| Query | Names | Engine | MRR | In judged languages | First | Not on the page | Refused |\n|---|---|---|---|---|---|---|---|")
 	for _, row := range []struct {
 		title           string
 		names           []*Name
 		onlyDefinitions bool
 	}{{"Common name", common, false}, {"Any name", all, false}, {"symbol: common name", common, true}, {"symbol: any name", all, true}} {
 		for i, engine := range c.Engines {
-			outcomes, err := Ask(ctx, engine, row.names, row.onlyDefinitions)
+			outcomes, err := ask(ctx, engine, byBlob, row.names, row.onlyDefinitions)
 			if err != nil {
 				return err
 			}
@@ -202,7 +223,9 @@ func (c Comparison) Print(ctx context.Context, out io.Writer, random *rand.Rand)
 
 func printRow(out io.Writer, title, engine string, outcomes []Outcome) {
 	var first, absent, refused int
+	var ranks, judgedRanks []int
 	for _, o := range outcomes {
+		ranks, judgedRanks = append(ranks, o.Rank), append(judgedRanks, o.JudgedRank)
 		switch {
 		case o.Refused:
 			refused++
@@ -212,18 +235,18 @@ func printRow(out io.Writer, title, engine string, outcomes []Outcome) {
 			first++
 		}
 	}
-	mean, margin := MeanReciprocalRank(outcomes)
-	fmt.Fprintf(out, "| %s | %d | %s | %.3f ± %.3f | %d | %d | %d |\n", title, len(outcomes), engine, mean, margin, first, absent, refused)
+	fmt.Fprintf(out, "| %s | %d | %s | %s | %s | %d | %d | %d |\n",
+		title, len(outcomes), engine, meanReciprocal(ranks), meanReciprocal(judgedRanks), first, absent, refused)
 }
 
 func (c Comparison) describeMisses(title string, outcomes []Outcome) (lines []string) {
 	for _, o := range outcomes {
-		if o.Rank == 1 || len(lines) >= c.Examples {
+		if o.JudgedRank == 1 || len(lines) >= c.Examples {
 			continue
 		}
 		first := "nothing"
-		if i := slices.IndexFunc(c.Files, func(f *File) bool { return f.Blob == o.First }); i >= 0 {
-			first = describeFirst(c.Files[i], o.Name.Text)
+		if o.First != nil {
+			first = describeFirst(o.First, o.Name.Text)
 		}
 		wanted := o.Name.DefinedIn[0]
 		tag := wanted.Tags[slices.IndexFunc(wanted.Tags, func(t Tag) bool { return t.Required && t.Name == o.Name.Text })]
