@@ -86,7 +86,7 @@ func backupCommand() *cobra.Command {
 		return b.run(cmd.Context(), cmd)
 	}
 	flags := cmd.Flags()
-	b.clusterStore.add(flags, defaultData())
+	b.add(flags, defaultData())
 	b.to.addAs(flags, "to", "where the backup goes")
 	flags.StringVar(&b.work, "work-dir", os.TempDir(), "a `folder` with room for two copies of the catalog")
 	flags.BoolVar(&b.verify, "verify", false, "also read all that the backup already has, and replace what is damaged")

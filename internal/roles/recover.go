@@ -45,7 +45,7 @@ func recoverCommand() *cobra.Command {
 		return r.run(cmd.Context())
 	}
 	flags := cmd.Flags()
-	r.clusterStore.add(flags, "")
+	r.add(flags, "")
 	r.from.addAs(flags, "from", "a backup to copy into the store first, which must be empty")
 	flags.StringArrayVar(&r.disks, "catalog-disk", nil, "the `folder` of a catalog that isn't in --data; may be repeated")
 	flags.BoolVar(&r.acceptLoss, "accept-loss", false, "go on although answered writes, revocations included, may be lost")

@@ -47,7 +47,7 @@ func drill(t *testing.T, script string, env ...string) {
 	defer cancel()
 	shell := exec.CommandContext(ctx, "bash", "-c", script)
 	// With a home of its own, the drill's commands find no other test's cluster.
-	shell.Env = append(env, "PATH="+bin+":"+os.Getenv("PATH"), "HOME="+home, "SPUR_LISTEN="+harness.FreeAddress(t))
+	shell.Env = append([]string{"PATH=" + bin + ":" + os.Getenv("PATH"), "HOME=" + home, "SPUR_LISTEN=" + harness.FreeAddress(t)}, env...)
 	shell.Dir, shell.Stdout, shell.Stderr, shell.SysProcAttr = dir, output, output, procattr.Child()
 	require.NoError(t, shell.Start())
 	defer func() { _ = syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) }() // A drill that fails leaves its cluster running.

@@ -118,7 +118,8 @@ func (r *replica) checkOwnStore(ctx context.Context) error {
 // checkStoreAtStart stops the replica if the store has moved on without its log. It
 // closes admitted once it knows, or has found that the store is slow to answer.
 func (r *replica) checkStoreAtStart(admitted chan<- struct{}) {
-	for r.sync(r.ctx) != nil && wait.Sleep(r.ctx, tick) {
+	for r.ctx.Err() == nil && r.sync(r.ctx) != nil {
+		wait.Sleep(r.ctx, tick)
 	}
 	impatient := time.AfterFunc(storePatience, func() { close(admitted) })
 	defer func() {

@@ -1,0 +1,120 @@
+package catalog
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/cluster/recovery"
+	"github.com/spur-search/spur/internal/store/checkpoint"
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/store/objstore/memstore"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// checkpointShard commits a checkpoint of shard 0 that is one new object, and returns its name.
+func (c *cluster) checkpointShard(parent string) string {
+	begin, data := c.begin(admin, 0), []byte("after "+parent)
+	name, err := c.store.Put(c.t.Context(), begin.Cluster.Id, checkpoint.Kind, begin.Head, data)
+	require.NoError(c.t, err)
+	sum := sha256.Sum256(data)
+	file := &wire.CheckpointFile{Name: "file", Size: uint64(len(data)), Checksum: sum[:], Parts: []string{name}}
+	commit := &wire.CommitCheckpoint{Shard: new(uint32(0)), Checkpoint: &wire.Checkpoint{Id: name, Parent: parent, Epoch: begin.Head, Files: []*wire.CheckpointFile{file}}}
+	c.submit(&wire.Command{Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: commit}})
+	return name
+}
+
+// hookedStore calls a hook before each read and each write. An error of the hook's fails the call.
+type hookedStore struct {
+	objstore.Store
+	before func(name string) error
+}
+
+func (s hookedStore) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if err := s.before(name); err != nil {
+		return nil, err
+	}
+	return s.Store.Get(ctx, name, offset, length)
+}
+
+func (s hookedStore) Put(ctx context.Context, cluster, kind string, begun uint64, data []byte) (string, error) {
+	if err := s.before(kind); err != nil {
+		return "", err
+	}
+	return s.Store.Put(ctx, cluster, kind, begun, data)
+}
+
+func (s hookedStore) PutAs(ctx context.Context, name string, data []byte) error {
+	if err := s.before(name); err != nil {
+		return err
+	}
+	return s.Store.PutAs(ctx, name, data)
+}
+
+func TestABackupThatTheCollectorOvertakesMovesOn(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		first, last := c.checkpointShard(""), ""
+		slow := hookedStore{c.store, func(name string) error {
+			if name == first {
+				last = c.checkpointShard(c.checkpointShard(first))
+				time.Sleep(4 * objectAge)
+				require.NotContains(t, c.store.Names(), first)
+			}
+			return nil
+		}}
+		backup := memstore.New()
+		_, err := recovery.Backup(t.Context(), recovery.BackupConfig{From: slow, To: backup, Work: t.TempDir()})
+		require.NoError(t, err)
+		require.Contains(t, backup.Names(), last)
+		requireWhole(t, backup)
+	})
+}
+
+// requireWhole shows that a backup has all that it needs, by copying it, and returns its number of repositories.
+func requireWhole(t *testing.T, backup objstore.Store) uint64 {
+	t.Helper()
+	result, err := recovery.Backup(t.Context(), recovery.BackupConfig{From: backup, To: memstore.New(), Work: t.TempDir()})
+	require.NoError(t, err)
+	return result.Repos
+}
+
+func TestABackupThatIsCutShortAnywhereLeavesAWholeOne(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		backup := memstore.New()
+		parent := c.checkpointShard("")
+		_, err := recovery.Backup(t.Context(), recovery.BackupConfig{From: c.store, To: backup, Work: t.TempDir()})
+		require.NoError(t, err)
+		for allowed := 0; ; allowed++ {
+			parent = c.checkpointShard(parent)
+			c.set(&wire.SetRepo{Name: fmt.Sprint("o/r", allowed)})
+			var mu sync.Mutex
+			left := allowed
+			failing := hookedStore{backup, func(string) error {
+				mu.Lock()
+				defer mu.Unlock()
+				if left--; left < 0 {
+					return context.Canceled
+				}
+				return nil
+			}}
+			_, err := recovery.Backup(t.Context(), recovery.BackupConfig{From: c.store, To: failing, Work: t.TempDir()})
+			repos := requireWhole(t, backup)
+			if err == nil {
+				require.Equal(t, uint64(allowed+1), repos)
+				require.Greater(t, allowed, 5)
+				break
+			}
+			require.ErrorIs(t, err, context.Canceled)
+		}
+		marks := strings.Count(strings.Join(backup.Names(), " "), objstore.Archive+".")
+		require.Equal(t, 2, marks, "only the last run's are left")
+	})
+}
