@@ -98,6 +98,7 @@ func (t inProcess) RoundTrip(out *http.Request) (*http.Response, error) {
 	in := out.Clone(out.Context())
 	in.Host, in.RemoteAddr, in.TLS = t.caller.Host, t.caller.RemoteAddr, t.caller.TLS
 	in.Header["Authorization"] = t.caller.Header["Authorization"]
+	in.Header["X-Forwarded-For"] = t.caller.Header["X-Forwarded-For"]
 	if in.Body == nil {
 		in.Body = http.NoBody
 	}

@@ -22,7 +22,7 @@ var (
 	passedToCatalogs = []string{"snapshot-age", "object-age", "checkpoint-every", "scrub-every", "rebuild-after",
 		"etcd-plain", "etcd-ca-file", "etcd-cert-file", "etcd-key-file"}
 	passedToShards   = []string{"checkpoint-every", "scrub-every"}
-	passedToGateways = []string{"tls-cert-file", "tls-key-file", "jwks-url", "jwt-issuer", "jwt-audience", "stop-notice"}
+	passedToGateways = []string{"tls-cert-file", "tls-key-file", "jwks-url", "jwt-issuer", "jwt-audience", "stop-notice", "trusted-proxies"}
 )
 
 // shape is the numbers that a catalog needs to begin a cluster.
@@ -88,9 +88,8 @@ func (f *family) addRelay(name string, at endpoint) {
 // addShard takes the number of shard processes that share this computer's cores.
 func (f *family) addShard(name, machine string, at endpoint, siblings int) {
 	args := []string{"--name", name, "--machine", machine, "--catalogs", f.catalogs.String(), "--relays", f.relays.String()}
-	// With two threads, a search runs while another waits on a page of a mapped file.
-	threads := "GOMAXPROCS=" + strconv.Itoa(max(2, runtime.GOMAXPROCS(0)/siblings))
-	f.add(supervisor.Child{Role: "shard", Name: name, Dir: filepath.Join(f.dir, name), Env: []string{threads}},
+	args = append(args, "--cores", fmt.Sprint(float64(runtime.GOMAXPROCS(0))/float64(siblings)))
+	f.add(supervisor.Child{Role: "shard", Name: name, Dir: filepath.Join(f.dir, name)},
 		at, args, f.store.args(), f.pass(passedToShards))
 }
 
@@ -105,7 +104,6 @@ func (f *family) addGateway(name string, at endpoint, http, tokenFile string) {
 }
 
 func (f *family) add(child supervisor.Child, at endpoint, args ...[]string) {
-	// A later setting wins, so the operator's own GOMAXPROCS does.
 	child.Addr, child.Metrics, child.Env = at.advertise, at.metrics, append(child.Env, f.environment()...)
 	child.Args = []string{f.program, child.Role, "--supervised", "--secret-file", f.secretFile,
 		"--listen", at.listen, "--advertise", at.advertise, "--metrics-listen", at.metrics, "--debug-token-file", f.debugTokenFile}

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
+	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/catalog"
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/cluster/gateway"
@@ -37,6 +38,7 @@ type gatewayFlags struct {
 	certFile, keyFile               string
 	jwksURL, jwtIssuer, jwtAudience string
 	stopNotice                      time.Duration
+	trustedProxies                  string
 }
 
 func gatewayCommand() *cobra.Command {
@@ -65,15 +67,19 @@ func (f *gatewayFlags) addPublic(cmd *cobra.Command) {
 	flags.StringVar(&f.jwksURL, "jwks-url", "", "`URL` of the code host's keys, to accept its JWTs")
 	flags.StringVar(&f.jwtIssuer, "jwt-issuer", "", "the `iss` that a JWT must have")
 	flags.StringVar(&f.jwtAudience, "jwt-audience", "", "the `aud` that a JWT must have")
+	flags.StringVar(&f.trustedProxies, "trusted-proxies", "", "`addresses` or CIDR ranges, separated by commas, whose X-Forwarded-For says where a caller is")
 	flags.DurationVar(&f.stopNotice, "stop-notice", 0, "how long to go on serving, with /readyz failing, after a signal to stop")
 	cmd.MarkFlagsRequiredTogether("tls-cert-file", "tls-key-file")
 	cmd.MarkFlagsRequiredTogether("jwks-url", "jwt-issuer", "jwt-audience")
 }
 
 func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err error) {
-	cfg := gateway.Config{Trees: tree.NewStore(p.Store, treeCacheBytes), Log: p.Log, Metrics: prometheus.DefaultRegisterer}
+	cfg := gateway.Config{Queue: admit.New(), Trees: tree.NewStore(p.Store, treeCacheBytes), Log: p.Log, Metrics: prometheus.DefaultRegisterer}
 	if cfg.Admin, err = gateway.LoadAdminTokens(f.adminTokenFile); err != nil {
 		return err
+	}
+	if cfg.TrustedProxies, err = gateway.ParseProxies(f.trustedProxies); err != nil {
+		return fmt.Errorf("--trusted-proxies: %w", err)
 	}
 	if f.jwksURL != "" {
 		if cfg.JWT, err = gateway.NewJWTVerifier(ctx, f.jwksURL, f.jwtIssuer, f.jwtAudience, p.Log); err != nil {
@@ -98,7 +104,7 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	recent := bundle.NewRecent(recentBundleBytes)
 	wire.RegisterBundlesServer(p.Server, recent)
 	wire.RegisterTreesServer(p.Server, cfg.Trees.Share(p.Addr, func(peer string) wire.TreesClient { return wire.NewTreesClient(p.Pool.Conn(peer)) }))
-	cfg.Catalog, cfg.Searcher = catalogs, searcher.New(searcher.Config{Catalog: catalogs, Shards: shards})
+	cfg.Catalog, cfg.Searcher = catalogs, searcher.New(searcher.Config{Catalog: catalogs, Shards: shards, Queue: cfg.Queue})
 	cfg.Ingester = ingest.New(ingest.Config{Catalog: catalogs, Blobs: cfg.Searcher, Store: p.Store, Trees: cfg.Trees, Recent: recent, Holder: p.Addr})
 	server := gateway.New(cfg)
 	server.Mount("/mcp", mcpserver.Handler(server, version))

@@ -4,6 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"math"
+	"os"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -12,6 +16,11 @@ import (
 	"github.com/spur-search/spur/internal/limits"
 	"github.com/spur-search/spur/internal/wire"
 )
+
+// spareThreads read the network and begin searches while long work has all of a process's cores, or waits for the disk.
+const spareThreads = 2
+
+const mostCores = 1024
 
 func shardCommand() *cobra.Command {
 	var catalogs, relays addresses
@@ -27,6 +36,13 @@ func shardCommand() *cobra.Command {
 			if err := cmp.Or(limits.CheckName("--name", config.Self.Name), limits.CheckName("--machine", config.Self.Machine)); err != nil {
 				return err
 			}
+			if !(config.Cores >= 0 && config.Cores <= mostCores) {
+				return fmt.Errorf("--cores must be from 0 to %d", mostCores)
+			}
+			config.Cores = cmp.Or(config.Cores, float64(runtime.GOMAXPROCS(0)))
+			if os.Getenv("GOMAXPROCS") == "" {
+				runtime.GOMAXPROCS(int(math.Round(config.Cores)) + spareThreads)
+			}
 			config.Self.Address, config.Dir, config.Pool, config.Store = p.Addr, p.Data, p.Pool, p.Store
 			config.Catalog, config.Relays = catalog.NewClient(p.Pool, catalogs), relays
 			n := node.New(config)
@@ -39,6 +55,7 @@ func shardCommand() *cobra.Command {
 	flags.Var(&relays, "relays", "addresses of all relays, or of all gateways if there are none, in the same order everywhere")
 	flags.StringVar(&config.Self.Name, "name", "", "a `name` that no other shard process has")
 	flags.StringVar(&config.Self.Machine, "machine", "", "`name` of its machine: two replicas of a shard never share one")
+	flags.Float64Var(&config.Cores, "cores", 0, "its share of the machine's cores, if other shard processes run there (default all)")
 	flags.DurationVar(&config.CheckpointEvery, "checkpoint-every", defaultCheckpointEvery, "time between a shard's checkpoints")
 	flags.DurationVar(&config.ScrubEvery, "scrub-every", defaultScrubEvery, scrubEveryHelp)
 	markRequired(cmd, "relays", "name", "machine")

@@ -48,6 +48,30 @@ func Quota(limit uint32, part, all int) uint32 {
 	return min(limit, uint32(mean+3*math.Sqrt(mean*(1-share))+3))
 }
 
+// Narrow returns a request's part for some of its shards.
+func Narrow(req *wire.SearchRequest, shards []uint32) *wire.SearchRequest {
+	part := &wire.SearchRequest{
+		View: req.View, Shards: shards, Limit: Quota(req.Limit, len(shards), len(req.Shards)),
+		After: req.After, Until: req.Until, Unranked: req.Unranked,
+		BudgetUs: req.BudgetUs, FurtherUs: req.FurtherUs, BudgetMs: req.BudgetMs,
+		Inline: req.Inline, Detail: req.Detail, CountOversized: req.CountOversized,
+	}
+	if len(req.Resume) > 0 {
+		part.Resume = pick(req.Resume, shards, map[uint32][]byte{})
+	}
+	return part
+}
+
+// pick copies some shards' keys into a map, and returns that.
+func pick(from map[uint32][]byte, shards []uint32, into map[uint32][]byte) map[uint32][]byte {
+	for _, shard := range shards {
+		if key, ok := from[shard]; ok {
+			into[shard] = key
+		}
+	}
+	return into
+}
+
 // plan sends every round of a search to the same replicas, whose caches are then
 // warm, and spreads searches over the replicas.
 func (s *Spread) plan(view *wire.View) plan {
@@ -60,22 +84,20 @@ func (s *Spread) plan(view *wire.View) plan {
 
 // Search implements Shards.
 func (s *Spread) Search(ctx context.Context, req *wire.SearchRequest) (*wire.SearchResponse, error) {
-	parts, err := scatter(ctx, s, s.plan(req.View), req.Shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.SearchResponse, error) {
+	parts := scatter(ctx, s, s.plan(req.View), req.Shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.SearchResponse, error) {
 		return withView(peer, req.View, func(view *wire.View) (*wire.SearchResponse, error) {
-			return peer.client.Search(ctx, &wire.SearchRequest{
-				View: view, Shards: shards, Limit: Quota(req.Limit, len(shards), len(req.Shards)),
-				After: req.After, Until: req.Until, Unranked: req.Unranked, BudgetUs: req.BudgetUs, BudgetMs: req.BudgetMs,
-				Inline: req.Inline, Detail: req.Detail, CountOversized: req.CountOversized,
-			})
+			part := Narrow(req, shards)
+			part.View = view
+			return peer.client.Search(ctx, part)
 		})
 	})
-	return mergeSearch(req, parts), err
+	return mergeSearch(req, parts), nil
 }
 
 // Fetch implements Shards. A file may come twice.
 func (s *Spread) Fetch(ctx context.Context, req *wire.FetchRequest) (*wire.FetchResponse, error) {
 	wants := byShard(req.Wants)
-	parts, err := scatter(ctx, s, s.plan(req.View), wants.shards(), func(ctx context.Context, peer *Peer, shards []uint32) (*wire.FetchResponse, error) {
+	parts := scatter(ctx, s, s.plan(req.View), wants.shards(), func(ctx context.Context, peer *Peer, shards []uint32) (*wire.FetchResponse, error) {
 		return withView(peer, req.View, func(view *wire.View) (*wire.FetchResponse, error) {
 			return peer.client.Fetch(ctx, &wire.FetchRequest{View: view, Wants: wants.of(shards), Detail: req.Detail})
 		})
@@ -85,14 +107,15 @@ func (s *Spread) Fetch(ctx context.Context, req *wire.FetchRequest) (*wire.Fetch
 		merged.Answered = append(merged.Answered, part.fresh...)
 		merged.Files = append(merged.Files, part.resp.Files...)
 		merged.Work.Add(part.resp.Work)
+		merged.OutOfBudget = merged.OutOfBudget || part.resp.OutOfBudget
 	}
-	return merged, err
+	return merged, nil
 }
 
 // Lookup implements Shards. A blob may come twice.
 func (s *Spread) Lookup(ctx context.Context, req *wire.LookupRequest) (*wire.LookupResponse, error) {
 	wants := byShard(req.Wants)
-	parts, err := scatter(ctx, s, plan{req.Epoch, 4 * s.Hedge}, wants.shards(), func(ctx context.Context, peer *Peer, shards []uint32) (*wire.LookupResponse, error) {
+	parts := scatter(ctx, s, plan{req.Epoch, 4 * s.Hedge}, wants.shards(), func(ctx context.Context, peer *Peer, shards []uint32) (*wire.LookupResponse, error) {
 		return peer.client.Lookup(ctx, &wire.LookupRequest{Epoch: req.Epoch, Wants: wants.of(shards), Text: req.Text})
 	})
 	merged := &wire.LookupResponse{}
@@ -100,13 +123,13 @@ func (s *Spread) Lookup(ctx context.Context, req *wire.LookupRequest) (*wire.Loo
 		merged.Answered = append(merged.Answered, part.fresh...)
 		merged.Found = append(merged.Found, part.resp.Found...)
 	}
-	return merged, err
+	return merged, nil
 }
 
 // Digest implements Shards.
 func (s *Spread) Digest(ctx context.Context, req *wire.DigestRequest) (*wire.DigestResponse, error) {
-	parts, err := scatter(ctx, s, plan{req.Epoch, slowHedge}, req.Shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.DigestResponse, error) {
+	parts := scatter(ctx, s, plan{req.Epoch, slowHedge}, req.Shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.DigestResponse, error) {
 		return peer.client.Digest(ctx, &wire.DigestRequest{Epoch: req.Epoch, Shards: shards, First: req.First, Last: req.Last})
 	})
-	return mergeDigests(parts), err
+	return mergeDigests(parts), nil
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
-	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/hedge"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wait"
@@ -146,17 +145,6 @@ func TestHedgesStopWhenEveryPeerIsSlow(t *testing.T) {
 			require.Equal(t, all, search(t, spread).answered)
 		}
 		require.LessOrEqual(t, int(a.calls.Load()+b.calls.Load()), searches+searches/hedge.CallsPerHedge+savedHedges)
-	})
-}
-
-func TestOverloadIsAnErrorOnlyIfNoTwinAnswers(t *testing.T) {
-	bubble(t, func(t *testing.T) {
-		shedding := &fake{err: api.Errorf(api.CodeRateLimited, "Wait.", "overloaded")}
-		spread, _ := over(shedding, &fake{})
-		require.Equal(t, outcome{all, 0}, search(t, spread))
-		spread, _ = over(shedding)
-		_, err := spread.Search(t.Context(), &wire.SearchRequest{View: &wire.View{}, Shards: all, Limit: 10})
-		require.True(t, api.HasCode(err, api.CodeRateLimited))
 	})
 }
 

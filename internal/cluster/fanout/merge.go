@@ -8,16 +8,25 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// mergeSearch merges hits down to the key that every part has covered.
+// Merge merges the answers to a request's parts, no two of which have a shard in common.
+func Merge(req *wire.SearchRequest, responses []*wire.SearchResponse) *wire.SearchResponse {
+	parts := make([]part[*wire.SearchResponse], len(responses))
+	for i, resp := range responses {
+		parts[i] = part[*wire.SearchResponse]{resp, resp.Answered}
+	}
+	return mergeSearch(req, parts)
+}
+
+// mergeSearch merges hits down to the key that every part has covered. A stopped shard holds nothing back.
 func mergeSearch(req *wire.SearchRequest, parts []part[*wire.SearchResponse]) *wire.SearchResponse {
-	merged := &wire.SearchResponse{Work: &wire.Work{}}
+	merged := &wire.SearchResponse{Work: &wire.Work{}, Load: &wire.Load{}, Stopped: map[uint32][]byte{}}
 	for _, part := range parts {
 		resp := part.resp
 		merged.Answered = append(merged.Answered, part.fresh...)
 		merged.Hits = append(merged.Hits, resp.Hits...)
 		merged.OutOfBudget = merged.OutOfBudget || resp.OutOfBudget
-		// On a page, a part out of budget leaves a reported gap and holds nothing back. An export resumes it.
-		if len(resp.Covered) > 0 && (!resp.OutOfBudget || req.Unranked) && (merged.Covered == nil || bytes.Compare(resp.Covered, merged.Covered) < 0) {
+		pick(resp.Stopped, part.fresh, merged.Stopped)
+		if len(resp.Covered) > 0 && (merged.Covered == nil || bytes.Compare(resp.Covered, merged.Covered) < 0) {
 			merged.Covered = resp.Covered
 		}
 		if merged.Oversized == nil {
@@ -27,6 +36,7 @@ func mergeSearch(req *wire.SearchRequest, parts []part[*wire.SearchResponse]) *w
 		}
 		merged.Obstacles |= resp.Obstacles
 		merged.Work.Add(resp.Work)
+		merged.Load.Add(resp.Load)
 	}
 	slices.SortFunc(merged.Hits, func(a, b *wire.Hit) int { return bytes.Compare(a.Key, b.Key) })
 	// Two replicas may both have answered for a shard.
@@ -36,6 +46,9 @@ func mergeSearch(req *wire.SearchRequest, parts []part[*wire.SearchResponse]) *w
 	}
 	if limit := int(req.Limit); len(merged.Hits) > limit {
 		merged.Hits, merged.Covered = merged.Hits[:limit], merged.Hits[limit-1].Key
+	}
+	if merged.Covered != nil {
+		maps.DeleteFunc(merged.Stopped, func(_ uint32, key []byte) bool { return bytes.Compare(key, merged.Covered) >= 0 })
 	}
 	return merged
 }

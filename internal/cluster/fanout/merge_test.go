@@ -20,13 +20,12 @@ func TestMergeRules(t *testing.T) {
 		parts    []answer
 		want     answer
 	}{
-		"complete parts interleave":             {9, false, []answer{{hits: "ad"}, {hits: "bc"}}, answer{hits: "abcd"}},
-		"twins' hits count once":                {9, false, []answer{{hits: "ab"}, {hits: "ab"}}, answer{hits: "ab"}},
-		"nothing passes the least covered key":  {9, false, []answer{{"ac", "c", false}, {"be", "e", false}, {hits: "d"}}, answer{"abc", "c", false}},
-		"the limit cuts, and says where":        {2, false, []answer{{hits: "ad"}, {hits: "bc"}}, answer{"ab", "b", false}},
-		"exactly the limit is complete":         {2, false, []answer{{hits: "a"}, {hits: "b"}}, answer{hits: "ab"}},
-		"a part out of budget holds up no page": {9, false, []answer{{"a", "b", true}, {hits: "cd"}}, answer{"acd", "", true}},
-		"an export waits for it":                {9, true, []answer{{"a", "b", true}, {hits: "cd"}}, answer{"a", "b", true}},
+		"complete parts interleave":                {9, false, []answer{{hits: "ad"}, {hits: "bc"}}, answer{hits: "abcd"}},
+		"twins' hits count once":                   {9, false, []answer{{hits: "ab"}, {hits: "ab"}}, answer{hits: "ab"}},
+		"nothing passes the least covered key":     {9, false, []answer{{"ac", "c", false}, {"be", "e", false}, {hits: "d"}}, answer{"abc", "c", false}},
+		"the limit cuts, and says where":           {2, false, []answer{{hits: "ad"}, {hits: "bc"}}, answer{"ab", "b", false}},
+		"exactly the limit is complete":            {2, false, []answer{{hits: "a"}, {hits: "b"}}, answer{hits: "ab"}},
+		"an export waits for a part out of budget": {9, true, []answer{{"a", "b", true}, {hits: "cd"}}, answer{"a", "b", true}},
 	} {
 		var parts []part[*wire.SearchResponse]
 		for _, a := range c.parts {
@@ -43,6 +42,18 @@ func TestMergeRules(t *testing.T) {
 		}
 		require.Equal(t, c.want, got, name)
 	}
+}
+
+func TestStoppedShardHoldsUpNoPageAndSaysHowFarItGot(t *testing.T) {
+	hit := func(key string) *wire.Hit { return &wire.Hit{Key: []byte(key)} }
+	merged := Merge(&wire.SearchRequest{Limit: 3}, []*wire.SearchResponse{
+		{Answered: []uint32{0}, Hits: []*wire.Hit{hit("a")}, Stopped: map[uint32][]byte{0: []byte("b")}},
+		{Answered: []uint32{1}, Hits: []*wire.Hit{hit("c"), hit("d")}},
+		{Answered: []uint32{2}, Hits: []*wire.Hit{hit("e")}, Stopped: map[uint32][]byte{2: []byte("f")}},
+	})
+	require.Equal(t, []*wire.Hit{hit("a"), hit("c"), hit("d")}, merged.Hits)
+	require.Equal(t, "d", string(merged.Covered))
+	require.Equal(t, map[uint32][]byte{0: []byte("b")}, merged.Stopped, "shard 2's last hit was cut, so it has covered only what the others have")
 }
 
 func TestShardThatTwinsBothDigestCountsOnce(t *testing.T) {

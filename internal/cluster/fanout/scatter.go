@@ -2,13 +2,10 @@ package fanout
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
-
-	"github.com/spur-search/spur/api"
 )
 
 const (
@@ -66,15 +63,13 @@ type scatterer[Resp response] struct {
 	// median is how long the first half of the first calls took; zero until they have returned.
 	median     time.Duration
 	firstCalls int
-	shed       error
 	// muteLimit is how long a peer may ignore a ping and still be waited for.
 	muteLimit time.Duration
 }
 
 // scatter asks one peer for each shard, and another if that one fails, leaves the
 // shard out or is slow. It returns a little before ctx's deadline with what it has.
-// Its only error is a peer's refusal under overload, if no other peer made up for it.
-func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards []uint32, ask func(context.Context, *Peer, []uint32) (Resp, error)) ([]part[Resp], error) {
+func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards []uint32, ask func(context.Context, *Peer, []uint32) (Resp, error)) []part[Resp] {
 	ctx, cancel := Earlier(ctx)
 	defer cancel()
 	s := &scatterer[Resp]{plan: p, ctx: ctx, spread: spread, ask: ask, results: make(chan *call[Resp]), answered: roaring.New()}
@@ -95,7 +90,7 @@ func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards 
 			s.hedgeSlow()
 			timer.Reset(p.hedge / 2)
 		case <-ctx.Done():
-			return s.parts, nil
+			return s.parts
 		}
 	}
 	for _, loser := range s.flying {
@@ -103,10 +98,7 @@ func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards 
 			loser.peer.suspect()
 		}
 	}
-	if s.answered.GetCardinality() < uint64(len(shards)) {
-		return s.parts, s.shed
-	}
-	return s.parts, nil
+	return s.parts
 }
 
 // Earlier returns a context that leaves its caller time to answer before ctx's deadline.
@@ -184,7 +176,6 @@ func (s *scatterer[Resp]) gone(peer *Peer) bool {
 
 func (s *scatterer[Resp]) land(c *call[Resp]) {
 	s.flying = slices.DeleteFunc(s.flying, func(other *call[Resp]) bool { return other == c })
-	var refusal *api.Error
 	switch {
 	case c.err == nil:
 		var fresh []uint32
@@ -199,8 +190,6 @@ func (s *scatterer[Resp]) land(c *call[Resp]) {
 		if s.median == 0 && 2*len(s.parts) > s.firstCalls {
 			s.median = clock() - c.began
 		}
-	case errors.As(c.err, &refusal) && refusal.Code == api.CodeRateLimited:
-		s.shed = refusal
 	case s.ctx.Err() == nil:
 		c.peer.suspect()
 	}

@@ -57,7 +57,7 @@ func (s *Server) identify(c *call) (err error) {
 	c.byCookie = err == nil
 	switch {
 	case !c.byCookie:
-		c.caller, err = new(wire.Credentials), nil
+		c.caller, err = &wire.Credentials{Address: addressOf(c.r, s.cfg.TrustedProxies)}, nil
 	case s.cfg.Admin.signed(cookie.Value, c.began):
 		c.caller = &wire.Credentials{Admin: true}
 	default:

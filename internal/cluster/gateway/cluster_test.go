@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/catalog"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/ingest"
@@ -96,10 +97,11 @@ func startWithoutShards(t *testing.T, changes ...func(*Config)) *cluster {
 		own.Register(server)
 		wire.RegisterBundlesServer(server, recent)
 	})
+	queue := admit.New()
 	c.node = node.Config{Dir: t.TempDir(), Pool: pool, Store: store, Catalog: catalogs, Relays: []string{relayAt.Addr().String()}, CheckpointEvery: time.Hour}
 
 	c.cfg = Config{
-		Catalog: catalogs, Searcher: searcher.New(searcher.Config{Catalog: catalogs, Shards: own.Shards()}), Trees: tree.NewStore(store, 1<<24),
+		Catalog: catalogs, Searcher: searcher.New(searcher.Config{Catalog: catalogs, Shards: own.Shards(), Queue: queue}), Queue: queue, Trees: tree.NewStore(store, 1<<24),
 		Admin: adminTokens(t, root), Log: slog.New(slog.NewTextHandler(&c.logs, nil)), Metrics: c.registry,
 	}
 	c.cfg.Ingester = ingest.New(ingest.Config{Catalog: catalogs, Blobs: c.cfg.Searcher, Store: store, Trees: c.cfg.Trees, Recent: recent, Holder: relayAt.Addr().String()})

@@ -10,12 +10,14 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/ingest"
 	"github.com/spur-search/spur/internal/cluster/verify"
 	"github.com/spur-search/spur/internal/store/tree"
@@ -42,12 +44,16 @@ type Searcher interface {
 type Config struct {
 	Catalog  Catalog
 	Searcher Searcher
+	// Queue is shared with the Searcher.
+	Queue    *admit.Queue
 	Ingester *ingest.Ingester
 	Trees    *tree.Store
 
 	Admin *AdminTokens
 	// JWT is nil unless the code host signs users in.
 	JWT *JWTVerifier
+	// TrustedProxies are believed when they say whom they forward for.
+	TrustedProxies []netip.Prefix
 
 	Log     *slog.Logger
 	Metrics prometheus.Registerer

@@ -10,6 +10,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"runtime"
@@ -21,6 +22,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/internal/cluster/catalog"
+	"github.com/spur-search/spur/internal/cluster/sched"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -50,6 +52,8 @@ type Config struct {
 	CheckpointEvery time.Duration
 	// ScrubEvery is how long one pass over a replica's files takes, and one over its checkpoints.
 	ScrubEvery time.Duration
+	// Cores is its share of its machine's cores. Zero stands for all that Go uses.
+	Cores float64
 }
 
 // Node is a shard process.
@@ -57,9 +61,8 @@ type Node struct {
 	wire.UnimplementedShardsServer
 	wire.UnimplementedReplicasServer
 	Config
-	relays    *relays
-	scheduler *scheduler
-	readers   *readerCache
+	relays  *relays
+	readers *readerCache
 	// Small pushes have a lane of their own, so they never queue behind a large one.
 	smallLane, largeLane, merges, restores *semaphore.Weighted
 	// uploading admits one checkpoint at a time, so that a slow store isn't sent ever more.
@@ -75,9 +78,11 @@ type Node struct {
 
 // New returns a node that answers for no shard until Run has loaded it.
 func New(config Config) *Node {
-	cores := runtime.GOMAXPROCS(0)
+	config.Cores = cmp.Or(config.Cores, float64(runtime.GOMAXPROCS(0)))
+	cores := max(1, int(config.Cores+0.5))
+	sched.Process.SetCores(cores)
 	n := &Node{
-		Config: config, relays: newRelays(config.Pool, config.Relays, config.Self.Address), scheduler: newScheduler(cores), readers: newReaderCache(),
+		Config: config, relays: newRelays(config.Pool, config.Relays, config.Self.Address), readers: newReaderCache(),
 		smallLane: semaphore.NewWeighted(smallStages), largeLane: semaphore.NewWeighted(int64(max(4, cores))),
 		merges: semaphore.NewWeighted(int64(max(2, cores))), restores: semaphore.NewWeighted(restores), uploading: semaphore.NewWeighted(1),
 	}

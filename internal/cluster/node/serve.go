@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -11,8 +10,6 @@ import (
 
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/index/access"
-	"github.com/spur-search/spur/internal/index/scan"
-	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -87,68 +84,6 @@ func (n *Node) reader(c *wire.Caller) (access.Reader, error) {
 	return access.Reader{Lists: lists}, err
 }
 
-// evaluate runs a query's work on the replicas that are ready, in its turn. A
-// damaged one is retired, and the work is done again without it.
-func evaluate[Resp any](ctx context.Context, n *Node, view *wire.View, shards []uint32, stop time.Time, work func([]*shard.Shard, scan.Run, *turn) (*Resp, error)) (resp *Resp, err error) {
-	var run scan.Run
-	if run.Reader, err = n.reader(view.Reader); err != nil {
-		return nil, err
-	}
-	if run.Ranker = run.Reader; view.Ranker != nil {
-		if run.Ranker, err = n.reader(view.Ranker); err != nil {
-			return nil, err
-		}
-	}
-	replicas := slices.DeleteFunc(n.ready(ctx, shards, view.AccessEpoch), func(r *replica) bool { return r.mayMislead(view.AccessEpoch) })
-	turn, err := n.scheduler.begin(ctx, view, stop)
-	if err != nil {
-		return nil, err
-	}
-	defer turn.end()
-	run.Yield = func(time.Duration) error { return turn.yield() }
-	for len(replicas) > 0 {
-		engines := make([]*shard.Shard, len(replicas))
-		for i, r := range replicas {
-			engines[i] = r.engine
-		}
-		resp, err = work(engines, run, turn)
-		var damage *scan.DamageError
-		if !errors.As(err, &damage) {
-			return resp, err
-		}
-		i := slices.IndexFunc(replicas, func(r *replica) bool { return r.number == damage.Shard })
-		if i < 0 {
-			return nil, err
-		}
-		replicas[i].fail(errors.Join(shard.ErrDamaged, err))
-		replicas = slices.Delete(replicas, i, i+1)
-	}
-	return new(Resp), nil
-}
-
-// Search implements wire.ShardsServer.
-func (n *Node) Search(ctx context.Context, req *wire.SearchRequest) (*wire.SearchResponse, error) {
-	var stop time.Time
-	if req.BudgetMs > 0 {
-		stop = time.Now().Add(time.Duration(req.BudgetMs) * time.Millisecond)
-		// A hedge arrives late, and must still answer before its caller gives up.
-		if deadline, ok := ctx.Deadline(); ok && time.Until(deadline)*7/8 < time.Until(stop) {
-			stop = time.Now().Add(time.Until(deadline) * 7 / 8)
-		}
-	}
-	return evaluate(ctx, n, req.View, req.Shards, stop, func(engines []*shard.Shard, run scan.Run, t *turn) (*wire.SearchResponse, error) {
-		if req.BudgetMs > 0 {
-			req.BudgetMs = uint32(max(1, time.Until(stop).Milliseconds()+1))
-		}
-		req.BudgetUs *= uint64(len(engines))
-		resp, err := scan.Search(ctx, engines, req, run)
-		if err == nil && req.BudgetUs > 0 {
-			resp.Work.BusyUs = uint64(t.busy().Microseconds())
-		}
-		return resp, err
-	})
-}
-
 func shardsOf(wants []*wire.Want) []uint32 {
 	shards := make([]uint32, len(wants))
 	for i, want := range wants {
@@ -156,13 +91,6 @@ func shardsOf(wants []*wire.Want) []uint32 {
 	}
 	slices.Sort(shards)
 	return slices.Compact(shards)
-}
-
-// Fetch implements wire.ShardsServer.
-func (n *Node) Fetch(ctx context.Context, req *wire.FetchRequest) (*wire.FetchResponse, error) {
-	return evaluate(ctx, n, req.View, shardsOf(req.Wants), time.Time{}, func(engines []*shard.Shard, run scan.Run, _ *turn) (*wire.FetchResponse, error) {
-		return scan.Fetch(ctx, engines, req, run)
-	})
 }
 
 // Lookup implements wire.ShardsServer.

@@ -22,7 +22,7 @@ func advance(t *testing.T, r *replica) {
 // Such a replica may not have heard that a repository became public, and its answer would lack that repository's files.
 func TestReplicaBehindTheAccessEpochStaysOutOfTheAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n := &Node{Config: Config{Dir: t.TempDir()}, scheduler: newScheduler(2), readers: newReaderCache()}
+		n := &Node{Config: Config{Dir: t.TempDir()}, readers: newReaderCache()}
 		f, hosted := newFeed(n, access.NewTable()), map[uint32]*host{}
 		for number := range uint32(2) {
 			h := newHost(t.Context(), f, "cluster", number)

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -32,6 +32,9 @@ const (
 	exportSlack = 20 * time.Second
 	// exportBytes is about a minute of verifying.
 	exportBytes = 32 << 30
+	// An export holds about exportMemory, and waits up to exportWait for that.
+	exportMemory = 12 << 20
+	exportWait   = 10 * time.Second
 	// pinAfter spares a quick export the call. It is far less than any snapshot's life.
 	pinAfter = 200 * time.Millisecond
 )
@@ -49,10 +52,13 @@ type export struct {
 // Export passes each every matching location, one at a time, and returns the closing line.
 // A file is valid only during its call.
 func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, query string, each func(*api.ExportFile) error) (*api.ExportDone, error) {
-	if !acquire(ctx, s.admission.exports, exportWait) {
-		return nil, api.Errorf(api.CodeRateLimited, "Try again in a minute.", "too many exports are running")
+	patience, stop := context.WithTimeout(ctx, exportWait)
+	defer stop()
+	ticket, err := s.Queue.Enter(patience, s.Queue.Caller(who), admit.Need{Memory: exportMemory})
+	if err != nil {
+		return nil, err
 	}
-	defer s.admission.exports.Release(1)
+	defer ticket.Leave()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	j, err := s.start(ctx, &wire.BeginRequest{Credentials: who, Query: query})
@@ -64,9 +70,6 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, query stri
 	// If the pin fails, the snapshot may expire, and the export then ends with that error.
 	defer time.AfterFunc(pinAfter, func() { _ = s.Catalog.HoldPin(ctx, &wire.PinRequest{Snapshot: view.ContentEpoch}) }).Stop()
 	e := &export{job: j, each: each}
-	if err := e.probe(ctx); err != nil {
-		return nil, err
-	}
 	workers, draining := errgroup.WithContext(ctx)
 	workers.SetLimit(exportWorkers)
 	for shards := range slices.Chunk(j.shards, len(j.shards)/exportGroups+1) {
@@ -80,26 +83,6 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, query stri
 	advice := j.advise(ctx, e.files == 0)
 	done.Hint, done.Suggestion = advice.Hint, advice.Suggestion
 	return done, nil
-}
-
-// probe refuses at once an export that would run out of budget.
-func (e *export) probe(ctx context.Context) error {
-	if e.query.Plain() || len(e.shards) <= fewShards {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, exportSlack)
-	defer cancel()
-	resp, err := e.Shards.Search(ctx, &wire.SearchRequest{
-		View: e.begin.View, Shards: e.sample(), Limit: math.MaxInt32, Unranked: true, BudgetUs: e.probeBudget() / sampleShards / bytesPerUs,
-	})
-	if err != nil {
-		return err
-	}
-	verified := resp.Work.GetVerifiedBytes()
-	if e.scaled(resp, verified+resp.Work.GetRemainingUs()*bytesPerUs) > exportBytes && (!e.scoped() || verified > smallScope) {
-		return errTooBroad("an export", "")
-	}
-	return nil
 }
 
 // drain exports a run of shards, in blob order. They work on one round while the last is written.

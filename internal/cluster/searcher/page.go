@@ -6,86 +6,114 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/cluster/admit"
+	"github.com/spur-search/spur/internal/cluster/cost"
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// leastRound is the time that a round trip gets however short the timeout is, so
-// that a healthy shard is reported as out of budget and not as missing.
-const leastRound = 100 * time.Millisecond
+const (
+	// leastRound is the time that a round trip gets however short the timeout is. So a healthy
+	// shard isn't called missing, and the clock doesn't stop a search that is within its allowance.
+	leastRound = 250 * time.Millisecond
+	// roundShare leaves time for fetching lines and naming repositories.
+	roundShare = 0.85
+	// waitShare is the part of its time left that a search may spend in the gateway's queue.
+	waitShare = 0.5
+	// A search is admitted with this much for each file of its page, which is what a usual one takes.
+	workPerFile   = 30 * time.Microsecond
+	memoryPerFile = 4 << 10
+)
 
 // page gathers the first hits after a cursor.
 type page struct {
 	*job
 	ctx      context.Context
-	ticket   *ticket
+	ticket   *admit.Ticket
 	deadline time.Time
+	timeout  time.Duration
 	limit    int
 	detail   *wire.Detail
 
-	// hits holds every hit up to after, in order. One beyond limit shows that there is a next page.
-	hits  []*wire.Hit
-	after []byte
+	// hits is in order. One beyond limit shows that there is a next page.
+	hits []*wire.Hit
+	// scans holds one for each shard in scope.
+	scans []shardScan
 	// until, if set, is a guess at a key by which the page is full.
 	until []byte
-	done  bool
-	// budget is the bytes that each shard may verify, or 0 for no limit.
-	budget uint64
-	spent  wire.Work
+	// further is each shard's budget for the next round. It is zero while the search is within its allowance.
+	further time.Duration
+
+	work wire.Work
+	load wire.Load
+	// settled is the part of the page's cost that its caller has been charged.
+	settled time.Duration
 }
 
 // Search answers a request whose defaults are filled in.
 func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.SearchRequest) (*api.SearchResponse, error) {
-	began := time.Now()
+	began, timeout := time.Now(), time.Duration(req.TimeoutMS)*time.Millisecond
 	cursor, err := parseCursor(req)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.admission.check(); err != nil {
-		return nil, err
-	}
-	j, err := s.start(ctx, &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: cursor.Epoch})
-	if err != nil {
-		return nil, err
-	}
-	if err := j.resume(cursor); err != nil {
-		return nil, err
-	}
 	p := &page{
-		job: j, ctx: ctx, deadline: began.Add(time.Duration(req.TimeoutMS) * time.Millisecond), limit: req.Limit, after: cursor.After,
+		ctx: ctx, deadline: began.Add(timeout), timeout: timeout, limit: req.Limit,
 		detail: &wire.Detail{MaxLines: uint32(req.MaxLines), MaxLocations: uint32(req.MaxLocations), Context: uint32(req.Context)},
 	}
-	if p.ticket, err = s.admission.enter(ctx, j.begin.View.User, j.query.Plain(), time.Until(p.deadline)); err != nil {
+	need := admit.Need{Work: cost.Request + time.Duration(req.Limit)*workPerFile, Memory: int64(req.Limit) * memoryPerFile}
+	patience, cancel := p.patience()
+	defer cancel()
+	if p.ticket, err = s.Queue.Enter(patience, s.Queue.Caller(who), need); err != nil {
 		return nil, err
 	}
-	err = p.fill()
-	p.ticket.leave(p.spent.VerifiedBytes, api.HasCode(err, api.CodeTooBroad))
-	if err != nil {
+	defer p.ticket.Leave()
+	defer p.settle()
+	if p.job, err = s.start(ctx, &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: cursor.Epoch}); err != nil {
+		return nil, err
+	}
+	if err := p.resume(cursor); err != nil {
+		return nil, err
+	}
+	if err := p.fill(cursor.After); err != nil {
 		return nil, err
 	}
 	resp, err := p.answer()
 	if err != nil {
 		return nil, err
 	}
-	advice := j.advise(ctx, len(resp.Results) == 0 && req.Cursor == "")
+	advice := p.advise(ctx, len(resp.Results) == 0 && req.Cursor == "")
 	resp.Hint, resp.Suggestion = advice.Hint, advice.Suggestion
 	resp.Stats = api.Stats{TookMS: float64(time.Since(began).Microseconds()) / 1000}
 	return resp, nil
 }
 
+// patience returns the context for a wait in the gateway's queue.
+func (p *page) patience() (context.Context, context.CancelFunc) {
+	return context.WithTimeout(p.ctx, time.Duration(float64(time.Until(p.deadline))*waitShare))
+}
+
+// settle charges the caller for the work since it last did.
+func (p *page) settle() {
+	total := cost.Request + time.Duration(p.load.Processes)*cost.Call + cost.Charged(&p.work)
+	p.ticket.Settle(total - p.settled)
+	p.settled = total
+}
+
 // fill gathers hits and their lines. A shard that dies between the two takes its
 // hits with it, and others are found in their place.
-func (p *page) fill() error {
-	if err := p.probe(); err != nil {
-		return err
+func (p *page) fill(after []byte) error {
+	p.scans = make([]shardScan, len(p.shards))
+	for i, shard := range p.shards {
+		p.scans[i] = shardScan{shard: shard, after: after}
+	}
+	if len(p.shards) > fewShards && !looksUpLiteral(p.query) {
+		if err := p.trySample(); err != nil {
+			return err
+		}
 	}
 	for {
-		for rounds := 0; !p.done && len(p.hits) <= p.limit; rounds++ {
-			if rounds > 0 && time.Now().After(p.deadline) {
-				p.done, p.gaps.outOfBudget = true, true
-			} else if err := p.round(); err != nil {
-				return err
-			}
+		if err := p.findHits(); err != nil {
+			return err
 		}
 		if lost, err := p.fetch(); err != nil || !lost {
 			return err
@@ -93,113 +121,54 @@ func (p *page) fill() error {
 	}
 }
 
-// within returns a context for a round that may take a share of the time left.
-func (p *page) within(share float64) (context.Context, context.CancelFunc, time.Duration) {
-	allowed := time.Duration(float64(time.Until(p.deadline)) * share)
+// nextRound returns the context for a round trip, and how long the shards may work in it.
+func (p *page) nextRound() (context.Context, context.CancelFunc, time.Duration) {
+	allowed := time.Duration(float64(time.Until(p.deadline)) * roundShare)
 	ctx, cancel := context.WithTimeout(p.ctx, max(allowed, leastRound))
-	return ctx, cancel, allowed
+	if p.further == 0 {
+		allowed = max(allowed, leastRound)
+	}
+	return ctx, cancel, allowed * 4 / 5
 }
 
-// ask sends one round of the search, in a share of the time left.
-func (p *page) ask(req *wire.SearchRequest, share float64) (*wire.SearchResponse, error) {
-	ctx, cancel, allowed := p.within(share)
-	defer cancel()
-	req.View, req.After, req.Detail = p.begin.View, p.after, p.detail
-	if ms := uint32(max(1, allowed.Milliseconds()*4/5)); req.BudgetMs == 0 || ms < req.BudgetMs {
-		req.BudgetMs = ms
-	}
-	resp, err := p.Shards.Search(ctx, req)
-	if err == nil {
-		err = p.ctx.Err()
-	}
-	p.spent.Add(resp.GetWork())
-	return resp, err
-}
-
-// request asks all shards for what the page still lacks.
-func (p *page) request() *wire.SearchRequest {
-	req := &wire.SearchRequest{
-		Shards: p.shards, Until: p.until, Limit: uint32(p.limit + 1 - len(p.hits)), BudgetUs: p.budget / bytesPerUs, CountOversized: true,
-	}
-	// Lines come with the hits where most of those will be on the page: from few
-	// shards, or from a process that has hardly any. That saves the round to fetch them.
-	if req.Inline = fewHits; len(p.shards) <= fewShards {
-		req.Inline = req.Limit
-	}
-	return req
-}
-
-const (
-	// roundShare leaves time for fetching lines and naming repositories.
-	roundShare = 0.85
-	// Of 500 processes, none is likely to have over fewHits when a page holds all that there are.
-	fewHits = 2
-)
-
-func (p *page) round() error {
-	resp, err := p.ask(p.request(), roundShare)
-	if err != nil {
-		return err
-	}
-	if resp.OutOfBudget && p.owedMore() {
-		p.budget *= 8
-		return nil
-	}
-	p.take(resp)
-	return nil
-}
-
-// take adds the answer to request.
-func (p *page) take(resp *wire.SearchResponse) {
-	p.lose(unheard(p.shards, resp.Answered))
-	p.hits = append(p.hits, resp.Hits...)
-	p.gaps.oversized = max(p.gaps.oversized, countOversized(resp))
-	p.gaps.obstacles |= query.Obstacles(resp.Obstacles)
-	p.gaps.outOfBudget = p.gaps.outOfBudget || resp.OutOfBudget
-	if p.after = resp.Covered; len(p.after) == 0 {
-		p.after = p.until
-	}
-	p.until, p.done = nil, len(p.after) == 0
-}
-
-func countOversized(resp *wire.SearchResponse) (n int) {
-	for _, count := range resp.Oversized {
-		n += int(count)
-	}
-	return n
-}
-
-// fetch gets the lines of the page's hits, and reports whether it lost any hit.
+// fetch gets the lines of the page's hits, and reports whether it lost any hit with its shard.
 func (p *page) fetch() (lost bool, err error) {
 	req := &wire.FetchRequest{View: p.begin.View, Detail: p.detail}
 	lacking := map[string]*wire.Hit{}
 	var asked []uint32
 	for _, hit := range p.hits[:min(len(p.hits), p.limit)] {
 		if hit.File == nil {
-			want := p.want(hit.Key[1:])
+			want := p.want(hit.Blob())
 			req.Wants, asked, lacking[string(want.Blob)] = append(req.Wants, want), append(asked, want.Shard), hit
 		}
 	}
 	if len(asked) == 0 {
 		return false, nil
 	}
-	ctx, cancel, _ := p.within(roundShare)
+	ctx, cancel, _ := p.nextRound()
 	defer cancel()
 	resp, err := p.Shards.Fetch(ctx, req)
 	if err != nil {
 		return false, err
 	}
+	p.work.Add(resp.Work)
 	for _, file := range resp.Files {
 		lacking[string(file.Blob)].File = file
 	}
-	// A shard that answers without a file that its twin found has not answered.
 	failed := unheard(asked, resp.Answered)
+	if resp.OutOfBudget {
+		p.lose(failed)
+		p.hits = slices.DeleteFunc(p.hits[:min(len(p.hits), p.limit)], func(hit *wire.Hit) bool { return hit.File == nil })
+		p.gaps.outOfBudget = true
+		return false, p.ctx.Err()
+	}
+	// A shard that answers without a file that its twin found has not answered.
 	for _, want := range req.Wants {
 		if lacking[string(want.Blob)].File == nil {
 			failed.Add(want.Shard)
 		}
 	}
 	p.lose(failed)
-	p.hits = slices.DeleteFunc(p.hits, func(hit *wire.Hit) bool { return hit.File == nil && failed.Contains(p.want(hit.Key[1:]).Shard) })
+	p.hits = slices.DeleteFunc(p.hits, func(hit *wire.Hit) bool { return hit.File == nil && failed.Contains(p.want(hit.Blob()).Shard) })
 	return !failed.IsEmpty(), p.ctx.Err()
 }

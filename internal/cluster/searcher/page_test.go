@@ -14,6 +14,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -75,7 +76,7 @@ func (w *world) Fetch(_ context.Context, req *wire.FetchRequest) (*wire.FetchRes
 }
 
 func (w *world) page(t *testing.T, limit int, cursor string) (resp *api.SearchResponse, blobs []string) {
-	resp, err := New(Config{Catalog: w, Shards: w}).Search(t.Context(), nil, &api.SearchRequest{Query: "needle", Limit: limit, TimeoutMS: 1000, Cursor: cursor})
+	resp, err := New(Config{Catalog: w, Shards: w, Queue: admit.New()}).Search(t.Context(), nil, &api.SearchRequest{Query: "needle", Limit: limit, TimeoutMS: 1000, Cursor: cursor})
 	require.NoError(t, err)
 	for _, result := range resp.Results {
 		blobs = append(blobs, result.Blob)

@@ -1,4 +1,4 @@
-// Package searcher runs a search from its catalog read to its answer: it probes,
+// Package searcher runs a search from its catalog read to its answer: it waits its turn,
 // fans out, merges a page, and says exactly what the page leaves out.
 //
 // A shard is missing unless it answered every round. That is worked out from the
@@ -13,6 +13,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
@@ -39,16 +40,17 @@ type Catalog interface {
 type Config struct {
 	Catalog Catalog
 	Shards  fanout.Shards
+	// Queue is the gateway's.
+	Queue *admit.Queue
 }
 
 // Searcher is safe for concurrent use.
 type Searcher struct {
 	Config
-	admission *admission
 }
 
 // New returns a Searcher.
-func New(config Config) *Searcher { return &Searcher{Config: config, admission: newAdmission()} }
+func New(config Config) *Searcher { return &Searcher{Config: config} }
 
 // job is what a search and an export have in common.
 type job struct {
@@ -80,6 +82,8 @@ func (s *Searcher) start(ctx context.Context, req *wire.BeginRequest) (*job, err
 	if err != nil {
 		return nil, err
 	}
+	s.Queue.Learn(req.Credentials, begin.User)
+	begin.View.User = s.Queue.Caller(req.Credentials).ID()
 	j := &job{Searcher: s, caller: req.Credentials, query: q, begin: begin, shards: begin.Shards, gaps: gaps{missing: roaring.New()}}
 	if !begin.Scoped {
 		j.shards = allShards(begin.Cluster)

@@ -8,7 +8,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/spur-search/spur/internal/blob"
-	"github.com/spur-search/spur/internal/index/pace"
+	"github.com/spur-search/spur/internal/cluster/sched"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/shard/locations"
 )
@@ -20,7 +20,7 @@ func (s *Shard) Maintain(ctx context.Context) (worked bool, err error) {
 	err = s.call(ctx, func(ctx context.Context) error {
 		job := s.nextJob()
 		if worked = job != nil; worked {
-			return bulk.Sliced(ctx, job)
+			return sched.Process.Sliced(ctx, sched.Merging, job)
 		}
 		return nil
 	})
@@ -150,7 +150,7 @@ func (s *Shard) audit(ctx context.Context) error {
 	for _, c := range snap.contents {
 		var unplaced []segment.Info
 		for doc := range c.Len() {
-			if err := pace.Pause(ctx); err != nil {
+			if err := sched.Pause(ctx); err != nil {
 				return err
 			}
 			info := c.Info(doc)
@@ -237,7 +237,7 @@ func (s *Shard) mergeOrder(ctx context.Context, snap snapshot, inputs []content)
 	var spans locations.Spans
 	for i, c := range inputs {
 		for doc := range c.Len() {
-			if err := pace.Pause(ctx); err != nil {
+			if err := sched.Pause(ctx); err != nil {
 				return nil, err
 			}
 			d := keptDoc{c.Key(doc), uint32(i), doc}

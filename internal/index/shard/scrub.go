@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/spur-search/spur/internal/cluster/sched"
 	"github.com/spur-search/spur/internal/index/disk"
 )
 
@@ -22,7 +23,7 @@ func (s *Shard) Scrub(ctx context.Context, pause func(ctx context.Context, bytes
 			for _, file := range part.files {
 				for at := int64(0); at < file.Checksums.Size() && part.holdIfKept(); at += scrubPiece {
 					piece := buffer[:min(scrubPiece, file.Checksums.Size()-at)]
-					err := readAfresh(file, piece, at)
+					err := sched.Process.Whole(ctx, sched.Scrubbing, func() error { return readAfresh(file, piece, at) })
 					part.drop()
 					if err == nil && pause != nil {
 						err = pause(ctx, len(piece))

@@ -147,9 +147,6 @@ func (s *Shard) snapshot() (snapshot, error) {
 // Snapshot implements scan.Replica.
 func (s *Shard) Snapshot(view *wire.View) (scan.Snapshot, error) {
 	s.searched.Store(true)
-	if !view.Background {
-		bulk.Searched()
-	}
 	snap, err := s.snapshot()
 	if err != nil {
 		return scan.Snapshot{}, err

@@ -4,16 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/cluster/sched"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/disk"
-	"github.com/spur-search/spur/internal/index/pace"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/shard/locations"
 	"github.com/spur-search/spur/internal/search/linguist"
@@ -32,10 +31,6 @@ const (
 	// maxLooseEvents bounds the time that publishing a push takes, to a few milliseconds.
 	maxLooseEvents = 2048
 )
-
-// bulk admits a process's merges and the batches of its large pushes, which also bounds the batches' memory.
-// Small pushes don't ask, so they never wait behind large ones.
-var bulk = pace.NewGate(runtime.GOMAXPROCS(0))
 
 // stagedPush is a push's part in this shard, until it is published. Its content is
 // already in the version, where no search finds it for want of a location.
@@ -82,7 +77,7 @@ func (s *Shard) Stage(ctx context.Context, push *wire.Push, ops []*wire.Op, blob
 			if len(push.Bundles) <= 1 && len(batches) == 1 && b.bytes <= smallSlice {
 				group.Go(stage)
 			} else {
-				group.Go(func() error { return bulk.Whole(groupCtx, stage) })
+				group.Go(func() error { return sched.Process.Whole(groupCtx, sched.Staging, stage) })
 			}
 		}
 		return group.Wait()

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/spur-search/spur/internal/cluster/sched"
 	"github.com/spur-search/spur/internal/index/shard/locations"
 )
 
@@ -19,7 +20,7 @@ func (s *Shard) upgrade() error {
 		}
 		slog.Info("upgrading a replica's locations", "shard", s.progress.Shard, "locations", old.Len())
 		err := s.call(context.Background(), func(ctx context.Context) error {
-			return bulk.Whole(ctx, func() error { return s.reclassify(ctx, old) })
+			return sched.Process.Whole(ctx, sched.Merging, func() error { return s.reclassify(ctx, old) })
 		})
 		if err != nil {
 			return fmt.Errorf("upgrading %s: %w", old.name, err)

@@ -6,8 +6,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/spur-search/spur/internal/cluster/sched"
 	"github.com/spur-search/spur/internal/index/disk"
-	"github.com/spur-search/spur/internal/index/pace"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/shard/paths"
 	"github.com/spur-search/spur/internal/search/linguist"
@@ -73,7 +73,7 @@ func build(ctx context.Context, base disk.Path, room capacity, fill func(*builde
 	b.blobs = append(b.blobs, blobRow{firstEvent: uint32(len(b.events))})
 	b.startGroup(groupKey{})
 	for _, step := range []func(){b.fillFanout, b.fillRanked, b.fillKeys} {
-		if err := pace.Pause(ctx); err != nil {
+		if err := sched.Pause(ctx); err != nil {
 			return nil, err
 		}
 		step()

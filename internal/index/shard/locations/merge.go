@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/spur-search/spur/internal/cluster/sched"
 	"github.com/spur-search/spur/internal/index/disk"
-	"github.com/spur-search/spur/internal/index/pace"
 )
 
 // checkEvery is about 10 ms of merging.
@@ -27,7 +27,7 @@ func Merge(ctx context.Context, base disk.Path, runs Stack, horizon uint64, olde
 	return build(ctx, base, room, func(b *builder) error {
 		var last Event
 		for n, m := 0, newMerger(whole); len(m) > 0; n++ {
-			if n%checkEvery == 0 && pace.Pause(ctx) != nil {
+			if n%checkEvery == 0 && sched.Pause(ctx) != nil {
 				return ctx.Err()
 			}
 			e := &m[0].event

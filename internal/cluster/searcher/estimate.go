@@ -1,0 +1,150 @@
+package searcher
+
+import (
+	"fmt"
+	"regexp/syntax"
+	"slices"
+	"time"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/admit"
+	"github.com/spur-search/spur/internal/cluster/cost"
+	"github.com/spur-search/spur/internal/cluster/fanout"
+	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// sampleShards is under 2% of 2,000 shards. Up to fewShards, asking all is cheaper than an extra round.
+	sampleShards = 36
+	fewShards    = 64
+
+	narrowing = "Add a longer literal that every match must contain, or narrow it with repo:, org:, path: or lang:."
+)
+
+// looksUpLiteral reports whether a query's content terms are a few literals, one of which every hit must hold.
+// That is nearly always cheap, so it skips the sample's round. It has the same allowance and limit as any other.
+func looksUpLiteral(q *query.Query) bool {
+	const fewTerms, shortestIndexed = 4, 3
+	literals := 0
+	for _, term := range q.Terms {
+		if !readsContent(term) {
+			continue
+		}
+		if re := term.Pattern.Regexp; re.Op != syntax.OpLiteral || len(re.Rune) < shortestIndexed {
+			return false
+		}
+		literals++
+	}
+	withoutLiterals := q.Eval(func(i int) query.Tri {
+		if readsContent(q.Terms[i]) {
+			return query.No
+		}
+		return query.Maybe
+	})
+	return literals <= fewTerms && withoutLiterals == query.No
+}
+
+func readsContent(term query.Term) bool { return term.Pattern != nil && term.Kind != query.Path }
+
+// sample returns shards that are spread over the cluster, from a place that varies.
+func (j *job) sample() []uint32 {
+	view := j.begin.View
+	first := int((view.User + view.ContentEpoch*7919 + uint64(len(view.Query))*104729) % uint64(len(j.shards)))
+	shards := make([]uint32, min(sampleShards, len(j.shards)))
+	for i := range shards {
+		shards[i] = j.shards[(first+i*len(j.shards)/len(shards))%len(j.shards)]
+	}
+	return shards
+}
+
+// trySample begins the search on a few shards. Placement by hash makes them a fair sample,
+// so they tell whether the page is affordable, and by which key it is full.
+func (p *page) trySample() error {
+	sample := p.sample()
+	quota := int(fanout.Quota(uint32(p.limit+1), len(sample), len(p.shards)))
+	outside := func(s *shardScan) bool { return !slices.Contains(sample, s.shard) }
+	for todo := slices.DeleteFunc(p.unfinished(), outside); len(todo) > 0 && !p.late(); {
+		req := p.request(todo)
+		req.Limit, req.Inline = uint32(max(1, quota-len(p.hits))), 0
+		resp, err := p.round(todo, req)
+		if err != nil {
+			return err
+		}
+		if len(p.hits) >= quota {
+			p.until = p.hits[quota-1].Key
+		}
+		// If only a few have stopped at the allowance, they hold some huge file, and say nothing of the other shards.
+		if p.further == 0 && 2*len(resp.Stopped) <= len(todo) {
+			return nil
+		}
+		progress := p.progress(resp)
+		todo = slices.DeleteFunc(todo, func(s *shardScan) bool { return resp.Stopped[s.shard] == nil })
+		if len(todo) == 0 || progress.Likely() <= p.affordable() {
+			return p.goOn(progress, len(p.unfinished()))
+		}
+		if err := p.goOn(progress, len(todo)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// progress sums up the search after a round.
+func (p *page) progress(resp *wire.SearchResponse) cost.Progress {
+	progress := cost.Progress{
+		Spent: cost.Charged(&p.work), Remaining: time.Duration(resp.Work.GetRemainingUs()) * time.Microsecond,
+		Shards: len(p.scans), Hits: len(p.hits), Wanted: p.limit + 1,
+	}
+	for _, s := range p.scans {
+		if s.asked {
+			progress.Asked++
+		}
+	}
+	return progress
+}
+
+// affordable returns the most work that the page may take. A timeout under the
+// default doesn't lower it: whoever asks for one wants what there is by then.
+func (p *page) affordable() time.Duration {
+	return cost.Limit(p.Queue.Cores(), len(p.scans), max(p.timeout, time.Second))
+}
+
+// goOn refuses a search that is past its allowance, or reserves the work of its next round on so many shards.
+func (p *page) goOn(progress cost.Progress, shards int) error {
+	budget, tooBroad := progress.Decide(p.affordable())
+	if tooBroad {
+		return errTooBroad(progress, cost.Limit(p.Queue.Cores(), len(p.scans), time.Second))
+	}
+	p.further = budget / time.Duration(max(1, shards))
+	if p.late() {
+		return nil
+	}
+	p.settle()
+	ctx, cancel := p.patience()
+	defer cancel()
+	return p.ticket.Reserve(ctx, admit.Need{Work: budget, Background: true})
+}
+
+// errTooBroad says how long the page would take, and names only the remedies that would work.
+func errTooBroad(progress cost.Progress, sharePerSecond time.Duration) error {
+	atShare := func(work time.Duration) time.Duration {
+		return time.Duration(float64(work+progress.Spent) / sharePerSecond.Seconds())
+	}
+	page := atShare(progress.Likely())
+	hint := fmt.Sprintf("Filling a page would take about %v. %s", roughly(page), narrowing)
+	if longest := api.MaxTimeoutMS * time.Millisecond; page <= longest/2 {
+		hint += fmt.Sprintf(" Or wait for it, with timeout_ms %d.", longest.Milliseconds())
+	}
+	if atShare(progress.ToEnd()) <= cost.ExportTime/2 {
+		hint += " To get every match, use export."
+	}
+	return api.Errorf(api.CodeTooBroad, hint, "the index rules out too few files for this query to fill a page in time")
+}
+
+func roughly(d time.Duration) time.Duration {
+	if d < 10*time.Second {
+		return d.Round(100 * time.Millisecond)
+	}
+	return d.Round(time.Second)
+}
