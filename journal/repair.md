@@ -44,6 +44,9 @@ can't heal it.
 
 - A salvaged shard first ended the lost files' locations with tombstones. After the healing push, a search was marked complete and lacked
   25 of 60 files. Staging takes a blob that has any event to have its content, and so had skipped it. Salvage now merges all runs and leaves no trace.
+- Checksums that cover only their own bytes aren't enough. The damage campaign put an older tree object of the same length in another's place, and
+  it was served as the tree. A digest in the reference would have had to cover each block of a large run, which changes the index. A random salt in
+  the reference, from which every checksum starts, changes no layout, and a salt of 0 reads the old data. Bundles had the same hole.
 - The first version gave up a whole shard for any lost file but a segment. A path index holds nothing of its own, and a checkpoint
   can't hold repositories newer than itself, so both cases were narrowed.
 - Lost locations could be rebuilt from the trees, with no loss at all. That means reading every tree, and wasn't built.

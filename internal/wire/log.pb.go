@@ -1701,7 +1701,9 @@ type Run struct {
 	IndexLength uint32 `protobuf:"varint,5,opt,name=index_length,json=indexLength,proto3" json:"index_length,omitempty"`
 	Entries     uint64 `protobuf:"varint,6,opt,name=entries,proto3" json:"entries,omitempty"`
 	// The gateway that wrote it, if it is small, and may still have it in memory.
-	Holder        string `protobuf:"bytes,7,opt,name=holder,proto3" json:"holder,omitempty"`
+	Holder string `protobuf:"bytes,7,opt,name=holder,proto3" json:"holder,omitempty"`
+	// A frame.Salt, which keeps the bytes of another run from passing for this one's.
+	Salt          uint32 `protobuf:"fixed32,8,opt,name=salt,proto3" json:"salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1785,6 +1787,13 @@ func (x *Run) GetHolder() string {
 	return ""
 }
 
+func (x *Run) GetSalt() uint32 {
+	if x != nil {
+		return x.Salt
+	}
+	return 0
+}
+
 type BundleRef struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Object string                 `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
@@ -1795,7 +1804,9 @@ type BundleRef struct {
 	// Marks this push's operations in a bundle that several pushes share.
 	Tag uint32 `protobuf:"varint,4,opt,name=tag,proto3" json:"tag,omitempty"`
 	// The object's length, so that a small one can be read in one request.
-	Size          uint64 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
+	Size uint64 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
+	// As in Run.
+	Salt          uint32 `protobuf:"fixed32,6,opt,name=salt,proto3" json:"salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1861,6 +1872,13 @@ func (x *BundleRef) GetTag() uint32 {
 func (x *BundleRef) GetSize() uint64 {
 	if x != nil {
 		return x.Size
+	}
+	return 0
+}
+
+func (x *BundleRef) GetSalt() uint32 {
+	if x != nil {
+		return x.Salt
 	}
 	return 0
 }
@@ -2997,8 +3015,10 @@ type Hold struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Count uint64                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
 	// For a run of a tree: its length, and the object's.
-	Length        uint64 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
-	ObjectSize    uint64 `protobuf:"varint,3,opt,name=object_size,json=objectSize,proto3" json:"object_size,omitempty"`
+	Length     uint64 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	ObjectSize uint64 `protobuf:"varint,3,opt,name=object_size,json=objectSize,proto3" json:"object_size,omitempty"`
+	// For a bundle: as in BundleRef.
+	Salt          uint32 `protobuf:"fixed32,4,opt,name=salt,proto3" json:"salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3050,6 +3070,13 @@ func (x *Hold) GetLength() uint64 {
 func (x *Hold) GetObjectSize() uint64 {
 	if x != nil {
 		return x.ObjectSize
+	}
+	return 0
+}
+
+func (x *Hold) GetSalt() uint32 {
+	if x != nil {
+		return x.Salt
 	}
 	return 0
 }
@@ -4057,7 +4084,7 @@ const file_log_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +
 	"\x04tree\x18\x03 \x03(\v2\t.spur.RunR\x04tree\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\fR\x06digest\"\xc3\x01\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\"\xd7\x01\n" +
 	"\x03Run\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
@@ -4066,13 +4093,15 @@ const file_log_proto_rawDesc = "" +
 	"objectSize\x12!\n" +
 	"\findex_length\x18\x05 \x01(\rR\vindexLength\x12\x18\n" +
 	"\aentries\x18\x06 \x01(\x04R\aentries\x12\x16\n" +
-	"\x06holder\x18\a \x01(\tR\x06holder\"\x86\x01\n" +
+	"\x06holder\x18\a \x01(\tR\x06holder\x12\x12\n" +
+	"\x04salt\x18\b \x01(\aR\x04salt\"\x9a\x01\n" +
 	"\tBundleRef\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12#\n" +
 	"\rheader_length\x18\x02 \x01(\rR\fheaderLength\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\tR\x06holder\x12\x10\n" +
 	"\x03tag\x18\x04 \x01(\rR\x03tag\x12\x12\n" +
-	"\x04size\x18\x05 \x01(\x04R\x04size\"^\n" +
+	"\x04size\x18\x05 \x01(\x04R\x04size\x12\x12\n" +
+	"\x04salt\x18\x06 \x01(\aR\x04salt\"^\n" +
 	"\bMoveTree\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x1f\n" +
 	"\vpush_number\x18\x02 \x01(\x04R\n" +
@@ -4162,12 +4191,13 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"principals\x18\x02 \x03(\tR\n" +
 	"principals\x12\x12\n" +
-	"\x04uses\x18\x03 \x01(\x04R\x04uses\"U\n" +
+	"\x04uses\x18\x03 \x01(\x04R\x04uses\"i\n" +
 	"\x04Hold\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x1f\n" +
 	"\vobject_size\x18\x03 \x01(\x04R\n" +
-	"objectSize\"\x85\x01\n" +
+	"objectSize\x12\x12\n" +
+	"\x04salt\x18\x04 \x01(\aR\x04salt\"\x85\x01\n" +
 	"\x04Push\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12)\n" +

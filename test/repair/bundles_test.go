@@ -143,6 +143,7 @@ func TestPushThatIsLostBeforeAnyShardReadsItKeepsEveryShardServing(t *testing.T)
 }
 
 func TestNothingIsGivenUpWhileTheStoreOrATwinIsOnlyAway(t *testing.T) {
+	t.Parallel()
 	// It is well over the time after which a replica is sure that an object is gone.
 	const away = 15 * time.Second
 	t.Run("store", func(t *testing.T) {

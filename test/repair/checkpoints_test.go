@@ -106,6 +106,7 @@ func TestReplicaWithOneBadFileKeepsTheGoodOnesThatTheStoreLacks(t *testing.T) {
 }
 
 func TestPartThatIsBadInEveryCopyCostsOnlyTheRepositoriesThatItHeld(t *testing.T) {
+	t.Parallel()
 	for ending, damaged := range map[string][]string{
 		".seg": {"o/both", "o/first"},
 		".loc": {"o/both", "o/first"},

@@ -12,6 +12,7 @@ import (
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/checkpoint"
+	"github.com/spur-search/spur/internal/store/frame"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/scrub"
 	"github.com/spur-search/spur/internal/store/tree"
@@ -235,13 +236,18 @@ func (s *objectScrub) checkBundle(ctx context.Context, name string) error {
 		s.dealtWith[name] = true
 		return nil
 	}
+	var salt frame.Salt
+	var held bool
+	if err := s.read(func(v *state.View) error { salt, held = v.BundleSalt(name); return nil }); err != nil || !held {
+		return err
+	}
 	why := &wire.RenewCheckpoints{}
 	var awaited bool
 	bad, err := s.checkObject(ctx, scrub.Bundle, name, func() error {
 		data, failure := s.Store.Get(ctx, name, 0, -1)
 		why.Shards = nil
 		if failure == nil {
-			why.Shards, failure = bundle.Check(data)
+			why.Shards, failure = bundle.Check(data, salt)
 		}
 		if failure == nil {
 			return nil

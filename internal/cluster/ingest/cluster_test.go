@@ -202,7 +202,7 @@ func (c *cluster) readOps(ctx context.Context, accept *wire.Accept, content map[
 			return nil, err
 		}
 		for shard, data := range slices {
-			slice, err := bundle.DecodeSlice(data)
+			slice, err := bundle.DecodeSlice(ref, data)
 			if err != nil {
 				return nil, err
 			}

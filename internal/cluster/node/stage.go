@@ -159,5 +159,5 @@ func (r *replica) fetch(ctx context.Context, ref *wire.BundleRef, patience time.
 	if !ok {
 		return &wire.Slice{}, nil // The bundle's table, which has a checksum, lists none for this shard.
 	}
-	return bundle.DecodeSlice(raw)
+	return bundle.DecodeSlice(ref, raw)
 }

@@ -186,8 +186,9 @@ func pendingRuns(v *state.View) map[string][]*wire.Run {
 // A checkpoint's parts go with their file, and a tree that only old snapshots use isn't needed.
 func checkerOf(v *state.View, name string, pending []*wire.Run) func([]byte) error {
 	if _, kind, _, _ := objstore.ParseName(name); kind == "bundle" {
+		salt, _ := v.BundleSalt(name)
 		return func(data []byte) error {
-			_, err := bundle.Check(data)
+			_, err := bundle.Check(data, salt)
 			return err
 		}
 	}

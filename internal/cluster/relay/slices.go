@@ -72,7 +72,7 @@ func (r *Relay) ReadSlices(ctx context.Context, req *wire.SlicesRequest) (*wire.
 // readAlone reads only the slices asked for out of a damaged bundle, since the damage may be to others.
 func (r *Relay) readAlone(ctx context.Context, req *wire.SlicesRequest) (*wire.SlicesResponse, error) {
 	// With no size given, a small bundle that was cut short isn't asked for whole.
-	ref := &wire.BundleRef{Object: req.Bundle.Object, HeaderLength: req.Bundle.HeaderLength}
+	ref := &wire.BundleRef{Object: req.Bundle.Object, HeaderLength: req.Bundle.HeaderLength, Salt: req.Bundle.Salt}
 	slices, err := bundle.ReadSlices(ctx, r.config.Store, ref, req.First, req.Last)
 	if objstore.IsDamage(err) {
 		return &wire.SlicesResponse{Damaged: true}, nil

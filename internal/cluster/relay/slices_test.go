@@ -56,7 +56,7 @@ func TestAKeeperReadsABundleOnceForAllRelays(t *testing.T) {
 			resp, err := r.ReadSlices(t.Context(), &wire.SlicesRequest{Bundle: ref, First: shard, Last: shard, Keeper: listener.Addr().String()})
 			require.NoError(t, err)
 			require.Len(t, resp.Slices, 1)
-			slice, err := bundle.DecodeSlice(resp.Slices[shard])
+			slice, err := bundle.DecodeSlice(ref, resp.Slices[shard])
 			require.NoError(t, err)
 			require.Equal(t, paths[shard], string(slice.Ops[0].Path))
 		}

@@ -51,7 +51,7 @@ func sample() *bundle.Builder {
 func describe(source bundle.Source, ref *wire.BundleRef) (lines []string, err error) {
 	stored, err := bundle.ReadSlices(context.Background(), source, ref, 0, 3)
 	for shard, data := range stored {
-		slice, err := bundle.DecodeSlice(data)
+		slice, err := bundle.DecodeSlice(ref, data)
 		if err != nil {
 			return nil, err
 		}
@@ -130,7 +130,7 @@ func TestAnyRangeOfShardsTakesAtMostTwoRequests(t *testing.T) {
 					require.NotContains(t, stored, shard)
 					continue
 				}
-				slice, err := bundle.DecodeSlice(stored[shard])
+				slice, err := bundle.DecodeSlice(ref, stored[shard])
 				require.NoError(t, err)
 				require.Len(t, slice.Blobs, len(inShard[shard]))
 				for i, b := range slice.Blobs {
@@ -145,7 +145,9 @@ func TestAnyRangeOfShardsTakesAtMostTwoRequests(t *testing.T) {
 
 // FuzzRead seals its input, so that the parsers behind the checksums are reached.
 func FuzzRead(f *testing.F) {
-	data, ref := sample().Encode()
+	data, err := os.ReadFile("testdata/v1.bundle") // It has no salt, so its slices pass in every worker.
+	require.NoError(f, err)
+	ref := &wire.BundleRef{HeaderLength: 18}
 	f.Add(data[:ref.HeaderLength-4], data[ref.HeaderLength:])
 	stored, _ := bundle.ReadSlices(f.Context(), &object{data: data}, ref, 0, 3)
 	for _, slice := range stored {
@@ -156,7 +158,7 @@ func FuzzRead(f *testing.F) {
 		if _, err := describe(&object{data: slices.Concat(header, rest)}, &wire.BundleRef{HeaderLength: uint32(len(header))}); err != nil {
 			require.ErrorIs(t, err, frame.ErrDamaged)
 		}
-		if _, err := bundle.DecodeSlice(frame.Seal(slices.Clone(rest), 0)); err != nil {
+		if _, err := bundle.DecodeSlice(nil, frame.Seal(slices.Clone(rest), 0)); err != nil {
 			require.ErrorIs(t, err, frame.ErrDamaged)
 		}
 	})

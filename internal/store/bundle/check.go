@@ -10,14 +10,14 @@ import (
 
 // Check verifies every checksum of a whole bundle. If its table is good, bad lists
 // the shards whose slices aren't. If it isn't, any shard may have lost its slice.
-func Check(data []byte) (bad []uint32, err error) {
+func Check(data []byte, salt frame.Salt) (bad []uint32, err error) {
 	offset := tableLength(data)
-	table, err := parseTable(data[:offset])
+	table, err := parseTable(data[:offset], salt)
 	if err != nil {
 		return nil, err
 	}
 	for _, row := range table {
-		if _, err := frame.Unseal(data[offset:][:row.length]); err != nil {
+		if _, err := salt.Unseal(data[offset:][:row.length]); err != nil {
 			bad = append(bad, row.shard)
 		}
 		offset += int(row.length)

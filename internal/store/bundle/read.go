@@ -49,7 +49,7 @@ func readSlices(ctx context.Context, source Source, ref *wire.BundleRef, first, 
 	if err != nil {
 		return nil, err
 	}
-	table, err := parseTable(head[:offset])
+	table, err := parseTable(head[:offset], frame.Salt(ref.GetSalt()))
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +71,7 @@ func readSlices(ctx context.Context, source Source, ref *wire.BundleRef, first, 
 			return nil, err
 		}
 	}
-	return cut(body, wanted)
+	return cut(body, wanted, frame.Salt(ref.GetSalt()))
 }
 
 func readExactly(ctx context.Context, source Source, ref *wire.BundleRef, offset, length int64) ([]byte, error) {
@@ -83,11 +83,11 @@ func readExactly(ctx context.Context, source Source, ref *wire.BundleRef, offset
 }
 
 // cut checks each slice now, so that a relay never caches or passes on a damaged one.
-func cut(body []byte, rows []row) (map[uint32][]byte, error) {
+func cut(body []byte, rows []row, salt frame.Salt) (map[uint32][]byte, error) {
 	slices := make(map[uint32][]byte, len(rows))
 	for _, row := range rows {
 		slice := body[:row.length:row.length]
-		if _, err := frame.Unseal(slice); err != nil {
+		if _, err := salt.Unseal(slice); err != nil {
 			return nil, fmt.Errorf("shard %d: %w", row.shard, err)
 		}
 		slices[row.shard], body = slice, body[row.length:]
@@ -101,8 +101,8 @@ type row struct {
 	length int64
 }
 
-func parseTable(header []byte) ([]row, error) {
-	body, err := frame.Unseal(header)
+func parseTable(header []byte, salt frame.Salt) ([]row, error) {
+	body, err := salt.Unseal(header)
 	if err != nil {
 		return nil, err
 	}
@@ -121,8 +121,8 @@ func parseTable(header []byte) ([]row, error) {
 
 // DecodeSlice opens one of ReadSlices' values. Every blob id in the result has
 // its 20 bytes.
-func DecodeSlice(data []byte) (*wire.Slice, error) {
-	body, err := frame.Unseal(data)
+func DecodeSlice(ref *wire.BundleRef, data []byte) (*wire.Slice, error) {
+	body, err := frame.Salt(ref.GetSalt()).Unseal(data)
 	if err != nil {
 		return nil, fmt.Errorf("slice: %w", err)
 	}

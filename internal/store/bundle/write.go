@@ -74,7 +74,7 @@ func (b *Builder) Shards() []uint32 { return slices.Sorted(maps.Keys(b.slices)) 
 
 // Encode returns the bundle's bytes, and a reference to them that lacks only their name and holder.
 func (b *Builder) Encode() ([]byte, *wire.BundleRef) {
-	header := []byte(magic)
+	header, salt := []byte(magic), frame.NewSalt()
 	// The table is known last, so it is written into room left for it. Source code shrinks to about a third.
 	room := len(magic) + 2*binary.MaxVarintLen32*len(b.slices) + crc32.Size
 	body := make([]byte, room, room+b.size*2/5)
@@ -86,13 +86,13 @@ func (b *Builder) Encode() ([]byte, *wire.BundleRef) {
 		raw = slices.Grow(raw[:0], size)[:size]
 		_, _ = slice.MarshalToSizedBufferVT(raw) // It can't fail: a slice has only bytes and numbers.
 		start := len(body)
-		body = frame.Seal(frame.Compress(body, raw), start)
+		body = salt.Seal(frame.Compress(body, raw), start)
 		header = binary.AppendUvarint(header, uint64(shard-next))
 		header = binary.AppendUvarint(header, uint64(len(body)-start))
 		next = shard + 1
 	}
-	header = frame.Seal(header, 0)
+	header = salt.Seal(header, 0)
 	data := body[room-len(header):]
 	copy(data, header)
-	return data, &wire.BundleRef{HeaderLength: uint32(len(header)), Size: uint64(len(data))}
+	return data, &wire.BundleRef{HeaderLength: uint32(len(header)), Size: uint64(len(data)), Salt: uint32(salt)}
 }

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/klauspost/compress/zstd"
@@ -17,15 +19,29 @@ var ErrDamaged = errors.New("damaged data")
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
+// Salt starts the checksums of one stored thing, and is kept with the reference to it.
+// So bytes that are good in themselves, such as a disk's stale blocks, can't pass for its
+// own. Zero is no salt.
+type Salt uint32
+
+// NewSalt returns a random one.
+func NewSalt() Salt { return Salt(1 + rand.Uint32N(math.MaxUint32)) }
+
+// Seal is Salt.Seal with no salt.
+func Seal(buf []byte, start int) []byte { return Salt(0).Seal(buf, start) }
+
+// Unseal is Salt.Unseal with no salt.
+func Unseal(data []byte) ([]byte, error) { return Salt(0).Unseal(data) }
+
 // Seal appends the checksum of buf[start:].
-func Seal(buf []byte, start int) []byte {
-	return binary.LittleEndian.AppendUint32(buf, crc32.Checksum(buf[start:], castagnoli))
+func (s Salt) Seal(buf []byte, start int) []byte {
+	return binary.LittleEndian.AppendUint32(buf, crc32.Update(uint32(s), castagnoli, buf[start:]))
 }
 
 // Unseal checks the checksum that ends data, and returns what it covers.
-func Unseal(data []byte) ([]byte, error) {
+func (s Salt) Unseal(data []byte) ([]byte, error) {
 	end := len(data) - crc32.Size
-	if end < 0 || binary.LittleEndian.Uint32(data[end:]) != crc32.Checksum(data[:end], castagnoli) {
+	if end < 0 || binary.LittleEndian.Uint32(data[end:]) != crc32.Update(uint32(s), castagnoli, data[:end]) {
 		return nil, fmt.Errorf("%w: wrong checksum", ErrDamaged)
 	}
 	return data[:end], nil

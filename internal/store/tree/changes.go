@@ -51,7 +51,7 @@ func (c *Changes) Add(entry Entry) error {
 	if err := c.sortLoose(); err != nil {
 		return err
 	}
-	var e encoder
+	e := newEncoder()
 	for _, entry := range c.loose {
 		e.add(entry)
 	}
@@ -78,7 +78,7 @@ func (c *Changes) sortLoose() error {
 func (c *Changes) cursors() ([]*cursor, error) {
 	cursors := []*cursor{{entries: c.loose}}
 	for _, run := range c.packed {
-		cursors = append(cursors, &cursor{blocks: run.blocks, window: run.data})
+		cursors = append(cursors, &cursor{blocks: run.blocks, window: run.data, salt: run.salt})
 	}
 	return cursors, c.sortLoose()
 }
@@ -107,7 +107,7 @@ func (t Tree) Apply(ctx context.Context, changes *Changes, emit func(*Encoded) e
 	}
 	// A deletion is needed only while an older run may hold its path.
 	needed := func(e Entry, _ int) (bool, error) { return keep > 0 || !e.Deleted, nil }
-	var e encoder
+	e := newEncoder()
 	for entry, err := range merge(ctx, append(t.cursors(true)[keep:], newest...), needed) {
 		if err != nil {
 			return nil, err
@@ -116,7 +116,7 @@ func (t Tree) Apply(ctx context.Context, changes *Changes, emit func(*Encoded) e
 			if err := emit(e.finish()); err != nil {
 				return nil, err
 			}
-			e = encoder{}
+			e = newEncoder()
 		}
 	}
 	if e.run.entries > 0 {

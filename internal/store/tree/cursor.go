@@ -8,6 +8,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/spur-search/spur/internal/store/frame"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -16,6 +17,7 @@ type cursor struct {
 	// store and ref are nil for a run in memory.
 	store *Store
 	ref   *wire.Run
+	salt  frame.Salt
 	// scanning reads ahead, and leaves the cache to point lookups.
 	scanning bool
 
@@ -53,7 +55,7 @@ func (c *cursor) advance(ctx context.Context) error {
 func (c *cursor) load(ctx context.Context, path []byte) error {
 	data, err := c.nextBlock(ctx, path)
 	if c.entries = nil; err == nil && data != nil {
-		c.entries, err = decodeBlock(data)
+		c.entries, err = decodeBlock(data, c.salt)
 	}
 	if err != nil {
 		return fmt.Errorf("reading a tree from the object store, at %d in %s: %w", c.ref.GetOffset(), c.ref.GetObject(), err)

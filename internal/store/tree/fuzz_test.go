@@ -20,12 +20,12 @@ func FuzzDecode(f *testing.F) {
 	f.Add(run.data[end:len(run.data)-4], end)
 	f.Fuzz(func(t *testing.T, body []byte, size int) {
 		data := frame.Seal(slices.Clone(body), 0)
-		if entries, err := decodeBlock(data); err != nil {
+		if entries, err := decodeBlock(data, 0); err != nil {
 			require.ErrorIs(t, err, frame.ErrDamaged)
 		} else {
 			require.NotEmpty(t, entries)
 		}
-		if blocks, err := decodeIndex(data, size); err != nil {
+		if blocks, err := decodeIndex(data, size, 0); err != nil {
 			require.ErrorIs(t, err, frame.ErrDamaged)
 		} else if len(blocks) > 0 {
 			require.Equal(t, size, blocks[len(blocks)-1].end)

@@ -42,6 +42,7 @@ type Encoded struct {
 	indexLength int
 	entries     int
 	blocks      []block
+	salt        frame.Salt
 }
 
 // Size is the run's length in bytes.
@@ -61,6 +62,8 @@ type encoder struct {
 	previous         []byte
 	count, pathBytes int
 }
+
+func newEncoder() *encoder { return &encoder{run: Encoded{salt: frame.NewSalt()}} }
 
 func (e *encoder) add(entry Entry) {
 	e.paths = appendPath(e.paths, e.previous, entry.Path)
@@ -101,7 +104,7 @@ func (e *encoder) closeBlock() {
 	data = binary.AppendUvarint(data, uint64(e.count))
 	data = binary.AppendUvarint(data, uint64(e.pathBytes))
 	data = binary.AppendUvarint(data, uint64(len(e.ids)))
-	e.run.data = frame.Seal(frame.Compress(append(data, e.ids...), e.paths), start)
+	e.run.data = e.run.salt.Seal(frame.Compress(append(data, e.ids...), e.paths), start)
 	e.run.blocks = append(e.run.blocks, block{bytes.Clone(e.previous), start, len(e.run.data)})
 	e.ids, e.paths, e.previous, e.count, e.pathBytes = e.ids[:0], e.paths[:0], nil, 0, 0
 }
@@ -115,7 +118,7 @@ func (e *encoder) finish() *Encoded {
 	}
 	run := e.run
 	start := len(run.data)
-	run.data = frame.Seal(frame.Compress(append(run.data, magic...), index), start)
+	run.data = run.salt.Seal(frame.Compress(append(run.data, magic...), index), start)
 	run.indexLength = len(run.data) - start
 	return &run
 }
@@ -139,8 +142,8 @@ func readPath(r *frame.Reader, arena, previous []byte) (grown, path []byte) {
 }
 
 // decodeIndex parses the index of a run whose blocks take size bytes.
-func decodeIndex(data []byte, size int) ([]block, error) {
-	body, err := frame.Unseal(data)
+func decodeIndex(data []byte, size int, salt frame.Salt) ([]block, error) {
+	body, err := salt.Unseal(data)
 	if err != nil {
 		return nil, err
 	}
@@ -170,9 +173,9 @@ func decodeIndex(data []byte, size int) ([]block, error) {
 }
 
 // decodeBlock returns at least one entry. The entries don't share data's memory.
-func decodeBlock(data []byte) ([]Entry, error) {
+func decodeBlock(data []byte, salt frame.Salt) ([]Entry, error) {
 	const maxPathBytes = blockPathBytes + MaxPath
-	body, err := frame.Unseal(data)
+	body, err := salt.Unseal(data)
 	if err != nil {
 		return nil, err
 	}

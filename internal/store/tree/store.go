@@ -71,7 +71,7 @@ func (s *Store) Write(ctx context.Context, cluster string, begun uint64, runs []
 	offset := uint64(0)
 	for i, run := range runs {
 		refs[i] = &wire.Run{Object: name, Offset: offset, Length: uint64(len(run.data)), ObjectSize: uint64(len(data)),
-			IndexLength: uint32(run.indexLength), Entries: uint64(run.entries)}
+			IndexLength: uint32(run.indexLength), Entries: uint64(run.entries), Salt: uint32(run.salt)}
 		offset += refs[i].Length
 		index := &piece{blocks: run.blocks}
 		if len(run.data) <= wholeRead {
@@ -122,12 +122,12 @@ func (s *Store) index(ctx context.Context, ref *wire.Run) (*piece, error) {
 func parseIndex(ref *wire.Run, data []byte) (p *piece, err error) {
 	index := data[max(0, len(data)-int(ref.IndexLength)):]
 	p = new(piece)
-	if p.blocks, err = decodeIndex(index, int(ref.Length)-int(ref.IndexLength)); err != nil || len(data) != int(ref.Length) {
+	if p.blocks, err = decodeIndex(index, int(ref.Length)-int(ref.IndexLength), frame.Salt(ref.Salt)); err != nil || len(data) != int(ref.Length) {
 		return p, err
 	}
 	// One bad read must not stay in the cache and fail every later push.
 	for _, b := range p.blocks {
-		if _, err := frame.Unseal(data[b.start:b.end]); err != nil {
+		if _, err := frame.Salt(ref.Salt).Unseal(data[b.start:b.end]); err != nil {
 			return nil, err
 		}
 	}
@@ -144,7 +144,7 @@ func (s *Store) block(ctx context.Context, ref *wire.Run, i int, b block) ([]byt
 	if err != nil {
 		return nil, err
 	}
-	if _, err := frame.Unseal(data); err != nil {
+	if _, err := frame.Salt(ref.Salt).Unseal(data); err != nil {
 		return nil, err
 	}
 	s.keep(ref, i, &piece{data: data})

@@ -15,6 +15,7 @@ import (
 
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/search/linguist"
+	"github.com/spur-search/spur/internal/store/frame"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -56,7 +57,7 @@ func (t Tree) Entries() int {
 func (t Tree) cursors(scanning bool) []*cursor {
 	cursors := make([]*cursor, len(t.runs))
 	for i, run := range t.runs {
-		cursors[i] = &cursor{store: t.store, ref: run, scanning: scanning}
+		cursors[i] = &cursor{store: t.store, ref: run, salt: frame.Salt(run.Salt), scanning: scanning}
 	}
 	return cursors
 }

@@ -297,6 +297,23 @@ func TestOpensTheStoredFixtureWhereverItLies(t *testing.T) {
 	require.Equal(t, sample(), files)
 }
 
+func TestAnotherRunInARunsPlaceIsDamage(t *testing.T) {
+	older, r := newRepo(t), newRepo(t)
+	files := sample()
+	older.apply(slices.Values(files))
+	files[1].Blob[0]++
+	r.apply(slices.Values(files))
+	stale, err := older.objects.Get(t.Context(), older.runs[0].Object, 0, -1)
+	require.NoError(t, err)
+	require.Len(t, stale, int(r.runs[0].Length))
+	r.objects.Plant(r.runs[0].Object, stale)
+	r.restart()
+	_, err = r.scan()
+	require.ErrorIs(t, err, frame.ErrDamaged)
+	_, err = tree.CheckRun(r.runs[0], stale)
+	require.ErrorIs(t, err, frame.ErrDamaged)
+}
+
 func TestAttributesAreKept(t *testing.T) {
 	files := sample()
 	for i := 0; i < len(files); i += 3 {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/spur-search/spur/internal/store/frame"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -43,6 +44,13 @@ func (v *View) RunsIn(object string) map[uint32][]*wire.Run {
 		runs[id] = slices.CompactFunc(own, func(a, b *wire.Run) bool { return a.Offset == b.Offset })
 	}
 	return runs
+}
+
+// BundleSalt returns the salt of a bundle, and whether the bundle is held.
+func (v *View) BundleSalt(bundle string) (salt frame.Salt, held bool) {
+	hold := &wire.Hold{}
+	held = v.get(holdsOn(bundle), hold)
+	return frame.Salt(hold.Salt), held
 }
 
 // Awaits reports whether a push that is still to be published is in a bundle.

@@ -187,7 +187,7 @@ func (t *txn) accept(c *wire.Accept, result *wire.Result) *api.Error {
 	t.pushes.add(&t.rows, row, t.when)
 	t.holdTree(repo.Id, c.Commit.Tree)
 	for _, bundle := range push.Bundles {
-		t.hold(bundleHold(bundle), &wire.Hold{})
+		t.hold(bundleHold(bundle), &wire.Hold{Salt: bundle.Salt})
 	}
 	t.update.Accepted = append(t.update.Accepted, push)
 	result.Repo, result.PushNumber = repo.Id, c.Commit.Number
