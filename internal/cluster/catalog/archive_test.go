@@ -220,3 +220,13 @@ func TestTwoRecoveriesFromOneCopyShareNoEpoch(t *testing.T) {
 		}
 	})
 }
+
+func TestADiskIsNotRecoveredOntoAnotherClustersStore(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		other := newCluster(t, 1)
+		require.NoError(t, c.members[0].stop())
+		require.NoError(t, other.members[0].stop())
+		_, err := recovery.Prepare(t.Context(), recovery.Config{Store: other.store, Disks: []string{DatabaseDir(c.members[0].dir)}, Work: t.TempDir()})
+		require.ErrorContains(t, err, "but the store holds")
+	})
+}
