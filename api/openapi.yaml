@@ -56,6 +56,29 @@ paths:
         "200": {$ref: "#/components/responses/Export"}
         default: {$ref: "#/components/responses/Error"}
 
+  /api/v1/count:
+    get:
+      operationId: countByURL
+      summary: How many locations match
+      parameters:
+        - $ref: "#/components/parameters/q"
+        - $ref: "#/components/parameters/session"
+        - {name: by, in: query, schema: {$ref: "#/components/schemas/By"}}
+        - {name: limit, in: query, schema: {$ref: "#/components/schemas/GroupLimit"}}
+        - {name: timeout_ms, in: query, schema: {$ref: "#/components/schemas/Timeout"}}
+      responses:
+        "200": {$ref: "#/components/responses/Count"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: count
+      summary: How many locations match
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CountRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Count"}
+        default: {$ref: "#/components/responses/Error"}
+
   /api/v1/file:
     get:
       operationId: getFile
@@ -330,6 +353,9 @@ components:
     Error:
       description: A refusal. 429 and 503 come with Retry-After.
       content: {application/json: {schema: {$ref: "#/components/schemas/ErrorResponse"}}}
+    Count:
+      description: The number of readable locations that match, exact or estimated.
+      content: {application/json: {schema: {$ref: "#/components/schemas/CountResponse"}}}
     Page:
       description: Complete at its snapshot, apart from what partial_reasons names.
       content: {application/json: {schema: {$ref: "#/components/schemas/SearchResponse"}}}
@@ -356,7 +382,7 @@ components:
     Timeout: {type: integer, minimum: 1, maximum: 10000, default: 1000}
     Reasons:
       type: array
-      items: {type: string, enum: [limit, lines, locations, shards_missing, budget, oversized_files, damaged]}
+      items: {type: string, enum: [limit, lines, locations, groups, shards_missing, budget, oversized_files, damaged]}
     Damaged:
       type: array
       description: Repositories that have lost data, and are left out until a full push. At most 1,000 are named.
@@ -498,6 +524,45 @@ components:
         shards: {$ref: "#/components/schemas/Shards"}
         lag: {$ref: "#/components/schemas/Lag"}
         cursor: {type: string, description: Resumes an export that ended at its deadline.}
+
+    By: {type: string, enum: [repo, org, language]}
+    GroupLimit: {type: integer, minimum: 1, maximum: 100000, default: 1000, description: The most groups to list.}
+    Bound: {type: integer, format: int64, description: Given with an estimate. The true number lies between low and high 99 times in 100.}
+    CountRequest:
+      type: object
+      required: [query]
+      properties:
+        query: {type: string}
+        by: {$ref: "#/components/schemas/By"}
+        limit: {$ref: "#/components/schemas/GroupLimit"}
+        timeout_ms: {$ref: "#/components/schemas/Timeout"}
+    CountResponse:
+      type: object
+      required: [files, exact, groups, partial, partial_reasons, snapshot, shards, lag, stats]
+      properties:
+        files: {type: integer, format: int64}
+        exact: {type: boolean}
+        low: {$ref: "#/components/schemas/Bound"}
+        high: {$ref: "#/components/schemas/Bound"}
+        groups: {type: array, items: {$ref: "#/components/schemas/Group"}, description: Largest first.}
+        partial: {type: boolean}
+        partial_reasons: {$ref: "#/components/schemas/Reasons"}
+        oversized_files: {type: integer}
+        damaged: {$ref: "#/components/schemas/Damaged"}
+        hint: {type: string}
+        suggestion: {$ref: "#/components/schemas/Suggestion"}
+        snapshot: {type: string}
+        shards: {$ref: "#/components/schemas/Shards"}
+        lag: {$ref: "#/components/schemas/Lag"}
+        stats: {$ref: "#/components/schemas/Stats"}
+    Group:
+      type: object
+      required: [name, files]
+      properties:
+        name: {type: string, description: Empty for files of no known language.}
+        files: {type: integer, format: int64}
+        low: {$ref: "#/components/schemas/Bound"}
+        high: {$ref: "#/components/schemas/Bound"}
 
     Tree:
       type: object

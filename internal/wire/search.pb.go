@@ -1319,9 +1319,8 @@ type CountRequest struct {
 	By     CountRequest_By        `protobuf:"varint,3,opt,name=by,proto3,enum=spur.CountRequest_By" json:"by,omitempty"`
 	// The chance that a location is looked at. At 1 the count is exact.
 	Rate float64 `protobuf:"fixed64,4,opt,name=rate,proto3" json:"rate,omitempty"`
-	// As in a SearchRequest.
+	// What each shard may be charged, on average. A process always has its allowance.
 	BudgetUs uint64 `protobuf:"varint,5,opt,name=budget_us,json=budgetUs,proto3" json:"budget_us,omitempty"`
-	BudgetMs uint32 `protobuf:"varint,6,opt,name=budget_ms,json=budgetMs,proto3" json:"budget_ms,omitempty"`
 	// Groups beyond this average put a process out of budget.
 	GroupsPerShard uint32 `protobuf:"varint,7,opt,name=groups_per_shard,json=groupsPerShard,proto3" json:"groups_per_shard,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1393,13 +1392,6 @@ func (x *CountRequest) GetBudgetUs() uint64 {
 	return 0
 }
 
-func (x *CountRequest) GetBudgetMs() uint32 {
-	if x != nil {
-		return x.BudgetMs
-	}
-	return 0
-}
-
 func (x *CountRequest) GetGroupsPerShard() uint32 {
 	if x != nil {
 		return x.GroupsPerShard
@@ -1413,9 +1405,8 @@ type CountResponse struct {
 	// For each shard with a match. Empty if out_of_budget.
 	Counts      []*ShardCount `protobuf:"bytes,2,rep,name=counts,proto3" json:"counts,omitempty"`
 	OutOfBudget bool          `protobuf:"varint,3,opt,name=out_of_budget,json=outOfBudget,proto3" json:"out_of_budget,omitempty"`
-	// Below a rate of 1: estimates of what an exact count would be charged, in all and in the busiest process.
-	ExactUs        uint64 `protobuf:"varint,4,opt,name=exact_us,json=exactUs,proto3" json:"exact_us,omitempty"`
-	LongestExactUs uint64 `protobuf:"varint,5,opt,name=longest_exact_us,json=longestExactUs,proto3" json:"longest_exact_us,omitempty"`
+	// An estimate of what an exact count of these shards would be charged.
+	ExactUs uint64 `protobuf:"varint,4,opt,name=exact_us,json=exactUs,proto3" json:"exact_us,omitempty"`
 	// As in a SearchResponse.
 	Oversized     map[uint32]uint32 `protobuf:"bytes,6,rep,name=oversized,proto3" json:"oversized,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Obstacles     uint32            `protobuf:"varint,7,opt,name=obstacles,proto3" json:"obstacles,omitempty"`
@@ -1478,13 +1469,6 @@ func (x *CountResponse) GetOutOfBudget() bool {
 func (x *CountResponse) GetExactUs() uint64 {
 	if x != nil {
 		return x.ExactUs
-	}
-	return 0
-}
-
-func (x *CountResponse) GetLongestExactUs() uint64 {
-	if x != nil {
-		return x.LongestExactUs
 	}
 	return 0
 }
@@ -2416,27 +2400,25 @@ const file_search_proto_rawDesc = "" +
 	"\blanguage\x18\x03 \x01(\tR\blanguage\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x04 \x01(\x04R\n" +
-	"attributes\"\x9b\x02\n" +
+	"attributes\"\xfe\x01\n" +
 	"\fCountRequest\x12\x1e\n" +
 	"\x04view\x18\x01 \x01(\v2\n" +
 	".spur.ViewR\x04view\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12%\n" +
 	"\x02by\x18\x03 \x01(\x0e2\x15.spur.CountRequest.ByR\x02by\x12\x12\n" +
 	"\x04rate\x18\x04 \x01(\x01R\x04rate\x12\x1b\n" +
-	"\tbudget_us\x18\x05 \x01(\x04R\bbudgetUs\x12\x1b\n" +
-	"\tbudget_ms\x18\x06 \x01(\rR\bbudgetMs\x12(\n" +
+	"\tbudget_us\x18\x05 \x01(\x04R\bbudgetUs\x12(\n" +
 	"\x10groups_per_shard\x18\a \x01(\rR\x0egroupsPerShard\"4\n" +
 	"\x02By\x12\v\n" +
 	"\aNOTHING\x10\x00\x12\b\n" +
 	"\x04REPO\x10\x01\x12\t\n" +
 	"\x05OWNER\x10\x02\x12\f\n" +
-	"\bLANGUAGE\x10\x03\"\xfc\x02\n" +
+	"\bLANGUAGE\x10\x03\"\xd2\x02\n" +
 	"\rCountResponse\x12\x1a\n" +
 	"\banswered\x18\x01 \x03(\rR\banswered\x12(\n" +
 	"\x06counts\x18\x02 \x03(\v2\x10.spur.ShardCountR\x06counts\x12\"\n" +
 	"\rout_of_budget\x18\x03 \x01(\bR\voutOfBudget\x12\x19\n" +
-	"\bexact_us\x18\x04 \x01(\x04R\aexactUs\x12(\n" +
-	"\x10longest_exact_us\x18\x05 \x01(\x04R\x0elongestExactUs\x12@\n" +
+	"\bexact_us\x18\x04 \x01(\x04R\aexactUs\x12@\n" +
 	"\toversized\x18\x06 \x03(\v2\".spur.CountResponse.OversizedEntryR\toversized\x12\x1c\n" +
 	"\tobstacles\x18\a \x01(\rR\tobstacles\x12\x1e\n" +
 	"\x04work\x18\b \x01(\v2\n" +

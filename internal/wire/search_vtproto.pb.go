@@ -1259,11 +1259,6 @@ func (m *CountRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.BudgetMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BudgetMs))
-		i--
-		dAtA[i] = 0x30
-	}
 	if m.BudgetUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BudgetUs))
 		i--
@@ -1372,11 +1367,6 @@ func (m *CountResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x32
 		}
-	}
-	if m.LongestExactUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LongestExactUs))
-		i--
-		dAtA[i] = 0x28
 	}
 	if m.ExactUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExactUs))
@@ -2656,9 +2646,6 @@ func (m *CountRequest) SizeVT() (n int) {
 	if m.BudgetUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BudgetUs))
 	}
-	if m.BudgetMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.BudgetMs))
-	}
 	if m.GroupsPerShard != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GroupsPerShard))
 	}
@@ -2690,9 +2677,6 @@ func (m *CountResponse) SizeVT() (n int) {
 	}
 	if m.ExactUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExactUs))
-	}
-	if m.LongestExactUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LongestExactUs))
 	}
 	if len(m.Oversized) > 0 {
 		for k, v := range m.Oversized {
@@ -6574,25 +6558,6 @@ func (m *CountRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BudgetMs", wireType)
-			}
-			m.BudgetMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.BudgetMs |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GroupsPerShard", wireType)
@@ -6808,25 +6773,6 @@ func (m *CountResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExactUs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LongestExactUs", wireType)
-			}
-			m.LongestExactUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LongestExactUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -18,6 +18,8 @@ const (
 	TextByte   = 1 * time.Nanosecond
 	MatchStep  = 1 * time.Nanosecond
 	AnswerByte = 10 * time.Nanosecond
+	// Group is sending and merging one shard's count for one repository, owner or language.
+	Group = 24 * AnswerByte
 	// DiskRead is a read's share of a disk that does 40,000 a second for each core.
 	DiskRead = 25 * time.Microsecond
 )

@@ -20,6 +20,7 @@ import (
 type Shards interface {
 	Search(context.Context, *wire.SearchRequest) (*wire.SearchResponse, error)
 	Fetch(context.Context, *wire.FetchRequest) (*wire.FetchResponse, error)
+	Count(context.Context, *wire.CountRequest) (*wire.CountResponse, error)
 	Lookup(context.Context, *wire.LookupRequest) (*wire.LookupResponse, error)
 	Digest(context.Context, *wire.DigestRequest) (*wire.DigestResponse, error)
 }

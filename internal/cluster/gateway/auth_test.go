@@ -35,7 +35,7 @@ func TestEveryRouteChecksItsCaller(t *testing.T) {
 	for _, route := range routes {
 		line := strings.NewReplacer("{name...}", "o/r", "{name}", "m0").Replace(route.pattern)
 		if route.who == readers {
-			query := map[string]string{"search": "?q=a", "export": "?q=a", "file": "?repo=o/r&path=a", "tree": "?repo=o/r"}
+			query := map[string]string{"search": "?q=a", "export": "?q=a", "count": "?q=a", "file": "?repo=o/r&path=a", "tree": "?repo=o/r"}
 			c.refused(api.CodeUnauthenticated, "wrong", line+query[line[strings.LastIndex(line, "/")+1:]], `{"query": "a"}`)
 		}
 		if route.who >= adminReader {

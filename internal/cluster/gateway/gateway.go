@@ -37,6 +37,7 @@ type Searcher interface {
 	ingest.Blobs
 	verify.Shards
 	Search(context.Context, *wire.Credentials, *api.SearchRequest) (*api.SearchResponse, error)
+	Count(context.Context, *wire.Credentials, *api.CountRequest) (*api.CountResponse, error)
 	Export(ctx context.Context, caller *wire.Credentials, query string, each func(*api.ExportFile) error) (*api.ExportDone, error)
 }
 
@@ -101,6 +102,8 @@ var routes = []route{
 	{"POST /api/v1/search", readers, (*Server).search},
 	{"GET /api/v1/export", readers, (*Server).export},
 	{"POST /api/v1/export", readers, (*Server).export},
+	{"GET /api/v1/count", readers, (*Server).count},
+	{"POST /api/v1/count", readers, (*Server).count},
 	{"GET /api/v1/file", readers, (*Server).file},
 	{"GET /api/v1/tree", readers, (*Server).folder},
 

@@ -52,8 +52,8 @@ func TestOpenAPISchemasHaveTheFieldsOfPackageAPI(t *testing.T) {
 			return
 		}
 		var names []string
-		for field := range typ.Fields() {
-			if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "-" {
+		for _, field := range reflect.VisibleFields(typ) {
+			if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "-" && !field.Anonymous {
 				names = append(names, name)
 				check(field.Type)
 			}
@@ -66,7 +66,7 @@ func TestOpenAPISchemasHaveTheFieldsOfPackageAPI(t *testing.T) {
 	for _, v := range []any{
 		api.SearchRequest{}, api.SearchResponse{}, api.ExportRequest{}, api.ExportFile{}, api.ExportDone{}, api.Tree{}, api.ErrorResponse{},
 		api.PushHeader{}, api.PushLine{}, api.PushResponse{}, api.BlobList{}, api.RepoSettings{}, api.RepoPatch{}, api.RepoList{}, api.Team{},
-		api.TeamState{}, api.TeamPatch{}, api.Change{},
+		api.CountRequest{}, api.CountResponse{}, api.TeamState{}, api.TeamPatch{}, api.Change{},
 		api.TokenRequest{}, api.Token{}, api.RevokeRequest{}, api.Session{}, api.Status{}, api.DrainRequest{}, api.VerifyReport{},
 	} {
 		check(reflect.TypeOf(v))

@@ -1,0 +1,50 @@
+package fanout
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// Count implements Shards.
+func (s *Spread) Count(ctx context.Context, req *wire.CountRequest) (*wire.CountResponse, error) {
+	parts := scatter(ctx, s, s.plan(req.View), req.Shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.CountResponse, error) {
+		return withView(peer, req.View, func(view *wire.View) (*wire.CountResponse, error) {
+			return peer.client.Count(ctx, &wire.CountRequest{
+				View: view, Shards: shards, By: req.By, Rate: req.Rate,
+				BudgetUs: req.BudgetUs, GroupsPerShard: req.GroupsPerShard,
+			})
+		})
+	})
+	// Two replicas may both have answered for a shard, which must count once.
+	counts := make([]*wire.CountResponse, len(parts))
+	for i, part := range parts {
+		fresh := roaring.BitmapOf(part.fresh...)
+		counts[i] = part.resp
+		counts[i].Answered = part.fresh
+		counts[i].Counts = slices.DeleteFunc(part.resp.Counts, func(c *wire.ShardCount) bool { return !fresh.Contains(c.Shard) })
+	}
+	return MergeCounts(counts), nil
+}
+
+// MergeCounts adds up the responses for sets of shards that don't overlap.
+func MergeCounts(parts []*wire.CountResponse) *wire.CountResponse {
+	merged := &wire.CountResponse{Work: &wire.Work{}, Oversized: map[uint32]uint32{}}
+	for _, part := range parts {
+		merged.Answered = append(merged.Answered, part.Answered...)
+		merged.Counts = append(merged.Counts, part.Counts...)
+		merged.OutOfBudget = merged.OutOfBudget || part.OutOfBudget
+		merged.ExactUs += part.ExactUs
+		maps.Copy(merged.Oversized, part.Oversized)
+		merged.Obstacles |= part.Obstacles
+		merged.Work.Add(part.Work)
+	}
+	if merged.OutOfBudget {
+		merged.Counts = nil
+	}
+	return merged
+}

@@ -1,0 +1,205 @@
+package searcher
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/admit"
+	"github.com/spur-search/spur/internal/cluster/cost"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// A sample aims at sampleHits, which puts its bounds at ±8%, or with groups at groupedHits.
+	// Under fewestHits (±15%) a larger one is drawn, if time allows.
+	sampleHits, groupedHits, fewestHits = 1000, 5000, 300
+	// quickSample is how long the caller's share of the cores works on the first sample.
+	quickSample = 25 * time.Millisecond
+	// A sample that doesn't fit its budget is made smaller by rateStep. At leastRate, it has a few of the largest cluster's locations.
+	rateStep  = 16
+	leastRate = 1.0 / (1 << 32)
+	// exactShare is the part of the timeout that an exact count may be expected to take.
+	exactShare = 0.5
+	// mostGroups bounds the groups that a round brings from all shards together. Each takes about groupMemory.
+	mostGroups  = 1 << 19
+	groupMemory = 128
+)
+
+var groupings = map[string]wire.CountRequest_By{
+	api.ByRepo: wire.CountRequest_REPO, api.ByOrg: wire.CountRequest_OWNER, api.ByLanguage: wire.CountRequest_LANGUAGE,
+}
+
+// count counts in rounds. Each looks at a random part of all locations, whose size is
+// chosen from what the last one found and cost. A part that is the whole gives the exact number.
+//
+// Those choices rest on charged work, so that none tells of files that the caller can't read.
+type count struct {
+	*job
+	ctx      context.Context
+	ticket   *admit.Ticket
+	deadline time.Time
+	timeout  time.Duration
+	by       wire.CountRequest_By
+}
+
+// round is the answer of some shards, which looked at each location with the probability rate.
+type round struct {
+	*wire.CountResponse
+	rate float64
+	// scale is the shards in scope over those that answered.
+	scale float64
+}
+
+func (r round) hits() (hits uint64) {
+	for _, shard := range r.Counts {
+		hits += shard.Files
+	}
+	return hits
+}
+
+// exactCost estimates the work of an exact count on all shards.
+func (r round) exactCost() time.Duration {
+	return time.Duration(min(float64(r.ExactUs)*r.scale*float64(time.Microsecond), 1<<60))
+}
+
+// sampleCost estimates the work of a sample on all shards.
+func (r round) sampleCost(rate float64) time.Duration {
+	return time.Duration(min(float64(cost.Charged(r.Work))*r.scale*rate/r.rate, float64(r.exactCost())))
+}
+
+// rateFor returns the rate that should give so many hits on all shards, or else that uses up a budget.
+func (r round) rateFor(hits int, budget time.Duration) float64 {
+	forHits := float64(hits) / float64(max(1, r.hits()))
+	forBudget := float64(budget) / float64(max(1, cost.Charged(r.Work)))
+	return min(1, max(leastRate, r.rate/r.scale*min(forHits, forBudget)))
+}
+
+// Count answers a request whose defaults are filled in.
+func (s *Searcher) Count(ctx context.Context, who *wire.Credentials, req *api.CountRequest) (*api.CountResponse, error) {
+	timeout := time.Duration(req.TimeoutMS) * time.Millisecond
+	c := &count{ctx: ctx, deadline: time.Now().Add(timeout), timeout: timeout, by: groupings[req.By]}
+	patience, cancel := c.patience()
+	defer cancel()
+	var err error
+	c.ticket, err = s.Queue.Enter(patience, s.Queue.Caller(who), admit.Need{Work: cost.Request + cost.Allowance})
+	if err != nil {
+		return nil, err
+	}
+	defer c.ticket.Leave()
+	c.job, err = s.start(ctx, &wire.BeginRequest{Credentials: who, Query: req.Query})
+	if err != nil {
+		return nil, err
+	}
+	best, err := c.run()
+	if err != nil {
+		return nil, err
+	}
+	return c.answer(best, req.Limit)
+}
+
+func (c *count) patience() (context.Context, context.CancelFunc) {
+	return context.WithTimeout(c.ctx, time.Duration(float64(time.Until(c.deadline))*waitShare))
+}
+
+// share returns the work that the caller's share of the cores does in some time.
+func (c *count) share(within time.Duration) time.Duration {
+	return cost.Limit(c.Queue.Cores(), len(c.shards), within)
+}
+
+// affordable returns the most work that one round may be expected to take.
+func (c *count) affordable() time.Duration {
+	return c.share(time.Duration(float64(c.timeout) * exactShare))
+}
+
+func (c *count) wantedHits() int {
+	if c.by == wire.CountRequest_NOTHING {
+		return sampleHits
+	}
+	return groupedHits
+}
+
+// run returns the best round of all shards that there was time for.
+func (c *count) run() (round, error) {
+	best, err := c.firstRound()
+	for err == nil && best.rate < 1 && time.Until(c.deadline) > c.timeout/4 {
+		rate := 1.0
+		if best.exactCost() > c.affordable() {
+			rate = best.rateFor(sampleHits, c.affordable()/2)
+			if best.hits() >= fewestHits || rate < 2*best.rate {
+				break
+			}
+		}
+		better, failure := c.askAll(rate, best.sampleCost(rate), time.Until(c.deadline))
+		// A shard that is too slow for this round hasn't spoiled the last.
+		if failure != nil || better.OutOfBudget || len(better.Answered) < len(best.Answered) {
+			return best, c.ctx.Err()
+		}
+		best = better
+	}
+	return best, err
+}
+
+// firstRound returns a round of all shards, after a trial on a few.
+func (c *count) firstRound() (round, error) {
+	shards := c.shards
+	if len(shards) > fewShards {
+		shards = c.sample()
+	}
+	trial, err := c.shrinkToFit(1, func(rate float64) (round, error) { return c.ask(shards, rate, 0, leastRound) })
+	if err != nil || len(shards) == len(c.shards) {
+		return trial, err
+	}
+	// If an exact count may well fail, there must first be an estimate to fall back on.
+	rate := 1.0
+	if trial.exactCost() > max(c.affordable()/4, c.share(quickSample)) {
+		rate = trial.rateFor(c.wantedHits(), c.share(quickSample))
+	}
+	return c.shrinkToFit(rate, func(rate float64) (round, error) {
+		return c.askAll(rate, trial.sampleCost(rate), max(leastRound, time.Until(c.deadline)*2/3))
+	})
+}
+
+// shrinkToFit asks for ever smaller samples, until one is within its budget.
+func (c *count) shrinkToFit(rate float64, ask func(rate float64) (round, error)) (round, error) {
+	for ; rate >= leastRate; rate /= rateStep {
+		r, err := ask(rate)
+		if err != nil || !r.OutOfBudget {
+			return r, err
+		}
+		if time.Since(c.deadline) > 2*leastRound {
+			break
+		}
+	}
+	return round{}, api.Errorf(api.CodeRateLimited, "Try again in a second, or with a longer timeout.", "the cluster is too busy to count in time")
+}
+
+// askAll reserves the work that a round of all shards is expected to take, and sends it.
+func (c *count) askAll(rate float64, expected, within time.Duration) (round, error) {
+	need := admit.Need{Work: max(expected, cost.Allowance), Background: expected > c.share(cost.Allowance)}
+	if c.by == wire.CountRequest_REPO || c.by == wire.CountRequest_OWNER {
+		need.Memory = min(int64(expected/cost.Group), mostGroups) * groupMemory
+	}
+	patience, cancel := c.patience()
+	defer cancel()
+	if err := c.ticket.Reserve(patience, need); err != nil {
+		return round{}, err
+	}
+	// Shards differ, so each may take more than its part.
+	return c.ask(c.shards, rate, 4*max(c.affordable(), c.share(quickSample)), within)
+}
+
+// ask sends a round, and charges the caller for it. A budget of zero is each process's allowance.
+func (c *count) ask(shards []uint32, rate float64, budget, within time.Duration) (round, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, time.Duration(float64(within)*roundShare))
+	defer cancel()
+	parts := max(1, len(shards))
+	resp, err := c.Shards.Count(ctx, &wire.CountRequest{
+		View: c.begin.View, Shards: shards, By: c.by, Rate: rate, GroupsPerShard: uint32(mostGroups / parts),
+		BudgetUs: uint64(budget.Microseconds()) / uint64(parts),
+	})
+	c.ticket.Settle(cost.Request + cost.Charged(resp.GetWork()))
+	scale := float64(max(1, len(c.shards))) / float64(max(1, len(resp.GetAnswered())))
+	return round{resp, rate, scale}, cmp.Or(err, c.ctx.Err())
+}

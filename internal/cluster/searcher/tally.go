@@ -1,0 +1,108 @@
+package searcher
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// confidence is the standard deviations within which 99% of samples fall.
+	confidence = 2.576
+	// leastGroupHits keeps out of an estimate the many small groups, of which some get a few hits by luck.
+	leastGroupHits = 10
+)
+
+// tally scales a sample's hits up to all locations. Each was looked at independently, so the
+// hits are binomial. The bounds are the score interval for that, with a continuity correction.
+func tally(hits uint64, rate float64) api.Tally {
+	if rate == 1 {
+		return api.Tally{Files: int64(hits)}
+	}
+	found, spread := float64(hits), confidence*confidence*(1-rate)
+	bound := func(found, sign float64) float64 {
+		return (found + spread/2 + sign*math.Sqrt(spread*found+spread*spread/4)) / rate
+	}
+	low := max(found, math.Floor(bound(max(0, found-0.5), -1)))
+	high := math.Ceil(bound(found+0.5, +1))
+	return api.Tally{Files: int64(math.Round(found / rate)), Low: new(int64(low)), High: new(int64(high))}
+}
+
+func (c *count) answer(r round, limit int) (*api.CountResponse, error) {
+	c.lose(unheard(c.shards, r.Answered))
+	for _, files := range r.Oversized {
+		c.gaps.oversized += int(files)
+	}
+	c.gaps.obstacles = query.Obstacles(r.Obstacles)
+
+	groups := sumGroups(r.Counts)
+	listed := groups[:min(len(groups), limit)]
+	if r.rate < 1 {
+		listed = slices.DeleteFunc(listed, func(g *wire.Group) bool { return g.Files < leastGroupHits })
+	}
+	resp := &api.CountResponse{Tally: tally(r.hits(), r.rate), Exact: r.rate == 1}
+	var err error
+	resp.Groups, err = c.nameGroups(listed, r.rate)
+	if err != nil {
+		return nil, err
+	}
+	// A sample may have missed a group altogether.
+	closing := c.closing(reason{api.ReasonGroups, c.by != wire.CountRequest_NOTHING && (len(listed) < len(groups) || !resp.Exact)})
+	resp.Partial, resp.PartialReasons, resp.OversizedFiles = closing.Partial, closing.PartialReasons, closing.OversizedFiles
+	resp.Snapshot, resp.Shards, resp.Lag, resp.Damaged = closing.Snapshot, closing.Shards, closing.Lag, closing.Damaged
+	advice := c.advise(c.ctx, resp.Exact && resp.Files == 0)
+	resp.Hint, resp.Suggestion = advice.Hint, advice.Suggestion
+	return resp, nil
+}
+
+// sumGroups adds up each group over the shards, and returns them largest first.
+func sumGroups(counts []*wire.ShardCount) []*wire.Group {
+	sums := map[wire.GroupKey]*wire.Group{}
+	for _, shard := range counts {
+		for _, group := range shard.Groups {
+			if sum := sums[group.Key()]; sum != nil {
+				sum.Files += group.Files
+			} else {
+				sums[group.Key()] = group
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(sums), func(a, b *wire.Group) int {
+		return cmp.Or(cmp.Compare(b.Files, a.Files), cmp.Compare(a.Id, b.Id), strings.Compare(a.Language, b.Language))
+	})
+}
+
+// nameGroups has the catalog name a repository of each group, which checks access a second time.
+func (c *count) nameGroups(groups []*wire.Group, rate float64) ([]api.Group, error) {
+	witnesses := &wire.File{}
+	for _, group := range groups {
+		witnesses.Locations = append(witnesses.Locations, &wire.Location{Repo: group.Repo})
+	}
+	repos, err := c.describe(c.ctx, []*wire.File{witnesses})
+	if err != nil {
+		return nil, err
+	}
+	named := make([]api.Group, 0, len(groups))
+	for _, group := range groups {
+		repo := repos[group.Repo]
+		if repo == nil {
+			continue
+		}
+		name := repo.Name
+		switch c.by {
+		case wire.CountRequest_OWNER:
+			name, _, _ = strings.Cut(name, "/")
+		case wire.CountRequest_LANGUAGE:
+			name = group.Language
+		}
+		named = append(named, api.Group{Name: name, Tally: tally(group.Files, rate)})
+	}
+	slices.SortFunc(named, func(a, b api.Group) int { return cmp.Or(cmp.Compare(b.Files, a.Files), strings.Compare(a.Name, b.Name)) })
+	return named, nil
+}

@@ -1,0 +1,56 @@
+package scan
+
+import (
+	"github.com/spur-search/spur/internal/index/shard/locations"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// tally adds up the matching locations of one shard at a time.
+type tally struct {
+	by wire.CountRequest_By
+	// room is how many more groups the response may hold.
+	room int
+
+	files  uint64
+	groups []*wire.Group
+	byKey  map[wire.GroupKey]*wire.Group
+}
+
+// add counts a location, and reports whether it began a group.
+func (t *tally) add(at locations.Ref) (newGroup bool) {
+	t.files++
+	var key wire.GroupKey
+	switch t.by {
+	case wire.CountRequest_NOTHING:
+		return false
+	case wire.CountRequest_REPO:
+		key.ID = at.Repo()
+	case wire.CountRequest_OWNER:
+		key.ID = at.Owner()
+	case wire.CountRequest_LANGUAGE:
+		key.Language = at.Language()
+	}
+	if group := t.byKey[key]; group != nil {
+		group.Files++
+		return false
+	}
+	if t.byKey == nil {
+		t.byKey = map[wire.GroupKey]*wire.Group{}
+	}
+	group := &wire.Group{Id: key.ID, Language: key.Language, Repo: at.Repo(), Files: 1}
+	t.byKey[key] = group
+	t.groups = append(t.groups, group)
+	t.room--
+	return true
+}
+
+// take returns the counts since the last call, or nil if there are none.
+func (t *tally) take(shard uint32) *wire.ShardCount {
+	if t.files == 0 {
+		return nil
+	}
+	counts := &wire.ShardCount{Shard: shard, Files: t.files, Groups: t.groups}
+	t.files, t.groups = 0, nil
+	clear(t.byKey)
+	return counts
+}

@@ -1,0 +1,41 @@
+package query
+
+import (
+	"regexp"
+	"strings"
+)
+
+// WholeWords makes each literal and regex that is looked for in files match only as whole words, as grep -w does.
+func (d *Draft) WholeWords() {
+	for i, p := range d.pieces {
+		if p.kind != tokenTerm || p.qualifier != "" && p.qualifier != "content" || p.value == "" {
+			continue
+		}
+		source := `\b(?:` + p.value + `)\b`
+		if p.form != slashed {
+			source = wordRegex(p.value)
+		}
+		qualifier := p.text[:p.valueAt-p.at]
+		p.form, p.value, p.text = slashed, source, qualifier+"/"+source+"/"
+		d.pieces[i] = p
+	}
+}
+
+var literalEscaper = strings.NewReplacer("/", `\/`, "\n", `\n`)
+
+// wordRegex matches a literal that no word runs into. \b knows only ASCII's words, so
+// where a literal ends in another letter, the character beside it is matched as well.
+func wordRegex(literal string) string {
+	runes := []rune(literal)
+	return wordEdge(runes[0], "^") + literalEscaper.Replace(regexp.QuoteMeta(literal)) + wordEdge(runes[len(runes)-1], "$")
+}
+
+func wordEdge(last rune, lineEdge string) string {
+	switch {
+	case !isWordRune(last):
+		return ""
+	case last < 0x80:
+		return `\b`
+	}
+	return `(?:` + lineEdge + `|[^\pL\pN_])`
+}
