@@ -5,6 +5,7 @@ package repair
 import (
 	"bytes"
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -92,6 +93,25 @@ func TestScrubRepairsWhatNoReaderHasMet(t *testing.T) {
 	c.AwaitHealthy()
 	verified := c.spur("verify")
 	require.Zero(t, verified.ExitCode, "%+v", verified)
+}
+
+func TestScrubMendsAReplicasOwnFileThatNoSearchReads(t *testing.T) {
+	c := start(t, 1, 1, often)
+	w := c.fill()
+	c.settleCheckpoints("--scrub-every=1s")
+	// Locations are read from disk only when a replica opens.
+	file := c.firstShardFiles(".loc")[0]
+	good, err := os.ReadFile(file)
+	require.NoError(t, err)
+	c.flip(file)
+	c.Await("the file to be fetched again", func(context.Context) error {
+		if now, err := os.ReadFile(file); err == nil && !bytes.Equal(now, good) {
+			return errors.New("it is still bad")
+		}
+		return nil
+	})
+	c.awaitLog("fetched a replica's bad files again", c.Members(harness.Shard)...)
+	c.requireAll(w)
 }
 
 func TestReplicaWithOneBadFileKeepsTheGoodOnesThatTheStoreLacks(t *testing.T) {

@@ -103,9 +103,3 @@ func assemble(ctx context.Context, store objstore.Store, c *wire.Checkpoint, spa
 	}
 	return nil, os.RemoveAll(replaced)
 }
-
-// Restore is Replace for a caller that can't act on which files were bad.
-func Restore(ctx context.Context, store objstore.Store, newestFirst []*wire.Checkpoint, dir string) error {
-	_, err := Replace(ctx, store, newestFirst, dir, dir)
-	return err
-}
