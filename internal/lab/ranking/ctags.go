@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 	"golang.org/x/sync/errgroup"
@@ -85,7 +86,7 @@ func runCtags(ctx context.Context, ctags, parent string, files []*File) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	args := []string{"--quiet", "--options=NONE", "--output-format=json", "--fields=NFnKt", "--extras=-{anonymous}{subparser}",
+	args := []string{"--quiet", "--options=NONE", "--output-format=json", "--fields=NFnKst", "--extras=-{anonymous}{subparser}",
 		"--sort=no", "--language-force=" + files[0].Parser, "-f", "-"}
 	for i, file := range files {
 		args = append(args, strconv.Itoa(i))
@@ -104,6 +105,7 @@ func runCtags(ctx context.Context, ctags, parent string, files []*File) error {
 	for i, file := range files {
 		sources[i] = bytes.Split(file.Text, []byte("\n"))
 	}
+	var array ctagsLine // the last array that was taken for an enum
 	for line := range bytes.Lines(output) {
 		var reported ctagsLine
 		if err := json.Unmarshal(line, &reported); err != nil {
@@ -116,6 +118,13 @@ func runCtags(ctx context.Context, ctags, parent string, files []*File) error {
 		var source []byte
 		if lines := sources[reported.File]; reported.Line >= 1 && reported.Line <= len(lines) {
 			source = lines[reported.Line-1]
+		}
+		if reported.isArrayOfEnum(source) {
+			array = reported
+			continue
+		}
+		if reported.Kind == "enumerator" && array.Name != "" && reported.File == array.File && strings.HasSuffix(reported.Scope, array.Name) {
+			continue
 		}
 		if tag, isDefinition := reported.tag(file.Parser, source); isDefinition {
 			file.Tags = append(file.Tags, tag)

@@ -13,6 +13,8 @@ type ctagsLine struct {
 	Line    int    `json:"line"`
 	Kind    string `json:"kind"`
 	Typeref string `json:"typeref"`
+	// Scope names the tag that encloses this one.
+	Scope string `json:"scope"`
 }
 
 var (
@@ -66,6 +68,11 @@ func (c ctagsLine) plainName(parser string) string {
 		return strings.TrimSuffix(c.Name, "=")
 	}
 	return c.Name
+}
+
+// isArrayOfEnum reports whether Ctags took "enum E name[] = {A, B}" for an enum. It then takes A and B for its members.
+func (c ctagsLine) isArrayOfEnum(source []byte) bool {
+	return c.Kind == "enum" && bytes.Contains(source, []byte(c.Name+"["))
 }
 
 // isKnownMistake reports whether a tag is one of the imports and uses that Ctags regularly takes for definitions.

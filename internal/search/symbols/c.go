@@ -41,15 +41,13 @@ func (s *cScope) read() {
 	for s.next() && s.depth >= depth {
 		s.readToken()
 		// A helper that met a syntax error may have stopped anywhere.
-		if s.depth > depth {
+		switch {
+		case s.depth > depth:
 			s.skipToDepth(depth)
 			s.reset()
-		} else if s.depth < depth {
+		case s.depth < depth, s.kind == ';' && s.isLocal:
 			return
-		} else if s.kind == ';' {
-			if s.isLocal {
-				return
-			}
+		case s.kind == ';':
 			s.reset()
 		}
 	}
@@ -229,9 +227,7 @@ func (s *cScope) readOperator() {
 		s.noteName()
 		return
 	}
-	depth := s.depth
-	for s.next() && s.kind != ';' && s.depth == depth {
-	}
+	s.skipToBody()
 }
 
 func (s *cScope) readInitializer() {
@@ -337,29 +333,4 @@ func (s *cScope) enter(inner cScope) {
 	s.nesting++
 	inner.read()
 	s.nesting--
-}
-
-func (s *cScope) readObjectiveCKeyword() {
-	s.next()
-	if s.is("interface") || s.is("implementation") || s.is("protocol") {
-		s.next()
-		if c := s.peek(); c != ';' && c != ',' && c != '(' { // not a forward declaration or a category
-			s.define(s.token, Type)
-		}
-	}
-	s.reset()
-}
-
-// readObjectiveCMethod records the first part of a method's selector.
-func (s *cScope) readObjectiveCMethod() {
-	s.next()
-	s.skipGroup()
-	s.next()
-	s.cDeclaration = cDeclaration{}
-	name, depth := s.token, s.depth
-	for s.kind != ';' && s.depth == depth && s.next() {
-	}
-	if s.kind == '{' {
-		s.define(name, Function)
-	}
 }

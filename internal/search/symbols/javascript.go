@@ -16,10 +16,8 @@ type jsFrame struct {
 	holds jsBracket
 	// method is the name before this (. It is an object's method if a body follows the ).
 	method token
-	// assigned is the name that this ( is assigned to. It is a function if => follows the ).
-	assigned token
-	// assignedKind is what that name is otherwise, if anything.
-	assignedKind Kind
+	// assigned is the name whose value begins with this (. The value is an arrow function if => follows the ).
+	assigned assignment
 	// nextBrace is what the next { directly inside this bracket will hold, if that is known.
 	nextBrace jsBracket
 }
@@ -109,7 +107,7 @@ func (r *jsReader) braceHolds() jsBracket {
 func (r *jsReader) closeGroup() {
 	group := *r.top()
 	r.open = max(r.open-1, 0)
-	if group.method.kind != word && group.assigned.kind != word {
+	if group.method.kind != word && group.assigned.name.kind != word {
 		return
 	}
 	r.next()
@@ -117,9 +115,9 @@ func (r *jsReader) closeGroup() {
 		r.define(group.method, Function)
 	}
 	if r.kind == arrow || r.kind == ':' {
-		r.define(group.assigned, Function)
-	} else if group.assignedKind != 0 {
-		r.define(group.assigned, group.assignedKind)
+		r.define(group.assigned.name, group.assigned.ifArrow)
+	} else {
+		r.define(group.assigned.name, group.assigned.otherwise)
 	}
 }
 
@@ -168,8 +166,8 @@ func (r *jsReader) readWord() {
 		}
 	default:
 		// This is a later name of a declaration, as in "var a, b = function", or one that was declared earlier.
-		if r.peekAssignment() {
-			r.readProperty(r.token, false)
+		if r.peekAssignment() && holds == jsBlock {
+			r.readProperty(r.token, r.previous.kind == ',')
 		}
 	}
 }

@@ -4,14 +4,24 @@ import "bytes"
 
 // In JavaScript, most functions get their name by an assignment. This file reads those.
 
-// readProperty reads what is assigned to an object's property or to a variable. Below the top of a file, an arrow function there is
-// nearly always a callback that is being passed, such as "onError: (e) => ...", and defines nothing.
+// assignment is a name whose value is about to be read. It is a definition if the value is a function or a class,
+// and never if it is an import.
+type assignment struct {
+	name token
+	// The name's kind if the value is an arrow function, and if it is anything else. With 0, it defines nothing.
+	ifArrow, otherwise Kind
+}
+
+// readProperty reads what is assigned to an object's property or to a variable. Below the top of a file, an arrow
+// function there is usually a callback that is being passed, such as "onError: (e) => ...". That makes it only a
+// variable, so that a real function of the name can rank before it.
 func (r *jsReader) readProperty(name token, atTop bool) {
 	r.next()
-	value := r.pastBlanks(r.end)
-	if atTop || r.hasAt(value, "function") || r.hasAt(value, "async function") || r.hasAt(value, "class ") {
-		r.readValue(name, 0)
+	a := assignment{name: name, ifArrow: Variable}
+	if atTop {
+		a.ifArrow = Function
 	}
+	r.readValue(a)
 }
 
 // readVariable reads a declaration. At the top of a file, it is a definition whatever its value.
@@ -37,8 +47,8 @@ func (r *jsReader) readDeclarator(name token, otherwise Kind) {
 		r.skipType()
 	}
 	if r.kind == '=' {
-		r.readValue(name, otherwise)
-	} else if otherwise != 0 {
+		r.readValue(assignment{name, Function, otherwise})
+	} else {
 		r.define(name, otherwise)
 	}
 }
@@ -52,8 +62,7 @@ func (r *jsReader) skipType() {
 		case '(', '[':
 			r.skipGroup()
 		case '{':
-			for depth := r.depth; r.depth >= depth && r.next(); {
-			}
+			r.skipBlock() // A type holds no regex.
 		case word:
 			if r.startsLine {
 				return
@@ -64,9 +73,8 @@ func (r *jsReader) skipType() {
 	}
 }
 
-// readValue reads the start of what is assigned to a name. The name is a definition if the value is a function or a
-// class, never if it is an import, and of the kind otherwise in any other case, unless that is 0.
-func (r *jsReader) readValue(name token, otherwise Kind) {
+// readValue reads the start of what is assigned to a name.
+func (r *jsReader) readValue(a assignment) {
 	r.next()
 	if r.is("async") || r.is("await") {
 		r.next()
@@ -77,15 +85,17 @@ func (r *jsReader) readValue(name token, otherwise Kind) {
 	}
 	switch {
 	case r.kind == '(':
-		r.upcoming = jsFrame{assigned: name, assignedKind: otherwise}
-	case r.is("function") && r.isNamedAgain(name): // The function's own name is the definition.
-	case r.is("function"), r.kind == word && r.hasAt(r.pastBlanks(r.end), "=>"):
-		r.define(name, Function)
+		r.upcoming = jsFrame{assigned: a}
+	case r.is("function") && r.isNamedAgain(a.name): // The function's own name is the definition.
+	case r.is("function"):
+		r.define(a.name, Function)
+	case r.kind == word && r.hasAt(r.pastBlanks(r.end), "=>"):
+		r.define(a.name, a.ifArrow)
 	case r.is("class"):
-		r.define(name, Type)
+		r.define(a.name, Type)
 	case r.is("require"), r.is("import") && r.peek() == '(':
-	case otherwise != 0:
-		r.define(name, otherwise)
+	default:
+		r.define(a.name, a.otherwise)
 	}
 }
 

@@ -222,9 +222,9 @@ func (l *lexer) is(s string) bool { return string(l.bytesOf(l.token)) == s }
 
 func (l *lexer) follows(s string) bool { return string(l.bytesOf(l.previous)) == s }
 
-// define records a token as a definition, if it is a name.
+// define records a token as a definition, if it is a name and the kind isn't 0.
 func (l *lexer) define(t token, kind Kind) {
-	if t.kind != word || t.end-t.start > maxName || string(l.bytesOf(t)) == "_" {
+	if kind == 0 || t.kind != word || t.end-t.start > maxName || string(l.bytesOf(t)) == "_" {
 		return
 	}
 	if l.text[t.start] == '`' {

@@ -70,7 +70,9 @@ func findRubyClass(l *lexer) {
 	if !isUpper(l.peek()) && l.peek() != ':' {
 		return
 	}
-	for l.next() && (l.kind == scope || l.kind == word && l.hasAt(l.end, "::")) {
+	l.next()
+	for l.kind == scope || l.kind == word && l.hasAt(l.end, "::") {
+		l.next()
 	}
 	l.define(l.token, Type)
 }

@@ -51,9 +51,7 @@ func findRustEnum(l *lexer) {
 	if l.kind != word {
 		return
 	}
-	depth := l.depth
-	for l.next() && l.kind != ';' && l.depth == depth {
-	}
+	l.skipToBody()
 	if l.kind == '{' {
 		l.findEnumerators()
 	}

@@ -81,6 +81,16 @@ func (l *lexer) skipAngles() {
 	}
 }
 
+// skipToBody moves to the next brace or semicolon.
+func (l *lexer) skipToBody() {
+	depth := l.depth
+	for l.next() {
+		if l.kind == ';' || l.depth != depth {
+			return
+		}
+	}
+}
+
 // skipExpression moves to the comma, semicolon or } that ends the expression after the current token.
 func (l *lexer) skipExpression() {
 	depth := l.depth

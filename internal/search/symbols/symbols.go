@@ -28,7 +28,7 @@ const (
 	Type     Kind = 2 // also a class, an interface, a trait, an enumeration or an alias
 	Macro    Kind = 3
 	Constant Kind = 4 // also a member of an enumeration
-	Variable Kind = 5 // only one that is declared outside every function and type
+	Variable Kind = 5 // a global one, or a JavaScript property that holds a callback
 )
 
 func (k Kind) String() string {

@@ -1,0 +1,26 @@
+package symbols
+
+// readObjectiveCKeyword reads what follows an @.
+func (s *cScope) readObjectiveCKeyword() {
+	s.next()
+	if s.is("interface") || s.is("implementation") || s.is("protocol") {
+		s.next()
+		if c := s.peek(); c != ';' && c != ',' && c != '(' { // not a forward declaration or a category
+			s.define(s.token, Type)
+		}
+	}
+	s.reset()
+}
+
+// readObjectiveCMethod records the first part of a method's selector.
+func (s *cScope) readObjectiveCMethod() {
+	s.next()
+	s.skipGroup()
+	s.next()
+	s.reset()
+	name := s.token
+	s.skipToBody()
+	if s.kind == '{' {
+		s.define(name, Function)
+	}
+}
