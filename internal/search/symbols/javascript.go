@@ -115,7 +115,7 @@ func (r *jsReader) closeGroup() {
 		r.define(group.method, Function)
 	}
 	if r.kind == arrow || r.kind == ':' {
-		r.define(group.assigned.name, group.assigned.ifArrow)
+		r.defineArrow(group.assigned)
 	} else {
 		r.define(group.assigned.name, group.assigned.otherwise)
 	}

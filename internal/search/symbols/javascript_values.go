@@ -90,12 +90,21 @@ func (r *jsReader) readValue(a assignment) {
 	case r.is("function"):
 		r.define(a.name, Function)
 	case r.kind == word && r.hasAt(r.pastBlanks(r.end), "=>"):
-		r.define(a.name, a.ifArrow)
+		r.next()
+		r.defineArrow(a)
 	case r.is("class"):
 		r.define(a.name, Type)
 	case r.is("require"), r.is("import") && r.peek() == '(':
 	default:
 		r.define(a.name, a.otherwise)
+	}
+}
+
+// defineArrow records an arrow function, at its => or at the colon of its return type. A callback counts only if it
+// has a block: those of one expression are too many and too slight.
+func (r *jsReader) defineArrow(a assignment) {
+	if a.ifArrow == Function || r.kind == arrow && r.peek() == '{' {
+		r.define(a.name, a.ifArrow)
 	}
 }
 
