@@ -165,9 +165,13 @@ func (r *jsReader) readWord() {
 			r.readVariable()
 		}
 	default:
-		// This is a later name of a declaration, as in "var a, b = function", or one that was declared earlier.
-		if r.peekAssignment() && holds == jsBlock {
-			r.readProperty(r.token, r.previous.kind == ',')
+		if holds != jsBlock || !r.peekAssignment() {
+			return
+		}
+		if r.previous.kind == ',' { // a later name of a declaration, as in "const a = 1, B = 2"
+			r.readDeclarator(r.token, 0)
+		} else {
+			r.readProperty(r.token, false)
 		}
 	}
 }
@@ -209,10 +213,9 @@ func (r *jsReader) readMember(holds jsBracket) {
 	}
 	c := r.peek()
 	switch {
+	case r.is("new"): // the signature of a constructor, in a type
 	case (c == '(' || c == '<') && holds != jsObject:
-		if !r.is("new") {
-			r.define(name, Function)
-		}
+		r.define(name, Function)
 	case c == '(':
 		r.upcoming.method = name
 	case c == '<':
