@@ -64,9 +64,9 @@ func bubble(t *testing.T, test func(*testing.T)) {
 
 // over returns a Spread that asks these in order for every shard.
 func over(first *fake, spares ...*fake) (*Spread, *Route) {
-	route := &Route{Peers: []*Peer{NewNode(first)}}
+	route := &Route{Peers: []*Peer{NewNode("", first)}}
 	for _, f := range spares {
-		route.Spares = append(route.Spares, NewNode(f))
+		route.Spares = append(route.Spares, NewNode("", f))
 	}
 	return &Spread{Route: func(uint32) *Route { return route }, Hedge: delay, Declines: 2}, route
 }

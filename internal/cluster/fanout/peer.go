@@ -2,11 +2,14 @@ package fanout
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -28,20 +31,23 @@ var ErrUnknownLists = status.Error(codes.FailedPrecondition, "unknown reader lis
 
 // Peer is a relay or a shard process, with what is known of its health.
 type Peer struct {
-	client wire.ShardsClient
+	address string
+	client  wire.ShardsClient
 	// Down says that the catalog hasn't heard from it. It is still asked, last and briefly.
 	Down atomic.Bool
 	// These are readings of clock. muteSince is when it was sent a ping that it hasn't answered, or zero.
 	heard, suspectUntil, muteSince atomic.Int64
 	pinging                        atomic.Bool
+	// quietUntil keeps a failing peer to a line of the log now and then.
+	quietUntil atomic.Int64
 	// lists holds the hashes of the reader lists that it was sent. It is nil for a relay, which keeps none.
 	lists *lru.Cache[string, struct{}]
 }
 
 // NewNode returns the Peer for a shard process.
-func NewNode(client wire.ShardsClient) *Peer {
+func NewNode(address string, client wire.ShardsClient) *Peer {
 	lists, _ := lru.New[string, struct{}](rememberedLists)
-	return &Peer{client: client, lists: lists}
+	return &Peer{address: address, client: client, lists: lists}
 }
 
 var started = time.Now()
@@ -50,6 +56,19 @@ var started = time.Now()
 func clock() time.Duration { return time.Since(started) }
 
 func (p *Peer) suspect() { p.suspectUntil.Store(int64(clock() + suspicion)) }
+
+var failures = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "spur_fanout_failures_total", Help: "Calls to a relay or a shard process that failed or got no answer in time. The log names the peer and the cause.",
+})
+
+func (p *Peer) noteFailure(err error) {
+	const logEvery = 10 * time.Second
+	failures.Inc()
+	now, until := clock(), p.quietUntil.Load()
+	if int64(now) >= until && p.quietUntil.CompareAndSwap(until, int64(now+logEvery)) {
+		slog.Warn("a call for shards failed", "peer", p.address, "error", err)
+	}
+}
 
 func (p *Peer) hear() {
 	p.heard.Store(int64(clock()))

@@ -61,7 +61,7 @@ type Relays struct {
 func OverRelays(pool *rpc.Pool, addrs []string) *Relays {
 	r := &Relays{list: NewRelayList(addrs)}
 	for _, addr := range addrs {
-		r.peers = append(r.peers, &Peer{client: wire.NewShardsClient(pool.Mux(addr))})
+		r.peers = append(r.peers, &Peer{address: addr, client: wire.NewShardsClient(pool.Mux(addr))})
 	}
 	r.routes.Store(new([]*Route))
 	byRange := make([]*Route, len(addrs))

@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -90,9 +91,11 @@ func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards 
 			s.hedgeSlow()
 			timer.Reset(p.hedge / 2)
 		case <-ctx.Done():
+			s.noteUnanswered()
 			return s.parts
 		}
 	}
+	s.noteUnanswered()
 	for _, loser := range s.flying {
 		if loser.hedged {
 			loser.peer.suspect()
@@ -166,8 +169,24 @@ func (s *scatterer[Resp]) launch(groups []*group) {
 func (s *scatterer[Resp]) waiting() bool {
 	return slices.ContainsFunc(s.flying, func(c *call[Resp]) bool {
 		givenUp := c.hedged && s.gone(c.peer)
-		return !givenUp && slices.ContainsFunc(c.groups, func(g *group) bool { return len(g.shards) > 0 })
+		return !givenUp && c.needed()
 	})
+}
+
+// needed reports whether some of the call's shards are still unanswered.
+func (c *call[Resp]) needed() bool {
+	return slices.ContainsFunc(c.groups, func(g *group) bool { return len(g.shards) > 0 })
+}
+
+var errSilent = errors.New("no answer in time")
+
+// noteUnanswered records the peers that cost a request some shards, unless its caller has gone.
+func (s *scatterer[Resp]) noteUnanswered() {
+	for _, c := range s.flying {
+		if c.needed() && !errors.Is(s.ctx.Err(), context.Canceled) {
+			c.peer.noteFailure(errSilent)
+		}
+	}
 }
 
 func (s *scatterer[Resp]) gone(peer *Peer) bool {
@@ -192,6 +211,7 @@ func (s *scatterer[Resp]) land(c *call[Resp]) {
 		}
 	case s.ctx.Err() == nil:
 		c.peer.suspect()
+		c.peer.noteFailure(c.err)
 	}
 	var again []*group
 	for _, g := range c.groups {

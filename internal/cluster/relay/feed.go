@@ -70,12 +70,14 @@ func (r *Relay) followLog(ctx context.Context) {
 	for f := &r.feed; ctx.Err() == nil; wait.Sleep(ctx, signOfLife/10) {
 		begin, err := r.config.Catalog.Begin(ctx, &wire.BeginRequest{})
 		if err != nil {
+			noteFailure(ctx, "follow", err)
 			continue
 		}
 		f.mu.Lock()
 		f.updates = nil
 		f.mu.Unlock()
-		_ = r.config.Catalog.Follow(ctx, begin.Head-1, f.add) // Any end but ctx's is cured by starting over.
+		// Any end but ctx's is cured by starting over.
+		noteFailure(ctx, "follow", r.config.Catalog.Follow(ctx, begin.Head-1, f.add))
 	}
 }
 

@@ -94,7 +94,7 @@ func (r *Relay) peer(l *layout, node *wire.Node) *fanout.Peer {
 		peer = old.peers[key]
 	}
 	if peer == nil {
-		peer = fanout.NewNode(wire.NewShardsClient(r.config.Pool.Mux(node.Address)))
+		peer = fanout.NewNode(node.Address, wire.NewShardsClient(r.config.Pool.Mux(node.Address)))
 	}
 	peer.Down.Store(node.Down)
 	l.peers[key] = peer

@@ -58,9 +58,11 @@ func (r *Relay) forwardReports(ctx context.Context) {
 		}
 		attempt, cancel := context.WithTimeout(ctx, forwardTimeout)
 		// A lost report is made up for by the next, which says all that it did.
-		if _, err := r.config.Catalog.Report(attempt, &wire.Reports{List: list}); err == nil {
+		_, err := r.config.Catalog.Report(attempt, &wire.Reports{List: list})
+		if err == nil {
 			r.reports.forwarded.mark()
 		}
+		noteFailure(ctx, "report", err)
 		cancel()
 		if l := r.layout.Load(); l != nil {
 			limiter.SetLimit(rate.Every(min(max(forwardEvery, time.Duration(len(l.Nodes))*perNode), maxForward)))

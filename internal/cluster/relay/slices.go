@@ -148,6 +148,7 @@ func (r *Relay) load(ctx context.Context, req *wire.SlicesRequest, keeper string
 			if o.err == nil {
 				return o.slices, nil
 			}
+			noteFailure(ctx, "slices", o.err)
 			failed, failure = failed+1, errors.Join(failure, o.err)
 		case <-slow:
 		}
