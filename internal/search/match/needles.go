@@ -15,6 +15,12 @@ const (
 	// maxNeedles bounds the comparisons at a false alarm to 16 a bucket. With more needles,
 	// the probe passes so much text that the DFA alone is as quick.
 	maxNeedles = 16 * bucketCount
+	// What a false alarm of the probe costs, and each comparison in it, in the meter's units.
+	alarmWork, compareWork = 8, 2
+	// spareWork lets a few false alarms come close together before the search is judged by them.
+	spareWork = 128
+	// tooManyAlarms is the result of a search that would take longer than the DFA.
+	tooManyAlarms = -2
 )
 
 // needles searches for any of a set of strings.
@@ -149,38 +155,47 @@ func rarestTrigram(s string) int {
 }
 
 // index returns where a needle starts, at or after from, or -1. For one needle it is the
-// first place. For several it is on the first line that holds any.
+// first place. For several it is on the first line that holds any, or it is tooManyAlarms:
+// needles from a small alphabet, such as hex ids, let the probe pass nearly all text of their kind.
 func (n *needles) index(text []byte, from int, work *meter) int {
+	wasted := 0
 	for at, end := from, len(text)-n.reach+1; at < end; {
 		to := min(end, at+yieldEvery)
 		hit := n.probe.next(text, at, to)
 		if !work.charge(hit - at) {
 			break
 		}
-		if at = hit; hit == to {
+		at = hit
+		if hit == to {
 			continue
 		}
-		if start := n.verify(text, from, hit, work); start >= 0 {
+		start, compared := n.verify(text, from, hit, work)
+		if start >= 0 {
 			return start
+		}
+		wasted += alarmWork + compared*compareWork
+		if len(n.list) > 1 && wasted > hit-from+spareWork {
+			return tooManyAlarms
 		}
 		at++
 	}
 	return -1
 }
 
-// verify compares the needles that the probe allows at hit.
-func (n *needles) verify(text []byte, from, hit int, work *meter) int {
+// verify compares the needles that the probe allows at hit, and counts them.
+func (n *needles) verify(text []byte, from, hit int, work *meter) (start, compared int) {
 	for buckets := n.probe.buckets(text, hit); buckets != 0; buckets &= buckets - 1 {
 		first := bits.TrailingZeros8(buckets) * n.perBucket
 		for _, needle := range n.list[first:min(first+n.perBucket, len(n.list))] {
 			start := hit - needle.anchor
+			compared++
 			work.spent += len(needle.text)
 			if start >= from && start+len(needle.text) <= len(text) && n.equal(text[start:start+len(needle.text)], needle.text) {
-				return start
+				return start, compared
 			}
 		}
 	}
-	return -1
+	return -1, compared
 }
 
 func (n *needles) equal(text []byte, needle string) bool {

@@ -37,7 +37,7 @@ func (s *scan) begin(m *Matcher, text []byte, work *meter) {
 	}
 	if s.needles != nil && !m.literal && m.pattern.Multiline {
 		// A match may start far before its needle, so the needles can only rule the text out.
-		if s.needles.index(text, 0, work) < 0 {
+		if s.needles.index(text, 0, work) == -1 {
 			s.last = -1
 		}
 		s.needles = nil
@@ -101,10 +101,14 @@ func (s *scan) matchEnd(anyMatch bool, work *meter) int {
 	for s.from <= s.last && work.err == nil {
 		if s.from > s.limit {
 			hit := s.needles.index(s.text, s.from, work)
-			if hit < 0 {
-				break
+			switch hit {
+			case -1:
+				return -1
+			case tooManyAlarms:
+				s.needles, s.limit = nil, len(s.text)
+			default:
+				s.from, s.limit = lineAround(s.text, s.from, hit)
 			}
-			s.from, s.limit = lineAround(s.text, s.from, hit)
 		}
 		if s.forward == nil {
 			s.forward = s.m.takeForward()
