@@ -26,6 +26,8 @@ const (
 	HeaderBytes = 256 << 10
 	// TokenLife is the longest that a user's token may last.
 	TokenLife = 10 * 365 * 24 * time.Hour
+	// ExportAge is how long after an export began it may still be resumed.
+	ExportAge = time.Hour
 	// FolderEntries is more than anyone scrolls through.
 	FolderEntries = 5_000
 	// GrantWaitTime is how long a change that adds readers waits for earlier pushes to be searchable.

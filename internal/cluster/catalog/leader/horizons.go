@@ -1,8 +1,11 @@
 package leader
 
 import (
+	"sort"
 	"time"
 
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/limits"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -13,13 +16,19 @@ const (
 	pinLife = 8 * PinRenewal
 	// horizonEvery keeps each step's chores to a few milliseconds at peak.
 	horizonEvery = 250 * time.Millisecond
+	// longestStep is how much of the log's past one entry may clean up after a pin has ended.
+	longestStep = 5 * time.Second
 )
 
-type pin struct{ snapshot, objects uint64 }
+type pin struct {
+	snapshot, objects uint64
+	// linger marks an export's pin, which must last until the export is resumed.
+	linger bool
+}
 
 // Pin keeps the horizons from passing some epochs for a while.
 func (l *Leader) Pin(now time.Time, req *wire.PinRequest) {
-	l.pins[pin{req.Snapshot, req.Objects}] = now
+	l.pins[pin{req.Snapshot, req.Objects, req.Linger}] = now
 }
 
 // MoveHorizons adds the horizons to an entry that is about to be written, if they are due to move.
@@ -29,10 +38,10 @@ func (l *Leader) MoveHorizons(now time.Time, batch *wire.Batch) {
 		return
 	}
 	l.lastHorizon = now
-	batch.SnapshotHorizon = l.markBefore(now, l.config.SnapshotAge).visible
+	batch.SnapshotHorizon = min(l.markBefore(now, l.config.SnapshotAge).visible, l.furthestStep())
 	batch.ObjectHorizon = l.markBefore(now, l.config.ObjectAge).head
 	for p, renewed := range l.pins {
-		if now.Sub(renewed) > pinLife {
+		if l.lapsed(p, renewed, now) {
 			delete(l.pins, p)
 			continue
 		}
@@ -43,4 +52,26 @@ func (l *Leader) MoveHorizons(now time.Time, batch *wire.Batch) {
 			batch.ObjectHorizon = min(batch.ObjectHorizon, p.objects)
 		}
 	}
+}
+
+// lapsed reports whether a pin has ended. Callers can renew an export's, so that also has a greatest age.
+func (l *Leader) lapsed(p pin, renewed, now time.Time) bool {
+	if !p.linger {
+		return now.Sub(renewed) > pinLife
+	}
+	return now.Sub(renewed) > max(pinLife, l.config.SnapshotAge) || p.snapshot < l.markBefore(now, l.oldestExport()).visible
+}
+
+// oldestExport lets the last request of an export run to its deadline.
+func (l *Leader) oldestExport() time.Duration {
+	return limits.ExportAge + api.MaxExportMS*time.Millisecond + l.config.SnapshotAge
+}
+
+// furthestStep returns how far the snapshot horizon may move in one entry.
+func (l *Leader) furthestStep() uint64 {
+	next := sort.Search(len(l.marks), func(i int) bool { return l.marks[i].visible > l.snapshotHorizon })
+	if next == len(l.marks) {
+		return l.snapshotHorizon
+	}
+	return l.markBefore(l.marks[next].at.Add(longestStep), 0).visible
 }

@@ -31,6 +31,8 @@ type Config struct {
 type Leader struct {
 	config Config
 	marks  []mark // oldest first
+	// snapshotHorizon is that of the last entry.
+	snapshotHorizon uint64
 
 	// These start afresh with each term.
 	since                 time.Time
@@ -59,7 +61,8 @@ func (l *Leader) Observe(now time.Time, meta *wire.Meta) {
 	if n := len(l.marks); n == 0 || now.Sub(l.marks[n-1].at) >= markEvery {
 		l.marks = append(l.marks, mark{now, meta.Epoch, meta.Visible})
 	}
-	keep := max(l.config.SnapshotAge, l.config.ObjectAge, stalledAfter)
+	l.snapshotHorizon = meta.SnapshotHorizon
+	keep := max(l.oldestExport(), l.config.ObjectAge, stalledAfter)
 	for len(l.marks) > 1 && now.Sub(l.marks[1].at) > keep {
 		l.marks = l.marks[1:]
 	}
