@@ -24,8 +24,26 @@ func (c *Client) Search(ctx context.Context, search api.SearchRequest) (*api.Sea
 
 // Export calls each for every location that matches, at one snapshot, and stops
 // at its first error. Unless Export returns the closing line, files are missing.
+// Where the server ends a request at its deadline, Export resumes it with another.
 func (c *Client) Export(ctx context.Context, query string, each func(*api.ExportFile) error) (*api.ExportDone, error) {
-	body, err := c.open(ctx, request{method: http.MethodPost, path: "export"}, api.ExportRequest{Query: query})
+	req, files := api.ExportRequest{Query: query}, 0
+	for {
+		done, err := c.ExportPart(ctx, req, each)
+		if err != nil {
+			return nil, err
+		}
+		files += done.Files
+		if done.Cursor == "" {
+			done.Files = files
+			return done, nil
+		}
+		req.Cursor = done.Cursor
+	}
+}
+
+// ExportPart is one request of Export. If its closing line has a Cursor, there is more.
+func (c *Client) ExportPart(ctx context.Context, req api.ExportRequest, each func(*api.ExportFile) error) (*api.ExportDone, error) {
+	body, err := c.open(ctx, request{method: http.MethodPost, path: "export"}, req)
 	if err != nil {
 		return nil, err
 	}

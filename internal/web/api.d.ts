@@ -43,6 +43,7 @@ declare namespace API {
   interface ExportDone extends Coverage {
     done: true;
     files: number;
+    cursor?: string;
   }
 
   interface Result {

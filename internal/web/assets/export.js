@@ -6,6 +6,7 @@ import { coverageNotices, gapsOf, notice, refusalNotice } from "./notices.js";
 
 // Far more than a closing line takes.
 const tailBytes = 1 << 20;
+const newline = 0x0a;
 
 /**
  * @typedef {object} Exporter
@@ -65,14 +66,36 @@ export function exporter(query, session) {
 }
 
 /**
+ * Resumes the export each time that the server ends a request at its deadline. The file has one closing line.
  * @param {string} url
  * @param {AbortSignal} signal
  * @param {(bytes: number) => void} onProgress
  * @returns {Promise<{file: Blob, closing: API.ExportDone}>}
  */
 async function download(url, signal, onProgress) {
+  let file = new Blob();
+  let files = 0;
+  for (let next = url; ;) {
+    const { lines, closing } = await downloadPart(next, signal, file.size, onProgress);
+    file = new Blob([file, lines]);
+    files += closing.files;
+    if (!closing.cursor) {
+      closing.files = files;
+      return { file: new Blob([file, `${JSON.stringify(closing)}\n`], { type: "application/x-ndjson" }), closing };
+    }
+    next = `${url}&${new URLSearchParams({ cursor: closing.cursor })}`;
+  }
+}
+
+/**
+ * @param {string} url
+ * @param {AbortSignal} signal
+ * @param {number} bytes how many have arrived before
+ * @param {(bytes: number) => void} onProgress
+ * @returns {Promise<{lines: Blob, closing: API.ExportDone}>}
+ */
+async function downloadPart(url, signal, bytes, onProgress) {
   const response = await open(url, { signal });
-  let bytes = 0;
   const counter = new TransformStream({
     transform(/** @type {Uint8Array} */ chunk, output) {
       bytes += chunk.length;
@@ -80,17 +103,19 @@ async function download(url, signal, onProgress) {
       output.enqueue(chunk);
     },
   });
-  let file, last;
+  let lines, last;
   try {
-    file = await new Response(response.body?.pipeThrough(counter), { headers: { "Content-Type": "application/x-ndjson" } }).blob();
-    const tail = (await file.slice(-tailBytes).text()).trimEnd();
-    last = JSON.parse(tail.slice(tail.lastIndexOf("\n") + 1));
+    const body = await new Response(response.body?.pipeThrough(counter)).blob();
+    const tail = new Uint8Array(await body.slice(-tailBytes).arrayBuffer());
+    const lastLine = tail.subarray(tail.lastIndexOf(newline, -2) + 1);
+    last = JSON.parse(new TextDecoder().decode(lastLine));
+    lines = body.slice(0, body.size - lastLine.length);
   } catch {
     // The connection broke, or the last line is half of one.
   }
   if (last?.error) throw new Refusal(last.error);
-  if (!file || !last?.done) throw unavailable(`It was cut off after ${size(bytes)}.`, "Check your connection, then try again.");
-  return { file, closing: last };
+  if (!lines || !last?.done) throw unavailable(`It was cut off after ${size(bytes)}.`, "Check your connection, then try again.");
+  return { lines, closing: last };
 }
 
 /**
