@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -13,8 +14,8 @@ import (
 )
 
 // A small push, which is 99 in 100, waits for nothing but its group. A large
-// one first waits for shards to catch up, then reserves its memory in one step,
-// so that two can never each hold what the other needs.
+// one first waits for shards to catch up, then reserves its memory in one step.
+// While it waits for a slow client, it keeps only what that client has sent.
 const (
 	// memoryBudget is shared by large pushes: a dozen imports, or one of 2 M files and six more.
 	memoryBudget = 576 << 20
@@ -23,10 +24,18 @@ const (
 	memoryPerFile = 96
 	// windowBudget is shared by the zstd decoders of bodies over freeWindow: 256 from Spur's own client, or 32 at zstd's usual most.
 	windowBudget = 256 << 20
-	// longLinesAtOnce bounds the lines over longLine in memory, each of which may take several times blob.MaxSize.
-	longLinesAtOnce = 2
+	// longLineBudget is shared by the long lines that are being parsed, by their length.
+	// Each takes twice that, and only once all of it has arrived.
+	longLineBudget = 128 << 20
 	// uploadBudget bounds the bundles being compressed and stored, by their size before compression.
 	uploadBudget = 6 * bundleBytes
+
+	// slowAfter is how long a client may take over a chunk before its push gives memory back.
+	slowAfter = 100 * time.Millisecond
+	// It then also stores a bundle that has been filling for slowBundle, unless that would make too many small ones.
+	slowBundle     = 10 * time.Second
+	idleBundle     = 4 << 20
+	mostEarlyParts = 1000
 
 	// largeTree is the size from which comparing with a whole tree makes a push large, whatever its body.
 	largeTree = 100_000
@@ -51,24 +60,74 @@ func acquire(ctx context.Context, budget *semaphore.Weighted, n int64, kind stri
 	return nil
 }
 
-// admit waits until a large push may go on, and returns how it gives its memory back.
-func (p *push) admit(ctx context.Context) (release func(), err error) {
+// admit waits until a large push may go on. It must then end with holdOnly(0).
+func (p *push) admit(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, limits.PushQueueTime)
 	defer cancel()
 	// Later reads tell only the backlog. The push is still resolved against the first.
 	for state := p.before; !p.repeat && backlogged(state); {
 		if !wait.Sleep(ctx, backlogPoll) {
-			return nil, busy("shards have yet to index %d MiB of earlier pushes", state.PendingBytes>>20)
+			return busy("shards have yet to index %d MiB of earlier pushes", state.PendingBytes>>20)
 		}
 		if now, err := p.in.getRepo(ctx, p.header.Repo); err == nil {
 			state = now
 		}
 	}
+	return p.holdAll(ctx)
+}
+
+// holdAll waits, until ctx ends, for all the memory that the push needs to work.
+func (p *push) holdAll(ctx context.Context) error {
 	need := int64(min(memoryBudget, memoryPerPush+p.header.Files*memoryPerFile+p.old.memory()))
-	if err := acquire(ctx, p.in.memory, need, "large pushes"); err != nil {
-		return nil, err
+	if need > p.held {
+		if p.in.memory.Acquire(ctx, need-p.held) != nil {
+			return busy("this gateway is busy with other large pushes")
+		}
+		p.held = need
 	}
-	return func() { p.in.memory.Release(need) }, nil
+	return nil
+}
+
+// holdOnly gives back all of the push's memory but so many bytes.
+func (p *push) holdOnly(bytes int) {
+	kept := min(p.held, int64(bytes))
+	p.in.memory.Release(p.held - kept)
+	p.held = kept
+}
+
+// nextChunk reads on in a large push. If the client is slow, it calls finishParsing,
+// and gives back the memory that the push isn't using until the chunk has come.
+func (p *push) nextChunk(ctx context.Context, lines *lineReader, finishParsing func() error) (*chunk, error) {
+	filesSeen := lines.seen
+	var idleErr error
+	idle := make(chan struct{})
+	timer := time.AfterFunc(slowAfter, func() {
+		defer close(idle)
+		idleErr = finishParsing()
+		if idleErr == nil && p.out.fillsSlowly() {
+			idleErr = p.out.upload()
+		}
+		p.holdOnly(filesSeen*memoryPerFile + p.old.memory() + p.out.open.size())
+	})
+	c, err := lines.next()
+	if timer.Stop() {
+		return c, err
+	}
+	<-idle
+	if err != nil {
+		return nil, cmp.Or(idleErr, err)
+	}
+	// A push that has begun has more to lose than a new one, so it waits longer.
+	ctx, cancel := context.WithTimeout(ctx, limits.StallTime)
+	defer cancel()
+	if idleErr == nil {
+		idleErr = p.holdAll(ctx)
+	}
+	if idleErr != nil {
+		c.release()
+		return nil, idleErr
+	}
+	return c, nil
 }
 
 func backlogged(state *wire.GetRepoResponse) bool {

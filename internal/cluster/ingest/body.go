@@ -8,10 +8,7 @@ import (
 	"io"
 	"sync"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/limits"
 )
 
 const (
@@ -19,8 +16,8 @@ const (
 	chunkBytes = 1 << 20
 	// chunkLines keeps a chunk of short lines from taking much more memory, once parsed, than one of long lines.
 	chunkLines = 4096
-	// longLine is the length past which a line needs a turn of its own.
-	longLine = 4 << 20
+	// longLine is the length past which a line waits on disk until all of it has come.
+	longLine = 1 << 20
 	// headerBytes is several times the longest valid header.
 	headerBytes = 16 << 10
 	// spareBlankLines, beyond one for each file, are skipped. More would let a compressed body run on forever.
@@ -34,9 +31,8 @@ var (
 
 // lineReader cuts a body into its header and chunks of lines, and holds it to the header's count of files.
 type lineReader struct {
-	in        *bufio.Reader
-	recycle   func()
-	longLines *semaphore.Weighted
+	in      *bufio.Reader
+	recycle func()
 	// line is the number of the last line read, and files how many the header promised.
 	line, files, seen int
 	done              bool
@@ -46,8 +42,8 @@ type lineReader struct {
 type chunk struct {
 	text  bytes.Buffer
 	lines []span
-	// turn is set while it holds a turn for a long line.
-	turn *semaphore.Weighted
+	// long, if set, is a further line, which is the last.
+	long *spooledLine
 }
 
 // span is where a line lies in its chunk.
@@ -58,7 +54,7 @@ func (in *Ingester) openBody(ctx context.Context, body io.Reader, encoding strin
 	if err != nil {
 		return nil, err
 	}
-	r := &lineReader{in: readers.Get().(*bufio.Reader), recycle: release, longLines: in.longLines}
+	r := &lineReader{in: readers.Get().(*bufio.Reader), recycle: release}
 	r.in.Reset(plain)
 	return r, nil
 }
@@ -91,11 +87,11 @@ func (r *lineReader) header() (*api.PushHeader, error) {
 }
 
 // next returns the next chunk, which the caller must release. Once done is set there are no more.
-func (r *lineReader) next(ctx context.Context) (*chunk, error) {
+func (r *lineReader) next() (*chunk, error) {
 	c := chunks.Get().(*chunk)
 	var err error
-	for err == nil && !r.done && c.text.Len() < chunkBytes && len(c.lines) < chunkLines {
-		err = r.readLine(ctx, c)
+	for err == nil && !r.done && c.long == nil && c.text.Len() < chunkBytes && len(c.lines) < chunkLines {
+		err = r.readLine(c)
 	}
 	if err == nil && (r.seen > r.files || r.done && r.seen < r.files) {
 		err = r.miscounted()
@@ -118,7 +114,7 @@ func (r *lineReader) miscounted() error {
 	return api.Errorf(api.CodeInvalidRequest, hint, "the header says %d files, but the body has %d", r.files, r.seen)
 }
 
-func (r *lineReader) readLine(ctx context.Context, c *chunk) error {
+func (r *lineReader) readLine(c *chunk) error {
 	start := c.text.Len()
 	r.line++
 	for more := true; more; {
@@ -127,12 +123,13 @@ func (r *lineReader) readLine(ctx context.Context, c *chunk) error {
 		if err != nil && !more && !r.done {
 			return unreadable(err)
 		}
-		if err := r.allow(ctx, c, c.text.Len()-start+len(part)); err != nil {
+		if err := r.extend(c, start, part); err != nil {
 			return err
 		}
-		c.text.Write(part)
 	}
-	if len(bytes.TrimSpace(c.text.Bytes()[start:])) > 0 {
+	if c.long != nil {
+		r.seen++
+	} else if len(bytes.TrimSpace(c.text.Bytes()[start:])) > 0 {
 		c.lines = append(c.lines, span{r.line, start, c.text.Len()})
 		r.seen++
 	} else if r.line > 2*r.files+spareBlankLines {
@@ -141,27 +138,28 @@ func (r *lineReader) readLine(ctx context.Context, c *chunk) error {
 	return nil
 }
 
-// allow lets a line grow to length.
-func (r *lineReader) allow(ctx context.Context, c *chunk, length int) error {
-	if length > limits.LineBytes {
-		return api.Errorf(api.CodeTooLarge, `Use "content_base64" for a file with many escapes, and "oversized": true for one over 100 MiB.`,
-			"line %d is over %d MiB", r.line, limits.LineBytes>>20)
+// extend adds part to the chunk's last line, which starts at an offset of its text.
+func (r *lineReader) extend(c *chunk, start int, part []byte) (err error) {
+	if c.long != nil {
+		return c.long.write(part)
 	}
-	if length > longLine && c.turn == nil {
-		if err := acquire(ctx, r.longLines, 1, "large files"); err != nil {
-			return err
-		}
-		c.turn = r.longLines
+	c.text.Write(part)
+	if c.text.Len()-start <= longLine {
+		return nil
 	}
-	return nil
+	if c.long, err = newSpooledLine(r.line); err != nil {
+		return err
+	}
+	err = c.long.write(c.text.Bytes()[start:])
+	c.text.Truncate(start)
+	return err
 }
 
 func (c *chunk) release() {
-	if c.turn != nil {
-		c.turn.Release(1)
-		return // Its buffer is too large to keep.
+	if c.long != nil {
+		c.long.close()
 	}
 	c.text.Reset()
-	c.lines = c.lines[:0]
+	c.lines, c.long = c.lines[:0], nil
 	chunks.Put(c)
 }

@@ -71,7 +71,7 @@ func New(cfg Config) *Ingester {
 		pushes:    semaphore.NewWeighted(limits.Pushes),
 		windows:   semaphore.NewWeighted(windowBudget),
 		memory:    semaphore.NewWeighted(memoryBudget),
-		longLines: semaphore.NewWeighted(longLinesAtOnce),
+		longLines: semaphore.NewWeighted(longLineBudget),
 		uploads:   semaphore.NewWeighted(uploadBudget),
 	}
 	in.groups.store = in.store

@@ -121,12 +121,28 @@ func TestLargePushesShareABudgetOfMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		lines := bulk("v", 150, 8000)
-		var finishes []func() string
-		for i := range memoryBudget/memoryPerPush - 1 {
-			finishes = append(finishes, c.stalled(body(repoNumber(i), lines...), 145))
-		}
+		require.True(t, c.memory.TryAcquire(memoryBudget-memoryPerPush))
 		require.Equal(t, api.CodeRateLimited, c.push(full("c1"), lines...))
 		c.must(full("c1"), inline("small", "1"))
+		c.memory.Release(memoryBudget - memoryPerPush)
+		c.must(full("c2"), lines...)
+		require.True(t, c.memory.TryAcquire(memoryBudget), "all was given back")
+	})
+}
+
+func TestSlowPushesHoldOnlyWhatTheyHaveSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		const slow = 2 * memoryBudget / memoryPerPush
+		lines := bulk("v", 150, 8000)
+		var finishes []func() string
+		for i := range slow {
+			finishes = append(finishes, c.stalled(body(repoNumber(i), lines...), 145))
+		}
+		time.Sleep(time.Second)
+		require.True(t, c.memory.TryAcquire(memoryBudget-slow*2*chunkBytes))
+		c.memory.Release(memoryBudget - slow*2*chunkBytes)
+		c.must(full("c1"), lines...)
 		for _, finish := range finishes {
 			require.Equal(t, "ok", finish())
 		}

@@ -58,6 +58,7 @@ type output struct {
 	begun   time.Time
 
 	open    *part
+	opened  time.Time
 	parts   []*part
 	shards  roaring.Bitmap
 	bytes   int
@@ -65,7 +66,7 @@ type output struct {
 }
 
 func (in *Ingester) newOutput(ctx context.Context, before *wire.GetRepoResponse) *output {
-	o := &output{in: in, begun: time.Now(), open: &part{before: before}}
+	o := &output{in: in, begun: time.Now(), opened: time.Now(), open: &part{before: before}}
 	o.ctx, o.cancel = context.WithCancelCause(ctx)
 	o.uploads.SetLimit(uploadsPerPush)
 	return o
@@ -126,7 +127,13 @@ func (o *output) seal() *part {
 		o.bytes += sealed.bundle.Size()
 	}
 	o.parts, o.open = append(o.parts, sealed), &part{before: sealed.before}
+	o.opened = time.Now()
 	return sealed
+}
+
+// fillsSlowly reports whether the open part should be stored before it is full, to free its memory.
+func (o *output) fillsSlowly() bool {
+	return time.Since(o.opened) > slowBundle && o.open.size() > idleBundle && len(o.parts) < mostEarlyParts
 }
 
 // upload starts storing the open part. It blocks while too much is on its way, and so slows the client.

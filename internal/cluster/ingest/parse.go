@@ -61,7 +61,11 @@ func (c *chunk) parse() ([]file, error) {
 			return nil, badLine(line.number, fileHint, err)
 		}
 	}
-	return files, nil
+	if c.long == nil {
+		return files, nil
+	}
+	last, err := c.long.parse()
+	return append(files, last), err
 }
 
 func (f *file) parse(text []byte) error {

@@ -46,6 +46,8 @@ type push struct {
 	out        *output
 	// adds and removes count operations.
 	adds, removes int
+	// held is its part of memoryBudget.
+	held int64
 }
 
 func (in *Ingester) newPush(header *api.PushHeader, before *wire.GetRepoResponse) (*push, error) {
@@ -150,17 +152,16 @@ func (p *push) pin(ctx context.Context) {
 // resolve reads the body, gives every operation and new run to p.out, and
 // returns the new commit with the runs that it keeps of the old one.
 func (p *push) resolve(ctx context.Context, lines *lineReader) (*wire.Commit, error) {
-	first, err := lines.next(ctx)
+	first, err := lines.next()
 	if err != nil {
 		return nil, err
 	}
-	if !lines.done || first.text.Len() > chunkBytes || p.old.large() {
-		release, err := p.admit(ctx)
-		if err != nil {
+	if !lines.done || first.long != nil || first.text.Len() > chunkBytes || p.old.large() {
+		if err := p.admit(ctx); err != nil {
 			first.release()
 			return nil, err
 		}
-		defer release()
+		defer p.holdOnly(0)
 	}
 	if err := p.prepareOld(ctx); err != nil {
 		first.release()
@@ -205,24 +206,48 @@ type parsed struct {
 // readFiles parses chunks on several cores, and takes their files in the body's order.
 func (p *push) readFiles(ctx context.Context, c *chunk, lines *lineReader) (err error) {
 	var queue []*parsed
-	for {
-		depth := min(runtime.GOMAXPROCS(0), maxParsers)
-		if lines.done || c.turn != nil {
-			depth = 0 // One long line at a time bounds what a push holds.
-		}
-		queue = append(queue, p.startParsing(ctx, c))
+	takeAllBut := func(depth int) error {
 		for ; len(queue) > depth; queue[0], queue = nil, queue[1:] {
 			if err := p.take(ctx, queue[0]); err != nil {
 				return err
 			}
 		}
-		if lines.done {
-			return nil
+		return nil
+	}
+	takeAll := func() error { return takeAllBut(0) }
+	for {
+		if c.long != nil {
+			err = p.takeLong(ctx, c, takeAll)
+		} else {
+			queue = append(queue, p.startParsing(ctx, c))
+			err = takeAllBut(min(runtime.GOMAXPROCS(0), maxParsers))
 		}
-		if c, err = lines.next(ctx); err != nil {
+		if err != nil {
+			return err
+		}
+		if lines.done {
+			return takeAll()
+		}
+		if c, err = p.nextChunk(ctx, lines, takeAll); err != nil {
 			return err
 		}
 	}
+}
+
+// takeLong takes a chunk that ends in a long line, after the earlier ones. It
+// holds the line's memory until the content is on its way to the store.
+func (p *push) takeLong(ctx context.Context, c *chunk, takeEarlier func() error) error {
+	weight := int64(min(c.long.size, longLineBudget))
+	err := takeEarlier()
+	if err == nil {
+		err = acquire(ctx, p.in.longLines, weight, "large files")
+	}
+	if err != nil {
+		c.release()
+		return err
+	}
+	defer p.in.longLines.Release(weight)
+	return p.take(ctx, p.startParsing(ctx, c))
 }
 
 func (p *push) startParsing(ctx context.Context, c *chunk) *parsed {

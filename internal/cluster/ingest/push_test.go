@@ -244,7 +244,7 @@ func TestTheLargestFiles(t *testing.T) {
 	require.Equal(t, "ok", send("over it", blob.MaxSize+1))
 	require.Equal(t, blob.Oversized([]byte("a")), c.repos["o/r"].files["a"])
 	require.Equal(t, api.CodeTooLarge, send("too long a line", limits.LineBytes))
-	require.True(t, c.longLines.TryAcquire(longLinesAtOnce), "every turn was given back")
+	require.True(t, c.longLines.TryAcquire(longLineBudget), "all of the memory was given back")
 }
 
 // FuzzPush leaves the judging to the cluster: whatever lands must be exact.

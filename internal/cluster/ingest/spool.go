@@ -1,0 +1,57 @@
+package ingest
+
+import (
+	"os"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/limits"
+)
+
+// spooledLine is a long line in a temporary file. However slowly it arrives, it holds no memory that another push needs.
+type spooledLine struct {
+	file         *os.File
+	number, size int
+}
+
+func newSpooledLine(number int) (*spooledLine, error) {
+	file, err := os.CreateTemp("", "spur-push-")
+	if err != nil {
+		return nil, errSpool(err)
+	}
+	// Without a name, it goes when it is closed, even by a crash.
+	if err := os.Remove(file.Name()); err != nil {
+		file.Close()
+		return nil, errSpool(err)
+	}
+	return &spooledLine{file: file, number: number}, nil
+}
+
+func (l *spooledLine) write(part []byte) error {
+	l.size += len(part)
+	if l.size > limits.LineBytes {
+		return api.Errorf(api.CodeTooLarge, `Use "content_base64" for a file with many escapes, and "oversized": true for one over 100 MiB.`,
+			"line %d is over %d MiB", l.number, limits.LineBytes>>20)
+	}
+	if _, err := l.file.Write(part); err != nil {
+		return errSpool(err)
+	}
+	return nil
+}
+
+func (l *spooledLine) parse() (f file, err error) {
+	text := make([]byte, l.size)
+	if _, err := l.file.ReadAt(text, 0); err != nil {
+		return f, errSpool(err)
+	}
+	if err := f.parse(text); err != nil {
+		return f, badLine(l.number, fileHint, err)
+	}
+	return f, nil
+}
+
+func (l *spooledLine) close() { _ = l.file.Close() } // Nothing in it is needed any more.
+
+func errSpool(cause error) error {
+	return api.Errorf(api.CodeUnavailable, "Nothing has changed. Give the gateway a temporary folder ($TMPDIR) with room, and send the push again.",
+		"a large file can't be kept while it arrives: %v", cause)
+}
