@@ -65,6 +65,10 @@ type Status struct {
 	Damaged      []string `json:"damaged,omitempty"`
 	// Repairing counts the shards, and the catalog, whose copy in the object store is being written again.
 	Repairing int `json:"repairing"`
+	// Reindexing means that shards are indexing the definitions and words of what an earlier release stored, and have
+	// ReindexBytes of content to go. Until that ends, results are in the old order and symbol: is unavailable.
+	Reindexing   bool  `json:"reindexing"`
+	ReindexBytes int64 `json:"reindex_bytes"`
 }
 
 // LogStatus says which catalog leads, and how far the log has got, in epochs.

@@ -712,6 +712,8 @@ components:
         damaged_repos: {type: integer}
         damaged: {$ref: "#/components/schemas/Damaged"}
         repairing: {type: integer, description: "The shards, and the catalog, whose copy in the object store is being written again."}
+        reindexing: {type: boolean, description: "Shards are indexing the definitions in what an earlier release stored. Until that ends, symbol: gets 503."}
+        reindex_bytes: {type: integer, description: The content that they have yet to index.}
         lag: {$ref: "#/components/schemas/Lag"}
         machines: {type: array, items: {$ref: "#/components/schemas/Machine"}}
         slow_queries: {type: array, items: {$ref: "#/components/schemas/SlowQuery"}}

@@ -48,6 +48,9 @@ func printStatus(w io.Writer, s *api.Status) error {
 	if s.DamagedRepos > 0 {
 		table.row("damaged", fmt.Sprintf("%s in all: %s", humanize.Comma(s.DamagedRepos), api.DescribeDamaged(s.Damaged)))
 	}
+	if s.Reindexing {
+		table.row("upgrade", "indexing definitions, "+humanize.Bytes(uint64(s.ReindexBytes))+" to go; symbol: works once that is done")
+	}
 	if s.Repairing > 0 {
 		table.row("store", "writing new checkpoints for "+english.Plural(s.Repairing, "damaged copy", "damaged copies"))
 	}

@@ -1150,9 +1150,7 @@ type File struct {
 	MoreLines bool   `protobuf:"varint,5,opt,name=more_lines,json=moreLines,proto3" json:"more_lines,omitempty"`
 	Lossy     bool   `protobuf:"varint,6,opt,name=lossy,proto3" json:"lossy,omitempty"`
 	// If set, this is only a piece of the file, perhaps an empty one, and rest asks for the next.
-	Rest *Want `protobuf:"bytes,30,opt,name=rest,proto3" json:"rest,omitempty"`
-	// A match looks like a definition.
-	Definition    bool `protobuf:"varint,7,opt,name=definition,proto3" json:"definition,omitempty"`
+	Rest          *Want `protobuf:"bytes,30,opt,name=rest,proto3" json:"rest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1234,13 +1232,6 @@ func (x *File) GetRest() *Want {
 		return x.Rest
 	}
 	return nil
-}
-
-func (x *File) GetDefinition() bool {
-	if x != nil {
-		return x.Definition
-	}
-	return false
 }
 
 type Location struct {
@@ -2380,7 +2371,7 @@ const file_search_proto_rawDesc = "" +
 	".spur.FileR\x05files\x12\x1e\n" +
 	"\x04work\x18\x0e \x01(\v2\n" +
 	".spur.WorkR\x04work\x12\"\n" +
-	"\rout_of_budget\x18\x0f \x01(\bR\voutOfBudget\"\xfa\x01\n" +
+	"\rout_of_budget\x18\x0f \x01(\bR\voutOfBudget\"\xda\x01\n" +
 	"\x04File\x12\x12\n" +
 	"\x04blob\x18\x01 \x01(\fR\x04blob\x12,\n" +
 	"\tlocations\x18\x02 \x03(\v2\x0e.spur.LocationR\tlocations\x12%\n" +
@@ -2390,10 +2381,7 @@ const file_search_proto_rawDesc = "" +
 	"more_lines\x18\x05 \x01(\bR\tmoreLines\x12\x14\n" +
 	"\x05lossy\x18\x06 \x01(\bR\x05lossy\x12\x1e\n" +
 	"\x04rest\x18\x1e \x01(\v2\n" +
-	".spur.WantR\x04rest\x12\x1e\n" +
-	"\n" +
-	"definition\x18\a \x01(\bR\n" +
-	"definition\"n\n" +
+	".spur.WantR\x04rest\"n\n" +
 	"\bLocation\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1a\n" +

@@ -1098,16 +1098,6 @@ func (m *File) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
-	if m.Definition {
-		i--
-		if m.Definition {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x38
-	}
 	if m.Lossy {
 		i--
 		if m.Lossy {
@@ -2583,9 +2573,6 @@ func (m *File) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Lossy {
-		n += 2
-	}
-	if m.Definition {
 		n += 2
 	}
 	if m.Rest != nil {
@@ -6135,26 +6122,6 @@ func (m *File) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Lossy = bool(v != 0)
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Definition", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Definition = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Rest", wireType)

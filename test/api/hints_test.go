@@ -109,7 +109,7 @@ func unicodeForms(w *world) {
 }
 
 func habitsAndPasting(w *world) {
-	w.push("r", files{"Dockerfile": "FROM alpine\n", "web/a.go": "retry limit\nf(x)\n", "b.go": "retry again\n", "c.md": "ganz über uns\n"})
+	w.push("r", files{"Dockerfile": "FROM alpine\n", "web/a.go": "retry limit\nf(x)\n", "b.go": "retry again\n", "c.md": "ganz über uns\n", "serve.go": "func serve() {}\n"})
 	for _, c := range []struct {
 		query, cause, suggestion string
 		want                     []string
@@ -117,7 +117,7 @@ func habitsAndPasting(w *world) {
 		{`alpine filename:Dockerfile`, "filename:", `alpine path:Dockerfile`, []string{"r/Dockerfile:1"}},
 		{`alpine  in:file   org:@`, "in:", `alpine   org:@`, []string{"r/Dockerfile:1"}},
 		{`alpine r:@/r`, "r:", `alpine repo:@/r`, []string{"r/Dockerfile:1"}},
-		{`defs:alpine`, "defs:", `alpine`, []string{"r/Dockerfile:1"}},
+		{`defs:serve`, "defs:", `symbol:serve`, []string{"r/serve.go:1"}},
 		{`alpine branch:main`, "branch:", `alpine`, []string{"r/Dockerfile:1"}},
 		{`alpine|again`, "slashes", `/alpine|again/`, []string{"r/Dockerfile:1", "r/b.go:1"}},
 		{`f\(`, "slashes", `/f\(/`, []string{"r/web/a.go:2"}},

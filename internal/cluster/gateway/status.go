@@ -32,6 +32,7 @@ func (s *Server) status(c *call) error {
 		Repos:  int64(now.Repos), Blobs: int64(now.Blobs), ContentBytes: int64(now.ContentBytes), IndexBytes: int64(now.IndexBytes),
 		PendingPushes: int64(now.PendingPushes), Lag: searcher.Lag(now.Lag), SlowQueries: s.slow.list(c.began),
 		DamagedRepos: int64(now.DamagedRepos), Damaged: now.Damaged, Repairing: int(now.Renewing),
+		Reindexing: now.Reindexing, ReindexBytes: int64(now.OutdatedBytes),
 		Log: api.LogStatus{Leader: now.Leader, Head: now.Head, Visible: now.Visible, SnapshotHorizon: now.SnapshotHorizon, ObjectHorizon: now.ObjectHorizon},
 	}
 	for _, n := range now.Nodes {

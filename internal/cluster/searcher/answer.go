@@ -64,14 +64,9 @@ func (j *job) describe(ctx context.Context, files []*wire.File) (map[uint32]*wir
 
 func (p *page) answer() (*api.SearchResponse, error) {
 	more, hits := len(p.hits) > p.limit, p.hits[:min(len(p.hits), p.limit)]
-	// Within a page, definitions come first.
-	files := make([]*wire.File, 0, len(hits))
-	for _, definition := range []bool{true, false} {
-		for _, hit := range hits {
-			if hit.File.Definition == definition {
-				files = append(files, hit.File)
-			}
-		}
+	files := make([]*wire.File, len(hits))
+	for i, hit := range hits {
+		files[i] = hit.File
 	}
 	names, err := p.describe(p.ctx, files)
 	if err != nil {

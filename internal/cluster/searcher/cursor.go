@@ -13,7 +13,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -49,7 +48,13 @@ func parseCursor(req *api.SearchRequest) (*wire.Cursor, error) {
 	}
 	raw, err := base64.RawURLEncoding.DecodeString(req.Cursor)
 	body := raw[:max(0, len(raw)-crc32.Size)]
-	if err != nil || !bytes.Equal(raw, seal(body)) || cursor.UnmarshalVT(body) != nil || cursor.Epoch == 0 || len(cursor.After) != 1+len(blob.ID{}) {
+	if err != nil || !bytes.Equal(raw, seal(body)) || cursor.UnmarshalVT(body) != nil || cursor.Epoch == 0 {
+		return nil, errCursor("is malformed")
+	}
+	if len(cursor.After) == wire.KeyLen-1 {
+		return nil, api.Errorf(api.CodeSnapshotExpired, "Search again from the first page.", "the cursor is from an earlier release, which ranked results differently")
+	}
+	if len(cursor.After) != wire.KeyLen {
 		return nil, errCursor("is malformed")
 	}
 	if cursor.QueryHash != xxhash.Sum64String(req.Query) {

@@ -15,13 +15,16 @@ func TestACutOrMistypedCursorIsRefused(t *testing.T) {
 		begin: &wire.BeginResponse{Cluster: &wire.Cluster{Id: "c"}, View: &wire.View{Query: "word", ContentEpoch: 7}},
 		gaps:  gaps{missing: roaring.BitmapOf(3), outOfBudget: true},
 	}
-	cursor, err := j.cursor(make([]byte, 21))
+	cursor, err := j.cursor(make([]byte, wire.KeyLen))
 	require.NoError(t, err)
 	parse := func(cursor string) error {
 		_, err := parseCursor(&api.SearchRequest{Query: "word", Cursor: cursor})
 		return err
 	}
 	require.NoError(t, parse(cursor))
+	earlier, err := j.cursor(make([]byte, 21))
+	require.NoError(t, err)
+	require.True(t, api.HasCode(parse(earlier), api.CodeSnapshotExpired), "an earlier release's keys are in another order")
 	for i := 1; i < len(cursor); i++ {
 		require.True(t, api.HasCode(parse(cursor[:i]), api.CodeInvalidRequest), "cut at %d", i)
 		other := "A"

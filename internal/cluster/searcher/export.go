@@ -142,7 +142,7 @@ func (e *export) emitAll(ctx context.Context, hits []*wire.Hit) error {
 	for _, hit := range hits {
 		if file := hit.File; file != nil && !file.MoreLines && !file.MoreLocations {
 			whole = append(whole, file)
-		} else if err := e.emitLarge(ctx, e.want(hit.Key[1:]), file); err != nil {
+		} else if err := e.emitLarge(ctx, e.want(hit.Blob()), file); err != nil {
 			return err
 		}
 	}

@@ -34,13 +34,13 @@ func newWorld(shards uint32, files int) *world {
 	w := &world{shards: shards, down: map[uint32]bool{}, beforeFetch: func() {}}
 	for i := range files {
 		id := blob.ID(sha1.Sum(fmt.Append(nil, i)))
-		w.keys = append(w.keys, append([]byte{byte(i % 3)}, id[:]...))
+		w.keys = append(w.keys, append([]byte{0, byte(i % 3)}, id[:]...))
 	}
 	slices.SortFunc(w.keys, bytes.Compare)
 	return w
 }
 
-func (w *world) shardOf(key []byte) uint32 { return blob.ID(key[1:]).Shard(w.shards) }
+func (w *world) shardOf(key []byte) uint32 { return blob.ID(key[2:]).Shard(w.shards) }
 
 func (w *world) Begin(_ context.Context, req *wire.BeginRequest) (*wire.BeginResponse, error) {
 	return &wire.BeginResponse{Cluster: &wire.Cluster{Id: "world", Shards: w.shards}, View: &wire.View{Query: req.Query, ContentEpoch: 1, AccessEpoch: 1}}, nil
@@ -88,7 +88,7 @@ func (w *world) page(t *testing.T, limit int, cursor string) (resp *api.SearchRe
 func (w *world) reachable() (blobs []string) {
 	for _, key := range w.keys {
 		if !w.down[w.shardOf(key)] {
-			blobs = append(blobs, hex.EncodeToString(key[1:]))
+			blobs = append(blobs, hex.EncodeToString(key[2:]))
 		}
 	}
 	return blobs

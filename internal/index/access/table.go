@@ -110,7 +110,7 @@ func (t *Table) BestPopularity(repo uint32) uint8 {
 // Owner returns the id of the owner of the repository that has this Word.
 func (t *Table) Owner(w Word) uint32 {
 	if w.IsPublic() {
-		return uint32(w & MaxID)
+		return w.PublicOwner()
 	}
 	return t.owners.get(w.List())
 }

@@ -10,26 +10,39 @@ import "github.com/RoaringBitmap/roaring/v2"
 type Word uint32
 
 const (
-	publicBit       = 1 << 31
-	forkBit         = 1 << 30
-	archivedBit     = 1 << 29
-	popularityShift = 27
+	publicBit   = 1 << 31
+	forkBit     = 1 << 30
+	archivedBit = 1 << 29
+	// A public Word has its popularity in three bits. The log's format 1 had only the upper two.
+	popularityShift = 26
+	finerStepBit    = 1 << popularityShift
 
-	// MaxID is the largest id of an owner or a reader list. Ids start at 1.
-	MaxID = 1<<popularityShift - 1
+	// MaxID is the largest id of a reader list. Ids start at 1.
+	MaxID = 1<<(popularityShift+1) - 1
+	// MaxOwner is the largest id of an owner.
+	MaxOwner = 1<<popularityShift - 1
 	// MaxPopularity is the class of the most starred public repositories.
-	MaxPopularity = 3
+	MaxPopularity = 7
 )
 
 // Public makes the Word of a public repository.
 func Public(owner, stars uint32) Word {
 	var popularity uint32
-	for _, least := range [MaxPopularity]uint32{10, 100, 1000} {
+	for _, least := range [MaxPopularity]uint32{3, 10, 30, 100, 300, 1000, 10_000} {
 		if stars >= least {
 			popularity++
 		}
 	}
 	return Word(publicBit | popularity<<popularityShift | owner)
+}
+
+// InFormat1 returns the Word that the log's format 1 gave the same repository. Its popularity had
+// steps at 10, 100 and 1,000 stars only, and reads as the least that those imply.
+func (w Word) InFormat1() Word {
+	if w.IsPublic() {
+		return w &^ finerStepBit
+	}
+	return w
 }
 
 // Private makes the Word of a private repository. Its stars don't count.
@@ -55,8 +68,16 @@ func (w Word) IsFork() bool { return w&forkBit != 0 }
 // IsArchived reports the repository's setting.
 func (w Word) IsArchived() bool { return w&archivedBit != 0 }
 
-// Popularity runs from 0 to MaxPopularity.
-func (w Word) Popularity() uint8 { return uint8(w >> popularityShift & MaxPopularity) }
+// Popularity runs from 0 to MaxPopularity. A private repository's is 0.
+func (w Word) Popularity() uint8 {
+	if !w.IsPublic() {
+		return 0
+	}
+	return uint8(w >> popularityShift & MaxPopularity)
+}
+
+// PublicOwner returns a public repository's owner.
+func (w Word) PublicOwner() uint32 { return uint32(w & MaxOwner) }
 
 // List returns a private repository's reader list, and 0 for any other.
 func (w Word) List() uint32 {
@@ -67,7 +88,7 @@ func (w Word) List() uint32 {
 }
 
 // Audience is the same for the Words of one owner that have the same readers, and 0 for no repository.
-func (w Word) Audience() uint32 { return uint32(w & (publicBit | MaxID)) }
+func (w Word) Audience() uint32 { return uint32(w.InFormat1() & (publicBit | MaxID)) }
 
 // Reader is a caller's rights at one epoch.
 type Reader struct {

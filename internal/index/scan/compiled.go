@@ -10,6 +10,7 @@ import (
 	"github.com/spur-search/spur/internal/search/match"
 	"github.com/spur-search/spur/internal/search/planner"
 	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/search/rank"
 )
 
 // cachedQueries carries a query from its probe to its fetch, a sixth of a second at peak.
@@ -29,6 +30,12 @@ type compiled struct {
 	// dialects holds, for each language term, all the languages that it finds.
 	dialects  [][]string
 	obstacles query.Obstacles
+
+	ranking   *rank.Ranking
+	namePlans func() *namePlans
+	// definingTerms are those that have names of definitions.
+	definingTerms []int
+	hasSymbol     bool
 }
 
 type pattern struct {
@@ -49,9 +56,18 @@ func compile(source string) (*compiled, error) {
 		return nil, err
 	}
 	c := &compiled{Query: q, patterns: make([]pattern, len(q.Terms)), dialects: make([][]string, len(q.Terms)), obstacles: q.Obstacles()}
+	c.ranking = rank.For(q)
+	c.namePlans = sync.OnceValue(func() *namePlans { return planNames(c.ranking) })
 	for i, term := range q.Terms {
 		if term.Pattern != nil {
 			c.patterns[i] = compilePattern(term.Pattern)
+		}
+		if term.Kind == query.Symbol {
+			c.patterns[i].inContent = planSymbol(term.Pattern, c.patterns[i].inContent)
+			c.patterns[i].unplanned, c.hasSymbol = false, true
+		}
+		if len(c.ranking.Terms[i].Defined) > 0 {
+			c.definingTerms = append(c.definingTerms, i)
 		}
 		if term.Kind == query.Language {
 			c.dialects[i] = linguist.WithDialects(term.Name)
@@ -81,7 +97,7 @@ func compilePattern(source *query.Pattern) pattern {
 	return p
 }
 
-func readsContent(kind query.Kind) bool { return kind == query.Text || kind == query.Content }
+func readsContent(kind query.Kind) bool { return kind.ReadsContent() }
 
 func readsRepo(kind query.Kind) bool {
 	return kind == query.Repo || kind == query.Org || kind == query.Fork || kind == query.Archived

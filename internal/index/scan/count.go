@@ -96,11 +96,21 @@ func (c *counter) countShard() {
 		return
 	}
 	c.seen.Clear()
-	for _, src := range coverer.sources(cover) {
-		all := stream{source: src, end: src.size()}
+	private := c.mayReadPrivate()
+	var readers readerSources
+	if private && readers.cheaperThan(c.request, cover.cost()) {
+		private = false
+		c.countSources(readers.sources, true)
+	}
+	c.countSources(coverer.sources(cover), private)
+}
+
+func (c *counter) countSources(sources []source, private bool) {
+	for _, src := range sources {
+		all := c.whole(src, private)
 		for all.advance() && c.spend(costOfSeek) {
 			if all.candidate {
-				c.countCandidate(src.key(all.at).ID, all.pass.cursors(), all.at)
+				c.countCandidate(src.id(all.at), all.pass.cursors(), all.at)
 			}
 		}
 	}
@@ -195,25 +205,4 @@ func (c *counter) finishBlob(before blobStart) {
 	}
 	sampled := -math.Expm1(copies * math.Log1p(-c.rate))
 	c.exactCost += forLocations/c.rate + forBlob/sampled
-}
-
-// sources lists where a cover's candidates are.
-func (c *coverer) sources(cover cover) (all []source) {
-	if readable, ok := c.readableSources(cover.cost()); ok {
-		for _, src := range readable {
-			all = append(all, src)
-		}
-		return all
-	}
-	for i := range c.shard.Contents {
-		if cover.content.expr != nil && c.cursors[i].mayYield(cover.content.expr) {
-			all = append(all, &contentSource{c.request, &c.shard.Contents[i], cover.content.expr, &c.cursors[i]})
-		}
-	}
-	for i, run := range c.shard.Stack {
-		if cover.places.expr != nil && c.countPlaces(cover.places.expr, i) > 0 {
-			all = append(all, &placeSource{request: c.request, Run: run, expr: cover.places.expr, spare: c.positions[i]})
-		}
-	}
-	return all
 }

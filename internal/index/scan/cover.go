@@ -42,7 +42,7 @@ func (r *request) newCoverer(s *shardView) *coverer {
 	c := &coverer{r, s, make([]cursors, len(s.Contents)), make([][]segment.Iterator, len(s.Stack))}
 	terms := make([]cursor, len(s.Contents)*len(r.Terms))
 	for i := range s.Contents {
-		c.cursors[i] = cursors{s.Contents[i].Metered(r.run.Disk), r, terms[i*len(r.Terms):][:len(r.Terms)]}
+		c.cursors[i] = cursors{segment: s.Contents[i].Metered(r.run.Disk), request: r, terms: terms[i*len(r.Terms):][:len(r.Terms)]}
 	}
 	all := make([]segment.Iterator, len(s.Stack)*len(r.Terms))
 	for i := range s.Stack {
@@ -199,4 +199,24 @@ func (c *coverer) countPlaces(e *query.Expr, run int) int {
 		}
 	}
 	return count
+}
+
+// sources lists where a cover's candidates are: segments, and then runs.
+func (c *coverer) sources(cover cover) (all []source) {
+	if e := cover.content.expr; e != nil {
+		docs := func(lists *cursors) segment.Iterator { return lists.docs(e) }
+		for i := range c.shard.Contents {
+			if c.cursors[i].mayYield(e) {
+				all = append(all, c.newContentSource(&c.shard.Contents[i], &c.cursors[i], docs))
+			}
+		}
+	}
+	if e := cover.places.expr; e != nil {
+		for i, run := range c.shard.Stack {
+			if c.countPlaces(e, i) > 0 {
+				all = append(all, c.placesWhere(e, run, c.positions[i]))
+			}
+		}
+	}
+	return all
 }

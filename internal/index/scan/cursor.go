@@ -5,6 +5,7 @@ import (
 
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/search/rank"
 )
 
 // cursors are a request's places in one segment's postings, made as terms need them.
@@ -12,24 +13,31 @@ type cursors struct {
 	segment *segment.Segment
 	request *request
 	terms   []cursor
+	// names is by term and class. It is nil until a class is asked about.
+	names [][rank.Other]*cursor
 }
 
 func (r *request) newCursors(seg *segment.Segment) *cursors {
-	return &cursors{seg.Metered(r.run.Disk), r, make([]cursor, len(r.Terms))}
+	return &cursors{segment: seg.Metered(r.run.Disk), request: r, terms: make([]cursor, len(r.Terms))}
 }
 
 func (c *cursors) term(term int) *cursor {
 	t := &c.terms[term]
-	if t.candidates == nil {
+	if t.plan == nil {
 		t.owner, t.plan = c, c.request.patterns[term].inContent
-		t.restart()
 	}
 	return t
 }
 
-// admit reports whether iterate would yield a doc.
-func (c *cursors) admit(e *query.Expr, doc uint32) bool {
-	return mayHold(e, func(term int) bool { return c.term(term).has(doc) })
+// named returns the cursor on a term's names in the lists of a class. The term must have such names.
+func (c *cursors) named(term int, class rank.Class) *cursor {
+	if c.names == nil {
+		c.names = make([][rank.Other]*cursor, len(c.terms))
+	}
+	if c.names[term][class] == nil {
+		c.names[term][class] = &cursor{owner: c, plan: c.request.namePlans().content[term][class]}
+	}
+	return c.names[term][class]
 }
 
 // mayYield reports whether iterate may yield any doc.
@@ -56,7 +64,7 @@ func mayHold(e *query.Expr, leaf func(term int) bool) bool {
 type cursor struct {
 	owner      *cursors
 	plan       *segment.Query
-	candidates *segment.Candidates
+	candidates *segment.Candidates // nil until the first use
 	// There is no candidate in [from, at). If found, at is one, or segment.End.
 	from, at uint32
 	found    bool
@@ -66,11 +74,19 @@ func (c *cursor) restart() {
 	c.candidates, c.from, c.at, c.found = c.owner.segment.Candidates(c.plan), 0, 0, false
 }
 
-func (c *cursor) Estimate() int { return c.candidates.Estimate() }
+func (c *cursor) Estimate() int {
+	if c.candidates == nil {
+		c.restart()
+	}
+	return c.candidates.Estimate()
+}
+
+// isAt reports whether the cursor has last found a doc.
+func (c *cursor) isAt(doc uint32) bool { return c.found && c.at == doc }
 
 // knows reports whether doc is in the stretch that the cursor has seen. It goes backward by starting again.
 func (c *cursor) knows(doc uint32) bool {
-	if doc < c.from {
+	if doc < c.from || c.candidates == nil {
 		c.restart()
 	}
 	return doc < c.at || doc == c.at && c.found
@@ -85,8 +101,8 @@ func (c *cursor) Seek(doc uint32) uint32 {
 	return c.at
 }
 
-// has is Seek for one doc, without the search for the next candidate.
-func (c *cursor) has(doc uint32) bool {
+// Has is Seek for one doc, without the search for the next candidate.
+func (c *cursor) Has(doc uint32) bool {
 	if !c.knows(doc) {
 		if c.from, c.at, c.found = doc, doc, c.candidates.Has(doc); !c.found {
 			c.at++
@@ -95,5 +111,5 @@ func (c *cursor) has(doc uint32) bool {
 	return doc == c.at
 }
 
-// blocks returns the candidate blocks of the doc that has last found.
+// blocks returns the candidate blocks of the doc that Has last found.
 func (c *cursor) blocks() []uint32 { return c.candidates.Blocks() }

@@ -3,37 +3,74 @@ package scan
 import (
 	"time"
 
-	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/search/rank"
 )
 
 // remaining estimates what the rest of a stopped scan would be charged. It supposes that each kind
-// of source will go on costing, for its length, what it has cost up to the key reached.
+// of source will go on costing, for its length, what it has cost up to the key reached, and that each candidate
+// of the passes which haven't begun will cost what those so far have.
 //
 // The file in which the scan stopped says nothing of the others, and may be huge. It only
 // counts for what was spent on it, which must be spent again.
-func (s *scan) remaining(reached segment.Key) time.Duration {
-	var kinds [2]struct{ charged, behind, ahead float64 }
+func (s *scan) remaining(reached key) time.Duration {
+	var kinds [2 * rank.Classes]struct{ charged, behind, ahead float64 }
 	for _, st := range s.streams {
-		kind := &kinds[0]
+		index := 2 * st.class
 		if _, ok := st.source.(*placeSource); ok {
-			kind = &kinds[1]
+			index++
 		}
-		done := st.source.weight(st.before(reached))
+		kind := &kinds[index]
+		behind, ahead := st.weights(reached)
 		kind.charged += float64(st.charged)
-		kind.behind += done - st.source.weight(st.first)
-		if st.at < st.end {
-			kind.ahead += st.source.weight(st.end) - done
+		kind.behind += behind
+		if !st.ended() {
+			kind.ahead += ahead
 		}
 	}
-	remaining := float64(s.interrupted)
+	var remaining float64
 	for _, kind := range kinds {
 		remaining += kind.charged / max(1, kind.behind) * kind.ahead
 	}
+	remaining += float64(s.interrupted)
 	perCandidate := float64(s.charged()) / float64(max(1, s.work.Candidates))
 	for _, e := range s.queue {
-		if e.stream == nil {
+		if e.stream == nil && e.expand == nil {
 			remaining += perCandidate
 		}
 	}
+	s.err, s.budget, s.deadline = nil, 0, time.Time{}
+	for _, p := range s.waiting {
+		if start := (key{rank: RankOf(p.next, 0)}); s.unranked || start.before(s.to) {
+			remaining += perCandidate * p.laterCandidates()
+		}
+	}
 	return time.Duration(remaining)
+}
+
+// laterCandidates estimates how many readable candidates the passes that haven't begun will have, from the first few of the cover's.
+func (p *shardScan) laterCandidates() (count float64) {
+	const sample = 32
+	p.reading = p.shard
+	for _, src := range p.open {
+		all := p.whole(src, p.private)
+		later := 0.0
+		for steps := 0; steps < sample && all.advance(); steps++ {
+			if all.candidate && p.isForLater(src.id(all.at), all.pass.cursors(), all.at) {
+				later++
+			}
+		}
+		if !all.ended() {
+			first, end := src.weight(all.pieces[0].from), src.weight(all.pieces[len(all.pieces)-1].to)
+			later *= (end - first) / max(1, src.weight(all.at+1)-first)
+		}
+		count += later
+	}
+	return count
+}
+
+func (p *shardScan) isForLater(id blob.ID, from *cursors, doc uint32) bool {
+	p.file.start(id, from, doc)
+	bound, ok := p.lowerBound(0)
+	return ok && bound.class() >= p.next
 }

@@ -5,15 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"sort"
 
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/shard/locations"
 	"github.com/spur-search/spur/internal/search/linguist"
-	"github.com/spur-search/spur/internal/search/match"
-	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/search/symbols"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -69,7 +66,6 @@ func (f *file) describe(want *wire.Want, detail *wire.Detail) *wire.File {
 		return nil
 	}
 	out := &wire.File{Blob: bytes.Clone(f.id[:]), Lossy: f.cursors.segment.Info(f.doc).Flags&segment.Lossy != 0}
-	f.addLines(out, want.GetAfterLine(), detail)
 
 	limit := int(detail.GetMaxLocations())
 	var found []locations.Ref
@@ -80,11 +76,22 @@ func (f *file) describe(want *wire.Want, detail *wire.Detail) *wire.File {
 		if len(found) == 0 && len(f.best(reader, true, 1)) == 0 {
 			return nil
 		}
-	} else if found = f.best(reader, true, limit+1); len(found) == 0 {
+	} else if found = f.ranked(limit + 1); len(found) == 0 {
 		return nil
 	}
 	out.MoreLocations = len(found) > limit
 	out.Locations = copyLocations(found[:min(limit, len(found))])
+
+	// Lines are the same for all of a file's locations. Its definitions are those in the language of the best.
+	grammar := symbols.None
+	if !detail.GetUnranked() {
+		grammar = grammarAt(found[0])
+	} else if f.hasSymbol {
+		for _, at := range f.best(reader, true, 1) {
+			grammar = grammarAt(at)
+		}
+	}
+	f.addLines(out, want.GetAfterLine(), detail, grammar)
 	f.chargeAnswer(out)
 	return out
 }
@@ -101,81 +108,4 @@ func copyLocations(found []locations.Ref) []*wire.Location {
 		values[i].Attributes = uint64(at.Attributes())
 	}
 	return pointers
-}
-
-func (f *file) addLines(out *wire.File, afterLine uint32, detail *wire.Detail) {
-	if f.probe(); f.err != nil {
-		return
-	}
-	whole := f.chooseBlocks()
-	if len(f.matchers) == 0 {
-		return
-	}
-	f.collector.Start(f.matchers, match.Options{
-		MaxLines: detail.GetMaxLines(), AfterLine: afterLine, Unranked: detail.GetUnranked(), Yield: f.inText,
-	})
-	seg := f.cursors.segment
-	if whole {
-		f.read(wholeText)
-		f.collect(1)
-	} else {
-		_, end := seg.Blocks(f.doc)
-		for _, block := range f.blocks {
-			if afterLine > 0 && block+1 < end && seg.FirstLine(block+1)-1 <= afterLine {
-				continue
-			}
-			if f.read(block); f.collect(seg.FirstLine(block)) {
-				break
-			}
-		}
-	}
-	result := f.collector.Finish()
-	if len(f.lineTerms) == 1 && afterLine == 0 { // That spares reading the same text again.
-		f.truth[f.lineTerms[0]] = tri(len(result.Lines) > 0 || result.More)
-	}
-	if f.err == nil && detail.GetContext() > 0 {
-		f.err = match.AddContext(result.Lines, detail.GetContext(), f.chunkAt)
-	}
-	out.Lines, out.MoreLines, out.Definition = wire.PackLines(result.Lines), result.More, result.Definition
-}
-
-// chooseBlocks sets the matchers that may find lines, and the blocks where they may.
-// It reports whether they need the whole text instead.
-func (f *file) chooseBlocks() (whole bool) {
-	f.matchers, f.blocks = f.matchers[:0], f.blocks[:0]
-	for _, term := range f.lineTerms {
-		if f.truth[term] != query.No {
-			whole = whole || f.Terms[term].Pattern.Multiline
-			f.matchers = append(f.matchers, f.patterns[term].matcher())
-			f.blocks = append(f.blocks, f.cursors.term(term).blocks()[f.misses[term]:]...)
-		}
-	}
-	if len(f.matchers) > 1 {
-		slices.Sort(f.blocks)
-		f.blocks = slices.Compact(f.blocks)
-	}
-	return whole
-}
-
-// collect gives the text buffer to the collector, and reports whether that is the end.
-func (f *file) collect(firstLine uint32) (done bool) {
-	full, err := f.collector.Add(match.Chunk{Text: f.text, FirstLine: firstLine})
-	if f.err == nil {
-		f.err = err
-	}
-	return !f.chargeShown() || full
-}
-
-// chunkAt returns the block that holds a line.
-func (f *file) chunkAt(line uint32) (match.Chunk, error) {
-	seg := f.cursors.segment
-	first, end := seg.Blocks(f.doc)
-	block := first + uint32(sort.Search(int(end-first-1), func(i int) bool { return seg.FirstLine(first+uint32(i)+1) > line }))
-	f.read(block)
-	f.chargeShown()
-	chunk := match.Chunk{Text: f.text, FirstLine: seg.FirstLine(block)}
-	if block+1 == end && line-chunk.FirstLine > uint32(bytes.Count(f.text[:len(f.text)-1], []byte("\n"))) {
-		return match.Chunk{}, f.err
-	}
-	return chunk, f.err
 }

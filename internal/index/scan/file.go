@@ -7,6 +7,7 @@ import (
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/shard/locations"
 	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/search/rank"
 )
 
 // file evaluates the query on one blob at a time, of the shard that the request is reading.
@@ -23,16 +24,28 @@ type file struct {
 	path   []byte
 	inPath []query.Tri
 
-	// Where the content is, once located.
-	cursors *cursors
-	doc     uint32
-	probed  bool
+	// symbols says the same for symbol: terms, whose truth stays Maybe.
+	symbols []symbolTruth
+	// definitionOf is by grammar.
+	definitionOf [segment.MaxGrammar + 1]bestDefinition
+
+	found
+	probed bool
 	// buffered is the block in the text buffer.
 	buffered uint32
 
 	// What Test asks for.
 	audience audience
 	exact    bool // read content if need be; otherwise accept what may match
+	class    rank.Class
+}
+
+func newFile(r *request) file {
+	n := len(r.Terms)
+	return file{
+		request: r, class: anyClass,
+		truth: make([]query.Tri, n), inPath: make([]query.Tri, n), misses: make([]int, n), symbols: make([]symbolTruth, n),
+	}
 }
 
 // audience is whose locations count.
@@ -45,11 +58,8 @@ const (
 
 // start turns to a blob. If the blob comes from a scan of a segment, from is the scan's cursors.
 func (f *file) start(id blob.ID, from *cursors, doc uint32) {
-	f.id, f.cursors, f.doc, f.probed, f.buffered = id, from, doc, false, noText
+	f.turnTo(id, from, doc)
 	f.spans = f.reading.Stack.Find(id, f.spans)
-	for _, term := range f.contentTerms {
-		f.truth[term], f.misses[term] = query.Maybe, 0
-	}
 }
 
 // best returns an audience's first limit locations that satisfy the query, or if not exact,
@@ -68,14 +78,20 @@ func (f *file) Test(at locations.Ref) locations.Verdict {
 	if !f.admits(at) {
 		return locations.Reject
 	}
+	if f.class != anyClass && !f.mayBeIn(f.class, at) {
+		return locations.RejectPath
+	}
 	f.chargeTest()
 	result := f.evalKnown(at, true)
 	if result == query.Maybe && f.exact {
 		result = f.evalExact(at)
 	}
+	otherClass := result != query.No && f.exact && f.class != anyClass && f.classAt(at) != f.class
 	switch {
 	case f.err != nil:
 		return locations.Stop
+	case otherClass:
+		return locations.RejectPath
 	case result != query.No:
 		return locations.Accept
 	case f.readsRepo && f.evalKnown(at, false) != query.No:
@@ -100,6 +116,8 @@ func (f *file) evalKnown(at locations.Ref, thisRepo bool) query.Tri {
 			return f.truth[term]
 		case kind == query.Text:
 			return max(f.truth[term], f.matchPath(term, at))
+		case kind == query.Symbol:
+			return f.symbolKnown(term, at)
 		case kind == query.Path:
 			return f.matchPath(term, at)
 		case !thisRepo && readsRepo(kind):
@@ -131,12 +149,15 @@ func (f *file) evalExact(at locations.Ref) query.Tri {
 			return result
 		}
 	}
-	if len(f.contentTerms) == 1 {
+	if len(f.contentTerms) == 1 && !f.hasSymbol {
 		f.verify(f.contentTerms[0])
 		return f.evalKnown(at, true)
 	}
 	return f.Eval(func(term int) query.Tri {
 		kind := f.Terms[term].Kind
+		if kind == query.Symbol {
+			return f.verifySymbol(term, at)
+		}
 		if kind != query.Content && f.holdsAt(term, at) {
 			return query.Yes
 		}
@@ -161,37 +182,18 @@ func (f *file) Narrow(crowd locations.Crowd) segment.Iterator {
 		kids = append(kids, it)
 		size = min(size, it.Estimate())
 	}
+	if f.class.AnyCase() == rank.Named {
+		kids = append(kids, f.named(f.class, crowd.Run))
+	}
 	who := f.run.Ranker
 	if who.Admin || size < testsPerLookup {
 		return segment.And(kids...)
 	}
 	if lists := crowd.ListsAmong(who.Lists); lists == nil || lists.GetCardinality()*testsPerLookup <= uint64(size) {
-		kids = append(kids, f.readable(crowd.Run, crowd.First, crowd.End, lists))
+		public := crowd.With(locations.ByReaders, 0).Within(crowd.First, crowd.End)
+		kids = append(kids, segment.Or(&public, f.listed(crowd.Run, crowd.First, crowd.End, lists)))
 	}
 	return segment.And(kids...)
-}
-
-// locate finds the blob's content, and reports whether it did.
-func (f *file) locate() bool {
-	if f.cursors != nil {
-		return true
-	}
-	s := f.reading
-	best, _, _ := f.spans.TierRange()
-	index, doc, ok := s.Find(f.id, best)
-	if !ok {
-		f.err = NoContent(f.id)
-		return false
-	}
-	key := probeKey{index, s.Contents[index].Key(doc).Tier}
-	if s.probes[key] == nil {
-		if s.probes == nil {
-			s.probes = map[probeKey]*cursors{}
-		}
-		s.probes[key] = f.newCursors(s.Contents[index].Segment)
-	}
-	f.cursors, f.doc = s.probes[key], doc
-	return true
 }
 
 // probe asks the index about every content term, once, and reports whether it ruled any out.
@@ -200,9 +202,8 @@ func (f *file) probe() (learned bool) {
 		return false
 	}
 	f.probed = true
-	first, end := f.cursors.segment.Blocks(f.doc)
 	for _, term := range f.contentTerms {
-		if f.truth[term] == query.Maybe && (first == end || !f.cursors.term(term).has(f.doc)) {
+		if f.truth[term] == query.Maybe && f.Terms[term].Kind != query.Symbol && len(f.termBlocks(term)) == 0 {
 			f.truth[term], learned = query.No, true
 		}
 	}
@@ -219,7 +220,7 @@ func (f *file) verify(term int) query.Tri {
 	if f.Terms[term].Pattern.Multiline {
 		found = f.matches(term, wholeText)
 	} else {
-		for _, block := range f.cursors.term(term).blocks() {
+		for _, block := range f.termBlocks(term) {
 			if found = f.matches(term, block); found || f.err != nil {
 				break
 			}
@@ -241,20 +242,36 @@ func (f *file) read(block uint32) {
 	switch block {
 	case f.buffered:
 	case wholeText:
-		f.text = f.cursors.segment.AppendText(f.text[:0], f.doc)
+		f.text = f.cursors.segment.AppendDefiningText(f.text[:0], f.doc, f.emptyDefinitions())
 	default:
 		f.timedRead(f.cursors.segment, block)
 	}
 	f.buffered = block
 }
 
+// emptyDefinitions returns the buffer for the definitions of the text to be read, or nil if none are wanted.
+func (r *request) emptyDefinitions() *[]segment.Definition {
+	r.definitions = r.definitions[:0]
+	if !r.wantsDefinitions {
+		return nil
+	}
+	return &r.definitions
+}
+
+// readToVerify is read for a block that decides whether or how the file matches. It reports whether to go on.
+func (f *file) readToVerify(block uint32) bool {
+	if f.err == nil && block != f.buffered {
+		f.read(block)
+		f.chargeVerified()
+	}
+	return f.err == nil
+}
+
 func (f *file) matches(term int, block uint32) bool {
-	if f.err != nil {
+	if !f.readToVerify(block) {
 		return false
 	}
-	f.read(block)
 	found, steps, err := f.patterns[term].matcher().MatchYield(f.text, f.inText)
-	f.chargeVerified()
 	f.chargeSteps(steps)
 	return found && err == nil
 }

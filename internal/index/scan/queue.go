@@ -4,25 +4,27 @@ import (
 	"container/heap"
 
 	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/shard/locations"
+	"github.com/spur-search/spur/internal/search/rank"
 )
 
-// entry is a stream at its current key, a tier's promotions, or else one blob.
+// entry is a stream at its current key, work that adds more entries, or else one blob.
 type entry struct {
-	key      segment.Key
-	shard    *shardView
-	stream   *stream
-	promoted *promotedDocs
-}
-
-type promotedDocs struct {
-	source *contentSource
-	tier   uint8
+	key    key
+	shard  *shardView
+	stream *stream
+	// expand adds entries at this key or later.
+	expand func()
+	// found, if set, is what the index has said of the blob already.
+	found *found
+	// bounded means that lowerBound gave the key.
+	bounded bool
 }
 
 type queue []entry
 
 func (q queue) Len() int           { return len(q) }
-func (q queue) Less(i, j int) bool { return q[i].key.Compare(q[j].key) < 0 }
+func (q queue) Less(i, j int) bool { return q[i].key.before(q[j].key) }
 func (q queue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
 
 // Push and Pop move nothing through their interface values, which would allocate.
@@ -34,110 +36,102 @@ func (q *queue) Pop() any {
 }
 
 func (s *scan) enqueue(e entry) {
-	if e.shard = s.reading; e.key.Compare(s.to) < 0 {
+	e.shard = s.reading
+	if e.key.before(s.to) {
 		s.queue = append(s.queue, e)
 		heap.Push(&s.queue, nil)
 	}
 }
 
-// addShard queues the streams of the shard being read.
-func (s *scan) addShard() {
-	shard, c := s.reading, s.newCoverer(s.reading)
-	cover := c.cover(s.Root)
-	s.work.ContentBytes += shard.ContentBytes
-	if cover.empty() {
+// postpone runs expand when the scan reaches a rank, if it does.
+func (s *scan) postpone(until Rank, expand func()) {
+	start := key{rank: until}
+	if s.unranked || start.before(s.from) {
+		start = s.from
+	}
+	s.enqueue(entry{key: start, expand: expand})
+}
+
+// addStreams queues a source whose blobs are in a class or a later one.
+func (s *scan) addStreams(src source, class rank.Class, private bool) {
+	for _, st := range s.cut(src, class, private) {
+		s.streams = append(s.streams, st)
+		s.enqueue(entry{key: st.key(), stream: st})
+	}
+	content, ok := src.(*contentSource)
+	if !ok || s.unranked && private { // That walks every shelf, in no order of tiers.
 		return
 	}
-	if sources, ok := s.readableSources(cover.cost()); ok {
-		for _, src := range sources {
-			s.addPlaces(src)
-		}
-		return
-	}
-	if cover.content.expr != nil {
-		for i := range shard.Contents {
-			if c.cursors[i].mayYield(cover.content.expr) {
-				s.addContent(&contentSource{s.request, &shard.Contents[i], cover.content.expr, &c.cursors[i]})
-			}
-		}
-	}
-	if cover.places.expr != nil {
-		for i, r := range shard.Stack {
-			if c.countPlaces(cover.places.expr, i) > 0 {
-				s.addPlaces(&placeSource{request: s.request, Run: r, expr: cover.places.expr, spare: c.positions[i]})
-			}
+	for tier, docs := range content.Promoted {
+		if private || !locations.Private.Has(tier) {
+			bound := RankOf(class, tier)
+			s.postpone(bound, func() { s.addPromoted(content, docs, bound) })
 		}
 	}
 }
 
-func (s *scan) addPlaces(src *placeSource) {
-	if s.sorted() || !s.gather(src) {
-		s.addStreams(src)
-	}
-}
-
-func (s *scan) addContent(src *contentSource) {
-	const fewPromotions = 64 // cost less to probe than a gather that fails
-	if (!s.sorted() || src.Promoted.Count() > fewPromotions) && s.gather(src) {
-		return
-	}
-	if s.addStreams(src); s.unranked {
-		return
-	}
-	for tier := range src.Promoted {
-		start := segment.Key{Tier: tier}
-		if tier <= s.from.Tier {
-			start = s.from
+// addPromoted queues the candidates among some promoted docs.
+func (s *scan) addPromoted(src *contentSource, docs locations.List, bound Rank) {
+	candidates := src.docs(s.newCursors(src.Segment))
+	for _, doc := range docs {
+		if !s.spend(costOfSeek) {
+			return
 		}
-		s.enqueue(entry{key: start, promoted: &promotedDocs{src, tier}})
+		if candidates == nil || segment.Has(candidates, doc) {
+			s.enqueue(entry{key: s.entry(key{bound, src.id(doc)})})
+		}
 	}
 }
 
-func (s *scan) addStreams(src source) {
-	s.cut(src, func(st stream) {
-		st.source, st.at = src, st.first
-		// A large source may not be reached. A small one usually has nothing, which is quicker to find out.
-		const small = 1024
-		if st.first < st.end && (st.fixed || src.size() > small || st.advance()) {
-			queued := st
-			s.streams = append(s.streams, &queued)
-			s.enqueue(entry{key: queued.key(), stream: &queued})
-		}
-	})
-}
-
-// gather queues all of a source's candidates if they are few, and reports whether they were.
-// That takes one pass, where a late page's streams, or promotions, would take one for each tier.
-func (s *scan) gather(src source) bool {
-	const few = 16
-	var found [few]segment.Key
-	all := stream{source: src, end: src.size()}
-	count := 0
+// gather queues all of a source's candidates if they are few, and reports whether they were. That
+// takes one pass, where streams would take one for each class, and on a late page for each shelf.
+// The candidates enter at a class or a later one.
+func (s *scan) gather(src source, class rank.Class, private bool) bool {
+	all := s.whole(src, private)
+	s.gathered = s.gathered[:0]
 	for steps := 0; all.advance(); steps++ {
-		if steps == few {
+		if s.seemsMany(&all, steps) {
 			return false
 		}
 		if all.candidate {
-			found[count] = src.bound(all.at)
-			count++
+			s.file.turnTo(src.id(all.at), all.pass.cursors(), all.at)
+			s.gathered = append(s.gathered, entry{key: key{id: s.file.id}, found: s.file.keepFound()})
 		}
 	}
-	for _, key := range found[:count] {
-		s.enqueue(entry{key: s.entry(key)})
+	// They are in the order of their docs, so the lists of the classes are read forwards.
+	for _, e := range s.gathered {
+		s.file.resume(e.key.id, e.found)
+		least := s.entry(key{RankOf(class, 0), e.key.id})
+		if bound, ok := s.lowerBound(least.rank); ok {
+			s.enqueue(entry{key: key{bound, e.key.id}, found: s.file.keepFound(), bounded: true})
+		}
 	}
 	return true
 }
 
-// addPromoted queues the candidates among a tier's promotions.
-func (s *scan) addPromoted(p *promotedDocs) {
-	src := p.source
-	probes := src.newCursors(src.Segment)
-	for _, doc := range src.Promoted[p.tier] {
-		if !s.spend(costOfSeek) {
-			return
-		}
-		if probes.admit(src.expr, doc) {
-			s.enqueue(entry{key: s.entry(segment.Key{Tier: p.tier, ID: src.Key(doc).ID})})
+// whole returns a stream over all of a source, in no order of keys. It lasts until the next call.
+func (r *request) whole(src source, private bool) stream {
+	if content, ok := src.(*contentSource); ok && len(content.Promoted) > 0 {
+		private = true // A doc on a private shelf may have become public.
+	}
+	pieces := r.pieces[:0]
+	for in := range src.shelves(private) {
+		if last := len(pieces) - 1; last >= 0 && pieces[last].to == in.first {
+			pieces[last].to = in.end
+		} else {
+			pieces = append(pieces, piece{from: in.first, to: in.end})
 		}
 	}
+	r.pieces = pieces
+	return stream{source: src, pieces: pieces}
+}
+
+// seemsMany reports whether gathering should stop after so many steps. It stops early if they came too thick.
+func (s *scan) seemsMany(all *stream, steps int) bool {
+	const sample = 8
+	if steps < sample {
+		return false
+	}
+	first, end := all.pieces[0].from, all.pieces[len(all.pieces)-1].to
+	return steps >= s.few || uint64(steps)*uint64(end-first) > 4*uint64(s.few)*uint64(all.at-first+1)
 }

@@ -24,11 +24,12 @@ const (
 func (r *request) timedRead(seg *segment.Segment, block uint32) {
 	const first, thenEvery = 8, 8
 	if r.reads++; r.slow >= slowReads || r.reads > first && r.reads%thenEvery != 0 {
-		r.text = seg.AppendBlock(r.text[:0], block)
+		r.text = seg.AppendDefining(r.text[:0], block, r.emptyDefinitions())
 		return
 	}
 	began := time.Now()
-	if r.text = seg.AppendBlock(r.text[:0], block); time.Since(began) > slowRead {
+	r.text = seg.AppendDefining(r.text[:0], block, r.emptyDefinitions())
+	if time.Since(began) > slowRead {
 		r.slow++
 	}
 }
@@ -43,12 +44,12 @@ func (s *scan) readAhead(st *stream, verified bool) {
 	if !ok || s.slow < slowReads || 2*st.read < st.seen {
 		return
 	}
-	if st.lead == 0 && (st.scout == nil || st.scout.at < st.end) {
-		st.scout = &stream{source: src, at: st.at + 1, end: st.end}
+	if st.lead == 0 && (st.scout == nil || !st.scout.ended()) {
+		st.scout = &stream{source: src, pieces: st.pieces, current: st.current, at: st.at + 1}
 	}
 	for ; st.lead < min(maxAhead, st.seen) && st.scout.advance(); st.lead++ {
 		for _, term := range s.lineTerms {
-			if c := st.scout.pass.cursors().term(term); c.has(st.scout.at) {
+			if c := st.scout.pass.cursors().term(term); c.Has(st.scout.at) {
 				for _, block := range c.blocks()[:min(blocksAhead, len(c.blocks()))] {
 					src.Prefetch(block)
 				}

@@ -13,6 +13,7 @@ import (
 	"github.com/spur-search/spur/internal/index/shard/locations"
 	"github.com/spur-search/spur/internal/search/match"
 	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/search/rank"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -38,6 +39,10 @@ type request struct {
 	ctx  context.Context
 	run  Run
 	view *wire.View
+	// classes are those of the query, or only the last if the view ranks by tier alone.
+	classes []rank.Class
+	// wantsDefinitions means that reading a block must also read its definitions.
+	wantsDefinitions bool
 
 	shards []*shardView
 	// reading is the shard whose bytes are being read, to blame for damage.
@@ -54,11 +59,16 @@ type request struct {
 
 // buffers are reused from one request to the next.
 type buffers struct {
-	text      []byte
-	blocks    []uint32
-	refs      []locations.Ref
-	matchers  []*match.Matcher
-	collector match.Collector
+	text []byte
+	// definitions are those in text.
+	definitions       []segment.Definition
+	definitionClasses []rank.Class
+	names             []match.Name
+	blocks, shared    []uint32
+	refs, byClass     []locations.Ref
+	pieces            []piece
+	matchers          []*match.Matcher
+	collector         match.Collector
 }
 
 var bufferPool = sync.Pool{New: func() any { return new(buffers) }}
@@ -82,12 +92,20 @@ func serve[R Replica](ctx context.Context, shards []R, view *wire.View, run Run,
 	if err != nil {
 		return nil, err
 	}
+	if view.ByTierOnly && c.hasSymbol {
+		return nil, errors.New("symbol: has no meaning at an epoch from before definitions were indexed")
+	}
 	r := &request{compiled: c, buffers: bufferPool.Get().(*buffers), ctx: ctx, run: run, view: view}
 	r.meter = meter{work: new(wire.Work), deadline: run.Deadline, sliceBegan: time.Now()}
 	if run.Disk == nil {
 		r.run.Disk = new(disk.Meter)
 	}
-	r.file = file{request: r, truth: make([]query.Tri, len(c.Terms)), inPath: make([]query.Tri, len(c.Terms)), misses: make([]int, len(c.Terms))}
+	r.classes = c.ranking.Classes
+	if view.ByTierOnly {
+		r.classes = r.classes[len(r.classes)-1:]
+	}
+	r.wantsDefinitions = !view.ByTierOnly && (c.hasSymbol || len(c.definingTerms) > 0)
+	r.file = newFile(r)
 	r.inText = r.yieldInText
 	if view.Ranker == nil {
 		r.run.Ranker = run.Reader
@@ -131,6 +149,7 @@ func (r *request) close() {
 	}
 	if cap(r.text) <= maxKeptBytes {
 		clear(r.refs[:cap(r.refs)])
+		clear(r.byClass[:cap(r.byClass)])
 		clear(r.matchers)
 		bufferPool.Put(r.buffers)
 	}
@@ -155,7 +174,7 @@ func (r *request) holdsAt(term int, at locations.Ref) bool {
 		return at.Owner() == r.name(term) && at.Owner() != 0
 	case query.Language:
 		return slices.Contains(r.dialects[term], at.Language())
-	case query.Content:
+	case query.Content, query.Symbol:
 		return false
 	default:
 		return at.Is(propertyOf[t.Kind])
@@ -182,7 +201,7 @@ func (r *request) positions(term int, in *locations.Run) segment.Iterator {
 		list = in.With(locations.ByOwner, r.name(term))
 	case query.Language:
 		return withLanguages(in, r.dialects[term])
-	case query.Content:
+	case query.Content, query.Symbol:
 		return segment.Empty
 	default:
 		list = in.With(propertyOf[t.Kind], 0)

@@ -14,6 +14,7 @@ import (
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/index/shard"
+	"github.com/spur-search/spur/internal/search/rank"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -49,15 +50,21 @@ func view(query string) *wire.View { return &wire.View{Query: query, ContentEpoc
 
 func TestAScanFollowsWhatTheCallerCanReadWhereMostIsPrivate(t *testing.T) {
 	member := scan.Run{Reader: access.Reader{Lists: roaring.BitmapOf(2)}}
-	chosen, err := scan.FollowsReaders(t.Context(), newShard(t, "alpha", 2000, 20, 20), view("alpha"), member)
-	require.NoError(t, err)
-	require.True(t, chosen)
+	// walked is the work in the index for every hit, beside so many files of others.
+	walked := func(others int, run scan.Run, hits int) uint64 {
+		resp, err := scan.Search(t.Context(), []scan.Replica{newShard(t, "alpha", others, 20, 20)}, &wire.SearchRequest{View: view("alpha"), Limit: 30}, run)
+		require.NoError(t, err)
+		require.Len(t, resp.Hits, hits)
+		return resp.Work.IndexNs
+	}
+	require.Less(t, walked(8000, member, 20), 2*walked(1000, member, 20))
+	require.Equal(t, walked(8000, scan.Run{}, 0), walked(1000, scan.Run{}, 0))
 }
 
 func TestReadingAheadChangesNoAnswer(t *testing.T) {
 	s, admin := newShard(t, strings.Repeat("filler\n", 3000)+"alpha", 300), scan.Run{Reader: access.Reader{Admin: true}}
 	for _, source := range []string{"alpha", "/alpha 1.5/ OR /alpha 7/", "filler NOT 3"} {
-		req := &wire.SearchRequest{View: view(source), After: []byte{3, 0x40}}
+		req := &wire.SearchRequest{View: view(source), After: []byte{0, byte(scan.RankOf(rank.WordExactly, 0)), 0x40}}
 		want, err := scan.Search(t.Context(), []scan.Replica{s}, req, admin)
 		require.NoError(t, err)
 		require.NotEmpty(t, want.Hits)

@@ -6,8 +6,9 @@ import (
 	"errors"
 	"time"
 
-	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/shard/locations"
+	"github.com/spur-search/spur/internal/search/rank"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -42,13 +43,27 @@ type scan struct {
 	streams []*stream
 	// interrupted is what was charged for the candidate in which the scan was stopped.
 	interrupted time.Duration
+	// waiting holds the shards that have a pass still to begin.
+	waiting []*shardScan
+	// known has the rank of each blob that was read before the last class, since later passes meet it again.
+	// For one that is no hit, that is ranks.
+	known map[blob.ID]Rank
+
+	// few is how many candidates of one source are gathered.
+	few      int
+	gathered []entry // scratch space
 }
 
 func (s *scan) serve(req *wire.SearchRequest) error {
+	// Most of so few would be read for the page anyway.
+	s.few = 16 + 2*min(int(req.Limit), 100)
+	if s.unranked {
+		s.classes = s.classes[len(s.classes)-1:]
+	}
 	reached := s.from
 	for _, s.reading = range s.shards {
-		if s.from.Compare(s.to) < 0 && s.spend(costOfSeek) {
-			s.addShard()
+		if s.from.before(s.to) && s.spend(costOfSeek) {
+			s.withoutBudget(s.addShard)
 		}
 	}
 	if s.err == nil {
@@ -78,7 +93,7 @@ func (s *scan) serve(req *wire.SearchRequest) error {
 
 // fill collects hits until the limit (0 is none), the window's end, or an error. It returns
 // the first key that it hasn't settled.
-func (s *scan) fill(req *wire.SearchRequest) segment.Key {
+func (s *scan) fill(req *wire.SearchRequest) key {
 	settled := beyond
 	for len(s.queue) > 0 {
 		e := s.queue[0]
@@ -86,9 +101,10 @@ func (s *scan) fill(req *wire.SearchRequest) segment.Key {
 			return s.unsettled(e.key, settled)
 		}
 		switch {
-		case e.promoted != nil:
+		case e.expand != nil:
 			heap.Pop(&s.queue)
-			if s.addPromoted(e.promoted); s.err != nil {
+			s.withoutBudget(e.expand)
+			if s.err != nil {
 				return s.unsettled(e.key, settled)
 			}
 			continue
@@ -117,6 +133,14 @@ func (s *scan) fill(req *wire.SearchRequest) segment.Key {
 	return s.to
 }
 
+// withoutBudget does bounded work that would have to be done again if the scan stopped in it.
+func (s *scan) withoutBudget(work func()) {
+	budget := s.budget
+	s.budget = 0
+	work()
+	s.budget = budget
+}
+
 // settle considers a candidate, and reports whether that filled the page. The budget may stop
 // it only once the file itself has cost that much, so that a scan which goes on loses little.
 // One that has gone on already finishes the file.
@@ -133,30 +157,27 @@ func (s *scan) settle(e entry, req *wire.SearchRequest) (full bool) {
 
 // addHit reports whether the page is full. It describes the file now if that may be
 // wanted, while its text and its place in the postings are at hand.
-func (s *scan) addHit(key segment.Key, req *wire.SearchRequest) (full bool) {
+func (s *scan) addHit(at key, req *wire.SearchRequest) (full bool) {
 	hit := &wire.Hit{}
 	if len(s.resp.Hits) < int(req.Inline) {
-		budget := s.budget
-		s.budget = 0
-		hit.File = s.file.describe(nil, req.Detail)
-		s.budget = budget
+		s.withoutBudget(func() { hit.File = s.file.describe(nil, req.Detail) })
 	}
 	if s.err != nil {
 		return false
 	}
-	hit.Key = encodeKey(key)
+	hit.Key = encodeKey(at)
 	if s.resp.Hits = append(s.resp.Hits, hit); len(s.resp.Hits) == int(req.Limit) {
 		s.resp.Covered = hit.Key
 	}
 	return s.resp.Covered != nil
 }
 
-// unsettled returns key, or the one after it if it has been settled by way of another entry.
-func (s *scan) unsettled(key, settled segment.Key) segment.Key {
-	if key == settled {
-		return firstKeyAfter(encodeKey(key))
+// unsettled returns at, or the key after it if it has been settled by way of another entry.
+func (s *scan) unsettled(at, settled key) key {
+	if at == settled {
+		return firstKeyAfter(encodeKey(at))
 	}
-	return key
+	return at
 }
 
 // advanceFirst moves the first entry on. Whatever was queued meanwhile is after it.
@@ -180,46 +201,75 @@ func (s *scan) advance(st *stream) bool {
 // consider reports whether a candidate is a hit at this key. If it may be one at a later key,
 // it is queued for that. No content is read until the blob's best case is this key or better.
 func (s *scan) consider(e entry) bool {
-	f := &s.file
+	id, at := e.key.id, e.key.rank
+	own, known := s.known[id]
+	if known && own != at {
+		return false // It is done with, or is in the queue at its key.
+	}
 	if e.stream != nil {
-		f.start(e.key.ID, e.stream.pass.cursors(), e.stream.at)
+		s.file.start(id, e.stream.pass.cursors(), e.stream.at)
 	} else {
-		f.start(e.key.ID, nil, 0)
+		s.file.resume(id, e.found)
 	}
-	if s.rankedEarlier(e.key.Tier) {
-		return false
+	if known {
+		return true
 	}
-	tier, ok := s.tier(false)
-	if ok && tier <= e.key.Tier {
+	own, ok := at, true
+	if !e.bounded {
+		own, ok = s.lowerBound(at)
+	}
+	if ok && own == at {
 		s.chargeCandidate()
-		tier, ok = s.tier(true)
+		own, ok = s.exactRank()
+		s.remember(id, at, own)
 	}
-	if ok && tier > e.key.Tier {
-		s.enqueue(entry{key: segment.Key{Tier: tier, ID: e.key.ID}})
+	if ok && own > at {
+		s.enqueue(entry{key: key{own, id}, found: e.found})
 	}
-	return ok && tier == e.key.Tier
+	return ok && own == at
 }
 
-// tier returns the tier of the file's key, or if not exact, a lower bound on it.
-// If the file is no hit, ok is false.
-func (s *scan) tier(exact bool) (tier uint8, ok bool) {
-	best := s.file.best(reader, exact, 1)
-	if len(best) == 0 || s.unranked {
-		return 0, len(best) > 0
+func (s *scan) remember(id blob.ID, at, own Rank) {
+	if len(s.waiting) == 0 && (own <= at || own == ranks) {
+		return
 	}
-	if s.view.AccessEpoch != s.view.ContentEpoch {
-		if best = s.file.best(ranker, exact, 1); len(best) == 0 {
-			return 0, false // The work was stopped.
-		}
+	if s.known == nil {
+		s.known = map[blob.ID]Rank{}
 	}
-	return best[0].Tier(), true
+	s.known[id] = own
 }
 
-// rankedEarlier spares a late page the reading of files that earlier pages held: it reports
-// whether the file's key, if it has one, is surely in a better tier.
-func (s *scan) rankedEarlier(tier uint8) bool {
-	_, worst, ok := s.file.spans.TierRange()
-	return !ok || worst < tier
+// lowerBound returns the best rank from least on that the file may have. It reads no content.
+func (s *scan) lowerBound(least Rank) (bound Rank, ok bool) {
+	f := &s.file
+	tier, ok := f.hitTier(false)
+	if ok && len(s.classes) > 1 && f.probe() {
+		tier, ok = f.hitTier(false)
+	}
+	if !ok || s.unranked {
+		return least, ok
+	}
+	// This spares a late page the reading of files that earlier pages held.
+	first := least.class()
+	if f.spans.Tiers().Worst() < least.tier() {
+		first++
+	}
+	if first > rank.Other {
+		return 0, false
+	}
+	return max(least, f.rankFrom(first, tier, false)), s.err == nil
+}
+
+// exactRank returns the file's rank, or ranks if it is no hit.
+func (s *scan) exactRank() (own Rank, ok bool) {
+	tier, ok := s.file.hitTier(true)
+	switch {
+	case !ok:
+		return ranks, false
+	case s.unranked:
+		return 0, true
+	}
+	return s.file.rankFrom(0, tier, true), s.err == nil
 }
 
 func (s *scan) countOversized() {

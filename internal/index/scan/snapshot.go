@@ -38,22 +38,22 @@ type Holder interface {
 	// Answers reports whether the snapshot is right for a content epoch and an access epoch.
 	// The access table's horizon moves on, so a reader asks again after reading.
 	Answers(content, access uint64) bool
-	// Find returns where a blob's content is: an index into Contents, and a doc. The blob's best tier is a hint.
-	Find(id blob.ID, tier uint8) (index int, doc uint32, ok bool)
+	// Find returns where a blob's content is: an index into Contents, and a doc.
+	Find(id blob.ID) (index int, doc uint32, ok bool)
 	Release()
 }
 
 // Content is a segment as one snapshot sees it. A blob may be in several.
 //
-// For at least one copy of each blob, the doc's tier in the segment, or one that Promoted
-// gives it, is a lower bound on the tier of its key in any search.
+// For each location of a blob there is a copy that has its definitions in the location's language, if
+// it has any, and whose shelf, or a tier that Promoted gives it, is a lower bound on the location's tier.
 type Content struct {
 	*segment.Segment
 	Promoted Promotions
 }
 
 // Promotions lists, for each tier, the docs that have gained a location of that tier
-// since their segment gave them a worse one. It is nil if there are none.
+// since their segment put them on a worse shelf. It is nil if there are none.
 type Promotions map[uint8]locations.List
 
 // Count returns how many there are in all.

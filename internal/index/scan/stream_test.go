@@ -5,15 +5,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/spur-search/spur/internal/index/segment"
-	"github.com/spur-search/spur/internal/index/shard/locations"
 )
 
 func FuzzKeyBounds(f *testing.F) {
 	f.Add([]byte{0})
-	f.Add(append([]byte{3}, bytes.Repeat([]byte{0xff}, 20)...))
-	f.Add(append([]byte{locations.Tiers - 1}, bytes.Repeat([]byte{0xff}, 25)...))
+	f.Add(append([]byte{0, 0xff}, bytes.Repeat([]byte{0xff}, 20)...))
+	f.Add(append(encodeKey(key{rank: ranks - 1})[:2], bytes.Repeat([]byte{0xff}, 25)...))
 	f.Add([]byte{0xff, 1})
 	f.Fuzz(func(t *testing.T, bound []byte) {
 		if len(bound) == 0 {
@@ -21,7 +18,7 @@ func FuzzKeyBounds(f *testing.F) {
 		}
 		next := firstKeyAfter(bound)
 		require.True(t, next == beyond || bytes.Compare(encodeKey(next), bound) > 0)
-		require.True(t, next == segment.Key{} || bytes.Compare(lastKeyBefore(next), bound) <= 0)
+		require.True(t, next == key{} || bytes.Compare(lastKeyBefore(next), bound) <= 0)
 		require.Equal(t, next, firstKeyAfter(lastKeyBefore(next)))
 	})
 }

@@ -49,7 +49,7 @@ var corpusDocs = sync.OnceValues(func() (docs []Doc, err error) {
 		}
 		raw, err := os.ReadFile(path)
 		id, _ := blob.Hash(raw)
-		docs = append(docs, Doc{Info{Key: Key{ID: id}, RawSize: uint32(len(raw))}, text.Decode(raw).Bytes})
+		docs = append(docs, Doc{Info: Info{Key: Key{ID: id}, RawSize: uint32(len(raw))}, Text: text.Decode(raw).Bytes})
 		return err
 	})
 	sortDocs(docs)
@@ -205,7 +205,7 @@ func generateSegment(b *testing.B, path disk.Path) {
 			docs := make([]Doc, len(part))
 			for j, recipe := range part {
 				raw := host.Append(nil, recipe)
-				docs[j] = Doc{Info{RawSize: uint32(len(raw))}, text.Decode(raw).Bytes}
+				docs[j] = Doc{Info: Info{RawSize: uint32(len(raw))}, Text: text.Decode(raw).Bytes}
 				docs[j].ID, _ = blob.Hash(fmt.Append(nil, i, j))
 			}
 			sortDocs(docs)

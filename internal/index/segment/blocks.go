@@ -80,7 +80,8 @@ func (f filter) byteAt(i uint64) byte {
 type record struct {
 	firstLine uint32
 	size      int
-	body      []byte
+	// definitions is as appendDefinitions writes it.
+	definitions, body []byte
 }
 
 // recordExtent is like extent for one block, without its filter.
@@ -101,10 +102,14 @@ func (s *Segment) recordExtent(block uint32) (from, to uint64) {
 func (s *Segment) parseRecord(block uint32, stored []byte) record {
 	firstLine, rest := s.uvarint(stored[4:])
 	size, body := s.uvarint(rest)
-	if firstLine > math.MaxUint32 || size > uint64(len(body))*codec.MaxRatio {
+	var definitions uint64
+	if !s.outdated {
+		definitions, body = s.uvarint(body)
+	}
+	if firstLine > math.MaxUint32 || definitions > uint64(len(body)) || size > uint64(len(body))*codec.MaxRatio {
 		s.fail("block %d has a bad header", block)
 	}
-	return record{uint32(firstLine), int(size), body}
+	return record{uint32(firstLine), int(size), body[:definitions], body[definitions:]}
 }
 
 func (s *Segment) uvarint(data []byte) (uint64, []byte) {
@@ -128,12 +133,27 @@ func (s *Segment) FirstLine(block uint32) uint32 {
 // AppendBlock appends a block's lines, each with its newline if it has one.
 // It may write anywhere in dst's spare capacity.
 func (s *Segment) AppendBlock(dst []byte, block uint32) []byte {
+	return s.AppendDefining(dst, block, nil)
+}
+
+// AppendDefining is AppendBlock that also appends the block's definitions to a list, unless that is nil.
+// Their offsets are in the result.
+func (s *Segment) AppendDefining(dst []byte, block uint32, definitions *[]Definition) []byte {
 	from, to := s.recordExtent(block)
 	var r record
 	if s.file == nil {
 		r = s.parseRecord(block, s.view(from, to-from))
 	} else {
-		dst, r = s.readRecord(dst, block, from, to)
+		dst = slices.Grow(dst, int(to-from))
+		stored := dst[len(dst):][:to-from]
+		s.fill(stored, from, to)
+		r = s.parseRecord(block, stored)
+	}
+	if definitions != nil {
+		*definitions = s.decodeDefinitions(*definitions, r, len(dst))
+	}
+	if s.file != nil {
+		dst, r.body = moveAside(dst, r)
 	}
 	if s.small() {
 		return append(dst, r.body...)
@@ -145,20 +165,20 @@ func (s *Segment) AppendBlock(dst []byte, block uint32) []byte {
 	return dst
 }
 
-// readRecord reads a record into dst's spare capacity, and leaves its body past the place where its text will go.
-func (s *Segment) readRecord(dst []byte, block uint32, from, to uint64) ([]byte, record) {
-	dst = slices.Grow(dst, int(to-from))
-	stored := dst[len(dst):][:to-from]
-	s.fill(stored, from, to)
-	r := s.parseRecord(block, stored)
+// moveAside takes a record in dst's spare capacity, and copies its body past the place where its text will go.
+func moveAside(dst []byte, r record) (grown, body []byte) {
 	room := r.size + codec.Slack
 	dst = slices.Grow(dst, room+len(r.body)+codec.Slack)
-	r.body = append(dst[len(dst) : len(dst)+room][room:], r.body...)
-	return dst, r
+	return dst, append(dst[len(dst) : len(dst)+room][room:], r.body...)
 }
 
 // AppendText appends a doc's whole text. It may write anywhere in dst's spare capacity.
 func (s *Segment) AppendText(dst []byte, doc uint32) []byte {
+	return s.AppendDefiningText(dst, doc, nil)
+}
+
+// AppendDefiningText is AppendDefining for a doc's whole text.
+func (s *Segment) AppendDefiningText(dst []byte, doc uint32, definitions *[]Definition) []byte {
 	first, end := s.Blocks(doc)
 	if first == end {
 		return dst
@@ -168,7 +188,7 @@ func (s *Segment) AppendText(dst []byte, doc uint32) []byte {
 	}
 	dst = slices.Grow(dst, int(end-first)*blockSize)
 	for block := first; block < end; block++ {
-		dst = s.AppendBlock(dst, block)
+		dst = s.AppendDefining(dst, block, definitions)
 	}
 	return dst
 }

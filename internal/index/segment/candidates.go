@@ -50,7 +50,7 @@ func (c *Candidates) Seek(doc uint32) uint32 {
 // Has says whether doc is a candidate, and if so moves to it. Unlike Seek it doesn't
 // look beyond doc. The two may be mixed, if their arguments never decrease.
 func (c *Candidates) Has(doc uint32) bool {
-	found := has(c.Iterator, doc)
+	found := Has(c.Iterator, doc)
 	if found && doc != c.doc {
 		c.doc, c.blocks = doc, c.blocks[:0]
 	}
@@ -146,7 +146,7 @@ func (b *blockScan) Seek(doc uint32) uint32 {
 	return found
 }
 
-func (b *blockScan) has(doc uint32) bool {
+func (b *blockScan) Has(doc uint32) bool {
 	if uint64(doc) >= b.past && doc < b.segment.docs {
 		if block, _ := b.nextBlock(b.segment.Blocks(doc)); block != End {
 			b.past = uint64(doc) + 1
@@ -159,6 +159,10 @@ func (b *blockScan) has(doc uint32) bool {
 func (b *blockScan) nextBlock(from, end uint32) (uint32, blockEntry) {
 	for from < end {
 		if from >= b.done {
+			from = b.set.skip(from)
+			if from >= end {
+				break
+			}
 			b.evaluate(from)
 		}
 		block, ok := b.window.Next(from)

@@ -18,8 +18,6 @@ const (
 	listsPerBucket                 = 8
 )
 
-func bucketCount(shift uint32) uint32 { return grams.Slots >> shift }
-
 // listPlace says where a slot's list is.
 type listPlace struct {
 	slot, count uint32
@@ -29,12 +27,13 @@ type listPlace struct {
 // appendDirectory encodes the directory and then its buckets, and describes them in f.
 func appendDirectory(dst []byte, lists []listPlace, f *footer) []byte {
 	shift := uint32(minBucketShift)
-	for shift < maxBucketShift && int(bucketCount(shift))*listsPerBucket > 2*len(lists) {
+	for shift < maxBucketShift && (grams.Slots>>shift)*listsPerBucket > 2*len(lists) {
 		shift++
 	}
+	f.bucketShift = shift
 	start := len(dst)
-	buckets := le.AppendUint32(make([]byte, 0, 4*bucketCount(shift)+4), 0)
-	for bucket := range bucketCount(shift) {
+	buckets := le.AppendUint32(make([]byte, 0, 4*f.bucketCount()+4), 0)
+	for bucket := range f.bucketCount() {
 		for first := true; len(lists) > 0 && lists[0].slot>>shift == bucket; first, lists = false, lists[1:] {
 			if first {
 				dst = binary.AppendUvarint(dst, lists[0].at)
@@ -43,7 +42,7 @@ func appendDirectory(dst []byte, lists []listPlace, f *footer) []byte {
 		}
 		buckets = le.AppendUint32(buckets, uint32(len(dst)-start))
 	}
-	f.bucketShift, f.directoryBytes = shift, uint64(len(dst)-start)
+	f.directoryBytes = uint64(len(dst) - start)
 	return append(dst, buckets...)
 }
 

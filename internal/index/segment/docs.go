@@ -2,6 +2,7 @@ package segment
 
 import (
 	"encoding/binary"
+	"iter"
 	"math"
 	"math/bits"
 	"sort"
@@ -25,6 +26,7 @@ func rowKey(row *[docSize]byte) Key { return Key{Tier: row[0], ID: blob.ID(row[1
 func appendDocRow(dst []byte, info Info, firstBlock uint32) []byte {
 	row := [docSize]byte{0: info.Tier, docFlags: byte(info.Flags)}
 	copy(row[1:], info.ID[:])
+	le.PutUint16(row[docGrammars:], uint16(info.Grammars))
 	le.PutUint32(row[docRawSize:], info.RawSize)
 	le.PutUint32(row[docFirstBlock:], firstBlock)
 	return append(dst, row[:]...)
@@ -36,7 +38,7 @@ func (s *Segment) Key(doc uint32) Key { return rowKey(s.docRow(doc)) }
 // Info returns all of a doc but its text.
 func (s *Segment) Info(doc uint32) Info {
 	row := s.docRow(doc)
-	return Info{Key: rowKey(row), Flags: Flags(row[docFlags]), RawSize: le.Uint32(row[docRawSize:])}
+	return Info{Key: rowKey(row), Flags: Flags(row[docFlags]), RawSize: le.Uint32(row[docRawSize:]), Grammars: Grammars(le.Uint16(row[docGrammars:]))}
 }
 
 // Blocks returns the range of a doc's blocks. An empty text has none.
@@ -55,6 +57,24 @@ func (s *Segment) firstBlock(doc uint32) uint32 {
 	return le.Uint32(s.docRow(doc)[docFirstBlock:])
 }
 
+// Tiers yields each tier in use, in order.
+func (s *Segment) Tiers() iter.Seq[Tier] {
+	return func(yield func(Tier) bool) {
+		for i := range s.tiers {
+			first, end := s.tier(i)
+			if !yield(Tier{s.docRow(first)[0], first, end}) {
+				return
+			}
+		}
+	}
+}
+
+// Tier is the docs in [First, End), whose keys have this Number.
+type Tier struct {
+	Number     uint8
+	First, End uint32
+}
+
 // tier returns the range of docs in the i-th tier in use.
 func (s *Segment) tier(i uint32) (first, end uint32) {
 	start := func(i uint32) uint32 {
@@ -66,23 +86,12 @@ func (s *Segment) tier(i uint32) (first, end uint32) {
 	return start(i), start(i + 1)
 }
 
-// Find returns the doc that has an id. If several tiers have it, that is the lowest tier's.
-func (s *Segment) Find(id blob.ID) (doc uint32, ok bool) {
-	for i := range s.tiers {
-		first, end := s.tier(i)
-		if doc := s.seekID(first, end, id); doc < end && s.Key(doc).ID == id {
-			return doc, true
-		}
-	}
-	return 0, false
-}
-
 // SeekKey returns the first doc whose key is not less than key, or Len.
 func (s *Segment) SeekKey(key Key) uint32 {
 	for i := range s.tiers {
 		first, end := s.tier(i)
 		if tier := s.docRow(first)[0]; tier == key.Tier {
-			return s.seekID(first, end, key.ID)
+			return s.SeekID(first, end, key.ID)
 		} else if tier > key.Tier {
 			return first
 		}
@@ -90,8 +99,8 @@ func (s *Segment) SeekKey(key Key) uint32 {
 	return s.docs
 }
 
-// seekID returns the first doc in a range of one tier whose id is not less than id.
-func (s *Segment) seekID(first, end uint32, id blob.ID) uint32 {
+// SeekID returns the first doc in a range of one tier whose id is not less than id.
+func (s *Segment) SeekID(first, end uint32, id blob.ID) uint32 {
 	want := binary.BigEndian.Uint64(id[:])
 	low, high := uint64(0), uint64(math.MaxUint64) // Those of the range lie between these.
 	for guesses := 0; guesses < maxGuesses && first < end; guesses++ {

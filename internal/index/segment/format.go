@@ -4,12 +4,13 @@ import (
 	"fmt"
 
 	"github.com/spur-search/spur/internal/index/disk"
+	"github.com/spur-search/spur/internal/index/segment/grams"
 )
 
 // The byte layout. docs/formats/segment.md describes it in full.
 //
-//	records    each block's text, after its filter if it has one
-//	docs       docSize each: tier, id, flags, raw size, first block
+//	records    each block's definitions and text, after its filter if it has one
+//	docs       docSize each: tier, id, flags, grammars, raw size, first block
 //	blocks     8 bytes each: the record's offset, whether it has a filter, the doc
 //	tiers      4 bytes each: the first doc of each tier in use
 //	lists      postings, in slot order; or a small segment's rows
@@ -18,12 +19,12 @@ import (
 //	checksums  4 bytes for each page of all the above
 //	footer
 const (
-	version    = 1
+	version    = 2
 	magic      = "spurseg\n"
 	footerSize = 72
 
-	docSize                             = 32
-	docFlags, docRawSize, docFirstBlock = 21, 24, 28
+	docSize                                          = 32
+	docFlags, docGrammars, docRawSize, docFirstBlock = 21, 22, 24, 28
 
 	// A block's entry has room for a 64 GB segment of 134 M docs.
 	offsetBits = 36
@@ -48,6 +49,16 @@ type footer struct {
 	bucketShift                            uint32
 	recordBytes, listBytes, directoryBytes uint64
 	rawBytes, textBytes                    uint64
+	// outdated marks version 1, which has no words or definitions.
+	outdated bool
+}
+
+// bucketCount returns the number of buckets in the directory.
+func (f *footer) bucketCount() uint32 {
+	if f.outdated {
+		return grams.TextSlots >> f.bucketShift
+	}
+	return grams.Slots >> f.bucketShift
 }
 
 func (f *footer) small() bool { return f.bucketShift == 0 }
@@ -78,9 +89,11 @@ func (s *Segment) parseFooter(raw []byte, size uint64) error {
 	if string(raw[:len(magic)]) != magic || disk.Checksum(raw[:footerSize-4]) != le.Uint32(raw[footerSize-4:]) {
 		return s.path.Damaged("bad footer")
 	}
-	if found := le.Uint32(raw[len(magic):]); found != version {
-		return fmt.Errorf("%s is a segment of version %d, and this program reads version %d", s.path.Name, found, version)
+	found := le.Uint32(raw[len(magic):])
+	if found < 1 || found > version {
+		return fmt.Errorf("%s is a segment of version %d, and this program reads versions 1 to %d", s.path.Name, found, version)
 	}
+	s.outdated = found < version
 	raw = raw[len(magic)+4:]
 	counts, sizes := s.fields()
 	for _, count := range counts {
@@ -97,7 +110,7 @@ func (s *Segment) parseFooter(raw []byte, size uint64) error {
 	s.bucketsAt = s.directoryAt + s.directoryBytes
 	s.sums = s.bucketsAt
 	if !s.small() {
-		s.sums += (uint64(bucketCount(s.bucketShift)) + 1) * 4
+		s.sums += (uint64(s.bucketCount()) + 1) * 4
 	}
 	if max(s.recordBytes, s.listBytes, s.directoryBytes) > size || s.sums+uint64(disk.PagesIn(int64(s.sums)))*4+footerSize != size {
 		return s.path.Damaged("the footer doesn't describe %d bytes", size)

@@ -24,19 +24,20 @@ func goldenDocs() []Doc {
 		fmt.Fprintf(&program, "func Handler%d() error { return nil }\n", i*i)
 	}
 	return []Doc{
-		{Info{Key{0, blob.ID{1}}, 0, 0}, nil},
-		{Info{Key{0, blob.ID{2}}, Lossy, 30}, []byte("\u212aelvin \ufffd привет\nno final newline")},
-		{Info{Key{7, blob.ID{0, 1}}, Binary, 1234}, nil},
-		{Info{Key{7, blob.ID{3}}, 0, 25_000}, []byte(program.String())},
-		{Info{Key{7, blob.ID{4}}, 0, 6000}, []byte("short\n" + strings.Repeat("var minified=1;", 400) + "needle\n")},
+		{Info: Info{Key: Key{0, blob.ID{1}}, Flags: 0, RawSize: 0}, Text: nil},
+		{Info: Info{Key: Key{0, blob.ID{2}}, Flags: Lossy, RawSize: 30}, Text: []byte("\u212aelvin \ufffd привет\nno final newline")},
+		{Info: Info{Key: Key{7, blob.ID{0, 1}}, Flags: Binary, RawSize: 1234}, Text: nil},
+		{Info: Info{Key: Key{7, blob.ID{3}}, Flags: 0, RawSize: 25_000}, Text: []byte(program.String())},
+		{Info: Info{Key: Key{7, blob.ID{4}}, Flags: 0, RawSize: 6000}, Text: []byte("short\n" + strings.Repeat("var minified=1;", 400) + "needle\n")},
 	}
 }
 
 // A failure here means that stored segments would be misread: see docs/formats/segment.md.
 func TestStoredSegmentsStillRead(t *testing.T) {
 	docs := goldenDocs()
+	defineSome(docs)
 	for name, fresh := range map[string]*Segment{"small": build(t, docs), "indexed": write(t, docs)} {
-		path := "testdata/v1-" + name + ".segment"
+		path := "testdata/v2-" + name + ".segment"
 		if *update {
 			require.NoError(t, os.WriteFile(path, bytesOf(t, fresh), 0o644))
 		}
@@ -45,22 +46,26 @@ func TestStoredSegmentsStillRead(t *testing.T) {
 		requireDocs(t, s, docs)
 		requireCover(t, rand.New(rand.NewPCG(1, 0)), s, docs, 200)
 		require.Contains(t, offered(s, literal("KELVIN"), false), uint32(0))
+		require.False(t, s.Outdated())
 		require.Equal(t, bytesOf(t, fresh), bytesOf(t, s), "the writer's output changed")
 		s.Release()
 	}
 }
 
 // The first small segments had no rows, and a filter on every block.
-func TestASmallSegmentWithoutRowsStillReadsAndMerges(t *testing.T) {
+func TestSegmentsOfVersion1StillRead(t *testing.T) {
 	docs := goldenDocs()
-	s, err := Open(disk.Local().Path("testdata/v1-small-filters.segment"))
-	require.NoError(t, err)
-	defer s.Release()
-	requireDocs(t, s, docs)
-	requireCover(t, rand.New(rand.NewPCG(1, 0)), s, docs, 200)
-	merged, err := copyAll(s, docs)
-	require.NoError(t, err)
-	require.Equal(t, build(t, docs).data, merged.data)
+	for _, name := range []string{"small", "small-filters", "indexed"} {
+		s, err := Open(disk.Local().Path("testdata/v1-" + name + ".segment"))
+		require.NoError(t, err)
+		require.True(t, s.Outdated())
+		requireDocs(t, s, docs)
+		requireCover(t, rand.New(rand.NewPCG(1, 0)), s, docs, 200)
+		require.Contains(t, offered(s, literal("KELVIN"), false), uint32(0))
+		_, err = copyAll(s, docs)
+		require.ErrorContains(t, err, "indexed again")
+		s.Release()
+	}
 }
 
 // The stored segments use only a little of each table.

@@ -48,11 +48,17 @@ func (x *indexer) release() {
 	indexers.Put(x)
 }
 
-// add posts a block, which must be later than the last, under the slots of its folded text.
-func (x *indexer) add(block uint32, folded []byte) {
+// add posts a block, which must be later than the last, under the grams of its folded text
+// and the slots of its words and definitions. It overwrites those.
+func (x *indexer) add(block uint32, folded []byte, names []uint32) {
 	posting := uint32(len(x.blocks)) * binSlots
 	x.blocks = append(x.blocks, block)
-	for _, slot := range x.extractor.Slots(folded) {
+	x.post(posting, x.extractor.Slots(folded))
+	x.post(posting, x.extractor.Distinct(names))
+}
+
+func (x *indexer) post(posting uint32, slots []uint32) {
+	for _, slot := range slots {
 		bin := &x.bins[slot/binSlots%binCount]
 		if len(*bin) == cap(*bin) && len(x.blocks) <= keptBlocks {
 			*bin = slices.Grow(*bin, len(*bin)) // Growing by append's quarters took a twentieth of indexing.
@@ -61,7 +67,7 @@ func (x *indexer) add(block uint32, folded []byte) {
 	}
 }
 
-// list returns a slot's blocks in increasing order. Ask for every slot in turn.
+// list returns a slot's blocks in increasing order. Ask for every slot of a bin in turn.
 func (x *indexer) list(slot uint32) []uint32 {
 	i := slot % binSlots
 	if i == 0 {

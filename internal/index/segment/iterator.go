@@ -36,11 +36,12 @@ func Or(kids ...Iterator) Iterator {
 }
 
 // prober is an Iterator that can tell about one doc without looking for the next.
-type prober interface{ has(doc uint32) bool }
+type prober interface{ Has(doc uint32) bool }
 
-func has(it Iterator, doc uint32) bool {
+// Has reports whether an iterator yields a doc. Its argument must never decrease, as for Seek.
+func Has(it Iterator, doc uint32) bool {
 	if p, ok := it.(prober); ok {
-		return p.has(doc)
+		return p.Has(doc)
 	}
 	return it.Seek(doc) == doc
 }
@@ -71,11 +72,11 @@ func (a *and) Seek(doc uint32) uint32 {
 	return doc
 }
 
-func (a *and) has(doc uint32) bool {
+func (a *and) Has(doc uint32) bool {
 	if doc < a.past {
 		return doc == a.past-1
 	}
-	return !slices.ContainsFunc(a.kids, func(kid Iterator) bool { return !has(kid, doc) })
+	return !slices.ContainsFunc(a.kids, func(kid Iterator) bool { return !Has(kid, doc) })
 }
 
 type or struct {
@@ -102,8 +103,8 @@ func (o *or) Seek(doc uint32) uint32 {
 	return least
 }
 
-func (o *or) has(doc uint32) bool {
-	return slices.ContainsFunc(o.kids, func(kid Iterator) bool { return has(kid, doc) })
+func (o *or) Has(doc uint32) bool {
+	return slices.ContainsFunc(o.kids, func(kid Iterator) bool { return Has(kid, doc) })
 }
 
 // below yields every number under itself.

@@ -62,7 +62,7 @@ func TestAndOrAgreeWithSets(t *testing.T) {
 			it, members := randomIterator(t, r, r.IntN(100), 4)
 			for doc := uint32(0); int(doc) < len(members)+3; doc += r.Uint32N(4) {
 				if want := firstTrue(members, doc); r.IntN(2) == 0 {
-					require.Equal(t, want == doc, has(it, doc))
+					require.Equal(t, want == doc, Has(it, doc))
 				} else {
 					require.Equal(t, want, it.Seek(doc))
 				}

@@ -26,8 +26,9 @@ type Flags uint8
 
 // The flags.
 const (
-	Binary Flags = 1 << iota // the content is not text, and isn't stored
-	Lossy                    // invalid bytes were replaced
+	Binary  Flags = 1 << iota // the content is not text, and isn't stored
+	Lossy                     // invalid bytes were replaced
+	NoWords                   // its words aren't indexed
 )
 
 // Info is all of a doc but its text.
@@ -35,10 +36,14 @@ type Info struct {
 	Key
 	Flags   Flags
 	RawSize uint32 // bytes before decoding
+	// Grammars are those whose definitions the doc has.
+	Grammars Grammars
 }
 
 // Doc is one blob, as given to Build or Writer.Add.
 type Doc struct {
 	Info
 	Text []byte
+	// Definitions are in order of Start, and none spans a line.
+	Definitions []Definition
 }

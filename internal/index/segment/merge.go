@@ -6,8 +6,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/spur-search/spur/internal/cluster/sched"
 	"github.com/spur-search/spur/internal/index/disk"
-	"github.com/spur-search/spur/internal/index/pace"
 	"github.com/spur-search/spur/internal/index/segment/grams"
 	"github.com/spur-search/spur/internal/index/segment/postings"
 )
@@ -33,6 +33,9 @@ func Merge(ctx context.Context, path disk.Path, inputs []*Segment, order []Sourc
 	small, text, size := true, uint64(0), 0
 	sources := make([]*listSource, len(inputs))
 	for i, s := range inputs {
+		if s.outdated {
+			return nil, fmt.Errorf("%s must be indexed again before it is merged", s.path.Name)
+		}
 		small, text, size = small && s.small(), text+s.textBytes, size+int(s.Size())
 		sources[i] = &listSource{from: s.forScan(), renumber: slices.Repeat([]uint32{dropped}, int(s.blocks))}
 	}
@@ -71,7 +74,7 @@ func (w *Writer) reserve(inputs []*Segment) {
 }
 
 func (w *Writer) copyDoc(ctx context.Context, source *listSource, next Source) error {
-	if err := pace.Pause(ctx); err != nil {
+	if err := sched.Pause(ctx); err != nil {
 		return err
 	}
 	from := source.from
@@ -94,7 +97,8 @@ func (w *Writer) copyDoc(ctx context.Context, source *listSource, next Source) e
 		}
 		r := from.parseRecord(block, record)
 		if from.small() {
-			w.addBlock(r.body, int(r.firstLine))
+			source.definitions = from.decodeDefinitions(source.definitions[:0], r, 0)
+			w.addBlock(r.body, int(r.firstLine), source.definitions, 0)
 		} else {
 			w.startBlock(from.blockEntry(block)&hasFilter, r.size)
 			w.out.write(stored)
@@ -110,11 +114,13 @@ type listSource struct {
 	// The next list. After the last, its slot is grams.Slots.
 	bucketReader
 	nextBucket uint32
+
+	definitions []Definition // scratch space
 }
 
 func (l *listSource) advance() {
 	for !l.next(l.from) {
-		if l.nextBucket == bucketCount(l.from.bucketShift) {
+		if l.nextBucket == l.from.bucketCount() {
 			l.slot = grams.Slots
 			return
 		}

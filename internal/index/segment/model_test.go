@@ -167,6 +167,9 @@ func requireDocs(t *testing.T, s *Segment, docs []Doc) {
 		require.True(t, ok)
 		require.Equal(t, n, found)
 		require.Equal(t, "x"+string(doc.Text), string(s.AppendText([]byte("x"), n)))
+		var definitions []Definition
+		s.AppendDefiningText(nil, n, &definitions)
+		require.Equal(t, doc.Definitions, definitions)
 		line := 1
 		for block, end := s.Blocks(n); block < end; block++ {
 			text := s.AppendBlock(nil, block)

@@ -26,6 +26,8 @@ type clause struct {
 	op      planner.Op
 	literal grams.Literal
 	kids    []*clause
+	// required means that no other list may stand in for the literal's, however rare it is.
+	required bool
 }
 
 // Compile prepares a plan. Multiline says that its literals may be on different lines.
@@ -125,6 +127,8 @@ type blockSet interface {
 	intersect(w *postings.Window)
 	// most bounds the number of blocks in the set.
 	most() int
+	// skip returns a block from from on, before which the set has none. From lies after the last window.
+	skip(from uint32) uint32
 }
 
 // listSet is one slot's blocks. Its list is opened on first use, since rarer ones often rule out everything.
@@ -136,12 +140,15 @@ type listSet struct {
 
 func (l *listSet) most() int { return int(l.place.count) }
 
-func (l *listSet) intersect(w *postings.Window) {
+func (l *listSet) intersect(w *postings.Window) { l.open().Intersect(w) }
+func (l *listSet) skip(from uint32) uint32      { return l.open().Skip(from) }
+
+func (l *listSet) open() *postings.List {
 	if l.list == nil {
 		l.list = new(postings.List)
 		l.segment.openList(l.list, l.place)
 	}
-	l.list.Intersect(w)
+	return l.list
 }
 
 // rowSet is the blocks of a small segment whose signatures admit a literal.
@@ -151,6 +158,8 @@ type rowSet struct {
 }
 
 func (r *rowSet) most() int { return int(r.segment.blocks) }
+
+func (r *rowSet) skip(from uint32) uint32 { return from }
 
 func (r *rowSet) intersect(w *postings.Window) { r.segment.narrowLiteral(r.literal, w) }
 
@@ -162,6 +171,13 @@ func (a allOf) most() int {
 		return maxBlocks
 	}
 	return a[0].most()
+}
+
+func (a allOf) skip(from uint32) uint32 {
+	if len(a) == 0 {
+		return from
+	}
+	return a[0].skip(from)
 }
 
 func (a allOf) intersect(w *postings.Window) {
@@ -185,6 +201,14 @@ func (a *anyOf) most() (n int) {
 	return n
 }
 
+func (a *anyOf) skip(from uint32) uint32 {
+	first := uint32(End)
+	for i := 0; i < len(a.parts) && first > from; i++ {
+		first = min(first, a.parts[i].skip(from))
+	}
+	return first
+}
+
 func (a *anyOf) intersect(w *postings.Window) {
 	a.missing.Copy(w)
 	for _, part := range a.parts {
@@ -200,7 +224,7 @@ func (a *anyOf) intersect(w *postings.Window) {
 // binder gathers the parts of one conjunction.
 type binder struct {
 	places []listPlace
-	others allOf // unions, and a small segment's rows
+	others allOf // unions, required lists, and a small segment's rows
 }
 
 // bind finds a clause's lists. It returns false if no block can satisfy it.
@@ -231,7 +255,14 @@ func (s *Segment) gather(b binder, c *clause) (_ binder, ok bool) {
 			b.others = append(b.others, &rowSet{s, &c.literal})
 			break
 		}
+		before := len(b.places)
 		b.places, ok = s.findLists(b.places, c.literal.Slots)
+		if c.required {
+			for _, place := range b.places[before:] {
+				b.others = append(b.others, &listSet{segment: s, place: place})
+			}
+			b.places = b.places[:before]
+		}
 		return b, ok
 	case planner.And:
 		for _, kid := range c.kids {

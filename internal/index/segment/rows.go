@@ -29,11 +29,12 @@ func staysSmall(path disk.Path, text uint64, docs int) bool {
 	return size <= SmallText || path == disk.InMemory && size <= BufferedText
 }
 
-func (w *Writer) sign(block uint32, folded []byte) {
+func (w *Writer) sign(block uint32, folded []byte, slots []uint32) {
 	if block%8 == 0 {
 		w.signatures = append(w.signatures, new(grams.Signatures))
 	}
 	w.signatures[block/8].Add(block%8, folded)
+	w.signatures[block/8].AddSlots(block%8, slots)
 }
 
 // writeRows halves the signatures, by laying one half on the other, until they are no larger than the text.

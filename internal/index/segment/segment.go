@@ -14,6 +14,7 @@ package segment
 
 import (
 	"errors"
+	"sync"
 	"sync/atomic"
 
 	"github.com/spur-search/spur/internal/index/disk"
@@ -38,6 +39,9 @@ type stored struct {
 
 	// The parts that are always in memory. rows is a small segment's.
 	docTable, blockTable, tierTable, rows, directory, buckets []byte
+
+	ids      idTable
+	idsBuilt sync.Once
 
 	loaded     []*disk.Memory
 	references atomic.Int64
@@ -71,6 +75,10 @@ func (s *Segment) TextBytes() int64 { return int64(s.textBytes) }
 
 // Indexed reports whether the segment has postings and compressed text, or is still small.
 func (s *Segment) Indexed() bool { return !s.small() }
+
+// Outdated reports whether an earlier release wrote the segment. Its text can be read and searched,
+// but it has no words or definitions, and can't be merged.
+func (s *Segment) Outdated() bool { return s.outdated }
 
 // Checksums describes the segment's file, or the one that WriteFile would make.
 func (s *Segment) Checksums() *disk.Checksums { return s.checksums }

@@ -73,7 +73,7 @@ func TestMergeEqualsBuildingAfresh(t *testing.T) {
 }
 
 func TestMergeRefusesABadOrderAndLeavesNoFile(t *testing.T) {
-	docs := []Doc{{Info{Key: Key{ID: blob.ID{1}}}, []byte("one\n")}, {Info{Key: Key{ID: blob.ID{2}}}, []byte("two\n")}}
+	docs := []Doc{{Info: Info{Key: Key{ID: blob.ID{1}}}, Text: []byte("one\n")}, {Info: Info{Key: Key{ID: blob.ID{2}}}, Text: []byte("two\n")}}
 	inputs, path := []*Segment{write(t, docs)}, tempPath(t)
 	for want, order := range map[string][]Source{
 		"out of order":        {{Doc: 1}, {Doc: 0}},
@@ -190,7 +190,7 @@ func TestSixgramsTellFrequentTrigramsApart(t *testing.T) {
 	for i := range len(phrase) - 2 {
 		scattered = append(scattered, phrase[i:i+3]+"\n"...)
 	}
-	s := write(t, []Doc{{Info{Key: Key{Tier: 1}}, scattered}, {Info{Key: Key{Tier: 2}}, []byte(phrase)}})
+	s := write(t, []Doc{{Info: Info{Key: Key{Tier: 1}}, Text: scattered}, {Info: Info{Key: Key{Tier: 2}}, Text: []byte(phrase)}})
 	require.Equal(t, []uint32{1}, offered(s, literal(phrase), false))
 }
 

@@ -7,8 +7,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/spur-search/spur/internal/cluster/sched"
 	"github.com/spur-search/spur/internal/index/disk"
-	"github.com/spur-search/spur/internal/index/pace"
 	"github.com/spur-search/spur/internal/index/segment/grams"
 	"github.com/spur-search/spur/internal/index/segment/postings"
 	"github.com/spur-search/spur/internal/search/planner"
@@ -21,11 +21,13 @@ var errTooLarge = errors.New("too much for one segment")
 type Writer struct {
 	out *output
 	footer
-	last                            Key
+	last                            Info
 	docTable, blockTable, tierTable []byte
 	indexer                         *indexer            // nil for a small segment
 	signatures                      []*grams.Signatures // only for a small segment
-	folded                          []byte
+	// Scratch space for one block.
+	folded, encoded []byte
+	slots           []uint32
 }
 
 // Build makes a segment in memory. The docs' keys must increase.
@@ -76,10 +78,17 @@ func (w *Writer) Add(doc Doc) error {
 	if err := w.startDoc(doc.Info); err != nil {
 		return err
 	}
-	for text, line := doc.Text, 1; len(text) > 0; {
-		block := text[:cutBlock(text)]
-		w.addBlock(block, line)
-		text, line = text[len(block):], line+bytes.Count(block, []byte{'\n'})
+	rest := doc.Definitions
+	for offset, line := 0, 1; offset < len(doc.Text); {
+		block := doc.Text[offset:][:cutBlock(doc.Text[offset:])]
+		own := 0
+		for own < len(rest) && rest[own].Start < offset+len(block) {
+			own++
+		}
+		w.addBlock(block, line, rest[:own], offset)
+		rest = rest[own:]
+		offset += len(block)
+		line += bytes.Count(block, []byte{'\n'})
 	}
 	return w.check()
 }
@@ -92,7 +101,7 @@ func (w *Writer) check() error {
 }
 
 func (w *Writer) startDoc(info Info) error {
-	if w.docs > 0 && info.Compare(w.last) <= 0 {
+	if w.docs > 0 && info.Compare(w.last.Key) <= 0 {
 		return fmt.Errorf("blob %s in tier %d is out of order in a new segment", info.ID, info.Tier)
 	}
 	if w.docs == 0 || info.Tier != w.last.Tier {
@@ -100,7 +109,7 @@ func (w *Writer) startDoc(info Info) error {
 		w.tiers++
 	}
 	w.docTable = appendDocRow(w.docTable, info, w.blocks)
-	w.last = info.Key
+	w.last = info
 	w.docs++
 	w.rawBytes += uint64(info.RawSize)
 	return nil
@@ -113,8 +122,17 @@ func (w *Writer) startBlock(filter blockEntry, textSize int) {
 	w.textBytes += uint64(textSize)
 }
 
-func (w *Writer) addBlock(text []byte, firstLine int) {
+// addBlock takes a block that starts at an offset of the text that its definitions refer to.
+func (w *Writer) addBlock(text []byte, firstLine int, definitions []Definition, offset int) {
 	w.folded = planner.Fold(w.folded[:0], text)
+	w.encoded = appendDefinitions(w.encoded[:0], definitions, offset)
+	w.slots = w.slots[:0]
+	if w.last.Flags&NoWords == 0 {
+		w.slots = grams.AppendWordSlots(w.slots, text)
+	}
+	for _, d := range definitions {
+		w.slots = grams.AppendDefinitionSlots(w.slots, text[d.Start-offset:d.End-offset])
+	}
 	buffer := w.out.buffer
 	if len(text) > longBlock {
 		w.startBlock(hasFilter, len(text))
@@ -125,12 +143,13 @@ func (w *Writer) addBlock(text []byte, firstLine int) {
 	start := len(buffer)
 	buffer = binary.AppendUvarint(le.AppendUint32(buffer, 0), uint64(firstLine))
 	buffer = binary.AppendUvarint(buffer, uint64(len(text)))
+	buffer = append(binary.AppendUvarint(buffer, uint64(len(w.encoded))), w.encoded...)
 	if w.indexer == nil {
 		buffer = append(buffer, text...)
-		w.sign(w.blocks-1, w.folded)
+		w.sign(w.blocks-1, w.folded, w.slots)
 	} else {
 		buffer = w.indexer.encoder.Append(buffer, text)
-		w.indexer.add(w.blocks-1, w.folded)
+		w.indexer.add(w.blocks-1, w.folded, w.slots)
 	}
 	le.PutUint32(buffer[start:], disk.Checksum(buffer[start+4:]))
 	w.out.buffer = buffer
@@ -180,11 +199,15 @@ func (w *Writer) writeLists(ctx context.Context, sources []*listSource) error {
 	sorter := postings.NewSorter(w.blocks)
 	places := w.indexer.places[:0]
 	var blocks []uint32
-	for slot := range uint32(grams.Slots) {
+	for slot := uint32(0); slot < grams.Slots; slot++ {
 		if slot%slotsPerCheck == 0 {
-			if err := errors.Join(pace.Pause(ctx), w.out.err); err != nil {
+			if err := errors.Join(sched.Pause(ctx), w.out.err); err != nil {
 				return err
 			}
+		}
+		if slot%binSlots == 0 && len(sources) == 0 && len(w.indexer.bins[slot/binSlots]) == 0 {
+			slot += binSlots - 1
+			continue
 		}
 		fresh := w.indexer.list(slot)
 		blocks = blocks[:0]

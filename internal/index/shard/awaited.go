@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/shard/locations"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -26,7 +27,9 @@ func (s *Shard) classifyAwaited(ctx context.Context, p *stagedPush, unclassified
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			push.classify(newClassifier(snap.version, id))
+			if err := s.classifyWaiting(ctx, push, newClassifier(snap.version, id)); err != nil {
+				return err
+			}
 		}
 		if err := s.keep(ctx, push, nil, nil); err != nil {
 			return err
@@ -56,19 +59,35 @@ func (s *Shard) await(p *stagedPush, unclassified []locations.Event, ops []*wire
 	return waiting
 }
 
-// classify makes the events that wait for one blob ready to publish, if its content has come.
-func (p *stagedPush) classify(file *classifier) {
+// classifyWaiting makes the events that wait for one blob ready to publish, if its content has come.
+func (s *Shard) classifyWaiting(ctx context.Context, p *stagedPush, file *classifier) error {
+	for p.classify(file) {
+		if doc, needed := file.newCopy(); needed {
+			if err := s.addContent(ctx, []segment.Doc{doc}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// classify reports whether the events still wait for newCopy, whose doc can't be added under p's lock.
+func (p *stagedPush) classify(file *classifier) (uncovered bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	events := p.unclassified[file.id]
 	if len(events) == 0 {
-		return
+		return false
 	}
 	for i := range events {
 		if !file.classify(&events[i]) {
-			return
+			return false
 		}
+	}
+	if !file.covered.Covers(file.grammars) {
+		return true
 	}
 	p.loose = append(p.loose, events...)
 	delete(p.unclassified, file.id)
+	return false
 }

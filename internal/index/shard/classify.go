@@ -7,13 +7,12 @@ import (
 	"github.com/go-enry/go-enry/v2"
 
 	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/shard/locations"
 	"github.com/spur-search/spur/internal/search/linguist"
+	"github.com/spur-search/spur/internal/search/symbols"
 )
-
-// lastTier is the worst.
-const lastTier = locations.Tiers - 1
 
 // classifier gives one blob's class at any path. The class depends on nothing else, so
 // replicas agree whether they compute it or find it in a run.
@@ -25,6 +24,13 @@ type classifier struct {
 	// file is nil until the content has been read. content holds the flags that depend on it alone.
 	file    *linguist.File
 	content locations.Flags
+	doc     segment.Doc
+
+	// grammars are those of the locations that were classified, and that may need a copy. tiers are those of all.
+	grammars segment.Grammars
+	tiers    locations.TierSet
+	// covered are the grammars that newCopy has dealt with.
+	covered segment.Grammars
 }
 
 func newClassifier(v *version, id blob.ID) *classifier {
@@ -33,26 +39,27 @@ func newClassifier(v *version, id blob.ID) *classifier {
 
 // stored reports whether the shard has the blob's content.
 func (c *classifier) stored() bool {
-	best, _, ok := c.spans.TierRange()
-	if !ok {
-		_, _, ok = c.v.Find(c.id, best)
+	if c.spans.Tiers() != 0 {
+		return true
 	}
+	_, _, ok := c.v.Find(c.id)
 	return ok
 }
 
 // readText reports whether the shard has the content.
 func (c *classifier) readText() bool {
-	best, _, _ := c.spans.TierRange()
-	index, doc, ok := c.v.Find(c.id, best)
+	index, doc, ok := c.v.Find(c.id)
 	if ok {
 		seg := c.v.contents[index]
-		c.setText(seg.AppendText(nil, doc), seg.Info(doc).Flags)
+		c.setText(segment.Doc{Info: seg.Info(doc), Text: seg.AppendText(nil, doc)})
 	}
 	return ok
 }
 
-// setText is the only step whose cost follows the size of the file.
-func (c *classifier) setText(text []byte, flags segment.Flags) {
+// setText takes time that follows the size of the file.
+func (c *classifier) setText(doc segment.Doc) {
+	c.doc = doc
+	text, flags := doc.Text, doc.Flags
 	c.file = linguist.NewFile(text)
 	if flags&segment.Binary != 0 {
 		c.content |= locations.Binary
@@ -68,11 +75,51 @@ func (c *classifier) setText(text []byte, flags segment.Flags) {
 // classify fills in an event's class. It reports false if the blob's content hasn't come,
 // so whatever is classified may be published.
 func (c *classifier) classify(e *locations.Event) bool {
-	if class, ok := c.spans.Class(e.Path, e.Attributes); ok && c.stored() {
+	class, known := c.spans.Class(e.Path, e.Attributes)
+	if known && c.stored() {
 		e.Class = class
-		return true
+	} else if !c.classifyByText(e) {
+		return false
 	}
-	return c.classifyByText(e)
+	// A class that a run holds has had its definitions indexed, unless by an earlier release.
+	if !known || c.v.outdated || c.file != nil {
+		c.grammars |= grammarsOf(e.Class.Language)
+	}
+	c.tiers |= 1 << e.Class.Flags.Tier(e.Word)
+	return true
+}
+
+func grammarsOf(language string) segment.Grammars {
+	return segment.GrammarsOf(symbols.GrammarOf(language))
+}
+
+// indexed returns the blob as a doc, with the definitions that some grammars find.
+func (c *classifier) indexed(grammars segment.Grammars) segment.Doc {
+	doc := c.doc
+	doc.Tier, doc.Grammars = scan.ShelfFor(c.tiers), 0
+	doc.Define(grammars)
+	return doc
+}
+
+// newCopy returns another doc for a stored blob, if the classified locations are in a language in
+// which it has definitions that no copy holds. The caller must add it before they are published.
+func (c *classifier) newCopy() (doc segment.Doc, needed bool) {
+	missing := c.grammars &^ c.covered
+	c.covered |= missing
+	if missing != 0 {
+		missing &^= c.v.grammarsOf(c.id)
+	}
+	if missing == 0 || c.file == nil && !c.readText() {
+		return segment.Doc{}, false
+	}
+	doc = c.indexed(missing)
+	return doc, len(doc.Definitions) > 0
+}
+
+// lacksDefinitions reports whether newCopy has a doc to add.
+func (c *classifier) lacksDefinitions() bool {
+	_, needed := c.newCopy()
+	return needed
 }
 
 // classifyByText is classify without regard to the classes that runs hold.

@@ -16,7 +16,9 @@ import (
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/scan"
+	"github.com/spur-search/spur/internal/index/shard/locations"
 	"github.com/spur-search/spur/internal/search/linguist"
+	"github.com/spur-search/spur/internal/search/rank"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -77,21 +79,27 @@ func (h *history) content() string {
 	}
 	var b strings.Builder
 	for range pick(h.Rand, 1, 1, 2, 3, 5, 8, 300) {
-		fmt.Fprintf(&b, "%s rare%d%s", pick(h.Rand, vocabulary[:1+h.IntN(len(vocabulary))]...), h.IntN(3000), pick(h.Rand, "\n", "\n", "\r\n", " \xff\n"))
+		word := h.inSomeCase(pick(h.Rand, vocabulary[:1+h.IntN(len(vocabulary))]...))
+		use := pick(h.Rand, "%s", "%s", "%s", "%s", "pre%s", "%s_post", "func %s() {} //", "def %s(): #")
+		fmt.Fprintf(&b, use+" rare%d%s", word, h.IntN(3000), pick(h.Rand, "\n", "\n", "\r\n", " \xff\n"))
 	}
 	h.pool = append(h.pool, b.String())
 	return b.String()
 }
 
+func (h *history) inSomeCase(word string) string {
+	return pick(h.Rand, word, word, word, strings.ToUpper(word), strings.ToUpper(word[:1])+word[1:])
+}
+
 func (h *history) path() string {
 	return pick(h.Rand, "", "src/", "vendor/", "docs/", "d\xe9/", fmt.Sprintf("pkg%d/", h.IntN(40))) +
-		pick(h.Rand, vocabulary...) + pick(h.Rand, ".go", "_test.go", ".py", ".md", ".min.js")
+		h.inSomeCase(pick(h.Rand, vocabulary...)) + pick(h.Rand, ".go", "_test.go", ".py", ".md", ".min.js")
 }
 
 func (h *history) newWord() uint32 {
 	w := access.Private(1 + h.Uint32N(5))
 	if h.IntN(h.publicOneIn) == 0 {
-		w = access.Public(1+h.Uint32N(3), pick[uint32](h.Rand, 0, 0, 10, 100, 1000))
+		w = access.Public(1+h.Uint32N(3), pick[uint32](h.Rand, 0, 0, 5, 10, 100, 1000, 50_000))
 	}
 	return uint32(w.With(h.IntN(4) == 0, h.IntN(6) == 0))
 }
@@ -218,7 +226,10 @@ func (h *history) query(depth int) string {
 		a, b := h.query(depth-1), h.query(depth-1)
 		return pick(h.Rand, a+" "+b, a+" "+b, "( "+a+" OR "+b+" )", "NOT ( "+a+" )", a+" NOT ( "+b+" )")
 	}
-	word := pick(h.Rand, vocabulary...)
+	word := h.inSomeCase(pick(h.Rand, vocabulary[:1+h.IntN(len(vocabulary))]...))
+	if h.IntN(3) == 0 {
+		return pick(h.Rand, word, word, word+" case:yes", word+".go", `"func `+word+`("`, `/def\s+`+word+`/`, "symbol:"+word, "sym:/^(alp|bet)/")
+	}
 	return pick(h.Rand, word, word, word, "content:"+word, fmt.Sprint("rare", h.IntN(300)), `/\w+ rare\d5$/`, `/\d\n`+word+`/`,
 		"/"+word+"|omega/", "path:"+word, "path:*.go", "path:/^pkg1/", fmt.Sprint("repo:o/", h.Uint32N(h.lastRepo+2)), fmt.Sprint("org:", h.IntN(4)),
 		"lang:go", "lang:python", "is:vendored", "is:generated", "is:fork", "is:archived", "is:test", "is:binary", "is:lossy")
@@ -241,7 +252,8 @@ func (h *history) ask() {
 		req.Detail = &wire.Detail{MaxLines: 20, MaxLocations: pick[uint32](h.Rand, 7, 100), Unranked: true}
 	}
 	if h.IntN(5) == 0 {
-		req.Until = []byte{byte(h.IntN(int(lastTier))), byte(h.Uint32())}
+		until := scan.RankOf(rank.Class(h.IntN(int(rank.Classes))), uint8(h.IntN(int(locations.Tiers))))
+		req.Until = []byte{byte(until >> 8), byte(until), byte(h.Uint32())}
 	}
 	run := scan.Run{Reader: h.caller()}
 	e := pick(h.Rand, h.epoch(), h.oldEpoch())
@@ -249,7 +261,8 @@ func (h *history) ask() {
 	if run.Ranker = run.Reader; a != e && h.IntN(2) == 0 {
 		run.Ranker = h.caller()
 	}
-	req.View = view(h.query(2), e, a)
+	req.View = view(h.query(pick(h.Rand, 0, 1, 2, 2)), e, a)
+	req.View.ByTierOnly = h.IntN(10) == 0 && !strings.Contains(req.View.Query, "sym")
 	h.check(req, run)
 }
 

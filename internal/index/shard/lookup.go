@@ -39,7 +39,7 @@ func (s *Shard) Lookup(req *wire.LookupRequest) (found []*wire.Found, err error)
 			if live = spans.Best(req.Epoch, locations.Everything{}, 1, live); len(live) == 0 {
 				continue
 			}
-			index, doc, ok := snap.Find(id, live[0].Tier())
+			index, doc, ok := snap.Find(id)
 			if !ok {
 				return scan.NoContent(id)
 			}
@@ -62,7 +62,7 @@ func (s *Shard) Digest(req *wire.DigestRequest) (digests []*wire.RepoDigest, err
 		byRepo := map[uint32]*wire.RepoDigest{}
 		inRange := func(r *locations.Run) []uint32 { return r.Range(locations.ByRepo, req.First, req.Last) }
 		for at := range snap.stack.LiveIn(req.Epoch, inRange) {
-			if _, _, stored := snap.Find(at.Blob(), at.Tier()); !stored {
+			if _, _, stored := snap.Find(at.Blob()); !stored {
 				continue
 			}
 			d := byRepo[at.Repo()]

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/cluster/sched"
+	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/shard/locations"
 )
@@ -45,6 +46,9 @@ func (s *Shard) nextJob() job {
 	}
 	if buffered := s.chooseUnindexed(s.unindexedLimit()); len(buffered) > 0 {
 		return s.contentMerge(buffered, quiet >= idleAfter)
+	}
+	if old, ok := s.nextOutdated(); ok {
+		return s.contentMerge([]content{old}, true)
 	}
 	if s.auditDue {
 		s.auditDue = false
@@ -155,7 +159,7 @@ func (s *Shard) audit(ctx context.Context) error {
 			}
 			info := c.Info(doc)
 			spans = snap.stack.Find(info.ID, spans)
-			if _, _, ok := spans.TierRange(); !ok {
+			if spans.Tiers() == 0 {
 				unplaced = append(unplaced, info)
 			}
 		}
@@ -178,11 +182,7 @@ func (s *Shard) countDead(c content, unplaced []segment.Info) {
 
 // needs reports whether a blob is pinned or has a location at some kept epoch. The caller holds write.
 func (s *Shard) needs(id blob.ID) bool {
-	if s.pins[id] > 0 {
-		return true
-	}
-	_, _, placed := s.current.stack.Find(id, nil).TierRange()
-	return placed
+	return s.pins[id] > 0 || s.current.stack.Find(id, nil).Tiers() != 0
 }
 
 // keptDoc is a doc of a merge's output.
@@ -190,6 +190,8 @@ type keptDoc struct {
 	key   segment.Key
 	input uint32
 	doc   uint32
+	// grammars are those whose definitions it must have.
+	grammars segment.Grammars
 }
 
 func (s *Shard) contentMerge(inputs []content, quiet bool) job {
@@ -200,14 +202,20 @@ func (s *Shard) contentMerge(inputs []content, quiet bool) job {
 	}
 	large := textBytes(inputs) > s.unindexedLimit()
 	return s.claim(parts, func(ctx context.Context, snap snapshot) error {
-		order, err := s.mergeOrder(ctx, snap, inputs)
+		kept, err := s.docsToKeep(ctx, snap, inputs)
+		if err != nil {
+			return err
+		}
+		sources := reindexer{shard: s, segments: segments}
+		defer sources.close()
+		order, err := sources.order(ctx, kept)
 		if err != nil {
 			return err
 		}
 		var merged []content
 		if len(order) > 0 {
 			at := s.mergedPlace(parts, large, quiet)
-			seg, err := segment.Merge(ctx, at.target(segmentExt), segments, order)
+			seg, err := segment.Merge(ctx, at.target(segmentExt), sources.inputs(), order)
 			if err != nil {
 				return err
 			}
@@ -231,8 +239,8 @@ func (s *Shard) contentMerge(inputs []content, quiet bool) job {
 	})
 }
 
-// mergeOrder lists the docs to keep, each blob once, at the best tier of its locations.
-func (s *Shard) mergeOrder(ctx context.Context, snap snapshot, inputs []content) ([]segment.Source, error) {
+// docsToKeep lists a merge's output in order: each blob once, on the shelf of its locations.
+func (s *Shard) docsToKeep(ctx context.Context, snap snapshot, inputs []content) ([]keptDoc, error) {
 	var kept, unplaced []keptDoc
 	var spans locations.Spans
 	for i, c := range inputs {
@@ -240,10 +248,17 @@ func (s *Shard) mergeOrder(ctx context.Context, snap snapshot, inputs []content)
 			if err := sched.Pause(ctx); err != nil {
 				return nil, err
 			}
-			d := keptDoc{c.Key(doc), uint32(i), doc}
+			info := c.Info(doc)
+			d := keptDoc{info.Key, uint32(i), doc, info.Grammars}
 			spans = snap.stack.Find(d.key.ID, spans)
-			if best, _, ok := spans.TierRange(); ok {
-				d.key.Tier = best
+			if c.Outdated() {
+				d.key.Tier = scan.ShelfFor(0)
+				for language := range spans.Languages() {
+					d.grammars |= grammarsOf(language)
+				}
+			}
+			if tiers := spans.Tiers(); tiers != 0 {
+				d.key.Tier = scan.ShelfFor(tiers)
 				kept = append(kept, d)
 			} else {
 				unplaced = append(unplaced, d)
@@ -254,12 +269,24 @@ func (s *Shard) mergeOrder(ctx context.Context, snap snapshot, inputs []content)
 		kept = append(kept, s.doom(inputs, unplaced)...)
 	}
 	slices.SortFunc(kept, func(a, b keptDoc) int { return a.key.Compare(b.key) })
-	kept = slices.CompactFunc(kept, func(a, b keptDoc) bool { return a.key == b.key })
-	order := make([]segment.Source, len(kept))
-	for i, d := range kept {
-		order[i] = segment.Source{Segment: int(d.input), Doc: d.doc, Tier: d.key.Tier}
+	return joinCopies(kept), nil
+}
+
+// joinCopies leaves one of each run of docs with the same key. It has the grammars of all.
+func joinCopies(sorted []keptDoc) []keptDoc {
+	joined := sorted[:0]
+	for _, d := range sorted {
+		last := len(joined) - 1
+		switch {
+		case last < 0 || joined[last].key != d.key:
+			joined = append(joined, d)
+		case d.grammars.Covers(joined[last].grammars):
+			joined[last] = d
+		default:
+			joined[last].grammars |= d.grammars
+		}
 	}
-	return order, nil
+	return joined
 }
 
 // doom decides the fate of docs that had no location, and returns those to keep: the ones that
@@ -268,7 +295,7 @@ func (s *Shard) mergeOrder(ctx context.Context, snap snapshot, inputs []content)
 func (s *Shard) doom(inputs []content, docs []keptDoc) (spared []keptDoc) {
 	s.write.Lock()
 	defer s.write.Unlock()
-	taken := map[blob.ID]bool{}
+	shelves := map[blob.ID]uint8{} // Copies of a blob must get the same key.
 	doomed := map[*part]*roaring.Bitmap{}
 	for _, c := range inputs {
 		doomed[c.part] = roaring.New()
@@ -276,10 +303,13 @@ func (s *Shard) doom(inputs []content, docs []keptDoc) (spared []keptDoc) {
 	for _, d := range docs {
 		if !s.needs(d.key.ID) {
 			doomed[inputs[d.input].part].Add(d.doc)
-		} else if !taken[d.key.ID] {
-			taken[d.key.ID] = true
-			spared = append(spared, d)
+			continue
 		}
+		if shelf, ok := shelves[d.key.ID]; ok {
+			d.key.Tier = shelf
+		}
+		shelves[d.key.ID] = d.key.Tier
+		spared = append(spared, d)
 	}
 	contents := slices.Clone(s.current.contents)
 	for i, c := range contents {

@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"regexp"
 	"slices"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/search/rank"
 	"github.com/spur-search/spur/internal/search/text"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -82,6 +84,9 @@ type modelHit struct {
 	key    []byte
 	places []*modelPlace // best first
 	lines  []uint32
+	// defining are those of lines that have a definition. mustShow, unless 0, is shown whatever the limit.
+	defining []uint32
+	mustShow uint32
 }
 
 // modelQuery evaluates one view.
@@ -91,6 +96,10 @@ type modelQuery struct {
 	view    *wire.View
 	regexps map[int]*regexp.Regexp
 	lines   map[blob.ID]map[int][]uint32
+
+	ranking     *rank.Ranking
+	wanted      map[definitionsKey][]modelDefinition
+	wordClasses map[blob.ID]rank.Class
 }
 
 func (m *model) ask(view *wire.View) *modelQuery {
@@ -98,7 +107,7 @@ func (m *model) ask(view *wire.View) *modelQuery {
 	if err != nil {
 		panic(err)
 	}
-	mq := &modelQuery{m, q, view, map[int]*regexp.Regexp{}, map[blob.ID]map[int][]uint32{}}
+	mq := &modelQuery{m, q, view, map[int]*regexp.Regexp{}, map[blob.ID]map[int][]uint32{}, rank.For(q), map[definitionsKey][]modelDefinition{}, map[blob.ID]rank.Class{}}
 	for i, term := range q.Terms {
 		if term.Pattern != nil {
 			mq.regexps[i] = regexp.MustCompile(term.Pattern.Regexp.String())
@@ -141,13 +150,15 @@ func (q *modelQuery) holds(p *modelPlace, i int) bool {
 		return q.regexps[i].MatchString(p.path) || len(q.matchingLines(p.id, i)) > 0
 	case query.Content:
 		return len(q.matchingLines(p.id, i)) > 0
+	case query.Symbol:
+		return len(q.definitions(p, i)) > 0
 	case query.Path:
 		return q.regexps[i].MatchString(p.path)
 	case query.Repo:
 		return p.repo == q.view.Names[i]
 	case query.Org:
 		if w.IsPublic() {
-			return uint32(w&access.MaxID) == q.view.Names[i]
+			return w.PublicOwner() == q.view.Names[i]
 		}
 		return ownerOfList(w.List()) == q.view.Names[i]
 	case query.Language:
@@ -182,7 +193,7 @@ func (q *modelQuery) canRead(run scan.Run, p *modelPlace) bool {
 }
 
 func (q *modelQuery) hits(run scan.Run, unranked bool) []modelHit {
-	readable, tiers := map[blob.ID][]*modelPlace{}, map[blob.ID]uint8{}
+	readable, ranks := map[blob.ID][]*modelPlace{}, map[blob.ID]scan.Rank{}
 	for _, p := range q.live(q.view.ContentEpoch) {
 		if q.Eval(func(term int) query.Tri { return tri(q.holds(p, term)) }) == query.No {
 			continue
@@ -190,11 +201,8 @@ func (q *modelQuery) hits(run scan.Run, unranked bool) []modelHit {
 		if q.canRead(run, p) {
 			readable[p.id] = append(readable[p.id], p)
 		}
-		if _, seen := tiers[p.id]; !seen {
-			tiers[p.id] = lastTier
-		}
-		if q.couldRead(run, p) {
-			tiers[p.id] = min(tiers[p.id], q.tier(p))
+		if best, seen := ranks[p.id]; !unranked && q.couldRead(run, p) && (!seen || q.rank(p) < best) {
+			ranks[p.id] = q.rank(p)
 		}
 	}
 	var hits []modelHit
@@ -202,13 +210,19 @@ func (q *modelQuery) hits(run scan.Run, unranked bool) []modelHit {
 		slices.SortFunc(places, func(a, b *modelPlace) int {
 			return cmp.Or(cmp.Compare(a.path, b.path), cmp.Compare(a.attributes, b.attributes), cmp.Compare(a.repo, b.repo))
 		})
-		hit := modelHit{key: append([]byte{0}, id[:]...), places: places}
+		hit := modelHit{key: append(binary.BigEndian.AppendUint16(nil, uint16(ranks[id])), id[:]...), places: places}
+		best := slices.SortedStableFunc(slices.Values(places), func(a, b *modelPlace) int {
+			if unranked {
+				return cmp.Compare(q.tier(a), q.tier(b))
+			}
+			return cmp.Or(cmp.Compare(q.ownClass(a), q.ownClass(b)), cmp.Compare(q.tier(a), q.tier(b)))
+		})
 		if !unranked {
-			hit.key[0] = tiers[id]
-			slices.SortStableFunc(places, func(a, b *modelPlace) int { return cmp.Compare(q.tier(a), q.tier(b)) })
+			hit.places = best
 		}
+		q.addDefinitions(&hit, best[0], unranked)
 		for i, term := range q.Terms {
-			if readsContent(term.Kind) && term.Positive {
+			if readsContent(term.Kind) && term.Kind != query.Symbol && term.Positive {
 				hit.lines = append(hit.lines, q.matchingLines(id, i)...)
 			}
 		}
@@ -255,7 +269,9 @@ func (q *modelQuery) obstacles(run scan.Run) (found query.Obstacles) {
 	return found & q.Obstacles()
 }
 
-func readsContent(kind query.Kind) bool { return kind == query.Text || kind == query.Content }
+func readsContent(kind query.Kind) bool {
+	return kind == query.Text || kind == query.Content || kind == query.Symbol
+}
 
 func tri(holds bool) query.Tri {
 	if holds {

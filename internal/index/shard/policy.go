@@ -97,9 +97,10 @@ func tieredSuffix(n int, size func(int) int64) int {
 	return from
 }
 
-// freeContents returns the segments that no merge has claimed, largest first. The caller holds write.
+// freeContents returns the segments that no merge has claimed, largest first. Outdated ones
+// have merges of their own. The caller holds write.
 func (s *Shard) freeContents() ([]content, []weight) {
-	free := slices.DeleteFunc(slices.Clone(s.current.contents), func(c content) bool { return c.claimed })
+	free := slices.DeleteFunc(slices.Clone(s.current.contents), func(c content) bool { return c.claimed || c.Outdated() })
 	slices.SortFunc(free, func(a, b content) int { return cmp.Compare(b.Size(), a.Size()) })
 	weights := make([]weight, len(free))
 	for i, c := range free {

@@ -134,7 +134,10 @@ func (s *Shard) reposWithoutContent() []uint32 {
 	repos := map[uint32]bool{}
 	every := func(r *locations.Run) []uint32 { return r.Range(locations.ByRepo, 0, math.MaxUint32) }
 	for at := range s.current.stack.LiveIn(latest, every) {
-		if _, _, stored := s.current.Find(at.Blob(), at.Tier()); !stored {
+		file := newClassifier(s.current, at.Blob())
+		file.grammars = grammarsOf(at.Language())
+		_, _, stored := s.current.Find(file.id)
+		if !stored || !s.current.outdated && file.lacksDefinitions() {
 			repos[at.Repo()] = true
 		}
 	}

@@ -50,10 +50,7 @@ func TestStoredFixtureOpens(t *testing.T) {
 	require.Equal(t, position, w.shards[0].Position())
 	require.Len(t, w.shards[0].Pending(), 1)
 	require.NoError(t, w.shards[0].Scrub(t.Context(), nil))
-	for _, source := range []string{"alpha", "path:f14", "lang:python", "org:1 path:f1.go"} {
-		w.check(all(w.now(source)), scan.Run{})
-		w.check(all(view(source, 2, w.epoch())), scan.Run{})
-	}
+	w.checkThroughUpgrade("alpha", "path:f14", "lang:python", "org:1 path:f1.go", "best")
 }
 
 func TestCrashGivesTheLastSaveAndRemovesTheRest(t *testing.T) {

@@ -47,6 +47,9 @@ type Position struct {
 type Stats struct {
 	Blobs, ContentBytes, IndexBytes uint64
 	Segments, Runs                  int
+	// OutdatedBytes is the content that has yet to be indexed again since an upgrade. Until it
+	// is zero, the replica answers only for the epochs before searches rank by class.
+	OutdatedBytes uint64
 	// Merging means that a merge is running, or is due once the shard has been quiet for a while.
 	Merging bool
 }
@@ -88,7 +91,8 @@ type Shard struct {
 
 	lastSave  *manifestFile // under saving
 	searched  atomic.Bool
-	unsettled atomic.Bool // Stats.Merging, as of the last change or call of Maintain
+	reindexed atomic.Uint64 // the bytes done of the outdated segment that is being merged
+	unsettled atomic.Bool   // Stats.Merging, as of the last change or call of Maintain
 
 	closing context.Context
 	cancel  context.CancelFunc
@@ -116,7 +120,10 @@ func (s *Shard) Stats() (stats Stats) {
 	defer s.mu.Unlock()
 	if s.current != nil {
 		stats = s.current.stats
-		stats.Merging = s.unsettled.Load()
+		stats.Merging = s.unsettled.Load() || s.current.outdated
+		if s.current.outdated {
+			stats.OutdatedBytes = max(1, stats.OutdatedBytes-min(stats.OutdatedBytes, s.reindexed.Load()))
+		}
 	}
 	return stats
 }
@@ -150,6 +157,10 @@ func (s *Shard) Snapshot(view *wire.View) (scan.Snapshot, error) {
 	snap, err := s.snapshot()
 	if err != nil {
 		return scan.Snapshot{}, err
+	}
+	if snap.outdated && !view.ByTierOnly {
+		snap.Release()
+		return scan.Snapshot{}, ErrEpoch
 	}
 	return scan.Snapshot{
 		Shard: snap.Shard, Contents: snap.searchable, Stack: snap.stack, Table: snap.table, ContentBytes: snap.stats.ContentBytes, Holder: snap,

@@ -156,11 +156,10 @@ func (s *Shard) stageBatch(ctx context.Context, p *stagedPush, b *batch) error {
 	for ops := b.ops; len(ops) > 0 && ctx.Err() == nil; {
 		id := blob.ID(ops[0].Blob)
 		file := newClassifier(snap.version, id)
-		var doc *segment.Doc
-		if raw, sent := b.content[id]; sent && !file.stored() {
-			docs = append(docs, decode(id, raw))
-			doc = &docs[len(docs)-1]
-			file.setText(doc.Text, doc.Flags)
+		raw, sent := b.content[id]
+		isNew := sent && !file.stored()
+		if isNew {
+			file.setText(decode(id, raw))
 		}
 		for ; len(ops) > 0 && blob.ID(ops[0].Blob) == id; ops = ops[1:] {
 			e := p.event(ops[0])
@@ -169,12 +168,14 @@ func (s *Shard) stageBatch(ctx context.Context, p *stagedPush, b *batch) error {
 				continue
 			}
 			events = append(events, e)
-			if doc != nil && e.Word != 0 {
-				doc.Tier = min(doc.Tier, e.Class.Flags.Tier(e.Word))
-			}
+		}
+		if isNew {
+			docs = append(docs, file.indexed(file.grammars))
+		} else if doc, needed := file.newCopy(); needed {
+			docs = append(docs, doc)
 		}
 	}
-	if err := errors.Join(ctx.Err(), s.addContent(docs)); err != nil {
+	if err := errors.Join(ctx.Err(), s.addContent(ctx, docs)); err != nil {
 		return err
 	}
 	if err := s.keep(ctx, p, events, unclassified); err != nil {
@@ -189,7 +190,7 @@ func (s *Shard) stageBatch(ctx context.Context, p *stagedPush, b *batch) error {
 func decode(id blob.ID, raw []byte) segment.Doc {
 	decoded := text.Decode(raw)
 	doc := segment.Doc{Text: decoded.Bytes}
-	doc.Key, doc.RawSize = segment.Key{Tier: lastTier, ID: id}, uint32(len(raw))
+	doc.ID, doc.RawSize = id, uint32(len(raw))
 	if decoded.Binary {
 		doc.Flags |= segment.Binary
 	}
@@ -212,7 +213,7 @@ func (p *stagedPush) event(op *wire.Op) locations.Event {
 }
 
 // addContent makes a segment of docs and adds it to the version.
-func (s *Shard) addContent(docs []segment.Doc) error {
+func (s *Shard) addContent(ctx context.Context, docs []segment.Doc) error {
 	if len(docs) == 0 {
 		return nil
 	}
@@ -222,7 +223,7 @@ func (s *Shard) addContent(docs []segment.Doc) error {
 		size += len(doc.Text)
 	}
 	at := s.newPlace(size > segment.BufferedText/2)
-	seg, err := buildSegment(at.target(segmentExt), docs)
+	seg, err := buildSegment(ctx, at.target(segmentExt), docs)
 	if err != nil {
 		return err
 	}
@@ -238,7 +239,7 @@ func (s *Shard) addContent(docs []segment.Doc) error {
 	return nil
 }
 
-func buildSegment(file disk.Path, docs []segment.Doc) (*segment.Segment, error) {
+func buildSegment(ctx context.Context, file disk.Path, docs []segment.Doc) (*segment.Segment, error) {
 	if file == disk.InMemory {
 		return segment.Build(docs)
 	}
@@ -247,7 +248,7 @@ func buildSegment(file disk.Path, docs []segment.Doc) (*segment.Segment, error) 
 		return nil, err
 	}
 	for _, doc := range docs {
-		if err := w.Add(doc); err != nil {
+		if err := errors.Join(w.Add(doc), sched.Pause(ctx)); err != nil {
 			w.Abort()
 			return nil, err
 		}

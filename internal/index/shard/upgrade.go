@@ -54,7 +54,7 @@ func (s *Shard) reclassify(ctx context.Context, old run) error {
 	runs[slices.Index(runs, old)] = replacement
 	contents := slices.Clone(s.current.contents)
 	for i := range contents {
-		contents[i] = contents[i].promote(rebuilt) // A new class may have a better tier.
+		contents[i] = contents[i].promote(rebuilt) // A new role may have a better tier.
 	}
 	s.install(contents, runs, nil)
 	return nil

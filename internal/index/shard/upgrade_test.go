@@ -9,6 +9,7 @@ import (
 
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/index/shard/locations"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 // earlierClasses are files that version 1 classified otherwise, or had no flag for.
@@ -32,6 +33,52 @@ func earlierClassesWorld(t *testing.T) *world {
 	return w
 }
 
+// checkThroughUpgrade searches a replica of version 1 before it has indexed its content again, after each step of that, and at the end.
+func (w *world) checkThroughUpgrade(queries ...string) {
+	s := w.shards[0]
+	check := func(byTierOnly bool) {
+		for _, source := range queries {
+			for _, v := range []*wire.View{w.now(source), view(source, 2, w.epoch())} {
+				v.ByTierOnly = byTierOnly
+				w.check(all(v), scan.Run{})
+				w.check(all(v), admin)
+			}
+		}
+	}
+	require.NotZero(w.t, s.Stats().OutdatedBytes)
+	for s.Stats().OutdatedBytes > 0 {
+		check(true)
+		resp, err := scan.Search(w.t.Context(), w.shards, all(w.now("alpha")), admin)
+		require.NoError(w.t, err)
+		require.Empty(w.t, resp.Answered, "it must not answer for the new order")
+
+		worked, err := s.Maintain(w.t.Context())
+		require.NoError(w.t, err)
+		require.True(w.t, worked)
+	}
+	check(true)
+	check(false)
+}
+
+func TestPushesDuringAnUpgradeKeepTheirDefinitions(t *testing.T) {
+	w := earlierClassesWorld(t)
+	dir := t.TempDir()
+	require.NoError(t, os.CopyFS(dir, os.DirFS("testdata/v1-classes")))
+	w.shards[0] = w.open(dir)
+
+	// The blob was stored as Rust. It is staged as Go before the upgrade, and published after it.
+	w.setWord(3, public)
+	p := w.newPush(3, map[string]string{"id.go": earlierClasses["id.rs"]})
+	clear(p.sent)
+	w.stage(p, p.ops)
+	w.checkThroughUpgrade("id")
+	w.apply(&wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}})
+	for range 2 {
+		require.Equal(t, []string{"1:copy/id.rs", "3:id.go", "1:id.rs"}, w.find("symbol:Id", admin))
+		w.settle(w.shards[0])
+	}
+}
+
 func TestEarlierReleasesLocationsAreClassifiedAnewOnce(t *testing.T) {
 	w := earlierClassesWorld(t)
 	dir := t.TempDir()
@@ -40,11 +87,11 @@ func TestEarlierReleasesLocationsAreClassifiedAnewOnce(t *testing.T) {
 
 	w.shards[0] = w.open(dir)
 	require.False(t, slices.ContainsFunc(w.shards[0].current.stack, (*locations.Run).Outdated))
+	w.checkThroughUpgrade("alpha", "content:/u64|alpha/", "lang:rust", "lang:c++", "is:test", "is:binary", "is:lossy", "absenté", "path:f204", "id", "Gone", "beta")
 	require.Equal(t, []string{"1:mac.py"}, w.find("is:cr-only", admin))
-	for _, source := range []string{"alpha", "content:/u64|alpha/", "lang:rust", "lang:c++", "is:test", "is:binary", "is:lossy", "absenté", "path:f204"} {
-		w.check(all(w.now(source)), scan.Run{})
-		w.check(all(view(source, 2, w.epoch())), scan.Run{})
-	}
+	require.Equal(t, []string{"1:copy/id.rs", "1:id.rs"}, w.find("symbol:Id", admin))
+	w.check(all(view("symbol:Gone", 2, w.epoch())), scan.Run{})
+	w.checkpoint(w.shards[0])
 
 	upgraded := listDir(t, dir)
 	require.NotEqual(t, before, upgraded)

@@ -135,7 +135,9 @@ type version struct {
 	// searchable has one for each of contents.
 	searchable []scan.Content
 	stats      Stats
-	refs       atomic.Int32
+	// outdated means that some segment has no words or definitions.
+	outdated bool
+	refs     atomic.Int32
 }
 
 func stackOf(runs []run) locations.Stack {
@@ -157,6 +159,10 @@ func newVersion(contents []content, runs []run) *version {
 		v.searchable = append(v.searchable, scan.Content{Segment: c.Segment, Promoted: c.promoted})
 		v.stats.Blobs += uint64(c.Len())
 		v.stats.ContentBytes += uint64(c.RawBytes())
+		if c.Outdated() {
+			v.outdated = true
+			v.stats.OutdatedBytes += uint64(c.RawBytes())
+		}
 	}
 	v.stats.Segments, v.stats.Runs = len(contents), len(runs)
 	return v
@@ -187,22 +193,23 @@ func (v *version) Release() {
 }
 
 // Find returns where a blob's content is to stay: an index into contents, and a doc.
-// The blob's best tier is a hint, which saves looking in each of the others.
-func (v *version) Find(id blob.ID, tier uint8) (index int, doc uint32, ok bool) {
-	key := segment.Key{Tier: tier, ID: id}
-	for i := range v.contents {
-		if c := &v.contents[i]; tier <= lastTier {
-			if doc := c.SeekKey(key); doc < c.Len() && c.Key(doc) == key && !c.isDoomed(doc) {
-				return i, doc, true
-			}
-		}
-	}
+func (v *version) Find(id blob.ID) (index int, doc uint32, ok bool) {
 	for i := range v.contents {
 		if doc, ok := v.contents[i].Find(id); ok && !v.contents[i].isDoomed(doc) {
 			return i, doc, true
 		}
 	}
 	return 0, 0, false
+}
+
+// grammarsOf returns the grammars whose definitions the copies of a blob hold, of those that are to stay.
+func (v *version) grammarsOf(id blob.ID) (grammars segment.Grammars) {
+	for i := range v.contents {
+		if doc, ok := v.contents[i].Find(id); ok && !v.contents[i].isDoomed(doc) {
+			grammars |= v.contents[i].Info(doc).Grammars
+		}
+	}
+	return grammars
 }
 
 // install makes a new current version, and runs also, if set, at the same instant.
@@ -242,25 +249,17 @@ func (c content) with(gained scan.Promotions) content {
 
 // promote returns c with the promotions that a run calls for, by walking whichever is quicker.
 func (c content) promote(r *locations.Run) content {
-	gained := scan.Promotions{}
-	note := func(doc uint32, tier uint8) {
-		if tier < c.Key(doc).Tier {
-			gained[tier] = append(gained[tier], doc)
-		}
-	}
-	const lookupsPerFind = 16 // A segment must look for an id in each tier.
-	if int(c.Len()) < lookupsPerFind*r.Blobs() {
+	gained, shelved := scan.Promotions{}, scan.Content{Segment: c.Segment}
+	if int(c.Len()) < r.Blobs() {
 		var spans locations.Spans
 		for doc := range c.Len() {
 			spans = locations.Stack{r}.Find(c.Key(doc).ID, spans)
-			if best, _, ok := spans.TierRange(); ok {
-				note(doc, best)
-			}
+			shelved.Promote(gained, doc, spans.Tiers())
 		}
 	} else {
-		for id, tier := range r.BestTiers() {
+		for id, tiers := range r.BlobTiers() {
 			if doc, ok := c.Find(id); ok {
-				note(doc, tier)
+				shelved.Promote(gained, doc, tiers)
 			}
 		}
 	}

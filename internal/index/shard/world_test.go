@@ -308,7 +308,7 @@ func (w *world) check(req *wire.SearchRequest, run scan.Run) {
 
 func (w *world) checkFile(req *wire.SearchRequest, run scan.Run, hit *wire.Hit, want modelHit) {
 	t, detail := w.t, req.Detail
-	ask := &wire.Want{Blob: hit.Key[1:], Shard: blob.ID(hit.Key[1:]).Shard(uint32(len(w.shards)))}
+	ask := &wire.Want{Blob: hit.Blob(), Shard: blob.ID(hit.Blob()).Shard(uint32(len(w.shards)))}
 	fetch := func() *wire.File {
 		resp, err := scan.Fetch(t.Context(), w.shards, &wire.FetchRequest{View: req.View, Wants: []*wire.Want{ask}, Detail: detail}, run)
 		require.NoError(t, err)
@@ -334,7 +334,12 @@ func (w *world) checkFile(req *wire.SearchRequest, run scan.Run, hit *wire.Hit, 
 			ask.AfterLocation = at
 		}
 		for i, line := range got {
-			require.EqualValues(t, want.lines[i], line.Number, req)
+			number := want.lines[i]
+			if i == len(got)-1 {
+				number = max(number, want.mustShow)
+			}
+			require.EqualValues(t, number, line.Number, req)
+			require.Equal(t, slices.Contains(want.defining, number), line.Definition, "line %d of %v", number, req)
 			around := lines[max(0, line.Number-1-int(detail.Context)):min(len(lines), line.Number+int(detail.Context))]
 			require.Equal(t, strings.Join(around, "\n"), strings.Join(slices.Concat(line.Before, []string{line.Text}, line.After), "\n"))
 			ask.AfterLine = uint32(line.Number)

@@ -52,7 +52,7 @@ func BenchmarkLines(b *testing.B) {
 			for b.Loop() {
 				for _, block := range blocks {
 					c.Start(matchers, Options{MaxLines: 1000})
-					_, _ = c.Add(Chunk{block, 1})
+					_, _ = c.Add(Chunk{Text: block, FirstLine: 1})
 					c.Finish()
 				}
 			}
@@ -90,7 +90,7 @@ func BenchmarkSetup(b *testing.B) {
 			var c Collector
 			for b.Loop() {
 				c.Start([]*Matcher{prepare()}, Options{MaxLines: 10})
-				_, _ = c.Add(Chunk{block, 1})
+				_, _ = c.Add(Chunk{Text: block, FirstLine: 1})
 			}
 		})
 	}

@@ -3,6 +3,7 @@ package match
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"unicode/utf8"
 
@@ -23,7 +24,12 @@ type Chunk struct {
 	Text []byte
 	// FirstLine counts from 1.
 	FirstLine uint32
+	// Defined are the names of definitions, in order. They count as matches, and mark their lines.
+	Defined []Name
 }
+
+// Name is a range of a chunk's text, within one line.
+type Name struct{ Start, End int }
 
 // Options says which of a file's matching lines to collect.
 type Options struct {
@@ -31,8 +37,6 @@ type Options struct {
 	MaxLines uint32
 	// AfterLine skips the lines up to and including this one.
 	AfterLine uint32
-	// Unranked spares the work of Result.Definition, which stays false.
-	Unranked bool
 	// Yield, if set, is called as in MatchYield. Its error ends Add.
 	Yield func() error
 }
@@ -42,8 +46,6 @@ type Result struct {
 	Lines []wire.Line
 	// More means that a matching line was left out for MaxLines.
 	More bool
-	// Definition means that a match in Lines covers the name in a definition.
-	Definition bool
 }
 
 // Collector builds the lines of one file after another, for one goroutine. Its zero value
@@ -56,7 +58,9 @@ type Collector struct {
 
 	// scans are those that have a match still to report in the current chunk.
 	scans []scan
-	spans []span
+	// defined are the names still to report in it.
+	defined []Name
+	spans   []span
 	// The text and the ranges of the lines so far lie end to end.
 	text   []byte
 	ranges []uint32
@@ -80,7 +84,7 @@ func (c *Collector) Add(chunk Chunk) (full bool, err error) {
 	c.beginScans(chunk)
 	// Line number starts at offset counted.
 	number, counted := chunk.FirstLine, 0
-	for len(c.scans) > 0 && c.work.err == nil {
+	for len(c.scans)+len(c.defined) > 0 && c.work.err == nil {
 		first := c.firstMatch()
 		var line span
 		line.start, line.end = lineAround(chunk.Text, counted, first.start)
@@ -92,8 +96,10 @@ func (c *Collector) Add(chunk Chunk) (full bool, err error) {
 			break
 		}
 		window := windowAround(chunk.Text, line, first)
-		if c.takeSpans(line, window); wanted {
-			c.addLine(chunk.Text[window.start:window.end], number, window.start-line.start)
+		c.takeSpans(line, window)
+		defines := c.takeDefined(line, window)
+		if wanted {
+			c.addLine(chunk.Text[window.start:window.end], number, window.start-line.start, defines)
 		}
 	}
 	for len(c.scans) > 0 {
@@ -102,7 +108,17 @@ func (c *Collector) Add(chunk Chunk) (full bool, err error) {
 	return c.result.More, c.work.err
 }
 
+// Displace puts a later matching line, which lies in a chunk, in place of the last of a full result.
+func (c *Collector) Displace(chunk Chunk, line uint32) error {
+	c.result = Result{Lines: c.result.Lines[:len(c.result.Lines)-1]}
+	c.options.AfterLine = line - 1
+	_, err := c.Add(chunk)
+	c.result.More = true
+	return err
+}
+
 func (c *Collector) beginScans(chunk Chunk) {
+	c.defined = chunk.Defined
 	skipped := 0
 	if c.options.AfterLine >= chunk.FirstLine {
 		skipped = lineOffset(chunk, c.options.AfterLine+1)
@@ -141,8 +157,11 @@ func (c *Collector) dropScan(i int) {
 func compareSpans(a, b span) int { return cmp.Or(a.start-b.start, a.end-b.end) }
 
 func (c *Collector) firstMatch() span {
-	first := span{c.scans[0].start, c.scans[0].end}
-	for i := 1; i < len(c.scans); i++ {
+	first := span{math.MaxInt, math.MaxInt}
+	if len(c.defined) > 0 {
+		first = span{c.defined[0].Start, c.defined[0].End}
+	}
+	for i := range c.scans {
 		if match := (span{c.scans[i].start, c.scans[i].end}); compareSpans(match, first) < 0 {
 			first = match
 		}
@@ -192,8 +211,19 @@ func (c *Collector) takeSpans(line, window span) {
 	}
 }
 
+// takeDefined is takeSpans for the names of definitions. It reports whether the line has any.
+func (c *Collector) takeDefined(line, window span) (defines bool) {
+	for ; len(c.defined) > 0 && c.defined[0].Start < line.end; c.defined = c.defined[1:] {
+		if name := c.defined[0]; name.Start < window.end {
+			c.spans = append(c.spans, span{name.Start - window.start, min(name.End, window.end) - window.start})
+		}
+		defines = true
+	}
+	return defines
+}
+
 // addLine records a line with c.spans, merged where they overlap. Spans that only touch stay apart.
-func (c *Collector) addLine(text []byte, number uint32, offset int) {
+func (c *Collector) addLine(text []byte, number uint32, offset int, defines bool) {
 	if len(c.spans) > 1 {
 		slices.SortFunc(c.spans, compareSpans)
 	}
@@ -209,11 +239,10 @@ func (c *Collector) addLine(text []byte, number uint32, offset int) {
 	}
 	c.ranges = append(c.ranges, uint32(current.start), uint32(current.end))
 	c.text = append(c.text, text...)
-	c.result.Lines = append(c.result.Lines, wire.Line{Number: number, Offset: uint32(offset), Text: c.text[len(c.text)-len(text):], Ranges: c.ranges[first:]})
-	if !c.result.Definition && !c.options.Unranked && offset == 0 {
-		c.result.Definition = coversDefinition(text, c.ranges[first:])
-	}
+	c.result.Lines = append(c.result.Lines, wire.Line{
+		Number: number, Offset: uint32(offset), Text: c.text[len(c.text)-len(text):], Ranges: c.ranges[first:], Definition: defines,
+	})
 }
 
-// Finish ends the file.
+// Finish returns what has been found in the file.
 func (c *Collector) Finish() Result { return c.result }

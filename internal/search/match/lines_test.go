@@ -52,7 +52,7 @@ func TestLines(t *testing.T) {
 		{`/a\n/`, "a\nb\n", []string{"1 a [0 1]"}},
 		{`/\n\nb/`, "a\n\nb\n", []string{"1 a [1 1]", "2  [0 0]", "3 b [0 1]"}},
 	} {
-		got := collect(t, compile(t, c.query), Options{MaxLines: 10}, Chunk{[]byte(c.text), 1})
+		got := collect(t, compile(t, c.query), Options{MaxLines: 10}, Chunk{Text: []byte(c.text), FirstLine: 1})
 		require.Equal(t, c.want, describe(got.Lines), c.query)
 	}
 }
@@ -113,7 +113,7 @@ func TestLinesAgreeWithASlowTwin(t *testing.T) {
 			c := searchtest.RandomCase(t, rng)
 			cases, matchers = append(cases, c), append(matchers, Compile(c.Pattern))
 			if c.Pattern.Multiline {
-				chunks = []Chunk{{text, 1}}
+				chunks = []Chunk{{Text: text, FirstLine: 1}}
 			}
 		}
 		options := Options{MaxLines: uint32(rng.IntN(12)), AfterLine: uint32(rng.IntN(2) * rng.IntN(8))}
@@ -146,7 +146,7 @@ func TestLongLineIsAWindow(t *testing.T) {
 		for _, around := range [][2]int{{700_000, 0}, {0, 1000}, {1000, 1000}, {85, 300}, {86, 300}, {340, 0}} {
 			before := strings.Repeat("世", around[0])
 			long := before + "needle" + strings.Repeat("界", around[1])
-			got := collect(t, matchers, Options{MaxLines: 5}, Chunk{[]byte(long + "\nneedle"), 1}).Lines
+			got := collect(t, matchers, Options{MaxLines: 5}, Chunk{Text: []byte(long + "\nneedle"), FirstLine: 1}).Lines
 			require.Len(t, got, 2)
 			line := got[0]
 			require.True(t, utf8.Valid(line.Text))
@@ -158,7 +158,7 @@ func TestLongLineIsAWindow(t *testing.T) {
 }
 
 func TestRangesStopAtTheWindow(t *testing.T) {
-	text := Chunk{[]byte(strings.Repeat("abc", 100_000) + "\nabc"), 1}
+	text := Chunk{Text: []byte(strings.Repeat("abc", 100_000) + "\nabc"), FirstLine: 1}
 	for _, query := range []string{`abc`, `/a.c/`, `/(?s)a.c/`} {
 		lines := collect(t, compile(t, query), Options{MaxLines: 5}, text).Lines
 		require.Len(t, lines[0].Ranges, 2*342, query)
@@ -175,23 +175,16 @@ func TestRangesStopAtTheWindow(t *testing.T) {
 	require.Equal(t, [][]byte{text.Text[:MaxLine]}, lines[1].Before)
 }
 
-func TestDefinitions(t *testing.T) {
-	isDefinition := func(line string) bool {
-		return collect(t, compile(t, `name`), Options{MaxLines: 1}, Chunk{[]byte(line), 1}).Definition
-	}
-	for _, line := range []string{
-		"func Name() {", "func (s *Server[T]) Name(x int) error {", "type Name struct {", "const Name = 1", "var name int",
-		"    async def name(self):", "class Name(Base):", "pub(crate) fn name<T>() {", "export default function name() {",
-		"# define NAME 1", "static const char *name(void)", "name(int x)", "struct name {", "enum class Name {",
-		"  public static List<Map<K, V>> name(String s) throws E {", "public final class Name extends Base {", "void Owner::name() {",
-	} {
-		require.True(t, isDefinition(line), line)
-	}
-	for _, line := range []string{
-		"\tname(x)", "name();", "int name(void);", "\treturn name(x)", "x := name(y)", "// func Name() {", "# the name (sic)",
-		"func NameAll() {", "func f(name string) {", "class Other extends Name {", "struct name *p;", "\tif name(x) {", "import name",
-		"\tx.name(y)", "name", "func (", "\tdefer name()",
-	} {
-		require.False(t, isDefinition(line), line)
-	}
+func TestDefinedNamesMarkTheirLinesAndCanDisplaceTheLast(t *testing.T) {
+	chunk := Chunk{Text: []byte("name\nother\nname\nname\nfunc name\nname\n"), FirstLine: 1, Defined: []Name{{5, 10}, {26, 30}}}
+	var c Collector
+	c.Start(compile(t, `name`), Options{MaxLines: 3})
+	_, err := c.Add(chunk)
+	require.NoError(t, err)
+	require.NoError(t, c.Displace(chunk, 5))
+	require.Equal(t, Result{More: true, Lines: []wire.Line{
+		{Number: 1, Text: []byte("name"), Ranges: []uint32{0, 4}},
+		{Number: 2, Text: []byte("other"), Ranges: []uint32{0, 5}, Definition: true},
+		{Number: 5, Text: []byte("func name"), Ranges: []uint32{5, 9}, Definition: true},
+	}}, c.Finish())
 }

@@ -66,6 +66,20 @@ func (m *Matcher) MatchYield(text []byte, yield func() error) (matched bool, ste
 	return matched && work.err == nil, work.spent, work.err
 }
 
+// Each is MatchYield that visits the matches in order, until visit returns false.
+func (m *Matcher) Each(text []byte, yield func() error, visit func(start, end int) bool) (steps int, err error) {
+	work := meter{yield: yield}
+	var s scan
+	s.begin(m, text, &work)
+	for s.next(&work) && work.charge(s.end-s.start) {
+		if !visit(s.start, s.end) {
+			break
+		}
+	}
+	s.release()
+	return work.spent, work.err
+}
+
 // MatchPath reports whether the pattern matches a path, which need not be UTF-8.
 func (m *Matcher) MatchPath(path []byte) bool {
 	if !utf8.Valid(path) {

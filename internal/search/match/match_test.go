@@ -147,7 +147,7 @@ func TestYieldStopsEveryKindOfSearch(t *testing.T) {
 
 		var collector Collector
 		collector.Start(compile(t, c.query), Options{MaxLines: 1, Yield: yield})
-		_, err = collector.Add(Chunk{c.text, 1})
+		_, err = collector.Add(Chunk{Text: c.text, FirstLine: 1})
 		require.ErrorIs(t, err, stop, c.query)
 		require.False(t, matchers[0].Match(c.text), "a stopped search must leave the DFA sound")
 	}

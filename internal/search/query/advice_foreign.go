@@ -17,6 +17,7 @@ var synonyms = map[string]string{
 	"owner": "org", "organization": "org", "organisation": "org", "group": "org", "namespace": "org",
 	"l": "lang", "languages": "lang", "filetype": "lang",
 	"c": "content", "full": "content", "text": "content",
+	"defs": "symbol", "def": "symbol", "definition": "symbol", "symbols": "symbol", "function": "symbol", "func": "symbol",
 }
 
 // unsupported lists other tools' qualifiers that Spur has nothing like, by the reason.
@@ -67,7 +68,7 @@ func foreignQualifier(r *review, i int) *finding {
 	if reason != "" {
 		return found(guess, preface+reason)
 	}
-	if own := nearest(name, []string{"content", "language", "lang", "path", "repo"}); own != "" && len(name) >= len(own) && len(r.Terms) > 1 {
+	if own := nearest(name, []string{"content", "symbol", "language", "lang", "path", "repo"}); own != "" && len(name) >= len(own) && len(r.Terms) > 1 {
 		return replace(guess, "Did you mean "+own+":?", sign+own+":"+value)
 	}
 	return nil
@@ -99,8 +100,6 @@ func translate(name, value, sign string) (advice, with string) {
 		}
 	case "regex", "regexp", "re":
 		return "A regex goes between slashes.", withPrefix(not, asRegex(strings.Trim(value, `"/`)))
-	case "defs", "def", "definition", "function", "func":
-		return "Search for the name alone: files that define it come first.", not + value
 	case "refs", "references", "word":
 		return `A regex with \b finds a whole word.`, withPrefix(not, wholeWord(strings.Trim(value, `"`)))
 	case "fork", "archived", "vendored", "generated":
@@ -138,7 +137,9 @@ func whyLeaveOut(name, value string) string {
 	switch {
 	case name == "in" && among("file", "path", "name", "content", "readme", "description"):
 		return "A term is looked for in both the content and the path. content: and path: choose one."
-	case name == "type" && among("file", "code", "path", "filename", "filematch", "repo", "symbol", "diff", "commit"):
+	case name == "type" && among("symbol"):
+		return "To find only definitions, put symbol: before the name."
+	case name == "type" && among("file", "code", "path", "filename", "filematch", "repo", "diff", "commit"):
 		return "Spur searches the content and the paths of files, and nothing else."
 	case (name == "fork" || name == "archived") && among("yes", "true"):
 		return "Forks and archived repositories are searched anyway."

@@ -67,7 +67,9 @@ func exclusive(a, b Term) bool {
 
 // halfScoped finds "a OR b repo:x", whose qualifier limits only b.
 func halfScoped(r *review) *finding {
-	isScope := func(t token) bool { return t.kind == tokenCase || t.qualifier != "" && t.qualifier != "content" }
+	isScope := func(t token) bool {
+		return t.kind == tokenCase || t.qualifier != "" && t.qualifier != "content" && !t.isSymbol()
+	}
 	tokens := r.tokens[:len(r.tokens)-1]
 	first := slices.IndexFunc(tokens, func(t token) bool { return !isScope(t) })
 	if first < 0 {

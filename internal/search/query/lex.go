@@ -141,7 +141,7 @@ func cutQualifier(s string) (name string, length int) {
 		return "", 0
 	}
 	switch name {
-	case "content", "path", "repo", "org", "user", "language", "lang", "is", "case":
+	case "content", "symbol", "sym", "path", "repo", "org", "user", "language", "lang", "is", "case":
 		return name, len(s) - len(value)
 	}
 	return "", 0

@@ -25,7 +25,7 @@ const (
 // Obstacles returns those that could keep this query from a match.
 func (q *Query) Obstacles() (all Obstacles) {
 	for _, t := range q.Terms {
-		if t.Positive && (t.Kind == Text || t.Kind == Content) {
+		if t.Positive && t.Kind.ReadsContent() {
 			all |= BinarySources | obstaclesOf(t.Pattern.Regexp)
 			if t.Pattern.Multiline {
 				all |= Notebooks | CROnlyFiles
@@ -137,8 +137,7 @@ func (q *Query) scope(e *Expr) string {
 // ReadsContent reports whether any term under e reads content.
 func (q *Query) ReadsContent(e *Expr) bool {
 	if e.Op == Leaf {
-		kind := q.Terms[e.Term].Kind
-		return kind == Text || kind == Content
+		return q.Terms[e.Term].Kind.ReadsContent()
 	}
 	return slices.ContainsFunc(e.Kids, q.ReadsContent)
 }

@@ -237,6 +237,8 @@ func (p *parser) term(t token) (Term, error) {
 		return p.patternTerm(Text, t)
 	case "content":
 		return p.patternTerm(Content, t)
+	case "symbol", "sym":
+		return p.patternTerm(Symbol, t)
 	case "path":
 		return p.patternTerm(Path, t)
 	default:
@@ -264,6 +266,9 @@ func (p *parser) patternTerm(kind Kind, t token) (Term, error) {
 	if p.program += pattern.size(); p.program > MaxProgram {
 		return Term{}, invalid(p.src, t.at, "Use smaller repeat counts, or + in place of {n,m}.",
 			"the query's patterns compile to more than %d instructions", MaxProgram)
+	}
+	if kind == Symbol {
+		pattern.ofName()
 	}
 	return Term{Kind: kind, Pattern: pattern}, nil
 }

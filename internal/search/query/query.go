@@ -35,6 +35,7 @@ type Kind uint8
 const (
 	Text Kind = iota // the content or the path
 	Content
+	Symbol // the name in a definition, by the language of the location
 	Path
 	Repo
 	Org
@@ -51,15 +52,18 @@ const (
 )
 
 var kindNames = [...]string{
-	"text", "content", "path", "repo", "org", "language", "vendored", "generated", "fork", "archived", "test", "binary", "binary-source", "lossy", "cr-only",
+	"text", "content", "symbol", "path", "repo", "org", "language", "vendored", "generated", "fork", "archived", "test", "binary", "binary-source", "lossy", "cr-only",
 }
 
 func (k Kind) String() string { return kindNames[k] }
 
+// ReadsContent reports whether a term of this kind depends on a file's text.
+func (k Kind) ReadsContent() bool { return k == Text || k == Content || k == Symbol }
+
 // Term is one test of a file at a location.
 type Term struct {
 	Kind Kind
-	// Pattern is set for Text, Content and Path.
+	// Pattern is set for Text, Content, Symbol and Path.
 	Pattern *Pattern
 	// Name is in lower case for Repo and Org, and is Linguist's own name for Language.
 	Name string
@@ -75,7 +79,7 @@ func (t Term) String() string {
 	switch t.Kind {
 	case Text:
 		return t.Pattern.String()
-	case Content, Path:
+	case Content, Symbol, Path:
 		return t.Kind.String() + ":" + t.Pattern.String()
 	case Repo, Org, Language:
 		if strings.ContainsAny(t.Name, ` "\()`) {
@@ -162,7 +166,7 @@ func (e *Expr) Eval(term func(term int) Tri) Tri {
 func (q *Query) Plain() bool {
 	found := false
 	for _, t := range q.Terms {
-		if t.Kind != Text && t.Kind != Content {
+		if !t.Kind.ReadsContent() {
 			continue
 		}
 		if !t.Positive || !t.Pattern.plain {

@@ -97,10 +97,11 @@ func (l *Leader) Decide(now time.Time, v *state.View) (batch *wire.Batch, urgent
 		}
 	}
 	batch.LostPushes, batch.LostShards = s.losses(v)
+	batch.Reindexed = s.reindexed()
 	batch.Nodes, batch.Placements = fit(batch.Nodes), fit(batch.Placements)
 	batch.ForgetNodes = batch.ForgetNodes[:min(len(batch.ForgetNodes), maxForget)]
 	urgent = len(batch.Publish)+len(batch.Nodes)+len(batch.Placements)+len(batch.ForgetNodes)+len(batch.LostPushes)+len(batch.LostShards) > 0 ||
-		batch.Visible > meta.Visible && meta.LastChange > meta.Visible
+		batch.Reindexed || batch.Visible > meta.Visible && meta.LastChange > meta.Visible
 	return batch, urgent
 }
 

@@ -104,6 +104,8 @@ func (s *survey) standing(n *node, shard uint32) standing {
 		return unheard
 	case replica == nil || replica.Applied < min(s.stalled, s.meta.Visible):
 		return absent
+	case replica.OutdatedBytes > 0 && s.meta.ClassesFrom != 0: // It was restored from an old checkpoint.
+		return absent
 	case silence >= quietAfter || replica.Applied < s.meta.Visible:
 		return lagging
 	}
@@ -153,6 +155,7 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 		SnapshotHorizon: meta.SnapshotHorizon, ObjectHorizon: meta.ObjectHorizon,
 		Repos: meta.Repos, PendingPushes: uint64(v.PendingPushes()), Lag: v.Lag(now), Renewing: v.Renewing(),
 	}
+	status.Reindexing = meta.ClassesFrom == 0 || meta.ClassesFrom > meta.Visible
 	status.DamagedRepos, status.Damaged = v.DamagedRepos()
 	byNode := map[string]*wire.NodeStatus{}
 	for _, n := range v.Map().Nodes {
@@ -160,14 +163,17 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 	}
 	for shard, nodes := range l.roster.placed {
 		var serving []*wire.ReplicaReport
+		var outdated uint64
 		for _, n := range nodes {
 			byNode[n.name].Shards++
+			outdated = max(outdated, n.replicas[uint32(shard)].GetOutdatedBytes())
 			if s.standing(n, uint32(shard)) == current {
 				byNode[n.name].Serving++
 				serving = append(serving, n.replicas[uint32(shard)])
 			}
 		}
 		addShard(status, serving)
+		status.OutdatedBytes += outdated
 	}
 	for _, name := range slices.Sorted(maps.Keys(byNode)) {
 		status.Nodes = append(status.Nodes, byNode[name])

@@ -43,6 +43,10 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	if q == nil {
 		return resp, nil
 	}
+	view.ByTierOnly, err = v.ranksByTierOnly(content, q)
+	if err != nil {
+		return nil, err
+	}
 	s := v.newScope(who, content, v.meta.Visible)
 	view.Reader, view.Withheld = encodeCaller(s.reader), s.withheld
 	if s.content != s.access {

@@ -53,7 +53,7 @@ func errNoRepo(name string) *api.Error {
 // checkRoom refuses a change that might need an id when there is none left.
 func (t *txn) checkRoom() *api.Error {
 	noList := t.meta.LastList == access.MaxID && t.holdsOnly(in(tableFreeList), in(tableFreeList).end())
-	if t.meta.LastRepo == math.MaxUint32 || t.meta.LastOwner == access.MaxID || noList {
+	if t.meta.LastRepo == math.MaxUint32 || t.meta.LastOwner >= access.MaxOwner || noList {
 		return api.Errorf(api.CodeTooLarge, "Push the repositories to a new cluster.", "the cluster has used up its ids")
 	}
 	return nil
@@ -148,6 +148,9 @@ func (t *txn) wordOf(repo *wire.Repo) access.Word {
 	word := access.Public(owner, repo.Stars)
 	if !repo.Public {
 		word = access.Private(t.useList(owner, repo.Readers))
+	}
+	if !t.since(2) {
+		word = word.InFormat1()
 	}
 	return word.With(repo.Fork, repo.Archived)
 }

@@ -61,6 +61,7 @@ func (t *txn) run() map[string]*wire.Result {
 		t.extendTrail()
 		t.recordLineage()
 		t.listOlderRepos()
+		t.beginClasses()
 	}
 	for i, cmd := range t.batch.Commands {
 		t.serial = i

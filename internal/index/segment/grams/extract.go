@@ -11,10 +11,10 @@ const (
 // stride is how many bytes are read between checks for room.
 const stride = 1024
 
-// Extractor finds the slots of blocks. It takes 2.5 MB, so reuse it.
+// Extractor finds the slots of blocks. It takes 3 MB, so reuse it.
 type Extractor struct {
 	state [Slots]uint8
-	found [Slots]uint32 // trigrams that span lines are never found, which leaves a spare place
+	found [TextSlots]uint32 // trigrams that span lines are never found, which leaves a spare place
 	sixes [stride]uint32
 }
 
@@ -38,7 +38,7 @@ func NewExtractor() *Extractor {
 	return e
 }
 
-// Slots returns the distinct slots of text, unordered. They are valid until the next call.
+// Slots returns the distinct grams of text, unordered. They are valid until the next call.
 // Whether a gram is new can't be predicted, so the loops count instead of branching.
 func (e *Extractor) Slots(text []byte) []uint32 {
 	var at position
@@ -48,7 +48,7 @@ func (e *Extractor) Slots(text []byte) []uint32 {
 		at, n, sixes = e.scan(text[:min(stride, len(text))], at, n)
 		for _, hash := range e.sixes[:sixes] {
 			slot := Trigrams + hash%sixgrams
-			e.found[n%Slots] = slot
+			e.found[n%TextSlots] = slot
 			n += uint32(e.state[slot] ^ seen)
 			e.state[slot] = seen
 		}
@@ -57,6 +57,20 @@ func (e *Extractor) Slots(text []byte) []uint32 {
 		e.state[slot%Slots] &^= seen
 	}
 	return e.found[:n]
+}
+
+// Distinct drops the repeats from some slots of words and definitions, in place.
+func (e *Extractor) Distinct(slots []uint32) []uint32 {
+	n := 0
+	for _, slot := range slots {
+		slots[n] = slot
+		n += int(e.state[slot%Slots] ^ seen)
+		e.state[slot%Slots] = seen
+	}
+	for _, slot := range slots[:n] {
+		e.state[slot%Slots] = 0
+	}
+	return slots[:n]
 }
 
 // position is what a scan remembers of the bytes behind it.
@@ -74,7 +88,7 @@ func (e *Extractor) scan(text []byte, at position, n uint32) (_ position, found,
 		trigram := uint32(history % Trigrams)
 		state := uint32(e.state[trigram])
 		e.state[trigram] = uint8(state | seen)
-		e.found[n%Slots] = trigram
+		e.found[n%TextSlots] = trigram
 		n += ^state & seen
 
 		run = run*2 + state&isFrequent

@@ -4,7 +4,7 @@
 // has every slot of the literal, and every row, and its Filter admits the literal.
 // Callers fold the case of both first, with planner.Fold.
 //
-// A slot is a trigram, or the hash of a 6-gram. A 6-gram is indexed only where
+// A slot is a trigram, or the hash of a 6-gram, a whole word or a definition's name. A 6-gram is indexed only where
 // trigrams say little, which is when all four of its own are frequent, and then
 // only if one bit of its hash is clear, which halves the cost.
 //
@@ -16,11 +16,14 @@ import _ "embed" // for frequent.bin
 const (
 	// Trigrams is the number of trigram slots, which come first.
 	Trigrams = 1 << 18
+	// TextSlots counts those and the slots of 6-grams. Version 1 of the format had no others.
+	TextSlots = Trigrams + sixgrams
 	// Slots is the number of all slots.
-	Slots = Trigrams + sixgrams
+	Slots = TextSlots + wordSlots + definitionSlots
 
 	sixgrams = 1 << 18
 	newline  = 0
+	golden   = 0x9e3779b97f4a7c15
 )
 
 // frequentBits has a bit for each trigram slot. The train command writes it.
@@ -59,7 +62,7 @@ var codes = func() (table [256]uint8) {
 // hashLast hashes the last n codes of a history. The high bits are the good ones.
 func hashLast(history uint64, n uint) uint64 {
 	x := history & (1<<(6*n) - 1)
-	return x * 0x9e3779b97f4a7c15
+	return x * golden
 }
 
 // sixgram hashes a history to a number that is a slot, less Trigrams, for half of all 6-grams.

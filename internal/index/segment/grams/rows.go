@@ -1,7 +1,7 @@
 package grams
 
-// Rows is the size of a block's signature: a Bloom filter of its trigrams and 5-grams,
-// with one hash. A 2 KB block sets about a sixth of it.
+// Rows is the size of a block's signature: a Bloom filter of its trigrams, 5-grams, words and
+// definitions, with one hash. A 2 KB block sets about a fifth of it.
 const Rows = 1 << 13
 
 func row(history uint64, n uint) uint32 { return uint32(hashLast(history, n) >> (64 - 13)) }
@@ -19,6 +19,22 @@ func (s *Signatures) Add(i uint32, text []byte) {
 		s[row(history, 5)] |= bit
 	}
 }
+
+// AddSlots records the slots of block i's words and definitions.
+func (s *Signatures) AddSlots(i uint32, slots []uint32) {
+	bit := byte(1) << (i & 7)
+	for _, slot := range slots {
+		s[slotRow(slot)] |= bit
+		if slot < anyDefinition {
+			s[familyRow(slot)] |= bit
+		}
+	}
+}
+
+func slotRow(slot uint32) uint32 { return row(uint64(slot), 5) }
+
+// familyRow stands for a word in any case.
+func familyRow(slot uint32) uint32 { return slotRow(slot / Spellings) }
 
 // rowsOf returns the rows of text's 5-grams, and then of its trigrams.
 func rowsOf(text []byte) []uint32 {

@@ -91,6 +91,17 @@ func (l *List) Intersect(w *Window) {
 	}
 }
 
+// Skip returns a value from from on, before which the list has none. From must lie after the last window.
+func (l *List) Skip(from uint32) uint32 {
+	if l.bitmap {
+		return from
+	}
+	if l.value < uint(from) {
+		l.seek(uint(from))
+	}
+	return uint32(min(l.value, math.MaxUint32))
+}
+
 // intersectBitmap reads the part of the bitmap that lies under w's values.
 func (l *List) intersectBitmap(w *Window) {
 	if w.Empty() {

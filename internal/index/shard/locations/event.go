@@ -101,14 +101,3 @@ const (
 
 // Flags returns the flags of a file that has this role and no properties.
 func (r Role) Flags() Flags { return Flags(r) << roleShift }
-
-const popularities = access.MaxPopularity + 1
-
-// Tiers counts the values of Flags.Tier. Each can cost a late page a pass over the
-// index, so there are few.
-const Tiers = (uint8(Copied) + 1) * popularities
-
-// Tier ranks a location, lowest first: by its role, then by its repository's popularity.
-func (f Flags) Tier(w access.Word) uint8 {
-	return uint8(f>>roleShift)*popularities + access.MaxPopularity - w.Popularity()
-}

@@ -118,7 +118,7 @@ func TestFaultIsDamageOnlyIfAChecksumAgrees(t *testing.T) {
 
 func TestRowsHaveTheDocumentedSizes(t *testing.T) {
 	sizes := []int{sizeOf[summary](), sizeOf[blobRow](), sizeOf[groupRow](), sizeOf[eventRow](), sizeOf[keyRow]()}
-	require.Equal(t, []int{104, 28, 20, 24, 12}, sizes)
+	require.Equal(t, []int{232, 32, 20, 24, 12}, sizes)
 }
 
 // FuzzRun skips the checksum. Reading must end, and never crash.
@@ -136,7 +136,7 @@ func FuzzRun(f *testing.F) {
 			if err != nil {
 				return err
 			}
-			for id := range r.BestTiers() {
+			for id := range r.BlobTiers() {
 				spans := Stack{r, r}.Find(id, nil)
 				spans.Class([]byte("a"), 0)
 				spans.Best(5, &oneList{list: 1}, 3, nil)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
-	"math/bits"
 	"sort"
 	"sync"
 	"sync/atomic"
@@ -65,7 +64,7 @@ type summary struct {
 type blobRow struct {
 	id         blob.ID
 	firstEvent uint32
-	tiers      uint32 // a bit for each tier that its events have
+	tiers      TierSet // those of its events
 }
 
 // groupRow's table ends with a sentinel.
@@ -133,11 +132,11 @@ func (r *Run) Expired(horizon uint64) int {
 	return int(r.summary.expiring)
 }
 
-// BestTiers yields each blob that has more than tombstones, with its best tier.
-func (r *Run) BestTiers() iter.Seq2[blob.ID, uint8] {
-	return func(yield func(blob.ID, uint8) bool) {
+// BlobTiers yields each blob that has more than tombstones, with the tiers of its events.
+func (r *Run) BlobTiers() iter.Seq2[blob.ID, TierSet] {
+	return func(yield func(blob.ID, TierSet) bool) {
 		for _, b := range r.blobs[:r.Blobs()] {
-			if b.tiers != 0 && !yield(b.id, uint8(bits.TrailingZeros32(b.tiers))) {
+			if b.tiers != 0 && !yield(b.id, b.tiers) {
 				return
 			}
 		}
@@ -172,6 +171,11 @@ func (r *Run) Positions() uint32 { return uint32(len(r.ranked)) }
 
 // At returns the event at a position.
 func (r *Run) At(position uint32) Ref { return Ref{r, r.ranked[position]} }
+
+// InTier returns the range of a tier's positions.
+func (r *Run) InTier(tier uint8) (first, end uint32) {
+	return r.summary.tierStart[tier], r.summary.tierStart[tier+1]
+}
 
 // SeekKey returns the first position at or after a key, or Positions.
 func (r *Run) SeekKey(key segment.Key) uint32 {

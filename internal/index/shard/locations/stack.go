@@ -2,7 +2,6 @@ package locations
 
 import (
 	"iter"
-	"math/bits"
 	"sort"
 
 	"github.com/spur-search/spur/internal/blob"
@@ -17,7 +16,7 @@ type Stack []*Run
 type Span struct {
 	run        *Run
 	first, end uint32
-	tiers      uint32
+	tiers      TierSet
 }
 
 // Spans is all the events of one blob, oldest run first.
@@ -109,12 +108,28 @@ func (spans Spans) Class(path []byte, attributes linguist.Attributes) (Class, bo
 	return Class{}, false
 }
 
-// TierRange returns the best and worst tier that the blob may have at any kept epoch.
-// If it has no location at any, ok is false and best is no tier.
-func (spans Spans) TierRange() (best, worst uint8, ok bool) {
-	var tiers uint32
+// Tiers returns those that the blob may have at any kept epoch. It is empty if the blob has no location at any.
+func (spans Spans) Tiers() (tiers TierSet) {
 	for _, s := range spans {
 		tiers |= s.tiers
 	}
-	return uint8(bits.TrailingZeros32(tiers)), uint8(bits.Len32(tiers) - 1), tiers != 0
+	return tiers
+}
+
+// OnePath reports whether all of the blob's events lie in one group, and so have one path and class.
+func (spans Spans) OnePath() bool {
+	return len(spans) == 1 && spans[0].run.events[spans[0].first].group == spans[0].run.events[spans[0].end-1].group
+}
+
+// Languages yields the language of each of the blob's groups.
+func (spans Spans) Languages() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, s := range spans {
+			for e := (Ref{s.run, s.first}); e.n < s.end; e.n = e.groupEnd() {
+				if !yield(e.Language()) {
+					return
+				}
+			}
+		}
+	}
 }

@@ -3,6 +3,7 @@ package locations
 import (
 	"context"
 
+	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/search/linguist"
 )
@@ -28,15 +29,49 @@ func (r *Run) Reclassify(ctx context.Context, base disk.Path, classify func(*Eve
 	})
 }
 
-// readAsV1 returns the sections of version 1, which had no attributes, and narrower groups.
+// readAsV1 returns the sections of version 1, which had fewer tiers, no attributes, and narrower rows.
+// Reclassify needs nothing that depends on tiers, so that isn't converted.
 func (r *Run) readAsV1() []section {
-	const groupsSection, sectionsV1 = 3, 11
+	const summarySection, blobsSection, groupsSection, sectionsV1 = 0, 1, 3, 11
 	r.outdated = true
 	r.attributes = []linguist.Attributes{0}
 	sections := r.sections()[:sectionsV1]
-	sections[groupsSection] = groupsV1{rows[groupRow]{&r.groups}}
+	sections[summarySection] = converted[summaryV1, summary]{rows[summary]{&r.summaries}, summaryV1.convert}
+	sections[blobsSection] = converted[blobRowV1, blobRow]{rows[blobRow]{&r.blobs}, blobRowV1.convert}
+	sections[groupsSection] = converted[groupRowV1, groupRow]{rows[groupRow]{&r.groups}, groupRowV1.convert}
 	return sections
 }
+
+// converted is a section that copies rows of version 1 into today's.
+type converted[Old, New any] struct {
+	rows[New]
+	convert func(Old) New
+}
+
+func (c converted[Old, New]) set(data []byte) bool {
+	old := asRows[Old](data)
+	*c.table = make([]New, len(old))
+	for i, row := range old {
+		(*c.table)[i] = c.convert(row)
+	}
+	return len(data)%sizeOf[Old]() == 0
+}
+
+type summaryV1 struct {
+	lastEpoch uint64
+	_         [3]uint64
+	_         [18]uint32
+}
+
+func (row summaryV1) convert() summary { return summary{lastEpoch: row.lastEpoch} }
+
+type blobRowV1 struct {
+	id         blob.ID
+	firstEvent uint32
+	_          uint32
+}
+
+func (row blobRowV1) convert() blobRow { return blobRow{id: row.id, firstEvent: row.firstEvent} }
 
 type groupRowV1 struct {
 	pathLow    uint32
@@ -47,19 +82,11 @@ type groupRowV1 struct {
 	blob       uint32
 }
 
-// groupsV1 copies rows of version 1 into today's.
-type groupsV1 struct{ rows[groupRow] }
-
-func (g groupsV1) set(data []byte) bool {
+func (row groupRowV1) convert() groupRow {
 	const roleShiftV1 = 6
-	old := asRows[groupRowV1](data)
-	*g.table = make([]groupRow, len(old))
-	for i, row := range old {
-		properties, role := Flags(row.flags%(1<<roleShiftV1)), Role(row.flags>>roleShiftV1)
-		(*g.table)[i] = groupRow{
-			pathLow: row.pathLow, pathHigh: row.pathHigh, language: row.language,
-			firstEvent: row.firstEvent, blob: row.blob, flags: properties | role.Flags(),
-		}
+	properties, role := Flags(row.flags%(1<<roleShiftV1)), Role(row.flags>>roleShiftV1)
+	return groupRow{
+		pathLow: row.pathLow, pathHigh: row.pathHigh, language: row.language,
+		firstEvent: row.firstEvent, blob: row.blob, flags: properties | role.Flags(),
 	}
-	return len(data)%sizeOf[groupRowV1]() == 0
 }

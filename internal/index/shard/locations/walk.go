@@ -160,9 +160,9 @@ func (s Span) walkCrowd(epoch uint64, newer Spans, f Filter, best *ranking) {
 
 // positions returns the span's positions: one interval for each of its tiers.
 func (s Span) positions() *intervals {
-	bounds := make([]uint32, 0, 2*bits.OnesCount32(s.tiers))
+	bounds := make([]uint32, 0, 2*bits.OnesCount64(uint64(s.tiers)))
 	for tier := range Tiers {
-		if s.tiers&(1<<tier) != 0 {
+		if s.tiers.Has(tier) {
 			first := s.run.seekEvent(s.run.summary.tierStart[tier], tier, s.first)
 			bounds = append(bounds, first, s.run.seekEvent(first, tier, s.end))
 		}

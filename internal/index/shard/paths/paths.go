@@ -13,6 +13,7 @@ import (
 
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/search/symbols"
 	"github.com/spur-search/spur/internal/search/text"
 )
 
@@ -76,10 +77,11 @@ func buildFew(file disk.Path, docs []segment.Doc) (*segment.Segment, error) {
 func chunks(all iter.Seq[[]byte]) iter.Seq[segment.Doc] {
 	return func(yield func(segment.Doc) bool) {
 		var doc segment.Doc
+		doc.Flags = segment.NoWords
 		var n uint32
 		for path := range all {
 			binary.BigEndian.PutUint32(doc.ID[:], n/PerChunk)
-			doc.Text = appendLine(doc.Text, path)
+			addPath(&doc, path)
 			if n++; n%PerChunk != 0 {
 				continue
 			}
@@ -87,11 +89,34 @@ func chunks(all iter.Seq[[]byte]) iter.Seq[segment.Doc] {
 				return
 			}
 			doc.Text = make([]byte, 0, cap(doc.Text))
+			doc.Definitions = make([]segment.Definition, 0, PerChunk)
 		}
 		if n%PerChunk != 0 {
 			yield(doc)
 		}
 	}
+}
+
+// addPath adds a line. Its stem counts as a definition, so that segment.Defining finds the files of a name.
+func addPath(doc *segment.Doc, path []byte) {
+	start := len(doc.Text)
+	doc.Text = appendLine(doc.Text, path)
+	line := doc.Text[start : len(doc.Text)-1]
+	start += bytes.LastIndexByte(line, '/') + 1
+	if stem := Stem(doc.Text[start : len(doc.Text)-1]); len(stem) > 0 {
+		name := symbols.Definition{Start: start, End: start + len(stem)}
+		doc.Definitions = append(doc.Definitions, segment.Definition{Definition: name})
+	}
+}
+
+// Stem returns a file's name without its extensions. A dot at its start is part of it.
+func Stem(name []byte) []byte {
+	for i := 1; i < len(name); i++ {
+		if name[i] == '.' {
+			return name[:i]
+		}
+	}
+	return name
 }
 
 // appendLine writes a path as matchers read it, on one line.

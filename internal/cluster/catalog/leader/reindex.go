@@ -1,0 +1,22 @@
+package leader
+
+import "slices"
+
+// reindexed reports whether searches can begin to rank by class: every shard is served,
+// and no replica that is up still has content that an earlier release indexed.
+func (s *survey) reindexed() bool {
+	if s.meta.ClassesFrom != 0 || len(s.roster.placed) == 0 {
+		return false
+	}
+	for number, nodes := range s.roster.placed {
+		shard := uint32(number)
+		served := slices.ContainsFunc(nodes, func(n *node) bool { return s.standing(n, shard) == current })
+		waits := slices.ContainsFunc(nodes, func(n *node) bool {
+			return s.silence(n) < downAfter && (n.replicas[shard] == nil || n.replicas[shard].OutdatedBytes > 0)
+		})
+		if !served || waits {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,162 @@
+package scan
+
+import (
+	"slices"
+
+	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/shard/locations"
+	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/search/rank"
+)
+
+// A file's rank is the best of those of its matching locations that the caller could read at the content
+// epoch. A location's class can depend on its language, which decides the definitions, and on its path.
+
+// anyClass lets Test accept locations of every class.
+const anyClass = rank.Classes
+
+// bestIn is best for the locations of one class. For rank.Other, that takes in the classes of words.
+func (f *file) bestIn(class rank.Class, who audience, exact bool, limit int) []locations.Ref {
+	f.class = class
+	found := f.best(who, exact, limit)
+	f.class = anyClass
+	return found
+}
+
+// bestTier returns the tier of the best location that counts for the file's rank, or if not exact, a lower bound on it.
+func (f *file) bestTier(class rank.Class, exact bool) (tier uint8, ok bool) {
+	best := f.bestIn(class, ranker, exact, 1)
+	if len(best) == 0 {
+		return 0, false
+	}
+	return best[0].Tier(), true
+}
+
+// hitTier is bestTier for any class. It is not ok if the caller can no longer read any location that matches.
+func (f *file) hitTier(exact bool) (tier uint8, ok bool) {
+	best := f.best(reader, exact, 1)
+	switch {
+	case len(best) == 0:
+		return 0, false
+	case f.view.AccessEpoch == f.view.ContentEpoch:
+		return best[0].Tier(), true
+	}
+	return f.bestTier(anyClass, exact)
+}
+
+// rankFrom returns the file's rank if exact, and otherwise a lower bound on it that reads no content. It
+// looks only at the classes from first on. tier is what hitTier gave.
+func (f *file) rankFrom(first rank.Class, tier uint8, exact bool) Rank {
+	for _, class := range f.classes {
+		switch {
+		case class < first:
+		case class == rank.Other:
+		case class >= rank.WordExactly:
+			if f.hasWords(class, exact) {
+				return RankOf(class, tier)
+			}
+		case class <= rank.Defines && f.spans.Crowded() && !f.mayDefine(class):
+		default:
+			if own, ok := f.bestTier(class, exact); ok {
+				return RankOf(class, own)
+			}
+		}
+	}
+	return RankOf(rank.Other, tier)
+}
+
+// ranked returns the first limit locations that the caller can read and that match: by class, and then as best does.
+func (f *file) ranked(limit int) []locations.Ref {
+	if len(f.classes) == 1 || f.spans.OnePath() {
+		return f.best(reader, true, limit)
+	}
+	f.byClass = f.byClass[:0]
+	for _, class := range f.classes {
+		isWords := class == rank.WordExactly || class == rank.Word
+		if len(f.byClass) == limit || isWords || class <= rank.Defines && f.spans.Crowded() && !f.mayDefine(class) {
+			continue
+		}
+		f.byClass = append(f.byClass, f.bestIn(class, reader, true, limit-len(f.byClass))...)
+	}
+	return f.byClass
+}
+
+// mayBeIn reports whether the index lets a location be in a class that isn't one of words.
+func (f *file) mayBeIn(class rank.Class, at locations.Ref) bool {
+	switch class.AnyCase() {
+	case rank.Defines:
+		return f.readBy(segment.GrammarsOf(grammarAt(at))) && f.copyMayDefine(class)
+	case rank.Named:
+		return f.classOfPath(at) <= class
+	}
+	return true
+}
+
+// classAt reads content if need be. It gives rank.Other for the classes of words, which don't depend on the location.
+func (f *file) classAt(at locations.Ref) rank.Class {
+	class := f.bestDefinition(grammarAt(at)).class
+	if class == rank.Other {
+		class = f.classOfPath(at)
+	}
+	if !slices.Contains(f.classes, class) {
+		return rank.Other
+	}
+	return class
+}
+
+func (r *request) classOfPath(at locations.Ref) rank.Class {
+	class := rank.Other
+	for _, term := range r.lineTerms {
+		class = min(class, r.ranking.Terms[term].OfPath(at.Path()))
+	}
+	return class
+}
+
+// mayDefine spares a walk through a crowd. It reports whether the index lets any copy of the blob be in a class of definitions.
+func (f *file) mayDefine(class rank.Class) bool {
+	for _, c := range f.reading.Contents {
+		if doc, ok := c.Find(f.id); ok && f.readBy(c.Info(doc).Grammars) && f.copyMayDefine(class) {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *file) copyMayDefine(class rank.Class) bool {
+	return slices.ContainsFunc(f.definingTerms, func(term int) bool { return len(f.nameBlocks(term, class)) > 0 })
+}
+
+// hasWords reports whether the file is in a class of words, or if not exact, whether it may be.
+func (f *file) hasWords(class rank.Class, exact bool) bool {
+	if !f.locate() {
+		return false
+	}
+	return query.Yes == f.ranking.Words.Eval(func(term int) query.Tri {
+		if f.truth[term] == query.No {
+			return query.No
+		}
+		blocks := f.nameBlocks(term, class)
+		if !exact {
+			return tri(len(blocks) > 0)
+		}
+		return tri(slices.ContainsFunc(blocks, func(block uint32) bool { return f.blockHasWord(term, class, block) }))
+	})
+}
+
+func (f *file) blockHasWord(term int, class rank.Class, block uint32) (found bool) {
+	if !f.readToVerify(block) {
+		return false
+	}
+	f.eachMatch(term, func(start, end int) bool {
+		found = f.ranking.Terms[term].OfMatch(f.text, start, end) <= class
+		return !found
+	})
+	return found && f.err == nil
+}
+
+// eachMatch visits a term's matches in the text buffer, until visit returns false.
+func (f *file) eachMatch(term int, visit func(start, end int) bool) {
+	// An error is also in f.err.
+	steps, _ := f.patterns[term].matcher().Each(f.text, f.inText, visit)
+	f.chargeSteps(steps)
+}

@@ -1,0 +1,169 @@
+package scan
+
+import (
+	"slices"
+
+	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/shard/locations"
+	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/search/rank"
+)
+
+// shardScan is a scan's progress through the classes, in one shard that has many candidates.
+//
+// A source with few candidates is gathered at the start, and is then done with for all classes.
+// For the rest, each class has a pass over lists of its own, which is set up only if the scan gets
+// there. The last pass is over the cover itself, which holds every match.
+type shardScan struct {
+	*scan
+	shard *shardView
+	// next is the class of the next pass.
+	next  rank.Class
+	cover cover
+	// open holds the cover's sources that weren't gathered, and cost estimates their candidates.
+	open []source
+	cost int
+	// inOpenContent means that any match that is left, and whose content has a name, is among open's segments.
+	inOpenContent bool
+	// private means that passes must go through private shelves too.
+	private bool
+	readers readerSources
+}
+
+// addShard queues the candidates of the shard being read, or the means to find them.
+func (s *scan) addShard() {
+	shard, c := s.reading, s.newCoverer(s.reading)
+	cover := c.cover(s.Root)
+	s.work.ContentBytes += shard.ContentBytes
+	if cover.empty() {
+		return
+	}
+	p := &shardScan{scan: s, shard: shard, cover: cover, private: s.mayReadPrivate()}
+	p.open, p.cost = p.gatherFew(c.sources(cover), s.classes[0])
+	if len(p.open) == 0 {
+		return
+	}
+	_, placesLeft := p.open[len(p.open)-1].(*placeSource)
+	p.inOpenContent = cover.content.expr != nil && (!placesLeft || len(s.contentTerms) == 1)
+	current := slices.IndexFunc(s.classes, func(class rank.Class) bool { return class >= s.from.rank.class() })
+	s.waiting = append(s.waiting, p)
+	p.postponeClasses(s.classes[current:])
+}
+
+// gatherFew returns the sources that have too many candidates to gather, and the cost of those.
+func (p *shardScan) gatherFew(sources []source, class rank.Class) (rest []source, cost int) {
+	rest = sources[:0]
+	for _, src := range sources {
+		own := costOf(src)
+		if own > 0 && !p.gather(src, class, p.private) {
+			rest, cost = append(rest, src), cost+own
+		}
+	}
+	return rest, cost
+}
+
+func costOf(src source) int {
+	if _, ok := src.(*placeSource); ok {
+		return placeWeight * src.estimate()
+	}
+	return src.estimate()
+}
+
+func (p *shardScan) postponeClasses(classes []rank.Class) {
+	p.next = classes[0]
+	p.postpone(RankOf(p.next, 0), func() {
+		if last := p.addPass(p.next); last {
+			p.waiting = slices.DeleteFunc(p.waiting, func(other *shardScan) bool { return other == p })
+		} else {
+			p.postponeClasses(classes[1:])
+		}
+	})
+}
+
+// addPass queues the candidates of a class, and reports whether that took in all later ones too.
+func (p *shardScan) addPass(class rank.Class) (last bool) {
+	// The cover takes a class's place only if it is far cheaper, since it is walked to its end unless the page fills.
+	const margin = 2
+	sources, cost, last := p.open, p.cost, true
+	if class != rank.Other {
+		own, ownCost := p.gatherFew(p.sourcesOf(class), class)
+		if ownCost <= margin*p.cost {
+			sources, cost, last = own, ownCost, false
+		}
+	}
+	if p.private && p.readers.cheaperThan(p.request, cost) {
+		p.private = false
+		for _, src := range p.readers.sources {
+			p.addStreams(src, class, true)
+		}
+	}
+	for _, src := range sources {
+		p.addStreams(src, class, p.private)
+	}
+	return last
+}
+
+// sourcesOf returns sources that hold all of a class that wasn't gathered.
+func (p *shardScan) sourcesOf(class rank.Class) (sources []source) {
+	if class.AnyCase() == rank.Named {
+		for _, r := range p.reading.Stack {
+			positions := func() segment.Iterator { return p.named(class, r) }
+			sources = append(sources, p.newPlaceSource(r, positions, func(at locations.Ref) bool { return p.classOfPath(at) <= class }))
+		}
+		return sources
+	}
+	if !p.inOpenContent {
+		docs := func(c *cursors) segment.Iterator { return p.inClass(class, c, true) }
+		for i := range p.reading.Contents {
+			in := &p.reading.Contents[i]
+			sources = append(sources, p.newContentSource(in, p.newCursors(in.Segment), docs))
+		}
+		return sources
+	}
+	docs := func(c *cursors) segment.Iterator {
+		own := p.inClass(class, c, false)
+		if own.Estimate() == 0 {
+			return own
+		}
+		if covered := c.docs(p.cover.content.expr); covered != nil {
+			return segment.And(own, covered)
+		}
+		return own
+	}
+	for _, src := range p.open {
+		if content, ok := src.(*contentSource); ok {
+			sources = append(sources, p.newContentSource(content.Content, p.newCursors(content.Segment), docs))
+		}
+	}
+	return sources
+}
+
+// inClass yields the docs that the lists of definitions or words admit to a class. With
+// matching, they must also be candidates for the term that has the name.
+func (r *request) inClass(class rank.Class, c *cursors, matching bool) segment.Iterator {
+	withName := func(term int) segment.Iterator {
+		named := c.named(term, class)
+		if matching && named.Estimate() > 0 {
+			return segment.And(named, c.term(term))
+		}
+		return named
+	}
+	if class.AnyCase() == rank.Word {
+		return iterate(r.ranking.Words, withName)
+	}
+	var each []segment.Iterator
+	for _, term := range r.definingTerms {
+		each = append(each, withName(term))
+	}
+	return segment.Or(each...)
+}
+
+// named yields a superset of a run's positions whose file names put them in a class.
+func (r *request) named(class rank.Class, in *locations.Run) segment.Iterator {
+	return in.WithPath(r.namePlans().files[class-rank.NamedExactly], r.run.Disk)
+}
+
+// docs yields a superset of the docs where an expression holds, or is nil for all.
+func (c *cursors) docs(e *query.Expr) segment.Iterator {
+	return iterate(e, func(term int) segment.Iterator { return c.term(term) })
+}

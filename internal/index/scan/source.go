@@ -1,0 +1,212 @@
+package scan
+
+import (
+	"iter"
+
+	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/shard/locations"
+	"github.com/spur-search/spur/internal/search/query"
+)
+
+// source is the candidates in a segment or a run. Either is a list of blobs, divided into shelves.
+type source interface {
+	// shelves yields them in the list's order. Unless private is set, their tiers are
+	// bounds for public locations only, and those that have none are left out.
+	shelves(private bool) iter.Seq[shelf]
+	// seek returns a shelf's first blob whose id is not less than id, or its end.
+	seek(in shelf, id blob.ID) uint32
+	id(n uint32) blob.ID
+	// weight measures the blobs before n by about what verifying them would cost.
+	weight(n uint32) float64
+	// estimate is at least about the number of candidates. Zero means surely none.
+	estimate() int
+	// open starts a pass over the candidates. Passes are independent.
+	open() pass
+}
+
+// shelf is the blobs in [first, end), which are in order of id. None has a better tier, unless it is promoted.
+type shelf struct {
+	first, end uint32
+	tier       uint8
+}
+
+// pass moves forward through a source.
+type pass interface {
+	// next returns the first candidate from n on. After some work in vain it may
+	// return just the place that it has reached.
+	next(n uint32) (at uint32, candidate bool)
+	// after returns where to go on from a candidate.
+	after(n uint32) uint32
+	// cursors returns the pass's place in the postings, if it is over a segment.
+	cursors() *cursors
+}
+
+// contentSource is the docs of a segment that some of its lists yield.
+type contentSource struct {
+	*request
+	*Content
+	// docs combines the lists. It returns nil for all docs.
+	docs  func(*cursors) segment.Iterator
+	spare *contentPass // unused so far
+}
+
+func (r *request) newContentSource(in *Content, unused *cursors, docs func(*cursors) segment.Iterator) *contentSource {
+	return &contentSource{request: r, Content: in, docs: docs, spare: &contentPass{unused, docs(unused)}}
+}
+
+func (s *contentSource) shelves(private bool) iter.Seq[shelf] {
+	return func(yield func(shelf) bool) {
+		for t := range s.Tiers() {
+			tier := s.bound(t.Number, private)
+			if tier < locations.Tiers && !yield(shelf{t.First, t.End, tier}) {
+				return
+			}
+		}
+	}
+}
+
+func (s *contentSource) seek(in shelf, id blob.ID) uint32 { return s.SeekID(in.first, in.end, id) }
+func (s *contentSource) id(doc uint32) blob.ID            { return s.Key(doc).ID }
+
+func (s *contentSource) weight(doc uint32) float64 {
+	if doc == 0 {
+		return 0
+	}
+	_, blocks := s.Blocks(doc - 1)
+	return float64(blocks)
+}
+
+// estimate must precede open.
+func (s *contentSource) estimate() int {
+	if s.spare.docs == nil {
+		return int(s.Len())
+	}
+	return s.spare.docs.Estimate()
+}
+
+func (s *contentSource) open() pass {
+	if p := s.spare; p != nil {
+		s.spare = nil
+		return p
+	}
+	own := s.newCursors(s.Segment)
+	return &contentPass{own, s.docs(own)}
+}
+
+type contentPass struct {
+	own  *cursors
+	docs segment.Iterator // nil for all
+}
+
+func (p *contentPass) next(doc uint32) (uint32, bool) {
+	if p.docs == nil {
+		return doc, true
+	}
+	return p.docs.Seek(doc), true
+}
+
+func (p *contentPass) after(doc uint32) uint32 { return doc + 1 }
+func (p *contentPass) cursors() *cursors       { return p.own }
+
+// placeSource is the locations of a run that some of its lists yield, and that pass a test.
+type placeSource struct {
+	*request
+	*locations.Run
+	positions func() segment.Iterator
+	spare     segment.Iterator // unused so far
+	// admits, if set, tests a location's path and class.
+	admits func(locations.Ref) bool
+}
+
+func (r *request) newPlaceSource(in *locations.Run, positions func() segment.Iterator, admits func(locations.Ref) bool) *placeSource {
+	return &placeSource{request: r, Run: in, positions: positions, spare: positions(), admits: admits}
+}
+
+// placesWhere returns the locations where an expression may hold, with Text terms read as tests of the path.
+// unused holds iterators of its terms, or nils.
+func (r *request) placesWhere(e *query.Expr, in *locations.Run, unused []segment.Iterator) *placeSource {
+	positions := func() segment.Iterator {
+		all := iterate(e, func(term int) segment.Iterator {
+			if it := unused[term]; it != nil {
+				unused[term] = nil
+				return it
+			}
+			return r.positions(term, in)
+		})
+		if all == nil {
+			return in.All()
+		}
+		return all
+	}
+	return r.newPlaceSource(in, positions, func(at locations.Ref) bool {
+		return query.No != e.Eval(func(term int) query.Tri {
+			if readsRepo(r.Terms[term].Kind) {
+				return query.Maybe
+			}
+			return tri(r.holdsAt(term, at))
+		})
+	})
+}
+
+func (s *placeSource) shelves(private bool) iter.Seq[shelf] {
+	return func(yield func(shelf) bool) {
+		for tier := range locations.Tiers {
+			first, end := s.InTier(tier)
+			if first < end && (private || !locations.Private.Has(tier)) && !yield(shelf{first, end, tier}) {
+				return
+			}
+		}
+	}
+}
+
+func (s *placeSource) seek(in shelf, id blob.ID) uint32 {
+	return s.SeekKey(segment.Key{Tier: in.tier, ID: id})
+}
+
+func (s *placeSource) id(position uint32) blob.ID     { return s.At(position).Blob() }
+func (s *placeSource) weight(position uint32) float64 { return float64(position) }
+
+// estimate must precede open.
+func (s *placeSource) estimate() int { return s.spare.Estimate() }
+
+func (s *placeSource) open() pass {
+	p := &placePass{s, s.spare}
+	s.spare = nil
+	if p.positions == nil {
+		p.positions = s.positions()
+	}
+	return p
+}
+
+type placePass struct {
+	source    *placeSource
+	positions segment.Iterator
+}
+
+// next tests paths only. Whether a location is live, readable and in the right
+// repository is left to file, which doesn't have to walk a crowd to tell.
+func (p *placePass) next(position uint32) (uint32, bool) {
+	const patience = clockEvery / costOfTest / 4
+	s := p.source
+	for range patience {
+		position = p.positions.Seek(position)
+		if position == segment.End {
+			break
+		}
+		at := s.At(position)
+		if s.admits == nil || s.admits(at) {
+			return position, true
+		}
+		s.spend(costOfTest)
+		if s.canRead(at) {
+			s.chargeTest()
+			s.chargeSteps(len(at.Path()) * len(s.Terms))
+		}
+		position = s.SkipPath(position)
+	}
+	return position, false
+}
+
+func (p *placePass) after(position uint32) uint32 { return p.source.SkipBlob(position) }
+func (p *placePass) cursors() *cursors            { return nil }

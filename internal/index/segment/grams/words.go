@@ -1,0 +1,148 @@
+package grams
+
+import (
+	"slices"
+	"unicode/utf8"
+
+	"github.com/spur-search/spur/internal/search/planner"
+)
+
+// A word is a longest run of ASCII letters, digits and underscores, as for \b in a regex. Its
+// spellings share a family of neighbouring slots, and its capitals choose one of them. So each
+// word is posted once, and can still be looked up both in exact case and in any.
+const (
+	familyBits = 15
+	// Spellings is the number of slots in a family.
+	Spellings = 8
+	wordSlots = Spellings << familyBits
+	firstWord = TextSlots
+
+	// The upper half of a word's case count counts small letters, and the lower half capitals.
+	capital, smallLetter = 1, 1 << 16
+)
+
+// wordBytes holds a word character's lower case in bits 0-7, and above that what it adds to a case count.
+var wordBytes = func() (table [256]uint32) {
+	for _, b := range []byte("0123456789_") {
+		table[b] = uint32(b)
+	}
+	for b := uint32('a'); b <= 'z'; b++ {
+		table[b] = smallLetter<<8 | b
+		table[b-'a'+'A'] = capital<<8 | b
+	}
+	return table
+}()
+
+// IsWordByte reports whether b can be part of a word.
+func IsWordByte(b byte) bool { return wordBytes[b] != 0 }
+
+// AppendWordSlots appends the slot of each word of a text that is not folded. Slots may repeat.
+func AppendWordSlots(dst []uint32, text []byte) []uint32 {
+	// Where words end can't be predicted, so the loop counts instead of branching.
+	var ended [stride]uint64
+	var hash, cases, inWord uint32
+	for part := range slices.Chunk(text, stride) {
+		var n uint32
+		for _, b := range part {
+			value := wordBytes[b]
+			mask := uint32(-int32(value) >> 31)
+			ended[n%stride] = uint64(hash)<<32 | uint64(cases)
+			n += inWord &^ mask
+			hash = (hash*131 + value&0xff) & mask
+			cases = (cases + value>>8) & mask
+			inWord = mask & 1
+		}
+		for _, word := range ended[:n] {
+			dst = append(dst, wordSlot(uint32(word>>32), uint32(word)))
+		}
+	}
+	if inWord != 0 {
+		dst = append(dst, wordSlot(hash, cases))
+	}
+	return dst
+}
+
+func wordSlot(hash, cases uint32) uint32 {
+	capitals := cases % smallLetter
+	spelling := 2 + capitals%(Spellings-2)
+	if cases < smallLetter {
+		spelling = 1
+	}
+	if capitals == 0 {
+		spelling = 0
+	}
+	// Most words are in lower case. Rotating each family spreads those over all slots.
+	mixed := uint32(uint64(hash) * golden >> (64 - familyBits - 3))
+	return firstWord + mixed&^(Spellings-1) + (mixed+spelling)%Spellings
+}
+
+// ForWord returns what a block must have to hold a word in exact case.
+func ForWord(word string) Literal {
+	slot := AppendWordSlots(nil, []byte(word))[0]
+	return Literal{Slots: []uint32{slot}, Rows: []uint32{slotRow(slot), familyRow(slot)}}
+}
+
+// ForSpellings returns literals of which a block must have one to hold a word in any case.
+func ForSpellings(word string) (all [Spellings]Literal) {
+	first := AppendWordSlots(nil, []byte(word))[0] &^ (Spellings - 1)
+	rows := []uint32{familyRow(first)}
+	for i := range all {
+		all[i] = Literal{Slots: []uint32{first + uint32(i)}, Rows: rows}
+	}
+	return all
+}
+
+// A definition is posted under three hashes: two of its folded name, and one of the name as it is.
+// Other names share each of those slots, and next to none shares two.
+const (
+	definitionSlots = 1 << 18
+	// anyDefinition lists each block that has one. wideDefinition lists those with a name that isn't
+	// ASCII even when folded, since the hashes don't ignore the case of other letters.
+	anyDefinition   = firstWord + wordSlots
+	wideDefinition  = anyDefinition + 1
+	firstDefinition = anyDefinition + 2
+)
+
+func nameSlot(seed uint64, name []byte) uint32 {
+	hash := seed
+	for _, b := range name {
+		hash = (hash + uint64(b)) * golden
+		hash ^= hash >> 29
+	}
+	return firstDefinition + uint32(hash*golden>>32)%(definitionSlots-2)
+}
+
+// appendAnyCase appends the slots that a name shares with all its spellings.
+func appendAnyCase(dst []uint32, name []byte) []uint32 {
+	var space [64]byte
+	folded := planner.Fold(space[:0], name)
+	if slices.ContainsFunc(folded, func(b byte) bool { return b >= utf8.RuneSelf }) {
+		return append(dst, wideDefinition)
+	}
+	return append(dst, nameSlot(1<<8, folded), nameSlot(2<<8, folded))
+}
+
+// AppendDefinitionSlots appends the slots of a definition.
+func AppendDefinitionSlots(dst []uint32, name []byte) []uint32 {
+	return append(appendAnyCase(dst, name), nameSlot(3<<8, name), anyDefinition)
+}
+
+// ForDefinition returns what a block must have to define a name, in exact case or in any.
+func ForDefinition(name string, exactCase bool) Literal {
+	slots := appendAnyCase(nil, []byte(name))
+	if exactCase {
+		slots = append(slots, nameSlot(3<<8, []byte(name)))
+	}
+	return forSlots(slots...)
+}
+
+// ForAnyDefinition returns what a block must have to define anything.
+func ForAnyDefinition() Literal { return forSlots(anyDefinition) }
+
+func forSlots(slots ...uint32) Literal {
+	lit := Literal{Slots: slots}
+	for _, slot := range slots {
+		lit.Rows = append(lit.Rows, slotRow(slot))
+	}
+	return lit
+}

@@ -1,0 +1,49 @@
+package segment
+
+import (
+	"github.com/spur-search/spur/internal/index/segment/grams"
+	"github.com/spur-search/spur/internal/search/planner"
+)
+
+// These queries use the lists of words and definitions, which an Outdated segment lacks.
+
+func requiring(literal grams.Literal) *clause {
+	return &clause{op: planner.Literal, literal: literal, required: true}
+}
+
+// HoldingWord finds the blocks that have a whole word of ASCII letters, digits and underscores.
+func HoldingWord(word string, exactCase bool) *Query {
+	if exactCase {
+		return &Query{root: requiring(grams.ForWord(word))}
+	}
+	root := &clause{op: planner.Or}
+	for _, spelling := range grams.ForSpellings(word) {
+		root.kids = append(root.kids, requiring(spelling))
+	}
+	return &Query{root: root}
+}
+
+// Defining finds the blocks that define a name, by any grammar.
+func Defining(name string, exactCase bool) *Query {
+	return &Query{root: requiring(grams.ForDefinition(name, exactCase))}
+}
+
+// DefiningAny finds the blocks that have a definition.
+func DefiningAny() *Query { return &Query{root: requiring(grams.ForAnyDefinition())} }
+
+// Either finds the blocks that any of some queries does. None may be multiline.
+func Either(queries ...*Query) *Query { return combine(planner.Or, queries) }
+
+// Both finds the blocks that two queries do. Neither may be multiline.
+func Both(a, b *Query) *Query { return combine(planner.And, []*Query{a, b}) }
+
+func combine(op planner.Op, queries []*Query) *Query {
+	if len(queries) == 1 {
+		return queries[0]
+	}
+	root := &clause{op: op}
+	for _, q := range queries {
+		root.kids = append(root.kids, q.root)
+	}
+	return &Query{root: root}
+}

@@ -1,0 +1,37 @@
+package query
+
+import (
+	"regexp/syntax"
+	"slices"
+	"strings"
+)
+
+// Literal returns a literal as it was typed. It is not ok for a regex or a glob.
+func (p *Pattern) Literal() (literal string, ok bool) { return p.source, p.form == quoted }
+
+// AsTyped returns a regex's tree with its letters in the case that they were typed in, which Regexp forgets.
+func (p *Pattern) AsTyped() *syntax.Regexp {
+	re, err := syntax.Parse(strings.TrimPrefix(p.source, "(?i)"), parseFlags(true))
+	if err != nil {
+		return p.Regexp
+	}
+	return re
+}
+
+// IgnoresCase reports whether any part of the pattern does.
+func (p *Pattern) IgnoresCase() bool { return ignoresCase(p.Regexp) }
+
+func ignoresCase(re *syntax.Regexp) bool {
+	return re.Flags&syntax.FoldCase != 0 || slices.ContainsFunc(re.Sub, ignoresCase)
+}
+
+// ofName turns a pattern into one for a definition's name, which is one line. A literal must be all of it.
+func (p *Pattern) ofName() {
+	p.Multiline = false
+	if p.form == quoted {
+		parts := []*syntax.Regexp{{Op: syntax.OpBeginLine}, p.Regexp, {Op: syntax.OpEndLine}}
+		p.Regexp = &syntax.Regexp{Op: syntax.OpConcat, Sub: parts}
+	}
+}
+
+func (t token) isSymbol() bool { return t.qualifier == "symbol" || t.qualifier == "sym" }
