@@ -1,7 +1,12 @@
 package cli
 
 import (
+	"errors"
+
 	"github.com/spf13/cobra"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/client"
 )
 
 // exportCommand is `spur search --all --json` under the name that the API gives it.
@@ -9,14 +14,32 @@ func exportCommand() *cobra.Command {
 	s := searchFlags{all: true, json: true, color: "never"}
 	cmd := &cobra.Command{
 		Use:   "export QUERY...",
-		Short: "Print every match as JSON Lines",
+		Short: "Print every match as JSON Lines or CSV",
 		Long: `Print a line of JSON for each matching file at each of its paths, all at one snapshot,
 and then a closing line with "done": true. Without that line, the export failed.
 
+With --csv, print a row for each matching line, with its link on the code host.
+CSV has no closing line, so check the exit status.
+
 The exit status is 0 for a match, 1 for none, and 2 for an error or an export that lacks shards.`,
-		Example: `  spur export 'log4j path:pom.xml' > log4j.jsonl`,
+		Example: `  spur export 'log4j path:pom.xml' > log4j.jsonl
+  spur export --csv -w ioutil.ReadAll > calls.csv`,
 	}
 	takeQuery(cmd)
 	s.register(cmd.Flags())
+	cmd.Flags().BoolVar(&s.csv, "csv", false, "print CSV for a spreadsheet: repo, path, line, text, commit and url")
 	return calling(cmd, s.run)
+}
+
+func (s *searchFlags) exportCSV(cmd *cobra.Command, c *client.Client, out *printer) (outcome, error) {
+	rows := newSheet(out)
+	done, err := c.Export(cmd.Context(), s.request.Query, rows.file)
+	if err != nil {
+		return outcome{}, errors.Join(err, rows.flush())
+	}
+	return exportOutcome(done), errors.Join(rows.begin(), rows.flush())
+}
+
+func exportOutcome(done *api.ExportDone) outcome {
+	return outcome{done.Files, done.PartialReasons, done.OversizedFiles, done.Damaged, done.Hint, done.Suggestion, done.Shards, done.Lag}
 }

@@ -56,6 +56,8 @@ func (o outcome) explain(reason string) string {
 		return "some files have more matching lines; see them with --max-lines N or --all"
 	case api.ReasonLocations:
 		return "some files have more identical copies; see them with --max-locations N or --all"
+	case api.ReasonGroups:
+		return "the total may cover more groups than are listed; see them with --limit N, or narrow the query until the count is exact"
 	case api.ReasonShardsMissing:
 		return fmt.Sprintf("partial answer: %d of %d shards are missing, and so are their matches", o.shards.Missing, o.shards.Total)
 	case api.ReasonBudget:

@@ -18,15 +18,16 @@ import (
 )
 
 // queryFlags turn a command's arguments into a query.
-type queryFlags struct{ ignoreCase, caseSensitive, fixed bool }
+type queryFlags struct{ ignoreCase, caseSensitive, fixed, words bool }
 
 func (q *queryFlags) register(flags *pflag.FlagSet) {
 	flags.BoolVarP(&q.ignoreCase, "ignore-case", "i", false, "ignore case; this is the default, and overrides -s")
 	flags.BoolVarP(&q.caseSensitive, "case-sensitive", "s", false, "match case exactly, as case:yes does")
 	flags.BoolVarP(&q.fixed, "fixed-strings", "F", false, "take the first argument as one literal, whatever it holds")
+	flags.BoolVarP(&q.words, "word-regexp", "w", false, "match literals and regexes only as whole words")
 }
 
-func (q *queryFlags) query(args []string) string {
+func (q *queryFlags) query(args []string) (string, error) {
 	terms := slices.Clone(args)
 	if q.fixed {
 		terms[0] = query.Quote(terms[0])
@@ -34,7 +35,11 @@ func (q *queryFlags) query(args []string) string {
 	if q.caseSensitive && !q.ignoreCase {
 		terms = slices.Insert(terms, 0, "case:yes")
 	}
-	return strings.Join(terms, " ")
+	written := strings.Join(terms, " ")
+	if q.words {
+		return query.WholeWords(written)
+	}
+	return written, nil
 }
 
 // takeQuery sets up a command whose arguments are a query.
@@ -58,6 +63,7 @@ type searchFlags struct {
 	request   api.SearchRequest
 	timeout   time.Duration
 	json, all bool
+	csv       bool
 	color     string
 }
 
@@ -100,13 +106,19 @@ match, 1 for none, and 2 for an error or an answer that lacks shards or stopped 
 }
 
 func (s *searchFlags) run(cmd *cobra.Command, c *client.Client, args []string) error {
-	s.request.Query, s.context = s.query(args), s.request.Context
+	written, err := s.query(args)
+	if err != nil {
+		return err
+	}
+	s.request.Query, s.context = written, s.request.Context
 	out, err := newPrinter(cmd.OutOrStdout(), s.style, s.color)
 	if err != nil {
 		return err
 	}
 	search := s.page
-	if s.all {
+	if s.csv {
+		search = s.exportCSV
+	} else if s.all {
 		search = s.export
 	}
 	outcome, err := search(cmd, c, out)
@@ -123,7 +135,7 @@ func (s *searchFlags) run(cmd *cobra.Command, c *client.Client, args []string) e
 }
 
 func (s *searchFlags) page(cmd *cobra.Command, c *client.Client, out *printer) (outcome, error) {
-	s.request.TimeoutMS = int((s.timeout + time.Millisecond - 1).Milliseconds())
+	s.request.TimeoutMS = wholeMilliseconds(s.timeout)
 	if s.namesOnly {
 		s.request.MaxLines = 1
 	} else if s.counts && !cmd.Flags().Changed("max-lines") {
@@ -169,7 +181,7 @@ func (s *searchFlags) export(cmd *cobra.Command, c *client.Client, out *printer)
 	if s.json {
 		err = printJSON(out, done)
 	}
-	return outcome{done.Files, done.PartialReasons, done.OversizedFiles, done.Damaged, done.Hint, done.Suggestion, done.Shards, done.Lag}, err
+	return exportOutcome(done), err
 }
 
 // safeLines is terminal.Safe for a text of several lines.
@@ -188,7 +200,11 @@ func explainCommand() *cobra.Command {
 		Short:   "Show how a query is read, and what it asks of the index",
 		Example: `  spur explain '/(get|set)Full?Name/ lang:go'`,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			parsed, err := query.Parse(q.query(args))
+			written, err := q.query(args)
+			if err != nil {
+				return err
+			}
+			parsed, err := query.Parse(written)
 			if err != nil {
 				return err
 			}

@@ -4,24 +4,26 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/terminal"
+	"github.com/spur-search/spur/internal/search/query"
 )
 
 const searchDescription = `Search code with GitHub's code search syntax. Files come best first, and identical files are one result.
 
 word  "two words"  /regex/   a literal or a Go (RE2) regex, in the content or the path; matched line by line; case is ignored
 a b   a OR b   NOT a   ( )   combined on whole files
+symbol:Name  symbol:/regex/   where a function, type, class or constant is defined
 repo:owner/name  org:owner  lang:go,c  path:*.{ts,tsx}  path:/regex/  content:word  -is:vendored  -is:generated  -is:test  case:yes
 
 Examples: /func \w+Error\(/ lang:go     "connection refused" org:acme -path:test     repo:acme/api path:*.md
 
-The first line says whether the answer is complete. Only a complete answer with no hint after that line shows that something doesn't exist.`
+The first line says PARTIAL if something couldn't be searched. Only a complete answer with no hint after that line shows that something doesn't exist.`
 
 // An agent's context is scarcer than a screen, and it waits more patiently than a person.
 const (
@@ -36,19 +38,35 @@ type searchInput struct {
 	MaxLines int    `json:"max_lines,omitempty" jsonschema:"how many matching lines to return of each file; default 5"`
 	Context  int    `json:"context,omitempty" jsonschema:"how many lines to return on each side of a match; default 0"`
 	Cursor   string `json:"cursor,omitempty" jsonschema:"from an earlier answer to the same query, to get its next files"`
+
+	NamesOnly  bool `json:"names_only,omitempty" jsonschema:"list the files without their lines"`
+	WholeWords bool `json:"whole_words,omitempty" jsonschema:"match literals and regexes only as whole words"`
 }
 
 func (t tools) search(ctx context.Context, _ *mcp.CallToolRequest, in searchInput) (*mcp.CallToolResult, any, error) {
+	written, err := queryOf(in.Query, in.WholeWords)
+	if err != nil {
+		return failure(err)
+	}
+	if in.NamesOnly {
+		in.MaxLines, in.Context = 1, 0
+	}
 	page, err := t.client.Search(ctx, api.SearchRequest{
-		Query: in.Query, Context: in.Context, Cursor: in.Cursor, TimeoutMS: timeoutMS,
+		Query: written, Context: in.Context, Cursor: in.Cursor, TimeoutMS: timeoutMS,
 		Limit: cmp.Or(in.Limit, defaultLimit), MaxLines: cmp.Or(in.MaxLines, defaultMaxLines),
 	})
 	if err != nil {
 		return failure(err)
 	}
+	if in.NamesOnly {
+		dropLines(page)
+	}
 	var files strings.Builder
 	shortened := false
 	for _, result := range page.Results {
+		if !in.NamesOnly {
+			files.WriteString("\n")
+		}
 		shortened = !writeResult(&files, result) || shortened
 	}
 	return answer(summary(page, shortened) + files.String())
@@ -57,7 +75,6 @@ func (t tools) search(ctx context.Context, _ *mcp.CallToolRequest, in searchInpu
 // writeResult reports whether all the lines fitted. Every file is named even
 // so, or the cursor would skip those that weren't.
 func writeResult(out *strings.Builder, result api.Result) (whole bool) {
-	out.WriteString("\n")
 	for _, at := range result.Locations {
 		fmt.Fprintf(out, "repo=%s path=%q\n", at.Repo, at.Path)
 	}
@@ -71,46 +88,37 @@ func writeResult(out *strings.Builder, result api.Result) (whole bool) {
 }
 
 func summary(page *api.SearchResponse, shortened bool) string {
-	var out strings.Builder
+	covered := coverage{
+		reasons: page.PartialReasons, damaged: page.Damaged, oversized: page.OversizedFiles,
+		shards: page.Shards, lag: page.Lag, hint: page.Hint, suggestion: page.Suggestion, cursor: page.Cursor,
+	}
 	state := "Complete answer"
-	if page.Partial || shortened {
+	switch {
+	case covered.hasFault():
 		state = "PARTIAL answer"
+	case page.Cursor != "":
+		state = "Best matches"
+	case len(page.PartialReasons) > 0 || shortened:
+		state = "All distinct files"
 	}
-	fmt.Fprintf(&out, "%s: %s, at snapshot %s.\n", state, english.Plural(len(page.Results), "file", ""), page.Snapshot)
-	for _, reason := range page.PartialReasons {
-		fmt.Fprintf(&out, "- %s\n", explain(reason, page))
-	}
+	text := fmt.Sprintf("%s: %s, at snapshot %s.\n%s", state, english.Plural(len(page.Results), "file", ""), page.Snapshot, covered.notes())
 	if shortened {
-		out.WriteString("- The last files are listed without their lines, to save space. Ask for fewer files, lines or context.\n")
+		text += "- The last files are listed without their lines, to save space. Ask for fewer files, lines or context.\n"
 	}
-	if page.Lag.Repos > 0 {
-		fmt.Fprintf(&out, "- Recent changes may be absent: %s.\n", page.Lag)
-	}
-	if page.Hint != "" {
-		fmt.Fprintf(&out, "- %s\n", terminal.Safe(page.Hint))
-	}
-	if page.Suggestion != "" {
-		fmt.Fprintf(&out, "- %s\n", suggest(page.Suggestion))
-	}
-	return out.String()
+	return text
 }
 
-func explain(reason string, page *api.SearchResponse) string {
-	switch reason {
-	case api.ReasonLimit:
-		return "More files match. Narrow the query, or repeat it with cursor=" + page.Cursor
-	case api.ReasonLines:
-		return "Some files have more matching lines. Raise max_lines, or call read_file."
-	case api.ReasonLocations:
-		return "Some files have more identical copies. Narrow the query with repo: or org: to see them."
-	case api.ReasonShardsMissing:
-		return fmt.Sprintf("%d of %d shards of the index are down, so matches may be missing. Try again later.", page.Shards.Missing, page.Shards.Total)
-	case api.ReasonBudget:
-		return "The search stopped early, so matches may be missing."
-	case api.ReasonDamaged:
-		return "Matches may be missing: " + api.DescribeDamaged(page.Damaged) + ". Trying again won't help."
-	case api.ReasonOversizedFiles:
-		return fmt.Sprintf("%s over 100 MiB, and searched by path only.", english.Plural(page.OversizedFiles, "file is", "files are"))
+func queryOf(written string, wholeWords bool) (string, error) {
+	if wholeWords {
+		return query.WholeWords(written)
 	}
-	return reason
+	return written, nil
+}
+
+// dropLines leaves only the names of a page's files.
+func dropLines(page *api.SearchResponse) {
+	page.PartialReasons = slices.DeleteFunc(page.PartialReasons, func(reason string) bool { return reason == api.ReasonLines })
+	for i := range page.Results {
+		page.Results[i].Lines = nil
+	}
 }

@@ -58,7 +58,8 @@ func TestLongAnswerIsCutButNamesEveryFile(t *testing.T) {
 		})
 	}
 	text, _ := call(t, func(w http.ResponseWriter, _ *http.Request) { _ = api.Encode(w, page) }, "search", arguments{"query": "x"})
-	require.True(t, strings.HasPrefix(text, "PARTIAL"))
+	require.True(t, strings.HasPrefix(text, "All distinct files"))
+	require.Contains(t, text, "listed without their lines")
 	require.Equal(t, 200, strings.Count(text, "repo=o/r"))
 	require.Less(t, len(text), 70_000)
 }

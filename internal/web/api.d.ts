@@ -35,9 +35,40 @@ declare namespace API {
 
   interface SearchResponse extends Coverage {
     results: Result[];
+    web_urls?: Record<string, string>;
     cursor: string;
     snapshot: string;
     stats: { took_ms: number };
+  }
+
+  interface Tally {
+    files: number;
+    low?: number;
+    high?: number;
+  }
+
+  interface Count extends Coverage, Tally {
+    exact: boolean;
+    groups: (Tally & { name: string })[];
+  }
+
+  interface Repo {
+    name: string;
+    public: boolean;
+    fork: boolean;
+    archived: boolean;
+    damaged?: boolean;
+    indexed_commit: string;
+  }
+
+  interface RepoList {
+    repos: Repo[];
+    cursor: string;
+  }
+
+  interface ExportFile extends Location {
+    lines: Line[];
+    web_url?: string;
   }
 
   interface ExportDone extends Coverage {

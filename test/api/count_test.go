@@ -157,9 +157,9 @@ func countsReportGaps(w *world) {
 func TestAnEstimateHoldsThoughOneFileHasMostCopies(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, harness.Up(t, "--shards", "80", "--nodes", "2", "--replicas", "1", "--restart-after", "1h"))
-	w.push("many", costly(6000, "xy"))
+	w.push("many", costly(12_000, "xy"))
 	w.push("copies", copies(60_000, "v", "xy\n"))
-	const truth, trials = 62_000, 40
+	const truth, trials = 64_000, 40
 
 	held, near := 0, 0
 	for range trials {

@@ -38,6 +38,6 @@ func secondFilter(b *tab, _ *harness.Cluster) {
 	b.expectCount(".result", 3)
 
 	b.open(search("numbered"))
-	b.expectTexts(`[data-filter="repo"] small`, "30+")
-	b.expectSays(".filters", "Counts cover only the 30 files shown")
+	b.expectTexts(`[data-filter="repo"] small`, "45")
+	b.expectSays(".filters", "Counts with + cover only the 30 files shown")
 }

@@ -26,6 +26,7 @@ const (
 	RuleOneCommit Rule = "one-commit"
 	RuleInCommit  Rule = "in-commit"
 	RuleComplete  Rule = "complete"
+	RuleCount     Rule = "count"
 	RuleCursor    Rule = "cursor"
 	RuleDurable   Rule = "durable"
 	RuleAtomic    Rule = "atomic"

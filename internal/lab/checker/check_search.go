@@ -46,6 +46,9 @@ func (j judge) search(s *search) error {
 		w.refusal(w.excuses()...)
 		w.expiry(s.Pages[0].Start)
 	}
+	if s.Pages[0].Count != nil {
+		w.count(s.Pages[0])
+	}
 	if len(w.pages) == 0 {
 		return nil
 	}
@@ -86,6 +89,8 @@ func (w *walk) turnTo(p page, i int) {
 	kind := fmt.Sprintf("page %d of", i+1)
 	if w.Export {
 		kind = "export of"
+	} else if w.Count {
+		kind = "count of"
 	}
 	w.judge = w.on(p.call, "%s %q as %s", kind, w.Request.Query, w.User)
 }

@@ -68,6 +68,9 @@ func (c client) keepSearching(gateway int) {
 			pages = 1
 		}
 		s := c.search(gateway, c.newSearch(names), pages)
+		if s.Export {
+			c.search(gateway, search{User: s.User, Query: s.Query, Count: true}, 1)
+		}
 		if first := s.Pages[0].Answer; first != nil && c.OneIn(2) {
 			c.followUp(first, oracle.Pick(c.Generator, names...))
 		}
@@ -135,6 +138,13 @@ func (c client) resume(s search, pages int) search {
 }
 
 func (c client) page(gateway int, s search, request contract.Search) (p page) {
+	if s.Count {
+		p.call = c.timed(gateway, c.tokens[s.User], callTimeout, func(ctx context.Context, caller *contract.Client) (err error) {
+			p.Count, err = caller.CountByRepo(ctx, request.Query)
+			return err
+		})
+		return p
+	}
 	if s.Export {
 		p.call = c.timed(gateway, c.tokens[s.User], longTimeout, func(ctx context.Context, caller *contract.Client) (err error) {
 			p.Export, err = caller.Export(ctx, request.Query)

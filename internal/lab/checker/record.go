@@ -172,12 +172,13 @@ const (
 	anonymous = "anonymous"
 )
 
-// search is a first page and the later ones that the client followed, or an export.
+// search is a first page and the later ones that the client followed, or an export, or a count.
 type search struct {
 	User    string          `json:"user"`
 	Query   oracle.Query    `json:"query"`
 	Request contract.Search `json:"request"`
 	Export  bool            `json:"export,omitempty"`
+	Count   bool            `json:"count,omitempty"`
 	Pages   []page          `json:"pages"`
 }
 
@@ -185,6 +186,7 @@ type page struct {
 	call
 	Answer *contract.Page   `json:"answer,omitempty"`
 	Export *contract.Export `json:"export,omitempty"`
+	Count  *contract.Count  `json:"count,omitempty"`
 }
 
 // read asks for a file's text, for the top folder, for a team, or otherwise for a repository's state.

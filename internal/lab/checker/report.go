@@ -120,6 +120,8 @@ func (r *Report) tallySearch(h *history, s *search) {
 		switch {
 		case s.Export:
 			r.tallyCall("export", p.call)
+		case s.Count:
+			r.tallyCall("count", p.call)
 		case i == 0:
 			r.tallyCall("first page", p.call)
 		default:

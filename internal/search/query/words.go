@@ -5,8 +5,12 @@ import (
 	"strings"
 )
 
-// WholeWords makes each literal and regex that is looked for in files match only as whole words, as grep -w does.
-func (d *Draft) WholeWords() {
+// WholeWords rewrites a query so that each literal and regex that is looked for in files matches only as whole words, as grep -w does.
+func WholeWords(src string) (string, error) {
+	d, err := NewDraft(src)
+	if err != nil {
+		return "", err
+	}
 	for i, p := range d.pieces {
 		if p.kind != tokenTerm || p.qualifier != "" && p.qualifier != "content" || p.value == "" {
 			continue
@@ -19,6 +23,7 @@ func (d *Draft) WholeWords() {
 		p.form, p.value, p.text = slashed, source, qualifier+"/"+source+"/"
 		d.pieces[i] = p
 	}
+	return d.Text()
 }
 
 var literalEscaper = strings.NewReplacer("/", `\/`, "\n", `\n`)

@@ -15,10 +15,7 @@ func TestWholeWords(t *testing.T) {
 		`café`:                           `/\bcafé(?:$|[^\pL\pN_])/`,
 		`"*p" lang:c repo:acme/api "[]"`: `/\*p\b/ lang:c repo:acme/api /\[\]/`,
 	} {
-		draft, err := NewDraft(written)
-		require.NoError(t, err)
-		draft.WholeWords()
-		got, err := draft.Text()
+		got, err := WholeWords(written)
 		require.NoError(t, err, written)
 		require.Equal(t, want, got)
 		_, err = Parse(got)

@@ -1,8 +1,8 @@
 // The file view and the folder view.
 import { call, Refusal } from "./api.js";
-import { count, h } from "./dom.js";
+import { count, h, hostLink } from "./dom.js";
 import { fileLines } from "./lines.js";
-import { fileURL, parsePlace, placeQuery, readable, searchURL, toBytes, treeURL } from "./links.js";
+import { fileURL, hostURL, parsePlace, placeQuery, readable, searchURL, toBytes, treeURL } from "./links.js";
 import { notice, refusalNotice } from "./notices.js";
 import { qualifier } from "./query.js";
 
@@ -30,14 +30,14 @@ const short = (/** @type {string} */ commit) => (/^[0-9a-f]{40,}$/.test(commit) 
  * The breadcrumbs, the commit, and a notice if that isn't the commit that the link named.
  * @param {Place} asked
  * @param {Place} place
- * @param {HTMLElement} [control]
+ * @param {(HTMLElement | undefined)[]} controls
  */
-function heading(asked, place, control) {
+function heading(asked, place, ...controls) {
   const parts = place.bytes ? place.bytes.split("/") : [];
   const crumbs = [place.repo, ...parts.map(readable)].flatMap((name, i) =>
     i === parts.length ? [h("b", {}, name)] : [h("a", { href: treeURL({ ...place, bytes: parts.slice(0, i).join("/") }) }, name), h("i", {}, "/")]);
   return [
-    h("div", { class: "bar" }, h("h1", { class: "crumbs" }, ...crumbs), control, !!place.commit && h("span", { class: "tag commit", title: `Commit ${place.commit}` }, short(place.commit))),
+    h("div", { class: "bar" }, h("h1", { class: "crumbs" }, ...crumbs), ...controls, !!place.commit && h("span", { class: "tag commit", title: `Commit ${place.commit}` }, short(place.commit))),
     !!asked.commit && !!place.commit && asked.commit !== place.commit &&
       notice("info", "This is a newer commit than the link's", `Commit ${short(asked.commit)} is no longer indexed, so lines may have moved.`),
   ];
@@ -71,15 +71,17 @@ export async function fileView({ params, signal }) {
 
   const { headers, body, snapshot } = answer;
   const place = { ...asked, snapshot, commit: decodeURIComponent(headers.get("Spur-Commit") ?? "") };
+  const lineOnHost = (/** @type {number} */ line) => hostURL(headers.get("Spur-Web-Url") ?? "", place, line);
+  const onHost = hostLink(lineOnHost(0));
   if (body === "") {
     const nothing = notice("info", "This is an empty file or a symbolic link", "Spur finds a link by its path, and doesn't keep what it points to.");
-    return { title, content: h("div", { class: "browse" }, ...heading(asked, place), nothing) };
+    return { title, content: h("div", { class: "browse" }, ...heading(asked, place, onHost), nothing) };
   }
   const lines = body.split("\n");
   if (lines.at(-1) === "") lines.pop();
   const rawURL = `/api/v1/file?${placeQuery({ ...place, commit: "" })}`;
-  const { element, chooser, followHash } = fileLines(lines, name.replace(/^.*\./s, ""), rawURL);
-  const content = h("div", { class: "browse" }, ...heading(asked, place, chooser),
+  const { element, chooser, followHash } = fileLines(lines, name.replace(/^.*\./s, ""), rawURL, (line) => onHost?.setAttribute("href", lineOnHost(line)));
+  const content = h("div", { class: "browse" }, ...heading(asked, place, chooser, onHost),
     h("article", { class: "card file" }, h("header", {}, h("span", { class: "language" }, count(lines.length, "line")),
       headers.get("Spur-Lossy") === "true" && h("span", { class: "tag" }, "not UTF-8"),
       h("a", { href: rawURL, target: "_blank" }, "Raw")), element));

@@ -71,3 +71,12 @@ export function size(bytes) {
   const power = Math.min(Math.floor(Math.log10(Math.max(bytes, 1)) / 3), 4);
   return `${(bytes / 1000 ** power).toFixed(power > 0 ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
 }
+
+/**
+ * A link to the code host, named by its host name so that the reader knows where it leads.
+ * @param {string} href
+ */
+export function hostLink(href) {
+  if (!URL.canParse(href)) return undefined;
+  return h("a", { class: "host", href, target: "_blank", rel: "noreferrer", title: "Open on the code host" }, `${new URL(href).hostname} ↗`);
+}

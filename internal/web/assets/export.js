@@ -1,6 +1,7 @@
 // Downloads every match of a query. Only an export's last line says whether it is whole,
 // so the page reads all of it before it saves any.
 import { apiURL, open, Refusal, unavailable } from "./api.js";
+import { toCSV } from "./csv.js";
 import { button, byId, count, fill, h, size } from "./dom.js";
 import { coverageNotices, gapsOf, notice, refusalNotice } from "./notices.js";
 
@@ -10,7 +11,7 @@ const newline = 0x0a;
 
 /**
  * @typedef {object} Exporter
- * @property {(label: string, style: string) => HTMLElement} link makes a control that starts the export
+ * @property {(label: string, style: string, format?: "jsonl" | "csv") => HTMLElement} link makes a control that starts the export
  * @property {HTMLElement} report shows its progress and outcome
  */
 
@@ -31,8 +32,10 @@ export function exporter(query, session) {
     fill(report.isConnected ? report : byId("outcome"), outcome);
   };
 
-  const run = async () => {
+  /** @param {"jsonl" | "csv"} format */
+  const run = async (format) => {
     if (running) return;
+    const retry = () => run(format);
     running = true;
     const stop = new AbortController();
     const progress = h("span", { "aria-hidden": "true" });
@@ -40,25 +43,26 @@ export function exporter(query, session) {
     report.focus();
     try {
       const { file, closing } = await download(url, stop.signal, (bytes) => fill(progress, `${size(bytes)} so far. `));
-      const name = gapsOf(closing).length > 0 ? "spur-export-incomplete.jsonl" : "spur-export.jsonl";
-      save(file, name);
+      const name = gapsOf(closing).length > 0 ? `spur-export-incomplete.${format}` : `spur-export.${format}`;
+      save(format === "csv" ? await toCSV(file, stop.signal) : file, name);
       const saved = savedNotice(closing, name, session);
-      fill(saved, ...saved.children, ...coverageNotices(closing, "export", run));
+      fill(saved, ...saved.children, ...coverageNotices(closing, "export", retry));
       conclude(saved);
     } catch (error) {
       conclude(stop.signal.aborted ? notice("info", "The export was cancelled", "Nothing was saved.")
-        : refusalNotice(error, { retry: run, title: "The export failed, and nothing was saved" }));
+        : refusalNotice(error, { retry, title: "The export failed, and nothing was saved" }));
     } finally {
       running = false;
     }
   };
 
   /** @type {Exporter["link"]} */
-  const link = (label, style) => {
+  const link = (label, style, format = "jsonl") => {
+    if (format === "csv") return Object.assign(button(label, style, () => run(format)), { title: "Download every matching line, for a spreadsheet" });
     const element = h("a", { class: style, href: url, download: "spur-export.jsonl", title: "Download every match as JSON Lines" }, label);
     element.addEventListener("click", (event) => {
       event.preventDefault();
-      run();
+      run(format);
     });
     return element;
   };

@@ -2,12 +2,13 @@
 import { count, fill, h } from "./dom.js";
 import { navigate, searchURL } from "./links.js";
 import { qualifier } from "./query.js";
+import { tallyText } from "./totals.js";
 
 const maxChoices = 6;
 
 /** @type {{title: string, name: string, example: string, values: (result: API.Result) => string[]}[]} */
 const facets = [
-  { title: "Language", name: "lang", example: "Another language", values: ({ language }) => [language] },
+  { title: "Language", name: "lang", example: "Another language", values: ({ language, locations }) => locations.map(() => language) },
   { title: "Repository", name: "repo", example: "owner/name", values: ({ locations }) => locations.map(({ repo }) => repo) },
   { title: "Path", name: "path", example: "Folder or *.ext", values: ({ locations }) => locations.map(({ path }) => path.slice(0, path.indexOf("/") + 1)) },
 ];
@@ -38,16 +39,22 @@ export function filterPanel(query, active) {
   folded.open = matchMedia("(width >= 800px)").matches;
 
   /**
-   * Offers the values in the results loaded so far.
+   * Offers the commonest values: by the totals if there are any, and otherwise in the results loaded so far.
    * @param {API.Result[]} results
    * @param {boolean} complete there are no other results
+   * @param {import("./totals.js").Totals} [totals]
    */
-  const show = (results, complete) => {
+  const show = (results, complete, totals) => {
     const exact = complete && !results.some((result) => result.more_locations);
-    fill(caveat, !exact && results.length > 0 && `Counts cover only the ${count(results.length, "file")} shown.`);
+    fill(caveat, !exact && results.length > 0 && `${totals ? "Counts with + cover" : "Counts cover"} only the ${count(results.length, "file")} shown.`);
     facets.forEach(({ name, values }, i) => {
-      const choices = tally(results.flatMap((result) => [...new Set(values(result))]));
-      fill(lists[i], ...choices.map(([value, n]) => choice(name === "path" ? folderFilter(value) : qualifier(name, value), value, exact ? `${n}` : `${n}+`)));
+      const groups = name === "lang" || name === "repo" ? totals?.[name].groups.filter((group) => group.name) : undefined;
+      // An estimate lists no group where all are too small for its sample.
+      const choices = groups?.length ? groups.slice(0, maxChoices).map((group) => [group.name, tallyText(group)])
+        : tally(results.flatMap(values)).map(([value, n]) => [value, exact ? `${n}` : `${n}+`]);
+      const focused = lists[i].querySelector(":focus")?.getAttribute("href");
+      fill(lists[i], ...choices.map(([value, number]) => choice(name === "path" ? folderFilter(value) : qualifier(name, value), value, number)));
+      [...lists[i].querySelectorAll("a")].find((link) => link.getAttribute("href") === focused)?.focus({ preventScroll: true });
     });
   };
   // The chips stay in sight when the rest is folded away.

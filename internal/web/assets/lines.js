@@ -37,14 +37,16 @@ function choose(from, to) {
  * @param {string[]} lines
  * @param {string} extension
  * @param {string} rawURL
+ * @param {(line: number) => void} onChoice is told the first chosen line, or 0
  */
-export function fileLines(lines, extension, rawURL) {
+export function fileLines(lines, extension, rawURL, onChoice) {
   const element = h("div", {});
   const input = h("input", { id: "lines", placeholder: "10-20", pattern: String.raw`\s*L?\d+(\D+\d+)?\s*`, title: "A line, or a range such as 10-20", required: "", autocomplete: "off", enterkeyhint: "go" });
   const chooser = h("form", { class: "chooser" }, h("label", { for: "lines" }, "Lines"), input);
 
   const highlight = () => {
     const { from, to } = chosen();
+    onChoice(from);
     input.value = from === to ? `${from || ""}` : `${from}-${to}`;
     for (const row of element.querySelectorAll(".line")) {
       const line = Number(row.getAttribute("data-line"));

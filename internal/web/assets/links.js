@@ -45,6 +45,21 @@ export const fileURL = (place) => `/file?${placeQuery(place)}`;
 /** @param {Place} place */
 export const treeURL = (place) => `/tree?${placeQuery(place)}`;
 
+/** @param {string} bytes */
+const escapeBytes = (bytes) => bytes.replace(/[^\w./~-]/g, (byte) => `%${byte.charCodeAt(0).toString(16).toUpperCase().padStart(2, "0")}`);
+
+/**
+ * The link to a line on the code host, or with a line of 0 to the file. It is "" if there is no pattern.
+ * @param {string | undefined} pattern a repository's web_url
+ * @param {Place} place
+ * @param {number} line
+ */
+export function hostURL(pattern, { commit = "", bytes }, line) {
+  if (!pattern || !/^https?:/i.test(pattern)) return "";
+  return (line ? pattern : pattern.split("#")[0])
+    .replaceAll("{commit}", escapeBytes(toBytes(commit))).replaceAll("{path}", escapeBytes(bytes)).replaceAll("{line}", `${line}`);
+}
+
 /**
  * @param {string} query
  * @param {import("./query.js").Edit} [edit] made when the link is followed

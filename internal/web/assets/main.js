@@ -137,7 +137,7 @@ function retry() {
 function onClick(event) {
   const link = event.target instanceof Element && event.target.closest("a");
   if (!link || event.defaultPrevented || event.ctrlKey || event.metaKey || event.shiftKey || event.altKey) return;
-  if (!views.has(link.pathname) || link.getAttribute("href")?.startsWith("#")) return;
+  if (link.origin !== location.origin || !views.has(link.pathname) || link.getAttribute("href")?.startsWith("#")) return;
   event.preventDefault();
   go(link.href);
 }

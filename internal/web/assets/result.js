@@ -1,8 +1,8 @@
 // One search result: a file's content, and the places that hold it.
 import { search } from "./api.js";
 import { codeBlock } from "./code.js";
-import { button, count, h } from "./dom.js";
-import { fileURL, navigate, retryView, toBytes, treeURL } from "./links.js";
+import { button, count, h, hostLink } from "./dom.js";
+import { fileURL, hostURL, navigate, retryView, toBytes, treeURL } from "./links.js";
 import { refusalNotice } from "./notices.js";
 import { editQuery, qualifier } from "./query.js";
 
@@ -14,7 +14,7 @@ const mostLocations = 500;
 
 /**
  * The search that a result came from.
- * @typedef {{request: API.SearchRequest, snapshot: string, exporting: import("./export.js").Exporter}} Origin
+ * @typedef {{request: API.SearchRequest, snapshot: string, webURLs?: Record<string, string>, exporting: import("./export.js").Exporter}} Origin
  */
 
 /**
@@ -24,13 +24,14 @@ const mostLocations = 500;
 export function resultCard(result, origin) {
   const [first] = result.locations;
   const place = placeOf(first, origin);
-  const title = pathLink(first, matchURL(place, result.lines[0]));
+  const title = pathLink(first, matchURL(place, bestLine(result.lines)));
   title.classList.add("stop");
   const header = h("header", {},
     h("h2", {}, h("a", { class: "repo", href: treeURL({ ...place, bytes: "" }) }, first.repo), title),
     result.lossy && h("span", { class: "tag", title: "Invalid bytes are shown as \uFFFD" }, "not UTF-8"),
     result.lines.length === 0 && h("span", { class: "tag" }, "no matching lines"),
-    h("span", { class: "language" }, result.language));
+    h("span", { class: "language" }, result.language),
+    hostLinkOf(first, result.lines, origin));
   const card = h("article", { class: "card result" }, header, ...linesOf(result, origin, firstLines), alsoIn(result, origin));
   card.addEventListener("click", (event) => {
     const link = event.target instanceof Element && event.target.closest("code")?.parentElement?.querySelector("a");
@@ -42,6 +43,19 @@ export function resultCard(result, origin) {
   });
   return card;
 }
+
+/**
+ * The line at which a result opens: its definition, or else its first.
+ * @param {API.Line[]} lines
+ */
+const bestLine = (lines) => lines.find((line) => line.definition) ?? lines.at(0);
+
+/**
+ * @param {API.Location} location
+ * @param {API.Line[]} lines
+ * @param {Origin} origin
+ */
+const hostLinkOf = (location, lines, origin) => hostLink(hostURL(origin.webURLs?.[location.repo], placeOf(location, origin), bestLine(lines)?.number ?? 0));
 
 /**
  * Links to a matching line. If that is too long to show whole, the link also names the match's columns.
@@ -148,7 +162,10 @@ function rowsOf(lines, shown) {
   const matching = new Map(lines.map(({ number, text, ranges, offset }) => [number, { number, text, ranges, cut: offset > 0 }]));
   /** @type {Map<number, import("./code.js").Row>} */
   const rows = new Map();
-  for (const { number, text, before = [], after = [] } of lines.slice(0, shown)) {
+  const best = bestLine(lines);
+  // A definition displaces the last of the first lines.
+  const chosen = best && lines.indexOf(best) >= shown ? [...lines.slice(0, shown - 1), best] : lines.slice(0, shown);
+  for (const { number, text, before = [], after = [] } of chosen) {
     [...before, text, ...after].forEach((text, i) => {
       const at = number - before.length + i;
       rows.set(at, matching.get(at) ?? { number: at, text });
@@ -169,13 +186,14 @@ function alsoIn({ blob, lines, locations, more_locations: more }, origin) {
   const number = more ? `more than ${others.length} other places` : count(others.length, "other place");
   const details = h("details", { class: "also" },
     h("summary", {}, `Also in ${number}`, h("span", {}, [...new Set(others.map(({ repo }) => repo))].slice(0, 3).join(", "))),
-    h("ul", {}, ...others.map((other) => h("li", {}, h("span", { class: "repo" }, other.repo), pathLink(other, matchURL(placeOf(other, origin), lines[0]))))));
+    h("ul", {}, ...others.map((other) => h("li", {}, h("span", { class: "repo" }, other.repo), pathLink(other, matchURL(placeOf(other, origin), bestLine(lines))),
+      hostLinkOf(other, lines, origin)))));
   if (more && locations.length >= mostLocations) details.append(origin.exporting.link("Export all, for every place", "more"));
   else if (more) {
     details.append(moreButton("Show more places", async (clicked) => {
       const page = await search({ ...origin.request, max_lines: 1, context: 0, max_locations: mostLocations });
       const found = page.results.find((result) => result.blob === blob);
-      const longer = found && alsoIn({ ...found, lines }, { ...origin, snapshot: page.snapshot });
+      const longer = found && alsoIn({ ...found, lines }, { ...origin, snapshot: page.snapshot, webURLs: page.web_urls });
       if (longer) details.replaceWith(Object.assign(longer, { open: true }));
       else clicked.replaceWith(changedNote());
     }));

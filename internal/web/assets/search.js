@@ -8,6 +8,7 @@ import { retryView, searchURL } from "./links.js";
 import { coverageNotices, gapsOf, refusalNotice, signInLink } from "./notices.js";
 import { editOf, editQuery } from "./query.js";
 import { resultCard } from "./result.js";
+import { fetchTotals, headline } from "./totals.js";
 
 /** @typedef {import("./session.js").Session} Session */
 
@@ -30,9 +31,17 @@ export async function searchView({ params, session, signal, position }) {
     return { title: "", content: layout(refusal, exporting.report), failed: true };
   }
   const list = resultList(request, answer.value, { session, filters, exporting });
+  // The results are shown without waiting for the totals.
+  if (needsCount(answer.value)) fetchTotals(query, signal).then(list.showTotals);
   await list.loadAtLeast(position?.results ?? 0, signal);
   return { title: query, content: layout(...list.parts), keep: true };
 }
+
+/**
+ * A page that holds every match is its own count, unless a result's copies may be in other languages than the first.
+ * @param {API.SearchResponse} page
+ */
+const needsCount = (page) => page.cursor !== "" || page.results.some(({ locations }) => locations.length > 1);
 
 /**
  * Returns the query. If the URL asks for an edit, it is made first, and the URL then holds its outcome.
@@ -62,10 +71,26 @@ function resultList(request, first, { session, filters, exporting }) {
   /** @type {API.Coverage} */
   let coverage = first;
   let cursor = "";
+  /** @type {import("./totals.js").Totals | undefined} */
+  let totals;
   const summary = h("h1", { role: "status" });
   const notices = h("div", { class: "notices" });
   const list = h("div", { class: "list" });
   const footer = h("footer", { tabindex: "-1" });
+
+  const showNumbers = () => {
+    const whole = gapsOf(coverage).length === 0;
+    const total = totals && headline(totals);
+    const shown = cursor ? `first ${results.length} shown` : totals?.repo.files !== results.length && `${results.length} distinct`;
+    const notes = [total?.bounds, total ? shown : copiesOf(results), !whole && "incomplete", !session.name && "public repositories only", milliseconds(first.stats.took_ms)];
+    fill(summary, total?.text ?? `${cursor ? "First " : ""}${count(results.length, "file")}`, ...notes.map((note) => note && h("small", {}, note)));
+    filters.show(results, whole && !cursor, totals);
+  };
+
+  const showTotals = (/** @type {typeof totals} */ counted) => {
+    totals = counted;
+    showNumbers();
+  };
 
   /** @type {(page: API.SearchResponse, asked: API.SearchRequest) => void} */
   const show = (page, asked) => {
@@ -73,11 +98,9 @@ function resultList(request, first, { session, filters, exporting }) {
     cursor = page.cursor;
     coverage = combine(coverage, page);
     const whole = gapsOf(coverage).length === 0;
-    list.append(...page.results.map((result) => resultCard(result, { request: asked, snapshot: page.snapshot, exporting })));
-    fill(summary, `${cursor ? "First " : ""}${count(results.length, "file")}`,
-      ...[copiesOf(results), !whole && "incomplete", !session.name && "public repositories only", milliseconds(first.stats.took_ms)].map((note) => note && h("small", {}, note)));
+    list.append(...page.results.map((result) => resultCard(result, { request: asked, snapshot: page.snapshot, webURLs: page.web_urls, exporting })));
+    showNumbers();
     fill(notices, ...coverageNotices(coverage, "search", retryView));
-    filters.show(results, whole && !cursor);
     fill(footer, cursor ? button("Show more results", "stop", showMore) : ending(whole, results.length, session));
   };
 
@@ -109,8 +132,8 @@ function resultList(request, first, { session, filters, exporting }) {
 
   show(first, request);
   const mayHaveMatches = results.length > 0 || gapsOf(first).length > 0;
-  const bar = h("div", { class: "bar" }, summary, mayHaveMatches && exporting.link("Export all", "button"));
-  return { parts: [bar, exporting.report, notices, list, footer], loadAtLeast };
+  const bar = h("div", { class: "bar" }, summary, mayHaveMatches && h("div", { class: "actions" }, exporting.link("CSV", "csv", "csv"), exporting.link("Export all", "button")));
+  return { parts: [bar, exporting.report, notices, list, footer], loadAtLeast, showTotals };
 }
 
 /**

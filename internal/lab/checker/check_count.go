@@ -1,0 +1,71 @@
+package checker
+
+import (
+	"slices"
+
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+)
+
+// span is the least and the most files that may match.
+type span struct{ least, most int }
+
+func (s span) holds(files int) bool { return s.least <= files && files <= s.most }
+
+// count checks a count by repository. An estimate may be any number, so only its names are checked.
+func (w *walk) count(p page) {
+	w.first, w.whole = p.window, p.window
+	w.damage(page{Answer: &contract.Page{Coverage: p.Count.Coverage}})
+	listed, sum := map[*repository]bool{}, 0
+	for _, group := range p.Count.Groups {
+		sum += group.Files
+		repos := w.mayName(group.Name)
+		explained := false
+		for _, repo := range repos {
+			listed[repo] = true
+			explained = explained || w.mayCount(repo, p.Count, group.Files)
+		}
+		if p.Count.Exact && len(repos) > 0 && !explained {
+			w.broke(RuleCount, "it counts %d files in %s, which fits none of its commits", group.Files, group.Name)
+		}
+	}
+	if !p.Count.Exact || p.Count.Has("groups") {
+		return
+	}
+	if sum != p.Count.Files {
+		w.broke(RuleCount, "its groups add up to %d files, and its total is %d", sum, p.Count.Files)
+	}
+	for _, repo := range w.alive(w.whole) {
+		if !listed[repo] && !w.mayCount(repo, p.Count, 0) {
+			w.broke(RuleCount, "with the reasons %v it lacks %s", p.Count.Reasons, repo.name.during(w.whole))
+		}
+	}
+}
+
+// mayCount reports whether a commit that the repository may be at has so many matching files.
+func (w *walk) mayCount(repo *repository, count *contract.Count, files int) bool {
+	excused := w.canRead(w.User, repo, w.whole) != certain || w.damaged[repo]
+	if excused && files == 0 {
+		return true
+	}
+	return slices.ContainsFunc(w.visible(w.User, repo, count.Snapshot, w.first), func(c *commit) bool {
+		matching := w.matching(c)
+		if count.Has(contract.ReasonMissing) {
+			matching.least = 0
+		}
+		return matching.holds(files)
+	})
+}
+
+func (w *walk) matching(c *commit) (files span) {
+	variants := w.variants(c.repo)
+	for path, blob := range c.tree {
+		matches := w.matches(variants, path, blob)
+		if matches == certain {
+			files.least++
+		}
+		if matches != impossible {
+			files.most++
+		}
+	}
+	return files
+}

@@ -1,0 +1,45 @@
+package checker
+
+import (
+	"testing"
+
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/internal/lab/checker/oracle"
+)
+
+// counts records an exact count of "word", and returns it for changes.
+func (s *story) counts(user string, files int) *contract.Count {
+	count := &contract.Count{Files: files, Exact: true}
+	if files > 0 {
+		count.Groups = []contract.Group{{Name: repoName, Files: files}}
+	}
+	query := oracle.Query{Root: oracle.Term(oracle.OpText, "word")}
+	s.events = append(s.events, event{Search: &search{User: user, Query: query, Count: true, Pages: []page{{call: s.call(), Count: count}}}})
+	return count
+}
+
+func TestCountsAreJudged(t *testing.T) {
+	for name, c := range map[string]struct {
+		rules []Rule
+		tell  func(*story)
+	}{
+		"right":                 {nil, func(s *story) { s.counts("ann", 2); s.counts("bob", 0) }},
+		"short, for a shard":    {nil, func(s *story) { s.counts("ann", 1).Reasons = []string{contract.ReasonMissing} }},
+		"an estimate":           {nil, func(s *story) { s.counts("ann", 7).Exact = false }},
+		"short":                 {[]Rule{RuleCount}, func(s *story) { s.counts("ann", 1) }},
+		"long":                  {[]Rule{RuleCount}, func(s *story) { s.counts("ann", 3) }},
+		"a repository left out": {[]Rule{RuleCount}, func(s *story) { s.counts("ann", 0) }},
+		"a leak in the total":   {[]Rule{RuleCount}, func(s *story) { s.counts("bob", 0).Files = 2 }},
+		"a leak in an estimate": {[]Rule{RuleAccess}, func(s *story) { s.counts("bob", 2).Exact = false }},
+		"between two commits": {[]Rule{RuleCount}, func(s *story) {
+			s.push("c2", "c1", file("c", "word c"), file("d", "word d"))
+			s.counts("ann", 3)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory()
+			c.tell(s)
+			s.requireBroken(t, c.rules...)
+		})
+	}
+}

@@ -1,0 +1,25 @@
+package contract
+
+import (
+	"context"
+	"net/http"
+)
+
+// Count is the answer of POST /api/v1/count.
+type Count struct {
+	Coverage
+	Files  int     `json:"files"`
+	Exact  bool    `json:"exact"`
+	Groups []Group `json:"groups,omitempty"`
+}
+
+// Group is one repository's part of a Count.
+type Group struct {
+	Name  string `json:"name"`
+	Files int    `json:"files"`
+}
+
+// CountByRepo counts the locations that match.
+func (c *Client) CountByRepo(ctx context.Context, query string) (*Count, error) {
+	return decode[Count](c.JSON(ctx, http.MethodPost, "/api/v1/count", map[string]string{"query": query, "by": "repo"}))
+}

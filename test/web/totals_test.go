@@ -1,0 +1,32 @@
+package web_test
+
+import (
+	"strings"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/test/harness"
+)
+
+func totalsAndCSV(b *tab, _ *harness.Cluster) {
+	b.allowDownloads()
+	b.open(search("numbered OR identical OR parseError"))
+	b.expectSays("h1", "92 files in 3 repositories")
+	b.expectTexts(`[data-filter="repo"] small`, "90", "1", "1")
+	b.expectTexts(`[data-filter="lang"] small`, "90", "2")
+	b.screenshot("totals")
+	b.click("button.csv")
+	rows := b.downloaded("spur-export.csv")
+	require.True(b.t, strings.HasPrefix(rows, "\uFEFFrepo,path,line,text,commit,url\n"))
+	require.Equal(b.t, 93, strings.Count(rows, "\n"))
+	require.Contains(b.t, rows, "acme/copy,old/server.go,5,\"\treturn parseError(\"\"greeting\"\")\",c1,")
+
+	const formula = `{"repo": "o/r", "path": "=a", "commit": "1e5", "lines": [{"number": 2, "text": " @b"}]}\n`
+	converted := b.eval(`import("/assets/csv.js").then((m) => m.toCSV(new Blob(['` + formula + `']), new AbortController().signal)).then((csv) => csv.text())`)
+	require.Contains(b.t, converted, "\no/r,'=a,2,' @b,'1e5,\n")
+
+	b.do(chromedp.EmulateViewport(360, 740))
+	b.expect("document.documentElement.scrollWidth <= innerWidth", "true")
+	b.screenshot("totals-phone")
+}
