@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,6 +18,7 @@ import (
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/limits"
 	"github.com/spur-search/spur/internal/secret"
+	"github.com/spur-search/spur/internal/sync/forge"
 	"github.com/spur-search/spur/internal/sync/mirror"
 )
 
@@ -33,30 +36,42 @@ type syncFlags struct {
 	every              time.Duration
 	once               bool
 	listen, secretFile string
+	// orgs has the URLs that were given for each kind of host.
+	orgs          map[forge.Kind]*[]string
+	hostTokenFile string
 }
 
 func syncCommand() *cobra.Command {
 	var s syncFlags
 	cmd := &cobra.Command{
-		Use:   "sync SOURCE...",
-		Short: "Keep the index in step with git URLs or a folder of bare repositories",
+		Use:   "sync [SOURCE...]",
+		Short: "Keep the index in step with organisations, git URLs or a folder of bare repositories",
 		Long: `Mirror the default branch of each repository, and keep it in step.
 
 A SOURCE is a git URL, a folder of repositories, or a file with one URL a line,
 each followed by OWNER/NAME if wished. Files and folders are read again for each pass.
+--github, --gitlab and --gitea take all of an organisation's repositories, and follow
+new, renamed and deleted ones, with their visibility, stars, forks and archiving.
 
-A repository that leaves its file or folder is deleted from the index, or emptied
-if it has settings to keep. One whose remote is down, or refuses the credentials,
-stays as it is. A name that came from another source is refused, unless --repo gives it.`,
+A repository that leaves its file, folder or organisation is deleted from the index,
+or emptied if it has settings to keep. One whose remote is down, or refuses the
+credentials, stays as it is. A name that came from another source is refused, unless --repo gives it.`,
 		Example: `  spur sync --once --public https://github.com/golang/go
+  spur sync --github https://github.com/acme --host-token-file token
   spur sync /srv/git
   spur sync --webhook-listen 127.0.0.1:7080 --webhook-secret-file secret urls.txt`,
-		Args: cobra.MinimumNArgs(1),
+		Args: cobra.ArbitraryArgs,
 	}
 	flags := cmd.Flags()
+	s.orgs = map[forge.Kind]*[]string{
+		forge.GitHub: flags.StringArray("github", nil, "mirror the GitHub organisation at this `URL`; may be repeated"),
+		forge.GitLab: flags.StringArray("gitlab", nil, "mirror the GitLab group at this `URL`, with its subgroups; may be repeated"),
+		forge.Gitea:  flags.StringArray("gitea", nil, "mirror the Gitea organisation at this `URL`; may be repeated"),
+	}
+	flags.StringVar(&s.hostTokenFile, "host-token-file", "", "the `FILE` with a token that can read the organisations' repositories")
 	flags.DurationVar(&s.every, "every", time.Minute, "how often to poll")
 	flags.BoolVar(&s.once, "once", false, "make one pass, wait until it is searchable, and exit")
-	flags.BoolVar(&s.config.Public, "public", false, "make new repositories public; those that exist keep their settings")
+	flags.BoolVar(&s.config.Public, "public", false, "make new repositories public, unless their host says otherwise; those that exist keep their settings")
 	flags.StringVar(&s.config.Repo, "repo", "", "mirror the one SOURCE as the repository `OWNER/NAME`, even if that came from another source")
 	flags.StringVar(&s.config.Data, "data", "", "the `DIR` for clones, and the record of what was mirrored (default: spur/sync in the user's cache folder)")
 	flags.IntVar(&s.config.MaxDelete, "max-delete", defaultMaxDelete, "delete nothing if more than `N` repositories have left at once")
@@ -72,8 +87,14 @@ func (s *syncFlags) run(cmd *cobra.Command, c *client.Client, sources []string) 
 	if s.every <= 0 || s.config.MaxDelete < 0 {
 		return errors.New("--every must be above 0, and --max-delete at least 0")
 	}
+	if err := s.openOrgs(); err != nil {
+		return err
+	}
+	if len(sources) == 0 && len(s.config.Orgs) == 0 {
+		return errors.New("give a SOURCE, or an organisation with --github, --gitlab or --gitea")
+	}
 	if s.config.Repo != "" {
-		if len(sources) > 1 {
+		if len(sources) > 1 || len(s.config.Orgs) > 0 {
 			return errors.New("--repo names one repository, so give one SOURCE")
 		}
 		if err := limits.CheckRepoName(s.config.Repo); err != nil {
@@ -105,6 +126,32 @@ func (s *syncFlags) run(cmd *cobra.Command, c *client.Client, sources []string) 
 		defer server.Close()
 	}
 	m.Run(s.every)
+	return nil
+}
+
+func (s *syncFlags) openOrgs() error {
+	var token string
+	if s.hostTokenFile != "" {
+		var err error
+		if token, err = secret.Token(s.hostTokenFile); err != nil {
+			return err
+		}
+	}
+	for _, kind := range slices.Sorted(maps.Keys(s.orgs)) {
+		for _, address := range *s.orgs[kind] {
+			org, err := forge.Open(kind, address, token)
+			if err != nil {
+				return err
+			}
+			s.config.Orgs = append(s.config.Orgs, org)
+			if first := s.config.Orgs[0]; token != "" && org.Site() != first.Site() {
+				return fmt.Errorf("one token would go to both %s and %s; run a 'spur sync' for each host", first.Site(), org.Site())
+			}
+		}
+	}
+	if token != "" && len(s.config.Orgs) == 0 {
+		return errors.New("--host-token-file is for --github, --gitlab and --gitea; other sources use git's own credentials")
+	}
 	return nil
 }
 

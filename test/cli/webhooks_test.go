@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -36,13 +35,7 @@ func (s site) startHooked(paths ...string) hooked {
 	s.must("sync", "--once", "--public", list)
 	h := hooked{site: s, address: harness.FreeAddress(s.t)}
 	h.stop = s.startSync("--every=1h", "--public", "--webhook-listen", h.address, "--webhook-secret-file", s.home.Join("secret"), list)
-	harness.Eventually(s.t, "the webhook port", func(ctx context.Context) error {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", h.address)
-		if err == nil {
-			err = conn.Close()
-		}
-		return err
-	})
+	awaitPort(s.t, h.address)
 	return h
 }
 

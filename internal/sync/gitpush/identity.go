@@ -127,10 +127,10 @@ func (id *Identity) check(ctx context.Context, c *client.Client, repo *api.Repo)
 			return nil
 		}
 		return api.Errorf(api.CodeOtherSource, hint, "%s holds a commit that %s doesn't have, so it may be another repository", id.Name, id.Origin.Place)
-	case recorded.Former && recorded.Place == id.Origin.Place:
+	case recorded.Place == id.Origin.Place && (recorded.Former || recorded.HasOtherID(id.Origin)):
 		return api.Errorf(api.CodeOtherSource, "To start afresh, use 'spur repo delete'. To let the new one take over its readers, give its name with --repo.",
 			"%s is now another repository than the one that %s holds", id.Origin.Place, id.Name)
-	case recorded.Place == id.Origin.Place, recorded.Place == id.Replaces, id.cameFromSamePath(ctx, c, repo):
+	case recorded.Place == id.Origin.Place, recorded.Place == id.Replaces, recorded.HasSameID(id.Origin), id.cameFromSamePath(ctx, c, repo):
 		return nil
 	}
 	return api.Errorf(api.CodeOtherSource, hint, "%s comes from %s, not from %s", id.Name, recorded.Place, id.Origin.Place)
@@ -167,11 +167,14 @@ func (id *Identity) patch(ctx context.Context, c *client.Client, patch api.RepoP
 // sync earns the right to delete by pushing, not by finding the commit there.
 func (id *Identity) originAfter(repo *api.Repo, pushing bool) Origin {
 	recorded := ParseOrigin(repo.Source)
-	after := Origin{Place: id.Origin.Place}
+	after := Origin{Place: id.Origin.Place, HostID: id.Origin.HostID}
+	if after.HostID == "" && recorded.Place == after.Place && !id.TakeOver {
+		after.HostID = recorded.HostID
+	}
 	switch {
 	case id.Origin.Sync != "" && (pushing || id.Adopt):
 		after.Sync = id.Origin.Sync
-	case recorded.Place == after.Place, recorded.Place == id.Replaces, samePath(recorded.Place, after.Place):
+	case recorded.Place == after.Place, recorded.Place == id.Replaces, recorded.HasSameID(after), samePath(recorded.Place, after.Place):
 		after.Sync = recorded.Sync
 	}
 	return after

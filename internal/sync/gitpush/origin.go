@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxPlace leaves room for the rest of an Origin within 255 bytes.
+	// maxPlace leaves room for the rest of an Origin within 255 bytes. None has both Former and a HostID.
 	maxPlace = 200
 	// maxHost leaves most of maxPlace to the path.
 	maxHost = 64
@@ -20,18 +20,20 @@ const (
 type Origin struct {
 	// Place is file://MACHINE/PATH, or a remote's HOST/PATH. It never holds a login.
 	Place string
+	// HostID is the host's own id for the repository, if its organisation's listing gave one.
+	HostID string
 	// Sync identifies the list, folder or URL from which `spur sync` pushed, and which may therefore delete.
 	Sync string
 	// Former says that the place now holds another repository than the one that was pushed.
 	Former bool
 }
 
-var originText = regexp.MustCompile(`(?s)^(formerly )?(.*?)(?: \(sync ([0-9a-f]+)\))?$`)
+var originText = regexp.MustCompile(`(?s)^(formerly )?(.*?)(?: \(id ([0-9]+)\))?(?: \(sync ([0-9a-f]+)\))?$`)
 
 // ParseOrigin undoes String.
 func ParseOrigin(source string) Origin {
 	parts := originText.FindStringSubmatch(source)
-	return Origin{Former: parts[1] != "", Place: parts[2], Sync: parts[3]}
+	return Origin{Former: parts[1] != "", Place: parts[2], HostID: parts[3], Sync: parts[4]}
 }
 
 func (o Origin) String() string {
@@ -39,10 +41,24 @@ func (o Origin) String() string {
 	if o.Former {
 		text = "formerly " + text
 	}
+	if o.HostID != "" {
+		text += " (id " + o.HostID + ")"
+	}
 	if o.Sync != "" {
 		text += " (sync " + o.Sync + ")"
 	}
 	return text
+}
+
+// HasSameID reports two origins that one host knows as one repository, whatever their paths.
+func (o Origin) HasSameID(other Origin) bool {
+	host, _, _ := strings.Cut(o.Place, "/")
+	return o.HostID != "" && o.HostID == other.HostID && strings.HasPrefix(other.Place, host+"/")
+}
+
+// HasOtherID reports two origins whose ids show that they are different repositories, even at one path.
+func (o Origin) HasOtherID(other Origin) bool {
+	return o.HostID != "" && other.HostID != "" && !o.HasSameID(other)
 }
 
 // LocalPlace names the folder at an absolute path, the same through any link.

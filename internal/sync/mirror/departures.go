@@ -33,7 +33,7 @@ func (m *Mirror) departures(p *plan) ([]*record, error) {
 		}
 	}
 	if len(pushed) > m.config.MaxDelete {
-		return nil, fmt.Errorf("%d repositories have left their list or folder, such as %s; none is deleted until --max-delete is at least that", len(pushed), slices.Min(pushed))
+		return nil, fmt.Errorf("%d repositories have left their list, folder or organisation, such as %s; none is deleted until --max-delete is at least that", len(pushed), slices.Min(pushed))
 	}
 	return gone, nil
 }
@@ -52,13 +52,16 @@ func (m *Mirror) withdraw(ctx context.Context, r *record) error {
 	if s.Name == "" {
 		return m.records.forget(r)
 	}
+	if err := m.hide(ctx, r); err != nil {
+		return err
+	}
 	repo, err := gitpush.Lookup(ctx, m.config.Client, s.Name)
 	if err != nil {
 		return err
 	}
 	switch {
 	case repo == nil || !m.pushed(s, repo):
-	case m.hasOwnSettings(repo):
+	case m.hasOwnSettings(s, repo):
 		if err := gitpush.Empty(ctx, m.config.Client, repo, m.config.Wait); err != nil {
 			return err
 		}
@@ -81,10 +84,13 @@ func (m *Mirror) pushed(s state, repo *api.Repo) bool {
 		return s.Adopt
 	}
 	origin := gitpush.ParseOrigin(repo.Source)
-	return m.isOwn(origin) && origin.Place == cmp.Or(s.Place, s.Replaces)
+	return m.isOwn(origin) && origin.Place == cmp.Or(s.Place, s.Replaces) && !origin.HasOtherID(s.origin())
 }
 
-func (m *Mirror) hasOwnSettings(repo *api.Repo) bool {
+func (m *Mirror) hasOwnSettings(s state, repo *api.Repo) bool {
+	if s.HostID != "" {
+		return len(repo.Readers) > 0 // The rest came from its host.
+	}
 	return len(repo.Readers) > 0 || (m.config.Public && !repo.Public) || repo.Stars > 0 || repo.Fork || repo.Archived
 }
 

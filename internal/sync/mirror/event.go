@@ -53,6 +53,8 @@ type payload struct {
 	Visibility  string      `json:"project_visibility"`
 	GroupPath   string      `json:"full_path"`
 	OldFullPath string      `json:"old_full_path"`
+	Username    string      `json:"username"`
+	OldUsername string      `json:"old_username"`
 	Project     struct {
 		ID              json.Number `json:"id"`
 		Path            string      `json:"path_with_namespace"`
@@ -68,13 +70,19 @@ type repository struct {
 	HTMLURL  string      `json:"html_url"`
 	Private  *bool       `json:"private"`
 	Internal bool        `json:"internal"`
+	// Gitea hides a repository that isn't private if its owner isn't public.
+	Owner struct{ Visibility string }
 	// Bitbucket Cloud.
 	UUID      string `json:"uuid"`
 	IsPrivate *bool  `json:"is_private"`
 	Links     struct{ HTML struct{ Href string } }
 	// Bitbucket Data Center.
 	Slug    string `json:"slug"`
-	Project struct{ Key string }
+	Public  *bool  `json:"public"`
+	Project struct {
+		Key    string
+		Public bool
+	}
 }
 
 func (r repository) path() string {
@@ -115,6 +123,8 @@ func parseEvent(header http.Header, body []byte) (event, error) {
 		e.private, e.privatized = new(true), true
 	case "group_rename":
 		e = event{group: true, path: p.GroupPath, from: p.OldFullPath}
+	case "user_rename":
+		e = event{group: true, path: p.Username, from: p.OldUsername}
 	case "group_destroy":
 		e = event{group: true, path: p.GroupPath, deleted: true}
 	}
@@ -146,8 +156,10 @@ func (p *payload) private() *bool {
 		return new(p.Visibility != "public")
 	case p.Project.VisibilityLevel != nil:
 		return new(*p.Project.VisibilityLevel < gitLabPublic)
-	case p.Repository.Internal:
+	case p.Repository.Internal, cmp.Or(p.Repository.Owner.Visibility, "public") != "public":
 		return new(true)
+	case p.Repository.Slug != "" && p.Repository.Public != nil:
+		return new(!*p.Repository.Public && !p.Repository.Project.Public)
 	}
 	return cmp.Or(p.Repository.Private, p.Repository.IsPrivate)
 }
@@ -187,9 +199,8 @@ func (e event) note(t target, news *hostNews) {
 		news.Replaced = true
 	}
 	if e.private != nil {
-		// Only a change counts, so that a push doesn't undo an admin's choice to make it public after all.
-		news.MakePrivate = news.MakePrivate || e.privatized || (*e.private && !news.Private)
-		news.Private = *e.private
+		news.noteVisibility(*e.private)
+		news.MakePrivate = news.MakePrivate || e.privatized
 	}
 	switch {
 	case e.deleted || e.retired:

@@ -41,6 +41,8 @@ func (w *world) tell(m *mirror.Mirror, body string, headers ...string) {
 func TestEachHostsWordForPrivate(t *testing.T) {
 	for name, body := range map[string]string{
 		"GitHub or Gitea": `{"repository": {"full_name": "o/r", "private": true, "html_url": "https://another-name.example/o/r"}}`,
+		"Gitea's owner":   `{"repository": {"full_name": "o/r", "private": false, "internal": false, "owner": {"visibility": "limited"}}}`,
+		"Bitbucket DC":    `{"changes": [], "repository": {"full_name": "o/r", "slug": "r", "public": false, "project": {"public": false}}}`,
 		"GitLab project":  `{"project": {"path_with_namespace": "o/r", "visibility_level": 10}}`,
 		"GitLab system":   `{"event_name": "project_update", "path_with_namespace": "o/r", "project_visibility": "private"}`,
 		"Bitbucket":       `{"changes": [], "repository": {"full_name": "o/r", "is_private": true, "links": {"html": {"href": "HOST/o/r"}}}}`,
@@ -106,6 +108,15 @@ func TestGitLabGroupSetAsideTakesItsProjects(t *testing.T) {
 	w.tell(m, `{"event_name": "group_rename", "old_full_path": "o", "full_path": "o-deletion_scheduled-3"}`, "X-Gitlab-Token", secret)
 	require.NoError(t, m.Once())
 	require.Nil(t, w.spur.Files("o/r"))
+}
+
+func TestAnotherUserTakesARenamedGitLabUsersPath(t *testing.T) {
+	w, repo, m := publicWorld(t)
+	w.tell(m, `{"event_name": "user_rename", "old_username": "o", "username": "p"}`)
+	require.NoError(t, os.RemoveAll(repo.Path))
+	w.repo("o/r", files{"a": "secret"})
+	require.Error(t, m.Once())
+	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
 }
 
 func TestBitbucketDataCenter(t *testing.T) {

@@ -1,8 +1,8 @@
-// Package mirror keeps a Spur server in step with git remotes and folders of
-// bare repositories, by polling and by webhooks.
+// Package mirror keeps a Spur server in step with git remotes, organisations and
+// folders of bare repositories, by polling and by webhooks.
 //
 // A failure is never taken for a deletion. A repository leaves the index only
-// if this mirror pushed it, and then it left its list or folder, or if its host
+// if this mirror pushed it, and then it left its list, folder or organisation, or if its host
 // said in a signed webhook that it was deleted. The mirror makes nothing public
 // that has been private. Credentials in URLs reach only the git processes that need them.
 package mirror
@@ -22,6 +22,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/sync/forge"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
@@ -30,11 +31,13 @@ type Config struct {
 	Client *client.Client
 	// Sources are git URLs, files that list them, and folders of repositories.
 	Sources []string
+	// Orgs are organisations, each of whose repositories is mirrored.
+	Orgs []*forge.Org
 	// Repo, if set, is the repository that the only source replaces, wherever that came from.
 	Repo string
 	// Data is a folder for clones, and for the record of what was pushed.
 	Data string
-	// Public makes public the repositories that are new to the server.
+	// Public makes public the repositories that are new to the server, unless their host says that they are private.
 	Public bool
 	// Wait counts a push as done only once it is searchable.
 	Wait bool
@@ -53,6 +56,8 @@ type Mirror struct {
 	// plan is the last one that could be made.
 	plan     atomic.Pointer[plan]
 	failures atomic.Int64
+	// passSoon holds a webhook's request for a pass before the next is due.
+	passSoon chan struct{}
 }
 
 // Open reads the sources, and locks their part of the data folder. Work goes on until ctx ends or Close.
@@ -60,10 +65,20 @@ func Open(ctx context.Context, config Config) (_ *Mirror, err error) {
 	if config.Data, err = filepath.Abs(config.Data); err != nil {
 		return nil, err
 	}
-	m := &Mirror{config: config, records: ledger{records: map[*record]bool{}}}
+	m := &Mirror{config: config, records: ledger{records: map[*record]bool{}}, passSoon: make(chan struct{}, 1)}
 	m.jobs = newScheduler(ctx, gitpush.Workers(), m.failed)
 	for _, arg := range config.Sources {
-		if err := m.add(arg); err != nil {
+		s, err := newSource(arg, config)
+		if err == nil {
+			err = m.add(s)
+		}
+		if err != nil {
+			m.Close()
+			return nil, err
+		}
+	}
+	for _, org := range config.Orgs {
+		if err := m.add(newOrgSource(m.jobs.ctx, org, config)); err != nil {
 			m.Close()
 			return nil, err
 		}
@@ -99,16 +114,17 @@ func (m *Mirror) start() error {
 
 func (m *Mirror) adoptPlan(listed []target) error {
 	p, err := makePlan(listed, &m.records)
-	if err == nil {
-		m.plan.Store(p)
+	if err != nil {
+		return err
 	}
+	err = noteListings(p)
+	m.plan.Store(p)
 	return err
 }
 
-func (m *Mirror) add(arg string) error {
-	s, err := newSource(arg, m.config)
-	if err != nil || slices.ContainsFunc(m.sources, func(other *source) bool { return other.dir == s.dir }) {
-		return err
+func (m *Mirror) add(s *source) error {
+	if slices.ContainsFunc(m.sources, func(other *source) bool { return other.dir == s.dir }) {
+		return nil
 	}
 	if err := os.MkdirAll(s.dir, 0o700); err != nil {
 		return err
@@ -152,29 +168,51 @@ func (m *Mirror) Run(every time.Duration) {
 		m.pass()
 		select {
 		case <-ticks.C:
+		case <-m.passSoon:
 		case <-m.jobs.ctx.Done():
 			return
 		}
 	}
 }
 
+// listSoon brings the next pass forward, if there is an organisation to list.
+func (m *Mirror) listSoon() {
+	if len(m.config.Orgs) == 0 {
+		return
+	}
+	select {
+	case m.passSoon <- struct{}{}:
+	default:
+	}
+}
+
 func (m *Mirror) pass() {
-	gone, err := m.replan()
-	if err != nil {
+	leaving, err := m.replan()
+	if err != nil && m.jobs.ctx.Err() == nil {
 		m.failures.Add(1)
 		m.config.Log.Error("deleting nothing in this pass", "error", err)
 	}
-	for _, r := range gone {
-		s := r.get()
-		m.jobs.poll(job{record: r, name: s.Name, origin: s.Key, do: func(ctx context.Context) error { return m.withdraw(ctx, r) }})
+	// Deletions and renames go first, since they free names that new repositories may want.
+	m.jobs.finish(leaving)
+	targets := m.plan.Load().targets
+	var renames []job
+	for _, t := range targets {
+		if t.isRenamed() {
+			renames = append(renames, job{record: t.record, do: func(ctx context.Context) error {
+				_ = m.rename(ctx, t) // The target's own job tries again, and logs why.
+				return nil
+			}})
+		}
 	}
-	for _, t := range m.plan.Load().targets {
+	m.jobs.finish(renames)
+	for _, t := range targets {
 		m.jobs.poll(m.syncJob(t))
 	}
 }
 
-// replan reads the sources again, and returns what has left them. If it fails, the last plan stays.
-func (m *Mirror) replan() (gone []*record, err error) {
+// replan reads the sources again, and returns jobs for what has left them, with an
+// error if nothing may be deleted. If they can't be read, the last plan stays.
+func (m *Mirror) replan() ([]job, error) {
 	listed, err := listTargets(m.sources)
 	if err != nil {
 		return nil, err
@@ -182,7 +220,35 @@ func (m *Mirror) replan() (gone []*record, err error) {
 	if err := m.adoptPlan(listed); err != nil {
 		return nil, err
 	}
-	return m.departures(m.plan.Load())
+	p := m.plan.Load()
+	if len(p.missing()) > 0 {
+		// A listing can skip a repository when its pages shift, so it must be missing from two.
+		again, err := listTargets(m.sources)
+		if err != nil {
+			return nil, err
+		}
+		if err := m.adoptPlan(append(again, skipped(listed, again)...)); err != nil {
+			return nil, err
+		}
+		p = m.plan.Load()
+	}
+	gone, err := m.departures(p)
+	if org := m.emptyOrg(); org != nil {
+		err = fmt.Errorf("%s lists no repository; check that the token can read them", org.label)
+	}
+	if err != nil {
+		return recordJobs(p.missing(), m.hide), err
+	}
+	return recordJobs(gone, m.withdraw), nil
+}
+
+func recordJobs(records []*record, do func(context.Context, *record) error) []job {
+	var jobs []job
+	for _, r := range records {
+		s := r.get()
+		jobs = append(jobs, job{record: r, name: s.Name, origin: s.Key, do: func(ctx context.Context) error { return do(ctx, r) }})
+	}
+	return jobs
 }
 
 func (m *Mirror) syncJob(t target) job {

@@ -29,7 +29,7 @@ func listTargets(sources []*source) ([]target, error) {
 		if err != nil {
 			return nil, err
 		}
-		if len(targets) == 0 {
+		if len(targets) == 0 && !s.isOrg {
 			// An unmounted volume and a list that is being rewritten look like this too.
 			return nil, fmt.Errorf("%s holds no git repositories; to remove the last one from the index, use 'spur repo delete'", s.label)
 		}
@@ -110,6 +110,9 @@ func (p *plan) addKnown(t target, candidates []*record, taken map[*record]bool) 
 		}
 		own := t
 		own.record, own.name = r, cmp.Or(s.Name, t.name)
+		if own.isRenamed() {
+			own.name = t.name // Its old name is free for another.
+		}
 		p.targets = append(p.targets, own)
 		taken[r], known = true, true
 	}

@@ -14,6 +14,8 @@ import (
 	"sync"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
 // A source's folder holds ID.json for each repository, and ID.git if that is a remote's clone.
@@ -44,13 +46,19 @@ type state struct {
 	Adopt bool `json:"adopt,omitzero"`
 	// Replaces is the place that its line in the list had before.
 	Replaces string `json:"replaces,omitempty"`
+	// HostID is set for a repository of an organisation, and ListedAs is the name that its path last gave it.
+	HostID   string `json:"host_id,omitempty"`
+	ListedAs string `json:"listed_as,omitempty"`
 	// Left says that it has left its list or folder, and that this has been dealt with.
 	Left bool `json:"left,omitzero"`
 
 	Host hostNews `json:"host,omitzero"`
 }
 
-// hostNews is what webhooks have said about a repository. It is saved before
+// origin is what the server had after the last pass.
+func (s state) origin() gitpush.Origin { return gitpush.Origin{Place: s.Place, HostID: s.HostID} }
+
+// hostNews is what webhooks and listings have said about a repository. It is saved before
 // a webhook is answered, so neither a restart nor an outage of Spur loses it.
 type hostNews struct {
 	// ID is the host's own id, which stays through renames.
@@ -66,6 +74,12 @@ type hostNews struct {
 	Replaced bool `json:"replaced,omitzero"`
 	// Retired says that the host has set it aside for deletion. Its URL may still answer.
 	Retired bool `json:"retired,omitzero"`
+}
+
+// noteVisibility acts only on a change, so that it doesn't undo an admin's choice to make the repository public after all.
+func (n *hostNews) noteVisibility(private bool) {
+	n.MakePrivate = n.MakePrivate || (private && !n.Private)
+	n.Private = private
 }
 
 // record is a state and its file. It is safe for concurrent use.

@@ -36,10 +36,29 @@ func newScheduler(ctx context.Context, slots int, failed func(job, error)) *sche
 }
 
 // poll starts the job once a slot is free, unless the repository is busy; the next pass will do then.
-func (s *scheduler) poll(j job) {
+// The channel is closed once the job has run, or has been passed over.
+func (s *scheduler) poll(j job) <-chan struct{} {
+	done := make(chan struct{})
+	work := func() {
+		defer close(done)
+		s.run(j, s.pollSlots)
+	}
 	s.pollSlots <- struct{}{}
-	if !s.start(j.record, func() { s.run(j, s.pollSlots) }, false) {
+	if !s.start(j.record, work, false) {
 		<-s.pollSlots
+		close(done)
+	}
+	return done
+}
+
+// finish polls each job, and waits for them.
+func (s *scheduler) finish(jobs []job) {
+	var running []<-chan struct{}
+	for _, j := range jobs {
+		running = append(running, s.poll(j))
+	}
+	for _, done := range running {
+		<-done
 	}
 }
 

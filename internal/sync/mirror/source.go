@@ -17,7 +17,7 @@ import (
 // maxList holds a million URLs.
 const maxList = 128 << 20
 
-// source is what the user named: a URL, a file of URLs, or a folder of repositories.
+// source is what the user named: a URL, a file of URLs, a folder of repositories, or an organisation.
 type source struct {
 	// label has no credentials, so a changed password leaves it the same source.
 	label string
@@ -29,6 +29,8 @@ type source struct {
 	list func() ([]target, error)
 	// single says that it is one repository, which therefore never leaves it.
 	single bool
+	// isOrg says that it is an organisation, which its host lists, and listsNothing that its last listing was empty.
+	isOrg, listsNothing bool
 	// mayTakeOver is set until --repo has had its effect.
 	mayTakeOver atomic.Bool
 }
@@ -65,8 +67,13 @@ func newSource(arg string, config Config) (*source, error) {
 		}
 		s.label, s.single, s.list = r.url, true, only(target{name: r.name(), remote: r})
 	}
-	s.id, s.dir = hash(s.label), filepath.Join(config.Data, hash(config.Client.Server()+"\n"+s.label))
+	s.locate(config)
 	return s, nil
+}
+
+// locate sets id and dir, which follow from the label.
+func (s *source) locate(config Config) {
+	s.id, s.dir = hash(s.label), filepath.Join(config.Data, hash(config.Client.Server()+"\n"+s.label))
 }
 
 func only(t target) func() ([]target, error) {

@@ -20,6 +20,12 @@ type step struct {
 }
 
 func (m *Mirror) sync(ctx context.Context, t target) error {
+	// A repository that can't have its new name goes on under the old one.
+	renameErr := m.rename(ctx, t)
+	return errors.Join(renameErr, m.syncContent(ctx, t))
+}
+
+func (m *Mirror) syncContent(ctx context.Context, t target) error {
 	s := step{Mirror: m, target: t, id: t.identity()}
 	if len(s.id.Aliases) > 0 {
 		found, err := s.id.Locate(ctx, m.config.Client)
@@ -53,9 +59,17 @@ func (s *step) syncRemote(ctx context.Context) error {
 	if fetchErr != nil {
 		return fetchErr
 	}
+	if s.listed != nil {
+		if err := s.confirmListing(ctx); err != nil {
+			return err
+		}
+	}
 	changed, err := s.push(ctx, clone.Dir)
 	if _, damaged := errors.AsType[*git.Error](err); (damaged || errors.Is(err, gitpush.ErrNoContent)) && ctx.Err() == nil {
 		return errors.Join(err, os.RemoveAll(clone.Dir))
+	}
+	if err == nil && s.listed != nil {
+		err = s.copyListing(ctx)
 	}
 	if err != nil || !changed {
 		return err
@@ -104,7 +118,7 @@ func (s *step) push(ctx context.Context, path string) (changed bool, err error) 
 // is new to Spur. What has been there and comes back, under whichever name, may have been made private meanwhile.
 func (s *step) startsPublic(ctx context.Context, path string) (bool, error) {
 	own := s.record.get()
-	if !s.config.Public || own.Name != "" || own.Host.Private {
+	if !s.config.Public || own.Name != "" || own.Host.Private || own.Host.MakePrivate {
 		return false, nil
 	}
 	local, _ := git.Find(path)
@@ -184,7 +198,8 @@ func (s *step) deleteWithdrawn(ctx context.Context) error {
 	if err != nil || repo == nil {
 		return err
 	}
-	if gitpush.ParseOrigin(repo.Source).Place != s.id.Origin.Place && (repo.Source != "" || !s.id.Adopt) {
+	origin := gitpush.ParseOrigin(repo.Source)
+	if origin.HasOtherID(s.id.Origin) || (origin.Place != s.id.Origin.Place && (repo.Source != "" || !s.id.Adopt)) {
 		return nil
 	}
 	return s.delete(ctx, repo)
@@ -193,6 +208,9 @@ func (s *step) deleteWithdrawn(ctx context.Context) error {
 // obeyReplacement checks whether the repository at path is still the one that was pushed, if a webhook or its
 // absence gave cause for doubt. If it isn't, the server is told so, and refuses it until the user has decided.
 func (s *step) obeyReplacement(ctx context.Context, path string) error {
+	if s.listed != nil {
+		return nil // Its id tells.
+	}
 	known := s.record.get()
 	news := known.Host
 	if !known.Left && !news.Replaced && !news.Created && news.MovedTo == "" {
@@ -216,7 +234,7 @@ func (s *step) obeyReplacement(ctx context.Context, path string) error {
 		}
 		// It turns private, since the host's word on it is no longer followed, and a poll may have come before the webhook.
 		origin := gitpush.ParseOrigin(repo.Source)
-		origin.Former = true
+		origin.Former, origin.HostID = true, ""
 		patch := api.RepoPatch{Public: new(false), Source: new(origin.String())}
 		if _, err := s.config.Client.PatchRepoAt(ctx, repo.Name, repo.Version, patch); err != nil {
 			return err

@@ -18,6 +18,8 @@ type target struct {
 	// Either remote is set, or path is that of a repository on this machine.
 	remote remote
 	path   string
+	// listed is nil unless it belongs to an organisation.
+	listed *listing
 
 	// The plan fills in the rest.
 	from   *source
@@ -31,6 +33,10 @@ type target struct {
 func (t target) key() string {
 	if t.path != "" {
 		return t.path
+	}
+	if t.listed != nil {
+		host, _, _ := strings.Cut(t.remote.key(), "/")
+		return host + "#" + t.listed.id()
 	}
 	return t.remote.key()
 }
@@ -79,6 +85,9 @@ func (t target) identity() gitpush.Identity {
 	}
 	if t.localPath() != "" {
 		id.Origin.Place = gitpush.LocalPlace(t.localPath())
+	}
+	if t.listed != nil {
+		id.Origin.HostID = t.listed.id()
 	}
 	switch {
 	case t.named || s.Name != "":

@@ -95,12 +95,18 @@ func (m *Mirror) react(ctx context.Context, e event) (concerned int, err error) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, privateWithin)
 	defer cancel()
+	if e.created || e.deleted || e.from != "" {
+		m.listSoon()
+	}
 	targets := m.plan.Load().targets
 	// A host may go by several names. So its name rules a repository out only if another fits better.
 	ownHostOnly := slices.ContainsFunc(targets, func(t target) bool { return e.isFrom(t) && (e.isAt(t, e.path) || e.isAt(t, e.from)) })
 	for _, t := range targets {
 		atPath := (e.isAt(t, e.path) || e.isAt(t, e.from)) && (e.isFrom(t) || !ownHostOnly)
 		meant := atPath || (e.isFrom(t) && e.hasID(t.record.get().Host))
+		if t.listed != nil && e.id != "" && e.id != t.listed.id() {
+			meant = false // It is about another repository, which has or had this one's path.
+		}
 		if meant {
 			err = errors.Join(err, t.record.update(func(s *state) { e.note(t, &s.Host) }))
 			// The job may have to wait for a long fetch. If this fails, the job tries again, and logs why.

@@ -1,0 +1,177 @@
+// Package forge asks GitHub, GitLab and Gitea which repositories an organisation has.
+//
+// A listing is whole or it is an error. The token goes only to the host that the user named: the
+// hosts' clients never see it, and a repository's URL is built from that host's address, not read from its answer.
+package forge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+)
+
+// Kind is the software that a host runs.
+type Kind string
+
+// The kinds of host.
+const (
+	GitHub Kind = "github"
+	GitLab Kind = "gitlab"
+	Gitea  Kind = "gitea"
+)
+
+const (
+	// pageSize is the most that GitHub and GitLab give. Gitea gives fewer, as its admin has set.
+	pageSize = 100
+	// maxPages ends a listing that would never end.
+	maxPages = 10_000
+)
+
+// Repo is what a host says about a repository.
+type Repo struct {
+	// ID stays the same through renames, and is never used again.
+	ID int64
+	// Path is its whole name on the host, such as acme/backend/api.
+	Path string
+	// Private is set unless anyone may read its code without signing in.
+	Private        bool
+	Fork, Archived bool
+	Stars          int
+}
+
+// hostAPI is what differs between the kinds of host.
+type hostAPI interface {
+	// page returns one page of an organisation's repositories, and the number of the next, or 0.
+	page(ctx context.Context, org string, number int) (repos []Repo, next int, err error)
+	get(ctx context.Context, path string) (Repo, error)
+}
+
+// Org is an organisation, or a GitLab group with its subgroups. It is safe for concurrent use.
+type Org struct {
+	Kind Kind
+	// root is the host's address, with no slash at its end.
+	root  url.URL
+	name  string
+	token string
+	api   hostAPI
+}
+
+// Open reads the URL of an organisation's web page. It sends no request. The token may be empty.
+func Open(kind Kind, address, token string) (*Org, error) {
+	root, name, err := splitAddress(kind, address)
+	if err != nil {
+		return nil, err
+	}
+	o := &Org{Kind: kind, root: root, name: name, token: token}
+	endpoint := root
+	if kind == GitHub {
+		endpoint = gitHubEndpoint(root)
+	}
+	client := &http.Client{Transport: &transport{scheme: endpoint.Scheme, host: endpoint.Host, token: token}}
+	switch kind {
+	case GitHub:
+		o.api, err = newGitHub(endpoint.String(), client)
+	case GitLab:
+		o.api, err = newGitLab(endpoint.String(), client)
+	case Gitea:
+		o.api = giteaAPI{endpoint: endpoint.String(), client: client}
+	default:
+		err = fmt.Errorf("%q is not a kind of host", kind)
+	}
+	return o, err
+}
+
+// splitAddress doesn't repeat the address in an error, since it may hold a password.
+func splitAddress(kind Kind, address string) (root url.URL, name string, err error) {
+	invalid := fmt.Errorf("--%s takes the URL of an organisation's page, such as https://HOST/acme", kind)
+	u, err := url.Parse(address)
+	if err != nil || u.Host == "" || (u.Scheme != "https" && u.Scheme != "http") || u.RawQuery != "" || u.Fragment != "" {
+		return root, "", invalid
+	}
+	if u.User != nil {
+		return root, "", errors.New("an organisation's URL can't hold a login; put the token in --host-token-file")
+	}
+	parts := strings.FieldsFunc(u.Path, func(c rune) bool { return c == '/' })
+	if len(parts) == 0 || (kind == GitHub && len(parts) > 1) {
+		return root, "", invalid
+	}
+	// A host may be served under a path. GitLab's groups nest, so only "groups" can mark where that ends.
+	prefix, org := parts[:len(parts)-1], parts[len(parts)-1:]
+	if kind == GitLab {
+		mark := slices.Index(prefix, "groups")
+		prefix, org = parts[:max(mark, 0)], parts[mark+1:]
+	}
+	root = url.URL{Scheme: u.Scheme, Host: strings.ToLower(u.Host)}
+	if len(prefix) > 0 {
+		root.Path = "/" + strings.Join(prefix, "/")
+	}
+	return root, strings.Join(org, "/"), nil
+}
+
+// String is the organisation's URL.
+func (o *Org) String() string { return o.PageURL(o.name) }
+
+// Site is the scheme, host and port to which the token is sent.
+func (o *Org) Site() string { return o.root.Scheme + "://" + o.root.Host }
+
+// PageURL is the web address of a path on the host.
+func (o *Org) PageURL(path string) string {
+	page := o.root
+	page.Path += "/" + path
+	return page.String()
+}
+
+// Login is what git gives the host, or nil if there is no token.
+func (o *Org) Login() *url.Userinfo {
+	switch {
+	case o.token == "":
+		return nil
+	case o.Kind == GitHub:
+		return url.UserPassword("x-access-token", o.token)
+	}
+	return url.UserPassword("oauth2", o.token)
+}
+
+// List returns every repository that the token can see. One may be missed
+// if another is deleted between two pages, so an absence needs a second listing.
+func (o *Org) List(ctx context.Context) ([]Repo, error) {
+	var all []Repo
+	for number := 1; ; {
+		repos, next, err := o.api.page(ctx, o.name, number)
+		if err != nil {
+			return nil, o.failure("list "+o.String(), err)
+		}
+		if slices.ContainsFunc(repos, func(r Repo) bool { return r.ID == 0 || !strings.Contains(r.Path, "/") }) {
+			return nil, fmt.Errorf("%s lists a repository with no id or name; is it a %s host?", o, o.Kind)
+		}
+		all = append(all, repos...)
+		if next == 0 {
+			return all, nil
+		}
+		if next <= number || next > maxPages {
+			return nil, fmt.Errorf("the pages of %s don't come to an end", o)
+		}
+		number = next
+	}
+}
+
+// Get returns the repository that a path leads to now.
+func (o *Org) Get(ctx context.Context, path string) (Repo, error) {
+	repo, err := o.api.get(ctx, path)
+	if err != nil {
+		return Repo{}, o.failure("look up "+o.PageURL(path), err)
+	}
+	return repo, nil
+}
+
+// failure leaves out the token, which a host's error may quote.
+func (o *Org) failure(action string, err error) error {
+	if o.token == "" {
+		return fmt.Errorf("can't %s without a token (--host-token-file): %w", action, err)
+	}
+	return fmt.Errorf("can't %s: %s", action, strings.ReplaceAll(err.Error(), o.token, "TOKEN"))
+}

@@ -1,0 +1,188 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/sync/forge"
+	"github.com/spur-search/spur/internal/sync/gitpush"
+)
+
+// listing is what an organisation's host has said about a target. Such a
+// target is known by the host's id, and not by its path.
+type listing struct {
+	forge.Repo
+	org *forge.Org
+	// name is the one that its path gives it.
+	name string
+}
+
+func (l *listing) id() string { return strconv.FormatInt(l.ID, 10) }
+
+func newOrgSource(ctx context.Context, org *forge.Org, config Config) *source {
+	s := &source{label: org.String(), isOrg: true}
+	s.list = func() ([]target, error) {
+		targets, err := readOrg(ctx, org)
+		s.listsNothing = len(targets) == 0
+		return targets, err
+	}
+	s.locate(config)
+	return s
+}
+
+func readOrg(ctx context.Context, org *forge.Org) ([]target, error) {
+	repos, err := org.List(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var targets []target
+	for _, repo := range repos {
+		r, err := parseRemote(org.PageURL(repo.Path) + ".git")
+		if err != nil {
+			return nil, fmt.Errorf("%s lists %q, which can't be part of a git URL", org, repo.Path)
+		}
+		r.login = org.Login()
+		name := gitpush.Name(strings.Split(repo.Path, "/")...)
+		targets = append(targets, target{name: name, remote: r, listed: &listing{Repo: repo, org: org, name: name}})
+	}
+	return targets, nil
+}
+
+// noteListings saves each listed repository's id and visibility, as a webhook would.
+func noteListings(p *plan) error {
+	var err error
+	for _, t := range p.targets {
+		if t.listed != nil {
+			err = errors.Join(err, t.record.update(func(s *state) {
+				s.HostID, s.Host.ID = t.listed.id(), t.listed.id()
+				s.Host.noteVisibility(t.listed.Private)
+			}))
+		}
+	}
+	return err
+}
+
+// emptyOrg returns an organisation that lists no repository, if there is one.
+func (m *Mirror) emptyOrg() *source {
+	for _, s := range m.sources {
+		if s.listsNothing {
+			return s
+		}
+	}
+	return nil
+}
+
+// missing returns the records of the repositories that their organisation has ceased to list.
+func (p *plan) missing() []*record {
+	var records []*record
+	for _, r := range p.unlisted {
+		if s := r.get(); s.HostID != "" && !s.Left {
+			records = append(records, r)
+		}
+	}
+	return records
+}
+
+// skipped returns the targets that only the first of two listings has.
+func skipped(first, second []target) []target {
+	inSecond := map[string]bool{}
+	for _, t := range second {
+		inSecond[t.id()] = true
+	}
+	return slices.DeleteFunc(slices.Clone(first), func(t target) bool { return inSecond[t.id()] })
+}
+
+// hide makes private a repository that is no longer listed. To a token that can't
+// read private repositories, that is the only sign of its having turned private.
+func (m *Mirror) hide(ctx context.Context, r *record) error {
+	s := r.get()
+	if s.Name == "" || s.HostID == "" {
+		return nil
+	}
+	repo, err := gitpush.Lookup(ctx, m.config.Client, s.Name)
+	if err != nil || repo == nil || !repo.Public || !gitpush.ParseOrigin(repo.Source).HasSameID(s.origin()) {
+		return err
+	}
+	if _, err := m.config.Client.PatchRepoAt(ctx, repo.Name, repo.Version, api.RepoPatch{Public: new(false)}); err != nil {
+		return err
+	}
+	m.config.Log.Info("private, as its host no longer lists it", "repo", repo.Name)
+	return nil
+}
+
+// isRenamed reports a target that its host lists under another path than before.
+func (t target) isRenamed() bool {
+	before := t.record.get().ListedAs
+	return t.listed != nil && before != "" && before != t.listed.name
+}
+
+// rename gives a repository its new name, with its readers. The server refuses a name that another repository has.
+func (m *Mirror) rename(ctx context.Context, t target) error {
+	if !t.isRenamed() {
+		return nil
+	}
+	id, name := t.identity(), t.listed.name
+	repo, err := gitpush.Lookup(ctx, m.config.Client, id.Name)
+	if err != nil {
+		return err
+	}
+	if repo != nil && repo.Name != name && gitpush.ParseOrigin(repo.Source).HasSameID(id.Origin) {
+		if _, err := m.config.Client.PatchRepoAt(ctx, repo.Name, repo.Version, api.RepoPatch{Name: &name}); err != nil {
+			return fmt.Errorf("%s keeps its name, and can't be renamed to %s: %w", repo.Name, name, err)
+		}
+		m.config.Log.Info("renamed", "repo", name, "was", repo.Name)
+	}
+	return t.record.update(func(s *state) { s.Name, s.ListedAs = name, name })
+}
+
+// confirmListing asks the host again before a new commit goes to readers of the old one. Since the
+// listing, the repository may have turned private, or another may have taken its path.
+func (s *step) confirmListing(ctx context.Context) error {
+	repo, err := gitpush.Lookup(ctx, s.config.Client, s.id.Name)
+	if err != nil {
+		return err
+	}
+	head, err := s.clone().Head(ctx)
+	if err != nil {
+		return err
+	}
+	isNew := repo == nil && s.record.get().Name == ""
+	isUnchanged := repo != nil && (head == "" || head == repo.AcknowledgedCommit)
+	if isNew || isUnchanged {
+		return nil
+	}
+	now, err := s.listed.org.Get(ctx, s.listed.Path)
+	if err != nil {
+		return err
+	}
+	if now.ID != s.listed.ID {
+		return errors.New("another repository has taken its path since the last listing")
+	}
+	return s.record.update(func(state *state) { state.Host.noteVisibility(now.Private) })
+}
+
+// copyListing gives the server's repository the settings that the host decides.
+func (s *step) copyListing(ctx context.Context) error {
+	repo, err := gitpush.Lookup(ctx, s.config.Client, s.id.Name)
+	if err != nil || repo == nil || !gitpush.ParseOrigin(repo.Source).HasSameID(s.id.Origin) {
+		return err
+	}
+	l := s.listed
+	if repo.Stars != l.Stars || repo.Fork != l.Fork || repo.Archived != l.Archived {
+		patch := api.RepoPatch{Stars: &l.Stars, Fork: &l.Fork, Archived: &l.Archived}
+		if _, err := s.config.Client.PatchRepoAt(ctx, repo.Name, repo.Version, patch); err != nil {
+			return err
+		}
+	}
+	return s.record.update(func(state *state) {
+		state.Host.MakePrivate = state.Host.MakePrivate && repo.Public
+		if state.ListedAs == "" {
+			state.ListedAs = l.name
+		}
+	})
+}

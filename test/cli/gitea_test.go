@@ -1,0 +1,168 @@
+package cli_test
+
+import (
+	"context"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/test/harness"
+)
+
+// giteaConfig keeps Gitea to loopback, and gives two repositories a page.
+const giteaConfig = `WORK_PATH = %s
+I_AM_BEING_UNSAFE_RUNNING_AS_ROOT = true
+[server]
+HTTP_ADDR = %s
+HTTP_PORT = %s
+ROOT_URL = http://%s/
+DISABLE_SSH = true
+OFFLINE_MODE = true
+[database]
+DB_TYPE = sqlite3
+SQLITE_JOURNAL_MODE = WAL
+SQLITE_TIMEOUT = 30000
+[security]
+INSTALL_LOCK = true
+[api]
+MAX_RESPONSE_ITEMS = 2
+[webhook]
+ALLOWED_HOST_LIST = loopback
+[cron.update_checker]
+ENABLED = false
+[log]
+LEVEL = Error
+`
+
+// realGitea is a Gitea process with the organisation "acme".
+type realGitea struct {
+	t          *testing.T
+	url, token string
+}
+
+func startGitea(t *testing.T) (realGitea, orgSync) {
+	if _, err := exec.LookPath("gitea"); err != nil {
+		t.Skip("needs gitea on PATH")
+	}
+	s := newUser(t).site(t)
+	address := harness.FreeAddress(t)
+	ip, port, _ := net.SplitHostPort(address)
+	s.root.Write(files{"app.ini": fmt.Sprintf(giteaConfig, s.root.Path, ip, port, address)})
+	command := func(args ...string) *exec.Cmd {
+		cmd := exec.CommandContext(t.Context(), "gitea", append([]string{"--config", s.root.Join("app.ini")}, args...)...)
+		cmd.Dir, cmd.Env = s.root.Path, append(os.Environ(), "GITEA_WORK_DIR="+s.root.Path)
+		return cmd
+	}
+	run := func(args ...string) string {
+		out, err := command(args...).CombinedOutput()
+		require.NoError(t, err, "%s", out)
+		return strings.TrimSpace(string(out))
+	}
+	run("migrate")
+	run("admin", "user", "create", "--admin", "--username=boss", "--random-password", "--email=boss@example.com", "--must-change-password=false")
+	g := realGitea{t: t, url: "http://" + address, token: run("admin", "user", "generate-access-token", "--username=boss", "--scopes=all", "--raw")}
+	readOnly := run("admin", "user", "generate-access-token", "--username=boss", "--token-name=spur", "--scopes=read:organization,read:repository", "--raw")
+	server := command("web")
+	require.NoError(t, server.Start())
+	t.Cleanup(func() { _ = server.Wait() }) // The test's context kills it.
+	awaitPort(t, address)
+	g.call("POST /orgs", `{"username": "acme"}`)
+	return g, s.orgSync("gitea", g.url+"/acme", readOnly)
+}
+
+func awaitPort(t *testing.T, address string) {
+	harness.Eventually(t, address, func(ctx context.Context) error {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err == nil {
+			err = conn.Close()
+		}
+		return err
+	})
+}
+
+func (g realGitea) call(route, format string, args ...any) {
+	g.t.Helper()
+	method, path, _ := strings.Cut(route, " ")
+	request, err := http.NewRequestWithContext(g.t.Context(), method, g.url+"/api/v1"+path, strings.NewReader(fmt.Sprintf(format, args...)))
+	require.NoError(g.t, err)
+	request.Header = http.Header{"Authorization": {"token " + g.token}, "Content-Type": {"application/json"}}
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(g.t, err)
+	defer response.Body.Close()
+	answer, _ := io.ReadAll(response.Body)
+	require.Less(g.t, response.StatusCode, 300, "%s: %s", route, answer)
+}
+
+func (g realGitea) create(name, word string, private bool) {
+	g.call("POST /orgs/acme/repos", `{"name": %q, "private": %t}`, name, private)
+	g.commit(name, word)
+}
+
+func (g realGitea) commit(name, word string) {
+	g.call("POST /repos/acme/"+name+"/contents/f"+word[len(word)-3:], `{"content": %q}`, base64.StdEncoding.EncodeToString([]byte(word)))
+}
+
+func (g realGitea) fork(name, to string) {
+	g.call("POST /orgs", `{"username": "other"}`)
+	g.call("POST /repos/acme/"+name+"/forks", `{"organization": "other", "name": %q}`, to)
+	g.call("POST /repos/other/"+to+"/transfer", `{"new_owner": "acme"}`)
+}
+
+func (g realGitea) rename(name, to string) { g.call("PATCH /repos/acme/"+name, `{"name": %q}`, to) }
+
+func (g realGitea) remove(name string) { g.call("DELETE /repos/acme/"+name, "") }
+
+func (g realGitea) setPrivate(name string, private bool) {
+	g.call("PATCH /repos/acme/"+name, `{"private": %t}`, private)
+}
+
+func (g realGitea) starAndArchive(name string) {
+	g.call("PUT /user/starred/acme/"+name, "")
+	g.call("PATCH /repos/acme/"+name, `{"archived": true}`)
+}
+
+func TestFollowsAnOrgOnGitea(t *testing.T) {
+	g, o := startGitea(t)
+	followsAnOrg(t, o, g)
+}
+
+func TestGiteasWebhooks(t *testing.T) {
+	for _, format := range []string{"json", "form"} {
+		t.Run(format, func(t *testing.T) {
+			g, o := startGitea(t)
+			g.create("api", "apiword", false)
+			g.create("web", "webword", false)
+			o.home.Write(files{"secret": webhookSecret})
+			address := harness.FreeAddress(t)
+			defer o.startSync(append(o.args, "--every=1h", "--webhook-listen", address, "--webhook-secret-file", o.home.Join("secret"))...)()
+			o.awaitHolders(stranger, "apiword OR webword", "acme/api", "acme/web")
+			const hook = `{"type": "gitea", "active": true, "events": ["push", "repository"], "config": {"url": "http://%s/", "content_type": %q, "secret": %q}}`
+			g.call("POST /orgs/acme/hooks", hook, address, format, webhookSecret)
+
+			g.commit("api", "pushedtext")
+			o.awaitHolders(stranger, "pushedtext", "acme/api")
+			g.create("new", "newword", false)
+			o.awaitHolders(stranger, "newword", "acme/new")
+			g.remove("new")
+			o.awaitHolders(o.AdminToken, "newword")
+
+			// Gitea sends no event for a change of visibility, but the next push tells.
+			g.setPrivate("api", true)
+			g.commit("api", "apisecret")
+			o.awaitHolders(o.AdminToken, "apisecret", "acme/api")
+			o.finds(stranger, "apisecret")
+			g.call("PATCH /orgs/acme", `{"visibility": "limited"}`)
+			g.commit("web", "websecret")
+			o.awaitHolders(o.AdminToken, "websecret", "acme/web")
+			o.finds(stranger, "websecret")
+		})
+	}
+}

@@ -1,0 +1,170 @@
+package cli_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/sync/pushtest"
+)
+
+const (
+	mockToken    = "t0ken-of-the-mock"
+	mockPageSize = 2
+)
+
+// mockHost answers as the REST documentation of GitHub Enterprise Server or of GitLab says, and serves git.
+// Its repositories may be changed only while nothing is syncing.
+type mockHost struct {
+	site
+	kind string
+
+	mu     sync.Mutex
+	repos  []*mockRepo
+	lastID int
+	// secondPage answers in place of a listing's second page, secondPages more times.
+	secondPage  http.HandlerFunc
+	secondPages int
+}
+
+type mockRepo struct {
+	id, stars               int
+	name                    string
+	private, fork, archived bool
+	// more overrides fields of its JSON.
+	more map[string]any
+}
+
+func newMockHost(s site, kind string) (*mockHost, orgSync) {
+	h := &mockHost{site: s, kind: kind}
+	rest := http.NewServeMux()
+	if kind == "github" {
+		rest.HandleFunc("GET /api/v3/orgs/acme/repos", h.servePage)
+		rest.HandleFunc("GET /api/v3/repos/{path...}", h.serveRepo)
+	} else {
+		rest.HandleFunc("GET /api/v4/groups/acme/projects", h.servePage)
+		rest.HandleFunc("GET /api/v4/projects/{path}", h.serveRepo)
+	}
+	git := pushtest.Backend(s.t, s.root.Path)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, password, _ := r.BasicAuth()
+		switch isREST := strings.HasPrefix(r.URL.Path, "/api/"); {
+		case isREST && r.Header.Get("Authorization") == "Bearer "+mockToken:
+			h.mu.Lock()
+			defer h.mu.Unlock()
+			rest.ServeHTTP(w, r)
+		case !isREST && password == mockToken:
+			git.ServeHTTP(w, r)
+		default:
+			w.Header().Set("WWW-Authenticate", `Basic realm="mock"`)
+			w.WriteHeader(http.StatusUnauthorized)
+		}
+	}))
+	s.t.Cleanup(server.Close)
+	return h, s.orgSync(kind, server.URL+"/acme", mockToken)
+}
+
+func (h *mockHost) servePage(w http.ResponseWriter, r *http.Request) {
+	page, _ := strconv.Atoi(r.FormValue("page"))
+	if page == 2 && h.secondPages > 0 {
+		h.secondPages--
+		h.secondPage(w, r)
+		return
+	}
+	listed := []any{}
+	for _, repo := range h.repos {
+		if !strings.Contains(repo.name, "/") || r.FormValue("include_subgroups") == "true" {
+			listed = append(listed, h.describe(repo))
+		}
+	}
+	end := min(page*mockPageSize, len(listed))
+	if end < len(listed) {
+		w.Header().Set("Link", fmt.Sprintf(`<http://%s%s?page=%d>; rel="next"`, r.Host, r.URL.Path, page+1))
+		if h.kind == "gitlab" {
+			w.Header().Set("X-Next-Page", strconv.Itoa(page+1))
+		}
+	}
+	_ = json.NewEncoder(w).Encode(listed[min((page-1)*mockPageSize, end):end])
+}
+
+func (h *mockHost) serveRepo(w http.ResponseWriter, r *http.Request) {
+	for _, repo := range h.repos {
+		if "acme/"+repo.name == r.PathValue("path") {
+			_ = json.NewEncoder(w).Encode(h.describe(repo))
+			return
+		}
+	}
+	http.NotFound(w, r)
+}
+
+func (h *mockHost) describe(r *mockRepo) map[string]any {
+	fields := map[string]any{"id": r.id, "archived": r.archived, "visibility": "public"}
+	if r.private {
+		fields["visibility"] = "private"
+	}
+	if h.kind == "github" {
+		maps.Copy(fields, map[string]any{"full_name": "acme/" + r.name, "private": r.private, "fork": r.fork, "stargazers_count": r.stars})
+	} else {
+		maps.Copy(fields, map[string]any{"path_with_namespace": "acme/" + r.name, "star_count": r.stars, "repository_access_level": "enabled"})
+		if r.fork {
+			fields["forked_from_project"] = map[string]any{"id": 1}
+		}
+	}
+	maps.Copy(fields, r.more)
+	return fields
+}
+
+func (h *mockHost) onSecondPage(answer http.HandlerFunc, times int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.secondPage, h.secondPages = answer, times
+}
+
+func (h *mockHost) find(name string) *mockRepo {
+	return h.repos[slices.IndexFunc(h.repos, func(r *mockRepo) bool { return r.name == name })]
+}
+
+func (h *mockHost) folder(name string) string { return h.root.Join("acme/" + name + ".git") }
+
+func (h *mockHost) add(r mockRepo) {
+	h.lastID++
+	r.id = h.lastID
+	h.repos = append(h.repos, &r)
+}
+
+func (h *mockHost) create(name, word string, private bool) {
+	h.repo("acme/"+name+".git", word)
+	h.add(mockRepo{name: name, private: private})
+}
+
+func (h *mockHost) fork(name, to string) {
+	h.root.Git("clone", h.folder(name), h.folder(to))
+	h.add(mockRepo{name: to, fork: true})
+}
+
+func (h *mockHost) commit(name, word string) {
+	pushtest.Folder(h.t, h.folder(name), nil).Commit(files{"g": word + "\n"})
+}
+
+func (h *mockHost) rename(name, to string) {
+	require.NoError(h.t, os.Rename(h.folder(name), h.folder(to)))
+	h.find(name).name = to
+}
+
+func (h *mockHost) remove(name string) {
+	require.NoError(h.t, os.RemoveAll(h.folder(name)))
+	h.repos = slices.DeleteFunc(h.repos, func(r *mockRepo) bool { return r.name == name })
+}
+
+func (h *mockHost) setPrivate(name string, private bool) { h.find(name).private = private }
+
+func (h *mockHost) starAndArchive(name string) { h.find(name).stars, h.find(name).archived = 1, true }

@@ -1,0 +1,206 @@
+package cli_test
+
+import (
+	"fmt"
+	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/test/harness"
+)
+
+// codeHost has one organisation. Each of its repositories has one file, which holds a word.
+type codeHost interface {
+	create(name, word string, private bool)
+	commit(name, word string)
+	rename(name, to string)
+	remove(name string)
+	setPrivate(name string, private bool)
+	starAndArchive(name string)
+	fork(name, to string)
+}
+
+// orgSync is the command that mirrors an organisation with --public.
+type orgSync struct {
+	site
+	args  []string
+	token string
+}
+
+func (s site) orgSync(kind, url, token string) orgSync {
+	s.home.Write(files{"token": token + "\r\n"})
+	args := []string{"--public", "--" + kind, url, "--host-token-file", s.home.Join("token"), "--data", s.home.Join("data")}
+	return orgSync{site: s, args: args, token: token}
+}
+
+func (o orgSync) try(more ...string) harness.Output {
+	out := o.run(append(append([]string{"sync", "--once"}, o.args...), more...)...)
+	require.NotContains(o.t, out.Stdout+out.Stderr, o.token)
+	return out
+}
+
+func (o orgSync) once() {
+	o.t.Helper()
+	out := o.try()
+	require.Zero(o.t, out.ExitCode, out.Stderr)
+}
+
+func (o orgSync) fails(why string, more ...string) {
+	o.t.Helper()
+	out := o.try(more...)
+	require.Equal(o.t, 2, out.ExitCode, out.Stderr)
+	require.Contains(o.t, out.Stderr, why)
+}
+
+func (o orgSync) settings(name string) *api.Repo {
+	repo, err := o.admin.Repo(o.t.Context(), name)
+	require.NoError(o.t, err)
+	return repo
+}
+
+// followsAnOrg takes the organisation "acme" through its life. The host must give two repositories a page.
+func followsAnOrg(t *testing.T, o orgSync, host codeHost) {
+	admin, ann := o.AdminToken, strings.TrimSpace(o.must("token", "create", "ann"))
+	host.create("api", "apiword", false)
+	host.create("web", "webword", false)
+	host.create("pay", "payword", true)
+	host.create("old", "oldword", false)
+	host.fork("old", "copy")
+	host.starAndArchive("old")
+	o.once()
+	o.finds(stranger, "apiword OR webword OR payword", "acme/api", "acme/web")
+	o.finds(admin, "oldword is:archived", "acme/old")
+	o.finds(admin, "oldword is:fork", "acme/copy")
+	require.Equal(t, 1, o.settings("acme/old").Stars)
+
+	t.Log("A renamed repository keeps its readers, and a new one at its old path doesn't get them.")
+	require.NoError(t, o.admin.PatchRepo(t.Context(), "acme/pay", api.RepoPatch{Readers: &[]string{"user:ann"}}))
+	host.rename("pay", "billing")
+	host.create("pay", "usurperword", true)
+	o.once()
+	o.finds(ann, "payword OR usurperword", "acme/billing")
+	o.finds(admin, "usurperword", "acme/pay")
+
+	t.Log("Private follows the host, and public doesn't.")
+	host.setPrivate("web", true)
+	host.commit("web", "websecret")
+	host.setPrivate("billing", false)
+	o.once()
+	o.finds(stranger, "webword OR websecret OR payword")
+	o.finds(admin, "websecret", "acme/web")
+
+	t.Log("A deleted repository goes, stars and all. One that is made at its path starts afresh.")
+	host.remove("old")
+	host.remove("api")
+	host.create("api", "apisecret", true)
+	o.once()
+	_, err := o.admin.Repo(t.Context(), "acme/old")
+	require.True(t, api.HasCode(err, api.CodeNotFound), err)
+	o.finds(admin, "apiword")
+	o.finds(admin, "apisecret", "acme/api")
+	o.finds(stranger, "apisecret")
+
+	t.Log("The token is stored nowhere.")
+	require.NotContains(t, o.settings("acme/api").Source, o.token)
+	require.NoError(t, filepath.WalkDir(o.home.Join("data"), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			content, _ := os.ReadFile(path)
+			require.NotContains(t, string(content), o.token, path)
+		}
+		return err
+	}))
+
+	t.Log("The server knows each id, so even without its records sync gives no other repository those readers.")
+	require.NoError(t, os.RemoveAll(o.home.Join("data")))
+	host.remove("billing")
+	host.create("billing", "impostorword", true)
+	o.fails("another repository")
+	o.finds(admin, "impostorword")
+}
+
+func TestFollowsAnOrgOnAMock(t *testing.T) {
+	for _, kind := range []string{"github", "gitlab"} {
+		t.Run(kind, func(t *testing.T) {
+			host, o := newMockHost(newUser(t).site(t), kind)
+			followsAnOrg(t, o, host)
+		})
+	}
+}
+
+func TestGitLabSubgroupsAndHiddenCode(t *testing.T) {
+	host, o := newMockHost(newUser(t).site(t), "gitlab")
+	for _, name := range []string{"bank/web", "members", "internal", "doomed"} {
+		host.create(name, "labword", false)
+	}
+	host.find("members").more = map[string]any{"repository_access_level": "private"}
+	host.find("internal").more = map[string]any{"visibility": "internal"}
+	host.find("doomed").more = map[string]any{"marked_for_deletion_on": "2026-01-02"}
+	o.once()
+	o.finds(stranger, "labword", "acme/bank/web")
+	o.finds(o.AdminToken, "labword", "acme/bank/web", "acme/internal", "acme/members")
+}
+
+func TestAListingThatGoesWrongDeletesNothing(t *testing.T) {
+	for _, kind := range []string{"github", "gitlab"} {
+		t.Run(kind, func(t *testing.T) {
+			host, o := newMockHost(newUser(t).site(t), kind)
+			all := []string{"acme/a", "acme/b", "acme/c"}
+			for _, name := range []string{"a", "b", "c"} {
+				host.create(name, "keptword", false)
+			}
+			o.once()
+			var strays atomic.Int64
+			elsewhere := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { strays.Add(1) }))
+			defer elsewhere.Close()
+
+			for why, answer := range map[string]http.HandlerFunc{
+				"500": func(w http.ResponseWriter, r *http.Request) {
+					http.Error(w, fmt.Sprintf(`{"message": %q}`, r.Header.Get("Authorization")), http.StatusInternalServerError)
+				},
+				"answered with nothing": func(http.ResponseWriter, *http.Request) {},
+				"redirects to":          func(w http.ResponseWriter, r *http.Request) { http.Redirect(w, r, elsewhere.URL, http.StatusFound) },
+				"rate limit": func(w http.ResponseWriter, _ *http.Request) {
+					w.Header().Set("X-RateLimit-Remaining", "0")
+					w.Header().Set("X-RateLimit-Reset", strconv.FormatInt(time.Now().Add(time.Hour).Unix(), 10))
+					w.WriteHeader(http.StatusForbidden)
+				},
+			} {
+				host.onSecondPage(answer, 100)
+				o.fails(why)
+				o.finds(stranger, "keptword", all...)
+			}
+			o.fails("one token would go to both", "--gitea", elsewhere.URL+"/acme")
+			require.Zero(t, strays.Load())
+
+			t.Log("A short rate limit is waited out.")
+			host.onSecondPage(func(w http.ResponseWriter, _ *http.Request) {
+				w.Header().Set("Retry-After", "1")
+				w.WriteHeader(http.StatusTooManyRequests)
+			}, 1)
+			o.once()
+
+			t.Log("One listing may skip a repository. Two answers cover the listing at the start, and the pass's first.")
+			host.onSecondPage(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "[]") }, 2)
+			o.once()
+			o.finds(stranger, "keptword", all...)
+
+			t.Log("What is no longer listed may have turned private.")
+			for _, name := range []string{"a", "b", "c"} {
+				host.remove(name)
+			}
+			o.fails("lists no repository")
+			o.finds(o.AdminToken, "keptword", all...)
+			o.finds(stranger, "keptword")
+		})
+	}
+}
