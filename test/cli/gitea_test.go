@@ -61,10 +61,12 @@ func startGitea(t *testing.T) (realGitea, orgSync) {
 		cmd.Dir, cmd.Env = s.root.Path, append(os.Environ(), "GITEA_WORK_DIR="+s.root.Path)
 		return cmd
 	}
+	// run returns the last line of the output. Log lines come before it.
 	run := func(args ...string) string {
 		out, err := command(args...).CombinedOutput()
 		require.NoError(t, err, "%s", out)
-		return strings.TrimSpace(string(out))
+		text := strings.TrimSpace(string(out))
+		return text[strings.LastIndex(text, "\n")+1:]
 	}
 	run("migrate")
 	run("admin", "user", "create", "--admin", "--username=boss", "--random-password", "--email=boss@example.com", "--must-change-password=false")

@@ -150,6 +150,17 @@ func TestGitLabSubgroupsAndHiddenCode(t *testing.T) {
 	o.finds(o.AdminToken, "labword", "acme/bank/web", "acme/internal", "acme/members")
 }
 
+func TestAListedForkDoesNotAdoptARepositoryWithNoSource(t *testing.T) {
+	host, o := newMockHost(newUser(t).site(t), "github")
+	host.create("api", "openword", false)
+	o.must("push", "--public", "--repo=acme/api", host.folder("api"))
+	require.NoError(t, o.admin.PatchRepo(t.Context(), "acme/api", api.RepoPatch{Source: new("")}))
+	host.find("api").fork = true
+	host.commit("api", "forkword")
+	o.fails("may be another repository")
+	o.finds(o.AdminToken, "forkword")
+}
+
 func TestAListingThatGoesWrongDeletesNothing(t *testing.T) {
 	for _, kind := range []string{"github", "gitlab"} {
 		t.Run(kind, func(t *testing.T) {

@@ -69,6 +69,9 @@ func (t target) holds() gitpush.Witness {
 		return gitpush.HoldsAt(t.localPath())
 	}
 	return func(ctx context.Context, _ *client.Client, repo *api.Repo) bool {
+		if t.listed != nil && t.listed.Fork {
+			return false // A fork holds its original's commits, so they prove nothing.
+		}
 		has, _ := t.clone().remoteHas(ctx, repo.AcknowledgedCommit) // A remote that is down proves nothing.
 		return has
 	}
