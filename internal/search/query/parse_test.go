@@ -101,15 +101,6 @@ func TestMultiline(t *testing.T) {
 	}
 }
 
-func TestPlain(t *testing.T) {
-	for src, want := range map[string]bool{
-		`abc`: true, `abc def OR "g h"`: true, `/abc|abd|x\.y/`: true, `/(abc|def)/ -path:/x.*/ lang:go`: true, `content:世界語`: true,
-		`ab`: false, `世界`: false, `/abc|de/`: false, `/abc.*/`: false, `/\wabc/`: false, `abc NOT def`: false, `lang:go`: false,
-	} {
-		require.Equal(t, want, mustParse(t, src).Plain(), src)
-	}
-}
-
 func TestEval(t *testing.T) {
 	q := mustParse(t, `a AND NOT b OR c`)
 	for _, c := range [][4]Tri{{Yes, No, No, Yes}, {Yes, Maybe, No, Maybe}, {Maybe, Yes, No, No}, {Maybe, Maybe, Yes, Yes}, {No, No, Maybe, Maybe}} {

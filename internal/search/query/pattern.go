@@ -15,8 +15,6 @@ type Pattern struct {
 
 	form   form
 	source string
-	// plain: see Query.Plain.
-	plain bool
 }
 
 // form is how a value was written.
@@ -28,9 +26,6 @@ const (
 	slashed
 	globbed
 )
-
-// minPlain is the shortest literal that the index can look up.
-const minPlain = 3
 
 var quoteEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 
@@ -61,7 +56,7 @@ func parseFlags(exactCase bool) syntax.Flags {
 // literalPattern builds the syntax tree directly, which is ten times quicker than parsing.
 func literalPattern(literal string, exactCase bool) *Pattern {
 	re := literalRegexp(literal, parseFlags(exactCase))
-	return &Pattern{Regexp: re, form: quoted, source: literal, plain: utf8.RuneCountInString(literal) >= minPlain}
+	return &Pattern{Regexp: re, form: quoted, source: literal}
 }
 
 func regexPattern(source string, exactCase bool) (*Pattern, error) {
@@ -69,7 +64,7 @@ func regexPattern(source string, exactCase bool) (*Pattern, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Pattern{Regexp: re, Multiline: spansLines(source), form: slashed, source: source, plain: onlyLiterals(source)}, nil
+	return &Pattern{Regexp: re, Multiline: spansLines(source), form: slashed, source: source}, nil
 }
 
 // spansLines reports whether a valid regex holds the escape \n or sets the s flag.
@@ -117,33 +112,6 @@ func classLength(s string) int {
 		}
 	}
 	return len(s) + 1
-}
-
-// onlyLiterals reports whether a regex is literals of minPlain or more characters joined
-// by |, in at most one pair of parentheses. It reads the source, because the parser
-// factors common prefixes out of an alternation.
-func onlyLiterals(source string) bool {
-	if inner, ok := strings.CutSuffix(source, ")"); ok && strings.HasPrefix(inner, "(") {
-		source = strings.TrimPrefix(inner[1:], "?:")
-	}
-	length, escaped := 0, false
-	for _, r := range source {
-		switch {
-		case escaped && syntax.IsWordChar(r):
-			return false
-		case escaped:
-			length, escaped = length+1, false
-		case r == '\\':
-			escaped = true
-		case r == '|' && length >= minPlain:
-			length = 0
-		case r < utf8.RuneSelf && strings.ContainsRune(`|.+*?()[{^$`, r):
-			return false
-		default:
-			length++
-		}
-	}
-	return length >= minPlain
 }
 
 // size is what the pattern counts toward MaxProgram. A literal counts as it was typed:

@@ -161,22 +161,6 @@ func (e *Expr) Eval(term func(term int) Tri) Tri {
 	}
 }
 
-// Plain reports whether the query is only literals of three or more characters, joined
-// by AND, OR or |, with any qualifiers. Such a query is never refused or cut short.
-func (q *Query) Plain() bool {
-	found := false
-	for _, t := range q.Terms {
-		if !t.Kind.ReadsContent() {
-			continue
-		}
-		if !t.Positive || !t.Pattern.plain {
-			return false
-		}
-		found = true
-	}
-	return found
-}
-
 // String gives the query as it was understood, with every operator written out.
 func (q *Query) String() string { return q.format(q.Root, true) }
 
