@@ -1,0 +1,88 @@
+package admit
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var brief = Need{Work: time.Millisecond}
+
+// try enters with a patience of a millisecond.
+func try(t *testing.T, q *Queue, caller Caller, need Need) (*Ticket, error) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+	defer cancel()
+	return q.Enter(ctx, caller, need)
+}
+
+func enter(t *testing.T, q *Queue, caller Caller, need Need) *Ticket {
+	ticket, err := try(t, q, caller, need)
+	require.NoError(t, err)
+	return ticket
+}
+
+func withCores(cores float64) *Queue {
+	q := New()
+	q.Report(cores, false)
+	return q
+}
+
+func TestAShareBindsOnlyInCompany(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := withCores(8)
+		for range 50 {
+			enter(t, q, "heavy", Need{Work: 100 * time.Millisecond})
+		}
+		enter(t, q, "light", brief).Leave()
+		_, err := try(t, q, "heavy", brief)
+		require.Equal(t, errShareUsed, err)
+		enter(t, q, "light", brief).Leave()
+		time.Sleep(company)
+		enter(t, q, "heavy", brief)
+	})
+}
+
+func TestOneCallerCannotHoldAllMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, need := withCores(8), Need{Memory: Memory / 8}
+		var last *Ticket
+		for range 4 {
+			last = enter(t, q, "heavy", need)
+		}
+		_, err := try(t, q, "heavy", need)
+		require.Equal(t, errShareUsed, err)
+		enter(t, q, "light", need).Leave()
+		last.Leave()
+		enter(t, q, "heavy", need)
+	})
+}
+
+func TestInOverloadTheLeastServedGoesFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := withCores(8)
+		q.Report(8, true)
+		var last *Ticket
+		for range fewestPlaces {
+			last = enter(t, q, "heavy", brief)
+		}
+		_, err := try(t, q, "other", brief)
+		require.Equal(t, errOverloaded, err)
+
+		admitted := make(chan Caller, 2)
+		for _, caller := range []Caller{"heavy", "light"} {
+			go func() {
+				if ticket, err := q.Enter(t.Context(), caller, brief); err == nil {
+					admitted <- caller
+					ticket.Leave()
+				}
+			}()
+			synctest.Wait()
+		}
+		last.Leave()
+		require.Equal(t, Caller("light"), <-admitted)
+		require.Equal(t, Caller("heavy"), <-admitted)
+	})
+}
