@@ -59,7 +59,7 @@ func loadCommand() *cobra.Command {
 	flags.DurationVar(&traffic.Duration, "duration", traffic.Duration, "how long to play")
 	flags.Float64Var(&traffic.RampTo, "ramp-to", 0, "raise the rate of searches steadily, to this by the end")
 	flags.Float64Var(&traffic.WeakShare, "weak", 0, "add this share of weak regexes from many users, such as 0.05")
-	flags.IntVar(&traffic.Flood, "flood", 0, "add one user who sends weak regexes without pause, on this many connections")
+	flags.IntVar(&traffic.Flood, "flood", 0, "add one user who sends costly searches, exports and downloads without pause, on this many connections")
 	startAt := flags.Int64("start-at", 0, "wait until this Unix time, so that parts start together")
 	out := flags.String("out", "", "a `folder` for samples-PART.csv (every request) and series-PART.csv (every second)")
 	return onHost(cmd, func(cmd *cobra.Command, host *load.Host, _ string) error {

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -192,11 +193,17 @@ func (f *Fleet) Flake(name string, oneIn int) {
 	f.network.update(func() { f.network.flaky[name] = oneIn })
 }
 
+// Delay makes all that a member sends to the others arrive later.
+func (f *Fleet) Delay(name string, by time.Duration) {
+	f.network.update(func() { f.network.delays[name] = by })
+}
+
 // Heal ends all faults of the network.
 func (f *Fleet) Heal() {
 	f.network.update(func() {
 		clear(f.network.cuts)
 		clear(f.network.flaky)
+		clear(f.network.delays)
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 )
 
 // network carries every connection between a Fleet's processes through a proxy, so that a test can
@@ -22,7 +23,9 @@ type network struct {
 	cuts    map[link]bool
 	pids    map[string]int // by member
 	// flaky holds the members whose connections break, once in so many reads.
-	flaky  map[string]int
+	flaky map[string]int
+	// delays holds what is added to all that a member sends.
+	delays map[string]time.Duration
 	closed bool
 	open   map[io.Closer]bool
 }
@@ -34,7 +37,7 @@ type link struct {
 }
 
 func newNetwork(t testing.TB) *network {
-	n := &network{cuts: map[link]bool{}, pids: map[string]int{}, flaky: map[string]int{}, open: map[io.Closer]bool{}}
+	n := &network{cuts: map[link]bool{}, pids: map[string]int{}, flaky: map[string]int{}, delays: map[string]time.Duration{}, open: map[io.Closer]bool{}}
 	n.changed = sync.NewCond(&n.mu)
 	t.Cleanup(func() {
 		n.update(func() {
@@ -100,13 +103,15 @@ func (n *network) carry(caller net.Conn, member, target string) {
 
 func (n *network) copy(to io.Writer, from io.Reader, way func() link, ended chan<- struct{}) {
 	defer func() { ended <- struct{}{} }()
+	line := newDelayLine(to)
+	defer line.close()
 	buffer := make([]byte, 32<<10)
 	for {
 		size, readErr := from.Read(buffer)
 		if n.pass(way); n.breaks(way) {
 			return
 		}
-		if _, err := to.Write(buffer[:size]); err != nil || readErr != nil {
+		if err := line.write(buffer[:size], n.delay(way)); err != nil || readErr != nil {
 			return
 		}
 	}

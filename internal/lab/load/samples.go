@@ -19,7 +19,7 @@ const (
 	ClassPlanted  = "planted"
 	ClassRevision = "after_push"
 	ClassAccess   = "after_access"
-	// ClassFlood is the flooding user's weak searches.
+	// ClassFlood is the flooding user's requests.
 	ClassFlood = "flood"
 	// ClassAcknowledged and ClassSearchable time a push from the end of its upload.
 	ClassAcknowledged = "push_acknowledged"

@@ -82,17 +82,6 @@ func (p *Player) weakSearch(ctx context.Context, random *rand.Rand, due time.Tim
 	p.search(ctx, s, due)
 }
 
-// flood is one connection of a user who sends nothing but weak regexes, and ignores Retry-After.
-func (p *Player) flood(ctx context.Context, random *rand.Rand) {
-	const user = "flooder" // No ordinary search is theirs, so limits on them spare the rest.
-	token, err := p.Token(ctx, user)
-	for err == nil && ctx.Err() == nil {
-		s := Search{Query: p.sampler.Weak(random), Token: token, Readable: Stranger}
-		s.Class = ClassFlood
-		p.search(context.WithoutCancel(ctx), s, time.Now())
-	}
-}
-
 // Stranger is the rights of a caller who is in no team and on no list.
 func Stranger(repo *corpus.Repo) Right {
 	switch {

@@ -36,7 +36,7 @@ type Traffic struct {
 	RampTo float64
 	// WeakShare is how many weak regexes are added for each ordinary search.
 	WeakShare float64
-	// Flood is on how many connections one user sends weak regexes without pause. Only part 0 does.
+	// Flood is on how many connections one user sends costly requests of every kind without pause. Only part 0 does.
 	Flood int
 	// Saturate is how many clients send ordinary searches without pause, to find what a cluster can do.
 	Saturate int
@@ -96,6 +96,9 @@ func NewPlayer(ctx context.Context, host *Host, part Part, seed uint64, progress
 	})
 }
 
+// Sampler returns the source of the player's queries.
+func (p *Player) Sampler() *queries.Sampler { return p.sampler }
+
 // event prepares a request, waits until it is due, makes it and records it.
 type event func(ctx context.Context, random *rand.Rand, due time.Time)
 
@@ -122,7 +125,7 @@ func (p *Player) Play(ctx context.Context, t Traffic) Run {
 	play(ClassSettings, p.grantAndRevoke, func(time.Duration) float64 { return t.AccessChanges / 2 })
 	for i := 0; i < t.Flood && p.part.index == 0; i++ {
 		random := fork(p.random)
-		all.Go(func() { p.flood(ctx, random) })
+		all.Go(func() { p.flood(ctx, random, i) })
 	}
 	for range t.Saturate {
 		random := fork(p.random)

@@ -18,9 +18,9 @@ const (
 	// tooBroad has no literal to look up, and next to no matches.
 	tooBroad = `/\b[a-f]{9}\d{9}[g-z]{9}\b/`
 
-	// saturatingClients fill a gateway's window of searches, though each also spends time checking answers.
+	// saturatingClients keep a cluster busy, though each also spends time checking answers.
 	saturatingClients = 128
-	floodConnections  = 64
+	floodConnections  = 200
 )
 
 // Weak checks that weak regexes and overload don't starve ordinary searches.
