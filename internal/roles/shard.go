@@ -56,7 +56,7 @@ func shardCommand() *cobra.Command {
 	flags.StringVar(&config.Self.Name, "name", "", "a `name` that no other shard process has")
 	flags.StringVar(&config.Self.Machine, "machine", "", "`name` of its machine: two replicas of a shard never share one")
 	flags.Float64Var(&config.Cores, "cores", 0, "its share of the machine's cores, if other shard processes run there (default all)")
-	flags.DurationVar(&config.CheckpointEvery, "checkpoint-every", defaultCheckpointEvery, "time between a shard's checkpoints")
+	flags.DurationVar(&config.CheckpointEvery, "checkpoint-every", defaultCheckpointEvery, "time between the checkpoints of a shard of up to 1 GiB; a larger one waits in proportion, up to six times as long")
 	flags.DurationVar(&config.ScrubEvery, "scrub-every", defaultScrubEvery, scrubEveryHelp)
 	markRequired(cmd, "relays", "name", "machine")
 	return cmd

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spur-search/spur/internal/store/scrub"
 	"github.com/spur-search/spur/internal/wait"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 const (
@@ -22,6 +23,11 @@ const (
 	saveEvery = 30 * time.Second
 	// exitSave is how long a process that is stopping spends on saving.
 	exitSave = 3 * time.Second
+	// A shard's checkpoints are one CheckpointEvery apart for each bytesPerTurn, and maxTurns at most.
+	bytesPerTurn = 1 << 30
+	maxTurns     = 6
+	// stuckTurns outlasts a reboot, since a twin's checkpoint uploads the whole shard again.
+	stuckTurns = 6
 )
 
 var upkeepFailures = promauto.NewCounterVec(prometheus.CounterOpts{
@@ -54,20 +60,57 @@ func (r *replica) merge() {
 
 // keep saves the replica, and uploads its checkpoints.
 func (r *replica) keep() {
-	every := r.feed.CheckpointEvery
-	nextUpload := time.Now().Add(every/2 + rand.N(every))
-	for applied := r.applied.Load(); wait.Sleep(r.ctx, jitter(min(saveEvery, every/2))); applied = r.applied.Load() {
+	every := r.checkpointEvery()
+	nextTurn := time.Now().Add(every/2 + rand.N(every))
+	var watch uploadWatch
+	for applied := r.applied.Load(); wait.Sleep(r.ctx, jitter(min(saveEvery, r.feed.CheckpointEvery/2))); applied = r.applied.Load() {
 		now := time.Now()
 		if r.applied.Load() == applied {
 			r.attempt("check", r.checkFloor)
 		}
-		if now.After(nextUpload) && r.feed.uploads(r.number) {
-			nextUpload = now.Add(every)
+		uploads := false
+		if now.After(nextTurn) {
+			nextTurn = now.Add(r.checkpointEvery())
+			uploads = r.feed.uploads(r.number) || r.uploaderIsStuck(&watch)
+		}
+		if uploads {
 			r.attempt("checkpoint", r.checkpoint)
 		} else {
 			r.attempt("save", func() error { return r.save(r.ctx) })
 		}
 	}
+}
+
+// checkpointEvery is longer for a large shard. Most of its small merges are then
+// merged again before a checkpoint sees them, and are never uploaded.
+func (r *replica) checkpointEvery() time.Duration {
+	turns := min(max(1, r.engine.DiskBytes()/bytesPerTurn), maxTurns)
+	return time.Duration(turns) * r.feed.CheckpointEvery
+}
+
+// uploadWatch counts the turns for which a shard's newest checkpoint has stayed the same.
+type uploadWatch struct {
+	newest string
+	turns  int
+}
+
+func (w *uploadWatch) stuck(kept []*wire.Checkpoint) bool {
+	var newest string
+	if len(kept) > 0 {
+		newest = kept[0].Id
+	}
+	if newest != w.newest {
+		*w = uploadWatch{newest: newest}
+	}
+	w.turns++
+	return w.turns > stuckTurns
+}
+
+// uploaderIsStuck reports whether this replica should take a checkpoint in its twin's
+// place. A shard that takes none holds back the log's floor for the whole cluster.
+func (r *replica) uploaderIsStuck(watch *uploadWatch) bool {
+	kept, err := r.checkpoints(r.ctx)
+	return err == nil && watch.stuck(kept.List)
 }
 
 func (r *replica) save(ctx context.Context) error {

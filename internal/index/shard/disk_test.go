@@ -155,7 +155,7 @@ func (w *world) useEverything(fs *disktest.FS) error {
 		return err
 	}
 	for worked := true; worked; {
-		w.clock.Add(int64(maxSweep))
+		w.clock.Add(int64(maxSegmentSweep))
 		if worked, err = s.Maintain(ctx); err != nil {
 			return err
 		}

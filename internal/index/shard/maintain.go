@@ -40,8 +40,8 @@ func (s *Shard) nextJob() job {
 	if !s.unsettled.Load() {
 		return nil
 	}
-	runs, weights := s.freeRuns()
-	if from := chooseSuffix(weights, quiet); from < len(runs) {
+	runs, runWeights := s.freeRuns()
+	if from := chooseSuffix(runWeights, quiet); from < len(runs) {
 		return s.runMerge(runs[from:], quiet >= minWait)
 	}
 	if buffered := s.chooseUnindexed(s.unindexedLimit()); len(buffered) > 0 {
@@ -55,10 +55,16 @@ func (s *Shard) nextJob() job {
 		return s.audit
 	}
 	contents, weights := s.freeContents()
-	if from := chooseSuffix(weights, quiet); from < len(contents) {
-		return s.contentMerge(contents[from:], quiet >= minWait)
+	from := chooseSuffix(weights, quiet)
+	switch {
+	case from == len(contents):
+		return nil
+	case len(runs) == len(s.current.runs) && sweepRunsFirst(runWeights, weights[from:]):
+		return s.runMerge(runs, quiet >= minWait)
+	case len(runs) < len(s.current.runs) && weights[from].size > largePart:
+		return nil // The merge of runs that is under way may show more to be dead.
 	}
-	return nil
+	return s.contentMerge(contents[from:], quiet >= minWait)
 }
 
 // mergeBuffered bounds the segments in memory while Maintain is busy or behind.
@@ -177,7 +183,7 @@ func (s *Shard) countDead(c content, unplaced []segment.Info) {
 			raw += float64(info.RawSize) + 1
 		}
 	}
-	c.dead = int64(math.Ceil(float64(c.Size()) * raw / float64(c.RawBytes()+int64(c.Len()))))
+	s.noteDead(c.part, int64(math.Ceil(float64(c.Size())*raw/float64(c.RawBytes()+int64(c.Len())))))
 }
 
 // needs reports whether a blob is pinned or has a location at some kept epoch. The caller holds write.

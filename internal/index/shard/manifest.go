@@ -27,8 +27,9 @@ type manifest struct {
 }
 
 type savedPart struct {
-	Name string
-	Made time.Time
+	Name      string
+	Made      time.Time
+	DeadSince time.Time `json:",omitzero"`
 	// Digests has one for each of the part's files. Version 1 has none.
 	Digests []string
 }
@@ -51,7 +52,7 @@ const (
 
 var partName = regexp.MustCompile(`^[a-z2-7]{16}$`)
 
-func (p *part) saved() savedPart { return savedPart{p.name, p.made, p.digests()} }
+func (p *part) saved() savedPart { return savedPart{p.name, p.made, p.deadSince, p.digests()} }
 
 func newManifest(snap snapshot, pending []*wire.Push) (*manifest, error) {
 	m := &manifest{progress: snap.progress}

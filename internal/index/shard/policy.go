@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/spur-search/spur/internal/index/segment"
 )
 
@@ -25,11 +27,23 @@ const (
 	quietShare = 8
 	quietRate  = 64 << 20
 	smallPart  = 256 << 10
-	// Any dead byte is swept in the end: from a part of 30 MB in two hours, from any in a day.
-	// An idle shard doesn't wait for that, only for about 800 times as long as the merge takes.
-	sweepRate     = 4 << 10
-	idleSweepRate = 64 << 10
-	maxSweep      = 24 * time.Hour
+	// Those rules rewrite a byte about ten times, which is cheap only in parts that are replaced before
+	// most checkpoints see them. A segment over largePart waits until it is dwarfed, or half dead.
+	largePart = 32 << 20
+	// largeSpread is how far a large part's thresholds lie to either side of those, by its phase.
+	largeSpread = 0.4
+	// loadPause is how long before the end of a load a large part may have been made, to count as its own.
+	loadPause = time.Hour
+	// freshRun is the age up to which the oldest run hides little that is dead.
+	freshRun = 3 * time.Hour
+	// Any dead byte is swept in the end, at about sweepRate bytes a second for the whole shard: one of
+	// 30 MB takes two hours. A segment's docs are known to be dead only once the runs were swept, so the
+	// two limits add up to the four weeks that the manual promises. A small shard that is idle doesn't
+	// wait for that, only for about 800 times as long as the merge takes.
+	sweepRate       = 4 << 10
+	idleSweepRate   = 64 << 10
+	maxRunSweep     = 7 * 24 * time.Hour
+	maxSegmentSweep = 21 * 24 * time.Hour
 	// minWait is longer than the gaps in a bulk load.
 	minWait = 2 * time.Second
 	// What a trickle of pushes brings stays on the heap until the shard is idle, or at most for
@@ -52,13 +66,29 @@ const (
 // weight is what the policy knows of a part.
 type weight struct {
 	size, dead, misplaced int64
-	gain                  int64 // for each byte of a later part, if more than 1
-	age                   time.Duration
-	onDisk, rushed        bool
+	// deadFor is how long it has been known to hold dead bytes.
+	age, deadFor          time.Duration
+	isRun, onDisk, rushed bool
+	// phase is in [0, 1), and differs from part to part. All shards fill and decay alike,
+	// so without it they would all start their large merges together.
+	phase float64
 }
 
 func (s *Shard) weigh(p *part) weight {
-	return weight{size: p.data.Size(), dead: p.dead, age: s.now().Sub(p.made), onDisk: p.onDisk, rushed: p.rushed}
+	w := weight{size: p.data.Size(), dead: p.dead, age: s.now().Sub(p.made), onDisk: p.onDisk, rushed: p.rushed}
+	w.phase = float64(xxhash.Sum64String(p.name)>>11) / (1 << 53)
+	if !p.deadSince.IsZero() {
+		w.deadFor = s.now().Sub(p.deadSince)
+	}
+	return w
+}
+
+// noteDead records how many of a part's bytes are dead. The caller holds write.
+func (s *Shard) noteDead(p *part, bytes int64) {
+	p.dead = bytes
+	if bytes > 0 && p.deadSince.IsZero() {
+		p.deadSince = s.now()
+	}
 }
 
 func waitFor(size, rate int64) time.Duration {
@@ -67,21 +97,65 @@ func waitFor(size, rate int64) time.Duration {
 
 // chooseSuffix returns the index from which parts should be merged now, or their count.
 func chooseSuffix(parts []weight, quiet time.Duration) int {
-	from := tieredSuffix(len(parts), func(i int) int64 { return parts[i].size })
-	var rest int64
+	var total, rest int64
+	for _, p := range parts {
+		total += p.size
+	}
+	from := len(parts)
 	for i, p := range slices.Backward(parts) {
-		waste := max(1, p.gain)*rest + p.dead + p.misplaced
-		isQuiet := quiet >= waitFor(p.size, quietRate)
-		switch {
-		case !p.onDisk && (quiet >= idleAfter || p.age >= maxInMemory),
-			waste > 0 && p.onDisk && isQuiet && (waste >= p.size/quietShare || p.size <= smallPart || p.rushed),
-			waste > 0 && p.onDisk && waste >= p.size/busyShare && p.age >= waitFor(p.size, busyRate),
-			p.dead > 0 && (p.age >= min(waitFor(p.size, sweepRate), maxSweep) || min(quiet, p.age) >= waitFor(p.size, idleSweepRate)):
-			from = min(from, i)
+		if p.worthMerging(rest, quiet) || p.dueForSweep(total, quiet) {
+			from = i
 		}
 		rest += p.size
 	}
 	return from
+}
+
+// worthMerging reports whether to merge a part with the later ones, which have rest bytes.
+func (p weight) worthMerging(rest int64, quiet time.Duration) bool {
+	waste := rest + p.dead + p.misplaced
+	if p.isRun {
+		waste += (runGain - 1) * rest
+	}
+	size := p.size
+	if size > largePart {
+		size = int64(float64(size) * (1 + largeSpread*(2*p.phase-1)))
+	}
+	isQuiet := quiet >= waitFor(p.size, quietRate)
+	rested := p.age >= waitFor(p.size, busyRate)
+	switch {
+	case rest >= (fanIn-1)*size:
+		return true
+	case !p.onDisk:
+		return quiet >= idleAfter || p.age >= maxInMemory
+	case waste == 0:
+		return false
+	case p.size > largePart && !p.isRun:
+		endsLoad := isQuiet && p.rushed && p.age-quiet < loadPause
+		return endsLoad || rested && p.dead+p.misplaced >= size/busyShare
+	}
+	return isQuiet && (waste >= size/quietShare || size <= smallPart || p.rushed) || rested && waste >= size/busyShare
+}
+
+// sweepRunsFirst reports whether the oldest run should be rewritten before these segments are. Content
+// is known to be dead only once the runs have let go of it, and a large merge would copy it all again.
+func sweepRunsFirst(runs, segments []weight) bool {
+	return len(runs) > 0 && runs[0].dead > 0 && runs[0].age >= freshRun && segments[0].size > max(largePart, 2*runs[0].size)
+}
+
+// dueForSweep reports whether a part's dead bytes have waited long enough, given the size of all parts of its kind.
+func (p weight) dueForSweep(total int64, quiet time.Duration) bool {
+	if p.dead == 0 {
+		return false
+	}
+	if total <= largePart && min(quiet, p.age) >= waitFor(p.size, idleSweepRate) {
+		return true
+	}
+	longest := min(waitFor(total, sweepRate), maxSegmentSweep)
+	if p.isRun {
+		longest = min(waitFor(total, sweepRate/runGain), maxRunSweep)
+	}
+	return p.deadFor >= time.Duration(float64(longest)*(1-p.phase/2))
 }
 
 // tieredSuffix returns the first of n parts that the later ones dwarf, or n.
@@ -164,13 +238,14 @@ func (s *Shard) freeRuns() ([]run, []weight) {
 		first--
 	}
 	free := all[first:]
+	if first == 0 && len(all) > 0 { // Tombstones go only with the oldest run.
+		eventSize := all[0].Size() / int64(max(1, all[0].Len()))
+		s.noteDead(all[0].part, int64(expired(all, s.progress.Horizon))*eventSize)
+	}
 	weights := make([]weight, len(free))
 	for i, r := range free {
 		weights[i] = s.weigh(r.part)
-		weights[i].gain = runGain
-	}
-	if first == 0 && len(all) > 0 { // Tombstones go only with the oldest run.
-		weights[0].dead = int64(expired(all, s.progress.Horizon)) * (weights[0].size / int64(max(1, all[0].Len())))
+		weights[i].isRun = true
 	}
 	return free, weights
 }

@@ -10,7 +10,7 @@ import (
 )
 
 func TestMergesWaitLongerForLessGain(t *testing.T) {
-	const kb, mb, gb, day = 1 << 10, 1 << 20, 1 << 30, 24 * time.Hour
+	const kb, mb, gb = 1 << 10, 1 << 20, 1 << 30
 	files := func(age time.Duration, sizes ...int64) (parts []weight) {
 		for _, size := range sizes {
 			parts = append(parts, weight{size: size, age: age, onDisk: true})
@@ -26,11 +26,12 @@ func TestMergesWaitLongerForLessGain(t *testing.T) {
 		"a load merges its like-sized parts":   {files(0, gb, 8*mb, 8*mb, 8*mb, 8*mb, 8*mb, 8*mb, 8*mb, 8*mb), 0, 1},
 		"after a load, all becomes one":        {[]weight{{size: 200 * mb, onDisk: true, rushed: true}, {size: kb}}, 6 * time.Second, 0},
 		"a few pushes leave a settled part":    {files(day, 30*mb, mb), day, 2},
-		"a busy shard merges for a half":       {files(time.Hour, 10*gb, 400*mb, 200*mb), 0, 1},
+		"a busy shard merges for a half":       {files(time.Hour, 10*gb, 20*mb, 10*mb), 0, 1},
+		"but not a large part":                 {files(time.Hour, 10*gb, 400*mb, 200*mb), time.Hour, 3},
 		"an idle shard empties its memory":     {[]weight{{size: kb}}, idleAfter, 0},
 		"so does a busy one, in time":          {[]weight{{size: kb, age: maxInMemory}}, 0, 0},
-		"one dead byte waits in a large part":  {[]weight{{size: 10 * gb, dead: 1, age: time.Hour, onDisk: true}}, day, 1},
-		"one dead byte goes in the end":        {[]weight{{size: 10 * gb, dead: 1, age: day, onDisk: true}}, 0, 0},
+		"one dead byte waits in a large part":  {[]weight{{size: 10 * gb, dead: 1, age: 99 * day, deadFor: 9 * day, onDisk: true}}, 9 * day, 1},
+		"one dead byte goes in the end":        {[]weight{{size: 99 * gb, dead: 1, deadFor: 21 * day, onDisk: true}}, 0, 0},
 		"and sooner from an idle shard":        {[]weight{{size: mb, dead: 1, age: time.Minute, onDisk: true}}, time.Minute, 0},
 		"misplaced docs are put back in order": {[]weight{{size: mb, misplaced: mb, age: time.Minute, onDisk: true}}, 0, 0},
 	} {

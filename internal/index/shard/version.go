@@ -41,7 +41,9 @@ type part struct {
 
 	// Under Shard.write.
 	claimed bool  // by a merge
-	dead    int64 // bytes of a segment's docs that the last audit found unneeded
+	dead    int64 // bytes of a segment's docs that the last audit found unneeded, or of the runs' expired events
+	// deadSince is when it was first found to have any. The manifest keeps it, so restarts don't put off a sweep.
+	deadSince time.Time
 }
 
 // letGo ends the hold and the reference that a new part comes with.
@@ -52,10 +54,10 @@ func (p *part) letGo() {
 
 // place says where a new part goes, and what the policy is to know of it.
 type place struct {
-	name           string
-	base           disk.Path // name, with its folder
-	made           time.Time
-	onDisk, rushed bool
+	name            string
+	base            disk.Path // name, with its folder
+	made, deadSince time.Time
+	onDisk, rushed  bool
 }
 
 func randomName() string {
@@ -70,7 +72,7 @@ func (s *Shard) newPlace(onDisk bool) place {
 }
 
 func (s *Shard) savedPlace(saved savedPart) place {
-	return place{name: saved.Name, base: s.dir.Join(saved.Name), made: saved.Made, onDisk: true}
+	return place{name: saved.Name, base: s.dir.Join(saved.Name), made: saved.Made, deadSince: saved.DeadSince, onDisk: true}
 }
 
 // mergedPlace is where a merge's output goes. What stays in memory is as old as its oldest input.
@@ -98,7 +100,7 @@ func (p place) target(ext string) disk.Path {
 }
 
 func (p place) part(data partData, files []disk.Stored) *part {
-	made := &part{storedFiles: &storedFiles{files: files}, data: data, name: p.name, made: p.made, onDisk: p.onDisk, rushed: p.rushed}
+	made := &part{storedFiles: &storedFiles{files: files}, data: data, name: p.name, made: p.made, deadSince: p.deadSince, onDisk: p.onDisk, rushed: p.rushed}
 	made.written.Store(p.onDisk)
 	made.hold()
 	return made

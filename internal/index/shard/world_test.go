@@ -204,7 +204,7 @@ func (w *world) expire() {
 func (w *world) settle(s *Shard) {
 	for i := 0; ; i++ {
 		require.Less(w.t, i, 100, "Maintain never ends")
-		w.clock.Add(int64(maxSweep))
+		w.clock.Add(int64(maxSegmentSweep))
 		worked, err := s.Maintain(w.t.Context())
 		if require.NoError(w.t, err); !worked {
 			return
