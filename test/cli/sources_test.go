@@ -253,6 +253,19 @@ func TestRepositoriesKeepToTheirSources(t *testing.T) {
 		s.must("sync", "--once", s.host+"/far/bare/remote")
 		s.finds(ann, "barenewer OR bareother", "bare/own", "bare/remote")
 	})
+	run("a fork isn't published through a public repository without a source", func(t *testing.T, s site) {
+		original := s.repo("p/open/lib", "libopen")
+		s.pushWithoutSource("open/lib", original)
+		require.NoError(t, s.admin.PatchRepo(t.Context(), "open/lib", api.RepoPatch{Public: new(true)}))
+		s.root.Git("clone", original.Path, "q/open/lib")
+		fork := pushtest.Folder(t, s.root.Join("q/open/lib"), nil)
+		fork.Commit(files{"f": "libsecret\n"})
+		s.refused("push", fork.Path)
+		s.finds(admin, "libsecret")
+		s.must("push", "--public", original.Path)
+		s.must("push", original.Path)
+		s.finds(stranger, "libopen", "open/lib")
+	})
 }
 
 // pushWithoutSource pushes a repository's one file as a client that knows no sources does, for ann to read.

@@ -136,6 +136,17 @@ func (id *Identity) check(ctx context.Context, c *client.Client, repo *api.Repo)
 	return api.Errorf(api.CodeOtherSource, hint, "%s comes from %s, not from %s", id.Name, recorded.Place, id.Origin.Place)
 }
 
+// checkPublicAdoption refuses a public repository that has files but no source, unless the user asked for this
+// source to be public. A private fork holds its commit too, and would be published.
+func (id *Identity) checkPublicAdoption(repo *api.Repo, options Options) error {
+	asked := options.CreatePublic || (options.Public != nil && *options.Public) || id.TakeOver || id.Adopt
+	if asked || !repo.Public || repo.Source != "" || IsBlank(repo) {
+		return nil
+	}
+	return api.Errorf(api.CodeOtherSource, "If this is its source, add --public once, or give its name with --repo. If this is a fork, give it another name with --repo.",
+		"%s is public, and Spur has no record that it came from %s", id.Name, id.Origin.Place)
+}
+
 // SetPublic changes that one setting, if the repository is this source's. It
 // reports whether its new readers still wait for a push to be searchable.
 func (id *Identity) SetPublic(ctx context.Context, c *client.Client, public bool) (pending bool, err error) {

@@ -185,6 +185,9 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 	if err := p.source.check(ctx, p.client, repo); err != nil {
 		return Result{}, err
 	}
+	if err := p.source.checkPublicAdoption(repo, p.options); err != nil {
+		return Result{}, err
+	}
 	base := repo.AcknowledgedCommit
 	switch {
 	case commit == "" && IsBlank(repo):
