@@ -45,6 +45,7 @@ Each entry is one design decision: the problem, the options and their numbers, a
 | [pushing-from-git](pushing-from-git.md) | How `spur push` sends only what is needed |
 | [mirroring-deletions](mirroring-deletions.md) | When a mirror deletes a repository |
 | [sources](sources.md) | How a repository stays with its source, its name and its readers |
+| [organisations](organisations.md) | How a host's listing is followed without leaking or losing a repository |
 | [web-page](web-page.md) | How the page shows others' code with no build step |
 | **Testing** | |
 | [checker](checker.md) | How the promises are checked from outside |

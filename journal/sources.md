@@ -27,7 +27,7 @@ its own suffixes, so a pusher asks for those. That also lets a hook, which doesn
 
 3d6f28c left no sources. Its marks are exact for folders, and the clone's `FETCH_HEAD` says which URL had a name. Without
 a mark, the evidence is holding the server's commit. A fork holds it too, so if two sources of one command do, neither
-gets the name. A fork that is pushed alone still can.
+gets the name. A fork that is pushed alone still can, [unless the repository is public](organisations.md).
 
 ## A repository that leaves
 

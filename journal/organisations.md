@@ -1,0 +1,60 @@
+# Mirroring an organisation
+
+**Problem.** Zoekt and Sourcebot take an organisation's name. Spur took a list of URLs, which somebody had to keep, and
+git alone can't say that a repository has turned private or that another has its path. The options were reasoned through, not built, except where a figure is given.
+
+## What identifies a listed repository
+
+| Option | Against it |
+|---|---|
+| Its path, as for a list of URLs | A rename is a deletion and a new repository, which loses the readers. A new repository at an old path gets them. |
+| The host's id, in sync's records | The records are a cache. Once they are lost, the path decides again. |
+| The host's id in place of the path, as the source | A repository that a list of URLs had mirrored would be refused as another source |
+| **The path and the id, both in the source on the server** | A longer source |
+
+Deletions run first in a pass, then renames, then pushes, so a freed name can be taken in the same pass. Two repositories
+that swap names both keep their old ones, with a warning, and go on being updated.
+
+## A listing is out of date at once
+
+A webhook, or a pass whose listing failed, fetches by a path that was listed earlier. So before a new commit goes into a repository
+that Spur already has, the host is asked for the id and visibility at that path. That is one request for each push.
+New repositories are spared it: GitHub allows 60 requests an hour without a token, and a first import would use them up.
+
+Pages are numbered, so a deletion between two requests hides another repository. Asking for each absent one by id would need
+a third call for each host, and rules for transfers. A second listing, made only when something is absent, needs neither.
+
+An empty listing, or one that lacks more than `--max-delete`, deletes nothing. But to a token that can't read private code, absence is the only sign that
+a repository has turned private. So what is absent is made private. A host that wrongly lists nothing twice then costs the admin a `spur repo set --public` for each.
+
+## The clients
+
+The three clients treat rate limits differently: GitHub's fails or sleeps, GitLab's retries, and Gitea's does nothing. One
+HTTP transport does it for all. It also adds the token, and refuses any other host, so no client ever holds the token.
+
+| `CGO_ENABLED=0 go build -trimpath -ldflags='-s -w'`, on a shared 32-vCPU VM | Before | With the clients |
+|---|---|---|
+| Size | 56.5 MB | 66.8 MB |
+| `spur --help`, the mean of 50, three times | 56, 58 and 52 ms | 60, 57 and 56 ms |
+| Its peak memory | 59 MB | 63 MB |
+
+That is 10 MB for six calls. Writing them by hand would save it, but then nothing except our own mocks would vouch for the field names of GitHub and GitLab.
+
+## Webhooks, checked
+
+| Host | Checked against | What differed |
+|---|---|---|
+| Gitea | 1.25.5 itself: push, create and delete, as JSON and as a form | A repository of an owner with limited visibility is neither `private` nor `internal`. The owner's visibility now counts. |
+| GitLab | Its page on system hooks | `user_rename` moves all of a user's projects, and was ignored |
+| Bitbucket Data Center | Its page on event payloads | It says `public`, which was ignored |
+| GitHub | The event types of its Go client | Nothing |
+| Bitbucket Cloud | Not checked | |
+
+## Two earlier choices, judged again
+
+**A repository with no source went to whoever held its commit.** That can leak: a private fork, pushed before its original, became
+public. A public repository now needs `--public`, `--repo` or sync's own mark, once. A repository that its host calls a fork adopts nothing by its commits.
+A private one with readers is still adopted, by a fork too, since refusing would stop every pushing job at the upgrade.
+
+**A repository that leaves its list is emptied if it has settings.** That gives no wrong answer: it has no files, and its name shows only to those who could read it.
+It stays. For an organisation only readers count as settings, or one star would keep a deleted repository for ever.
