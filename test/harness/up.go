@@ -50,8 +50,7 @@ func NewCluster(t testing.TB) *Cluster {
 // Start runs `spur up` on the cluster's folder and address, also after Stop or Crash.
 func (c *Cluster) Start(args ...string) {
 	c.t.Helper()
-	own := []string{"up", "--data", c.Dir, "--listen", strings.TrimPrefix(c.URL, "http://")}
-	c.up = startChild(c.t, "up", c.log, nil, append(own, args...)...)
+	c.Launch(args...)
 	Eventually(c.t, "/readyz", func(ctx context.Context) error {
 		require.True(c.t, c.up.running(), "spur up ended before it was ready")
 		return (&contract.Client{URL: c.URL}).Ready(ctx)
@@ -73,6 +72,13 @@ func (c *Cluster) Stop(signal syscall.Signal) error {
 		require.FailNow(c.t, "spur up ignores "+signal.String())
 	}
 	return c.up.err
+}
+
+// Launch runs `spur up`, and waits for nothing.
+func (c *Cluster) Launch(args ...string) {
+	c.t.Helper()
+	own := []string{"up", "--data", c.Dir, "--listen", strings.TrimPrefix(c.URL, "http://")}
+	c.up = startChild(c.t, "up", c.log, nil, append(own, args...)...)
 }
 
 // Crash kills `spur up` and all of its processes with no warning.

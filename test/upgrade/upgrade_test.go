@@ -97,6 +97,12 @@ func TestStoredFoldersOpen(t *testing.T) {
 }
 
 func open(t *testing.T, path string, lost []string) *harness.Cluster {
+	c := unpack(t, path, lost)
+	c.Start()
+	return c
+}
+
+func unpack(t *testing.T, path string, lost []string) *harness.Cluster {
 	archive, err := zip.OpenReader(path)
 	require.NoError(t, err)
 	defer archive.Close()
@@ -106,7 +112,6 @@ func open(t *testing.T, path string, lost []string) *harness.Cluster {
 		require.DirExists(t, filepath.Join(c.Dir, name))
 		require.NoError(t, os.RemoveAll(filepath.Join(c.Dir, name)))
 	}
-	c.Start()
 	return c
 }
 

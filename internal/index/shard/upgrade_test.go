@@ -1,12 +1,16 @@
 package shard
 
 import (
+	"errors"
+	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/index/disk/disktest"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/index/shard/locations"
 	"github.com/spur-search/spur/internal/wire"
@@ -100,4 +104,50 @@ func TestEarlierReleasesLocationsAreClassifiedAnewOnce(t *testing.T) {
 	require.Equal(t, upgraded, listDir(t, dir))
 	require.NoError(t, w.shards[0].Scrub(t.Context(), nil))
 	w.check(all(w.now("alpha")), scan.Run{})
+}
+
+func TestAPowerCutAtAnyStepOfAnUpgradeLosesNothing(t *testing.T) {
+	w, fs := earlierClassesWorld(t), copyToDisk(t, "testdata/v1-classes")
+	random := rand.New(rand.NewPCG(1, 0))
+	var cuts []*disktest.FS
+	fs.BeforeChange = func() error {
+		cuts = append(cuts, fs.Crash(random, 50))
+		return nil
+	}
+	upgrade := func(fs *disktest.FS) {
+		s, err := w.openOn(fs)
+		require.NoError(t, err)
+		defer s.Close()
+		w.shards[0] = s
+		w.settle(s)
+		require.Zero(t, s.Stats().OutdatedBytes)
+		require.Equal(t, []string{"1:copy/id.rs", "1:id.rs"}, w.find("symbol:Id", admin))
+		w.check(all(w.now("alpha")), admin)
+		saved, err := s.Save(t.Context())
+		require.NoError(t, err)
+		saved.Release()
+	}
+	upgrade(fs)
+	require.Greater(t, len(cuts), 10)
+	for _, left := range cuts {
+		upgrade(left)
+	}
+}
+
+// copyToDisk returns a simulated disk that has a folder's files, synced, in /shard.
+func copyToDisk(t *testing.T, dir string) *disktest.FS {
+	fs := disktest.New()
+	require.NoError(t, fs.MkdirAll("/shard"))
+	entries, err := os.ReadDir(dir)
+	require.NoError(t, err)
+	for _, entry := range entries {
+		data, err := os.ReadFile(filepath.Join(dir, entry.Name()))
+		require.NoError(t, err)
+		file, err := fs.Create("/shard/" + entry.Name())
+		require.NoError(t, err)
+		_, err = file.Write(data)
+		require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
+	}
+	require.NoError(t, errors.Join(fs.SyncDir("/"), fs.SyncDir("/shard")))
+	return fs
 }

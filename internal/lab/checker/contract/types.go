@@ -87,6 +87,7 @@ type Status struct {
 		Total      int `json:"total"`
 		Serving    int `json:"serving"`
 		Replicated int `json:"replicated"`
+		Merging    int `json:"merging"`
 	} `json:"shards"`
 	Repos         int64     `json:"repos"`
 	Blobs         int64     `json:"blobs"`
@@ -97,6 +98,8 @@ type Status struct {
 	DamagedRepos  int64     `json:"damaged_repos"`
 	// Repairing counts the shards, and the catalog, whose copy in the object store is being written again.
 	Repairing int `json:"repairing"`
+	// Reindexing means that an upgrade has yet to index definitions.
+	Reindexing bool `json:"reindexing"`
 }
 
 // Machine is a shard process, with the replicas placed on it and those of them that have caught up.

@@ -1,0 +1,90 @@
+package upgrade_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/test/harness"
+)
+
+var bySymbol = contract.Search{Query: "symbol:NeedleShared", TimeoutMS: 10_000}
+
+func TestEarlierReleasesFilesGainDefinitions(t *testing.T) {
+	for name, lost := range map[string][]string{"whole": nil, "only etcd and objects": caches} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := open(t, "testdata/v1.zip", lost)
+			awaitDefinition(t, c)
+			check(t, c)
+		})
+	}
+}
+
+// The shard process is kept from starting, so that the upgrade can't end before it has been seen and killed.
+// Package shard cuts the power at each step of the indexing itself.
+func TestSymbolIsRefusedUntilAnInterruptedUpgradeEnds(t *testing.T) {
+	t.Parallel()
+	c := unpack(t, "testdata/v1.zip", nil)
+	replicas := filepath.Join(c.Dir, "shard-0")
+	require.NoError(t, os.Rename(replicas, replicas+".aside"))
+	require.NoError(t, os.WriteFile(replicas, nil, 0o600))
+	c.Launch()
+	harness.Eventually(t, "the status to show the upgrade", func(ctx context.Context) error {
+		token, err := os.ReadFile(filepath.Join(c.Dir, "admin-token"))
+		if err != nil {
+			return err
+		}
+		c.Admin = &contract.Client{URL: c.URL, Token: strings.TrimSpace(string(token))}
+		status, err := c.Admin.Status(ctx)
+		if err == nil {
+			require.True(t, status.Reindexing)
+		}
+		return err
+	})
+	harness.Eventually(t, "symbol: to be refused for the upgrade", func(ctx context.Context) error {
+		_, err := c.Admin.Search(ctx, bySymbol)
+		require.Equal(t, http.StatusServiceUnavailable, contract.StatusOf(err), err)
+		if strings.Contains(err.Error(), "definitions are still being indexed") {
+			return nil
+		}
+		return err
+	})
+	c.Crash()
+
+	require.NoError(t, os.Remove(replicas))
+	require.NoError(t, os.Rename(replicas+".aside", replicas))
+	c.Start()
+	c.Crash()
+	c.Start()
+	awaitDefinition(t, c)
+	check(t, c)
+}
+
+// awaitDefinition searches until symbol: works. Till then it must be refused, or say that shards are missing.
+func awaitDefinition(t *testing.T, c *harness.Cluster) {
+	harness.Eventually(t, "symbol: to work", func(ctx context.Context) error {
+		page, err := c.Admin.Search(ctx, bySymbol)
+		switch {
+		case contract.StatusOf(err) == http.StatusServiceUnavailable:
+			return err
+		case err == nil && page.Has(contract.ReasonMissing):
+			return errors.New("shards are missing")
+		}
+		require.NoError(t, err)
+		require.Len(t, page.Results, 1)
+		require.Equal(t, "lib/shared.go", page.Results[0].Locations[0].Path)
+		require.True(t, page.Results[0].Lines[0].Definition)
+		return nil
+	})
+	status, err := c.Admin.Status(t.Context())
+	require.NoError(t, err)
+	require.False(t, status.Reindexing)
+}
