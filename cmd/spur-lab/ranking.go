@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"strings"
 
@@ -14,7 +15,7 @@ import (
 
 func rankingCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "ranking", Short: "Judge definitions and the order of results by Universal Ctags"}
-	cmd.AddCommand(definitionsCommand(), namesCommand())
+	cmd.AddCommand(definitionsCommand(), namesCommand(), forksCommand())
 	return cmd
 }
 
@@ -78,11 +79,7 @@ func namesCommand() *cobra.Command {
 		if *names < 1 {
 			return errors.New("--names must be at least 1")
 		}
-		spur, _, err := t.spur(cmd, bench.Spur{})
-		if err != nil {
-			return err
-		}
-		server, err := client.New(client.Config{Server: spur.URL, Token: spur.Token})
+		server, err := t.client(cmd)
 		if err != nil {
 			return err
 		}
@@ -97,4 +94,46 @@ func namesCommand() *cobra.Command {
 		return c.Print(cmd.Context(), cmd.OutOrStdout(), j.random())
 	}
 	return cmd
+}
+
+func forksCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "forks FOLDER OWNER/NAME",
+		Short: "Push forks that edit a repository's defining files, and print where the originals rank",
+		Args:  cobra.ExactArgs(2),
+	}
+	var t target
+	var j judgeFlags
+	t.addFlags(cmd)
+	j.add(cmd)
+	names := cmd.Flags().Int("names", 100, "how many names to sample")
+	count := cmd.Flags().Int("forks", 1000, "how many forks to push")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *names < 1 || *count < 1 {
+			return errors.New("--names and --forks must be at least 1")
+		}
+		server, err := t.client(cmd)
+		if err != nil {
+			return err
+		}
+		folder, files, err := j.read(cmd, args[0])
+		if err != nil {
+			return err
+		}
+		tree := folder.Tree(args[1])
+		if len(tree) == 0 {
+			return fmt.Errorf("%s has no files at %s", args[0], args[1])
+		}
+		forks := ranking.Forks{Server: server, Files: files, Tree: tree, Count: *count, Names: *names}
+		return forks.Print(cmd.Context(), cmd.OutOrStdout(), j.random())
+	}
+	return cmd
+}
+
+func (t *target) client(cmd *cobra.Command) (*client.Client, error) {
+	spur, _, err := t.spur(cmd, bench.Spur{})
+	if err != nil {
+		return nil, err
+	}
+	return client.New(client.Config{Server: spur.URL, Token: spur.Token})
 }

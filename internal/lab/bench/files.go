@@ -3,7 +3,9 @@ package bench
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -43,5 +45,18 @@ func (z Zoekt) Page(ctx context.Context, url string, folder *Folder, query strin
 			blobs[i] = t.blob
 		}
 	}
+	if len(places) > 0 && slices.Max(blobs) == "" {
+		return nil, fmt.Errorf("the folder has no repository %q: give zoekt-git-index the folder as -repo_cache", places[0].repo)
+	}
 	return blobs, err
+}
+
+// Tree returns the files of one repository, in no order.
+func (f *Folder) Tree(repo string) (files []File) {
+	for at, t := range f.at {
+		if at.repo == repo {
+			files = append(files, File{Blob: t.blob, Repo: repo, Path: at.path, Text: t.bytes})
+		}
+	}
+	return files
 }

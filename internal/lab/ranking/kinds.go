@@ -93,9 +93,14 @@ func (c ctagsLine) isKnownMistake(parser string, source []byte) bool {
 		case "alias": // import type { Name }
 			return !has("type "+c.Name+" =") && !has("type "+c.Name+"<")
 		case "constant": // const { NAME } = require(...), and [NAME] within a value
-			return allCaps.MatchString(c.Name) && !has(c.Name+" =") && !has(c.Name+"=") && !has(c.Name+":")
+			return allCaps.MatchString(c.Name) && !isAssigned(c.Name, source)
 		}
 		return c.Name == "exports" // module.exports = function
 	}
 	return false
+}
+
+// isAssigned reports whether a line has a name, and then = or : after any spaces.
+func isAssigned(name string, source []byte) bool {
+	return regexp.MustCompile(regexp.QuoteMeta(name) + `\s*[=:]`).Match(source)
 }

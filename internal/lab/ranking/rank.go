@@ -193,17 +193,10 @@ func (c Comparison) Print(ctx context.Context, out io.Writer, random *rand.Rand)
 	fmt.Fprintf(out, "%d names are defined, and %d of them are in over %d files.\n\n", len(all), len(common), commonFiles)
 	common, all = sample(random, common, c.Names), sample(random, all, c.Names)
 
-	byBlob := map[string]*File{}
-	for _, file := range c.Files {
-		byBlob[file.Blob] = file
-	}
+	byBlob := indexByBlob(c.Files)
 	var misses []string
-	fmt.Fprintln(out, "| Query | Names | Engine | MRR | In judged languages | First | Not on the page | Refused |\n|---|---|---|---|---|---|---|---|")
-	for _, row := range []struct {
-		title           string
-		names           []*Name
-		onlyDefinitions bool
-	}{{"Common name", common, false}, {"Any name", all, false}, {"symbol: common name", common, true}, {"symbol: any name", all, true}} {
+	fmt.Fprintln(out, tableHead)
+	for _, row := range []row{{"Common name", common, false}, {"Any name", all, false}, {"symbol: common name", common, true}, {"symbol: any name", all, true}} {
 		for i, engine := range c.Engines {
 			outcomes, err := ask(ctx, engine, byBlob, row.names, row.onlyDefinitions)
 			if err != nil {
@@ -220,6 +213,23 @@ func (c Comparison) Print(ctx context.Context, out io.Writer, random *rand.Rand)
 	}
 	return nil
 }
+
+// row is one way to search for some names.
+type row struct {
+	title           string
+	names           []*Name
+	onlyDefinitions bool
+}
+
+func indexByBlob(files []*File) map[string]*File {
+	byBlob := map[string]*File{}
+	for _, file := range files {
+		byBlob[file.Blob] = file
+	}
+	return byBlob
+}
+
+const tableHead = "| Query | Names | Engine | MRR | In judged languages | First | Not on the page | Refused |\n|---|---|---|---|---|---|---|---|"
 
 func printRow(out io.Writer, title, engine string, outcomes []Outcome) {
 	var first, absent, refused int
