@@ -1,0 +1,47 @@
+# Counts
+
+## The problem
+
+Someone who plans a migration asks how many files there are, and where. The page answered from its loaded results: a filter
+showed 9 where there were 101, and the heading said 133 files where the export had 156, because identical files are one result.
+An export gives the truth, at the cost of reading and sending every match.
+
+## What is counted
+
+Locations, as an export lists them. Distinct contents would be cheaper, but a vendored file in 500 repositories is 500 places to fix.
+
+## What is sampled
+
+| Option | Outcome |
+|---|---|
+| A few shards, since each is a fair sample of blobs | Not used. All copies of a blob are in one shard, so they aren't a fair sample of locations. Where one file has 60,000 of 64,000 matches, the estimate is about 4,000 or far too large, and the spread among the sampled shards gives no warning |
+| Blobs, in every shard | Not used, for the same reason |
+| Each location by itself, in every shard | Chosen. Hits are binomial whatever the duplication, so the bounds need no assumption about the data. The sampler draws the gap to its next pick, so skipped locations cost nothing |
+
+Only the last was measured; the case against the others is the arithmetic above. `TestAnEstimateHoldsThoughOneFileHasMostCopies` stages it.
+The price is that every count calls every shard in scope. A trial on a few shards only chooses the rate.
+
+The rate, and whether a count is exact, follow from the work charged for readable files, and not from time taken. Otherwise `exact: false` would tell a caller
+that hidden code holds their term. An estimate lists no group with under 10 hits: among thousands of small repositories, the top of the list would be luck.
+
+## What it reaches
+
+The aim was 9 estimates of 10 within 15%, in under 100 ms, on 2,000 shards. With a timeout of 100 ms, 203 of 219 were, with a median error
+of 2% ([figures](../docs/performance/counts.md)). That is a thin margin, on few distinct queries. A first try on a third of the data had 13 of 15.
+A sample needs about 300 hits for 15%, which a regex with few matches and no trigram can't get in its budget. The bounds then widen: they held for 217 of 219.
+
+At this size 96% of counts were simply exact, in a few milliseconds. The estimate's own test began to fail because its 333 MB could be counted
+exactly within the first sample's budget. It now has twice the text.
+
+## The page and the checker
+
+The page shows results first and asks for totals afterwards, by repository and by language, with half a second each. It asks for none
+when the page holds every match and no copies. A count that lacks shards is dropped, since the heading would present it as the total.
+
+The checker counts after each export. A count names no commit, so each repository's number must fit some commit that it may be at. That
+catches a number between two commits. It can't judge an estimate's numbers, only the names in it.
+
+## CSV
+
+The clients write CSV from the export's lines; the server doesn't. CSV has no place for a closing line, so a download that was cut off would look
+whole. The cost is one short writer in Go and one in JavaScript. Quotes don't stop a spreadsheet from running `=…` or turning the commit `1e5` into a number, so such cells get an apostrophe.
