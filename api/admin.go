@@ -1,23 +1,6 @@
 package api
 
-// TokenRequest is the body of POST /api/v1/tokens.
-type TokenRequest struct {
-	User       string `json:"user"`
-	TTLSeconds int64  `json:"ttl_seconds,omitzero"`
-}
-
-// Token is a bearer token that reads as one user.
-type Token struct {
-	Token string `json:"token"`
-}
-
-// RevokeRequest is the body of DELETE /api/v1/tokens. It names one token, or a user for all of theirs.
-type RevokeRequest struct {
-	Token string `json:"token,omitempty"`
-	User  string `json:"user,omitempty"`
-}
-
-// SignedIn, among a repository's readers, stands for every user.
+// SignedIn stands for every user, among a repository's readers.
 const SignedIn = "user:*"
 
 // Team is the body of PUT /api/v1/teams/{name}.
@@ -39,11 +22,19 @@ type TeamState struct {
 	Version string `json:"version"`
 }
 
+// TeamList is a page of GET /api/v1/teams.
+type TeamList struct {
+	Teams  []string `json:"teams"`
+	Cursor string   `json:"cursor,omitempty"`
+}
+
 // Session is the answer of GET /api/v1/session: who the caller is.
 type Session struct {
 	// User is empty for the admin and for an anonymous caller.
 	User  string `json:"user"`
 	Admin bool   `json:"admin"`
+	// Push is set for a token that can only push, to these owners.
+	Push []string `json:"push,omitempty"`
 }
 
 // Status is the answer of GET /api/v1/status, for the admin. Bytes are of one replica.

@@ -121,7 +121,7 @@ paths:
     post:
       operationId: push
       summary: Send a repository's new commit
-      security: [{admin: []}]
+      security: [{admin: []}, {push: []}]
       parameters:
         - {name: wait, in: query, description: "Answer once it is searchable, or after 60 seconds.", schema: {type: boolean}}
         - {name: Content-Encoding, in: header, schema: {type: string, enum: [identity, gzip, zstd]}}
@@ -143,7 +143,7 @@ paths:
     post:
       operationId: missingBlobs
       summary: Which blobs a push must carry the content of
-      security: [{admin: []}]
+      security: [{admin: []}, {push: []}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/BlobList"}}}
@@ -183,7 +183,7 @@ paths:
     put:
       operationId: putRepo
       summary: Create a repository, or replace all its settings
-      security: [{admin: []}]
+      security: [{admin: []}, {push: []}]
       parameters: &preconditions
         - $ref: "#/components/parameters/If-Match"
         - $ref: "#/components/parameters/If-None-Match"
@@ -195,7 +195,7 @@ paths:
     patch:
       operationId: patchRepo
       summary: Change some settings, or rename
-      security: [{admin: []}]
+      security: [{admin: []}, {push: []}]
       parameters: *preconditions
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/RepoPatch"}}}
@@ -207,6 +207,18 @@ paths:
       parameters: *preconditions
       responses: &done
         "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/teams:
+    get:
+      operationId: listTeams
+      summary: The teams' names, 1,000 to a page
+      security: [{admin: []}, {session: []}]
+      parameters: [{name: cursor, in: query, schema: {type: string}}]
+      responses:
+        "200":
+          description: A page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TeamList"}}}
         default: {$ref: "#/components/responses/Error"}
 
   /api/v1/teams/{name}:
@@ -239,9 +251,19 @@ paths:
       responses: *changed
 
   /api/v1/tokens:
+    get:
+      operationId: listTokens
+      summary: The tokens that haven't expired
+      security: [{admin: []}, {session: []}]
+      parameters: [{name: user, in: query, schema: {type: string}}, {name: cursor, in: query, schema: {type: string}}]
+      responses:
+        "200":
+          description: A page of at most 1,000. One with a cursor may be short, or empty.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TokenList"}}}
+        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: createToken
-      summary: Make a token that reads as a user
+      summary: Make a token that reads as a user, or one that can only push
       security: [{admin: []}]
       requestBody:
         required: true
@@ -325,6 +347,7 @@ paths:
 components:
   securitySchemes:
     admin: {type: http, scheme: bearer, description: The admin token.}
+    push: {type: http, scheme: bearer, description: "A token that can only push, to its owners. Of a repository's settings it can write only the source."}
     token: {type: http, scheme: bearer, description: "A user's token, a JWT from the code host, or the admin token."}
     session: {type: apiKey, in: cookie, name: spur_session, description: Set by signIn. It can only read.}
 
@@ -682,7 +705,26 @@ components:
     TokenRequest:
       type: object
       required: [user]
-      properties: {user: {type: string}, ttl_seconds: {type: integer, minimum: 1, default: 3600}}
+      properties:
+        user: {type: string}
+        ttl_seconds: {type: integer, minimum: 1, default: 3600}
+        push: {type: array, minItems: 1, items: {type: string}, description: "Owners. The token pushes to their repositories, and reads no code."}
+    TokenList:
+      type: object
+      required: [tokens]
+      properties: {tokens: {type: array, items: {$ref: "#/components/schemas/TokenInfo"}}, cursor: {type: string}}
+    TokenInfo:
+      type: object
+      required: [id, user, expires]
+      properties:
+        id: {type: string, description: "The token's SHA-256, in hex."}
+        user: {type: string}
+        expires: {type: string, format: date-time}
+        push: {type: array, items: {type: string}}
+    TeamList:
+      type: object
+      required: [teams]
+      properties: {teams: {type: array, items: {type: string}}, cursor: {type: string}}
     Token:
       type: object
       required: [token]
@@ -691,11 +733,14 @@ components:
       type: object
       minProperties: 1
       maxProperties: 1
-      properties: {token: {type: string}, user: {type: string}}
+      properties: {token: {type: string}, id: {type: string}, user: {type: string}}
     Session:
       type: object
       required: [user, admin]
-      properties: {user: {type: string, description: Empty for the admin and for an anonymous caller.}, admin: {type: boolean}}
+      properties:
+        user: {type: string, description: Empty for the admin and for an anonymous caller.}
+        admin: {type: boolean}
+        push: {type: array, items: {type: string}, description: The owners of a token that can only push.}
 
     Status:
       type: object

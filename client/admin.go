@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"iter"
+	"maps"
 	"net/http"
 	"net/url"
 
@@ -17,22 +18,30 @@ func (c *Client) Repo(ctx context.Context, name string) (*api.Repo, error) {
 
 // Repos yields every repository, a page at a time. It ends after an error.
 func (c *Client) Repos(ctx context.Context) iter.Seq2[api.Repo, error] {
-	return func(yield func(api.Repo, error) bool) {
-		for req := (request{method: http.MethodGet, path: "repos"}); ; {
-			page, err := call[api.RepoList](ctx, c, req, nil)
+	return pages(ctx, c, "repos", url.Values{}, func(page *api.RepoList) ([]api.Repo, string) { return page.Repos, page.Cursor })
+}
+
+// pages yields the items of a list. split returns a page's items and its cursor.
+func pages[Page, Item any](ctx context.Context, c *Client, path string, query url.Values, split func(*Page) ([]Item, string)) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		req := request{method: http.MethodGet, path: path, query: maps.Clone(query)}
+		for {
+			page, err := call[Page](ctx, c, req, nil)
 			if err != nil {
-				yield(api.Repo{}, err)
+				var none Item
+				yield(none, err)
 				return
 			}
-			for _, repo := range page.Repos {
-				if !yield(repo, nil) {
+			items, cursor := split(page)
+			for _, item := range items {
+				if !yield(item, nil) {
 					return
 				}
 			}
-			if page.Cursor == "" {
+			if cursor == "" {
 				return
 			}
-			req.query = url.Values{"cursor": {page.Cursor}}
+			req.query.Set("cursor", cursor)
 		}
 	}
 }
@@ -62,7 +71,21 @@ func (c *Client) PatchTeam(ctx context.Context, name string, patch api.TeamPatch
 	return c.do(ctx, request{method: http.MethodPatch, path: "teams/" + name}, patch)
 }
 
-// CreateToken makes a token that reads as the given user.
+// Teams yields every team's name. It ends after an error.
+func (c *Client) Teams(ctx context.Context) iter.Seq2[string, error] {
+	return pages(ctx, c, "teams", url.Values{}, func(page *api.TeamList) ([]string, string) { return page.Teams, page.Cursor })
+}
+
+// Tokens yields a user's unexpired tokens, or everyone's if user is empty. It ends after an error.
+func (c *Client) Tokens(ctx context.Context, user string) iter.Seq2[api.TokenInfo, error] {
+	query := url.Values{}
+	if user != "" {
+		query.Set("user", user)
+	}
+	return pages(ctx, c, "tokens", query, func(page *api.TokenList) ([]api.TokenInfo, string) { return page.Tokens, page.Cursor })
+}
+
+// CreateToken makes a token that reads as the given user, or one that can only push.
 func (c *Client) CreateToken(ctx context.Context, token api.TokenRequest) (*api.Token, error) {
 	return call[api.Token](ctx, c, request{method: http.MethodPost, path: "tokens"}, token)
 }

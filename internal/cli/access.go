@@ -3,8 +3,9 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io"
+	"iter"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -40,19 +41,26 @@ func repoListCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Short: "List every repository", Args: cobra.NoArgs}
 	asJSON := cmd.Flags().Bool("json", false, "print a line of JSON for each repository")
 	return calling(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
-		table := newTable(cmd.OutOrStdout())
-		for repo, err := range c.Repos(cmd.Context()) {
-			if err == nil && *asJSON {
-				err = printJSON(cmd.OutOrStdout(), repo)
-			} else if err == nil {
-				table.row(repo.Name, visibility(repo), short(repo.IndexedCommit), indexing(repo))
-			}
-			if err != nil {
-				return errors.Join(table.flush(), err)
-			}
-		}
-		return table.flush()
+		return printList(cmd.OutOrStdout(), c.Repos(cmd.Context()), *asJSON, func(repo api.Repo) []any {
+			return []any{repo.Name, visibility(repo), short(repo.IndexedCommit), indexing(repo)}
+		})
 	})
+}
+
+// printList prints a row of a table, or a line of JSON, for each item.
+func printList[T any](out io.Writer, items iter.Seq2[T, error], asJSON bool, cells func(T) []any) error {
+	table := newTable(out)
+	for item, err := range items {
+		if err == nil && asJSON {
+			err = printJSON(out, item)
+		} else if err == nil {
+			table.row(cells(item)...)
+		}
+		if err != nil {
+			return errors.Join(table.flush(), err)
+		}
+	}
+	return table.flush()
 }
 
 func visibility(repo api.Repo) string {
@@ -132,47 +140,5 @@ func repoSetCommand() *cobra.Command {
 			Fork:     changed(cmd, "fork", s.Fork),
 			Archived: changed(cmd, "archived", s.Archived),
 		})
-	})
-}
-
-func teamCommand() *cobra.Command {
-	set := calling(&cobra.Command{Use: "set TEAM USER...", Short: "Replace a team's members", Example: "  spur team set acme/eng ann bob", Args: cobra.MinimumNArgs(2)},
-		func(cmd *cobra.Command, c *client.Client, args []string) error {
-			return c.PutTeam(cmd.Context(), args[0], args[1:])
-		})
-	empty := calling(&cobra.Command{Use: "clear TEAM", Short: "Remove all of a team's members", Args: cobra.ExactArgs(1)},
-		func(cmd *cobra.Command, c *client.Client, args []string) error {
-			return c.PutTeam(cmd.Context(), args[0], nil)
-		})
-	return parent("team", "Change who is in a team", set, empty)
-}
-
-func tokenCommand() *cobra.Command {
-	revoke := calling(&cobra.Command{Use: "revoke USER", Short: "End all of a user's tokens at once", Args: cobra.ExactArgs(1)},
-		func(cmd *cobra.Command, c *client.Client, args []string) error {
-			return c.RevokeTokens(cmd.Context(), api.RevokeRequest{User: args[0]})
-		})
-	return parent("token", "Make and revoke users' tokens", tokenCreateCommand(), revoke)
-}
-
-func tokenCreateCommand() *cobra.Command {
-	create := &cobra.Command{
-		Use:     "create USER",
-		Short:   "Print a new token that reads as USER",
-		Example: "  SPUR_TOKEN=$(spur token create ann) spur search password",
-		Args:    cobra.ExactArgs(1),
-	}
-	ttl := create.Flags().Duration("ttl", 30*24*time.Hour, "how long the token lasts")
-	return calling(create, func(cmd *cobra.Command, c *client.Client, args []string) error {
-		if *ttl < time.Second {
-			return errors.New("--ttl must be at least 1s")
-		}
-		token, err := c.CreateToken(cmd.Context(), api.TokenRequest{User: args[0], TTLSeconds: int64(ttl.Seconds())})
-		if err != nil {
-			return err
-		}
-		table := newTable(cmd.OutOrStdout())
-		table.row(token.Token)
-		return table.flush()
 	})
 }

@@ -271,7 +271,9 @@ type BeginResponse struct {
 	// The repo: and org: terms that name nothing that the caller can read, by index.
 	Absent []uint32 `protobuf:"varint,13,rep,packed,name=absent,proto3" json:"absent,omitempty"`
 	// The names of the first damaged repositories that the caller can read and the query doesn't rule out.
-	Damaged       []string `protobuf:"bytes,20,rep,name=damaged,proto3" json:"damaged,omitempty"`
+	Damaged []string `protobuf:"bytes,20,rep,name=damaged,proto3" json:"damaged,omitempty"`
+	// Set for a token that can only push. It may begin nothing but an empty query.
+	PushOwners    []string `protobuf:"bytes,30,rep,name=push_owners,json=pushOwners,proto3" json:"push_owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -400,6 +402,13 @@ func (x *BeginResponse) GetAbsent() []uint32 {
 func (x *BeginResponse) GetDamaged() []string {
 	if x != nil {
 		return x.Damaged
+	}
+	return nil
+}
+
+func (x *BeginResponse) GetPushOwners() []string {
+	if x != nil {
+		return x.PushOwners
 	}
 	return nil
 }
@@ -1103,6 +1112,208 @@ func (x *GetTeamResponse) GetTeam() *SetTeam {
 	return nil
 }
 
+type ListTeamsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         string                 `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTeamsRequest) Reset() {
+	*x = ListTeamsRequest{}
+	mi := &file_cluster_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTeamsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTeamsRequest) ProtoMessage() {}
+
+func (x *ListTeamsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTeamsRequest.ProtoReflect.Descriptor instead.
+func (*ListTeamsRequest) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ListTeamsRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+type ListTeamsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTeamsResponse) Reset() {
+	*x = ListTeamsResponse{}
+	mi := &file_cluster_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTeamsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTeamsResponse) ProtoMessage() {}
+
+func (x *ListTeamsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTeamsResponse.ProtoReflect.Descriptor instead.
+func (*ListTeamsResponse) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ListTeamsResponse) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *ListTeamsResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+// ListTokensRequest asks for the tokens whose hashes follow after. An empty user stands for all.
+type ListTokensRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	After         []byte                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTokensRequest) Reset() {
+	*x = ListTokensRequest{}
+	mi := &file_cluster_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTokensRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTokensRequest) ProtoMessage() {}
+
+func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
+func (*ListTokensRequest) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ListTokensRequest) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *ListTokensRequest) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+type ListTokensResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tokens []*AddToken            `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	// The next request's after, or empty at the end.
+	Next          []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTokensResponse) Reset() {
+	*x = ListTokensResponse{}
+	mi := &file_cluster_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTokensResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTokensResponse) ProtoMessage() {}
+
+func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
+func (*ListTokensResponse) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ListTokensResponse) GetTokens() []*AddToken {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+func (x *ListTokensResponse) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
 type AwaitPushRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Repo          uint32                 `protobuf:"varint,1,opt,name=repo,proto3" json:"repo,omitempty"`
@@ -1113,7 +1324,7 @@ type AwaitPushRequest struct {
 
 func (x *AwaitPushRequest) Reset() {
 	*x = AwaitPushRequest{}
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1336,7 @@ func (x *AwaitPushRequest) String() string {
 func (*AwaitPushRequest) ProtoMessage() {}
 
 func (x *AwaitPushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1349,7 @@ func (x *AwaitPushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitPushRequest.ProtoReflect.Descriptor instead.
 func (*AwaitPushRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AwaitPushRequest) GetRepo() uint32 {
@@ -1168,7 +1379,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1391,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1404,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PinRequest) GetSnapshot() uint64 {
@@ -1227,7 +1438,7 @@ type GetMapRequest struct {
 
 func (x *GetMapRequest) Reset() {
 	*x = GetMapRequest{}
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1450,7 @@ func (x *GetMapRequest) String() string {
 func (*GetMapRequest) ProtoMessage() {}
 
 func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1463,7 @@ func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapRequest.ProtoReflect.Descriptor instead.
 func (*GetMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetMapRequest) GetAfter() uint64 {
@@ -1276,7 +1487,7 @@ type Map struct {
 
 func (x *Map) Reset() {
 	*x = Map{}
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1499,7 @@ func (x *Map) String() string {
 func (*Map) ProtoMessage() {}
 
 func (x *Map) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1512,7 @@ func (x *Map) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Map.ProtoReflect.Descriptor instead.
 func (*Map) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Map) GetCluster() *Cluster {
@@ -1343,7 +1554,7 @@ type RepairTreeRequest struct {
 
 func (x *RepairTreeRequest) Reset() {
 	*x = RepairTreeRequest{}
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1566,7 @@ func (x *RepairTreeRequest) String() string {
 func (*RepairTreeRequest) ProtoMessage() {}
 
 func (x *RepairTreeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1579,7 @@ func (x *RepairTreeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairTreeRequest.ProtoReflect.Descriptor instead.
 func (*RepairTreeRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RepairTreeRequest) GetRepo() uint32 {
@@ -1394,7 +1605,7 @@ type Scrubber struct {
 
 func (x *Scrubber) Reset() {
 	*x = Scrubber{}
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1617,7 @@ func (x *Scrubber) String() string {
 func (*Scrubber) ProtoMessage() {}
 
 func (x *Scrubber) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1630,7 @@ func (x *Scrubber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scrubber.ProtoReflect.Descriptor instead.
 func (*Scrubber) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Scrubber) GetName() string {
@@ -1440,7 +1651,7 @@ type GetCheckpointsRequest struct {
 
 func (x *GetCheckpointsRequest) Reset() {
 	*x = GetCheckpointsRequest{}
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1663,7 @@ func (x *GetCheckpointsRequest) String() string {
 func (*GetCheckpointsRequest) ProtoMessage() {}
 
 func (x *GetCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1676,7 @@ func (x *GetCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{22}
+	return file_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetCheckpointsRequest) GetShard() uint32 {
@@ -1502,7 +1713,7 @@ type GetCheckpointsResponse struct {
 
 func (x *GetCheckpointsResponse) Reset() {
 	*x = GetCheckpointsResponse{}
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1725,7 @@ func (x *GetCheckpointsResponse) String() string {
 func (*GetCheckpointsResponse) ProtoMessage() {}
 
 func (x *GetCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1738,7 @@ func (x *GetCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{23}
+	return file_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetCheckpointsResponse) GetList() []*Checkpoint {
@@ -1587,7 +1798,7 @@ type GetAccessRequest struct {
 
 func (x *GetAccessRequest) Reset() {
 	*x = GetAccessRequest{}
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1810,7 @@ func (x *GetAccessRequest) String() string {
 func (*GetAccessRequest) ProtoMessage() {}
 
 func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1823,7 @@ func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccessRequest.ProtoReflect.Descriptor instead.
 func (*GetAccessRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{24}
+	return file_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 // AccessPage is part of a copy of an access.Table.
@@ -1632,7 +1843,7 @@ type AccessPage struct {
 
 func (x *AccessPage) Reset() {
 	*x = AccessPage{}
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1855,7 @@ func (x *AccessPage) String() string {
 func (*AccessPage) ProtoMessage() {}
 
 func (x *AccessPage) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1868,7 @@ func (x *AccessPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessPage.ProtoReflect.Descriptor instead.
 func (*AccessPage) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{25}
+	return file_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AccessPage) GetEpoch() uint64 {
@@ -1714,7 +1925,7 @@ type PastWord struct {
 
 func (x *PastWord) Reset() {
 	*x = PastWord{}
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1937,7 @@ func (x *PastWord) String() string {
 func (*PastWord) ProtoMessage() {}
 
 func (x *PastWord) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1950,7 @@ func (x *PastWord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastWord.ProtoReflect.Descriptor instead.
 func (*PastWord) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{26}
+	return file_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PastWord) GetUntil() uint64 {
@@ -1774,7 +1985,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1997,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +2010,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{27}
+	return file_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FollowRequest) GetAfter() uint64 {
@@ -1826,7 +2037,7 @@ type Updates struct {
 
 func (x *Updates) Reset() {
 	*x = Updates{}
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +2049,7 @@ func (x *Updates) String() string {
 func (*Updates) ProtoMessage() {}
 
 func (x *Updates) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +2062,7 @@ func (x *Updates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Updates.ProtoReflect.Descriptor instead.
 func (*Updates) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{28}
+	return file_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Updates) GetList() []*Update {
@@ -1870,7 +2081,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +2093,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +2106,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{29}
+	return file_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Reports) GetList() []*NodeReport {
@@ -1917,7 +2128,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_cluster_proto_msgTypes[30]
+	mi := &file_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2140,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[30]
+	mi := &file_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2153,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{30}
+	return file_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NodeReport) GetNode() *Node {
@@ -1988,7 +2199,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_cluster_proto_msgTypes[31]
+	mi := &file_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2211,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[31]
+	mi := &file_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2224,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{31}
+	return file_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReplicaReport) GetShard() uint32 {
@@ -2102,7 +2313,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_cluster_proto_msgTypes[32]
+	mi := &file_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2325,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[32]
+	mi := &file_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2338,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{32}
+	return file_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Assignment) GetCluster() *Cluster {
@@ -2181,7 +2392,7 @@ type SlicesRequest struct {
 
 func (x *SlicesRequest) Reset() {
 	*x = SlicesRequest{}
-	mi := &file_cluster_proto_msgTypes[33]
+	mi := &file_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2404,7 @@ func (x *SlicesRequest) String() string {
 func (*SlicesRequest) ProtoMessage() {}
 
 func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[33]
+	mi := &file_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2417,7 @@ func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesRequest.ProtoReflect.Descriptor instead.
 func (*SlicesRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{33}
+	return file_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SlicesRequest) GetBundle() *BundleRef {
@@ -2256,7 +2467,7 @@ type SlicesResponse struct {
 
 func (x *SlicesResponse) Reset() {
 	*x = SlicesResponse{}
-	mi := &file_cluster_proto_msgTypes[34]
+	mi := &file_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2479,7 @@ func (x *SlicesResponse) String() string {
 func (*SlicesResponse) ProtoMessage() {}
 
 func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[34]
+	mi := &file_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2492,7 @@ func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesResponse.ProtoReflect.Descriptor instead.
 func (*SlicesResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{34}
+	return file_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SlicesResponse) GetSlices() map[uint32][]byte {
@@ -2331,7 +2542,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cluster_proto_msgTypes[35]
+	mi := &file_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2554,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[35]
+	mi := &file_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2567,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{35}
+	return file_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ClusterStatus) GetCluster() *Cluster {
@@ -2517,7 +2728,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[36]
+	mi := &file_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2529,7 +2740,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[36]
+	mi := &file_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2542,7 +2753,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{36}
+	return file_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -2584,7 +2795,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x14\n" +
 	"\x05query\x18\x02 \x01(\tR\x05query\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x14\n" +
-	"\x05known\x18\x04 \x01(\x04R\x05known\"\x9d\x03\n" +
+	"\x05known\x18\x04 \x01(\x04R\x05known\"\xbe\x03\n" +
 	"\rBeginResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04view\x18\x02 \x01(\v2\n" +
@@ -2602,7 +2813,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\rlists_changes\x18\v \x01(\bR\flistsChanges\x12\x18\n" +
 	"\achanged\x18\f \x03(\rR\achanged\x12\x16\n" +
 	"\x06absent\x18\r \x03(\rR\x06absent\x12\x18\n" +
-	"\adamaged\x18\x14 \x03(\tR\adamaged\"A\n" +
+	"\adamaged\x18\x14 \x03(\tR\adamaged\x12\x1f\n" +
+	"\vpush_owners\x18\x1e \x03(\tR\n" +
+	"pushOwners\"A\n" +
 	"\x03Lag\x12\x14\n" +
 	"\x05repos\x18\x01 \x01(\rR\x05repos\x12$\n" +
 	"\x06behind\x18\x02 \x03(\v2\f.spur.BehindR\x06behind\"6\n" +
@@ -2652,7 +2865,18 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0eGetTeamRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"4\n" +
 	"\x0fGetTeamResponse\x12!\n" +
-	"\x04team\x18\x01 \x01(\v2\r.spur.SetTeamR\x04team\"G\n" +
+	"\x04team\x18\x01 \x01(\v2\r.spur.SetTeamR\x04team\"(\n" +
+	"\x10ListTeamsRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\tR\x05after\"=\n" +
+	"\x11ListTeamsResponse\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"=\n" +
+	"\x11ListTokensRequest\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\fR\x05after\"P\n" +
+	"\x12ListTokensResponse\x12&\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x0e.spur.AddTokenR\x06tokens\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\"G\n" +
 	"\x10AwaitPushRequest\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x1f\n" +
 	"\vpush_number\x18\x02 \x01(\x04R\n" +
@@ -2782,13 +3006,16 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\v2\n" +
 	".spur.NodeR\x04node\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x18\n" +
-	"\aserving\x18\x03 \x01(\rR\aserving2\xb8\x06\n" +
+	"\aserving\x18\x03 \x01(\rR\aserving2\xb7\a\n" +
 	"\aCatalog\x120\n" +
 	"\x05Begin\x12\x12.spur.BeginRequest\x1a\x13.spur.BeginResponse\x129\n" +
 	"\bDescribe\x12\x15.spur.DescribeRequest\x1a\x16.spur.DescribeResponse\x126\n" +
 	"\aGetRepo\x12\x14.spur.GetRepoRequest\x1a\x15.spur.GetRepoResponse\x12<\n" +
 	"\tListRepos\x12\x16.spur.ListReposRequest\x1a\x17.spur.ListReposResponse\x126\n" +
-	"\aGetTeam\x12\x14.spur.GetTeamRequest\x1a\x15.spur.GetTeamResponse\x120\n" +
+	"\aGetTeam\x12\x14.spur.GetTeamRequest\x1a\x15.spur.GetTeamResponse\x12<\n" +
+	"\tListTeams\x12\x16.spur.ListTeamsRequest\x1a\x17.spur.ListTeamsResponse\x12?\n" +
+	"\n" +
+	"ListTokens\x12\x17.spur.ListTokensRequest\x1a\x18.spur.ListTokensResponse\x120\n" +
 	"\tAwaitPush\x12\x16.spur.AwaitPushRequest\x1a\v.spur.Empty\x12(\n" +
 	"\x06GetMap\x12\x13.spur.GetMapRequest\x1a\t.spur.Map\x12K\n" +
 	"\x0eGetCheckpoints\x12\x1b.spur.GetCheckpointsRequest\x1a\x1c.spur.GetCheckpointsResponse\x127\n" +
@@ -2825,7 +3052,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_cluster_proto_goTypes = []any{
 	(*RunBytes)(nil),               // 0: spur.RunBytes
 	(*Empty)(nil),                  // 1: spur.Empty
@@ -2843,123 +3070,133 @@ var file_cluster_proto_goTypes = []any{
 	(*ListReposResponse)(nil),      // 13: spur.ListReposResponse
 	(*GetTeamRequest)(nil),         // 14: spur.GetTeamRequest
 	(*GetTeamResponse)(nil),        // 15: spur.GetTeamResponse
-	(*AwaitPushRequest)(nil),       // 16: spur.AwaitPushRequest
-	(*PinRequest)(nil),             // 17: spur.PinRequest
-	(*GetMapRequest)(nil),          // 18: spur.GetMapRequest
-	(*Map)(nil),                    // 19: spur.Map
-	(*RepairTreeRequest)(nil),      // 20: spur.RepairTreeRequest
-	(*Scrubber)(nil),               // 21: spur.Scrubber
-	(*GetCheckpointsRequest)(nil),  // 22: spur.GetCheckpointsRequest
-	(*GetCheckpointsResponse)(nil), // 23: spur.GetCheckpointsResponse
-	(*GetAccessRequest)(nil),       // 24: spur.GetAccessRequest
-	(*AccessPage)(nil),             // 25: spur.AccessPage
-	(*PastWord)(nil),               // 26: spur.PastWord
-	(*FollowRequest)(nil),          // 27: spur.FollowRequest
-	(*Updates)(nil),                // 28: spur.Updates
-	(*Reports)(nil),                // 29: spur.Reports
-	(*NodeReport)(nil),             // 30: spur.NodeReport
-	(*ReplicaReport)(nil),          // 31: spur.ReplicaReport
-	(*Assignment)(nil),             // 32: spur.Assignment
-	(*SlicesRequest)(nil),          // 33: spur.SlicesRequest
-	(*SlicesResponse)(nil),         // 34: spur.SlicesResponse
-	(*ClusterStatus)(nil),          // 35: spur.ClusterStatus
-	(*NodeStatus)(nil),             // 36: spur.NodeStatus
-	nil,                            // 37: spur.SlicesResponse.SlicesEntry
-	(*Cluster)(nil),                // 38: spur.Cluster
-	(*View)(nil),                   // 39: spur.View
-	(*Repo)(nil),                   // 40: spur.Repo
-	(*SetTeam)(nil),                // 41: spur.SetTeam
-	(*Node)(nil),                   // 42: spur.Node
-	(*Placement)(nil),              // 43: spur.Placement
-	(*LostPush)(nil),               // 44: spur.LostPush
-	(*Checkpoint)(nil),             // 45: spur.Checkpoint
-	(*Renewal)(nil),                // 46: spur.Renewal
-	(*Update)(nil),                 // 47: spur.Update
-	(*BundleRef)(nil),              // 48: spur.BundleRef
-	(*Command)(nil),                // 49: spur.Command
-	(*Run)(nil),                    // 50: spur.Run
-	(*Result)(nil),                 // 51: spur.Result
-	(*Commit)(nil),                 // 52: spur.Commit
+	(*ListTeamsRequest)(nil),       // 16: spur.ListTeamsRequest
+	(*ListTeamsResponse)(nil),      // 17: spur.ListTeamsResponse
+	(*ListTokensRequest)(nil),      // 18: spur.ListTokensRequest
+	(*ListTokensResponse)(nil),     // 19: spur.ListTokensResponse
+	(*AwaitPushRequest)(nil),       // 20: spur.AwaitPushRequest
+	(*PinRequest)(nil),             // 21: spur.PinRequest
+	(*GetMapRequest)(nil),          // 22: spur.GetMapRequest
+	(*Map)(nil),                    // 23: spur.Map
+	(*RepairTreeRequest)(nil),      // 24: spur.RepairTreeRequest
+	(*Scrubber)(nil),               // 25: spur.Scrubber
+	(*GetCheckpointsRequest)(nil),  // 26: spur.GetCheckpointsRequest
+	(*GetCheckpointsResponse)(nil), // 27: spur.GetCheckpointsResponse
+	(*GetAccessRequest)(nil),       // 28: spur.GetAccessRequest
+	(*AccessPage)(nil),             // 29: spur.AccessPage
+	(*PastWord)(nil),               // 30: spur.PastWord
+	(*FollowRequest)(nil),          // 31: spur.FollowRequest
+	(*Updates)(nil),                // 32: spur.Updates
+	(*Reports)(nil),                // 33: spur.Reports
+	(*NodeReport)(nil),             // 34: spur.NodeReport
+	(*ReplicaReport)(nil),          // 35: spur.ReplicaReport
+	(*Assignment)(nil),             // 36: spur.Assignment
+	(*SlicesRequest)(nil),          // 37: spur.SlicesRequest
+	(*SlicesResponse)(nil),         // 38: spur.SlicesResponse
+	(*ClusterStatus)(nil),          // 39: spur.ClusterStatus
+	(*NodeStatus)(nil),             // 40: spur.NodeStatus
+	nil,                            // 41: spur.SlicesResponse.SlicesEntry
+	(*Cluster)(nil),                // 42: spur.Cluster
+	(*View)(nil),                   // 43: spur.View
+	(*Repo)(nil),                   // 44: spur.Repo
+	(*SetTeam)(nil),                // 45: spur.SetTeam
+	(*AddToken)(nil),               // 46: spur.AddToken
+	(*Node)(nil),                   // 47: spur.Node
+	(*Placement)(nil),              // 48: spur.Placement
+	(*LostPush)(nil),               // 49: spur.LostPush
+	(*Checkpoint)(nil),             // 50: spur.Checkpoint
+	(*Renewal)(nil),                // 51: spur.Renewal
+	(*Update)(nil),                 // 52: spur.Update
+	(*BundleRef)(nil),              // 53: spur.BundleRef
+	(*Command)(nil),                // 54: spur.Command
+	(*Run)(nil),                    // 55: spur.Run
+	(*Result)(nil),                 // 56: spur.Result
+	(*Commit)(nil),                 // 57: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
 	2,  // 0: spur.BeginRequest.credentials:type_name -> spur.Credentials
-	38, // 1: spur.BeginResponse.cluster:type_name -> spur.Cluster
-	39, // 2: spur.BeginResponse.view:type_name -> spur.View
+	42, // 1: spur.BeginResponse.cluster:type_name -> spur.Cluster
+	43, // 2: spur.BeginResponse.view:type_name -> spur.View
 	5,  // 3: spur.BeginResponse.lag:type_name -> spur.Lag
 	7,  // 4: spur.BeginResponse.named:type_name -> spur.RepoName
 	6,  // 5: spur.Lag.behind:type_name -> spur.Behind
 	7,  // 6: spur.DescribeResponse.repos:type_name -> spur.RepoName
 	2,  // 7: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
-	38, // 8: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
-	40, // 9: spur.GetRepoResponse.repo:type_name -> spur.Repo
-	40, // 10: spur.ListReposResponse.repos:type_name -> spur.Repo
-	41, // 11: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	38, // 12: spur.Map.cluster:type_name -> spur.Cluster
-	42, // 13: spur.Map.nodes:type_name -> spur.Node
-	43, // 14: spur.Map.placements:type_name -> spur.Placement
-	44, // 15: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	45, // 16: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	46, // 17: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
-	26, // 18: spur.AccessPage.history:type_name -> spur.PastWord
-	47, // 19: spur.Updates.list:type_name -> spur.Update
-	30, // 20: spur.Reports.list:type_name -> spur.NodeReport
-	42, // 21: spur.NodeReport.node:type_name -> spur.Node
-	31, // 22: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	44, // 23: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	38, // 24: spur.Assignment.cluster:type_name -> spur.Cluster
-	48, // 25: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	37, // 26: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	38, // 27: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	5,  // 28: spur.ClusterStatus.lag:type_name -> spur.Lag
-	36, // 29: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	42, // 30: spur.NodeStatus.node:type_name -> spur.Node
-	3,  // 31: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	8,  // 32: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	10, // 33: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	12, // 34: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	14, // 35: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	16, // 36: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	18, // 37: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	22, // 38: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	24, // 39: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	27, // 40: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	49, // 41: spur.Catalog.Submit:input_type -> spur.Command
-	17, // 42: spur.Catalog.Pin:input_type -> spur.PinRequest
-	29, // 43: spur.Catalog.Report:input_type -> spur.Reports
-	1,  // 44: spur.Catalog.Status:input_type -> spur.Empty
-	20, // 45: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	21, // 46: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	27, // 47: spur.Relay.Follow:input_type -> spur.FollowRequest
-	30, // 48: spur.Relay.Attend:input_type -> spur.NodeReport
-	33, // 49: spur.Relay.ReadSlices:input_type -> spur.SlicesRequest
-	33, // 50: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	50, // 51: spur.Trees.ReadRun:input_type -> spur.Run
-	4,  // 52: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	9,  // 53: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	11, // 54: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	13, // 55: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	15, // 56: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	1,  // 57: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	19, // 58: spur.Catalog.GetMap:output_type -> spur.Map
-	23, // 59: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	25, // 60: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	28, // 61: spur.Catalog.Follow:output_type -> spur.Updates
-	51, // 62: spur.Catalog.Submit:output_type -> spur.Result
-	1,  // 63: spur.Catalog.Pin:output_type -> spur.Empty
-	1,  // 64: spur.Catalog.Report:output_type -> spur.Empty
-	35, // 65: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	52, // 66: spur.Catalog.RepairTree:output_type -> spur.Commit
-	21, // 67: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	28, // 68: spur.Relay.Follow:output_type -> spur.Updates
-	32, // 69: spur.Relay.Attend:output_type -> spur.Assignment
-	34, // 70: spur.Relay.ReadSlices:output_type -> spur.SlicesResponse
-	34, // 71: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	0,  // 72: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	52, // [52:73] is the sub-list for method output_type
-	31, // [31:52] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	42, // 8: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
+	44, // 9: spur.GetRepoResponse.repo:type_name -> spur.Repo
+	44, // 10: spur.ListReposResponse.repos:type_name -> spur.Repo
+	45, // 11: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	46, // 12: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	42, // 13: spur.Map.cluster:type_name -> spur.Cluster
+	47, // 14: spur.Map.nodes:type_name -> spur.Node
+	48, // 15: spur.Map.placements:type_name -> spur.Placement
+	49, // 16: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	50, // 17: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	51, // 18: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	30, // 19: spur.AccessPage.history:type_name -> spur.PastWord
+	52, // 20: spur.Updates.list:type_name -> spur.Update
+	34, // 21: spur.Reports.list:type_name -> spur.NodeReport
+	47, // 22: spur.NodeReport.node:type_name -> spur.Node
+	35, // 23: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	49, // 24: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	42, // 25: spur.Assignment.cluster:type_name -> spur.Cluster
+	53, // 26: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	41, // 27: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	42, // 28: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	5,  // 29: spur.ClusterStatus.lag:type_name -> spur.Lag
+	40, // 30: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	47, // 31: spur.NodeStatus.node:type_name -> spur.Node
+	3,  // 32: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	8,  // 33: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	10, // 34: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	12, // 35: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	14, // 36: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	16, // 37: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	18, // 38: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	20, // 39: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	22, // 40: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	26, // 41: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	28, // 42: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	31, // 43: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	54, // 44: spur.Catalog.Submit:input_type -> spur.Command
+	21, // 45: spur.Catalog.Pin:input_type -> spur.PinRequest
+	33, // 46: spur.Catalog.Report:input_type -> spur.Reports
+	1,  // 47: spur.Catalog.Status:input_type -> spur.Empty
+	24, // 48: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	25, // 49: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	31, // 50: spur.Relay.Follow:input_type -> spur.FollowRequest
+	34, // 51: spur.Relay.Attend:input_type -> spur.NodeReport
+	37, // 52: spur.Relay.ReadSlices:input_type -> spur.SlicesRequest
+	37, // 53: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	55, // 54: spur.Trees.ReadRun:input_type -> spur.Run
+	4,  // 55: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	9,  // 56: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	11, // 57: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	13, // 58: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	15, // 59: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	17, // 60: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	19, // 61: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	1,  // 62: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	23, // 63: spur.Catalog.GetMap:output_type -> spur.Map
+	27, // 64: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	29, // 65: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	32, // 66: spur.Catalog.Follow:output_type -> spur.Updates
+	56, // 67: spur.Catalog.Submit:output_type -> spur.Result
+	1,  // 68: spur.Catalog.Pin:output_type -> spur.Empty
+	1,  // 69: spur.Catalog.Report:output_type -> spur.Empty
+	39, // 70: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	57, // 71: spur.Catalog.RepairTree:output_type -> spur.Commit
+	25, // 72: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	32, // 73: spur.Relay.Follow:output_type -> spur.Updates
+	36, // 74: spur.Relay.Attend:output_type -> spur.Assignment
+	38, // 75: spur.Relay.ReadSlices:output_type -> spur.SlicesResponse
+	38, // 76: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	0,  // 77: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	55, // [55:78] is the sub-list for method output_type
+	32, // [32:55] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -2975,7 +3212,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

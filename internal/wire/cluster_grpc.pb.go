@@ -26,6 +26,8 @@ const (
 	Catalog_GetRepo_FullMethodName        = "/spur.Catalog/GetRepo"
 	Catalog_ListRepos_FullMethodName      = "/spur.Catalog/ListRepos"
 	Catalog_GetTeam_FullMethodName        = "/spur.Catalog/GetTeam"
+	Catalog_ListTeams_FullMethodName      = "/spur.Catalog/ListTeams"
+	Catalog_ListTokens_FullMethodName     = "/spur.Catalog/ListTokens"
 	Catalog_AwaitPush_FullMethodName      = "/spur.Catalog/AwaitPush"
 	Catalog_GetMap_FullMethodName         = "/spur.Catalog/GetMap"
 	Catalog_GetCheckpoints_FullMethodName = "/spur.Catalog/GetCheckpoints"
@@ -51,6 +53,8 @@ type CatalogClient interface {
 	GetRepo(ctx context.Context, in *GetRepoRequest, opts ...grpc.CallOption) (*GetRepoResponse, error)
 	ListRepos(ctx context.Context, in *ListReposRequest, opts ...grpc.CallOption) (*ListReposResponse, error)
 	GetTeam(ctx context.Context, in *GetTeamRequest, opts ...grpc.CallOption) (*GetTeamResponse, error)
+	ListTeams(ctx context.Context, in *ListTeamsRequest, opts ...grpc.CallOption) (*ListTeamsResponse, error)
+	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error)
 	// AwaitPush returns once every later search sees the push.
 	AwaitPush(ctx context.Context, in *AwaitPushRequest, opts ...grpc.CallOption) (*Empty, error)
 	GetMap(ctx context.Context, in *GetMapRequest, opts ...grpc.CallOption) (*Map, error)
@@ -121,6 +125,26 @@ func (c *catalogClient) GetTeam(ctx context.Context, in *GetTeamRequest, opts ..
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetTeamResponse)
 	err := c.cc.Invoke(ctx, Catalog_GetTeam_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *catalogClient) ListTeams(ctx context.Context, in *ListTeamsRequest, opts ...grpc.CallOption) (*ListTeamsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListTeamsResponse)
+	err := c.cc.Invoke(ctx, Catalog_ListTeams_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *catalogClient) ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListTokensResponse)
+	err := c.cc.Invoke(ctx, Catalog_ListTokens_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -267,6 +291,8 @@ type CatalogServer interface {
 	GetRepo(context.Context, *GetRepoRequest) (*GetRepoResponse, error)
 	ListRepos(context.Context, *ListReposRequest) (*ListReposResponse, error)
 	GetTeam(context.Context, *GetTeamRequest) (*GetTeamResponse, error)
+	ListTeams(context.Context, *ListTeamsRequest) (*ListTeamsResponse, error)
+	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
 	// AwaitPush returns once every later search sees the push.
 	AwaitPush(context.Context, *AwaitPushRequest) (*Empty, error)
 	GetMap(context.Context, *GetMapRequest) (*Map, error)
@@ -307,6 +333,12 @@ func (UnimplementedCatalogServer) ListRepos(context.Context, *ListReposRequest) 
 }
 func (UnimplementedCatalogServer) GetTeam(context.Context, *GetTeamRequest) (*GetTeamResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetTeam not implemented")
+}
+func (UnimplementedCatalogServer) ListTeams(context.Context, *ListTeamsRequest) (*ListTeamsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListTeams not implemented")
+}
+func (UnimplementedCatalogServer) ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListTokens not implemented")
 }
 func (UnimplementedCatalogServer) AwaitPush(context.Context, *AwaitPushRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method AwaitPush not implemented")
@@ -448,6 +480,42 @@ func _Catalog_GetTeam_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CatalogServer).GetTeam(ctx, req.(*GetTeamRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Catalog_ListTeams_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListTeamsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).ListTeams(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_ListTeams_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).ListTeams(ctx, req.(*ListTeamsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Catalog_ListTokens_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListTokensRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).ListTokens(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_ListTokens_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).ListTokens(ctx, req.(*ListTokensRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -662,6 +730,14 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetTeam",
 			Handler:    _Catalog_GetTeam_Handler,
+		},
+		{
+			MethodName: "ListTeams",
+			Handler:    _Catalog_ListTeams_Handler,
+		},
+		{
+			MethodName: "ListTokens",
+			Handler:    _Catalog_ListTokens_Handler,
 		},
 		{
 			MethodName: "AwaitPush",

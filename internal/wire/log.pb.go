@@ -1367,7 +1367,9 @@ type AddToken struct {
 	User      string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
 	ExpiresMs int64  `protobuf:"varint,3,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	// In the catalog's row only: the epoch that added it.
-	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// If any: the token reads nothing, and pushes to these owners. They are in lower case.
+	PushOwners    []string `protobuf:"bytes,5,rep,name=push_owners,json=pushOwners,proto3" json:"push_owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1428,6 +1430,13 @@ func (x *AddToken) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *AddToken) GetPushOwners() []string {
+	if x != nil {
+		return x.PushOwners
+	}
+	return nil
 }
 
 // RevokeTokens ends one token by its hash, or else all of a user's.
@@ -4056,13 +4065,15 @@ const file_log_proto_rawDesc = "" +
 	"ChangeTeam\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03add\x18\x02 \x03(\tR\x03add\x12\x16\n" +
-	"\x06remove\x18\x03 \x03(\tR\x06remove\"g\n" +
+	"\x06remove\x18\x03 \x03(\tR\x06remove\"\x88\x01\n" +
 	"\bAddToken\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\x03 \x01(\x03R\texpiresMs\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"6\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x1f\n" +
+	"\vpush_owners\x18\x05 \x03(\tR\n" +
+	"pushOwners\"6\n" +
 	"\fRevokeTokens\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\"\xb5\x02\n" +

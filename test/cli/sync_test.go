@@ -69,14 +69,21 @@ func TestPostReceiveHook(t *testing.T) {
 	require.NoError(t, os.MkdirAll(bare.Join("hooks"), 0o755))
 	require.NoError(t, os.WriteFile(bare.Join("hooks/post-receive"), []byte(u.must("hook")), 0o755))
 	bare.Git("config", "spur.server", u.URL)
-	bare.Git("config", "spur.tokenFile", filepath.Join(u.Dir, "admin-token"))
+	tokenFile := filepath.Join(t.TempDir(), "push-token")
+	require.NoError(t, os.WriteFile(tokenFile, []byte(u.must("token", "create", "hook", "--push", "acme,other")), 0o600))
+	bare.Git("config", "spur.tokenFile", tokenFile)
 
 	work.Commit(files{"a": "needle 1\n"})
 	work.Git("push", bare.Path, "main")
 	u.awaitLines("needle", "acme/api/a:1:needle 1")
 
+	work.Git("mv", "a", "b")
+	work.Commit(nil)
+	work.Git("push", bare.Path, "main")
+	u.awaitLines("needle", "acme/api/b:1:needle 1")
+
 	bare.Git("config", "spur.repo", "other/name")
 	work.Commit(files{"a": "needle 2\n"})
 	work.Git("push", bare.Path, "main")
-	u.awaitLines("needle repo:other/name", "other/name/a:1:needle 2")
+	u.awaitLines("needle path:a repo:other/name", "other/name/a:1:needle 2")
 }

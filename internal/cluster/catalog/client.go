@@ -119,6 +119,16 @@ func (c *Client) GetTeam(ctx context.Context, req *wire.GetTeamRequest) (*wire.G
 	return read(ctx, c, wire.CatalogClient.GetTeam, req)
 }
 
+// ListTeams reads a page of teams' names.
+func (c *Client) ListTeams(ctx context.Context, req *wire.ListTeamsRequest) (*wire.ListTeamsResponse, error) {
+	return read(ctx, c, wire.CatalogClient.ListTeams, req)
+}
+
+// ListTokens reads a page of tokens.
+func (c *Client) ListTokens(ctx context.Context, req *wire.ListTokensRequest) (*wire.ListTokensResponse, error) {
+	return read(ctx, c, wire.CatalogClient.ListTokens, req)
+}
+
 // GetCheckpoints lists a shard's checkpoints.
 func (c *Client) GetCheckpoints(ctx context.Context, req *wire.GetCheckpointsRequest) (*wire.GetCheckpointsResponse, error) {
 	return read(ctx, c, wire.CatalogClient.GetCheckpoints, req)

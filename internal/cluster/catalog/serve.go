@@ -86,6 +86,16 @@ func (s *Server) GetTeam(ctx context.Context, req *wire.GetTeamRequest) (*wire.G
 	})
 }
 
+// ListTeams implements wire.CatalogServer.
+func (s *Server) ListTeams(ctx context.Context, req *wire.ListTeamsRequest) (*wire.ListTeamsResponse, error) {
+	return readCurrent(ctx, s, func(v *state.View) (*wire.ListTeamsResponse, error) { return v.ListTeams(req), nil })
+}
+
+// ListTokens implements wire.CatalogServer.
+func (s *Server) ListTokens(ctx context.Context, req *wire.ListTokensRequest) (*wire.ListTokensResponse, error) {
+	return readCurrent(ctx, s, func(v *state.View) (*wire.ListTokensResponse, error) { return v.ListTokens(req, time.Now()), nil })
+}
+
 // GetCheckpoints implements wire.CatalogServer.
 func (s *Server) GetCheckpoints(ctx context.Context, req *wire.GetCheckpointsRequest) (*wire.GetCheckpointsResponse, error) {
 	return readCurrent(ctx, s, func(v *state.View) (*wire.GetCheckpointsResponse, error) {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -33,6 +34,13 @@ func (s *Server) authorize(c *call, who audience) (err error) {
 	session, err := s.whoIs(c, c.caller)
 	if err != nil {
 		return err
+	}
+	if len(session.Push) > 0 {
+		if who != pushers || c.byCookie {
+			return state.ErrPushOnly()
+		}
+		c.pushOwners = session.Push
+		return nil
 	}
 	if session.User == "" {
 		return api.Errorf(api.CodeUnauthenticated, tokenHint, "this call needs the admin token")
@@ -91,5 +99,5 @@ func (s *Server) whoIs(c *call, caller *wire.Credentials) (*api.Session, error) 
 	ctx, cancel := c.briefly()
 	defer cancel()
 	begun, err := s.cfg.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: caller})
-	return &api.Session{User: begun.GetUser()}, err
+	return &api.Session{User: begun.GetUser(), Push: begun.GetPushOwners()}, err
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/ingest"
 	"github.com/spur-search/spur/internal/limits"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -54,6 +55,8 @@ type call struct {
 	caller *wire.Credentials
 	// byCookie says that caller came from the session cookie.
 	byCookie bool
+	// pushOwners is set if the caller's token can only push, and the route is for pushers.
+	pushOwners ingest.Owners
 	// changed says that the request sent the catalog a change of settings.
 	changed bool
 	// read says that the body has ended, and written that the answer has begun.
@@ -180,7 +183,7 @@ func (c *call) refusalOf(err error) *api.Error {
 		return refusal
 	}
 	hint := "Try again shortly."
-	if mayWrite := c.caller.GetAdmin() && !c.byCookie; mayWrite {
+	if c.caller.GetAdmin() && !c.byCookie || c.pushOwners != nil {
 		hint += " A write has landed whole or not at all."
 	}
 	return api.Errorf(api.CodeUnavailable, hint,

@@ -2,7 +2,7 @@
 // checks every input against package limits, and hands the work to the catalog,
 // the searcher and ingest. It keeps no state that another gateway lacks.
 //
-// Only the admin's bearer token writes. What a caller may read is decided by
+// Only bearer tokens write: the admin's, and those that can only push. What a caller may read is decided by
 // the catalog on every request, so nothing here caches a right.
 package gateway
 
@@ -29,6 +29,8 @@ type Catalog interface {
 	ingest.Catalog
 	verify.Catalog
 	GetTeam(context.Context, *wire.GetTeamRequest) (*wire.GetTeamResponse, error)
+	ListTeams(context.Context, *wire.ListTeamsRequest) (*wire.ListTeamsResponse, error)
+	ListTokens(context.Context, *wire.ListTokensRequest) (*wire.ListTokensResponse, error)
 	Status(context.Context, *wire.Empty) (*wire.ClusterStatus, error)
 }
 
@@ -88,6 +90,8 @@ const (
 	adminReader
 	// adminToken is the admin by token alone, so that no other site can make a browser write.
 	adminToken
+	// pushers are the admin by token, and tokens that can only push. The handler holds those to their owners.
+	pushers
 )
 
 type route struct {
@@ -107,17 +111,19 @@ var routes = []route{
 	{"GET /api/v1/file", readers, (*Server).file},
 	{"GET /api/v1/tree", readers, (*Server).folder},
 
-	{"POST /api/v1/push", adminToken, (*Server).push},
-	{"POST /api/v1/blobs/missing", adminToken, (*Server).missingBlobs},
+	{"POST /api/v1/push", pushers, (*Server).push},
+	{"POST /api/v1/blobs/missing", pushers, (*Server).missingBlobs},
 
 	{"GET /api/v1/repos", adminReader, (*Server).listRepos},
 	{"GET /api/v1/repos/{name...}", readers, (*Server).getRepo},
-	{"PUT /api/v1/repos/{name...}", adminToken, (*Server).putRepo},
-	{"PATCH /api/v1/repos/{name...}", adminToken, (*Server).patchRepo},
+	{"PUT /api/v1/repos/{name...}", pushers, (*Server).putRepo},
+	{"PATCH /api/v1/repos/{name...}", pushers, (*Server).patchRepo},
 	{"DELETE /api/v1/repos/{name...}", adminToken, (*Server).deleteRepo},
+	{"GET /api/v1/teams", adminReader, (*Server).listTeams},
 	{"GET /api/v1/teams/{name...}", adminReader, (*Server).getTeam},
 	{"PUT /api/v1/teams/{name...}", adminToken, (*Server).putTeam},
 	{"PATCH /api/v1/teams/{name...}", adminToken, (*Server).patchTeam},
+	{"GET /api/v1/tokens", adminReader, (*Server).listTokens},
 	{"POST /api/v1/tokens", adminToken, (*Server).createToken},
 	{"DELETE /api/v1/tokens", adminToken, (*Server).revokeTokens},
 

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/stretchr/testify/require"
@@ -48,7 +49,7 @@ func TestOpenAPISchemasHaveTheFieldsOfPackageAPI(t *testing.T) {
 		if typ.Kind() == reflect.Slice || typ.Kind() == reflect.Pointer {
 			check(typ.Elem())
 		}
-		if typ.Kind() != reflect.Struct {
+		if typ.Kind() != reflect.Struct || typ == reflect.TypeFor[time.Time]() {
 			return
 		}
 		var names []string
@@ -67,6 +68,7 @@ func TestOpenAPISchemasHaveTheFieldsOfPackageAPI(t *testing.T) {
 		api.SearchRequest{}, api.SearchResponse{}, api.ExportRequest{}, api.ExportFile{}, api.ExportDone{}, api.Tree{}, api.ErrorResponse{},
 		api.PushHeader{}, api.PushLine{}, api.PushResponse{}, api.BlobList{}, api.RepoSettings{}, api.RepoPatch{}, api.RepoList{}, api.Team{},
 		api.CountRequest{}, api.CountResponse{}, api.TeamState{}, api.TeamPatch{}, api.Change{},
+		api.TeamList{}, api.TokenList{},
 		api.TokenRequest{}, api.Token{}, api.RevokeRequest{}, api.Session{}, api.Status{}, api.DrainRequest{}, api.VerifyReport{},
 	} {
 		check(reflect.TypeOf(v))

@@ -11,7 +11,7 @@ func (s *Server) push(c *call) error {
 	if p.err != nil {
 		return p.err
 	}
-	answer, err := s.cfg.Ingester.Push(c.r.Context(), c, c.r.Header.Get("Content-Encoding"), wait)
+	answer, err := s.cfg.Ingester.Push(c.r.Context(), c.pushOwners, c, c.r.Header.Get("Content-Encoding"), wait)
 	if err != nil {
 		return err
 	}
@@ -32,7 +32,7 @@ func (s *Server) missingBlobs(c *call) (err error) {
 			return api.Errorf(api.CodeInvalidRequest, "Give git SHA-1 blob ids, as git hash-object prints them.", "%v", err)
 		}
 	}
-	if list.Blobs, err = s.cfg.Ingester.Missing(c.r.Context(), ids); err != nil {
+	if list.Blobs, err = s.cfg.Ingester.Missing(c.r.Context(), c.pushOwners, ids); err != nil {
 		return err
 	}
 	return c.answer(list)

@@ -3,12 +3,14 @@ package gateway
 import (
 	"cmp"
 	"math"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/ingest"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/limits"
 	"github.com/spur-search/spur/internal/wire"
@@ -40,7 +42,16 @@ func (s *Server) readRepo(c *call, name string, p *params) (found *wire.GetRepoR
 }
 
 func (s *Server) getRepo(c *call) error {
-	found, err := s.readRepo(c, c.r.PathValue("name"), c.params())
+	name := c.r.PathValue("name")
+	session, err := s.whoIs(c, c.caller)
+	if err != nil {
+		return err
+	}
+	// A push needs the repository's commit and source, so a token that can push there sees what the admin does.
+	if len(session.Push) > 0 {
+		c.caller = &wire.Credentials{Admin: ingest.Owners(session.Push).Check(name) == nil}
+	}
+	found, err := s.readRepo(c, name, c.params())
 	if err != nil {
 		return err
 	}
@@ -97,6 +108,15 @@ func (s *Server) putRepo(c *call) error {
 	if err := c.decode(&all); err != nil {
 		return err
 	}
+	// Such a token may create the private repository that its push would, but not replace any settings.
+	defaults := api.RepoSettings{Source: all.Source}
+	if len(all.Readers) == 0 {
+		defaults.Readers = all.Readers
+	}
+	onlyCreates := c.r.Header.Get("If-None-Match") == "*" && reflect.DeepEqual(all, defaults)
+	if c.pushOwners != nil && !onlyCreates {
+		return state.ErrPushOnly()
+	}
 	return s.setRepo(c, true, api.RepoPatch{
 		Public: &all.Public, Readers: &all.Readers, Stars: &all.Stars, Fork: &all.Fork, Archived: &all.Archived, Source: all.Source,
 	})
@@ -107,6 +127,10 @@ func (s *Server) patchRepo(c *call) error {
 	if err := c.decode(&patch); err != nil {
 		return err
 	}
+	// The source is part of a push, and nothing else here is.
+	if c.pushOwners != nil && patch != (api.RepoPatch{Source: patch.Source}) {
+		return state.ErrPushOnly()
+	}
 	return s.setRepo(c, false, patch)
 }
 
@@ -115,7 +139,7 @@ func (s *Server) setRepo(c *call, create bool, patch api.RepoPatch) (err error) 
 		Name: c.r.PathValue("name"), Create: create, NewName: patch.Name,
 		Public: patch.Public, Fork: patch.Fork, Archived: patch.Archived, Source: patch.Source,
 	}
-	if err := cmp.Or(limits.CheckRepoName(set.Name), limits.CheckSource(set.GetSource())); err != nil {
+	if err := cmp.Or(limits.CheckRepoName(set.Name), c.pushOwners.Check(set.Name), limits.CheckSource(set.GetSource())); err != nil {
 		return err
 	}
 	if patch.Name != nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
 )
 
 const (
@@ -63,6 +64,9 @@ func (s *Server) signIn(c *call) error {
 	session, err := s.whoIs(c, caller)
 	if err != nil {
 		return err
+	}
+	if len(session.Push) > 0 {
+		return state.ErrPushOnly()
 	}
 	if session.Admin {
 		value = adminCookie(sha256.Sum256([]byte(value)), c.began.Add(sessionLife).Unix())

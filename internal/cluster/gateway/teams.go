@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"slices"
+	"strings"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/limits"
@@ -35,6 +36,24 @@ func (s *Server) getTeam(c *call) error {
 	team := api.TeamState{Name: name, Members: found.Team.Members, Version: formatVersion(found.Team.Version)}
 	c.setETag(team.Version)
 	return c.answer(team)
+}
+
+func (s *Server) listTeams(c *call) error {
+	p := c.params()
+	if p.err != nil {
+		return p.err
+	}
+	ctx, cancel := c.briefly()
+	defer cancel()
+	page, err := s.cfg.Catalog.ListTeams(ctx, &wire.ListTeamsRequest{After: strings.ToValidUTF8(p.Get("cursor"), "")})
+	if err != nil {
+		return err
+	}
+	list := api.TeamList{Teams: page.Names}
+	if page.More {
+		list.Cursor = page.Names[len(page.Names)-1]
+	}
+	return c.answer(list)
 }
 
 // putTeam sends a long list of members ahead in drafts. The team changes only with the last command.

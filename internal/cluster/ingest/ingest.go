@@ -80,13 +80,13 @@ func New(cfg Config) *Ingester {
 
 // Push reads one push from body, whose Content-Encoding is encoding, and
 // returns once it is durable; with wait, once it is searchable too, or
-// limits.PushWaitTime has passed. The caller has checked that the admin sent it.
-func (in *Ingester) Push(ctx context.Context, body io.Reader, encoding string, wait bool) (*api.PushResponse, error) {
-	header, landed, err := in.land(ctx, body, encoding)
+// limits.PushWaitTime has passed. The caller has checked that the sender may push to owners.
+func (in *Ingester) Push(ctx context.Context, owners Owners, body io.Reader, encoding string, wait bool) (*api.PushResponse, error) {
+	header, landed, err := in.land(ctx, owners, body, encoding)
 	if _, refused := errors.AsType[*api.Error](err); refused {
 		return nil, err
 	} else if err != nil {
-		// The admin may see the cause, which comes from before the Accept: the catalog's errors are refusals.
+		// A pusher may see the cause, which comes from before the Accept: the catalog's errors are refusals.
 		return nil, api.Errorf(api.CodeUnavailable, "Nothing has changed. Check the object store, and send the push again.", "%v", err)
 	}
 	answer := &api.PushResponse{Repo: header.Repo, Commit: header.Commit}
@@ -100,7 +100,7 @@ func (in *Ingester) Push(ctx context.Context, body io.Reader, encoding string, w
 	return answer, nil
 }
 
-func (in *Ingester) land(ctx context.Context, body io.Reader, encoding string) (*api.PushHeader, *wire.Result, error) {
+func (in *Ingester) land(ctx context.Context, owners Owners, body io.Reader, encoding string) (*api.PushHeader, *wire.Result, error) {
 	if !in.pushes.TryAcquire(1) {
 		return nil, nil, busy("this gateway has %d pushes in progress", limits.Pushes)
 	}
@@ -114,11 +114,14 @@ func (in *Ingester) land(ctx context.Context, body io.Reader, encoding string) (
 	if err != nil {
 		return nil, nil, err
 	}
+	if err := owners.Check(header.Repo); err != nil {
+		return nil, nil, err
+	}
 	before, err := in.getRepo(ctx, header.Repo)
 	if err != nil {
 		return nil, nil, err
 	}
-	p, err := in.newPush(header, before)
+	p, err := in.newPush(owners, header, before)
 	if err != nil {
 		return nil, nil, err
 	}

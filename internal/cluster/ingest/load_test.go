@@ -159,7 +159,7 @@ func TestZstdWindowsShareABudget(t *testing.T) {
 			_, _ = body(full(commit), bulk("v", files, 8000)...).WriteTo(z)
 			require.NoError(t, z.Close())
 			defer func() { zstds = [len(zstds)]sync.Pool{} }() // A decoder must not leave this bubble.
-			_, err := c.Push(t.Context(), &packed, "zstd", false)
+			_, err := c.Push(t.Context(), nil, &packed, "zstd", false)
 			return outcome(err)
 		}
 		require.True(t, c.windows.TryAcquire(windowBudget-4<<20))
@@ -175,7 +175,7 @@ func TestWaitGivesUpWithoutFailing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		for _, c.shardsDown = range []bool{true, false} { // The second time it is a repeat.
-			answer, err := c.Push(t.Context(), body(full("c1"), inline("a", "1")), "", true)
+			answer, err := c.Push(t.Context(), nil, body(full("c1"), inline("a", "1")), "", true)
 			require.NoError(t, err)
 			require.Equal(t, &api.PushResponse{Repo: "o/r", Commit: "c1", Searchable: !c.shardsDown}, answer)
 		}
@@ -186,7 +186,7 @@ func TestNothingIsAcceptedUnlessItIsStored(t *testing.T) {
 	c := newCluster(t)
 	c.putError = errors.New("the disk is full")
 	for _, files := range []int{1, 400, 4000} { // In a group, alone, and streamed.
-		_, err := c.Push(t.Context(), body(full("c1"), bulk("v", files, 8000)...), "", false)
+		_, err := c.Push(t.Context(), nil, body(full("c1"), bulk("v", files, 8000)...), "", false)
 		require.Equal(t, api.CodeUnavailable, outcome(err))
 		require.EqualError(t, err, "the object store didn't take the push: the disk is full")
 	}

@@ -50,12 +50,12 @@ type push struct {
 	held int64
 }
 
-func (in *Ingester) newPush(header *api.PushHeader, before *wire.GetRepoResponse) (*push, error) {
+func (in *Ingester) newPush(owners Owners, header *api.PushHeader, before *wire.GetRepoResponse) (*push, error) {
 	last := before.Repo.GetAcknowledged()
 	p := &push{
 		in: in, header: header, before: before, last: last, repeat: header.Commit == last.GetId(),
 		old:        newOldTree(in.cfg.Trees.Open(last.GetTree()), header.Full, header.Files),
-		references: in.newReferences(before.Cluster, before.Epoch),
+		references: in.newReferences(owners, before.Cluster, before.Epoch),
 	}
 	if err := limits.CheckSource(header.Source); err != nil {
 		return nil, err

@@ -89,7 +89,7 @@ func TestCompressedBodies(t *testing.T) {
 		require.NoError(t, w.Close())
 		c := newCluster(t)
 		send := func(data []byte, encoding string) string {
-			_, err := c.Push(t.Context(), bytes.NewReader(data), encoding, false)
+			_, err := c.Push(t.Context(), nil, bytes.NewReader(data), encoding, false)
 			return outcome(err)
 		}
 		for cut := range packed.Len() {
@@ -101,7 +101,7 @@ func TestCompressedBodies(t *testing.T) {
 		require.True(t, c.windows.TryAcquire(windowBudget), "all was given back")
 	}
 	hugeWindow := []byte{0x28, 0xb5, 0x2f, 0xfd, 0, 20 << 3, 1, 0, 0}
-	_, err := newCluster(t).Push(t.Context(), bytes.NewReader(hugeWindow), "zstd", false)
+	_, err := newCluster(t).Push(t.Context(), nil, bytes.NewReader(hugeWindow), "zstd", false)
 	require.Equal(t, api.CodeTooLarge, outcome(err))
 }
 
@@ -153,7 +153,7 @@ func TestReferences(t *testing.T) {
 	c := newCluster(t)
 	c.must(api.PushHeader{Repo: "o/other", Commit: "c", Full: true}, inline("x", "shared"))
 
-	_, err := c.Push(t.Context(), body(full("c1"), reference("a", "later"), inline("b", "later"),
+	_, err := c.Push(t.Context(), nil, body(full("c1"), reference("a", "later"), inline("b", "later"),
 		reference("c", "shared"), reference("d", "never"), reference("e", "never")), "", false)
 	var refusal *api.Error
 	require.ErrorAs(t, err, &refusal)
@@ -162,7 +162,7 @@ func TestReferences(t *testing.T) {
 
 	c.must(full("c1"), inline("a", "own"), reference("c", "shared"))
 	require.EqualValues(t, 2, c.accepts[1].Lean, "the epoch at which the shard was asked")
-	missing, err := c.Missing(t.Context(), []blob.ID{idOf("never"), idOf("own"), idOf("never")})
+	missing, err := c.Missing(t.Context(), nil, []blob.ID{idOf("never"), idOf("own"), idOf("never")})
 	require.NoError(t, err)
 	require.Equal(t, []string{idOf("never").String()}, missing)
 
@@ -171,7 +171,7 @@ func TestReferences(t *testing.T) {
 	require.Equal(t, api.CodeMissingBlobs, c.push(change("c1", "c2"), reference("copy", "shared")))
 	c.must(full("c2"), inline("a", "own"), reference("copy", "own"), reference("c", "shared"))
 	require.Equal(t, 1, c.ops)
-	missing, err = c.Missing(t.Context(), []blob.ID{idOf("own")})
+	missing, err = c.Missing(t.Context(), nil, []blob.ID{idOf("own")})
 	require.NoError(t, err)
 	require.Len(t, missing, 1)
 }

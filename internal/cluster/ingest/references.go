@@ -17,6 +17,8 @@ type references struct {
 	blobs   Blobs
 	cluster *wire.Cluster
 	epoch   uint64
+	// Without mayLookUp, every blob that the push doesn't itself hold is missing. See Owners.
+	mayLookUp bool
 
 	// known holds the blobs that need no lookup, or no second one.
 	known   map[blob.ID]struct{}
@@ -26,8 +28,8 @@ type references struct {
 	lean uint64
 }
 
-func (in *Ingester) newReferences(cluster *wire.Cluster, epoch uint64) *references {
-	return &references{blobs: in.cfg.Blobs, cluster: cluster, epoch: epoch, known: map[blob.ID]struct{}{}}
+func (in *Ingester) newReferences(owners Owners, cluster *wire.Cluster, epoch uint64) *references {
+	return &references{blobs: in.cfg.Blobs, mayLookUp: owners == nil, cluster: cluster, epoch: epoch, known: map[blob.ID]struct{}{}}
 }
 
 // have notes a blob whose content is in a bundle, or at a path that this push
@@ -51,7 +53,10 @@ func (r *references) lookUp(ctx context.Context) {
 	if len(r.queue) == 0 {
 		return
 	}
-	found, _ := r.blobs.Lookup(ctx, r.cluster, r.epoch, r.queue, false)
+	var found map[blob.ID]*wire.Found
+	if r.mayLookUp {
+		found, _ = r.blobs.Lookup(ctx, r.cluster, r.epoch, r.queue, false)
+	}
 	for _, id := range r.queue {
 		if _, ok := found[id]; !ok {
 			r.missing = append(r.missing, id.String())
@@ -72,14 +77,14 @@ func (r *references) refusal() error {
 }
 
 // Missing returns those of ids whose content a push must carry, each once, in their order.
-func (in *Ingester) Missing(ctx context.Context, ids []blob.ID) ([]string, error) {
+func (in *Ingester) Missing(ctx context.Context, owners Owners, ids []blob.ID) ([]string, error) {
 	beginCtx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	now, err := in.cfg.Catalog.Begin(beginCtx, &wire.BeginRequest{Credentials: admin})
 	if err != nil {
 		return nil, err
 	}
-	r := in.newReferences(now.Cluster, now.View.GetContentEpoch())
+	r := in.newReferences(owners, now.Cluster, now.View.GetContentEpoch())
 	for _, id := range ids {
 		r.need(ctx, id)
 	}

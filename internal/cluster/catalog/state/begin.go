@@ -29,16 +29,19 @@ func (v *View) snapshot(epoch uint64) (uint64, error) {
 
 // Begin fixes a search's epochs, rights and scope. q is req.Query parsed, or nil if that is empty.
 func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wire.BeginResponse, error) {
-	who, err := v.authenticate(req.Credentials, at)
+	who, err := v.identify(req.Credentials, at)
 	if err != nil {
 		return nil, err
+	}
+	if q != nil && len(who.pushOwners) > 0 {
+		return nil, ErrPushOnly()
 	}
 	content, err := v.snapshot(req.Snapshot)
 	if err != nil {
 		return nil, err
 	}
 	view := &wire.View{Query: req.Query, ContentEpoch: content, AccessEpoch: v.meta.Visible, User: xxhash.Sum64String(who.user)}
-	resp := &wire.BeginResponse{Cluster: v.meta.Cluster, View: view, User: who.user, Head: v.meta.Epoch, Leader: v.meta.Leader}
+	resp := &wire.BeginResponse{Cluster: v.meta.Cluster, View: view, User: who.user, PushOwners: who.pushOwners, Head: v.meta.Epoch, Leader: v.meta.Leader}
 	resp.Changed, resp.ListsChanges = v.changedAfter(req.Known)
 	if q == nil {
 		return resp, nil
@@ -81,7 +84,7 @@ func (v *View) Describe(req *wire.DescribeRequest) (*wire.DescribeResponse, erro
 	if _, err := v.snapshot(req.ContentEpoch); err != nil {
 		return nil, err
 	}
-	s := v.newScope(caller{req.Admin, req.User}, req.ContentEpoch, req.AccessEpoch)
+	s := v.newScope(caller{admin: req.Admin, user: req.User}, req.ContentEpoch, req.AccessEpoch)
 	resp := &wire.DescribeResponse{Head: v.meta.Epoch, Leader: v.meta.Leader}
 	for _, id := range req.Repos {
 		if repo := s.describe(id); repo != nil && !s.withholds(id) {

@@ -91,6 +91,8 @@ func (t *txn) unlist(k key) {
 type caller struct {
 	admin bool
 	user  string
+	// pushOwners is set for a token that pushes to these owners, and reads nothing.
+	pushOwners []string
 }
 
 // reader returns a caller's rights at an epoch.

@@ -37,6 +37,20 @@ func (v *View) Team(name string) *wire.SetTeam {
 	return team
 }
 
+// ListTeams returns the next names in order.
+func (v *View) ListTeams(req *wire.ListTeamsRequest) *wire.ListTeamsResponse {
+	resp := &wire.ListTeamsResponse{}
+	table := in(tableTeam)
+	for k := range v.between(table.text(req.After).end(), table.end()) {
+		if len(resp.Names) == maxListed {
+			resp.More = true
+			break
+		}
+		resp.Names = append(resp.Names, withoutEnd(k[len(table):]))
+	}
+	return resp
+}
+
 // teams returns the principals of a user's teams.
 func (v *View) teams(user string, epoch uint64) []string {
 	teams := v.listedTeams(user, epoch)

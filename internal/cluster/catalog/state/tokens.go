@@ -62,13 +62,63 @@ func (t *txn) expireTokens() {
 	}
 }
 
-func (v *View) authenticate(c *wire.Credentials, at time.Time) (caller, error) {
+// ListTokens returns the unexpired ones of the next tokens, in the order of their hashes.
+func (v *View) ListTokens(req *wire.ListTokensRequest, at time.Time) *wire.ListTokensResponse {
+	table := in(tableToken)
+	if req.User != "" {
+		table = in(tableUserToken).text(req.User)
+	}
+	first := table
+	if len(req.After) > 0 {
+		first = table.raw(req.After).end()
+	}
+	resp := &wire.ListTokensResponse{}
+	read := 0
+	for k := range v.between(first, table.end()) {
+		hash := k[len(table):]
+		if token := v.liveToken(hash, at); token != nil {
+			resp.Tokens = append(resp.Tokens, token)
+		}
+		read++
+		if read == maxListed {
+			resp.Next = slices.Clone(hash)
+			break
+		}
+	}
+	return resp
+}
+
+// liveToken returns nil for a token that is unknown or has expired.
+func (v *View) liveToken(hash []byte, at time.Time) *wire.AddToken {
+	token := &wire.AddToken{}
+	if !v.get(in(tableToken).raw(hash), token) || at.UnixMilli() >= token.ExpiresMs {
+		return nil
+	}
+	return token
+}
+
+// identify says who presents the credentials.
+func (v *View) identify(c *wire.Credentials, at time.Time) (caller, error) {
 	if len(c.GetTokenHash()) == 0 {
 		return caller{admin: c.GetAdmin(), user: c.GetUser()}, nil
 	}
-	token := &wire.AddToken{}
-	if !v.get(in(tableToken).raw(c.TokenHash), token) || at.UnixMilli() >= token.ExpiresMs {
+	token := v.liveToken(c.TokenHash, at)
+	if token == nil {
 		return caller{}, api.Errorf(api.CodeUnauthenticated, "Ask the code host for a new token.", "the token is unknown or has expired")
 	}
-	return caller{user: token.User}, nil
+	return caller{user: token.User, pushOwners: token.PushOwners}, nil
+}
+
+// authenticate is identify, for a caller who wants to read.
+func (v *View) authenticate(c *wire.Credentials, at time.Time) (caller, error) {
+	who, err := v.identify(c, at)
+	if len(who.pushOwners) > 0 {
+		return caller{}, ErrPushOnly()
+	}
+	return who, err
+}
+
+// ErrPushOnly refuses a token that can only push.
+func ErrPushOnly() *api.Error {
+	return api.Errorf(api.CodeForbidden, "Read with a user's token, and change settings with the admin's.", "this token can only push")
 }

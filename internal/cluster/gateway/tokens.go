@@ -1,0 +1,128 @@
+package gateway
+
+import (
+	"cmp"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"strings"
+	"time"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/limits"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// tokenPrefix lets secret scanners recognise a leaked token.
+	tokenPrefix = "spur_"
+	// defaultTokenSeconds is short, because a token that is meant to last should say so.
+	defaultTokenSeconds = 3600
+)
+
+func checkUser(name string) error { return limits.CheckName("a user's name", name) }
+
+func checkOwner(name string) error {
+	if strings.Contains(name, "/") || limits.CheckRepoName(name+"/x") != nil {
+		return api.Errorf(api.CodeInvalidRequest, "Give the first part of its repositories' names, such as acme.", "%.80q is not an owner", name)
+	}
+	return nil
+}
+
+func (s *Server) createToken(c *call) error {
+	var req api.TokenRequest
+	if err := c.decode(&req); err != nil {
+		return err
+	}
+	if err := checkUser(req.User); err != nil {
+		return err
+	}
+	seconds, longest := cmp.Or(req.TTLSeconds, defaultTokenSeconds), int64(limits.TokenLife/time.Second)
+	if seconds < 0 || seconds > longest {
+		return api.Errorf(api.CodeInvalidRequest, "Leave it out for one hour.", "ttl_seconds must be between 1 and %d", longest)
+	}
+	// An empty list must not pass for none, which would make a token that reads.
+	if req.Push != nil && len(req.Push) == 0 {
+		return api.Errorf(api.CodeInvalidRequest, "Name the owners, or leave push out for a token that reads.", "push is empty")
+	}
+	for i, owner := range req.Push {
+		req.Push[i] = strings.ToLower(owner)
+	}
+	owners, err := nameSet(req.Push, "owners", limits.Readers, checkOwner)
+	if err != nil {
+		return err
+	}
+	token := tokenPrefix + rand.Text()
+	hash := sha256.Sum256([]byte(token))
+	add := &wire.AddToken{Hash: hash[:], User: req.User, ExpiresMs: time.Now().UnixMilli() + 1000*seconds, PushOwners: owners}
+	return s.submit(c, &wire.Command{Kind: &wire.Command_AddToken{AddToken: add}}, api.Token{Token: token})
+}
+
+func (s *Server) revokeTokens(c *call) error {
+	var req api.RevokeRequest
+	if err := c.decode(&req); err != nil {
+		return err
+	}
+	revoke := &wire.RevokeTokens{User: req.User}
+	var err error
+	switch req {
+	case api.RevokeRequest{}:
+		err = errRevokeWhich()
+	case api.RevokeRequest{Token: req.Token}:
+		hash := sha256.Sum256([]byte(req.Token))
+		revoke.Hash = hash[:]
+	case api.RevokeRequest{ID: req.ID}:
+		revoke.Hash, err = parseTokenID(req.ID)
+	case api.RevokeRequest{User: req.User}:
+		err = checkUser(req.User)
+	default:
+		err = errRevokeWhich()
+	}
+	if err != nil {
+		return err
+	}
+	return s.submit(c, &wire.Command{Kind: &wire.Command_RevokeTokens{RevokeTokens: revoke}}, nothing)
+}
+
+func errRevokeWhich() error {
+	return api.Errorf(api.CodeInvalidRequest, `Send {"token": …} or {"id": …} to end one token, or {"user": …} to end all of a user's.`, "give one of token, id and user")
+}
+
+func parseTokenID(id string) ([]byte, error) {
+	hash, err := hex.DecodeString(id)
+	if err != nil || len(hash) != sha256.Size {
+		return nil, api.Errorf(api.CodeInvalidRequest, "Copy it whole from the list of tokens.", "%.80q is not a token's id", id)
+	}
+	return hash, nil
+}
+
+func (s *Server) listTokens(c *call) (err error) {
+	p := c.params()
+	req := &wire.ListTokensRequest{User: p.Get("user")}
+	if p.err != nil {
+		return p.err
+	}
+	if p.Has("user") {
+		if err := checkUser(req.User); err != nil {
+			return err
+		}
+	}
+	if cursor := p.Get("cursor"); cursor != "" {
+		if req.After, err = parseTokenID(cursor); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := c.briefly()
+	defer cancel()
+	page, err := s.cfg.Catalog.ListTokens(ctx, req)
+	if err != nil {
+		return err
+	}
+	list := api.TokenList{Cursor: hex.EncodeToString(page.Next)}
+	for _, token := range page.Tokens {
+		list.Tokens = append(list.Tokens, api.TokenInfo{
+			ID: hex.EncodeToString(token.Hash), User: token.User, Expires: time.UnixMilli(token.ExpiresMs).UTC(), Push: token.PushOwners,
+		})
+	}
+	return c.answer(list)
+}
