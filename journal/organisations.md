@@ -48,7 +48,7 @@ That is 10 MB for six calls. Writing them by hand would save it, but then nothin
 | GitLab | Its page on system hooks | `user_rename` moves all of a user's projects, and was ignored |
 | Bitbucket Data Center | Its page on event payloads | It says `public`, which was ignored |
 | GitHub | The event types of its Go client | Nothing |
-| Bitbucket Cloud | Not checked | |
+| Bitbucket Cloud | The types of go-playground/webhooks, for pushes and renames. Deletions and transfers were not checked. | Nothing |
 
 ## Two earlier choices, judged again
 
