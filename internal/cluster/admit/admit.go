@@ -22,11 +22,13 @@ const (
 	Memory = 384 << 20
 	// backlog is how far ahead the cluster's cores may be booked with background work.
 	backlog = time.Second
+	// briefWork is so little background work that it needn't wait for the backlog to shrink.
+	briefWork = 100 * time.Millisecond
 	// company is how long after a light caller's request the heavy ones keep to their shares.
 	company = 2 * time.Second
-	// The places for foreground work stay between these. The fewest keep the shards
-	// busy, and the most are a gateway's peak if every search took its whole timeout.
-	fewestPlaces, mostPlaces = 16, 1024
+	// The places for foreground work stay between these. Half of the fewest keep the
+	// shards busy, and the most are twice a gateway's peak if every search took its whole timeout.
+	fewestPlaces, mostPlaces = 32, 2048
 	// recheck is how often those who wait are looked at, as usage fades by itself.
 	recheck = 5 * time.Millisecond
 )
@@ -91,7 +93,7 @@ func (q *Queue) Report(cores float64, overloaded bool) {
 	defer q.mu.Unlock()
 	q.cores = cores
 	if overloaded {
-		q.places = max(fewestPlaces, min(q.places, q.held.foreground)-1)
+		q.places = max(fewestPlaces, min(q.places, 2*q.held.foreground)-1)
 	} else {
 		q.places = min(mostPlaces, q.places+1)
 	}
@@ -99,7 +101,7 @@ func (q *Queue) Report(cores float64, overloaded bool) {
 
 // fits reports whether a caller's need can be met now.
 func (q *Queue) fits(a *account, need Need, now time.Time) bool {
-	// Of memory and of background work, a caller may hold as much as is left free. So there is always some for the next.
+	// Of memory, background work and places, a caller may hold as much as is left free. So there is always some for the next.
 	if free := Memory - q.held.memory; need.Memory > 0 && a.held.memory+need.Memory > free {
 		return false
 	}
@@ -108,10 +110,12 @@ func (q *Queue) fits(a *account, need Need, now time.Time) bool {
 		return true
 	case a.held.steps > 0 && q.overShare(a, now):
 		return false
+	case need.Background && a.held.background+need.Work <= briefWork:
+		return true
 	case need.Background:
 		return a.held.background <= time.Duration(q.cores*float64(backlog))-q.held.background
 	default:
-		return q.held.foreground < q.places
+		return a.held.foreground < q.places-q.held.foreground
 	}
 }
 

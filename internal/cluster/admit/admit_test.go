@@ -2,6 +2,7 @@ package admit
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -65,10 +66,15 @@ func TestInOverloadTheLeastServedGoesFirst(t *testing.T) {
 		q := withCores(8)
 		q.Report(8, true)
 		var last *Ticket
-		for range fewestPlaces {
+		for range fewestPlaces / 2 {
 			last = enter(t, q, "heavy", brief)
 		}
-		_, err := try(t, q, "other", brief)
+		_, err := try(t, q, "heavy", brief)
+		require.Equal(t, errShareUsed, err)
+		for i := range fewestPlaces / 2 {
+			enter(t, q, Caller(fmt.Sprint(i)), brief)
+		}
+		_, err = try(t, q, "other", brief)
 		require.Equal(t, errOverloaded, err)
 
 		admitted := make(chan Caller, 2)
@@ -83,6 +89,5 @@ func TestInOverloadTheLeastServedGoesFirst(t *testing.T) {
 		}
 		last.Leave()
 		require.Equal(t, Caller("light"), <-admitted)
-		require.Equal(t, Caller("heavy"), <-admitted)
 	})
 }

@@ -23,6 +23,9 @@ const (
 	company = time.Second
 	// lowWeight is how much faster an export uses up its owner's standing than a search does.
 	lowWeight = 4
+	// newcomerLead is how far ahead of the others a new owner starts. A search that needs only a
+	// little more than its allowance then finishes at once, however many long ones are waiting.
+	newcomerLead = 100 * time.Millisecond
 )
 
 // Process is this process's scheduler. There is one, as there is one set of cores.
@@ -36,7 +39,7 @@ type Scheduler struct {
 	running map[bool]int
 	waiting []*Turn
 	owners  map[uint64]*owner
-	// front is the standing of the owner that was served last. A newcomer starts there.
+	// front is the highest standing at which an owner was served.
 	front time.Duration
 	// searchers is the last two owners whose searches began.
 	searchers [2]visit
@@ -135,7 +138,7 @@ func (t *Turn) requeue(worked time.Duration) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if t.owner == nil {
-		t.owner = cmp.Or(s.owners[t.Owner], &owner{standing: s.front})
+		t.owner = cmp.Or(s.owners[t.Owner], &owner{standing: s.front - newcomerLead})
 		t.owner.turns++
 		s.owners[t.Owner] = t.owner
 		t.granted, t.served = make(chan struct{}, 1), worked
@@ -216,7 +219,7 @@ func (s *Scheduler) dispatch() {
 		}
 		t := s.waiting[best]
 		s.waiting = slices.Delete(s.waiting, best, best+1)
-		s.front = t.owner.standing
+		s.front = max(s.front, t.owner.standing)
 		s.running[t.upkeep]++
 		t.hasCore = true
 		t.granted <- struct{}{}

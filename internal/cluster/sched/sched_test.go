@@ -49,3 +49,15 @@ func TestLongWorkLeavesHalfTheCoresToAnotherSearcher(t *testing.T) {
 		require.InEpsilon(t, 2*500, compete(t, s, job, job, job, job)[1], 0.02)
 	})
 }
+
+func TestABriefJobGoesBeforeLongOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(1)
+		var long sync.WaitGroup
+		defer long.Wait()
+		long.Go(func() { compete(t, s, Job{Owner: 1}, Job{Owner: 2}, Job{Owner: 3}) })
+		time.Sleep(400 * slice)
+		got := compete(t, s, Job{Owner: 4})
+		require.Greater(t, got[4], 490)
+	})
+}
