@@ -98,6 +98,7 @@ paths:
             Spur-Commit: {required: true, description: Percent-encoded., schema: {type: string}}
             Spur-Blob: {required: true, schema: {$ref: "#/components/schemas/BlobID"}}
             Spur-Snapshot: {required: true, schema: {type: string}}
+            Spur-Web-Url: {schema: {$ref: "#/components/schemas/WebURL"}}
             Spur-Lossy: {description: Invalid bytes read as U+FFFD., schema: {type: boolean}}
           content: {text/plain: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
@@ -151,6 +152,20 @@ paths:
         "200":
           description: The blobs to upload.
           content: {application/json: {schema: {$ref: "#/components/schemas/BlobList"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/readable:
+    get:
+      operationId: listReadable
+      summary: A page of the repositories that the caller can read
+      parameters:
+        - {name: owner, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+        - {name: cursor, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: The page, sorted by name. lag_seconds is 0 here; ask the repository for it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RepoList"}}}
         default: {$ref: "#/components/responses/Error"}
 
   /api/v1/repos:
@@ -457,6 +472,7 @@ components:
         cursor: {type: string, description: Empty on the last page.}
         snapshot: {type: string}
         commits: {type: object, additionalProperties: {type: string}}
+        web_urls: {type: object, additionalProperties: {$ref: "#/components/schemas/WebURL"}}
         shards: {$ref: "#/components/schemas/Shards"}
         lag: {$ref: "#/components/schemas/Lag"}
         stats: {$ref: "#/components/schemas/Stats"}
@@ -659,6 +675,11 @@ components:
         fork: {type: boolean}
         archived: {type: boolean}
         source: {$ref: "#/components/schemas/Source"}
+        web_url: {$ref: "#/components/schemas/WebURL"}
+    WebURL:
+      type: string
+      maxLength: 1024
+      description: "The pattern of links to a repository's files on its code host, with {commit}, {path} and {line}. Empty for none."
     RepoPatch:
       type: object
       properties:

@@ -10,6 +10,8 @@ type RepoSettings struct {
 	Archived bool     `json:"archived"`
 	// Source is as in PushHeader. If it is nil, the repository keeps the one that it has.
 	Source *string `json:"source,omitzero"`
+	// WebURL, too, is kept if it is nil.
+	WebURL *WebURL `json:"web_url,omitzero"`
 }
 
 // RepoPatch is the body of PATCH /api/v1/repos/{owner/name}. A nil field stays as it is.
@@ -21,6 +23,7 @@ type RepoPatch struct {
 	Fork     *bool     `json:"fork,omitzero"`
 	Archived *bool     `json:"archived,omitzero"`
 	Source   *string   `json:"source,omitzero"`
+	WebURL   *WebURL   `json:"web_url,omitzero"`
 }
 
 // Change is the answer to a write of a repository's settings, or of a team.
@@ -42,6 +45,7 @@ type Repo struct {
 	Stars              int     `json:"stars"`
 	Fork               bool    `json:"fork"`
 	Archived           bool    `json:"archived"`
+	WebURL             WebURL  `json:"web_url,omitempty"`
 	// Damaged says that it has lost data. It is left out of all answers until a full push, which may be of the same commit.
 	Damaged bool `json:"damaged,omitzero"`
 	// Readers, Source and Version are shown to the admin only.
@@ -51,7 +55,8 @@ type Repo struct {
 	Version string `json:"version,omitempty"`
 }
 
-// RepoList is the answer of GET /api/v1/repos[?cursor=&limit=], for the admin.
+// RepoList is the answer of GET /api/v1/repos[?cursor=&limit=], for the admin,
+// and of GET /api/v1/readable[?owner=&cursor=&limit=], for anyone.
 type RepoList struct {
 	Repos []Repo `json:"repos"`
 	// Cursor is empty on the last page.

@@ -98,6 +98,8 @@ type SearchResponse struct {
 	Snapshot string `json:"snapshot"`
 	// Commits covers the repositories in Results, and the readable ones that repo: names.
 	Commits map[string]string `json:"commits"`
+	// WebURLs has the links to the code host, for those of the same repositories that have any.
+	WebURLs map[string]WebURL `json:"web_urls,omitempty"`
 	Shards  Shards            `json:"shards"`
 	Lag     Lag               `json:"lag"`
 	Stats   Stats             `json:"stats"`

@@ -2,7 +2,10 @@ package client
 
 import (
 	"context"
+	"iter"
 	"net/http"
+	"net/url"
+	"strconv"
 
 	"github.com/spur-search/spur/api"
 )
@@ -10,4 +13,33 @@ import (
 // Tree lists a folder at a snapshot, or at the newest one if snapshot is "". A path of "" is the top folder.
 func (c *Client) Tree(ctx context.Context, repo, path, snapshot string) (*api.Tree, error) {
 	return call[api.Tree](ctx, c, request{method: http.MethodGet, path: "tree", query: locate(repo, path, snapshot)}, nil)
+}
+
+// ReadablePage returns a page of the repositories that the caller can read.
+// An owner of "" is any, a cursor of "" the start, and a limit of 0 the default.
+func (c *Client) ReadablePage(ctx context.Context, owner, cursor string, limit int) (*api.RepoList, error) {
+	query := url.Values{"owner": {owner}, "cursor": {cursor}, "limit": {strconv.Itoa(limit)}}
+	return call[api.RepoList](ctx, c, request{method: http.MethodGet, path: "readable", query: query}, nil)
+}
+
+// Readable yields every repository that the caller can read, of one owner unless that is "". It ends after an error.
+func (c *Client) Readable(ctx context.Context, owner string) iter.Seq2[api.Repo, error] {
+	return func(yield func(api.Repo, error) bool) {
+		for cursor := ""; ; {
+			page, err := c.ReadablePage(ctx, owner, cursor, 0)
+			if err != nil {
+				yield(api.Repo{}, err)
+				return
+			}
+			for _, repo := range page.Repos {
+				if !yield(repo, nil) {
+					return
+				}
+			}
+			if page.Cursor == "" {
+				return
+			}
+			cursor = page.Cursor
+		}
+	}
 }

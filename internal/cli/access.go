@@ -38,10 +38,11 @@ func repoCommand() *cobra.Command {
 }
 
 func repoListCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "list", Short: "List every repository", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "list", Short: "List the repositories that you may read", Args: cobra.NoArgs}
 	asJSON := cmd.Flags().Bool("json", false, "print a line of JSON for each repository")
+	owner := cmd.Flags().String("owner", "", "list only those of this `OWNER`")
 	return calling(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
-		return printList(cmd.OutOrStdout(), c.Repos(cmd.Context()), *asJSON, func(repo api.Repo) []any {
+		return printList(cmd.OutOrStdout(), c.Readable(cmd.Context(), *owner), *asJSON, func(repo api.Repo) []any {
 			return []any{repo.Name, visibility(repo), short(repo.IndexedCommit), indexing(repo)}
 		})
 	})
@@ -94,6 +95,9 @@ func repoShowCommand() *cobra.Command {
 		table.row("stars", repo.Stars)
 		table.row("fork", repo.Fork)
 		table.row("archived", repo.Archived)
+		if repo.WebURL != "" {
+			table.row("links", repo.WebURL)
+		}
 		table.row("indexed", short(repo.IndexedCommit)+", "+indexing(*repo))
 		return table.flush()
 	})
@@ -131,11 +135,13 @@ func repoSetCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	s := settingsFlags(cmd.Flags())
-	cmd.MarkFlagsOneRequired("public", "readers", "stars", "fork", "archived")
+	links := cmd.Flags().String("web-url", "", "the `PATTERN` of links to its code host, as https://HOST/OWNER/NAME/blob/{commit}/{path}#L{line}")
+	cmd.MarkFlagsOneRequired("public", "readers", "stars", "fork", "archived", "web-url")
 	return calling(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		return c.PatchRepo(cmd.Context(), args[0], api.RepoPatch{
 			Public:   changed(cmd, "public", s.Public),
 			Readers:  changed(cmd, "readers", s.Readers),
+			WebURL:   changed(cmd, "web-url", api.WebURL(*links)),
 			Stars:    changed(cmd, "stars", s.Stars),
 			Fork:     changed(cmd, "fork", s.Fork),
 			Archived: changed(cmd, "archived", s.Archived),

@@ -15,8 +15,46 @@ import (
 )
 
 const (
+	listReposDescription  = `List the repositories that the user may read. To find which of them hold some code, call count with by=repo.`
 	listFolderDescription = `List one folder of a repository. Folders come first, and end in /. To find files by name at any depth, search for path: with names_only.`
 )
+
+// reposPerPage is about 1,000 tokens.
+const reposPerPage = 100
+
+type listReposInput struct {
+	Owner  string `json:"owner,omitempty" jsonschema:"list only this owner's, as acme for acme/api"`
+	Cursor string `json:"cursor,omitempty" jsonschema:"from an earlier answer, to get the next ones"`
+}
+
+func (t tools) listRepos(ctx context.Context, _ *mcp.CallToolRequest, in listReposInput) (*mcp.CallToolResult, any, error) {
+	page, err := t.client.ReadablePage(ctx, in.Owner, in.Cursor, reposPerPage)
+	if err != nil {
+		return failure(err)
+	}
+	var out strings.Builder
+	fmt.Fprintf(&out, "%s.\n", english.Plural(len(page.Repos), "repository", "repositories"))
+	if page.Cursor != "" {
+		fmt.Fprintf(&out, "- There are more. Give an owner, or repeat with cursor=%s\n", page.Cursor)
+	}
+	for _, repo := range page.Repos {
+		fmt.Fprintln(&out, strings.Join(append([]string{repo.Name}, traits(repo)...), " "))
+	}
+	return answer(out.String())
+}
+
+func traits(repo api.Repo) (traits []string) {
+	for trait, holds := range map[string]bool{
+		"(private)": !repo.Public, "(fork)": repo.Fork, "(archived)": repo.Archived,
+		"(not indexed)": repo.IndexedCommit == "", "(damaged)": repo.Damaged,
+	} {
+		if holds {
+			traits = append(traits, trait)
+		}
+	}
+	slices.Sort(traits)
+	return traits
+}
 
 type listFolderInput struct {
 	Repo string `json:"repo" jsonschema:"the repository's whole name"`

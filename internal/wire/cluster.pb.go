@@ -526,6 +526,7 @@ type RepoName struct {
 	// If not zero: all of this holds from that epoch through the answer's head.
 	Since         uint64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
 	Word          uint32 `protobuf:"fixed32,5,opt,name=word,proto3" json:"word,omitempty"`
+	WebUrl        string `protobuf:"bytes,30,opt,name=web_url,json=webUrl,proto3" json:"web_url,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -593,6 +594,13 @@ func (x *RepoName) GetWord() uint32 {
 		return x.Word
 	}
 	return 0
+}
+
+func (x *RepoName) GetWebUrl() string {
+	if x != nil {
+		return x.WebUrl
+	}
+	return ""
 }
 
 type DescribeRequest struct {
@@ -1023,6 +1031,138 @@ func (x *ListReposResponse) GetDamaged() []uint32 {
 	return nil
 }
 
+type ListReadableRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Credentials *Credentials           `protobuf:"bytes,1,opt,name=credentials,proto3" json:"credentials,omitempty"`
+	// If it isn't empty, only this owner's are listed.
+	Owner string `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	// The last of the page before.
+	After         []byte `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListReadableRequest) Reset() {
+	*x = ListReadableRequest{}
+	mi := &file_cluster_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListReadableRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListReadableRequest) ProtoMessage() {}
+
+func (x *ListReadableRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListReadableRequest.ProtoReflect.Descriptor instead.
+func (*ListReadableRequest) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ListReadableRequest) GetCredentials() *Credentials {
+	if x != nil {
+		return x.Credentials
+	}
+	return nil
+}
+
+func (x *ListReadableRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *ListReadableRequest) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *ListReadableRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ListReadableResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Repos []*Repo                `protobuf:"bytes,1,rep,name=repos,proto3" json:"repos,omitempty"`
+	// The ids of those that are withheld.
+	Damaged []uint32 `protobuf:"varint,2,rep,packed,name=damaged,proto3" json:"damaged,omitempty"`
+	// Empty on the last page.
+	Last          []byte `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListReadableResponse) Reset() {
+	*x = ListReadableResponse{}
+	mi := &file_cluster_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListReadableResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListReadableResponse) ProtoMessage() {}
+
+func (x *ListReadableResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListReadableResponse.ProtoReflect.Descriptor instead.
+func (*ListReadableResponse) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ListReadableResponse) GetRepos() []*Repo {
+	if x != nil {
+		return x.Repos
+	}
+	return nil
+}
+
+func (x *ListReadableResponse) GetDamaged() []uint32 {
+	if x != nil {
+		return x.Damaged
+	}
+	return nil
+}
+
+func (x *ListReadableResponse) GetLast() []byte {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
 type GetTeamRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1032,7 +1172,7 @@ type GetTeamRequest struct {
 
 func (x *GetTeamRequest) Reset() {
 	*x = GetTeamRequest{}
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1184,7 @@ func (x *GetTeamRequest) String() string {
 func (*GetTeamRequest) ProtoMessage() {}
 
 func (x *GetTeamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1197,7 @@ func (x *GetTeamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTeamRequest.ProtoReflect.Descriptor instead.
 func (*GetTeamRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetTeamRequest) GetName() string {
@@ -1077,7 +1217,7 @@ type GetTeamResponse struct {
 
 func (x *GetTeamResponse) Reset() {
 	*x = GetTeamResponse{}
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1229,7 @@ func (x *GetTeamResponse) String() string {
 func (*GetTeamResponse) ProtoMessage() {}
 
 func (x *GetTeamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1242,7 @@ func (x *GetTeamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTeamResponse.ProtoReflect.Descriptor instead.
 func (*GetTeamResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetTeamResponse) GetTeam() *SetTeam {
@@ -1121,7 +1261,7 @@ type ListTeamsRequest struct {
 
 func (x *ListTeamsRequest) Reset() {
 	*x = ListTeamsRequest{}
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1273,7 @@ func (x *ListTeamsRequest) String() string {
 func (*ListTeamsRequest) ProtoMessage() {}
 
 func (x *ListTeamsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1286,7 @@ func (x *ListTeamsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTeamsRequest.ProtoReflect.Descriptor instead.
 func (*ListTeamsRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListTeamsRequest) GetAfter() string {
@@ -1166,7 +1306,7 @@ type ListTeamsResponse struct {
 
 func (x *ListTeamsResponse) Reset() {
 	*x = ListTeamsResponse{}
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1318,7 @@ func (x *ListTeamsResponse) String() string {
 func (*ListTeamsResponse) ProtoMessage() {}
 
 func (x *ListTeamsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1331,7 @@ func (x *ListTeamsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTeamsResponse.ProtoReflect.Descriptor instead.
 func (*ListTeamsResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListTeamsResponse) GetNames() []string {
@@ -1219,7 +1359,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1371,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1384,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListTokensRequest) GetUser() string {
@@ -1272,7 +1412,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1424,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1437,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListTokensResponse) GetTokens() []*AddToken {
@@ -1324,7 +1464,7 @@ type AwaitPushRequest struct {
 
 func (x *AwaitPushRequest) Reset() {
 	*x = AwaitPushRequest{}
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1476,7 @@ func (x *AwaitPushRequest) String() string {
 func (*AwaitPushRequest) ProtoMessage() {}
 
 func (x *AwaitPushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1489,7 @@ func (x *AwaitPushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitPushRequest.ProtoReflect.Descriptor instead.
 func (*AwaitPushRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AwaitPushRequest) GetRepo() uint32 {
@@ -1379,7 +1519,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1531,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1544,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PinRequest) GetSnapshot() uint64 {
@@ -1438,7 +1578,7 @@ type GetMapRequest struct {
 
 func (x *GetMapRequest) Reset() {
 	*x = GetMapRequest{}
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1590,7 @@ func (x *GetMapRequest) String() string {
 func (*GetMapRequest) ProtoMessage() {}
 
 func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1603,7 @@ func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapRequest.ProtoReflect.Descriptor instead.
 func (*GetMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{22}
+	return file_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetMapRequest) GetAfter() uint64 {
@@ -1487,7 +1627,7 @@ type Map struct {
 
 func (x *Map) Reset() {
 	*x = Map{}
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1639,7 @@ func (x *Map) String() string {
 func (*Map) ProtoMessage() {}
 
 func (x *Map) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1652,7 @@ func (x *Map) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Map.ProtoReflect.Descriptor instead.
 func (*Map) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{23}
+	return file_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Map) GetCluster() *Cluster {
@@ -1554,7 +1694,7 @@ type RepairTreeRequest struct {
 
 func (x *RepairTreeRequest) Reset() {
 	*x = RepairTreeRequest{}
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1706,7 @@ func (x *RepairTreeRequest) String() string {
 func (*RepairTreeRequest) ProtoMessage() {}
 
 func (x *RepairTreeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1719,7 @@ func (x *RepairTreeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairTreeRequest.ProtoReflect.Descriptor instead.
 func (*RepairTreeRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{24}
+	return file_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RepairTreeRequest) GetRepo() uint32 {
@@ -1605,7 +1745,7 @@ type Scrubber struct {
 
 func (x *Scrubber) Reset() {
 	*x = Scrubber{}
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1757,7 @@ func (x *Scrubber) String() string {
 func (*Scrubber) ProtoMessage() {}
 
 func (x *Scrubber) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1770,7 @@ func (x *Scrubber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scrubber.ProtoReflect.Descriptor instead.
 func (*Scrubber) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{25}
+	return file_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Scrubber) GetName() string {
@@ -1651,7 +1791,7 @@ type GetCheckpointsRequest struct {
 
 func (x *GetCheckpointsRequest) Reset() {
 	*x = GetCheckpointsRequest{}
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1803,7 @@ func (x *GetCheckpointsRequest) String() string {
 func (*GetCheckpointsRequest) ProtoMessage() {}
 
 func (x *GetCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1816,7 @@ func (x *GetCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{26}
+	return file_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetCheckpointsRequest) GetShard() uint32 {
@@ -1713,7 +1853,7 @@ type GetCheckpointsResponse struct {
 
 func (x *GetCheckpointsResponse) Reset() {
 	*x = GetCheckpointsResponse{}
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1865,7 @@ func (x *GetCheckpointsResponse) String() string {
 func (*GetCheckpointsResponse) ProtoMessage() {}
 
 func (x *GetCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1878,7 @@ func (x *GetCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{27}
+	return file_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetCheckpointsResponse) GetList() []*Checkpoint {
@@ -1798,7 +1938,7 @@ type GetAccessRequest struct {
 
 func (x *GetAccessRequest) Reset() {
 	*x = GetAccessRequest{}
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1950,7 @@ func (x *GetAccessRequest) String() string {
 func (*GetAccessRequest) ProtoMessage() {}
 
 func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1963,7 @@ func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccessRequest.ProtoReflect.Descriptor instead.
 func (*GetAccessRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{28}
+	return file_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 // AccessPage is part of a copy of an access.Table.
@@ -1843,7 +1983,7 @@ type AccessPage struct {
 
 func (x *AccessPage) Reset() {
 	*x = AccessPage{}
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +1995,7 @@ func (x *AccessPage) String() string {
 func (*AccessPage) ProtoMessage() {}
 
 func (x *AccessPage) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +2008,7 @@ func (x *AccessPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessPage.ProtoReflect.Descriptor instead.
 func (*AccessPage) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{29}
+	return file_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AccessPage) GetEpoch() uint64 {
@@ -1925,7 +2065,7 @@ type PastWord struct {
 
 func (x *PastWord) Reset() {
 	*x = PastWord{}
-	mi := &file_cluster_proto_msgTypes[30]
+	mi := &file_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2077,7 @@ func (x *PastWord) String() string {
 func (*PastWord) ProtoMessage() {}
 
 func (x *PastWord) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[30]
+	mi := &file_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2090,7 @@ func (x *PastWord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastWord.ProtoReflect.Descriptor instead.
 func (*PastWord) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{30}
+	return file_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PastWord) GetUntil() uint64 {
@@ -1985,7 +2125,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_cluster_proto_msgTypes[31]
+	mi := &file_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +2137,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[31]
+	mi := &file_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +2150,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{31}
+	return file_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FollowRequest) GetAfter() uint64 {
@@ -2037,7 +2177,7 @@ type Updates struct {
 
 func (x *Updates) Reset() {
 	*x = Updates{}
-	mi := &file_cluster_proto_msgTypes[32]
+	mi := &file_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2189,7 @@ func (x *Updates) String() string {
 func (*Updates) ProtoMessage() {}
 
 func (x *Updates) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[32]
+	mi := &file_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2202,7 @@ func (x *Updates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Updates.ProtoReflect.Descriptor instead.
 func (*Updates) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{32}
+	return file_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Updates) GetList() []*Update {
@@ -2081,7 +2221,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_cluster_proto_msgTypes[33]
+	mi := &file_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2233,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[33]
+	mi := &file_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2246,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{33}
+	return file_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Reports) GetList() []*NodeReport {
@@ -2128,7 +2268,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_cluster_proto_msgTypes[34]
+	mi := &file_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2280,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[34]
+	mi := &file_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2293,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{34}
+	return file_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *NodeReport) GetNode() *Node {
@@ -2199,7 +2339,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_cluster_proto_msgTypes[35]
+	mi := &file_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2351,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[35]
+	mi := &file_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2364,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{35}
+	return file_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReplicaReport) GetShard() uint32 {
@@ -2313,7 +2453,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_cluster_proto_msgTypes[36]
+	mi := &file_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2465,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[36]
+	mi := &file_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2338,7 +2478,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{36}
+	return file_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Assignment) GetCluster() *Cluster {
@@ -2392,7 +2532,7 @@ type SlicesRequest struct {
 
 func (x *SlicesRequest) Reset() {
 	*x = SlicesRequest{}
-	mi := &file_cluster_proto_msgTypes[37]
+	mi := &file_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2404,7 +2544,7 @@ func (x *SlicesRequest) String() string {
 func (*SlicesRequest) ProtoMessage() {}
 
 func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[37]
+	mi := &file_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2417,7 +2557,7 @@ func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesRequest.ProtoReflect.Descriptor instead.
 func (*SlicesRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{37}
+	return file_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SlicesRequest) GetBundle() *BundleRef {
@@ -2467,7 +2607,7 @@ type SlicesResponse struct {
 
 func (x *SlicesResponse) Reset() {
 	*x = SlicesResponse{}
-	mi := &file_cluster_proto_msgTypes[38]
+	mi := &file_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2479,7 +2619,7 @@ func (x *SlicesResponse) String() string {
 func (*SlicesResponse) ProtoMessage() {}
 
 func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[38]
+	mi := &file_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2492,7 +2632,7 @@ func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesResponse.ProtoReflect.Descriptor instead.
 func (*SlicesResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{38}
+	return file_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SlicesResponse) GetSlices() map[uint32][]byte {
@@ -2542,7 +2682,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cluster_proto_msgTypes[39]
+	mi := &file_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2694,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[39]
+	mi := &file_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2707,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{39}
+	return file_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ClusterStatus) GetCluster() *Cluster {
@@ -2728,7 +2868,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[40]
+	mi := &file_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2880,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[40]
+	mi := &file_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2893,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{40}
+	return file_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -2821,13 +2961,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06behind\x18\x02 \x03(\v2\f.spur.BehindR\x06behind\"6\n" +
 	"\x06Behind\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x18\n" +
-	"\aseconds\x18\x02 \x01(\x01R\aseconds\"p\n" +
+	"\aseconds\x18\x02 \x01(\x01R\aseconds\"\x89\x01\n" +
 	"\bRepoName\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\tR\x06commit\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x04R\x05since\x12\x12\n" +
-	"\x04word\x18\x05 \x01(\aR\x04word\"\x99\x01\n" +
+	"\x04word\x18\x05 \x01(\aR\x04word\x12\x17\n" +
+	"\aweb_url\x18\x1e \x01(\tR\x06webUrl\"\x99\x01\n" +
 	"\x0fDescribeRequest\x12#\n" +
 	"\rcontent_epoch\x18\x01 \x01(\x04R\fcontentEpoch\x12!\n" +
 	"\faccess_epoch\x18\x02 \x01(\x04R\vaccessEpoch\x12\x14\n" +
@@ -2861,7 +3002,17 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05repos\x18\x01 \x03(\v2\n" +
 	".spur.RepoR\x05repos\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\adamaged\x18\x14 \x03(\rR\adamaged\"$\n" +
+	"\adamaged\x18\x14 \x03(\rR\adamaged\"\x8c\x01\n" +
+	"\x13ListReadableRequest\x123\n" +
+	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x14\n" +
+	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\fR\x05after\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\"f\n" +
+	"\x14ListReadableResponse\x12 \n" +
+	"\x05repos\x18\x01 \x03(\v2\n" +
+	".spur.RepoR\x05repos\x12\x18\n" +
+	"\adamaged\x18\x02 \x03(\rR\adamaged\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\fR\x04last\"$\n" +
 	"\x0eGetTeamRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"4\n" +
 	"\x0fGetTeamResponse\x12!\n" +
@@ -3006,12 +3157,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\v2\n" +
 	".spur.NodeR\x04node\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x18\n" +
-	"\aserving\x18\x03 \x01(\rR\aserving2\xb7\a\n" +
+	"\aserving\x18\x03 \x01(\rR\aserving2\xfe\a\n" +
 	"\aCatalog\x120\n" +
 	"\x05Begin\x12\x12.spur.BeginRequest\x1a\x13.spur.BeginResponse\x129\n" +
 	"\bDescribe\x12\x15.spur.DescribeRequest\x1a\x16.spur.DescribeResponse\x126\n" +
 	"\aGetRepo\x12\x14.spur.GetRepoRequest\x1a\x15.spur.GetRepoResponse\x12<\n" +
-	"\tListRepos\x12\x16.spur.ListReposRequest\x1a\x17.spur.ListReposResponse\x126\n" +
+	"\tListRepos\x12\x16.spur.ListReposRequest\x1a\x17.spur.ListReposResponse\x12E\n" +
+	"\fListReadable\x12\x19.spur.ListReadableRequest\x1a\x1a.spur.ListReadableResponse\x126\n" +
 	"\aGetTeam\x12\x14.spur.GetTeamRequest\x1a\x15.spur.GetTeamResponse\x12<\n" +
 	"\tListTeams\x12\x16.spur.ListTeamsRequest\x1a\x17.spur.ListTeamsResponse\x12?\n" +
 	"\n" +
@@ -3052,7 +3204,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_cluster_proto_goTypes = []any{
 	(*RunBytes)(nil),               // 0: spur.RunBytes
 	(*Empty)(nil),                  // 1: spur.Empty
@@ -3068,135 +3220,141 @@ var file_cluster_proto_goTypes = []any{
 	(*GetRepoResponse)(nil),        // 11: spur.GetRepoResponse
 	(*ListReposRequest)(nil),       // 12: spur.ListReposRequest
 	(*ListReposResponse)(nil),      // 13: spur.ListReposResponse
-	(*GetTeamRequest)(nil),         // 14: spur.GetTeamRequest
-	(*GetTeamResponse)(nil),        // 15: spur.GetTeamResponse
-	(*ListTeamsRequest)(nil),       // 16: spur.ListTeamsRequest
-	(*ListTeamsResponse)(nil),      // 17: spur.ListTeamsResponse
-	(*ListTokensRequest)(nil),      // 18: spur.ListTokensRequest
-	(*ListTokensResponse)(nil),     // 19: spur.ListTokensResponse
-	(*AwaitPushRequest)(nil),       // 20: spur.AwaitPushRequest
-	(*PinRequest)(nil),             // 21: spur.PinRequest
-	(*GetMapRequest)(nil),          // 22: spur.GetMapRequest
-	(*Map)(nil),                    // 23: spur.Map
-	(*RepairTreeRequest)(nil),      // 24: spur.RepairTreeRequest
-	(*Scrubber)(nil),               // 25: spur.Scrubber
-	(*GetCheckpointsRequest)(nil),  // 26: spur.GetCheckpointsRequest
-	(*GetCheckpointsResponse)(nil), // 27: spur.GetCheckpointsResponse
-	(*GetAccessRequest)(nil),       // 28: spur.GetAccessRequest
-	(*AccessPage)(nil),             // 29: spur.AccessPage
-	(*PastWord)(nil),               // 30: spur.PastWord
-	(*FollowRequest)(nil),          // 31: spur.FollowRequest
-	(*Updates)(nil),                // 32: spur.Updates
-	(*Reports)(nil),                // 33: spur.Reports
-	(*NodeReport)(nil),             // 34: spur.NodeReport
-	(*ReplicaReport)(nil),          // 35: spur.ReplicaReport
-	(*Assignment)(nil),             // 36: spur.Assignment
-	(*SlicesRequest)(nil),          // 37: spur.SlicesRequest
-	(*SlicesResponse)(nil),         // 38: spur.SlicesResponse
-	(*ClusterStatus)(nil),          // 39: spur.ClusterStatus
-	(*NodeStatus)(nil),             // 40: spur.NodeStatus
-	nil,                            // 41: spur.SlicesResponse.SlicesEntry
-	(*Cluster)(nil),                // 42: spur.Cluster
-	(*View)(nil),                   // 43: spur.View
-	(*Repo)(nil),                   // 44: spur.Repo
-	(*SetTeam)(nil),                // 45: spur.SetTeam
-	(*AddToken)(nil),               // 46: spur.AddToken
-	(*Node)(nil),                   // 47: spur.Node
-	(*Placement)(nil),              // 48: spur.Placement
-	(*LostPush)(nil),               // 49: spur.LostPush
-	(*Checkpoint)(nil),             // 50: spur.Checkpoint
-	(*Renewal)(nil),                // 51: spur.Renewal
-	(*Update)(nil),                 // 52: spur.Update
-	(*BundleRef)(nil),              // 53: spur.BundleRef
-	(*Command)(nil),                // 54: spur.Command
-	(*Run)(nil),                    // 55: spur.Run
-	(*Result)(nil),                 // 56: spur.Result
-	(*Commit)(nil),                 // 57: spur.Commit
+	(*ListReadableRequest)(nil),    // 14: spur.ListReadableRequest
+	(*ListReadableResponse)(nil),   // 15: spur.ListReadableResponse
+	(*GetTeamRequest)(nil),         // 16: spur.GetTeamRequest
+	(*GetTeamResponse)(nil),        // 17: spur.GetTeamResponse
+	(*ListTeamsRequest)(nil),       // 18: spur.ListTeamsRequest
+	(*ListTeamsResponse)(nil),      // 19: spur.ListTeamsResponse
+	(*ListTokensRequest)(nil),      // 20: spur.ListTokensRequest
+	(*ListTokensResponse)(nil),     // 21: spur.ListTokensResponse
+	(*AwaitPushRequest)(nil),       // 22: spur.AwaitPushRequest
+	(*PinRequest)(nil),             // 23: spur.PinRequest
+	(*GetMapRequest)(nil),          // 24: spur.GetMapRequest
+	(*Map)(nil),                    // 25: spur.Map
+	(*RepairTreeRequest)(nil),      // 26: spur.RepairTreeRequest
+	(*Scrubber)(nil),               // 27: spur.Scrubber
+	(*GetCheckpointsRequest)(nil),  // 28: spur.GetCheckpointsRequest
+	(*GetCheckpointsResponse)(nil), // 29: spur.GetCheckpointsResponse
+	(*GetAccessRequest)(nil),       // 30: spur.GetAccessRequest
+	(*AccessPage)(nil),             // 31: spur.AccessPage
+	(*PastWord)(nil),               // 32: spur.PastWord
+	(*FollowRequest)(nil),          // 33: spur.FollowRequest
+	(*Updates)(nil),                // 34: spur.Updates
+	(*Reports)(nil),                // 35: spur.Reports
+	(*NodeReport)(nil),             // 36: spur.NodeReport
+	(*ReplicaReport)(nil),          // 37: spur.ReplicaReport
+	(*Assignment)(nil),             // 38: spur.Assignment
+	(*SlicesRequest)(nil),          // 39: spur.SlicesRequest
+	(*SlicesResponse)(nil),         // 40: spur.SlicesResponse
+	(*ClusterStatus)(nil),          // 41: spur.ClusterStatus
+	(*NodeStatus)(nil),             // 42: spur.NodeStatus
+	nil,                            // 43: spur.SlicesResponse.SlicesEntry
+	(*Cluster)(nil),                // 44: spur.Cluster
+	(*View)(nil),                   // 45: spur.View
+	(*Repo)(nil),                   // 46: spur.Repo
+	(*SetTeam)(nil),                // 47: spur.SetTeam
+	(*AddToken)(nil),               // 48: spur.AddToken
+	(*Node)(nil),                   // 49: spur.Node
+	(*Placement)(nil),              // 50: spur.Placement
+	(*LostPush)(nil),               // 51: spur.LostPush
+	(*Checkpoint)(nil),             // 52: spur.Checkpoint
+	(*Renewal)(nil),                // 53: spur.Renewal
+	(*Update)(nil),                 // 54: spur.Update
+	(*BundleRef)(nil),              // 55: spur.BundleRef
+	(*Command)(nil),                // 56: spur.Command
+	(*Run)(nil),                    // 57: spur.Run
+	(*Result)(nil),                 // 58: spur.Result
+	(*Commit)(nil),                 // 59: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
 	2,  // 0: spur.BeginRequest.credentials:type_name -> spur.Credentials
-	42, // 1: spur.BeginResponse.cluster:type_name -> spur.Cluster
-	43, // 2: spur.BeginResponse.view:type_name -> spur.View
+	44, // 1: spur.BeginResponse.cluster:type_name -> spur.Cluster
+	45, // 2: spur.BeginResponse.view:type_name -> spur.View
 	5,  // 3: spur.BeginResponse.lag:type_name -> spur.Lag
 	7,  // 4: spur.BeginResponse.named:type_name -> spur.RepoName
 	6,  // 5: spur.Lag.behind:type_name -> spur.Behind
 	7,  // 6: spur.DescribeResponse.repos:type_name -> spur.RepoName
 	2,  // 7: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
-	42, // 8: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
-	44, // 9: spur.GetRepoResponse.repo:type_name -> spur.Repo
-	44, // 10: spur.ListReposResponse.repos:type_name -> spur.Repo
-	45, // 11: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	46, // 12: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
-	42, // 13: spur.Map.cluster:type_name -> spur.Cluster
-	47, // 14: spur.Map.nodes:type_name -> spur.Node
-	48, // 15: spur.Map.placements:type_name -> spur.Placement
-	49, // 16: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	50, // 17: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	51, // 18: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
-	30, // 19: spur.AccessPage.history:type_name -> spur.PastWord
-	52, // 20: spur.Updates.list:type_name -> spur.Update
-	34, // 21: spur.Reports.list:type_name -> spur.NodeReport
-	47, // 22: spur.NodeReport.node:type_name -> spur.Node
-	35, // 23: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	49, // 24: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	42, // 25: spur.Assignment.cluster:type_name -> spur.Cluster
-	53, // 26: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	41, // 27: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	42, // 28: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	5,  // 29: spur.ClusterStatus.lag:type_name -> spur.Lag
-	40, // 30: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	47, // 31: spur.NodeStatus.node:type_name -> spur.Node
-	3,  // 32: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	8,  // 33: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	10, // 34: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	12, // 35: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	14, // 36: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	16, // 37: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
-	18, // 38: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
-	20, // 39: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	22, // 40: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	26, // 41: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	28, // 42: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	31, // 43: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	54, // 44: spur.Catalog.Submit:input_type -> spur.Command
-	21, // 45: spur.Catalog.Pin:input_type -> spur.PinRequest
-	33, // 46: spur.Catalog.Report:input_type -> spur.Reports
-	1,  // 47: spur.Catalog.Status:input_type -> spur.Empty
-	24, // 48: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	25, // 49: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	31, // 50: spur.Relay.Follow:input_type -> spur.FollowRequest
-	34, // 51: spur.Relay.Attend:input_type -> spur.NodeReport
-	37, // 52: spur.Relay.ReadSlices:input_type -> spur.SlicesRequest
-	37, // 53: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	55, // 54: spur.Trees.ReadRun:input_type -> spur.Run
-	4,  // 55: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	9,  // 56: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	11, // 57: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	13, // 58: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	15, // 59: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	17, // 60: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	19, // 61: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	1,  // 62: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	23, // 63: spur.Catalog.GetMap:output_type -> spur.Map
-	27, // 64: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	29, // 65: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	32, // 66: spur.Catalog.Follow:output_type -> spur.Updates
-	56, // 67: spur.Catalog.Submit:output_type -> spur.Result
-	1,  // 68: spur.Catalog.Pin:output_type -> spur.Empty
-	1,  // 69: spur.Catalog.Report:output_type -> spur.Empty
-	39, // 70: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	57, // 71: spur.Catalog.RepairTree:output_type -> spur.Commit
-	25, // 72: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	32, // 73: spur.Relay.Follow:output_type -> spur.Updates
-	36, // 74: spur.Relay.Attend:output_type -> spur.Assignment
-	38, // 75: spur.Relay.ReadSlices:output_type -> spur.SlicesResponse
-	38, // 76: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	0,  // 77: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	55, // [55:78] is the sub-list for method output_type
-	32, // [32:55] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	44, // 8: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
+	46, // 9: spur.GetRepoResponse.repo:type_name -> spur.Repo
+	46, // 10: spur.ListReposResponse.repos:type_name -> spur.Repo
+	2,  // 11: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
+	46, // 12: spur.ListReadableResponse.repos:type_name -> spur.Repo
+	47, // 13: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	48, // 14: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	44, // 15: spur.Map.cluster:type_name -> spur.Cluster
+	49, // 16: spur.Map.nodes:type_name -> spur.Node
+	50, // 17: spur.Map.placements:type_name -> spur.Placement
+	51, // 18: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	52, // 19: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	53, // 20: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	32, // 21: spur.AccessPage.history:type_name -> spur.PastWord
+	54, // 22: spur.Updates.list:type_name -> spur.Update
+	36, // 23: spur.Reports.list:type_name -> spur.NodeReport
+	49, // 24: spur.NodeReport.node:type_name -> spur.Node
+	37, // 25: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	51, // 26: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	44, // 27: spur.Assignment.cluster:type_name -> spur.Cluster
+	55, // 28: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	43, // 29: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	44, // 30: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	5,  // 31: spur.ClusterStatus.lag:type_name -> spur.Lag
+	42, // 32: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	49, // 33: spur.NodeStatus.node:type_name -> spur.Node
+	3,  // 34: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	8,  // 35: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	10, // 36: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	12, // 37: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	14, // 38: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
+	16, // 39: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	18, // 40: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	20, // 41: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	22, // 42: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	24, // 43: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	28, // 44: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	30, // 45: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	33, // 46: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	56, // 47: spur.Catalog.Submit:input_type -> spur.Command
+	23, // 48: spur.Catalog.Pin:input_type -> spur.PinRequest
+	35, // 49: spur.Catalog.Report:input_type -> spur.Reports
+	1,  // 50: spur.Catalog.Status:input_type -> spur.Empty
+	26, // 51: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	27, // 52: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	33, // 53: spur.Relay.Follow:input_type -> spur.FollowRequest
+	36, // 54: spur.Relay.Attend:input_type -> spur.NodeReport
+	39, // 55: spur.Relay.ReadSlices:input_type -> spur.SlicesRequest
+	39, // 56: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	57, // 57: spur.Trees.ReadRun:input_type -> spur.Run
+	4,  // 58: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	9,  // 59: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	11, // 60: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	13, // 61: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	15, // 62: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	17, // 63: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	19, // 64: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	21, // 65: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	1,  // 66: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	25, // 67: spur.Catalog.GetMap:output_type -> spur.Map
+	29, // 68: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	31, // 69: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	34, // 70: spur.Catalog.Follow:output_type -> spur.Updates
+	58, // 71: spur.Catalog.Submit:output_type -> spur.Result
+	1,  // 72: spur.Catalog.Pin:output_type -> spur.Empty
+	1,  // 73: spur.Catalog.Report:output_type -> spur.Empty
+	41, // 74: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	59, // 75: spur.Catalog.RepairTree:output_type -> spur.Commit
+	27, // 76: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	34, // 77: spur.Relay.Follow:output_type -> spur.Updates
+	38, // 78: spur.Relay.Attend:output_type -> spur.Assignment
+	40, // 79: spur.Relay.ReadSlices:output_type -> spur.SlicesResponse
+	40, // 80: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	0,  // 81: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	58, // [58:82] is the sub-list for method output_type
+	34, // [34:58] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -3212,7 +3370,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   42,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -25,6 +25,7 @@ const (
 	Catalog_Describe_FullMethodName       = "/spur.Catalog/Describe"
 	Catalog_GetRepo_FullMethodName        = "/spur.Catalog/GetRepo"
 	Catalog_ListRepos_FullMethodName      = "/spur.Catalog/ListRepos"
+	Catalog_ListReadable_FullMethodName   = "/spur.Catalog/ListReadable"
 	Catalog_GetTeam_FullMethodName        = "/spur.Catalog/GetTeam"
 	Catalog_ListTeams_FullMethodName      = "/spur.Catalog/ListTeams"
 	Catalog_ListTokens_FullMethodName     = "/spur.Catalog/ListTokens"
@@ -52,6 +53,7 @@ type CatalogClient interface {
 	Describe(ctx context.Context, in *DescribeRequest, opts ...grpc.CallOption) (*DescribeResponse, error)
 	GetRepo(ctx context.Context, in *GetRepoRequest, opts ...grpc.CallOption) (*GetRepoResponse, error)
 	ListRepos(ctx context.Context, in *ListReposRequest, opts ...grpc.CallOption) (*ListReposResponse, error)
+	ListReadable(ctx context.Context, in *ListReadableRequest, opts ...grpc.CallOption) (*ListReadableResponse, error)
 	GetTeam(ctx context.Context, in *GetTeamRequest, opts ...grpc.CallOption) (*GetTeamResponse, error)
 	ListTeams(ctx context.Context, in *ListTeamsRequest, opts ...grpc.CallOption) (*ListTeamsResponse, error)
 	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error)
@@ -115,6 +117,16 @@ func (c *catalogClient) ListRepos(ctx context.Context, in *ListReposRequest, opt
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListReposResponse)
 	err := c.cc.Invoke(ctx, Catalog_ListRepos_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *catalogClient) ListReadable(ctx context.Context, in *ListReadableRequest, opts ...grpc.CallOption) (*ListReadableResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListReadableResponse)
+	err := c.cc.Invoke(ctx, Catalog_ListReadable_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -290,6 +302,7 @@ type CatalogServer interface {
 	Describe(context.Context, *DescribeRequest) (*DescribeResponse, error)
 	GetRepo(context.Context, *GetRepoRequest) (*GetRepoResponse, error)
 	ListRepos(context.Context, *ListReposRequest) (*ListReposResponse, error)
+	ListReadable(context.Context, *ListReadableRequest) (*ListReadableResponse, error)
 	GetTeam(context.Context, *GetTeamRequest) (*GetTeamResponse, error)
 	ListTeams(context.Context, *ListTeamsRequest) (*ListTeamsResponse, error)
 	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
@@ -330,6 +343,9 @@ func (UnimplementedCatalogServer) GetRepo(context.Context, *GetRepoRequest) (*Ge
 }
 func (UnimplementedCatalogServer) ListRepos(context.Context, *ListReposRequest) (*ListReposResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRepos not implemented")
+}
+func (UnimplementedCatalogServer) ListReadable(context.Context, *ListReadableRequest) (*ListReadableResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListReadable not implemented")
 }
 func (UnimplementedCatalogServer) GetTeam(context.Context, *GetTeamRequest) (*GetTeamResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetTeam not implemented")
@@ -462,6 +478,24 @@ func _Catalog_ListRepos_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CatalogServer).ListRepos(ctx, req.(*ListReposRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Catalog_ListReadable_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListReadableRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).ListReadable(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_ListReadable_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).ListReadable(ctx, req.(*ListReadableRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -726,6 +760,10 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListRepos",
 			Handler:    _Catalog_ListRepos_Handler,
+		},
+		{
+			MethodName: "ListReadable",
+			Handler:    _Catalog_ListReadable_Handler,
 		},
 		{
 			MethodName: "GetTeam",

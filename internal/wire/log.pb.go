@@ -981,6 +981,7 @@ type SetRepo struct {
 	Archived      *bool                  `protobuf:"varint,7,opt,name=archived,proto3,oneof" json:"archived,omitempty"`
 	NewName       *string                `protobuf:"bytes,8,opt,name=new_name,json=newName,proto3,oneof" json:"new_name,omitempty"`
 	Source        *string                `protobuf:"bytes,9,opt,name=source,proto3,oneof" json:"source,omitempty"`
+	WebUrl        *string                `protobuf:"bytes,30,opt,name=web_url,json=webUrl,proto3,oneof" json:"web_url,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1074,6 +1075,13 @@ func (x *SetRepo) GetNewName() string {
 func (x *SetRepo) GetSource() string {
 	if x != nil && x.Source != nil {
 		return *x.Source
+	}
+	return ""
+}
+
+func (x *SetRepo) GetWebUrl() string {
+	if x != nil && x.WebUrl != nil {
+		return *x.WebUrl
 	}
 	return ""
 }
@@ -2744,7 +2752,9 @@ type Repo struct {
 	// The version of its settings: see docs/formats/log.md.
 	Version uint64 `protobuf:"varint,13,opt,name=version,proto3" json:"version,omitempty"`
 	// The epoch that accepted its last push.
-	Pushed        uint64 `protobuf:"varint,14,opt,name=pushed,proto3" json:"pushed,omitempty"`
+	Pushed uint64 `protobuf:"varint,14,opt,name=pushed,proto3" json:"pushed,omitempty"`
+	// The pattern of links to its files: see api.WebURL.
+	WebUrl        string `protobuf:"bytes,30,opt,name=web_url,json=webUrl,proto3" json:"web_url,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2875,6 +2885,13 @@ func (x *Repo) GetPushed() uint64 {
 		return x.Pushed
 	}
 	return 0
+}
+
+func (x *Repo) GetWebUrl() string {
+	if x != nil {
+		return x.WebUrl
+	}
+	return ""
 }
 
 // Embargo is the catalog's row for a change of settings that may have added
@@ -4028,7 +4045,7 @@ const file_log_proto_rawDesc = "" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
-	"\x04hint\x18\x03 \x01(\tR\x04hint\"\xd0\x02\n" +
+	"\x04hint\x18\x03 \x01(\tR\x04hint\"\xfa\x02\n" +
 	"\aSetRepo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06create\x18\x02 \x01(\bR\x06create\x12\x1b\n" +
@@ -4038,13 +4055,16 @@ const file_log_proto_rawDesc = "" +
 	"\x04fork\x18\x06 \x01(\bH\x02R\x04fork\x88\x01\x01\x12\x1f\n" +
 	"\barchived\x18\a \x01(\bH\x03R\barchived\x88\x01\x01\x12\x1e\n" +
 	"\bnew_name\x18\b \x01(\tH\x04R\anewName\x88\x01\x01\x12\x1b\n" +
-	"\x06source\x18\t \x01(\tH\x05R\x06source\x88\x01\x01B\t\n" +
+	"\x06source\x18\t \x01(\tH\x05R\x06source\x88\x01\x01\x12\x1c\n" +
+	"\aweb_url\x18\x1e \x01(\tH\x06R\x06webUrl\x88\x01\x01B\t\n" +
 	"\a_publicB\b\n" +
 	"\x06_starsB\a\n" +
 	"\x05_forkB\v\n" +
 	"\t_archivedB\v\n" +
 	"\t_new_nameB\t\n" +
-	"\a_source\")\n" +
+	"\a_sourceB\n" +
+	"\n" +
+	"\b_web_url\")\n" +
 	"\aReaders\x12\x1e\n" +
 	"\n" +
 	"principals\x18\x01 \x03(\tR\n" +
@@ -4172,7 +4192,7 @@ const file_log_proto_rawDesc = "" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\"7\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xf2\x02\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\x8b\x03\n" +
 	"\x04Repo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -4188,7 +4208,8 @@ const file_log_proto_rawDesc = "" +
 	"\x06shards\x18\v \x01(\fR\x06shards\x12\x16\n" +
 	"\x06source\x18\f \x01(\tR\x06source\x12\x18\n" +
 	"\aversion\x18\r \x01(\x04R\aversion\x12\x16\n" +
-	"\x06pushed\x18\x0e \x01(\x04R\x06pushed\"\x82\x01\n" +
+	"\x06pushed\x18\x0e \x01(\x04R\x06pushed\x12\x17\n" +
+	"\aweb_url\x18\x1e \x01(\tR\x06webUrl\"\x82\x01\n" +
 	"\aEmbargo\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x1f\n" +
 	"\vpush_number\x18\x02 \x01(\x04R\n" +

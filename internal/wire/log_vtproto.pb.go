@@ -1010,6 +1010,15 @@ func (m *SetRepo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WebUrl != nil {
+		i -= len(*m.WebUrl)
+		copy(dAtA[i:], *m.WebUrl)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.WebUrl)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.Source != nil {
 		i -= len(*m.Source)
 		copy(dAtA[i:], *m.Source)
@@ -2583,6 +2592,15 @@ func (m *Repo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.WebUrl) > 0 {
+		i -= len(m.WebUrl)
+		copy(dAtA[i:], m.WebUrl)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WebUrl)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.Pushed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Pushed))
 		i--
@@ -4099,6 +4117,10 @@ func (m *SetRepo) SizeVT() (n int) {
 		l = len(*m.Source)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.WebUrl != nil {
+		l = len(*m.WebUrl)
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4751,6 +4773,10 @@ func (m *Repo) SizeVT() (n int) {
 	}
 	if m.Pushed != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Pushed))
+	}
+	l = len(m.WebUrl)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7735,6 +7761,39 @@ func (m *SetRepo) UnmarshalVT(dAtA []byte) error {
 			}
 			s := string(dAtA[iNdEx:postIndex])
 			m.Source = &s
+			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WebUrl", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			s := string(dAtA[iNdEx:postIndex])
+			m.WebUrl = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -11764,6 +11823,38 @@ func (m *Repo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WebUrl", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WebUrl = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

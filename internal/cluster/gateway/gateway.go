@@ -28,6 +28,7 @@ import (
 type Catalog interface {
 	ingest.Catalog
 	verify.Catalog
+	ListReadable(context.Context, *wire.ListReadableRequest) (*wire.ListReadableResponse, error)
 	GetTeam(context.Context, *wire.GetTeamRequest) (*wire.GetTeamResponse, error)
 	ListTeams(context.Context, *wire.ListTeamsRequest) (*wire.ListTeamsResponse, error)
 	ListTokens(context.Context, *wire.ListTokensRequest) (*wire.ListTokensResponse, error)
@@ -114,6 +115,7 @@ var routes = []route{
 	{"POST /api/v1/push", pushers, (*Server).push},
 	{"POST /api/v1/blobs/missing", pushers, (*Server).missingBlobs},
 
+	{"GET /api/v1/readable", readers, (*Server).listReadable},
 	{"GET /api/v1/repos", adminReader, (*Server).listRepos},
 	{"GET /api/v1/repos/{name...}", readers, (*Server).getRepo},
 	{"PUT /api/v1/repos/{name...}", pushers, (*Server).putRepo},

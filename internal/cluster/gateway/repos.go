@@ -66,7 +66,7 @@ func (s *Server) getRepo(c *call) error {
 func describe(row *wire.Repo, caller *wire.Credentials) api.Repo {
 	repo := api.Repo{
 		Name: row.Name, Public: row.Public, Stars: int(row.Stars), Fork: row.Fork, Archived: row.Archived,
-		AcknowledgedCommit: row.Acknowledged.GetId(), IndexedCommit: row.Indexed.GetId(),
+		AcknowledgedCommit: row.Acknowledged.GetId(), IndexedCommit: row.Indexed.GetId(), WebURL: api.WebURL(row.WebUrl),
 	}
 	if caller.Admin {
 		repo.Readers, repo.Source, repo.Version = replaceReader(row.Readers, state.SignedIn, api.SignedIn), row.Source, formatVersion(row.Version)
@@ -119,6 +119,7 @@ func (s *Server) putRepo(c *call) error {
 	}
 	return s.setRepo(c, true, api.RepoPatch{
 		Public: &all.Public, Readers: &all.Readers, Stars: &all.Stars, Fork: &all.Fork, Archived: &all.Archived, Source: all.Source,
+		WebURL: all.WebURL,
 	})
 }
 
@@ -127,8 +128,8 @@ func (s *Server) patchRepo(c *call) error {
 	if err := c.decode(&patch); err != nil {
 		return err
 	}
-	// The source is part of a push, and nothing else here is.
-	if c.pushOwners != nil && patch != (api.RepoPatch{Source: patch.Source}) {
+	// The source and its links are part of a push, and nothing else here is.
+	if c.pushOwners != nil && patch != (api.RepoPatch{Source: patch.Source, WebURL: patch.WebURL}) {
 		return state.ErrPushOnly()
 	}
 	return s.setRepo(c, false, patch)
@@ -146,6 +147,12 @@ func (s *Server) setRepo(c *call, create bool, patch api.RepoPatch) (err error) 
 		if err := limits.CheckRepoName(*patch.Name); err != nil {
 			return err
 		}
+	}
+	if patch.WebURL != nil {
+		if err := patch.WebURL.Check(); err != nil {
+			return err
+		}
+		set.WebUrl = new(string(*patch.WebURL))
 	}
 	if patch.Stars != nil {
 		if *patch.Stars < 0 || *patch.Stars > math.MaxInt32 {

@@ -130,6 +130,9 @@ func Push(ctx context.Context, c *client.Client, source *Source, options Options
 		}
 	}
 	result, err := p.pushUntilSettled(ctx)
+	if err == nil {
+		err = p.recordWebURL(ctx)
+	}
 	if err == nil && options.Public != nil && *options.Public {
 		result.Pending, err = p.publish(ctx)
 	}
@@ -144,6 +147,8 @@ type pusher struct {
 	client  *client.Client
 	source  *Source
 	options Options
+	// before is the repository as the last attempt found it, or nil if there was none.
+	before *api.Repo
 	// uploadAll is set once the server has refused a blob that it said it had.
 	uploadAll bool
 }
@@ -175,6 +180,7 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	p.before = repo
 	commit, err := p.source.tree.head(ctx)
 	if err != nil {
 		return Result{}, err

@@ -22,7 +22,9 @@ type Source struct {
 	Identity
 	// Path is absolute.
 	Path string
-	tree tree
+	// WebURL links to its files on the code host. If it is empty, the remote named origin tells.
+	WebURL api.WebURL
+	tree   tree
 }
 
 // Open takes the folder at path as one repository, named after its last two parts.

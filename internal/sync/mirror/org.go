@@ -173,8 +173,9 @@ func (s *step) copyListing(ctx context.Context) error {
 		return err
 	}
 	l := s.listed
-	if repo.Stars != l.Stars || repo.Fork != l.Fork || repo.Archived != l.Archived {
-		patch := api.RepoPatch{Stars: &l.Stars, Fork: &l.Fork, Archived: &l.Archived}
+	links := s.webURL()
+	if repo.Stars != l.Stars || repo.Fork != l.Fork || repo.Archived != l.Archived || repo.WebURL != links {
+		patch := api.RepoPatch{Stars: &l.Stars, Fork: &l.Fork, Archived: &l.Archived, WebURL: &links}
 		if _, err := s.config.Client.PatchRepoAt(ctx, repo.Name, repo.Version, patch); err != nil {
 			return err
 		}
@@ -185,4 +186,14 @@ func (s *step) copyListing(ctx context.Context) error {
 			state.ListedAs = l.name
 		}
 	})
+}
+
+var linkForms = map[forge.Kind]string{forge.GitHub: gitpush.GitHubLink, forge.GitLab: gitpush.GitLabLink, forge.Gitea: gitpush.GiteaLink}
+
+// webURL returns the links to the target's files. They are known for one that its host has listed, and guessed for any other.
+func (t target) webURL() api.WebURL {
+	if t.listed == nil {
+		return gitpush.WebURLOf(t.remote.url)
+	}
+	return api.WebURL(t.listed.org.PageURL(t.listed.Path) + linkForms[t.listed.org.Kind])
 }

@@ -85,7 +85,7 @@ func (s *step) push(ctx context.Context, path string) (changed bool, err error) 
 	if !local.IsGit() {
 		return false, fmt.Errorf("%s is no longer a git repository", path)
 	}
-	local.Identity = s.id
+	local.Identity, local.WebURL = s.id, s.webURL()
 	if err := s.obeyReplacement(ctx, path); err != nil {
 		return false, err
 	}

@@ -5,6 +5,7 @@ import { queryBox, setQuery, startControls } from "./controls.js";
 import { byId, fill, h } from "./dom.js";
 import { refusalNotice, slowNotice } from "./notices.js";
 import { currentPosition, measureBars, restorePosition } from "./position.js";
+import { reposView } from "./repos.js";
 import { searchView } from "./search.js";
 import { checkSession, knownSession, signInFromLink, signInView, watchSession } from "./session.js";
 import { statusView } from "./status.js";
@@ -25,7 +26,7 @@ import { statusView } from "./status.js";
 /** @typedef {(request: {params: URLSearchParams, session: import("./session.js").Session, signal: AbortSignal, position?: Position}) => Promise<Page>} View */
 
 /** The server's routes, in web.go, are the same. */
-const views = new Map([["/", searchView], ["/file", fileView], ["/tree", treeView], ["/status", statusView], ["/signin", signInView]]);
+const views = new Map([["/", searchView], ["/file", fileView], ["/tree", treeView], ["/repos", reposView], ["/status", statusView], ["/signin", signInView]]);
 
 // Enough to step back through a few refinements of a search.
 const maxKept = 5;

@@ -106,6 +106,7 @@ func (t *txn) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire
 	assign(&repo.Fork, c.Fork)
 	assign(&repo.Archived, c.Archived)
 	assign(&repo.Source, c.Source)
+	assign(&repo.WebUrl, c.WebUrl)
 	t.setWord(repo, t.wordOf(repo))
 	t.putRepo(repo)
 	t.meta.LastChange = t.meta.Epoch

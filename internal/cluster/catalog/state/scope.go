@@ -160,7 +160,7 @@ func (s *scope) describe(id uint32) *wire.RepoName {
 	if current == nil {
 		return nil // Only if the database has failed.
 	}
-	name := &wire.RepoName{Id: id, Name: current.Name, Word: current.Word}
+	name := &wire.RepoName{Id: id, Name: current.Name, Word: current.Word, WebUrl: current.WebUrl}
 	switch written := binary.BigEndian.Uint64(stamped); {
 	case s.withholds(id):
 	case written <= s.content:

@@ -1,0 +1,46 @@
+package api
+
+import (
+	"net/url"
+	"strconv"
+	"strings"
+)
+
+// MaxWebURL bounds a WebURL, in bytes.
+const MaxWebURL = 1024
+
+// WebURL is the pattern of links to a repository's files on its code host, as in
+// https://github.com/acme/api/blob/{commit}/{path}#L{line}. It is empty if there are none.
+type WebURL string
+
+// Check returns an *Error unless the pattern is empty, or makes http or https links to one host.
+func (w WebURL) Check() error {
+	if w == "" {
+		return nil
+	}
+	page, _, _ := strings.Cut(string(w), "#")
+	u, err := url.Parse(string(w))
+	switch {
+	case len(w) > MaxWebURL, err != nil, strings.ContainsAny(string(w), ` "<>\`):
+	case u.Scheme != "http" && u.Scheme != "https", u.Host == "", u.User != nil:
+	case !strings.Contains(page, "{path}"), strings.Contains(page, "{line}"):
+	default:
+		return nil
+	}
+	return Errorf(CodeInvalidRequest, "Write it like https://HOST/OWNER/NAME/blob/{commit}/{path}#L{line}.",
+		"web_url must be an http or https URL of at most %d bytes, with no login, with {path}, and with {line} only after the #", MaxWebURL)
+}
+
+// Link returns the link to a line of a file, or with a line of 0 to the whole file. It is "" if the pattern is.
+func (w WebURL) Link(commit, path string, line int) string {
+	pattern := string(w)
+	if line == 0 {
+		pattern, _, _ = strings.Cut(pattern, "#")
+	}
+	return strings.NewReplacer("{commit}", escapePath(commit), "{path}", escapePath(path), "{line}", strconv.Itoa(line)).Replace(pattern)
+}
+
+var pathUnescaper = strings.NewReplacer("+", "%20", "%2F", "/")
+
+// escapePath writes text so that it keeps its meaning in a URL's path and in its query alike.
+func escapePath(text string) string { return pathUnescaper.Replace(url.QueryEscape(text)) }

@@ -1,0 +1,101 @@
+package gitpush
+
+import (
+	"context"
+	"net/url"
+	"regexp"
+	"strings"
+
+	"github.com/spur-search/spur/api"
+)
+
+// The forms of a link to a line, after a repository's address. The parameters show Markdown as source, where lines have numbers.
+const (
+	GitHubLink          = "/blob/{commit}/{path}?plain=1#L{line}"
+	GitLabLink          = "/-/blob/{commit}/{path}?plain=1#L{line}"
+	GiteaLink           = "/src/commit/{commit}/{path}?display=source#L{line}"
+	bitbucketLink       = "/src/{commit}/{path}#lines-{line}"
+	bitbucketServerLink = "/browse/{path}?at={commit}#{line}"
+)
+
+var (
+	// scpRemote is git's short form for ssh, with the user that code hosts have.
+	scpRemote = regexp.MustCompile(`^git@([\w.-]+):([^/~].*)$`)
+	// bitbucketServerPath is how Bitbucket Data Center serves a project's repository over HTTP.
+	bitbucketServerPath = regexp.MustCompile(`^(.*)/scm/([^/~]+)/([^/]+)$`)
+)
+
+// WebURLOf guesses the links to a repository's files from its git URL, or returns "".
+// It keeps no login. A host whose name doesn't tell its kind gets GitHub's form.
+func WebURLOf(remote string) api.WebURL {
+	site := siteOf(remote)
+	if site == nil {
+		return ""
+	}
+	address, name := site.String(), site.Hostname()
+	switch {
+	case strings.Contains(site.Path, "/_git/"), strings.HasSuffix(name, "dev.azure.com"):
+		return "" // Azure DevOps names lines in another way.
+	case name == "bitbucket.org":
+		address += bitbucketLink
+	case bitbucketServerPath.MatchString(site.Path):
+		site.Path = bitbucketServerPath.ReplaceAllString(site.Path, "$1/projects/$2/repos/$3")
+		address = site.String() + bitbucketServerLink
+	case strings.Contains(name, "gitlab"):
+		address += GitLabLink
+	case strings.Contains(name, "gitea"), strings.Contains(name, "forgejo"), name == "codeberg.org":
+		address += GiteaLink
+	default:
+		address += GitHubLink
+	}
+	if api.WebURL(address).Check() != nil {
+		return ""
+	}
+	return api.WebURL(address)
+}
+
+// siteOf returns the address of a remote's web page, or nil if the remote looks like no code host's.
+func siteOf(remote string) *url.URL {
+	u, err := url.Parse(scpRemote.ReplaceAllString(remote, "ssh://git@$1/$2"))
+	if err != nil {
+		return nil
+	}
+	path := strings.TrimSuffix(strings.TrimRight(u.Path, "/"), ".git")
+	// An @ in the path is what remains of a login that wasn't escaped.
+	if strings.Count(path, "/") < 2 || strings.ContainsAny(path, "@~") || u.RawQuery != "" || u.Fragment != "" {
+		return nil
+	}
+	switch {
+	case u.Scheme == "http", u.Scheme == "https":
+		return &url.URL{Scheme: u.Scheme, Host: strings.ToLower(u.Host), Path: path}
+	case u.Scheme != "ssh", u.User.Username() != "git", !strings.Contains(u.Hostname(), "."):
+		return nil // It is a folder, someone's own account, or an alias that only ssh knows.
+	case strings.Count(path, "/") > 2 && !strings.Contains(u.Hostname(), "gitlab"):
+		return nil // Only GitLab nests its owners, so this is a path on the server's disk.
+	}
+	return &url.URL{Scheme: "https", Host: strings.ToLower(u.Hostname()), Path: path}
+}
+
+// webURL returns the source's own links, or else those of its remote named origin.
+func (s *Source) webURL(ctx context.Context) api.WebURL {
+	tree, isGit := s.tree.(gitTree)
+	if s.WebURL != "" || !isGit {
+		return s.WebURL
+	}
+	remote, _ := tree.repo.Run(ctx, "remote", "get-url", "origin") // It fails if there is none.
+	return WebURLOf(strings.TrimSpace(remote))
+}
+
+// recordWebURL gives links to a repository that has none, and replaces those of an earlier source.
+// Links that an admin has set stay while the source does.
+func (p *pusher) recordWebURL(ctx context.Context) error {
+	hadLinks := p.before != nil && p.before.WebURL != ""
+	if hadLinks && (p.before.Source == "" || ParseOrigin(p.before.Source).Place == p.source.Origin.Place) {
+		return nil
+	}
+	links := p.source.webURL(ctx)
+	if links == "" && !hadLinks {
+		return nil
+	}
+	return p.client.PatchRepo(ctx, p.source.Name, api.RepoPatch{WebURL: &links})
+}
