@@ -14,3 +14,40 @@ func (c *Checkpoint) Parts() iter.Seq[string] {
 		}
 	}
 }
+
+// Since returns c as it is committed: of a file that it shares with its parent, it has only the name.
+func (c *Checkpoint) Since(parent *Checkpoint) *Checkpoint {
+	inherited := parent.filesByName()
+	short := &Checkpoint{Id: c.Id, Parent: c.Parent, Epoch: c.Epoch}
+	for _, file := range c.Files {
+		if id := file.ID(); id != "" && id == inherited[file.Name].ID() {
+			file = &CheckpointFile{Name: file.Name, Inherited: true}
+		}
+		short.Files = append(short.Files, file)
+	}
+	return short
+}
+
+// Whole undoes Since. ok is false if the parent lacks a file.
+func (c *Checkpoint) Whole(parent *Checkpoint) (whole *Checkpoint, ok bool) {
+	inherited := parent.filesByName()
+	whole = &Checkpoint{Id: c.Id, Parent: c.Parent, Epoch: c.Epoch, LastRepo: c.LastRepo}
+	for _, file := range c.Files {
+		if file.Inherited {
+			file = inherited[file.Name]
+		}
+		if file == nil {
+			return nil, false
+		}
+		whole.Files = append(whole.Files, file)
+	}
+	return whole, true
+}
+
+func (c *Checkpoint) filesByName() map[string]*CheckpointFile {
+	files := map[string]*CheckpointFile{}
+	for _, file := range c.GetFiles() {
+		files[file.Name] = file
+	}
+	return files
+}

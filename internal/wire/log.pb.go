@@ -52,7 +52,9 @@ type Batch struct {
 	// Shards that have neither a replica nor a checkpoint that is whole.
 	LostShards []uint32 `protobuf:"varint,25,rep,packed,name=lost_shards,json=lostShards,proto3" json:"lost_shards,omitempty"`
 	// The replicas have indexed the definitions and words of all that format 1 stored.
-	Reindexed     bool `protobuf:"varint,40,opt,name=reindexed,proto3" json:"reindexed,omitempty"`
+	Reindexed bool `protobuf:"varint,40,opt,name=reindexed,proto3" json:"reindexed,omitempty"`
+	// If set, the log floor goes no further than this.
+	FloorLimit    *uint64 `protobuf:"varint,50,opt,name=floor_limit,json=floorLimit,proto3,oneof" json:"floor_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,6 +206,13 @@ func (x *Batch) GetReindexed() bool {
 		return x.Reindexed
 	}
 	return false
+}
+
+func (x *Batch) GetFloorLimit() uint64 {
+	if x != nil && x.FloorLimit != nil {
+		return *x.FloorLimit
+	}
+	return 0
 }
 
 // Generation continues a history after a recovery, at an epoch that the lost entries can't have reached.
@@ -490,6 +499,7 @@ type Command struct {
 	//	*Command_DraftTeam
 	//	*Command_RenewCheckpoints
 	//	*Command_MarkShardRepos
+	//	*Command_ForgetGarbage
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// If set: the command is overtaken if what it writes was written after this
 	// epoch, which was the newest while its caller was still waiting for it.
@@ -661,6 +671,15 @@ func (x *Command) GetMarkShardRepos() *MarkShardRepos {
 	return nil
 }
 
+func (x *Command) GetForgetGarbage() *ForgetGarbage {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ForgetGarbage); ok {
+			return x.ForgetGarbage
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetUnchangedSince() uint64 {
 	if x != nil {
 		return x.UnchangedSince
@@ -731,6 +750,10 @@ type Command_MarkShardRepos struct {
 	MarkShardRepos *MarkShardRepos `protobuf:"bytes,21,opt,name=mark_shard_repos,json=markShardRepos,proto3,oneof"`
 }
 
+type Command_ForgetGarbage struct {
+	ForgetGarbage *ForgetGarbage `protobuf:"bytes,50,opt,name=forget_garbage,json=forgetGarbage,proto3,oneof"`
+}
+
 func (*Command_SetRepo) isCommand_Kind() {}
 
 func (*Command_DeleteRepo) isCommand_Kind() {}
@@ -756,6 +779,8 @@ func (*Command_DraftTeam) isCommand_Kind() {}
 func (*Command_RenewCheckpoints) isCommand_Kind() {}
 
 func (*Command_MarkShardRepos) isCommand_Kind() {}
+
+func (*Command_ForgetGarbage) isCommand_Kind() {}
 
 // Precondition is what a command requires of the repository or team that it names.
 type Precondition struct {
@@ -2046,7 +2071,9 @@ type CheckpointFile struct {
 	Size     uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	Checksum []byte                 `protobuf:"bytes,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// The objects that hold its bytes, in order.
-	Parts         []string `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`
+	Parts []string `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`
+	// In a CommitCheckpoint only: it is the parent's file of this name, and has no other field.
+	Inherited     bool `protobuf:"varint,5,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2107,6 +2134,13 @@ func (x *CheckpointFile) GetParts() []string {
 		return x.Parts
 	}
 	return nil
+}
+
+func (x *CheckpointFile) GetInherited() bool {
+	if x != nil {
+		return x.Inherited
+	}
+	return false
 }
 
 // Checkpoints holds the newest two, newest first.
@@ -2216,6 +2250,51 @@ func (x *CommitCheckpoint) GetSalvaged() bool {
 	return false
 }
 
+// ForgetGarbage takes objects off the list of garbage: they were deleted, or are held again.
+type ForgetGarbage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Objects       []string               `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgetGarbage) Reset() {
+	*x = ForgetGarbage{}
+	mi := &file_log_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgetGarbage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgetGarbage) ProtoMessage() {}
+
+func (x *ForgetGarbage) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgetGarbage.ProtoReflect.Descriptor instead.
+func (*ForgetGarbage) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ForgetGarbage) GetObjects() []string {
+	if x != nil {
+		return x.Objects
+	}
+	return nil
+}
+
 // RenewCheckpoints asks for new checkpoints, because of damage in the object store.
 type RenewCheckpoints struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2233,7 +2312,7 @@ type RenewCheckpoints struct {
 
 func (x *RenewCheckpoints) Reset() {
 	*x = RenewCheckpoints{}
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2324,7 @@ func (x *RenewCheckpoints) String() string {
 func (*RenewCheckpoints) ProtoMessage() {}
 
 func (x *RenewCheckpoints) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2337,7 @@ func (x *RenewCheckpoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCheckpoints.ProtoReflect.Descriptor instead.
 func (*RenewCheckpoints) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{26}
+	return file_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RenewCheckpoints) GetShards() []uint32 {
@@ -2304,7 +2383,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2395,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2329,7 +2408,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{27}
+	return file_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Renewal) GetBadFiles() []string {
@@ -2371,7 +2450,7 @@ type LostPush struct {
 
 func (x *LostPush) Reset() {
 	*x = LostPush{}
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2462,7 @@ func (x *LostPush) String() string {
 func (*LostPush) ProtoMessage() {}
 
 func (x *LostPush) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2475,7 @@ func (x *LostPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPush.ProtoReflect.Descriptor instead.
 func (*LostPush) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{28}
+	return file_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LostPush) GetSeq() uint64 {
@@ -2429,7 +2508,7 @@ type MarkShardRepos struct {
 
 func (x *MarkShardRepos) Reset() {
 	*x = MarkShardRepos{}
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2520,7 @@ func (x *MarkShardRepos) String() string {
 func (*MarkShardRepos) ProtoMessage() {}
 
 func (x *MarkShardRepos) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2533,7 @@ func (x *MarkShardRepos) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkShardRepos.ProtoReflect.Descriptor instead.
 func (*MarkShardRepos) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{29}
+	return file_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MarkShardRepos) GetShard() uint32 {
@@ -2500,7 +2579,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2591,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2604,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{30}
+	return file_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Damage) GetThroughPush() uint64 {
@@ -2559,7 +2638,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +2650,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2663,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{31}
+	return file_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Drain) GetMachine() string {
@@ -2616,7 +2695,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2707,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2720,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{32}
+	return file_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Node) GetName() string {
@@ -2689,7 +2768,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2701,7 +2780,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2714,7 +2793,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{33}
+	return file_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Placement) GetShard() uint32 {
@@ -2761,7 +2840,7 @@ type Repo struct {
 
 func (x *Repo) Reset() {
 	*x = Repo{}
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2773,7 +2852,7 @@ func (x *Repo) String() string {
 func (*Repo) ProtoMessage() {}
 
 func (x *Repo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2786,7 +2865,7 @@ func (x *Repo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repo.ProtoReflect.Descriptor instead.
 func (*Repo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{34}
+	return file_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Repo) GetId() uint32 {
@@ -2911,7 +2990,7 @@ type Embargo struct {
 
 func (x *Embargo) Reset() {
 	*x = Embargo{}
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2923,7 +3002,7 @@ func (x *Embargo) String() string {
 func (*Embargo) ProtoMessage() {}
 
 func (x *Embargo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2936,7 +3015,7 @@ func (x *Embargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Embargo.ProtoReflect.Descriptor instead.
 func (*Embargo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{35}
+	return file_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Embargo) GetRepo() uint32 {
@@ -2987,7 +3066,7 @@ type ReaderList struct {
 
 func (x *ReaderList) Reset() {
 	*x = ReaderList{}
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2999,7 +3078,7 @@ func (x *ReaderList) String() string {
 func (*ReaderList) ProtoMessage() {}
 
 func (x *ReaderList) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3012,7 +3091,7 @@ func (x *ReaderList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderList.ProtoReflect.Descriptor instead.
 func (*ReaderList) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{36}
+	return file_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReaderList) GetOwner() uint32 {
@@ -3051,7 +3130,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3063,7 +3142,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3076,7 +3155,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{37}
+	return file_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Hold) GetCount() uint64 {
@@ -3122,7 +3201,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3134,7 +3213,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3147,7 +3226,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{38}
+	return file_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Push) GetSeq() uint64 {
@@ -3203,7 +3282,7 @@ type PushRow struct {
 
 func (x *PushRow) Reset() {
 	*x = PushRow{}
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +3294,7 @@ func (x *PushRow) String() string {
 func (*PushRow) ProtoMessage() {}
 
 func (x *PushRow) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +3307,7 @@ func (x *PushRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRow.ProtoReflect.Descriptor instead.
 func (*PushRow) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{39}
+	return file_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PushRow) GetPush() *Push {
@@ -3316,13 +3395,15 @@ type Meta struct {
 	ClassesFrom uint64 `protobuf:"varint,40,opt,name=classes_from,json=classesFrom,proto3" json:"classes_from,omitempty"`
 	// The repositories up to this id have the steps of popularity of format 2.
 	PopularityThrough uint32 `protobuf:"varint,41,opt,name=popularity_through,json=popularityThrough,proto3" json:"popularity_through,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The bundles of pushes that were settled up to here are kept only for shards whose checkpoints are older.
+	BundleHorizon uint64 `protobuf:"varint,50,opt,name=bundle_horizon,json=bundleHorizon,proto3" json:"bundle_horizon,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3334,7 +3415,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3347,7 +3428,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{40}
+	return file_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Meta) GetCluster() *Cluster {
@@ -3511,6 +3592,13 @@ func (x *Meta) GetPopularityThrough() uint32 {
 	return 0
 }
 
+func (x *Meta) GetBundleHorizon() uint64 {
+	if x != nil {
+		return x.BundleHorizon
+	}
+	return 0
+}
+
 // Update is what one log entry means to shard processes.
 type Update struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3538,7 +3626,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3550,7 +3638,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3563,7 +3651,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{41}
+	return file_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Update) GetEpoch() uint64 {
@@ -3668,7 +3756,7 @@ type AccessChange struct {
 
 func (x *AccessChange) Reset() {
 	*x = AccessChange{}
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3680,7 +3768,7 @@ func (x *AccessChange) String() string {
 func (*AccessChange) ProtoMessage() {}
 
 func (x *AccessChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3693,7 +3781,7 @@ func (x *AccessChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
 func (*AccessChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{42}
+	return file_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *AccessChange) GetRepo() uint32 {
@@ -3720,7 +3808,7 @@ type ListOwner struct {
 
 func (x *ListOwner) Reset() {
 	*x = ListOwner{}
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3732,7 +3820,7 @@ func (x *ListOwner) String() string {
 func (*ListOwner) ProtoMessage() {}
 
 func (x *ListOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3745,7 +3833,7 @@ func (x *ListOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwner.ProtoReflect.Descriptor instead.
 func (*ListOwner) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{43}
+	return file_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListOwner) GetList() uint32 {
@@ -3774,7 +3862,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3786,7 +3874,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3799,7 +3887,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{44}
+	return file_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Slice) GetOps() []*Op {
@@ -3834,7 +3922,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3846,7 +3934,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3859,7 +3947,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{45}
+	return file_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Op) GetTag() uint32 {
@@ -3914,7 +4002,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3926,7 +4014,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3939,7 +4027,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{46}
+	return file_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Blob) GetId() []byte {
@@ -3960,7 +4048,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\x04spur\"\xda\x04\n" +
+	"\tlog.proto\x12\x04spur\"\x90\x05\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x17\n" +
@@ -3986,7 +4074,10 @@ const file_log_proto_rawDesc = "" +
 	"lostPushes\x12\x1f\n" +
 	"\vlost_shards\x18\x19 \x03(\rR\n" +
 	"lostShards\x12\x1c\n" +
-	"\treindexed\x18( \x01(\bR\treindexed\"S\n" +
+	"\treindexed\x18( \x01(\bR\treindexed\x12$\n" +
+	"\vfloor_limit\x182 \x01(\x04H\x00R\n" +
+	"floorLimit\x88\x01\x01B\x0e\n" +
+	"\f_floor_limit\"S\n" +
 	"\n" +
 	"Generation\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12/\n" +
@@ -4007,7 +4098,7 @@ const file_log_proto_rawDesc = "" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x1a\n" +
-	"\breplicas\x18\x03 \x01(\rR\breplicas\"\xac\x06\n" +
+	"\breplicas\x18\x03 \x01(\rR\breplicas\"\xea\x06\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
 	"\bset_repo\x18\x02 \x01(\v2\r.spur.SetRepoH\x00R\asetRepo\x123\n" +
@@ -4026,7 +4117,8 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"draft_team\x18\f \x01(\v2\x0f.spur.DraftTeamH\x00R\tdraftTeam\x12E\n" +
 	"\x11renew_checkpoints\x18\x14 \x01(\v2\x16.spur.RenewCheckpointsH\x00R\x10renewCheckpoints\x12@\n" +
-	"\x10mark_shard_repos\x18\x15 \x01(\v2\x14.spur.MarkShardReposH\x00R\x0emarkShardRepos\x12'\n" +
+	"\x10mark_shard_repos\x18\x15 \x01(\v2\x14.spur.MarkShardReposH\x00R\x0emarkShardRepos\x12<\n" +
+	"\x0eforget_garbage\x182 \x01(\v2\x13.spur.ForgetGarbageH\x00R\rforgetGarbage\x12'\n" +
 	"\x0funchanged_since\x18  \x01(\x04R\x0eunchangedSince\x126\n" +
 	"\fprecondition\x18! \x01(\v2\x12.spur.PreconditionR\fpreconditionB\x06\n" +
 	"\x04kind\"Z\n" +
@@ -4144,12 +4236,13 @@ const file_log_proto_rawDesc = "" +
 	"\x06parent\x18\x02 \x01(\tR\x06parent\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12*\n" +
 	"\x05files\x18\x04 \x03(\v2\x14.spur.CheckpointFileR\x05files\x12\x1b\n" +
-	"\tlast_repo\x18\x14 \x01(\rR\blastRepo\"j\n" +
+	"\tlast_repo\x18\x14 \x01(\rR\blastRepo\"\x88\x01\n" +
 	"\x0eCheckpointFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\fR\bchecksum\x12\x14\n" +
-	"\x05parts\x18\x04 \x03(\tR\x05parts\"3\n" +
+	"\x05parts\x18\x04 \x03(\tR\x05parts\x12\x1c\n" +
+	"\tinherited\x18\x05 \x01(\bR\tinherited\"3\n" +
 	"\vCheckpoints\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.spur.CheckpointR\x04list\"\x85\x01\n" +
 	"\x10CommitCheckpoint\x12\x19\n" +
@@ -4158,7 +4251,9 @@ const file_log_proto_rawDesc = "" +
 	"checkpoint\x18\x02 \x01(\v2\x10.spur.CheckpointR\n" +
 	"checkpoint\x12\x1a\n" +
 	"\bsalvaged\x18\x14 \x01(\bR\bsalvagedB\b\n" +
-	"\x06_shard\"\x87\x01\n" +
+	"\x06_shard\")\n" +
+	"\rForgetGarbage\x12\x18\n" +
+	"\aobjects\x18\x01 \x03(\tR\aobjects\"\x87\x01\n" +
 	"\x10RenewCheckpoints\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x1b\n" +
 	"\tbad_files\x18\x02 \x03(\tR\bbadFiles\x12\x18\n" +
@@ -4245,7 +4340,7 @@ const file_log_proto_rawDesc = "" +
 	"\vaccepted_ms\x18\x05 \x01(\x03R\n" +
 	"acceptedMs\x12'\n" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
-	"\breplaces\x18\x14 \x01(\bR\breplaces\"\xe2\x05\n" +
+	"\breplaces\x18\x14 \x01(\bR\breplaces\"\x89\x06\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -4272,7 +4367,8 @@ const file_log_proto_rawDesc = "" +
 	"\x06closed\x18\x19 \x01(\bR\x06closed\x12\x1b\n" +
 	"\tlast_loss\x18\x1e \x01(\x04R\blastLoss\x12!\n" +
 	"\fclasses_from\x18( \x01(\x04R\vclassesFrom\x12-\n" +
-	"\x12popularity_through\x18) \x01(\rR\x11popularityThrough\"\x8f\x03\n" +
+	"\x12popularity_through\x18) \x01(\rR\x11popularityThrough\x12%\n" +
+	"\x0ebundle_horizon\x182 \x01(\x04R\rbundleHorizon\"\x8f\x03\n" +
 	"\x06Update\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x16\n" +
@@ -4324,7 +4420,7 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_log_proto_goTypes = []any{
 	(*Batch)(nil),            // 0: spur.Batch
 	(*Generation)(nil),       // 1: spur.Generation
@@ -4352,35 +4448,36 @@ var file_log_proto_goTypes = []any{
 	(*CheckpointFile)(nil),   // 23: spur.CheckpointFile
 	(*Checkpoints)(nil),      // 24: spur.Checkpoints
 	(*CommitCheckpoint)(nil), // 25: spur.CommitCheckpoint
-	(*RenewCheckpoints)(nil), // 26: spur.RenewCheckpoints
-	(*Renewal)(nil),          // 27: spur.Renewal
-	(*LostPush)(nil),         // 28: spur.LostPush
-	(*MarkShardRepos)(nil),   // 29: spur.MarkShardRepos
-	(*Damage)(nil),           // 30: spur.Damage
-	(*Drain)(nil),            // 31: spur.Drain
-	(*Node)(nil),             // 32: spur.Node
-	(*Placement)(nil),        // 33: spur.Placement
-	(*Repo)(nil),             // 34: spur.Repo
-	(*Embargo)(nil),          // 35: spur.Embargo
-	(*ReaderList)(nil),       // 36: spur.ReaderList
-	(*Hold)(nil),             // 37: spur.Hold
-	(*Push)(nil),             // 38: spur.Push
-	(*PushRow)(nil),          // 39: spur.PushRow
-	(*Meta)(nil),             // 40: spur.Meta
-	(*Update)(nil),           // 41: spur.Update
-	(*AccessChange)(nil),     // 42: spur.AccessChange
-	(*ListOwner)(nil),        // 43: spur.ListOwner
-	(*Slice)(nil),            // 44: spur.Slice
-	(*Op)(nil),               // 45: spur.Op
-	(*Blob)(nil),             // 46: spur.Blob
+	(*ForgetGarbage)(nil),    // 26: spur.ForgetGarbage
+	(*RenewCheckpoints)(nil), // 27: spur.RenewCheckpoints
+	(*Renewal)(nil),          // 28: spur.Renewal
+	(*LostPush)(nil),         // 29: spur.LostPush
+	(*MarkShardRepos)(nil),   // 30: spur.MarkShardRepos
+	(*Damage)(nil),           // 31: spur.Damage
+	(*Drain)(nil),            // 32: spur.Drain
+	(*Node)(nil),             // 33: spur.Node
+	(*Placement)(nil),        // 34: spur.Placement
+	(*Repo)(nil),             // 35: spur.Repo
+	(*Embargo)(nil),          // 36: spur.Embargo
+	(*ReaderList)(nil),       // 37: spur.ReaderList
+	(*Hold)(nil),             // 38: spur.Hold
+	(*Push)(nil),             // 39: spur.Push
+	(*PushRow)(nil),          // 40: spur.PushRow
+	(*Meta)(nil),             // 41: spur.Meta
+	(*Update)(nil),           // 42: spur.Update
+	(*AccessChange)(nil),     // 43: spur.AccessChange
+	(*ListOwner)(nil),        // 44: spur.ListOwner
+	(*Slice)(nil),            // 45: spur.Slice
+	(*Op)(nil),               // 46: spur.Op
+	(*Blob)(nil),             // 47: spur.Blob
 }
 var file_log_proto_depIdxs = []int32{
 	4,  // 0: spur.Batch.cluster:type_name -> spur.Cluster
 	5,  // 1: spur.Batch.commands:type_name -> spur.Command
-	32, // 2: spur.Batch.nodes:type_name -> spur.Node
-	33, // 3: spur.Batch.placements:type_name -> spur.Placement
+	33, // 2: spur.Batch.nodes:type_name -> spur.Node
+	34, // 3: spur.Batch.placements:type_name -> spur.Placement
 	1,  // 4: spur.Batch.generation:type_name -> spur.Generation
-	28, // 5: spur.Batch.lost_pushes:type_name -> spur.LostPush
+	29, // 5: spur.Batch.lost_pushes:type_name -> spur.LostPush
 	2,  // 6: spur.Generation.superseded:type_name -> spur.WriterEnd
 	4,  // 7: spur.LogTail.cluster:type_name -> spur.Cluster
 	22, // 8: spur.LogTail.anchor:type_name -> spur.Checkpoint
@@ -4392,37 +4489,38 @@ var file_log_proto_depIdxs = []int32{
 	17, // 14: spur.Command.accept:type_name -> spur.Accept
 	21, // 15: spur.Command.move_tree:type_name -> spur.MoveTree
 	25, // 16: spur.Command.commit_checkpoint:type_name -> spur.CommitCheckpoint
-	31, // 17: spur.Command.drain:type_name -> spur.Drain
+	32, // 17: spur.Command.drain:type_name -> spur.Drain
 	14, // 18: spur.Command.change_team:type_name -> spur.ChangeTeam
 	13, // 19: spur.Command.draft_team:type_name -> spur.DraftTeam
-	26, // 20: spur.Command.renew_checkpoints:type_name -> spur.RenewCheckpoints
-	29, // 21: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
-	6,  // 22: spur.Command.precondition:type_name -> spur.Precondition
-	8,  // 23: spur.Result.refusal:type_name -> spur.Refusal
-	10, // 24: spur.SetRepo.readers:type_name -> spur.Readers
-	18, // 25: spur.Accept.commit:type_name -> spur.Commit
-	20, // 26: spur.Accept.bundles:type_name -> spur.BundleRef
-	19, // 27: spur.Commit.tree:type_name -> spur.Run
-	19, // 28: spur.MoveTree.tree:type_name -> spur.Run
-	23, // 29: spur.Checkpoint.files:type_name -> spur.CheckpointFile
-	22, // 30: spur.Checkpoints.list:type_name -> spur.Checkpoint
-	22, // 31: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
-	18, // 32: spur.Repo.acknowledged:type_name -> spur.Commit
-	18, // 33: spur.Repo.indexed:type_name -> spur.Commit
-	20, // 34: spur.Push.bundles:type_name -> spur.BundleRef
-	38, // 35: spur.PushRow.push:type_name -> spur.Push
-	18, // 36: spur.PushRow.commit:type_name -> spur.Commit
-	4,  // 37: spur.Meta.cluster:type_name -> spur.Cluster
-	43, // 38: spur.Update.lists:type_name -> spur.ListOwner
-	42, // 39: spur.Update.access:type_name -> spur.AccessChange
-	38, // 40: spur.Update.accepted:type_name -> spur.Push
-	45, // 41: spur.Slice.ops:type_name -> spur.Op
-	46, // 42: spur.Slice.blobs:type_name -> spur.Blob
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	27, // 20: spur.Command.renew_checkpoints:type_name -> spur.RenewCheckpoints
+	30, // 21: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
+	26, // 22: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
+	6,  // 23: spur.Command.precondition:type_name -> spur.Precondition
+	8,  // 24: spur.Result.refusal:type_name -> spur.Refusal
+	10, // 25: spur.SetRepo.readers:type_name -> spur.Readers
+	18, // 26: spur.Accept.commit:type_name -> spur.Commit
+	20, // 27: spur.Accept.bundles:type_name -> spur.BundleRef
+	19, // 28: spur.Commit.tree:type_name -> spur.Run
+	19, // 29: spur.MoveTree.tree:type_name -> spur.Run
+	23, // 30: spur.Checkpoint.files:type_name -> spur.CheckpointFile
+	22, // 31: spur.Checkpoints.list:type_name -> spur.Checkpoint
+	22, // 32: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
+	18, // 33: spur.Repo.acknowledged:type_name -> spur.Commit
+	18, // 34: spur.Repo.indexed:type_name -> spur.Commit
+	20, // 35: spur.Push.bundles:type_name -> spur.BundleRef
+	39, // 36: spur.PushRow.push:type_name -> spur.Push
+	18, // 37: spur.PushRow.commit:type_name -> spur.Commit
+	4,  // 38: spur.Meta.cluster:type_name -> spur.Cluster
+	44, // 39: spur.Update.lists:type_name -> spur.ListOwner
+	43, // 40: spur.Update.access:type_name -> spur.AccessChange
+	39, // 41: spur.Update.accepted:type_name -> spur.Push
+	46, // 42: spur.Slice.ops:type_name -> spur.Op
+	47, // 43: spur.Slice.blobs:type_name -> spur.Blob
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -4430,6 +4528,7 @@ func file_log_proto_init() {
 	if File_log_proto != nil {
 		return
 	}
+	file_log_proto_msgTypes[0].OneofWrappers = []any{}
 	file_log_proto_msgTypes[5].OneofWrappers = []any{
 		(*Command_SetRepo)(nil),
 		(*Command_DeleteRepo)(nil),
@@ -4444,6 +4543,7 @@ func file_log_proto_init() {
 		(*Command_DraftTeam)(nil),
 		(*Command_RenewCheckpoints)(nil),
 		(*Command_MarkShardRepos)(nil),
+		(*Command_ForgetGarbage)(nil),
 	}
 	file_log_proto_msgTypes[9].OneofWrappers = []any{}
 	file_log_proto_msgTypes[25].OneofWrappers = []any{}
@@ -4453,7 +4553,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

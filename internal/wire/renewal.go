@@ -4,7 +4,7 @@ import "slices"
 
 // ID names one upload of a file: it is the name of its first part. An empty file has none.
 func (f *CheckpointFile) ID() string {
-	if len(f.Parts) == 0 {
+	if len(f.GetParts()) == 0 {
 		return ""
 	}
 	return f.Parts[0]
