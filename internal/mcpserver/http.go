@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
@@ -143,4 +144,12 @@ func (w *responsePipe) WriteHeader(status int) {
 func (w *responsePipe) Write(data []byte) (int, error) {
 	w.WriteHeader(http.StatusOK)
 	return w.PipeWriter.Write(data)
+}
+
+// SetWriteDeadline lets a handler break off its answer, as on a connection, with a deadline that has passed.
+func (w *responsePipe) SetWriteDeadline(deadline time.Time) error {
+	if deadline.Before(time.Now()) {
+		return w.CloseWithError(io.ErrUnexpectedEOF)
+	}
+	return nil
 }

@@ -29,6 +29,18 @@ type Line struct {
 	Definition    bool
 }
 
+// Weight is about the bytes that a line takes in memory or in an answer.
+func (l *Line) Weight() int {
+	const perLine, perBound, perText = 48, 8, 16
+	weight := perLine + len(l.Text) + perBound*len(l.Ranges)
+	for _, texts := range [][][]byte{l.Before, l.After} {
+		for _, text := range texts {
+			weight += perText + len(text)
+		}
+	}
+	return weight
+}
+
 // packing holds scratch buffers, so that a result is allocated once and at its size.
 var packing = sync.Pool{New: func() any { return new([]byte) }}
 

@@ -49,13 +49,20 @@ func Quota(limit uint32, part, all int) uint32 {
 	return min(limit, uint32(mean+3*math.Sqrt(mean*(1-share))+3))
 }
 
+// shareOf returns the bytes of an answer that part of its shards or files may take. A few usual files always fit.
+func shareOf(bytes uint32, part, all int) uint32 {
+	const spare = 16 << 10
+	return min(bytes, uint32(int(bytes)*part/max(1, all))+spare)
+}
+
 // Narrow returns a request's part for some of its shards.
 func Narrow(req *wire.SearchRequest, shards []uint32) *wire.SearchRequest {
 	part := &wire.SearchRequest{
 		View: req.View, Shards: shards, Limit: Quota(req.Limit, len(shards), len(req.Shards)),
 		After: req.After, Until: req.Until, Unranked: req.Unranked,
 		BudgetUs: req.BudgetUs, FurtherUs: req.FurtherUs, BudgetMs: req.BudgetMs,
-		Inline: req.Inline, Detail: req.Detail, CountOversized: req.CountOversized,
+		Inline: req.Inline, InlineBytes: shareOf(req.InlineBytes, len(shards), len(req.Shards)),
+		Detail: req.Detail, CountOversized: req.CountOversized,
 	}
 	if len(req.Resume) > 0 {
 		part.Resume = pick(req.Resume, shards, map[uint32][]byte{})
@@ -100,7 +107,9 @@ func (s *Spread) Fetch(ctx context.Context, req *wire.FetchRequest) (*wire.Fetch
 	wants := byShard(req.Wants)
 	parts := scatter(ctx, s, s.plan(req.View), wants.shards(), func(ctx context.Context, peer *Peer, shards []uint32) (*wire.FetchResponse, error) {
 		return withView(peer, req.View, func(view *wire.View) (*wire.FetchResponse, error) {
-			return peer.client.Fetch(ctx, &wire.FetchRequest{View: view, Wants: wants.of(shards), Detail: req.Detail})
+			part := &wire.FetchRequest{View: view, Wants: wants.of(shards), Detail: req.Detail}
+			part.MaxBytes = shareOf(req.MaxBytes, len(part.Wants), len(req.Wants))
+			return peer.client.Fetch(ctx, part)
 		})
 	})
 	merged := &wire.FetchResponse{Work: &wire.Work{}}
@@ -117,7 +126,7 @@ func (s *Spread) Fetch(ctx context.Context, req *wire.FetchRequest) (*wire.Fetch
 func (s *Spread) Lookup(ctx context.Context, req *wire.LookupRequest) (*wire.LookupResponse, error) {
 	wants := byShard(req.Wants)
 	parts := scatter(ctx, s, plan{req.Epoch, 4 * s.Hedge}, wants.shards(), func(ctx context.Context, peer *Peer, shards []uint32) (*wire.LookupResponse, error) {
-		return peer.client.Lookup(ctx, &wire.LookupRequest{Epoch: req.Epoch, Wants: wants.of(shards), Text: req.Text})
+		return peer.client.Lookup(ctx, &wire.LookupRequest{Epoch: req.Epoch, Wants: wants.of(shards), Text: req.Text, MaxBytes: req.MaxBytes})
 	})
 	merged := &wire.LookupResponse{}
 	for _, part := range parts {

@@ -66,21 +66,32 @@ func mergeDigests(parts []part[*wire.DigestResponse]) *wire.DigestResponse {
 	return merged
 }
 
-type wants map[uint32][]*wire.Want
+// wants is a request's wants, with their places in it by shard.
+type wants struct {
+	list   []*wire.Want
+	places map[uint32][]int
+}
 
 func byShard(list []*wire.Want) wants {
-	w := wants{}
-	for _, want := range list {
-		w[want.Shard] = append(w[want.Shard], want)
+	w := wants{list, map[uint32][]int{}}
+	for i, want := range list {
+		w.places[want.Shard] = append(w.places[want.Shard], i)
 	}
 	return w
 }
 
-func (w wants) shards() []uint32 { return slices.Sorted(maps.Keys(w)) }
+func (w wants) shards() []uint32 { return slices.Sorted(maps.Keys(w.places)) }
 
-func (w wants) of(shards []uint32) (list []*wire.Want) {
+// of keeps the request's order, so that its first want is the first to be given room.
+func (w wants) of(shards []uint32) []*wire.Want {
+	var places []int
 	for _, shard := range shards {
-		list = append(list, w[shard]...)
+		places = append(places, w.places[shard]...)
+	}
+	slices.Sort(places)
+	list := make([]*wire.Want, len(places))
+	for i, place := range places {
+		list[i] = w.list[place]
 	}
 	return list
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/limits"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -193,9 +194,11 @@ type failingExport struct {
 	lines *int
 }
 
-func (f failingExport) Export(_ context.Context, _ *wire.Credentials, _ string, each func(*api.ExportFile) error) (*api.ExportDone, error) {
+func (f failingExport) Export(_ context.Context, _ *wire.Credentials, _ *api.ExportRequest, out searcher.ExportOutput) (*api.ExportDone, error) {
 	for range *f.lines {
-		if err := each(&api.ExportFile{Blob: blob.Empty.String()}); err != nil {
+		file := &api.ExportFile{Blob: blob.Empty.String()}
+		out.BeginFile(file)
+		if err := out.EndFile(file); err != nil {
 			return nil, err
 		}
 	}

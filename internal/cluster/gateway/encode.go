@@ -16,36 +16,70 @@ import (
 // This file writes search results and export lines as api.Encode would, without
 // reflection, which took 0.2 ms of a 100-file page. A test holds the two equal.
 
-// encodePage writes a page of results to the empty buf. The library writes all but its results.
-func encodePage(buf *bytes.Buffer, page *api.SearchResponse) error {
-	const opening, empty = `{"results":`, `[]`
-	rest := *page
-	rest.Results = nil
-	var tail bytes.Buffer
-	if err := api.Encode(&tail, &rest); err != nil {
+// encoder writes an answer a part at a time. Its user may take bytes away from b between calls.
+type encoder struct {
+	b []byte
+	// results counts those begun, and items the elements of the innermost open list.
+	results, items int
+	// inLocations says that this is a result's list of locations.
+	inLocations bool
+}
+
+const pageOpening = `{"results":[`
+
+func (e *encoder) beginResult(r *api.Result) {
+	e.b = appendIf(appendIf(e.b, e.results == 0, pageOpening), e.results > 0, ",")
+	e.b = appendString(append(e.b, `{"blob":`...), &r.Blob)
+	e.b = appendString(append(e.b, `,"language":`...), &r.Language)
+	e.b = append(e.b, `,"locations":[`...)
+	e.results++
+	e.items, e.inLocations = 0, true
+}
+
+func (e *encoder) addLocation(at *api.Location) {
+	e.b = appendLocation(appendIf(e.b, e.items > 0, ","), at)
+	e.items++
+}
+
+func (e *encoder) endLocations() {
+	if e.inLocations {
+		e.b = append(e.b, `],"lines":[`...)
+		e.items, e.inLocations = 0, false
+	}
+}
+
+func (e *encoder) addLine(line *api.Line) {
+	e.endLocations()
+	e.b = appendLine(appendIf(e.b, e.items > 0, ","), line)
+	e.items++
+}
+
+func (e *encoder) endResult(r *api.Result) {
+	e.endLocations()
+	b := appendIf(append(e.b, ']'), r.Lossy, `,"lossy":true`)
+	b = appendIf(b, r.MoreLines, `,"more_lines":true`)
+	b = appendIf(b, r.MoreLocations, `,"more_locations":true`)
+	e.b = append(b, '}')
+}
+
+// endPage has the library write all that follows the results. The page must hold none.
+func (e *encoder) endPage(page *api.SearchResponse) error {
+	var rest bytes.Buffer
+	if err := api.Encode(&rest, page); err != nil {
 		return err
 	}
-	b := appendList(buf.AvailableBuffer(), opening, page.Results, appendResult)
-	*buf = *bytes.NewBuffer(append(b, tail.Bytes()[len(opening+empty):]...))
+	e.b = append(appendIf(e.b, e.results == 0, pageOpening), rest.Bytes()[len(pageOpening):]...)
 	return nil
 }
 
-func appendResult(b []byte, r *api.Result) []byte {
-	b = appendString(append(b, `{"blob":`...), &r.Blob)
-	b = appendString(append(b, `,"language":`...), &r.Language)
-	b = appendList(b, `,"locations":`, r.Locations, appendLocation)
-	b = appendList(b, `,"lines":`, r.Lines, appendLine)
-	b = appendIf(b, r.Lossy, `,"lossy":true`)
-	b = appendIf(b, r.MoreLines, `,"more_lines":true`)
-	b = appendIf(b, r.MoreLocations, `,"more_locations":true`)
-	return append(b, '}')
+func (e *encoder) beginFile(f *api.ExportFile) {
+	b := appendLocation(e.b, &api.Location{Repo: f.Repo, Commit: f.Commit, Path: f.Path, PathBase64: f.PathBase64})
+	b = appendString(append(b[:len(b)-1], `,"blob":`...), &f.Blob)
+	e.b, e.items = append(b, `,"lines":[`...), 0
 }
 
-func appendExportFile(b []byte, f *api.ExportFile) []byte {
-	b = appendLocation(b, &api.Location{Repo: f.Repo, Commit: f.Commit, Path: f.Path, PathBase64: f.PathBase64})
-	b = appendString(append(b[:len(b)-1], `,"blob":`...), &f.Blob)
-	b = appendList(b, `,"lines":`, f.Lines, appendLine)
-	return append(appendIf(b, f.Lossy, `,"lossy":true`), "}\n"...)
+func (e *encoder) endFile(f *api.ExportFile) {
+	e.b = append(appendIf(append(e.b, ']'), f.Lossy, `,"lossy":true`), "}\n"...)
 }
 
 func appendLocation(b []byte, l *api.Location) []byte {

@@ -42,6 +42,36 @@ func fill(v reflect.Value, random *rand.Rand) {
 	}
 }
 
+func encodePage(buf *bytes.Buffer, page *api.SearchResponse) error {
+	e := encoder{b: buf.AvailableBuffer()}
+	for i := range page.Results {
+		result := &page.Results[i]
+		e.beginResult(result)
+		for i := range result.Locations {
+			e.addLocation(&result.Locations[i])
+		}
+		for i := range result.Lines {
+			e.addLine(&result.Lines[i])
+		}
+		e.endResult(result)
+	}
+	rest := *page
+	rest.Results = nil
+	err := e.endPage(&rest)
+	*buf = *bytes.NewBuffer(e.b)
+	return err
+}
+
+func appendExportFile(b []byte, file *api.ExportFile) []byte {
+	e := encoder{b: b}
+	e.beginFile(file)
+	for i := range file.Lines {
+		e.addLine(&file.Lines[i])
+	}
+	e.endFile(file)
+	return e.b
+}
+
 func TestFastEncodingEqualsTheLibrarys(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 2000 {

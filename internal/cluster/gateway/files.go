@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -19,7 +21,7 @@ import (
 )
 
 const (
-	// viewTimeout is enough to read a cold tree and then the largest file.
+	// viewTimeout is enough to read a cold tree.
 	viewTimeout = 20 * time.Second
 	// repairPatience is how long a view waits for a bad tree to be rebuilt.
 	repairPatience = 3 * time.Second
@@ -81,25 +83,54 @@ func (s *Server) file(c *call) error {
 	if v.path == "" {
 		return api.Errorf(api.CodeInvalidRequest, "Add &path= to the URL.", "no path is given")
 	}
-	ctx, cancel := context.WithTimeout(c.r.Context(), viewTimeout)
-	defer cancel()
-	content, err := s.readFile(ctx, v)
-	if err != nil {
+	p := c.params()
+	text := searcher.Text{Cluster: v.Cluster, Epoch: v.Epoch}
+	text.StartLine, text.EndLine = p.number("start_line"), p.number("end_line")
+	if err := cmp.Or(p.err, text.Check()); err != nil {
 		return err
 	}
-	header := c.w.Header()
-	header.Set("Content-Security-Policy", "default-src 'none'; sandbox")
-	header.Set("Spur-Commit", url.PathEscape(v.Repo.Indexed.GetId()))
-	header.Set("Spur-Snapshot", searcher.FormatSnapshot(v.Cluster, v.Epoch))
-	header.Set("Spur-Blob", blob.ID(content.Blob).String())
-	if content.Lossy {
-		header.Set("Spur-Lossy", "true")
+	if text.Blob, err = s.findFile(c.r.Context(), v); err != nil {
+		return err
 	}
-	return c.send(http.StatusOK, "text/plain; charset=utf-8", content.Text)
+	err = s.cfg.Searcher.ReadText(c.r.Context(), c.caller, text, func(piece *wire.Found) error { return v.sendPiece(c, piece) })
+	if errors.Is(err, searcher.ErrShardMissing) {
+		err = api.Errorf(api.CodeUnavailable, "Try again shortly.", "the shard that holds %.200q is missing", v.path)
+	}
+	if err != nil {
+		return c.abort(err)
+	}
+	return nil
 }
 
-func (s *Server) readFile(ctx context.Context, v *view) (*wire.Found, error) {
-	const elsewhere = "Read it on the code host. Spur finds it by path only."
+// sendPiece writes the next piece of a file's text. A text of one piece goes with its length.
+func (v *view) sendPiece(c *call, piece *wire.Found) error {
+	const textType = "text/plain; charset=utf-8"
+	if piece.Binary {
+		return api.Errorf(api.CodeInvalidRequest, readElsewhere, "%.200q is a binary file, and has no text", v.path)
+	}
+	if !c.written {
+		header := c.w.Header()
+		header.Set("Content-Type", textType)
+		header.Set("Content-Security-Policy", "default-src 'none'; sandbox")
+		header.Set("Spur-Commit", url.PathEscape(v.Repo.Indexed.GetId()))
+		header.Set("Spur-Snapshot", searcher.FormatSnapshot(v.Cluster, v.Epoch))
+		header.Set("Spur-Blob", blob.ID(piece.Blob).String())
+		if piece.Lossy {
+			header.Set("Spur-Lossy", "true")
+		}
+		if !piece.More {
+			return c.send(http.StatusOK, textType, piece.Text)
+		}
+	}
+	_, err := c.Write(piece.Text)
+	return err
+}
+
+const readElsewhere = "Read it on the code host. Spur finds it by path only."
+
+func (s *Server) findFile(ctx context.Context, v *view) (blob.ID, error) {
+	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
+	defer cancel()
 	var entry tree.Entry
 	var ok bool
 	err := s.readTree(ctx, v, func(t tree.Tree) (err error) {
@@ -108,21 +139,13 @@ func (s *Server) readFile(ctx context.Context, v *view) (*wire.Found, error) {
 	})
 	switch {
 	case err != nil:
-		return nil, unreadableTree(err)
+		return blob.ID{}, unreadableTree(err)
 	case !ok:
-		return nil, v.lacks("file")
+		return blob.ID{}, v.lacks("file")
 	case entry.Oversized:
-		return nil, api.Errorf(api.CodeTooLarge, elsewhere, "%.200q is over %d MiB", v.path, blob.MaxSize>>20)
+		return blob.ID{}, api.Errorf(api.CodeTooLarge, readElsewhere, "%.200q is over %d MiB", v.path, blob.MaxSize>>20)
 	}
-	found, _ := s.cfg.Searcher.Lookup(ctx, v.Cluster, v.Epoch, []blob.ID{entry.Blob}, true)
-	content := found[entry.Blob]
-	if content == nil {
-		return nil, api.Errorf(api.CodeUnavailable, "Try again shortly.", "the shard that holds %.200q is missing", v.path)
-	}
-	if content.Binary {
-		return nil, api.Errorf(api.CodeInvalidRequest, elsewhere, "%.200q is a binary file, and has no text", v.path)
-	}
-	return content, nil
+	return entry.Blob, nil
 }
 
 func (s *Server) folder(c *call) error {

@@ -19,6 +19,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/ingest"
+	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/cluster/verify"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
@@ -39,9 +40,10 @@ type Catalog interface {
 type Searcher interface {
 	ingest.Blobs
 	verify.Shards
-	Search(context.Context, *wire.Credentials, *api.SearchRequest) (*api.SearchResponse, error)
+	Search(context.Context, *wire.Credentials, *api.SearchRequest, searcher.PageOutput) (*api.SearchResponse, error)
 	Count(context.Context, *wire.Credentials, *api.CountRequest) (*api.CountResponse, error)
-	Export(ctx context.Context, caller *wire.Credentials, query string, each func(*api.ExportFile) error) (*api.ExportDone, error)
+	Export(context.Context, *wire.Credentials, *api.ExportRequest, searcher.ExportOutput) (*api.ExportDone, error)
+	ReadText(ctx context.Context, who *wire.Credentials, text searcher.Text, each func(*wire.Found) error) error
 }
 
 // Config is what a Server works with.

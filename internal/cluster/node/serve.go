@@ -100,7 +100,7 @@ func (n *Node) Lookup(ctx context.Context, req *wire.LookupRequest) (*wire.Looku
 		wants[want.Shard] = append(wants[want.Shard], want)
 	}
 	for _, r := range n.ready(ctx, shardsOf(req.Wants), req.Epoch) {
-		found, err := r.engine.Lookup(&wire.LookupRequest{Epoch: req.Epoch, Wants: wants[r.number], Text: req.Text})
+		found, err := r.engine.Lookup(ctx, &wire.LookupRequest{Epoch: req.Epoch, Wants: wants[r.number], Text: req.Text, MaxBytes: req.MaxBytes})
 		if r.retire(err); err == nil {
 			resp.Answered, resp.Found = append(resp.Answered, r.number), append(resp.Found, found...)
 		}

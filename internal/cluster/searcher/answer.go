@@ -2,7 +2,6 @@ package searcher
 
 import (
 	"context"
-	"encoding/hex"
 	"log/slog"
 	"slices"
 
@@ -62,37 +61,19 @@ func (j *job) describe(ctx context.Context, files []*wire.File) (map[uint32]*wir
 	return names, nil
 }
 
-func (p *page) answer() (*api.SearchResponse, error) {
-	more, hits := len(p.hits) > p.limit, p.hits[:min(len(p.hits), p.limit)]
-	files := make([]*wire.File, len(hits))
-	for i, hit := range hits {
-		files[i] = hit.File
-	}
-	names, err := p.describe(p.ctx, files)
-	if err != nil {
-		return nil, err
-	}
-	resp := &api.SearchResponse{Results: make([]api.Result, 0, len(files)), Commits: make(map[string]string, len(names))}
-	for _, repo := range names {
+// answer returns what follows the results that have been delivered.
+func (p *page) answer() (resp *api.SearchResponse, err error) {
+	resp = &api.SearchResponse{Commits: p.commits}
+	for _, repo := range p.begin.Named {
 		resp.Commits[repo.Name] = repo.Commit
 	}
-	var cutLines, cutLocations bool
-	for _, file := range files {
-		if len(file.Locations) > 0 {
-			lines, err := wire.UnpackLines(file.Lines, nil)
-			if err != nil {
-				return nil, err
-			}
-			resp.Results = append(resp.Results, result(file, lines, names))
-			cutLines, cutLocations = cutLines || file.MoreLines, cutLocations || file.MoreLocations
-		}
-	}
+	more := len(p.hits) > p.given
 	if more {
-		if resp.Cursor, err = p.cursor(hits[len(hits)-1].Key); err != nil {
+		if resp.Cursor, err = p.cursor(p.hits[p.given-1].Key); err != nil {
 			return nil, err
 		}
 	}
-	closing := p.closing(reason{api.ReasonLimit, more}, reason{api.ReasonLines, cutLines}, reason{api.ReasonLocations, cutLocations})
+	closing := p.closing(reason{api.ReasonLimit, more}, reason{api.ReasonLines, p.cutLines}, reason{api.ReasonLocations, p.cutLocations})
 	resp.Partial, resp.PartialReasons, resp.OversizedFiles = closing.Partial, closing.PartialReasons, closing.OversizedFiles
 	resp.Snapshot, resp.Shards, resp.Lag, resp.Damaged = closing.Snapshot, closing.Shards, closing.Lag, closing.Damaged
 	return resp, nil
@@ -131,18 +112,6 @@ func Lag(lag *wire.Lag) api.Lag {
 		public.Behind = append(public.Behind, api.Behind{Repo: behind.Repo, Seconds: behind.Seconds})
 	}
 	return public
-}
-
-func result(file *wire.File, lines []api.Line, names map[uint32]*wire.RepoName) api.Result {
-	r := api.Result{
-		Blob: hex.EncodeToString(file.Blob), Language: file.Locations[0].Language, Lines: lines,
-		Lossy: file.Lossy, MoreLines: file.MoreLines, MoreLocations: file.MoreLocations,
-		Locations: make([]api.Location, len(file.Locations)),
-	}
-	for i, location := range file.Locations {
-		r.Locations[i] = locate(location, names)
-	}
-	return r
 }
 
 func locate(location *wire.Location, names map[uint32]*wire.RepoName) api.Location {

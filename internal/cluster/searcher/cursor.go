@@ -8,11 +8,13 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/limits"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -40,15 +42,25 @@ func seal(body []byte) []byte {
 	return binary.BigEndian.AppendUint32(slices.Clip(body), crc32.ChecksumIEEE(body))
 }
 
+// unseal undoes formatCursor, and reports whether it could.
+func unseal(text string, cursor interface{ UnmarshalVT([]byte) error }) bool {
+	raw, err := base64.RawURLEncoding.DecodeString(text)
+	body := raw[:max(0, len(raw)-crc32.Size)]
+	return err == nil && bytes.Equal(raw, seal(body)) && cursor.UnmarshalVT(body) == nil
+}
+
+func formatCursor(cursor interface{ MarshalVT() ([]byte, error) }) (string, error) {
+	raw, err := cursor.MarshalVT()
+	return base64.RawURLEncoding.EncodeToString(seal(raw)), err
+}
+
 // parseCursor returns the zero cursor for a first page.
 func parseCursor(req *api.SearchRequest) (*wire.Cursor, error) {
 	cursor := &wire.Cursor{}
 	if req.Cursor == "" {
 		return cursor, nil
 	}
-	raw, err := base64.RawURLEncoding.DecodeString(req.Cursor)
-	body := raw[:max(0, len(raw)-crc32.Size)]
-	if err != nil || !bytes.Equal(raw, seal(body)) || cursor.UnmarshalVT(body) != nil || cursor.Epoch == 0 {
+	if !unseal(req.Cursor, cursor) || cursor.Epoch == 0 {
 		return nil, errCursor("is malformed")
 	}
 	if len(cursor.After) == wire.KeyLen-1 {
@@ -79,10 +91,32 @@ func (j *job) resume(cursor *wire.Cursor) error {
 	return nil
 }
 
-func (j *job) cursor(after []byte) (string, error) {
-	raw, err := (&wire.Cursor{
+func (j *job) cursor(after []byte) (string, error) { return formatCursor(j.position(after)) }
+
+func (j *job) position(after []byte) *wire.Cursor {
+	return &wire.Cursor{
 		Cluster: j.begin.Cluster.Id, Epoch: j.begin.View.ContentEpoch, QueryHash: xxhash.Sum64String(j.begin.View.Query),
 		After: after, Missing: wire.EncodeBitmap(j.gaps.missing), OutOfBudget: j.gaps.outOfBudget,
-	}).MarshalVT()
-	return base64.RawURLEncoding.EncodeToString(seal(raw)), err
+	}
+}
+
+// parseExportCursor returns the beginning for an export's first request.
+func parseExportCursor(req *api.ExportRequest) (*wire.ExportCursor, error) {
+	cursor := &wire.ExportCursor{}
+	if req.Cursor == "" {
+		cursor.Search, cursor.Began = &wire.Cursor{}, time.Now().Unix()
+		for range exportGroups {
+			cursor.Places = append(cursor.Places, &wire.ExportPlace{})
+		}
+		return cursor, nil
+	}
+	switch {
+	case !unseal(req.Cursor, cursor), cursor.Search.GetEpoch() == 0, len(cursor.Places) != exportGroups:
+		return nil, errCursor("is malformed")
+	case cursor.Search.QueryHash != xxhash.Sum64String(req.Query):
+		return nil, errCursor("belongs to another query")
+	case time.Since(time.Unix(cursor.Began, 0)) > limits.ExportAge:
+		return nil, api.Errorf(api.CodeSnapshotExpired, "Export again in parts, with org: or repo:.", "the export began over %.0f minutes ago", limits.ExportAge.Minutes())
+	}
+	return cursor, nil
 }

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/hex"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -19,39 +19,52 @@ import (
 )
 
 const (
-	// An export reads exportGroups runs of shards, exportWorkers at a time, in rounds of exportHits files.
-	exportGroups  = 32
-	exportWorkers = 4
-	exportHits    = 500
-	// A round brings this much of each file. The rest comes in pages of exportPage.
-	exportLines     = 200
-	exportLocations = 50
-	exportPage      = 10_000
+	// An export reads exportGroups runs of shards, exportWorkers at a time. A round brings
+	// up to exportHits files, or exportRoundBytes of them.
+	exportGroups     = 32
+	exportWorkers    = 4
+	exportHits       = 2000
+	exportRoundBytes = 384 << 10
 	// exportRound is how long a shard works before it reports, and exportSlack how much longer it may take.
 	exportRound = 2 * time.Second
 	exportSlack = 20 * time.Second
-	// exportBytes is about a minute of verifying.
-	exportBytes = 32 << 30
-	// An export holds about exportMemory, and waits up to exportWait for that.
-	exportMemory = 12 << 20
+	// Each worker holds the round that it writes and the next. An export waits up to exportWait for that memory.
+	exportMemory = exportWorkers * 2 * exportRoundBytes
 	exportWait   = 10 * time.Second
+	// exportGrace is how long past the deadline the line that has begun may take.
+	exportGrace = 5 * time.Minute
 	// pinAfter spares a quick export the call. It is far less than any snapshot's life.
 	pinAfter = 200 * time.Millisecond
 )
 
+// errDeadline stops a run of shards at a place from which it can be resumed.
+var errDeadline = errors.New("the export's deadline has passed")
+
 // export streams every match of one snapshot.
 type export struct {
 	*job
-	each func(*api.ExportFile) error
-	// mu guards each, gaps and the counts.
-	mu       sync.Mutex
-	files    int
-	verified uint64
+	deadline time.Time
+
+	// writing guards out, files and lines. It is held from a line's beginning to its end.
+	writing sync.Mutex
+	out     ExportOutput
+	files   int
+	lines   []api.Line // scratch space
+
+	// mu guards gaps, the places and moved.
+	mu    sync.Mutex
+	state *wire.ExportCursor
+	// moved says that this request has got further. Until then it doesn't stop, so that resuming always ends.
+	moved bool
 }
 
-// Export passes each every matching location, one at a time, and returns the closing line.
-// A file is valid only during its call.
-func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, query string, each func(*api.ExportFile) error) (*api.ExportDone, error) {
+// Export gives out every matching location, or those that it reaches by its deadline, and returns the closing line.
+func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.ExportRequest, out ExportOutput) (*api.ExportDone, error) {
+	deadline := time.Now().Add(time.Duration(cmp.Or(req.TimeoutMS, api.MaxExportMS)) * time.Millisecond)
+	state, err := parseExportCursor(req)
+	if err != nil {
+		return nil, err
+	}
 	patience, stop := context.WithTimeout(ctx, exportWait)
 	defer stop()
 	ticket, err := s.Queue.Enter(patience, s.Queue.Caller(who), admit.Need{Memory: exportMemory})
@@ -59,167 +72,145 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, query stri
 		return nil, err
 	}
 	defer ticket.Leave()
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithDeadline(ctx, deadline.Add(exportGrace))
 	defer cancel()
-	j, err := s.start(ctx, &wire.BeginRequest{Credentials: who, Query: query})
+	j, err := s.start(ctx, &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: state.Search.Epoch})
 	if err != nil {
 		return nil, err
 	}
-	view := j.begin.View
-	view.Background = true
-	// If the pin fails, the snapshot may expire, and the export then ends with that error.
-	defer time.AfterFunc(pinAfter, func() { _ = s.Catalog.HoldPin(ctx, &wire.PinRequest{Snapshot: view.ContentEpoch}) }).Stop()
-	e := &export{job: j, each: each}
-	workers, draining := errgroup.WithContext(ctx)
-	workers.SetLimit(exportWorkers)
-	for shards := range slices.Chunk(j.shards, len(j.shards)/exportGroups+1) {
-		workers.Go(func() error { return e.drain(draining, shards) })
-	}
-	if err := workers.Wait(); err != nil {
+	if err := j.resume(state.Search); err != nil {
 		return nil, err
 	}
-	done := j.closing()
+	j.gaps.oversized = int(state.Oversized)
+	j.begin.View.Background = true
+	// If the pin fails, the snapshot may expire, and the export then ends with that error.
+	// Only a lingering pin has a greatest age, so a resumed export holds no other kind.
+	pin := &wire.PinRequest{Snapshot: j.begin.View.ContentEpoch, Linger: req.Cursor != ""}
+	defer time.AfterFunc(pinAfter, func() { _ = s.Catalog.HoldPin(ctx, pin) }).Stop()
+
+	e := &export{job: j, deadline: deadline, out: out, state: state}
+	if err := e.drainAll(ctx); err != nil {
+		return nil, err
+	}
+	return e.close(ctx)
+}
+
+// drainAll works through the runs of shards. They go by number, so that they are the same for every request.
+func (e *export) drainAll(ctx context.Context) error {
+	var runs [exportGroups][]uint32
+	for _, shard := range e.shards {
+		if run := shard / (e.begin.Cluster.Shards/exportGroups + 1); !e.gaps.missing.Contains(shard) {
+			runs[run] = append(runs[run], shard)
+		}
+	}
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(exportWorkers)
+	for i, place := range e.state.Places {
+		if place.Done = place.Done || len(runs[i]) == 0; place.Done {
+			continue
+		}
+		workers.Go(func() error {
+			if err := e.drain(ctx, runs[i], place); !errors.Is(err, errDeadline) {
+				return err
+			}
+			return nil
+		})
+	}
+	return workers.Wait()
+}
+
+// close returns the closing line. If there is more, it keeps the snapshot for the next request.
+func (e *export) close(ctx context.Context) (done *api.ExportDone, err error) {
+	e.state.Found = e.state.Found || e.files > 0
+	more := slices.ContainsFunc(e.state.Places, func(place *wire.ExportPlace) bool { return !place.Done })
+	done = e.closing(reason{api.ReasonBudget, more})
 	done.Files = e.files
-	advice := j.advise(ctx, e.files == 0)
-	done.Hint, done.Suggestion = advice.Hint, advice.Suggestion
-	return done, nil
+	if !more {
+		advice := e.advise(ctx, !e.state.Found)
+		done.Hint, done.Suggestion = advice.Hint, advice.Suggestion
+		return done, nil
+	}
+	_ = e.Catalog.HoldPin(ctx, &wire.PinRequest{Snapshot: e.begin.View.ContentEpoch, Linger: true}) // At worst, resuming gets 410.
+	done.Hint = "The export reached its deadline. Send the same query with this cursor, within 5 minutes, for the rest."
+	e.state.Search, e.state.Oversized = e.position(nil), uint32(e.gaps.oversized)
+	done.Cursor, err = formatCursor(e.state)
+	return done, err
+}
+
+// checkDeadline returns errDeadline if it is time to stop.
+func (e *export) checkDeadline() error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.moved && time.Now().After(e.deadline) {
+		return errDeadline
+	}
+	return nil
+}
+
+// reach notes that a run's files have been given up to a key, and the next as far as partly says.
+func (e *export) reach(place *wire.ExportPlace, after []byte, partly *wire.Want) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.moved = e.moved || partly != nil || !bytes.Equal(after, place.After)
+	place.After, place.Partly = after, partly
 }
 
 // drain exports a run of shards, in blob order. They work on one round while the last is written.
-func (e *export) drain(ctx context.Context, shards []uint32) error {
+func (e *export) drain(ctx context.Context, shards []uint32, place *wire.ExportPlace) error {
 	writer, ctx := errgroup.WithContext(ctx)
-	writer.SetLimit(1)
-	err := e.rounds(ctx, shards, func(hits []*wire.Hit) { writer.Go(func() error { return e.emitAll(ctx, hits) }) })
+	rounds := make(chan *wire.SearchResponse)
+	after := place.After
+	writer.Go(func() error {
+		for resp := range rounds {
+			if err := e.writeRound(ctx, resp, place); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	err := e.rounds(ctx, shards, after, place, rounds)
+	close(rounds)
 	return cmp.Or(writer.Wait(), err)
 }
 
-func (e *export) rounds(ctx context.Context, shards []uint32, each func([]*wire.Hit)) error {
-	req := &wire.SearchRequest{
-		View: e.begin.View, Shards: shards, Limit: exportHits, Inline: exportHits, Unranked: true, CountOversized: true,
-		BudgetMs: uint32(exportRound.Milliseconds()),
-		Detail:   &wire.Detail{MaxLines: exportLines, MaxLocations: exportLocations, Unranked: true},
-	}
-	for len(req.Shards) > 0 {
-		round, cancel := context.WithTimeout(ctx, 2*time.Duration(req.BudgetMs)*time.Millisecond+exportSlack)
-		resp, err := e.Shards.Search(round, req)
+func (e *export) rounds(ctx context.Context, shards []uint32, after []byte, place *wire.ExportPlace, out chan<- *wire.SearchResponse) error {
+	for budget := exportRound; ; {
+		if err := e.checkDeadline(); err != nil {
+			return err
+		}
+		round, cancel := context.WithTimeout(ctx, 2*budget+exportSlack)
+		resp, err := e.Shards.Search(round, &wire.SearchRequest{
+			View: e.begin.View, Shards: shards, After: after, Unranked: true, CountOversized: !place.Counted,
+			Limit: exportHits, Inline: exportHits, InlineBytes: exportRoundBytes, Detail: everything,
+			BudgetMs: uint32(budget.Milliseconds()),
+		})
 		cancel()
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
-		each(resp.Hits)
-		silent := unheard(req.Shards, resp.Answered)
-		if !e.account(resp, silent) || len(resp.Covered) == 0 {
-			break
+		e.account(resp, unheard(shards, resp.Answered))
+		place.Counted = true
+		select {
+		case out <- resp:
+		case <-ctx.Done():
+			return ctx.Err()
 		}
-		next := &wire.SearchRequest{
-			View: req.View, Shards: resp.Answered, After: resp.Covered, Limit: req.Limit, Inline: req.Inline, Unranked: true,
-			BudgetMs: req.BudgetMs, Detail: req.Detail,
+		switch shards = resp.Answered; {
+		case len(resp.Covered) == 0:
+			return nil
+		case bytes.Compare(resp.Covered, after) <= 0:
+			budget *= 2 // One file takes longer than a round.
+		default:
+			after = resp.Covered
 		}
-		if bytes.Compare(resp.Covered, req.After) <= 0 {
-			next.After, next.BudgetMs = req.After, 2*req.BudgetMs // One file takes longer than a round.
-		}
-		req = next
 	}
-	return ctx.Err()
 }
 
-// account notes a round, and reports whether the export may go on.
-func (e *export) account(resp *wire.SearchResponse, silent *roaring.Bitmap) bool {
+// account notes a round's gaps.
+func (e *export) account(resp *wire.SearchResponse, silent *roaring.Bitmap) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.gaps.missing.Or(silent)
 	e.gaps.oversized += countOversized(resp)
 	e.gaps.obstacles |= query.Obstacles(resp.Obstacles)
-	e.verified += resp.Work.GetVerifiedBytes()
-	if e.verified > exportBytes && len(resp.Covered) > 0 {
-		e.gaps.outOfBudget = true
-	}
-	return !e.gaps.outOfBudget
-}
-
-func (e *export) emitAll(ctx context.Context, hits []*wire.Hit) error {
-	var whole []*wire.File
-	for _, hit := range hits {
-		if file := hit.File; file != nil && !file.MoreLines && !file.MoreLocations {
-			whole = append(whole, file)
-		} else if err := e.emitLarge(ctx, e.want(hit.Blob()), file); err != nil {
-			return err
-		}
-	}
-	return e.emit(ctx, whole...)
-}
-
-// emitLarge gathers all of a file's lines, then streams its locations a page at a time.
-// It goes on from file, the part that came with the hit, if any did.
-func (e *export) emitLarge(ctx context.Context, want *wire.Want, file *wire.File) (err error) {
-	var all []byte
-	for ; ; file = nil {
-		if file == nil {
-			if file, err = e.fetch(ctx, want); file == nil {
-				return err
-			}
-		}
-		lines, err := wire.UnpackLines(file.Lines, nil)
-		if err != nil {
-			return err
-		}
-		if all = append(all, file.Lines...); len(lines) > 0 {
-			want = &wire.Want{Shard: want.Shard, Blob: want.Blob, AfterLine: uint32(lines[len(lines)-1].Number), AfterLocation: want.AfterLocation}
-		}
-		if file.MoreLines {
-			continue
-		}
-		if len(file.Locations) > 0 {
-			want = &wire.Want{Shard: want.Shard, Blob: want.Blob, AfterLine: want.AfterLine, AfterLocation: file.Locations[len(file.Locations)-1]}
-		}
-		file.Lines = all
-		if err := e.emit(ctx, file); err != nil || !file.MoreLocations {
-			return err
-		}
-	}
-}
-
-// fetch returns nil, and counts the shard as missing, if it doesn't answer.
-func (e *export) fetch(ctx context.Context, want *wire.Want) (*wire.File, error) {
-	round, cancel := context.WithTimeout(ctx, exportSlack)
-	defer cancel()
-	resp, err := e.Shards.Fetch(round, &wire.FetchRequest{
-		View: e.begin.View, Wants: []*wire.Want{want}, Detail: &wire.Detail{MaxLines: exportPage, MaxLocations: exportPage, Unranked: true},
-	})
-	if err != nil {
-		return nil, err
-	}
-	if len(resp.Files) == 0 {
-		e.mu.Lock()
-		defer e.mu.Unlock()
-		e.gaps.missing.Add(want.Shard)
-		return nil, ctx.Err()
-	}
-	return resp.Files[0], nil
-}
-
-func (e *export) emit(ctx context.Context, files ...*wire.File) error {
-	names, err := e.describe(ctx, files)
-	if err != nil {
-		return err
-	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	var lines []api.Line
-	for _, file := range files {
-		if lines, err = wire.UnpackLines(file.Lines, lines); err != nil {
-			return err
-		}
-		id := hex.EncodeToString(file.Blob)
-		for _, location := range file.Locations {
-			at := locate(location, names)
-			e.files++
-			if err := e.each(&api.ExportFile{
-				Repo: at.Repo, Commit: at.Commit, Path: at.Path, PathBase64: at.PathBase64, Blob: id, Lines: lines, Lossy: file.Lossy,
-			}); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }

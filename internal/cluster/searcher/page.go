@@ -2,7 +2,6 @@ package searcher
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/spur-search/spur/api"
@@ -19,14 +18,15 @@ const (
 	roundShare = 0.85
 	// waitShare is the part of its time left that a search may spend in the gateway's queue.
 	waitShare = 0.5
-	// A search is admitted with this much for each file of its page, which is what a usual one takes.
+	// A search is admitted with this much for each file and line of its page, which is what a usual one takes.
 	workPerFile   = 30 * time.Microsecond
-	memoryPerFile = 4 << 10
+	memoryPerLine = 256
 )
 
 // page gathers the first hits after a cursor.
 type page struct {
 	*job
+	delivery
 	ctx      context.Context
 	ticket   *admit.Ticket
 	deadline time.Time
@@ -49,8 +49,8 @@ type page struct {
 	settled time.Duration
 }
 
-// Search answers a request whose defaults are filled in.
-func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.SearchRequest) (*api.SearchResponse, error) {
+// Search answers a request whose defaults are filled in. It gives out the results, and returns the rest of the page.
+func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.SearchRequest, out PageOutput) (*api.SearchResponse, error) {
 	began, timeout := time.Now(), time.Duration(req.TimeoutMS)*time.Millisecond
 	cursor, err := parseCursor(req)
 	if err != nil {
@@ -58,9 +58,11 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 	}
 	p := &page{
 		ctx: ctx, deadline: began.Add(timeout), timeout: timeout, limit: req.Limit,
-		detail: &wire.Detail{MaxLines: uint32(req.MaxLines), MaxLocations: uint32(req.MaxLocations), Context: uint32(req.Context)},
+		delivery: delivery{out: out, began: began, commits: map[string]string{}},
+		detail:   &wire.Detail{MaxLines: uint32(req.MaxLines), MaxLocations: uint32(req.MaxLocations), Context: uint32(req.Context)},
 	}
-	need := admit.Need{Work: cost.Request + time.Duration(req.Limit)*workPerFile, Memory: int64(req.Limit) * memoryPerFile}
+	lines := req.Limit * (req.MaxLocations + req.MaxLines*(1+2*req.Context))
+	need := admit.Need{Work: cost.Request + time.Duration(req.Limit)*workPerFile, Memory: min(pageMemory, int64(lines)*memoryPerLine)}
 	patience, cancel := p.patience()
 	defer cancel()
 	if p.ticket, err = s.Queue.Enter(patience, s.Queue.Caller(who), need); err != nil {
@@ -81,7 +83,7 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 	if err != nil {
 		return nil, err
 	}
-	advice := p.advise(ctx, len(resp.Results) == 0 && req.Cursor == "")
+	advice := p.advise(ctx, p.results == 0 && req.Cursor == "")
 	resp.Hint, resp.Suggestion = advice.Hint, advice.Suggestion
 	resp.Stats = api.Stats{TookMS: float64(time.Since(began).Microseconds()) / 1000}
 	return resp, nil
@@ -99,8 +101,7 @@ func (p *page) settle() {
 	p.settled = total
 }
 
-// fill gathers hits and their lines. A shard that dies between the two takes its
-// hits with it, and others are found in their place.
+// fill gathers hits, and delivers them.
 func (p *page) fill(after []byte) error {
 	p.scans = make([]shardScan, len(p.shards))
 	for i, shard := range p.shards {
@@ -111,14 +112,10 @@ func (p *page) fill(after []byte) error {
 			return err
 		}
 	}
-	for {
-		if err := p.findHits(); err != nil {
-			return err
-		}
-		if lost, err := p.fetch(); err != nil || !lost {
-			return err
-		}
+	if err := p.findHits(); err != nil {
+		return err
 	}
+	return p.deliver()
 }
 
 // nextRound returns the context for a round trip, and how long the shards may work in it.
@@ -129,46 +126,4 @@ func (p *page) nextRound() (context.Context, context.CancelFunc, time.Duration) 
 		allowed = max(allowed, leastRound)
 	}
 	return ctx, cancel, allowed * 4 / 5
-}
-
-// fetch gets the lines of the page's hits, and reports whether it lost any hit with its shard.
-func (p *page) fetch() (lost bool, err error) {
-	req := &wire.FetchRequest{View: p.begin.View, Detail: p.detail}
-	lacking := map[string]*wire.Hit{}
-	var asked []uint32
-	for _, hit := range p.hits[:min(len(p.hits), p.limit)] {
-		if hit.File == nil {
-			want := p.want(hit.Blob())
-			req.Wants, asked, lacking[string(want.Blob)] = append(req.Wants, want), append(asked, want.Shard), hit
-		}
-	}
-	if len(asked) == 0 {
-		return false, nil
-	}
-	ctx, cancel, _ := p.nextRound()
-	defer cancel()
-	resp, err := p.Shards.Fetch(ctx, req)
-	if err != nil {
-		return false, err
-	}
-	p.work.Add(resp.Work)
-	for _, file := range resp.Files {
-		lacking[string(file.Blob)].File = file
-	}
-	failed := unheard(asked, resp.Answered)
-	if resp.OutOfBudget {
-		p.lose(failed)
-		p.hits = slices.DeleteFunc(p.hits[:min(len(p.hits), p.limit)], func(hit *wire.Hit) bool { return hit.File == nil })
-		p.gaps.outOfBudget = true
-		return false, p.ctx.Err()
-	}
-	// A shard that answers without a file that its twin found has not answered.
-	for _, want := range req.Wants {
-		if lacking[string(want.Blob)].File == nil {
-			failed.Add(want.Shard)
-		}
-	}
-	p.lose(failed)
-	p.hits = slices.DeleteFunc(p.hits, func(hit *wire.Hit) bool { return hit.File == nil && failed.Contains(p.want(hit.Blob()).Shard) })
-	return !failed.IsEmpty(), p.ctx.Err()
 }

@@ -76,13 +76,25 @@ func (w *world) Fetch(_ context.Context, req *wire.FetchRequest) (*wire.FetchRes
 }
 
 func (w *world) page(t *testing.T, limit int, cursor string) (resp *api.SearchResponse, blobs []string) {
-	resp, err := New(Config{Catalog: w, Shards: w, Queue: admit.New()}).Search(t.Context(), nil, &api.SearchRequest{Query: "needle", Limit: limit, TimeoutMS: 1000, Cursor: cursor})
+	var out blobList
+	resp, err := New(Config{Catalog: w, Shards: w, Queue: admit.New()}).Search(t.Context(), nil, &api.SearchRequest{Query: "needle", Limit: limit, TimeoutMS: 1000, Cursor: cursor}, &out)
 	require.NoError(t, err)
+	resp.Results = out.results
 	for _, result := range resp.Results {
 		blobs = append(blobs, result.Blob)
 	}
 	return resp, blobs
 }
+
+// blobList is a PageOutput that keeps results without their lists.
+type blobList struct{ results []api.Result }
+
+func (*blobList) BeginResult(*api.Result)   {}
+func (*blobList) AddLocation(*api.Location) {}
+func (*blobList) AddLine(*api.Line)         {}
+func (*blobList) Flush() error              { return nil }
+func (b *blobList) EndResult(r *api.Result) { b.results = append(b.results, *r) }
+func (b *blobList) Size() int               { return len(b.results) }
 
 // reachable lists the blobs of the shards that are up, in order.
 func (w *world) reachable() (blobs []string) {

@@ -101,7 +101,7 @@ func (p *page) request(todo []*shardScan) *wire.SearchRequest {
 	}
 	// Lines come with the hits where most of those will be on the page: from few
 	// shards, or from a process that has hardly any. That saves the round to fetch them.
-	req.Inline = fewHits
+	req.Inline, req.InlineBytes = fewHits, uint32(max(1, pieceBytes-p.heldBytes()))
 	if len(p.shards) <= fewShards && p.further == 0 {
 		req.Inline = req.Limit
 	}

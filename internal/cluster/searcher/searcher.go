@@ -24,9 +24,7 @@ const (
 	// no answer at all, so it gets this long even under a shorter timeout.
 	catalogPatience = 2 * time.Second
 	lookupTimeout   = 3 * time.Second
-	// textTimeout lets the largest file cross two hops at 15 MB/s.
-	textTimeout   = 15 * time.Second
-	digestTimeout = 5 * time.Minute
+	digestTimeout   = 5 * time.Minute
 )
 
 // Catalog is what a search needs of a catalog.Client.
@@ -121,11 +119,7 @@ func (j *job) want(id []byte) *wire.Want {
 // Lookup returns those of the blobs that have a live location at an epoch, and
 // whether every shard concerned answered.
 func (s *Searcher) Lookup(ctx context.Context, cluster *wire.Cluster, epoch uint64, ids []blob.ID, text bool) (found map[blob.ID]*wire.Found, complete bool) {
-	timeout := lookupTimeout
-	if text {
-		timeout = textTimeout
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	req := &wire.LookupRequest{Epoch: epoch, Text: text}
 	var asked []uint32

@@ -103,6 +103,8 @@ func (c *count) nameGroups(groups []*wire.Group, rate float64) ([]api.Group, err
 		}
 		named = append(named, api.Group{Name: name, Tally: tally(group.Files, rate)})
 	}
-	slices.SortFunc(named, func(a, b api.Group) int { return cmp.Or(cmp.Compare(b.Files, a.Files), strings.Compare(a.Name, b.Name)) })
+	slices.SortFunc(named, func(a, b api.Group) int {
+		return cmp.Or(cmp.Compare(b.Files, a.Files), strings.Compare(a.Name, b.Name))
+	})
 	return named, nil
 }

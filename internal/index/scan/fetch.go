@@ -2,9 +2,11 @@ package scan
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/index/segment"
@@ -23,12 +25,17 @@ func Fetch[R Replica](ctx context.Context, shards []R, req *wire.FetchRequest, r
 		for _, s := range r.shards {
 			byNumber[s.Shard] = s
 		}
+		r.room = roomFor(req.MaxBytes)
 		for _, want := range req.Wants {
 			id, err := WantedBlob(want)
 			if err != nil {
 				return err
 			}
 			if r.reading = byNumber[want.Shard]; r.reading == nil {
+				continue
+			}
+			if r.room <= 0 {
+				resp.Files = append(resp.Files, &wire.File{Blob: want.Blob, Rest: want})
 				continue
 			}
 			if r.file.start(id, nil, 0); !r.spend(costOfSeek) || len(r.file.best(reader, false, 1)) == 0 {
@@ -52,6 +59,9 @@ func Fetch[R Replica](ctx context.Context, shards []R, req *wire.FetchRequest, r
 	return resp, nil
 }
 
+// roomFor reads a request's limit on bytes, for which zero is none.
+func roomFor(limit uint32) int { return cmp.Or(int(limit), math.MaxInt) }
+
 // WantedBlob returns the id that a want names.
 func WantedBlob(want *wire.Want) (blob.ID, error) {
 	if len(want.Blob) != len(blob.ID{}) {
@@ -60,40 +70,76 @@ func WantedBlob(want *wire.Want) (blob.ID, error) {
 	return blob.ID(want.Blob), nil
 }
 
-// describe returns the file's locations and lines, or nil if it is no hit. want may be nil.
+// describe returns a piece of the file's locations and lines, or nil if it is no hit. want may be nil.
 func (f *file) describe(want *wire.Want, detail *wire.Detail) *wire.File {
 	if !f.locate() {
 		return nil
 	}
 	out := &wire.File{Blob: bytes.Clone(f.id[:]), Lossy: f.cursors.segment.Info(f.doc).Flags&segment.Lossy != 0}
 
-	limit := int(detail.GetMaxLocations())
-	var found []locations.Ref
-	if after := want.GetAfterLocation(); detail.GetUnranked() {
-		f.audience, f.exact = reader, true
-		last := locations.Event{Path: after.GetPath(), Attributes: linguist.Attributes(after.GetAttributes()), Repo: after.GetRepo()}
-		found = f.spans.Page(f.view.ContentEpoch, f, last, limit+1, f.refs)
-		if len(found) == 0 && len(f.best(reader, true, 1)) == 0 {
-			return nil
-		}
-	} else if found = f.ranked(limit + 1); len(found) == 0 {
-		return nil
-	}
-	out.MoreLocations = len(found) > limit
-	out.Locations = copyLocations(found[:min(limit, len(found))])
-
 	// Lines are the same for all of a file's locations. Its definitions are those in the language of the best.
 	grammar := symbols.None
-	if !detail.GetUnranked() {
-		grammar = grammarAt(found[0])
-	} else if f.hasSymbol {
-		for _, at := range f.best(reader, true, 1) {
-			grammar = grammarAt(at)
+	if detail.GetUnranked() {
+		if !want.GetSkipLocations() && !f.addAnyLocations(out, want.GetAfterLocation(), detail) {
+			return nil
 		}
+		if f.hasSymbol {
+			for _, at := range f.best(reader, true, 1) {
+				grammar = grammarAt(at)
+			}
+		}
+	} else {
+		limit := int(detail.GetMaxLocations())
+		if want.GetSkipLocations() {
+			limit = 0
+		}
+		found := f.ranked(limit + 1)
+		if len(found) == 0 {
+			return nil
+		}
+		grammar = grammarAt(found[0])
+		out.MoreLocations = len(found) > limit && !want.GetSkipLocations()
+		f.addBestLocations(out, found[:min(limit, len(found))], int(want.GetLocationsGiven()))
 	}
-	f.addLines(out, want.GetAfterLine(), detail, grammar)
+	if out.Rest == nil {
+		f.addLines(out, want, detail, grammar)
+	}
 	f.chargeAnswer(out)
 	return out
+}
+
+// addAnyLocations gives a file its locations after one, in no order of rank, and reports whether it is a hit.
+func (f *file) addAnyLocations(out *wire.File, after *wire.Location, detail *wire.Detail) bool {
+	f.audience, f.exact = reader, true
+	limit := int(detail.GetMaxLocations())
+	last := locations.Event{Path: after.GetPath(), Attributes: linguist.Attributes(after.GetAttributes()), Repo: after.GetRepo()}
+	found := f.spans.Page(f.view.ContentEpoch, f, last, limit+1, f.refs)
+	if len(found) == 0 {
+		return len(f.best(reader, true, 1)) > 0
+	}
+	out.Locations = copyLocations(f.fit(found[:min(limit, len(found))]))
+	out.MoreLocations = len(out.Locations) < len(found)
+	return true
+}
+
+// addBestLocations gives a file those of its locations that earlier pieces didn't.
+func (f *file) addBestLocations(out *wire.File, found []locations.Ref, given int) {
+	out.Locations = copyLocations(f.fit(found[min(given, len(found)):]))
+	if given += len(out.Locations); given < len(found) {
+		out.Rest = &wire.Want{Shard: f.reading.Shard, Blob: out.Blob, LocationsGiven: uint32(given)}
+	}
+}
+
+// fit returns the first locations, up to the one that uses up the response's room.
+func (f *file) fit(found []locations.Ref) []locations.Ref {
+	const perLocation = 64
+	for i, at := range found {
+		f.room -= perLocation + len(at.Path())
+		if f.room <= 0 {
+			return found[:i+1]
+		}
+	}
+	return found
 }
 
 func copyLocations(found []locations.Ref) []*wire.Location {

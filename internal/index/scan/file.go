@@ -238,10 +238,14 @@ const wholeText, noText = segment.End, segment.End - 1
 
 // read puts a block in the text buffer.
 func (f *file) read(block uint32) {
+	if block == f.buffered {
+		return
+	}
 	defer f.chargeReadsSince(*f.run.Disk)
-	switch block {
-	case f.buffered:
-	case wholeText:
+	f.returnLarge()
+	switch {
+	case f.readLarge(block):
+	case block == wholeText:
 		f.text = f.cursors.segment.AppendDefiningText(f.text[:0], f.doc, f.emptyDefinitions())
 	default:
 		f.timedRead(f.cursors.segment, block)

@@ -2,8 +2,8 @@ package scan
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
-	"sort"
 
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/search/match"
@@ -12,8 +12,8 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// addLines gives a file its lines. Its definitions are those that a grammar finds.
-func (f *file) addLines(out *wire.File, afterLine uint32, detail *wire.Detail, grammar symbols.Grammar) {
+// addLines gives a file as many of its lines as there is room for. Its definitions are those that a grammar finds.
+func (f *file) addLines(out *wire.File, want *wire.Want, detail *wire.Detail, grammar symbols.Grammar) {
 	if !f.wantsDefinitions || !f.readBy(segment.GrammarsOf(grammar)) {
 		grammar = symbols.None
 	}
@@ -25,19 +25,25 @@ func (f *file) addLines(out *wire.File, afterLine uint32, detail *wire.Detail, g
 	if len(f.blocks) == 0 {
 		return
 	}
-	f.collector.Start(f.matchers, match.Options{MaxLines: detail.GetMaxLines(), AfterLine: afterLine, Yield: f.inText})
+	options := match.Options{
+		MaxLines: detail.GetMaxLines() - want.GetLinesGiven(), AfterLine: want.GetAfterLine(), MaxBytes: max(1, f.room), Yield: f.inText,
+	}
 	seg, byName := f.cursors.segment, !detail.GetUnranked() && len(f.classes) > 1
 	if whole {
-		f.read(wholeText)
-		f.collect(f.chunk(1, grammar, byName))
+		options.Place = want.GetMatches()
+		f.collector.Start(f.everyMatcher(), options)
+		if f.read(wholeText); f.err == nil {
+			f.collect(f.chunk(1, grammar, byName), len(options.Place) > 0)
+		}
 	} else {
-		_, end := seg.Blocks(f.doc)
-		for _, block := range f.blocks {
-			if afterLine > 0 && block+1 < end && seg.FirstLine(block+1)-1 <= afterLine {
-				continue
-			}
+		f.collector.Start(f.matchers, options)
+		from := 0
+		if options.AfterLine > 0 {
+			from, _ = slices.BinarySearch(f.blocks, f.blockAt(options.AfterLine+1))
+		}
+		for _, block := range f.blocks[from:] {
 			f.read(block)
-			if f.collect(f.chunk(seg.FirstLine(block), grammar, byName)) {
+			if f.collect(f.chunk(seg.FirstLine(block), grammar, byName), false) {
 				break
 			}
 		}
@@ -45,17 +51,48 @@ func (f *file) addLines(out *wire.File, afterLine uint32, detail *wire.Detail, g
 	if !detail.GetUnranked() && grammar != symbols.None {
 		f.showDefinition(grammar, whole)
 	}
-	result := f.collector.Finish()
-	if f.err == nil && detail.GetContext() > 0 {
-		f.err = match.AddContext(result.Lines, detail.GetContext(), f.chunkAt)
+	if f.err == nil {
+		f.packLines(out, want, detail, whole)
 	}
-	out.Lines, out.MoreLines = wire.PackLines(result.Lines), result.More
+}
+
+// packLines adds context to the collector's lines, and says where the file goes on if they don't all fit.
+func (f *file) packLines(out *wire.File, want *wire.Want, detail *wire.Detail, whole bool) {
+	result := f.collector.Finish()
+	lines, err := match.AddContext(result.Lines, detail.GetContext(), max(1, f.room), f.chunkAt)
+	f.err = cmp.Or(f.err, err)
+	for i := range lines {
+		f.room -= lines[i].Weight()
+	}
+	out.Lines = wire.PackLines(lines)
+	if f.err != nil || len(lines) == len(result.Lines) && result.Place == nil {
+		out.MoreLines = result.More
+		return
+	}
+	out.Rest = &wire.Want{
+		Shard: f.reading.Shard, Blob: out.Blob, SkipLocations: true,
+		AfterLine: lines[len(lines)-1].Number, LinesGiven: want.GetLinesGiven() + uint32(len(lines)),
+	}
+	if whole && len(lines) == len(result.Lines) {
+		out.Rest.Matches = result.Place
+	}
+}
+
+// everyMatcher includes those that this replica's index ruled out, so that a place means the same on another.
+func (f *file) everyMatcher() []*match.Matcher {
+	f.matchers = f.matchers[:0]
+	for _, term := range f.lineTerms {
+		if f.Terms[term].Kind != query.Symbol {
+			f.matchers = append(f.matchers, f.patterns[term].matcher())
+		}
+	}
+	return f.matchers
 }
 
 // showDefinition puts the best definition in place of the last line, if it was left out.
 func (f *file) showDefinition(grammar symbols.Grammar, whole bool) {
 	result := f.collector.Finish()
-	if !result.More || len(result.Lines) == 0 {
+	if !result.More || result.Place != nil || len(result.Lines) == 0 {
 		return
 	}
 	line := f.definitionToShow(grammar)
@@ -111,20 +148,20 @@ func (f *file) chunk(firstLine uint32, grammar symbols.Grammar, byName bool) mat
 }
 
 // collect gives a chunk to the collector, and reports whether that is the end.
-func (f *file) collect(chunk match.Chunk) (done bool) {
+// A text that is resumed was charged for with its first piece.
+func (f *file) collect(chunk match.Chunk, resumed bool) (done bool) {
 	full, err := f.collector.Add(chunk)
 	if f.err == nil {
 		f.err = err
 	}
-	return !f.chargeShown() || full
+	if !resumed {
+		f.chargeShown()
+	}
+	return f.err != nil || full
 }
 
 // blockAt returns the block that holds a line, or the last.
-func (f *file) blockAt(line uint32) uint32 {
-	seg := f.cursors.segment
-	first, end := seg.Blocks(f.doc)
-	return first + uint32(sort.Search(int(end-first-1), func(i int) bool { return seg.FirstLine(first+uint32(i)+1) > line }))
-}
+func (f *file) blockAt(line uint32) uint32 { return blockOfLine(f.cursors.segment, f.doc, line) }
 
 // chunkAt returns the block that holds a line.
 func (f *file) chunkAt(line uint32) (match.Chunk, error) {

@@ -54,6 +54,12 @@ type request struct {
 	err    error
 	inText func() error // yieldInText, bound once
 
+	// large is the shared text that stands in the text buffer's place, if any, and ownText that buffer.
+	large   *largeText
+	ownText []byte
+	// room is the bytes of files that the response may still take.
+	room int
+
 	reads, slow int // blocks: see timedRead
 }
 
@@ -147,6 +153,7 @@ func (r *request) close() {
 	for _, s := range r.shards {
 		s.Release()
 	}
+	r.returnLarge()
 	if cap(r.text) <= maxKeptBytes {
 		clear(r.refs[:cap(r.refs)])
 		clear(r.byClass[:cap(r.byClass)])

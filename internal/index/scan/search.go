@@ -22,6 +22,7 @@ func Search[R Replica](ctx context.Context, shards []R, req *wire.SearchRequest,
 		if req.BudgetMs > 0 {
 			r.deadline = r.sliceBegan.Add(time.Duration(req.BudgetMs) * time.Millisecond)
 		}
+		r.room = roomFor(req.InlineBytes)
 		s := scan{request: r, window: newWindow(req.After, req.Until, req.Unranked), resp: resp}
 		return s.serve(req)
 	})
@@ -159,14 +160,16 @@ func (s *scan) settle(e entry, req *wire.SearchRequest) (full bool) {
 // wanted, while its text and its place in the postings are at hand.
 func (s *scan) addHit(at key, req *wire.SearchRequest) (full bool) {
 	hit := &wire.Hit{}
-	if len(s.resp.Hits) < int(req.Inline) {
+	if len(s.resp.Hits) < int(req.Inline) && s.room > 0 {
 		s.withoutBudget(func() { hit.File = s.file.describe(nil, req.Detail) })
 	}
 	if s.err != nil {
 		return false
 	}
 	hit.Key = encodeKey(at)
-	if s.resp.Hits = append(s.resp.Hits, hit); len(s.resp.Hits) == int(req.Limit) {
+	s.resp.Hits = append(s.resp.Hits, hit)
+	// An export wants every file, so its round ends with its room.
+	if len(s.resp.Hits) == int(req.Limit) || req.Unranked && s.room <= 0 {
 		s.resp.Covered = hit.Key
 	}
 	return s.resp.Covered != nil

@@ -130,6 +130,20 @@ func (s *Segment) FirstLine(block uint32) uint32 {
 	return uint32(line)
 }
 
+// LongSize returns the size of a block that is one long line, and 0 for any other, of which it reads nothing.
+func (s *Segment) LongSize(block uint32) int {
+	if s.blockEntry(block)&hasFilter == 0 {
+		return 0
+	}
+	from, to := s.recordExtent(block)
+	var space [2 * binary.MaxVarintLen32]byte
+	header := space[:min(uint64(len(space)), to-from-4)]
+	s.fill(header, from+4, to)
+	_, rest := s.uvarint(header)
+	size, _ := s.uvarint(rest)
+	return int(size)
+}
+
 // AppendBlock appends a block's lines, each with its newline if it has one.
 // It may write anywhere in dst's spare capacity.
 func (s *Segment) AppendBlock(dst []byte, block uint32) []byte {

@@ -1,7 +1,10 @@
 package shard
 
 import (
+	"cmp"
+	"context"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/spur-search/spur/internal/blob"
@@ -26,7 +29,7 @@ func (s *Shard) read(epoch uint64, f func(snapshot) error) error {
 
 // Lookup returns the wanted blobs that have a location here that is live at the request's
 // epoch, whoever may read it. A blob that is only staged has none.
-func (s *Shard) Lookup(req *wire.LookupRequest) (found []*wire.Found, err error) {
+func (s *Shard) Lookup(ctx context.Context, req *wire.LookupRequest) (found []*wire.Found, err error) {
 	err = s.read(req.Epoch, func(snap snapshot) error {
 		var spans locations.Spans
 		var live []locations.Ref
@@ -47,7 +50,10 @@ func (s *Shard) Lookup(req *wire.LookupRequest) (found []*wire.Found, err error)
 			flags := c.Info(doc).Flags
 			one := &wire.Found{Blob: want.Blob, Binary: flags&segment.Binary != 0, Lossy: flags&segment.Lossy != 0}
 			if req.Text {
-				one.Text = c.AppendText(nil, doc)
+				one.Text, one.More, err = scan.TextPiece(ctx, c.Segment, doc, want, cmp.Or(int(req.MaxBytes), math.MaxInt))
+			}
+			if err != nil {
+				return err
 			}
 			found = append(found, one)
 		}

@@ -11,10 +11,13 @@ import (
 //
 // chunkAt returns the chunk that holds a line, or an empty one if the file ends sooner.
 // It is asked for lines in rising order, and a chunk need only stay valid until the next call.
-func AddContext(lines []wire.Line, n uint32, chunkAt func(line uint32) (Chunk, error)) error {
+//
+// It returns the lines, or if maxBytes is set, those up to the one that takes them to that Weight.
+func AddContext(lines []wire.Line, n uint32, maxBytes int, chunkAt func(line uint32) (Chunk, error)) ([]wire.Line, error) {
 	if n == 0 {
-		return nil
+		return lines, nil
 	}
+	weight := 0
 	r := lineReader{chunkAt: chunkAt}
 	// run holds consecutive lines from runStart. Neighbouring results share it.
 	var run [][]byte
@@ -28,7 +31,7 @@ func AddContext(lines []wire.Line, n uint32, chunkAt func(line uint32) (Chunk, e
 		for next := runStart + uint32(len(run)); next <= line.Number+n; next++ {
 			text, ok, err := r.read(next)
 			if err != nil {
-				return err
+				return nil, err
 			}
 			if !ok {
 				break
@@ -40,8 +43,12 @@ func AddContext(lines []wire.Line, n uint32, chunkAt func(line uint32) (Chunk, e
 			return run[i:j:j]
 		}
 		line.Before, line.After = slice(first, line.Number), slice(line.Number+1, line.Number+n+1)
+		weight += line.Weight()
+		if maxBytes > 0 && weight >= maxBytes {
+			return lines[:i+1], nil
+		}
 	}
-	return nil
+	return lines, nil
 }
 
 // lineReader reads lines in rising order.

@@ -37,6 +37,10 @@ type Options struct {
 	MaxLines uint32
 	// AfterLine skips the lines up to and including this one.
 	AfterLine uint32
+	// MaxBytes, if set, ends the result once its lines have this Weight.
+	MaxBytes int
+	// Place is an earlier Result's, for the same matchers and the same chunk. It spares searching what lies before.
+	Place []uint32
 	// Yield, if set, is called as in MatchYield. Its error ends Add.
 	Yield func() error
 }
@@ -46,6 +50,8 @@ type Result struct {
 	Lines []wire.Line
 	// More means that a matching line was left out for MaxLines.
 	More bool
+	// Place is set if MaxBytes, and not MaxLines, ended the result. More is then set too.
+	Place []uint32
 }
 
 // Collector builds the lines of one file after another, for one goroutine. Its zero value
@@ -55,6 +61,7 @@ type Collector struct {
 	options  Options
 	work     meter
 	result   Result
+	weight   int
 
 	// scans are those that have a match still to report in the current chunk.
 	scans []scan
@@ -71,7 +78,7 @@ type span struct{ start, end int }
 // Start begins a file. The matchers are those of the positive Text and Content terms.
 func (c *Collector) Start(matchers []*Matcher, options Options) {
 	c.matchers, c.options, c.result = matchers, options, Result{Lines: c.result.Lines[:0]}
-	c.work = meter{yield: options.Yield}
+	c.work, c.weight = meter{yield: options.Yield}, 0
 	c.text, c.ranges = c.text[:0], c.ranges[:0]
 }
 
@@ -81,9 +88,13 @@ func (c *Collector) Add(chunk Chunk) (full bool, err error) {
 	if c.result.More {
 		return true, nil
 	}
-	c.beginScans(chunk)
 	// Line number starts at offset counted.
 	number, counted := chunk.FirstLine, 0
+	if len(c.options.Place) >= placeHead {
+		counted, number = c.resumeScans(chunk)
+	} else {
+		c.beginScans(chunk)
+	}
 	for len(c.scans)+len(c.defined) > 0 && c.work.err == nil {
 		first := c.firstMatch()
 		var line span
@@ -93,6 +104,10 @@ func (c *Collector) Add(chunk Chunk) (full bool, err error) {
 		wanted := number > c.options.AfterLine
 		if wanted && len(c.result.Lines) == int(c.options.MaxLines) {
 			c.result.More = true
+			break
+		}
+		if wanted && c.options.MaxBytes > 0 && c.weight >= c.options.MaxBytes {
+			c.result.More, c.result.Place = true, c.place(line.start, number)
 			break
 		}
 		window := windowAround(chunk.Text, line, first)
@@ -111,7 +126,7 @@ func (c *Collector) Add(chunk Chunk) (full bool, err error) {
 // Displace puts a later matching line, which lies in a chunk, in place of the last of a full result.
 func (c *Collector) Displace(chunk Chunk, line uint32) error {
 	c.result = Result{Lines: c.result.Lines[:len(c.result.Lines)-1]}
-	c.options.AfterLine = line - 1
+	c.options.AfterLine, c.options.MaxBytes, c.options.Place = line-1, 0, nil
 	_, err := c.Add(chunk)
 	c.result.More = true
 	return err
@@ -242,6 +257,7 @@ func (c *Collector) addLine(text []byte, number uint32, offset int, defines bool
 	c.result.Lines = append(c.result.Lines, wire.Line{
 		Number: number, Offset: uint32(offset), Text: c.text[len(c.text)-len(text):], Ranges: c.ranges[first:], Definition: defines,
 	})
+	c.weight += c.result.Lines[len(c.result.Lines)-1].Weight()
 }
 
 // Finish returns what has been found in the file.

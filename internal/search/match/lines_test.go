@@ -127,12 +127,13 @@ func TestLinesAgreeWithASlowTwin(t *testing.T) {
 
 func checkContext(t *testing.T, seed uint64, text []byte, chunks []Chunk, lines []wire.Line) {
 	n := int(seed % 4)
-	require.NoError(t, AddContext(lines, uint32(n), func(line uint32) (Chunk, error) {
+	_, err := AddContext(lines, uint32(n), 0, func(line uint32) (Chunk, error) {
 		if i := slices.IndexFunc(chunks, func(c Chunk) bool { return c.FirstLine > line }); i > 0 {
 			return chunks[i-1], nil
 		}
 		return chunks[len(chunks)-1], nil
-	}))
+	})
+	require.NoError(t, err)
 	all := bytes.Split(bytes.TrimSuffix(text, newline), newline)
 	for _, line := range lines {
 		i := int(line.Number) - 1
@@ -171,7 +172,8 @@ func TestRangesStopAtTheWindow(t *testing.T) {
 
 	lines = collect(t, compile(t, `/$/`), Options{MaxLines: 5}, text).Lines
 	require.Equal(t, []uint32{MaxLine, MaxLine}, lines[0].Ranges)
-	require.NoError(t, AddContext(lines, 1, func(uint32) (Chunk, error) { return text, nil }))
+	_, err := AddContext(lines, 1, 0, func(uint32) (Chunk, error) { return text, nil })
+	require.NoError(t, err)
 	require.Equal(t, [][]byte{text.Text[:MaxLine]}, lines[1].Before)
 }
 

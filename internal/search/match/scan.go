@@ -24,14 +24,19 @@ type scan struct {
 	start, end, from int
 }
 
-func (s *scan) begin(m *Matcher, text []byte, work *meter) {
-	*s = scan{m: m, text: text, last: len(text), needles: m.needles, limit: -1, end: -1}
+func (s *scan) setText(m *Matcher, text []byte) {
+	*s = scan{m: m, text: text, last: len(text), limit: -1, end: -1}
 	if len(text) == 0 || text[len(text)-1] == '\n' {
 		s.last--
 	}
 	if !m.pattern.Multiline {
 		s.text = text[:max(s.last, 0)]
 	}
+}
+
+func (s *scan) begin(m *Matcher, text []byte, work *meter) {
+	s.setText(m, text)
+	s.needles = m.needles
 	if s.needles != nil && s.needles.hasKS && planner.FoldShortens(text) {
 		s.needles = nil
 	}

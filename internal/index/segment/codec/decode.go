@@ -19,6 +19,9 @@ const (
 func Decode(dst, block []byte, size int) ([]byte, bool) {
 	start := len(dst)
 	dst = slices.Grow(dst, size+Slack)[:start+size]
+	if size >= longText {
+		return dst, decodeLong(dst[start:], block)
+	}
 	if len(block) > 0 && cap(block)-len(block) >= Slack && decodeFast(dst[start:], block) {
 		return dst, true
 	}

@@ -1,0 +1,137 @@
+package gateway
+
+import (
+	"bytes"
+	"net/http"
+	"time"
+
+	"github.com/spur-search/spur/api"
+)
+
+const (
+	// streamBuffer makes a large answer's writes large, and holds all of a usual page.
+	streamBuffer = 256 << 10
+	// exportFlush shows a slow export's progress.
+	exportFlush = 200 * time.Millisecond
+)
+
+// stream writes an answer as it is made. Until its first write, an error can still have its own status.
+type stream struct {
+	c           *call
+	contentType string
+	// disposition, if set, makes the answer a download.
+	disposition string
+	pooled      *bytes.Buffer
+	encoder
+	sent int
+	err  error
+}
+
+func newStream(c *call, contentType string) stream {
+	pooled := buffers.Get().(*bytes.Buffer)
+	return stream{c: c, contentType: contentType, pooled: pooled, encoder: encoder{b: pooled.AvailableBuffer()}}
+}
+
+func (s *stream) close() {
+	*s.pooled = *bytes.NewBuffer(s.b)
+	recycle(s.pooled)
+}
+
+func (s *stream) AddLine(line *api.Line) {
+	s.addLine(line)
+	s.writeIfFull()
+}
+
+func (s *stream) Size() int { return s.sent + len(s.b) }
+
+func (s *stream) writeIfFull() {
+	if len(s.b) >= streamBuffer {
+		s.write()
+	}
+}
+
+func (s *stream) write() {
+	if !s.c.written {
+		s.c.w.Header().Set("Content-Type", s.contentType)
+		if s.disposition != "" {
+			s.c.w.Header().Set("Content-Disposition", s.disposition)
+		}
+	}
+	if s.err == nil {
+		_, s.err = s.c.Write(s.b)
+	}
+	s.sent += len(s.b)
+	s.b = s.b[:0]
+}
+
+func (s *stream) Flush() error {
+	s.write()
+	_ = s.c.control.Flush() // If it fails, so does the next write.
+	return s.err
+}
+
+// pageStream is a searcher.PageOutput.
+type pageStream struct{ stream }
+
+func (s *pageStream) BeginResult(r *api.Result) { s.beginResult(r) }
+
+func (s *pageStream) AddLocation(at *api.Location) {
+	s.addLocation(at)
+	s.writeIfFull()
+}
+
+func (s *pageStream) EndResult(r *api.Result) { s.endResult(r) }
+
+// end writes the rest of the page. A page that was never flushed goes with its length.
+func (s *pageStream) end(page *api.SearchResponse) error {
+	if err := s.endPage(page); err != nil {
+		return err
+	}
+	if !s.c.written {
+		return s.c.send(http.StatusOK, s.contentType, s.b)
+	}
+	s.write()
+	return s.err
+}
+
+// exportStream is a searcher.ExportOutput.
+type exportStream struct {
+	stream
+	inFile  bool
+	flushed time.Time
+}
+
+func (s *exportStream) BeginFile(file *api.ExportFile) {
+	s.inFile = true
+	s.beginFile(file)
+}
+
+func (s *exportStream) EndFile(file *api.ExportFile) error {
+	s.inFile = false
+	s.endFile(file)
+	if time.Since(s.flushed) < exportFlush {
+		s.writeIfFull()
+		return s.err
+	}
+	s.flushed = time.Now()
+	return s.Flush()
+}
+
+// end writes the last line. A file that has begun is left unfinished, so that it can't pass for whole.
+func (s *exportStream) end(last any) error {
+	line := bytes.NewBuffer(appendIf(s.b, s.inFile, "\n"))
+	if err := api.Encode(line, last); err != nil {
+		return err
+	}
+	s.b = line.Bytes()
+	s.write()
+	return s.err
+}
+
+// abort breaks the connection if the answer has begun, so that the part that was sent can't pass for all. It returns err.
+func (c *call) abort(err error) error {
+	if c.written {
+		_ = c.control.SetWriteDeadline(time.Unix(1, 0))
+	}
+	return err
+}

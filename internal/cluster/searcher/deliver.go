@@ -1,0 +1,277 @@
+package searcher
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/admit"
+	"github.com/spur-search/spur/internal/cluster/cost"
+	"github.com/spur-search/spur/internal/search/match"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// pieceBytes is the most that one round trip brings of an answer or a text. A usual page is one piece.
+	pieceBytes = 512 << 10
+	// pageMemory holds the pieces of later files, and the one that is being written.
+	pageMemory = 2 * pieceBytes
+	// pieceWork is about what a piece takes, at both ends.
+	pieceWork = pieceBytes * cost.AnswerByte
+	// piecePatience is how long a piece may wait in the queue, and then for its shard, once the answer has begun.
+	piecePatience = api.MaxTimeoutMS * time.Millisecond
+	// longestPage ends a page that is read very slowly, well before its snapshot expires.
+	longestPage = 2 * time.Minute
+)
+
+// Output takes an answer as it is made, so that no process holds all of a large one.
+// What it is given is valid only during the call.
+type Output interface {
+	// AddLine adds to the result or the exported file that has begun.
+	AddLine(*api.Line)
+	// Flush sends what it holds. It returns the first error of any write.
+	Flush() error
+}
+
+// PageOutput takes a page's results. Each has its locations, then its lines.
+type PageOutput interface {
+	Output
+	// BeginResult and EndResult take the fields that aren't lists.
+	BeginResult(*api.Result)
+	AddLocation(*api.Location)
+	EndResult(*api.Result)
+	// Size returns the bytes of answer so far.
+	Size() int
+}
+
+// delivery is how far a page has been written.
+type delivery struct {
+	out PageOutput
+	// given counts the hits that are done with, and results those of them that were shown.
+	given, results         int
+	cutLines, cutLocations bool
+	// fetched says that the page has had its first round of fetching.
+	fetched bool
+	began   time.Time
+	commits map[string]string
+	lines   []api.Line // scratch space
+}
+
+// deliver writes the page's hits in order, until there are limit of them or they fill api.MaxPageBytes.
+// A shard that dies meanwhile takes its hits with it, and others are found in their place.
+func (p *page) deliver() error {
+	for p.given < min(len(p.hits), p.limit) && p.out.Size() < api.MaxPageBytes {
+		if p.hits[p.given].File == nil {
+			if err := p.fetchHits(); err != nil {
+				return err
+			}
+			continue
+		}
+		var files []*wire.File
+		for _, hit := range p.hits[p.given:min(len(p.hits), p.limit)] {
+			if hit.File == nil {
+				break
+			}
+			files = append(files, hit.File)
+		}
+		names, err := p.describe(p.ctx, files)
+		if err != nil {
+			return err
+		}
+		p.settle() // A client that reads slowly must not hold a place.
+		for _, file := range files {
+			if p.out.Size() >= api.MaxPageBytes {
+				break
+			}
+			p.hits[p.given].File = nil
+			p.given++
+			if err := p.writeResult(file, names); err != nil {
+				return err
+			}
+		}
+	}
+	return p.ctx.Err()
+}
+
+// heldBytes is the size of the files that wait to be written.
+func (p *page) heldBytes() (bytes int) {
+	for _, hit := range p.hits[p.given:] {
+		bytes += hit.File.SizeVT()
+	}
+	return bytes
+}
+
+// fetchHits gets a piece of the next hit, and of as many later ones as there is room for.
+func (p *page) fetchHits() error {
+	// Each file's piece may run over by a line, with its context.
+	const fewestAtOnce = 8
+	room := pieceBytes - p.heldBytes()
+	atOnce := max(fewestAtOnce, room/(match.MaxLine*(1+2*int(p.detail.Context))))
+	if room <= 0 {
+		room, atOnce = pieceBytes, 1
+	}
+	var wants []*wire.Want
+	lacking := map[string]*wire.Hit{}
+	for _, hit := range p.hits[p.given:min(len(p.hits), p.limit, p.given+atOnce)] {
+		if hit.File == nil {
+			wants = append(wants, p.want(hit.Blob()))
+			lacking[string(hit.Blob())] = hit
+		}
+	}
+	resp, err := p.fetch(wants, room)
+	if err != nil {
+		return err
+	}
+	for _, file := range resp.Files {
+		if hit := lacking[string(file.Blob)]; hit != nil && len(file.Locations) > 0 {
+			hit.File = file
+		}
+	}
+	rest := p.hits[p.given:]
+	if resp.OutOfBudget {
+		rest = slices.DeleteFunc(rest[:min(len(rest), p.limit-p.given)], func(hit *wire.Hit) bool { return hit.File == nil })
+		p.hits = p.hits[:p.given+len(rest)]
+		return nil
+	}
+	before := len(rest)
+	rest = slices.DeleteFunc(rest, func(hit *wire.Hit) bool {
+		return hit.File == nil && p.gaps.missing.Contains(p.want(hit.Blob()).Shard)
+	})
+	p.hits = p.hits[:p.given+len(rest)]
+	// A scan that ran out of time could still find a hit before those that are written.
+	if len(rest) == before || p.gaps.outOfBudget && p.given > 0 {
+		return nil
+	}
+	return p.findHits()
+}
+
+// fetch makes one round trip for lines and locations, and notes the gaps that it leaves.
+func (p *page) fetch(wants []*wire.Want, room int) (*wire.FetchResponse, error) {
+	if inTime, err := p.prepareFetch(); err != nil || !inTime {
+		p.gaps.outOfBudget = true
+		return &wire.FetchResponse{OutOfBudget: true}, err
+	}
+	ctx, cancel, _ := p.nextRound()
+	defer cancel()
+	resp, err := p.Shards.Fetch(ctx, &wire.FetchRequest{View: p.begin.View, Wants: wants, Detail: p.detail, MaxBytes: uint32(room)})
+	if err := cmp.Or(err, p.ctx.Err()); err != nil {
+		return nil, err
+	}
+	p.work.Add(resp.Work)
+	p.lose(unfetched(wants, resp))
+	p.gaps.outOfBudget = p.gaps.outOfBudget || resp.OutOfBudget
+	return resp, nil
+}
+
+// prepareFetch reports whether a round of fetching may go ahead. The first is part of the search. Before
+// any other the answer begins, and from then on each round waits its turn, and has a time of its own.
+func (p *page) prepareFetch() (inTime bool, err error) {
+	if !p.fetched || p.out.Size() == 0 {
+		p.fetched = true
+		return true, nil
+	}
+	p.settle()
+	if err := p.out.Flush(); err != nil {
+		return false, err
+	}
+	if time.Since(p.began) > longestPage {
+		return false, nil
+	}
+	patience, cancel := context.WithTimeout(p.ctx, piecePatience)
+	defer cancel()
+	admitted := p.ticket.Reserve(patience, admit.Need{Work: pieceWork, Background: true}) == nil
+	p.deadline = time.Now().Add(piecePatience)
+	return admitted, p.ctx.Err()
+}
+
+// writeResult writes a file from its first piece on. It leaves out what would take the result past api.MaxPageBytes.
+func (p *page) writeResult(file *wire.File, names map[uint32]*wire.RepoName) (err error) {
+	if len(file.Locations) == 0 {
+		return nil
+	}
+	result := api.Result{Blob: hex.EncodeToString(file.Blob), Language: file.Locations[0].Language, Lossy: file.Lossy}
+	full := p.out.Size() + api.MaxPageBytes
+	p.out.BeginResult(&result)
+	for file != nil {
+		result.MoreLocations = result.MoreLocations || file.MoreLocations
+		result.MoreLines = result.MoreLines || file.MoreLines
+		if err := p.writePiece(file, names, &result, full); err != nil {
+			return err
+		}
+		rest := file.Rest
+		if rest == nil {
+			break
+		}
+		file = nil
+		if p.out.Size() < full {
+			if file, names, err = p.fetchRest(rest); err != nil {
+				return err
+			}
+		}
+		if file == nil {
+			result.MoreLocations = result.MoreLocations || !rest.SkipLocations
+			result.MoreLines = true
+		}
+	}
+	p.out.EndResult(&result)
+	p.results++
+	p.cutLines = p.cutLines || result.MoreLines
+	p.cutLocations = p.cutLocations || result.MoreLocations
+	return nil
+}
+
+// writePiece writes until the answer's size is full, and marks in result what it leaves out.
+func (p *page) writePiece(file *wire.File, names map[uint32]*wire.RepoName, result *api.Result, full int) (err error) {
+	var at api.Location
+	for _, location := range file.Locations {
+		if p.out.Size() >= full {
+			result.MoreLocations = true
+			break
+		}
+		at = locate(location, names)
+		p.commits[at.Repo] = at.Commit
+		p.out.AddLocation(&at)
+	}
+	if p.lines, err = wire.UnpackLines(file.Lines, p.lines); err != nil {
+		return err
+	}
+	for i := range p.lines {
+		if p.out.Size() >= full {
+			result.MoreLines = true
+			break
+		}
+		p.out.AddLine(&p.lines[i])
+	}
+	return nil
+}
+
+// fetchRest returns a file's next piece, or nil if its shard is missing or the time is up.
+func (p *page) fetchRest(rest *wire.Want) (*wire.File, map[uint32]*wire.RepoName, error) {
+	resp, err := p.fetch([]*wire.Want{rest}, pieceBytes)
+	if err != nil || len(resp.Files) == 0 {
+		return nil, nil, err
+	}
+	names, err := p.describe(p.ctx, resp.Files[:1])
+	p.settle()
+	return resp.Files[0], names, err
+}
+
+// unfetched returns the shards that failed a fetch. One that answers in time without a file that its twin found has failed too.
+func unfetched(wants []*wire.Want, resp *wire.FetchResponse) *roaring.Bitmap {
+	got := make(map[string]bool, len(resp.Files))
+	for _, file := range resp.Files {
+		got[string(file.Blob)] = true
+	}
+	failed, answered := roaring.New(), roaring.BitmapOf(resp.Answered...)
+	for _, want := range wants {
+		if !answered.Contains(want.Shard) || !resp.OutOfBudget && !got[string(want.Blob)] {
+			failed.Add(want.Shard)
+		}
+	}
+	return failed
+}

@@ -1,0 +1,135 @@
+package searcher
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/hex"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// ExportOutput takes an export's lines, one at a time.
+type ExportOutput interface {
+	Output
+	// BeginFile and EndFile take all but the lines. EndFile returns the first error of any write.
+	BeginFile(*api.ExportFile)
+	EndFile(*api.ExportFile) error
+}
+
+// everything asks for all of a file's lines. Its locations come a thousand at a time.
+var everything = &wire.Detail{MaxLines: 1 << 30, MaxLocations: 1000, Unranked: true}
+
+var errLostInFile = api.Errorf(api.CodeUnavailable, "Export again.", "a shard stopped answering in the middle of a large file")
+
+// writeRound writes a round's files, and moves the run's place past them.
+func (e *export) writeRound(ctx context.Context, resp *wire.SearchResponse, place *wire.ExportPlace) error {
+	var files []*wire.File
+	for _, hit := range resp.Hits {
+		if hit.File != nil {
+			files = append(files, hit.File)
+		}
+	}
+	names, err := e.describe(ctx, files)
+	if err != nil {
+		return err
+	}
+	for _, hit := range resp.Hits {
+		if err := e.writeHit(ctx, hit, names, place); err != nil {
+			return err
+		}
+		e.reach(place, hit.Key, nil)
+	}
+	if bytes.Compare(resp.Covered, place.After) > 0 {
+		e.reach(place, resp.Covered, place.Partly)
+	}
+	place.Done = len(resp.Covered) == 0
+	return nil
+}
+
+// writeHit writes a line for each of a file's locations that no earlier request gave.
+func (e *export) writeHit(ctx context.Context, hit *wire.Hit, names map[uint32]*wire.RepoName, place *wire.ExportPlace) (err error) {
+	file, want := hit.File, e.want(hit.Blob())
+	if bytes.Equal(place.Partly.GetBlob(), want.Blob) {
+		file, want.AfterLocation = nil, place.Partly.AfterLocation
+	}
+	for ; ; file = nil {
+		if file == nil {
+			if file, err = e.fetch(ctx, want); file == nil {
+				return err
+			}
+			if names, err = e.describe(ctx, []*wire.File{file}); err != nil {
+				return err
+			}
+		}
+		line := api.ExportFile{Blob: hex.EncodeToString(file.Blob), Lossy: file.Lossy}
+		for _, location := range file.Locations {
+			at := locate(location, names)
+			line.Repo, line.Commit, line.Path, line.PathBase64 = at.Repo, at.Commit, at.Path, at.PathBase64
+			if err := e.writeLine(ctx, &line, file); err != nil {
+				return err
+			}
+			want.AfterLocation = location
+			e.reach(place, place.After, &wire.Want{Blob: want.Blob, AfterLocation: location})
+		}
+		if !file.MoreLocations || len(file.Locations) == 0 {
+			return nil
+		}
+	}
+}
+
+// writeLine writes one location with all the lines of its file, of which it has the first piece.
+// The other pieces are fetched again for each location, so that no more than one is ever held.
+func (e *export) writeLine(ctx context.Context, line *api.ExportFile, piece *wire.File) (err error) {
+	e.writing.Lock()
+	defer e.writing.Unlock()
+	if err := cmp.Or(ctx.Err(), e.checkDeadline()); err != nil {
+		return err
+	}
+	e.out.BeginFile(line)
+	for {
+		if e.lines, err = wire.UnpackLines(piece.Lines, e.lines); err != nil {
+			return err
+		}
+		for i := range e.lines {
+			e.out.AddLine(&e.lines[i])
+		}
+		if piece.Rest == nil {
+			e.files++
+			return e.out.EndFile(line)
+		}
+		if err := e.out.Flush(); err != nil {
+			return err
+		}
+		if piece, err = e.fetch(ctx, piece.Rest); piece == nil {
+			e.out = brokenOutput{}
+			return cmp.Or(err, error(errLostInFile))
+		}
+	}
+}
+
+// brokenOutput follows a line that can't be finished, so that no other is written into it.
+type brokenOutput struct{}
+
+func (brokenOutput) BeginFile(*api.ExportFile)     {}
+func (brokenOutput) AddLine(*api.Line)             {}
+func (brokenOutput) Flush() error                  { return errLostInFile }
+func (brokenOutput) EndFile(*api.ExportFile) error { return errLostInFile }
+
+// fetch returns nil, and counts the shard as missing, if it doesn't answer.
+func (e *export) fetch(ctx context.Context, want *wire.Want) (*wire.File, error) {
+	round, cancel := context.WithTimeout(ctx, 3*exportSlack)
+	defer cancel()
+	resp, err := e.Shards.Fetch(round, &wire.FetchRequest{View: e.begin.View, Wants: []*wire.Want{want}, Detail: everything, MaxBytes: pieceBytes})
+	if err != nil {
+		return nil, err
+	}
+	if len(resp.Files) == 0 {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		e.gaps.missing.Add(want.Shard)
+		return nil, ctx.Err()
+	}
+	return resp.Files[0], nil
+}

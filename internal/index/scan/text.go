@@ -1,0 +1,62 @@
+package scan
+
+import (
+	"bytes"
+	"context"
+	"sort"
+
+	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/wait"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// blockOfLine returns a doc's block that holds a line, or its last.
+func blockOfLine(seg *segment.Segment, doc, line uint32) uint32 {
+	first, end := seg.Blocks(doc)
+	return first + uint32(sort.Search(int(end-first-1), func(i int) bool { return seg.FirstLine(first+uint32(i)+1) > line }))
+}
+
+// TextPiece returns up to size bytes of a doc's text, from the place that a want names, and whether more follows.
+func TextPiece(ctx context.Context, seg *segment.Segment, doc uint32, want *wire.Want, size int) (piece []byte, more bool, err error) {
+	first, end := seg.Blocks(doc)
+	if first == end {
+		return nil, false, nil
+	}
+	piece = make([]byte, 0, min(size, int(seg.Info(doc).RawSize)))
+	block := blockOfLine(seg, doc, want.AfterLine+1)
+	lines, offset := want.AfterLine+1-seg.FirstLine(block), int(want.Offset)
+	take := func(text []byte) {
+		for ; lines > 0 && len(text) > 0; lines-- {
+			_, text, _ = bytes.Cut(text, []byte("\n"))
+		}
+		text, offset = text[min(offset, len(text)):], 0
+		more = len(piece)+len(text) > size
+		piece = append(piece, text[:min(len(text), size-len(piece))]...)
+	}
+	var buffer []byte
+	for ; block < end && !more && err == nil; block++ {
+		if key, length := largeRead(seg, doc, block); length > 0 {
+			err = withLargeLine(ctx, key, length, func(t *largeText) { t.fill(seg, doc, block) }, take)
+		} else {
+			buffer = seg.AppendBlock(buffer[:0], block)
+			take(buffer)
+		}
+	}
+	return piece, more, err
+}
+
+// withLargeLine lends use a shared text.
+func withLargeLine(ctx context.Context, key textKey, size int, fill func(*largeText), use func([]byte)) error {
+	t, isNew := largeTexts.take(key, size)
+	for ; t == nil; t, isNew = largeTexts.take(key, size) {
+		if !wait.Sleep(ctx, largePoll) {
+			return ctx.Err()
+		}
+	}
+	defer largeTexts.release(t)
+	if isNew {
+		fill(t)
+	}
+	use(t.text)
+	return nil
+}
