@@ -185,12 +185,22 @@ func (c *Client) Ready(ctx context.Context) error {
 
 // Search returns one page.
 func (c *Client) Search(ctx context.Context, search Search) (*Page, error) {
-	return decode[Page](c.JSON(ctx, http.MethodPost, "/api/v1/search", search))
+	body, err := c.JSON(ctx, http.MethodPost, "/api/v1/search", search)
+	page, err := decode[Page](body, err)
+	if err == nil {
+		page.Bytes = len(body)
+	}
+	return page, err
 }
 
 // Export returns every match. An export without its closing line is io.ErrUnexpectedEOF.
 func (c *Client) Export(ctx context.Context, query string) (*Export, error) {
-	body, err := c.JSON(ctx, http.MethodPost, "/api/v1/export", map[string]string{"query": query})
+	return c.ExportPart(ctx, Search{Query: query})
+}
+
+// ExportPart is Export with a search's Cursor and TimeoutMS.
+func (c *Client) ExportPart(ctx context.Context, part Search) (*Export, error) {
+	body, err := c.JSON(ctx, http.MethodPost, "/api/v1/export", Search{Query: part.Query, Cursor: part.Cursor, TimeoutMS: part.TimeoutMS})
 	if err != nil {
 		return nil, err
 	}

@@ -159,7 +159,12 @@ type Page struct {
 	Results []Result          `json:"results"`
 	Cursor  string            `json:"cursor,omitempty"`
 	Commits map[string]string `json:"commits,omitempty"`
+	// Bytes is the size of the answer, as the client measured it.
+	Bytes int `json:"bytes,omitempty"`
 }
+
+// FullPageBytes of answer make a page full, however few its results.
+const FullPageBytes = 32 << 20
 
 // Result is one distinct file content.
 type Result struct {
@@ -210,6 +215,8 @@ type Closing struct {
 	Coverage
 	Done  bool `json:"done"`
 	Files int  `json:"files"`
+	// Cursor resumes an export that ended at its deadline.
+	Cursor string `json:"cursor,omitempty"`
 }
 
 // Export is a whole export.
