@@ -199,7 +199,7 @@ func (l *Large) export(name, query, repo string, want int) LargeCase {
 			return err
 		}
 		var done api.ExportDone
-		if err := json.Unmarshal(tail[bytes.LastIndexByte(bytes.TrimSpace(tail), '\n')+1:], &done); err != nil {
+		if err := json.Unmarshal(tail[bytes.LastIndexByte(bytes.TrimSuffix(tail, []byte("\n")), '\n')+1:], &done); err != nil {
 			return err
 		}
 		if lines != want || !done.Done || done.Partial {

@@ -42,6 +42,10 @@ func decodeBoth(t *testing.T, block []byte, size int) (text []byte, ok, fast boo
 	const margin = 64
 	text = make([]byte, size)
 	ok = decodePortable(text, block)
+	long := make([]byte, size)
+	if longOK := decodeLong(long, block); ok && len(block) > 0 {
+		require.True(t, longOK && bytes.Equal(text, long), "the long decoder differs on %x", block)
+	}
 	space := make([]byte, margin+size+Slack+margin)
 	if fast = len(block) > 0 && decodeFast(space[margin:margin+size], slices.Grow(block, Slack)); fast {
 		require.True(t, ok && bytes.Equal(text, space[margin:margin+size]), "the decoders differ on %x", block)
@@ -129,4 +133,13 @@ func BenchmarkCodec(b *testing.B) {
 	run("encode", func(i int) { e.Append(buffer[:0], text[i*size:][:size]) })
 	run("decode", func(i int) { Decode(buffer[:0], blocks[i], size) })
 	run("decodePortable", func(i int) { decodePortable(buffer, blocks[i]) })
+}
+
+func TestLongTextsOfEveryPeriod(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 1))
+	for _, period := range []int{1, 2, 3, 7, 1000, 60_000, 3 * longText} {
+		text := bytes.Repeat(randomText(r, period), 3*longText/period)
+		got, ok := Decode(nil, NewEncoder().Append(nil, text), len(text))
+		require.True(t, ok && bytes.Equal(text, got), "period %d", period)
+	}
 }
