@@ -29,7 +29,8 @@ func TestDocsStateTheLimitsOfTheCode(t *testing.T) {
 	}
 	require.Equal(t, []int64{ // In the page's order.
 		query.MaxLength, query.MaxTerms, query.MaxDepth, query.MaxProgram, query.MaxWideClasses,
-		api.MaxLimit, api.MaxLines, api.MaxLocations, api.MaxContext, api.MaxTimeoutMS, limits.FolderEntries,
+		api.MaxLimit, api.MaxLines, api.MaxLocations, api.MaxContext, api.MaxTimeoutMS,
+		api.MaxPageBytes, api.MaxPageBytes, int64(api.MaxExportMS * time.Millisecond), int64(limits.ExportAge), limits.FolderEntries,
 
 		blob.MaxSize, tree.MaxPath, limits.LineBytes, limits.PushFiles, limits.PushBytes, limits.PushPathBytes, limits.ZstdWindowBytes, api.MaxBlobList,
 		limits.Pushes, int64(limits.PushQueueTime), int64(limits.PushWaitTime),

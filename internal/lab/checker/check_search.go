@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
@@ -99,12 +100,17 @@ func (w *walk) turnTo(p page, i int) {
 func (w *walk) form(p page) {
 	a := p.Answer
 	atBound := func(r contract.Result) bool { return len(r.Locations) == w.maxLocations }
+	full, continued := len(a.Results) == w.limit || a.Bytes >= contract.FullPageBytes, contract.ReasonLimit
+	if w.Export {
+		continued = contract.ReasonBudget
+	}
 	for complaint, broken := range map[string]bool{
 		"partial doesn't go with its reasons":    a.Partial != (len(a.Reasons) > 0),
 		"shards_missing doesn't go with a count": a.Has(contract.ReasonMissing) != (a.Shards.Missing > 0),
 		"the shard counts are impossible":        a.Shards.Total < 1 || a.Shards.Missing < 0 || a.Shards.Missing > a.Shards.Total,
-		"limit doesn't go with a cursor":         a.Has(contract.ReasonLimit) != (a.Cursor != ""),
-		"limit doesn't go with a full page":      len(a.Results) > w.limit || a.Has(contract.ReasonLimit) && len(a.Results) < w.limit,
+		continued + " doesn't go with a cursor":  a.Has(continued) != (a.Cursor != ""),
+		"limit doesn't go with a full page":      len(a.Results) > w.limit || a.Has(contract.ReasonLimit) && !full,
+		"the page goes on long after it is full": a.Bytes > 2*contract.FullPageBytes+1<<20,
 		"locations is given and none were cut":   a.Has(contract.ReasonLocations) && !slices.ContainsFunc(a.Results, atBound),
 		"budget comes with no hint":              a.Has(contract.ReasonBudget) && a.Hint == "",
 		"damaged doesn't go with a list":         a.Has(contract.ReasonDamaged) != (len(a.Damaged) > 0),
@@ -123,7 +129,8 @@ func (w *walk) continues(before, after *contract.Page) {
 		w.broke(RuleCursor, "the snapshot changed from %s to %s", before.Snapshot, after.Snapshot)
 	}
 	for _, reason := range []string{contract.ReasonMissing, contract.ReasonBudget} {
-		if before.Has(reason) && !after.Has(reason) {
+		// An export's budget only says that it must be resumed.
+		if before.Has(reason) && !after.Has(reason) && (!w.Export || reason != contract.ReasonBudget) {
 			w.broke(RuleCursor, "%s was on the page before, and is gone", reason)
 		}
 	}
@@ -243,7 +250,9 @@ func (w *walk) content(result contract.Result, a *contract.Page) (cut bool) {
 		return false
 	}
 	want, shown := w.matcher.Lines(text), w.maxLines
-	if a.Has(contract.ReasonBudget) {
+	// Only a result that fills a page by itself is cut for its size, and it is then the last.
+	tooLarge := a.Bytes >= contract.FullPageBytes && result.Blob == a.Results[len(a.Results)-1].Blob && sizeOf(result) >= contract.FullPageBytes*9/10
+	if a.Has(contract.ReasonBudget) && !w.Export || tooLarge {
 		shown = min(shown, len(result.Lines))
 	}
 	if err := oracle.CompareLines(result.Lines, oracle.Shown(want, result.Lines, shown)); err != nil {
@@ -254,6 +263,12 @@ func (w *walk) content(result contract.Result, a *contract.Page) (cut bool) {
 		w.broke(RuleMatch, "%s %s has language %q and lossy %t", best.Repo, best.Path, result.Language, result.Lossy)
 	}
 	return len(want) > shown
+}
+
+// sizeOf returns a result's size as JSON.
+func sizeOf(result contract.Result) int {
+	encoded, _ := json.Marshal(result) // It was decoded from JSON.
+	return len(encoded)
 }
 
 // variants returns a Doc for each name and settings that a repository may have had during the walk.

@@ -216,12 +216,12 @@ func (h *history) indexed(repo *repository, snapshot string, w window) []*commit
 	return repo.lastShown(w.Start).onwards(w.End)
 }
 
-// answered returns the pages that have an answer. An export reads as one page with a result for
+// answered returns the pages that have an answer. Each request of an export reads as a page with a result for
 // each location.
 func (s *search) answered() (pages []page) {
 	for _, p := range s.Pages {
 		if p.Export != nil {
-			p.Answer = &contract.Page{Coverage: p.Export.Closing.Coverage}
+			p.Answer = &contract.Page{Coverage: p.Export.Closing.Coverage, Cursor: p.Export.Closing.Cursor}
 			for _, file := range p.Export.Files {
 				result := contract.Result{Blob: file.Blob, Locations: []contract.Location{file.Location}, Lines: file.Lines}
 				p.Answer.Results = append(p.Answer.Results, result)

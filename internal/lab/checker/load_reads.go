@@ -113,6 +113,9 @@ func (c client) search(gateway int, s search, pages int) search {
 // open asks for the first page. The caller must resume the search, which records it.
 func (c client) open(gateway int, s search) search {
 	s.Request.Query = s.Query.String()
+	if s.Export && s.Request.Limit != 0 { // Half of the load's exports end at once, and must be resumed.
+		s.Request.TimeoutMS = c.IntN(2)
+	}
 	s.Pages = []page{c.page(gateway, s, s.Request)}
 	return s
 }
@@ -124,6 +127,10 @@ func (c client) resume(s search, pages int) search {
 		p := s.Pages[len(s.Pages)-1]
 		if p.Answer != nil {
 			request.Cursor = p.Answer.Cursor
+		}
+		if p.Export != nil {
+			request.Cursor = p.Export.Closing.Cursor
+			request.TimeoutMS *= 2
 		}
 		if request.Cursor == "" || len(s.Pages) == pages || !p.ok() && !p.transient() {
 			break
@@ -147,7 +154,7 @@ func (c client) page(gateway int, s search, request contract.Search) (p page) {
 	}
 	if s.Export {
 		p.call = c.timed(gateway, c.tokens[s.User], longTimeout, func(ctx context.Context, caller *contract.Client) (err error) {
-			p.Export, err = caller.Export(ctx, request.Query)
+			p.Export, err = caller.ExportPart(ctx, request)
 			return err
 		})
 		return p
