@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -51,11 +52,12 @@ type export struct {
 	files   int
 	lines   []api.Line // scratch space
 
-	// mu guards gaps, the places and moved.
-	mu    sync.Mutex
+	// mu guards gaps.
+	mu sync.Mutex
+	// Each of state's places belongs to the worker of its run of shards.
 	state *wire.ExportCursor
 	// moved says that this request has got further. Until then it doesn't stop, so that resuming always ends.
-	moved bool
+	moved atomic.Bool
 }
 
 // Export gives out every matching location, or those that it reaches by its deadline, and returns the closing line.
@@ -139,20 +141,10 @@ func (e *export) close(ctx context.Context) (done *api.ExportDone, err error) {
 
 // checkDeadline returns errDeadline if it is time to stop.
 func (e *export) checkDeadline() error {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.moved && time.Now().After(e.deadline) {
+	if e.moved.Load() && time.Now().After(e.deadline) {
 		return errDeadline
 	}
 	return nil
-}
-
-// reach notes that a run's files have been given up to a key, and the next as far as partly says.
-func (e *export) reach(place *wire.ExportPlace, after []byte, partly *wire.Want) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.moved = e.moved || partly != nil || !bytes.Equal(after, place.After)
-	place.After, place.Partly = after, partly
 }
 
 // drain exports a run of shards, in blob order. They work on one round while the last is written.

@@ -39,10 +39,11 @@ func (e *export) writeRound(ctx context.Context, resp *wire.SearchResponse, plac
 		if err := e.writeHit(ctx, hit, names, place); err != nil {
 			return err
 		}
-		e.reach(place, hit.Key, nil)
+		place.After, place.Partly = hit.Key, nil
 	}
 	if bytes.Compare(resp.Covered, place.After) > 0 {
-		e.reach(place, resp.Covered, place.Partly)
+		place.After = resp.Covered
+		e.moved.Store(true)
 	}
 	place.Done = len(resp.Covered) == 0
 	return nil
@@ -71,7 +72,7 @@ func (e *export) writeHit(ctx context.Context, hit *wire.Hit, names map[uint32]*
 				return err
 			}
 			want.AfterLocation = location
-			e.reach(place, place.After, &wire.Want{Blob: want.Blob, AfterLocation: location})
+			place.Partly = want
 		}
 		if !file.MoreLocations || len(file.Locations) == 0 {
 			return nil
@@ -97,6 +98,7 @@ func (e *export) writeLine(ctx context.Context, line *api.ExportFile, piece *wir
 		}
 		if piece.Rest == nil {
 			e.files++
+			e.moved.Store(true)
 			return e.out.EndFile(line)
 		}
 		if err := e.out.Flush(); err != nil {

@@ -1,0 +1,61 @@
+# Answers in pieces
+
+## The problem
+
+Nothing counted bytes of answer. One search with no token, `limit` 1,000, `max_lines` 10,000 and `context` 100, on 16 MB of files, took
+a shard process to 8 GB, and its healthy shards were called missing. A file was exported or downloaded from one message. A multi-line export
+searched the file again for each 10,000 lines: 24 s for 100 MB. Sixteen stalled exports took every place there was.
+
+## What was chosen
+
+**Every large thing travels in pieces of 512 KiB, and the gateway asks for the next when it has written the last.** A piece carries
+the request for the rest (`File.rest`), so a shard keeps no state, any replica can give the next piece, and hedging works as before.
+A slow reader holds about a megabyte in the gateway, and nothing on a shard. A usual page is one piece, and still goes with its length.
+
+These were weighed and not built:
+
+| Option | Why not |
+|---|---|
+| Reserve the worst case, and keep whole answers | The worst case of one result is 2 GB. At 32 MB a page, a gateway would run 12 searches |
+| A stream from shard to gateway | A stalled reader would hold a shard's snapshot, and relays and hedges would need a second form |
+| Keep a file's lines for all its locations in an export | That is the file again, in memory. Later pieces are fetched again for each location |
+
+**Long lines and whole texts are shared.** A multi-line pattern needs the whole file, and a line is one block, so pieces alone would leave 50
+requests with 100 MB each. A process keeps such texts by blob id, 224 MiB of them, for 5 seconds after their last use. A request that
+finds no room waits, and its wait counts as work, or it would keep the core that the text's holder needs.
+
+**A multi-line search goes on from its matchers' places.** Skipping to a line isn't enough, since a match may have begun before it.
+The place holds each matcher's current match. A resumed scan uses no needles: checking whether they apply reads the whole text, for each piece.
+
+**A block of 1 MiB or more is decoded in Go.** The assembly can't be preempted, so a garbage collection would stop everyone until it ended.
+
+**An export stops between lines.** Its cursor has, for each of 32 fixed runs of shards, the last key and the last location given.
+A request doesn't stop until it has got further, so resuming ends however short the deadline is. That replaced a limit of 32 GB verified,
+after which the rest could not be had.
+
+## Results
+
+[The scenario](../docs/performance/large.md) has memory. Fifty multi-line exports of 100 MB end in 5.6 s, where two took 24 s.
+
+An unrelated search's p99, beside two clients that search four one-line files of 50 MB, with `GOMAXPROCS=2`, on a shared machine
+(load average 35), in runs that took turns: 38, 30 and 21 ms before, and 26, 2.4 and 4.6 ms now. Alone it is 2 to 7 ms. With all 32 threads neither
+release showed the slowdown. No test covers this, since only a duration shows it.
+
+## Export throughput: no gain
+
+The goal was twice the release's rate. 3,540 exports of the fixed queries, on 518 MB of Go, PostgreSQL, Kafka, Django and Moby, four runs each in turns, on the shared machine:
+
+| CPU, s | Shard | Gateway |
+|---|---|---|
+| Release 3d6f28c | 4.1 to 4.5 | 2.1 to 2.2 |
+| Now | 4.4 to 5.0 | 2.3 to 2.6 |
+
+So an export costs about a tenth more. How much of that is pieces, and how much checked reads and ranking, wasn't separated. The profile is flat. In the shard, reading and
+decoding blocks takes 30%, collecting lines 11%, postings 7% and verifying 5%. In the gateway, system calls take 16%, allocation 15% and JSON 9%.
+No one change would halve it.
+
+## What is left
+
+- A result is cut at 32 MiB, with the reason `lines`, and nothing continues it. An export has the rest.
+- A shard that is lost in the middle of a large file fails the export, since a line that has begun can't be taken back.
+- The wait for a shared text isn't first come, first served.
