@@ -35,6 +35,7 @@ Each entry is one design decision: the problem, the options and their numbers, a
 | [placement-and-publishing](placement-and-publishing.md) | Who the leader waits for, where replicas go, and how objects are collected |
 | [fanout-transport](fanout-transport.md) | What carries calls to shards |
 | [search-fixed-cost](search-fixed-cost.md) | What a search costs outside the index |
+| [answers-in-pieces](answers-in-pieces.md) | How large pages, exports and files take little memory |
 | [processes](processes.md) | How processes trust each other, and are supervised |
 | **Pushes** | |
 | [bundles-and-group-commit](bundles-and-group-commit.md) | How pushes share writes to the object store |

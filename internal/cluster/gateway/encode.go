@@ -56,10 +56,10 @@ func (e *encoder) addLine(line *api.Line) {
 
 func (e *encoder) endResult(r *api.Result) {
 	e.endLocations()
-	b := appendIf(append(e.b, ']'), r.Lossy, `,"lossy":true`)
-	b = appendIf(b, r.MoreLines, `,"more_lines":true`)
-	b = appendIf(b, r.MoreLocations, `,"more_locations":true`)
-	e.b = append(b, '}')
+	e.b = appendIf(append(e.b, ']'), r.Lossy, `,"lossy":true`)
+	e.b = appendIf(e.b, r.MoreLines, `,"more_lines":true`)
+	e.b = appendIf(e.b, r.MoreLocations, `,"more_locations":true`)
+	e.b = append(e.b, '}')
 }
 
 // endPage has the library write all that follows the results. The page must hold none.
@@ -73,9 +73,9 @@ func (e *encoder) endPage(page *api.SearchResponse) error {
 }
 
 func (e *encoder) beginFile(f *api.ExportFile) {
-	b := appendLocation(e.b, &api.Location{Repo: f.Repo, Commit: f.Commit, Path: f.Path, PathBase64: f.PathBase64})
-	b = appendString(append(b[:len(b)-1], `,"blob":`...), &f.Blob)
-	e.b, e.items = append(b, `,"lines":[`...), 0
+	e.b = appendLocation(e.b, &api.Location{Repo: f.Repo, Commit: f.Commit, Path: f.Path, PathBase64: f.PathBase64})
+	e.b = appendString(append(e.b[:len(e.b)-1], `,"blob":`...), &f.Blob)
+	e.b, e.items = append(e.b, `,"lines":[`...), 0
 }
 
 func (e *encoder) endFile(f *api.ExportFile) {

@@ -72,9 +72,9 @@ func (r *request) chargeVerified() {
 }
 
 // chargeShown counts the text buffer, read for a hit's lines.
-func (r *request) chargeShown() bool {
+func (r *request) chargeShown() {
 	r.work.ShownBytes += uint64(len(r.text))
-	return r.tick(time.Duration(len(r.text)) * cost.TextByte)
+	r.tick(time.Duration(len(r.text)) * cost.TextByte)
 }
 
 // chargeAnswer counts a file of the response.
