@@ -25,6 +25,7 @@ func rootCommand() *cobra.Command {
 	root.AddCommand(
 		corpusCommand(),
 		benchCommand(),
+		shardCommand(),
 		rankingCommand(),
 		loadCommand(),
 		checkCommand(),

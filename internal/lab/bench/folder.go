@@ -54,7 +54,7 @@ func ReadFolder(ctx context.Context, dir string) (*Folder, error) {
 		root := filepath.Join(dir, repo)
 		add := func(path string, content []byte) { f.add(place{repo, path}, content) }
 		if _, notGit := os.Stat(filepath.Join(root, ".git")); notGit == nil {
-			err = readHead(ctx, root, add)
+			err = ReadHead(ctx, root, add)
 		} else if info, _ := os.Stat(root); info != nil && info.IsDir() {
 			err = readFiles(os.DirFS(root), add)
 		}
@@ -79,8 +79,8 @@ func readFiles(repo fs.FS, add func(path string, content []byte)) error {
 	})
 }
 
-// readHead reads git's objects, because a work tree may have had its line ends changed.
-func readHead(ctx context.Context, repo string, add func(path string, content []byte)) error {
+// ReadHead reads git's objects, because a work tree may have had its line ends changed.
+func ReadHead(ctx context.Context, repo string, add func(path string, content []byte)) error {
 	listing, err := exec.CommandContext(ctx, "git", "-C", repo, "ls-tree", "-rz", "HEAD").Output()
 	if err != nil {
 		return fmt.Errorf("git ls-tree: %w", err)
@@ -118,16 +118,21 @@ func (f *Folder) add(at place, content []byte) {
 	id := load.BlobID(content)
 	t := f.byBlob[id]
 	if t == nil {
-		t = &text{blob: id, lossy: !utf8.Valid(content)}
-		decoded, _, _ := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), content) // It replaces what is invalid.
-		if bytes.IndexByte(decoded, 0) < 0 {
-			t.bytes = bytes.ReplaceAll(decoded, []byte("\r\n"), []byte("\n"))
-		}
+		t = &text{blob: id, bytes: Decode(content), lossy: !utf8.Valid(content)}
 		f.byBlob[id] = t
 		f.texts = append(f.texts, t)
 	}
 	t.places = append(t.places, at)
 	f.at[at] = t
+}
+
+// Decode returns a file's text, as the API's contract defines it. A binary file has none.
+func Decode(content []byte) []byte {
+	decoded, _, _ := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), content) // It replaces what is invalid.
+	if bytes.IndexByte(decoded, 0) >= 0 {
+		return nil
+	}
+	return bytes.ReplaceAll(decoded, []byte("\r\n"), []byte("\n"))
 }
 
 // RandomText is a queries.Source.

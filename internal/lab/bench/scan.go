@@ -42,13 +42,13 @@ func (f *Folder) Scan(ctx context.Context, list []queries.Query, everyLine bool)
 	for _, q := range list {
 		s := scanner{regexp: q.Regexp()}
 		if parsed, err := syntax.Parse(q.Expr(), syntax.Perl); err == nil && !everyLine {
-			s.needles = needles(parsed)
+			s.needles = Needles(parsed)
 		}
 		scanners[q], truth.matches[q] = s, map[*text][]line{}
 	}
 	var mu sync.Mutex
 	return truth, load.Each(ctx, runtime.GOMAXPROCS(0), slices.Values(f.texts), func(_ context.Context, t *text) error {
-		folded := fold(t.bytes)
+		folded := Fold(t.bytes)
 		for q, s := range scanners {
 			if lines := s.scan(t.bytes, folded); len(lines) > 0 {
 				mu.Lock()
@@ -80,14 +80,14 @@ func (s scanner) admits(folded []byte) bool {
 	return s.needles == nil || slices.ContainsFunc(s.needles, func(needle []byte) bool { return bytes.Contains(folded, needle) })
 }
 
-// fold maps every case variant of an ASCII letter to the lower-case one. ToLower
+// Fold maps every case variant of an ASCII letter to the lower-case one. ToLower
 // handles the Kelvin sign, which leaves the long s.
-func fold(text []byte) []byte {
+func Fold(text []byte) []byte {
 	return bytes.ReplaceAll(bytes.ToLower(text), []byte("\u017F"), []byte("s"))
 }
 
-// needles returns strings of which every match must hold one, or nil if it sees none.
-func needles(re *syntax.Regexp) [][]byte {
+// Needles returns strings of which every match must hold one, or nil if it sees none.
+func Needles(re *syntax.Regexp) [][]byte {
 	var found [][]byte
 	switch re.Op {
 	case syntax.OpLiteral:
@@ -95,16 +95,16 @@ func needles(re *syntax.Regexp) [][]byte {
 			return [][]byte{[]byte(strings.ToLower(literal))}
 		}
 	case syntax.OpCapture, syntax.OpPlus:
-		return needles(re.Sub[0])
+		return Needles(re.Sub[0])
 	case syntax.OpConcat:
 		for _, sub := range re.Sub {
-			if next := needles(sub); shortest(next) > shortest(found) {
+			if next := Needles(sub); shortest(next) > shortest(found) {
 				found = next
 			}
 		}
 	case syntax.OpAlternate:
 		for _, sub := range re.Sub {
-			next := needles(sub)
+			next := Needles(sub)
 			if next == nil {
 				return nil
 			}

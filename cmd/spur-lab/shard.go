@@ -1,0 +1,171 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/spf13/cobra"
+
+	"github.com/spur-search/spur/internal/cluster/catalog"
+	"github.com/spur-search/spur/internal/lab/load"
+	"github.com/spur-search/spur/internal/lab/oneshard"
+	"github.com/spur-search/spur/internal/rpc"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+func shardCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "shard", Short: "Measure one full-size replica, as one shard of 2,000"}
+	cmd.AddCommand(shardLoadCommand(), shardRunCommand())
+	return cmd
+}
+
+// shardContent is the flags that say what the shard holds.
+type shardContent struct {
+	target
+	source
+	dir         string
+	generatedMB int64
+	concurrency int
+}
+
+func (c *shardContent) add(cmd *cobra.Command) {
+	c.addFlags(cmd)
+	c.addFlag(cmd)
+	cmd.Args = cobra.NoArgs
+	cmd.Flags().StringVar(&c.dir, "repos", "", "the `folder` of git repositories, at OWNER/NAME, that the shard holds")
+	cmd.Flags().Int64Var(&c.generatedMB, "generated-mb", 0, "or so many `MB` of generated text")
+	cmd.Flags().IntVar(&c.concurrency, "concurrency", min(8, runtime.GOMAXPROCS(0)), "repositories to read at once; each is held in memory")
+	cmd.MarkFlagsOneRequired("repos", "generated-mb")
+	cmd.MarkFlagsMutuallyExclusive("repos", "generated-mb")
+}
+
+// reposOf returns the repositories in a folder, or if there is none, generated ones.
+func (c *shardContent) reposOf(dir string, seed uint64, megabytes int64) ([]oneshard.Repo, error) {
+	if dir != "" {
+		return oneshard.GitRepos(dir)
+	}
+	model, err := c.learn()
+	if err != nil {
+		return nil, err
+	}
+	return oneshard.GeneratedRepos(model, seed, megabytes*1e6)
+}
+
+func (c *shardContent) held() ([]oneshard.Repo, error) { return c.reposOf(c.dir, 1, c.generatedMB) }
+
+func shardLoadCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "load", Short: "Push the content and its forks to a cluster of one shard, and wait for its merges"}
+	var content shardContent
+	content.add(cmd)
+	forks := cmd.Flags().Int("forks", 4, "forks of each repository")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		cluster, err := content.connect(cmd.Context())
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		repos, err := content.held()
+		if err != nil {
+			return err
+		}
+		status, err := oneshard.Load(cmd.Context(), cluster, repos, *forks, content.concurrency)
+		if err != nil {
+			return err
+		}
+		cmd.Printf("%d blobs, %.0f MB of content, %.0f MB stored\n", status.Blobs, float64(status.ContentBytes)/1e6, float64(status.IndexBytes)/1e6)
+		return nil
+	}
+	return cmd
+}
+
+func shardRunCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "run", Short: "Search the replica open loop, beside its share of pushes, and check the answers"}
+	var content shardContent
+	var run oneshard.Run
+	content.add(cmd)
+	flags := cmd.Flags()
+	terms := flags.String("terms", "", "a `folder` of other git repositories, to draw terms from (default: other generated text)")
+	secretFile := flags.String("secret-file", "", "`file` with the cluster secret")
+	catalogAddress := flags.String("catalog", "", "a catalog's `address`")
+	shardAddress := flags.String("shard", "", "the shard process's `address`")
+	check := flags.Bool("check", true, "check the answers afterwards, by reading all the content")
+	out := flags.String("out", "", "write each query and its answer to this JSON `file`")
+	flags.StringVar(&run.Metrics, "metrics", "", "the `URL` of the shard process's metrics")
+	flags.Uint64Var(&run.Seed, "seed", 1, "for the queries; take a new one for each run on the same process")
+	flags.Float64Var(&run.Rate, "rate", 150, "queries a second")
+	flags.DurationVar(&run.WarmUp, "warm-up", 5*time.Minute, "how long to search before measuring")
+	flags.DurationVar(&run.Duration, "duration", 2*time.Minute, "how long to measure")
+	for _, name := range []string{"secret-file", "catalog", "shard", "metrics"} {
+		_ = cmd.MarkFlagRequired(name) // It fails only for a flag that doesn't exist.
+	}
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		ctx := cmd.Context()
+		if !(run.Rate*run.Duration.Seconds() >= 2 && run.Rate > 0 && run.WarmUp >= 0) {
+			return errors.New("--rate and --duration must allow some queries, and --warm-up can't be negative")
+		}
+		trust, err := rpc.LoadTrust(*secretFile)
+		if err != nil {
+			return err
+		}
+		pool := trust.NewPool()
+		defer pool.Close()
+		run.Catalog, run.Shard = catalog.NewClient(pool, []string{*catalogAddress}), wire.NewShardsClient(pool.Mux(*shardAddress))
+		if run.Cluster, err = content.connect(ctx); err != nil {
+			return err
+		}
+		defer run.Cluster.Close()
+		const otherSeed, otherMB = 2, 300
+		others, err := content.reposOf(*terms, otherSeed, otherMB)
+		if err != nil {
+			return err
+		}
+		if run.Texts, err = oneshard.Texts(ctx, others); err != nil {
+			return err
+		}
+		result, err := run.Play(ctx)
+		if err != nil {
+			return err
+		}
+		result.Print(cmd.OutOrStdout())
+		if err := writeAnswers(*out, result.Answers); err != nil || !*check {
+			return err
+		}
+		return checkAnswers(cmd, &content, run, result.Answers)
+	}
+	return cmd
+}
+
+func writeAnswers(path string, answers []oneshard.Answer) error {
+	if path == "" {
+		return nil
+	}
+	milliseconds := json.MarshalFunc(func(d time.Duration) ([]byte, error) { return json.Marshal(min(load.Milliseconds(d), 1e9)) })
+	data, err := json.Marshal(answers, json.WithMarshalers(milliseconds))
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, data, 0o600)
+}
+
+func checkAnswers(cmd *cobra.Command, content *shardContent, run oneshard.Run, answers []oneshard.Answer) error {
+	repos, err := content.held()
+	if err != nil {
+		return err
+	}
+	wrong, err := oneshard.Judge(cmd.Context(), repos, run.Texts, answers, content.concurrency)
+	if err != nil {
+		return err
+	}
+	for _, line := range wrong[:min(len(wrong), 20)] {
+		cmd.Printf("%q\n", line)
+	}
+	if len(wrong) > 0 {
+		return fmt.Errorf("%d of %d answers are wrong", len(wrong), len(answers))
+	}
+	cmd.Printf("none of %d answers is wrong\n", len(answers))
+	return nil
+}

@@ -1,0 +1,105 @@
+package oneshard
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"time"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog"
+	"github.com/spur-search/spur/internal/cluster/cost"
+	"github.com/spur-search/spur/internal/cluster/fanout"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// The cluster that the replica is taken to be part of.
+	clusterShards, clusterCores = 2000, 4000
+	// callers take turns, so that the shard's queue treats them as it would a crowd.
+	callers = 1000
+	// inlineHits is what a gateway asks of a large cluster.
+	inlineHits = 2
+	timeout    = api.DefaultTimeoutMS * time.Millisecond
+)
+
+// Answer is what became of a query.
+type Answer struct {
+	Query
+	// Due is its place in the run. Wait runs from then, and leaves out the catalog's part.
+	Due, Wait time.Duration
+	// Failure says why there is no answer.
+	Failure string
+	// Blobs are the hits. Whole says that the shard has no others.
+	Blobs []string
+	Whole bool
+	// VerifiedBytes is the text that was read to find them.
+	VerifiedBytes uint64
+}
+
+// Replica is a shard process, and the catalog that knows its epochs.
+type Replica struct {
+	Catalog *catalog.Client
+	Shard   wire.ShardsClient
+}
+
+// ask runs the number-th query, and returns how long the catalog took.
+func (r Replica) ask(ctx context.Context, number int, answer *Answer) (aside time.Duration, err error) {
+	began := time.Now()
+	begin, err := r.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: &wire.Credentials{}, Query: answer.String()})
+	if err != nil {
+		return 0, err
+	}
+	aside = time.Since(began)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	begin.View.User = uint64(1000 + number%callers)
+	req := &wire.SearchRequest{
+		View: begin.View, Shards: []uint32{0}, Limit: fanout.Quota(api.DefaultLimit+1, 1, clusterShards), Inline: inlineHits,
+		Detail:   &wire.Detail{MaxLines: api.DefaultMaxLines, MaxLocations: api.DefaultMaxLocations},
+		BudgetUs: uint64(cost.Allowance.Microseconds()), BudgetMs: uint32(timeout.Milliseconds() * 2 / 3), CountOversized: true,
+	}
+	hits, err := r.search(ctx, req, answer)
+	if err != nil {
+		return aside, err
+	}
+	for _, hit := range hits {
+		answer.Blobs = append(answer.Blobs, hex.EncodeToString(hit.Blob()))
+	}
+	// A shard holds one of the page's files this often.
+	if len(hits) > 0 && hits[0].File == nil && number%(clusterShards/api.DefaultLimit) == 0 {
+		_, err = r.Shard.Fetch(ctx, &wire.FetchRequest{View: req.View, Detail: req.Detail, Wants: []*wire.Want{{Blob: hits[0].Blob()}}})
+	}
+	return aside, err
+}
+
+// search sends the rounds that a gateway would, if all other shards answered as this one does.
+// So one hit here means 2,000 in all, and a full page.
+func (r Replica) search(ctx context.Context, req *wire.SearchRequest, answer *Answer) ([]*wire.Hit, error) {
+	var work wire.Work
+	for {
+		resp, err := r.Shard.Search(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		if len(resp.Answered) == 0 {
+			return nil, errors.New("the shard was missing")
+		}
+		work.Add(resp.Work)
+		answer.VerifiedBytes = work.VerifiedBytes
+		reached, stopped := resp.Stopped[0]
+		if !stopped || len(resp.Hits) > 0 {
+			answer.Whole = !stopped && len(resp.Covered) == 0
+			return resp.Hits, nil
+		}
+		progress := cost.Progress{
+			Spent: cost.Charged(&work) * clusterShards, Remaining: time.Duration(resp.Work.GetRemainingUs()) * time.Microsecond * clusterShards,
+			Asked: clusterShards, Shards: clusterShards, Wanted: api.DefaultLimit + 1,
+		}
+		budget, tooBroad := progress.Decide(cost.Limit(clusterCores, clusterShards, timeout))
+		if tooBroad {
+			return nil, errors.New("too broad")
+		}
+		req.After, req.BudgetUs, req.FurtherUs = reached, 0, uint64(budget.Microseconds())/clusterShards+1
+	}
+}

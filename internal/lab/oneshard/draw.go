@@ -1,0 +1,104 @@
+package oneshard
+
+import (
+	"math/rand/v2"
+	"regexp"
+	"strings"
+
+	"github.com/spur-search/spur/internal/lab/queries"
+)
+
+// Query is patterns that a file must all match, in its content or its path, and perhaps a filter.
+type Query struct {
+	Class string
+	Terms []queries.Query
+	// At most one of these is set.
+	Language, Extension string
+}
+
+func (q Query) String() string {
+	var parts []string
+	for _, term := range q.Terms {
+		parts = append(parts, term.String())
+	}
+	if q.Language != "" {
+		parts = append(parts, "lang:"+q.Language)
+	}
+	if q.Extension != "" {
+		parts = append(parts, "path:*"+q.Extension)
+	}
+	return strings.Join(parts, " ")
+}
+
+// style is a way of typing a query that package queries lacks. It makes the terms from a match of its pattern.
+type style struct {
+	class string
+	in    *regexp.Regexp
+	terms func(match []string) []queries.Query
+}
+
+func oneRegex(pattern string) []queries.Query {
+	return []queries.Query{{Pattern: pattern, Regex: true}}
+}
+
+var styles = []style{
+	{"and", regexp.MustCompile(`\b([A-Za-z]{5,20})\b[^\n]*\n[^\n]*?\b([A-Za-z]{5,20})\b`), func(m []string) []queries.Query {
+		return []queries.Query{{Pattern: m[1]}, {Pattern: m[2]}}
+	}},
+	{"definition", regexp.MustCompile(`\b(func|def|class|fn|function|struct|interface) ([A-Za-z_]\w{3,40})\b`), func(m []string) []queries.Query {
+		return oneRegex(m[1] + `\s+` + m[2])
+	}},
+	{"whole_word", regexp.MustCompile(`\b[A-Za-z]{4,20}\b`), func(m []string) []queries.Query {
+		return oneRegex(`\b` + m[0] + `\b`)
+	}},
+	{"dot_star", regexp.MustCompile(`\b([A-Za-z]{4,20})\b[^\n]*?\b([A-Za-z]{4,20})\b`), func(m []string) []queries.Query {
+		return oneRegex(m[1] + `.*` + m[2])
+	}},
+}
+
+var (
+	languages  = []string{"Go", "Python", "Java", "Ruby", "Rust", "PHP", "JavaScript", "C"}
+	extensions = []string{".go", ".py", ".java", ".c", ".h", ".js", ".ts", ".md"}
+)
+
+// Draw returns n ordinary queries. Only common words repeat. A fifth are in the styles above, and the rest in
+// the classes of package queries. A quarter of all have a filter.
+func Draw(seed uint64, texts queries.Source, n int) ([]Query, error) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	sampler, err := queries.NewSampler(random, texts)
+	if err != nil {
+		return nil, err
+	}
+	list, seen := make([]Query, 0, n), map[string]bool{}
+	for len(list) < n {
+		q := drawTerms(random, sampler, texts)
+		switch random.IntN(8) {
+		case 0:
+			q.Language = pick(random, languages)
+		case 1:
+			q.Extension = pick(random, extensions)
+		}
+		// Common words are few, and must repeat if they are to keep their share.
+		if mayRepeat := q.Class == queries.CommonIdent || q.Class == queries.Short; mayRepeat || !seen[q.String()] {
+			seen[q.String()] = true
+			list = append(list, q)
+		}
+	}
+	return list, nil
+}
+
+func drawTerms(random *rand.Rand, sampler *queries.Sampler, texts queries.Source) Query {
+	const tries, sample = 50, 4 << 10
+	if random.IntN(5) == 0 {
+		s := pick(random, styles)
+		for range tries {
+			text := texts(random)
+			text = text[random.IntN(len(text)):]
+			if found := s.in.FindAllStringSubmatch(string(text[:min(len(text), sample)]), 4); len(found) > 1 {
+				return Query{Class: s.class, Terms: s.terms(pick(random, found[1:]))} // The first may begin inside a word.
+			}
+		}
+	}
+	term := sampler.Ordinary(random, texts)
+	return Query{Class: term.Class, Terms: []queries.Query{term}}
+}

@@ -1,0 +1,99 @@
+package oneshard
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/spur-search/spur/internal/lab/load"
+)
+
+const (
+	// leastHedge and hedgeMedians say when a relay asks a straggler's twin.
+	leastHedge, hedgeMedians = 25 * time.Millisecond, 3
+	// window is the step in which waits are shown over time.
+	window = 15 * time.Second
+)
+
+func sortedWaits(answers []Answer) []time.Duration {
+	waits := make([]time.Duration, len(answers))
+	for i, answer := range answers {
+		waits[i] = answer.Wait
+	}
+	slices.Sort(waits)
+	return waits
+}
+
+// slowestHedged returns the p99 of the slowest of many shards, if each call's wait is drawn
+// independently from a sorted list, and the twin is asked too after a delay.
+func slowestHedged(waits []time.Duration, shards int, delay time.Duration) time.Duration {
+	over := func(t time.Duration) float64 {
+		return 1 - float64(sort.Search(len(waits), func(i int) bool { return waits[i] > t }))/float64(len(waits))
+	}
+	const step, steps = 100 * time.Microsecond, 100_000
+	found := sort.Search(steps, func(i int) bool {
+		t := time.Duration(i) * step
+		return math.Pow(1-over(t)*over(t-delay), float64(shards)) >= 0.99
+	})
+	if found == steps {
+		return load.Endless
+	}
+	return time.Duration(found) * step
+}
+
+func ms(d time.Duration) string { return load.Number(load.Milliseconds(d)) }
+
+func printWaits(w io.Writer, label string, answers []Answer) {
+	waits := sortedWaits(answers)
+	failed, _ := slices.BinarySearch(waits, load.Endless)
+	var verified uint64
+	for _, answer := range answers {
+		verified += answer.VerifiedBytes
+	}
+	fmt.Fprintf(w, "%-14s %7d %7d %8s %8s %8s %12d\n", label, len(waits), len(waits)-failed,
+		ms(load.Quantile(waits, 0.5)), ms(load.Quantile(waits, 0.99)), ms(load.Quantile(waits, 0.999)), verified/uint64(len(waits))>>10)
+}
+
+// Print writes the waits over time, the warm-up included, and then the figures of the measured part.
+func (r *Result) Print(w io.Writer) {
+	fmt.Fprintf(w, "%-14s %7s %7s %8s %8s %8s %12s\n", "", "queries", "failed", "p50 ms", "p99", "p99.9", "verified KB")
+	byTime, byClass, failures := map[time.Duration][]Answer{}, map[string][]Answer{}, map[string]int{}
+	for _, answer := range r.Answers {
+		from := answer.Due.Truncate(window)
+		byTime[from] = append(byTime[from], answer)
+	}
+	for _, from := range slices.Sorted(maps.Keys(byTime)) {
+		printWaits(w, fmt.Sprintf("from %.0f s", from.Seconds()), byTime[from])
+	}
+	for _, answer := range r.Measured {
+		byClass[answer.Class] = append(byClass[answer.Class], answer)
+		if answer.Language != "" || answer.Extension != "" {
+			byClass["with a filter"] = append(byClass["with a filter"], answer)
+		}
+		if answer.Failure != "" {
+			failures[answer.Failure]++
+		}
+	}
+	for _, class := range slices.Sorted(maps.Keys(byClass)) {
+		printWaits(w, class, byClass[class])
+	}
+	printWaits(w, "all measured", r.Measured)
+	for _, failure := range slices.Sorted(maps.Keys(failures)) {
+		fmt.Fprintf(w, "failed %d times: %s\n", failures[failure], failure)
+	}
+
+	waits := sortedWaits(r.Measured)
+	delay := max(leastHedge, hedgeMedians*load.Quantile(waits, 0.5))
+	fmt.Fprintf(w, "slowest of %d independent shards, hedged after %s ms: p99 %s ms\n", clusterShards, ms(delay), ms(slowestHedged(waits, clusterShards, delay)))
+	each := func(metric string, unit float64) string {
+		return load.Number((r.after[metric] - r.before[metric]) / unit / float64(len(r.Measured)))
+	}
+	fmt.Fprintf(w, "for each query, pushes and merges included: %s ms of CPU, %s reads, %s KB read\n",
+		each("process_cpu_seconds_total", 1e-3), each("spur_shard_disk_reads_total", 1), each("spur_shard_disk_read_bytes_total", 1e3))
+	fmt.Fprintf(w, "at the end: %.0f MB resident, of which %.0f MB of cache; %d pushes\n",
+		r.after["process_resident_memory_bytes"]/1e6, r.after["spur_shard_cache_bytes"]/1e6, r.Pushes)
+}

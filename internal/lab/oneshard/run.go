@@ -1,0 +1,116 @@
+package oneshard
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spur-search/spur/internal/lab/load"
+	"github.com/spur-search/spur/internal/lab/queries"
+	"github.com/spur-search/spur/internal/wait"
+)
+
+// Run is open-loop traffic for a replica.
+type Run struct {
+	Replica
+	Cluster *load.Cluster
+	// Metrics is the URL of the shard process's metrics.
+	Metrics string
+	Texts   queries.Source
+	Seed    uint64
+	// Rate is in queries a second. Those of the warm-up are left out of the figures.
+	Rate             float64
+	WarmUp, Duration time.Duration
+}
+
+// Result is what a run saw.
+type Result struct {
+	// Answers are in the order in which they were due. Measured leaves out the warm-up.
+	Answers, Measured []Answer
+	Pushes            int
+	// before and after are the shard's metrics at the ends of the measured part.
+	before, after map[string]float64
+}
+
+// Play sends queries at random times, beside the shard's share of pushes.
+func (r Run) Play(ctx context.Context) (*Result, error) {
+	list, err := Draw(r.Seed, r.Texts, int(r.Rate*(r.WarmUp+r.Duration).Seconds()))
+	if err != nil {
+		return nil, err
+	}
+	result := &Result{Answers: make([]Answer, len(list))}
+	pushing, stopPushing := context.WithCancel(ctx)
+	defer stopPushing()
+	pushed := make(chan error, 1)
+	go func() {
+		var err error
+		result.Pushes, err = keepPushing(pushing, r.Cluster, r.Texts)
+		pushed <- err
+	}()
+
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	random, began, due := rand.New(rand.NewPCG(r.Seed, 1)), time.Now(), time.Duration(0)
+	firstMeasured := int(r.Rate * r.WarmUp.Seconds())
+	for i, q := range list {
+		if i == firstMeasured {
+			scraping := time.Now()
+			if result.before, err = scrape(ctx, r.Metrics); err != nil {
+				return nil, err
+			}
+			began = began.Add(time.Since(scraping))
+		}
+		due += time.Duration(random.ExpFloat64() / r.Rate * float64(time.Second))
+		start := began.Add(due)
+		if !wait.Sleep(ctx, time.Until(start)) {
+			return nil, ctx.Err()
+		}
+		answer := &result.Answers[i]
+		answer.Query, answer.Due = q, due
+		asking.Go(func() {
+			aside, err := r.ask(ctx, i, answer)
+			answer.Wait = time.Since(start) - aside
+			if err != nil {
+				answer.Wait, answer.Failure = load.Endless, err.Error()
+			}
+		})
+	}
+	asking.Wait()
+	stopPushing()
+	if err := <-pushed; err != nil {
+		return nil, err
+	}
+	result.Measured = result.Answers[firstMeasured:]
+	result.after, err = scrape(ctx, r.Metrics)
+	return result, err
+}
+
+// scrape returns the metrics that have no labels.
+func scrape(ctx context.Context, url string) (map[string]float64, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s answered %s", url, resp.Status)
+	}
+	values, lines := map[string]float64{}, bufio.NewScanner(resp.Body)
+	for lines.Scan() {
+		name, text, _ := strings.Cut(lines.Text(), " ")
+		if value, err := strconv.ParseFloat(text, 64); err == nil {
+			values[name] = value
+		}
+	}
+	return values, lines.Err()
+}
