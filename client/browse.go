@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"io"
 	"iter"
 	"net/http"
 	"net/url"
@@ -13,6 +14,14 @@ import (
 // Tree lists a folder at a snapshot, or at the newest one if snapshot is "". A path of "" is the top folder.
 func (c *Client) Tree(ctx context.Context, repo, path, snapshot string) (*api.Tree, error) {
 	return call[api.Tree](ctx, c, request{method: http.MethodGet, path: "tree", query: locate(repo, path, snapshot)}, nil)
+}
+
+// FileLines is File for some of a file's lines.
+func (c *Client) FileLines(ctx context.Context, repo, path, snapshot string, lines api.FileRange) (io.ReadCloser, error) {
+	query := locate(repo, path, snapshot)
+	query.Set("start_line", strconv.Itoa(lines.StartLine))
+	query.Set("end_line", strconv.Itoa(lines.EndLine))
+	return c.open(ctx, request{method: http.MethodGet, path: "file", query: query}, nil)
 }
 
 // ReadablePage returns a page of the repositories that the caller can read.

@@ -41,6 +41,15 @@ when the page holds every match and no copies. A count that lacks shards is drop
 The checker counts after each export. A count names no commit, so each repository's number must fit some commit that it may be at. That
 catches a number between two commits. It can't judge an estimate's numbers, only the names in it.
 
+## Links, and a user's repositories
+
+A repository's `source` already names its remote, but it may be a local path, so only the admin sees it. Links are a setting of their own: a pattern,
+which fits any host, and which the server only checks to be `http` or `https` without a login. A page carries each pattern once, and not a link for each line.
+The clients guess the pattern from the git remote. A wrong guess costs a dead link, so they replace a pattern only when the source changes, or when the host's listing makes it certain.
+
+Filtering all repositories by access would cost 40 million rows for a user who reads ten. The list walks the catalog's table of repositories by
+reader list instead: the caller's lists, then the public ones. The price is that the whole list isn't in the order of names.
+
 ## CSV
 
 The clients write CSV from the export's lines; the server doesn't. CSV has no place for a closing line, so a download that was cut off would look

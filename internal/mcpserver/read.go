@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
+
+	"github.com/spur-search/spur/api"
 )
 
 const readDescription = `Read numbered lines of a file that search found. The last line of the answer says whether the file goes on.`
@@ -35,7 +37,9 @@ func (t tools) readFile(ctx context.Context, _ *mcp.CallToolRequest, in readInpu
 	if first < 1 || last < first {
 		return failure(errors.New("start_line must be 1 or more, and end_line no less than start_line"))
 	}
-	file, err := t.client.File(ctx, in.Repo, in.Path, in.Snapshot)
+	// No answer holds more lines than bytes. One line more than is shown tells whether the file goes on.
+	last = first + min(last-first, maxAnswer)
+	file, err := t.client.FileLines(ctx, in.Repo, in.Path, in.Snapshot, api.FileRange{EndLine: last + 1})
 	if err != nil {
 		return failure(err)
 	}
@@ -44,6 +48,8 @@ func (t tools) readFile(ctx context.Context, _ *mcp.CallToolRequest, in readInpu
 	if err != nil {
 		return failure(err)
 	}
+	// The gateway would count a read that is left unfinished as a client that gave up.
+	_, _ = io.Copy(io.Discard, file)
 	return answer(text)
 }
 

@@ -100,3 +100,17 @@ func TestFailuresReachTheAgent(t *testing.T) {
 	_, failed = call(t, answering("a"), "read_file", arguments{"repo": "o/r", "path": "p", "start_line": 3, "end_line": 2})
 	require.True(t, failed)
 }
+
+func TestAPartOfAFileIsAskedForAndReadToItsEnd(t *testing.T) {
+	sent := make(chan error, 1)
+	text, _ := call(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Get("end_line") != "2" {
+			sent <- fmt.Errorf("it asked for %s", r.URL)
+			return
+		}
+		_, err := fmt.Fprint(w, "a\n", strings.Repeat("b", 1<<20), "\n")
+		sent <- err
+	}, "read_file", arguments{"repo": "o/r", "path": "p", "end_line": 1})
+	require.NoError(t, <-sent)
+	require.Equal(t, "1:a\nThe file goes on; continue with start_line=2.\n", text)
+}

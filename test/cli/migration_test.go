@@ -71,7 +71,7 @@ func TestAgentExploresARepository(t *testing.T) {
 	require.Regexp(t, `^Complete answer: 3 files.*\n(repo=o/r path=.*\n){3}$`, call("search", with{"query": "Parse", "names_only": true}))
 	require.Regexp(t, `^Best matches: 1 file.*\n- More files match`, call("search", with{"query": "Parse", "limit": 1}))
 
-	for _, refusal := range []string{call("search", with{"query": ""}), call("count", with{"query": ""})} {
+	for _, refusal := range []string{call("read_file", with{"repo": "o/r", "path": ""}), call("search", with{"query": ""}), call("count", with{"query": ""})} {
 		require.NotRegexp(t, `URL|&\w+=|\?q=`, refusal)
 	}
 }

@@ -81,7 +81,7 @@ func (s *Server) file(c *call) error {
 		return err
 	}
 	if v.path == "" {
-		return api.Errorf(api.CodeInvalidRequest, "Add &path= to the URL.", "no path is given")
+		return api.Errorf(api.CodeInvalidRequest, "Give the file's path in the repository.", "no path is given")
 	}
 	p := c.params()
 	text := searcher.Text{Cluster: v.Cluster, Epoch: v.Epoch}
@@ -114,6 +114,9 @@ func (v *view) sendPiece(c *call, piece *wire.Found) error {
 		header.Set("Content-Security-Policy", "default-src 'none'; sandbox")
 		header.Set("Spur-Commit", url.PathEscape(v.Repo.Indexed.GetId()))
 		header.Set("Spur-Snapshot", searcher.FormatSnapshot(v.Cluster, v.Epoch))
+		if v.Repo.WebUrl != "" {
+			header.Set("Spur-Web-Url", v.Repo.WebUrl)
+		}
 		header.Set("Spur-Blob", blob.ID(piece.Blob).String())
 		if piece.Lossy {
 			header.Set("Spur-Lossy", "true")

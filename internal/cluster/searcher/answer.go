@@ -63,7 +63,7 @@ func (j *job) describe(ctx context.Context, files []*wire.File) (map[uint32]*wir
 
 // answer returns what follows the results that have been delivered.
 func (p *page) answer() (resp *api.SearchResponse, err error) {
-	resp = &api.SearchResponse{Commits: p.commits}
+	resp = &api.SearchResponse{Commits: p.commits, WebURLs: p.webURLs}
 	for _, repo := range p.begin.Named {
 		resp.Commits[repo.Name] = repo.Commit
 	}

@@ -59,6 +59,7 @@ type delivery struct {
 	fetched bool
 	began   time.Time
 	commits map[string]string
+	webURLs map[string]api.WebURL
 	lines   []api.Line // scratch space
 }
 
@@ -234,7 +235,7 @@ func (p *page) writePiece(file *wire.File, names map[uint32]*wire.RepoName, resu
 			break
 		}
 		at = locate(location, names)
-		p.commits[at.Repo] = at.Commit
+		p.noteRepo(names[location.Repo])
 		p.out.AddLocation(&at)
 	}
 	if p.lines, err = wire.UnpackLines(file.Lines, p.lines); err != nil {
@@ -274,4 +275,16 @@ func unfetched(wants []*wire.Want, resp *wire.FetchResponse) *roaring.Bitmap {
 		}
 	}
 	return failed
+}
+
+// noteRepo keeps what the end of the page says about a repository in its results.
+func (d *delivery) noteRepo(repo *wire.RepoName) {
+	d.commits[repo.Name] = repo.Commit
+	if repo.WebUrl == "" {
+		return
+	}
+	if d.webURLs == nil {
+		d.webURLs = map[string]api.WebURL{}
+	}
+	d.webURLs[repo.Name] = api.WebURL(repo.WebUrl)
 }
