@@ -187,7 +187,7 @@ func (c *Client) Ready(ctx context.Context) error {
 func (c *Client) Search(ctx context.Context, search Search) (*Page, error) {
 	body, err := c.JSON(ctx, http.MethodPost, "/api/v1/search", search)
 	page, err := decode[Page](body, err)
-	if err == nil {
+	if err == nil && len(body) > 1<<20 {
 		page.Bytes = len(body)
 	}
 	return page, err

@@ -159,7 +159,8 @@ type Page struct {
 	Results []Result          `json:"results"`
 	Cursor  string            `json:"cursor,omitempty"`
 	Commits map[string]string `json:"commits,omitempty"`
-	// Bytes is the size of the answer, as the client measured it.
+	// Bytes is the size of the answer, as the client measured it. It is 0 up to 1 MiB, so that
+	// usual pages are equal whatever their timings are.
 	Bytes int `json:"bytes,omitempty"`
 }
 
