@@ -136,8 +136,9 @@ func (f *file) matchPath(term int, at locations.Ref) query.Tri {
 		}
 	}
 	if f.inPath[term] == query.Maybe {
+		f.pathSteps = 0
 		f.inPath[term] = tri(f.holdsAt(term, at))
-		f.chargeSteps(len(f.path))
+		f.chargeSteps(f.pathSteps)
 	}
 	return f.inPath[term]
 }

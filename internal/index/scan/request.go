@@ -60,6 +60,9 @@ type request struct {
 	// room is the bytes of files that the response may still take.
 	room int
 
+	// pathSteps adds up holdsAt's work on paths. Its callers know whether that may be charged.
+	pathSteps int
+
 	reads, slow int // blocks: see timedRead
 }
 
@@ -174,7 +177,9 @@ func (r *request) name(term int) uint32 {
 func (r *request) holdsAt(term int, at locations.Ref) bool {
 	switch t := &r.Terms[term]; t.Kind {
 	case query.Text, query.Path:
-		return r.patterns[term].matcher().MatchPath(at.Path())
+		matched, steps := r.patterns[term].matcher().MatchPathSteps(at.Path())
+		r.pathSteps += max(steps, len(at.Path()))
+		return matched
 	case query.Repo:
 		return at.Repo() == r.name(term)
 	case query.Org:

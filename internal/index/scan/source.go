@@ -195,13 +195,15 @@ func (p *placePass) next(position uint32) (uint32, bool) {
 			break
 		}
 		at := s.At(position)
+		s.pathSteps = 0
 		if s.admits == nil || s.admits(at) {
 			return position, true
 		}
-		s.spend(costOfTest)
 		if s.canRead(at) {
 			s.chargeTest()
-			s.chargeSteps(len(at.Path()) * len(s.Terms))
+			s.chargeSteps(s.pathSteps)
+		} else {
+			s.spend(costOfTest + s.pathSteps)
 		}
 		position = s.SkipPath(position)
 	}

@@ -82,10 +82,17 @@ func (m *Matcher) Each(text []byte, yield func() error, visit func(start, end in
 
 // MatchPath reports whether the pattern matches a path, which need not be UTF-8.
 func (m *Matcher) MatchPath(path []byte) bool {
+	matched, _ := m.MatchPathSteps(path)
+	return matched
+}
+
+// MatchPathSteps is MatchPath that also returns the steps that it took.
+func (m *Matcher) MatchPathSteps(path []byte) (matched bool, steps int) {
 	if !utf8.Valid(path) {
 		path = text.Repair(path)
 	}
-	return m.Match(path)
+	matched, steps, _ = m.MatchYield(path, nil)
+	return matched, steps
 }
 
 func (m *Matcher) takeForward() *dfa {
