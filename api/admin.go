@@ -98,6 +98,9 @@ type Machine struct {
 type SlowQuery struct {
 	Query  string  `json:"query"`
 	TookMS float64 `json:"took_ms"`
+	// Caller is "admin", "user:NAME" or "address:IP".
+	Caller string `json:"caller"`
+	Work   Work   `json:"work"`
 }
 
 // DrainRequest is POST /api/v1/machines/{name}/drain. Shards move off a draining machine.

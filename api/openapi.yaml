@@ -527,7 +527,20 @@ components:
     Stats:
       type: object
       required: [took_ms]
-      properties: {took_ms: {type: number}}
+      properties:
+        took_ms: {type: number}
+        work: {$ref: "#/components/schemas/Work"}
+    Work:
+      type: object
+      description: What a search did. Only the admin gets it. Costs are in milliseconds of one core.
+      properties:
+        charged_ms: {type: number, description: What counted toward the caller's share.}
+        total_ms: {type: number, description: With the work on files that the caller can't read.}
+        shards_asked: {type: integer}
+        candidates: {type: integer, format: int64}
+        verified_bytes: {type: integer, format: int64}
+        slowest_shard: {type: integer, description: The first shard of the process that took longest over a round.}
+        slowest_ms: {type: number}
 
     ExportRequest:
       type: object
@@ -802,7 +815,11 @@ components:
     SlowQuery:
       type: object
       description: One of the slowest searches of the last 15 minutes on the gateway that answered.
-      properties: {query: {type: string}, took_ms: {type: number}}
+      properties:
+        query: {type: string}
+        took_ms: {type: number}
+        caller: {type: string, description: "`admin`, `user:NAME` or `address:IP`."}
+        work: {$ref: "#/components/schemas/Work"}
     LogStatus:
       type: object
       properties:

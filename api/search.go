@@ -179,6 +179,22 @@ type Behind struct {
 // Stats says what a search cost.
 type Stats struct {
 	TookMS float64 `json:"took_ms"`
+	// Work is given to the admin alone, since it tells of private code.
+	Work *Work `json:"work,omitempty"`
+}
+
+// Work is what a search did. The two costs are counted, and then priced in milliseconds of one core.
+type Work struct {
+	// ChargedMS is what counted toward the caller's share.
+	ChargedMS float64 `json:"charged_ms"`
+	// TotalMS includes the work on files that the caller can't read.
+	TotalMS       float64 `json:"total_ms"`
+	ShardsAsked   int     `json:"shards_asked"`
+	Candidates    uint64  `json:"candidates"`
+	VerifiedBytes uint64  `json:"verified_bytes"`
+	// SlowestShard is the first shard of the process that took longest over a round, and SlowestMS how long.
+	SlowestShard int     `json:"slowest_shard"`
+	SlowestMS    float64 `json:"slowest_ms"`
 }
 
 // ExportRequest is the body of POST /api/v1/export.

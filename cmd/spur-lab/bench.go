@@ -24,7 +24,7 @@ import (
 
 func benchCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "bench", Short: "Check and time searches, in a closed loop"}
-	cmd.AddCommand(exactCommand(), compareCommand(), rateCommand(), selfCommand(), countsCommand())
+	cmd.AddCommand(exactCommand(), compareCommand(), rateCommand(), selfCommand(), countsCommand(), meterCommand())
 	return cmd
 }
 

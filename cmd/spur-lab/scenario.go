@@ -17,7 +17,7 @@ func scenarioCommand() *cobra.Command {
 		Short: "Stage the failures that only appear at scale, on a cluster with a generated corpus",
 		Long:  "Stage the failures that only appear at scale, on a cluster with a generated corpus.\nThe corpus's size sets theirs. Run one at a time, with no other load.",
 	}
-	cmd.AddCommand(weakCommand(), sharedCommand(), emptyCommand(), forcePushCommand(), largeCommand())
+	cmd.AddCommand(weakCommand(), sharesCommand(), refusalsCommand(), sharedCommand(), emptyCommand(), forcePushCommand(), largeCommand())
 	return cmd
 }
 

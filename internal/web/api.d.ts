@@ -127,6 +127,6 @@ declare namespace API {
     damaged?: string[];
     lag: Lag;
     machines: { name: string; machine: string; address: string; up: boolean; draining: boolean; shards: number; serving: number }[];
-    slow_queries?: { query: string; took_ms: number }[];
+    slow_queries?: { query: string; took_ms: number; caller: string; work: { total_ms: number; slowest_shard: number } }[];
   }
 }

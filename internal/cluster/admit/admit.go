@@ -60,6 +60,8 @@ type Queue struct {
 	// light is the last two callers who came with little recent usage.
 	light [2]visit
 	timer *time.Timer
+	// charged is all the work that was settled.
+	charged time.Duration
 }
 
 // holdings is what is in flight, for one caller or for all.
@@ -84,6 +86,24 @@ func (q *Queue) Cores() float64 {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return q.cores
+}
+
+// State is what a queue's metrics show.
+type State struct {
+	Waiting int
+	Memory  int64
+	Charged time.Duration
+}
+
+// State returns the requests that wait, the memory that is held, and all the work charged so far.
+func (q *Queue) State() State {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	state := State{Memory: q.held.memory, Charged: q.charged}
+	for _, a := range q.lines {
+		state.Waiting += len(a.waiting)
+	}
+	return state
 }
 
 // Report takes what shards said with an answer: the cluster's cores, and whether work is waiting

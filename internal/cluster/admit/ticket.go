@@ -116,6 +116,7 @@ func (t *Ticket) holdStep(sign int) {
 func (t *Ticket) Settle(used time.Duration) {
 	t.q.mu.Lock()
 	defer t.q.mu.Unlock()
+	t.q.charged += used
 	t.account.charge(used-t.step.Work, time.Now())
 	t.endStep()
 	t.q.dispatch()

@@ -13,8 +13,6 @@ const (
 	// asking one shard process takes at both ends, whatever the query is.
 	Request = 400 * time.Microsecond
 	Call    = 100 * time.Microsecond
-	// ExportTime is how long an export may go on, with all its resumptions.
-	ExportTime = time.Hour
 )
 
 // Share returns how many of some cores are one caller's: half of up to 32, so that a small

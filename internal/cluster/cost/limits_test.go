@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/limits"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -83,7 +84,7 @@ func TestLimitsGrowWithTheCluster(t *testing.T) {
 		c := clusters[i]
 		require.Equal(t, want, Limit(c.cores, c.shards, time.Second))
 		require.Equal(t, time.Second, Limit(c.cores, 1, time.Second), "one shard is served by one core")
-		require.Greater(t, Limit(c.cores, c.shards, ExportTime), scanning(c.bytes), "an export can read everything")
+		require.Greater(t, Limit(c.cores, c.shards, limits.ExportAge), scanning(c.bytes), "an export can read everything")
 		require.Less(t, scanning(megabyte), Allowance, "a few blocks are within the allowance")
 	}
 }

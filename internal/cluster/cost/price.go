@@ -18,6 +18,7 @@ const (
 	TextByte   = 1 * time.Nanosecond
 	MatchStep  = 1 * time.Nanosecond
 	AnswerByte = 10 * time.Nanosecond
+	PlanByte   = 10 * time.Microsecond
 	// Group is sending and merging one shard's count for one repository, owner or language.
 	Group = 24 * AnswerByte
 	// DiskRead is a read's share of a disk that does 40,000 a second for each core.
@@ -33,6 +34,12 @@ func Charged(w *wire.Work) time.Duration {
 		time.Duration(w.GetMatchSteps())*MatchStep +
 		time.Duration(w.GetDiskReads())*DiskRead +
 		time.Duration(w.GetAnswerBytes())*AnswerByte
+}
+
+// Lookups prices planning a query of so many bytes, and looking its grams up on some shards. It stands in
+// for the work in the index when a caller's share is reckoned, since it doesn't depend on what the index holds.
+func Lookups(queryBytes, shards int) time.Duration {
+	return time.Duration(queryBytes) * (PlanByte + time.Duration(shards)*Seek)
 }
 
 // Total prices all the work, with that in the index, which lists everyone's files.

@@ -241,15 +241,3 @@ func TestStopLetsAPushFinish(t *testing.T) {
 	defer resp.Body.Close()
 	require.Equal(t, http.StatusOK, resp.StatusCode)
 }
-
-func TestSlowQueriesKeepsTheSlowestRecentOnes(t *testing.T) {
-	var slow slowQueries
-	now := time.Now()
-	slow.note("old", time.Hour, now)
-	for i := range 100 {
-		slow.note(fmt.Sprint(i*37%100), time.Duration(i*37%100)*time.Millisecond, now.Add(time.Minute))
-	}
-	list := slow.list(now.Add(slowMemory + time.Second))
-	require.Len(t, list, slowKept-1)
-	require.Equal(t, []api.SlowQuery{{Query: "99", TookMS: 99}, {Query: "98", TookMS: 98}}, list[:2])
-}

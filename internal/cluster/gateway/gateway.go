@@ -41,6 +41,7 @@ type Searcher interface {
 	ingest.Blobs
 	verify.Shards
 	Search(context.Context, *wire.Credentials, *api.SearchRequest, searcher.PageOutput) (*api.SearchResponse, error)
+	SlowQueries() []api.SlowQuery
 	Count(context.Context, *wire.Credentials, *api.CountRequest) (*api.CountResponse, error)
 	Export(context.Context, *wire.Credentials, *api.ExportRequest, searcher.ExportOutput) (*api.ExportDone, error)
 	ReadText(ctx context.Context, who *wire.Credentials, text searcher.Text, each func(*wire.Found) error) error
@@ -75,7 +76,6 @@ type Server struct {
 	origins http.CrossOriginProtection
 	ids     requestIDs
 	metrics *metrics
-	slow    slowQueries
 
 	started         time.Time
 	ready, draining atomic.Bool

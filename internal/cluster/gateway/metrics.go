@@ -22,6 +22,15 @@ type metrics struct {
 func newMetrics(cfg Config) *metrics {
 	cfg.Metrics.MustRegister(clusterCollector{cfg.Catalog})
 	with := promauto.With(cfg.Metrics)
+	with.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "spur_queue_waiting", Help: "Requests that wait for their turn in this gateway.",
+	}, func() float64 { return float64(cfg.Queue.State().Waiting) })
+	with.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "spur_queue_memory_bytes", Help: "The memory that admitted requests have reserved in this gateway.",
+	}, func() float64 { return float64(cfg.Queue.State().Memory) })
+	with.NewCounterFunc(prometheus.CounterOpts{
+		Name: "spur_charged_seconds_total", Help: "The work charged to callers, in seconds of one core.",
+	}, func() float64 { return cfg.Queue.State().Charged.Seconds() })
 	return &metrics{
 		requests: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "spur_requests_total", Help: "API requests, by route and by outcome: ok, client_left or an error's code.",

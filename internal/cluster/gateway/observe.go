@@ -1,15 +1,11 @@
 package gateway
 
 import (
-	"cmp"
 	"crypto/rand"
-	"fmt"
 	"log/slog"
 	"net/http"
 	"regexp"
-	"slices"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -58,46 +54,4 @@ func (s *Server) log(c *call, route route, outcome string, took time.Duration, e
 		attrs = append(attrs, slog.Any("error", err))
 	}
 	s.cfg.Log.LogAttrs(c.r.Context(), level, "request", attrs...)
-}
-
-const (
-	// The status page shows this many of the slowest searches of the last slowMemory.
-	slowKept   = 20
-	slowMemory = 15 * time.Minute
-)
-
-// slowQueries remembers the slowest recent searches, slowest first.
-type slowQueries struct {
-	mu      sync.Mutex
-	queries []slowQuery
-}
-
-type slowQuery struct {
-	query string
-	took  time.Duration
-	at    time.Time
-}
-
-func (s *slowQueries) note(query string, took time.Duration, now time.Time) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.forget(now)
-	i, _ := slices.BinarySearchFunc(s.queries, took, func(q slowQuery, took time.Duration) int { return cmp.Compare(took, q.took) })
-	if i < slowKept {
-		s.queries = slices.Insert(s.queries[:min(len(s.queries), slowKept-1)], i, slowQuery{fmt.Sprintf("%.500s", query), took, now})
-	}
-}
-
-func (s *slowQueries) forget(now time.Time) {
-	s.queries = slices.DeleteFunc(s.queries, func(q slowQuery) bool { return now.Sub(q.at) > slowMemory })
-}
-
-func (s *slowQueries) list(now time.Time) (list []api.SlowQuery) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.forget(now)
-	for _, q := range s.queries {
-		list = append(list, api.SlowQuery{Query: q.query, TookMS: milliseconds(q.took)})
-	}
-	return list
 }

@@ -16,13 +16,11 @@ func (s *Server) search(c *call) error {
 	out := &pageStream{newStream(c, jsonType)}
 	defer out.close()
 	page, err := s.cfg.Searcher.Search(c.r.Context(), c.caller, req, out)
-	took := time.Since(c.began)
-	s.slow.note(req.Query, took, c.began)
 	if err != nil {
 		return c.abort(err)
 	}
 	s.metrics.partial(page.PartialReasons)
-	page.Stats.TookMS = milliseconds(took)
+	page.Stats.TookMS = milliseconds(time.Since(c.began))
 	return out.end(page)
 }
 

@@ -30,7 +30,7 @@ func (s *Server) status(c *call) error {
 	status := api.Status{
 		Shards: api.ShardStatus{Total: int(now.Cluster.GetShards()), Serving: int(now.Serving), Replicated: int(now.Replicated), Merging: int(now.Merging)},
 		Repos:  int64(now.Repos), Blobs: int64(now.Blobs), ContentBytes: int64(now.ContentBytes), IndexBytes: int64(now.IndexBytes),
-		PendingPushes: int64(now.PendingPushes), Lag: searcher.Lag(now.Lag), SlowQueries: s.slow.list(c.began),
+		PendingPushes: int64(now.PendingPushes), Lag: searcher.Lag(now.Lag), SlowQueries: s.cfg.Searcher.SlowQueries(),
 		DamagedRepos: int64(now.DamagedRepos), Damaged: now.Damaged, Repairing: int(now.Renewing),
 		Reindexing: now.Reindexing, ReindexBytes: int64(now.OutdatedBytes),
 		Log: api.LogStatus{Leader: now.Leader, Head: now.Head, Visible: now.Visible, SnapshotHorizon: now.SnapshotHorizon, ObjectHorizon: now.ObjectHorizon},

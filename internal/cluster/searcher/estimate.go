@@ -10,6 +10,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/cost"
 	"github.com/spur-search/spur/internal/cluster/fanout"
+	"github.com/spur-search/spur/internal/limits"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -92,16 +93,20 @@ func (p *page) trySample() error {
 
 // progress sums up the search after a round.
 func (p *page) progress(resp *wire.SearchResponse) cost.Progress {
-	progress := cost.Progress{
+	return cost.Progress{
 		Spent: cost.Charged(&p.work), Remaining: time.Duration(resp.Work.GetRemainingUs()) * time.Microsecond,
-		Shards: len(p.scans), Hits: len(p.hits), Wanted: p.limit + 1,
+		Asked: p.asked(), Shards: len(p.scans), Hits: len(p.hits), Wanted: p.limit + 1,
 	}
+}
+
+// asked counts the shards that have been sent a round.
+func (p *page) asked() (shards int) {
 	for _, s := range p.scans {
 		if s.asked {
-			progress.Asked++
+			shards++
 		}
 	}
-	return progress
+	return shards
 }
 
 // affordable returns the most work that the page may take. A timeout under the
@@ -136,7 +141,7 @@ func errTooBroad(progress cost.Progress, sharePerSecond time.Duration) error {
 	if longest := api.MaxTimeoutMS * time.Millisecond; page <= longest/2 {
 		hint += fmt.Sprintf(" Or wait for it, with timeout_ms %d.", longest.Milliseconds())
 	}
-	if atShare(progress.ToEnd()) <= cost.ExportTime/2 {
+	if atShare(progress.ToEnd()) <= limits.ExportAge/2 {
 		hint += " To get every match, use export."
 	}
 	return api.Errorf(api.CodeTooBroad, hint, "the index rules out too few files for this query to fill a page in time")

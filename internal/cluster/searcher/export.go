@@ -15,6 +15,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/admit"
+	"github.com/spur-search/spur/internal/cluster/cost"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -29,6 +30,8 @@ const (
 	// exportRound is how long a shard works before it reports, and exportSlack how much longer it may take.
 	exportRound = 2 * time.Second
 	exportSlack = 20 * time.Second
+	// exportWork is what a shard process may do in a round. A caller's own searches may have to wait for that.
+	exportWork = 50 * time.Millisecond
 	// Each worker holds the round that it writes and the next. An export waits up to exportWait for that memory.
 	exportMemory = exportWorkers * 2 * exportRoundBytes
 	exportWait   = 10 * time.Second
@@ -91,6 +94,11 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.E
 	defer time.AfterFunc(pinAfter, func() { _ = s.Catalog.HoldPin(ctx, pin) }).Stop()
 
 	e := &export{job: j, deadline: deadline, out: out, state: state}
+	if req.Cursor == "" {
+		if err := e.checkAffordable(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if err := e.drainAll(ctx); err != nil {
 		return nil, err
 	}
@@ -166,20 +174,20 @@ func (e *export) drain(ctx context.Context, shards []uint32, place *wire.ExportP
 }
 
 func (e *export) rounds(ctx context.Context, shards []uint32, after []byte, place *wire.ExportPlace, out chan<- *wire.SearchResponse) error {
-	for budget := exportRound; ; {
+	budget, work, expected := exportRound, exportWork, cost.Allowance
+	for {
 		if err := e.checkDeadline(); err != nil {
 			return err
 		}
-		round, cancel := context.WithTimeout(ctx, 2*budget+exportSlack)
-		resp, err := e.Shards.Search(round, &wire.SearchRequest{
+		resp, err := e.search(ctx, expected, &wire.SearchRequest{
 			View: e.begin.View, Shards: shards, After: after, Unranked: true, CountOversized: !place.Counted,
 			Limit: exportHits, Inline: exportHits, InlineBytes: exportRoundBytes, Detail: everything,
-			BudgetMs: uint32(budget.Milliseconds()),
+			BudgetMs: uint32(budget.Milliseconds()), BudgetUs: uint64(work.Microseconds()),
 		})
-		cancel()
-		if err := cmp.Or(err, ctx.Err()); err != nil {
+		if err != nil {
 			return err
 		}
+		expected = max(cost.Allowance, cost.Charged(resp.Work))
 		e.account(resp, unheard(shards, resp.Answered))
 		place.Counted = true
 		select {
@@ -191,9 +199,9 @@ func (e *export) rounds(ctx context.Context, shards []uint32, after []byte, plac
 		case len(resp.Covered) == 0:
 			return nil
 		case bytes.Compare(resp.Covered, after) <= 0:
-			budget *= 2 // One file takes longer than a round.
+			budget, work = 2*budget, 0 // One file takes longer than a round.
 		default:
-			after = resp.Covered
+			after, budget, work = resp.Covered, exportRound, exportWork
 		}
 	}
 }

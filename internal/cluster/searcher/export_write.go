@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/cost"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -121,12 +122,18 @@ func (brokenOutput) EndFile(*api.ExportFile) error { return errLostInFile }
 
 // fetch returns nil, and counts the shard as missing, if it doesn't answer.
 func (e *export) fetch(ctx context.Context, want *wire.Want) (*wire.File, error) {
+	ticket, err := e.takeTurn(ctx, pieceWork)
+	if err != nil {
+		return nil, err
+	}
+	defer ticket.Leave()
 	round, cancel := context.WithTimeout(ctx, 3*exportSlack)
 	defer cancel()
 	resp, err := e.Shards.Fetch(round, &wire.FetchRequest{View: e.begin.View, Wants: []*wire.Want{want}, Detail: everything, MaxBytes: pieceBytes})
 	if err != nil {
 		return nil, err
 	}
+	ticket.Settle(cost.Call + cost.Charged(resp.Work))
 	if len(resp.Files) == 0 {
 		e.mu.Lock()
 		defer e.mu.Unlock()

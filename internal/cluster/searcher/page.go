@@ -28,6 +28,7 @@ type page struct {
 	*job
 	delivery
 	ctx      context.Context
+	source   string
 	ticket   *admit.Ticket
 	deadline time.Time
 	timeout  time.Duration
@@ -57,7 +58,7 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 		return nil, err
 	}
 	p := &page{
-		ctx: ctx, deadline: began.Add(timeout), timeout: timeout, limit: req.Limit,
+		ctx: ctx, source: req.Query, deadline: began.Add(timeout), timeout: timeout, limit: req.Limit,
 		delivery: delivery{out: out, began: began, commits: map[string]string{}},
 		detail:   &wire.Detail{MaxLines: uint32(req.MaxLines), MaxLocations: uint32(req.MaxLocations), Context: uint32(req.Context)},
 	}
@@ -70,6 +71,7 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 	}
 	defer p.ticket.Leave()
 	defer p.settle()
+	defer s.noteIfSlow(p, who)
 	if p.job, err = s.start(ctx, &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: cursor.Epoch}); err != nil {
 		return nil, err
 	}
@@ -85,7 +87,9 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 	}
 	advice := p.advise(ctx, p.results == 0 && req.Cursor == "")
 	resp.Hint, resp.Suggestion = advice.Hint, advice.Suggestion
-	resp.Stats = api.Stats{TookMS: float64(time.Since(began).Microseconds()) / 1000}
+	if who.GetAdmin() {
+		resp.Stats.Work = new(p.workDone())
+	}
 	return resp, nil
 }
 
@@ -96,9 +100,18 @@ func (p *page) patience() (context.Context, context.CancelFunc) {
 
 // settle charges the caller for the work since it last did.
 func (p *page) settle() {
-	total := cost.Request + time.Duration(p.load.Processes)*cost.Call + cost.Charged(&p.work)
+	total := p.charge()
 	p.ticket.Settle(total - p.settled)
 	p.settled = total
+}
+
+// charge returns what the page has cost its caller so far.
+func (p *page) charge() time.Duration {
+	return p.overhead() + cost.Lookups(len(p.source), p.asked()) + cost.Charged(&p.work)
+}
+
+func (p *page) overhead() time.Duration {
+	return cost.Request + time.Duration(p.load.Processes)*cost.Call
 }
 
 // fill gathers hits, and delivers them.

@@ -45,6 +45,7 @@ type Config struct {
 // Searcher is safe for concurrent use.
 type Searcher struct {
 	Config
+	slow slowQueries
 }
 
 // New returns a Searcher.

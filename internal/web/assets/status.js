@@ -26,8 +26,9 @@ export async function statusView({ signal }) {
       machines.map((m) => [m.name, m.machine, h("code", {}, m.address), state(m), `${m.serving} of ${m.shards}`])),
     table("Lag", "Every repository is up to date.", ["Repository", "Behind by"],
       lag.behind.map(({ repo, seconds }) => [h("a", { href: treeURL({ repo, bytes: "" }) }, repo), duration(seconds)])),
-    table("Slowest recent queries", "This gateway has had no searches lately.", ["Query", "Took"],
-      (status.slow_queries ?? []).map(({ query, took_ms }) => [h("a", { href: searchURL(query) }, h("code", {}, query)), milliseconds(took_ms)])));
+    table("Slowest recent queries", "This gateway has had no searches lately.", ["Query", "Took", "Caller", "Work", "Slowest shard"],
+      (status.slow_queries ?? []).map(({ query, took_ms, caller, work }) =>
+        [h("a", { href: searchURL(query) }, h("code", {}, query)), milliseconds(took_ms), caller, milliseconds(work.total_ms), String(work.slowest_shard)])));
   return { title: "Status", content };
 }
 

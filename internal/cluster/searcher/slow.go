@@ -1,0 +1,77 @@
+package searcher
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/cost"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// The status page shows this many of the slowest searches of the last slowMemory.
+	slowKept   = 20
+	slowMemory = 15 * time.Minute
+)
+
+// SlowQueries returns the slowest recent searches, slowest first. It is for the admin alone.
+func (s *Searcher) SlowQueries() []api.SlowQuery { return s.slow.list(time.Now()) }
+
+func (s *Searcher) noteIfSlow(p *page, who *wire.Credentials) {
+	s.slow.note(api.SlowQuery{
+		Query: p.source, TookMS: milliseconds(time.Since(p.began)), Caller: string(s.Queue.Caller(who)), Work: p.workDone(),
+	}, p.began)
+}
+
+func (p *page) workDone() api.Work {
+	return api.Work{
+		ChargedMS:     milliseconds(p.charge()),
+		TotalMS:       milliseconds(p.overhead() + cost.Lookups(len(p.source), 0) + cost.Total(&p.work)),
+		ShardsAsked:   p.asked(),
+		Candidates:    p.work.Candidates,
+		VerifiedBytes: p.work.VerifiedBytes,
+		SlowestShard:  int(p.load.SlowestShard),
+		SlowestMS:     float64(p.load.SlowestUs) / 1000,
+	}
+}
+
+func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
+
+type slowQueries struct {
+	mu      sync.Mutex
+	queries []slowQuery
+}
+
+type slowQuery struct {
+	api.SlowQuery
+	at time.Time
+}
+
+func (s *slowQueries) note(search api.SlowQuery, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.forget(now)
+	i, _ := slices.BinarySearchFunc(s.queries, search.TookMS, func(q slowQuery, took float64) int { return cmp.Compare(took, q.TookMS) })
+	if i < slowKept {
+		search.Query = fmt.Sprintf("%.500s", search.Query)
+		s.queries = slices.Insert(s.queries[:min(len(s.queries), slowKept-1)], i, slowQuery{search, now})
+	}
+}
+
+func (s *slowQueries) forget(now time.Time) {
+	s.queries = slices.DeleteFunc(s.queries, func(q slowQuery) bool { return now.Sub(q.at) > slowMemory })
+}
+
+func (s *slowQueries) list(now time.Time) (list []api.SlowQuery) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.forget(now)
+	for _, q := range s.queries {
+		list = append(list, q.SlowQuery)
+	}
+	return list
+}
