@@ -13,7 +13,7 @@ const (
 	// testsPerLookup is the cost of finding one reader list's positions, in tests of a location.
 	testsPerLookup = 8
 	// maxScopeLists bounds the lookups that a search makes in each run to learn what its caller can read.
-	// One who has more can read enough that a page soon fills from the private shelves.
+	// One who has more is taken to read all that is private.
 	maxScopeLists = 4096
 	// readerWeight is the cost of a candidate from a reader list, in candidates that turn out unreadable.
 	readerWeight = 4
@@ -52,7 +52,7 @@ func (r *request) listed(in *locations.Run, first, end uint32, lists *roaring.Bi
 	return &all
 }
 
-// readerSources is all the private locations that the caller could read in the shard being read.
+// readerSources holds all the private locations that the caller could read in the shard being read.
 type readerSources struct {
 	sources []source // nil until they are looked up
 	count   int
@@ -60,21 +60,57 @@ type readerSources struct {
 
 // cheaperThan reports whether going through them is cheaper than a pass of this cost over private shelves.
 func (own *readerSources) cheaperThan(r *request, cost int) bool {
-	lists, runs := r.run.Ranker.Lists, r.reading.Stack
-	if r.run.Ranker.Admin || lists.GetCardinality() > maxScopeLists {
-		return false
-	}
-	lookups := int(lists.GetCardinality()) * len(runs)
-	if own.sources == nil && lookups <= cost {
-		r.spend(lookups * testsPerLookup * costOfTest)
-		for _, in := range runs {
-			lists.Iterate(func(id uint32) bool {
-				own.count += len(in.With(locations.ByReaders, id))
-				return true
-			})
-			positions := func() segment.Iterator { return r.listed(in, 0, in.Positions(), lists) }
-			own.sources = append(own.sources, &placeSource{request: r, Run: in, positions: positions})
-		}
+	lists := r.run.Ranker.Lists
+	switch {
+	case own.sources != nil:
+	case r.run.Ranker.Admin || lists.GetCardinality() > maxScopeLists:
+		own.takeAllPrivate(r)
+	case int(lists.GetCardinality())*len(r.reading.Stack) <= cost:
+		own.lookUp(r, lists)
 	}
 	return own.sources != nil && readerWeight*own.count < cost
+}
+
+func (own *readerSources) lookUp(r *request, lists *roaring.Bitmap) {
+	for _, in := range r.reading.Stack {
+		r.spend(int(lists.GetCardinality()) * testsPerLookup * costOfTest)
+		lists.Iterate(func(id uint32) bool {
+			own.count += len(in.With(locations.ByReaders, id))
+			return true
+		})
+		positions := func() segment.Iterator { return r.listed(in, 0, in.Positions(), lists) }
+		own.sources = append(own.sources, &placeSource{request: r, Run: in, positions: positions})
+	}
+}
+
+// takeAllPrivate serves those who read too much to look up. Private locations may still be few
+// where the shelves promise many, since a shelf stays as it is when its repositories turn public.
+func (own *readerSources) takeAllPrivate(r *request) {
+	for _, in := range r.reading.Stack {
+		all := privatePositions{in}
+		own.count += all.Estimate()
+		own.sources = append(own.sources, &placeSource{request: r, Run: in, positions: func() segment.Iterator { return all }})
+	}
+}
+
+// privatePositions is a segment.Iterator over a run's private tiers.
+type privatePositions struct{ run *locations.Run }
+
+func (p privatePositions) Seek(position uint32) uint32 {
+	for tier := range locations.Tiers {
+		first, end := p.run.InTier(tier)
+		if locations.Private.Has(tier) && max(position, first) < end {
+			return max(position, first)
+		}
+	}
+	return segment.End
+}
+
+func (p privatePositions) Estimate() (count int) {
+	for tier := range locations.Tiers {
+		if first, end := p.run.InTier(tier); locations.Private.Has(tier) {
+			count += int(end - first)
+		}
+	}
+	return count
 }

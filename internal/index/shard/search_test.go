@@ -167,3 +167,23 @@ func TestExportPagesThroughTheEmptyFile(t *testing.T) {
 		w.check(all(w.now(source)), admin)
 	}
 }
+
+// A merge shelves these files as shared with private code, and they stay there when the private locations have gone.
+func TestAPageStopsEarlyAmongFilesThatWereOncePrivate(t *testing.T) {
+	walked := func(files int) uint64 {
+		w := newWorld(t, 1)
+		w.setWord(1, access.Private(1))
+		w.push(1, numbered(files, "alpha"))
+		w.setWord(1, public)
+		w.settle(w.shards[0])
+		w.horizon = w.epoch()
+		w.apply(&wire.Update{})
+		w.settle(w.shards[0])
+		req := all(w.now("alpha"))
+		req.Limit = 10
+		resp := w.search(req, admin)
+		require.Len(t, resp.Hits, 10)
+		return resp.Work.IndexNs
+	}
+	require.Less(t, walked(4000), 2*walked(500))
+}
