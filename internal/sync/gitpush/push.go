@@ -213,8 +213,10 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 // create makes the repository. A push alone makes a private one.
 func (p *pusher) create(ctx context.Context, commit string) (Result, error) {
 	repo := &api.Repo{Source: p.source.Origin.String()}
-	if commit == "" || p.options.CreatePublic {
-		settings := api.RepoSettings{Public: p.options.CreatePublic, Source: &repo.Source}
+	// A new repository has no earlier commit to hide. Turning it public later would make shards write its locations twice.
+	public := p.options.CreatePublic || (p.options.Public != nil && *p.options.Public)
+	if commit == "" || public {
+		settings := api.RepoSettings{Public: public, Source: &repo.Source}
 		if _, err := p.client.CreateRepo(ctx, p.source.Name, settings); err != nil {
 			return Result{}, err
 		}
