@@ -47,6 +47,13 @@ func (j *judge) lines(blob string, got []api.Line, maxLines int) error {
 	if len(got) != len(want) {
 		return fmt.Errorf("%q has %d lines, not %d", t.places[0], len(got), len(want))
 	}
+	// A later matching line may displace the last, if it is a definition. The scan takes the answer's word for that.
+	if last := len(got) - 1; last >= 0 && got[last].Definition {
+		later := j.want[t][last:]
+		if i := slices.IndexFunc(later, func(l line) bool { return l.number == got[last].Number }); i > 0 {
+			want = append(slices.Clone(want[:last]), later[i])
+		}
+	}
 	for i, w := range want {
 		// Decoders differ on how many U+FFFD stand for a run of invalid bytes.
 		if got[i].Number != w.number || !t.lossy && !j.sameLine(got[i], w.text) {
