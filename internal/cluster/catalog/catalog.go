@@ -53,6 +53,9 @@ type Config struct {
 	CheckpointEvery  time.Duration
 	// ScrubEvery is how long one pass over the objects that the catalog holds takes.
 	ScrubEvery time.Duration
+
+	// dial stands in for Pool in tests.
+	dial func(address string) wire.CatalogClient
 }
 
 // Server is one replica of the catalog.
@@ -170,7 +173,7 @@ func (s *Server) runReplica(running context.Context) error {
 	group.Go(func() error { r.follow(); return nil })
 	group.Go(func() error { r.checkStoreAtStart(admitted); return nil })
 	<-admitted
-	for _, loop := range []func(){r.lead, r.keepArchive, r.keepCheckpoints, r.collect, r.repack, r.scrubStore} {
+	for _, loop := range []func(){r.lead, r.keepArchive, r.keepCheckpoints, r.trimArchive, r.repack, r.tendStore} {
 		group.Go(func() error { loop(); return nil })
 	}
 	// Regular reads also show a rewound log, and date the entries that come after them.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -49,6 +50,11 @@ type cluster struct {
 	members []*member
 	// storeFull makes the store refuse the members' new objects.
 	storeFull atomic.Bool
+	// unlistable makes it fail their listings, but for the archive's, and undeletable their deletes of some names.
+	unlistable  atomic.Bool
+	undeletable sync.Map
+	// deletedBy holds, by name, the member that deleted an object.
+	deletedBy sync.Map
 	// visible is the newest visible epoch in the log.
 	visible atomic.Uint64
 	*Client
@@ -87,6 +93,8 @@ func newCluster(t *testing.T, replicas int) *cluster {
 	for i := range replicas {
 		m := &member{cluster: c, address: fmt.Sprint("catalog-", i), dir: t.TempDir()}
 		c.members, stubs = append(c.members, m), append(stubs, wire.NewCatalogClient(m))
+	}
+	for _, m := range c.members {
 		m.start()
 		t.Cleanup(func() { _ = m.stop(); time.Sleep(seekEvery) }) // A test that cares has seen that error.
 	}
@@ -98,7 +106,8 @@ func newCluster(t *testing.T, replicas int) *cluster {
 func (m *member) start() {
 	server := New(Config{
 		Config: leader.Config{MinNodes: 1, SnapshotAge: snapshotAge, ObjectAge: objectAge, RebuildAfter: time.Minute},
-		Dir:    m.dir, Address: m.address, Log: link{m.log, m}, Store: fullStore{m.store, &m.storeFull}, Shards: 4, Replicas: 1, CheckpointEvery: checkpointEvery,
+		Dir:    m.dir, Address: m.address, Log: link{m.log, m}, Store: memberStore{m.store, m}, Shards: 4, Replicas: 1, CheckpointEvery: checkpointEvery,
+		dial: m.dial,
 	})
 	m.server.Store(server)
 	ctx, cancel := context.WithCancel(context.Background())
@@ -137,14 +146,48 @@ func (m *member) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.Ca
 	return nil, os.ErrInvalid
 }
 
-// fullStore is the store as the members reach it.
-type fullStore struct {
-	*memstore.Store
-	full *atomic.Bool
+// peer is a member as the others reach it. Their calls aren't counted with the client's.
+type peer struct {
+	wire.CatalogClient
+	to *member
 }
 
-func (s fullStore) Put(ctx context.Context, cluster, kind string, begun uint64, data []byte) (string, error) {
-	if s.full.Load() {
+func (c *cluster) dial(address string) wire.CatalogClient {
+	// A recovery's entries name no member. Whoever is asked in its place says that it doesn't lead.
+	to := c.members[max(0, slices.IndexFunc(c.members, func(m *member) bool { return m.address == address }))]
+	return peer{wire.NewCatalogClient(to), to}
+}
+
+func (p peer) ClaimScrub(ctx context.Context, req *wire.Scrubber, _ ...grpc.CallOption) (*wire.Scrubber, error) {
+	if err := p.to.fromClient.pass(ctx); err != nil {
+		return nil, err
+	}
+	return p.to.server.Load().ClaimScrub(ctx, req)
+}
+
+// memberStore is the store as one member reaches it.
+type memberStore struct {
+	*memstore.Store
+	m *member
+}
+
+func (s memberStore) List(ctx context.Context, each func(string) error) error {
+	if s.m.unlistable.Load() {
+		return syscall.EIO
+	}
+	return s.Store.List(ctx, each)
+}
+
+func (s memberStore) Delete(ctx context.Context, name string) error {
+	if _, stuck := s.m.undeletable.Load(name); stuck {
+		return syscall.EIO
+	}
+	s.m.deletedBy.Store(name, s.m)
+	return s.Store.Delete(ctx, name)
+}
+
+func (s memberStore) Put(ctx context.Context, cluster, kind string, begun uint64, data []byte) (string, error) {
+	if s.m.storeFull.Load() {
 		return "", syscall.ENOSPC
 	}
 	return s.Store.Put(ctx, cluster, kind, begun, data)

@@ -5,22 +5,36 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wait"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 const (
 	// sweepsPerAge makes a dead object outstay the object horizon by a quarter at most.
 	sweepsPerAge = 4
-	// parallelDeletes keeps up with peak traffic and leaves the store room for it.
-	parallelDeletes = 8
-	// deletesPerCheck makes the checks before deleting, which take two seconds, a small part of a sweep.
-	deletesPerCheck = 10_000
+	// garbageEvery is the longest pause in collecting listed garbage. It keeps the deletes from coming in bursts.
+	garbageEvery = time.Minute
+	// deletesPerSecond is over four times the peak's rate of new objects. A backlog goes no faster, to leave the store room.
+	deletesPerSecond = 2000
+	// parallelDeletes reaches that rate if a delete takes 60 ms.
+	parallelDeletes = 128
+	// deletesPerCheck makes the checks before deleting, which take three seconds, a small part of the time.
+	deletesPerCheck = 30_000
+	// forgottenAtOnce keeps a command to about 50 KB.
+	forgottenAtOnce = 1000
+	// namesPerSweep is how many names a listing of the store may cost for each pause of
+	// ObjectAge/sweepsPerAge. By default that is 110 a second, and a day for ten million.
+	namesPerSweep = 200_000
 	// archivePatience is time for two objects, with one to spare.
 	archivePatience = 3 * archiveEvery
 	// storePatience is how long a starting replica waits to hear from the store. Searches don't need it.
@@ -33,57 +47,141 @@ var (
 		"or a copy of the cluster uses this store. To go on from the store, stop every copy and run `spur recover`")
 )
 
-// collect deletes the objects that nothing holds, whether they were once needed
-// or were left by a writer that died.
-func (r *replica) collect() {
-	r.every(r.ObjectAge/sweepsPerAge, "collect", func(ctx context.Context) error {
+// collectGarbage deletes the objects that have lost their last hold, until ctx ends.
+func (r *replica) collectGarbage(ctx context.Context) {
+	for wait.Sleep(ctx, min(garbageEvery, r.ObjectAge/sweepsPerAge)) {
+		for after, more := "", true; more && ctx.Err() == nil; {
+			var listed []string
+			if r.read(func(v *state.View) error { listed = v.Garbage(after, deletesPerCheck); return nil }) != nil || len(listed) == 0 {
+				break
+			}
+			noteFailure(ctx, "collect", r.collectListed(ctx, listed))
+			after, more = listed[len(listed)-1], len(listed) == deletesPerCheck
+		}
+	}
+}
+
+// collectListed takes objects off the list of garbage, but for those that the store failed to delete.
+func (r *replica) collectListed(ctx context.Context, listed []string) error {
+	var dead, heldAgain []string
+	if err := r.read(func(v *state.View) error {
+		for _, name := range listed {
+			if v.Collectable(name) {
+				dead = append(dead, name)
+			} else {
+				heldAgain = append(heldAgain, name)
+			}
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	deleted, failure := r.deleteAll(ctx, dead)
+	for names := range slices.Chunk(append(deleted, heldAgain...), forgottenAtOnce) {
+		forget := &wire.Command{Id: newCommandID(), Kind: &wire.Command_ForgetGarbage{ForgetGarbage: &wire.ForgetGarbage{Objects: names}}}
+		if err := r.submitToLeader(ctx, forget); err != nil {
+			return errors.Join(failure, err)
+		}
+	}
+	return failure
+}
+
+// collectStrays lists the store for objects that were never held, such as those of a
+// writer that died, until ctx ends. The larger the store, the less often it does.
+func (r *replica) collectStrays(ctx context.Context) {
+	pause := r.ObjectAge / sweepsPerAge
+	for names := 0; wait.Sleep(ctx, pause*time.Duration(1+names/namesPerSweep)); {
 		var dead []string
+		flush := func() {
+			_, err := r.deleteAll(ctx, dead)
+			noteFailure(ctx, "collect", err)
+			dead = nil
+		}
+		names = 0
 		err := r.Store.List(ctx, func(name string) error {
-			err := r.read(func(v *state.View) error {
-				o, inArchive := archive.Parse(name)
-				if inArchive && v.Outgrown(o, r.archiver.secured.Load()) || v.Collectable(name) {
+			names++
+			if len(dead) == deletesPerCheck {
+				flush()
+			}
+			return r.read(func(v *state.View) error {
+				if v.Stray(name) {
 					dead = append(dead, name)
 				}
-				return nil
+				return ctx.Err()
 			})
-			if err == nil && len(dead) == deletesPerCheck {
-				err = r.deleteAll(ctx, dead)
-				dead = nil
-			}
-			return err
 		})
+		noteFailure(ctx, "collect", err)
+		if len(dead) > 0 {
+			flush()
+		}
+	}
+}
+
+// trimArchive deletes the objects of the log's archive that both checkpoints have passed.
+// It is the leader's job, as only that knows how far the archive has come.
+func (r *replica) trimArchive() {
+	r.every(r.ObjectAge/sweepsPerAge, "collect", func(ctx context.Context) error {
+		listing, err := archive.List(ctx, r.Store)
 		if err != nil {
 			return err
 		}
-		return r.deleteAll(ctx, dead)
+		var dead []string
+		if err := r.read(func(v *state.View) error {
+			for _, o := range v.Outgrown(listing, r.archiver.secured.Load()) {
+				dead = append(dead, o.Name)
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+		_, err = r.deleteAll(ctx, dead)
+		return err
 	})
 }
 
 // deleteAll deletes objects that the state has let go of, unless another history may need them.
+// It returns those that are gone.
 //
 // No archived state needs them, since the snapshot horizon stays behind the archive. One may
 // still list them as held, so this gives the archive time to catch up. It doesn't insist:
-// a store that is full takes no object until some are deleted.
-func (r *replica) deleteAll(ctx context.Context, names []string) error {
+// a store that is full takes no object until some are deleted. A follower can't tell, and waits it out.
+func (r *replica) deleteAll(ctx context.Context, names []string) (deleted []string, err error) {
 	decided, deadline := r.state.Meta().Epoch, time.Now().Add(archivePatience)
 	for len(names) > 0 && r.archiver.secured.Load() < decided && time.Now().Before(deadline) {
 		if !wait.Sleep(ctx, tick) {
-			return ctx.Err()
+			return nil, ctx.Err()
 		}
 	}
 	if err := r.checkOwnStore(ctx); err != nil {
-		return err
+		return nil, err
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	return deleteEach(ctx, r.Store, names)
+}
+
+// deleteEach goes on past objects that can't be deleted, and returns the first error.
+func deleteEach(ctx context.Context, store objstore.Store, names []string) (deleted []string, err error) {
+	var mu sync.Mutex
+	var group errgroup.Group
 	group.SetLimit(parallelDeletes)
+	limiter := rate.NewLimiter(deletesPerSecond, parallelDeletes)
 	for _, name := range names {
-		if ctx.Err() != nil {
+		if limiter.Wait(ctx) != nil {
 			break
 		}
-		objectsDeleted.Inc()
-		group.Go(func() error { return r.Store.Delete(ctx, name) })
+		group.Go(func() error {
+			if err := store.Delete(ctx, name); err != nil {
+				wait.Sleep(ctx, tick) // A store that refuses everything is asked no faster than one that works.
+				return err
+			}
+			objectsDeleted.Inc()
+			mu.Lock()
+			defer mu.Unlock()
+			deleted = append(deleted, name)
+			return nil
+		})
 	}
-	return group.Wait()
+	err = group.Wait()
+	return deleted, err
 }
 
 // checkOwnStore returns nil if the store answers, and no other history of this cluster has written to it.

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/wait"
 	"github.com/spur-search/spur/internal/wire"
@@ -17,9 +16,12 @@ import (
 const peerTimeout = 5 * time.Second
 
 // dialLeader returns a client for the catalog that wrote an entry under this name.
-func dialLeader(pool *rpc.Pool, name string) wire.CatalogClient {
+func (c Config) dialLeader(name string) wire.CatalogClient {
 	address, _, _ := strings.Cut(name, nameSeparator)
-	return wire.NewCatalogClient(pool.Mux(address))
+	if c.dial != nil {
+		return c.dial(address)
+	}
+	return wire.NewCatalogClient(c.Pool.Mux(address))
 }
 
 // callLeader calls the catalog that wrote the newest entry, which may be this one.
@@ -30,7 +32,17 @@ func callLeader[Req, Resp any](ctx context.Context, r *replica, m method[Req, Re
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	return m(dialLeader(r.Pool, name), ctx, req)
+	return m(r.dialLeader(name), ctx, req)
+}
+
+// submitToLeader logs a command that can't be refused, from any replica.
+func (r *replica) submitToLeader(ctx context.Context, cmd *wire.Command) error {
+	if r.leads() {
+		_, err := r.submit(ctx, cmd)
+		return err
+	}
+	_, err := callLeader(ctx, r, wire.CatalogClient.Submit, cmd)
+	return err
 }
 
 func renewCommand(why *wire.RenewCheckpoints) *wire.Command {
@@ -45,7 +57,7 @@ func (s *Server) reportBadFiles(ctx context.Context, bad []string) {
 	for {
 		name, err := nextLeader(ctx, s.config.Log)
 		if err == nil {
-			_, err = dialLeader(s.config.Pool, name).Submit(ctx, renewCommand(&wire.RenewCheckpoints{BadFiles: bad}))
+			_, err = s.config.dialLeader(name).Submit(ctx, renewCommand(&wire.RenewCheckpoints{BadFiles: bad}))
 		}
 		if err == nil {
 			return

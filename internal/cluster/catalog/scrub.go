@@ -21,7 +21,7 @@ import (
 )
 
 // One catalog scrubs the bundles, the trees, the catalog's checkpoints and the log's archive:
-// a follower if there is one. Shard processes scrub their own checkpoints.
+// a follower if there is one. It also collects garbage. Shard processes scrub their own checkpoints.
 
 const (
 	claimEvery = time.Second
@@ -46,39 +46,55 @@ func (s *Server) ClaimScrub(_ context.Context, req *wire.Scrubber) (*wire.Scrubb
 	if !r.leads() {
 		return nil, errNotLeader
 	}
+	return r.grantClaim(req), nil
+}
+
+func (r *replica) grantClaim(req *wire.Scrubber) *wire.Scrubber {
 	claim := &r.scrubClaim
 	claim.mu.Lock()
 	defer claim.mu.Unlock()
 	if claim.holder == req.Name || claim.holder == r.name || time.Since(claim.renewed) > claimLife {
 		claim.holder, claim.renewed = req.Name, time.Now()
 	}
-	return &wire.Scrubber{Name: claim.holder}, nil
+	return &wire.Scrubber{Name: claim.holder}
 }
 
-// scrubStore scrubs while this replica holds the claim.
-func (r *replica) scrubStore() {
-	for r.ScrubEvery > 0 && r.awaitClaim(true) {
+// tendStore collects and scrubs while this replica holds the claim.
+func (r *replica) tendStore() {
+	for r.awaitClaim(true) {
 		ctx, stop := context.WithCancel(r.ctx)
-		var scrubs sync.WaitGroup
+		var jobs sync.WaitGroup
+		jobs.Go(func() { r.collectGarbage(ctx) })
+		jobs.Go(func() { r.collectStrays(ctx) })
 		objects := &objectScrub{replica: r}
 		for _, pass := range []func(context.Context) error{objects.pass, r.scrubCheckpoints, r.scrubArchive} {
-			scrubs.Go(func() { scrub.Passes(ctx, r.ScrubEvery, func() { noteFailure(ctx, "scrub", pass(ctx)) }) })
+			if r.ScrubEvery > 0 {
+				jobs.Go(func() { scrub.Passes(ctx, r.ScrubEvery, func() { noteFailure(ctx, "scrub", pass(ctx)) }) })
+			}
 		}
 		r.awaitClaim(false)
 		stop()
-		scrubs.Wait()
+		jobs.Wait()
 	}
 }
 
 // awaitClaim claims the scrub until the leader says that this replica has it, or that it doesn't.
 func (r *replica) awaitClaim(held bool) bool {
 	for wait.Sleep(r.ctx, claimEvery) {
-		holder, err := callLeader(r.ctx, r, wire.CatalogClient.ClaimScrub, &wire.Scrubber{Name: r.name})
+		holder, err := r.claim()
 		if err == nil && (holder.Name == r.name) == held {
 			return true
 		}
 	}
 	return false
+}
+
+func (r *replica) claim() (holder *wire.Scrubber, err error) {
+	own := &wire.Scrubber{Name: r.name}
+	if r.leads() {
+		return r.grantClaim(own), nil
+	}
+	return callLeader(r.ctx, r, wire.CatalogClient.ClaimScrub, own)
 }
 
 func (r *replica) scrubCheckpoints(ctx context.Context) error {
@@ -130,15 +146,14 @@ func (r *replica) checkObject(ctx context.Context, kind scrub.Kind, name string,
 }
 
 func (r *replica) askForCheckpoints(ctx context.Context, why *wire.RenewCheckpoints) error {
-	_, err := callLeader(ctx, r, wire.CatalogClient.Submit, renewCommand(why))
-	return err
+	return r.submitToLeader(ctx, renewCommand(why))
 }
 
 // objectScrub reads the bundles and trees that are held.
 type objectScrub struct {
 	*replica
 	// dealtWith holds the bad bundles, of this pass and the one before, that new checkpoints
-	// make needless. They stay held until every shard's checkpoints are past them.
+	// make needless. They stay held for a while after that.
 	dealtWith, dealtWithBefore map[string]bool
 }
 

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -104,11 +103,11 @@ func (r *replica) checkpoint(ctx context.Context, uploader *checkpoint.Uploader)
 	if err := r.state.Verify(dir, uploaded, parent); err != nil {
 		return err
 	}
-	// An anchor that is too large would fail its whole entry.
-	if _, err := state.EncodeAnchor(uploaded, cmp.Or(parent, uploaded)); err != nil {
+	if err := checkpoint.AddListing(ctx, r.Store, r.state.Meta().Cluster.Id, epoch, uploaded); err != nil {
 		return err
 	}
-	refusal, err := r.command(ctx, &wire.Command{Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: &wire.CommitCheckpoint{Checkpoint: uploaded}}})
+	commit := &wire.CommitCheckpoint{Checkpoint: uploaded.Since(parent)}
+	refusal, err := r.command(ctx, &wire.Command{Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: commit}})
 	if refusal != nil {
 		return errors.New(refusal.Message)
 	}

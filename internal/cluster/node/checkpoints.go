@@ -52,7 +52,7 @@ func (h *host) upload(ctx context.Context, saved *shard.Saved, begun uint64, par
 	if err != nil {
 		return err
 	}
-	commit := &wire.CommitCheckpoint{Shard: &h.number, Checkpoint: uploaded, Salvaged: salvaged}
+	commit := &wire.CommitCheckpoint{Shard: &h.number, Checkpoint: uploaded.Since(parent), Salvaged: salvaged}
 	_, err = h.feed.Catalog.Submit(ctx, &wire.Command{Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: commit}})
 	return err
 }

@@ -167,5 +167,8 @@ func (h *history) checkpoint(ctx context.Context, store objstore.Store, parent *
 	if err != nil {
 		return nil, fmt.Errorf("store the catalog: %w", err)
 	}
-	return uploaded, h.Verify(dir, uploaded, parent)
+	if err := h.Verify(dir, uploaded, parent); err != nil {
+		return nil, err
+	}
+	return uploaded, checkpoint.AddListing(ctx, store, h.Meta().Cluster.Id, epoch, uploaded)
 }

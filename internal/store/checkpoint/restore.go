@@ -85,7 +85,11 @@ func Mend(ctx context.Context, store objstore.Store, kept []*wire.Checkpoint, di
 func assemble(ctx context.Context, store objstore.Store, c *wire.Checkpoint, spare, dir string) (bad []string, err error) {
 	partial := dir + partialSuffix
 	defer os.RemoveAll(partial)
-	if bad, err = fetchAll(ctx, store, c.GetFiles(), spare, partial); err != nil {
+	files, bad, err := filesOf(ctx, store, c)
+	if err != nil {
+		return bad, err
+	}
+	if bad, err = fetchAll(ctx, store, files, spare, partial); err != nil {
 		return bad, err
 	}
 	replaced := dir + replacedSuffix

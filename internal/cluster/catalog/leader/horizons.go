@@ -16,6 +16,8 @@ const (
 	pinLife = 8 * PinRenewal
 	// horizonEvery keeps each step's chores to a few milliseconds at peak.
 	horizonEvery = 250 * time.Millisecond
+	// catchUpTime covers how far a replica's disk may be behind when it stops, and its start.
+	catchUpTime = time.Minute
 	// longestStep is how much of the log's past one entry may clean up after a pin has ended.
 	longestStep = 5 * time.Second
 )
@@ -40,6 +42,8 @@ func (l *Leader) MoveHorizons(now time.Time, batch *wire.Batch) {
 	l.lastHorizon = now
 	batch.SnapshotHorizon = min(l.markBefore(now, l.config.SnapshotAge).visible, l.furthestStep())
 	batch.ObjectHorizon = l.markBefore(now, l.config.ObjectAge).head
+	// A process that returns before its replicas are rebuilt elsewhere can then catch up from the log.
+	batch.FloorLimit = new(l.markBefore(now, min(l.config.RebuildAfter+catchUpTime, l.config.ObjectAge)).head)
 	for p, renewed := range l.pins {
 		if l.lapsed(p, renewed, now) {
 			delete(l.pins, p)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -16,9 +17,13 @@ var (
 )
 
 // EncodeAnchor returns the log's anchor for these checkpoints of the catalog.
-// They share most files, so compression lets it list about four times as many.
+// It names only their listings, so its size doesn't depend on the catalog's.
 func EncodeAnchor(newestFirst ...*wire.Checkpoint) ([]byte, error) {
-	raw, err := (&wire.Checkpoints{List: newestFirst}).MarshalVT()
+	brief := &wire.Checkpoints{}
+	for _, c := range newestFirst {
+		brief.List = append(brief.List, checkpoint.Brief(c))
+	}
+	raw, err := brief.MarshalVT()
 	if err != nil {
 		return nil, err
 	}

@@ -36,21 +36,22 @@ func (v *View) CheckpointsAfter(c *wire.CommitCheckpoint) (*wire.Checkpoints, *a
 		if !v.Renewal(c.Shard).GetLost() {
 			return nil, errNotLost(c.GetShard())
 		}
-		kept, earliest = nil, v.meta.LogFloor
+		kept, earliest = nil, v.floorOf(kept)
 	}
-	if c.Checkpoint.Parent != parent.GetId() || c.Checkpoint.Epoch < earliest {
+	whole, ok := c.Checkpoint.Whole(parent)
+	if !ok || c.Checkpoint.Parent != parent.GetId() || c.Checkpoint.Epoch < earliest {
 		return nil, api.Errorf(api.CodeBaseMismatch, "Begin again from the newest checkpoint.", "another checkpoint came first")
 	}
 	// It may be of a replica that has yet to find that a recovery has ended its history.
 	if c.Checkpoint.Epoch < v.meta.GenerationStart {
 		return nil, errStale("checkpoint")
 	}
-	for part := range c.Checkpoint.Parts() {
+	for part := range c.Checkpoint.Parts() { // The parent holds those that are inherited.
 		if v.Collectable(part) {
 			return nil, errStale("checkpoint")
 		}
 	}
-	list := slices.Insert(kept, 0, c.Checkpoint)
+	list := slices.Insert(kept, 0, whole)
 	return &wire.Checkpoints{List: list[:min(len(list), keptCheckpoints)]}, nil
 }
 
@@ -59,16 +60,9 @@ func (t *txn) commitCheckpoint(c *wire.CommitCheckpoint) *api.Error {
 	if err != nil {
 		return err
 	}
-	for part := range c.Checkpoint.Parts() {
-		t.hold(holdsOn(part), &wire.Hold{})
-	}
-	for _, dropped := range t.Checkpoints(c.Shard)[len(kept.List)-1:] {
-		for part := range dropped.Parts() {
-			t.later(tableAtHorizon, choreRelease, holdsOn(part))
-		}
-	}
+	t.moveHolds(t.Checkpoints(c.Shard)[len(kept.List)-1:], kept.List[0])
 	if t.since(2) && c.Shard != nil {
-		c.Checkpoint.LastRepo = t.meta.LastRepo
+		kept.List[0].LastRepo = t.meta.LastRepo
 	}
 	if c.Salvaged {
 		t.meta.LastLoss = t.meta.Epoch
@@ -76,9 +70,35 @@ func (t *txn) commitCheckpoint(c *wire.CommitCheckpoint) *api.Error {
 	t.put(checkpointKey(c.Shard), kept)
 	t.changeRenewal(c.Shard, func(row *wire.Renewal) { row.Lost = false })
 	if c.Shard != nil {
-		t.floors[*c.Shard] = floor(kept.List)
+		t.setFloor(*c.Shard, floor(kept.List))
 	}
 	return nil
+}
+
+// moveHolds holds the parts of a new checkpoint, and lets go of those of the dropped ones.
+// Where a part is in both, the hold passes from one to the other, and no row is touched.
+func (t *txn) moveHolds(dropped []*wire.Checkpoint, added *wire.Checkpoint) {
+	spare := map[string]int{}
+	for _, c := range dropped {
+		for part := range c.Parts() {
+			spare[part]++
+		}
+	}
+	for part := range added.Parts() {
+		if t.since(2) && spare[part] > 0 {
+			spare[part]--
+		} else {
+			t.hold(holdsOn(part), &wire.Hold{})
+		}
+	}
+	for _, c := range dropped {
+		for part := range c.Parts() {
+			if spare[part] > 0 {
+				spare[part]--
+				t.later(tableAtHorizon, choreRelease, holdsOn(part))
+			}
+		}
+	}
 }
 
 // floor returns the epoch up to which the log isn't needed to restore from any of these checkpoints.

@@ -43,6 +43,9 @@ func (t *txn) moveHorizons() {
 	for shard := range m.Cluster.GetShards() {
 		floor = min(floor, t.floors[shard])
 	}
+	if limit := t.batch.FloorLimit; limit != nil {
+		floor = min(floor, *limit)
+	}
 	floor = t.reach(tableUpdate, m.LogFloor, t.reach(tableAtFloor, m.LogFloor, floor))
 	if floor > m.LogFloor {
 		t.doChores(tableAtFloor, m.LogFloor, floor)
@@ -50,6 +53,9 @@ func (t *txn) moveHorizons() {
 			t.delete(k)
 		}
 		m.LogFloor = floor
+	}
+	if t.since(2) {
+		t.moveBundleHorizon()
 	}
 }
 

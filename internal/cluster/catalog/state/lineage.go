@@ -46,11 +46,13 @@ func (v *View) Continues(older *wire.Meta) bool {
 	return older.Epoch <= v.writerEnd(archive.WriterOf(older.Leader))
 }
 
-// Outgrown reports whether an object of the archive is no longer needed to restore from
+// Outgrown returns the objects of the archive that are no longer needed to restore from
 // either checkpoint, given the epoch that the archive has reached.
-func (v *View) Outgrown(o archive.Object, archived uint64) bool {
+func (v *View) Outgrown(listing archive.Listing, archived uint64) archive.Listing {
 	older := floor(v.Checkpoints(nil))
-	return o.Cluster == v.meta.Cluster.GetId() && v.Owns(o) && older <= archived && o.Last < min(older, v.meta.ObjectHorizon)
+	return listing.Of(v.meta.Cluster.GetId()).Where(func(o archive.Object) bool {
+		return v.Owns(o) && older <= archived && o.Last < min(older, v.meta.ObjectHorizon)
+	})
 }
 
 // recordLineage notes who wrote the entry, and begins a generation if it is a recovery's.

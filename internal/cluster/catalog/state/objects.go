@@ -21,13 +21,14 @@ func runHold(repo uint32, run *wire.Run) key { return holdsOn(run.Object).id(rep
 // since no command may name such an object. So any replica may act on it, however late.
 func (v *View) Collectable(object string) bool {
 	cluster, _, begun, ok := objstore.ParseName(object)
-	if !ok || cluster != v.meta.Cluster.GetId() || begun >= v.meta.ObjectHorizon {
-		return false
-	}
+	return ok && cluster == v.meta.Cluster.GetId() && begun < v.meta.ObjectHorizon && !v.held(object)
+}
+
+func (v *View) held(object string) bool {
 	for range v.under(holdsOn(object)) {
-		return false
+		return true
 	}
-	return true
+	return false
 }
 
 func errStale(what string) *api.Error {
@@ -48,8 +49,9 @@ func (t *txn) release(k key) {
 		return
 	}
 	t.delete(k)
+	object, run, _ := bytes.Cut(k[1:], []byte{0})
+	t.noteIfGarbage(string(object))
 	if hold.ObjectSize > 0 {
-		object, run, _ := bytes.Cut(k[1:], []byte{0})
 		t.markSparse(string(object), hold.ObjectSize, t.Repo(readID(run), now) == nil)
 	}
 }

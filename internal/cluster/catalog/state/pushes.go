@@ -246,11 +246,9 @@ func (t *txn) dropPending(repo uint32) {
 	}
 }
 
-// settle ends a push's wait. Its bundles stay until every shard's checkpoints are past this epoch.
+// settle ends a push's wait.
 func (t *txn) settle(push *Pending) {
 	t.pushes.removeOldest(push.Push.Repo)
 	t.endEmbargoes(push.Push.Repo, push.Commit.Number)
-	for _, bundle := range push.Push.Bundles {
-		t.later(tableAtFloor, choreRelease, bundleHold(bundle))
-	}
+	t.keepBundles(push.Push)
 }

@@ -32,9 +32,9 @@ func (v *View) Renewing() (count uint32) {
 
 // GetCheckpoints tells a replica what it can restore from, and what it may go on without.
 func (v *View) GetCheckpoints(req *wire.GetCheckpointsRequest) *wire.GetCheckpointsResponse {
-	head := PositionOf(v.meta)
+	head, kept := PositionOf(v.meta), v.Checkpoints(&req.Shard)
 	resp := &wire.GetCheckpointsResponse{
-		List: v.Checkpoints(&req.Shard), Renewal: v.Renewal(&req.Shard), LogFloor: v.meta.LogFloor, LastLoss: v.meta.LastLoss,
+		List: kept, Renewal: v.Renewal(&req.Shard), LogFloor: v.floorOf(kept), LastLoss: v.meta.LastLoss,
 		Head: head.Epoch, HeadHash: binary.BigEndian.Uint64(head.Hash[:]),
 	}
 	for _, push := range req.Unreadable {

@@ -55,9 +55,17 @@ func (t *txn) revokeTokens(c *wire.RevokeTokens, askedAt uint64) {
 	}
 }
 
+// maxExpired keeps an entry to a few milliseconds when many tokens expire together.
+const maxExpired = 1000
+
 func (t *txn) expireTokens() {
 	before := max(0, t.batch.TimeMs-tokenGrace.Milliseconds())
+	expired := 0
 	for _, hash := range t.between(in(tableExpiry), in(tableExpiry).epoch(uint64(before))) {
+		if expired == maxExpired && t.since(2) {
+			return
+		}
+		expired++
 		t.dropToken(slices.Clone(hash))
 	}
 }

@@ -129,6 +129,8 @@ func (t *txn) command(cmd *wire.Command, result *wire.Result) *api.Error {
 		t.renewCheckpoints(kind.RenewCheckpoints)
 	case *wire.Command_MarkShardRepos:
 		return t.markShardRepos(kind.MarkShardRepos, result)
+	case *wire.Command_ForgetGarbage:
+		t.forgetGarbage(kind.ForgetGarbage)
 	case *wire.Command_Drain:
 		return t.drain(kind.Drain)
 	default:

@@ -1,0 +1,125 @@
+package catalog
+
+import (
+	"context"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// replaceTrees pushes to one repository, each time with a tree in a new object, and returns the objects.
+func (c *cluster) replaceTrees(pushes int) (objects []string) {
+	for range pushes {
+		begin := c.begin(admin, 0)
+		name, err := c.store.Put(c.t.Context(), begin.Cluster.Id, "tree", begin.Head, []byte("run"))
+		require.NoError(c.t, err)
+		c.push("o/a", name, &wire.Run{Object: name, Length: 3, ObjectSize: 3})
+		objects = append(objects, name)
+	}
+	return objects
+}
+
+func (m *member) garbage() (names []string) {
+	require.NoError(m.t, m.server.Load().live.Load().read(func(v *state.View) error {
+		names = v.Garbage("", deletesPerCheck)
+		return nil
+	}))
+	return names
+}
+
+func TestAFollowerCollectsWithoutListingTheStore(t *testing.T) {
+	run(t, 2, func(t *testing.T, c *cluster) {
+		c.report()
+		c.unlistable.Store(true)
+		objects := c.replaceTrees(5)
+		time.Sleep(3 * objectAge)
+		_, follower := c.roles()
+		for _, name := range objects[:4] {
+			by, _ := c.deletedBy.Load(name)
+			require.Same(t, follower, by)
+			require.NotContains(t, follower.garbage(), name)
+		}
+		require.Contains(t, c.store.Names(), objects[4])
+	})
+}
+
+func TestAnObjectThatCannotBeDeletedHoldsUpNoOther(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		objects := c.replaceTrees(3)
+		c.undeletable.Store(objects[0], true)
+		time.Sleep(3 * objectAge)
+		require.NotContains(t, c.store.Names(), objects[1])
+		require.Contains(t, c.members[0].garbage(), objects[0])
+
+		c.undeletable.Clear()
+		time.Sleep(objectAge)
+		require.NotContains(t, c.store.Names(), objects[0])
+	})
+}
+
+func TestAnObjectThatIsHeldAgainIsNotCollected(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		first := c.replaceTrees(2)[0]
+		time.Sleep(snapshotAge + 2*time.Second) // It has lost its hold, and is still young.
+		c.push("o/b", "1", &wire.Run{Object: first, Length: 3, ObjectSize: 3})
+		time.Sleep(3 * objectAge)
+		require.Contains(t, c.store.Names(), first)
+		require.NotContains(t, c.members[0].garbage(), first)
+	})
+}
+
+// BenchmarkDeletes deletes objects of 20 KB from a real store, as the collector does and 8 at a time.
+//
+//	.ci/with-garage go test ./internal/cluster/catalog -run - -bench Deletes -benchtime 10000x
+func BenchmarkDeletes(b *testing.B) {
+	endpoints := os.Getenv("SPUR_TEST_S3_ENDPOINTS")
+	if endpoints == "" {
+		b.Skip("run under .ci/with-garage")
+	}
+	store, err := objstore.OpenS3(objstore.S3Config{
+		Endpoints: strings.Split(endpoints, ","), Bucket: os.Getenv("SPUR_TEST_S3_BUCKET"), Region: "us-east-1",
+		AccessKey: os.Getenv("SPUR_TEST_S3_ACCESS_KEY"), SecretKey: os.Getenv("SPUR_TEST_S3_SECRET_KEY"),
+	})
+	require.NoError(b, err)
+	measure := func(deleteAll func(context.Context, []string) error) func(*testing.B) {
+		return func(b *testing.B) {
+			names := make([]string, b.N)
+			var puts errgroup.Group
+			puts.SetLimit(parallelDeletes)
+			for i := range names {
+				puts.Go(func() (err error) {
+					distinct := strings.Repeat(objstore.NewName("bench", "tree", 1), 700)
+					names[i], err = store.Put(b.Context(), "bench", "tree", 1, []byte(distinct))
+					return err
+				})
+			}
+			require.NoError(b, puts.Wait())
+			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "puts/s")
+			putsTook := b.Elapsed()
+			require.NoError(b, deleteAll(b.Context(), names))
+			b.ReportMetric(float64(b.N)/(b.Elapsed()-putsTook).Seconds(), "deletes/s")
+		}
+	}
+	b.Run("collector", measure(func(ctx context.Context, names []string) error {
+		_, err := deleteEach(ctx, store, names)
+		return err
+	}))
+	b.Run("eight", measure(func(ctx context.Context, names []string) error {
+		var deletes errgroup.Group
+		deletes.SetLimit(8)
+		for _, name := range names {
+			deletes.Go(func() error { return store.Delete(ctx, name) })
+		}
+		return deletes.Wait()
+	}))
+}

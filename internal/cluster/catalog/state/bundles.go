@@ -1,0 +1,96 @@
+package state
+
+import (
+	"encoding/binary"
+
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// A push's bundles are needed until each shard that it touches has both its checkpoints past it.
+// Usually the log floor gets there first, which says that of all shards. If it hasn't by the
+// object horizon, the push is filed under a shard that still needs it, and the others' bundles go.
+
+// keepBundles holds a settled push's bundles until no shard can need them.
+func (t *txn) keepBundles(push *wire.Push) {
+	if !t.since(2) {
+		for _, bundle := range push.Bundles {
+			t.later(tableAtFloor, choreRelease, bundleHold(bundle))
+		}
+		return
+	}
+	if len(push.Bundles) == 0 {
+		return
+	}
+	row := &wire.Push{Shards: push.Shards}
+	for _, bundle := range push.Bundles {
+		row.Bundles = append(row.Bundles, &wire.BundleRef{Object: bundle.Object})
+	}
+	t.put(in(tableSettled).epoch(t.meta.Epoch).epoch(push.Seq), row)
+}
+
+// moveBundleHorizon looks at the pushes that the log floor, or else the object horizon, has passed.
+func (t *txn) moveBundleHorizon() {
+	m := t.meta
+	wanted := max(m.LogFloor, min(m.ObjectHorizon, m.SnapshotHorizon))
+	horizon := t.reach(tableSettled, m.BundleHorizon, wanted)
+	if horizon > m.BundleHorizon {
+		for k, value := range t.between(in(tableSettled).epoch(m.BundleHorizon+1), in(tableSettled).epoch(horizon+1)) {
+			t.delete(k)
+			t.releaseOrFile(k[1:], value)
+		}
+		m.BundleHorizon = horizon
+	}
+	t.reviewFiled()
+}
+
+// releaseOrFile takes a settled push, whose id begins with its epoch.
+func (t *txn) releaseOrFile(id key, row []byte) {
+	push := &wire.Push{}
+	t.decode(row, push)
+	shards, err := wire.DecodeBitmap(push.Shards)
+	if err != nil {
+		t.check(err)
+		return
+	}
+	epoch := binary.BigEndian.Uint64(id)
+	for _, shard := range shards.ToArray() {
+		if max(t.floors[shard], t.meta.LogFloor) < epoch {
+			t.set(in(tableFiled).id(shard).raw(id), row)
+			return
+		}
+	}
+	for _, bundle := range push.Bundles {
+		t.release(bundleHold(bundle))
+	}
+}
+
+// setFloor records that a shard's checkpoints have moved on.
+func (t *txn) setFloor(shard uint32, epoch uint64) {
+	t.floors[shard] = epoch
+	if filed := in(tableFiled).id(shard); !t.holdsOnly(filed, filed.end()) {
+		t.set(in(tableReview).id(shard), nil)
+	}
+}
+
+// reviewFiled goes through the pushes that were filed under shards which have since moved on, a step at a time.
+func (t *txn) reviewFiled() {
+	rows := 0
+	for k := range t.under(in(tableReview)) {
+		shard := readID(k)
+		filed := in(tableFiled).id(shard)
+		for row, value := range t.between(filed, filed.epoch(t.floors[shard]+1)) {
+			if rows == maxStep {
+				return
+			}
+			rows++
+			t.delete(row)
+			t.releaseOrFile(row[len(filed):], value)
+		}
+		t.delete(in(tableReview).id(shard))
+	}
+}
+
+// floorOf returns the epoch up to which the updates or the bundles that a shard had to apply may be gone.
+func (v *View) floorOf(kept []*wire.Checkpoint) uint64 {
+	return max(v.meta.LogFloor, min(v.meta.BundleHorizon, floor(kept)))
+}

@@ -1,0 +1,156 @@
+package state
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/store/checkpoint"
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/store/objstore/memstore"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+func (h *history) rowsOf(table byte) (rows int) {
+	h.view(func(v *View) {
+		for range v.under(in(table)) {
+			rows++
+		}
+	})
+	return rows
+}
+
+func (h *history) newObject(kind string) string {
+	return objstore.NewName("example", kind, h.Meta().Epoch)
+}
+
+func (h *history) newFile(name string, parts int) *wire.CheckpointFile {
+	file := &wire.CheckpointFile{Name: name}
+	for range parts {
+		file.Parts = append(file.Parts, h.newObject(checkpoint.Kind))
+	}
+	return file
+}
+
+// commit takes a shard's next checkpoint, and returns the size of its command.
+func (h *history) commit(shard uint32, files ...*wire.CheckpointFile) int {
+	var parent *wire.Checkpoint
+	h.view(func(v *View) {
+		if kept := v.Checkpoints(&shard); len(kept) > 0 {
+			parent = kept[0]
+		}
+	})
+	c := &wire.Checkpoint{Id: h.newObject("id"), Parent: parent.GetId(), Epoch: h.Meta().Epoch, Files: files}
+	cmd := &wire.Command{Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: &wire.CommitCheckpoint{Shard: &shard, Checkpoint: c.Since(parent)}}}
+	h.write(&wire.Batch{}, cmd)
+	return cmd.SizeVT()
+}
+
+// passHorizons lets both horizons pass all that has happened.
+func (h *history) passHorizons() {
+	h.write(&wire.Batch{SnapshotHorizon: h.Meta().Epoch, ObjectHorizon: h.Meta().Epoch + 1})
+}
+
+func (h *history) collectable(object string) (is bool) {
+	h.view(func(v *View) { is = v.Collectable(object) })
+	return is
+}
+
+func TestACheckpointCostsOnlyWhatHasChanged(t *testing.T) {
+	h := newHistory(t)
+	segment := h.newFile("large.seg", 600)
+	h.commit(0, segment, h.newFile("manifest-0", 1))
+	for i := range 5 {
+		require.Less(t, h.commit(0, segment, h.newFile(fmt.Sprint("manifest-", i+1), 1)), 300)
+		require.Less(t, h.rowsOf(tableAtHorizon), 5, "only the manifest is released")
+		h.passHorizons()
+		require.False(t, slices.ContainsFunc(segment.Parts, h.collectable))
+	}
+	h.view(func(v *View) { require.Equal(t, segment.Parts, v.Checkpoints(new(uint32(0)))[0].Files[0].Parts) })
+
+	h.commit(0, h.newFile("merged.seg", 1))
+	h.passHorizons()
+	require.False(t, slices.ContainsFunc(segment.Parts, h.collectable), "the older checkpoint has it")
+	h.commit(0, h.newFile("merged-again.seg", 1))
+	h.passHorizons()
+	h.view(func(v *View) { require.Subset(t, v.Garbage("", 1000), segment.Parts) })
+	require.Equal(t, 2, h.rowsOf(tableHold))
+}
+
+func TestAShardWithoutCheckpointsHoldsOnlyItsOwnBundles(t *testing.T) {
+	h := newHistory(t)
+	push := func(name string, shards ...uint32) (bundle string) {
+		bundle = h.newObject("bundle")
+		accept := &wire.Accept{Name: name, Commit: &wire.Commit{}, Bundles: []*wire.BundleRef{{Object: bundle}}, Shards: wire.EncodeBitmap(roaring.BitmapOf(shards...))}
+		h.write(&wire.Batch{Publish: []uint64{h.Meta().LastPush + 1}}, &wire.Command{Kind: &wire.Command_Accept{Accept: accept}})
+		return bundle
+	}
+	checkpointTwice := func(shard uint32) {
+		h.commit(shard)
+		h.commit(shard)
+		h.passHorizons()
+	}
+	others, one, both := push("o/a", 2, 3), push("o/b", 0, 2), push("o/c", 0, 1)
+	checkpointTwice(2)
+	checkpointTwice(3)
+	require.Equal(t, []bool{true, false, false}, []bool{h.collectable(others), h.collectable(one), h.collectable(both)})
+	h.view(func(v *View) {
+		require.Zero(t, v.GetCheckpoints(&wire.GetCheckpointsRequest{Shard: 0}).LogFloor, "it can still replay all")
+		require.NotZero(t, v.GetCheckpoints(&wire.GetCheckpointsRequest{Shard: 2}).LogFloor)
+	})
+	h.commit(0)
+	h.passHorizons()
+	require.False(t, h.collectable(one), "one checkpoint may be damaged")
+	checkpointTwice(0)
+	require.Equal(t, []bool{true, false}, []bool{h.collectable(one), h.collectable(both)})
+	checkpointTwice(1)
+	require.True(t, h.collectable(both))
+	require.Zero(t, h.rowsOf(tableSettled)+h.rowsOf(tableFiled)+h.rowsOf(tableReview))
+}
+
+func TestTheAnchorDoesNotGrowWithTheCatalog(t *testing.T) {
+	h, store := newHistory(t), memstore.New()
+	large := &wire.Checkpoint{Files: []*wire.CheckpointFile{h.newFile("000001.sst", 50_000)}}
+	require.NoError(t, checkpoint.AddListing(t.Context(), store, "example", 1, large))
+	anchor, err := EncodeAnchor(large, large)
+	require.NoError(t, err)
+	require.Less(t, len(anchor), 300)
+
+	dir := filepath.Join(t.TempDir(), "copy")
+	epoch, files, err := h.Snapshot(dir)
+	require.NoError(t, err)
+	uploaded, err := (&checkpoint.Uploader{Store: store}).Upload(t.Context(), "example", 1, epoch, dir, files, nil)
+	require.NoError(t, err)
+	require.NoError(t, checkpoint.AddListing(t.Context(), store, "example", 1, uploaded))
+	anchor, err = EncodeAnchor(large, uploaded)
+	require.NoError(t, err)
+	kept, err := DecodeAnchor(anchor)
+	require.NoError(t, err)
+	listing := kept[0].Files[0].ID()
+	store.Plant(listing, []byte("spoilt"))
+	restored := filepath.Join(t.TempDir(), "db")
+	bad, err := checkpoint.Replace(t.Context(), store, kept, restored, restored)
+	require.NoError(t, err)
+	require.Equal(t, []string{listing}, bad)
+	require.Equal(t, epoch, openAt(t, restored).Meta().Epoch)
+}
+
+func TestTokensThatExpireTogetherGoInSteps(t *testing.T) {
+	h := newHistory(t)
+	var commands []*wire.Command
+	for _, user := range people(0, maxExpired+10) {
+		cmd := addToken(user, user)
+		cmd.GetAddToken().ExpiresMs = dawn.Add(-tokenGrace - time.Hour).UnixMilli()
+		commands = append(commands, cmd)
+	}
+	h.write(&wire.Batch{}, commands...)
+	h.passHorizons()
+	require.Equal(t, 10, h.rowsOf(tableToken))
+	h.passHorizons()
+	require.Zero(t, h.rowsOf(tableToken))
+}
