@@ -48,8 +48,16 @@ func TestWipedReplicaIsRebuiltBesideItsTwinThoughEveryCheckpointIsBad(t *testing
 	c.settleCheckpoints()
 	// One of the two uploads the checkpoints, and must be helped by the other as well.
 	for i, damage := range []func(...string){c.flip, c.remove} {
-		damage(c.objects("part1")...)
+		bad := c.objects("part1")
+		damage(bad...)
 		c.wipe(c.Members(harness.Shard)[i])
+		// For a moment the status still shows what the process reported before it was killed.
+		c.Await("a checkpoint in place of the bad ones", func(context.Context) error {
+			if !slices.ContainsFunc(c.objects("part1"), func(path string) bool { return !slices.Contains(bad, path) }) {
+				return errors.New("there is none yet")
+			}
+			return nil
+		})
 		c.AwaitHealthy()
 		c.awaitRepaired()
 	}

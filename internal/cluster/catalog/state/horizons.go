@@ -89,6 +89,7 @@ func (t *txn) doChores(table byte, after, through uint64) {
 		case choreBury:
 			if row, _ := t.bytes(target); len(row) == stampLen && binary.BigEndian.Uint64(row) <= through {
 				t.delete(target)
+				t.forgetOwner(target)
 			}
 		case choreUnlist:
 			t.unlist(target)

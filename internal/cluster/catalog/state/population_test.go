@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -79,6 +80,38 @@ func (p Population) word(repo uint32) access.Word {
 	return access.Public(owner, 0)
 }
 
+// PrivateRepo returns one at random.
+func (p Population) PrivateRepo(rng *rand.Rand) uint32 {
+	for {
+		if repo := 1 + rng.Uint32N(uint32(p)); !p.word(repo).IsPublic() {
+			return repo
+		}
+	}
+}
+
+// CountRows reads the whole database, and returns each table's number of rows.
+func (v *View) CountRows() map[byte]int {
+	var sizes ['z' + 1]int
+	var readers sync.WaitGroup
+	for table := range sizes {
+		readers.Go(func() {
+			count := 0
+			for range (&rows{from: v.from}).under(in(byte(table))) {
+				count++
+			}
+			sizes[table] = count
+		})
+	}
+	readers.Wait()
+	counts := map[byte]int{}
+	for table, count := range sizes {
+		if count > 0 {
+			counts[byte(table)] = count
+		}
+	}
+	return counts
+}
+
 // Fill writes the rows into a state that has applied its first entry, and closes it. It
 // writes sorted files directly, as 40 M repositories would take hours through the log.
 func (p Population) Fill(s *State, scratch string) error {
@@ -127,6 +160,7 @@ func (p Population) names(w *sheet, firstOwner, lastOwner uint32) {
 		w.set(in(tableOwner).text(OwnerName(owner)), idBytes(owner))
 		for id := owner; id <= uint32(p); id += p.Owners() {
 			w.version(nameKey(p.RepoName(id)), idBytes(id))
+			w.version(audienceKey(p.word(id)).id(id), []byte{1})
 		}
 	}
 }

@@ -156,6 +156,18 @@ func (t *txn) wordOf(repo *wire.Repo) access.Word {
 	return word.With(repo.Fork, repo.Archived)
 }
 
+// forgetOwner is called for each row that is buried. If that was an owner's last name, no kept
+// epoch has a repository of that owner, and its row goes too. It gets a new id if it returns.
+func (t *txn) forgetOwner(buried key) {
+	if buried[0] != tableName || !t.since(2) {
+		return
+	}
+	owner, _, _ := strings.Cut(string(buried[1:]), "/")
+	if names := in(tableName).raw([]byte(owner + "/")); t.holdsOnly(names, names.end()) {
+		t.delete(in(tableOwner).text(owner))
+	}
+}
+
 // setWord gives a repository a Word, and lets go of its old one's reader list.
 func (t *txn) setWord(repo *wire.Repo, word access.Word) {
 	old := access.Word(repo.Word)

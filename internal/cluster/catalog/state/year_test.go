@@ -1,0 +1,367 @@
+package state_test
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/cluster/catalog/leader"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/store/log"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+var pushesADay = flag.Int("pushes-a-day", 1000, "pushes in each day of BenchmarkYear")
+
+const day = 24 * time.Hour
+
+// The defaults of spur catalog.
+var yearConfig = leader.Config{SnapshotAge: 6 * time.Minute, ObjectAge: 2 * time.Hour, RebuildAfter: 10 * time.Minute}
+
+// year runs the real state and leader on a virtual clock. A day is a burst of traffic at the
+// peak's rates, the loss of some machines, a checkpoint of each shard, and a collection.
+// Shard processes are never behind, and the store is a set of names.
+type year struct {
+	state.Population
+	t      testing.TB
+	state  *state.State
+	leader *leader.Leader
+	name   string
+	now    time.Time
+	random *rand.ChaCha8
+	rng    *rand.Rand
+	serial int
+
+	machines []string
+	// objects holds the names that were made in the year and not yet deleted.
+	objects map[string]bool
+	// passing holds the repositories, each of an owner of its own, that will be deleted tomorrow.
+	passing []string
+	// largestEntry and slowestEntry are the worst since the last census, and folding the time of pushes pushes.
+	largestEntry, pushes  int
+	slowestEntry, folding time.Duration
+}
+
+func newYear(t testing.TB, p state.Population, machines int) *year {
+	dir := filepath.Join(t.TempDir(), "db")
+	s, err := state.Open(vfs.Default, dir)
+	require.NoError(t, err)
+	random := rand.NewChaCha8([32]byte{})
+	y := &year{Population: p, t: t, state: s, now: time.Unix(1e9, 0), random: random, rng: rand.New(random), objects: map[string]bool{}}
+	config := yearConfig
+	config.MinNodes = machines
+	y.leader = leader.New(config)
+	y.elect()
+	y.append(&wire.Batch{Cluster: &wire.Cluster{Id: "full", Shards: state.PopulationShards, Replicas: 2}})
+	require.NoError(t, p.Fill(s, filepath.Dir(dir)))
+	y.state, err = state.Open(vfs.Default, dir)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, y.state.Close()) })
+	for range machines {
+		y.machines = append(y.machines, y.newName("machine-"))
+	}
+	y.idle(5, time.Second)
+	return y
+}
+
+func (y *year) newName(prefix string) string {
+	y.serial++
+	return fmt.Sprintf("%s%016d", prefix, y.serial)
+}
+
+func (y *year) newObject(kind string) string {
+	name := y.newName(fmt.Sprintf("full.%s.%d.", kind, y.state.Meta().Epoch))
+	y.objects[name] = true
+	return name
+}
+
+func (y *year) elect() {
+	y.name = y.newName("catalog#")
+	y.leader.TakeOffice(y.now)
+}
+
+func (y *year) read(f func(*state.View)) {
+	require.NoError(y.t, y.state.Read(func(v *state.View) error { f(v); return nil }))
+}
+
+// append returns how long the entry took to fold.
+func (y *year) append(batch *wire.Batch) time.Duration {
+	batch.Format, batch.Leader, batch.TimeMs = state.Format, y.name, y.now.UnixMilli()
+	payload, err := batch.MarshalVT()
+	require.NoError(y.t, err)
+	require.NoError(y.t, log.CheckAppend(payload, nil))
+	began := time.Now()
+	results, err := y.state.Apply(y.state.Position().Next(payload), func(stamp time.Time) time.Time { return stamp })
+	took := time.Since(began)
+	require.NoError(y.t, err)
+	for _, result := range results {
+		require.Nil(y.t, result.Refusal)
+	}
+	y.largestEntry, y.slowestEntry = max(y.largestEntry, len(payload)), max(y.slowestEntry, took)
+	y.leader.Observe(y.now, y.state.Meta())
+	return took
+}
+
+// write lets time pass, has each machine report, and appends the leader's next entry.
+func (y *year) write(after time.Duration, commands ...*wire.Command) time.Duration {
+	y.now = y.now.Add(after)
+	var batch *wire.Batch
+	y.read(func(v *state.View) {
+		replicas, head := map[string][]*wire.ReplicaReport{}, v.Meta().Epoch
+		for _, p := range v.Map().Placements {
+			for _, name := range p.Nodes {
+				replicas[name] = append(replicas[name], &wire.ReplicaReport{Shard: p.Shard, Received: head, Applied: head})
+			}
+		}
+		for _, name := range y.machines {
+			y.leader.Report(y.now, &wire.NodeReport{Node: &wire.Node{Name: name, Machine: name}, Replicas: replicas[name]})
+		}
+		batch, _ = y.leader.Decide(y.now, v)
+	})
+	y.leader.MoveHorizons(y.now, batch)
+	for _, cmd := range commands {
+		cmd.Id = []byte(y.newName(""))
+	}
+	batch.Commands = commands
+	return y.append(batch)
+}
+
+func (y *year) idle(entries int, apart time.Duration) {
+	for range entries {
+		y.write(apart)
+	}
+}
+
+func (y *year) writeAll(commands []*wire.Command) {
+	for some := range slices.Chunk(commands, 1000) {
+		y.write(100*time.Millisecond, some...)
+	}
+}
+
+// live plays one day.
+func (y *year) live(number, pushes int) {
+	end := y.now.Add(day)
+	if number%7 == 0 {
+		y.elect()
+	}
+	y.replaceOwners(pushes / 50)
+	// An entry at peak has 50 pushes, 2 changes of access and a new token.
+	for range pushes / 50 {
+		commands := y.somePushes(50)
+		y.pushes += len(commands)
+		y.folding += y.write(100*time.Millisecond, append(commands, y.changesOfAccess()...)...)
+	}
+	y.idle(2, time.Second)
+	y.repack()
+	y.checkpoint()
+	// Over a year, each machine is replaced once.
+	for range (len(y.machines) + 364) / 365 {
+		y.machines[y.rng.IntN(len(y.machines))] = y.newName("machine-")
+	}
+	y.idle(2, yearConfig.RebuildAfter)
+	y.idle(4, time.Second)
+	y.write(end.Sub(y.now))
+	y.settle()
+	y.collect()
+}
+
+// settle lets the horizons, which move in steps, pass what is old enough.
+func (y *year) settle() {
+	for last := (&wire.Meta{}); ; y.write(time.Second) {
+		meta := y.state.Meta()
+		if meta.SnapshotHorizon == last.SnapshotHorizon && meta.LogFloor == last.LogFloor && meta.BundleHorizon == last.BundleHorizon {
+			return
+		}
+		last = meta
+	}
+}
+
+func (y *year) anyRepo() uint32 { return 1 + y.rng.Uint32N(uint32(y.Population)) }
+
+// somePushes share one tree object. Each replaces its repository's whole tree, and has a bundle of its own.
+func (y *year) somePushes(count int) (commands []*wire.Command) {
+	trees, taken := y.newObject("tree"), map[uint32]bool{}
+	y.read(func(v *state.View) {
+		for slot := range uint32(count) {
+			repo := v.Repo(y.anyRepo(), v.Meta().Epoch)
+			if taken[repo.Id] {
+				continue
+			}
+			taken[repo.Id] = true
+			shards := roaring.New()
+			for range 7 {
+				shards.Add(y.rng.Uint32N(state.PopulationShards))
+			}
+			commands = append(commands, &wire.Command{Kind: &wire.Command_Accept{Accept: &wire.Accept{
+				Name: repo.Name, Repo: repo.Id, PushNumber: repo.Acknowledged.Number, Commit: state.RandomCommit(y.random, trees, slot),
+				Shards: wire.EncodeBitmap(shards), Bundles: []*wire.BundleRef{{Object: y.newObject("bundle")}},
+			}}})
+		}
+	})
+	return commands
+}
+
+// changesOfAccess gives a private repository a reader whom it never had, replaces a team's members, and adds a token that lasts a day.
+func (y *year) changesOfAccess() []*wire.Command {
+	user := func() string { return state.UserName(y.rng.Uint32N(y.Users())) }
+	readers := &wire.Readers{Principals: []string{"user:" + user(), y.newName("user:guest-")}}
+	return []*wire.Command{
+		{Kind: &wire.Command_SetRepo{SetRepo: &wire.SetRepo{Name: y.RepoName(y.PrivateRepo(y.rng)), Readers: readers}}},
+		{Kind: &wire.Command_SetTeam{SetTeam: &wire.SetTeam{Name: state.TeamName(y.rng.Uint32N(y.Teams())), Members: []string{user(), user(), y.newName("guest-")}}}},
+		{Kind: &wire.Command_AddToken{AddToken: &wire.AddToken{Hash: []byte(y.newName("token")), User: user(), ExpiresMs: y.now.Add(day).UnixMilli()}}},
+	}
+}
+
+func (y *year) replaceOwners(count int) {
+	var commands []*wire.Command
+	for _, name := range y.passing {
+		commands = append(commands, &wire.Command{Kind: &wire.Command_DeleteRepo{DeleteRepo: &wire.DeleteRepo{Name: name}}})
+	}
+	y.passing = nil
+	for i := range count {
+		name := y.newName("passing-") + "/repo"
+		y.passing = append(y.passing, name)
+		commands = append(commands, &wire.Command{Kind: &wire.Command_SetRepo{SetRepo: &wire.SetRepo{Name: name, Create: true, Public: new(i%3 > 0)}}})
+	}
+	y.writeAll(commands)
+}
+
+// repack moves the live runs of sparse objects, as the leader's job of that name does.
+func (y *year) repack() {
+	var commands []*wire.Command
+	var pack string
+	y.read(func(v *state.View) {
+		for object, holders := v.Sparse(""); object != ""; object, holders = v.Sparse(object) {
+			for _, id := range holders {
+				commit := v.Repo(id, v.Meta().Epoch).GetIndexed()
+				if commit.Tree[0].Object != object {
+					continue
+				}
+				slot := uint32(len(commands))
+				if slot%50 == 0 {
+					pack = y.newObject("tree")
+				}
+				move := &wire.MoveTree{Repo: id, PushNumber: commit.Number, Tree: state.RandomCommit(y.random, pack, slot).Tree}
+				commands = append(commands, &wire.Command{Kind: &wire.Command_MoveTree{MoveTree: move}})
+			}
+		}
+	})
+	y.writeAll(commands)
+}
+
+// checkpoint gives each shard a new manifest, and one in four a new segment.
+func (y *year) checkpoint() {
+	var commands []*wire.Command
+	file := func(name string) *wire.CheckpointFile {
+		return &wire.CheckpointFile{Name: name, Parts: []string{y.newObject("part1")}}
+	}
+	y.read(func(v *state.View) {
+		for shard := range uint32(state.PopulationShards) {
+			var parent *wire.Checkpoint
+			if kept := v.Checkpoints(&shard); len(kept) > 0 {
+				parent = kept[0]
+			}
+			c := &wire.Checkpoint{Id: y.newName(""), Parent: parent.GetId(), Epoch: v.Meta().Epoch}
+			if parent == nil || y.rng.IntN(4) == 0 {
+				c.Files = append(c.Files, file("segment"), file("manifest"))
+			} else {
+				c.Files = append(c.Files, parent.Files[0], file("manifest"))
+			}
+			commit := &wire.CommitCheckpoint{Shard: &shard, Checkpoint: c.Since(parent)}
+			commands = append(commands, &wire.Command{Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: commit}})
+		}
+	})
+	y.writeAll(commands)
+}
+
+// collect never lists the store, so an object that the list of garbage misses stays for good.
+func (y *year) collect() {
+	var commands []*wire.Command
+	y.read(func(v *state.View) {
+		for names := v.Garbage("", 1000); len(names) > 0; names = v.Garbage(names[len(names)-1], 1000) {
+			for _, name := range names {
+				require.True(y.t, v.Collectable(name))
+				delete(y.objects, name)
+			}
+			commands = append(commands, &wire.Command{Kind: &wire.Command_ForgetGarbage{ForgetGarbage: &wire.ForgetGarbage{Objects: names}}})
+		}
+	})
+	for _, cmd := range commands {
+		y.write(100*time.Millisecond, cmd)
+	}
+}
+
+// census returns the size of everything that might grow, and what searches and pushes have cost lately.
+func (y *year) census() map[string]float64 {
+	figures := map[string]float64{
+		"new objects": float64(len(y.objects)), "largest entry, bytes": float64(y.largestEntry),
+		"slowest entry, ms": y.slowestEntry.Seconds() * 1e3, "fold for each push, µs": y.folding.Seconds() * 1e6 / float64(y.pushes),
+	}
+	y.largestEntry, y.slowestEntry, y.folding, y.pushes = 0, 0, 0, 0
+	const searches = 2000
+	y.read(func(v *state.View) {
+		began := time.Now()
+		for range searches {
+			text := "needle repo:" + y.RepoName(y.anyRepo())
+			q, err := query.Parse(text)
+			require.NoError(y.t, err)
+			who := &wire.Credentials{TokenHash: state.TokenHash(y.rng.Uint32N(y.Users()))}
+			resp, err := v.Begin(&wire.BeginRequest{Credentials: who, Query: text}, q, y.now)
+			require.NoError(y.t, err)
+			figures["shards for a repo: search"] += float64(len(resp.Shards)) / searches
+		}
+		figures["begin a search, µs"] = time.Since(began).Seconds() * 1e6 / searches
+		for table, rows := range v.CountRows() {
+			figures["table "+string(table)] = float64(rows)
+		}
+		meta := v.Meta()
+		figures["last list id"], figures["last owner id"], figures["last repo id"] = float64(meta.LastList), float64(meta.LastOwner), float64(meta.LastRepo)
+	})
+	return figures
+}
+
+// run returns a census for the end of each of some periods.
+func (y *year) run(periods, days, pushes int) (censuses []map[string]float64) {
+	for period := range periods {
+		for number := range days {
+			y.live(period*days+number, pushes)
+		}
+		censuses = append(censuses, y.census())
+	}
+	return censuses
+}
+
+// BenchmarkYear prints a census for each fifth of a year: see docs/performance/age.md.
+func BenchmarkYear(b *testing.B) {
+	censuses := newYear(b, state.Population(*repos), 1000).run(5, 73, *pushesADay)
+	for _, name := range slices.Sorted(maps.Keys(censuses[len(censuses)-1])) {
+		line := name
+		for _, census := range censuses {
+			line += fmt.Sprintf(" %.0f", census[name])
+		}
+		fmt.Println(line)
+	}
+}
+
+func TestNothingGrowsWithAge(t *testing.T) {
+	censuses := newYear(t, 200, 100).run(2, 8, 1000)
+	young, old := censuses[0], censuses[1]
+	// Ids of repositories and owners aren't reused, and each leader leaves one row. A repository's set of shards only grows.
+	grows := []string{"last repo id", "last owner id", "table Y", "shards for a repo: search"}
+	timings := []string{"slowest entry, ms", "fold for each push, µs", "begin a search, µs"}
+	for name, size := range old {
+		if !slices.Contains(grows, name) && !slices.Contains(timings, name) {
+			require.LessOrEqual(t, size, 1.15*young[name]+20, name)
+		}
+	}
+}
