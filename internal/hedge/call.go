@@ -4,6 +4,7 @@ package hedge
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,10 @@ type Policy struct {
 	Delay, Pause, Limit time.Duration
 	// Repeat lets a peer be asked again while an attempt on it is under way.
 	Repeat bool
+	// Once asks each peer only once. When all have failed, the call ends with all their errors.
+	Once bool
+	// LaterDelay, if it is longer than Delay, takes its place for every attempt but the first.
+	LaterDelay time.Duration
 	// Final, if set, reports whether an error is an answer that any peer would give.
 	Final func(error) bool
 }
@@ -80,6 +85,7 @@ func (r *race[T]) run(wait time.Duration) (last outcome[T]) {
 	began, next := time.Now(), time.NewTimer(wait)
 	defer next.Stop()
 	busy, turn := map[int]bool{r.first: true}, 1
+	var failures []error
 	for {
 		select {
 		case last = <-r.outcomes:
@@ -87,12 +93,22 @@ func (r *race[T]) run(wait time.Duration) (last outcome[T]) {
 				r.Favourite.Store(int32(last.peer))
 				return last
 			}
-			if busy[last.peer] = false; turn < r.Peers {
+			if r.Once {
+				failures = append(failures, last.err)
+				if len(failures) == r.Peers {
+					return outcome[T]{err: errors.Join(failures...)}
+				}
+			}
+			busy[last.peer] = false
+			if turn < r.Peers {
 				next.Reset(0)
 			} else {
 				next.Reset(r.Pause)
 			}
 		case <-next.C:
+			if r.Once && turn >= r.Peers {
+				continue
+			}
 			for range r.Peers {
 				peer := (r.first + turn) % r.Peers
 				if turn++; r.Repeat || !busy[peer] {
@@ -102,7 +118,7 @@ func (r *race[T]) run(wait time.Duration) (last outcome[T]) {
 				}
 			}
 			// Attempts thin out as the wait grows, to spare peers that are overloaded.
-			next.Reset(max(r.Delay, time.Since(began)/8))
+			next.Reset(max(r.Delay, r.LaterDelay, time.Since(began)/8))
 		case <-r.ctx.Done():
 			if last.err == nil {
 				return outcome[T]{err: r.ctx.Err()}

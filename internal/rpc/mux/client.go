@@ -22,6 +22,8 @@ const (
 	// These find a restarted peer within half a second, and a healed link without waiting for TCP's own growing pauses.
 	firstPause, longestPause = 25 * time.Millisecond, 400 * time.Millisecond
 	dialTimeout              = 3 * time.Second
+	// quickRefusal tells a host on which nothing listens from one that doesn't answer.
+	quickRefusal = 100 * time.Millisecond
 	// idleLimit lets go of a peer that is no longer called.
 	idleLimit = 5 * time.Minute
 )
@@ -40,8 +42,11 @@ type Client struct {
 	// link is nil while there is none. Calls then wait for a dial, unless the last one failed.
 	link    *link
 	failure error
-	lastID  uint32
-	waiting map[uint32]chan reply
+	// refusedAt is when the last dial failed, if it did so at once. A call that insists then ends keep's pause by redial.
+	refusedAt time.Time
+	redial    chan struct{}
+	lastID    uint32
+	waiting   map[uint32]chan reply
 }
 
 type reply struct {
@@ -51,8 +56,14 @@ type reply struct {
 
 // NewClient returns a client that works until ctx ends.
 func NewClient(ctx context.Context, dial func(context.Context) (io.ReadWriteCloser, error)) *Client {
-	return &Client{ctx: ctx, dial: dial, waiting: map[uint32]chan reply{}}
+	return &Client{ctx: ctx, dial: dial, waiting: map[uint32]chan reply{}, redial: make(chan struct{}, 1)}
 }
+
+type insistKey struct{}
+
+// Insist returns a context whose calls dial again at once, where they would
+// fail because the last dial was refused. It is for a caller with nobody else to ask.
+func Insist(ctx context.Context) context.Context { return context.WithValue(ctx, insistKey{}, true) }
 
 // Invoke makes a call, for a generated client. Its errors are gRPC statuses.
 func (c *Client) Invoke(ctx context.Context, method string, request, response any) error {
@@ -93,6 +104,12 @@ func (c *Client) send(ctx context.Context, request *buffer, id *uint32, replied 
 		*id, c.waiting[c.lastID] = c.lastID, replied
 		c.link.post(outgoing{kind: kindRequest, id: *id, buffer: request})
 		return true
+	case !c.refusedAt.IsZero() && time.Since(c.refusedAt) > firstPause && ctx.Value(insistKey{}) != nil:
+		c.failure, c.refusedAt = nil, time.Time{}
+		select {
+		case c.redial <- struct{}{}:
+		default:
+		}
 	case c.failure != nil:
 		replied <- reply{err: c.failure}
 		return true
@@ -138,18 +155,28 @@ func (c *Client) keep() {
 	defer stop()
 	go c.stopWhenIdle(ctx, stop)
 	pauses := backoff.ExponentialBackOff{InitialInterval: firstPause, MaxInterval: longestPause, Multiplier: 1.6, RandomizationFactor: 0.2}
-	for ok := true; ok; ok = wait.Sleep(ctx, pauses.NextBackOff()) {
+	for ok := true; ok; ok = c.pause(ctx, pauses.NextBackOff()) {
 		if c.connect(ctx) > longestPause {
 			pauses.Reset()
 		}
 	}
 	c.mu.Lock()
-	c.keeping, c.failure = false, nil
+	c.keeping, c.failure, c.refusedAt = false, nil, time.Time{}
 	if c.ctx.Err() != nil {
 		c.failure = grpcstatus.Error(codes.Canceled, "the client is closed")
 	}
 	c.mu.Unlock()
 	c.changed.Fire()
+}
+
+// pause waits before the next dial, and reports false if ctx ended first.
+func (c *Client) pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-c.redial:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
 }
 
 func (c *Client) stopWhenIdle(ctx context.Context, stop func()) {
@@ -166,10 +193,16 @@ func (c *Client) stopWhenIdle(ctx context.Context, stop func()) {
 // connect dials, and runs the link until it closes. It returns how long that was.
 func (c *Client) connect(ctx context.Context) time.Duration {
 	dialling, cancel := context.WithTimeout(ctx, dialTimeout)
+	dialled := time.Now()
 	conn, err := c.dial(dialling)
 	cancel()
 	if err != nil {
 		c.set(nil, err)
+		if time.Since(dialled) < quickRefusal {
+			c.mu.Lock()
+			c.refusedAt = time.Now()
+			c.mu.Unlock()
+		}
 		return 0
 	}
 	l, began := newLink(conn), time.Now()
@@ -182,7 +215,7 @@ func (c *Client) connect(ctx context.Context) time.Duration {
 // set changes the link. With the loss of one, its calls fail.
 func (c *Client) set(l *link, cause error) {
 	c.mu.Lock()
-	c.link, c.failure = l, nil
+	c.link, c.failure, c.refusedAt = l, nil, time.Time{}
 	if cause != nil {
 		c.failure = grpcstatus.Error(codes.Unavailable, cause.Error())
 	}
