@@ -123,6 +123,8 @@ type timingFlags struct {
 
 const (
 	defaultCheckpointEvery = 5 * time.Minute
+	// defaultRebuildAfter outlasts a server's reboot, which then moves no data.
+	defaultRebuildAfter = 10 * time.Minute
 	// defaultScrubEvery reads a full-size shard, and its checkpoint, at about 100 KB/s each.
 	defaultScrubEvery = 24 * time.Hour
 	scrubEveryHelp    = "how long it takes to check every stored byte once, in the object store and on shards' disks"
@@ -140,5 +142,5 @@ func (f *timingFlags) add(flags *pflag.FlagSet) {
 	flags.DurationVar(&f.objectAge, "object-age", 2*time.Hour, "how long an object that nothing needs is kept")
 	flags.DurationVar(&f.checkpointEvery, "checkpoint-every", defaultCheckpointEvery, "time between checkpoints")
 	flags.DurationVar(&f.scrubEvery, "scrub-every", defaultScrubEvery, scrubEveryHelp)
-	flags.DurationVar(&f.rebuildAfter, "rebuild-after", time.Minute, "how long a shard process may be down before its replicas are rebuilt elsewhere")
+	flags.DurationVar(&f.rebuildAfter, "rebuild-after", defaultRebuildAfter, "how long a shard process may be down before its replicas are rebuilt elsewhere")
 }

@@ -13,7 +13,7 @@ const (
 	// maxRestores bounds the replicas that one process is asked to build at a time.
 	maxRestores = 4
 	// spread makes a lost machine cost others a fifth more load. More would make it
-	// likelier that two lost machines share a shard, and relays read wider ranges of each bundle.
+	// likelier that two lost machines share a shard.
 	spread = 5
 )
 
@@ -21,6 +21,9 @@ func byName(a, b *node) int { return cmp.Compare(a.name, b.name) }
 
 // planner works out one round of placement. A replica is added first, and
 // another is dropped only once enough others serve, so answers stay complete.
+//
+// A shard's first replica uploads its checkpoints. It keeps that place while it is down,
+// until it is lost, because any other has different files and must upload them all.
 type planner struct {
 	*survey
 	// open lists the nodes that may take a replica, by machine and name.
@@ -30,6 +33,9 @@ type planner struct {
 	// want is the number of replicas, or of machines if that is less.
 	want    int
 	changes []*wire.Placement
+	// placed is the roster's, with this round's changes, and held lists each node's shards as the round began.
+	placed [][]*node
+	held   map[*node][]int
 }
 
 func (s *survey) plan() (placements []*wire.Placement, forget []string) {
@@ -74,7 +80,7 @@ func (p *planner) first() {
 		for side := range p.want {
 			n := order[(side*shards+shard)*len(order)/(p.want*shards)]
 			if crowded || sharesMachine(n, nodes) {
-				n = p.roomiest(nodes, shards)
+				n = p.roomiest(nodes)
 			}
 			if n != nil {
 				nodes = append(nodes, n)
@@ -113,9 +119,11 @@ func interleave(nodes []*node) {
 
 func (p *planner) adjust() (placements []*wire.Placement, forget []string) {
 	settled := true
+	p.placed, p.held = slices.Clone(p.roster.placed), map[*node][]int{}
 	for shard, nodes := range p.roster.placed {
 		for _, n := range nodes {
 			p.load[n]++
+			p.held[n] = append(p.held[n], shard)
 			if p.standing(n, uint32(shard)) < lagging {
 				p.restoring[n]++
 				settled = false
@@ -149,14 +157,18 @@ func (p *planner) repair(shard int, nodes []*node) bool {
 	}
 	if len(keep) < p.want {
 		// A lost replica stays listed until it is replaced, in case its disk comes back.
-		if n := p.roomiest(present, maxRestores); n != nil {
+		if n := p.replacement(shard, present); n != nil {
 			p.add(shard, present, n)
+		} else if len(present) > 0 && present[0] != nodes[0] {
+			// Meanwhile another must upload.
+			lost := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return slices.Contains(present, n) })
+			p.set(shard, append(present, lost...))
 		}
 		return false
 	}
 	if len(keep) > int(p.meta.Cluster.Replicas) {
 		// A move's new replica is listed last.
-		fullest := slices.MaxFunc(keep[:len(keep)-1], func(a, b *node) int { return p.load[a] - p.load[b] })
+		fullest := p.leaver(shard, keep[:len(keep)-1])
 		keep = slices.DeleteFunc(keep, func(n *node) bool { return n == fullest })
 	}
 	if len(keep) == len(nodes) {
@@ -173,32 +185,12 @@ func (p *planner) repair(shard int, nodes []*node) bool {
 	return false
 }
 
-// balance begins moves from fuller processes to emptier ones.
-func (p *planner) balance() {
-	// Looking for room costs a pass over all processes, so a balanced cluster must not do it for each shard.
-	least := p.load[p.roomiest(nil, maxRestores)]
-	for shard, nodes := range p.roster.placed {
-		from := slices.MaxFunc(nodes, func(a, b *node) int { return p.load[a] - p.load[b] })
-		if p.load[from]-least < 2 {
-			continue
-		}
-		if to := p.roomiest(nodes, maxRestores); to != nil && p.load[from]-p.load[to] >= 2 {
-			p.add(shard, nodes, to)
-			p.load[from]--
-		}
-	}
-}
-
 // roomiest returns the open node with the fewest replicas that shares no machine with others, or nil.
-func (p *planner) roomiest(others []*node, restores int) (best *node) {
+func (p *planner) roomiest(others []*node) (best *node) {
 	for _, n := range p.open {
 		if (best == nil || p.load[n] < p.load[best]) && !sharesMachine(n, others) {
 			best = n
 		}
-	}
-	// Waiting for it is better than filling a fuller one, and moving the replica again.
-	if best != nil && p.restoring[best] >= restores {
-		return nil
 	}
 	return best
 }
@@ -219,4 +211,7 @@ func (p *planner) set(shard int, nodes []*node) {
 		placement.Nodes = append(placement.Nodes, n.name)
 	}
 	p.changes = append(p.changes, placement)
+	if p.placed != nil {
+		p.placed[shard] = nodes
+	}
 }

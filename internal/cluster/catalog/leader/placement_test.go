@@ -3,6 +3,7 @@ package leader
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -19,6 +20,8 @@ type farm struct {
 	now    time.Time
 	meta   *wire.Meta
 	layout *wire.Map
+	// machines counts those ever added, and built the replicas.
+	machines, built int
 }
 
 func newFarm(t *testing.T, shards, replicas uint32) *farm {
@@ -31,7 +34,8 @@ func newFarm(t *testing.T, shards, replicas uint32) *farm {
 // add starts a machine with this many processes for each number.
 func (f *farm) add(processes ...int) {
 	for _, n := range processes {
-		machine := fmt.Sprint("m", len(f.layout.Nodes))
+		machine := fmt.Sprint("m", f.machines)
+		f.machines += n
 		for i := range n {
 			f.layout.Nodes = append(f.layout.Nodes, &wire.Node{Name: fmt.Sprint(machine, "-", i), Machine: machine})
 		}
@@ -54,16 +58,24 @@ func (f *farm) round() (changed bool) {
 	}
 	f.leader.roster.follow(f.layout)
 	for _, report := range reports {
-		f.leader.Report(f.now, report)
+		if !report.Node.Down {
+			f.leader.Report(f.now, report)
+		}
 	}
-	changes, _ := (&survey{Leader: f.leader, now: f.now, meta: f.meta}).plan()
+	changes, forget := (&survey{Leader: f.leader, now: f.now, meta: f.meta}).plan()
 	for _, p := range changes {
 		if int(p.Shard) == len(f.layout.Placements) {
 			f.layout.Placements = append(f.layout.Placements, p)
 		}
+		for _, name := range p.Nodes {
+			if !slices.Contains(f.layout.Placements[p.Shard].Nodes, name) {
+				f.built++
+			}
+		}
 		f.layout.Placements[p.Shard] = p
 	}
-	return len(changes) > 0
+	f.layout.Nodes = slices.DeleteFunc(slices.Clone(f.layout.Nodes), func(n *wire.Node) bool { return slices.Contains(forget, n.Name) })
+	return len(changes)+len(forget) > 0
 }
 
 // settle returns the least and the most replicas on one process, once nothing moves.
@@ -112,4 +124,74 @@ func TestPlacementOnUnevenMachines(t *testing.T) {
 			require.Equal(t, c.loads, f.settle(c.copies))
 		})
 	}
+}
+
+// runs returns how many runs of neighbouring shards the processes hold. A search calls those of one side.
+func (f *farm) runs() (runs int) {
+	for shard, p := range f.layout.Placements {
+		for _, name := range p.Nodes {
+			if shard == 0 || !slices.Contains(f.layout.Placements[shard-1].Nodes, name) {
+				runs++
+			}
+		}
+	}
+	return runs
+}
+
+// lose stops a machine for good, long enough ago for its replicas to be rebuilt.
+func (f *farm) lose(machine string) {
+	for _, n := range f.layout.Nodes {
+		n.Down = n.Down || n.Machine == machine
+	}
+	f.now = f.now.Add(time.Hour)
+}
+
+func TestRunsOutlastAThousandReplacements(t *testing.T) {
+	for name, c := range map[string]struct {
+		machines, processes, atOnce int
+		newOnesFirst                bool
+	}{
+		"ten at a time":               {machines: 1000, processes: 1, atOnce: 10},
+		"the new ones come first":     {machines: 1000, processes: 1, atOnce: 10, newOnesFirst: true},
+		"shards don't divide evenly":  {machines: 900, processes: 1, atOnce: 10},
+		"four processes to a machine": {machines: 250, processes: 4, atOnce: 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, random := newFarm(t, 2000, 2), rand.New(rand.NewPCG(1, 2))
+			f.add(slices.Repeat([]int{c.processes}, c.machines)...)
+			f.settle(2)
+			for range 1000 / (c.atOnce * c.processes) {
+				lost := map[string]bool{}
+				for len(lost) < c.atOnce {
+					machine := f.layout.Nodes[random.IntN(len(f.layout.Nodes))].Machine
+					lost[machine] = true
+					f.lose(machine)
+				}
+				if !c.newOnesFirst {
+					f.settle(2)
+				}
+				f.add(slices.Repeat([]int{c.processes}, c.atOnce)...)
+				f.settle(2)
+			}
+			loads, processes := f.settle(2), c.machines*c.processes
+			t.Logf("%d runs on %d processes, loads %v, %d replicas built", f.runs(), processes, loads, f.built)
+			require.LessOrEqual(t, loads[1]-loads[0], 1)
+			require.LessOrEqual(t, f.runs(), processes*6/5)
+		})
+	}
+}
+
+func TestUploaderKeepsItsPlaceUntilItIsLost(t *testing.T) {
+	f := newFarm(t, 1, 2)
+	f.add(1, 1, 1)
+	f.settle(2)
+	placed := slices.Clone(f.layout.Placements[0].Nodes)
+	uploader := f.layout.Nodes[slices.IndexFunc(f.layout.Nodes, func(n *wire.Node) bool { return n.Name == placed[0] })]
+	uploader.Down = true
+	f.now = f.now.Add(30 * time.Second)
+	require.False(t, f.round())
+	f.lose(uploader.Machine)
+	f.settle(2)
+	require.Equal(t, placed[1], f.layout.Placements[0].Nodes[0])
 }
