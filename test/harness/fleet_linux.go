@@ -35,6 +35,8 @@ type Shape struct {
 	// Members counts the processes of each role. With no relays, each gateway is one.
 	Members          map[string]int
 	Shards, Replicas int
+	// PeerRelays has the shard processes relay for each other, as under `spur machine`.
+	PeerRelays bool
 	// Flags are added to each process of a role, and Env to all.
 	Flags map[string][]string
 	Env   []string
@@ -144,8 +146,10 @@ func (f *Fleet) arguments(m *Member) []string {
 			args = append(args, "--relays", relays)
 		}
 	case Shard:
-		args = append(args, "--name", m.Name, "--machine", m.Name, "--catalogs", catalogs,
-			"--relays", cmp.Or(m.OnlyRelay.address(), relays, f.addresses(Gateway)))
+		args = append(args, "--name", m.Name, "--machine", m.Name, "--catalogs", catalogs)
+		if !f.shape.PeerRelays {
+			args = append(args, "--relays", cmp.Or(m.OnlyRelay.address(), relays, f.addresses(Gateway)))
+		}
 	}
 	return append(args, f.shape.Flags[m.Role]...)
 }

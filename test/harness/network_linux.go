@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -28,6 +29,11 @@ type network struct {
 	delays map[string]time.Duration
 	closed bool
 	open   map[io.Closer]bool
+
+	// listing guards owners and listed, and comes before mu.
+	listing sync.Mutex
+	owners  map[string]string
+	listed  time.Time
 }
 
 // link is a direction between two members. An empty name stands for all others.
@@ -85,7 +91,8 @@ func (n *network) front(t testing.TB, member, target string) string {
 func (n *network) carry(caller net.Conn, member, target string) {
 	defer n.track(caller)()
 	// Finding who dialled is slow, and only matters during a fault.
-	dialler := sync.OnceValue(func() string { return n.owner(caller) })
+	accepted := time.Now()
+	dialler := sync.OnceValue(func() string { return n.owner(caller, accepted) })
 	inward := func() link { return link{from: dialler(), to: member, dialled: true} }
 	outward := func() link { return link{from: member, to: dialler()} }
 	n.pass(inward)
@@ -148,37 +155,56 @@ func (n *network) breaks(way func() link) bool {
 	return oneIn > 0 && rand.IntN(oneIn) == 0
 }
 
-// owner returns the member that holds the far end of an accepted connection.
-func (n *network) owner(conn net.Conn) string {
+// owner returns the member that holds the far end of a connection that was accepted at some time.
+// Connections share the listings, since one for each would stall a fleet of dozens for seconds.
+func (n *network) owner(conn net.Conn, accepted time.Time) string {
 	const unknown = "?" // it has closed its end already
-	socket := socketOf(conn.RemoteAddr(), conn.LocalAddr())
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for member, pid := range n.pids {
-		descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
-		for _, descriptor := range descriptors {
-			if target, err := os.Readlink(descriptor); err == nil && target == socket {
-				return member
-			}
+	ends := inTable(conn.RemoteAddr()) + " " + inTable(conn.LocalAddr())
+	// The kernel's table isn't read atomically, and can skip a line while other sockets come and go.
+	for after, tries := accepted, 3; tries > 0; tries-- {
+		var owners map[string]string
+		owners, after = n.listingAfter(after)
+		if member, ok := owners[ends]; ok {
+			return member
 		}
 	}
 	return unknown
 }
 
-// socketOf returns a socket's name among a process's descriptors, or "".
-func socketOf(local, remote net.Addr) string {
-	inTable := func(addr net.Addr) string {
-		tcp := addr.(*net.TCPAddr)
-		return fmt.Sprintf("%08X:%04X", binary.NativeEndian.Uint32(tcp.IP.To4()), tcp.Port)
+// listingAfter returns the owners of sockets by their two ends, from a listing that began after some time, and when it began.
+func (n *network) listingAfter(after time.Time) (map[string]string, time.Time) {
+	n.listing.Lock()
+	defer n.listing.Unlock()
+	if n.listed.After(after) {
+		return n.owners, n.listed
 	}
-	const inodeColumn = 6 // after the two addresses
-	// The table isn't read atomically, and can skip a line while other sockets come and go.
-	for range 3 {
-		table, _ := os.ReadFile("/proc/net/tcp")
-		if _, rest, ok := strings.Cut(string(table), inTable(local)+" "+inTable(remote)); ok {
-			line, _, _ := strings.Cut(rest, "\n")
-			return "socket:[" + strings.Fields(line)[inodeColumn] + "]"
+	n.listed, n.owners = time.Now(), map[string]string{}
+	n.mu.Lock()
+	pids := maps.Clone(n.pids)
+	n.mu.Unlock()
+	holders := map[string]string{}
+	for member, pid := range pids {
+		descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
+		for _, descriptor := range descriptors {
+			if target, err := os.Readlink(descriptor); err == nil {
+				holders[target] = member
+			}
 		}
 	}
-	return ""
+	const localColumn, remoteColumn, inodeColumn = 1, 2, 9
+	table, _ := os.ReadFile("/proc/net/tcp")
+	for line := range strings.Lines(string(table)) {
+		if columns := strings.Fields(line); len(columns) > inodeColumn {
+			if member, ok := holders["socket:["+columns[inodeColumn]+"]"]; ok {
+				n.owners[columns[localColumn]+" "+columns[remoteColumn]] = member
+			}
+		}
+	}
+	return n.owners, n.listed
+}
+
+// inTable returns an address as /proc/net/tcp has it.
+func inTable(addr net.Addr) string {
+	tcp := addr.(*net.TCPAddr)
+	return fmt.Sprintf("%08X:%04X", binary.NativeEndian.Uint32(tcp.IP.To4()), tcp.Port)
 }
