@@ -87,16 +87,19 @@ func (f *family) addRelay(name string, at endpoint) {
 
 // addShard takes the number of shard processes that share this computer's cores.
 func (f *family) addShard(name, machine string, at endpoint, siblings int) {
-	args := []string{"--name", name, "--machine", machine, "--catalogs", f.catalogs.String(), "--relays", f.relays.String()}
+	args := []string{"--name", name, "--machine", machine, "--catalogs", f.catalogs.String()}
+	if len(f.relays) > 0 {
+		args = append(args, "--relays", f.relays.String())
+	}
 	args = append(args, "--cores", fmt.Sprint(float64(runtime.GOMAXPROCS(0))/float64(siblings)))
 	f.add(supervisor.Child{Role: "shard", Name: name, Dir: filepath.Join(f.dir, name)},
 		at, args, f.store.args(), f.pass(passedToShards))
 }
 
-// addGateway makes the gateway a relay too, if its address is among the relays'.
+// addGateway makes the gateway a relay too, unless there are others to use.
 func (f *family) addGateway(name string, at endpoint, http, tokenFile string) {
 	args := []string{"--http", http, "--admin-token-file", tokenFile, "--catalogs", f.catalogs.String()}
-	if !slices.Contains(f.relays, at.advertise) {
+	if len(f.relays) > 0 && !slices.Contains(f.relays, at.advertise) {
 		args = append(args, "--relays", f.relays.String())
 	}
 	f.add(supervisor.Child{Role: "gateway", Name: name, URL: urlOf(http, f.flags.Changed("tls-cert-file"))},

@@ -53,7 +53,7 @@ func gatewayCommand() *cobra.Command {
 	flags.StringVar(&f.http, "http", hostPort(loopback, httpPort), "`address` for the API and the web page")
 	flags.StringVar(&f.adminTokenFile, "admin-token-file", "", "`file` with an admin token on each line; changes apply without a restart")
 	flags.Var(&f.catalogs, "catalogs", "the catalogs, separated by commas")
-	flags.Var(&f.relays, "relays", "the relays, separated by commas")
+	flags.Var(&f.relays, "relays", "dedicated relays, separated by commas, if there are any")
 	f.addPublic(cmd)
 	markRequired(cmd, "admin-token-file", "catalogs")
 	return cmd
@@ -120,10 +120,9 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 // shards returns the way to the shards, and what must run for it to work.
 func (f *gatewayFlags) shards(p *process, catalogs *catalog.Client) (fanout.Shards, func(context.Context) error) {
 	if len(f.relays) > 0 {
-		relays := fanout.OverRelays(p.Pool, f.relays)
-		return relays, func(ctx context.Context) error { catalogs.FollowMap(ctx, relays.Place); return nil }
+		return fanout.OverRelays(p.Pool, f.relays), func(ctx context.Context) error { <-ctx.Done(); return nil }
 	}
-	own := relay.New(relay.Config{Catalog: catalogs, Pool: p.Pool, Store: p.Store})
+	own := relay.New(relay.Config{Place: relay.InGateway, Catalog: catalogs, Pool: p.Pool, Store: p.Store})
 	own.Register(p.Server)
 	return own.Shards(), own.Run
 }

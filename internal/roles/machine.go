@@ -32,8 +32,8 @@ type machine struct {
 func machineCommand() *cobra.Command {
 	var m machine
 	cmd := newCommand("machine", "Run and supervise one machine's share of a cluster",
-		"Give every machine the same lists of hosts. It runs an etcd member, a catalog or a\n"+
-			"relay if its --host is in that list. docs/operations.md goes through it step by step.")
+		"Give every machine the same lists of hosts. It runs an etcd member or a catalog\n"+
+			"if its --host is in that list. docs/operations.md goes through it step by step.")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return unlessStopped(cmd.Context(), m.run(cmd.Context(), cmd))
 	}
@@ -42,7 +42,8 @@ func machineCommand() *cobra.Command {
 	flags.StringVar(&m.bind, "bind", "", "the IP `address` to listen on, if not --host's")
 	flags.StringSliceVar(&m.etcdHosts, "etcd-hosts", nil, "the 1 or 3 `hosts` that run etcd, unless --etcd names an existing one")
 	flags.StringSliceVar(&m.catalogHosts, "catalog-hosts", nil, "the `hosts` that run a catalog")
-	flags.StringSliceVar(&m.relayHosts, "relay-hosts", nil, "the `hosts` that run a relay")
+	flags.StringSliceVar(&m.relayHosts, "relay-hosts", nil, "")
+	_ = flags.MarkDeprecated("relay-hosts", "and is ignored: shard processes relay for each other") // The flag exists.
 	flags.IntVar(&m.shardProcesses, "shard-processes", 1, "number of shard processes on this machine")
 	flags.BoolVar(&m.gateway, "gateway", false, "run a gateway on this machine")
 	flags.StringVar(&m.http, "http", hostPort(loopback, httpPort), "the gateway's `address` for the web page and the API")
@@ -53,7 +54,7 @@ func machineCommand() *cobra.Command {
 	addSecretFlag(cmd, &m.secretFile)
 	m.add(cmd, "")
 	m.ownEtcd.add(flags)
-	markRequired(cmd, "data", "host", "store", "catalog-hosts", "relay-hosts")
+	markRequired(cmd, "data", "host", "store", "catalog-hosts")
 	return cmd
 }
 
@@ -120,7 +121,7 @@ func (m *machine) validate() error {
 
 func (m *machine) plan(f *family) {
 	f.etcd = slices.Concat(m.ownEtcd.addrs, withPort(m.etcdHosts, etcdPort))
-	f.catalogs, f.relays = withPort(m.catalogHosts, catalogPort), withPort(m.relayHosts, relayPort)
+	f.catalogs = withPort(m.catalogHosts, catalogPort)
 	if slices.Contains(m.etcdHosts, m.host) {
 		var members []string
 		for _, host := range m.etcdHosts {
@@ -130,9 +131,6 @@ func (m *machine) plan(f *family) {
 	}
 	if slices.Contains(m.catalogHosts, m.host) {
 		f.addCatalog("catalog", m.endpoint(catalogPort), m.shape)
-	}
-	if slices.Contains(m.relayHosts, m.host) {
-		f.addRelay("relay", m.endpoint(relayPort))
 	}
 	for i, name := range numbered("shard-"+m.host, m.shardProcesses) {
 		f.addShard(name, m.host, m.endpoint(shardPort+i), m.shardProcesses)

@@ -13,11 +13,11 @@ func relayCommand() *cobra.Command {
 	var catalogs addresses
 	cmd := role{
 		use: "relay", short: "Run a relay",
-		long: "A relay passes the log, slices and queries to shard processes. Run one on each machine that\n" +
-			"has several of them. A small cluster needs none: its gateways relay.",
+		long: "A relay passes the log, slices and queries to shard processes. They do that for each other,\n" +
+			"unless they and the gateways are given --relays.",
 		port: relayPort, store: true, waits: true,
 		run: func(ctx context.Context, p *process) error {
-			r := relay.New(relay.Config{Address: p.Addr, Catalog: catalog.NewClient(p.Pool, catalogs), Pool: p.Pool, Store: p.Store})
+			r := relay.New(relay.Config{Place: relay.Dedicated, Catalog: catalog.NewClient(p.Pool, catalogs), Pool: p.Pool, Store: p.Store})
 			r.Register(p.Server)
 			return p.serve(ctx, r.Run)
 		},

@@ -45,7 +45,7 @@ func (s *settings) add(flags *pflag.FlagSet) {
 	flags.IntVar(&s.Replicas, "replicas", 2, "copies of each shard, at most --nodes, fixed at the first run")
 	flags.IntVar(&s.EtcdMembers, "etcd-members", 1, "number of etcd members, 1 or 3, fixed at the first run")
 	flags.IntVar(&s.Catalogs, "catalogs", 1, "number of catalogs")
-	flags.IntVar(&s.Relays, "relays", 0, "number of relays; with none, each gateway is one")
+	flags.IntVar(&s.Relays, "relays", 0, "number of dedicated relays, which no cluster needs")
 	flags.IntVar(&s.Gateways, "gateways", 1, "number of gateways; the first has --listen")
 }
 

@@ -52,12 +52,12 @@ func shardCommand() *cobra.Command {
 	}.command()
 	flags := cmd.Flags()
 	addCatalogsFlag(cmd, &catalogs)
-	flags.Var(&relays, "relays", "addresses of all relays, or of all gateways if there are none, in the same order everywhere")
+	flags.Var(&relays, "relays", "addresses of dedicated relays or of gateways, in the same order everywhere (default: shard processes relay for each other)")
 	flags.StringVar(&config.Self.Name, "name", "", "a `name` that no other shard process has")
 	flags.StringVar(&config.Self.Machine, "machine", "", "`name` of its machine: two replicas of a shard never share one")
 	flags.Float64Var(&config.Cores, "cores", 0, "its share of the machine's cores, if other shard processes run there (default all)")
 	flags.DurationVar(&config.CheckpointEvery, "checkpoint-every", defaultCheckpointEvery, "time between the checkpoints of a shard of up to 1 GiB; a larger one waits in proportion, up to six times as long")
 	flags.DurationVar(&config.ScrubEvery, "scrub-every", defaultScrubEvery, scrubEveryHelp)
-	markRequired(cmd, "relays", "name", "machine")
+	markRequired(cmd, "name", "machine")
 	return cmd
 }

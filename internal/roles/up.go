@@ -131,7 +131,7 @@ func (u *up) plan(ports *ports) (*family, error) {
 	for _, name := range relays {
 		f.addRelay(name, ports.endpoint(name))
 	}
-	if len(relays) == 0 {
+	if len(relays) == 0 && u.Nodes <= fewNodes {
 		relays = gateways
 	}
 	for _, name := range relays {
@@ -187,3 +187,6 @@ func numbered(role string, n int) []string {
 	}
 	return names
 }
+
+// fewNodes shard processes use the gateways as their relays, which saves a push a hop. More relay for each other.
+const fewNodes = 32

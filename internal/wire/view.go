@@ -12,13 +12,13 @@ func (v *View) Withholds(repo uint32) bool {
 	return found
 }
 
-// WithReader returns a view that shares every other field with v.
-func (v *View) WithReader(reader *Caller) *View {
+// WithCallers returns a view that shares every other field with v.
+func (v *View) WithCallers(reader, ranker *Caller) *View {
 	other := &View{}
 	v.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
 		other.ProtoReflect().Set(field, value)
 		return true
 	})
-	other.Reader = reader
+	other.Reader, other.Ranker = reader, ranker
 	return other
 }

@@ -13,7 +13,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/internal/hedge"
-	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wait"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -151,8 +150,7 @@ func TestHedgesStopWhenEveryPeerIsSlow(t *testing.T) {
 func TestPausedRelayCarriesOnlyOneSideOfARange(t *testing.T) {
 	for relays := 2; relays <= 90; relays++ {
 		for shard := uint32(0); shard < 2000; shard += RangeSize {
-			list := RelayList{count: relays}
-			require.NotEqual(t, list.For("", shard, 0), list.For("", shard, 1))
+			require.NotEqual(t, DedicatedRelay(relays, shard, 0), DedicatedRelay(relays, shard, 1))
 		}
 	}
 }
@@ -162,19 +160,18 @@ func TestPausedRelayCostsOneSearchAHedge(t *testing.T) {
 		bubble(t, func(t *testing.T) {
 			fakes := []*fake{{}, {}, {}, {}}
 			fakes[stopped].takes = paused
-			pool := rpc.NewPool(nil)
-			defer pool.Close()
-			spread := OverRelays(pool, []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3", "127.0.0.1:4"})
-			for i, f := range fakes {
-				spread.peers[i].client = f // So nothing is dialled.
+			var peers []*Peer
+			for _, f := range fakes {
+				peers = append(peers, &Peer{client: f})
 			}
+			spread := overPeers(peers)
 			shards, began := []uint32{0, RangeSize, 2 * RangeSize, 3 * RangeSize}, time.Now()
 			for user := range uint64(20) {
 				resp, err := spread.Search(t.Context(), &wire.SearchRequest{View: &wire.View{User: user}, Shards: shards, Limit: 10})
 				require.NoError(t, err)
 				require.ElementsMatch(t, shards, resp.Answered)
 			}
-			require.Equal(t, relayHedge, time.Since(began))
+			require.Equal(t, relayPatience*nodeHedge, time.Since(began))
 		})
 	}
 }

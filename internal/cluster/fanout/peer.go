@@ -7,11 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -22,12 +19,9 @@ const (
 	pingTimeout = 5 * time.Second
 	// suspicion is how long a peer that failed or lost a race is asked last.
 	suspicion = time.Second
-	// rememberedLists is a little less than a shard process keeps.
-	rememberedLists = 200
+	// mostAsked bounds the peers that one request tries for a shard.
+	mostAsked = 6
 )
-
-// ErrUnknownLists is a shard process's request for the Caller.lists that it was sent only the hash of.
-var ErrUnknownLists = status.Error(codes.FailedPrecondition, "unknown reader lists")
 
 // Peer is a relay or a shard process, with what is known of its health.
 type Peer struct {
@@ -38,16 +32,15 @@ type Peer struct {
 	// These are readings of clock. muteSince is when it was sent a ping that it hasn't answered, or zero.
 	heard, suspectUntil, muteSince atomic.Int64
 	pinging                        atomic.Bool
+	// roundTrip is how long its last answered ping took.
+	roundTrip atomic.Int64
 	// quietUntil keeps a failing peer to a line of the log now and then.
 	quietUntil atomic.Int64
-	// lists holds the hashes of the reader lists that it was sent. It is nil for a relay, which keeps none.
-	lists *lru.Cache[string, struct{}]
 }
 
 // NewNode returns the Peer for a shard process.
 func NewNode(address string, client wire.ShardsClient) *Peer {
-	lists, _ := lru.New[string, struct{}](rememberedLists)
-	return &Peer{address: address, client: client, lists: lists}
+	return &Peer{address: address, client: client}
 }
 
 var started = time.Now()
@@ -85,7 +78,11 @@ func (p *Peer) ping() {
 		defer p.pinging.Store(false)
 		ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
 		defer cancel()
-		_, _ = p.client.Lookup(ctx, &wire.LookupRequest{})
+		sent := clock()
+		if _, err := p.client.Lookup(ctx, &wire.LookupRequest{}); err == nil {
+			// A peer that wakes from a pause answers very late, which says nothing of the network.
+			p.roundTrip.Store(int64(min(clock()-sent, 2*leastMute)))
+		}
 		// After a failure or a timeout too: by then calls fail fast, or the map says that it is down.
 		p.muteSince.Store(0)
 	}()
@@ -98,31 +95,17 @@ func (p *Peer) muteFor(now time.Duration) time.Duration {
 	return 0
 }
 
+const mostDoubt = 2
+
 // doubt ranks peers: the least is asked first.
 func (p *Peer) doubt(now time.Duration) int {
 	switch {
 	case p.Down.Load():
-		return 2
+		return mostDoubt
 	case int64(now) < p.suspectUntil.Load(), p.muteFor(now) > leastMute:
 		return 1
 	}
 	return 0
-}
-
-// withView makes a call, naming a caller's long reader lists by hash if the peer should have them.
-func withView[Resp any](peer *Peer, view *wire.View, call func(*wire.View) (Resp, error)) (Resp, error) {
-	hash := view.Reader.GetListsHash()
-	if peer.lists == nil || len(hash) == 0 {
-		return call(view)
-	}
-	if _, sent := peer.lists.Get(string(hash)); sent {
-		resp, err := call(view.WithReader(&wire.Caller{ListsHash: hash}))
-		if status.Code(err) != status.Code(ErrUnknownLists) {
-			return resp, err
-		}
-	}
-	peer.lists.Add(string(hash), struct{}{})
-	return call(view)
 }
 
 // Route lists the peers that can answer for a shard.
@@ -131,12 +114,23 @@ type Route struct {
 	Peers []*Peer
 	// Spares are asked only when those fail.
 	Spares []*Peer
+	// Relayed says that they are relays, which hedge and fail over for themselves.
+	Relayed bool
 }
 
 // order returns the peers in the order in which to ask them.
 func (r *Route) order(spin uint64, now time.Duration) []*Peer {
-	first := spin % uint64(max(1, len(r.Peers)))
-	peers := slices.Concat(r.Peers[first:], r.Peers[:first], r.Spares)
-	slices.SortStableFunc(peers, func(a, b *Peer) int { return a.doubt(now) - b.doubt(now) })
+	first := int(spin % uint64(max(1, len(r.Peers))))
+	peers := make([]*Peer, 0, min(mostAsked, len(r.Peers)+len(r.Spares)))
+	for doubt := 0; len(peers) < cap(peers) && doubt <= mostDoubt; doubt++ {
+		for _, some := range [][]*Peer{r.Peers[first:], r.Peers[:first], r.Spares} {
+			for _, peer := range some {
+				// Its doubt may change between passes, and it must be listed even so.
+				if len(peers) < cap(peers) && peer.doubt(now) <= doubt && !slices.Contains(peers, peer) {
+					peers = append(peers, peer)
+				}
+			}
+		}
+	}
 	return peers
 }

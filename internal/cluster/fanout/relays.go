@@ -1,123 +1,118 @@
 package fanout
 
 import (
-	"fmt"
-	"net"
+	"context"
 	"slices"
-	"sync/atomic"
-	"time"
+	"strings"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/spur-search/spur/internal/lru"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
 )
 
 const (
-	// RangeSize is how many neighbouring shards share a relay, where their machines run none.
+	// RangeSize is how many neighbouring shards share a dedicated relay.
 	RangeSize = 64
-	// relayHedge lets a relay's own hedge act first.
-	relayHedge = 70 * time.Millisecond
+	// relayedService is the name under which relays serve wire.Shards. A shard process is a relay too, on the same port.
+	relayedService = "spur.RelayedShards"
 )
 
-// Host returns the host of HOST:PORT.
-func Host(addr string) string {
-	host, _, _ := net.SplitHostPort(addr)
-	return host
+// errNoMap sends a gateway on to another relay. An empty answer would count towards giving the shards up.
+var errNoMap = status.Error(codes.Unavailable, "the relay has no map of those shards yet")
+
+// RegisterRelayed offers a relay's Router to gateways.
+func RegisterRelayed(server grpc.ServiceRegistrar, r *Router) {
+	lists := listCache{lru.New[string, []byte](CachedListBytes)}
+	admit := func(request any) error {
+		if !r.reaches(request) {
+			return errNoMap
+		}
+		if query, ok := request.(interface{ GetView() *wire.View }); ok {
+			return lists.complete(query.GetView())
+		}
+		return nil
+	}
+	service := grpc.ServiceDesc{ServiceName: relayedService, HandlerType: wire.Shards_ServiceDesc.HandlerType}
+	for _, method := range wire.Shards_ServiceDesc.Methods {
+		service.Methods = append(service.Methods, checked(method, admit))
+	}
+	server.RegisterService(&service, &r.Spread)
 }
 
-// RelayList says which relay looks after which replica. Gateways and shard processes agree on it without talking.
-type RelayList struct {
-	count  int
-	onHost map[string][]int
+// reaches reports whether there is a route to every shard that a request names.
+func (r *Router) reaches(request any) bool {
+	switch req := request.(type) {
+	case interface{ GetShards() []uint32 }:
+		return !slices.ContainsFunc(req.GetShards(), func(shard uint32) bool { return r.Route(shard) == nil })
+	case interface{ GetWants() []*wire.Want }:
+		return !slices.ContainsFunc(req.GetWants(), func(want *wire.Want) bool { return r.Route(want.Shard) == nil })
+	}
+	return true
 }
 
-// NewRelayList indexes the relays' addresses, of which there must be some.
-func NewRelayList(addrs []string) RelayList {
-	l := RelayList{count: len(addrs), onHost: map[string][]int{}}
+// checked returns a method that passes each request to check before it is served.
+func checked(method grpc.MethodDesc, check func(request any) error) grpc.MethodDesc {
+	serve := method.Handler
+	method.Handler = func(service any, ctx context.Context, decode func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
+		return serve(service, ctx, func(request any) error {
+			if err := decode(request); err != nil {
+				return err
+			}
+			return check(request)
+		}, interceptor)
+	}
+	return method
+}
+
+// relayedConn sends calls of wire.Shards to the service of RegisterRelayed.
+type relayedConn struct{ grpc.ClientConnInterface }
+
+func (c relayedConn) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	method = "/" + relayedService + method[strings.LastIndexByte(method, '/'):]
+	return c.ClientConnInterface.Invoke(ctx, method, request, response, options...)
+}
+
+func newRelay(pool *rpc.Pool, address string) *Peer {
+	return &Peer{address: address, client: wire.NewShardsClient(relayedConn{pool.Mux(address)})}
+}
+
+// DedicatedRelay returns which of so many dedicated relays looks after one side of
+// a shard. Gateways and shard processes agree on it without talking.
+func DedicatedRelay(relays int, shard, side uint32) int {
+	return (int(shard/RangeSize) + int(side%2)*(relays/2)) % relays
+}
+
+// OverRelays returns Shards over the dedicated relays at addrs. Any of them can answer for any shard.
+func OverRelays(pool *rpc.Pool, addrs []string) *Spread {
+	peers := make([]*Peer, len(addrs))
 	for i, addr := range addrs {
-		l.onHost[Host(addr)] = append(l.onHost[Host(addr)], i)
+		peers[i] = newRelay(pool, addr)
 	}
-	return l
+	return overPeers(peers)
 }
 
-// For returns the relay of the process at an address, as one side of a shard. That
-// is its machine's own, so that one packet serves all of a machine's processes.
-// Otherwise it is one for the shard's range, and another for the other side.
-func (l RelayList) For(address string, shard, side uint32) int {
-	if own := l.onHost[Host(address)]; len(own) == 1 {
-		return own[0]
-	}
-	return (int(shard/RangeSize) + int(side%2)*(l.count/2)) % l.count
-}
-
-// Relays is Shards over relays. Any relay can answer for any shard, so an old map costs only time.
-type Relays struct {
-	Spread
-	list   RelayList
-	peers  []*Peer
-	routes atomic.Pointer[[]*Route] // by shard
-}
-
-// OverRelays returns Shards over the relays at addrs.
-func OverRelays(pool *rpc.Pool, addrs []string) *Relays {
-	r := &Relays{list: NewRelayList(addrs)}
-	for _, addr := range addrs {
-		r.peers = append(r.peers, &Peer{address: addr, client: wire.NewShardsClient(pool.Mux(addr))})
-	}
-	r.routes.Store(new([]*Route))
-	byRange := make([]*Route, len(addrs))
-	for i := range byRange {
-		byRange[i] = r.routeVia([]int{i, r.list.For("", uint32(i*RangeSize), 1)})
-	}
-	// A second relay may reach a process that the first can't. A third is unlikely to.
-	r.Hedge, r.Declines = relayHedge, 2
-	r.Route = func(shard uint32) *Route {
-		if routes := *r.routes.Load(); int(shard) < len(routes) {
-			return routes[shard]
+func overPeers(peers []*Peer) *Spread {
+	routes := make([]*Route, len(peers))
+	for i := range routes {
+		twin := DedicatedRelay(len(peers), uint32(i*RangeSize), 1)
+		route := &Route{Relayed: true}
+		taken := map[int]bool{}
+		// The two relays of a range share its load, and the neighbour of each is a spare.
+		for rank, relay := range []int{i, twin, (i + 1) % len(peers), (twin + 1) % len(peers)} {
+			switch {
+			case taken[relay]:
+			case rank < 2:
+				route.Peers = append(route.Peers, peers[relay])
+			default:
+				route.Spares = append(route.Spares, peers[relay])
+			}
+			taken[relay] = true
 		}
-		return byRange[r.list.For("", shard, 0)]
+		routes[i] = route
 	}
-	return r
-}
-
-// Place routes each shard through the relays of its replicas.
-func (r *Relays) Place(m *wire.Map) {
-	nodes, up := map[string]*wire.Node{}, map[string]bool{}
-	for _, node := range m.Nodes {
-		host := Host(node.Address)
-		nodes[node.Name], up[host] = node, up[host] || !node.Down
-	}
-	for host, own := range r.list.onHost {
-		// If none of a machine's processes is heard, its relay is likely gone too.
-		isUp, hasNodes := up[host]
-		r.peers[own[0]].Down.Store(len(own) == 1 && hasNodes && !isUp)
-	}
-	routes, shared := make([]*Route, len(m.Placements)), map[string]*Route{}
-	for _, p := range m.Placements {
-		var via []int
-		for side, name := range p.Nodes {
-			via = append(via, r.list.For(nodes[name].GetAddress(), p.Shard, uint32(side)))
-		}
-		key := fmt.Sprint(via)
-		if shared[key] == nil {
-			shared[key] = r.routeVia(via)
-		}
-		routes[p.Shard] = shared[key]
-	}
-	r.routes.Store(&routes)
-}
-
-// routeVia shares the load among some relays, and has the neighbour of each as a spare.
-func (r *Relays) routeVia(relays []int) *Route {
-	route := &Route{}
-	for _, i := range relays {
-		if !slices.Contains(route.Peers, r.peers[i]) {
-			route.Peers = append(route.Peers, r.peers[i])
-		}
-	}
-	for _, i := range relays {
-		if spare := r.peers[(i+1)%len(r.peers)]; !slices.Contains(route.Peers, spare) && !slices.Contains(route.Spares, spare) {
-			route.Spares = append(route.Spares, spare)
-		}
-	}
-	return route
+	return &Spread{Hedge: nodeHedge, Route: func(shard uint32) *Route { return routes[DedicatedRelay(len(peers), shard, 0)] }}
 }

@@ -6,7 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/bits-and-blooms/bitset"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/spur-search/spur/internal/rpc/mux"
 )
 
 const (
@@ -16,6 +20,10 @@ const (
 	longSilence = 10
 	// savedHedges covers the calls that are in flight when a peer falls silent.
 	savedHedges = 100
+	// relayPatience times the hedge delay lets a relay's own hedge act first.
+	relayPatience = 3
+	// relayDeclines is two: a second relay may reach a process that the first can't. A third is unlikely to.
+	relayDeclines = 2
 )
 
 type response interface{ GetAnswered() []uint32 }
@@ -37,6 +45,9 @@ type group struct {
 	untried  []*Peer
 	calls    int // in flight
 	declines int
+	relayed  bool
+	// refused lists the peers that weren't connected. Each gets one more try after all others, since it may have just restarted.
+	refused []*Peer
 }
 
 // call is one request to one peer.
@@ -59,13 +70,15 @@ type scatterer[Resp response] struct {
 	results chan *call[Resp]
 
 	flying   []*call[Resp]
-	answered *roaring.Bitmap
+	answered bitset.BitSet
 	parts    []part[Resp]
 	// median is how long the first half of the first calls took; zero until they have returned.
 	median     time.Duration
 	firstCalls int
 	// muteLimit is how long a peer may ignore a ping and still be waited for.
 	muteLimit time.Duration
+	// declines is how many peers may answer without a shard before it is given up.
+	declines int
 }
 
 // scatter asks one peer for each shard, and another if that one fails, leaves the
@@ -73,15 +86,20 @@ type scatterer[Resp response] struct {
 func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards []uint32, ask func(context.Context, *Peer, []uint32) (Resp, error)) []part[Resp] {
 	ctx, cancel := Earlier(ctx)
 	defer cancel()
-	s := &scatterer[Resp]{plan: p, ctx: ctx, spread: spread, ask: ask, results: make(chan *call[Resp]), answered: roaring.New()}
+	s := &scatterer[Resp]{plan: p, ctx: ctx, spread: spread, ask: ask, results: make(chan *call[Resp])}
 	s.muteLimit = pingTimeout
 	if deadline, ok := ctx.Deadline(); ok {
 		s.muteLimit = max(leastMute, time.Until(deadline)/4)
 	}
-	s.launch(groupByRoute(spread, p.spin, shards))
+	groups := groupByRoute(spread, p.spin, shards)
+	s.declines = spread.Declines
+	if len(groups) > 0 && groups[0].relayed {
+		s.hedge, s.declines = min(relayPatience*p.hedge, slowHedge), relayDeclines
+	}
+	s.launch(groups)
 	s.firstCalls = len(s.flying)
 	spread.hedges.Earn(s.firstCalls)
-	timer := time.NewTimer(p.hedge)
+	timer := time.NewTimer(s.hedge)
 	defer timer.Stop()
 	for s.waiting() {
 		select {
@@ -89,7 +107,7 @@ func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards 
 			s.land(c)
 		case <-timer.C:
 			s.hedgeSlow()
-			timer.Reset(p.hedge / 2)
+			timer.Reset(s.hedge / 2)
 		case <-ctx.Done():
 			s.noteUnanswered()
 			return s.parts
@@ -124,7 +142,7 @@ func groupByRoute(spread *Spread, spin uint64, shards []uint32) (groups []*group
 		}
 		if route != last {
 			if last, g = route, byRoute[route]; g == nil {
-				g = &group{untried: route.order(spin, now)}
+				g = &group{untried: route.order(spin, now), relayed: route.Relayed}
 				byRoute[route], groups = g, append(groups, g)
 			}
 		}
@@ -137,7 +155,7 @@ func groupByRoute(spread *Spread, spin uint64, shards []uint32) (groups []*group
 func (s *scatterer[Resp]) launch(groups []*group) {
 	from, now := len(s.flying), clock()
 	for _, g := range groups {
-		if len(g.shards) == 0 || len(g.untried) == 0 || g.declines >= s.spread.Declines {
+		if len(g.shards) == 0 || len(g.untried) == 0 || g.declines >= s.declines {
 			continue
 		}
 		peer := g.untried[0]
@@ -150,11 +168,16 @@ func (s *scatterer[Resp]) launch(groups []*group) {
 	}
 	for _, c := range s.flying[from:] {
 		var shards []uint32
+		ctx := s.ctx
 		for _, g := range c.groups {
 			shards = append(shards, g.shards...)
+			if slices.Contains(g.refused, c.peer) {
+				ctx = mux.Insist(s.ctx)
+			}
 		}
 		go func() {
-			if c.resp, c.err = s.ask(s.ctx, c.peer, shards); c.err == nil {
+			c.resp, c.err = s.ask(ctx, c.peer, shards)
+			if c.err == nil {
 				c.peer.hear()
 			}
 			select {
@@ -190,16 +213,20 @@ func (s *scatterer[Resp]) noteUnanswered() {
 }
 
 func (s *scatterer[Resp]) gone(peer *Peer) bool {
-	return peer.Down.Load() || peer.muteFor(clock()) > s.muteLimit
+	// A slow network isn't silence.
+	return peer.Down.Load() || peer.muteFor(clock()) > s.muteLimit+2*time.Duration(peer.roundTrip.Load())
 }
+
+func (s *scatterer[Resp]) isAnswered(shard uint32) bool { return s.answered.Test(uint(shard)) }
 
 func (s *scatterer[Resp]) land(c *call[Resp]) {
 	s.flying = slices.DeleteFunc(s.flying, func(other *call[Resp]) bool { return other == c })
 	switch {
 	case c.err == nil:
-		var fresh []uint32
+		fresh := make([]uint32, 0, len(c.resp.GetAnswered()))
 		for _, shard := range c.resp.GetAnswered() {
-			if s.answered.CheckedAdd(shard) {
+			if !s.isAnswered(shard) {
+				s.answered.Set(uint(shard))
 				fresh = append(fresh, shard)
 			}
 		}
@@ -215,9 +242,11 @@ func (s *scatterer[Resp]) land(c *call[Resp]) {
 	}
 	var again []*group
 	for _, g := range c.groups {
-		g.shards = slices.DeleteFunc(g.shards, s.answered.Contains)
+		g.shards = slices.DeleteFunc(g.shards, s.isAnswered)
 		if c.err == nil {
 			g.declines++
+		} else if status.Code(c.err) == codes.Unavailable && !slices.Contains(g.refused, c.peer) {
+			g.refused, g.untried = append(g.refused, c.peer), append(g.untried, c.peer)
 		}
 		// If the call that failed was itself a hedge, the first is still slow.
 		if g.calls--; g.calls == 0 || c.err != nil {

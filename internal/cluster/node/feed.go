@@ -27,6 +27,7 @@ const nearEnough = 64
 type feed struct {
 	*Node
 	table *access.Table
+	cache *access.Cache
 	// advanced fires when the table has.
 	advanced wait.Signal
 
@@ -35,8 +36,8 @@ type feed struct {
 	restart context.CancelFunc
 }
 
-func newFeed(n *Node, table *access.Table) *feed {
-	return &feed{Node: n, table: table, members: map[*replica]bool{}, restart: func() {}}
+func newFeed(n *Node, cache *access.Cache) *feed {
+	return &feed{Node: n, table: cache.Table(), cache: cache, members: map[*replica]bool{}, restart: func() {}}
 }
 
 // update is a wire.Update with the shards of each accepted push decoded.
@@ -58,7 +59,7 @@ func (f *feed) run(ctx context.Context) error {
 			req.After, req.Shards = min(req.After, r.received.Load()), append(req.Shards, r.number)
 		}
 		err := f.follow(stream, req, func(u update) error {
-			f.table.Apply(u.Update)
+			f.cache.Apply(u.Update)
 			for _, r := range members {
 				r.receive(u)
 			}
@@ -74,30 +75,30 @@ func (f *feed) run(ctx context.Context) error {
 }
 
 // follow reads the log through one relay after another, until ctx ends, each fails or the log has moved on too far.
-func (f *feed) follow(ctx context.Context, req *wire.FollowRequest, each func(update) error) error {
+func (n *Node) follow(ctx context.Context, req *wire.FollowRequest, each func(update) error) error {
 	for {
-		i, client := f.relays.pick()
-		var stop error
-		err := rpc.Listen(ctx, relay.Silence, func(ctx context.Context) (grpc.ServerStreamingClient[wire.Updates], error) {
-			return client.Follow(ctx, &wire.FollowRequest{After: req.After, Shards: req.Shards})
-		}, func(updates *wire.Updates) error {
-			for _, u := range updates.List {
-				shards, err := u.AcceptedShards()
-				if err != nil || u.Previous() != req.After {
-					return errors.Join(errors.New("the relay's updates are out of order"), err)
+		var stop, err error
+		n.relays.stream(ctx, func(ctx context.Context, client relayClient) bool {
+			err = rpc.Listen(ctx, relay.Silence, func(ctx context.Context) (grpc.ServerStreamingClient[wire.Updates], error) {
+				return client.Follow(ctx, &wire.FollowRequest{After: req.After, Shards: req.Shards})
+			}, func(updates *wire.Updates) error {
+				for _, u := range updates.List {
+					shards, err := u.AcceptedShards()
+					if err != nil || u.Previous() != req.After {
+						return errors.Join(errors.New("the relay's updates are out of order"), err)
+					}
+					if stop = each(update{u, shards}); stop != nil {
+						return stop
+					}
+					req.After = u.Epoch
 				}
-				if stop = each(update{u, shards}); stop != nil {
-					return stop
-				}
-				req.After = u.Epoch
-			}
-			return nil
+				return nil
+			})
+			return stop == nil && !isExpired(err)
 		})
 		if stop != nil || isExpired(err) || ctx.Err() != nil {
 			return err
 		}
-		f.relays.fail(i)
-		wait.Sleep(ctx, changePause)
 	}
 }
 

@@ -37,10 +37,12 @@ func (r *pausingRelay) Recv() (*wire.Updates, error) {
 
 func TestLogGoesOnThroughAnotherRelayWhenOnePauses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n := &Node{relays: &relays{clients: []wire.RelayClient{pausingRelay{pausesAt: 2}, pausingRelay{pausesAt: 9}}, failed: make([]time.Time, 2)}}
+		clients := map[string]wire.RelayClient{"first": pausingRelay{pausesAt: 2}, "second": pausingRelay{pausesAt: 9}}
+		n := &Node{relays: newRelays("self", nil, func(address string) relayClient { return relayClient{RelayClient: clients[address]} })}
+		n.relays.settle(&wire.Briefing{Feeders: []string{"first", "second"}})
 		var epochs []uint64
 		began := time.Now()
-		err := newFeed(n, nil).follow(t.Context(), &wire.FollowRequest{}, func(u update) error {
+		err := n.follow(t.Context(), &wire.FollowRequest{}, func(u update) error {
 			if epochs = append(epochs, u.Epoch); u.Epoch == 4 {
 				return io.EOF
 			}

@@ -22,6 +22,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/internal/cluster/catalog"
+	"github.com/spur-search/spur/internal/cluster/relay"
 	"github.com/spur-search/spur/internal/cluster/sched"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/rpc"
@@ -44,9 +45,10 @@ type Config struct {
 	// Self gives its name, machine and address.
 	Self *wire.Node
 	// Dir is its own disk.
-	Dir             string
-	Catalog         *catalog.Client
-	Pool            *rpc.Pool
+	Dir     string
+	Catalog *catalog.Client
+	Pool    *rpc.Pool
+	// Relays lists dedicated relays. With none, the shard processes relay for each other.
 	Relays          []string
 	Store           objstore.Store
 	CheckpointEvery time.Duration
@@ -60,7 +62,10 @@ type Config struct {
 type Node struct {
 	wire.UnimplementedShardsServer
 	wire.UnimplementedReplicasServer
+	wire.UnimplementedTablesServer
 	Config
+	// relay serves others, and relays picks the one that serves this process.
+	relay   *relay.Relay
 	relays  *relays
 	readers *readerCache
 	// Small pushes have a lane of their own, so they never queue behind a large one.
@@ -68,10 +73,13 @@ type Node struct {
 	// uploading admits one checkpoint at a time, so that a slow store isn't sent ever more.
 	uploading *semaphore.Weighted
 
+	// table is nil while the access table is being loaded.
+	table atomic.Pointer[access.Table]
 	// hosted is replaced, never changed.
 	hosted     atomic.Pointer[map[uint32]*host]
 	assignment atomic.Pointer[wire.Assignment]
 	assigned   wait.Signal
+	briefing   atomic.Pointer[wire.Briefing]
 	// progress fires when a replica has something new to report.
 	progress wait.Signal
 }
@@ -82,18 +90,25 @@ func New(config Config) *Node {
 	cores := max(1, int(config.Cores+0.5))
 	sched.Process.SetCores(cores)
 	n := &Node{
-		Config: config, relays: newRelays(config.Pool, config.Relays, config.Self.Address), readers: newReaderCache(),
+		Config: config, readers: newReaderCache(),
 		smallLane: semaphore.NewWeighted(smallStages), largeLane: semaphore.NewWeighted(int64(max(4, cores))),
 		merges: semaphore.NewWeighted(int64(max(2, cores))), restores: semaphore.NewWeighted(restores), uploading: semaphore.NewWeighted(1),
 	}
+	n.relay = relay.New(relay.Config{Place: relay.InShardProcess, Catalog: config.Catalog, Pool: config.Pool, Store: config.Store})
+	n.relays = newRelays(config.Self.Address, config.Relays, func(address string) relayClient {
+		conn := config.Pool.Conn(address)
+		return relayClient{wire.NewRelayClient(conn), wire.NewBriefingsClient(conn)}
+	})
 	n.hosted.Store(&map[uint32]*host{})
 	return n
 }
 
-// Register adds the Shards and Replicas services to a server.
+// Register adds its services, and its relay's, to a server.
 func (n *Node) Register(server grpc.ServiceRegistrar) {
 	wire.RegisterShardsServer(server, n)
 	wire.RegisterReplicasServer(server, n)
+	wire.RegisterTablesServer(server, n)
+	n.relay.Register(server)
 }
 
 // Run hosts replicas until ctx ends.
@@ -101,10 +116,11 @@ func (n *Node) Run(ctx context.Context) error {
 	var attending sync.WaitGroup
 	defer attending.Wait()
 	attending.Go(func() { n.attend(ctx) })
+	attending.Go(func() { _ = n.relay.Run(ctx) }) // It ends only with ctx.
 	for ok := true; ok; ok = wait.Sleep(ctx, retryPause) {
-		table, err := n.Catalog.AccessTable(ctx)
+		cache, err := n.loadTable(ctx)
 		if err == nil {
-			err = n.hostWith(ctx, table)
+			err = n.hostWith(ctx, cache)
 		}
 		if ctx.Err() == nil {
 			slog.Warn("loading the access table again", "reason", err)
@@ -114,12 +130,15 @@ func (n *Node) Run(ctx context.Context) error {
 }
 
 // hostWith follows the assignment for as long as the log can keep a table current.
-func (n *Node) hostWith(ctx context.Context, table *access.Table) error {
+func (n *Node) hostWith(ctx context.Context, cache *access.Cache) error {
 	ctx, cancel := context.WithCancelCause(ctx)
-	f := newFeed(n, table)
+	f := newFeed(n, cache)
+	n.table.Store(f.table)
+	defer n.table.Store(nil)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { cancel(f.run(ctx)) })
+	tasks.Go(func() { keepTable(ctx, cache) })
 	defer n.hosted.Store(&map[uint32]*host{})
 	for last := (*wire.Assignment)(nil); ; {
 		if err := n.assigned.Until(ctx, func() bool { return n.assignment.Load() != last }); err != nil {

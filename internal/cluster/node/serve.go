@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
-	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/lru"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -60,10 +60,7 @@ func (r *replica) reach(ctx context.Context, epoch uint64) bool {
 // readerCache holds long reader lists by their hash.
 type readerCache = lru.Cache[string, *roaring.Bitmap]
 
-func newReaderCache() *readerCache {
-	cache, _ := lru.New[string, *roaring.Bitmap](256) // At most 200 KB each, for 100,000 lists.
-	return cache
-}
+func newReaderCache() *readerCache { return lru.New[string, *roaring.Bitmap](fanout.CachedListBytes) }
 
 func (n *Node) reader(c *wire.Caller) (access.Reader, error) {
 	if len(c.GetListsHash()) > 0 {
@@ -79,7 +76,7 @@ func (n *Node) reader(c *wire.Caller) (access.Reader, error) {
 	}
 	lists, err := wire.DecodeBitmap(c.Lists)
 	if err == nil && len(c.ListsHash) > 0 {
-		n.readers.Add(string(c.ListsHash), lists)
+		n.readers.Add(string(c.ListsHash), lists, len(c.Lists))
 	}
 	return access.Reader{Lists: lists}, err
 }

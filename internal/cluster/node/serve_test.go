@@ -23,7 +23,7 @@ func advance(t *testing.T, r *replica) {
 func TestReplicaBehindTheAccessEpochStaysOutOfTheAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := &Node{Config: Config{Dir: t.TempDir()}, readers: newReaderCache()}
-		f, hosted := newFeed(n, access.NewTable()), map[uint32]*host{}
+		f, hosted := newFeed(n, access.NewCache("", access.NewTable())), map[uint32]*host{}
 		for number := range uint32(2) {
 			h := newHost(t.Context(), f, "cluster", number)
 			engine, err := shard.Open(h.dir, f.table)

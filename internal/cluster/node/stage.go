@@ -144,11 +144,11 @@ func (r *replica) finish(s *staging) {
 func (r *replica) fetch(ctx context.Context, ref *wire.BundleRef, patience time.Duration) (*wire.Slice, error) {
 	attempt, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	i, client := r.feed.relays.pick()
-	resp, err := client.ReadSlices(attempt, &wire.SlicesRequest{Bundle: ref, First: r.number, Last: r.number, Keeper: r.feed.relays.keeper(ref)})
+	address, _ := r.feed.relays.pick()
+	resp, err := r.feed.relays.dial(address).ReadSlices(attempt, &wire.SlicesRequest{Bundle: ref, First: r.number, Last: r.number, Keeper: r.feed.relays.keeper(ref)})
 	if err != nil {
 		if ctx.Err() == nil {
-			r.feed.relays.fail(i)
+			r.feed.relays.fail(address)
 		}
 		return nil, fmt.Errorf("bundle %s: %w", ref.Object, err)
 	}

@@ -12,7 +12,7 @@ import (
 
 var (
 	failures = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "spur_relay_failures_total", Help: "A relay's failed calls to follow the log, forward reports or read slices. Each is tried again, or elsewhere.",
+		Name: "spur_relay_failures_total", Help: "A relay's failed calls to follow the log, fetch the map, forward reports or read slices. Each is tried again, or elsewhere.",
 	}, []string{"task"})
 	// failureLog keeps an outage to a line a second.
 	failureLog = rate.Sometimes{Interval: time.Second}

@@ -73,12 +73,16 @@ func (r *Relay) followLog(ctx context.Context) {
 			noteFailure(ctx, "follow", err)
 			continue
 		}
-		f.mu.Lock()
-		f.updates = nil
-		f.mu.Unlock()
+		f.forget()
 		// Any end but ctx's is cured by starting over.
 		noteFailure(ctx, "follow", r.config.Catalog.Follow(ctx, begin.Head-1, f.add))
 	}
+}
+
+func (f *feed) forget() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.updates = nil
 }
 
 func (f *feed) add(list []*wire.Update) error {
@@ -114,6 +118,7 @@ var errCaughtUp = errors.New("the follower has reached the kept updates")
 
 // Follow implements wire.RelayServer.
 func (r *Relay) Follow(req *wire.FollowRequest, stream grpc.ServerStreamingServer[wire.Updates]) error {
+	defer r.demand.open(req.Shards)()
 	ctx, shards, after := stream.Context(), roaring.BitmapOf(req.Shards...), req.After
 	send := func(updates []*update) error {
 		if len(updates) > 0 {

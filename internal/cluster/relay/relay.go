@@ -4,6 +4,8 @@
 //
 // A relay holds only caches, and any relay can serve any shard. One that loses
 // touch with the catalogs falls silent, and its processes move to another.
+//
+// Every shard process has one, and package topology says which of them are used.
 package relay
 
 import (
@@ -29,16 +31,23 @@ const (
 	signOfLife = 300 * time.Millisecond
 	// outOfTouch outlasts an election among catalogs, which another relay couldn't help with.
 	outOfTouch = 2 * time.Second
-	// nodeHedge is about ten times a healthy shard request.
-	nodeHedge = 25 * time.Millisecond
-	// anyReplica is more replicas than a shard ever has.
-	anyReplica = 16
+)
+
+// Place is where a relay runs.
+type Place int
+
+const (
+	// InGateway carries its gateway's searches, and may serve shard processes that name it as their relay.
+	InGateway Place = iota
+	// Dedicated is a process of its own, which gateways and shard processes name.
+	Dedicated
+	// InShardProcess calls the catalogs only while some process uses it as its feeder.
+	InShardProcess
 )
 
 // Config connects a relay.
 type Config struct {
-	// Address is where others reach it. It is empty inside a gateway, which is asked for all shards and so prefers none.
-	Address string
+	Place   Place
 	Catalog *catalog.Client
 	Pool    *rpc.Pool
 	Store   objstore.Store
@@ -47,8 +56,10 @@ type Config struct {
 // Relay is safe for concurrent use.
 type Relay struct {
 	wire.UnimplementedRelayServer
+	wire.UnimplementedBriefingsServer
 	config Config
-	spread *fanout.Spread
+	router *fanout.Router
+	demand demand
 
 	feed    feed
 	reports reports
@@ -62,27 +73,40 @@ type Relay struct {
 func New(config Config) *Relay {
 	r := &Relay{config: config, slices: newSliceCache()}
 	r.reports.latest = map[string]*wire.NodeReport{}
-	r.spread = &fanout.Spread{Route: r.route, Hedge: nodeHedge, Declines: anyReplica}
+	r.router, r.demand.followed = fanout.NewRouter(config.Pool), map[uint32]int{}
 	return r
 }
 
 // Shards reaches the shard processes through this relay.
-func (r *Relay) Shards() fanout.Shards { return r.spread }
+func (r *Relay) Shards() fanout.Shards { return &r.router.Spread }
 
-// Register adds the Relay and Shards services to a server.
+// Register adds the relay's services to a server.
 func (r *Relay) Register(server grpc.ServiceRegistrar) {
 	wire.RegisterRelayServer(server, r)
-	wire.RegisterShardsServer(server, r.spread)
+	wire.RegisterBriefingsServer(server, r)
+	fanout.RegisterRelayed(server, r.router)
 }
 
 // Run follows the catalogs until ctx ends.
 func (r *Relay) Run(ctx context.Context) error {
+	if r.config.Place == InShardProcess {
+		r.demand.serve(ctx, r.follow)
+	} else {
+		r.follow(ctx)
+	}
+	return nil
+}
+
+func (r *Relay) follow(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { r.followLog(ctx) })
 	loops.Go(func() { r.followMap(ctx) })
 	loops.Go(func() { r.forwardReports(ctx) })
 	loops.Wait()
-	return nil
+	// By the next time that it is used, all of this is out of date.
+	r.layout.Store(nil)
+	r.feed.forget()
+	r.reports.take()
 }
 
 // touch records when something last worked.

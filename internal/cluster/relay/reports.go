@@ -16,7 +16,7 @@ import (
 
 const (
 	// Reports are forwarded every forwardEvery, or perNode for each process of the cluster if
-	// that is longer. With 8 processes a relay, the leader then gets 2,000 calls a second at most.
+	// that is longer. With 1,000 processes and their 44 feeders, the leader then gets 730 calls a second.
 	forwardEvery = 20 * time.Millisecond
 	perNode      = 60 * time.Microsecond
 	maxForward   = 150 * time.Millisecond
@@ -70,8 +70,9 @@ func (r *Relay) forwardReports(ctx context.Context) {
 	}
 }
 
-// Attend implements wire.RelayServer.
-func (r *Relay) Attend(stream grpc.BidiStreamingServer[wire.NodeReport, wire.Assignment]) error {
+// Brief implements wire.BriefingsServer.
+func (r *Relay) Brief(stream grpc.BidiStreamingServer[wire.NodeReport, wire.Briefing]) error {
+	defer r.demand.open(nil)()
 	first, err := stream.Recv()
 	if err != nil {
 		return err
@@ -83,14 +84,13 @@ func (r *Relay) Attend(stream grpc.BidiStreamingServer[wire.NodeReport, wire.Ass
 	}()
 	for told := (*layout)(nil); ; {
 		changed := r.mapChanged.Next()
-		if l := r.layout.Load(); l != told {
+		if l := r.layout.Load(); l != told && l != nil {
 			told = l
-			// A process that isn't in the map yet, or a map with no placement, says nothing of what to drop.
-			if assignment := l.assignments[first.Node.GetName()]; assignment != nil && len(l.Placements) > 0 {
-				err = stream.Send(assignment)
+			if briefing := l.Briefing(first.Node.GetName()); briefing != nil {
+				err = stream.Send(briefing)
 			}
 		} else if r.reports.forwarded.recent() {
-			err = stream.Send(&wire.Assignment{})
+			err = stream.Send(&wire.Briefing{})
 		}
 		if err != nil {
 			return err

@@ -2,14 +2,14 @@ package relay
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
-	"github.com/spur-search/spur/internal/cluster/fanout"
+	"github.com/spur-search/spur/internal/hedge"
 	"github.com/spur-search/spur/internal/lru"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -22,6 +22,8 @@ const (
 	// holderPatience is how long a gateway gets before the store is asked as well. Much
 	// less, and every relay turns to the store just when a busy gateway is writing to it most.
 	holderPatience = time.Second
+	// keeperPatience is longer, since a keeper must first read the whole bundle.
+	keeperPatience = 4 * time.Second
 	readTimeout    = time.Minute
 	// entryOverhead is about what a cached slice costs besides its bytes.
 	entryOverhead = 64
@@ -55,9 +57,15 @@ func (r *Relay) ReadSlices(ctx context.Context, req *wire.SlicesRequest) (*wire.
 			return bundle.ReadSlices(ctx, r.config.Store, req.Bundle, 0, math.MaxUint32)
 		}))
 	}
-	for first := req.First - req.First%fanout.RangeSize; first <= req.Last; first += fanout.RangeSize {
-		err := add(r.slices.once(ctx, fmt.Sprint(req.Bundle.Object, " ", first), func(ctx context.Context) (slicesOfRange, error) {
-			return r.load(ctx, &wire.SlicesRequest{Bundle: req.Bundle, First: first, Last: first + fanout.RangeSize - 1, Kept: true}, req.Keeper)
+	keeper := req.Keeper
+	if l := r.layout.Load(); l != nil && r.config.Place == InShardProcess {
+		keeper = l.Keeper(req.Bundle.Object)
+	}
+	for next := uint64(req.First); next <= uint64(req.Last); {
+		first, last := r.demand.span(uint32(next))
+		next = uint64(last) + 1
+		err := add(r.slices.once(ctx, fmt.Sprint(req.Bundle.Object, " ", first, last), func(ctx context.Context) (slicesOfRange, error) {
+			return r.load(ctx, &wire.SlicesRequest{Bundle: req.Bundle, First: first, Last: last, Kept: true}, keeper)
 		}))
 		if objstore.IsDamage(err) {
 			return r.readAlone(ctx, req)
@@ -89,6 +97,10 @@ func (c *sliceCache) once(ctx context.Context, key string, read source) (slicesO
 	}
 	select {
 	case result := <-c.flight.DoChan(key, func() (any, error) {
+		// Another read may have ended since the cache was asked.
+		if slices, ok := c.cache.Get(key); ok {
+			return slices, nil
+		}
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readTimeout)
 		defer cancel()
 		slices, err := read(ctx)
@@ -126,32 +138,13 @@ func (r *Relay) load(ctx context.Context, req *wire.SlicesRequest, keeper string
 	sources = append(sources, func(ctx context.Context) (slicesOfRange, error) {
 		return bundle.ReadSlices(ctx, r.config.Store, req.Bundle, req.First, req.Last)
 	})
-	type outcome struct {
-		slices slicesOfRange
-		err    error
+	policy := hedge.Policy{
+		Peers: len(sources), Favourite: new(atomic.Int32), Once: true,
+		Delay: holderPatience, LaterDelay: keeperPatience, Limit: readTimeout,
 	}
-	outcomes := make(chan outcome, len(sources))
-	var failure error
-	for asked, failed := 0, 0; failed < len(sources); {
-		var slow <-chan time.Time
-		if asked < len(sources) {
-			go func(read source) {
-				slices, err := read(ctx)
-				outcomes <- outcome{slices, err}
-			}(sources[asked])
-			// A keeper must first read the whole bundle, so it gets longer than a gateway.
-			asked++
-			slow = time.After(time.Duration(asked*asked) * holderPatience)
-		}
-		select {
-		case o := <-outcomes:
-			if o.err == nil {
-				return o.slices, nil
-			}
-			noteFailure(ctx, "slices", o.err)
-			failed, failure = failed+1, errors.Join(failure, o.err)
-		case <-slow:
-		}
-	}
-	return nil, failure
+	return hedge.Call(ctx, policy, func(ctx context.Context, i int) (slicesOfRange, error) {
+		slices, err := sources[i](ctx)
+		noteFailure(ctx, "slices", err)
+		return slices, err
+	})
 }
