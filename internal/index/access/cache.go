@@ -64,7 +64,8 @@ func OpenCache(path string) (c *Cache, hash uint64, err error) {
 	}
 	c = NewCache(path, NewTable())
 	c.file = cacheFile{salt: frame.Salt(binary.LittleEndian.Uint32(header[len(cacheMagic):])), size: int64(len(header))}
-	for c.readRecord(in) == nil {
+	for err == nil {
+		err = c.readRecord(in)
 	}
 	// Updates follow the last page, so one that is as new as the pages proves them all.
 	if c.last == nil || c.last.Epoch != c.table.Epoch() {
