@@ -560,6 +560,7 @@ components:
         blob: {$ref: "#/components/schemas/BlobID"}
         lines: {type: array, items: {$ref: "#/components/schemas/Line"}}
         lossy: {type: boolean}
+        web_url: {$ref: "#/components/schemas/WebURL"}
     ExportDone:
       type: object
       required: [done, files, partial, partial_reasons, snapshot, shards, lag]

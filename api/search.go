@@ -98,7 +98,7 @@ type SearchResponse struct {
 	Snapshot string `json:"snapshot"`
 	// Commits covers the repositories in Results, and the readable ones that repo: names.
 	Commits map[string]string `json:"commits"`
-	// WebURLs has the links to the code host, for those of the same repositories that have any.
+	// WebURLs has the links to the code host, for the repositories in Results that have any.
 	WebURLs map[string]WebURL `json:"web_urls,omitempty"`
 	Shards  Shards            `json:"shards"`
 	Lag     Lag               `json:"lag"`
@@ -215,6 +215,7 @@ type ExportFile struct {
 	Blob       string `json:"blob"`
 	Lines      []Line `json:"lines"`
 	Lossy      bool   `json:"lossy,omitzero"`
+	WebURL     WebURL `json:"web_url,omitempty"`
 }
 
 // ExportDone is the closing line of an export. An export without one failed.

@@ -45,7 +45,8 @@ func (s *sheet) file(file *api.ExportFile) error {
 		if line.Number > 0 {
 			number = strconv.Itoa(line.Number)
 		}
-		row := []string{textCell(file.Repo), textCell(file.Path), number, textCell(line.Text), textCell(file.Commit), ""}
+		link := file.WebURL.Link(file.Commit, api.DecodePath(file.Path, file.PathBase64), line.Number)
+		row := []string{textCell(file.Repo), textCell(file.Path), number, textCell(line.Text), textCell(file.Commit), link}
 		if err := s.rows.Write(row); err != nil {
 			return outputError(err)
 		}

@@ -70,7 +70,8 @@ func TestPage(t *testing.T) {
 		"dark mode and a phone":      darkAndNarrow,
 		"lag and an old link":        lagAndOldLink,
 
-		"totals and CSV": totalsAndCSV,
+		"links and repositories": linksAndRepositories,
+		"totals and CSV":         totalsAndCSV,
 
 		"a sign-out in another tab is shown":         signOutElsewhere,
 		"the end of a token is shown":                tokenEnds,

@@ -79,7 +79,11 @@ func (e *encoder) beginFile(f *api.ExportFile) {
 }
 
 func (e *encoder) endFile(f *api.ExportFile) {
-	e.b = append(appendIf(append(e.b, ']'), f.Lossy, `,"lossy":true`), "}\n"...)
+	e.b = appendIf(append(e.b, ']'), f.Lossy, `,"lossy":true`)
+	if f.WebURL != "" {
+		e.b = appendString(append(e.b, `,"web_url":`...), (*string)(&f.WebURL))
+	}
+	e.b = append(e.b, "}\n"...)
 }
 
 func appendLocation(b []byte, l *api.Location) []byte {
