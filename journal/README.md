@@ -19,6 +19,8 @@ Each entry is one design decision: the problem, the options and their numbers, a
 | [block-compression](block-compression.md) | How 2 KB blocks of text are compressed |
 | [locations](locations.md) | How a shard knows where a blob is, and who may read it there |
 | [ranked-scan](ranked-scan.md) | How a page stops early and keeps one order |
+| [ranking](ranking.md) | How the defining file comes first, and what a page pays for that |
+| [definitions](definitions.md) | How definitions are found with nothing to install |
 | [checked-reads](checked-reads.md) | How a shard checks every byte that it uses, and what that costs |
 | [shard-merges](shard-merges.md) | When a shard indexes and merges |
 | [small-shards](small-shards.md) | What a search costs in a small shard |

@@ -1,0 +1,40 @@
+# Finding definitions
+
+**Problem.** Ranking needs each file's definitions, in 15 languages, with nothing to install, at a fifth of indexing's time at
+most. That is 225 MB/s a core. Replicas index for themselves, so the answer must depend on the text alone.
+
+| Option | |
+|---|---|
+| Run Ctags, as Zoekt does | Not built. It has to be installed, and replicas with two versions would disagree: 5.9 calls every JavaScript object literal a class, and 6.2 doesn't |
+| Tree-sitter | Not built. Its Go bindings need cgo |
+| A regex for each kind of line, on Spur's DFA | Not built. A line alone doesn't show whether it is in a comment or a string, or whether a `{` or a `;` ends a list of parameters three lines down |
+| **One lexer, and rules for each family** | 587 MB/s on 508 MB of source. [Its accuracy](../docs/performance/ranking.md) |
+
+In C, Go, Java and C#, the bodies of functions are skipped by a loop that sees only braces, quotes and comments. Those run at 700 to
+1,200 MB/s. JavaScript has every token read, since its functions lie within other functions, and runs at 270.
+
+**Local types in C and C++.** Skipping bodies whole found 96.9% of Ctags's definitions in C++, at 1,050 MB/s. Tests define many
+classes inside functions. Looking at the first word of each line in a body found 99.9%, at 800 MB/s. We kept that.
+
+**JavaScript's callbacks,** such as `onError: (e) => {...}` in a call's arguments. Ctags calls them methods in JavaScript, and
+ignores them in TypeScript. Found and agreed, on the repositories used for tuning and on the large held-out set:
+
+| A nested property with an arrow function is | JavaScript, tuning | JavaScript, held out | TypeScript agreed, held out |
+|---|---|---|---|
+| nothing (a7c2f76) | 95.6%, 91.1% | 92.9%, 70.1% | 91.1% |
+| a variable (the parent of 18aedd3) | 98.7%, 89.7% | 97.9%, 64.7% | 86.9% |
+| **a variable, if it has a block** (18aedd3) | 98.3%, 91.1% | 97.8%, 70.0% | 89.5% |
+
+The second and third rows also read `b` in `const a = 1, b = () => 2`. Because this choice looked at the held-out set, we brought a
+second one. That showed two more faults in JavaScript, whose repair raised what is found there from 95.7% to 97.3%.
+
+**Kinds matter to rank.** We simulated a search that puts Spur's definitions first, in random order, for the 4,852 common names of the
+tuning set. Its MRR was 0.948 with one class, 0.953 with variables last, and 0.963 with constants behind functions and types too.
+
+**A wrong guess:** that Ctags could judge alone. Its first verdicts were 62% agreed in TypeScript and 62% found in RuboCop's Ruby,
+and nearly every disagreement that we sampled was its own mistake. Meanwhile a real fault of ours hid among them: in
+`cache: Map<string, Set<T>>`, `Set` was taken for a method. One run of Tree-sitter's parsers, as a second judge, showed it at once.
+The judge now drops [a few regular mistakes](../docs/performance/ranking.md#the-judge) of Ctags, by rules that never look at Spur's answer.
+
+**Left out on purpose.** C#'s properties, because `public Logger Logger { get; }` would rank with the class. The methods of a Go
+interface, pure virtual functions and Rust's `extern` blocks, which are prototypes. Namespaces and packages, which every file repeats.

@@ -1,0 +1,50 @@
+# The right file first
+
+**Problem.** A page was in the order of 16 tiers and then of SHA-1, and only the lines already on it were looked at for definitions. For
+names in over 50 files, the defining file's mean reciprocal rank (MRR) was 0.19, and in two searches of three it wasn't on the page. At 20 TB nearly every
+name is that common. The order must also be the same on every replica, and a page must still stop early.
+
+## Classes, not scores
+
+| Option | |
+|---|---|
+| Score every match and sort, as Zoekt does | Not built. It reads all matches or cuts them off at a limit, so pages can't follow each other. Zoekt reaches 0.885 this way |
+| Reorder within a page | What the first release did: 0.193 |
+| **A few classes, each with posting lists of its own** | 0.979. The key is (class, tier, id), and [the ranked scan](ranked-scan.md) makes one pass for each class |
+
+A pass is set up only when the scan reaches it. A source with few candidates is gathered once and sorted by what the lists say, since most shards
+have few or none, and seven passes over nothing would cost more than the search. The last pass is over the query's own lists, so the lists of the
+classes affect only the order and never what is found.
+
+**Words are posted once.** A list for each case would double them. A word's lower case chooses a family of 8 slots, and its capitals one of those, so exact case is one list and any
+case is eight. With [the definitions](definitions.md), the index grew from 0.70 to 0.77 of the content.
+
+**Definitions belong to a language, and a blob has none.** The same content can be `a.py` and `a.txt`. Reading it by every grammar would cost 13 times as much, and
+by the first path that came would make replicas differ. So a doc records the grammars that have read it, and a blob that comes in a new language gets
+a second copy until the next merge.
+
+**Not built: kinds as classes.** A simulation had functions and types before constants and variables raising MRR from 0.948 to 0.963. Held out, one class
+gives 0.979, and 13 of the 28 misses that we read are of that sort, so the most to gain is about 0.01. It would need another list for each name, or a name that is a variable
+in a million files would have them all read before the first result. Passes are what a page now pays for, so we left it.
+
+## Private code
+
+A caller's private code ranks first, so it can't share tiers with public code: everyone would walk it. Blobs with no public location lie on shelves of their own, and a caller
+reaches their own through their reader lists. Whatever walking is left is counted for scheduling, and never charged, so it can't change a refusal or a reason.
+
+## The switch
+
+A replica indexes each old segment again from its stored text, and answers in the old order meanwhile. If each switched when it was ready, twins would disagree. So the leader logs
+one epoch, and cursors from before it keep the old order. With 339 MB and the shard process killed part of the way, `symbol:` got 503 for 20 seconds and other searches
+went on. A kill loses the work on the segment in hand, which at full size can be minutes.
+
+## What went wrong
+
+- **Shelves outlive their reasons.** `spur push --public` made a repository private and then public. A merge in the next five minutes saw both locations, and shelved each
+  file as one that private code shares. The admin's search for `the` then queued 11,595 files to return 50, and short words cost 2.5 ms against the first release's 0.65. Anonymous searches
+  were unharmed, which hid it when we tried by hand. Now the admin too goes through the runs where private locations are few, and a new repository is made public at once.
+- **We expected a page to cost about the same,** since it reads as many files. [It costs more](../docs/performance/ranking.md#cost), and the profile is flat: gathering, looking up a
+  file's locations twice, and matching a block again to see whether the match is a whole word. Merging that last step into verification is the next thing to try.
+- **The last page of a class is slow.** The lists of a later class hold the earlier ones' files too, and a new request doesn't remember them. So the page that crosses from
+  4,000 exact words to the rest reads those 4,000 again. First pages never do.
+- **Zoekt scored 0.000** in our first run, because it named its repositories without their owners. The comparison now refuses that.
