@@ -68,6 +68,7 @@ func TestAgentExploresARepository(t *testing.T) {
 	require.Regexp(t, `^Complete answer: 1 file.*\n\nrepo=o/r path="src/parse.go"\n3:func Parse`, call("search", with{"query": "symbol:Parse"}))
 	require.Equal(t, "Matching files: 3.\nGo: 2\n(no language): 1\n", call("count", with{"query": "Parse", "by": "language"}))
 	require.Equal(t, "Matching files: 2.\n", call("count", with{"query": "Parse", "whole_words": true}))
+	require.Equal(t, "Matching files: 1.\n", call("count", with{"query": "symbol:Parse"}))
 	require.Regexp(t, `^Complete answer: 3 files.*\n(repo=o/r path=.*\n){3}$`, call("search", with{"query": "Parse", "names_only": true}))
 	require.Regexp(t, `^Best matches: 1 file.*\n- More files match`, call("search", with{"query": "Parse", "limit": 1}))
 
