@@ -20,8 +20,10 @@ func (r *replica) repack() {
 			if err := r.read(func(v *state.View) error { after = pack.choose(v, after); return nil }); err != nil {
 				return err
 			}
-			if err := r.rewrite(ctx, &pack); err != nil || after == "" {
-				return err
+			// An object that can't be read must not keep the later ones from their turn.
+			noteFailure(ctx, "repack", r.rewrite(ctx, &pack))
+			if after == "" || !r.leads() || ctx.Err() != nil {
+				return nil
 			}
 		}
 	})
