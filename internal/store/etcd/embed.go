@@ -28,6 +28,9 @@ const (
 	// raftEntries is how many entries, of up to 1 MiB, etcd holds in memory
 	// between snapshots, and again for slow followers.
 	raftEntries = 1000
+	// flushEvery is how often etcd copies what its synced write-ahead log holds into its database.
+	// At its own 100 ms, that takes most of a slow disk's operations.
+	flushEvery = 2 * time.Second
 )
 
 // etcd allocates two segments ahead, which at its default is 128 MB for an empty cluster.
@@ -50,6 +53,7 @@ func (m *member) start(founding bool) (*etcdserver.EtcdServer, error) {
 	config.QuotaBackendBytes = int64(m.QuotaMiB) << 20
 	config.SnapshotCount, config.SnapshotCatchUpEntries = raftEntries, raftEntries
 	config.MaxWalFiles = 2
+	config.BackendBatchInterval = flushEvery
 	config.EnableGRPCGateway = false
 	config.LogLevel = "error" // Its warnings come many times a second while a peer is down.
 	var err error

@@ -55,6 +55,9 @@ type Config struct {
 	// Unchecked is the operator's word that this disk is current.
 	Unchecked bool
 	Log       *slog.Logger
+
+	// fakeSync lets a test say how slow the disk is.
+	fakeSync func() time.Duration
 }
 
 func (c *Config) validate() error {
@@ -126,6 +129,11 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	m.clearSpaceAlarms(ctx, server)
+	if len(m.Members) > 1 {
+		watching, stop := context.WithCancel(ctx)
+		defer stop()
+		go m.watchDisk(watching, m.running.Load())
+	}
 	return m.serveClients(ctx, server)
 }
 

@@ -14,11 +14,12 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
-// The calls that a waiting member makes on the others' peer ports.
+// The calls that members make on each other's peer ports.
 const (
 	statePath    = "/spur/state"
 	handOverPath = "/spur/hand-over"
 	catchUpPath  = "/spur/catch-up"
+	syncTimePath = "/spur/sync-time"
 )
 
 const (
@@ -67,6 +68,13 @@ func (m *member) peerHandler() http.Handler {
 		// A deletion goes through Raft even if it deletes nothing, and a full quota doesn't refuse it.
 		_, err := server.DeleteRange(r.Context(), &pb.DeleteRangeRequest{Key: []byte("/spur/rejoined")})
 		return err
+	}))
+	mux.Handle(syncTimePath, m.onceRunning(func(_ *running, w http.ResponseWriter, _ *http.Request) error {
+		took, err := m.timeSync()
+		if err != nil {
+			return err
+		}
+		return json.NewEncoder(w).Encode(took)
 	}))
 	mux.Handle("/", m.onceRunning(func(server *running, w http.ResponseWriter, r *http.Request) error {
 		server.raft.ServeHTTP(w, r)
