@@ -24,6 +24,8 @@ type Policy struct {
 	Once bool
 	// LaterDelay, if it is longer than Delay, takes its place for every attempt but the first.
 	LaterDelay time.Duration
+	// MayHedge, if set, is asked before an attempt joins one that is under way. After a no, it is soon asked again.
+	MayHedge func() bool
 	// Final, if set, reports whether an error is an answer that any peer would give.
 	Final func(error) bool
 }
@@ -85,6 +87,7 @@ func (r *race[T]) run(wait time.Duration) (last outcome[T]) {
 	began, next := time.Now(), time.NewTimer(wait)
 	defer next.Stop()
 	busy, turn := map[int]bool{r.first: true}, 1
+	running := 1
 	var failures []error
 	for {
 		select {
@@ -100,6 +103,7 @@ func (r *race[T]) run(wait time.Duration) (last outcome[T]) {
 				}
 			}
 			busy[last.peer] = false
+			running--
 			if turn < r.Peers {
 				next.Reset(0)
 			} else {
@@ -109,10 +113,15 @@ func (r *race[T]) run(wait time.Duration) (last outcome[T]) {
 			if r.Once && turn >= r.Peers {
 				continue
 			}
+			if running > 0 && r.MayHedge != nil && !r.MayHedge() {
+				next.Reset(r.Delay / 8)
+				continue
+			}
 			for range r.Peers {
 				peer := (r.first + turn) % r.Peers
 				if turn++; r.Repeat || !busy[peer] {
 					busy[peer] = true
+					running++
 					go r.try(peer)
 					break
 				}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/pflag"
@@ -23,14 +24,16 @@ const s3Scheme = "s3://"
 type storeFlags struct {
 	location, region string
 	endpoints        []string
+	role             bool
 	// flag is the name of the flag that gives location, if it isn't --store.
 	flag string
 }
 
 func (f *storeFlags) add(flags *pflag.FlagSet) {
-	flags.StringVar(&f.location, "store", "", "the object store: a `folder`, or s3://BUCKET with keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	flags.StringVar(&f.location, "store", "", "the object store: a `folder`, or s3://BUCKET[/PREFIX] with keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	flags.StringSliceVar(&f.endpoints, "s3-endpoints", nil, "`URLs` of the S3 servers, one for each host")
-	flags.StringVar(&f.region, "s3-region", "us-east-1", "the bucket's `region`")
+	flags.StringVar(&f.region, "s3-region", "", "the bucket's `region` (default: the one in an AWS endpoint's name, or us-east-1)")
+	flags.BoolVar(&f.role, "s3-role", false, "take keys from the AWS role of this machine, container or pod")
 }
 
 // addAs adds the flags of a second store. A bucket has the first store's servers and keys unless it is given its own.
@@ -48,16 +51,21 @@ func (f *storeFlags) openBeside(first storeFlags) (objstore.Store, error) {
 	if !f.isFolder() && len(f.endpoints) == 0 {
 		f.endpoints = first.endpoints
 	}
+	f.role = first.role && !f.hasOwnKeys()
 	return f.open()
 }
 
-// key returns one of the bucket's two keys from the environment.
+func (f *storeFlags) hasOwnKeys() bool {
+	return f.flag != "" && os.Getenv(variableOf(f.flag)+"_ACCESS_KEY_ID") != ""
+}
+
+// key returns a part of the bucket's credentials from the environment.
 func (f *storeFlags) key(name string) string {
-	value := os.Getenv("AWS_" + name)
-	if f.flag != "" {
-		value = cmp.Or(os.Getenv(variableOf(f.flag)+"_"+name), value)
+	variable := "AWS_" + name
+	if f.hasOwnKeys() {
+		variable = variableOf(f.flag) + "_" + name
 	}
-	return strings.TrimSpace(value)
+	return strings.TrimSpace(os.Getenv(variable))
 }
 
 // checkMounted returns objstore.ErrNoStore for a folder that holds no store.
@@ -73,7 +81,7 @@ func (f *storeFlags) args() []string {
 	if len(f.endpoints) == 0 {
 		return []string{"--store", f.location}
 	}
-	return []string{"--store", f.location, "--s3-endpoints", strings.Join(f.endpoints, ","), "--s3-region", f.region}
+	return []string{"--store", f.location, "--s3-endpoints", strings.Join(f.endpoints, ","), "--s3-region", f.region, "--s3-role=" + strconv.FormatBool(f.role)}
 }
 
 // isFolder reports whether the store is in a folder.
@@ -101,9 +109,10 @@ func (f *storeFlags) open() (objstore.Store, error) {
 	case !isS3:
 		return objstore.AttachDir(f.location), nil
 	}
+	bucket, prefix, _ := strings.Cut(bucket, "/")
 	return objstore.OpenS3(objstore.S3Config{
-		Endpoints: f.endpoints, Bucket: bucket, Region: f.region,
-		AccessKey: f.key("ACCESS_KEY_ID"), SecretKey: f.key("SECRET_ACCESS_KEY"),
+		Endpoints: f.endpoints, Bucket: bucket, Prefix: prefix, Region: f.region, Role: f.role,
+		AccessKey: f.key("ACCESS_KEY_ID"), SecretKey: f.key("SECRET_ACCESS_KEY"), SessionToken: f.key("SESSION_TOKEN"),
 	})
 }
 

@@ -97,7 +97,7 @@ func (u *up) settleFlags() (err error) {
 	if err := u.settle(u.data, u.cmd.Flags()); err != nil {
 		return err
 	}
-	u.store = storeFlags{location: u.Store, endpoints: u.S3Endpoints, region: u.S3Region}
+	u.store.location, u.store.endpoints, u.store.region = u.Store, u.S3Endpoints, u.S3Region
 	if u.Store == "" {
 		u.store.location = ownStore(u.data)
 	}

@@ -9,88 +9,31 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
-	"net/url"
 	"strconv"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
-	"github.com/minio/minio-go/v7/pkg/s3utils"
-	"golang.org/x/time/rate"
 
 	"github.com/spur-search/spur/internal/store/frame"
 )
 
 const (
-	// idleConnections is how many stay open to each host, enough for a relay's busiest moment.
-	idleConnections = 32
-	idleTimeout     = time.Minute
-	dialTimeout     = 2 * time.Second
 	// listPage is S3's largest.
 	listPage = 1000
 	// checksumKey names the metadata that holds the whole object's XXH64.
 	checksumKey = "Xxh64"
 )
 
-// S3Config says where a bucket is. Nothing is looked up anywhere else.
-type S3Config struct {
-	// Endpoints are the URLs of hosts that all serve the bucket.
-	Endpoints            []string
-	Bucket, Region       string
-	AccessKey, SecretKey string
-}
-
 // s3Store spreads requests over hosts, and gets past one that is down, silent
 // or has yet to be refilled.
 type s3Store struct {
 	bucket string
+	// prefix is empty, or ends with a slash.
+	prefix string
 	hosts  *hosts
-}
-
-// OpenS3 opens an existing bucket, without waiting for it.
-func OpenS3(config S3Config) (Store, error) {
-	if err := s3utils.CheckValidBucketName(config.Bucket); err != nil {
-		return nil, fmt.Errorf("bucket %q: %w", config.Bucket, err)
-	}
-	if len(config.Endpoints) == 0 {
-		return nil, errors.New("an S3 store needs at least one endpoint")
-	}
-	if config.AccessKey == "" || config.SecretKey == "" {
-		return nil, errors.New("an S3 store needs an access key and a secret key")
-	}
-	s := &s3Store{bucket: config.Bucket, hosts: &hosts{free: rate.NewLimiter(freeHedges, 1)}}
-	for _, endpoint := range config.Endpoints {
-		client, err := newClient(endpoint, config)
-		if err != nil {
-			return nil, fmt.Errorf("S3 endpoint %q: %w", endpoint, err)
-		}
-		s.hosts.list = append(s.hosts.list, &host{Core: client})
-	}
-	return s, nil
-}
-
-func newClient(endpoint string, config S3Config) (*minio.Core, error) {
-	address, err := url.Parse(endpoint)
-	if err != nil || address.Scheme != "http" && address.Scheme != "https" || strings.Trim(address.Path, "/") != "" {
-		return nil, errors.New("it should be http://HOST:PORT or https://HOST")
-	}
-	return minio.NewCore(address.Host, &minio.Options{
-		Creds:      credentials.NewStaticV4(config.AccessKey, config.SecretKey, ""),
-		Secure:     address.Scheme == "https",
-		Region:     config.Region,
-		MaxRetries: 1, // A retry goes to another host.
-		Transport: &http.Transport{
-			DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
-			MaxIdleConnsPerHost: idleConnections,
-			IdleConnTimeout:     idleTimeout,
-			DisableCompression:  true,
-		},
-	})
 }
 
 func checksum(data []byte) string { return strconv.FormatUint(xxhash.Sum64(data), 16) }
@@ -103,7 +46,7 @@ func (s *s3Store) Put(ctx context.Context, cluster, kind string, begun uint64, d
 	}
 	u := newUpload(data)
 	defer u.body.end()
-	name, err := try(ctx, s.hosts, writePatience+transferTime(u.size), func(a *attempt) (string, error) {
+	name, err := try(ctx, s.hosts, usualPatience+transferTime(u.size), func(a *attempt) (string, error) {
 		name := NewName(cluster, kind, begun)
 		return name, s.send(a, name, u)
 	})
@@ -119,7 +62,7 @@ func (s *s3Store) PutAs(ctx context.Context, name string, data []byte) error {
 	defer u.body.end()
 	var turn sync.Mutex
 	stored := false
-	_, err := try(ctx, s.hosts, writePatience+transferTime(u.size), func(a *attempt) (struct{}, error) {
+	_, err := try(ctx, s.hosts, usualPatience+transferTime(u.size), func(a *attempt) (struct{}, error) {
 		turn.Lock()
 		defer turn.Unlock()
 		if stored {
@@ -153,11 +96,11 @@ func newUpload(data []byte) *upload {
 // MD5 as its ETag. A bucket that encrypts gives other ETags, and is asked for the object.
 func (s *s3Store) send(a *attempt, name string, u *upload) error {
 	options := minio.PutObjectOptions{UserMetadata: map[string]string{checksumKey: u.checksum}, DisableContentSha256: true}
-	answer, err := a.PutObject(a.ctx, s.bucket, name, io.NewSectionReader(u.body, 0, u.size), u.size, "", u.sha256, options)
+	answer, err := a.PutObject(a.ctx, s.bucket, s.prefix+name, io.NewSectionReader(u.body, 0, u.size), u.size, "", u.sha256, options)
 	if err != nil || strings.EqualFold(answer.ETag, u.md5) {
 		return err
 	}
-	stored, err := a.StatObject(a.ctx, s.bucket, name, minio.StatObjectOptions{})
+	stored, err := a.StatObject(a.ctx, s.bucket, s.prefix+name, minio.StatObjectOptions{})
 	if err != nil || stored.Size != u.size || stored.UserMetadata[checksumKey] != u.checksum {
 		return errors.New("the PUT was answered, but the object isn't there; is a proxy answering in the store's place?")
 	}
@@ -190,7 +133,7 @@ func (s *s3Store) Get(ctx context.Context, name string, offset, length int64) ([
 	if _, err := RangeLength(name, MaxObject, offset, length); err != nil {
 		return nil, err
 	}
-	data, err := try(ctx, s.hosts, readPatience, func(a *attempt) ([]byte, error) { return s.get(a, name, offset, length) })
+	data, err := try(ctx, s.hosts, usualPatience, func(a *attempt) ([]byte, error) { return s.get(a, name, offset, length) })
 	return data, describe("get", name, err)
 }
 
@@ -204,7 +147,7 @@ func (s *s3Store) get(a *attempt, name string, offset, length int64) ([]byte, er
 	} else if offset > 0 {
 		options.Set("Range", fmt.Sprintf("bytes=%d-", offset))
 	}
-	body, info, header, err := a.GetObject(a.ctx, s.bucket, name, options)
+	body, info, header, err := a.GetObject(a.ctx, s.bucket, s.prefix+name, options)
 	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
 		return nil, s.checkEmptyRange(a, name, offset, length)
 	} else if err != nil {
@@ -249,7 +192,7 @@ func objectSize(header http.Header, offset, bodySize int64) (int64, error) {
 
 // checkEmptyRange judges a range that holds no bytes, which HTTP can't ask for.
 func (s *s3Store) checkEmptyRange(a *attempt, name string, offset, length int64) error {
-	info, err := a.StatObject(a.ctx, s.bucket, name, minio.StatObjectOptions{})
+	info, err := a.StatObject(a.ctx, s.bucket, s.prefix+name, minio.StatObjectOptions{})
 	if err != nil {
 		return err
 	}
@@ -263,8 +206,8 @@ func (s *s3Store) Delete(ctx context.Context, name string) error {
 	if err := checkName(name); err != nil {
 		return err
 	}
-	_, err := try(ctx, s.hosts, writePatience, func(a *attempt) (struct{}, error) {
-		return struct{}{}, a.RemoveObject(a.ctx, s.bucket, name, minio.RemoveObjectOptions{})
+	_, err := try(ctx, s.hosts, usualPatience, func(a *attempt) (struct{}, error) {
+		return struct{}{}, a.RemoveObject(a.ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{})
 	})
 	if errors.Is(err, ErrNotFound) {
 		return nil
@@ -283,11 +226,15 @@ func (s *s3Store) ListArchive(ctx context.Context, each func(name string) error)
 // list asks for each page afresh, so it outlives the loss of a host.
 func (s *s3Store) list(ctx context.Context, prefix string, each func(name string) error) error {
 	for after := ""; ; {
-		names, err := try(ctx, s.hosts, writePatience, func(a *attempt) ([]string, error) { return s.page(a, prefix, after) })
+		names, err := try(ctx, s.hosts, listPatience, func(a *attempt) ([]string, error) { return s.page(a, s.prefix+prefix, after) })
 		if err != nil {
 			return describe("list", s.bucket, err)
 		}
-		for _, name := range names {
+		for _, key := range names {
+			name := strings.TrimPrefix(key, s.prefix)
+			if name == "" || strings.Contains(name, "/") {
+				continue // It belongs to a store under a longer prefix.
+			}
 			if err := each(name); err != nil {
 				return err
 			}

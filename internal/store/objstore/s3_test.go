@@ -23,6 +23,7 @@ import (
 // fakeS3 is one bucket behind several hosts, each of which can be given a fault.
 type fakeS3 struct {
 	store   objstore.Store
+	config  objstore.S3Config
 	hosts   []*fakeHost
 	backend *s3mem.Backend
 }
@@ -53,6 +54,7 @@ func newFakeS3(t *testing.T, hosts int) *fakeS3 {
 		t.Cleanup(server.Close)
 		s.hosts, config.Endpoints = append(s.hosts, host), append(config.Endpoints, server.URL)
 	}
+	s.config = config
 	var err error
 	s.store, err = objstore.OpenS3(config)
 	require.NoError(t, err)
@@ -83,7 +85,8 @@ func rewriting(send func(w http.ResponseWriter, r *http.Request, body []byte)) f
 }
 
 var readFaults = map[string]fault{
-	"failing":      refusing(http.StatusServiceUnavailable, "SlowDown"),
+	"failing":      refusing(http.StatusInternalServerError, "InternalError"),
+	"throttling":   refusing(http.StatusServiceUnavailable, "SlowDown"),
 	"not refilled": refusing(http.StatusNotFound, "NoSuchKey"),
 	"silent":       silent,
 	"cut short":    rewriting(func(w http.ResponseWriter, _ *http.Request, body []byte) { _, _ = w.Write(body[:len(body)/2]) }),
@@ -112,7 +115,7 @@ func TestGetSurvivesABadHost(t *testing.T) {
 }
 
 func TestPutSurvivesABadHost(t *testing.T) {
-	for _, name := range []string{"failing", "silent"} {
+	for _, name := range []string{"failing", "throttling", "silent"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newFakeS3(t, 2)
@@ -212,7 +215,7 @@ func TestNotFoundNeedsEveryHost(t *testing.T) {
 	s := newFakeS3(t, 3)
 	s.hosts[2].fault.Store(new(readFaults["failing"]))
 	_, err := s.store.Get(t.Context(), "object", 0, -1)
-	require.ErrorContains(t, err, "SlowDown")
+	require.ErrorContains(t, err, "InternalError")
 	require.NotErrorIs(t, err, objstore.ErrNotFound)
 }
 
@@ -222,6 +225,7 @@ func TestOpenS3ExplainsBadSettings(t *testing.T) {
 		"http://HOST:PORT":      func(c *objstore.S3Config) { c.Endpoints = []string{"localhost:3900"} },
 		"secret key":            func(c *objstore.S3Config) { c.SecretKey = "" },
 		`bucket "a/b"`:          func(c *objstore.S3Config) { c.Bucket = "a/b" },
+		`prefix "a//b"`:         func(c *objstore.S3Config) { c.Prefix = "a//b" },
 	} {
 		config := objstore.S3Config{Endpoints: []string{"http://localhost:3900"}, Bucket: "bucket", AccessKey: "a", SecretKey: "s"}
 		spoil(&config)
@@ -233,7 +237,7 @@ func TestOpenS3ExplainsBadSettings(t *testing.T) {
 func TestARefusedDeleteIsAnError(t *testing.T) {
 	t.Parallel()
 	s := newFakeS3(t, 1)
-	for code, status := range map[string]int{"SlowDown": http.StatusServiceUnavailable, "AccessDenied": http.StatusForbidden} {
+	for code, status := range map[string]int{"InternalError": http.StatusInternalServerError, "AccessDenied": http.StatusForbidden} {
 		s.hosts[0].fault.Store(new(refusing(status, code)))
 		require.ErrorContains(t, s.store.Delete(t.Context(), "object"), code)
 	}

@@ -1,0 +1,179 @@
+package objstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+	"github.com/minio/minio-go/v7"
+	"golang.org/x/time/rate"
+
+	"github.com/spur-search/spur/internal/hedge"
+	"github.com/spur-search/spur/internal/store/frame"
+)
+
+const (
+	// usualPatience is how long an attempt has before another host is asked too. It is about twice a small Garage's p99.
+	usualPatience = 250 * time.Millisecond
+	// listPatience is for a page of 1,000 names.
+	listPatience = time.Second
+	// slowRate is the bytes a second below which a transfer counts as late.
+	slowRate = 4 << 20
+	// giveUpFactor is how many times its patience an attempt may run, on top of
+	// giveUpAfter. A late attempt is left to run, since in an overloaded store
+	// all are late and cancelling them would waste its work.
+	giveUpFactor = 4
+	giveUpAfter  = 10 * time.Second
+	// maxParallel is one attempt and its hedge.
+	maxParallel = 2
+	// savedHedges covers the calls that are in flight when a host falls silent.
+	savedHedges = 20
+	// freeHedges a second let a process that makes few calls get past a silent host too.
+	freeHedges = 1
+	// rounds is how many times each host is asked, unless the store says to slow down.
+	rounds = 2
+	// throttledFor is how long a request goes on while the store says to slow down.
+	throttledFor = 30 * time.Second
+)
+
+func transferTime(size int64) time.Duration { return time.Duration(size) * time.Second / slowRate }
+
+// hosts all serve one bucket.
+type hosts struct {
+	list   []*host
+	budget hedge.Budget
+	free   *rate.Limiter
+}
+
+// attempt is one try at a request, on one host.
+type attempt struct {
+	*host
+	ctx context.Context
+	// late marks the host as silent, and giveUp ends the attempt.
+	late, giveUp *time.Timer
+}
+
+// extend gives the attempt more time, once it knows how much it must transfer.
+func (a *attempt) extend(transfer time.Duration) {
+	if a.late.Stop() {
+		a.late.Reset(usualPatience + transfer)
+	}
+	a.giveUp.Reset(giveUpAfter + giveUpFactor*transfer)
+}
+
+// try returns the first success of do on any host. It backs off between rounds, and not
+// through the S3 client's own retries, since those would write one name twice.
+func try[T any](ctx context.Context, h *hosts, patience time.Duration, do func(*attempt) (T, error)) (T, error) {
+	h.budget.Earn(1)
+	began, tried := time.Now(), 0
+	pauses := &backoff.ExponentialBackOff{InitialInterval: 200 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 2, MaxInterval: 5 * time.Second}
+	return backoff.Retry(ctx, func() (T, error) {
+		value, err := (&round[T]{hosts: h, patience: patience, do: do}).run(ctx)
+		tried++
+		again := tried < rounds || isThrottled(err) && time.Since(began) < throttledFor
+		if err == nil || again && !IsDamage(err) && !errors.Is(err, ErrRange) {
+			return value, err
+		}
+		return value, backoff.Permanent(err)
+	}, backoff.WithBackOff(pauses), backoff.WithMaxElapsedTime(0))
+}
+
+// round asks each host at most once.
+type round[T any] struct {
+	*hosts
+	patience time.Duration
+	do       func(*attempt) (T, error)
+	// running counts the attempts under way, and punctual those of them that aren't late.
+	running, punctual atomic.Int32
+}
+
+func (r *round[T]) run(ctx context.Context) (T, error) {
+	ordered := inOrder(r.list)
+	failures := make([]error, len(ordered))
+	policy := hedge.Policy{
+		Peers: len(ordered), Favourite: new(atomic.Int32), Once: true, Delay: r.patience, MayHedge: r.mayHedge,
+		Limit: time.Hour, // Each attempt has a limit of its own.
+		Final: func(err error) bool { return errors.Is(err, ErrRange) },
+	}
+	value, err := hedge.Call(ctx, policy, func(ctx context.Context, i int) (T, error) {
+		value, err := r.ask(ctx, ordered[i])
+		failures[i] = err
+		return value, err
+	})
+	switch {
+	case err == nil || errors.Is(err, ErrRange):
+		return value, err
+	case ctx.Err() != nil:
+		return value, ctx.Err()
+	case r.running.Load() > 0 || slices.Contains(failures, nil):
+		return value, context.DeadlineExceeded
+	}
+	return value, verdict(failures)
+}
+
+func (r *round[T]) mayHedge() bool {
+	return r.running.Load() < maxParallel && r.punctual.Load() == 0 && (r.budget.Spend(savedHedges) || r.free.Allow())
+}
+
+// ask makes one attempt, and records how the host answered.
+func (r *round[T]) ask(ctx context.Context, h *host) (T, error) {
+	r.running.Add(1)
+	defer r.running.Add(-1)
+	limited, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	a := &attempt{host: h, ctx: limited}
+	r.punctual.Add(1)
+	a.late = time.AfterFunc(r.patience, func() {
+		r.punctual.Add(-1)
+		h.setHealth(silent)
+	})
+	a.giveUp = time.AfterFunc(giveUpAfter+giveUpFactor*r.patience, func() { cancel(errors.New("no answer in time")) })
+	defer a.giveUp.Stop()
+
+	value, err := r.do(a)
+	shown := slow
+	if a.late.Stop() {
+		r.punctual.Add(-1)
+		shown = quick
+	}
+	switch {
+	case err == nil || errors.Is(err, ErrRange):
+		h.setHealth(shown)
+		return value, err
+	case minio.ToErrorResponse(err).Code == minio.NoSuchKey:
+		h.setHealth(shown)
+		return value, ErrNotFound
+	case ctx.Err() == nil:
+		h.setHealth(silent)
+	}
+	return value, fmt.Errorf("%s: %w", h.EndpointURL().Host, cmp.Or(context.Cause(limited), err))
+}
+
+// verdict is ErrNotFound only if every host says so, because a replaced host denies objects until
+// it is refilled. Likewise an object is damaged only if each host either lacks it or has it corrupt.
+func verdict(failures []error) error {
+	var corrupt, other error
+	for _, err := range failures {
+		switch {
+		case errors.Is(err, ErrNotFound):
+		case errors.Is(err, frame.ErrDamaged):
+			corrupt = err
+		case !isThrottled(other):
+			other = err
+		}
+	}
+	return cmp.Or(other, corrupt, ErrNotFound)
+}
+
+// isThrottled reports the answer with which S3 and its kin ask for fewer requests.
+func isThrottled(err error) bool {
+	answer, _ := errors.AsType[minio.ErrorResponse](err)
+	return answer.StatusCode == http.StatusTooManyRequests || strings.HasPrefix(answer.Code, "SlowDown")
+}
