@@ -13,11 +13,11 @@ import (
 	"github.com/spur-search/spur/test/harness"
 )
 
-func push(t *testing.T, c *harness.Cluster, files ...contract.File) {
+func push(t *testing.T, admin *contract.Client, files ...contract.File) {
 	t.Helper()
 	const repo = "o/a"
-	require.NoError(t, c.Admin.PutRepo(t.Context(), repo, contract.Settings{Public: true}))
-	ack, err := c.Admin.Push(t.Context(), contract.Push{Repo: repo, Commit: "1", Full: true, Wait: true, Files: files})
+	require.NoError(t, admin.PutRepo(t.Context(), repo, contract.Settings{Public: true}))
+	ack, err := admin.Push(t.Context(), contract.Push{Repo: repo, Commit: "1", Full: true, Wait: true, Files: files})
 	require.NoError(t, err)
 	require.True(t, ack.Searchable)
 }
@@ -43,7 +43,7 @@ func TestPagesEndAt32MBWithNoGapOrRepeat(t *testing.T) {
 	for i := range count {
 		files = append(files, contract.File{Path: fmt.Sprint(i), Content: strings.Repeat(fmt.Sprintf("word %50d\n", i), lines)})
 	}
-	push(t, c, files...)
+	push(t, c.Admin, files...)
 	search, seen, pages := contract.Search{Query: "word", Limit: 1000, MaxLines: 10000, Context: 50, TimeoutMS: 10000}, map[string]bool{}, 0
 	for more := true; more; more, pages = search.Cursor != "", pages+1 {
 		page, err := c.Admin.Search(t.Context(), search)
@@ -72,7 +72,7 @@ func TestAnExportResumesAtItsSnapshotWithNoGapOrRepeat(t *testing.T) {
 		// Half are copies of one file, so that requests end among its locations.
 		files = append(files, contract.File{Path: fmt.Sprint(i), Content: strings.Repeat(fmt.Sprintln("word", i%2*i), 20)})
 	}
-	push(t, c, files...)
+	push(t, c.Admin, files...)
 	seen, requests := map[string]bool{}, 0
 	for request := (contract.Search{Query: "word", TimeoutMS: 1}); ; requests++ {
 		part, err := c.Admin.ExportPart(t.Context(), request)
@@ -101,7 +101,7 @@ func TestAnExportResumesAtItsSnapshotWithNoGapOrRepeat(t *testing.T) {
 
 func TestStalledExportsHoldBackNoOther(t *testing.T) {
 	c := harness.Up(t, "--shards", "4", "--nodes", "2")
-	push(t, c, contract.File{Path: "large", Content: strings.Repeat("word\n", 1_000_000)}, contract.File{Path: "small", Content: "other\n"})
+	push(t, c.Admin, contract.File{Path: "large", Content: strings.Repeat("word\n", 1_000_000)}, contract.File{Path: "small", Content: "other\n"})
 	for range 32 {
 		req, err := http.NewRequestWithContext(t.Context(), http.MethodGet, c.URL+"/api/v1/export?q=word", nil)
 		require.NoError(t, err)
@@ -124,7 +124,7 @@ func TestARangeOfLines(t *testing.T) {
 		lines = append(lines, fmt.Sprintln("line", i+1))
 	}
 	lines[50_000] = strings.Repeat("long ", 400_000) + "\n"
-	push(t, c, contract.File{Path: "f", Content: strings.Join(lines, "")})
+	push(t, c.Admin, contract.File{Path: "f", Content: strings.Join(lines, "")})
 	for _, r := range [][2]int{{1, 1}, {777, 1300}, {49_999, 50_002}, {2, 100_000}, {99_999, 200_000}, {100_001, 100_002}} {
 		text, err := c.Admin.Do(t.Context(), http.MethodGet, fmt.Sprintf("/api/v1/file?repo=o/a&path=f&start_line=%d&end_line=%d", r[0], r[1]), nil, nil)
 		require.NoError(t, err)

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,6 +28,8 @@ const (
 	GrowthGoal = 1000
 	// largeFiles is how many files of 1 MB there are.
 	largeFiles = 16
+	// manyFiles is how many further huge files there are: more than a shard process keeps at once.
+	manyFiles = 8
 	// wideLine is the length of each of their lines, and of the huge file's.
 	wideLine = 100
 )
@@ -60,11 +63,15 @@ func numberedLines(seed, size int) string {
 	return text.String()
 }
 
-// Load pushes the repositories small, with files of 1 MB, huge, with a file of many lines, and line, with a file of one.
+// Load pushes the repositories small, with files of 1 MB, huge, with a file of many lines, line, with a file of one,
+// and many0 and so on, which are like huge.
 func (l *Large) Load(ctx context.Context) error {
 	repos := map[string][]contract.File{
 		"huge": {{Path: "f.txt", Content: numberedLines(0, l.Size)}},
 		"line": {{Path: "f.txt", Content: strings.ReplaceAll(numberedLines(0, l.Size), "\n", ";")}},
+	}
+	for i := range manyFiles {
+		repos[fmt.Sprint("many", i)] = []contract.File{{Path: "f.txt", Content: numberedLines(100+i, l.Size)}}
 	}
 	for i := range largeFiles {
 		repos["small"] = append(repos["small"], contract.File{Path: fmt.Sprintf("f%d.txt", i), Content: numberedLines(i+1, 1_000_000)})
@@ -99,7 +106,35 @@ func (l *Large) Cases() []LargeCase {
 		l.download("download, huge file", "huge"),
 		l.download("download, one line", "line"),
 		l.count("count, one line", `/\d;use/`, "line"),
+		l.spread("multi-line search, different huge files", func(repo string) LargeCase { return l.search(repo, `/\d\nuse/`, repo) }),
+		l.upload("upload, huge file"),
 	}
+}
+
+// spread gives each request the next of the many repositories.
+func (l *Large) spread(name string, in func(repo string) LargeCase) LargeCase {
+	var sent atomic.Int64
+	return LargeCase{name, func(ctx context.Context) (time.Duration, error) {
+		return in(fmt.Sprint("many", sent.Add(1)%manyFiles)).send(ctx)
+	}}
+}
+
+// upload pushes one huge file to a repository for each request. One that waits too long for its turn is sent again.
+func (l *Large) upload(name string) LargeCase {
+	var sent atomic.Int64
+	line := sync.OnceValue(func() []byte {
+		_, file, _ := bytes.Cut(contract.Push{Files: []contract.File{{Path: "f.txt", Content: numberedLines(999, l.Size)}}}.Body(), []byte("\n"))
+		return file
+	})
+	return LargeCase{name, func(ctx context.Context) (time.Duration, error) {
+		header := fmt.Sprintf(`{"repo": "%s/upload%d", "commit": "%d", "full": true, "files": 1}`+"\n", largeOwner, sent.Add(1), l.Size)
+		for start := time.Now(); ; {
+			_, err := l.Admin.Do(ctx, http.MethodPost, "/api/v1/push", io.MultiReader(strings.NewReader(header), bytes.NewReader(line())), nil)
+			if contract.StatusOf(err) != http.StatusTooManyRequests {
+				return time.Since(start), err
+			}
+		}
+	}}
 }
 
 // Run sends AtOnce requests of a kind, checks the answers, and returns the most megabytes by which a process grew.

@@ -1,0 +1,84 @@
+package large
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/test/harness"
+)
+
+// oneShard returns a cluster's admin, and a function that says how many bytes its shard process allocates during a call.
+// Each decoding of a large text allocates its size, so that counts how often one is read.
+func oneShard(t *testing.T) (admin *contract.Client, allocated func(func()) float64) {
+	fleet := harness.NewFleet(t, harness.Shape{
+		Members: map[string]int{harness.Etcd: 1, harness.Catalog: 1, harness.Gateway: 1, harness.Shard: 1}, Shards: 1, Replicas: 1,
+	})
+	total := func() float64 {
+		bytes, err := fleet.Members(harness.Shard)[0].Metric(t.Context(), "go_memstats_alloc_bytes_total")
+		require.NoError(t, err)
+		return bytes
+	}
+	return fleet.Members(harness.Gateway)[0].Admin, func(call func()) float64 {
+		before := total()
+		call()
+		return total() - before
+	}
+}
+
+func TestAMultiLineExportReadsItsFileOnce(t *testing.T) {
+	admin, allocated := oneShard(t)
+	const lines = 300_000
+	text := strings.Repeat(strings.Repeat(" ", 60)+"ok\n", lines)
+	push(t, admin, contract.File{Path: "f", Content: text})
+	bytes := allocated(func() {
+		export, err := admin.Export(t.Context(), `/ok\n/`)
+		require.NoError(t, err)
+		require.Equal(t, lines, len(export.Files[0].Lines))
+	})
+	require.Less(t, bytes/float64(len(text)), 15.0, "times the file's size; the answer itself takes some")
+}
+
+func TestSearchesShareALongLine(t *testing.T) {
+	admin, allocated := oneShard(t)
+	const searches = 30
+	text := strings.Repeat("minified;", 2_000_000) + "needle"
+	push(t, admin, contract.File{Path: "f", Content: text})
+	bytes := allocated(func() {
+		for range searches {
+			page, err := admin.Search(t.Context(), contract.Search{Query: "needle", TimeoutMS: 10000})
+			require.NoError(t, err)
+			require.Len(t, page.Results, 1)
+		}
+	})
+	require.Less(t, bytes/float64(len(text)), searches/2.0, "times the line's size")
+}
+
+func TestSlowUploadsHoldBackNoOther(t *testing.T) {
+	c := harness.Up(t, "--shards", "2")
+	random := rand.NewChaCha8([32]byte{})
+	body := func(repo string) []byte {
+		content := make([]byte, 10<<20)
+		_, _ = random.Read(content) // It never fails.
+		return contract.Push{Repo: repo, Commit: "1", Full: true, Files: []contract.File{{Path: "f", Content: fmt.Sprintf("%x", content)}}}.Body()
+	}
+	var uploads sync.WaitGroup
+	defer uploads.Wait()
+	for i := range 2 {
+		reader, writer := io.Pipe()
+		defer writer.Close()
+		uploads.Go(func() { _, _ = c.Admin.Do(t.Context(), http.MethodPost, "/api/v1/push", reader, nil) }) // It is cut off at the end.
+		_, err := writer.Write(body(fmt.Sprint("slow/r", i))[:18<<20])
+		require.NoError(t, err)
+	}
+	_, err := c.Admin.Do(t.Context(), http.MethodPost, "/api/v1/push", bytes.NewReader(body("o/fast")), nil)
+	require.NoError(t, err)
+}
