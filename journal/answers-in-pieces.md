@@ -35,11 +35,14 @@ after which the rest could not be had.
 
 ## Results
 
-[The scenario](../docs/performance/large.md) has memory. Fifty multi-line exports of 100 MB end in 5.6 s, where two took 24 s.
+[The scenario](../docs/performance/large.md) has memory. Fifty multi-line exports of 100 MB end in 5.6 to 9.6 s, where two took 24 s.
 
 An unrelated search's p99, beside two clients that search four one-line files of 50 MB, with `GOMAXPROCS=2`, on a shared machine
 (load average 35), in runs that took turns: 38, 30 and 21 ms before, and 26, 2.4 and 4.6 ms now. Alone it is 2 to 7 ms. With all 32 threads neither
-release showed the slowdown. No test covers this, since only a duration shows it.
+release showed the slowdown. The test checks only that the line is decoded once, since the rest shows as a duration.
+
+Fifty uploads of one 100 MB file grew a shard process by 1,454 MB in one of two runs, as it staged a slice for each core. Bundles with a huge file
+now have a lane of two, and in one run no process grew by over 735 MB.
 
 ## Export throughput: no gain
 
@@ -58,4 +61,6 @@ No one change would halve it.
 
 - A result is cut at 32 MiB, with the reason `lines`, and nothing continues it. An export has the rest.
 - A shard that is lost in the middle of a large file fails the export, since a line that has begun can't be taken back.
-- The wait for a shared text isn't first come, first served.
+- Fifty multi-line searches with 100 lines of context, over eight files of 100 MB, compete for the shared texts, and some end with `budget`.
+  The guess was that each piece decodes its text again. Giving a text a turn of one second didn't help (14.0 s, against 12.1 and 14.0 without), and was dropped.
+  Each ranked piece also verifies and ranks its file again, which is the next thing to try. The wait isn't first come, first served.

@@ -31,7 +31,12 @@ func TestLargeRequestsTakeLittleMemory(t *testing.T) {
 		t.Run(kind.Name, func(t *testing.T) {
 			growth, err := large.Run(t.Context(), kind)
 			require.NoError(t, err)
-			require.Less(t, growth, int64(250), "megabytes")
+			allowed := int64(250)
+			// These fill budgets that are the same for any size of file, so they are held to the goal itself.
+			if strings.HasPrefix(kind.Name, "upload") || strings.HasSuffix(kind.Name, "different huge files") {
+				allowed = scenario.GrowthGoal
+			}
+			require.Less(t, growth, allowed, "megabytes")
 		})
 	}
 }

@@ -19,6 +19,9 @@ const (
 	smallPush = 2 << 20
 	// largeWorkers is how many slices of one large push wait in the lane, so that several take turns.
 	largeWorkers = 3
+	// Only a huge file takes a bundle past hugeBundle. A process stages hugeStages of those at once.
+	hugeBundle = 40 << 20
+	hugeStages = 2
 	// firstFetch is how long a relay gets for a small slice before another is tried. It doubles each time.
 	firstFetch = 2 * time.Second
 )
@@ -56,11 +59,15 @@ func (r *replica) stage(pushes []*wire.Push) {
 			small[ref.Object] = append(small[ref.Object], share{s, ref})
 			continue
 		}
+		lane := r.feed.largeLane
+		if push.Bytes > hugeBundle*uint64(len(push.Bundles)) {
+			lane = r.feed.hugeLane
+		}
 		var next atomic.Int32
 		for range min(largeWorkers, len(push.Bundles)) {
 			r.tasks.Go(func() {
 				for i := int(next.Add(1)); i <= len(push.Bundles); i = int(next.Add(1)) {
-					r.stageBundle(s.ctx, r.feed.largeLane, 4*firstFetch, share{s, push.Bundles[i-1]})
+					r.stageBundle(s.ctx, lane, 4*firstFetch, share{s, push.Bundles[i-1]})
 				}
 			})
 		}
