@@ -66,11 +66,16 @@ func (p Process) Usage() (Usage, error) {
 }
 
 // Kill ends the process as a crash would. `spur up` starts it again.
-func (p Process) Kill() error {
+func (p Process) Kill() error { return p.signal(syscall.SIGKILL) }
+
+// Pause freezes the process, which to the others is like a machine that has gone silent.
+func (p Process) Pause() error { return p.signal(syscall.SIGSTOP) }
+
+func (p Process) signal(signal syscall.Signal) error {
 	if p.PID <= 0 { // To kill(2), that means many processes.
 		return fmt.Errorf("%s isn't running", p.Name)
 	}
-	return syscall.Kill(p.PID, syscall.SIGKILL)
+	return syscall.Kill(p.PID, signal)
 }
 
 // Cluster is a running `spur up`.
