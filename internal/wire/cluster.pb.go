@@ -2437,7 +2437,7 @@ func (x *ReplicaReport) GetOutdatedBytes() uint64 {
 	return 0
 }
 
-// Assignment tells a shard process what to host. An empty one is a sign of life.
+// Assignment tells a shard process what to host.
 type Assignment struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Cluster  *Cluster               `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -2445,7 +2445,7 @@ type Assignment struct {
 	Shards   []uint32               `protobuf:"varint,3,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	// The shards whose checkpoints it uploads.
 	Uploads []uint32 `protobuf:"varint,4,rep,packed,name=uploads,proto3" json:"uploads,omitempty"`
-	// Which replica of its first shard it is. Twins use different relays.
+	// Which replica of its shards it is. Twins use different relays.
 	Side          uint32 `protobuf:"varint,5,opt,name=side,proto3" json:"side,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3180,10 +3180,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"RepairTree\x12\x17.spur.RepairTreeRequest\x1a\f.spur.Commit\x12,\n" +
 	"\n" +
-	"ClaimScrub\x12\x0e.spur.Scrubber\x1a\x0e.spur.Scrubber2\xa2\x01\n" +
+	"ClaimScrub\x12\x0e.spur.Scrubber\x1a\x0e.spur.Scrubber2p\n" +
 	"\x05Relay\x12.\n" +
-	"\x06Follow\x12\x13.spur.FollowRequest\x1a\r.spur.Updates0\x01\x120\n" +
-	"\x06Attend\x12\x10.spur.NodeReport\x1a\x10.spur.Assignment(\x010\x01\x127\n" +
+	"\x06Follow\x12\x13.spur.FollowRequest\x1a\r.spur.Updates0\x01\x127\n" +
 	"\n" +
 	"ReadSlices\x12\x13.spur.SlicesRequest\x1a\x14.spur.SlicesResponse2B\n" +
 	"\aBundles\x127\n" +
@@ -3322,36 +3321,34 @@ var file_cluster_proto_depIdxs = []int32{
 	26, // 51: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
 	27, // 52: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
 	33, // 53: spur.Relay.Follow:input_type -> spur.FollowRequest
-	36, // 54: spur.Relay.Attend:input_type -> spur.NodeReport
-	39, // 55: spur.Relay.ReadSlices:input_type -> spur.SlicesRequest
-	39, // 56: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	57, // 57: spur.Trees.ReadRun:input_type -> spur.Run
-	4,  // 58: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	9,  // 59: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	11, // 60: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	13, // 61: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	15, // 62: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	17, // 63: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	19, // 64: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	21, // 65: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	1,  // 66: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	25, // 67: spur.Catalog.GetMap:output_type -> spur.Map
-	29, // 68: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	31, // 69: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	34, // 70: spur.Catalog.Follow:output_type -> spur.Updates
-	58, // 71: spur.Catalog.Submit:output_type -> spur.Result
-	1,  // 72: spur.Catalog.Pin:output_type -> spur.Empty
-	1,  // 73: spur.Catalog.Report:output_type -> spur.Empty
-	41, // 74: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	59, // 75: spur.Catalog.RepairTree:output_type -> spur.Commit
-	27, // 76: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	34, // 77: spur.Relay.Follow:output_type -> spur.Updates
-	38, // 78: spur.Relay.Attend:output_type -> spur.Assignment
-	40, // 79: spur.Relay.ReadSlices:output_type -> spur.SlicesResponse
-	40, // 80: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	0,  // 81: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	58, // [58:82] is the sub-list for method output_type
-	34, // [34:58] is the sub-list for method input_type
+	39, // 54: spur.Relay.ReadSlices:input_type -> spur.SlicesRequest
+	39, // 55: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	57, // 56: spur.Trees.ReadRun:input_type -> spur.Run
+	4,  // 57: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	9,  // 58: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	11, // 59: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	13, // 60: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	15, // 61: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	17, // 62: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	19, // 63: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	21, // 64: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	1,  // 65: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	25, // 66: spur.Catalog.GetMap:output_type -> spur.Map
+	29, // 67: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	31, // 68: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	34, // 69: spur.Catalog.Follow:output_type -> spur.Updates
+	58, // 70: spur.Catalog.Submit:output_type -> spur.Result
+	1,  // 71: spur.Catalog.Pin:output_type -> spur.Empty
+	1,  // 72: spur.Catalog.Report:output_type -> spur.Empty
+	41, // 73: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	59, // 74: spur.Catalog.RepairTree:output_type -> spur.Commit
+	27, // 75: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	34, // 76: spur.Relay.Follow:output_type -> spur.Updates
+	40, // 77: spur.Relay.ReadSlices:output_type -> spur.SlicesResponse
+	40, // 78: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	0,  // 79: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	57, // [57:80] is the sub-list for method output_type
+	34, // [34:57] is the sub-list for method input_type
 	34, // [34:34] is the sub-list for extension type_name
 	34, // [34:34] is the sub-list for extension extendee
 	0,  // [0:34] is the sub-list for field type_name

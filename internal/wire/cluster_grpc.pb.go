@@ -831,7 +831,6 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	Relay_Follow_FullMethodName     = "/spur.Relay/Follow"
-	Relay_Attend_FullMethodName     = "/spur.Relay/Attend"
 	Relay_ReadSlices_FullMethodName = "/spur.Relay/ReadSlices"
 )
 
@@ -842,7 +841,6 @@ const (
 // Relay feeds shard processes.
 type RelayClient interface {
 	Follow(ctx context.Context, in *FollowRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Updates], error)
-	Attend(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[NodeReport, Assignment], error)
 	ReadSlices(ctx context.Context, in *SlicesRequest, opts ...grpc.CallOption) (*SlicesResponse, error)
 }
 
@@ -873,19 +871,6 @@ func (c *relayClient) Follow(ctx context.Context, in *FollowRequest, opts ...grp
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Relay_FollowClient = grpc.ServerStreamingClient[Updates]
 
-func (c *relayClient) Attend(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[NodeReport, Assignment], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Relay_ServiceDesc.Streams[1], Relay_Attend_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[NodeReport, Assignment]{ClientStream: stream}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Relay_AttendClient = grpc.BidiStreamingClient[NodeReport, Assignment]
-
 func (c *relayClient) ReadSlices(ctx context.Context, in *SlicesRequest, opts ...grpc.CallOption) (*SlicesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SlicesResponse)
@@ -903,7 +888,6 @@ func (c *relayClient) ReadSlices(ctx context.Context, in *SlicesRequest, opts ..
 // Relay feeds shard processes.
 type RelayServer interface {
 	Follow(*FollowRequest, grpc.ServerStreamingServer[Updates]) error
-	Attend(grpc.BidiStreamingServer[NodeReport, Assignment]) error
 	ReadSlices(context.Context, *SlicesRequest) (*SlicesResponse, error)
 	mustEmbedUnimplementedRelayServer()
 }
@@ -917,9 +901,6 @@ type UnimplementedRelayServer struct{}
 
 func (UnimplementedRelayServer) Follow(*FollowRequest, grpc.ServerStreamingServer[Updates]) error {
 	return status.Error(codes.Unimplemented, "method Follow not implemented")
-}
-func (UnimplementedRelayServer) Attend(grpc.BidiStreamingServer[NodeReport, Assignment]) error {
-	return status.Error(codes.Unimplemented, "method Attend not implemented")
 }
 func (UnimplementedRelayServer) ReadSlices(context.Context, *SlicesRequest) (*SlicesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadSlices not implemented")
@@ -956,13 +937,6 @@ func _Relay_Follow_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Relay_FollowServer = grpc.ServerStreamingServer[Updates]
 
-func _Relay_Attend_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(RelayServer).Attend(&grpc.GenericServerStream[NodeReport, Assignment]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Relay_AttendServer = grpc.BidiStreamingServer[NodeReport, Assignment]
-
 func _Relay_ReadSlices_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SlicesRequest)
 	if err := dec(in); err != nil {
@@ -998,12 +972,6 @@ var Relay_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "Follow",
 			Handler:       _Relay_Follow_Handler,
 			ServerStreams: true,
-		},
-		{
-			StreamName:    "Attend",
-			Handler:       _Relay_Attend_Handler,
-			ServerStreams: true,
-			ClientStreams: true,
 		},
 	},
 	Metadata: "cluster.proto",

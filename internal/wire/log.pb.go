@@ -1547,7 +1547,9 @@ type Accept struct {
 	Source   string `protobuf:"bytes,9,opt,name=source,proto3" json:"source,omitempty"`
 	TakeOver bool   `protobuf:"varint,10,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`
 	// Its operations add every file, and shards first drop all that they have of the repository.
-	Replaces      bool `protobuf:"varint,20,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Replaces bool `protobuf:"varint,20,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// If set: the shards of all the repository's files, before and after this push, as a Roaring bitmap.
+	Occupied      []byte `protobuf:"bytes,40,opt,name=occupied,proto3" json:"occupied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1657,6 +1659,13 @@ func (x *Accept) GetReplaces() bool {
 		return x.Replaces
 	}
 	return false
+}
+
+func (x *Accept) GetOccupied() []byte {
+	if x != nil {
+		return x.Occupied
+	}
+	return nil
 }
 
 // Commit is a repository's state after one push.
@@ -2827,7 +2836,9 @@ type Repo struct {
 	Indexed *Commit `protobuf:"bytes,10,opt,name=indexed,proto3" json:"indexed,omitempty"`
 	// A superset of the shards that hold its files: see docs/formats/log.md.
 	Shards []byte `protobuf:"bytes,11,opt,name=shards,proto3" json:"shards,omitempty"`
-	Source string `protobuf:"bytes,12,opt,name=source,proto3" json:"source,omitempty"`
+	// The last epoch at which shards lost members.
+	ShardsShrunk uint64 `protobuf:"varint,40,opt,name=shards_shrunk,json=shardsShrunk,proto3" json:"shards_shrunk,omitempty"`
+	Source       string `protobuf:"bytes,12,opt,name=source,proto3" json:"source,omitempty"`
 	// The version of its settings: see docs/formats/log.md.
 	Version uint64 `protobuf:"varint,13,opt,name=version,proto3" json:"version,omitempty"`
 	// The epoch that accepted its last push.
@@ -2943,6 +2954,13 @@ func (x *Repo) GetShards() []byte {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *Repo) GetShardsShrunk() uint64 {
+	if x != nil {
+		return x.ShardsShrunk
+	}
+	return 0
 }
 
 func (x *Repo) GetSource() string {
@@ -4188,7 +4206,7 @@ const file_log_proto_rawDesc = "" +
 	"pushOwners\"6\n" +
 	"\fRevokeTokens\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04user\x18\x02 \x01(\tR\x04user\"\xb5\x02\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\"\xd1\x02\n" +
 	"\x06Accept\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x1f\n" +
@@ -4202,7 +4220,8 @@ const file_log_proto_rawDesc = "" +
 	"\x06source\x18\t \x01(\tR\x06source\x12\x1b\n" +
 	"\ttake_over\x18\n" +
 	" \x01(\bR\btakeOver\x12\x1a\n" +
-	"\breplaces\x18\x14 \x01(\bR\breplaces\"g\n" +
+	"\breplaces\x18\x14 \x01(\bR\breplaces\x12\x1a\n" +
+	"\boccupied\x18( \x01(\fR\boccupied\"g\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +
@@ -4287,7 +4306,7 @@ const file_log_proto_rawDesc = "" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\"7\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\x8b\x03\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xb0\x03\n" +
 	"\x04Repo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -4300,7 +4319,8 @@ const file_log_proto_rawDesc = "" +
 	"\facknowledged\x18\t \x01(\v2\f.spur.CommitR\facknowledged\x12&\n" +
 	"\aindexed\x18\n" +
 	" \x01(\v2\f.spur.CommitR\aindexed\x12\x16\n" +
-	"\x06shards\x18\v \x01(\fR\x06shards\x12\x16\n" +
+	"\x06shards\x18\v \x01(\fR\x06shards\x12#\n" +
+	"\rshards_shrunk\x18( \x01(\x04R\fshardsShrunk\x12\x16\n" +
 	"\x06source\x18\f \x01(\tR\x06source\x12\x18\n" +
 	"\aversion\x18\r \x01(\x04R\aversion\x12\x16\n" +
 	"\x06pushed\x18\x0e \x01(\x04R\x06pushed\x12\x17\n" +

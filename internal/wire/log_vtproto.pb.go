@@ -1526,6 +1526,15 @@ func (m *Accept) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Occupied) > 0 {
+		i -= len(m.Occupied)
+		copy(dAtA[i:], m.Occupied)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Occupied)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.Replaces {
 		i--
 		if m.Replaces {
@@ -2671,6 +2680,13 @@ func (m *Repo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ShardsShrunk != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardsShrunk))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.WebUrl) > 0 {
 		i -= len(m.WebUrl)
@@ -4429,6 +4445,10 @@ func (m *Accept) SizeVT() (n int) {
 	if m.Replaces {
 		n += 3
 	}
+	l = len(m.Occupied)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4898,6 +4918,9 @@ func (m *Repo) SizeVT() (n int) {
 	l = len(m.WebUrl)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ShardsShrunk != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShardsShrunk))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9234,6 +9257,40 @@ func (m *Accept) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Replaces = bool(v != 0)
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Occupied", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Occupied = append(m.Occupied[:0], dAtA[iNdEx:postIndex]...)
+			if m.Occupied == nil {
+				m.Occupied = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12143,6 +12200,25 @@ func (m *Repo) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WebUrl = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardsShrunk", wireType)
+			}
+			m.ShardsShrunk = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardsShrunk |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -9,6 +9,8 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/caller"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
@@ -44,6 +46,8 @@ type push struct {
 	changes    tree.Changes
 	references *references
 	out        *output
+	// occupied holds the shards of the stored files that were read, and of the push's.
+	occupied roaring.Bitmap
 	// adds and removes count operations.
 	adds, removes int
 	// held is its part of memoryBudget.
@@ -106,6 +110,7 @@ func (p *push) run(ctx context.Context, lines *lineReader) (*wire.Result, error)
 		Name: p.header.Repo, Repo: p.before.Repo.GetId(), PushNumber: p.last.GetNumber(),
 		Commit: commit, Replaces: p.replaces, Lean: p.references.lean, Source: p.header.Source, TakeOver: p.header.TakeOver,
 	}
+	accept.Occupied = p.fewerShards()
 	if err := p.out.finish(accept); err != nil {
 		return nil, err
 	}
@@ -307,6 +312,8 @@ func (p *push) removeOld(ctx context.Context) ([]byte, error) {
 	var record []byte
 	adds := 0
 	err := pair(p.old.sorted(ctx), p.changes.Sorted(ctx), func(old, next tree.Entry) error {
+		p.occupy(old)
+		p.occupy(next)
 		if next.Path != nil {
 			record = append(append(append(record[:0], next.Path...), 0), next.Blob[:]...)
 			hash.Write(record)

@@ -148,7 +148,7 @@ func (t *txn) markShardRepos(c *wire.MarkShardRepos, result *wire.Result) *api.E
 	var repos []uint32
 	seen := 0
 	for k, stamped := range t.between(repoKey(c.After).end(), repoKey(cmp.Or(c.Through, t.meta.LastRepo)).end()) {
-		if repo := t.decodeRepo(t.rows.version(k, stamped, now)); repo != nil && ShardsOf(repo).Contains(c.Shard) {
+		if repo := t.decodeRepo(t.rows.version(k, stamped, now)); repo != nil && t.mayHold(c.Shard, repo) {
 			repos = append(repos, repo.Id)
 		}
 		seen++

@@ -174,7 +174,7 @@ func (t *txn) accept(c *wire.Accept, result *wire.Result) *api.Error {
 			repo.Source, repo.Version = c.Source, t.version()
 		}
 	}
-	touched.Or(decodeShards(repo.Shards))
+	touched.Or(t.shardsToKeep(repo, c))
 	c.Commit.Number = last.GetNumber() + 1
 	repo.Acknowledged, repo.Shards = c.Commit, encodeShards(touched)
 	t.putRepo(repo)

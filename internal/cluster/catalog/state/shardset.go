@@ -5,6 +5,8 @@ import (
 	"math/bits"
 
 	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/spur-search/spur/internal/wire"
 )
 
 // A repository's shards are its row's largest field, so they are stored in the
@@ -49,4 +51,23 @@ func decodeShards(raw []byte) *roaring.Bitmap {
 		}
 	}
 	return roaring.BitmapOf(shards...)
+}
+
+// shardsToKeep returns which of a repository's shards stay in its set as it takes a push. The set must
+// cover the indexed commit and every pending one, so it shrinks only if this push follows the indexed commit.
+func (t *txn) shardsToKeep(repo *wire.Repo, c *wire.Accept) *roaring.Bitmap {
+	kept := decodeShards(repo.Shards)
+	if len(c.Occupied) == 0 || c.Replaces || len(t.pushes.byRepo[repo.Id]) > 0 {
+		return kept
+	}
+	if occupied, err := wire.DecodeBitmap(c.Occupied); err == nil {
+		kept.And(occupied)
+		repo.ShardsShrunk = t.meta.Epoch
+	}
+	return kept
+}
+
+// mayHold reports whether a shard may have a repository's files, at any epoch that the log reaches back to.
+func (t *txn) mayHold(shard uint32, repo *wire.Repo) bool {
+	return ShardsOf(repo).Contains(shard) || repo.ShardsShrunk > t.meta.LogFloor
 }
