@@ -196,27 +196,24 @@ func (c *Client) HoldPin(ctx context.Context, req *wire.PinRequest) error {
 
 // AccessTable fetches a copy of the current access table.
 func (c *Client) AccessTable(ctx context.Context) (*access.Table, error) {
-	// A table of 40 M repositories takes seconds, and hedging it sooner would only double the load.
-	const delay, limit = 2 * time.Second, time.Minute
-	return call(ctx, c, &c.reader, delay, limit, fetchAccess, &wire.GetAccessRequest{})
-}
-
-func fetchAccess(replica wire.CatalogClient, ctx context.Context, req *wire.GetAccessRequest, _ ...grpc.CallOption) (*access.Table, error) { //nolint:revive // It has the shape of a method expression.
-	stream, err := replica.GetAccess(ctx, req)
-	if err != nil {
-		return nil, err
-	}
-	table := access.NewTable()
-	for {
-		page, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
+	// A table of 40 M repositories takes seconds, or minutes if many are fetched at once. A hedge or a
+	// deadline would only add to that, so a replica is given up only when it sends nothing.
+	const silence = 5 * time.Second
+	var failure error
+	first := rand.IntN(len(c.replicas))
+	for turn := range c.replicas {
+		table := access.NewTable()
+		failure = rpc.Listen(ctx, silence, func(ctx context.Context) (grpc.ServerStreamingClient[wire.AccessPage], error) {
+			return c.replicas[(first+turn)%len(c.replicas)].GetAccess(ctx, &wire.GetAccessRequest{})
+		}, func(page *wire.AccessPage) error {
+			table.Load(page)
+			return nil
+		})
+		if errors.Is(failure, io.EOF) {
 			return table, nil
 		}
-		if err != nil {
-			return nil, err
-		}
-		table.Load(page)
 	}
+	return nil, unavailable("no catalog sent the access table: %v", failure)
 }
 
 // Follow passes each the updates after an epoch, in order, changing replica when
@@ -244,15 +241,3 @@ func (c *Client) Follow(ctx context.Context, after uint64, each func([]*wire.Upd
 }
 
 func newCommandID() []byte { return []byte(crand.Text()) }
-
-// FollowMap passes each the map, and every newer one, until ctx ends.
-func (c *Client) FollowMap(ctx context.Context, each func(*wire.Map)) {
-	// Maps change seldom, so a call usually waits until its time is up. Hedging it soon would fetch each map from every replica.
-	const hedge = 5 * time.Second
-	for after, ok := uint64(0), true; ok; ok = wait.Sleep(ctx, heartbeat) {
-		if m, err := call(ctx, c, &c.reader, hedge, hedge, wire.CatalogClient.GetMap, &wire.GetMapRequest{After: after}); err == nil {
-			after = m.Epoch
-			each(m)
-		}
-	}
-}

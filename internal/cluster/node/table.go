@@ -54,7 +54,9 @@ func (n *Node) loadTable(ctx context.Context) (*access.Cache, error) {
 		slog.Warn("can't use the access table on disk", "reason", err)
 	}
 	tablesFetched.Inc()
-	if feeders := n.briefing.Load().Feeders; len(n.Relays) == 0 && len(feeders) > 0 && !slices.Contains(feeders, n.Self.Address) {
+	feeders := n.briefing.Load().Feeders
+	feeders = feeders[:min(len(feeders), 2)] // The others only stand in.
+	if len(n.Relays) == 0 && len(feeders) > 0 && !slices.Contains(feeders, n.Self.Address) {
 		table, err := n.copyTable(ctx, feeders[0])
 		if err == nil {
 			cache = access.NewCache(path, table)

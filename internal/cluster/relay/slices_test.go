@@ -70,3 +70,19 @@ func TestAKeeperReadsABundleOnceForAllRelays(t *testing.T) {
 	readAll()
 	require.GreaterOrEqual(t, store.gets.Load(), int32(10), "without its keeper, a relay goes to the store")
 }
+
+func TestARelayReadsTheSlicesThatItsProcessesFollow(t *testing.T) {
+	d := demand{followed: map[uint32]int{}}
+	span := func(shard uint32) []uint32 {
+		first, last := d.span(shard)
+		return []uint32{first, last}
+	}
+	done := d.open([]uint32{68, 69, 70, 71})
+	require.Equal(t, []uint32{68, 71}, span(70))
+	require.Equal(t, []uint32{5, 5}, span(5))
+	d.open([]uint32{76, 77, 120, 255, 256})
+	require.Equal(t, []uint32{68, 77}, span(70), "a small gap is read, and a large one isn't")
+	require.Equal(t, []uint32{255, 255}, span(255))
+	done()
+	require.Equal(t, []uint32{76, 77}, span(76))
+}

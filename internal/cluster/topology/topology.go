@@ -23,6 +23,8 @@ const (
 	directCalls = 16
 	// feedersKept is a range's two feeders, and two that stand in for them.
 	feedersKept = 4
+	// margin is how many ranges on each side of its own a process can relay for.
+	margin = 2
 )
 
 // Topology never changes, and is safe for concurrent use.
@@ -207,7 +209,7 @@ func (t *Topology) around(shards []uint32) *wire.Map {
 	wanted := make([]bool, len(t.ranges))
 	for _, shard := range shards {
 		own := t.RangeOf(shard)
-		for i := max(0, own-1); i <= min(own+1, len(t.ranges)-1); i++ {
+		for i := max(0, own-margin); i <= min(own+margin, len(t.ranges)-1); i++ {
 			wanted[i] = true
 		}
 	}

@@ -62,7 +62,9 @@ func (n *node) work() {
 // advance stages what it can of the whole log, and applies as far as that allows.
 func (n *node) advance(shard uint32) *wire.ReplicaReport {
 	r := n.replicas[shard]
-	floor := read(n.world, func(v *state.View) uint64 { return v.GetCheckpoints(&wire.GetCheckpointsRequest{Shard: shard}).LogFloor })
+	floor := read(n.world, func(v *state.View) uint64 {
+		return v.GetCheckpoints(&wire.GetCheckpointsRequest{Shard: shard}).LogFloor
+	})
 	if r == nil || r.applied < floor {
 		r = n.restore(shard)
 		n.replicas[shard] = r
