@@ -22,6 +22,7 @@ Each entry is one design decision: the problem, the options and their numbers, a
 | [ranking](ranking.md) | How the defining file comes first, and what a page pays for that |
 | [definitions](definitions.md) | How definitions are found with nothing to install |
 | [checked-reads](checked-reads.md) | How a shard checks every byte that it uses, and what that costs |
+| [upkeep](upkeep.md) | How uploads, collection and checkpoints follow pushes, and what a simulated year found |
 | [shard-merges](shard-merges.md) | When a shard indexes and merges |
 | [small-shards](small-shards.md) | What a search costs in a small shard |
 | [indexing-behind-searches](indexing-behind-searches.md) | How bulk indexing yields to searches |

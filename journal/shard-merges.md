@@ -28,7 +28,7 @@ The first policy merged a shard into one segment whenever it had been quiet for 
 the largest. That suits one load followed by searches. With 2,000 small shards under a trickle of pushes, merging was
 63% of shard CPU. Since 61c9dca a part is rewritten only for a gain of an eighth, or once at the end of the load that made
 it. The one rule that isn't proportional is the sweep, since deleted text must leave the disk however little it is. It
-waits a second for each 4 KB of the part, and a day at most. That left deleted files on an idle cluster's disks for
+waits a second for each 4 KB of the shard; [upkeep](upkeep.md) has the rules for large ones. That left deleted files on an idle cluster's disks for
 minutes, which a test on real processes caught, so an idle shard waits only a second for each 64 KB. The price is that a settled shard that gets a few more
 pushes keeps two or three segments.
 

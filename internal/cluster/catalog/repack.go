@@ -23,7 +23,7 @@ func (r *replica) repack() {
 			// An object that can't be read must not keep the later ones from their turn.
 			noteFailure(ctx, "repack", r.rewrite(ctx, &pack))
 			if after == "" || !r.leads() || ctx.Err() != nil {
-				return nil
+				return ctx.Err()
 			}
 		}
 	})

@@ -1,0 +1,54 @@
+# Upkeep that follows pushes
+
+## The problem
+
+In 3d6f28c the work of upkeep followed the size of the corpus. By arithmetic for 2,000 full shards: one dead byte in each had them upload 19 TB
+a day; the leader listed the whole bucket to delete about 114 objects a second, against 450 new ones; and each checkpoint logged and held
+its 640 parts again.
+
+## Merges
+
+No real shard can be run for months, so I ran the real policy on sizes (`policy_months_test.go`), and varied two numbers for segments over 32 MB: how many
+times its size the smaller ones must reach, and what share must be dead. At peak, with each byte replacing one:
+
+| Smaller ones | Dead | Uploads ÷ pushed | Store ÷ unique | Segments |
+|---|---|---|---|---|
+| 2× | 0.3 | 6.3 | 1.17 | 6.4 |
+| 2× | 0.5 | 5.6 | 1.30 | 7.0 |
+| 3× | 0.5 | 5.2 | 1.31 | 8.1 |
+| 5× | 0.5 | 4.9 | 1.32 | 9.9 |
+| 7× | 0.3 | 5.6 | 1.19 | 10.0 |
+| **7×** | **0.5** | **4.8** | **1.31** | **11.1** |
+
+These were values of two variables in one uncommitted test, so no commit has the losers. I took the last row since it needs no constants but
+those that small parts already use. **Its price is segments, and each costs every search a lookup.** I didn't measure that. If it matters more than uploads, 3× gives
+three fewer for 8% more.
+
+- **Lockstep was worse than I guessed.** Shards are fair samples, so they reach every threshold together. With thresholds spread by ±25% for
+  segments alone, the store still peaked at 1.6 times, and the worst hour uploaded 12 times the mean. Content is known to be dead only when the runs are
+  swept, and those were still in step; a large merge also copied all that was dead but not yet known to be. With ±40% for runs too, and the runs swept
+  before a large merge, the figures are 1.31 and 2.7.
+- **A merge costs an upload only if a checkpoint sees its output.** So a large shard takes a checkpoint every 30 minutes, not 5. Bundles are kept for two
+  hours anyway. A restore replays up to an hour of the log.
+- **The sweep is paced by the shard's size, not the part's.** At 4 KB/s for each of ten parts it would cost more than the pushes. It counts from when dead
+  bytes were first seen, which the manifest keeps. Counting from the part's age would start all old segments at once.
+- Deleted text has to leave, so below about a third of the peak the sweep alone takes uploads past 5 times the pushes. Four weeks is a compromise
+  that fits a month's deadline for erasure. Capped segments wouldn't help: blobs lie by hash and age, so a repository's are in most of them.
+
+## Collection
+
+The fold knows when an object loses its last hold, and now writes a row. The collector deletes, and then logs the names that it is done
+with. A cursor would be smaller, but one object that can't be deleted would stop it. The list is only a hint, and `Collectable` still
+decides, so the argument for safety is unchanged. Listing remains for objects that nothing ever held.
+
+## Checkpoints
+
+A commit names inherited files by name, and the fold skips a hold and a release that cancel. The counts in the rows are those of format 1, so
+nothing is migrated. The row of a shard's two checkpoints is still written whole.
+
+The anchor could have pointed into the archive, which lists the checkpoints too. But that is written after the commit. So the listing is one
+more file of the checkpoint, which the scrub, repair and backup handle without knowing of it. The limit is now the command that commits a wholly new checkpoint:
+640 KB, or over ten times the catalog of 40 M repositories.
+
+A shard without checkpoints needs only the bundles that touch it, about one push in 150. Those are filed under it, and the rest go. It still holds
+the log's updates for everyone. Thinning those for one shard would let a replica of another skip a push unawares, so that wasn't built.
