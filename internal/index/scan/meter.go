@@ -54,15 +54,15 @@ func (r *request) chargeCandidate() {
 }
 
 // chargeTest counts the query's evaluation on a readable location.
-func (r *request) chargeTest() bool {
+func (r *request) chargeTest() {
 	r.work.Tests += uint64(len(r.Terms))
-	return r.tick(time.Duration(len(r.Terms)) * cost.Test)
+	r.tick(time.Duration(len(r.Terms)) * cost.Test)
 }
 
 // chargeSteps counts a matcher's steps on a readable path or text.
-func (r *request) chargeSteps(steps int) bool {
+func (r *request) chargeSteps(steps int) {
 	r.work.MatchSteps += uint64(steps)
-	return r.tick(time.Duration(steps) * cost.MatchStep)
+	r.tick(time.Duration(steps) * cost.MatchStep)
 }
 
 // chargeVerified counts the text buffer, read to find out whether a file matches.

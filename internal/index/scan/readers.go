@@ -93,6 +93,24 @@ func (own *readerSources) takeAllPrivate(r *request) {
 	}
 }
 
+// isReaderSource tells the sources of readerSources, which alone have no test of their own.
+func isReaderSource(src source) bool {
+	places, ok := src.(*placeSource)
+	return ok && places.admits == nil
+}
+
+// lowerBoundOfOwn is lowerBound for a file from readerSources. A scan goes through those because others' files
+// have many candidates, so ruling one out isn't charged: the charge would tell of what the caller can't read.
+func (s *scan) lowerBoundOfOwn(least Rank) (bound Rank, ok bool) {
+	charged, tests, steps := s.charged(), s.work.Tests, s.work.MatchSteps
+	s.withoutBudget(func() { bound, ok = s.lowerBound(least) })
+	if !ok {
+		s.work.IndexNs += uint64(s.charged() - charged)
+		s.work.Tests, s.work.MatchSteps = tests, steps
+	}
+	return bound, ok
+}
+
 // privatePositions is a segment.Iterator over a run's private tiers.
 type privatePositions struct{ run *locations.Run }
 

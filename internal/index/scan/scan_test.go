@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/cluster/cost"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/index/shard"
@@ -72,5 +74,26 @@ func TestReadingAheadChangesNoAnswer(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, want.Hits, hits)
 		require.True(t, source != "alpha" || readAhead)
+	}
+}
+
+// Refusals, reasons and each caller's account rest on the charge.
+func TestOthersPrivateFilesAreNotCharged(t *testing.T) {
+	const text = "func alpha() {} // alphabet"
+	alone, beside := newShard(t, text, 0, 400), newShard(t, text, 20_000, 400)
+	charge := func(s *shard.Shard, run scan.Run, source string) time.Duration {
+		resp, err := scan.Search(t.Context(), []scan.Replica{s}, &wire.SearchRequest{View: view(source), Limit: 30}, run)
+		require.NoError(t, err)
+		return cost.Charged(resp.Work)
+	}
+	member := scan.Run{Reader: access.Reader{Lists: roaring.BitmapOf(2)}}
+	for _, source := range []string{"alpha", "alphabet", "lphab", "symbol:alpha", "/a.p.a/", "path:f1", "NOT beta"} {
+		require.Zero(t, charge(beside, scan.Run{}, source), source)
+		// The plan may differ, and with it how often a hit's locations are tested.
+		require.InEpsilon(t, charge(alone, member, source), charge(beside, member, source), 0.1, source)
+	}
+	// Only the others' files have these. The caller pays for the index's false candidates among their own, which vary a little.
+	for _, source := range []string{`"of 0"`, `content:"of 0"`, "/of 0$/"} {
+		require.LessOrEqual(t, charge(beside, member, source), charge(alone, member, source)*5/4, source)
 	}
 }

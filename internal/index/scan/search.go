@@ -218,7 +218,11 @@ func (s *scan) consider(e entry) bool {
 		return true
 	}
 	own, ok := at, true
-	if !e.bounded {
+	switch {
+	case e.bounded:
+	case e.stream != nil && isReaderSource(e.stream.source):
+		own, ok = s.lowerBoundOfOwn(at)
+	default:
 		own, ok = s.lowerBound(at)
 	}
 	if ok && own == at {
