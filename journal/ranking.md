@@ -24,13 +24,17 @@ by the first path that came would make replicas differ. So a doc records the gra
 a second copy until the next merge.
 
 **Not built: kinds as classes.** A simulation had functions and types before constants and variables raising MRR from 0.948 to 0.963. Held out, one class
-gives 0.979, and 13 of the 28 misses that we read are of that sort, so the most to gain is about 0.01. It would need another list for each name, or a name that is a variable
+gives 0.979, and 13 of the 28 misses that we read are of that sort, so the most to gain is about 0.01. On 10 GB, where MRR is 0.968, 25 of the 30 that we read are. It would need another list for each name, or a name that is a variable
 in a million files would have them all read before the first result. Passes are what a page now pays for, so we left it.
 
 ## Private code
 
 A caller's private code ranks first, so it can't share tiers with public code: everyone would walk it. Blobs with no public location lie on shelves of their own, and a caller
-reaches their own through their reader lists. Whatever walking is left is counted for scheduling, and never charged, so it can't change a refusal or a reason.
+reaches their own through their reader lists. Whatever walking is left is counted for scheduling, and never charged.
+
+That wasn't enough. A scan turns to the reader lists *because* others' files have many candidates, and it charged for ruling out each of the caller's own. So a phrase that only
+others had cost a caller with 400 files 81 µs, against 35 without those files. Ruling out is now free on that path, and it costs 40. The rest is the index's false candidates among the
+caller's own files, which vary with what else a segment holds. For a caller with no private code and nothing public to find, the charge is zero either way.
 
 ## The switch
 
