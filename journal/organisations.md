@@ -40,6 +40,17 @@ HTTP transport does it for all. It also adds the token, and refuses any other ho
 
 That is 10 MB for six calls. Writing them by hand would save it, but then nothing except our own mocks would vouch for the field names of GitHub and GitLab.
 
+## The mocks, checked
+
+They were first written from memory. Reading GitHub's pages on rate limits, its description of the listing call, GitLab's page on groups and
+GitLab's source then found two differences:
+
+- GitHub's secondary rate limit can be a 403 with no header, known only by its message. It was taken for a failure, and retried at the next pass.
+- Without a token GitLab gives only a project's basic fields, and in older releases visibility isn't one. `--public` then opened nothing.
+
+A failed listing at first froze the whole plan, so one revoked organisation stopped new and deleted repositories of all the others. Now
+it keeps its last listing. That alone would be wrong: a listing that skipped a repository would be confirmed by its own copy. So nothing leaves an organisation while its listing fails.
+
 ## Webhooks, checked
 
 | Host | Checked against | What differed |

@@ -168,3 +168,23 @@ func TestGiteasWebhooks(t *testing.T) {
 		})
 	}
 }
+
+func TestAResultLinksToItsLineOnGitea(t *testing.T) {
+	g, o := startGitea(t)
+	g.create("api", "apiword", false)
+	content := base64.StdEncoding.EncodeToString([]byte("# Title\n\nlinkword\n"))
+	g.call("POST /repos/acme/api/contents/docs/a%20%23b.md", `{"content": %q}`, content)
+	o.once()
+
+	link := o.exportCSV("linkword")[0][5]
+	require.True(t, strings.HasPrefix(link, g.url+"/acme/api/") && strings.HasSuffix(link, "#L3"), link)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, link, nil)
+	require.NoError(t, err)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	page, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusOK, response.StatusCode)
+	require.Regexp(t, `rel="L3".*linkword`, string(page), "Markdown is shown as source, with numbered lines")
+}

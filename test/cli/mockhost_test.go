@@ -27,6 +27,8 @@ const (
 type mockHost struct {
 	site
 	kind string
+	// anonymous has it serve without a token, as a GitLab does that then gives only a project's basic fields.
+	anonymous bool
 
 	mu     sync.Mutex
 	repos  []*mockRepo
@@ -34,6 +36,8 @@ type mockHost struct {
 	// secondPage answers in place of a listing's second page, secondPages more times.
 	secondPage  http.HandlerFunc
 	secondPages int
+	// brokenListings counts the listings of the group "broken".
+	brokenListings int
 }
 
 type mockRepo struct {
@@ -52,17 +56,18 @@ func newMockHost(s site, kind string) (*mockHost, orgSync) {
 		rest.HandleFunc("GET /api/v3/repos/{path...}", h.serveRepo)
 	} else {
 		rest.HandleFunc("GET /api/v4/groups/acme/projects", h.servePage)
+		rest.HandleFunc("GET /api/v4/groups/broken/projects", h.serveBroken)
 		rest.HandleFunc("GET /api/v4/projects/{path}", h.serveRepo)
 	}
 	git := pushtest.Backend(s.t, s.root.Path)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, password, _ := r.BasicAuth()
 		switch isREST := strings.HasPrefix(r.URL.Path, "/api/"); {
-		case isREST && r.Header.Get("Authorization") == "Bearer "+mockToken:
+		case isREST && (h.anonymous || r.Header.Get("Authorization") == "Bearer "+mockToken):
 			h.mu.Lock()
 			defer h.mu.Unlock()
 			rest.ServeHTTP(w, r)
-		case !isREST && password == mockToken:
+		case !isREST && (h.anonymous || password == mockToken):
 			git.ServeHTTP(w, r)
 		default:
 			w.Header().Set("WWW-Authenticate", `Basic realm="mock"`)
@@ -96,6 +101,16 @@ func (h *mockHost) servePage(w http.ResponseWriter, r *http.Request) {
 	_ = json.NewEncoder(w).Encode(listed[min((page-1)*mockPageSize, end):end])
 }
 
+// serveBroken lists one project once, and then fails until brokenListings is reset.
+func (h *mockHost) serveBroken(w http.ResponseWriter, _ *http.Request) {
+	h.brokenListings++
+	if h.brokenListings > 1 {
+		http.Error(w, `{"message": "403 Forbidden"}`, http.StatusForbidden)
+		return
+	}
+	fmt.Fprint(w, `[{"id": 1000, "path_with_namespace": "broken/kept", "visibility": "public"}]`)
+}
+
 func (h *mockHost) serveRepo(w http.ResponseWriter, r *http.Request) {
 	for _, repo := range h.repos {
 		if "acme/"+repo.name == r.PathValue("path") {
@@ -107,6 +122,9 @@ func (h *mockHost) serveRepo(w http.ResponseWriter, r *http.Request) {
 }
 
 func (h *mockHost) describe(r *mockRepo) map[string]any {
+	if h.anonymous {
+		return map[string]any{"id": r.id, "path_with_namespace": "acme/" + r.name, "star_count": r.stars}
+	}
 	fields := map[string]any{"id": r.id, "archived": r.archived, "visibility": "public"}
 	if r.private {
 		fields["visibility"] = "private"

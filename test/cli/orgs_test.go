@@ -33,14 +33,14 @@ type codeHost interface {
 // orgSync is the command that mirrors an organisation with --public.
 type orgSync struct {
 	site
-	args  []string
-	token string
+	args       []string
+	url, token string
 }
 
 func (s site) orgSync(kind, url, token string) orgSync {
 	s.home.Write(files{"token": token + "\r\n"})
 	args := []string{"--public", "--" + kind, url, "--host-token-file", s.home.Join("token"), "--data", s.home.Join("data")}
-	return orgSync{site: s, args: args, token: token}
+	return orgSync{site: s, args: args, url: url, token: token}
 }
 
 func (o orgSync) try(more ...string) harness.Output {
@@ -150,6 +150,36 @@ func TestGitLabSubgroupsAndHiddenCode(t *testing.T) {
 	o.finds(o.AdminToken, "labword", "acme/bank/web", "acme/internal", "acme/members")
 }
 
+func TestGitLabWithoutAToken(t *testing.T) {
+	host, o := newMockHost(newUser(t).site(t), "gitlab")
+	host.anonymous = true
+	host.create("api", "openword", false)
+	o.must("sync", "--once", "--public", "--gitlab", o.url, "--data", o.home.Join("data"))
+	o.finds(stranger, "openword", "acme/api")
+}
+
+func TestAFailedListingHoldsBackNoOtherOrg(t *testing.T) {
+	host, o := newMockHost(newUser(t).site(t), "gitlab")
+	host.repo("broken/kept.git", "anyword")
+	host.create("old", "anyword", false)
+	host.create("gone", "anyword", false)
+	// The listing at the start works, and the pass's own fails.
+	passFails := func() {
+		host.mu.Lock()
+		host.brokenListings = 0
+		host.mu.Unlock()
+		o.fails("403", "--gitlab", strings.TrimSuffix(o.url, "acme")+"broken")
+	}
+	passFails()
+	o.finds(stranger, "anyword", "acme/gone", "acme/old", "broken/kept")
+
+	host.create("new", "anyword", false)
+	host.rename("old", "renamed")
+	host.remove("gone")
+	passFails()
+	o.finds(o.AdminToken, "anyword", "acme/new", "acme/renamed", "broken/kept")
+}
+
 func TestAListedForkDoesNotAdoptARepositoryWithNoSource(t *testing.T) {
 	host, o := newMockHost(newUser(t).site(t), "github")
 	host.create("api", "openword", false)
@@ -203,6 +233,17 @@ func TestAListingThatGoesWrongDeletesNothing(t *testing.T) {
 			t.Log("One listing may skip a repository. Two answers cover the listing at the start, and the pass's first.")
 			host.onSecondPage(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "[]") }, 2)
 			o.once()
+			o.finds(stranger, "keptword", all...)
+
+			t.Log("Nor does a failure confirm what one listing skipped.")
+			var listings atomic.Int64
+			host.onSecondPage(func(w http.ResponseWriter, _ *http.Request) {
+				if listings.Add(1) > 2 {
+					w.WriteHeader(http.StatusInternalServerError)
+				}
+				fmt.Fprint(w, "[]")
+			}, 3)
+			o.fails("500")
 			o.finds(stranger, "keptword", all...)
 
 			t.Log("What is no longer listed may have turned private.")

@@ -76,7 +76,7 @@ func Open(kind Kind, address, token string) (*Org, error) {
 	case GitHub:
 		o.api, err = newGitHub(endpoint.String(), client)
 	case GitLab:
-		o.api, err = newGitLab(endpoint.String(), client)
+		o.api, err = newGitLab(endpoint.String(), client, token == "")
 	case Gitea:
 		o.api = giteaAPI{endpoint: endpoint.String(), client: client}
 	default:

@@ -58,12 +58,15 @@ func fromGitHub(r *github.Repository) Repo {
 	return Repo{ID: r.GetID(), Path: r.GetFullName(), Private: !public, Fork: r.GetFork(), Archived: r.GetArchived(), Stars: r.GetStargazersCount()}
 }
 
-type gitLabAPI struct{ client *gitlab.Client }
+type gitLabAPI struct {
+	client    *gitlab.Client
+	anonymous bool
+}
 
-func newGitLab(endpoint string, client *http.Client) (hostAPI, error) {
+func newGitLab(endpoint string, client *http.Client, anonymous bool) (hostAPI, error) {
 	c, err := gitlab.NewAuthSourceClient(gitlab.Unauthenticated{}, gitlab.WithBaseURL(endpoint), gitlab.WithHTTPClient(client),
 		gitlab.WithCustomRetryMax(0), gitlab.WithCustomLimiter(rate.NewLimiter(rate.Inf, 0)))
-	return gitLabAPI{c}, err
+	return gitLabAPI{c, anonymous}, err
 }
 
 func (a gitLabAPI) page(ctx context.Context, group string, number int) (repos []Repo, next int, err error) {
@@ -76,7 +79,7 @@ func (a gitLabAPI) page(ctx context.Context, group string, number int) (repos []
 	for _, p := range listed {
 		hasNoCode := p != nil && (p.MarkedForDeletionOn != nil || p.RepositoryAccessLevel == gitlab.DisabledAccessControl)
 		if !hasNoCode {
-			repos = append(repos, fromGitLab(p))
+			repos = append(repos, a.repo(p))
 		}
 	}
 	return repos, int(response.NextPage), nil
@@ -84,15 +87,17 @@ func (a gitLabAPI) page(ctx context.Context, group string, number int) (repos []
 
 func (a gitLabAPI) get(ctx context.Context, path string) (Repo, error) {
 	p, _, err := a.client.Projects.GetProject(path, nil, gitlab.WithContext(ctx))
-	return fromGitLab(p), err
+	return a.repo(p), err
 }
 
-func fromGitLab(p *gitlab.Project) Repo {
+func (a gitLabAPI) repo(p *gitlab.Project) Repo {
 	if p == nil {
 		return Repo{}
 	}
+	// Without a token GitLab shows only public projects, and older releases leave out their visibility.
+	isVisible := p.Visibility == gitlab.PublicVisibility || (a.anonymous && p.Visibility == "")
 	// A public project can keep its code to its members.
-	public := p.Visibility == gitlab.PublicVisibility && p.RepositoryAccessLevel != gitlab.PrivateAccessControl
+	public := isVisible && p.RepositoryAccessLevel != gitlab.PrivateAccessControl
 	return Repo{ID: p.ID, Path: p.PathWithNamespace, Private: !public, Fork: p.ForkedFromProject != nil, Archived: p.Archived, Stars: int(p.StarCount)}
 }
 

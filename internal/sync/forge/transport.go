@@ -17,7 +17,7 @@ import (
 const (
 	// maxWait outlasts a limit by the minute. A longer one fails the request, so that polling with git goes on meanwhile.
 	maxWait = 90 * time.Second
-	// defaultWait is for a 429 that names no time.
+	// defaultWait is for a rate limit that names no time.
 	defaultWait = time.Minute
 	maxTries    = 4
 	// requestTimeout and maxAnswer are many times what a page of 100 repositories needs.
@@ -44,11 +44,11 @@ func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		if time.Until(until) > 0 && !wait.Sleep(request.Context(), time.Until(until)) {
 			return nil, request.Context().Err()
 		}
-		response, err := t.send(request)
+		response, body, err := t.send(request)
 		if err != nil {
 			return nil, err
 		}
-		delay, limited := rateLimit(response)
+		delay, limited := rateLimit(response, body)
 		if !limited {
 			return response, nil
 		}
@@ -58,7 +58,7 @@ func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 // send reads the whole answer, so that the timeout covers it.
-func (t *transport) send(request *http.Request) (*http.Response, error) {
+func (t *transport) send(request *http.Request) (*http.Response, []byte, error) {
 	ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
 	defer cancel()
 	request = request.Clone(ctx)
@@ -67,23 +67,23 @@ func (t *transport) send(request *http.Request) (*http.Response, error) {
 	}
 	response, err := http.DefaultTransport.RoundTrip(request)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxAnswer))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if response.StatusCode/100 == 2 && len(bytes.TrimSpace(body)) == 0 {
 		// GitHub's client would read this as a last page with nothing on it.
-		return nil, fmt.Errorf("%s answered with nothing", t.host)
+		return nil, nil, fmt.Errorf("%s answered with nothing", t.host)
 	}
 	response.Body = io.NopCloser(bytes.NewReader(body))
-	return response, nil
+	return response, body, nil
 }
 
 // rateLimit reports whether a request was refused for a rate limit, and how long that lasts.
-func rateLimit(response *http.Response) (delay time.Duration, limited bool) {
+func rateLimit(response *http.Response, body []byte) (delay time.Duration, limited bool) {
 	header, tooMany := response.Header, response.StatusCode == http.StatusTooManyRequests
 	// GitHub says it with 403 too.
 	if !tooMany && response.StatusCode != http.StatusForbidden {
@@ -97,7 +97,8 @@ func rateLimit(response *http.Response) (delay time.Duration, limited bool) {
 	if err == nil && remaining == "0" {
 		return bounded(time.Until(time.Unix(reset, 0))), true
 	}
-	return defaultWait, tooMany
+	// GitHub's secondary limit may show only in the message.
+	return defaultWait, tooMany || bytes.Contains(body, []byte("secondary rate limit"))
 }
 
 // bounded allows for a host whose clock is wrong.

@@ -93,7 +93,7 @@ func Open(ctx context.Context, config Config) (_ *Mirror, err error) {
 // start loads the records, and makes the first plan.
 func (m *Mirror) start() error {
 	listed, err := listTargets(m.sources)
-	if err != nil {
+	if err := errors.Join(err, m.listingErrors()); err != nil {
 		return err
 	}
 	for _, s := range m.sources {
@@ -117,6 +117,7 @@ func (m *Mirror) adoptPlan(listed []target) error {
 	if err != nil {
 		return err
 	}
+	p.unlisted = slices.DeleteFunc(p.unlisted, m.awaitsListing)
 	err = noteListings(p)
 	m.plan.Store(p)
 	return err
@@ -192,6 +193,10 @@ func (m *Mirror) pass() {
 		m.failures.Add(1)
 		m.config.Log.Error("deleting nothing in this pass", "error", err)
 	}
+	if err := m.listingErrors(); err != nil && m.jobs.ctx.Err() == nil {
+		m.failures.Add(1)
+		m.config.Log.Error("keeping to an organisation's last listing", "error", err)
+	}
 	// Deletions and renames go first, since they free names that new repositories may want.
 	m.jobs.finish(leaving)
 	targets := m.plan.Load().targets
@@ -211,7 +216,8 @@ func (m *Mirror) pass() {
 }
 
 // replan reads the sources again, and returns jobs for what has left them, with an
-// error if nothing may be deleted. If they can't be read, the last plan stays.
+// error if nothing may be deleted. If a list or a folder can't be read, the last plan stays.
+// An organisation that can't be listed keeps its last listing, and holds back no other source.
 func (m *Mirror) replan() ([]job, error) {
 	listed, err := listTargets(m.sources)
 	if err != nil {

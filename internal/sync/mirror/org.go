@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,10 +27,14 @@ func (l *listing) id() string { return strconv.FormatInt(l.ID, 10) }
 
 func newOrgSource(ctx context.Context, org *forge.Org, config Config) *source {
 	s := &source{label: org.String(), isOrg: true}
+	var last []target
 	s.list = func() ([]target, error) {
 		targets, err := readOrg(ctx, org)
-		s.listsNothing = len(targets) == 0
-		return targets, err
+		s.listingError = err
+		if err == nil {
+			last, s.listsNothing = targets, len(targets) == 0
+		}
+		return last, nil
 	}
 	s.locate(config)
 	return s
@@ -53,11 +58,32 @@ func readOrg(ctx context.Context, org *forge.Org) ([]target, error) {
 	return targets, nil
 }
 
+// listingErrors says which organisations' newest listings failed, and why.
+func (m *Mirror) listingErrors() (err error) {
+	for _, s := range m.sources {
+		err = errors.Join(err, s.listingError)
+	}
+	return err
+}
+
+// awaitsListing reports a record of an organisation whose newest listing failed. Its absence proves nothing.
+func (m *Mirror) awaitsListing(r *record) bool {
+	return slices.ContainsFunc(m.sources, func(s *source) bool {
+		if s.listingError == nil {
+			return false
+		}
+		// A repository that has moved here from another organisation keeps its record in that one's folder.
+		page, err := parseRemote(s.label)
+		movedHere := err == nil && strings.HasPrefix(strings.ToLower(r.get().Place), strings.ToLower(page.key())+"/")
+		return movedHere || filepath.Dir(r.path) == s.dir
+	})
+}
+
 // noteListings saves each listed repository's id and visibility, as a webhook would.
 func noteListings(p *plan) error {
 	var err error
 	for _, t := range p.targets {
-		if t.listed != nil {
+		if t.listed != nil && t.from.listingError == nil {
 			err = errors.Join(err, t.record.update(func(s *state) {
 				s.HostID, s.Host.ID = t.listed.id(), t.listed.id()
 				s.Host.noteVisibility(t.listed.Private)

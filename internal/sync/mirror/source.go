@@ -31,6 +31,8 @@ type source struct {
 	single bool
 	// isOrg says that it is an organisation, which its host lists, and listsNothing that its last listing was empty.
 	isOrg, listsNothing bool
+	// listingError is why an organisation's newest listing failed. list then returns the one before it.
+	listingError error
 	// mayTakeOver is set until --repo has had its effect.
 	mayTakeOver atomic.Bool
 }
