@@ -35,6 +35,7 @@ Each entry is one design decision: the problem, the options and their numbers, a
 | [classes](classes.md) | Where attributes live, what `lang:` finds, and how an empty answer knows of files that aren't text |
 | **A search across the cluster** | |
 | [fan-out](fan-out.md) | How one search reaches 2,000 shards |
+| [layout](layout.md) | Who relays for whom, how repairs keep that shape, and why restarts move nothing |
 | [placement-and-publishing](placement-and-publishing.md) | Who the leader waits for, where replicas go, and how objects are collected |
 | [fanout-transport](fanout-transport.md) | What carries calls to shards |
 | [search-fixed-cost](search-fixed-cost.md) | What a search costs outside the index |
