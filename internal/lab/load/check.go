@@ -63,8 +63,13 @@ func (s *Search) Request() api.SearchRequest {
 	return api.SearchRequest{Query: text, Limit: s.Limit}
 }
 
-// LinesMatch checks that each line of an answer matches.
+func spansLines(pattern *regexp.Regexp) bool { return strings.Contains(pattern.String(), `\W*\n`) }
+
+// LinesMatch checks that each line of an answer matches. A pattern that spans lines can only be checked against whole files.
 func LinesMatch(pattern *regexp.Regexp, answer *api.SearchResponse) error {
+	if spansLines(pattern) {
+		return nil
+	}
 	for _, result := range answer.Results {
 		for _, line := range result.Lines {
 			if line.Offset == 0 && len(line.Text) < windowBytes && !pattern.MatchString(line.Text) {
@@ -144,6 +149,9 @@ func checkContent(content []byte, pattern *regexp.Regexp, f found) error {
 	}
 	if len(f.result.Lines) == 0 && !pattern.MatchString(f.at.Path) && f.at.Path == f.result.Locations[0].Path {
 		return errors.New("it has no lines, and its path doesn't match")
+	}
+	if spansLines(pattern) && !pattern.Match(content) {
+		return errors.New("its content doesn't match")
 	}
 	lines := bytes.Split(content, []byte("\n"))
 	for _, line := range f.result.Lines {
