@@ -29,6 +29,13 @@ const (
 	// The places for foreground work stay between these. Half of the fewest keep the
 	// shards busy, and the most are twice a gateway's peak if every search took its whole timeout.
 	fewestPlaces, mostPlaces = 32, 2048
+	// A caller who has over manyRequests open during overload runs one at a time in company, for floodMemory.
+	// That holds even if the meter prices their requests too low.
+	manyRequests  = 48
+	floodMemory   = 10 * time.Second
+	floodPressure = 0.25
+	// pressureFading is the time over which reports of overload are averaged, so that a burst closes no places.
+	pressureFading = 100 * time.Millisecond
 	// recheck is how often those who wait are looked at, as usage fades by itself.
 	recheck = 5 * time.Millisecond
 )
@@ -53,6 +60,9 @@ type Queue struct {
 	// places bounds the foreground steps in flight.
 	places int
 	held   holdings
+	// pressure is the part of the time, up to reported, for which the cluster was overloaded.
+	pressure float64
+	reported time.Time
 	// accounts holds the callers who have something in flight, or did lately. lines is those who are waiting.
 	accounts map[Caller]*account
 	lines    []*account
@@ -112,11 +122,29 @@ func (q *Queue) Report(cores float64, overloaded bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.cores = cores
-	if overloaded {
-		q.places = max(fewestPlaces, min(q.places, 2*q.held.foreground)-1)
-	} else {
+	now := time.Now()
+	weight := min(0.1, float64(now.Sub(q.reported))/float64(pressureFading))
+	q.reported = now
+	q.pressure *= 1 - weight
+	if !overloaded {
 		q.places = min(mostPlaces, q.places+1)
+		return
 	}
+	q.pressure += weight
+	if q.overloaded(now) {
+		q.places = max(fewestPlaces, min(q.places, 2*q.held.foreground)-1)
+	}
+}
+
+// Overloaded reports whether work has lately been waiting for the cluster's cores most of the time.
+func (q *Queue) Overloaded() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.overloaded(time.Now())
+}
+
+func (q *Queue) overloaded(now time.Time) bool {
+	return q.pressure > 0.5 && now.Sub(q.reported) < company
 }
 
 // fits reports whether a caller's need can be met now.
@@ -145,12 +173,12 @@ func (q *Queue) overShare(a *account, now time.Time) bool {
 	if other.caller == a.caller {
 		other = q.light[1]
 	}
-	return now.Sub(other.at) < company && a.cores(now) > cost.Share(q.cores)
+	return now.Sub(other.at) < company && (a.cores(now) > cost.Share(q.cores) || a.floods(now))
 }
 
 // noteVisit remembers a light caller. Heavy ones aren't company for each other, or cores would lie idle.
 func (q *Queue) noteVisit(a *account, now time.Time) {
-	if a.cores(now) > cost.Share(q.cores)/2 || len(a.waiting) > 0 {
+	if a.cores(now) > cost.Share(q.cores)/2 || len(a.waiting) > 0 || a.floods(now) {
 		return
 	}
 	if q.light[0].caller != a.caller {
@@ -233,6 +261,9 @@ func (q *Queue) dequeue(w *waiter) bool {
 func (q *Queue) wait(ctx context.Context, t *Ticket, need Need) error {
 	now := time.Now()
 	q.mu.Lock()
+	if t.account.tickets > manyRequests && q.pressure > floodPressure {
+		t.account.flooded = now
+	}
 	if need.Work > 0 && !need.Background {
 		q.noteVisit(t.account, now)
 	}
@@ -260,11 +291,12 @@ func (q *Queue) wait(ctx context.Context, t *Ticket, need Need) error {
 	case t.account.tickets > 1:
 		return errShareUsed
 	default:
-		return errOverloaded
+		return ErrOverloaded
 	}
 }
 
 var (
-	errShareUsed  = api.Errorf(api.CodeRateLimited, "Send fewer requests at once, or cheaper ones.", "your other requests are using up your share of the cluster")
-	errOverloaded = api.Errorf(api.CodeRateLimited, "Try again in a second.", "the cluster is overloaded")
+	errShareUsed = api.Errorf(api.CodeRateLimited, "Send fewer requests at once, or cheaper ones.", "your other requests are using up your share of the cluster")
+	// ErrOverloaded is for a request that the cluster was too busy to serve in time.
+	ErrOverloaded = api.Errorf(api.CodeRateLimited, "Try again in a second.", "the cluster is overloaded")
 )

@@ -31,6 +31,41 @@ func withCores(cores float64) *Queue {
 	return q
 }
 
+func overload(q *Queue) {
+	for range 20 {
+		time.Sleep(pressureFading / 10)
+		q.Report(q.Cores(), true)
+	}
+}
+
+func TestABurstIsNoOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := withCores(8)
+		for range 500 {
+			q.Report(8, true)
+		}
+		for range 500 {
+			enter(t, q, "caller", brief)
+		}
+	})
+}
+
+func TestAFloodOfCheapRequestsRunsSinglyInOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := withCores(8)
+		for range 2 * manyRequests {
+			enter(t, q, "flood", Need{Memory: 1})
+		}
+		enter(t, q, "light", brief).Leave()
+		overload(q)
+		enter(t, q, "flood", brief)
+		_, err := try(t, q, "flood", brief)
+		require.Equal(t, errShareUsed, err)
+		enter(t, q, "light", brief)
+		enter(t, q, "light", brief)
+	})
+}
+
 func TestAShareBindsOnlyInCompany(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withCores(8)
@@ -64,7 +99,7 @@ func TestOneCallerCannotHoldAllMemory(t *testing.T) {
 func TestInOverloadTheLeastServedGoesFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withCores(8)
-		q.Report(8, true)
+		overload(q)
 		var last *Ticket
 		for range fewestPlaces / 2 {
 			last = enter(t, q, "heavy", brief)
@@ -75,7 +110,7 @@ func TestInOverloadTheLeastServedGoesFirst(t *testing.T) {
 			enter(t, q, Caller(fmt.Sprint(i)), brief)
 		}
 		_, err = try(t, q, "other", brief)
-		require.Equal(t, errOverloaded, err)
+		require.Equal(t, ErrOverloaded, err)
 
 		admitted := make(chan Caller, 2)
 		for _, caller := range []Caller{"heavy", "light"} {

@@ -21,6 +21,12 @@ type account struct {
 	// usage is the caller's work as of a time, with what is older counting for ever less.
 	usage float64
 	asOf  time.Time
+	// flooded is when the caller last had many requests open during overload.
+	flooded time.Time
+}
+
+func (a *account) floods(now time.Time) bool {
+	return a.tickets > manyRequests/2 && now.Sub(a.flooded) < floodMemory
 }
 
 // cores returns how many cores the caller has lately kept busy.

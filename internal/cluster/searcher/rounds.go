@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/cost"
 	"github.com/spur-search/spur/internal/cluster/sched"
 	"github.com/spur-search/spur/internal/search/query"
@@ -113,6 +114,7 @@ func (p *page) round(todo []*shardScan, req *wire.SearchRequest) (*wire.SearchRe
 	ctx, cancel, allowed := p.nextRound()
 	defer cancel()
 	req.BudgetMs = uint32(max(1, allowed.Milliseconds()))
+	began := time.Now()
 	resp, err := p.Shards.Search(ctx, req)
 	if err := cmp.Or(err, p.ctx.Err()); err != nil {
 		return nil, err
@@ -120,7 +122,12 @@ func (p *page) round(todo []*shardScan, req *wire.SearchRequest) (*wire.SearchRe
 	p.work.Add(resp.Work)
 	p.load.Add(resp.Load)
 	p.report(resp)
-	p.lose(unheard(req.Shards, resp.Answered))
+	silent := unheard(req.Shards, resp.Answered)
+	// A shard that was waited for to the end, in overload, is busy and not missing.
+	if !silent.IsEmpty() && time.Since(began) >= allowed && p.out.Size() == 0 && p.Queue.Overloaded() {
+		return nil, admit.ErrOverloaded
+	}
+	p.lose(silent)
 	p.gaps.obstacles |= query.Obstacles(resp.Obstacles)
 
 	p.hits = append(p.hits, resp.Hits...)
