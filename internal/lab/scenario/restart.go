@@ -101,7 +101,7 @@ func (s *Stage) ColdStart(ctx context.Context) error {
 	began := time.Now()
 	for ctx.Err() == nil {
 		answer, err := s.Search(ctx, "", api.SearchRequest{Query: commonWord})
-		if err == nil && !answer.Partial {
+		if err == nil && answer.Shards.Missing == 0 {
 			break
 		}
 		wait.Sleep(ctx, pollEvery)
@@ -110,7 +110,7 @@ func (s *Stage) ColdStart(ctx context.Context) error {
 	if _, err := s.awaitReplicated(ctx); err != nil {
 		return err
 	}
-	s.goal(took <= coldStartGoal, "%d processes gave a complete answer %.1f s after they were killed (goal %.0f)", len(processes), took.Seconds(), coldStartGoal.Seconds())
+	s.goal(took <= coldStartGoal, "%d processes answered for every shard %.1f s after they were killed (goal %.0f)", len(processes), took.Seconds(), coldStartGoal.Seconds())
 	s.note("every replica served after %.1f s", time.Since(began).Seconds())
 	return nil
 }
