@@ -57,3 +57,17 @@ func TestCall(t *testing.T) {
 		})
 	}
 }
+
+func TestOnceEndsWithEveryPeersError(t *testing.T) {
+	failures := []error{errors.New("first"), errors.New("second"), errors.New("third")}
+	var attempts atomic.Int32
+	policy := Policy{Peers: len(failures), Favourite: new(atomic.Int32), Once: true, Delay: time.Hour, Limit: time.Hour}
+	_, err := Call(t.Context(), policy, func(_ context.Context, peer int) (int, error) {
+		attempts.Add(1)
+		return 0, failures[peer]
+	})
+	for _, failure := range failures {
+		require.ErrorIs(t, err, failure)
+	}
+	require.EqualValues(t, len(failures), attempts.Load())
+}
