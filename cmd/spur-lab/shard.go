@@ -3,11 +3,13 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"runtime"
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
 
 	"github.com/spur-search/spur/internal/cluster/catalog"
@@ -86,14 +88,16 @@ func shardRunCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "run", Short: "Search the replica open loop, beside its share of pushes, and check the answers"}
 	var content shardContent
 	var run oneshard.Run
+	var steps shardSteps
 	content.add(cmd)
 	flags := cmd.Flags()
 	terms := flags.String("terms", "", "a `folder` of other git repositories, to draw terms from (default: other generated text)")
 	secretFile := flags.String("secret-file", "", "`file` with the cluster secret")
 	catalogAddress := flags.String("catalog", "", "a catalog's `address`")
 	shardAddress := flags.String("shard", "", "the shard process's `address`")
-	check := flags.Bool("check", true, "check the answers afterwards, by reading all the content")
-	out := flags.String("out", "", "write each query and its answer to this JSON `file`")
+	flags.BoolVar(&steps.check, "check", true, "check the answers afterwards, by reading all the content again")
+	flags.StringVar(&steps.truthFile, "truth", "", "a `file` that keeps the right answers, for later runs on the same content")
+	flags.StringVar(&steps.out, "out", "", "write each query and its answer to this JSON `file`")
 	flags.StringVar(&run.Metrics, "metrics", "", "the `URL` of the shard process's metrics")
 	flags.Uint64Var(&run.Seed, "seed", 1, "for the queries; take a new one for each run on the same process")
 	flags.Float64Var(&run.Rate, "rate", 150, "queries a second")
@@ -126,37 +130,45 @@ func shardRunCommand() *cobra.Command {
 		if run.Texts, err = oneshard.Texts(ctx, others); err != nil {
 			return err
 		}
-		result, err := run.Play(ctx)
+		repos, err := content.held()
 		if err != nil {
 			return err
 		}
-		result.Print(cmd.OutOrStdout())
-		if err := writeAnswers(*out, result.Answers); err != nil || !*check {
-			return err
-		}
-		return checkAnswers(cmd, &content, run, result.Answers)
+		return steps.play(cmd, run, oneshard.Judge{Repos: repos, Concurrency: content.concurrency})
 	}
 	return cmd
 }
 
-func writeAnswers(path string, answers []oneshard.Answer) error {
-	if path == "" {
-		return nil
-	}
-	milliseconds := json.MarshalFunc(func(d time.Duration) ([]byte, error) { return json.Marshal(min(load.Milliseconds(d), 1e9)) })
-	data, err := json.Marshal(answers, json.WithMarshalers(milliseconds))
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(path, data, 0o600)
+// shardSteps is the flags for what happens before and after a run.
+type shardSteps struct {
+	truthFile, out string
+	check          bool
 }
 
-func checkAnswers(cmd *cobra.Command, content *shardContent, run oneshard.Run, answers []oneshard.Answer) error {
-	repos, err := content.held()
+func (s shardSteps) play(cmd *cobra.Command, run oneshard.Run, judge oneshard.Judge) error {
+	list, err := run.Queries()
 	if err != nil {
 		return err
 	}
-	wrong, err := oneshard.Judge(cmd.Context(), repos, run.Texts, answers, content.concurrency)
+	if run.Truth, err = readTruth(s.truthFile); err != nil {
+		return err
+	}
+	if err := judge.Survey(cmd.Context(), run.Texts, list, run.Truth); err != nil {
+		return err
+	}
+	if err := writeJSON(s.truthFile, run.Truth); err != nil {
+		return err
+	}
+	cmd.PrintErrln("searching")
+	result, err := run.Play(cmd.Context(), list)
+	if err != nil {
+		return err
+	}
+	result.Print(cmd.OutOrStdout())
+	if err := writeJSON(s.out, result.Answers); err != nil || !s.check {
+		return err
+	}
+	wrong, err := judge.Check(cmd.Context(), run.Truth, result.Answers)
 	if err != nil {
 		return err
 	}
@@ -164,8 +176,33 @@ func checkAnswers(cmd *cobra.Command, content *shardContent, run oneshard.Run, a
 		cmd.Printf("%q\n", line)
 	}
 	if len(wrong) > 0 {
-		return fmt.Errorf("%d of %d answers are wrong", len(wrong), len(answers))
+		return fmt.Errorf("%d of %d answers are wrong", len(wrong), len(list))
 	}
-	cmd.Printf("none of %d answers is wrong\n", len(answers))
+	cmd.Printf("none of %d answers is wrong\n", len(list))
 	return nil
+}
+
+func readTruth(path string) (oneshard.Truth, error) {
+	truth := oneshard.Truth{}
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return truth, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(data, &truth)
+	}
+	return truth, err
+}
+
+// writeJSON writes durations as milliseconds. It does nothing without a path.
+func writeJSON(path string, value any) error {
+	if path == "" {
+		return nil
+	}
+	milliseconds := json.MarshalFunc(func(d time.Duration) ([]byte, error) { return json.Marshal(min(load.Milliseconds(d), 1e9)) })
+	data, err := json.Marshal(value, json.WithMarshalers(milliseconds), jsontext.AllowInvalidUTF8(true))
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, data, 0o600)
 }

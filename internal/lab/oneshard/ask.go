@@ -33,14 +33,17 @@ type Answer struct {
 	// Blobs are the hits. Whole says that the shard has no others.
 	Blobs []string
 	Whole bool
+	// Rounds counts the requests for hits.
+	Rounds int
 	// VerifiedBytes is the text that was read to find them.
 	VerifiedBytes uint64
 }
 
-// Replica is a shard process, and the catalog that knows its epochs.
+// Replica is a shard process, the catalog that knows its epochs, and what it holds.
 type Replica struct {
 	Catalog *catalog.Client
 	Shard   wire.ShardsClient
+	Truth   Truth
 }
 
 // ask runs the number-th query, and returns how long the catalog took.
@@ -73,8 +76,8 @@ func (r Replica) ask(ctx context.Context, number int, answer *Answer) (aside tim
 	return aside, err
 }
 
-// search sends the rounds that a gateway would, if all other shards answered as this one does.
-// So one hit here means 2,000 in all, and a full page.
+// search sends the rounds that a gateway would, if all other shards were like this one. If it has a
+// match anywhere, 2,000 shards fill the page within their allowances. If not, none has, and all go on.
 func (r Replica) search(ctx context.Context, req *wire.SearchRequest, answer *Answer) ([]*wire.Hit, error) {
 	var work wire.Work
 	for {
@@ -85,10 +88,11 @@ func (r Replica) search(ctx context.Context, req *wire.SearchRequest, answer *An
 		if len(resp.Answered) == 0 {
 			return nil, errors.New("the shard was missing")
 		}
+		answer.Rounds++
 		work.Add(resp.Work)
 		answer.VerifiedBytes = work.VerifiedBytes
 		reached, stopped := resp.Stopped[0]
-		if !stopped || len(resp.Hits) > 0 {
+		if !stopped || len(resp.Hits) > 0 || len(r.Truth[req.View.Query]) > 0 {
 			answer.Whole = !stopped && len(resp.Covered) == 0
 			return resp.Hits, nil
 		}

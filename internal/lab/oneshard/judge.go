@@ -4,12 +4,11 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"regexp"
-	"regexp/syntax"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/spur-search/spur/internal/lab/bench"
 	"github.com/spur-search/spur/internal/lab/load"
@@ -17,121 +16,169 @@ import (
 	"github.com/spur-search/spur/internal/search/linguist"
 )
 
-// trial is an answer that is being judged.
+// enoughMatches is more than a shard of 2,000 is ever asked for.
+const enoughMatches = 8
+
+// Truth has, for each query's text, the blobs that match it, each with a place. It stops at about enoughMatches.
+type Truth map[string]map[string]string
+
+// trial is a query that is being tried on files.
 type trial struct {
-	*Answer
+	Query
 	regexps []*regexp.Regexp
-	// groups has, for each term, the numbers of the needles that it requires. Only a whole answer has them.
+	// groups has, for each term, the numbers of the needles that it requires, if those are looked for.
 	groups [][][]int
 
+	settled atomic.Bool
 	mu      sync.Mutex
-	matches map[string]string // a place of each matching blob
+	matches map[string]string
 }
 
-// judge reads every file once, and tries on it only the queries that listed it or whose needles it holds.
-type judge struct {
-	needles  *needleSet
-	byBlob   map[string][]*trial
-	byNeedle map[int][]*trial
-	always   []*trial
+func newTrial(q Query) *trial {
+	t := &trial{Query: q, groups: make([][][]int, len(q.Terms)), matches: map[string]string{}}
+	for _, term := range q.Terms {
+		t.regexps = append(t.regexps, term.Regexp())
+	}
+	return t
 }
 
-// Judge returns a line for each wrong answer: one with a file that doesn't match, or a whole one that
-// lacks a file. It doesn't judge order or lines. texts should be like the repositories', for speed alone.
-func Judge(ctx context.Context, repos []Repo, texts queries.Source, answers []Answer, concurrency int) ([]string, error) {
-	const sampleFiles = 5000
-	var sample []byte
-	random := rand.New(rand.NewPCG(0, 0))
-	for range sampleFiles {
-		sample = append(sample, bench.Fold(texts(random))...)
+func (t *trial) try(f *file) {
+	if t.settled.Load() || !t.holds(f) {
+		return
 	}
-	j := judge{needles: newNeedleSet(sample), byBlob: map[string][]*trial{}, byNeedle: map[int][]*trial{}}
-	trials := make([]*trial, len(answers))
-	for i := range answers {
-		trials[i] = j.add(&answers[i])
-	}
-	err := load.Each(ctx, concurrency, slices.Values(repos), func(ctx context.Context, repo Repo) error {
-		return repo.Each(ctx, func(path string, content []byte) { j.read(repo.Name, path, content) })
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.matches[f.blob] = f.repo + "/" + f.path
+	t.settled.Store(len(t.matches) >= enoughMatches)
+}
+
+// Judge reads a shard's content from its source.
+type Judge struct {
+	Repos       []Repo
+	Concurrency int
+}
+
+func (j Judge) eachFile(ctx context.Context, read func(repo, path string, content []byte)) error {
+	return load.Each(ctx, j.Concurrency, slices.Values(j.Repos), func(ctx context.Context, repo Repo) error {
+		return repo.Each(ctx, func(path string, content []byte) { read(repo.Name, path, content) })
 	})
-	var wrong []string
-	for _, t := range trials {
-		if verdict := t.verdict(); verdict != "" {
-			wrong = append(wrong, t.String()+": "+verdict)
+}
+
+// Survey adds the queries that truth lacks. It reads every file once, and tries on it only the
+// queries whose needles it holds. texts should be like the content, for speed alone.
+func (j Judge) Survey(ctx context.Context, texts queries.Source, list []Query, truth Truth) error {
+	needles := newNeedleSet(texts)
+	var always []*trial
+	byNeedle := map[int][]*trial{}
+	for _, q := range list {
+		if truth[q.String()] != nil {
+			continue
+		}
+		t := newTrial(q)
+		truth[q.String()] = t.matches
+		for i, term := range q.Terms {
+			t.groups[i] = needles.addRequired(term)
+		}
+		if len(t.groups[0]) == 0 {
+			always = append(always, t)
+			continue
+		}
+		for _, number := range t.groups[0][0] {
+			byNeedle[number] = append(byNeedle[number], t)
+		}
+	}
+	if len(always)+len(byNeedle) == 0 {
+		return nil
+	}
+	return j.eachFile(ctx, func(repo, path string, content []byte) {
+		f := newFile(repo, path, content)
+		needles.find(f.folded, f.needles)
+		for _, t := range always {
+			t.try(f)
+		}
+		for number := range f.needles {
+			for _, t := range byNeedle[number] {
+				t.try(f)
+			}
+		}
+	})
+}
+
+// Check returns a line for each wrong answer: one with a file that doesn't match, or a whole one that
+// lacks a file. It doesn't judge order or lines.
+func (j Judge) Check(ctx context.Context, truth Truth, answers []Answer) (wrong []string, err error) {
+	trials, byBlob := make([]*trial, len(answers)), map[string][]*trial{}
+	for i, answer := range answers {
+		trials[i] = newTrial(answer.Query)
+		for _, blob := range answer.Blobs {
+			byBlob[blob] = append(byBlob[blob], trials[i])
+		}
+	}
+	err = j.eachFile(ctx, func(repo, path string, content []byte) {
+		if listed := byBlob[load.BlobID(content)]; len(listed) > 0 {
+			f := newFile(repo, path, content)
+			for _, t := range listed {
+				t.try(f)
+			}
+		}
+	})
+	for i, answer := range answers {
+		if fault := faultOf(answer, trials[i].matches, truth[answer.String()]); fault != "" {
+			wrong = append(wrong, answer.String()+": "+fault)
 		}
 	}
 	return wrong, err
 }
 
-func (j *judge) add(answer *Answer) *trial {
-	t := &trial{Answer: answer, groups: make([][][]int, len(answer.Terms)), matches: map[string]string{}}
-	for _, term := range answer.Terms {
-		t.regexps = append(t.regexps, term.Regexp())
-	}
-	for _, blob := range answer.Blobs {
-		j.byBlob[blob] = append(j.byBlob[blob], t)
-	}
-	if !answer.Whole {
-		return t
-	}
-	for i, term := range answer.Terms {
-		parsed, _ := syntax.Parse(term.Expr(), syntax.Perl) // It has just been compiled.
-		for _, group := range required(parsed) {
-			numbers := make([]int, len(group))
-			for k, text := range group {
-				numbers[k] = j.needles.add(text)
-			}
-			t.groups[i] = append(t.groups[i], numbers)
+func faultOf(answer Answer, confirmed, truth map[string]string) string {
+	for i, blob := range answer.Blobs {
+		if confirmed[blob] == "" {
+			return fmt.Sprintf("blob %s doesn't match", blob)
+		}
+		if slices.Contains(answer.Blobs[:i], blob) {
+			return fmt.Sprintf("blob %s came twice", blob)
 		}
 	}
-	if len(t.groups[0]) == 0 {
-		j.always = append(j.always, t)
-		return t
+	for blob, place := range truth {
+		if answer.Whole && !slices.Contains(answer.Blobs, blob) {
+			return "it lacks " + place
+		}
 	}
-	for _, number := range t.groups[0][0] {
-		j.byNeedle[number] = append(j.byNeedle[number], t)
-	}
-	return t
+	return ""
 }
 
 // file is a file's path and then its text, as lines.
 type file struct {
-	path   string
-	text   []byte
-	lines  [][]byte
-	starts []int // of the lines, once folded
-	// needles has the offsets of each needle in the folded lines.
+	repo, path, blob string
+	text, folded     []byte
+	lines            [][]byte
+	language         *string // nil until it is needed
+	// These are offsets in folded: of each line, and of each needle.
+	starts  []int
 	needles map[int][]int
 }
 
-func (j *judge) read(repo, path string, content []byte) {
-	f := &file{path: path, text: bench.Decode(content), needles: map[int][]int{}}
+func newFile(repo, path string, content []byte) *file {
+	f := &file{repo: repo, path: path, blob: load.BlobID(content), text: bench.Decode(content), needles: map[int][]int{}}
 	all := slices.Concat([]byte(path+"\n"), f.text)
-	folded := bench.Fold(all)
-	j.needles.find(folded, f.needles)
+	f.folded = bench.Fold(all)
 	start := 0
 	for line := range bytes.Lines(all) {
 		f.lines, f.starts = append(f.lines, bytes.TrimSuffix(line, []byte("\n"))), append(f.starts, start)
-		start += bytes.IndexByte(folded[start:], '\n') + 1
+		start += bytes.IndexByte(f.folded[start:], '\n') + 1
 	}
-	blob := load.BlobID(content)
-	try := func(trials []*trial) {
-		for _, t := range trials {
-			if t.holds(f) {
-				t.mu.Lock()
-				t.matches[blob] = repo + "/" + path
-				t.mu.Unlock()
-			}
-		}
-	}
-	try(j.byBlob[blob])
-	try(j.always)
-	for number := range f.needles {
-		try(j.byNeedle[number])
-	}
+	return f
 }
 
 func (t *trial) holds(f *file) bool {
-	if t.Extension != "" && !strings.HasSuffix(f.path, t.Extension) && (t.Terms[0].Sensitive || !strings.HasSuffix(strings.ToLower(f.path), t.Extension)) {
+	path := f.path
+	if t.Extension != "" && !t.Terms[0].Sensitive {
+		path = strings.ToLower(path)
+	}
+	if !strings.HasSuffix(path, t.Extension) {
+		return false
+	}
+	if t.Language != "" && f.language != nil && !t.isLanguage(*f.language) {
 		return false
 	}
 	for i, re := range t.regexps {
@@ -139,7 +186,14 @@ func (t *trial) holds(f *file) bool {
 			return false
 		}
 	}
-	return t.Language == "" || slices.Contains(linguist.WithDialects(t.Language), linguist.NewFile(f.text).Classify(f.path).Language)
+	if t.Language != "" && f.language == nil {
+		f.language = new(linguist.NewFile(f.text).Classify(f.path).Language)
+	}
+	return t.Language == "" || t.isLanguage(*f.language)
+}
+
+func (t *trial) isLanguage(language string) bool {
+	return slices.Contains(linguist.WithDialects(t.Language), language)
 }
 
 // hasLine reports whether a line matches. It tries only those with a needle of the first group, if there are groups.
@@ -163,21 +217,4 @@ func (f *file) hasLine(re *regexp.Regexp, groups [][]int) bool {
 		}
 	}
 	return false
-}
-
-func (t *trial) verdict() string {
-	for i, blob := range t.Blobs {
-		if t.matches[blob] == "" {
-			return fmt.Sprintf("blob %s doesn't match", blob)
-		}
-		if slices.Contains(t.Blobs[:i], blob) {
-			return fmt.Sprintf("blob %s came twice", blob)
-		}
-	}
-	for blob, place := range t.matches {
-		if t.Whole && !slices.Contains(t.Blobs, blob) {
-			return "it lacks " + place
-		}
-	}
-	return ""
 }

@@ -3,10 +3,12 @@ package oneshard
 import (
 	"bytes"
 	"encoding/binary"
+	"math/rand/v2"
 	"regexp/syntax"
 	"slices"
 
 	"github.com/spur-search/spur/internal/lab/bench"
+	"github.com/spur-search/spur/internal/lab/queries"
 )
 
 const (
@@ -31,12 +33,32 @@ func gramHash(text []byte) uint32 {
 	return binary.LittleEndian.Uint32(text) * 2654435761 >> (32 - gramBits)
 }
 
-func newNeedleSet(sample []byte) *needleSet {
+func newNeedleSet(texts queries.Source) *needleSet {
+	const sampleFiles = 5000
 	s := &needleSet{numbers: map[string]int{}, byGram: make([][]needle, 1<<gramBits), seen: make([]uint32, 1<<gramBits)}
-	for ; len(sample) >= gramLen; sample = sample[1:] {
-		s.seen[gramHash(sample)]++
+	random := rand.New(rand.NewPCG(0, 0))
+	for range sampleFiles {
+		for text := bench.Fold(texts(random)); len(text) >= gramLen; text = text[1:] {
+			s.seen[gramHash(text)]++
+		}
 	}
 	return s
+}
+
+// addRequired adds the needles that a term requires, and returns their numbers by group.
+func (s *needleSet) addRequired(term queries.Query) (groups [][]int) {
+	parsed, err := syntax.Parse(term.Expr(), syntax.Perl)
+	if err != nil {
+		return nil
+	}
+	for _, group := range required(parsed) {
+		numbers := make([]int, len(group))
+		for i, text := range group {
+			numbers[i] = s.add(text)
+		}
+		groups = append(groups, numbers)
+	}
+	return groups
 }
 
 // add returns the number of a needle, which has at least gramLen bytes.

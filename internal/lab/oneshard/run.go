@@ -38,13 +38,14 @@ type Result struct {
 	before, after map[string]float64
 }
 
+// Queries draws as many queries as the run has time for.
+func (r Run) Queries() ([]Query, error) {
+	return Draw(r.Seed, r.Texts, int(r.Rate*(r.WarmUp+r.Duration).Seconds()))
+}
+
 // Play sends queries at random times, beside the shard's share of pushes.
-func (r Run) Play(ctx context.Context) (*Result, error) {
-	list, err := Draw(r.Seed, r.Texts, int(r.Rate*(r.WarmUp+r.Duration).Seconds()))
-	if err != nil {
-		return nil, err
-	}
-	result := &Result{Answers: make([]Answer, len(list))}
+func (r Run) Play(ctx context.Context, list []Query) (result *Result, err error) {
+	result = &Result{Answers: make([]Answer, len(list))}
 	pushing, stopPushing := context.WithCancel(ctx)
 	defer stopPushing()
 	pushed := make(chan error, 1)
