@@ -32,7 +32,7 @@ three fewer for 8% more.
   hours anyway. A restore replays up to an hour of the log.
 - **The sweep is paced by the shard's size, not the part's.** At 4 KB/s for each of ten parts it would cost more than the pushes. It counts from when dead
   bytes were first seen, which the manifest keeps. Counting from the part's age would start all old segments at once.
-- Deleted text has to leave, so below about a third of the peak the sweep alone takes uploads past 5 times the pushes. Four weeks is a compromise
+- Deleted text has to leave, so uploads can't follow pushes all the way down: at a fifth of the peak they are 7.8 times as much. Four weeks is a compromise
   that fits a month's deadline for erasure. Capped segments wouldn't help: blobs lie by hash and age, so a repository's are in most of them.
 
 ## Collection
@@ -48,7 +48,7 @@ nothing is migrated. The row of a shard's two checkpoints is still written whole
 
 The anchor could have pointed into the archive, which lists the checkpoints too. But that is written after the commit. So the listing is one
 more file of the checkpoint, which the scrub, repair and backup handle without knowing of it. The limit is now the command that commits a wholly new checkpoint:
-640 KB, or over ten times the catalog of 40 M repositories.
+640 KB, which by arithmetic is six times that of a catalog of 40 M repositories.
 
 A shard without checkpoints needs only the bundles that touch it, about one push in 150. Those are filed under it, and the rest go. It still holds
 the log's updates for everyone. Thinning those for one shard would let a replica of another skip a push unawares, so that wasn't built.

@@ -32,7 +32,7 @@ const (
 	largePart = 32 << 20
 	// largeSpread is how far a large part's thresholds lie to either side of those, by its phase.
 	largeSpread = 0.4
-	// loadPause is how long before the end of a load a large part may have been made, to count as its own.
+	// loadPause is how long before the end of a load a part may have been made, to count as its own.
 	loadPause = time.Hour
 	// freshRun is the age up to which the oldest run hides little that is dead.
 	freshRun = 3 * time.Hour
@@ -75,7 +75,8 @@ type weight struct {
 }
 
 func (s *Shard) weigh(p *part) weight {
-	w := weight{size: p.data.Size(), dead: p.dead, age: s.now().Sub(p.made), onDisk: p.onDisk, rushed: p.rushed}
+	w := weight{size: p.data.Size(), dead: p.dead, age: s.now().Sub(p.made), onDisk: p.onDisk}
+	w.rushed = p.rushed && s.changed.Sub(p.made) < loadPause
 	w.phase = float64(xxhash.Sum64String(p.name)>>11) / (1 << 53)
 	if !p.deadSince.IsZero() {
 		w.deadFor = s.now().Sub(p.deadSince)
@@ -131,8 +132,7 @@ func (p weight) worthMerging(rest int64, quiet time.Duration) bool {
 	case waste == 0:
 		return false
 	case p.size > largePart && !p.isRun:
-		endsLoad := isQuiet && p.rushed && p.age-quiet < loadPause
-		return endsLoad || rested && p.dead+p.misplaced >= size/busyShare
+		return isQuiet && p.rushed || rested && p.dead+p.misplaced >= size/busyShare
 	}
 	return isQuiet && (waste >= size/quietShare || size <= smallPart || p.rushed) || rested && waste >= size/busyShare
 }

@@ -88,3 +88,14 @@ func TestSteadyPushesLeaveASearchFewPartsToLookIn(t *testing.T) {
 	t.Log("mean parts:", float64(parts)/pushes)
 	require.Less(t, parts, 7*pushes)
 }
+
+func TestAPartIsRushedOnlyByTheLoadThatMadeIt(t *testing.T) {
+	w := newWorld(t, 1)
+	s := w.shards[0]
+	w.push(1, map[string]string{"a.go": "alpha\n"})
+	first := s.current.contents[0].part
+	require.True(t, s.weigh(first).rushed)
+	w.clock.Add(int64(2 * loadPause))
+	w.push(1, map[string]string{"b.go": "beta\n"})
+	require.False(t, s.weigh(first).rushed)
+}

@@ -154,3 +154,16 @@ func TestTokensThatExpireTogetherGoInSteps(t *testing.T) {
 	h.passHorizons()
 	require.Zero(t, h.rowsOf(tableToken))
 }
+
+func TestTheLogFloorStopsAtTheLeadersLimit(t *testing.T) {
+	h := newHistory(t)
+	h.write(&wire.Batch{})
+	limit := h.Meta().Epoch - 1
+	for shard := range 2 * h.Meta().Cluster.Shards {
+		h.commit(shard / 2)
+	}
+	h.write(&wire.Batch{SnapshotHorizon: h.Meta().Epoch, FloorLimit: &limit})
+	require.Equal(t, limit, h.Meta().LogFloor)
+	h.passHorizons()
+	require.Greater(t, h.Meta().LogFloor, limit)
+}
