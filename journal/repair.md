@@ -62,5 +62,7 @@ mean of 20 calls on a busy 32-vCPU VM:
 | 1,000 | 4.7 ms | 0.04 ms | 1,901 |
 | 100,000 | 25 ms | 6.4 ms | 283,520 |
 
+A search that `repo:` confines now looks only at the repositories that it names: 0.02 ms at 100,000, against 1.5 before on the same machine (`BenchmarkManyDamaged`).
+
 That is fine for lost bundles. A large segment of a full-size shard, lost in the store and on both replicas, would damage millions, and peak load couldn't
 be served until they were healed. The remedy would be for shard processes to keep the set themselves, beside the access table.

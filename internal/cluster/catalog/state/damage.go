@@ -8,6 +8,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -78,7 +79,11 @@ func (v *View) DamagedRepos() (count uint64, names []string) {
 
 // damaged lists, in order, the damaged repositories that concern a search, and names the first.
 func (s *scope) damaged() (repos []uint32, names []string) {
-	for id := range roaring.Values(s.damage.at(s.content)) {
+	suspects := s.damage.at(s.content)
+	if named := s.onlyNamed(); named != nil {
+		suspects = roaring.And(suspects, named)
+	}
+	for id := range roaring.Values(suspects) {
 		if !s.concerns(id) {
 			continue
 		}
@@ -89,6 +94,29 @@ func (s *scope) damaged() (repos []uint32, names []string) {
 	}
 	slices.Sort(names)
 	return repos, names
+}
+
+// onlyNamed returns the repositories that repo: terms name, if the query rules out all others. Otherwise it is nil.
+func (s *scope) onlyNamed() *roaring.Bitmap {
+	if !s.hasNames {
+		return nil
+	}
+	elsewhere := s.query.Eval(func(i int) query.Tri {
+		if s.query.Terms[i].Kind == query.Repo {
+			return query.No
+		}
+		return query.Maybe
+	})
+	if elsewhere != query.No {
+		return nil
+	}
+	named := roaring.New()
+	for i, term := range s.terms {
+		if s.query.Terms[i].Kind == query.Repo {
+			named.AddMany([]uint32{term.id, term.newer})
+		}
+	}
+	return named
 }
 
 // damageRow returns a repository's row, or nil if it has none.

@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -103,4 +104,28 @@ func TestRenewalLastsUntilNoKeptCheckpointHasTheBadFile(t *testing.T) {
 	require.Equal(t, []uint32{shard}, h.lastUpdate().Renew)
 	require.NotNil(t, commit("good"))
 	require.Nil(t, commit("good"))
+}
+
+// BenchmarkManyDamaged begins searches while 100,000 public repositories are damaged.
+func BenchmarkManyDamaged(b *testing.B) {
+	const repos = 100_000
+	h := newHistory(b)
+	for some := range slices.Chunk(people(0, repos), 1000) {
+		var commands []*wire.Command
+		var lost []*wire.LostPush
+		for i, name := range some {
+			commands = append(commands, setPublic("o/"+name, true))
+			lost = append(lost, &wire.LostPush{Seq: 1, Repo: h.Meta().LastRepo + uint32(i) + 1})
+		}
+		h.write(&wire.Batch{LostPushes: lost}, commands...)
+	}
+	for text, withheld := range map[string]int{"needle": repos, "needle repo:o/user000007": 1, "needle -repo:o/user000007": repos - 1} {
+		b.Run(text, func(b *testing.B) {
+			for b.Loop() {
+				resp, err := h.search(nil, text, dawn)
+				require.NoError(b, err)
+				require.Len(b, resp.View.Withheld, withheld)
+			}
+		})
+	}
 }
