@@ -39,8 +39,10 @@ type Session struct {
 
 // Status is the answer of GET /api/v1/status, for the admin. Bytes are of one replica.
 type Status struct {
-	Shards ShardStatus `json:"shards"`
-	Repos  int64       `json:"repos"`
+	// Version is that of the gateway that answered.
+	Version string      `json:"version"`
+	Shards  ShardStatus `json:"shards"`
+	Repos   int64       `json:"repos"`
 	// Blobs and ContentBytes count the stored contents, and IndexBytes is all that is stored for them.
 	// Until a merge they include dead content, and a second copy of what two pushes brought at once.
 	Blobs         int64       `json:"blobs"`
@@ -64,9 +66,10 @@ type Status struct {
 
 // LogStatus says which catalog leads, and how far the log has got, in epochs.
 type LogStatus struct {
-	Leader  string `json:"leader"`
-	Head    uint64 `json:"head"`
-	Visible uint64 `json:"visible"`
+	Leader        string `json:"leader"`
+	LeaderVersion string `json:"leader_version"`
+	Head          uint64 `json:"head"`
+	Visible       uint64 `json:"visible"`
 	// Snapshots before SnapshotHorizon have expired, and unused objects before ObjectHorizon are collected.
 	SnapshotHorizon uint64 `json:"snapshot_horizon"`
 	ObjectHorizon   uint64 `json:"object_horizon"`
@@ -89,6 +92,8 @@ type Machine struct {
 	Address  string `json:"address"`
 	Up       bool   `json:"up"`
 	Draining bool   `json:"draining"`
+	// Version is empty if it has been down since this catalog began to lead.
+	Version string `json:"version"`
 	// Shards counts the replicas placed on it, and Serving those that are caught up.
 	Shards  int `json:"shards"`
 	Serving int `json:"serving"`

@@ -539,7 +539,7 @@ components:
         shards_asked: {type: integer}
         candidates: {type: integer, format: int64}
         verified_bytes: {type: integer, format: int64}
-        slowest_shard: {type: integer, description: The first shard of the process that took longest over a round.}
+        slowest_process: {type: string, description: The shard process that took longest over a round.}
         slowest_ms: {type: number}
 
     ExportRequest:
@@ -781,6 +781,7 @@ components:
       type: object
       required: [shards, repos, blobs, content_bytes, index_bytes, pending_pushes, lag, machines, log]
       properties:
+        version: {type: string, description: That of the gateway that answered.}
         shards: {$ref: "#/components/schemas/ShardStatus"}
         repos: {type: integer}
         blobs:
@@ -809,6 +810,7 @@ components:
         name: {type: string}
         machine: {type: string}
         address: {type: string}
+        version: {type: string, description: Empty if it has been down since this catalog began to lead.}
         up: {type: boolean}
         draining: {type: boolean}
         shards: {type: integer}
@@ -825,6 +827,7 @@ components:
       type: object
       properties:
         leader: {type: string}
+        leader_version: {type: string}
         head: {type: integer}
         visible: {type: integer}
         snapshot_horizon: {type: integer}

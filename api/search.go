@@ -192,9 +192,9 @@ type Work struct {
 	ShardsAsked   int     `json:"shards_asked"`
 	Candidates    uint64  `json:"candidates"`
 	VerifiedBytes uint64  `json:"verified_bytes"`
-	// SlowestShard is the first shard of the process that took longest over a round, and SlowestMS how long.
-	SlowestShard int     `json:"slowest_shard"`
-	SlowestMS    float64 `json:"slowest_ms"`
+	// SlowestProcess is the shard process that took longest over a round, and SlowestMS how long.
+	SlowestProcess string  `json:"slowest_process"`
+	SlowestMS      float64 `json:"slowest_ms"`
 }
 
 // ExportRequest is the body of POST /api/v1/export.

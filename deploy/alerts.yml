@@ -1,6 +1,6 @@
 # Prometheus alert rules: a group for each of Spur's promises, then the service's health.
 # After a change, run `promtool test rules deploy/alerts_test.yml`.
-# Scrape --metrics-listen of every process. Every gateway reports the cluster-wide gauges.
+# Scrape every process, as prometheus.yml does. Every gateway reports the cluster-wide gauges.
 groups:
   - name: spur-only-readable-matches
     rules:
@@ -109,7 +109,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The slowest 1% of searches take over half a second.
-          description: The status page lists the slowest queries.
+          description: "`spur status --slow` lists the slowest, with their callers. See docs/monitoring.md."
       - alert: SpurSearchesCutShort
         expr: >
           ((sum(rate(spur_partial_answers_total{reason="budget"}[5m])) or vector(0))
@@ -119,7 +119,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Over 10% of searches are refused or cut short.
-          description: Either one client floods the cluster with weak queries, or it needs more machines.
+          description: The gateways' logs name the callers who get 429. If they are many, the cluster needs more machines.
 
   - name: spur-health
     rules:
@@ -130,6 +130,29 @@ groups:
         annotations:
           summary: No gateway reaches the catalog's leader, or no gateway is up.
           description: Pushes fail, and without etcd searches do too.
+      - alert: SpurProcessDown
+        expr: up{job="spur"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} doesn't answer Prometheus."
+          description: It is down, paused or cut off, and its own alerts are silent. The port tells its role; see docs/operations.md.
+      - alert: SpurEtcdHasNoLeader
+        # Spur's other roles export etcd's metrics too, as zeros.
+        expr: etcd_server_has_leader == 0 unless on (instance) spur_build_info{role!="etcd"}
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The etcd member at {{ $labels.instance }} has no leader."
+          description: If two members have none, searches and pushes fail. Its log says what it waits for.
+      - alert: SpurEtcdFillsUp
+        # The file never shrinks, so this counts the part in use.
+        expr: etcd_mvcc_db_total_size_in_use_in_bytes / (etcd_server_quota_backend_bytes > 0) > 0.5
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The etcd member at {{ $labels.instance }} uses {{ $value | humanizePercentage }} of its quota."
+          description: At the quota all writes stop. The catalog's log says why its checkpoints fail; see docs/operations.md.
       - alert: SpurSearchesFail
         expr: sum(rate(spur_requests_total{route=~".*/search", outcome="unavailable"}[5m])) > 0.001 * sum(rate(spur_requests_total{route=~".*/search"}[5m]))
         for: 5m

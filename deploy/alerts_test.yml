@@ -10,6 +10,15 @@ tests:
       - {series: spur_shards_serving, values: 4x120}
       - {series: spur_shards_replicated, values: 4x120}
       - {series: spur_damaged_repos, values: 0x120}
+      - {series: 'up{job="spur", instance="restarted"}', values: 1x50 0 1x68}
+      - {series: 'up{job="another"}', values: 0x120}
+      - {series: 'spur_build_info{instance="a", role="shard"}', values: 1x120}
+      - {series: 'etcd_server_has_leader{instance="a"}', values: 0x120}
+      - {series: 'etcd_server_quota_backend_bytes{instance="a"}', values: 0x120}
+      - {series: 'etcd_mvcc_db_total_size_in_use_in_bytes{instance="a"}', values: 0x120}
+      - {series: 'etcd_server_has_leader{instance="b"}', values: 1x120}
+      - {series: 'etcd_server_quota_backend_bytes{instance="b"}', values: 100x120}
+      - {series: 'etcd_mvcc_db_total_size_in_use_in_bytes{instance="b"}', values: 10x120}
       - {series: spur_store_repairing, values: 0x30 1x5 0x84}
       - {series: 'spur_requests_total{route="GET /api/v1/search", outcome="ok"}', values: 0+600x120}
       - {series: 'spur_catalog_upkeep_failures_total{task="checkpoint"}', values: 1x50 2x69}
@@ -22,6 +31,11 @@ tests:
       - {series: spur_catalog_up, values: 1x120}
       - {series: spur_shards, values: 4x120}
       - {series: spur_shards_serving, values: 3x120}
+      - {series: 'up{job="spur", instance="a"}', values: 0x120}
+      - {series: 'spur_build_info{instance="b", role="etcd"}', values: 1x120}
+      - {series: 'etcd_server_has_leader{instance="b"}', values: 0x120}
+      - {series: 'etcd_server_quota_backend_bytes{instance="b"}', values: 100x120}
+      - {series: 'etcd_mvcc_db_total_size_in_use_in_bytes{instance="b"}', values: 60x120}
       - {series: spur_lag_seconds, values: 0+60x120}
       - {series: spur_catalog_archive_lag_seconds, values: 0+60x120}
       - {series: spur_catalog_store_shared, values: 1x120}
@@ -36,6 +50,9 @@ tests:
         eval_time: 119m
         exp_samples:
           - {labels: '{alertname="SpurShardsMissing"}', value: 1}
+          - {labels: '{alertname="SpurProcessDown"}', value: 1}
+          - {labels: '{alertname="SpurEtcdHasNoLeader"}', value: 1}
+          - {labels: '{alertname="SpurEtcdFillsUp"}', value: 1}
           - {labels: '{alertname="SpurPushesLag"}', value: 1}
           - {labels: '{alertname="SpurReposDamaged"}', value: 1}
           - {labels: '{alertname="SpurStoreDamage"}', value: 1}
@@ -44,3 +61,33 @@ tests:
           - {labels: '{alertname="SpurArchiveBehind"}', value: 1}
           - {labels: '{alertname="SpurStoreShared"}', value: 1}
           - {labels: '{alertname="SpurUpkeepFails"}', value: 1}
+
+  - name: the other faults fire
+    interval: 1m
+    input_series:
+      - {series: spur_catalog_up, values: 0x60}
+      - {series: spur_shards, values: 4x60}
+      - {series: spur_shards_replicated, values: 3x60}
+      - {series: spur_verify_mismatches, values: 1x60}
+      - {series: spur_search_unreadable_locations_total, values: 0x55 1x4}
+      - {series: spur_shard_replicas_discarded_total, values: 0x55 1x4}
+      - {series: 'spur_requests_total{route="GET /api/v1/search", outcome="ok"}', values: 0+600x60}
+      - {series: 'spur_requests_total{route="GET /api/v1/search", outcome="unavailable"}', values: 0+6x60}
+      - {series: 'spur_requests_total{route="POST /api/v1/push", outcome="unavailable"}', values: 0+6x60}
+      - {series: 'spur_partial_answers_total{reason="shards_missing"}', values: 0+60x60}
+      - {series: 'spur_request_seconds_bucket{route="GET /api/v1/search", le="0.5"}', values: 0+500x60}
+      - {series: 'spur_request_seconds_bucket{route="GET /api/v1/search", le="1"}', values: 0+600x60}
+      - {series: 'spur_request_seconds_bucket{route="GET /api/v1/search", le="+Inf"}', values: 0+600x60}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 59m
+        exp_samples:
+          - {labels: '{alertname="SpurCatalogDown"}', value: 1}
+          - {labels: '{alertname="SpurShardsUnderReplicated"}', value: 1}
+          - {labels: '{alertname="SpurIndexDiffersFromStoredTree"}', value: 1}
+          - {labels: '{alertname="SpurShardReturnedUnreadableFile"}', value: 1}
+          - {labels: '{alertname="SpurReplicaDiscarded"}', value: 1}
+          - {labels: '{alertname="SpurSearchesFail"}', value: 1}
+          - {labels: '{alertname="SpurPushesFail"}', value: 1}
+          - {labels: '{alertname="SpurAnswersLackShards"}', value: 1}
+          - {labels: '{alertname="SpurSearchesSlow"}', value: 1}

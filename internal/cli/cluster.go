@@ -22,6 +22,7 @@ const drainPoll = 500 * time.Millisecond
 func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "status", Short: "Show the cluster's shards, size and lag", Args: cobra.NoArgs}
 	asJSON := cmd.Flags().Bool("json", false, "print the API's answer")
+	slow := cmd.Flags().Bool("slow", false, "list this gateway's slowest searches of the last 15 minutes")
 	return calling(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
 		status, err := c.Status(cmd.Context())
 		if err != nil {
@@ -29,6 +30,9 @@ func statusCommand() *cobra.Command {
 		}
 		if *asJSON {
 			return printJSON(cmd.OutOrStdout(), status)
+		}
+		if *slow {
+			return printSlow(cmd.OutOrStdout(), status.SlowQueries)
 		}
 		return printStatus(cmd.OutOrStdout(), status)
 	})
@@ -54,8 +58,9 @@ func printStatus(w io.Writer, s *api.Status) error {
 	if s.Repairing > 0 {
 		table.row("store", "writing new checkpoints for "+english.Plural(s.Repairing, "damaged copy", "damaged copies"))
 	}
+	table.row("versions", fmt.Sprintf("gateway %s; catalog's leader %s", s.Version, s.Log.LeaderVersion))
 	table.row()
-	table.row("PROCESS", "MACHINE", "STATE", "SHARDS SERVING")
+	table.row("PROCESS", "MACHINE", "STATE", "SHARDS SERVING", "ADDRESS", "VERSION")
 	for _, m := range s.Machines {
 		state := "up"
 		if !m.Up {
@@ -64,7 +69,21 @@ func printStatus(w io.Writer, s *api.Status) error {
 		if m.Draining {
 			state += ", draining"
 		}
-		table.row(m.Name, m.Machine, state, fmt.Sprintf("%d of %d", m.Serving, m.Shards))
+		table.row(m.Name, m.Machine, state, fmt.Sprintf("%d of %d", m.Serving, m.Shards), m.Address, m.Version)
+	}
+	return table.flush()
+}
+
+func printSlow(w io.Writer, searches []api.SlowQuery) error {
+	ms := func(ms float64) string { return fmt.Sprintf("%.0f ms", ms) }
+	table := newTable(w)
+	table.row("TOOK", "WORK", "VERIFIED", "SLOWEST PROCESS", "CALLER", "QUERY")
+	for _, s := range searches {
+		slowest := "-"
+		if s.Work.SlowestProcess != "" {
+			slowest = s.Work.SlowestProcess + ", " + ms(s.Work.SlowestMS)
+		}
+		table.row(ms(s.TookMS), ms(s.Work.TotalMS), humanize.Bytes(s.Work.VerifiedBytes), slowest, s.Caller, s.Query)
 	}
 	return table.flush()
 }

@@ -8,14 +8,22 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/pflag"
 
+	"github.com/spur-search/spur/internal/release"
 	"github.com/spur-search/spur/internal/secret"
 )
 
 // metricsTimeout drops a connection that sends no request.
 const metricsTimeout = time.Minute
+
+// buildInfo tells the roles apart in a query. They are one binary, so each exports some of the others' metrics, as zeros.
+var buildInfo = promauto.NewGaugeVec(prometheus.GaugeOpts{
+	Name: "spur_build_info", Help: "Always 1. The labels give this process's role and version.",
+}, []string{"role", "version"})
 
 type metricsFlags struct{ listen, tokenFile string }
 
@@ -25,10 +33,11 @@ func (f *metricsFlags) add(flags *pflag.FlagSet) {
 }
 
 // serve serves the default Prometheus registry, and profiles to holders of the token.
-func (f *metricsFlags) serve() (stop func(), err error) {
+func (f *metricsFlags) serve(role string) (stop func(), err error) {
 	if f.listen == "" {
 		return func() {}, nil
 	}
+	buildInfo.WithLabelValues(role, release.Version()).Set(1)
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.Handler())
 	if f.tokenFile != "" {

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/spur-search/spur/internal/headroom"
+	"github.com/spur-search/spur/internal/release"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/objstore"
 )
@@ -126,7 +127,7 @@ func (r role) start(ctx context.Context, f *roleFlags, log *slog.Logger) (err er
 			return err
 		}
 	}
-	stopMetrics, err := f.metrics.serve()
+	stopMetrics, err := f.metrics.serve(r.use)
 	if err != nil {
 		return err
 	}
@@ -173,7 +174,7 @@ func (p *process) serve(ctx context.Context, tasks ...func(context.Context) erro
 	if err != nil {
 		return err
 	}
-	p.Log.Info("serving", "listen", listener.Addr().String())
+	p.Log.Info("serving", "listen", listener.Addr().String(), "version", release.Version())
 	group, ctx := errgroup.WithContext(ctx)
 	failed := make(chan error, 1)
 	go func() { failed <- p.Server.Serve(listener) }()

@@ -117,6 +117,8 @@ declare namespace API {
   }
 
   interface Status {
+    version: string;
+    log: { leader_version: string };
     shards: { total: number; serving: number; replicated: number; merging: number };
     repos: number;
     blobs: number;
@@ -126,7 +128,7 @@ declare namespace API {
     damaged_repos: number;
     damaged?: string[];
     lag: Lag;
-    machines: { name: string; machine: string; address: string; up: boolean; draining: boolean; shards: number; serving: number }[];
-    slow_queries?: { query: string; took_ms: number; caller: string; work: { total_ms: number; slowest_shard: number } }[];
+    machines: { name: string; machine: string; address: string; version: string; up: boolean; draining: boolean; shards: number; serving: number }[];
+    slow_queries?: { query: string; took_ms: number; caller: string; work: { total_ms: number; slowest_process: string; slowest_ms: number } }[];
   }
 }

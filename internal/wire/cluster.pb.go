@@ -2262,6 +2262,7 @@ type NodeReport struct {
 	Replicas []*ReplicaReport       `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Its shards that have no replica here, and no checkpoint that is whole.
 	Unrestorable  []uint32 `protobuf:"varint,20,rep,packed,name=unrestorable,proto3" json:"unrestorable,omitempty"`
+	Version       string   `protobuf:"bytes,60,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2315,6 +2316,13 @@ func (x *NodeReport) GetUnrestorable() []uint32 {
 		return x.Unrestorable
 	}
 	return nil
+}
+
+func (x *NodeReport) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 type ReplicaReport struct {
@@ -2676,6 +2684,7 @@ type ClusterStatus struct {
 	// Searches don't rank by class yet. outdated_bytes sums up each shard's slowest replica.
 	Reindexing    bool   `protobuf:"varint,40,opt,name=reindexing,proto3" json:"reindexing,omitempty"`
 	OutdatedBytes uint64 `protobuf:"varint,41,opt,name=outdated_bytes,json=outdatedBytes,proto3" json:"outdated_bytes,omitempty"`
+	LeaderVersion string `protobuf:"bytes,60,opt,name=leader_version,json=leaderVersion,proto3" json:"leader_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2857,11 +2866,20 @@ func (x *ClusterStatus) GetOutdatedBytes() uint64 {
 	return 0
 }
 
+func (x *ClusterStatus) GetLeaderVersion() string {
+	if x != nil {
+		return x.LeaderVersion
+	}
+	return ""
+}
+
 type NodeStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Shards        uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
-	Serving       uint32                 `protobuf:"varint,3,opt,name=serving,proto3" json:"serving,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Node    *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Shards  uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
+	Serving uint32                 `protobuf:"varint,3,opt,name=serving,proto3" json:"serving,omitempty"`
+	// Empty if this leader has had no report from it.
+	Version       string `protobuf:"bytes,60,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2915,6 +2933,13 @@ func (x *NodeStatus) GetServing() uint32 {
 		return x.Serving
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 var File_cluster_proto protoreflect.FileDescriptor
@@ -3084,13 +3109,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\aUpdates\x12 \n" +
 	"\x04list\x18\x01 \x03(\v2\f.spur.UpdateR\x04list\"/\n" +
 	"\aReports\x12$\n" +
-	"\x04list\x18\x01 \x03(\v2\x10.spur.NodeReportR\x04list\"\x81\x01\n" +
+	"\x04list\x18\x01 \x03(\v2\x10.spur.NodeReportR\x04list\"\x9b\x01\n" +
 	"\n" +
 	"NodeReport\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +
 	".spur.NodeR\x04node\x12/\n" +
 	"\breplicas\x18\x02 \x03(\v2\x13.spur.ReplicaReportR\breplicas\x12\"\n" +
-	"\funrestorable\x18\x14 \x03(\rR\funrestorable\"\xc4\x02\n" +
+	"\funrestorable\x18\x14 \x03(\rR\funrestorable\x12\x18\n" +
+	"\aversion\x18< \x01(\tR\aversion\"\xc4\x02\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\breceived\x18\x02 \x01(\x04R\breceived\x12\x1a\n" +
@@ -3123,7 +3149,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\adamaged\x18\x14 \x01(\bR\adamaged\x1a9\n" +
 	"\vSlicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xa4\x05\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xcb\x05\n" +
 	"\rClusterStatus\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -3151,13 +3177,15 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"reindexing\x18( \x01(\bR\n" +
 	"reindexing\x12%\n" +
-	"\x0eoutdated_bytes\x18) \x01(\x04R\routdatedBytes\"^\n" +
+	"\x0eoutdated_bytes\x18) \x01(\x04R\routdatedBytes\x12%\n" +
+	"\x0eleader_version\x18< \x01(\tR\rleaderVersion\"x\n" +
 	"\n" +
 	"NodeStatus\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +
 	".spur.NodeR\x04node\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x18\n" +
-	"\aserving\x18\x03 \x01(\rR\aserving2\xfe\a\n" +
+	"\aserving\x18\x03 \x01(\rR\aserving\x12\x18\n" +
+	"\aversion\x18< \x01(\tR\aversion2\xfe\a\n" +
 	"\aCatalog\x120\n" +
 	"\x05Begin\x12\x12.spur.BeginRequest\x1a\x13.spur.BeginResponse\x129\n" +
 	"\bDescribe\x12\x15.spur.DescribeRequest\x1a\x16.spur.DescribeResponse\x126\n" +

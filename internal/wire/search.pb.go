@@ -732,11 +732,11 @@ type Load struct {
 	Cores float64 `protobuf:"fixed64,2,opt,name=cores,proto3" json:"cores,omitempty"`
 	// For each process, how many tasks wait for each of its threads.
 	Queued float64 `protobuf:"fixed64,3,opt,name=queued,proto3" json:"queued,omitempty"`
-	// The first shard of the process that took longest, and how long.
-	SlowestShard  uint32 `protobuf:"varint,4,opt,name=slowest_shard,json=slowestShard,proto3" json:"slowest_shard,omitempty"`
-	SlowestUs     uint64 `protobuf:"varint,5,opt,name=slowest_us,json=slowestUs,proto3" json:"slowest_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The process that took longest, and how long.
+	SlowestProcess string `protobuf:"bytes,4,opt,name=slowest_process,json=slowestProcess,proto3" json:"slowest_process,omitempty"`
+	SlowestUs      uint64 `protobuf:"varint,5,opt,name=slowest_us,json=slowestUs,proto3" json:"slowest_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Load) Reset() {
@@ -790,11 +790,11 @@ func (x *Load) GetQueued() float64 {
 	return 0
 }
 
-func (x *Load) GetSlowestShard() uint32 {
+func (x *Load) GetSlowestProcess() string {
 	if x != nil {
-		return x.SlowestShard
+		return x.SlowestProcess
 	}
-	return 0
+	return ""
 }
 
 func (x *Load) GetSlowestUs() uint64 {
@@ -2329,12 +2329,12 @@ const file_search_proto_rawDesc = "" +
 	"\fremaining_us\x18\x03 \x01(\x04R\vremainingUs\x12\x19\n" +
 	"\bindex_ns\x18\v \x01(\x04R\aindexNs\x12#\n" +
 	"\rcontent_bytes\x18\x04 \x01(\x04R\fcontentBytes\x12\x17\n" +
-	"\abusy_us\x18\x05 \x01(\x04R\x06busyUs\"\x96\x01\n" +
+	"\abusy_us\x18\x05 \x01(\x04R\x06busyUs\"\x9a\x01\n" +
 	"\x04Load\x12\x1c\n" +
 	"\tprocesses\x18\x01 \x01(\rR\tprocesses\x12\x14\n" +
 	"\x05cores\x18\x02 \x01(\x01R\x05cores\x12\x16\n" +
-	"\x06queued\x18\x03 \x01(\x01R\x06queued\x12#\n" +
-	"\rslowest_shard\x18\x04 \x01(\rR\fslowestShard\x12\x1d\n" +
+	"\x06queued\x18\x03 \x01(\x01R\x06queued\x12'\n" +
+	"\x0fslowest_process\x18\x04 \x01(\tR\x0eslowestProcess\x12\x1d\n" +
 	"\n" +
 	"slowest_us\x18\x05 \x01(\x04R\tslowestUs\"\x80\x01\n" +
 	"\x06Detail\x12\x1b\n" +

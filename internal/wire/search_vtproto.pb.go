@@ -691,10 +691,12 @@ func (m *Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.SlowestShard != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlowestShard))
+	if len(m.SlowestProcess) > 0 {
+		i -= len(m.SlowestProcess)
+		copy(dAtA[i:], m.SlowestProcess)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SlowestProcess)))
 		i--
-		dAtA[i] = 0x20
+		dAtA[i] = 0x22
 	}
 	if m.Queued != 0 {
 		i -= 8
@@ -2408,8 +2410,9 @@ func (m *Load) SizeVT() (n int) {
 	if m.Queued != 0 {
 		n += 9
 	}
-	if m.SlowestShard != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SlowestShard))
+	l = len(m.SlowestProcess)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.SlowestUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SlowestUs))
@@ -4999,10 +5002,10 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 			m.Queued = float64(math.Float64frombits(v))
 		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SlowestShard", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowestProcess", wireType)
 			}
-			m.SlowestShard = 0
+			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5012,11 +5015,24 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.SlowestShard |= uint32(b&0x7F) << shift
+				stringLen |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SlowestProcess = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SlowestUs", wireType)

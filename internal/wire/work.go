@@ -21,6 +21,6 @@ func (l *Load) Add(other *Load) {
 	l.Cores += other.GetCores()
 	l.Queued += other.GetQueued()
 	if other.GetSlowestUs() > l.SlowestUs {
-		l.SlowestShard, l.SlowestUs = other.SlowestShard, other.SlowestUs
+		l.SlowestProcess, l.SlowestUs = other.SlowestProcess, other.SlowestUs
 	}
 }

@@ -23,6 +23,8 @@ type Process struct {
 	PID     int    `json:"pid"`
 	Dir     string `json:"dir"`
 	Durable bool   `json:"durable"`
+	Addr    string `json:"addr"`
+	Metrics string `json:"metrics"`
 	URL     string `json:"url"` // of a gateway
 }
 

@@ -40,11 +40,11 @@ type tab struct {
 }
 
 // newTab fails the test if the page throws, or if the browser reports a breach of its policy.
-func newTab(t *testing.T, site string) *tab {
+func newTab(t *testing.T, site string, more ...chromedp.ExecAllocatorOption) *tab {
 	// The sandbox needs privileges that containers lack. The browser can reach only loopback.
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(chromium(t)), chromedp.NoSandbox,
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.*"))
-	ctx, stopAllocator := chromedp.NewExecAllocator(context.Background(), options...)
+	ctx, stopAllocator := chromedp.NewExecAllocator(context.Background(), append(options, more...)...)
 	ctx, stop := chromedp.NewContext(ctx)
 	messages := chromedp.Console(ctx)
 	var reader sync.WaitGroup

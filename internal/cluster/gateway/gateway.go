@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/admit"
@@ -76,6 +77,8 @@ type Server struct {
 	origins http.CrossOriginProtection
 	ids     requestIDs
 	metrics *metrics
+	// refusalLog picks the 429s that are logged.
+	refusalLog *rate.Limiter
 
 	started         time.Time
 	ready, draining atomic.Bool
@@ -145,6 +148,7 @@ var routes = []route{
 // New returns a Server, and registers its metrics.
 func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, mux: http.NewServeMux(), ids: newRequestIDs(), metrics: newMetrics(cfg), started: time.Now()}
+	s.refusalLog = rate.NewLimiter(rate.Every(time.Second), 1)
 	for _, r := range routes {
 		s.add(r)
 	}

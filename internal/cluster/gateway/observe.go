@@ -34,7 +34,8 @@ func (ids requestIDs) of(r *http.Request) string {
 const slowRequest = time.Second
 
 // log writes one line for a request that failed on our side, was slow, or changed
-// settings. The rest are at debug level, where they cost nothing unless it is on.
+// settings, and for one 429 a second, which is enough to name whoever floods.
+// The rest are at debug level, where they cost nothing unless it is on.
 // It never holds a query, a token or a file's path.
 func (s *Server) log(c *call, route route, outcome string, took time.Duration, err error) {
 	level := slog.LevelDebug
@@ -42,6 +43,8 @@ func (s *Server) log(c *call, route route, outcome string, took time.Duration, e
 	case route.who == open:
 	case outcome == api.CodeUnavailable:
 		level = slog.LevelWarn
+	case outcome == api.CodeRateLimited && s.refusalLog.Allow():
+		level = slog.LevelInfo
 	case took > slowRequest, outcome == outcomeOK && c.changed:
 		level = slog.LevelInfo
 	}
@@ -50,6 +53,9 @@ func (s *Server) log(c *call, route route, outcome string, took time.Duration, e
 	}
 	attrs := []slog.Attr{slog.String("request", c.id), slog.String("method", c.r.Method), slog.String("path", c.r.URL.Path),
 		slog.String("outcome", outcome), slog.Float64("ms", milliseconds(took))}
+	if c.caller != nil {
+		attrs = append(attrs, slog.String("caller", string(s.cfg.Queue.Caller(c.caller))))
+	}
 	if outcome == api.CodeUnavailable {
 		attrs = append(attrs, slog.Any("error", err))
 	}

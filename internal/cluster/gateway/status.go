@@ -9,6 +9,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/cluster/verify"
 	"github.com/spur-search/spur/internal/limits"
+	"github.com/spur-search/spur/internal/release"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -28,16 +29,20 @@ func (s *Server) status(c *call) error {
 		return err
 	}
 	status := api.Status{
-		Shards: api.ShardStatus{Total: int(now.Cluster.GetShards()), Serving: int(now.Serving), Replicated: int(now.Replicated), Merging: int(now.Merging)},
-		Repos:  int64(now.Repos), Blobs: int64(now.Blobs), ContentBytes: int64(now.ContentBytes), IndexBytes: int64(now.IndexBytes),
+		Version: release.Version(),
+		Shards:  api.ShardStatus{Total: int(now.Cluster.GetShards()), Serving: int(now.Serving), Replicated: int(now.Replicated), Merging: int(now.Merging)},
+		Repos:   int64(now.Repos), Blobs: int64(now.Blobs), ContentBytes: int64(now.ContentBytes), IndexBytes: int64(now.IndexBytes),
 		PendingPushes: int64(now.PendingPushes), Lag: searcher.Lag(now.Lag), SlowQueries: s.cfg.Searcher.SlowQueries(),
 		DamagedRepos: int64(now.DamagedRepos), Damaged: now.Damaged, Repairing: int(now.Renewing),
 		Reindexing: now.Reindexing, ReindexBytes: int64(now.OutdatedBytes),
-		Log: api.LogStatus{Leader: now.Leader, Head: now.Head, Visible: now.Visible, SnapshotHorizon: now.SnapshotHorizon, ObjectHorizon: now.ObjectHorizon},
+		Log: api.LogStatus{
+			Leader: now.Leader, LeaderVersion: now.LeaderVersion, Head: now.Head, Visible: now.Visible,
+			SnapshotHorizon: now.SnapshotHorizon, ObjectHorizon: now.ObjectHorizon,
+		},
 	}
 	for _, n := range now.Nodes {
 		status.Machines = append(status.Machines, api.Machine{
-			Name: n.Node.GetName(), Machine: n.Node.GetMachine(), Address: n.Node.GetAddress(),
+			Name: n.Node.GetName(), Machine: n.Node.GetMachine(), Address: n.Node.GetAddress(), Version: n.Version,
 			Up: !n.Node.GetDown(), Draining: n.Node.GetDraining(), Shards: int(n.Shards), Serving: int(n.Serving),
 		})
 	}

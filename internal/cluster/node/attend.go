@@ -12,6 +12,7 @@ import (
 
 	"github.com/spur-search/spur/internal/cluster/relay"
 	"github.com/spur-search/spur/internal/rpc"
+	"github.com/spur-search/spur/internal/release"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -61,7 +62,7 @@ func (n *Node) accept(b *wire.Briefing) error {
 func (n *Node) sendReports(ctx context.Context, send func(*wire.NodeReport) error) {
 	for limiter := rate.NewLimiter(rate.Every(reportGap), reportBurst); limiter.Wait(ctx) == nil; {
 		changed := n.progress.Next()
-		report := &wire.NodeReport{Node: n.Self}
+		report := &wire.NodeReport{Node: n.Self, Version: release.Version()}
 		for _, h := range *n.hosted.Load() {
 			if r := h.open.Load(); r != nil {
 				report.Replicas = append(report.Replicas, r.report())

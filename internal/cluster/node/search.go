@@ -88,7 +88,7 @@ func (n *Node) Search(ctx context.Context, req *wire.SearchRequest) (*wire.Searc
 	}
 	resp.Load = &wire.Load{
 		Processes: 1, Queued: queued, Cores: n.Cores * float64(len(resp.Answered)) / float64(max(1, len(*n.hosted.Load()))),
-		SlowestShard: resp.Answered[0], SlowestUs: uint64(time.Since(began).Microseconds()),
+		SlowestProcess: n.Self.GetName(), SlowestUs: uint64(time.Since(began).Microseconds()),
 	}
 	return resp, nil
 }

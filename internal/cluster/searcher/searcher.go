@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"golang.org/x/time/rate"
 
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/cluster/admit"
@@ -46,10 +47,14 @@ type Config struct {
 type Searcher struct {
 	Config
 	slow slowQueries
+	// slowLog limits the log's lines about slow searches, since under overload all are slow.
+	slowLog *rate.Limiter
 }
 
 // New returns a Searcher.
-func New(config Config) *Searcher { return &Searcher{Config: config} }
+func New(config Config) *Searcher {
+	return &Searcher{Config: config, slowLog: rate.NewLimiter(slowLinesPerSecond, slowLinesPerSecond)}
+}
 
 // job is what a search and an export have in common.
 type job struct {

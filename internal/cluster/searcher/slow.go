@@ -3,6 +3,7 @@ package searcher
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -16,26 +17,33 @@ const (
 	// The status page shows this many of the slowest searches of the last slowMemory.
 	slowKept   = 20
 	slowMemory = 15 * time.Minute
+	// A search is logged once it has taken half of the default timeout.
+	slowSearch         = 500 * time.Millisecond
+	slowLinesPerSecond = 10
 )
 
 // SlowQueries returns the slowest recent searches, slowest first. It is for the admin alone.
 func (s *Searcher) SlowQueries() []api.SlowQuery { return s.slow.list(time.Now()) }
 
-func (s *Searcher) noteIfSlow(p *page, who *wire.Credentials) {
-	s.slow.note(api.SlowQuery{
-		Query: p.source, TookMS: milliseconds(time.Since(p.began)), Caller: string(s.Queue.Caller(who)), Work: p.workDone(),
-	}, p.began)
+func (s *Searcher) noteIfSlow(p *page, who *wire.Credentials, queued time.Duration) {
+	took, caller, work := time.Since(p.began), string(s.Queue.Caller(who)), p.workDone()
+	s.slow.note(api.SlowQuery{Query: p.source, TookMS: milliseconds(took), Caller: caller, Work: work}, p.began)
+	if took >= slowSearch && s.slowLog.Allow() {
+		// A query may hold a secret, so it stays out of the log.
+		slog.Info("slow search", "caller", caller, "ms", milliseconds(took), "queued_ms", milliseconds(queued), "work_ms", work.TotalMS,
+			"verified_bytes", work.VerifiedBytes, "slowest_process", work.SlowestProcess, "slowest_ms", work.SlowestMS)
+	}
 }
 
 func (p *page) workDone() api.Work {
 	return api.Work{
-		ChargedMS:     milliseconds(p.charge()),
-		TotalMS:       milliseconds(p.overhead() + cost.Lookups(len(p.source), 0) + cost.Total(&p.work)),
-		ShardsAsked:   p.asked(),
-		Candidates:    p.work.Candidates,
-		VerifiedBytes: p.work.VerifiedBytes,
-		SlowestShard:  int(p.load.SlowestShard),
-		SlowestMS:     float64(p.load.SlowestUs) / 1000,
+		ChargedMS:      milliseconds(p.charge()),
+		TotalMS:        milliseconds(p.overhead() + cost.Lookups(len(p.source), 0) + cost.Total(&p.work)),
+		ShardsAsked:    p.asked(),
+		Candidates:     p.work.Candidates,
+		VerifiedBytes:  p.work.VerifiedBytes,
+		SlowestProcess: p.load.SlowestProcess,
+		SlowestMS:      float64(p.load.SlowestUs) / 1000,
 	}
 }
 

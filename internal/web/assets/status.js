@@ -22,13 +22,15 @@ export async function statusView({ signal }) {
       tile("Repositories", number(status.repos), count(status.blobs, "distinct file")),
       tile("Unique content", size(status.content_bytes), `stored in ${size(status.index_bytes)}, with its index`),
       tile("Pushes waiting", number(status.pending_pushes), lag.repos > 0 ? `the oldest for ${duration(lag.max_seconds)}` : "none for over 10 s")),
-    table("Machines", "No shard process has joined.", ["Process", "Machine", "Address", "State", "Shards serving"],
-      machines.map((m) => [m.name, m.machine, h("code", {}, m.address), state(m), `${m.serving} of ${m.shards}`])),
+    table("Machines", "No shard process has joined.", ["Process", "Machine", "Address", "State", "Shards serving", "Version"],
+      machines.map((m) => [m.name, m.machine, h("code", {}, m.address), state(m), `${m.serving} of ${m.shards}`, m.version])),
+    h("p", {}, `This gateway runs ${status.version}, and the catalog's leader ${status.log.leader_version}.`),
     table("Lag", "Every repository is up to date.", ["Repository", "Behind by"],
       lag.behind.map(({ repo, seconds }) => [h("a", { href: treeURL({ repo, bytes: "" }) }, repo), duration(seconds)])),
-    table("Slowest recent queries", "This gateway has had no searches lately.", ["Query", "Took", "Caller", "Work", "Slowest shard"],
+    table("Slowest recent queries", "This gateway has had no searches lately.", ["Query", "Took", "Caller", "Work", "Slowest process"],
       (status.slow_queries ?? []).map(({ query, took_ms, caller, work }) =>
-        [h("a", { href: searchURL(query) }, h("code", {}, query)), milliseconds(took_ms), caller, milliseconds(work.total_ms), String(work.slowest_shard)])));
+        [h("a", { href: searchURL(query) }, h("code", {}, query)), milliseconds(took_ms), caller, milliseconds(work.total_ms),
+          work.slowest_process && `${work.slowest_process}, ${milliseconds(work.slowest_ms)}`])));
   return { title: "Status", content };
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/release"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -31,6 +32,7 @@ type node struct {
 	// logged is its entry in the map, and reported what it last said of itself. Either may be nil.
 	logged, reported *wire.Node
 	heard            time.Time
+	version          string
 	replicas         map[uint32]*wire.ReplicaReport
 	// troubled lists the shards that it can't restore, or of which it can't read a push.
 	troubled []uint32
@@ -66,7 +68,7 @@ func (r *roster) follow(layout *wire.Map) {
 // Report takes a shard process's progress, which replaces its last.
 func (l *Leader) Report(now time.Time, report *wire.NodeReport) {
 	n := l.roster.node(report.Node.Name)
-	n.reported, n.heard = report.Node, now
+	n.reported, n.heard, n.version = report.Node, now, report.Version
 	n.replicas = make(map[uint32]*wire.ReplicaReport, len(report.Replicas))
 	n.troubled = slices.Clip(report.Unrestorable)
 	for _, replica := range report.Replicas {
@@ -151,7 +153,7 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 	l.roster.follow(v.Map())
 	s := &survey{Leader: l, now: now, meta: meta}
 	status := &wire.ClusterStatus{
-		Cluster: meta.Cluster, Leader: meta.Leader, Head: meta.Epoch, Visible: meta.Visible,
+		Cluster: meta.Cluster, Leader: meta.Leader, LeaderVersion: release.Version(), Head: meta.Epoch, Visible: meta.Visible,
 		SnapshotHorizon: meta.SnapshotHorizon, ObjectHorizon: meta.ObjectHorizon,
 		Repos: meta.Repos, PendingPushes: uint64(v.PendingPushes()), Lag: v.Lag(now), Renewing: v.Renewing(),
 	}
@@ -159,7 +161,7 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 	status.DamagedRepos, status.Damaged = v.DamagedRepos()
 	byNode := map[string]*wire.NodeStatus{}
 	for _, n := range v.Map().Nodes {
-		byNode[n.Name] = &wire.NodeStatus{Node: n}
+		byNode[n.Name] = &wire.NodeStatus{Node: n, Version: l.roster.node(n.Name).version}
 	}
 	for shard, nodes := range l.roster.placed {
 		var serving []*wire.ReplicaReport
