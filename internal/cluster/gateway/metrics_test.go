@@ -41,6 +41,8 @@ func TestMetricsCountWhatAlertsAskFor(t *testing.T) {
 	require.NoError(t, err)
 	// A counter of failures, by task, has no line until there has been one.
 	text += "\nspur_catalog_upkeep_failures_total \nspur_shard_upkeep_failures_total "
+	// Package roles exports this one, and test/monitoring looks for it.
+	text += "\nspur_build_info "
 	for _, name := range regexp.MustCompile(`\bspur_\w+`).FindAllString(string(rules), -1) {
 		require.True(t, regexp.MustCompile(`\n`+name+`[ {]`).MatchString(text), "no process exports %s", name)
 	}
