@@ -13,7 +13,7 @@ import (
 // Count implements Shards.
 func (s *Spread) Count(ctx context.Context, req *wire.CountRequest) (*wire.CountResponse, error) {
 	parts := scatter(ctx, s, s.plan(req.View), req.Shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.CountResponse, error) {
-		return withView(peer, req.View, func(view *wire.View) (*wire.CountResponse, error) {
+		return withView(req.View, func(view *wire.View) (*wire.CountResponse, error) {
 			return peer.client.Count(ctx, &wire.CountRequest{
 				View: view, Shards: shards, By: req.By, Rate: req.Rate,
 				BudgetUs: req.BudgetUs, GroupsPerShard: req.GroupsPerShard,

@@ -93,7 +93,7 @@ func (s *Spread) plan(view *wire.View) plan {
 // Search implements Shards.
 func (s *Spread) Search(ctx context.Context, req *wire.SearchRequest) (*wire.SearchResponse, error) {
 	parts := scatter(ctx, s, s.plan(req.View), req.Shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.SearchResponse, error) {
-		return withView(peer, req.View, func(view *wire.View) (*wire.SearchResponse, error) {
+		return withView(req.View, func(view *wire.View) (*wire.SearchResponse, error) {
 			part := Narrow(req, shards)
 			part.View = view
 			return peer.client.Search(ctx, part)
@@ -106,7 +106,7 @@ func (s *Spread) Search(ctx context.Context, req *wire.SearchRequest) (*wire.Sea
 func (s *Spread) Fetch(ctx context.Context, req *wire.FetchRequest) (*wire.FetchResponse, error) {
 	wants := byShard(req.Wants)
 	parts := scatter(ctx, s, s.plan(req.View), wants.shards(), func(ctx context.Context, peer *Peer, shards []uint32) (*wire.FetchResponse, error) {
-		return withView(peer, req.View, func(view *wire.View) (*wire.FetchResponse, error) {
+		return withView(req.View, func(view *wire.View) (*wire.FetchResponse, error) {
 			part := &wire.FetchRequest{View: view, Wants: wants.of(shards), Detail: req.Detail}
 			part.MaxBytes = shareOf(req.MaxBytes, len(part.Wants), len(req.Wants))
 			return peer.client.Fetch(ctx, part)

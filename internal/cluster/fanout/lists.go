@@ -18,7 +18,7 @@ var ErrUnknownLists = status.Error(codes.FailedPrecondition, "unknown reader lis
 
 // withView makes a call that names long reader lists by their hash, and repeats it with the lists if the peer lacks them.
 // So they travel to each process once, whichever gateways and relays ask it.
-func withView[Resp any](_ *Peer, view *wire.View, call func(*wire.View) (Resp, error)) (Resp, error) {
+func withView[Resp any](view *wire.View, call func(*wire.View) (Resp, error)) (Resp, error) {
 	if len(view.Reader.GetListsHash())+len(view.Ranker.GetListsHash()) == 0 {
 		return call(view)
 	}

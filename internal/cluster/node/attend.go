@@ -30,16 +30,15 @@ var uploadingReplicas = promauto.NewGauge(prometheus.GaugeOpts{
 // attend reports progress and hears assignments, through one relay after another.
 func (n *Node) attend(ctx context.Context) {
 	for ctx.Err() == nil {
-		n.relays.stream(ctx, func(ctx context.Context, client relayClient) bool {
+		n.relays.stream(ctx, func(ctx context.Context, client relayClient) error {
 			// However it ends, the cure is another relay.
-			_ = rpc.Listen(ctx, relay.Silence, func(ctx context.Context) (grpc.BidiStreamingClient[wire.NodeReport, wire.Briefing], error) {
+			return rpc.Listen(ctx, relay.Silence, func(ctx context.Context) (grpc.BidiStreamingClient[wire.NodeReport, wire.Briefing], error) {
 				stream, err := client.Brief(ctx)
 				if err == nil {
 					go n.sendReports(ctx, stream.Send)
 				}
 				return stream, err
 			}, n.accept)
-			return true
 		})
 	}
 }

@@ -78,7 +78,7 @@ func (f *feed) run(ctx context.Context) error {
 func (n *Node) follow(ctx context.Context, req *wire.FollowRequest, each func(update) error) error {
 	for {
 		var stop, err error
-		n.relays.stream(ctx, func(ctx context.Context, client relayClient) bool {
+		n.relays.stream(ctx, func(ctx context.Context, client relayClient) error {
 			err = rpc.Listen(ctx, relay.Silence, func(ctx context.Context) (grpc.ServerStreamingClient[wire.Updates], error) {
 				return client.Follow(ctx, &wire.FollowRequest{After: req.After, Shards: req.Shards})
 			}, func(updates *wire.Updates) error {
@@ -94,7 +94,10 @@ func (n *Node) follow(ctx context.Context, req *wire.FollowRequest, each func(up
 				}
 				return nil
 			})
-			return stop == nil && !isExpired(err)
+			if stop != nil || isExpired(err) {
+				return nil // The relay isn't at fault.
+			}
+			return err
 		})
 		if stop != nil || isExpired(err) || ctx.Err() != nil {
 			return err

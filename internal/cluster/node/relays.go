@@ -2,11 +2,15 @@ package node
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/wait"
@@ -20,6 +24,13 @@ const (
 	fewRelays = 2
 	// changePause keeps a process from spinning while no relay is up.
 	changePause = 30 * time.Millisecond
+)
+
+var (
+	relayChanges = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "spur_shard_relay_failures_total", Help: "Streams of the log or of reports that failed or fell silent, and moved to another relay.",
+	})
+	changeLog = rate.Sometimes{Interval: shunned}
 )
 
 type relayClient struct {
@@ -94,9 +105,9 @@ func (r *relays) fail(address string) {
 	r.failed[address] = time.Now()
 }
 
-// stream runs listen on a relay, and shuns that relay if listen blames it. It ends listen's
+// stream runs listen on a relay, and shuns that relay if listen fails. It ends listen's
 // context when another relay is to be preferred, or else failures would leave every process on a relay of its own.
-func (r *relays) stream(ctx context.Context, listen func(context.Context, relayClient) (blame bool)) {
+func (r *relays) stream(ctx context.Context, listen func(context.Context, relayClient) error) {
 	moved := r.moved.Next()
 	address, standIn := r.pick()
 	ctx, cancel := context.WithCancel(ctx)
@@ -113,7 +124,9 @@ func (r *relays) stream(ctx context.Context, listen func(context.Context, relayC
 		case <-ctx.Done():
 		}
 	}()
-	if listen(ctx, r.dial(address)) && ctx.Err() == nil {
+	if err := listen(ctx, r.dial(address)); err != nil && ctx.Err() == nil {
+		relayChanges.Inc()
+		changeLog.Do(func() { slog.Warn("a relay failed or fell silent, so another is tried", "relay", address, "error", err) })
 		r.fail(address)
 		wait.Sleep(ctx, changePause)
 	}
