@@ -26,6 +26,21 @@ until the catalog marks it down after 3 s, some searches wait 75 ms for the hedg
 
 The other options were ruled out by arithmetic and not built. Dedicated relays remain behind `--relays`, by ranges of 64 shards.
 
+## What a search costs
+
+These are CPU times from profiles and `/proc`, under `spur-lab load` on one 32-vCPU machine that other work kept overloaded. The shards were
+tiny and the network was loopback, so they leave out scans and packets. Each is one run, in which 12 to 23% of the searches were refused.
+
+| Where | Cluster | For each search |
+|---|---|---|
+| The catalog's leader | 2,000 shards in 200 processes | 0.06 ms in `Begin`. Its decisions take a steady 4% of a core |
+| A gateway | the same, 10 calls a round; and 512 shards in 256 processes, 11 calls | 1.9 ms; 1.4 ms |
+| All shard processes, relaying included | 512 shards in 256 processes | about 21 ms, or 0.23 ms for each process that is asked |
+
+The cluster that stopped near 2,000 a second had 8 gateways and 64 relays. Each gateway then had 4 ms for a search of 32 calls, and each relay about 11,000 calls
+a second to make. Either could have been the limit, and the leader is unlikely to. We haven't confirmed that on that cluster. Relaying now grows with the cluster, and gateways
+can be added. Marking answered shards in a Roaring bitmap took 8% of a gateway's CPU, and is now a plain bit set.
+
 ## Reader lists
 
 Each relay used to remember which processes had been sent which lists. With 46 relays for a range, that would send them 46 times. Now a call
@@ -60,12 +75,22 @@ A twin took over a shard's checkpoints after 3 s, and uploaded everything, since
 and the leader changes that only when it gives the process up. That takes 10 minutes and not one, so that a reboot moves nothing. A lost machine's
 shards have one replica for that much longer.
 
+`spur-lab scenario rolling-restart --searches 50 --down 10s` ran on `spur up --shards 12 --nodes 6 --checkpoint-every 8s`, with 130 MB of content, once for each
+cell. The figures are MB of checkpoints uploaded during the reboots, and in as long a time afterwards. No answer missed a shard.
+
+| | 3d6f28c | Now |
+|---|---|---|
+| No pushes | 271 and 10 | 10 and 13 |
+| 2 pushes a second | 323 and 164 | 56 and 103 |
+
+The second period is the larger now, probably because it gets the checkpoints that were put off. So this shows no extra upload, but can't resolve 1%.
+
 The test of it found a real gap. A restarted process counted as serving while gateways still paused between dials, for up to 400 ms. If its twin went down
 just then, shards were missing. Dialling again for every call broke the bound on dials to a dead peer, so only a call with nobody else to ask does it.
 
 The access table is 175 MB at 40 M repositories. Rewriting it at each save would be 500 GB a day, so the file is a copy and the changes since. Opening it takes
-0.66 s (`go test ./internal/index/access -bench OpenCache`, on a shared machine). Processes that have none copy their feeder's, so the catalogs send 44 copies and not 1,000.
+0.66 s (`go test ./internal/index/access -bench OpenCache`, on a shared machine). `scenario cold-start` had 256 processes answering for every shard 4.2 s after all were killed, but with 1,000 repositories. Processes that have none copy their feeder's, so the catalogs send 44 copies and not 1,000.
 
 ## Hedging
 
-Reading slices now uses package `hedge`. `fanout` shares only its budget: it hedges sets of shards, which split and merge as answers come in, and that isn't one call to any of several peers.
+Reading slices and the S3 client now use package `hedge`. `fanout` shares only its budget: it hedges sets of shards, which split and merge as answers come in, and that isn't one call to any of several peers.
