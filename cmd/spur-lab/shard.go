@@ -98,6 +98,8 @@ func shardRunCommand() *cobra.Command {
 	flags.BoolVar(&steps.check, "check", true, "check the answers afterwards, by reading all the content again")
 	flags.StringVar(&steps.truthFile, "truth", "", "a `file` that keeps the right answers, for later runs on the same content")
 	flags.StringVar(&steps.out, "out", "", "write each query and its answer to this JSON `file`")
+	flags.StringVar(&steps.earlier, "cut-offs", "", "the --out `file` of a run with the same seed, to send regexes the rank cut-off that a sample of shards would give")
+	flags.BoolVar(&steps.cutLiterals, "cut-off-literals", false, "send literals one too")
 	flags.StringVar(&run.Metrics, "metrics", "", "the `URL` of the shard process's metrics")
 	flags.Uint64Var(&run.Seed, "seed", 1, "for the queries; take a new one for each run on the same process")
 	flags.Float64Var(&run.Rate, "rate", 150, "queries a second")
@@ -141,8 +143,8 @@ func shardRunCommand() *cobra.Command {
 
 // shardSteps is the flags for what happens before and after a run.
 type shardSteps struct {
-	truthFile, out string
-	check          bool
+	truthFile, out, earlier string
+	check, cutLiterals      bool
 }
 
 func (s shardSteps) play(cmd *cobra.Command, run oneshard.Run, judge oneshard.Judge) error {
@@ -150,9 +152,15 @@ func (s shardSteps) play(cmd *cobra.Command, run oneshard.Run, judge oneshard.Ju
 	if err != nil {
 		return err
 	}
-	if run.Truth, err = readTruth(s.truthFile); err != nil {
+	run.Truth = oneshard.Truth{}
+	var earlier []oneshard.Answer
+	if err := errors.Join(readJSON(s.truthFile, &run.Truth), readJSON(s.earlier, &earlier)); err != nil {
 		return err
 	}
+	if s.earlier != "" && len(earlier) == 0 {
+		return fmt.Errorf("there are no answers in %s", s.earlier)
+	}
+	run.CutOffs = oneshard.CutOffs(earlier, s.cutLiterals)
 	if err := judge.Survey(cmd.Context(), run.Texts, list, run.Truth); err != nil {
 		return err
 	}
@@ -182,16 +190,20 @@ func (s shardSteps) play(cmd *cobra.Command, run oneshard.Run, judge oneshard.Ju
 	return nil
 }
 
-func readTruth(path string) (oneshard.Truth, error) {
-	truth := oneshard.Truth{}
+// readJSON leaves the value as it is if there is no such file.
+func readJSON(path string, value any) error {
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return truth, nil
+		return nil
 	}
-	if err == nil {
-		err = json.Unmarshal(data, &truth)
+	if err != nil {
+		return err
 	}
-	return truth, err
+	milliseconds := json.UnmarshalFunc(func(text []byte, d *time.Duration) (err error) {
+		*d, err = time.ParseDuration(string(text) + "ms")
+		return err
+	})
+	return json.Unmarshal(data, value, json.WithUnmarshalers(milliseconds))
 }
 
 // writeJSON writes durations as milliseconds. It does nothing without a path.
@@ -199,7 +211,9 @@ func writeJSON(path string, value any) error {
 	if path == "" {
 		return nil
 	}
-	milliseconds := json.MarshalFunc(func(d time.Duration) ([]byte, error) { return json.Marshal(min(load.Milliseconds(d), 1e9)) })
+	milliseconds := json.MarshalFunc(func(d time.Duration) ([]byte, error) {
+		return fmt.Appendf(nil, "%.3f", min(load.Milliseconds(d), 1e9)), nil
+	})
 	data, err := json.Marshal(value, json.WithMarshalers(milliseconds), jsontext.AllowInvalidUTF8(true))
 	if err != nil {
 		return err

@@ -1,9 +1,12 @@
 package oneshard
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/spur-search/spur/api"
@@ -16,6 +19,8 @@ import (
 const (
 	// The cluster that the replica is taken to be part of.
 	clusterShards, clusterCores = 2000, 4000
+	// sampleShards are asked first, for most regexes.
+	sampleShards = 36
 	// callers take turns, so that the shard's queue treats them as it would a crowd.
 	callers = 1000
 	// inlineHits is what a gateway asks of a large cluster.
@@ -33,6 +38,8 @@ type Answer struct {
 	// Blobs are the hits. Whole says that the shard has no others.
 	Blobs []string
 	Whole bool
+	// CutOff is a key by which a sample of shards like this one would expect the page to be full. It needs a hit.
+	CutOff []byte
 	// Rounds counts the requests for hits.
 	Rounds int
 	// VerifiedBytes is the text that was read to find them.
@@ -44,6 +51,8 @@ type Replica struct {
 	Catalog *catalog.Client
 	Shard   wire.ShardsClient
 	Truth   Truth
+	// CutOffs has the CutOff of each query that is to be sent with one.
+	CutOffs map[string][]byte
 }
 
 // ask runs the number-th query, and returns how long the catalog took.
@@ -62,10 +71,14 @@ func (r Replica) ask(ctx context.Context, number int, answer *Answer) (aside tim
 		Detail:   &wire.Detail{MaxLines: api.DefaultMaxLines, MaxLocations: api.DefaultMaxLocations},
 		BudgetUs: uint64(cost.Allowance.Microseconds()), BudgetMs: uint32(timeout.Milliseconds() * 2 / 3), CountOversized: true,
 	}
+	if inSample := number%(clusterShards/sampleShards) == 0; !inSample {
+		req.Until = r.CutOffs[req.View.Query]
+	}
 	hits, err := r.search(ctx, req, answer)
 	if err != nil {
 		return aside, err
 	}
+	answer.CutOff = cutOff(hits)
 	for _, hit := range hits {
 		answer.Blobs = append(answer.Blobs, hex.EncodeToString(hit.Blob()))
 	}
@@ -74,6 +87,37 @@ func (r Replica) ask(ctx context.Context, number int, answer *Answer) (aside tim
 		_, err = r.Shard.Fetch(ctx, &wire.FetchRequest{View: req.View, Detail: req.Detail, Wants: []*wire.Want{{Blob: hits[0].Blob()}}})
 	}
 	return aside, err
+}
+
+// cutOff supposes that each shard of the sample has as many hits at the first one's rank, and none better. Ids are
+// hashes, so the hits that the sample wants lie in a known share of the ids. A real sample would often find better ranks.
+func cutOff(hits []*wire.Hit) []byte {
+	if len(hits) == 0 {
+		return nil
+	}
+	rank := hits[0].Key[:wire.KeyLen-len(hits[0].Blob())]
+	var alike uint32
+	for _, hit := range hits {
+		if bytes.HasPrefix(hit.Key, rank) {
+			alike++
+		}
+	}
+	wanted := fanout.Quota(api.DefaultLimit+1, sampleShards, clusterShards)
+	key := make([]byte, wire.KeyLen)
+	copy(key, rank)
+	binary.BigEndian.PutUint32(key[len(rank):], math.MaxUint32/(alike*sampleShards)*wanted)
+	return key
+}
+
+// CutOffs returns the cut-offs that earlier answers give: for queries with a regex, or for all.
+func CutOffs(earlier []Answer, literalsToo bool) map[string][]byte {
+	cutOffs := map[string][]byte{}
+	for _, answer := range earlier {
+		if literalsToo || answer.Terms[0].Regex {
+			cutOffs[answer.String()] = answer.CutOff
+		}
+	}
+	return cutOffs
 }
 
 // search sends the rounds that a gateway would, if all other shards were like this one. If it has a
@@ -93,7 +137,7 @@ func (r Replica) search(ctx context.Context, req *wire.SearchRequest, answer *An
 		answer.VerifiedBytes = work.VerifiedBytes
 		reached, stopped := resp.Stopped[0]
 		if !stopped || len(resp.Hits) > 0 || len(r.Truth[req.View.Query]) > 0 {
-			answer.Whole = !stopped && len(resp.Covered) == 0
+			answer.Whole = !stopped && len(resp.Covered) == 0 && len(req.Until) == 0
 			return resp.Hits, nil
 		}
 		progress := cost.Progress{

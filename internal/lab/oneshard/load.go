@@ -52,13 +52,27 @@ func Load(ctx context.Context, cluster *load.Cluster, repos []Repo, forks, concu
 
 func importRepo(ctx context.Context, cluster *load.Cluster, name string, settings api.RepoSettings, files []api.PushLine) error {
 	state, err := cluster.Repo(ctx, name)
-	if err != nil || state.AcknowledgedCommit != "" {
+	if err != nil {
 		return err
 	}
-	if err := cluster.PutRepo(ctx, name, settings); err != nil {
-		return err
+	if state.AcknowledgedCommit == "" {
+		if err := cluster.PutRepo(ctx, name, settings); err != nil {
+			return err
+		}
+		if err := push(ctx, cluster, api.PushHeader{Repo: name, Commit: "first", Full: true}, files); err != nil {
+			return err
+		}
 	}
-	return push(ctx, cluster, api.PushHeader{Repo: name, Commit: "first", Full: true}, files)
+	// A push waits only so long, and forks can name only blobs that are searchable.
+	for {
+		state, err := cluster.Repo(ctx, name)
+		if err != nil || state.IndexedCommit != "" {
+			return err
+		}
+		if !wait.Sleep(ctx, time.Second) {
+			return ctx.Err()
+		}
+	}
 }
 
 func push(ctx context.Context, cluster *load.Cluster, header api.PushHeader, files []api.PushLine) error {

@@ -28,16 +28,16 @@ func sortedWaits(answers []Answer) []time.Duration {
 	return waits
 }
 
-// slowestHedged returns the p99 of the slowest of many shards, if each call's wait is drawn
+// slowestHedged returns the p99 of the slowest of all shards, if each call's wait is drawn
 // independently from a sorted list, and the twin is asked too after a delay.
-func slowestHedged(waits []time.Duration, shards int, delay time.Duration) time.Duration {
+func slowestHedged(waits []time.Duration, delay time.Duration) time.Duration {
 	over := func(t time.Duration) float64 {
 		return 1 - float64(sort.Search(len(waits), func(i int) bool { return waits[i] > t }))/float64(len(waits))
 	}
 	const step, steps = 100 * time.Microsecond, 100_000
 	found := sort.Search(steps, func(i int) bool {
 		t := time.Duration(i) * step
-		return math.Pow(1-over(t)*over(t-delay), float64(shards)) >= 0.99
+		return math.Pow(1-over(t)*over(t-delay), clusterShards) >= 0.99
 	})
 	if found == steps {
 		return load.Endless
@@ -88,7 +88,7 @@ func (r *Result) Print(w io.Writer) {
 
 	waits := sortedWaits(r.Measured)
 	delay := max(leastHedge, hedgeMedians*load.Quantile(waits, 0.5))
-	fmt.Fprintf(w, "slowest of %d independent shards, hedged after %s ms: p99 %s ms\n", clusterShards, ms(delay), ms(slowestHedged(waits, clusterShards, delay)))
+	fmt.Fprintf(w, "slowest of %d independent shards, hedged after %s ms: p99 %s ms\n", clusterShards, ms(delay), ms(slowestHedged(waits, delay)))
 	each := func(metric string, unit float64) string {
 		return load.Number((r.after[metric] - r.before[metric]) / unit / float64(len(r.Measured)))
 	}
