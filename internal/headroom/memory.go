@@ -1,35 +1,91 @@
 package headroom
 
 import (
-	"github.com/KimMachineGun/automemlimit/memlimit"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
 	"github.com/prometheus/procfs"
 )
 
-// assumedMemory is that of a small machine, for a system that doesn't say.
-const assumedMemory = 4 << 30
+// Memory is the bytes that a process may use, and how many of them are free or hold only the kernel's cache of files.
+type Memory struct{ Limit, Spare int64 }
 
-// MemoryLimit returns the bytes that the process may use: the machine's, or its cgroup's if that is less.
-func MemoryLimit() uint64 {
-	limit, err := memlimit.FromSystem()
-	if err != nil {
-		limit = assumedMemory
-	}
-	if group, err := memlimit.FromCgroup(); err == nil {
-		limit = min(limit, group)
-	}
-	return limit
+// cgroupFiles names what one version of cgroups says of memory.
+type cgroupFiles struct {
+	root, limit, usage string
+	// cached are the lines of memory.stat that count files' pages, in the group and those below it.
+	cached [2]string
 }
 
-// SpareShare returns the share of the machine's memory that is free, or that the kernel could free.
-// It is 1 on a system that doesn't say.
-func SpareShare() float64 {
+var (
+	cgroupV1 = cgroupFiles{"/sys/fs/cgroup/memory", "memory.limit_in_bytes", "memory.usage_in_bytes", [2]string{"total_active_file", "total_inactive_file"}}
+	cgroupV2 = cgroupFiles{"/sys/fs/cgroup", "memory.max", "memory.current", [2]string{"active_file", "inactive_file"}}
+)
+
+// ReadMemory returns the tightest of the machine's memory and that of the process's cgroups.
+// It returns false on a system that doesn't say.
+func ReadMemory() (Memory, bool) {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
-		return 1
+		return Memory{}, false
 	}
 	info, err := proc.Meminfo()
-	if err != nil || info.MemAvailable == nil || info.MemTotal == nil {
-		return 1
+	if err != nil || info.MemAvailableBytes == nil || info.MemTotalBytes == nil {
+		return Memory{}, false
 	}
-	return float64(*info.MemAvailable) / float64(*info.MemTotal)
+	memory := Memory{Limit: int64(*info.MemTotalBytes), Spare: int64(*info.MemAvailableBytes)}
+	self, err := proc.Self()
+	if err != nil {
+		return memory, true
+	}
+	groups, _ := self.Cgroups() // A kernel may have none.
+	for _, group := range groups {
+		if slices.Contains(group.Controllers, "memory") {
+			memory = cgroupV1.tighten(memory, group.Path)
+		} else if group.HierarchyID == 0 {
+			memory = cgroupV2.tighten(memory, group.Path)
+		}
+	}
+	return memory, true
+}
+
+// tighten applies the limits of a group and of those above it. In a container, only the root may be there to read.
+func (c cgroupFiles) tighten(memory Memory, group string) Memory {
+	machine := memory.Limit
+	for group = filepath.Join("/", group); ; group = filepath.Dir(group) {
+		dir := filepath.Join(c.root, group)
+		if limit, ok := readNumber(filepath.Join(dir, c.limit)); ok && limit < machine {
+			usage, _ := readNumber(filepath.Join(dir, c.usage))
+			memory.Limit = min(memory.Limit, limit)
+			memory.Spare = min(memory.Spare, limit-usage+c.cachedIn(dir))
+		}
+		if group == "/" {
+			return memory
+		}
+	}
+}
+
+func (c cgroupFiles) cachedIn(dir string) (bytes int64) {
+	stat, _ := os.ReadFile(filepath.Join(dir, "memory.stat")) // Without it, nothing counts as spare that isn't free.
+	for line := range strings.Lines(string(stat)) {
+		name, value, _ := strings.Cut(strings.TrimSpace(line), " ")
+		if slices.Contains(c.cached[:], name) {
+			n, _ := strconv.ParseInt(value, 10, 64)
+			bytes += n
+		}
+	}
+	return bytes
+}
+
+// readNumber returns false for a file that is absent, or says "max".
+func readNumber(path string) (int64, bool) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return 0, false
+	}
+	n, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)
+	return n, err == nil
 }

@@ -4,19 +4,11 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
-	"time"
-
-	"github.com/spur-search/spur/internal/headroom"
 )
 
 const (
-	// By default the cache may take one part in defaultShare of the memory. Unlike the kernel's
-	// cache, which stands behind it and has the rest, it can't be taken back.
-	defaultShare = 8
-	// slabFrames is the step in which the cache grows: 2 MB.
+	// slabFrames is the step in which the cache takes memory and gives it back: 2 MB.
 	slabFrames = 512
-	// growPause is how long the cache keeps its size once it has found the machine short of memory.
-	growPause = 10 * time.Second
 	// One frame in trialShare is kept for pages that have not yet been used again.
 	trialShare = 8
 	// A page counts as used again only after so many others have come in. A scan reads
@@ -32,21 +24,18 @@ const (
 // Then it joins the main queue, where it goes round for as long as it is used. So a scan
 // replaces only the trial queue.
 type Cache struct {
-	limit    uint32  // frames
 	slabs    []*slab // each is set before any of its frames is given out
-	mayGrow  func() bool
 	lastFile atomic.Uint64
 	puts     atomic.Uint32 // a clock, which may wrap
 
 	mu                sync.Mutex // is taken before a frame's
-	made              uint32     // frames
-	growAfter         time.Time
+	made, limit, most uint32     // frames
 	free, trial, main queue
 }
 
 // slab is the memory of some frames.
 type slab struct {
-	pages  []byte
+	memory *Memory // nil while none of the frames is made
 	frames [slabFrames]frame
 }
 
@@ -65,30 +54,69 @@ type frame struct {
 // queue is a list of frames.
 type queue struct{ oldest, newest, len uint32 }
 
-// NewCache returns a cache of at most so many bytes, or of one page. It takes memory
-// only as it fills, and never gives it back.
+// NewCache returns a cache of at most so many bytes, or of one page. It takes memory only as it fills.
 func NewCache(size int64) *Cache {
-	limit := uint32(min(max(size/PageSize, 1), math.MaxInt32))
-	return &Cache{limit: limit, slabs: make([]*slab, limit/slabFrames+1), mayGrow: func() bool { return true }}
+	most := uint32(min(max(size/PageSize, 1), math.MaxInt32))
+	return &Cache{limit: most, most: most, slabs: make([]*slab, most/slabFrames+1)}
 }
 
-// defaultCache stops growing when the machine has less than half of its memory to spare.
-// So however many processes share a machine, their caches can't fill it.
-func defaultCache() *Cache {
-	c := NewCache(int64(headroom.MemoryLimit() / defaultShare))
-	c.mayGrow = func() bool { return headroom.SpareShare() > 0.5 }
-	return c
+// Size returns the bytes that the cache has taken.
+func (c *Cache) Size() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return int64(c.made) * PageSize
+}
+
+// Resize limits the cache to about so many bytes, and at most what it was made for. It gives the rest back at once.
+func (c *Cache) Resize(size int64) {
+	slabs := max(1, size/(slabFrames*PageSize))
+	limit := uint32(min(slabs*slabFrames-1, int64(c.most)))
+	for c.shrinkTo(limit) {
+	}
+}
+
+// shrinkTo sets the limit, frees one slab that is beyond it, and reports whether there was one.
+func (c *Cache) shrinkTo(limit uint32) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.limit = limit
+	if c.made <= limit {
+		return false
+	}
+	last := c.made / slabFrames
+	for ; c.made >= last*slabFrames; c.made-- {
+		f := c.frame(c.made)
+		f.mu.Lock()
+		c.remove(c.queueOf(f), c.made)
+		f.key = 0
+		f.mu.Unlock()
+	}
+	c.slabs[last].memory.Free()
+	c.slabs[last].memory = nil
+	return true
+}
+
+// queueOf returns the queue that a frame is in. The caller holds mu, and the frame's lock.
+func (c *Cache) queueOf(f *frame) *queue {
+	switch {
+	case f.key == 0:
+		return &c.free
+	case f.inMain:
+		return &c.main
+	default:
+		return &c.trial
+	}
 }
 
 func (c *Cache) frame(n uint32) *frame { return &c.slabs[n/slabFrames].frames[n%slabFrames] }
 
 func (c *Cache) page(n uint32) []byte {
-	return c.slabs[n/slabFrames].pages[n%slabFrames*PageSize:][:PageSize]
+	return c.slabs[n/slabFrames].memory.Bytes[n%slabFrames*PageSize:][:PageSize]
 }
 
 // get copies from an offset in a page, if frame n still has it, and returns how many bytes.
 func (c *Cache) get(dst []byte, n uint32, key uint64, offset int) (copied int) {
-	if n == noFrame {
+	if !isFrame(n) {
 		return 0
 	}
 	f := c.frame(n)
@@ -102,7 +130,7 @@ func (c *Cache) get(dst []byte, n uint32, key uint64, offset int) (copied int) {
 }
 
 func (c *Cache) has(n uint32, key uint64) bool {
-	if n == noFrame {
+	if !isFrame(n) {
 		return false
 	}
 	f := c.frame(n)
@@ -135,12 +163,8 @@ func (c *Cache) forget(n uint32, key uint64) {
 	if f.key != key {
 		return
 	}
+	c.remove(c.queueOf(f), n)
 	f.key = 0
-	if f.inMain {
-		c.remove(&c.main, n)
-	} else {
-		c.remove(&c.trial, n)
-	}
 	c.push(&c.free, n)
 }
 
@@ -182,16 +206,13 @@ func (c *Cache) grow() bool {
 	if n > c.limit {
 		return false
 	}
-	if i := n / slabFrames; c.slabs[i] == nil {
-		if time.Now().Before(c.growAfter) {
-			return false
-		}
-		if i > 0 && !c.mayGrow() {
-			c.growAfter = time.Now().Add(growPause)
-			return false
-		}
-		frames := min(slabFrames, c.limit+1-i*slabFrames)
-		c.slabs[i] = &slab{pages: Allocate(int(frames) * PageSize).Bytes}
+	i := n / slabFrames
+	if c.slabs[i] == nil {
+		c.slabs[i] = new(slab)
+	}
+	if c.slabs[i].memory == nil {
+		frames := min(slabFrames, c.most+1-i*slabFrames)
+		c.slabs[i].memory = allocate(int(frames) * PageSize)
 	}
 	c.made = n
 	return true

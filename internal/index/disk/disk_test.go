@@ -40,7 +40,7 @@ func (f testFile) misses(t *testing.T, firstPage, endPage int64) uint64 {
 	var meter disk.Meter
 	for page := firstPage; page < endPage; page++ {
 		for i := range int64(4) {
-			require.NoError(t, f.Read(make([]byte, 100), page*disk.PageSize+100*i, 0, &meter))
+			require.NoError(t, f.Read(make([]byte, 100), page*disk.PageSize+100*i, disk.Span{}, &meter))
 		}
 	}
 	return meter.Reads
@@ -60,7 +60,7 @@ func TestConcurrentReadersGetTheirOwnBytesFromACacheOfAnySize(t *testing.T) {
 					f := []testFile{shared, own}[i%2]
 					at := random.IntN(len(f.body) >> random.IntN(8))
 					got := make([]byte, random.IntN(min(len(f.body)-at, 1<<random.IntN(20))+1))
-					if err := f.Read(got, int64(at), 1000, nil); err != nil {
+					if err := f.Read(got, int64(at), disk.Span{From: int64(at) - 9000, To: int64(at) + 9000}, nil); err != nil {
 						return err
 					}
 					if !bytes.HasPrefix(f.body[at:], got) {
@@ -84,6 +84,21 @@ func TestAScanDoesNotPushOutPagesInUse(t *testing.T) {
 	require.Zero(t, f.misses(t, 0, hot))
 }
 
+func TestAMissFetchesItsWholeSpanInOneRead(t *testing.T) {
+	f := newFile(t, disktest.New().Disk(1000), 0, 300*disk.PageSize)
+	var meter disk.Meter
+	read := func(page, first, end int64) {
+		require.NoError(t, f.Read(make([]byte, 8), page*disk.PageSize, disk.Span{From: first * disk.PageSize, To: end * disk.PageSize}, &meter))
+	}
+	read(30, 10, 40)
+	require.Zero(t, f.misses(t, 10, 40))
+	read(45, 20, 50) // Only what is new.
+	require.Equal(t, [2]uint64{2, 40 * disk.PageSize}, [2]uint64{meter.Reads, meter.Bytes})
+	read(200, 100, 300) // A span that is too long is read from the miss on.
+	require.Zero(t, f.misses(t, 200, 264))
+	require.EqualValues(t, 1, f.misses(t, 199, 200))
+}
+
 func TestAClosedFileLeavesItsRoomToOthers(t *testing.T) {
 	d := disktest.New().Disk(100)
 	kept, closed, next := newFile(t, d, 0, 50*disk.PageSize), newFile(t, d, 1, 50*disk.PageSize), newFile(t, d, 2, 50*disk.PageSize)
@@ -101,7 +116,7 @@ func TestEachWayToReadGivesTheBytesOrNoticesAFlippedBit(t *testing.T) {
 	for name, read := range map[string]func(at, size int64) ([]byte, error){
 		"Read": func(at, size int64) ([]byte, error) {
 			got := make([]byte, size)
-			return got, f.Read(got, at, 0, nil)
+			return got, f.Read(got, at, disk.Span{}, nil)
 		},
 		"Load": func(at, size int64) ([]byte, error) {
 			memory, err := f.Load(at, size)

@@ -1,21 +1,34 @@
 package disk
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
 const (
 	// Slack is the spare capacity after the bytes that Load and a Scanner return. It lets a decoder
 	// read whole words. What is in it means nothing.
 	Slack = 64
-	// maxRead bounds one read into the cache.
+	// maxRead bounds one read into the cache. It holds most posting lists whole, and longer reads saved no more.
 	maxRead = 64 * PageSize
 	// slowRead is ten times what a page takes from the kernel's memory, and less than any disk does.
 	slowRead = 40 * time.Microsecond
-	// maxAhead is how much of what a reader may want next is asked for after a slow read.
-	maxAhead = 16 * PageSize
+	// requested stands in a File's table for a page that the kernel has been asked to read ahead.
+	requested = math.MaxUint32
+)
+
+var (
+	diskReads = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "spur_shard_disk_reads_total", Help: "Reads of posting lists and text that the cache didn't hold, with those made ahead.",
+	})
+	diskReadBytes = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "spur_shard_disk_read_bytes_total", Help: "The bytes of those reads.",
+	})
 )
 
 var readBuffers = sync.Pool{New: func() any { return new([maxRead]byte) }}
@@ -26,7 +39,12 @@ type Meter struct {
 	Hits uint64
 	// Reads counts the calls to the file system, and Bytes what they gave. The kernel may have had them in memory.
 	Reads, Bytes uint64
+	// Slow counts the reads that seem to have waited for a disk.
+	Slow uint64
 }
+
+// Span is the bytes in [From, To).
+type Span struct{ From, To int64 }
 
 // File gives out the checked bytes of a file's body. It is safe for concurrent use.
 type File struct {
@@ -47,7 +65,7 @@ func (r *Raw) Checked(sums *Checksums) *File {
 // Close closes the file, and frees its part of the cache. No read may be in progress.
 func (f *File) Close() {
 	for page := range f.frames {
-		if frame := f.frames[page].Load(); frame != noFrame {
+		if frame := f.frames[page].Load(); isFrame(frame) {
 			f.cache.forget(frame, f.key(int64(page)))
 		}
 	}
@@ -64,9 +82,9 @@ func (f *File) checkRange(at, size int64) error {
 	return nil
 }
 
-// Read fills dst from an offset, through the cache. The caller may go on to want the ahead bytes
-// that follow. meter may be nil.
-func (f *File) Read(dst []byte, at, ahead int64, meter *Meter) error {
+// Read fills dst from an offset, through the cache. The caller is likely to want all of a span around
+// that, so a miss fetches as much of it as one read can. The span may be empty, and meter nil.
+func (f *File) Read(dst []byte, at int64, likely Span, meter *Meter) error {
 	if err := f.checkRange(at, int64(len(dst))); err != nil {
 		return err
 	}
@@ -75,7 +93,7 @@ func (f *File) Read(dst []byte, at, ahead int64, meter *Meter) error {
 		n := f.cache.get(dst, f.frames[page].Load(), f.key(page), int(at%PageSize))
 		if n == 0 {
 			var err error
-			if n, err = f.load(dst, at, ahead, meter); err != nil {
+			if n, err = f.load(dst, at, likely, meter); err != nil {
 				return err
 			}
 		} else if meter != nil {
@@ -86,35 +104,86 @@ func (f *File) Read(dst []byte, at, ahead int64, meter *Meter) error {
 	return nil
 }
 
+// pagesFor returns the pages of the one read that a miss at an offset makes. It neither begins nor ends with a cached page.
+func (f *File) pagesFor(at int64, likely Span) (first, end int64) {
+	const maxPages = maxRead / PageSize
+	missed := at / PageSize
+	first, end = missed, max(missed+1, PagesIn(min(likely.To, f.sums.body)))
+	if start := likely.From / PageSize; likely.From >= 0 && start < missed && end-start <= maxPages {
+		first = start
+	}
+	end = min(end, first+maxPages)
+	for first < missed && f.isCached(first) {
+		first++
+	}
+	for end > missed+1 && f.isCached(end-1) {
+		end--
+	}
+	return first, end
+}
+
 // load fills the start of dst with one read from the file, and caches the pages that it touches.
-func (f *File) load(dst []byte, at, ahead int64, meter *Meter) (int, error) {
+func (f *File) load(dst []byte, at int64, likely Span, meter *Meter) (int, error) {
+	if likely.From >= likely.To {
+		likely.From = at
+	}
+	likely.To = max(likely.To, at+int64(len(dst)))
+	first, end := f.pagesFor(at, likely)
+	if f.frames[at/PageSize].Load() == requested {
+		first, end = f.requestedFrom(at/PageSize, end)
+	} else {
+		countRead(int(end-first) * PageSize)
+	}
 	buffer := readBuffers.Get().(*[maxRead]byte)
 	defer readBuffers.Put(buffer)
-	start, wanted := at-at%PageSize, at+int64(len(dst))
-	end := min(PagesIn(wanted)*PageSize, start+maxRead, f.sums.body)
-	pages := buffer[:end-start]
+	start := first * PageSize
+	pages := buffer[:min(end*PageSize, f.sums.body)-start]
 
 	began := time.Now()
 	if err := f.readPages(pages, start); err != nil {
 		return 0, err
 	}
-	if next := min(wanted+ahead-end, maxAhead); next > 0 && time.Since(began) > slowRead {
-		f.Prefetch(end, next)
-	}
 	if meter != nil {
 		meter.Reads++
 		meter.Bytes += uint64(len(pages))
+		if time.Since(began) > slowRead+time.Duration(end-first)*slowRead/10 {
+			meter.Slow++
+		}
 	}
-	for from := start; from < end; from += PageSize {
-		page := from / PageSize
+	for page := first; page < end; page++ {
 		if !f.isCached(page) {
-			f.frames[page].Store(f.cache.put(f.key(page), pages[from-start:]))
+			f.frames[page].Store(f.cache.put(f.key(page), pages[page*PageSize-start:]))
 		}
 	}
 	return copy(dst, pages[at-start:]), nil
 }
 
+// requestedFrom returns the run of requested pages that starts at one, up to a limit. Reading more would wait for the disk again.
+func (f *File) requestedFrom(page, limit int64) (first, end int64) {
+	end = page + 1
+	for end < limit && f.frames[end].Load() == requested {
+		end++
+	}
+	return page, end
+}
+
+func countRead(bytes int) {
+	diskReads.Inc()
+	diskReadBytes.Add(float64(bytes))
+}
+
+func isFrame(n uint32) bool { return n != noFrame && n != requested }
+
 func (f *File) isCached(page int64) bool { return f.cache.has(f.frames[page].Load(), f.key(page)) }
+
+func (f *File) allRequested(first, end int64) bool {
+	for page := first; page < end; page++ {
+		if f.frames[page].Load() != requested && !f.isCached(page) {
+			return false
+		}
+	}
+	return true
+}
 
 // readPages reads whole pages of the body, and checks them.
 func (f *File) readPages(dst []byte, at int64) error {
@@ -127,13 +196,31 @@ func (f *File) readPages(dst []byte, at int64) error {
 	return nil
 }
 
-// Prefetch starts to read a range from disk, unless the cache has both its ends, and doesn't wait for it.
-func (f *File) Prefetch(at, size int64) {
-	size = min(size, f.sums.body-at)
-	if at < 0 || size <= 0 || f.isCached(at/PageSize) && f.isCached((at+size-1)/PageSize) {
+// Has reports whether a span of the body is cached, or has been asked for.
+func (f *File) Has(span Span) bool {
+	return f.checkRange(span.From, span.To-span.From) == nil && f.allRequested(span.From/PageSize, PagesIn(span.To))
+}
+
+// Prefetch starts the read that a miss at the start of a span would make, and doesn't wait for it.
+func (f *File) Prefetch(span Span) {
+	span.To = min(span.To, f.sums.body)
+	for span.From >= 0 && span.From < span.To && f.isCached(span.From/PageSize) {
+		span.From += PageSize - span.From%PageSize
+	}
+	if span.From < 0 || span.From >= span.To {
 		return
 	}
-	_ = f.raw.file.Prefetch(at, size) // Only advice.
+	first, end := f.pagesFor(span.From, span)
+	if f.allRequested(first, end) {
+		return
+	}
+	for page := first; page < end; page++ {
+		if frame := f.frames[page].Load(); !f.cache.has(frame, f.key(page)) {
+			f.frames[page].CompareAndSwap(frame, requested)
+		}
+	}
+	countRead(int(end-first) * PageSize)
+	_ = f.raw.file.Prefetch(first*PageSize, (end-first)*PageSize) // Only advice.
 }
 
 // Load reads a range into memory of its own, with Slack, past the cache.

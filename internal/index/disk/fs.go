@@ -56,7 +56,11 @@ func (f vfsFile) Size() (int64, error) {
 type osFS struct{}
 
 func (osFS) Create(name string) (WriteFile, error) {
-	return os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return flushing(file), nil
 }
 
 // Open turns the kernel's read-ahead off: a search wants a page here and there, and

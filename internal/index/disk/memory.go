@@ -12,8 +12,15 @@ type Memory struct {
 	mapping mmap.MMap // nil on the heap
 }
 
-// Allocate returns zeroed memory, aligned for any number.
+// Allocate returns zeroed memory, aligned for any number. If it is large, the process's cache makes room first.
 func Allocate(size int) *Memory {
+	if size >= leastCache {
+		fitCache(Local().Cache, int64(size))
+	}
+	return allocate(size)
+}
+
+func allocate(size int) *Memory {
 	if size >= minOffHeap {
 		if mapping, err := mmap.MapRegion(nil, size, mmap.COPY, mmap.ANON, 0); err == nil {
 			preferHugePages(mapping)

@@ -249,7 +249,7 @@ func (f *file) read(block uint32) {
 	case block == wholeText:
 		f.text = f.cursors.segment.AppendDefiningText(f.text[:0], f.doc, f.emptyDefinitions())
 	default:
-		f.timedRead(f.cursors.segment, block)
+		f.text = f.cursors.segment.AppendDefining(f.text[:0], block, f.emptyDefinitions())
 	}
 	f.buffered = block
 }

@@ -62,8 +62,6 @@ type request struct {
 
 	// pathSteps adds up holdsAt's work on paths. Its callers know whether that may be charged.
 	pathSteps int
-
-	reads, slow int // blocks: see timedRead
 }
 
 // buffers are reused from one request to the next.

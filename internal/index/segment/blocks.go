@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment/codec"
 )
 
@@ -16,6 +17,8 @@ const (
 	longBlock = 2 * blockSize
 	// prefetchText is the stored size from which a whole text is worth a system call to read ahead.
 	prefetchText = 32 << 10
+	// followingText is how much more of its doc is read with a block that isn't cached. A doc with one candidate often has more.
+	followingText = 16 << 10
 )
 
 // cutBlock returns the length of text's first block. It spreads the text evenly,
@@ -62,7 +65,7 @@ type filter struct {
 func (s *Segment) filter(entry blockEntry) filter {
 	var header [4]byte
 	at := entry.offset() + uint64(len(header))
-	s.fill(header[:], entry.offset(), at)
+	s.fill(header[:], entry.offset(), disk.Span{})
 	size := le.Uint32(header[:])
 	if size == 0 {
 		s.fail("the filter at %d is empty", entry.offset())
@@ -72,7 +75,7 @@ func (s *Segment) filter(entry blockEntry) filter {
 
 func (f filter) byteAt(i uint64) byte {
 	var b [1]byte
-	f.segment.fill(b[:], f.at+i, f.at+f.size)
+	f.segment.fill(b[:], f.at+i, span(f.at, f.at+f.size))
 	return b[0]
 }
 
@@ -125,7 +128,7 @@ func (s *Segment) FirstLine(block uint32) uint32 {
 	from, to := s.recordExtent(block)
 	var space [binary.MaxVarintLen32]byte
 	header := space[:min(uint64(len(space)), to-from-4)]
-	s.fill(header, from+4, to)
+	s.fill(header, from+4, span(from, to))
 	line, _ := s.uvarint(header)
 	return uint32(line)
 }
@@ -138,7 +141,7 @@ func (s *Segment) LongSize(block uint32) int {
 	from, to := s.recordExtent(block)
 	var space [2 * binary.MaxVarintLen32]byte
 	header := space[:min(uint64(len(space)), to-from-4)]
-	s.fill(header, from+4, to)
+	s.fill(header, from+4, span(from, to))
 	_, rest := s.uvarint(header)
 	size, _ := s.uvarint(rest)
 	return int(size)
@@ -160,7 +163,8 @@ func (s *Segment) AppendDefining(dst []byte, block uint32, definitions *[]Defini
 	} else {
 		dst = slices.Grow(dst, int(to-from))
 		stored := dst[len(dst):][:to-from]
-		s.fill(stored, from, to)
+		_, ahead := s.extentAhead(block)
+		s.fill(stored, from, span(from, ahead))
 		r = s.parseRecord(block, stored)
 	}
 	if definitions != nil {
@@ -209,6 +213,15 @@ func (s *Segment) AppendDefiningText(dst []byte, doc uint32, definitions *[]Defi
 
 // Prefetch starts to read a block from disk, and doesn't wait for it.
 func (s *Segment) Prefetch(block uint32) {
-	start, end := s.extent(block, block+1)
-	s.prefetch(start, end)
+	if from, to := s.extent(block, block+1); s.file != nil && !s.file.Has(span(from, to)) {
+		s.prefetch(s.extentAhead(block))
+	}
+}
+
+// extentAhead returns the extent of a block and of what is read with it.
+func (s *Segment) extentAhead(block uint32) (from, to uint64) {
+	from, to = s.extent(block, block+1)
+	_, end := s.Blocks(s.blockEntry(block).doc())
+	_, docTo := s.extent(block, end)
+	return from, min(docTo, to+followingText)
 }

@@ -1,17 +1,22 @@
 package segment
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/spur-search/spur/internal/index/disk"
+)
 
 var le = binary.LittleEndian
 
-// fill copies the bytes at an offset to dst. The caller may go on to want all up to end.
-func (s *Segment) fill(dst []byte, at, end uint64) {
-	size := uint64(len(dst))
+func span(from, to uint64) disk.Span { return disk.Span{From: int64(from), To: int64(to)} }
+
+// fill copies the bytes at an offset to dst. The caller is likely to want all of a span too, which may be empty.
+func (s *Segment) fill(dst []byte, at uint64, likely disk.Span) {
 	if s.file == nil || s.scan != nil {
-		copy(dst, s.view(at, size))
+		copy(dst, s.view(at, uint64(len(dst))))
 		return
 	}
-	s.must(s.file.Read(dst, int64(at), int64(end-at-size), s.meter))
+	s.must(s.file.Read(dst, int64(at), likely, s.meter))
 }
 
 // view returns size bytes at an offset, with disk.Slack spare capacity. It is for a segment in
@@ -31,11 +36,13 @@ func (s *Segment) view(at, size uint64) []byte {
 // prefetch starts to read a range from disk, and doesn't wait for it.
 func (s *Segment) prefetch(from, to uint64) {
 	if s.file != nil {
-		s.file.Prefetch(int64(from), int64(to-from))
+		s.file.Prefetch(span(from, to))
 	}
 }
 
 // listReader is a segment as the source of its lists.
 type listReader Segment
 
-func (r *listReader) Fill(dst []byte, at, end uint64) { (*Segment)(r).fill(dst, at, end) }
+func (r *listReader) Fill(dst []byte, at, start, end uint64) {
+	(*Segment)(r).fill(dst, at, span(start, end))
+}

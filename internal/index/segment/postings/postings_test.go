@@ -31,7 +31,7 @@ func withSlack(r *rand.Rand, data []byte) []byte {
 // stored is a Source that panics if it is asked for bytes that it doesn't have.
 type stored []byte
 
-func (s stored) Fill(dst []byte, at, _ uint64) { copy(dst, slices.Clip(s)[at:][:len(dst)]) }
+func (s stored) Fill(dst []byte, at, _, _ uint64) { copy(dst, slices.Clip(s)[at:][:len(dst)]) }
 
 func valuesOf(w *Window) (values []uint32) {
 	for v, ok := w.Next(0); ok; v, ok = w.Next(v + 1) {

@@ -12,8 +12,8 @@ const (
 
 // Source is where lists are stored. A List reads only the pieces that it needs.
 type Source interface {
-	// Fill copies the bytes at an offset to dst. Later calls may ask for more, up to end.
-	Fill(dst []byte, at, end uint64)
+	// Fill copies the bytes at an offset to dst. They are part of the list in [start, end).
+	Fill(dst []byte, at, start, end uint64)
 }
 
 // piece is some consecutive bytes of a list.
@@ -36,7 +36,7 @@ func (l *List) fill(p *piece, at uint) {
 	p.first, p.loads = at>>3, uint(len(p.data)-7)
 	stored := min(uint(len(p.data)), l.size-min(p.first, l.size))
 	if stored > 0 {
-		l.source.Fill(p.data[:stored], l.start+uint64(p.first), l.start+uint64(l.size))
+		l.source.Fill(p.data[:stored], l.start+uint64(p.first), l.start, l.start+uint64(l.size))
 	}
 	if rest := p.data[stored:]; len(rest) > 0 {
 		rest = rest[:min(len(rest), Slack)]

@@ -1,0 +1,65 @@
+package disk
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/spur-search/spur/internal/headroom"
+)
+
+// The process's cache takes nearly all the memory that nothing else uses, and gives it back when
+// something does. The kernel's cache is left with little, so few pages are held twice, and
+// merges and scrubs, which go only through the kernel's, have nothing there to push out.
+const (
+	// leastCache is taken without asking.
+	leastCache = 32 << 20
+	// assumedCache is an eighth of a small machine, for a system that doesn't say what is spare.
+	assumedCache = 512 << 20
+	// The reserve is for the heap's growth between two looks at the memory, and for the kernel's
+	// reads and writes. It is one part in reserveShare of the memory, and at least leastReserve.
+	leastReserve, reserveShare = 160 << 20, 20
+	// A cache may be cachePerSpare times what is still spare beyond the reserve. So of the processes
+	// on a machine, the largest cache shrinks first, and all that are busy end up the same size.
+	cachePerSpare = 16
+	fitEvery      = 200 * time.Millisecond
+)
+
+func defaultCache() *Cache {
+	memory, known := headroom.ReadMemory()
+	if !known {
+		return measured(NewCache(assumedCache))
+	}
+	c := NewCache(memory.Limit)
+	c.Resize(leastCache)
+	go func() { // For the life of the process.
+		for range time.Tick(fitEvery) {
+			if c.Size() > leastCache/2 {
+				fitCache(c, 0)
+			}
+		}
+	}()
+	return measured(c)
+}
+
+func measured(c *Cache) *Cache {
+	promauto.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "spur_shard_cache_bytes", Help: "Memory that holds checked pages of posting lists and text.",
+	}, func() float64 { return float64(c.Size()) })
+	return c
+}
+
+// fitCache sizes a cache for the memory that will be spare once so many more bytes are taken.
+func fitCache(c *Cache, taking int64) {
+	if memory, known := headroom.ReadMemory(); known {
+		memory.Spare -= taking
+		c.Resize(fittingSize(c.Size(), memory))
+	}
+}
+
+// fittingSize returns the size at which a cache would be cachePerSpare times what is left.
+func fittingSize(now int64, memory headroom.Memory) int64 {
+	reserve := max(leastReserve, memory.Limit/reserveShare)
+	return max(leastCache, (now+memory.Spare-reserve)/(cachePerSpare+1)*cachePerSpare)
+}
