@@ -177,9 +177,25 @@ func (s *Server) Submit(ctx context.Context, cmd *wire.Command) (*wire.Result, e
 
 func (r *replica) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, error) {
 	if !r.leads() {
-		return nil, errNotLeader
+		return r.earlierResult(cmd.Id)
 	}
 	return r.queue.submit(ctx, cmd)
+}
+
+// earlierResult lets a follower answer the hedge of a command that has landed. The leader
+// answers only once its own disk has the command, and that disk may be the slow one.
+func (r *replica) earlierResult(id []byte) (result *wire.Result, _ error) {
+	err := r.read(func(v *state.View) error {
+		result = v.ResultOf(id)
+		return nil
+	})
+	if err != nil || result == nil {
+		return nil, errNotLeader
+	}
+	synced := make(chan struct{})
+	go r.answerOnceSynced(func() { close(synced) })
+	<-synced
+	return result, nil
 }
 
 // Pin implements wire.CatalogServer.

@@ -20,7 +20,7 @@ const (
 	quick health = iota
 	// slow hosts answered late. With one of Garage's hosts paused, so do those that ask it for metadata.
 	slow
-	// silent hosts failed, or are late and have yet to answer.
+	// silent hosts failed, or have answered nothing in all the time that an attempt was allowed.
 	silent
 )
 
@@ -31,12 +31,22 @@ type host struct {
 	mu        sync.Mutex
 	health    health
 	nextTrial time.Time
+	answered  time.Time
 }
 
 func (h *host) setHealth(now health) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.health, h.nextTrial = now, time.Now().Add(trialEvery)
+	if now != silent {
+		h.answered = time.Now()
+	}
+}
+
+func (h *host) answeredSince(t time.Time) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.answered.After(t)
 }
 
 // takeTrial reports whether the host's trial is due, to one caller.

@@ -56,7 +56,7 @@ type hosts struct {
 type attempt struct {
 	*host
 	ctx context.Context
-	// late marks the host as silent, and giveUp ends the attempt.
+	// late allows a hedge, and giveUp ends the attempt.
 	late, giveUp *time.Timer
 }
 
@@ -92,18 +92,21 @@ type round[T any] struct {
 	do       func(*attempt) (T, error)
 	// running counts the attempts under way, and punctual those of them that aren't late.
 	running, punctual atomic.Int32
+	began             time.Time
+	ordered           []*host
+	wasLate           bool
 }
 
 func (r *round[T]) run(ctx context.Context) (T, error) {
-	ordered := inOrder(r.list)
-	failures := make([]error, len(ordered))
+	r.began, r.ordered = time.Now(), inOrder(r.list)
+	failures := make([]error, len(r.ordered))
 	policy := hedge.Policy{
-		Peers: len(ordered), Favourite: new(atomic.Int32), Once: true, Delay: r.patience, MayHedge: r.mayHedge,
+		Peers: len(r.ordered), Favourite: new(atomic.Int32), Once: true, Delay: r.patience, MayHedge: r.mayHedge,
 		Limit: time.Hour, // Each attempt has a limit of its own.
 		Final: func(err error) bool { return errors.Is(err, ErrRange) },
 	}
 	value, err := hedge.Call(ctx, policy, func(ctx context.Context, i int) (T, error) {
-		value, err := r.ask(ctx, ordered[i])
+		value, err := r.ask(ctx, r.ordered[i])
 		failures[i] = err
 		return value, err
 	})
@@ -118,8 +121,17 @@ func (r *round[T]) run(ctx context.Context) (T, error) {
 	return value, verdict(failures)
 }
 
+// mayHedge needs no budget if the first host has answered nobody while the second has. The
+// store as a whole is then not overloaded, and the first attempt probably costs it nothing.
 func (r *round[T]) mayHedge() bool {
-	return r.running.Load() < maxParallel && r.punctual.Load() == 0 && (r.budget.Spend(savedHedges) || r.free.Allow())
+	if r.running.Load() >= maxParallel || r.punctual.Load() > 0 {
+		return false
+	}
+	// Later on, answers that are all slow would trickle in and look the same.
+	justLate := !r.wasLate
+	r.wasLate = true
+	onlyFirstIsSilent := justLate && !r.ordered[0].answeredSince(r.began) && r.ordered[1].answeredSince(r.began)
+	return onlyFirstIsSilent || r.budget.Spend(savedHedges) || r.free.Allow()
 }
 
 // ask makes one attempt, and records how the host answered.
@@ -130,9 +142,12 @@ func (r *round[T]) ask(ctx context.Context, h *host) (T, error) {
 	defer cancel(nil)
 	a := &attempt{host: h, ctx: limited}
 	r.punctual.Add(1)
+	began := time.Now()
 	a.late = time.AfterFunc(r.patience, func() {
 		r.punctual.Add(-1)
-		h.setHealth(silent)
+		if !h.answeredSince(began) {
+			h.setHealth(silent)
+		}
 	})
 	a.giveUp = time.AfterFunc(giveUpAfter+giveUpFactor*r.patience, func() { cancel(errors.New("no answer in time")) })
 	defer a.giveUp.Stop()

@@ -109,3 +109,12 @@ func (v *View) PendingPushes() int {
 	}
 	return n
 }
+
+// ResultOf returns the result of a command that was applied lately, or else nil.
+func (v *View) ResultOf(id []byte) *wire.Result {
+	result := &wire.Result{}
+	if !v.get(in(tableResult).raw(id), result) {
+		return nil
+	}
+	return result
+}
