@@ -71,8 +71,7 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 	}
 	defer p.ticket.Leave()
 	defer p.settle()
-	queued := time.Since(began)
-	defer s.noteIfSlow(p, who, queued)
+	defer s.noteIfSlow(p, who)
 	if p.job, err = s.start(ctx, &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: cursor.Epoch}); err != nil {
 		return nil, err
 	}

@@ -25,12 +25,12 @@ const (
 // SlowQueries returns the slowest recent searches, slowest first. It is for the admin alone.
 func (s *Searcher) SlowQueries() []api.SlowQuery { return s.slow.list(time.Now()) }
 
-func (s *Searcher) noteIfSlow(p *page, who *wire.Credentials, queued time.Duration) {
+func (s *Searcher) noteIfSlow(p *page, who *wire.Credentials) {
 	took, caller, work := time.Since(p.began), string(s.Queue.Caller(who)), p.workDone()
 	s.slow.note(api.SlowQuery{Query: p.source, TookMS: milliseconds(took), Caller: caller, Work: work}, p.began)
 	if took >= slowSearch && s.slowLog.Allow() {
 		// A query may hold a secret, so it stays out of the log.
-		slog.Info("slow search", "caller", caller, "ms", milliseconds(took), "queued_ms", milliseconds(queued), "work_ms", work.TotalMS,
+		slog.Info("slow search", "caller", caller, "ms", milliseconds(took), "queued_ms", milliseconds(p.ticket.Waited()), "work_ms", work.TotalMS,
 			"verified_bytes", work.VerifiedBytes, "slowest_process", work.SlowestProcess, "slowest_ms", work.SlowestMS)
 	}
 }
