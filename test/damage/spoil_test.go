@@ -10,6 +10,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -52,6 +53,28 @@ func kindOf(path string) string {
 	return kind
 }
 
+// kind is kindOf, and also tells a checkpoint's objects apart by what they hold.
+func (f folder) kind(path string) string {
+	kind, content := kindOf(path), f[path]
+	switch {
+	case kind != "part1":
+		return kind
+	case bytes.HasPrefix(content, []byte("spur-shard")):
+		return "checkpoint's manifest"
+	case bytes.HasPrefix(content, []byte("SPURLOC")):
+		return "checkpoint's locations"
+	case bytes.Contains(content, []byte("spurseg\n")):
+		return "checkpoint's segment"
+	// Of the catalog's files, only the listing has both the others' names and their objects near its start.
+	case listingStart.Match(content):
+		return "checkpoint's listing"
+	default:
+		return "checkpoint's other file"
+	}
+}
+
+var listingStart = regexp.MustCompile(`(?s)\A.{0,60}\d{6}\.(log|sst).{0,80}\.part1\.`)
+
 // pick chooses a kind and then a file, so that the few files of a rare kind get their share.
 func (f folder) pick(random oracle.Generator) string {
 	byKind := f.byKind()
@@ -62,7 +85,7 @@ func (f folder) pick(random oracle.Generator) string {
 // pickCached is pick, with a leaning to the largest of a kind. Small files are merged away within seconds.
 func (f folder) pickCached(random oracle.Generator) string {
 	path := f.pick(random)
-	largest := slices.MaxFunc(f.byKind()[kindOf(path)], func(a, b string) int { return cmp.Compare(len(f[a]), len(f[b])) })
+	largest := slices.MaxFunc(f.byKind()[f.kind(path)], func(a, b string) int { return cmp.Compare(len(f[a]), len(f[b])) })
 	return oracle.Pick(random, path, largest)
 }
 
@@ -70,7 +93,7 @@ func (f folder) pickCached(random oracle.Generator) string {
 // garbage that waits for its horizon.
 func (f folder) pickObject(random oracle.Generator) string {
 	path := f.pick(random)
-	kin := f.byKind()[kindOf(path)]
+	kin := f.byKind()[f.kind(path)]
 	slices.SortStableFunc(kin, func(a, b string) int { return cmp.Compare(begun(a), begun(b)) })
 	fromEnd := random.IntN(1 + len(kin)/10)
 	return oracle.Pick(random, path, kin[fromEnd], kin[len(kin)-1-fromEnd], kin[len(kin)-1-fromEnd])
@@ -86,7 +109,8 @@ func begun(path string) int {
 func (f folder) byKind() map[string][]string {
 	byKind := map[string][]string{}
 	for _, path := range slices.Sorted(maps.Keys(f)) {
-		byKind[kindOf(path)] = append(byKind[kindOf(path)], path)
+		kind := f.kind(path)
+		byKind[kind] = append(byKind[kind], path)
 	}
 	return byKind
 }
@@ -133,7 +157,7 @@ func rolledBack(random oracle.Generator, path string, content []byte, page int, 
 	if old, existed := earlier[path]; existed && !bytes.Equal(old, content) {
 		return old
 	}
-	kin := slices.DeleteFunc(earlier.byKind()[kindOf(path)], func(other string) bool { return other == path })
+	kin := slices.DeleteFunc(earlier.byKind()[folder{path: content}.kind(path)], func(other string) bool { return other == path })
 	// One of the same size is the hardest to tell apart, as its own checksums are right.
 	twins := slices.DeleteFunc(slices.Clone(kin), func(other string) bool { return len(earlier[other]) != len(content) })
 	if len(twins) > 0 && random.OneIn(2) {

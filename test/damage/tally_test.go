@@ -14,6 +14,7 @@ import (
 // The places that are damaged.
 const (
 	inReplica = "replica"
+	inTable   = "table"
 	inCatalog = "catalog"
 	inStore   = "store"
 )

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -79,7 +80,7 @@ func (c *campaign) volley(p plan, during state) (damages []*damage) {
 	c.awaitWhole()
 	time.Sleep(exposure)
 	c.awaitWhole()
-	noteComplaints(damages, inReplica, inCatalog)
+	noteComplaints(damages, inReplica, inTable, inCatalog)
 	return damages
 }
 
@@ -138,16 +139,43 @@ func (c *campaign) awaitSave(m *harness.Member) {
 	})
 }
 
-// damageCaches damages a catalog's folder, or each of a shard process's replicas.
+// damageCaches damages a catalog's folder, or a shard process's access table and each of its replicas.
 func (c *campaign) damageCaches(m *harness.Member, down bool) (damages []*damage) {
 	if m.Role == harness.Catalog {
 		return c.damageCache(m, m.Dir, damage{place: inCatalog, stopped: down}, "disk")
 	}
+	damages = c.damageTable(m, down)
 	for shard := range shards {
 		dir := filepath.Join(m.Dir, fmt.Sprint("shard-", shard))
 		damages = append(damages, c.damageCache(m, dir, damage{place: inReplica, stopped: down}, fmt.Sprintf("shard=%d ", shard))...)
 	}
 	return damages
+}
+
+// damageTable returns no damage if the process has saved no access table yet.
+func (c *campaign) damageTable(m *harness.Member, down bool) []*damage {
+	path := filepath.Join(m.Dir, "access")
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	require.NoError(c, err)
+	complaint := warnsOf(m, "access table")
+	way, detail, err := spoil(c.random, path, content, c.earlier[path])
+	require.NoError(c, err)
+	c.earlier[path] = folder{path: content}
+	c.note("%s %s %s", way, path, detail)
+	return []*damage{{place: inTable, kind: "access", way: way, stopped: down, needed: true, complaint: complaint}}
+}
+
+// warnsOf returns a function that reports whether the process has logged a warning with this word since now.
+func warnsOf(m *harness.Member, word string) func() bool {
+	logged := len(m.Log())
+	return func() bool {
+		return slices.ContainsFunc(strings.Split(m.Log()[logged:], "\n"), func(line string) bool {
+			return strings.Contains(line, "WARN") && strings.Contains(line, word) && !strings.Contains(line, "retry")
+		})
+	}
 }
 
 // damageCache returns no damage if the folder is empty. The process's complaints hold the given word.
@@ -157,12 +185,7 @@ func (c *campaign) damageCache(m *harness.Member, dir string, d damage, word str
 		return nil
 	}
 	c.earlier[dir] = files
-	logged := len(m.Log())
-	d.complaint = func() bool {
-		return slices.ContainsFunc(strings.Split(m.Log()[logged:], "\n"), func(line string) bool {
-			return strings.Contains(line, "WARN") && strings.Contains(line, word) && !strings.Contains(line, "retry")
-		})
-	}
+	d.complaint = warnsOf(m, word)
 	if d.stopped && earlier != nil && c.random.OneIn(10) {
 		d.kind, d.way, d.needed = "all files", rollBack, true
 		c.note("roll back %s", dir)
@@ -198,7 +221,7 @@ func (c *campaign) damageObjects(objects folder, sleeping []string, down bool) (
 		complaint := func() bool {
 			return slices.ContainsFunc(c.Members(), func(m *harness.Member) bool { return strings.Contains(m.Log(), name) })
 		}
-		damages = append(damages, &damage{place: inStore, kind: kindOf(path), way: way, stopped: down, complaint: complaint})
+		damages = append(damages, &damage{place: inStore, kind: objects.kind(path), way: way, stopped: down, complaint: complaint})
 	}
 	return damages
 }
