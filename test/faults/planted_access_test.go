@@ -3,10 +3,12 @@
 package faults
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -28,6 +30,25 @@ func judgesSnapshotsByToday(admin *contract.Client) bug {
 			}
 		}
 		return e.forward(e.body)
+	}
+}
+
+// judgesSnapshotsByThen is the other half: whoever was once answered at a snapshot keeps that right.
+func judgesSnapshotsByThen(admin *contract.Client) bug {
+	var answered sync.Map // by token and URL
+	return func(e exchange) ([]byte, error) {
+		if e.method != http.MethodGet || !strings.Contains(e.path, "snapshot=") {
+			return e.forward(e.body)
+		}
+		request := e.header.Get("Authorization") + e.path
+		if _, before := answered.Load(request); before {
+			e.header.Set("Authorization", "Bearer "+admin.Token)
+		}
+		answer, err := e.forward(e.body)
+		if err == nil {
+			answered.Store(request, true)
+		}
+		return answer, err
 	}
 }
 
@@ -88,10 +109,52 @@ func blamesDamage(e exchange) ([]byte, error) {
 	})
 }
 
+func ranksBackwards(e exchange) ([]byte, error) {
+	return e.withPage(func(page *contract.Page) { slices.Reverse(page.Results) })
+}
+
+// symbolIsText answers symbol: as a search of the content.
+func symbolIsText(e exchange) ([]byte, error) {
+	if e.path != "/api/v1/search" {
+		return e.forward(e.body)
+	}
+	return e.forward(bytes.ReplaceAll(e.body, []byte("symbol:"), []byte("content:")))
+}
+
+// anyTokenPushes makes every push as the admin.
+func anyTokenPushes(admin *contract.Client) bug {
+	return func(e exchange) ([]byte, error) {
+		if strings.HasPrefix(e.path, "/api/v1/push") {
+			e.header.Set("Authorization", "Bearer "+admin.Token)
+		}
+		return e.forward(e.body)
+	}
+}
+
+// countsForTheAdmin counts what the caller can't read too.
+func countsForTheAdmin(admin *contract.Client) bug {
+	return func(e exchange) ([]byte, error) {
+		if e.path == "/api/v1/count" {
+			e.header.Set("Authorization", "Bearer "+admin.Token)
+		}
+		return e.forward(e.body)
+	}
+}
+
+func TestTheCheckerCatchesPlantedFaultsOfRankCountsAndTokens(t *testing.T) {
+	tr := begin(t, 65, lean(2, 1))
+	tr.catches(400, func() {},
+		plant("worst file first", ranksBackwards, checker.RuleOrder),
+		plant("symbol finds uses", symbolIsText, checker.RuleMatch),
+		plant("push token with all rights", anyTokenPushes(tr.admin), checker.RuleToken),
+		plant("count of hidden files", countsForTheAdmin(tr.admin), checker.RuleAccess))
+}
+
 func TestTheCheckerCatchesPlantedLeaks(t *testing.T) {
 	tr, delayIndexing := beginWithARelay(t, 62)
 	tr.catches(200, delayIndexing,
 		plant("snapshot from before a grant", judgesSnapshotsByToday(tr.admin), checker.RuleSnapshot),
+		plant("snapshot from before a removal", judgesSnapshotsByThen(tr.admin), checker.RuleAccess),
 		plant("replaced commit", showsReplacedCommits(tr.admin), checker.RuleReplaced),
 		plant("new reader held back in silence", hidesYoungLag, checker.RuleLag),
 		plant("ignored If-Match", ignoresIfMatch, checker.RuleVersion),

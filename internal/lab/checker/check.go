@@ -26,6 +26,7 @@ const (
 	RuleOneCommit Rule = "one-commit"
 	RuleInCommit  Rule = "in-commit"
 	RuleComplete  Rule = "complete"
+	RuleOrder     Rule = "order"
 	RuleCount     Rule = "count"
 	RuleCursor    Rule = "cursor"
 	RuleDurable   Rule = "durable"
@@ -105,6 +106,7 @@ func (j judge) outcome() {
 var codesOfStatus = map[int][]string{
 	http.StatusNotFound: {"not_found"}, http.StatusConflict: {"base_mismatch"}, http.StatusGone: {"snapshot_expired"},
 	http.StatusUnauthorized: {"unauthenticated"}, http.StatusPreconditionFailed: {"changed"},
+	http.StatusForbidden:           {"forbidden"},
 	http.StatusUnprocessableEntity: {"too_broad", "missing_blobs"},
 	http.StatusTooManyRequests:     {"rate_limited"}, http.StatusServiceUnavailable: {"unavailable"},
 }
@@ -158,7 +160,12 @@ func (j judge) write(w *write) {
 }
 
 func (j judge) push(w *write) {
-	j.refusal("base_mismatch", "missing_blobs")
+	if w.PushOnly {
+		j.refusal("base_mismatch", "missing_blobs", "forbidden")
+		j.pushOnly(w)
+	} else {
+		j.refusal("base_mismatch", "missing_blobs")
+	}
 	c := j.commits[w.Push.Commit]
 	switch {
 	case w.is(http.StatusConflict) && c.repo.named(w.Name, w.window) == certain && !c.contested(w.window):

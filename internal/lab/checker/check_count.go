@@ -15,6 +15,12 @@ func (s span) holds(files int) bool { return s.least <= files && files <= s.most
 func (w *walk) count(p page) {
 	w.first, w.whole = p.window, p.window
 	w.damage(page{Answer: &contract.Page{Coverage: p.Count.Coverage}})
+	w.coverage(&p.Count.Coverage)
+	visible := map[*repository][]*commit{}
+	for _, repo := range w.alive(w.whole) {
+		visible[repo] = w.visible(w.User, repo, p.Count.Snapshot, w.first)
+	}
+	w.lag(p.Count.Lag, visible)
 	listed, sum := map[*repository]bool{}, 0
 	for _, group := range p.Count.Groups {
 		sum += group.Files

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"testing"
+	"time"
 
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/internal/lab/checker/oracle"
@@ -10,6 +11,7 @@ import (
 // counts records an exact count of "word", and returns it for changes.
 func (s *story) counts(user string, files int) *contract.Count {
 	count := &contract.Count{Files: files, Exact: true}
+	count.Snapshot, count.Shards.Total = s.now.String(), 1000
 	if files > 0 {
 		count.Groups = []contract.Group{{Name: repoName, Files: files}}
 	}
@@ -23,8 +25,21 @@ func TestCountsAreJudged(t *testing.T) {
 		rules []Rule
 		tell  func(*story)
 	}{
-		"right":                 {nil, func(s *story) { s.counts("ann", 2); s.counts("bob", 0) }},
-		"short, for a shard":    {nil, func(s *story) { s.counts("ann", 1).Reasons = []string{contract.ReasonMissing} }},
+		"right": {nil, func(s *story) { s.counts("ann", 2); s.counts("bob", 0) }},
+		"short, for a shard": {nil, func(s *story) {
+			count := s.counts("ann", 1)
+			count.Partial, count.Reasons, count.Shards.Missing = true, []string{contract.ReasonMissing}, 1
+		}},
+		"an uncounted shard": {[]Rule{RuleForm}, func(s *story) {
+			count := s.counts("ann", 1)
+			count.Partial, count.Reasons = true, []string{contract.ReasonMissing}
+		}},
+		"unreported lag": {[]Rule{RuleLag}, func(s *story) {
+			s.pushC2()
+			s.now += time.Minute
+			snapshot := s.counts("ann", 2).Snapshot
+			s.read(read{Snapshot: snapshot, Repo: &contract.Repo{Name: repoName, Acknowledged: "c2", Indexed: "c1"}})
+		}},
 		"an estimate":           {nil, func(s *story) { s.counts("ann", 7).Exact = false }},
 		"short":                 {[]Rule{RuleCount}, func(s *story) { s.counts("ann", 1) }},
 		"long":                  {[]Rule{RuleCount}, func(s *story) { s.counts("ann", 3) }},

@@ -68,7 +68,7 @@ func (w *walk) lag(lag contract.Lag, fitting map[*repository][]*commit) {
 // showsHeldBack reports whether a single page says that a repository has no commit, though it has. So
 // the page itself shows that the caller is a new reader, even if the grant is still unanswered.
 func (w *walk) showsHeldBack(repo *repository, commits []*commit) bool {
-	if len(w.pages) > 1 || commits[0] != repo.heldBack || slices.Contains(commits, repo.root) {
+	if len(w.pages) != 1 || commits[0] != repo.heldBack || slices.Contains(commits, repo.root) {
 		return false
 	}
 	for name, id := range w.pages[0].Answer.Commits {

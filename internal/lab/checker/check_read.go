@@ -11,10 +11,12 @@ import (
 )
 
 func (j judge) read(r *read) {
-	switch r.kind() {
-	case readToken:
+	switch {
+	case r.User == pusher:
+		j.pusherReads(r)
+	case r.kind() == readToken:
 		j.tokenUse(r)
-	case readTeam:
+	case r.kind() == readTeam:
 		j.team(r)
 	default:
 		j.repository(r)

@@ -28,6 +28,8 @@ type walk struct {
 	blobs map[string]bool
 	// damaged holds the repositories that some page may have withheld for that reason.
 	damaged map[*repository]bool
+	// reached is a rank that some earlier result can't have beaten.
+	reached oracle.Rank
 }
 
 type place struct {
@@ -67,6 +69,7 @@ func (j judge) search(s *search) error {
 		w.shownCommits(p)
 		w.damage(p)
 		w.results(p.Answer)
+		w.order(p.Answer)
 	}
 	w.turnTo(w.pages[0], 0)
 	fitting := w.completeness()
@@ -99,27 +102,38 @@ func (w *walk) turnTo(p page, i int) {
 // form checks that a page's fields agree with each other.
 func (w *walk) form(p page) {
 	a := p.Answer
+	w.coverage(&a.Coverage)
 	atBound := func(r contract.Result) bool { return len(r.Locations) == w.maxLocations }
 	full, continued := len(a.Results) == w.limit || a.Bytes >= contract.FullPageBytes, contract.ReasonLimit
 	if w.Export {
 		continued = contract.ReasonBudget
 	}
 	for complaint, broken := range map[string]bool{
-		"partial doesn't go with its reasons":    a.Partial != (len(a.Reasons) > 0),
-		"shards_missing doesn't go with a count": a.Has(contract.ReasonMissing) != (a.Shards.Missing > 0),
-		"the shard counts are impossible":        a.Shards.Total < 1 || a.Shards.Missing < 0 || a.Shards.Missing > a.Shards.Total,
 		continued + " doesn't go with a cursor":  a.Has(continued) != (a.Cursor != ""),
 		"limit doesn't go with a full page":      len(a.Results) > w.limit || a.Has(contract.ReasonLimit) && !full,
 		"the page goes on long after it is full": a.Bytes > 2*contract.FullPageBytes+1<<20,
 		"locations is given and none were cut":   a.Has(contract.ReasonLocations) && !slices.ContainsFunc(a.Results, atBound),
 		"budget comes with no hint":              a.Has(contract.ReasonBudget) && a.Hint == "",
-		"damaged doesn't go with a list":         a.Has(contract.ReasonDamaged) != (len(a.Damaged) > 0),
-		"there is no snapshot":                   a.Snapshot == "",
 		"the closing line miscounts its files":   p.Export != nil && p.Export.Closing.Files != len(p.Export.Files),
-		"lag's totals don't go with its list":    !addsUp(a.Lag),
 	} {
 		if broken {
 			w.broke(RuleForm, "%s: %d results with %+v", complaint, len(a.Results), a.Coverage)
+		}
+	}
+}
+
+// coverage checks the fields that pages, exports and counts share.
+func (w *walk) coverage(a *contract.Coverage) {
+	for complaint, broken := range map[string]bool{
+		"partial doesn't go with its reasons":    a.Partial != (len(a.Reasons) > 0),
+		"shards_missing doesn't go with a count": a.Has(contract.ReasonMissing) != (a.Shards.Missing > 0),
+		"the shard counts are impossible":        a.Shards.Total < 1 || a.Shards.Missing < 0 || a.Shards.Missing > a.Shards.Total,
+		"damaged doesn't go with a list":         a.Has(contract.ReasonDamaged) != (len(a.Damaged) > 0),
+		"there is no snapshot":                   a.Snapshot == "",
+		"lag's totals don't go with its list":    !addsUp(a.Lag),
+	} {
+		if broken {
+			w.broke(RuleForm, "%s: %+v", complaint, *a)
 		}
 	}
 }

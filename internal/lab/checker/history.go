@@ -22,7 +22,8 @@ type history struct {
 	teamVersions map[string]register[version]
 	tokens       map[string]register[int] // by user: the newest token's number, or 0 after a revocation
 	commits      map[string]*commit
-	texts        map[string]*oracle.Text // by blob id
+	texts        map[string]*oracle.Text    // by blob id
+	paths        map[string]map[string]bool // by blob id, all at which it was ever pushed
 	// snapshots holds the window of a first page that gave each one.
 	snapshots map[string]window
 	// pinned holds the first commit that any answer gave for a repository at a snapshot.
@@ -39,6 +40,7 @@ func readHistory(path string) (*history, error) {
 	h := &history{
 		byID: map[int]*repository{}, teams: map[string]register[[]string]{}, commits: map[string]*commit{},
 		teamVersions: map[string]register[version]{}, tokens: map[string]register[int]{},
+		paths: map[string]map[string]bool{},
 		texts: map[string]*oracle.Text{contract.BlobID(""): {}}, snapshots: map[string]window{}, pinned: map[repoAt]*commit{},
 	}
 	if err := scanRecord(path, h.addEvent, "header", "write", "footer"); err != nil {
@@ -154,7 +156,11 @@ func (h *history) addPush(w *write, repo *repository) error {
 		h.commits[c.id] = c
 	}
 	for _, file := range w.Files {
-		blobOf(file, h.texts) // a retry may carry a content that the first attempt only named
+		id := blobOf(file, h.texts) // a retry may carry a content that the first attempt only named
+		if h.paths[id] == nil {
+			h.paths[id] = map[string]bool{}
+		}
+		h.paths[id][file.Path] = true
 	}
 	if w.void() {
 		return nil

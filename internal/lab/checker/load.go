@@ -54,7 +54,9 @@ type Load struct {
 	recorder *recorder
 	users    []string
 	tokens   map[string]string
-	shared   []string // contents that many repositories hold
+	// pushToken is the pusher's, or "" if the cluster is of a release that has no such tokens.
+	pushToken string
+	shared    []string // contents that many repositories hold
 
 	running context.Context
 	stop    context.CancelFunc
@@ -108,6 +110,11 @@ func (l *Load) signIn(ctx context.Context) error {
 			return fmt.Errorf("making a token at %s: %w", host.URL, err)
 		}
 		l.users, l.tokens[user] = append(l.users, user), token
+	}
+	var err error
+	l.pushToken, err = host.NewToken(ctx, l.header.Namespace+"-"+pusher, ttlSeconds, l.owners()[0])
+	if err != nil && contract.StatusOf(err) != http.StatusBadRequest {
+		return fmt.Errorf("making a push token at %s: %w", host.URL, err)
 	}
 	return nil
 }
@@ -172,9 +179,7 @@ func (l *Load) Finish(ctx context.Context) error {
 
 func (l *Load) now() time.Duration { return time.Since(l.header.Started) }
 
-func (l *Load) owners() [2]string {
-	return [2]string{l.header.Namespace + "-a", l.header.Namespace + "-b"}
-}
+func (l *Load) owners() [2]string { return l.header.owners() }
 
 // client is one goroutine of a Load.
 type client struct {
@@ -254,7 +259,11 @@ func (c client) send(gateway int, w write) *write {
 	if w.Wait {
 		timeout = longTimeout
 	}
-	w.call = c.timed(gateway, c.tokens[admin], timeout, w.submit)
+	token := c.tokens[admin]
+	if w.PushOnly {
+		token = c.pushToken
+	}
+	w.call = c.timed(gateway, token, timeout, w.submit)
 	w.Gone = !c.config.Proxied && w.is(http.StatusServiceUnavailable) && w.Refusal.Code == "unavailable"
 	return c.keep(&w)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/internal/lab/checker/oracle"
 )
 
@@ -57,6 +58,24 @@ func (w *repoWriter) openUp() {
 	if first := before.Pages[0].Answer; first != nil {
 		w.read(w.anyGateway(), w.anyRead(reader, name, first.Snapshot))
 	}
+}
+
+// shutOut is openUp's opposite: a reader holds a cursor and a snapshot, and uses both after losing access.
+func (w *repoWriter) shutOut() {
+	reader := oracle.Pick(w.Generator, w.users...)
+	w.settle(write{Kind: writePatch, Change: change{Readers: &[]string{"user:" + reader}}})
+	if w.frozen {
+		return
+	}
+	before := search{User: reader, Query: oracle.Query{Root: oracle.Term(oracle.OpRepo, w.name)}, Request: contract.Search{Limit: 1}}
+	before = w.open(w.anyGateway(), before)
+	if first := before.Pages[0].Answer; first != nil {
+		again := w.anyRead(reader, w.name, first.Snapshot)
+		w.read(w.anyGateway(), again)
+		w.settle(write{Kind: writePatch, Change: closed()})
+		w.read(w.anyGateway(), again)
+	}
+	w.resume(before, mostPages)
 }
 
 // fork returns a client for another goroutine.

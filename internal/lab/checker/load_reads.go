@@ -82,8 +82,13 @@ func (c client) newSearch(names []string) search {
 	ours := oracle.Term(oracle.OpContent, c.header.Namespace)
 	scope := oracle.Pick(c.Generator, ours, ours, c.everything(), oracle.Term(oracle.OpOrg, c.owners()[c.IntN(2)]), oracle.Or(repo(), repo(), repo()))
 	query := c.Query(c.IntN(3), names)
-	if query.Root = oracle.And(scope, query.Root); c.OneIn(4) {
+	query.Root = oracle.And(scope, query.Root)
+	switch c.IntN(4) {
+	case 0:
 		query.Root = scope
+	case 1:
+		// A term for content in the scope would be a name too, and change the order.
+		query.Root = oracle.And(oracle.Pick(c.Generator, c.everything(), c.everything(), repo()), c.NameTerm())
 	}
 	return search{User: c.anyCaller(), Query: query, Export: c.OneIn(8), Request: contract.Search{
 		Limit:        oracle.Pick(c.Generator, 5, 20, 50, 1000),

@@ -75,7 +75,7 @@ func (w *repoWriter) setName(name string) {
 
 func (w *repoWriter) step() {
 	settings := w.newSettings()
-	switch choice := w.IntN(24); {
+	switch choice := w.IntN(25); {
 	case choice < 2:
 		w.race()
 	case choice < 14 || w.frozen:
@@ -89,6 +89,8 @@ func (w *repoWriter) step() {
 		}
 	case choice == 16:
 		w.openUp()
+	case choice == 24:
+		w.shutOut()
 	case choice < 20 && w.mayAbandon():
 		w.changeMind()
 	default:
@@ -146,12 +148,24 @@ func (w *repoWriter) retire() bool {
 	return last.ok() && !w.frozen
 }
 
-func (w *repoWriter) push() { w.deliver(w.newPush(w.OneIn(8))) }
+func (w *repoWriter) push() {
+	request := w.newPush(w.OneIn(8))
+	request.PushOnly = w.pushToken != "" && w.OneIn(6)
+	w.deliver(request)
+	if request.PushOnly {
+		w.readWith(w.pushToken, w.anyGateway(), oracle.Pick(w.Generator,
+			read{User: pusher, Name: w.name, Path: markerPath}, read{User: pusher, Name: w.name, Folder: true}))
+	}
+}
 
 func (w *repoWriter) deliver(request write) {
 	last := w.attempt(request)
 	// Usually the client retries. Sometimes it moves on, and the push may land behind its back.
 	for last.transient() && !w.OneIn(8) && w.sleep(retryAfter) {
+		last = w.attempt(request)
+	}
+	if last.is(http.StatusForbidden) {
+		request.PushOnly = false
 		last = w.attempt(request)
 	}
 	if last.is(http.StatusUnprocessableEntity) {
@@ -262,6 +276,8 @@ func (w *repoWriter) newFile(old map[string]string, paths []string, full bool) c
 	case choice == 9:
 		return oracle.Pick(w.Generator, file, contract.File{Path: "current", Symlink: true},
 			contract.File{Path: "logo", Content: w.header.Namespace + "\x00"})
+	case choice < 14:
+		return contract.File{Path: w.SourcePath(), Content: w.Source(w.newMark())}
 	default:
 		file.Content = w.newContent()
 		return file
@@ -281,7 +297,9 @@ func withContents(files []contract.File) []contract.File {
 	return files
 }
 
-// newContent holds the namespace, by which a query with no repo: or org: keeps to this run's files.
-func (c client) newContent() string {
-	return c.Content(5, fmt.Sprint(strings.ToUpper(c.header.Namespace), " ", c.Uint32()))
+func (c client) newContent() string { return c.Content(5, c.newMark()) }
+
+// newMark holds the namespace, by which a query with no repo: or org: keeps to this run's files.
+func (c client) newMark() string {
+	return fmt.Sprint(strings.ToUpper(c.header.Namespace), " ", c.Uint32())
 }

@@ -51,6 +51,8 @@ type header struct {
 	MayLoseData bool          `json:"may_lose_data,omitempty"`
 }
 
+func (h *header) owners() [2]string { return [2]string{h.Namespace + "-a", h.Namespace + "-b"} }
+
 type footer struct {
 	window           // of the closing pass
 	Unsettled string `json:"unsettled,omitempty"` // why it gave up
@@ -132,6 +134,8 @@ type write struct {
 	Wait    bool            `json:"wait,omitempty"`
 	// Baseless says that a full push was sent without its base, so that only the cluster can fence it.
 	Baseless bool `json:"baseless,omitempty"`
+	// PushOnly says that a push was sent with the pusher's token, and not the admin's.
+	PushOnly bool `json:"push_only,omitempty"`
 
 	Ack     *contract.Ack     `json:"ack,omitempty"`
 	Receipt *contract.Receipt `json:"receipt,omitempty"`
@@ -170,6 +174,8 @@ type change struct {
 const (
 	admin     = "admin"
 	anonymous = "anonymous"
+	// pusher has a token that can only push, to the first of the two owners.
+	pusher = "pusher"
 )
 
 // search is a first page and the later ones that the client followed, or an export, or a count.

@@ -112,6 +112,9 @@ func (r *Report) tallyWrite(w *write) {
 	if w.Receipt != nil && w.Receipt.Pending {
 		r.Checked["pending grant"]++
 	}
+	if w.PushOnly && w.ok() {
+		r.Checked["push with a push token"]++
+	}
 	r.tallyCall(w.Kind, w.call)
 }
 
@@ -137,6 +140,9 @@ func (r *Report) tallySearch(h *history, s *search) {
 		}
 		for _, result := range p.Answer.Results {
 			r.Checked["location"] += len(result.Locations)
+		}
+		if !s.Export && s.Query.Name() != "" {
+			r.Checked["ranked result"] += len(p.Answer.Results)
 		}
 		if !s.Export {
 			r.answered = append(r.answered, p.End)

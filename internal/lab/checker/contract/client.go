@@ -102,9 +102,12 @@ func decode[T any](body []byte, err error) (*T, error) {
 	return value, nil
 }
 
-// NewToken returns a token that makes its bearer this user for ttlSeconds.
-func (c *Client) NewToken(ctx context.Context, user string, ttlSeconds int) (string, error) {
+// NewToken returns a token that makes its bearer this user for ttlSeconds. With pushTo, it can only push, to those owners.
+func (c *Client) NewToken(ctx context.Context, user string, ttlSeconds int, pushTo ...string) (string, error) {
 	request := map[string]any{"user": user, "ttl_seconds": ttlSeconds}
+	if len(pushTo) > 0 {
+		request["push"] = pushTo
+	}
 	answer, err := decode[struct {
 		Token string `json:"token"`
 	}](c.JSON(ctx, http.MethodPost, "/api/v1/tokens", request))

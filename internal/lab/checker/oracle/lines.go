@@ -47,7 +47,7 @@ func union(ranges [][2]int) (joined [][2]int) {
 }
 
 // Shown returns which of all matching lines an answer must hold under max_lines: the first, except that
-// a definition may displace the last. The oracle knows no definitions, and takes the answer's word.
+// a definition may displace the last. It takes the answer's word for which line is one.
 func Shown(all, got []contract.Line, maxLines int) []contract.Line {
 	shown := slices.Clone(all[:min(len(all), maxLines)])
 	last := len(shown) - 1

@@ -63,6 +63,8 @@ func (m *Matcher) compile(node Node, flags string, positive bool) (*compiled, er
 	switch {
 	case node.Regex:
 		source, c.wholeText = node.Value, spansLines(node.Value)
+	case node.Op == OpSymbol:
+		source = "^" + source + "$"
 	case node.Op == OpGlob:
 		source = globSource(node.Value)
 	}
@@ -70,7 +72,7 @@ func (m *Matcher) compile(node Node, flags string, positive bool) (*compiled, er
 	if c.pattern, err = regexp.Compile(flags + source); err != nil {
 		return nil, fmt.Errorf("term %s: %w", node, err)
 	}
-	if positive && (node.Op == OpText || node.Op == OpContent) {
+	if positive && (node.Op == OpText || node.Op == OpContent || node.Op == OpSymbol) {
 		m.positive = append(m.positive, c)
 	}
 	return c, nil
@@ -157,6 +159,8 @@ func (c *compiled) holds(doc Doc) bool {
 		return c.pattern.MatchString(doc.Path) || c.inContent(doc.Text)
 	case OpContent:
 		return c.inContent(doc.Text)
+	case OpSymbol:
+		return Language(doc.Path) == "Go" && c.inContent(doc.Text)
 	case OpPath, OpGlob:
 		return c.pattern.MatchString(doc.Path)
 	case OpRepo:
@@ -175,7 +179,7 @@ func (c *compiled) holds(doc Doc) bool {
 func (c *compiled) inContent(text *Text) bool {
 	found, known := c.found[text]
 	if !known {
-		if c.wholeText {
+		if c.wholeText || c.Op == OpSymbol {
 			c.eachMatch(text, func(int, [2]int) { found = true })
 		} else {
 			found = slices.ContainsFunc(text.Lines, c.pattern.MatchString)
@@ -187,6 +191,14 @@ func (c *compiled) inContent(text *Text) bool {
 
 // eachMatch reports the part of each match that lies on each line, by the line's index.
 func (c *compiled) eachMatch(text *Text, each func(line int, span [2]int)) {
+	if c.Op == OpSymbol {
+		for i, line := range text.Lines {
+			if name, start := definedBy(line); name != "" && c.pattern.MatchString(name) {
+				each(i, [2]int{start, start + len(name)})
+			}
+		}
+		return
+	}
 	if !c.wholeText {
 		for i, line := range text.Lines {
 			for _, match := range c.pattern.FindAllStringIndex(line, -1) {

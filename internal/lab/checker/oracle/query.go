@@ -21,6 +21,7 @@ const (
 
 	OpText     Op = "text"
 	OpContent  Op = "content"
+	OpSymbol   Op = "symbol"
 	OpPath     Op = "path"
 	OpGlob     Op = "glob"
 	OpRepo     Op = "repo"
@@ -85,6 +86,8 @@ func (n Node) String() string {
 		return n.pattern()
 	case OpContent, OpPath:
 		return string(n.Op) + ":" + n.pattern()
+	case OpSymbol:
+		return n.spelling("symbol:", "sym:") + n.pattern()
 	case OpGlob:
 		return "path:" + n.Value
 	case OpOrg:

@@ -1,0 +1,37 @@
+package checker
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+)
+
+// pushOnly records the first push of a second repository, with the pusher's token.
+func (s *story) pushOnly(name string, files ...contract.File) *write {
+	w := s.push("p1", "", files...)
+	w.Repo, w.Name, w.Push.Repo, w.Ack.Repo, w.PushOnly = 2, name, name, name, true
+	return w
+}
+
+func TestPushTokensAreJudged(t *testing.T) {
+	sent := file("f", "sent")
+	named := func(content string) contract.File { return contract.File{Path: "g", Blob: contract.BlobID(content)} }
+	for name, c := range map[string]struct {
+		broken []Rule
+		tell   func(*story)
+	}{
+		"its own owner":            {nil, func(s *story) { s.pushOnly("ns-a/r", sent, named("sent")) }},
+		"another owner refuses":    {nil, func(s *story) { s.pushOnly("ns-b/r", sent).refused(http.StatusForbidden, "forbidden") }},
+		"its own owner refuses":    {[]Rule{RuleToken}, func(s *story) { s.pushOnly("ns-a/r", sent).refused(http.StatusForbidden, "forbidden") }},
+		"another owner accepts":    {[]Rule{RuleToken}, func(s *story) { s.pushOnly("ns-b/r", sent) }},
+		"content that it borrowed": {[]Rule{RuleToken}, func(s *story) { s.pushOnly("ns-a/r", named("word a1")) }},
+		"it reads a file":          {[]Rule{RuleToken}, func(s *story) { s.read(read{User: pusher, Path: "a", Text: []byte("word a1")}) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory()
+			c.tell(s)
+			s.requireBroken(t, c.broken...)
+		})
+	}
+}
