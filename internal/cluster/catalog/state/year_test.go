@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
@@ -74,6 +76,13 @@ func newYear(t testing.TB, p state.Population, machines int) *year {
 	return y
 }
 
+// cpuTime is that of the simulation's own thread, so other load and Pebble's compactions don't count.
+func (y *year) cpuTime() time.Duration {
+	var spent unix.Timespec
+	require.NoError(y.t, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &spent))
+	return time.Duration(spent.Nano())
+}
+
 func (y *year) newName(prefix string) string {
 	y.serial++
 	return fmt.Sprintf("%s%016d", prefix, y.serial)
@@ -100,9 +109,9 @@ func (y *year) append(batch *wire.Batch) time.Duration {
 	payload, err := batch.MarshalVT()
 	require.NoError(y.t, err)
 	require.NoError(y.t, log.CheckAppend(payload, nil))
-	began := time.Now()
+	began := y.cpuTime()
 	results, err := y.state.Apply(y.state.Position().Next(payload), func(stamp time.Time) time.Time { return stamp })
-	took := time.Since(began)
+	took := y.cpuTime() - began
 	require.NoError(y.t, err)
 	for _, result := range results {
 		require.Nil(y.t, result.Refusal)
@@ -310,7 +319,7 @@ func (y *year) census() map[string]float64 {
 	y.largestEntry, y.slowestEntry, y.folding, y.pushes = 0, 0, 0, 0
 	const searches = 2000
 	y.read(func(v *state.View) {
-		began := time.Now()
+		began := y.cpuTime()
 		for range searches {
 			text := "needle repo:" + y.RepoName(y.anyRepo())
 			q, err := query.Parse(text)
@@ -320,7 +329,7 @@ func (y *year) census() map[string]float64 {
 			require.NoError(y.t, err)
 			figures["shards for a repo: search"] += float64(len(resp.Shards)) / searches
 		}
-		figures["begin a search, µs"] = time.Since(began).Seconds() * 1e6 / searches
+		figures["begin a search, µs"] = (y.cpuTime() - began).Seconds() * 1e6 / searches
 		for table, rows := range v.CountRows() {
 			figures["table "+string(table)] = float64(rows)
 		}
@@ -332,6 +341,8 @@ func (y *year) census() map[string]float64 {
 
 // run returns a census for the end of each of some periods.
 func (y *year) run(periods, days, pushes int) (censuses []map[string]float64) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	for period := range periods {
 		for number := range days {
 			y.live(period*days+number, pushes)
