@@ -52,3 +52,10 @@ more file of the checkpoint, which the scrub, repair and backup handle without k
 
 A shard without checkpoints needs only the bundles that touch it, about one push in 150. Those are filed under it, and the rest go. It still holds
 the log's updates for everyone. Thinning those for one shard would let a replica of another skip a push unawares, so that wasn't built.
+
+## A simulated year
+
+[The figures](../docs/performance/age.md#a-year-of-the-catalog) are in the manual. It found that an owner's row was never deleted; it now goes with the owner's last name.
+Reading the fold for more of the kind found that all tokens that expired together were dropped in one entry, and that one unreadable tree object
+stopped each pass of repacking at the same place. My first timings were by the clock, and doubled over the year just as the machine's other load did.
+It now uses its thread's CPU time.
