@@ -86,13 +86,14 @@ func compile(source string) (*compiled, error) {
 
 func compilePattern(source *query.Pattern) pattern {
 	plan := planner.For(source)
+	refinement := sync.OnceValue(func() *planner.Plan { return planner.Refine(source) })
 	p := pattern{
-		unplanned: plan.Op == planner.All,
-		inPaths:   segment.Compile(plan, false),
+		unplanned: plan.Op == planner.All && refinement().Op == planner.All,
+		inPaths:   segment.Compile(plan, false).Refined(refinement),
 		matcher:   sync.OnceValue(func() *match.Matcher { return match.Compile(source) }),
 	}
 	if p.inContent = p.inPaths; source.Multiline {
-		p.inContent = segment.Compile(plan, true)
+		p.inContent = segment.Compile(plan, true).Refined(refinement)
 	}
 	return p
 }

@@ -102,7 +102,7 @@ func (c *coverer) coverAnd(e *query.Expr) cover {
 	}
 	best := covers[0]
 	for _, other := range covers[1:] {
-		if other.places.count < covers[0].content.count {
+		if other.places.count < placeWeight*covers[0].content.count {
 			best = cover{both(best.content, other.content), either(best.places, other.places)}
 		}
 	}

@@ -28,9 +28,13 @@ var noCandidates = &Candidates{Iterator: Empty, doc: End}
 // Candidates starts a search. A plan of All yields every doc, even one with no text.
 func (s *Segment) Candidates(q *Query) *Candidates {
 	if q.multiline {
-		return &Candidates{Iterator: s.docsWith(q.root), segment: s, doc: End}
+		docs := s.docsWith(q.root)
+		if refinement := s.refinementOf(q, docs.Estimate()); refinement != nil {
+			docs = And(docs, s.docsWith(refinement))
+		}
+		return &Candidates{Iterator: docs, segment: s, doc: End}
 	}
-	docs := s.scanBlocks(q.root)
+	docs := s.scanBlocks(q)
 	if docs.Estimate() == 0 {
 		return noCandidates
 	}
@@ -78,7 +82,7 @@ func (c *Candidates) Blocks() []uint32 {
 // docsWith yields the docs that satisfy a clause with their blocks taken together.
 func (s *Segment) docsWith(c *clause) Iterator {
 	if len(c.kids) == 0 {
-		return s.scanBlocks(c)
+		return s.scanBlocks(&Query{root: c})
 	}
 	kids := make([]Iterator, len(c.kids))
 	for i, kid := range c.kids {
@@ -90,9 +94,10 @@ func (s *Segment) docsWith(c *clause) Iterator {
 	return Or(kids...)
 }
 
-// scanBlocks yields the docs that satisfy a clause within one block.
-func (s *Segment) scanBlocks(c *clause) Iterator {
-	if c.op == planner.All {
+// scanBlocks yields the docs that satisfy a query within one block.
+func (s *Segment) scanBlocks(q *Query) Iterator {
+	c := q.root
+	if c.op == planner.All && s.refinementOf(q, int(s.blocks)) == nil {
 		return below(s.docs)
 	}
 	var first postings.Window
@@ -101,6 +106,9 @@ func (s *Segment) scanBlocks(c *clause) Iterator {
 		for first.Empty() && done < s.blocks {
 			done = first.Fill(done, s.blocks)
 			s.narrow(c, &first)
+			if refinement := s.refinementOf(q, first.Len()); refinement != nil {
+				s.narrow(refinement, &first)
+			}
 		}
 		if first.Empty() {
 			return Empty
@@ -112,6 +120,13 @@ func (s *Segment) scanBlocks(c *clause) Iterator {
 	set, ok := s.bind(c)
 	if !ok {
 		return Empty
+	}
+	if refinement := s.refinementOf(q, set.most()); refinement != nil {
+		further, ok := s.bind(refinement)
+		if !ok {
+			return Empty
+		}
+		set = set.with(further)
 	}
 	return &blockScan{segment: s, clause: c, set: set, most: set.most(), span: firstSpan, done: done, window: first}
 }

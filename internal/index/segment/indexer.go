@@ -49,17 +49,17 @@ func (x *indexer) release() {
 }
 
 // add posts a block, which must be later than the last, under the grams of its folded text
-// and the slots of its words and definitions. It overwrites those.
-func (x *indexer) add(block uint32, folded []byte, names []uint32) {
+// and some other slots. It overwrites those.
+func (x *indexer) add(block uint32, folded []byte, others []uint32) {
 	posting := uint32(len(x.blocks)) * binSlots
 	x.blocks = append(x.blocks, block)
 	x.post(posting, x.extractor.Slots(folded))
-	x.post(posting, x.extractor.Distinct(names))
+	x.post(posting, x.extractor.Distinct(others))
 }
 
 func (x *indexer) post(posting uint32, slots []uint32) {
 	for _, slot := range slots {
-		bin := &x.bins[slot/binSlots%binCount]
+		bin := &x.bins[slot/binSlots]
 		if len(*bin) == cap(*bin) && len(x.blocks) <= keptBlocks {
 			*bin = slices.Grow(*bin, len(*bin)) // Growing by append's quarters took a twentieth of indexing.
 		}

@@ -26,9 +26,8 @@ type Flags uint8
 
 // The flags.
 const (
-	Binary  Flags = 1 << iota // the content is not text, and isn't stored
-	Lossy                     // invalid bytes were replaced
-	NoWords                   // its words aren't indexed
+	Binary Flags = 1 << iota // the content is not text, and isn't stored
+	Lossy                    // invalid bytes were replaced
 )
 
 // Info is all of a doc but its text.

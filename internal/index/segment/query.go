@@ -19,6 +19,27 @@ const minSlots, maxSlots, maxLists = 6, 12, 8
 type Query struct {
 	root      *clause
 	multiline bool
+	// refinement, if set, gives a further condition. Only a query with many candidates is worth its planning.
+	refinement func() *clause
+}
+
+// Refined returns a query that also uses a plan from planner.Refine, in the segments that have lists for it.
+func (q *Query) Refined(plan func() *planner.Plan) *Query {
+	return &Query{root: q.root, multiline: q.multiline, refinement: sync.OnceValue(func() *clause { return compile(plan()) })}
+}
+
+// fewBlocks are quicker to read than a refinement is to plan and look up.
+const fewBlocks = 8
+
+// refinementOf returns the further condition for a query that has up to so many candidate blocks, or nil.
+func (s *Segment) refinementOf(q *Query, candidates int) *clause {
+	if q.refinement == nil || candidates <= fewBlocks || s.small() || s.outdated {
+		return nil
+	}
+	if c := q.refinement(); c.op != planner.All {
+		return c
+	}
+	return nil
 }
 
 // clause is a Plan with grams for literals.
@@ -36,16 +57,26 @@ func Compile(plan *planner.Plan, multiline bool) *Query {
 }
 
 func compile(plan *planner.Plan) *clause {
-	c := &clause{op: plan.Op}
 	if plan.Op == planner.Literal {
-		c.literal = grams.ForLiteral(plan.Literal)
-		slots := c.literal.Slots
-		c.literal.Slots = slots[:min(len(slots), max(minSlots, c.literal.Telling), maxSlots)]
+		return compileLiteral(plan)
 	}
+	c := &clause{op: plan.Op}
 	for _, kid := range plan.Kids {
 		c.kids = append(c.kids, compile(kid))
 	}
 	return c
+}
+
+func compileLiteral(plan *planner.Plan) *clause {
+	switch plan.Kind {
+	case planner.Folded, planner.Spaced: // A space and a tab have the same code.
+		literal := grams.ForLiteral(plan.Literal)
+		literal.Slots = literal.Slots[:min(len(literal.Slots), max(minSlots, literal.Telling), maxSlots)]
+		return &clause{op: planner.Literal, literal: literal}
+	case planner.Word, planner.AnyCaseWord:
+		return HoldingWord(plan.Literal, plan.Kind == planner.Word).root
+	}
+	return requiring(grams.ForRefinement(plan))
 }
 
 // admits says whether a block with this filter may satisfy the clause.
@@ -191,15 +222,11 @@ func (a allOf) intersect(w *postings.Window) {
 // anyOf is a union.
 type anyOf struct {
 	parts          []allOf
+	count          int // the sum of the parts' bounds
 	missing, trial postings.Window
 }
 
-func (a *anyOf) most() (n int) {
-	for _, part := range a.parts {
-		n += part.most()
-	}
-	return n
-}
+func (a *anyOf) most() int { return a.count }
 
 func (a *anyOf) skip(from uint32) uint32 {
 	first := uint32(End)
@@ -241,11 +268,16 @@ func (s *Segment) bind(c *clause) (allOf, bool) {
 		lists[i].segment, lists[i].place = s, places[i]
 		sets[i] = &lists[i]
 	}
-	if len(b.others) > 0 {
-		sets = append(sets, b.others...)
-		slices.SortStableFunc(sets, func(a, b blockSet) int { return cmp.Compare(a.most(), b.most()) })
+	return sets.with(b.others), true
+}
+
+// with adds parts to an intersection.
+func (a allOf) with(parts allOf) allOf {
+	if len(parts) > 0 {
+		a = append(a, parts...)
+		slices.SortStableFunc(a, func(x, y blockSet) int { return cmp.Compare(x.most(), y.most()) })
 	}
-	return sets, true
+	return a
 }
 
 func (s *Segment) gather(b binder, c *clause) (_ binder, ok bool) {
@@ -275,6 +307,7 @@ func (s *Segment) gather(b binder, c *clause) (_ binder, ok bool) {
 		for _, kid := range c.kids {
 			if part, ok := s.bind(kid); ok {
 				union.parts = append(union.parts, part)
+				union.count += part.most()
 			}
 		}
 		b.others = append(b.others, union)

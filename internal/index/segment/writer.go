@@ -126,10 +126,7 @@ func (w *Writer) startBlock(filter blockEntry, textSize int) {
 func (w *Writer) addBlock(text []byte, firstLine int, definitions []Definition, offset int) {
 	w.folded = planner.Fold(w.folded[:0], text)
 	w.encoded = appendDefinitions(w.encoded[:0], definitions, offset)
-	w.slots = w.slots[:0]
-	if w.last.Flags&NoWords == 0 {
-		w.slots = grams.AppendWordSlots(w.slots, text)
-	}
+	w.slots = grams.AppendWordSlots(w.slots[:0], text)
 	for _, d := range definitions {
 		w.slots = grams.AppendDefinitionSlots(w.slots, text[d.Start-offset:d.End-offset])
 	}
@@ -149,6 +146,7 @@ func (w *Writer) addBlock(text []byte, firstLine int, definitions []Definition, 
 		w.sign(w.blocks-1, w.folded, w.slots)
 	} else {
 		buffer = w.indexer.encoder.Append(buffer, text)
+		w.slots = grams.AppendRefiningSlots(w.slots, text)
 		w.indexer.add(w.blocks-1, w.folded, w.slots)
 	}
 	le.PutUint32(buffer[start:], disk.Checksum(buffer[start+4:]))

@@ -3,8 +3,8 @@ package planner
 import (
 	"regexp/syntax"
 	"slices"
-	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/spur-search/spur/internal/search/query"
 )
@@ -32,14 +32,16 @@ const (
 
 // For plans a pattern. The plan may share nodes with others, so callers must not change it.
 func For(p *query.Pattern) *Plan {
-	plan := analyzer{multiline: p.Multiline, maxSet: narrowSet}.analyze(p.Regexp).plan()
+	a := analyzer{view: &foldedView, multiline: p.Multiline, maxSet: narrowSet}
+	plan := a.plan(a.analyze(p.Regexp))
 	if plan.Op == All {
-		plan = analyzer{multiline: p.Multiline, maxSet: wideSet}.analyze(p.Regexp).plan()
+		a.maxSet = wideSet
+		plan = a.plan(a.analyze(p.Regexp))
 	}
 	return bound(plan)
 }
 
-// facts are true of the folded form of every match of a regex.
+// facts are true of every match of a regex, as a view spells it.
 type facts struct {
 	// If exact, each match is one of prefix's strings, suffix is the same, and inner is All.
 	exact bool
@@ -67,53 +69,46 @@ func exactly(set ...string) facts {
 	return facts{exact: true, prefix: edge{strings: set}, suffix: edge{strings: set}, inner: all}
 }
 
-func (f facts) plan() *Plan {
-	if f.exact {
-		return f.prefix.plan()
-	}
-	return join(And, f.prefix.plan(), f.inner, f.suffix.plan())
-}
-
-func (e edge) plan() *Plan {
-	if e.implied || len(e.strings) > 0 && shortest(e.strings) < MinLiteral {
-		return all
-	}
-	if len(e.strings) == 1 {
-		return substring(e.strings[0])
-	}
-	plans := make([]*Plan, len(e.strings))
-	for i, s := range e.strings {
-		plans[i] = substring(s)
-	}
-	return join(Or, plans...)
-}
-
-// substring requires s. No gram crosses a newline, so each of its lines stands alone.
-func substring(s string) *Plan {
-	if strings.Contains(s, "\n") {
-		var lines []*Plan
-		for line := range strings.SplitSeq(s, "\n") {
-			lines = append(lines, substring(line))
-		}
-		return join(And, lines...)
-	}
-	if len(s) < MinLiteral {
-		return all
-	}
-	return &Plan{Op: Literal, Literal: s}
+// isJust reports whether s is the only match.
+func (f facts) isJust(s string) bool {
+	return f.exact && len(f.prefix.strings) == 1 && f.prefix.strings[0] == s
 }
 
 type analyzer struct {
+	*view
 	multiline bool
 	maxSet    int
+}
+
+func (a analyzer) plan(f facts) *Plan {
+	if f.exact {
+		return a.planEdge(f.prefix)
+	}
+	return join(And, a.planEdge(f.prefix), f.inner, a.planEdge(f.suffix))
+}
+
+func (a analyzer) planEdge(e edge) *Plan {
+	if e.implied || len(e.strings) > 0 && shortest(e.strings) < a.minLength {
+		return all
+	}
+	if len(e.strings) == 1 {
+		return a.require(e.strings[0])
+	}
+	plans := make([]*Plan, len(e.strings))
+	for i, s := range e.strings {
+		plans[i] = a.require(s)
+	}
+	return join(Or, plans...)
 }
 
 func (a analyzer) analyze(re *syntax.Regexp) facts {
 	switch re.Op {
 	case syntax.OpNoMatch:
 		return exactly()
-	case syntax.OpAnyChar, syntax.OpAnyCharNotNL, syntax.OpStar:
+	case syntax.OpAnyChar, syntax.OpAnyCharNotNL:
 		return anything
+	case syntax.OpStar:
+		return a.repeat(re.Sub[0], 0, -1)
 	case syntax.OpLiteral:
 		return a.literal(re.Rune, re.Flags&syntax.FoldCase != 0)
 	case syntax.OpCharClass:
@@ -137,66 +132,77 @@ func (a analyzer) analyze(re *syntax.Regexp) facts {
 		for i, sub := range re.Sub {
 			branches[i] = a.analyze(sub)
 		}
-		return alternate(branches...)
-	default: // ^, $, \b and the like match the empty string
+		return a.alternate(branches...)
+	case syntax.OpBeginLine, syntax.OpEndLine, syntax.OpBeginText, syntax.OpEndText, syntax.OpWordBoundary:
+		return exactly(a.boundary)
+	default:
 		return empty
 	}
 }
 
-// literal keeps each run of characters that have one folded spelling as one string.
+// literal keeps each run of characters that have one spelling as one string.
 func (a analyzer) literal(runes []rune, ignoreCase bool) facts {
 	if !a.multiline && slices.Contains(runes, '\n') {
 		return exactly()
 	}
 	result, start := empty, 0
 	for i, r := range runes {
-		if !ignoreCase || OneSpelling(r) {
+		if !ignoreCase || a.oneSpelling(r) {
 			continue
 		}
-		variants := []string{string(r)}
+		variants := []string{string(a.symbol(r))}
 		for v := unicode.SimpleFold(r); v != r; v = unicode.SimpleFold(v) {
-			variants = append(variants, string(v))
+			variants = append(variants, string(a.symbol(v)))
 		}
-		slices.Sort(variants)
-		result = a.concat(a.concat(result, folded(runes[start:i])), exactly(variants...))
+		result = a.concat(a.concat(result, exactly(a.spell(runes[start:i]))), exactly(distinct(variants)...))
 		start = i + 1
 	}
-	return a.concat(result, folded(runes[start:]))
+	return a.concat(result, exactly(a.spell(runes[start:])))
 }
 
-func folded(runes []rune) facts { return exactly(strings.Map(foldRune, string(runes))) }
-
 func (a analyzer) class(ranges []rune) facts {
-	size := 0
+	var symbols []rune
 	for i := 0; i < len(ranges); i += 2 {
-		size += int(ranges[i+1]-ranges[i]) + 1
-	}
-	if size > 3*a.maxSet { // at most three characters fold to one
-		return anything
-	}
-	var set []string
-	for i := 0; i < len(ranges); i += 2 {
-		for r := ranges[i]; r <= ranges[i+1]; r++ {
-			if r != '\n' || a.multiline {
-				set = append(set, string(foldRune(r)))
+		first, last := ranges[i], ranges[i+1]
+		if a.asciiOnly {
+			first, last = min(first, utf8.RuneSelf), min(last, utf8.RuneSelf)
+		}
+		for r := first; r <= last; r++ {
+			symbol := a.symbol(r)
+			if r == '\n' && !a.multiline || slices.Contains(symbols, symbol) {
+				continue
 			}
+			if len(symbols) == a.maxSet {
+				return anything
+			}
+			symbols = append(symbols, symbol)
 		}
 	}
-	if set = distinct(set); len(set) > a.maxSet {
+	if a.digit != 0 && slices.Contains(symbols, noShape) {
 		return anything
 	}
-	return exactly(set...)
+	set := make([]string, len(symbols))
+	for i, symbol := range symbols {
+		set[i] = string(symbol)
+	}
+	return exactly(distinct(set)...)
 }
 
 // repeat relies on this: a match of k or more copies starts with k, and ends with k.
 func (a analyzer) repeat(re *syntax.Regexp, least, most int) facts {
-	switch {
-	case least == 0 && most == 1:
-		return alternate(a.analyze(re), empty)
-	case least == 0:
+	if least == 0 && most != 1 && a.squeezed == "" {
 		return anything
 	}
 	one := a.analyze(re)
+	squeezed := a.squeezed != "" && one.isJust(a.squeezed)
+	switch {
+	case least == 0 && (most == 1 || squeezed):
+		return a.alternate(one, empty)
+	case least == 0:
+		return anything
+	case squeezed:
+		return one
+	}
 	if least != most && a.maxSet == narrowSet && one.exact && isClass(one.prefix.strings) {
 		return anything // \s+ would turn each of its neighbours into four lookups
 	}
@@ -222,10 +228,10 @@ func (a analyzer) concat(x, y facts) facts {
 		// An exact side's strings live on as the result's edge.
 		left, right := all, all
 		if !x.exact {
-			left = x.suffix.plan()
+			left = a.planEdge(x.suffix)
 		}
 		if !y.exact {
-			right = y.prefix.plan()
+			right = a.planEdge(y.prefix)
 		}
 		result.inner = join(And, x.inner, left, right, y.inner)
 	case x.exact && y.exact:
@@ -235,7 +241,7 @@ func (a analyzer) concat(x, y facts) facts {
 	case y.exact:
 		result.suffix, result.inner = seam, x.inner
 	default:
-		result.inner = join(And, x.inner, seam.plan(), y.inner)
+		result.inner = join(And, x.inner, a.planEdge(seam), y.inner)
 	}
 	return result
 }
@@ -257,7 +263,7 @@ func (a analyzer) cross(x, y edge) (edge, bool) {
 	set := make([]string, 0, len(xs)*len(ys))
 	for _, left := range xs {
 		for _, right := range ys {
-			set = append(set, left+right)
+			set = append(set, a.joined(left, right))
 		}
 	}
 	return edge{strings: distinct(set)}, true
@@ -269,7 +275,7 @@ func needEachOther(xs, ys []string) bool {
 	return max(shortest(xs), shortest(ys)) < MinLiteral && min(len(xs), len(ys)) <= fewVariants
 }
 
-func alternate(branches ...facts) facts {
+func (a analyzer) alternate(branches ...facts) facts {
 	var prefixes, suffixes []string
 	exact := true
 	for _, b := range branches {
@@ -283,7 +289,7 @@ func alternate(branches ...facts) facts {
 	plans := make([]*Plan, len(branches))
 	for i, b := range branches {
 		suffixes = append(suffixes, b.suffix.strings...)
-		plans[i] = b.plan()
+		plans[i] = a.plan(b)
 	}
 	return facts{prefix: impliedEdge(prefixes), suffix: impliedEdge(suffixes), inner: join(Or, plans...)}
 }

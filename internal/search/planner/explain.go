@@ -28,6 +28,9 @@ func Explain(q *query.Query) string {
 
 func explainTerm(term query.Term) string {
 	plan := For(term.Pattern)
+	if plan.Op == All && term.Kind != query.Symbol { // A symbol: term is never refined.
+		plan = Refine(term.Pattern)
+	}
 	switch {
 	case plan.Op == None:
 		return "can never match"

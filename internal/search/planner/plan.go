@@ -1,5 +1,6 @@
-// Package planner turns a pattern into a boolean query over substrings that every
-// match must hold. It is pure. A plan may admit too much text, never too little.
+// Package planner turns a pattern into a boolean query over what every match must hold:
+// substrings (For), and then words, capitals, shapes and long runs (Refine).
+// It is pure. A plan may admit too much text, never too little.
 package planner
 
 import (
@@ -20,11 +21,30 @@ const (
 	Literal
 )
 
-// Plan is a condition on folded text (see Fold). Each line that a pattern matches satisfies
-// its plan alone. For a Multiline pattern, only the whole text does.
+// Kind says how text must hold a Literal.
+type Kind uint8
+
+// The kinds. For gives only Folded literals.
+const (
+	Folded      Kind = iota // in folded text: see Fold
+	Spaced                  // the same, where a space stands for a tab too
+	Cased                   // as it is
+	Word                    // as a whole word of ASCII letters, digits and underscores
+	AnyCaseWord             // the same, in either case
+	HexShape                // in the text's shape: see ShapeSymbol
+	NumberShape
+	Marked // the text has a Mark, which the literal names
+)
+
+var kindNames = [...]string{Spaced: "spaced", Cased: "cased", Word: "word", AnyCaseWord: "anycase", HexShape: "shape", NumberShape: "shape"}
+
+// Plan is a condition on text. Each line that a pattern matches satisfies its plan alone.
+// For a Multiline pattern, only the whole text does.
 type Plan struct {
-	Op Op
-	// Literal has MinLiteral or more bytes, and no newline.
+	Op   Op
+	Kind Kind
+	Mark Mark
+	// Literal has no newline. One that is Folded has MinLiteral or more bytes.
 	Literal string
 	Kids    []*Plan
 }
@@ -40,7 +60,10 @@ func (p *Plan) String() string {
 	case None:
 		return "NONE"
 	case Literal:
-		return strconv.Quote(p.Literal)
+		if p.Kind == Marked {
+			return p.Literal
+		}
+		return kindNames[p.Kind] + strconv.Quote(p.Literal)
 	}
 	parts := make([]string, len(p.Kids))
 	for i, kid := range p.Kids {
@@ -93,10 +116,14 @@ const maxCompared = 32
 // dropRedundant keeps the strongest kids of an And, and the weakest of an Or.
 func dropRedundant(op Op, kids []*Plan) []*Plan {
 	if len(kids) > maxCompared {
-		seen := make(map[string]bool, len(kids))
+		type leaf struct {
+			Kind
+			literal string
+		}
+		seen := make(map[leaf]bool, len(kids))
 		return slices.DeleteFunc(kids, func(kid *Plan) bool {
-			repeated := kid.Op == Literal && seen[kid.Literal]
-			seen[kid.Literal] = true
+			repeated := kid.Op == Literal && seen[leaf{kid.Kind, kid.Literal}]
+			seen[leaf{kid.Kind, kid.Literal}] = true
 			return repeated
 		})
 	}
@@ -122,7 +149,10 @@ func implies(a, b *Plan) bool {
 	case a == b:
 		return true
 	case a.Op == Literal && b.Op == Literal:
-		return strings.Contains(a.Literal, b.Literal)
+		if a.Kind == Word || a.Kind == AnyCaseWord || a.Kind == Marked {
+			return a.Kind == b.Kind && a.Literal == b.Literal
+		}
+		return a.Kind == b.Kind && strings.Contains(a.Literal, b.Literal)
 	case a.Op == Or && b.Op == Literal:
 		return !slices.ContainsFunc(a.Kids, func(kid *Plan) bool { return !implies(kid, b) })
 	default:
@@ -139,7 +169,7 @@ func bound(p *Plan) *Plan {
 	return pruned
 }
 
-// shorten cuts each literal to the fewest characters that can be looked up. Spellings
+// shorten cuts each Folded literal to the fewest characters that can be looked up. Spellings
 // that differ only further on become one.
 func shorten(p *Plan) *Plan {
 	if p.Op == Literal {

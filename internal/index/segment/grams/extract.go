@@ -54,21 +54,21 @@ func (e *Extractor) Slots(text []byte) []uint32 {
 		}
 	}
 	for _, slot := range e.found[:n] {
-		e.state[slot%Slots] &^= seen
+		e.state[slot] &^= seen
 	}
 	return e.found[:n]
 }
 
-// Distinct drops the repeats from some slots of words and definitions, in place.
+// Distinct drops the repeats from some slots that aren't from Slots, in place.
 func (e *Extractor) Distinct(slots []uint32) []uint32 {
 	n := 0
 	for _, slot := range slots {
 		slots[n] = slot
-		n += int(e.state[slot%Slots] ^ seen)
-		e.state[slot%Slots] = seen
+		n += int(e.state[slot] ^ seen)
+		e.state[slot] = seen
 	}
 	for _, slot := range slots[:n] {
-		e.state[slot%Slots] = 0
+		e.state[slot] = 0
 	}
 	return slots[:n]
 }

@@ -4,7 +4,8 @@
 // has every slot of the literal, and every row, and its Filter admits the literal.
 // Callers fold the case of both first, with planner.Fold.
 //
-// A slot is a trigram, or the hash of a 6-gram, a whole word or a definition's name. A 6-gram is indexed only where
+// A slot is a trigram, or the hash of a 6-gram, a whole word or a definition's name, or else serves
+// a refinement of a plan. A 6-gram is indexed only where
 // trigrams say little, which is when all four of its own are frequent, and then
 // only if one bit of its hash is clear, which halves the cost.
 //
@@ -19,7 +20,7 @@ const (
 	// TextSlots counts those and the slots of 6-grams. Version 1 of the format had no others.
 	TextSlots = Trigrams + sixgrams
 	// Slots is the number of all slots.
-	Slots = TextSlots + wordSlots + definitionSlots
+	Slots = TextSlots + wordSlots + definitionSlots + refinementSlots
 
 	sixgrams = 1 << 18
 	newline  = 0

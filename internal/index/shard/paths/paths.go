@@ -77,7 +77,6 @@ func buildFew(file disk.Path, docs []segment.Doc) (*segment.Segment, error) {
 func chunks(all iter.Seq[[]byte]) iter.Seq[segment.Doc] {
 	return func(yield func(segment.Doc) bool) {
 		var doc segment.Doc
-		doc.Flags = segment.NoWords
 		var n uint32
 		for path := range all {
 			binary.BigEndian.PutUint32(doc.ID[:], n/PerChunk)

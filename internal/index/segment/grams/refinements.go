@@ -1,0 +1,154 @@
+package grams
+
+import (
+	"bytes"
+	"math/bits"
+	"slices"
+
+	"github.com/spur-search/spur/internal/search/planner"
+)
+
+// These slots serve the plans of planner.Refine. They are of text that is not folded, and a small segment has no rows for them.
+const (
+	firstMark  = anyDefinition + definitionSlots
+	markSlots  = 1 << 9
+	firstShape = firstMark + markSlots
+	shapeSlots = 1<<14 - markSlots
+	firstCased = firstShape + shapeSlots
+	casedSlots = 1 << 16
+
+	refinementSlots = markSlots + shapeSlots + casedSlots
+
+	// maxRefining is how many of one literal's lists are used.
+	maxRefining = 6
+)
+
+// AppendRefiningSlots appends the slots of a text's marks, shapes and capitals. They may repeat.
+func AppendRefiningSlots(dst []uint32, text []byte) []uint32 {
+	var space [planner.Marks]planner.Mark
+	for _, mark := range planner.AppendMarks(space[:0], text) {
+		dst = append(dst, firstMark+uint32(mark))
+	}
+	return appendCased(appendShapes(dst, text), text)
+}
+
+// ForRefinement returns what a block must have to hold a literal that is Cased, a shape or Marked.
+func ForRefinement(p *planner.Plan) Literal {
+	text := []byte(p.Literal[:min(len(p.Literal), maxLiteral)])
+	var slots []uint32
+	switch p.Kind {
+	case planner.Marked:
+		slots = []uint32{firstMark + uint32(p.Mark)}
+	case planner.Cased:
+		slots = appendCased(nil, text)
+	case planner.HexShape:
+		slots = hexShape.appendGrams(nil, bytes.ReplaceAll(text, []byte("h"), []byte("0")))
+	case planner.NumberShape:
+		slots = numberShape.appendGrams(nil, text)
+	}
+	slices.Sort(slots)
+	slots = slices.Compact(slots)
+	return Literal{Slots: slots[:min(len(slots), maxRefining)]}
+}
+
+func spread(gram uint64, slots uint32) uint32 {
+	return uint32(gram * golden >> 32 * uint64(slots) >> 32)
+}
+
+// appendCased appends a slot for the five bytes from each capital that is before a small
+// letter, and for half of all fours of capitals.
+func appendCased(dst []uint32, text []byte) []uint32 {
+	isCapital := func(b byte) bool { return b-'A' < 26 }
+	for i := 0; i+4 <= len(text); i++ {
+		if !isCapital(text[i]) {
+			continue
+		}
+		four := text[i : i+4]
+		gram := uint64(four[0]) | uint64(four[1])<<8 | uint64(four[2])<<16 | uint64(four[3])<<24
+		switch {
+		case four[1]-'a' < 26 && i+5 <= len(text):
+			dst = append(dst, firstCased+spread(gram|uint64(text[i+4])<<32, casedSlots))
+		case isCapital(four[1]) && isCapital(four[2]) && isCapital(four[3]):
+			if slot := spread(gram, 2*casedSlots); slot < casedSlots {
+				dst = append(dst, firstCased+slot)
+			}
+		}
+	}
+	return dst
+}
+
+// shape holds the symbol of each byte, with isDigit set for a digit, or 0 if it has none.
+type shape struct {
+	symbols [256]uint8
+	// squeezed means that a run of digits is one symbol.
+	squeezed bool
+	// A gram with fewer digits is mostly punctuation or prose, and isn't indexed.
+	leastDigits int
+}
+
+const isDigit = 0x80
+
+var hexShape, numberShape = newShape(planner.HexShape, 4), newShape(planner.NumberShape, 3)
+
+func newShape(kind planner.Kind, leastDigits int) *shape {
+	s := &shape{squeezed: kind == planner.NumberShape, leastDigits: leastDigits}
+	for b := range s.symbols {
+		symbol, digit := planner.ShapeSymbol(kind, byte(b))
+		switch {
+		case digit:
+			s.symbols[b] = symbol | isDigit
+		case symbol != '\n':
+			s.symbols[b] = symbol
+		}
+	}
+	return s
+}
+
+// appendShapes finds the few stretches of text that may hold a gram of shape. The hex shape has a symbol
+// for every byte that the other has one for.
+func appendShapes(dst []uint32, text []byte) []uint32 {
+	symbols := &hexShape.symbols
+	for last := planner.ShapeLength - 1; last < len(text); {
+		// Going backward from a gram's last byte, one without a symbol rules out the next few places too.
+		first := last
+		for first > last-planner.ShapeLength && symbols[text[first]] != 0 {
+			first--
+		}
+		if first > last-planner.ShapeLength {
+			last = first + planner.ShapeLength
+			continue
+		}
+		start, end := first+1, last
+		for start < len(text) && text[start] == ' ' {
+			start++
+		}
+		for end = max(start, end); end < len(text) && symbols[text[end]] != 0; {
+			end++
+		}
+		if end-start >= planner.ShapeLength {
+			dst = numberShape.appendGrams(hexShape.appendGrams(dst, text[start:end]), text[start:end])
+		}
+		last = end + planner.ShapeLength
+	}
+	return dst
+}
+
+// appendGrams appends a slot for each gram that has enough digits, and doesn't start with a space.
+func (s *shape) appendGrams(dst []uint32, text []byte) []uint32 {
+	const gramBits = 8 * planner.ShapeLength
+	var gram uint64
+	for _, b := range text {
+		symbol, previous := s.symbols[b], gram
+		switch {
+		case symbol == 0:
+			gram = 0
+		case !s.squeezed || symbol&uint8(gram)&isDigit == 0:
+			gram = (gram<<8 | uint64(symbol)) % (1 << gramBits)
+		}
+		first := gram >> (gramBits - 8)
+		if gram != previous && first != 0 && first != ' ' && bits.OnesCount64(gram&(isDigit*0x0101010101010101)) >= s.leastDigits {
+			dst = append(dst, firstShape+spread(gram, shapeSlots))
+		}
+	}
+	return dst
+}
