@@ -21,7 +21,7 @@ import (
 
 func shardCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "shard", Short: "Measure one full-size replica, as one shard of 2,000"}
-	cmd.AddCommand(shardLoadCommand(), shardRunCommand())
+	cmd.AddCommand(shardLoadCommand(), shardRunCommand(), shardEachCommand())
 	return cmd
 }
 

@@ -14,9 +14,14 @@ type Query struct {
 	Terms []queries.Query
 	// At most one of these is set.
 	Language, Extension string
+	// Text, if set, is the query as it was typed. The rest is then empty.
+	Text string `json:",omitzero"`
 }
 
 func (q Query) String() string {
+	if q.Text != "" {
+		return q.Text
+	}
 	var parts []string
 	for _, term := range q.Terms {
 		parts = append(parts, term.String())

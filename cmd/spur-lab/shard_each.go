@@ -1,0 +1,45 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/spur-search/spur/internal/cluster/catalog"
+	"github.com/spur-search/spur/internal/lab/oneshard"
+	"github.com/spur-search/spur/internal/rpc"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+func shardEachCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "each FILE", Short: "Ask the replica each line of a file in turn, and print what it cost", Args: cobra.ExactArgs(1)}
+	flags := cmd.Flags()
+	secretFile := flags.String("secret-file", "", "`file` with the cluster secret")
+	catalogAddress := flags.String("catalog", "", "a catalog's `address`")
+	shardAddress := flags.String("shard", "", "the shard process's `address`")
+	metrics := flags.String("metrics", "", "the `URL` of the shard process's metrics")
+	for _, name := range []string{"secret-file", "catalog", "shard", "metrics"} {
+		_ = cmd.MarkFlagRequired(name) // It fails only for a flag that doesn't exist.
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		data, err := os.ReadFile(args[0])
+		if err != nil {
+			return err
+		}
+		list := strings.FieldsFunc(string(data), func(r rune) bool { return r == '\n' })
+		if len(list) == 0 {
+			return fmt.Errorf("%s has no queries", args[0])
+		}
+		trust, err := rpc.LoadTrust(*secretFile)
+		if err != nil {
+			return err
+		}
+		pool := trust.NewPool()
+		defer pool.Close()
+		replica := oneshard.Replica{Catalog: catalog.NewClient(pool, []string{*catalogAddress}), Shard: wire.NewShardsClient(pool.Mux(*shardAddress))}
+		return replica.AskEach(cmd.Context(), *metrics, list, cmd.OutOrStdout())
+	}
+	return cmd
+}
