@@ -1,0 +1,127 @@
+//go:build linux
+
+package cost
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/test/harness"
+)
+
+func TestCallersOnOneCluster(t *testing.T) {
+	c := up(t, 8, "--shards", "16")
+	repos := pushBulk(t, c.Admin)
+	user, stranger := signIn(t, c.Admin, "user"), c.Admin.As("")
+	const cheapRegex = `/opening\(\n {7}closing/ repo:bulk/r7 path:/^0$/`
+
+	t.Run("a regex whose words are in every file is answered if it is affordable", func(t *testing.T) {
+		findsAll(t, user, 1, 1, contract.Search{Query: `/opening\W*\n\s*closing/`, TimeoutMS: patient}, repos)
+	})
+	t.Run("a costly regex doesn't make a caller's others wait in single file", func(t *testing.T) {
+		alone := signIn(t, c.Admin, "alone")
+		flood(t, alone, 1, contract.Search{Query: `/opening\W*\n\s*closing/`, TimeoutMS: patient})
+		findsAll(t, alone, 15, 20, contract.Search{Query: cheapRegex}, 1)
+	})
+	t.Run("a flood of literals gets no search of another refused", func(t *testing.T) {
+		random := rand.New(rand.NewPCG(3, 4))
+		literals := make([]string, 250)
+		for i := range literals {
+			literals[i] = babble(random, "abcdefghijklmnopqrstuvwxyz", 6)
+		}
+		flood(t, signIn(t, c.Admin, "greedy"), 80, contract.Search{Query: strings.Join(literals, " OR "), TimeoutMS: patient})
+		findsAll(t, user, 4, 25, contract.Search{Query: "opening repo:bulk/r7 path:/^0$/"}, 1)
+	})
+	t.Run("a stranger's flood gets neither another stranger nor the admin refused", func(t *testing.T) {
+		flood(t, stranger, 32, contract.Search{Query: unaffordable})
+		findsAll(t, c.Admin, 4, 25, contract.Search{Query: cheapRegex}, 1)
+		for range 50 {
+			require.Equal(t, http.StatusOK, statusFrom(t, "127.0.0.2", c, cheapRegex))
+		}
+	})
+}
+
+func TestARefusalComesFromASampleOfShards(t *testing.T) {
+	const shards = 2000
+	c := up(t, 2, "--shards", fmt.Sprint(shards))
+	pushBulk(t, c.Admin)
+	_, err := signIn(t, c.Admin, "greedy").Search(t.Context(), contract.Search{Query: unaffordable})
+	require.Contains(t, requireTooBroad(t, err).Hint, "Filling a page would take about")
+
+	slow := get[api.Status](t, c.Admin, "status", nil).SlowQueries
+	require.Len(t, slow, 1)
+	t.Logf("refused in %v ms, with %+v", slow[0].TookMS, slow[0].Work)
+	require.Equal(t, "user:greedy", slow[0].Caller)
+	require.Positive(t, slow[0].Work.ShardsAsked)
+	require.Less(t, slow[0].Work.ShardsAsked, shards/50)
+	require.Positive(t, slow[0].Work.SlowestMS)
+
+	answer := get[api.SearchResponse](t, c.Admin, "search", url.Values{"q": {"opening"}, "timeout_ms": {fmt.Sprint(patient)}})
+	require.Equal(t, shards, answer.Stats.Work.ShardsAsked)
+}
+
+func TestAPathRegexIsRefusedForItsWork(t *testing.T) {
+	c, random := up(t, 2, "--shards", "8"), rand.New(rand.NewPCG(5, 6))
+	push(t, c.Admin, "long/paths", true, 100_000, func(int) contract.File {
+		return contract.File{Path: babble(random, "abcdefghijklmnopqrstuvwxyz", 240) + "/0" + babble(random, "abcdefghijklmnopqrstuvwxyz", 240)}
+	})
+	awaitIndexed(t, c.Admin)
+	_, err := c.Admin.Search(t.Context(), contract.Search{Query: `path:/[a-m][a-z]{18}[n-z]\d$/`})
+	require.Regexp(t, `would take about [\d.]+s\.`, requireTooBroad(t, err).Hint, "seconds, and not hours")
+}
+
+func TestPrivateCodeChangesNoAnswer(t *testing.T) {
+	c, random := up(t, 2, "--shards", "8"), rand.New(rand.NewPCG(7, 8))
+	push(t, c.Admin, "open/repo", true, 60_000, func(i int) contract.File {
+		return contract.File{Path: fmt.Sprint("open/", i), Content: fmt.Sprintln("hello", i)}
+	})
+	awaitIndexed(t, c.Admin)
+	queries := []string{"secretword", `/secret\w+/`, "path:hidden", `path:/hid+en.*go$/`, "NOT hello lang:go", "absentword"}
+	ask := func() (answers []map[string]any) {
+		for _, query := range queries {
+			for range 5 {
+				answer := get[map[string]any](t, c.Admin.As(""), "search", url.Values{"q": {query}, "timeout_ms": {"1"}})
+				require.Len(t, answer["stats"], 1, "only took_ms")
+				delete(answer, "stats")
+				delete(answer, "snapshot")
+				answers = append(answers, answer)
+			}
+		}
+		return answers
+	}
+	before := ask()
+	push(t, c.Admin, "closed/repo", false, 60_000, func(i int) contract.File {
+		return contract.File{Path: fmt.Sprintf("hidden/%d.go", i), Content: "secretword\n" + babble(random, "abcdefghijklmnopqrstuvwxyz     \n", 500)}
+	})
+	awaitIndexed(t, c.Admin)
+	require.Equal(t, before, ask())
+}
+
+func TestASlowGatewayRefusesNothing(t *testing.T) {
+	fleet := harness.NewFleet(t, harness.Shape{
+		Members: map[string]int{harness.Etcd: 1, harness.Catalog: 1, harness.Gateway: 1, harness.Shard: 2}, Shards: 4, Replicas: 1,
+	})
+	gateway := fleet.Members(harness.Gateway)[0]
+	push(t, gateway.Admin, "open/repo", true, 1, func(int) contract.File { return contract.File{Path: "a", Content: "hello\n"} })
+	awaitIndexed(t, gateway.Admin)
+	fleet.Delay(gateway.Name, 200*time.Millisecond)
+	// Opening connections to the shards takes several of those round trips.
+	harness.Eventually(t, "a whole answer", func(ctx context.Context) error {
+		page, err := gateway.Admin.Search(ctx, contract.Search{Query: "hello", TimeoutMS: patient})
+		if err == nil && page.Partial {
+			err = fmt.Errorf("it is %+v", page.Coverage)
+		}
+		return err
+	})
+	findsAll(t, signIn(t, gateway.Admin, "user"), 200, 15, contract.Search{Query: "hello"}, 1)
+}
