@@ -25,6 +25,7 @@ Each entry is one design decision: the problem, the options and their numbers, a
 | [upkeep](upkeep.md) | How uploads, collection and checkpoints follow pushes, and what a simulated year found |
 | [shard-merges](shard-merges.md) | When a shard indexes and merges |
 | [small-shards](small-shards.md) | What a search costs in a small shard |
+| [one-measure-of-cost](one-measure-of-cost.md) | How work is counted, shared among callers and refused |
 | [indexing-behind-searches](indexing-behind-searches.md) | How bulk indexing yields to searches |
 | **Queries** | |
 | [query-syntax](query-syntax.md) | How syntax is told from pasted code |

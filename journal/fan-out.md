@@ -1,5 +1,7 @@
 # Fanning out to 2,000 shards
 
+The probe, the lanes and the window described here are replaced by [one measure of cost](one-measure-of-cost.md).
+
 ## The problem
 
 A search waits for its slowest shard, and at peak 60% of 400 searches a second go to all 2,000. We climbed in four steps

@@ -1,5 +1,7 @@
 # Keeping weak regexes from refusing ordinary searches
 
+The guards described here are replaced by [one measure of cost](one-measure-of-cost.md).
+
 ## The problem
 
 At half of capacity, adding 5% weak regexes had up to 18% of ordinary searches refused with 429. Most regexes with no trigram are

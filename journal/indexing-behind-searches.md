@@ -1,5 +1,7 @@
 # Keeping bulk indexing behind searches
 
+The gate described here is replaced by [one measure of cost](one-measure-of-cost.md).
+
 ## The problem
 
 During a force-push of 2 M files, search p99 went from 28 to 570 ms. Merges were 51% of shard CPU and staging 31%, on
