@@ -41,6 +41,8 @@ func TestWeakRegexes(t *testing.T) {
 	const weak = `/[a-m][a-z ]{18}[n-z] [0-9a-f]{3}\d[a-z]/`
 	shape := lean(2, 1)
 	shape.Shards = 64
+	// What is affordable depends on the cores, so they must not be this machine's.
+	shape.Flags[harness.Shard] = append(shape.Flags[harness.Shard], "--cores", "1")
 	tr, random := begin(t, 50, shape), rand.New(rand.NewPCG(50, 0))
 	for repo := range 24 {
 		push := contract.Push{Repo: fmt.Sprint("bulk/r", repo), Commit: "c", Full: true}
@@ -60,7 +62,7 @@ func TestWeakRegexes(t *testing.T) {
 	})
 
 	greedy := tr.signIn("greedy")
-	page, err := greedy.Search(t.Context(), contract.Search{Query: weak, TimeoutMS: longestTimeout})
+	page, err := greedy.Search(t.Context(), contract.Search{Query: weak})
 	refusal, ok := errors.AsType[*contract.Refusal](err)
 	require.True(t, ok, "350 MB of candidates give %v, %+v", err, page)
 	require.Equal(t, "too_broad", refusal.Code)

@@ -72,6 +72,10 @@ func (s *stream) weights(k key) (behind, ahead float64) {
 		} else if p.rank == k.rank {
 			split = min(max(p.from, s.source.seek(p.shelf, k.id)), p.to)
 		}
+		// One blob may have millions of paths, so a key doesn't tell how many have been tested.
+		if _, places := s.source.(*placeSource); places {
+			split = max(split, min(s.at, p.to))
+		}
 		behind += s.source.weight(split) - s.source.weight(p.from)
 		ahead += s.source.weight(p.to) - s.source.weight(split)
 	}
