@@ -54,8 +54,27 @@ None helped, and a small allowance cut ordinary searches short. Our reading, wit
 under any share that is reckoned in prices, fills the cores, and so closes the gateway's places on everyone. So the queue now also counts a caller's open
 requests during overload, which needs no price.
 
+## Against the guards
+
+The same scenarios on 1 GB, three runs of each in turn. Each version plays half of its own capacity, so the new one carried half the load.
+
+| | 3d6f28c | a75083b |
+|---|---|---|
+| Capacity, searches/s | 3,314 to 4,050 | 1,631 to 2,049 |
+| Ordinary p99 with 5% weak regexes | 4.4x to 6.4x | 1.2x to 2.6x |
+| Others' searches refused in a flood | 50% to 53% | 1.2% to 23% |
+| Good answers at 3x capacity | 87% to 104% | 85% to 109% |
+| Cores used by one caller alone | 48% to 49% | 93% to 96% |
+| That caller's ordinary answers a second | 639 to 722 | 392 to 440 |
+| Most answers over fewest, among four callers | 3.6x to 4.8x | 7.0x to 7.5x |
+
+Capacity halved, and we have no profile that divides the loss between ranking by class and admission. The lone caller gets fewer answers, partly because
+weak regexes that were refused now run. The last row was 1.26x before open requests were counted: the caller on 32 connections passed for a light one, so the
+other three ran singly. A light caller now has at most 8 requests open; that hasn't been measured.
+
 ## What else went wrong
 
+- Searches that waited for a stalled catalog kept their places and looked like a flood. They now give them back after 20 ms, unless the cores are full.
 - A path regex was charged for its bytes and not for the DFA states that it built, so the worst ones were never refused.
 - Once it was, 100,000 paths of one blob were estimated at 36 hours. Progress was measured in blob ids, and there was only one.
 - A gateway whose packets were 200 ms late called every shard missing, since pings were allowed 200 ms.

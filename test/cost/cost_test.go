@@ -70,17 +70,21 @@ func TestARefusalComesFromASampleOfShards(t *testing.T) {
 	require.Equal(t, shards, answer.Stats.Work.ShardsAsked)
 }
 
-func TestAPathRegexIsRefusedForItsWork(t *testing.T) {
+func TestAPathRegexIsChargedForItsWork(t *testing.T) {
 	c, random := up(t, 2, "--shards", "8"), rand.New(rand.NewPCG(5, 6))
+	const pathMB = 48
 	push(t, c.Admin, "long/paths", true, 100_000, func(int) contract.File {
 		return contract.File{Path: babble(random, "abcdefghijklmnopqrstuvwxyz", 240) + "/0" + babble(random, "abcdefghijklmnopqrstuvwxyz", 240)}
 	})
 	awaitIndexed(t, c.Admin)
-	_, err := c.Admin.Search(t.Context(), contract.Search{Query: `path:/[a-m][a-z]{18}[n-z]\d$/`})
-	require.Regexp(t, `would take about [\d.]+s\.`, requireTooBroad(t, err).Hint, "seconds, and not hours")
+	// Its paths are all of one blob, which must not make the estimate absurd.
+	params := url.Values{"q": {`path:/[a-m][a-z]{18}[n-z]\d$/`}, "timeout_ms": {fmt.Sprint(patient)}}
+	work := get[api.SearchResponse](t, c.Admin, "search", params).Stats.Work
+	require.NotNil(t, work)
+	require.Greater(t, work.ChargedMS, 2.0*pathMB, "building DFA states costs more than a step a byte")
 }
 
-func TestPrivateCodeChangesNoAnswer(t *testing.T) {
+func TestPrivateCodeChangesNoAnswerOrStats(t *testing.T) {
 	c, random := up(t, 2, "--shards", "8"), rand.New(rand.NewPCG(7, 8))
 	push(t, c.Admin, "open/repo", true, 60_000, func(i int) contract.File {
 		return contract.File{Path: fmt.Sprint("open/", i), Content: fmt.Sprintln("hello", i)}

@@ -34,6 +34,8 @@ const (
 	manyRequests  = 48
 	floodMemory   = 10 * time.Second
 	floodPressure = 0.25
+	// A caller with over fewRequests open isn't light, however cheap they are.
+	fewRequests = 8
 	// pressureFading is the time over which reports of overload are averaged, so that a burst closes no places.
 	pressureFading = 100 * time.Millisecond
 	// recheck is how often those who wait are looked at, as usage fades by itself.
@@ -178,7 +180,7 @@ func (q *Queue) overShare(a *account, now time.Time) bool {
 
 // noteVisit remembers a light caller. Heavy ones aren't company for each other, or cores would lie idle.
 func (q *Queue) noteVisit(a *account, now time.Time) {
-	if a.cores(now) > cost.Share(q.cores)/2 || len(a.waiting) > 0 || a.floods(now) {
+	if a.cores(now) > cost.Share(q.cores)/2 || len(a.waiting) > 0 || a.tickets > fewRequests {
 		return
 	}
 	if q.light[0].caller != a.caller {
@@ -261,7 +263,7 @@ func (q *Queue) dequeue(w *waiter) bool {
 func (q *Queue) wait(ctx context.Context, t *Ticket, need Need) error {
 	now := time.Now()
 	q.mu.Lock()
-	if t.account.tickets > manyRequests && q.pressure > floodPressure {
+	if t.account.open() > manyRequests && q.pressure > floodPressure {
 		t.account.flooded = now
 	}
 	if need.Work > 0 && !need.Background {

@@ -25,9 +25,9 @@ func enter(t *testing.T, q *Queue, caller Caller, need Need) *Ticket {
 	return ticket
 }
 
-func withCores(cores float64) *Queue {
+func withEightCores() *Queue {
 	q := New()
-	q.Report(cores, false)
+	q.Report(8, false)
 	return q
 }
 
@@ -40,7 +40,7 @@ func overload(q *Queue) {
 
 func TestABurstIsNoOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := withCores(8)
+		q := withEightCores()
 		for range 500 {
 			q.Report(8, true)
 		}
@@ -52,7 +52,7 @@ func TestABurstIsNoOverload(t *testing.T) {
 
 func TestAFloodOfCheapRequestsRunsSinglyInOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := withCores(8)
+		q := withEightCores()
 		for range 2 * manyRequests {
 			enter(t, q, "flood", Need{Memory: 1})
 		}
@@ -66,9 +66,24 @@ func TestAFloodOfCheapRequestsRunsSinglyInOverload(t *testing.T) {
 	})
 }
 
+func TestWaitingForTheCatalogIsNoFlood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := withEightCores()
+		for range mostPlaces {
+			defer enter(t, q, "caller", brief).AwaitCatalog()()
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(lateCatalog)
+		enter(t, q, "light", brief).Leave()
+		overload(q)
+		enter(t, q, "caller", brief)
+		enter(t, q, "caller", brief)
+	})
+}
+
 func TestAShareBindsOnlyInCompany(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := withCores(8)
+		q := withEightCores()
 		for range 50 {
 			enter(t, q, "heavy", Need{Work: 100 * time.Millisecond})
 		}
@@ -83,7 +98,7 @@ func TestAShareBindsOnlyInCompany(t *testing.T) {
 
 func TestOneCallerCannotHoldAllMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q, need := withCores(8), Need{Memory: Memory / 8}
+		q, need := withEightCores(), Need{Memory: Memory / 8}
 		var last *Ticket
 		for range 4 {
 			last = enter(t, q, "heavy", need)
@@ -98,7 +113,7 @@ func TestOneCallerCannotHoldAllMemory(t *testing.T) {
 
 func TestInOverloadTheLeastServedGoesFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := withCores(8)
+		q := withEightCores()
 		overload(q)
 		var last *Ticket
 		for range fewestPlaces / 2 {

@@ -15,10 +15,11 @@ const fading = 250 * time.Millisecond
 
 // account is one caller's. The queue's lock guards it.
 type account struct {
-	caller  Caller
-	tickets int
-	held    holdings
-	waiting []*waiter
+	caller Caller
+	// stalled counts those of the tickets that the catalog has held up.
+	tickets, stalled int
+	held             holdings
+	waiting          []*waiter
 	// usage is the caller's work as of a time, with what is older counting for ever less.
 	usage float64
 	asOf  time.Time
@@ -26,8 +27,11 @@ type account struct {
 	flooded time.Time
 }
 
+// open counts the caller's requests, without those that piled up through no fault of the caller's.
+func (a *account) open() int { return a.tickets - a.stalled }
+
 func (a *account) floods(now time.Time) bool {
-	return a.tickets > manyRequests/2 && now.Sub(a.flooded) < floodMemory
+	return a.open() > manyRequests/2 && now.Sub(a.flooded) < floodMemory
 }
 
 // cores returns how many cores the caller has lately kept busy.
@@ -47,9 +51,9 @@ func (a *account) charge(work time.Duration, now time.Time) {
 // Ticket is what one request holds. A request that works in steps, as an export does, calls
 // Settle after each and Reserve before the next. Steps that run side by side need a ticket each.
 type Ticket struct {
-	q       *Queue
-	account *account
-	begun   bool
+	q              *Queue
+	account        *account
+	begun, stalled bool
 	// step is the work that is reserved, if any.
 	step   Need
 	memory int64
@@ -146,6 +150,36 @@ func (t *Ticket) endStep() {
 	}
 }
 
+// lateCatalog is far more than the catalog takes, unless it is stalled or far away.
+const lateCatalog = 20 * time.Millisecond
+
+// AwaitCatalog says that the request is only waiting for the catalog, until the result is called. If that takes long
+// while the cores have room, the request gives its step back, and never counts toward a flood. Call it once.
+func (t *Ticket) AwaitCatalog() (answered func()) {
+	waiting := true
+	timer := time.AfterFunc(lateCatalog, func() {
+		now := time.Now()
+		t.q.mu.Lock()
+		defer t.q.mu.Unlock()
+		if !waiting || t.q.overloaded(now) {
+			return
+		}
+		t.stalled = true
+		t.account.stalled++
+		t.account.charge(-t.step.Work, now)
+		t.endStep()
+		t.q.dispatch()
+	})
+	return func() {
+		if timer.Stop() {
+			return
+		}
+		t.q.mu.Lock()
+		defer t.q.mu.Unlock()
+		waiting = false
+	}
+}
+
 // Release gives back some of the ticket's memory.
 func (t *Ticket) Release(bytes int64) {
 	t.q.mu.Lock()
@@ -161,5 +195,8 @@ func (t *Ticket) Leave() {
 	t.endStep()
 	t.holdMemory(-t.memory)
 	t.account.tickets--
+	if t.stalled {
+		t.account.stalled--
+	}
 	t.q.dispatch()
 }

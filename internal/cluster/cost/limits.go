@@ -9,10 +9,10 @@ const (
 	// Allowance is the work that a shard process does for any search at full priority.
 	// It is several times what an ordinary search needs, and too short to hold up the next.
 	Allowance = 4 * time.Millisecond
-	// Request is what a search takes in the gateway and the catalog, and Call what
-	// asking one shard process takes at both ends, whatever the query is.
+	// Request is what a search takes in the gateway and the catalog, whatever the query is.
 	Request = 400 * time.Microsecond
-	Call    = 100 * time.Microsecond
+	// Call is what asking one shard process takes at both ends.
+	Call = 100 * time.Microsecond
 )
 
 // Share returns how many of some cores are one caller's: half of up to 32, so that a small
