@@ -49,6 +49,10 @@ func answer(text string) (*mcp.CallToolResult, any, error) {
 func failure(err error) (*mcp.CallToolResult, any, error) {
 	if refusal, ok := errors.AsType[*api.Error](err); ok {
 		err = fmt.Errorf("%s: %w\n%s", refusal.Code, err, terminal.Safe(refusal.Hint))
+		if refusal.Code == api.CodeTooBroad {
+			// The server's hint may offer both.
+			err = fmt.Errorf("%w\nThese tools have no export and no timeout_ms, so narrow the query", err)
+		}
 		if refusal.Suggestion != "" {
 			err = fmt.Errorf("%w\n%s", err, suggest(refusal.Suggestion))
 		}

@@ -89,7 +89,7 @@ func TestFailuresReachTheAgent(t *testing.T) {
 		_ = api.Encode(w, api.ErrorResponse{Error: api.Errorf(api.CodeTooBroad, "Add repo:.", "too broad")})
 	}, "search", arguments{"query": "/./"})
 	require.True(t, failed)
-	require.Equal(t, "too_broad: too broad\nAdd repo:.", text)
+	require.Equal(t, "too_broad: too broad\nAdd repo:.\nThese tools have no export and no timeout_ms, so narrow the query", text)
 
 	_, failed = call(t, func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintln(w, "half a file")
