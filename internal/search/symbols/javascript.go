@@ -1,5 +1,7 @@
 package symbols
 
+import "bytes"
+
 // jsBracket says what an open bracket of JavaScript or TypeScript holds.
 type jsBracket uint8
 
@@ -20,6 +22,8 @@ type jsFrame struct {
 	assigned assignment
 	// nextBrace is what the next { directly inside this bracket will hold, if that is known.
 	nextBrace jsBracket
+	// signature is 1 more than the index in found of the last function here, until its body begins.
+	signature int
 }
 
 // jsReader reads every token, since a file's functions often lie within one that wraps them.
@@ -58,6 +62,9 @@ func (r *jsReader) readToken() {
 		r.upcoming.holds = jsGroup
 		r.push(r.upcoming)
 	case '{':
+		if !r.followsTypeOperator() {
+			r.top().signature = 0
+		}
 		r.push(jsFrame{holds: r.braceHolds()})
 	case ')', ']':
 		if r.top().holds == jsGroup {
@@ -139,7 +146,7 @@ func (r *jsReader) readWord() {
 			r.next()
 		}
 		if r.classes[r.peek()] == letter && r.next() && (r.peek() == '(' || r.peek() == '<') {
-			r.define(r.token, Function)
+			r.defineFunction(r.token)
 		}
 	case "class":
 		if c := r.peek(); r.classes[c] == letter || c == '{' {
@@ -174,6 +181,33 @@ func (r *jsReader) readWord() {
 			r.readProperty(r.token, false)
 		}
 	}
+}
+
+// defineFunction records a function or a class's method. If the one before it has that name and no
+// body, it was the signature of an overload, and this one takes its place.
+func (r *jsReader) defineFunction(name token) {
+	top, last := r.top(), len(r.found)
+	r.define(name, Function)
+	if len(r.found) == last {
+		return
+	}
+	if top.signature > 0 {
+		earlier := &r.found[top.signature-1]
+		if bytes.Equal(r.text[earlier.Start:earlier.End], r.bytesOf(name)) {
+			*earlier, r.found = r.found[last], r.found[:last]
+			return
+		}
+	}
+	top.signature = last + 1
+}
+
+// followsTypeOperator reports whether a { after a function's name begins an object's type, and not the body.
+func (r *jsReader) followsTypeOperator() bool {
+	switch r.previous.kind {
+	case ':', '|', '&', '<', ',', '?', arrow:
+		return true
+	}
+	return r.follows("extends") || r.follows("is")
 }
 
 func (r *jsReader) startsStatement() bool {
@@ -214,7 +248,9 @@ func (r *jsReader) readMember(holds jsBracket) {
 	c := r.peek()
 	switch {
 	case r.is("new"): // the signature of a constructor, in a type
-	case (c == '(' || c == '<') && holds != jsObject:
+	case (c == '(' || c == '<') && holds == jsClass:
+		r.defineFunction(name)
+	case (c == '(' || c == '<') && holds == jsInterface:
 		r.define(name, Function)
 	case c == '(':
 		r.upcoming.method = name
