@@ -39,7 +39,7 @@ func (t tools) readFile(ctx context.Context, _ *mcp.CallToolRequest, in readInpu
 	}
 	// No answer holds more lines than bytes. One line more than is shown tells whether the file goes on.
 	last = first + min(last-first, maxAnswer)
-	file, err := t.client.FileLines(ctx, in.Repo, in.Path, in.Snapshot, api.FileRange{EndLine: last + 1})
+	file, err := t.client.FileLines(ctx, in.Repo, in.Path, in.Snapshot, api.FileRange{StartLine: first, EndLine: last + 1})
 	if err != nil {
 		return failure(err)
 	}
@@ -53,20 +53,23 @@ func (t tools) readFile(ctx context.Context, _ *mcp.CallToolRequest, in readInpu
 	return answer(text)
 }
 
+// excerpt numbers a file's lines, which it is given from first on.
 func excerpt(file *bufio.Reader, first, last int) (string, error) {
 	var out strings.Builder
-	for number := 1; ; number++ {
+	for number := first; ; number++ {
 		line, err := nextLine(file)
 		switch {
 		case errors.Is(err, io.EOF) && number == 1:
 			return "The file is empty, or a symbolic link.\n", nil
+		case errors.Is(err, io.EOF) && number == first:
+			return fmt.Sprintf("The file ends before line %d.\n", first), nil
 		case errors.Is(err, io.EOF):
 			return out.String() + fmt.Sprintf("The file ends at line %d.\n", number-1), nil
 		case err != nil:
 			return "", err
 		case number > last || out.Len() > maxAnswer:
 			return out.String() + fmt.Sprintf("The file goes on; continue with start_line=%d.\n", number), nil
-		case number >= first:
+		default:
 			fmt.Fprintf(&out, "%d:%s\n", number, line)
 		}
 	}

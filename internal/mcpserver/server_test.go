@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
@@ -73,11 +74,17 @@ func TestReadFile(t *testing.T) {
 		{"a\n\nc\n", 0, 0, "1:a\n2:\n3:c\nThe file ends at line 3.\n"},
 		{"a\nb\nc", 2, 2, "2:b\nThe file goes on; continue with start_line=3.\n"},
 		{"a\nb", 2, 2, "2:b\nThe file ends at line 2.\n"},
-		{"a", 7, 0, "The file ends at line 1.\n"},
+		{"a", 7, 0, "The file ends before line 7.\n"},
 		{"", 0, 0, "The file is empty, or a symbolic link.\n"},
 		{"x" + strings.Repeat("é", 9000) + "\nb", 0, 0, "1:x" + strings.Repeat("é", 2047) + "… [the rest of this line is left out]\n2:b\nThe file ends at line 2.\n"},
 	} {
-		text, failed := call(t, answering(c.file), "read_file", arguments{"repo": "o/r", "path": "p", "start_line": c.first, "end_line": c.last})
+		server := func(w http.ResponseWriter, r *http.Request) {
+			first := max(1, c.first)
+			assert.Equal(t, fmt.Sprint(first), r.FormValue("start_line"))
+			lines := strings.SplitAfter(c.file, "\n")
+			fmt.Fprint(w, strings.Join(lines[min(first-1, len(lines)):], ""))
+		}
+		text, failed := call(t, server, "read_file", arguments{"repo": "o/r", "path": "p", "start_line": c.first, "end_line": c.last})
 		require.False(t, failed)
 		require.Equal(t, c.want, text)
 	}
