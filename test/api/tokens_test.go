@@ -20,6 +20,7 @@ func TestTokens(t *testing.T) {
 		"a push token pushes to its owners alone":   pushTokenKeepsToItsOwners,
 		"a push token reads no code":                pushTokenReadsNothing,
 		"a push token changes no setting":           pushTokenChangesNoSetting,
+		"a push token sets its repositories' links": pushTokenSetsLinks,
 		"a push token can't use others' content":    pushTokenBorrowsNoContent,
 		"tokens are listed, and revoked by id":      tokensAreListed,
 		"teams are listed":                          teamsAreListed,
@@ -100,6 +101,30 @@ func pushTokenChangesNoSetting(w *world) {
 	require.NoError(w, send("PATCH", "repos/@/r", `{"source": "s"}`, nil))
 	w.finds("@word", "r/f:1")
 	w.as(w.admin.As("")).finds("@word")
+}
+
+func pushTokenSetsLinks(w *world) {
+	const link = "https://example.com/{path}#L{line}"
+	w.pushWord()
+	other := newWorld(w.T, w.cluster)
+	other.pushWord()
+	pusher := w.pusher()
+	patch := func(repo string, settings map[string]any) error {
+		return errorOf(pusher.JSON(w.Context(), http.MethodPatch, "/api/v1/repos/"+repo, settings))
+	}
+	linkOf := func(repo string) api.WebURL {
+		found, err := w.goClient().Repo(w.Context(), repo)
+		require.NoError(w, err)
+		return found.WebURL
+	}
+	w.refused(patch(other.name("r"), map[string]any{"web_url": link}), "forbidden")
+	w.refused(patch(w.name("r"), map[string]any{"web_url": link, "public": true}), "forbidden")
+	w.refused(patch(w.name("r"), map[string]any{"web_url": "javascript:{path}"}), "invalid_request")
+	require.Empty(w, linkOf(w.name("r")))
+
+	require.NoError(w, patch(w.name("r"), map[string]any{"web_url": link}))
+	require.EqualValues(w, link, linkOf(w.name("r")))
+	require.Empty(w, linkOf(other.name("r")))
 }
 
 func pushTokenBorrowsNoContent(w *world) {
