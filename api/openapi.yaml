@@ -560,6 +560,7 @@ components:
         blob: {$ref: "#/components/schemas/BlobID"}
         lines: {type: array, items: {$ref: "#/components/schemas/Line"}}
         lossy: {type: boolean}
+        more_lines: {type: boolean, description: "The lines stop early, because the file's shard went missing or the export failed."}
         web_url: {$ref: "#/components/schemas/WebURL"}
     ExportDone:
       type: object

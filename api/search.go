@@ -215,7 +215,9 @@ type ExportFile struct {
 	Blob       string `json:"blob"`
 	Lines      []Line `json:"lines"`
 	Lossy      bool   `json:"lossy,omitzero"`
-	WebURL     WebURL `json:"web_url,omitempty"`
+	// MoreLines says that Lines stops early, because the file's shard went missing or the export failed.
+	MoreLines bool   `json:"more_lines,omitzero"`
+	WebURL    WebURL `json:"web_url,omitempty"`
 }
 
 // ExportDone is the closing line of an export. An export without one failed.

@@ -68,6 +68,7 @@ declare namespace API {
 
   interface ExportFile extends Location {
     lines: Line[];
+    more_lines?: boolean;
     web_url?: string;
   }
 

@@ -112,6 +112,19 @@ func UnpackLines(packed []byte, spare []api.Line) ([]api.Line, error) {
 	return lines, nil
 }
 
+// UnpackFound returns lines without context in the form that PackLines takes.
+func UnpackFound(packed []byte) ([]Line, error) {
+	public, err := UnpackLines(packed, nil)
+	lines := make([]Line, len(public))
+	for i, line := range public {
+		lines[i] = Line{Number: uint32(line.Number), Offset: uint32(line.Offset), Text: []byte(line.Text), Definition: line.Definition}
+		for _, bounds := range line.Ranges {
+			lines[i].Ranges = append(lines[i].Ranges, uint32(bounds[0]), uint32(bounds[1]))
+		}
+	}
+	return lines, err
+}
+
 // unpacker reads zeros once it has met damage.
 type unpacker struct {
 	packed  []byte

@@ -72,7 +72,7 @@ func (x CountRequest_By) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CountRequest_By.Descriptor instead.
 func (CountRequest_By) EnumDescriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{13, 0}
+	return file_search_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // View is a query, with who asks and when.
@@ -959,7 +959,11 @@ type Want struct {
 	// Where multi-line patterns had got to, so that the text isn't searched again. See match.Result.
 	Matches []uint32 `protobuf:"varint,10,rep,packed,name=matches,proto3" json:"matches,omitempty"`
 	// For a Lookup: the bytes to skip of the line after after_line.
-	Offset        uint32 `protobuf:"varint,11,opt,name=offset,proto3" json:"offset,omitempty"`
+	Offset uint32 `protobuf:"varint,11,opt,name=offset,proto3" json:"offset,omitempty"`
+	// Lines that an earlier piece found in the whole text, but had no room to give with their context.
+	Pending *Pending `protobuf:"bytes,12,opt,name=pending,proto3" json:"pending,omitempty"`
+	// For a Lookup: no block that begins after this line is needed. Zero is no limit.
+	LastLine      uint32 `protobuf:"varint,13,opt,name=last_line,json=lastLine,proto3" json:"last_line,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1071,6 +1075,75 @@ func (x *Want) GetOffset() uint32 {
 	return 0
 }
 
+func (x *Want) GetPending() *Pending {
+	if x != nil {
+		return x.Pending
+	}
+	return nil
+}
+
+func (x *Want) GetLastLine() uint32 {
+	if x != nil {
+		return x.LastLine
+	}
+	return 0
+}
+
+// Pending spares the next pieces of a file its whole text, which may be 100 MB.
+type Pending struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Packed as File.lines are.
+	Lines []byte `protobuf:"bytes,1,opt,name=lines,proto3" json:"lines,omitempty"`
+	// A matching line follows these, beyond the Detail's limit.
+	More          bool `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pending) Reset() {
+	*x = Pending{}
+	mi := &file_search_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pending) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pending) ProtoMessage() {}
+
+func (x *Pending) ProtoReflect() protoreflect.Message {
+	mi := &file_search_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pending.ProtoReflect.Descriptor instead.
+func (*Pending) Descriptor() ([]byte, []int) {
+	return file_search_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Pending) GetLines() []byte {
+	if x != nil {
+		return x.Lines
+	}
+	return nil
+}
+
+func (x *Pending) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
 type FetchResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Answered []uint32               `protobuf:"varint,1,rep,packed,name=answered,proto3" json:"answered,omitempty"`
@@ -1084,7 +1157,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_search_proto_msgTypes[10]
+	mi := &file_search_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1169,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[10]
+	mi := &file_search_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1182,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{10}
+	return file_search_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FetchResponse) GetAnswered() []uint32 {
@@ -1157,7 +1230,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_search_proto_msgTypes[11]
+	mi := &file_search_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1242,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[11]
+	mi := &file_search_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1255,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{11}
+	return file_search_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *File) GetBlob() []byte {
@@ -1247,7 +1320,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_search_proto_msgTypes[12]
+	mi := &file_search_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1332,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[12]
+	mi := &file_search_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1345,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{12}
+	return file_search_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Location) GetRepo() uint32 {
@@ -1320,7 +1393,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_search_proto_msgTypes[13]
+	mi := &file_search_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1405,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[13]
+	mi := &file_search_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1418,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{13}
+	return file_search_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CountRequest) GetView() *View {
@@ -1408,7 +1481,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_search_proto_msgTypes[14]
+	mi := &file_search_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1493,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[14]
+	mi := &file_search_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1506,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{14}
+	return file_search_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CountResponse) GetAnswered() []uint32 {
@@ -1497,7 +1570,7 @@ type ShardCount struct {
 
 func (x *ShardCount) Reset() {
 	*x = ShardCount{}
-	mi := &file_search_proto_msgTypes[15]
+	mi := &file_search_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1582,7 @@ func (x *ShardCount) String() string {
 func (*ShardCount) ProtoMessage() {}
 
 func (x *ShardCount) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[15]
+	mi := &file_search_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1595,7 @@ func (x *ShardCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCount.ProtoReflect.Descriptor instead.
 func (*ShardCount) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{15}
+	return file_search_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShardCount) GetShard() uint32 {
@@ -1560,7 +1633,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_search_proto_msgTypes[16]
+	mi := &file_search_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1645,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[16]
+	mi := &file_search_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1658,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{16}
+	return file_search_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Group) GetId() uint32 {
@@ -1623,14 +1696,17 @@ type LookupRequest struct {
 	Wants []*Want                `protobuf:"bytes,2,rep,name=wants,proto3" json:"wants,omitempty"`
 	Text  bool                   `protobuf:"varint,3,opt,name=text,proto3" json:"text,omitempty"`
 	// With text: stop at about this many bytes of each. Zero is no limit.
-	MaxBytes      uint32 `protobuf:"varint,30,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	MaxBytes uint32 `protobuf:"varint,30,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// With text: whose work it is, and whether it goes behind searches, as in a View.
+	User          uint64 `protobuf:"varint,31,opt,name=user,proto3" json:"user,omitempty"`
+	Background    bool   `protobuf:"varint,32,opt,name=background,proto3" json:"background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_search_proto_msgTypes[17]
+	mi := &file_search_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1718,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[17]
+	mi := &file_search_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1731,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{17}
+	return file_search_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LookupRequest) GetEpoch() uint64 {
@@ -1686,17 +1762,33 @@ func (x *LookupRequest) GetMaxBytes() uint32 {
 	return 0
 }
 
+func (x *LookupRequest) GetUser() uint64 {
+	if x != nil {
+		return x.User
+	}
+	return 0
+}
+
+func (x *LookupRequest) GetBackground() bool {
+	if x != nil {
+		return x.Background
+	}
+	return false
+}
+
 type LookupResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Answered      []uint32               `protobuf:"varint,1,rep,packed,name=answered,proto3" json:"answered,omitempty"`
-	Found         []*Found               `protobuf:"bytes,2,rep,name=found,proto3" json:"found,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Answered []uint32               `protobuf:"varint,1,rep,packed,name=answered,proto3" json:"answered,omitempty"`
+	Found    []*Found               `protobuf:"bytes,2,rep,name=found,proto3" json:"found,omitempty"`
+	// What it took to read the texts.
+	Work          *Work `protobuf:"bytes,14,opt,name=work,proto3" json:"work,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_search_proto_msgTypes[18]
+	mi := &file_search_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +1800,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[18]
+	mi := &file_search_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1813,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{18}
+	return file_search_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LookupResponse) GetAnswered() []uint32 {
@@ -1734,6 +1826,13 @@ func (x *LookupResponse) GetAnswered() []uint32 {
 func (x *LookupResponse) GetFound() []*Found {
 	if x != nil {
 		return x.Found
+	}
+	return nil
+}
+
+func (x *LookupResponse) GetWork() *Work {
+	if x != nil {
+		return x.Work
 	}
 	return nil
 }
@@ -1753,7 +1852,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_search_proto_msgTypes[19]
+	mi := &file_search_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1864,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[19]
+	mi := &file_search_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1877,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{19}
+	return file_search_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Found) GetBlob() []byte {
@@ -1829,7 +1928,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_search_proto_msgTypes[20]
+	mi := &file_search_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1940,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[20]
+	mi := &file_search_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1953,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{20}
+	return file_search_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DigestRequest) GetEpoch() uint64 {
@@ -1895,7 +1994,7 @@ type DigestResponse struct {
 
 func (x *DigestResponse) Reset() {
 	*x = DigestResponse{}
-	mi := &file_search_proto_msgTypes[21]
+	mi := &file_search_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +2006,7 @@ func (x *DigestResponse) String() string {
 func (*DigestResponse) ProtoMessage() {}
 
 func (x *DigestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[21]
+	mi := &file_search_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +2019,7 @@ func (x *DigestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestResponse.ProtoReflect.Descriptor instead.
 func (*DigestResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{21}
+	return file_search_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DigestResponse) GetAnswered() []uint32 {
@@ -1950,7 +2049,7 @@ type RepoDigest struct {
 
 func (x *RepoDigest) Reset() {
 	*x = RepoDigest{}
-	mi := &file_search_proto_msgTypes[22]
+	mi := &file_search_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2061,7 @@ func (x *RepoDigest) String() string {
 func (*RepoDigest) ProtoMessage() {}
 
 func (x *RepoDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[22]
+	mi := &file_search_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2074,7 @@ func (x *RepoDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepoDigest.ProtoReflect.Descriptor instead.
 func (*RepoDigest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{22}
+	return file_search_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RepoDigest) GetShard() uint32 {
@@ -2022,7 +2121,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_search_proto_msgTypes[23]
+	mi := &file_search_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2133,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[23]
+	mi := &file_search_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2146,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{23}
+	return file_search_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Cursor) GetCluster() string {
@@ -2110,7 +2209,7 @@ type ExportCursor struct {
 
 func (x *ExportCursor) Reset() {
 	*x = ExportCursor{}
-	mi := &file_search_proto_msgTypes[24]
+	mi := &file_search_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2221,7 @@ func (x *ExportCursor) String() string {
 func (*ExportCursor) ProtoMessage() {}
 
 func (x *ExportCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[24]
+	mi := &file_search_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2234,7 @@ func (x *ExportCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportCursor.ProtoReflect.Descriptor instead.
 func (*ExportCursor) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{24}
+	return file_search_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExportCursor) GetSearch() *Cursor {
@@ -2189,7 +2288,7 @@ type ExportPlace struct {
 
 func (x *ExportPlace) Reset() {
 	*x = ExportPlace{}
-	mi := &file_search_proto_msgTypes[25]
+	mi := &file_search_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2300,7 @@ func (x *ExportPlace) String() string {
 func (*ExportPlace) ProtoMessage() {}
 
 func (x *ExportPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[25]
+	mi := &file_search_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2313,7 @@ func (x *ExportPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPlace.ProtoReflect.Descriptor instead.
 func (*ExportPlace) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{25}
+	return file_search_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExportPlace) GetAfter() []byte {
@@ -2348,7 +2447,7 @@ const file_search_proto_rawDesc = "" +
 	"\x05wants\x18\x02 \x03(\v2\n" +
 	".spur.WantR\x05wants\x12$\n" +
 	"\x06detail\x18\x03 \x01(\v2\f.spur.DetailR\x06detail\x12\x1b\n" +
-	"\tmax_bytes\x18\x1e \x01(\rR\bmaxBytes\"\xf3\x02\n" +
+	"\tmax_bytes\x18\x1e \x01(\rR\bmaxBytes\"\xb9\x03\n" +
 	"\x04Want\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04blob\x18\x02 \x01(\fR\x04blob\x12\x1d\n" +
@@ -2364,7 +2463,12 @@ const file_search_proto_rawDesc = "" +
 	"\x10definition_given\x18\t \x01(\bR\x0fdefinitionGiven\x12\x18\n" +
 	"\amatches\x18\n" +
 	" \x03(\rR\amatches\x12\x16\n" +
-	"\x06offset\x18\v \x01(\rR\x06offset\"\x91\x01\n" +
+	"\x06offset\x18\v \x01(\rR\x06offset\x12'\n" +
+	"\apending\x18\f \x01(\v2\r.spur.PendingR\apending\x12\x1b\n" +
+	"\tlast_line\x18\r \x01(\rR\blastLine\"3\n" +
+	"\aPending\x12\x14\n" +
+	"\x05lines\x18\x01 \x01(\fR\x05lines\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\x91\x01\n" +
 	"\rFetchResponse\x12\x1a\n" +
 	"\banswered\x18\x01 \x03(\rR\banswered\x12 \n" +
 	"\x05files\x18\x02 \x03(\v2\n" +
@@ -2423,16 +2527,22 @@ const file_search_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1a\n" +
 	"\blanguage\x18\x02 \x01(\tR\blanguage\x12\x12\n" +
 	"\x04repo\x18\x03 \x01(\rR\x04repo\x12\x14\n" +
-	"\x05files\x18\x04 \x01(\x04R\x05files\"x\n" +
+	"\x05files\x18\x04 \x01(\x04R\x05files\"\xac\x01\n" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
 	"\x05wants\x18\x02 \x03(\v2\n" +
 	".spur.WantR\x05wants\x12\x12\n" +
 	"\x04text\x18\x03 \x01(\bR\x04text\x12\x1b\n" +
-	"\tmax_bytes\x18\x1e \x01(\rR\bmaxBytes\"O\n" +
+	"\tmax_bytes\x18\x1e \x01(\rR\bmaxBytes\x12\x12\n" +
+	"\x04user\x18\x1f \x01(\x04R\x04user\x12\x1e\n" +
+	"\n" +
+	"background\x18  \x01(\bR\n" +
+	"background\"o\n" +
 	"\x0eLookupResponse\x12\x1a\n" +
 	"\banswered\x18\x01 \x03(\rR\banswered\x12!\n" +
-	"\x05found\x18\x02 \x03(\v2\v.spur.FoundR\x05found\"q\n" +
+	"\x05found\x18\x02 \x03(\v2\v.spur.FoundR\x05found\x12\x1e\n" +
+	"\x04work\x18\x0e \x01(\v2\n" +
+	".spur.WorkR\x04work\"q\n" +
 	"\x05Found\x12\x12\n" +
 	"\x04blob\x18\x01 \x01(\fR\x04blob\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\fR\x04text\x12\x16\n" +
@@ -2493,7 +2603,7 @@ func file_search_proto_rawDescGZIP() []byte {
 }
 
 var file_search_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_search_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_search_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_search_proto_goTypes = []any{
 	(CountRequest_By)(0),   // 0: spur.CountRequest.By
 	(*View)(nil),           // 1: spur.View
@@ -2506,74 +2616,77 @@ var file_search_proto_goTypes = []any{
 	(*Detail)(nil),         // 8: spur.Detail
 	(*FetchRequest)(nil),   // 9: spur.FetchRequest
 	(*Want)(nil),           // 10: spur.Want
-	(*FetchResponse)(nil),  // 11: spur.FetchResponse
-	(*File)(nil),           // 12: spur.File
-	(*Location)(nil),       // 13: spur.Location
-	(*CountRequest)(nil),   // 14: spur.CountRequest
-	(*CountResponse)(nil),  // 15: spur.CountResponse
-	(*ShardCount)(nil),     // 16: spur.ShardCount
-	(*Group)(nil),          // 17: spur.Group
-	(*LookupRequest)(nil),  // 18: spur.LookupRequest
-	(*LookupResponse)(nil), // 19: spur.LookupResponse
-	(*Found)(nil),          // 20: spur.Found
-	(*DigestRequest)(nil),  // 21: spur.DigestRequest
-	(*DigestResponse)(nil), // 22: spur.DigestResponse
-	(*RepoDigest)(nil),     // 23: spur.RepoDigest
-	(*Cursor)(nil),         // 24: spur.Cursor
-	(*ExportCursor)(nil),   // 25: spur.ExportCursor
-	(*ExportPlace)(nil),    // 26: spur.ExportPlace
-	nil,                    // 27: spur.SearchRequest.ResumeEntry
-	nil,                    // 28: spur.SearchResponse.OversizedEntry
-	nil,                    // 29: spur.SearchResponse.StoppedEntry
-	nil,                    // 30: spur.CountResponse.OversizedEntry
+	(*Pending)(nil),        // 11: spur.Pending
+	(*FetchResponse)(nil),  // 12: spur.FetchResponse
+	(*File)(nil),           // 13: spur.File
+	(*Location)(nil),       // 14: spur.Location
+	(*CountRequest)(nil),   // 15: spur.CountRequest
+	(*CountResponse)(nil),  // 16: spur.CountResponse
+	(*ShardCount)(nil),     // 17: spur.ShardCount
+	(*Group)(nil),          // 18: spur.Group
+	(*LookupRequest)(nil),  // 19: spur.LookupRequest
+	(*LookupResponse)(nil), // 20: spur.LookupResponse
+	(*Found)(nil),          // 21: spur.Found
+	(*DigestRequest)(nil),  // 22: spur.DigestRequest
+	(*DigestResponse)(nil), // 23: spur.DigestResponse
+	(*RepoDigest)(nil),     // 24: spur.RepoDigest
+	(*Cursor)(nil),         // 25: spur.Cursor
+	(*ExportCursor)(nil),   // 26: spur.ExportCursor
+	(*ExportPlace)(nil),    // 27: spur.ExportPlace
+	nil,                    // 28: spur.SearchRequest.ResumeEntry
+	nil,                    // 29: spur.SearchResponse.OversizedEntry
+	nil,                    // 30: spur.SearchResponse.StoppedEntry
+	nil,                    // 31: spur.CountResponse.OversizedEntry
 }
 var file_search_proto_depIdxs = []int32{
 	2,  // 0: spur.View.reader:type_name -> spur.Caller
 	2,  // 1: spur.View.ranker:type_name -> spur.Caller
 	1,  // 2: spur.SearchRequest.view:type_name -> spur.View
 	8,  // 3: spur.SearchRequest.detail:type_name -> spur.Detail
-	27, // 4: spur.SearchRequest.resume:type_name -> spur.SearchRequest.ResumeEntry
+	28, // 4: spur.SearchRequest.resume:type_name -> spur.SearchRequest.ResumeEntry
 	5,  // 5: spur.SearchResponse.hits:type_name -> spur.Hit
-	28, // 6: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
+	29, // 6: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
 	6,  // 7: spur.SearchResponse.work:type_name -> spur.Work
-	29, // 8: spur.SearchResponse.stopped:type_name -> spur.SearchResponse.StoppedEntry
+	30, // 8: spur.SearchResponse.stopped:type_name -> spur.SearchResponse.StoppedEntry
 	7,  // 9: spur.SearchResponse.load:type_name -> spur.Load
-	12, // 10: spur.Hit.file:type_name -> spur.File
+	13, // 10: spur.Hit.file:type_name -> spur.File
 	1,  // 11: spur.FetchRequest.view:type_name -> spur.View
 	10, // 12: spur.FetchRequest.wants:type_name -> spur.Want
 	8,  // 13: spur.FetchRequest.detail:type_name -> spur.Detail
-	13, // 14: spur.Want.after_location:type_name -> spur.Location
-	12, // 15: spur.FetchResponse.files:type_name -> spur.File
-	6,  // 16: spur.FetchResponse.work:type_name -> spur.Work
-	13, // 17: spur.File.locations:type_name -> spur.Location
-	10, // 18: spur.File.rest:type_name -> spur.Want
-	1,  // 19: spur.CountRequest.view:type_name -> spur.View
-	0,  // 20: spur.CountRequest.by:type_name -> spur.CountRequest.By
-	16, // 21: spur.CountResponse.counts:type_name -> spur.ShardCount
-	30, // 22: spur.CountResponse.oversized:type_name -> spur.CountResponse.OversizedEntry
-	6,  // 23: spur.CountResponse.work:type_name -> spur.Work
-	17, // 24: spur.ShardCount.groups:type_name -> spur.Group
-	10, // 25: spur.LookupRequest.wants:type_name -> spur.Want
-	20, // 26: spur.LookupResponse.found:type_name -> spur.Found
-	23, // 27: spur.DigestResponse.digests:type_name -> spur.RepoDigest
-	24, // 28: spur.ExportCursor.search:type_name -> spur.Cursor
-	26, // 29: spur.ExportCursor.places:type_name -> spur.ExportPlace
-	10, // 30: spur.ExportPlace.partly:type_name -> spur.Want
-	3,  // 31: spur.Shards.Search:input_type -> spur.SearchRequest
-	9,  // 32: spur.Shards.Fetch:input_type -> spur.FetchRequest
-	14, // 33: spur.Shards.Count:input_type -> spur.CountRequest
-	18, // 34: spur.Shards.Lookup:input_type -> spur.LookupRequest
-	21, // 35: spur.Shards.Digest:input_type -> spur.DigestRequest
-	4,  // 36: spur.Shards.Search:output_type -> spur.SearchResponse
-	11, // 37: spur.Shards.Fetch:output_type -> spur.FetchResponse
-	15, // 38: spur.Shards.Count:output_type -> spur.CountResponse
-	19, // 39: spur.Shards.Lookup:output_type -> spur.LookupResponse
-	22, // 40: spur.Shards.Digest:output_type -> spur.DigestResponse
-	36, // [36:41] is the sub-list for method output_type
-	31, // [31:36] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	14, // 14: spur.Want.after_location:type_name -> spur.Location
+	11, // 15: spur.Want.pending:type_name -> spur.Pending
+	13, // 16: spur.FetchResponse.files:type_name -> spur.File
+	6,  // 17: spur.FetchResponse.work:type_name -> spur.Work
+	14, // 18: spur.File.locations:type_name -> spur.Location
+	10, // 19: spur.File.rest:type_name -> spur.Want
+	1,  // 20: spur.CountRequest.view:type_name -> spur.View
+	0,  // 21: spur.CountRequest.by:type_name -> spur.CountRequest.By
+	17, // 22: spur.CountResponse.counts:type_name -> spur.ShardCount
+	31, // 23: spur.CountResponse.oversized:type_name -> spur.CountResponse.OversizedEntry
+	6,  // 24: spur.CountResponse.work:type_name -> spur.Work
+	18, // 25: spur.ShardCount.groups:type_name -> spur.Group
+	10, // 26: spur.LookupRequest.wants:type_name -> spur.Want
+	21, // 27: spur.LookupResponse.found:type_name -> spur.Found
+	6,  // 28: spur.LookupResponse.work:type_name -> spur.Work
+	24, // 29: spur.DigestResponse.digests:type_name -> spur.RepoDigest
+	25, // 30: spur.ExportCursor.search:type_name -> spur.Cursor
+	27, // 31: spur.ExportCursor.places:type_name -> spur.ExportPlace
+	10, // 32: spur.ExportPlace.partly:type_name -> spur.Want
+	3,  // 33: spur.Shards.Search:input_type -> spur.SearchRequest
+	9,  // 34: spur.Shards.Fetch:input_type -> spur.FetchRequest
+	15, // 35: spur.Shards.Count:input_type -> spur.CountRequest
+	19, // 36: spur.Shards.Lookup:input_type -> spur.LookupRequest
+	22, // 37: spur.Shards.Digest:input_type -> spur.DigestRequest
+	4,  // 38: spur.Shards.Search:output_type -> spur.SearchResponse
+	12, // 39: spur.Shards.Fetch:output_type -> spur.FetchResponse
+	16, // 40: spur.Shards.Count:output_type -> spur.CountResponse
+	20, // 41: spur.Shards.Lookup:output_type -> spur.LookupResponse
+	23, // 42: spur.Shards.Digest:output_type -> spur.DigestResponse
+	38, // [38:43] is the sub-list for method output_type
+	33, // [33:38] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_search_proto_init() }
@@ -2587,7 +2700,7 @@ func file_search_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_search_proto_rawDesc), len(file_search_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -122,16 +122,22 @@ func (s *Spread) Fetch(ctx context.Context, req *wire.FetchRequest) (*wire.Fetch
 	return merged, nil
 }
 
+// NarrowLookup returns a request's part for some of its wants.
+func NarrowLookup(req *wire.LookupRequest, wants []*wire.Want) *wire.LookupRequest {
+	return &wire.LookupRequest{Epoch: req.Epoch, Wants: wants, Text: req.Text, MaxBytes: req.MaxBytes, User: req.User, Background: req.Background}
+}
+
 // Lookup implements Shards. A blob may come twice.
 func (s *Spread) Lookup(ctx context.Context, req *wire.LookupRequest) (*wire.LookupResponse, error) {
 	wants := byShard(req.Wants)
 	parts := scatter(ctx, s, plan{req.Epoch, 4 * s.Hedge}, wants.shards(), func(ctx context.Context, peer *Peer, shards []uint32) (*wire.LookupResponse, error) {
-		return peer.client.Lookup(ctx, &wire.LookupRequest{Epoch: req.Epoch, Wants: wants.of(shards), Text: req.Text, MaxBytes: req.MaxBytes})
+		return peer.client.Lookup(ctx, NarrowLookup(req, wants.of(shards)))
 	})
-	merged := &wire.LookupResponse{}
+	merged := &wire.LookupResponse{Work: &wire.Work{}}
 	for _, part := range parts {
 		merged.Answered = append(merged.Answered, part.fresh...)
 		merged.Found = append(merged.Found, part.resp.Found...)
+		merged.Work.Add(part.resp.Work)
 	}
 	return merged, nil
 }

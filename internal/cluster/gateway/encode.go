@@ -80,6 +80,7 @@ func (e *encoder) beginFile(f *api.ExportFile) {
 
 func (e *encoder) endFile(f *api.ExportFile) {
 	e.b = appendIf(append(e.b, ']'), f.Lossy, `,"lossy":true`)
+	e.b = appendIf(e.b, f.MoreLines, `,"more_lines":true`)
 	if f.WebURL != "" {
 		e.b = appendString(append(e.b, `,"web_url":`...), (*string)(&f.WebURL))
 	}

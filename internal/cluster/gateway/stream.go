@@ -97,17 +97,12 @@ func (s *pageStream) end(page *api.SearchResponse) error {
 // exportStream is a searcher.ExportOutput.
 type exportStream struct {
 	stream
-	inFile  bool
 	flushed time.Time
 }
 
-func (s *exportStream) BeginFile(file *api.ExportFile) {
-	s.inFile = true
-	s.beginFile(file)
-}
+func (s *exportStream) BeginFile(file *api.ExportFile) { s.beginFile(file) }
 
 func (s *exportStream) EndFile(file *api.ExportFile) error {
-	s.inFile = false
 	s.endFile(file)
 	if time.Since(s.flushed) < exportFlush {
 		s.writeIfFull()
@@ -117,9 +112,9 @@ func (s *exportStream) EndFile(file *api.ExportFile) error {
 	return s.Flush()
 }
 
-// end writes the last line. A file that has begun is left unfinished, so that it can't pass for whole.
+// end writes the last line.
 func (s *exportStream) end(last any) error {
-	line := bytes.NewBuffer(appendIf(s.b, s.inFile, "\n"))
+	line := bytes.NewBuffer(s.b)
 	if err := api.Encode(line, last); err != nil {
 		return err
 	}

@@ -8,7 +8,9 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/spur-search/spur/internal/cluster/fanout"
+	"github.com/spur-search/spur/internal/cluster/sched"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/lru"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -96,8 +98,15 @@ func (n *Node) Lookup(ctx context.Context, req *wire.LookupRequest) (*wire.Looku
 	for _, want := range req.Wants {
 		wants[want.Shard] = append(wants[want.Shard], want)
 	}
+	var texts *scan.TextReader
+	if req.Text {
+		turn := sched.Process.Begin(ctx, jobFor(&wire.View{User: req.User, Background: req.Background}))
+		defer turn.End()
+		texts = &scan.TextReader{Yield: turn.Yield}
+		resp.Work = &texts.Work
+	}
 	for _, r := range n.ready(ctx, shardsOf(req.Wants), req.Epoch) {
-		found, err := r.engine.Lookup(ctx, &wire.LookupRequest{Epoch: req.Epoch, Wants: wants[r.number], Text: req.Text, MaxBytes: req.MaxBytes})
+		found, err := r.engine.Lookup(ctx, fanout.NarrowLookup(req, wants[r.number]), texts)
 		if r.retire(err); err == nil {
 			resp.Answered, resp.Found = append(resp.Answered, r.number), append(resp.Found, found...)
 		}

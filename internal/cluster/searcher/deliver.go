@@ -60,13 +60,18 @@ type delivery struct {
 	began   time.Time
 	commits map[string]string
 	webURLs map[string]api.WebURL
-	lines   []api.Line // scratch space
+	// repoBytes is what commits and webURLs will take, at the least.
+	repoBytes int
+	lines     []api.Line // scratch space
 }
+
+// size is the bytes of the page so far, with those that its end must have about the repositories.
+func (d *delivery) size() int { return d.out.Size() + d.repoBytes }
 
 // deliver writes the page's hits in order, until there are limit of them or they fill api.MaxPageBytes.
 // A shard that dies meanwhile takes its hits with it, and others are found in their place.
 func (p *page) deliver() error {
-	for p.given < min(len(p.hits), p.limit) && p.out.Size() < api.MaxPageBytes {
+	for p.given < min(len(p.hits), p.limit) && p.size() < api.MaxPageBytes {
 		if p.hits[p.given].File == nil {
 			if err := p.fetchHits(); err != nil {
 				return err
@@ -86,7 +91,7 @@ func (p *page) deliver() error {
 		}
 		p.settle() // A client that reads slowly must not hold a place.
 		for _, file := range files {
-			if p.out.Size() >= api.MaxPageBytes {
+			if p.size() >= api.MaxPageBytes {
 				break
 			}
 			p.hits[p.given].File = nil
@@ -196,7 +201,7 @@ func (p *page) writeResult(file *wire.File, names map[uint32]*wire.RepoName) (er
 		return nil
 	}
 	result := api.Result{Blob: hex.EncodeToString(file.Blob), Language: file.Locations[0].Language, Lossy: file.Lossy}
-	full := p.out.Size() + api.MaxPageBytes
+	full := p.size() + api.MaxPageBytes
 	p.out.BeginResult(&result)
 	for file != nil {
 		result.MoreLocations = result.MoreLocations || file.MoreLocations
@@ -209,7 +214,7 @@ func (p *page) writeResult(file *wire.File, names map[uint32]*wire.RepoName) (er
 			break
 		}
 		file = nil
-		if p.out.Size() < full {
+		if p.size() < full {
 			if file, names, err = p.fetchRest(rest); err != nil {
 				return err
 			}
@@ -230,7 +235,7 @@ func (p *page) writeResult(file *wire.File, names map[uint32]*wire.RepoName) (er
 func (p *page) writePiece(file *wire.File, names map[uint32]*wire.RepoName, result *api.Result, full int) (err error) {
 	var at api.Location
 	for _, location := range file.Locations {
-		if p.out.Size() >= full {
+		if p.size() >= full {
 			result.MoreLocations = true
 			break
 		}
@@ -242,7 +247,7 @@ func (p *page) writePiece(file *wire.File, names map[uint32]*wire.RepoName, resu
 		return err
 	}
 	for i := range p.lines {
-		if p.out.Size() >= full {
+		if p.size() >= full {
 			result.MoreLines = true
 			break
 		}
@@ -279,7 +284,12 @@ func unfetched(wants []*wire.Want, resp *wire.FetchResponse) *roaring.Bitmap {
 
 // noteRepo keeps what the end of the page says about a repository in its results.
 func (d *delivery) noteRepo(repo *wire.RepoName) {
+	if _, noted := d.commits[repo.Name]; noted {
+		return
+	}
+	const punctuation = len(`"":"",`)
 	d.commits[repo.Name] = repo.Commit
+	d.repoBytes += len(repo.Name) + len(repo.Commit) + punctuation
 	if repo.WebUrl == "" {
 		return
 	}
@@ -287,4 +297,5 @@ func (d *delivery) noteRepo(repo *wire.RepoName) {
 		d.webURLs = map[string]api.WebURL{}
 	}
 	d.webURLs[repo.Name] = api.WebURL(repo.WebUrl)
+	d.repoBytes += len(repo.Name) + len(repo.WebUrl) + punctuation
 }

@@ -22,8 +22,6 @@ type ExportOutput interface {
 // everything asks for all of a file's lines. Its locations come a thousand at a time.
 var everything = &wire.Detail{MaxLines: 1 << 30, MaxLocations: 1000, Unranked: true}
 
-var errLostInFile = api.Errorf(api.CodeUnavailable, "Export again.", "a shard stopped answering in the middle of a large file")
-
 // writeRound writes a round's files, and moves the run's place past them.
 func (e *export) writeRound(ctx context.Context, resp *wire.SearchResponse, place *wire.ExportPlace) error {
 	var files []*wire.File
@@ -75,6 +73,9 @@ func (e *export) writeHit(ctx context.Context, hit *wire.Hit, names map[uint32]*
 			}
 			want.AfterLocation = location
 			place.Partly = want
+			if line.MoreLines {
+				return nil // The shard is missing, and the other locations with it.
+			}
 		}
 		if !file.MoreLocations || len(file.Locations) == 0 {
 			return nil
@@ -83,43 +84,42 @@ func (e *export) writeHit(ctx context.Context, hit *wire.Hit, names map[uint32]*
 }
 
 // writeLine writes one location with all the lines of its file, of which it has the first piece.
-// The other pieces are fetched again for each location, so that no more than one is ever held.
-func (e *export) writeLine(ctx context.Context, line *api.ExportFile, piece *wire.File) (err error) {
+// A line that has begun can't be taken back, so if it can't be finished, it ends with MoreLines.
+func (e *export) writeLine(ctx context.Context, line *api.ExportFile, piece *wire.File) error {
 	e.writing.Lock()
 	defer e.writing.Unlock()
 	if err := cmp.Or(ctx.Err(), e.checkDeadline()); err != nil {
 		return err
 	}
 	e.out.BeginFile(line)
+	whole, err := e.writePieces(ctx, piece)
+	line.MoreLines = !whole
+	e.files++
+	e.moved.Store(true)
+	return cmp.Or(err, e.out.EndFile(line))
+}
+
+// writePieces writes a file's lines from its first piece on, and reports whether it reached the last.
+// The other pieces are fetched again for each location, so that no more than one is ever held.
+func (e *export) writePieces(ctx context.Context, piece *wire.File) (whole bool, err error) {
 	for {
 		if e.lines, err = wire.UnpackLines(piece.Lines, e.lines); err != nil {
-			return err
+			return false, err
 		}
 		for i := range e.lines {
 			e.out.AddLine(&e.lines[i])
 		}
 		if piece.Rest == nil {
-			e.files++
-			e.moved.Store(true)
-			return e.out.EndFile(line)
+			return true, nil
 		}
 		if err := e.out.Flush(); err != nil {
-			return err
+			return false, err
 		}
 		if piece, err = e.fetch(ctx, piece.Rest); piece == nil {
-			e.out = brokenOutput{}
-			return cmp.Or(err, error(errLostInFile))
+			return false, err
 		}
 	}
 }
-
-// brokenOutput follows a line that can't be finished, so that no other is written into it.
-type brokenOutput struct{}
-
-func (brokenOutput) BeginFile(*api.ExportFile)     {}
-func (brokenOutput) AddLine(*api.Line)             {}
-func (brokenOutput) Flush() error                  { return errLostInFile }
-func (brokenOutput) EndFile(*api.ExportFile) error { return errLostInFile }
 
 // fetch returns nil, and counts the shard as missing, if it doesn't answer.
 func (e *export) fetch(ctx context.Context, want *wire.Want) (*wire.File, error) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/spur-search/spur/api"
@@ -48,25 +49,30 @@ func (s *Searcher) ReadText(ctx context.Context, who *wire.Credentials, text Tex
 	if text.FileRange != (api.FileRange{}) {
 		size = firstPieceOfRange
 	}
-	for ; ; size = pieceBytes {
-		want := &wire.Want{Shard: text.Blob.Shard(text.Cluster.Shards), Blob: text.Blob[:], AfterLine: uint32(cutter.line - 1), Offset: uint32(cutter.offset)}
-		piece, err := s.readPiece(ctx, &wire.LookupRequest{Epoch: text.Epoch, Wants: []*wire.Want{want}, Text: true, MaxBytes: size})
+	for background := false; ; size, background = pieceBytes, true {
+		want := &wire.Want{
+			Shard: text.Blob.Shard(text.Cluster.Shards), Blob: text.Blob[:],
+			AfterLine: uint32(cutter.line - 1), Offset: uint32(cutter.offset), LastLine: uint32(min(text.EndLine, math.MaxInt32)),
+		}
+		piece, work, err := s.readPiece(ctx, &wire.LookupRequest{
+			Epoch: text.Epoch, Wants: []*wire.Want{want}, Text: true, MaxBytes: size, User: caller.ID(), Background: background,
+		})
 		if err != nil {
 			return err
 		}
-		ticket.Settle(cost.Call + time.Duration(len(piece.Text))*textByteWork)
+		ticket.Settle(cost.Call + cost.Charged(work) + time.Duration(len(piece.Text))*sentByteWork)
 		cutter.cut(piece)
 		if err := each(piece); err != nil || !piece.More {
 			return err
 		}
-		if err := reserve(ctx, ticket, pieceBytes*textByteWork, textPatience); err != nil {
+		if err := reserve(ctx, ticket, pieceBytes*(cost.TextByte+sentByteWork), textPatience); err != nil {
 			return err
 		}
 	}
 }
 
-// textByteWork is for reading a byte, and sending it over two hops.
-const textByteWork = 3 * cost.TextByte
+// sentByteWork is for sending a byte of text over two hops.
+const sentByteWork = 2 * cost.TextByte
 
 // reserve waits for the turn of some background work.
 func reserve(ctx context.Context, ticket *admit.Ticket, work, patience time.Duration) error {
@@ -75,14 +81,14 @@ func reserve(ctx context.Context, ticket *admit.Ticket, work, patience time.Dura
 	return ticket.Reserve(ctx, admit.Need{Work: work, Background: true})
 }
 
-func (s *Searcher) readPiece(ctx context.Context, req *wire.LookupRequest) (*wire.Found, error) {
+func (s *Searcher) readPiece(ctx context.Context, req *wire.LookupRequest) (*wire.Found, *wire.Work, error) {
 	ctx, cancel := context.WithTimeout(ctx, textPatience)
 	defer cancel()
 	resp, _ := s.Shards.Lookup(ctx, req) // A failure is a shard that didn't answer.
 	if len(resp.GetFound()) == 0 {
-		return nil, ErrShardMissing
+		return nil, nil, ErrShardMissing
 	}
-	return resp.Found[0], nil
+	return resp.Found[0], resp.Work, nil
 }
 
 // textCutter holds a text to a range, and knows where its next piece starts.

@@ -76,6 +76,11 @@ func (f *file) describe(want *wire.Want, detail *wire.Detail) *wire.File {
 		return nil
 	}
 	out := &wire.File{Blob: bytes.Clone(f.id[:]), Lossy: f.cursors.segment.Info(f.doc).Flags&segment.Lossy != 0}
+	if want.GetPending() != nil { // The piece that found them has verified the file.
+		f.addPendingLines(out, want, detail)
+		f.chargeAnswer(out)
+		return out
+	}
 
 	// Lines are the same for all of a file's locations. Its definitions are those in the language of the best.
 	grammar := symbols.None

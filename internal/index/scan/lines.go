@@ -52,13 +52,22 @@ func (f *file) addLines(out *wire.File, want *wire.Want, detail *wire.Detail, gr
 		f.showDefinition(grammar, whole)
 	}
 	if f.err == nil {
-		f.packLines(out, want, detail, whole)
+		f.packLines(out, want, detail, f.collector.Finish(), whole)
 	}
 }
 
-// packLines adds context to the collector's lines, and says where the file goes on if they don't all fit.
-func (f *file) packLines(out *wire.File, want *wire.Want, detail *wire.Detail, whole bool) {
-	result := f.collector.Finish()
+// addPendingLines gives a file the lines that an earlier piece found. Their context takes only the blocks around them.
+func (f *file) addPendingLines(out *wire.File, want *wire.Want, detail *wire.Detail) {
+	lines, err := wire.UnpackFound(want.Pending.Lines)
+	if err != nil {
+		f.err = err
+		return
+	}
+	f.packLines(out, want, detail, match.Result{Lines: lines, More: want.Pending.More, Place: want.Matches}, true)
+}
+
+// packLines adds context to a result's lines, and says where the file goes on if they don't all fit.
+func (f *file) packLines(out *wire.File, want *wire.Want, detail *wire.Detail, result match.Result, whole bool) {
 	lines, err := match.AddContext(result.Lines, detail.GetContext(), max(1, f.room), f.chunkAt)
 	f.err = cmp.Or(f.err, err)
 	for i := range lines {
@@ -73,8 +82,13 @@ func (f *file) packLines(out *wire.File, want *wire.Want, detail *wire.Detail, w
 		Shard: f.reading.Shard, Blob: out.Blob, SkipLocations: true,
 		AfterLine: lines[len(lines)-1].Number, LinesGiven: want.GetLinesGiven() + uint32(len(lines)),
 	}
-	if whole && len(lines) == len(result.Lines) {
-		out.Rest.Matches = result.Place
+	if !whole {
+		return
+	}
+	out.Rest.Matches = result.Place
+	if pending := result.Lines[len(lines):]; len(pending) > 0 {
+		out.Rest.Pending = &wire.Pending{Lines: wire.PackLines(pending), More: result.More}
+		f.room -= len(out.Rest.Pending.Lines)
 	}
 }
 

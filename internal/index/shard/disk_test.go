@@ -149,7 +149,7 @@ func (w *world) useEverything(fs *disktest.FS) error {
 		}
 	}
 	id := w.trees[1]["dir/f7.go"].Blob
-	if _, err := s.Lookup(context.Background(), &wire.LookupRequest{Epoch: epoch, Text: true, Wants: []*wire.Want{{Blob: id}}}); err != nil {
+	if _, err := s.Lookup(context.Background(), &wire.LookupRequest{Epoch: epoch, Text: true, Wants: []*wire.Want{{Blob: id}}}, new(scan.TextReader)); err != nil {
 		return err
 	}
 	if err := s.Apply(stepOf(w.log[epoch], 0)); err != nil {

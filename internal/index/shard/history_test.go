@@ -285,7 +285,7 @@ func (h *history) checkDigests() {
 		for _, d := range digests {
 			got[[2]uint32{d.Shard, d.Repo}] = [2]uint64{d.Files, d.Sum}
 		}
-		blobs, err := s.Lookup(context.Background(), lookup)
+		blobs, err := s.Lookup(context.Background(), lookup, new(scan.TextReader))
 		require.NoError(h.t, err)
 		for _, b := range blobs {
 			found[blob.ID(b.Blob)] = true

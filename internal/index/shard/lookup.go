@@ -28,8 +28,8 @@ func (s *Shard) read(epoch uint64, f func(snapshot) error) error {
 }
 
 // Lookup returns the wanted blobs that have a location here that is live at the request's
-// epoch, whoever may read it. A blob that is only staged has none.
-func (s *Shard) Lookup(ctx context.Context, req *wire.LookupRequest) (found []*wire.Found, err error) {
+// epoch, whoever may read it. A blob that is only staged has none. If the request asks for texts, texts reads them.
+func (s *Shard) Lookup(ctx context.Context, req *wire.LookupRequest, texts *scan.TextReader) (found []*wire.Found, err error) {
 	err = s.read(req.Epoch, func(snap snapshot) error {
 		var spans locations.Spans
 		var live []locations.Ref
@@ -50,7 +50,7 @@ func (s *Shard) Lookup(ctx context.Context, req *wire.LookupRequest) (found []*w
 			flags := c.Info(doc).Flags
 			one := &wire.Found{Blob: want.Blob, Binary: flags&segment.Binary != 0, Lossy: flags&segment.Lossy != 0}
 			if req.Text {
-				one.Text, one.More, err = scan.TextPiece(ctx, c.Segment, doc, want, cmp.Or(int(req.MaxBytes), math.MaxInt))
+				one.Text, one.More, err = texts.Piece(ctx, c.Segment, doc, want, cmp.Or(int(req.MaxBytes), math.MaxInt))
 			}
 			if err != nil {
 				return err

@@ -39,7 +39,7 @@ func TestLaterPageIsNotAnsweredByAReplicaThatCollectedItsEpoch(t *testing.T) {
 	w.expire()
 	w.settle(s)
 	require.False(t, w.answered(s, view("alpha", first, w.epoch())))
-	_, err := s.Lookup(context.Background(), &wire.LookupRequest{Epoch: first})
+	_, err := s.Lookup(context.Background(), &wire.LookupRequest{Epoch: first}, new(scan.TextReader))
 	require.ErrorIs(t, err, ErrEpoch)
 
 	w.table = access.NewTable() // The horizon travels with a checkpoint.
