@@ -41,6 +41,9 @@ The fold knows when an object loses its last hold, and now writes a row. The col
 with. A cursor would be smaller, but one object that can't be deleted would stop it. The list is only a hint, and `Collectable` still
 decides, so the argument for safety is unchanged. Listing remains for objects that nothing ever held.
 
+I guessed that the 114 deletes a second were 8 requests waiting on latency, and that 128 would give 16 times as many. On three Garage hosts with one disk they gave
+199 against 125, and a quiet machine gave no more. With Garage's syncs off they gave 1,826, so the limit is its synced metadata. S3's `DeleteObjects` wasn't tried.
+
 ## Checkpoints
 
 A commit names inherited files by name, and the fold skips a hold and a release that cancel. The counts in the rows are those of format 1, so
