@@ -103,15 +103,16 @@ func shardRunCommand() *cobra.Command {
 	flags.StringVar(&run.Metrics, "metrics", "", "the `URL` of the shard process's metrics")
 	flags.Uint64Var(&run.Seed, "seed", 1, "for the queries; take a new one for each run on the same process")
 	flags.Float64Var(&run.Rate, "rate", 150, "queries a second")
-	flags.DurationVar(&run.WarmUp, "warm-up", 5*time.Minute, "how long to search before measuring")
+	flags.Float64Var(&run.WarmUpRate, "warm-up-rate", 150, "queries a second before measuring")
+	flags.DurationVar(&run.WarmUp, "warm-up", 3*time.Minute, "how long to search before measuring")
 	flags.DurationVar(&run.Duration, "duration", 2*time.Minute, "how long to measure")
 	for _, name := range []string{"secret-file", "catalog", "shard", "metrics"} {
 		_ = cmd.MarkFlagRequired(name) // It fails only for a flag that doesn't exist.
 	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		ctx := cmd.Context()
-		if !(run.Rate*run.Duration.Seconds() >= 2 && run.Rate > 0 && run.WarmUp >= 0) {
-			return errors.New("--rate and --duration must allow some queries, and --warm-up can't be negative")
+		if !(run.Rate*run.Duration.Seconds() >= 2 && run.Rate > 0 && run.WarmUp >= 0 && run.WarmUpRate >= 0) {
+			return errors.New("--rate and --duration must allow some queries, and the warm-up's flags can't be negative")
 		}
 		trust, err := rpc.LoadTrust(*secretFile)
 		if err != nil {

@@ -24,8 +24,8 @@ type Run struct {
 	Metrics string
 	Texts   queries.Source
 	Seed    uint64
-	// Rate is in queries a second. Those of the warm-up are left out of the figures.
-	Rate             float64
+	// Rates are in queries a second. Those of the warm-up are left out of the figures.
+	WarmUpRate, Rate float64
 	WarmUp, Duration time.Duration
 }
 
@@ -40,8 +40,10 @@ type Result struct {
 
 // Queries draws as many queries as the run has time for.
 func (r Run) Queries() ([]Query, error) {
-	return Draw(r.Seed, r.Texts, int(r.Rate*(r.WarmUp+r.Duration).Seconds()))
+	return Draw(r.Seed, r.Texts, r.warmUpQueries()+int(r.Rate*r.Duration.Seconds()))
 }
+
+func (r Run) warmUpQueries() int { return int(r.WarmUpRate * r.WarmUp.Seconds()) }
 
 // Play sends queries at random times, beside the shard's share of pushes.
 func (r Run) Play(ctx context.Context, list []Query) (result *Result, err error) {
@@ -58,16 +60,17 @@ func (r Run) Play(ctx context.Context, list []Query) (result *Result, err error)
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	random, began, due := rand.New(rand.NewPCG(r.Seed, 1)), time.Now(), time.Duration(0)
-	firstMeasured := int(r.Rate * r.WarmUp.Seconds())
+	firstMeasured, rate := r.warmUpQueries(), r.WarmUpRate
 	for i, q := range list {
 		if i == firstMeasured {
+			rate = r.Rate
 			scraping := time.Now()
 			if result.before, err = scrape(ctx, r.Metrics); err != nil {
 				return nil, err
 			}
 			began = began.Add(time.Since(scraping))
 		}
-		due += time.Duration(random.ExpFloat64() / r.Rate * float64(time.Second))
+		due += time.Duration(random.ExpFloat64() / rate * float64(time.Second))
 		start := began.Add(due)
 		if !wait.Sleep(ctx, time.Until(start)) {
 			return nil, ctx.Err()
