@@ -9,6 +9,8 @@ that waits on such a read delays every push in its range, and a denial that is b
 
 ## What it does
 
+This is the first version. [Its waits and its choice of host have since changed](slow-disks-and-paused-hosts.md).
+
 minio-go signs and parses, with its retries off and one pool of connections for each host. Around it:
 
 - An attempt that is late (300 ms for a read, 1 s for a write, plus the bytes at 4 MiB/s) is joined by one on another
