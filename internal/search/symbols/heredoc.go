@@ -29,7 +29,8 @@ func (l *lexer) pastHeredocs(i int) int {
 		for i < len(l.text) {
 			start, end := l.pastBlanks(i), l.lineEnd(i)
 			rest, found := bytes.CutPrefix(l.text[start:end], terminator)
-			if found && l.grammar == PHP && !l.isWordAt(end-len(rest)) { // Code goes on after the terminator.
+			endsSubstitution := l.grammar == Shell && l.at(end-len(rest)) == ')' // as in $(cat <<EOF ... EOF)
+			if found && (endsSubstitution || l.grammar == PHP && !l.isWordAt(end-len(rest))) { // Code goes on after the terminator.
 				i = end - len(rest)
 				break
 			}

@@ -58,6 +58,8 @@ func (r *jsReader) readToken() {
 	switch r.kind {
 	case word:
 		r.readWord()
+	case literal:
+		r.readQuotedMember()
 	case '(', '[':
 		r.upcoming.holds = jsGroup
 		r.push(r.upcoming)
@@ -240,7 +242,27 @@ func (r *jsReader) startsMember(holds jsBracket) bool {
 	return false
 }
 
+// readQuotedMember reads an object's member whose name is in quotes, as in {"init": function () {}}.
+func (r *jsReader) readQuotedMember() {
+	if r.top().holds != jsObject || r.previous.kind != '{' && r.previous.kind != ',' {
+		return
+	}
+	quote, name := r.text[r.start], token{start: r.start + 1, end: r.end - 1, kind: word}
+	if quote != '"' && quote != '\'' || name.start >= name.end || r.classes[r.text[name.start]] != letter || r.wordEnd(name.start) != name.end {
+		return
+	}
+	switch r.peek() {
+	case '(':
+		r.upcoming.method = name
+	case ':':
+		r.readProperty(name, r.open == 1)
+	}
+}
+
 func (r *jsReader) readMember(holds jsBracket) {
+	if r.follows("abstract") { // It is a prototype.
+		return
+	}
 	name := r.token
 	if holds != jsObject && r.peek() == '?' {
 		r.next()
