@@ -9,6 +9,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/sync/pushtest"
 )
 
 func TestPushSuppliesLinksWithoutTheLogin(t *testing.T) {
@@ -33,6 +34,15 @@ func TestPushSuppliesLinksWithoutTheLogin(t *testing.T) {
 
 	u.pushFiles("o/r", files{"other": "needle\n"})
 	require.Empty(t, link(), "the links of an earlier source go")
+}
+
+func TestSyncGuessesLinksFromAListedURL(t *testing.T) {
+	s := newUser(t).site(t)
+	pushtest.Init(t, s.root.Join("acme/api.git")).Commit(files{"a.go": "needle\n"})
+	s.home.Write(files{"urls": s.host + "/acme/api.git\n"})
+	s.must("sync", "--once", s.home.Join("urls"))
+	row := s.exportCSV("needle")[0]
+	require.Equal(t, s.host+"/acme/api/blob/"+row[4]+"/a.go?plain=1#L1", row[5])
 }
 
 func TestUsersListWhatTheyMayRead(t *testing.T) {

@@ -137,6 +137,25 @@ func TestFollowsAnOrgOnAMock(t *testing.T) {
 	}
 }
 
+func TestSyncSuppliesLinksInTheFormOfTheHost(t *testing.T) {
+	for kind, form := range map[string]string{"github": "/blob/", "gitlab": "/-/blob/"} {
+		t.Run(kind, func(t *testing.T) {
+			host, o := newMockHost(newUser(t).site(t), kind)
+			requireLink := func(name string) {
+				t.Helper()
+				row := o.exportCSV("linkword")[0]
+				require.Equal(t, o.url+"/"+name+form+row[4]+"/"+row[1]+"?plain=1#L1", row[5])
+			}
+			host.create("api", "linkword", true)
+			o.once()
+			requireLink("api")
+			host.rename("api", "service")
+			o.once()
+			requireLink("service")
+		})
+	}
+}
+
 func TestGitLabSubgroupsAndHiddenCode(t *testing.T) {
 	host, o := newMockHost(newUser(t).site(t), "gitlab")
 	for _, name := range []string{"bank/web", "members", "internal", "doomed"} {
