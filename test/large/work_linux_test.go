@@ -95,6 +95,18 @@ func TestAFileViewIsChargedForWhatItDecodes(t *testing.T) {
 	require.Greater(t, seconds, (3 * size * cost.TextByte).Seconds(), "decoding, and two hops")
 }
 
+func TestReadingATreeIsCharged(t *testing.T) {
+	gateway := harness.NewFleet(t, oneOfEach).Members(harness.Gateway)[0]
+	push(t, gateway.Admin, contract.File{Path: "f", Content: "text\n"})
+	for path, status := range map[string]int{"tree?repo=o/a": http.StatusOK, "file?repo=o/a&path=absent": http.StatusNotFound} {
+		seconds := charged(t, gateway, func() {
+			_, err := gateway.Admin.Do(t.Context(), http.MethodGet, "/api/v1/"+path, nil, nil)
+			require.Equal(t, status, contract.StatusOf(err))
+		})
+		require.InEpsilon(t, cost.Request.Seconds(), seconds, 0.1, path)
+	}
+}
+
 func TestAMultiLinePageNeedsItsWholeTextOnlyToFindLines(t *testing.T) {
 	gateway := harness.NewFleet(t, oneOfEach).Members(harness.Gateway)[0]
 	const lines = 2000

@@ -13,6 +13,8 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/cluster/admit"
+	"github.com/spur-search/spur/internal/cluster/cost"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/limits"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -25,6 +27,9 @@ const (
 	viewTimeout = 20 * time.Second
 	// repairPatience is how long a view waits for a bad tree to be rebuilt.
 	repairPatience = 3 * time.Second
+	// viewMemory holds a part of a tree, and the longest list of a folder. entryWork is for reading and sending one entry.
+	viewMemory = 1 << 20
+	entryWork  = 100 * cost.AnswerByte
 )
 
 // view is a path in a readable repository, at its indexed commit at one snapshot.
@@ -32,6 +37,19 @@ type view struct {
 	*wire.GetRepoResponse
 	tree tree.Tree
 	path string
+}
+
+// admitView waits for the caller's turn to read a tree. The request is charged at once, so that
+// waiting for the catalog or the store holds none of the cores.
+func (s *Server) admitView(c *call) (*admit.Ticket, error) {
+	patience, cancel := context.WithTimeout(c.r.Context(), viewTimeout)
+	defer cancel()
+	ticket, err := s.cfg.Queue.Enter(patience, s.cfg.Queue.Caller(c.caller), admit.Need{Work: cost.Request, Memory: viewMemory})
+	if err != nil {
+		return nil, err
+	}
+	ticket.Settle(cost.Request)
+	return ticket, nil
 }
 
 func (s *Server) openView(c *call) (*view, error) {
@@ -75,21 +93,32 @@ func unreadableTree(cause error) error {
 	return fmt.Errorf("%w: %w", api.Errorf(api.CodeUnavailable, "Try again shortly. Searches don't need it.", "the object store can't be read"), cause)
 }
 
-func (s *Server) file(c *call) error {
-	v, err := s.openView(c)
+// locateText finds the text that a request for a file names.
+func (s *Server) locateText(c *call) (v *view, text searcher.Text, err error) {
+	ticket, err := s.admitView(c)
 	if err != nil {
-		return err
+		return nil, text, err
+	}
+	defer ticket.Leave()
+	if v, err = s.openView(c); err != nil {
+		return nil, text, err
 	}
 	if v.path == "" {
-		return api.Errorf(api.CodeInvalidRequest, "Give the file's path in the repository.", "no path is given")
+		return nil, text, api.Errorf(api.CodeInvalidRequest, "Give the file's path in the repository.", "no path is given")
 	}
 	p := c.params()
-	text := searcher.Text{Cluster: v.Cluster, Epoch: v.Epoch}
+	text = searcher.Text{Cluster: v.Cluster, Epoch: v.Epoch}
 	text.StartLine, text.EndLine = p.number("start_line"), p.number("end_line")
 	if err := cmp.Or(p.err, text.Check()); err != nil {
-		return err
+		return nil, text, err
 	}
-	if text.Blob, err = s.findFile(c.r.Context(), v); err != nil {
+	text.Blob, err = s.findFile(c.r.Context(), v)
+	return v, text, err
+}
+
+func (s *Server) file(c *call) error {
+	v, text, err := s.locateText(c)
+	if err != nil {
 		return err
 	}
 	err = s.cfg.Searcher.ReadText(c.r.Context(), c.caller, text, func(piece *wire.Found) error { return v.sendPiece(c, piece) })
@@ -152,6 +181,11 @@ func (s *Server) findFile(ctx context.Context, v *view) (blob.ID, error) {
 }
 
 func (s *Server) folder(c *call) error {
+	ticket, err := s.admitView(c)
+	if err != nil {
+		return err
+	}
+	defer ticket.Leave()
 	v, err := s.openView(c)
 	if err != nil {
 		return err
@@ -167,6 +201,7 @@ func (s *Server) folder(c *call) error {
 	if err != nil {
 		return unreadableTree(err)
 	}
+	ticket.Settle(time.Duration(len(children)) * entryWork)
 	if len(children) == 0 && v.path != "" {
 		return v.lacks("folder")
 	}

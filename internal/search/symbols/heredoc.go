@@ -29,7 +29,7 @@ func (l *lexer) pastHeredocs(i int) int {
 		for i < len(l.text) {
 			start, end := l.pastBlanks(i), l.lineEnd(i)
 			rest, found := bytes.CutPrefix(l.text[start:end], terminator)
-			endsSubstitution := l.grammar == Shell && l.at(end-len(rest)) == ')' // as in $(cat <<EOF ... EOF)
+			endsSubstitution := l.grammar == Shell && l.at(end-len(rest)) == ')'               // as in $(cat <<EOF ... EOF)
 			if found && (endsSubstitution || l.grammar == PHP && !l.isWordAt(end-len(rest))) { // Code goes on after the terminator.
 				i = end - len(rest)
 				break
