@@ -27,6 +27,18 @@ finds no room waits, and its wait counts as work, or it would keep the core that
 **A multi-line search goes on from its matchers' places.** Skipping to a line isn't enough, since a match may have begun before it.
 The place holds each matcher's current match. A resumed scan uses no needles: checking whether they apply reads the whole text, for each piece.
 
+**Lines that are found travel with the request for the rest.** Fifty multi-line searches with 100 lines of context, over eight files of 100 MB, ended with `budget`,
+and the last began after 9 s. That looked like overload, but was waste: a piece had room for 25 lines with their context, and threw away the other
+3,000 that it had found. So each of an answer's 64 pieces needed the whole text, to verify, rank and search it again. Giving a text a turn of one second hadn't helped
+(14.0 s, against 12.1 and 14.0). Now a piece reads only the blocks around its lines. In three runs none ended with `budget`, and the last began after 1.5, 1.1 and 1.2 s (shared machine).
+The price is up to 512 KiB more in each such piece, both ways.
+
+**A line of an export that can't be finished ends with `more_lines`.** A lost replica's twin already gave the next piece. With both gone the line was left broken, and the export
+failed, though other shards had more to give. Holding a line until it is whole would be the file in memory again.
+
+**A file view is charged for what it decodes,** and takes turns in the shard process. It was charged for what it sent, so one line before a line of 100 MB cost
+the shard all of that and the caller nothing. A range now stops at its last line, and reading the tree is admitted too.
+
 **A block of 1 MiB or more is decoded in Go.** The assembly can't be preempted, so a garbage collection would stop everyone until it ended.
 
 **An export stops between lines.** Its cursor has, for each of 32 fixed runs of shards, the last key and the last location given.
@@ -60,7 +72,5 @@ No one change would halve it.
 ## What is left
 
 - A result is cut at 32 MiB, with the reason `lines`, and nothing continues it. An export has the rest.
-- A shard that is lost in the middle of a large file fails the export, since a line that has begun can't be taken back.
-- Fifty multi-line searches with 100 lines of context, over eight files of 100 MB, compete for the shared texts, and some end with `budget`.
-  The guess was that each piece decodes its text again. Giving a text a turn of one second didn't help (14.0 s, against 12.1 and 14.0 without), and was dropped.
-  Each ranked piece also verifies and ranks its file again, which is the next thing to try. The wait isn't first come, first served.
+- The wait for a shared text isn't first come, first served.
+- A file view's disk reads aren't on its meter.

@@ -36,5 +36,19 @@ and nearly every disagreement that we sampled was its own mistake. Meanwhile a r
 `cache: Map<string, Set<T>>`, `Set` was taken for a method. One run of Tree-sitter's parsers, as a second judge, showed it at once.
 The judge now drops [a few regular mistakes](../docs/performance/ranking.md#the-judge) of Ctags, by rules that never look at Spur's answer.
 
+**A second reading of the disagreements** found four faults of ours. Each row includes those above it.
+
+| Repair | Large set |
+|---|---|
+| A function without a body gives way to the next of its name, since it is an overload's signature | TypeScript agreed: 87.8% to 88.8% |
+| Abstract methods are prototypes | 89.2%, and found falls from 99.5% to 99.4% |
+| An object's method may have its name in quotes | JavaScript found: 94.7% to 95.02%. Agreed falls by 0.4 on the small set |
+| A shell's here-document may end with `EOF)`, and the rest of such a file was lost | 9 more definitions |
+
+We expected overloads to close TypeScript's gap, as they were a fifth of the first sample. They were under a tenth. The misses that are left could be closed only by
+copying Ctags's mistakes, or by having the judge drop tags inside strings, which would take Spur's own lexer. We did neither.
+
+The finder was also suspected for the 24 to 32% that indexing had slowed. It reads 184 MB of the small set's source, which is all but etcd, in 0.3 s, of 15 to 20 s.
+
 **Left out on purpose.** C#'s properties, because `public Logger Logger { get; }` would rank with the class. The methods of a Go
 interface, pure virtual functions and Rust's `extern` blocks, which are prototypes. Namespaces and packages, which every file repeats.

@@ -49,6 +49,9 @@ went on. A kill loses the work on the segment in hand, which at full size can be
   were unharmed, which hid it when we tried by hand. Now the admin too goes through the runs where private locations are few, and a new repository is made public at once.
 - **We expected a page to cost about the same,** since it reads as many files. [It costs more](../docs/performance/ranking.md#cost), and the profile is flat: gathering, looking up a
   file's locations twice, and matching a block again to see whether the match is a whole word. Merging that last step into verification is the next thing to try.
-- **The last page of a class is slow.** The lists of a later class hold the earlier ones' files too, and a new request doesn't remember them. So the page that crosses from
-  4,000 exact words to the rest reads those 4,000 again. First pages never do.
+- **The last page of a class is slow.** The lists of a later class hold the earlier ones' files too, and a new request doesn't remember them. With files of 1 kB
+  that have the exact word, and one substring, a page of 1,000 counts 23 ms of work. The last full page counts 33, 74 and 329 ms after 1,000, 4,000 and 16,000 files, and
+  the page after it 17, 68 and 230. So the cost is linear, about 20 µs for each file that the caller has already been given, and all pages together read a file under four times.
+  We left it. Word lists are hashed, so a file can't be skipped for being on the earlier one, and a cursor can't carry the ids. Someone who has paged through
+  some 50,000 files for each core could get `budget` there at the default timeout, and needs a longer one or an export.
 - **Zoekt scored 0.000** in our first run, because it named its repositories without their owners. The comparison now refuses that.
