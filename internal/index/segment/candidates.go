@@ -121,26 +121,29 @@ func (s *Segment) scanBlocks(q *Query) Iterator {
 	if !ok {
 		return Empty
 	}
-	if refinement := s.refinementOf(q, set.most()); refinement != nil {
+	refinement := s.refinementOf(q, set.most())
+	if refinement != nil {
 		further, ok := s.bind(refinement)
 		if !ok {
 			return Empty
 		}
 		set = set.with(further)
 	}
-	return &blockScan{segment: s, clause: c, set: set, most: set.most(), span: firstSpan, done: done, window: first}
+	return &blockScan{segment: s, clause: c, refinement: refinement, set: set, most: set.most(), span: firstSpan, done: done, window: first}
 }
 
 // blockScan evaluates postings a window at a time, and then the filters of the blocks that are left.
 type blockScan struct {
 	segment *Segment
 	clause  *clause
-	set     allOf
-	most    int    // bounds the candidate blocks
-	past    uint64 // one more than the last doc found
-	done    uint32 // the window's end; no block before it is evaluated again
-	span    uint32
-	window  postings.Window
+	// refinement is nil if the scan uses none.
+	refinement *clause
+	set        allOf
+	most       int    // bounds the candidate blocks
+	past       uint64 // one more than the last doc found
+	done       uint32 // the window's end; no block before it is evaluated again
+	span       uint32
+	window     postings.Window
 }
 
 func (b *blockScan) Estimate() int { return min(b.most, int(b.segment.docs)) }
@@ -189,12 +192,16 @@ func (b *blockScan) nextBlock(from, end uint32) (uint32, blockEntry) {
 			break
 		}
 		entry := b.segment.blockEntry(block)
-		if entry&hasFilter == 0 || b.clause.admits(b.segment.filter(entry)) {
+		if entry&hasFilter == 0 || b.admits(b.segment.filter(entry)) {
 			return block, entry
 		}
 		from = block + 1
 	}
 	return End, 0
+}
+
+func (b *blockScan) admits(f filter) bool {
+	return b.clause.admits(f) && (b.refinement == nil || b.refinement.admits(f))
 }
 
 func (b *blockScan) evaluate(from uint32) {

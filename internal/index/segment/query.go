@@ -49,6 +49,8 @@ type clause struct {
 	kids    []*clause
 	// required means that no other list may stand in for the literal's, however rare it is.
 	required bool
+	// unusual marks the literal planner.Unusual. A filter ignores that branch of an Or, since it also has the usual spelling.
+	unusual bool
 }
 
 // Compile prepares a plan. Multiline says that its literals may be on different lines.
@@ -76,7 +78,9 @@ func compileLiteral(plan *planner.Plan) *clause {
 	case planner.Word, planner.AnyCaseWord:
 		return HoldingWord(plan.Literal, plan.Kind == planner.Word).root
 	}
-	return requiring(grams.ForRefinement(plan))
+	c := requiring(grams.ForRefinement(plan))
+	c.unusual = plan.Kind == planner.Marked && plan.Mark == planner.Unusual
+	return c
 }
 
 // admits says whether a block with this filter may satisfy the clause.
@@ -87,7 +91,7 @@ func (c *clause) admits(filter filter) bool {
 	case planner.And:
 		return !slices.ContainsFunc(c.kids, func(kid *clause) bool { return !kid.admits(filter) })
 	case planner.Or:
-		return slices.ContainsFunc(c.kids, func(kid *clause) bool { return kid.admits(filter) })
+		return slices.ContainsFunc(c.kids, func(kid *clause) bool { return !kid.unusual && kid.admits(filter) })
 	}
 	return c.op == planner.All
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -46,6 +47,8 @@ func TestNoMatchIsRefinedAway(t *testing.T) {
 			for range examples {
 				texts = append(texts, c.Example(r))
 			}
+			// A long line has a filter.
+			texts[len(texts)-1] = append(texts[len(texts)-1], bytes.Repeat([]byte("~"), longBlock)...)
 		}
 		for _, texts := range [][][]byte{texts, padded(texts)} {
 			docs := docsOf(texts)
@@ -72,6 +75,7 @@ func TestRefinementsRuleOutNearMisses(t *testing.T) {
 		{`/\bkey\b/`, "x\u212Aey", "monkey"},
 		{`/\bload\b/ case:yes`, "load()", "Load()"},
 		{`/func\s+name/`, "func\fname", "func f(name)"},
+		{`/func\s+name/`, "func\rname" + strings.Repeat("~", longBlock), "func f(name)"},
 		{`/static\s+string/`, "static \tstring", "static int f(string)"},
 		{`sTring case:yes`, "sTring", "String"},
 		{`RETURNS case:yes`, "RETURNS", "returns"},

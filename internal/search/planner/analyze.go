@@ -178,7 +178,7 @@ func (a analyzer) class(ranges []rune) facts {
 			symbols = append(symbols, symbol)
 		}
 	}
-	if a.digit != 0 && slices.Contains(symbols, noShape) {
+	if (a.kind == Shape || a.kind == Outline) && slices.Contains(symbols, noShape) {
 		return anything
 	}
 	set := make([]string, len(symbols))

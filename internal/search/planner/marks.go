@@ -3,28 +3,31 @@ package planner
 import (
 	"bytes"
 	"fmt"
-	"math/bits"
 	"regexp/syntax"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 )
 
-// Mark is a property of a line. Mark 8c+k says that it has a run of 2^k or more bytes of runClasses[c].
-// Marks are part of the segment format.
+// Mark is a property of a line: that it has a run of one of runClasses, at least as long as one of
+// runLengths. Marks are part of the segment format.
 type Mark uint8
 
 const (
 	// Unusual marks a line with a carriage return, a form feed, the Kelvin sign or a long s.
 	// Those are so rare that a plan does better to admit all such lines than to spell them out.
-	Unusual Mark = 8 * Mark(len(runClasses))
+	Unusual = Mark(len(runClasses) * len(runLengths))
 	// Marks is the number of marks.
 	Marks = Unusual + 1
 
 	longestRun = 128
 )
 
-// runClasses are the kinds of character whose runs are marked. Runs below shortest are too common to be worth it.
+// runLengths are in bytes. They include the usual lengths of tokens, and one more than those of 32 and 64 bits in hex.
+var runLengths = [...]int{1, 4, 8, 9, 12, 16, 17, 20, 24, 28, 32, 33, 36, 40, 48, 64, 80, longestRun}
+
+// runClasses are the kinds of character whose runs are marked. Runs below shortest, a power of two, are too common to be worth it.
 var runClasses = [8]struct {
 	name     string
 	has      func(rune) bool
@@ -42,9 +45,11 @@ var runClasses = [8]struct {
 
 const nonASCII = 6 // in runClasses
 
+func markOf(class, step int) Mark { return Mark(class*len(runLengths) + step) }
+
 // classBytes has, for each byte, eight bits set for each class with a character that it may be part of.
-// marked has a bit for each Mark that is in use.
-var classBytes, marked = func() (table [256]uint64, marked uint64) {
+// longEnough has the bits that only a count of shortest or more can have.
+var classBytes, longEnough = func() (table [256]uint64, longEnough uint64) {
 	for c, class := range runClasses {
 		for b := range table {
 			if class.has(rune(b)) {
@@ -56,34 +61,54 @@ var classBytes, marked = func() (table [256]uint64, marked uint64) {
 				table[b] |= 0xff << (8 * c)
 			}
 		}
-		marked |= uint64(uint8(-class.shortest)) << (8 * c)
+		longEnough |= uint64(uint8(-class.shortest)) << (8 * c)
 	}
-	return table, marked
+	return table, longEnough
 }()
+
+// longestRuns measures each class's longest run, up to longestRun. One below the class's shortest may count as 0.
+func longestRuns(text []byte) (longest [len(runClasses)]uint8) {
+	// Each byte of lengths counts one class's current run. It stops at 128, so it never carries into the next.
+	const ones = 0x0101010101010101
+	var lengths uint64
+	note := func(ended uint64) {
+		for c := range longest {
+			longest[c] = max(longest[c], uint8(ended>>(8*c)))
+		}
+	}
+	for _, b := range text {
+		classes := classBytes[b]
+		if lengths&^classes&longEnough != 0 {
+			note(lengths)
+		}
+		lengths = (lengths + ones&^(lengths>>7)) & classes
+	}
+	note(lengths)
+	return longest
+}
 
 // AppendMarks appends the marks of some lines of text, and maybe others.
 func AppendMarks(dst []Mark, text []byte) []Mark {
-	// Each byte of lengths counts one class's current run. A count has set bit k once it has reached 2^k.
-	// One that overflows makes its neighbour skip a number, which can only add marks.
-	const ones = 0x0101010101010101
-	var lengths, reached uint64
-	for _, b := range text {
-		lengths = (lengths + ones) & classBytes[b]
-		reached |= lengths
+	longest := longestRuns(text)
+	for c, class := range runClasses {
+		for step := 0; step < len(runLengths) && runLengths[step] <= int(longest[c]); step++ {
+			if runLengths[step] >= class.shortest {
+				dst = append(dst, markOf(c, step))
+			}
+		}
 	}
-	for rest := reached & marked; rest != 0; rest &= rest - 1 {
-		dst = append(dst, Mark(bits.TrailingZeros64(rest)))
-	}
-	isASCII := uint8(reached>>(8*nonASCII)) == 0
-	if bytes.IndexByte(text, '\r') >= 0 || bytes.IndexByte(text, '\f') >= 0 || !isASCII && FoldShortens(text) {
+	if bytes.IndexByte(text, '\r') >= 0 || bytes.IndexByte(text, '\f') >= 0 || longest[nonASCII] > 0 && FoldShortens(text) {
 		dst = append(dst, Unusual)
 	}
 	return dst
 }
 
 var markPlans = func() (plans [Marks]*Plan) {
-	for m := range Unusual {
-		plans[m] = &Plan{Op: Literal, Kind: Marked, Mark: m, Literal: fmt.Sprintf("%s{%d}", runClasses[m/8].name, 1<<(m%8))}
+	for c, class := range runClasses {
+		for step, length := range runLengths {
+			mark := markOf(c, step)
+			plans[mark] = &Plan{Op: Literal, Kind: Marked, Mark: mark, Literal: fmt.Sprintf("%s{%d}", class.name, length)}
+		}
 	}
 	plans[Unusual] = &Plan{Op: Literal, Kind: Marked, Mark: Unusual, Literal: "unusual"}
 	return plans
@@ -231,7 +256,8 @@ func planRuns(re *syntax.Regexp, multiline bool) *Plan {
 	}
 	for c, found := range runsOf(re, multiline) {
 		if int(found.longest) >= runClasses[c].shortest {
-			plans = append(plans, markPlans[8*c+bits.Len8(found.longest)-1])
+			longer, _ := slices.BinarySearch(runLengths[:], int(found.longest)+1)
+			plans = append(plans, markPlans[markOf(c, longer-1)])
 		}
 	}
 	return join(And, plans...)

@@ -31,12 +31,12 @@ const (
 	Cased                   // as it is
 	Word                    // as a whole word of ASCII letters, digits and underscores
 	AnyCaseWord             // the same, in either case
-	HexShape                // in the text's shape: see ShapeSymbol
-	NumberShape
-	Marked // the text has a Mark, which the literal names
+	Shape                   // in the text's shape: see ShapeSymbol
+	Outline                 // the same, with one symbol for a whole run of digits
+	Marked                  // the text has a Mark, which the literal names
 )
 
-var kindNames = [...]string{Spaced: "spaced", Cased: "cased", Word: "word", AnyCaseWord: "anycase", HexShape: "shape", NumberShape: "shape"}
+var kindNames = [...]string{Spaced: "spaced", Cased: "cased", Word: "word", AnyCaseWord: "anycase", Shape: "shape", Outline: "outline"}
 
 // Plan is a condition on text. Each line that a pattern matches satisfies its plan alone.
 // For a Multiline pattern, only the whole text does.

@@ -24,7 +24,7 @@ func Refine(p *query.Pattern) *Plan {
 	}
 	plans := []*Plan{planRuns(p.Regexp, p.Multiline)}
 	if hasPart(p.Regexp, hasDigit) {
-		plans = append(plans, in(&hexView), in(&numberView))
+		plans = append(plans, in(&shapeView), in(&outlineView))
 	}
 	if hasPart(p.Regexp, hasExactCapital) {
 		plans = append(plans, in(&casedView))

@@ -32,10 +32,10 @@ func TestRefinements(t *testing.T) {
 		{`/\b(get|set)[(\[]/ case:yes`, `word"get"|word"set"`},
 		{`path:*.c`, `anycase"c"|unusual`},
 		{`/func\s+name/`, `spaced"func name"|(spaced"func  " spaced"  name")|unusual`},
-		{`/\d{3}-\d{2}-\d{4}/`, `digits{4} shape"hhh-hh-hhhh"`},
-		{`/(\d{1,3}\.){3}\d{1,3}/`, `shape"0.0.0.0"`},
-		{`/[0-9a-f]{40}/`, `hex{32} alphanumeric{32} base64{32}`},
-		{`/gh[pousr]_[A-Za-z0-9]{36}/`, `alphanumeric{32} base64{32}`},
+		{`/\d{3}-\d{2}-\d{4}/`, `digits{4} shape"000-00-0000"`},
+		{`/(\d{1,3}\.){3}\d{1,3}/`, `outline"0.0.0.0"`},
+		{`/[0-9a-f]{40}/`, `hex{40} alphanumeric{40} base64{40}`},
+		{`/gh[pousr]_[A-Za-z0-9]{36}/`, `alphanumeric{36} base64{40}`},
 		{`/.{200,}/`, `line{128}`},
 		{`/(?s).{200,}/`, `ALL`},
 		{`/\p{Han}/`, `non-ascii{1}`},
@@ -47,7 +47,7 @@ func TestRefinements(t *testing.T) {
 
 var (
 	wordPattern = regexp.MustCompile(`\w+`)
-	shapeRules  = map[Kind][2]string{HexShape: {`[0-9a-fA-F]`, "h"}, NumberShape: {`[0-9]+`, "0"}}
+	digits      = map[Kind]*regexp.Regexp{Shape: regexp.MustCompile(`[0-9a-fA-F]`), Outline: regexp.MustCompile(`[0-9a-fA-F]+`)}
 	runPatterns = map[string]string{
 		"digits": `\d`, "hex": `[0-9a-fA-F]`, "capitals": `[0-9A-Z]`, "alphanumeric": `(?i)[a-z0-9]`, "base64": `(?i)[a-z0-9+/=_-]`,
 		"brackets": `[][(){}]`, "non-ascii": `[^\x00-\x7F]`, "line": `.`,
@@ -64,9 +64,8 @@ func holdsRefined(p *Plan, text []byte) bool {
 	switch p.Kind {
 	case Spaced:
 		text = bytes.ReplaceAll(Fold(nil, text), []byte("\t"), []byte(" "))
-	case HexShape, NumberShape:
-		rule := shapeRules[p.Kind]
-		text = regexp.MustCompile(rule[0]).ReplaceAll(bytes.ReplaceAll(text, []byte("h"), []byte("x")), []byte(rule[1]))
+	case Shape, Outline:
+		text = digits[p.Kind].ReplaceAll(text, []byte("0"))
 	case Word, AnyCaseWord:
 		return slices.ContainsFunc(wordPattern.FindAllString(string(text), -1), func(word string) bool {
 			return word == p.Literal || p.Kind == AnyCaseWord && strings.ToLower(word) == p.Literal
@@ -129,7 +128,7 @@ func FuzzRefine(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64) { checkRefinement(t, seed, map[Kind]int{}) })
 }
 
-// A count overflows at 256, into that of the next class.
+// A count must not overflow into that of the next class.
 func TestMarksAfterVeryLongRuns(t *testing.T) {
 	for _, long := range []string{"7", "a", "A", "z", "=", ")", "é", " "} {
 		for length := 250; length < 260; length++ {

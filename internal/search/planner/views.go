@@ -17,8 +17,6 @@ type view struct {
 	squeezed string
 	// boundary is written for ^, $ and \b.
 	boundary string
-	// digit is a shape's symbol for a digit, and 0 in other views.
-	digit rune
 	// minLength is that of the shortest string that the index can look up.
 	minLength int
 }
@@ -26,18 +24,20 @@ type view struct {
 const (
 	// ShapeLength is the length of the index's grams of shape. It tells 000-00-0000 from 0000-00-00.
 	ShapeLength = 7
+	// ShapeDigit stands for a hex digit in a shape.
+	ShapeDigit = '0'
 	// separators are the same in a shape as in the text.
 	separators = "-.:/ "
-	// noShape is the symbol of all else but digits. Like a line's end, no gram crosses it.
+	// noShape is the symbol of all else. Like a line's end, no gram crosses it.
 	noShape = '\n'
 )
 
 var (
-	foldedView = view{kind: Folded, symbol: foldRune, minLength: MinLiteral}
-	casedView  = view{kind: Cased, symbol: func(r rune) rune { return r }, minLength: 4}
-	hexView    = view{kind: HexShape, symbol: hexSymbol, asciiOnly: true, digit: 'h', minLength: ShapeLength}
-	numberView = view{kind: NumberShape, symbol: numberSymbol, asciiOnly: true, digit: '0', squeezed: "0", minLength: ShapeLength}
-	wordView   = view{kind: Word, symbol: wordSymbol, asciiOnly: true, squeezed: " ", boundary: " ", minLength: len(" a ")}
+	foldedView  = view{kind: Folded, symbol: foldRune, minLength: MinLiteral}
+	casedView   = view{kind: Cased, symbol: func(r rune) rune { return r }, minLength: 4}
+	shapeView   = view{kind: Shape, symbol: shapeSymbol, asciiOnly: true, minLength: ShapeLength}
+	outlineView = view{kind: Outline, symbol: shapeSymbol, asciiOnly: true, squeezed: string(ShapeDigit), minLength: ShapeLength}
+	wordView    = view{kind: Word, symbol: wordSymbol, asciiOnly: true, squeezed: " ", boundary: " ", minLength: len(" a ")}
 
 	// These two hold only for text that lacks the mark Unusual.
 	spacedView      = view{kind: Spaced, symbol: spacedSymbol, minLength: MinLiteral}
@@ -50,21 +50,14 @@ func isHex(r rune) bool     { return isDigit(r) || 'a' <= r && r <= 'f' || 'A' <
 
 func isAlphanumeric(r rune) bool { return isDigit(r) || isCapital(r) || 'a' <= r && r <= 'z' }
 
-func numberSymbol(r rune) rune {
+func shapeSymbol(r rune) rune {
 	switch {
-	case isDigit(r):
-		return '0'
+	case isHex(r):
+		return ShapeDigit
 	case strings.ContainsRune(separators, r):
 		return r
 	}
 	return noShape
-}
-
-func hexSymbol(r rune) rune {
-	if isHex(r) {
-		return 'h'
-	}
-	return numberSymbol(r)
 }
 
 func wordSymbol(r rune) rune {
@@ -83,16 +76,11 @@ func spacedSymbol(r rune) rune {
 	return foldRune(r)
 }
 
-// ShapeSymbol returns what stands for a byte in a kind of shape, and whether that is a digit.
-// A HexShape has an h for each hex digit, and a NumberShape one 0 for each run of decimal
-// digits. Both keep dashes, dots, colons, slashes and spaces, and have a newline for all else.
-func ShapeSymbol(kind Kind, b byte) (symbol byte, digit bool) {
-	v := &hexView
-	if kind == NumberShape {
-		v = &numberView
-	}
-	r := v.symbol(rune(b))
-	return byte(r), r == v.digit
+// ShapeSymbol returns what stands for a byte in a text's shape: ShapeDigit for a hex digit, and itself
+// for a dash, dot, colon, slash or space. Other bytes have no symbol.
+func ShapeSymbol(b byte) (symbol byte, ok bool) {
+	r := shapeSymbol(rune(b))
+	return byte(r), r != noShape
 }
 
 // oneSpelling reports whether all of r's case variants have the same symbol.

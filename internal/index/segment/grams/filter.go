@@ -1,6 +1,9 @@
 package grams
 
-import "slices"
+import (
+	"bytes"
+	"slices"
+)
 
 // A filter is a Bloom filter of one block's 5-grams, with one hash and 2 bits for
 // each byte of text. It serves where postings are of no use: on a very long line,
@@ -13,19 +16,28 @@ func fivegram(history uint64) uint32 { return uint32(hashLast(history, 5) >> 32)
 
 func filterBit(hash uint32, size uint64) uint64 { return uint64(hash) * size >> 29 }
 
-// AppendFilter appends the filter of text.
+// AppendFilter appends the filter of text. It also admits the text with a space for each carriage return and form feed.
 func AppendFilter(dst, text []byte) []byte {
 	size := FilterSize(len(text))
 	dst = slices.Grow(dst, size)
 	f := dst[len(dst) : len(dst)+size]
 	clear(f)
+	addToFilter(f, text, &codes)
+	if bytes.IndexByte(text, '\r') >= 0 || bytes.IndexByte(text, '\f') >= 0 {
+		spaced := codes
+		spaced['\r'], spaced['\f'] = codes[' '], codes[' ']
+		addToFilter(f, text, &spaced)
+	}
+	return dst[:len(dst)+size]
+}
+
+func addToFilter(filter, text []byte, codes *[256]uint8) {
 	var history uint64
 	for _, b := range text {
 		history = history<<6 | uint64(codes[b])
-		bit := filterBit(fivegram(history), uint64(size))
-		f[bit>>3] |= 1 << (bit & 7)
+		bit := filterBit(fivegram(history), uint64(len(filter)))
+		filter[bit>>3] |= 1 << (bit & 7)
 	}
-	return dst[:len(dst)+size]
 }
 
 // InFilter says whether a filter's text may contain lit. The filter must not be empty. It may

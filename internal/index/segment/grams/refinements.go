@@ -1,7 +1,6 @@
 package grams
 
 import (
-	"bytes"
 	"math/bits"
 	"slices"
 
@@ -41,10 +40,8 @@ func ForRefinement(p *planner.Plan) Literal {
 		slots = []uint32{firstMark + uint32(p.Mark)}
 	case planner.Cased:
 		slots = appendCased(nil, text)
-	case planner.HexShape:
-		slots = hexShape.appendGrams(nil, bytes.ReplaceAll(text, []byte("h"), []byte("0")))
-	case planner.NumberShape:
-		slots = numberShape.appendGrams(nil, text)
+	case planner.Shape, planner.Outline:
+		slots = appendShapeGrams(nil, text, p.Kind)
 	}
 	slices.Sort(slots)
 	slots = slices.Compact(slots)
@@ -77,41 +74,27 @@ func appendCased(dst []uint32, text []byte) []uint32 {
 	return dst
 }
 
-// shape holds the symbol of each byte, with isDigit set for a digit, or 0 if it has none.
-type shape struct {
-	symbols [256]uint8
-	// squeezed means that a run of digits is one symbol.
-	squeezed bool
-	// A gram with fewer digits is mostly punctuation or prose, and isn't indexed.
-	leastDigits int
-}
-
 const isDigit = 0x80
 
-var hexShape, numberShape = newShape(planner.HexShape, 4), newShape(planner.NumberShape, 3)
-
-func newShape(kind planner.Kind, leastDigits int) *shape {
-	s := &shape{squeezed: kind == planner.NumberShape, leastDigits: leastDigits}
-	for b := range s.symbols {
-		symbol, digit := planner.ShapeSymbol(kind, byte(b))
-		switch {
-		case digit:
-			s.symbols[b] = symbol | isDigit
-		case symbol != '\n':
-			s.symbols[b] = symbol
+// shapeSymbols holds the symbol of each byte, with isDigit set for a digit, or 0 if it has none.
+var shapeSymbols = func() (table [256]uint8) {
+	for b := range table {
+		switch symbol, ok := planner.ShapeSymbol(byte(b)); {
+		case symbol == planner.ShapeDigit:
+			table[b] = symbol | isDigit
+		case ok:
+			table[b] = symbol
 		}
 	}
-	return s
-}
+	return table
+}()
 
-// appendShapes finds the few stretches of text that may hold a gram of shape. The hex shape has a symbol
-// for every byte that the other has one for.
+// appendShapes finds the few stretches of text that may hold a gram of shape.
 func appendShapes(dst []uint32, text []byte) []uint32 {
-	symbols := &hexShape.symbols
 	for last := planner.ShapeLength - 1; last < len(text); {
 		// Going backward from a gram's last byte, one without a symbol rules out the next few places too.
 		first := last
-		for first > last-planner.ShapeLength && symbols[text[first]] != 0 {
+		for first > last-planner.ShapeLength && shapeSymbols[text[first]] != 0 {
 			first--
 		}
 		if first > last-planner.ShapeLength {
@@ -122,32 +105,34 @@ func appendShapes(dst []uint32, text []byte) []uint32 {
 		for start < len(text) && text[start] == ' ' {
 			start++
 		}
-		for end = max(start, end); end < len(text) && symbols[text[end]] != 0; {
+		for end = max(start, end); end < len(text) && shapeSymbols[text[end]] != 0; {
 			end++
 		}
 		if end-start >= planner.ShapeLength {
-			dst = numberShape.appendGrams(hexShape.appendGrams(dst, text[start:end]), text[start:end])
+			dst = appendShapeGrams(dst, text[start:end], planner.Shape)
+			dst = appendShapeGrams(dst, text[start:end], planner.Outline)
 		}
 		last = end + planner.ShapeLength
 	}
 	return dst
 }
 
-// appendGrams appends a slot for each gram that has enough digits, and doesn't start with a space.
-func (s *shape) appendGrams(dst []uint32, text []byte) []uint32 {
-	const gramBits = 8 * planner.ShapeLength
+// appendShapeGrams appends a slot for each gram of a Shape or an Outline. It leaves out those
+// that start with a space or have few digits, which are mostly indentation and prose.
+func appendShapeGrams(dst []uint32, text []byte, kind planner.Kind) []uint32 {
+	const gramBits, leastDigits = 8 * planner.ShapeLength, 3
 	var gram uint64
 	for _, b := range text {
-		symbol, previous := s.symbols[b], gram
+		symbol, previous := shapeSymbols[b], gram
 		switch {
 		case symbol == 0:
 			gram = 0
-		case !s.squeezed || symbol&uint8(gram)&isDigit == 0:
+		case kind == planner.Shape || symbol&uint8(gram)&isDigit == 0:
 			gram = (gram<<8 | uint64(symbol)) % (1 << gramBits)
 		}
 		first := gram >> (gramBits - 8)
-		if gram != previous && first != 0 && first != ' ' && bits.OnesCount64(gram&(isDigit*0x0101010101010101)) >= s.leastDigits {
-			dst = append(dst, firstShape+spread(gram, shapeSlots))
+		if gram != previous && first != 0 && first != ' ' && bits.OnesCount64(gram&(isDigit*0x0101010101010101)) >= leastDigits {
+			dst = append(dst, firstShape+spread(gram|uint64(kind)<<gramBits, shapeSlots))
 		}
 	}
 	return dst
