@@ -6,6 +6,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/shard/locations"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/search/match"
 	"github.com/spur-search/spur/internal/search/planner"
@@ -30,6 +31,8 @@ type compiled struct {
 	// dialects holds, for each language term, all the languages that it finds.
 	dialects  [][]string
 	obstacles query.Obstacles
+	// labels is labelsFor the whole query.
+	labels [][]locations.Label
 
 	ranking   *rank.Ranking
 	namePlans func() *namePlans
@@ -43,6 +46,8 @@ type pattern struct {
 	unplanned bool
 	// A path is always indexed as one line.
 	inContent, inPaths *segment.Query
+	// extensions is extensionsOf a path: term.
+	extensions []locations.Label
 	// Most shards have no candidate for most queries, and need no matcher.
 	matcher func() *match.Matcher
 }
@@ -62,6 +67,9 @@ func compile(source string) (*compiled, error) {
 		if term.Pattern != nil {
 			c.patterns[i] = compilePattern(term.Pattern)
 		}
+		if term.Kind == query.Path {
+			c.patterns[i].extensions = extensionsOf(term.Pattern)
+		}
 		if term.Kind == query.Symbol {
 			c.patterns[i].inContent = planSymbol(term.Pattern, c.patterns[i].inContent)
 			c.patterns[i].unplanned, c.hasSymbol = false, true
@@ -80,6 +88,7 @@ func compile(source string) (*compiled, error) {
 		}
 		c.readsRepo = c.readsRepo || readsRepo(term.Kind)
 	}
+	c.labels = c.labelsFor(q.Root)
 	compiledQueries.Add(source, c)
 	return c, nil
 }

@@ -41,8 +41,8 @@ type coverer struct {
 func (r *request) newCoverer(s *shardView) *coverer {
 	c := &coverer{r, s, make([]cursors, len(s.Contents)), make([][]segment.Iterator, len(s.Stack))}
 	terms := make([]cursor, len(s.Contents)*len(r.Terms))
-	for i := range s.Contents {
-		c.cursors[i] = cursors{segment: s.Contents[i].Metered(r.run.Disk), request: r, terms: terms[i*len(r.Terms):][:len(r.Terms)]}
+	for i, in := range s.Contents {
+		c.cursors[i] = cursors{segment: in.Metered(r.run.Disk), within: in.Labels.within(r.labels), request: r, terms: terms[i*len(r.Terms):][:len(r.Terms)]}
 	}
 	all := make([]segment.Iterator, len(s.Stack)*len(r.Terms))
 	for i := range s.Stack {
@@ -102,7 +102,7 @@ func (c *coverer) coverAnd(e *query.Expr) cover {
 	}
 	best := covers[0]
 	for _, other := range covers[1:] {
-		if other.places.count < placeWeight*covers[0].content.count {
+		if placeWeight*other.places.count < covers[0].content.count {
 			best = cover{both(best.content, other.content), either(best.places, other.places)}
 		}
 	}

@@ -11,6 +11,8 @@ import (
 // cursors are a request's places in one segment's postings, made as terms need them.
 type cursors struct {
 	segment *segment.Segment
+	// within, if set, holds every doc that has a location where the query may hold.
+	within  segment.Within
 	request *request
 	terms   []cursor
 	// names is by term and class. It is nil until a class is asked about.
@@ -19,6 +21,13 @@ type cursors struct {
 
 func (r *request) newCursors(seg *segment.Segment) *cursors {
 	return &cursors{segment: seg.Metered(r.run.Disk), request: r, terms: make([]cursor, len(r.Terms))}
+}
+
+// newPassCursors returns cursors that leave out the docs which the query's languages and extensions rule out.
+func (r *request) newPassCursors(in *Content) *cursors {
+	c := r.newCursors(in.Segment)
+	c.within = in.Labels.within(r.labels)
+	return c
 }
 
 func (c *cursors) term(term int) *cursor {
@@ -71,7 +80,7 @@ type cursor struct {
 }
 
 func (c *cursor) restart() {
-	c.candidates, c.from, c.at, c.found = c.owner.segment.Candidates(c.plan), 0, 0, false
+	c.candidates, c.from, c.at, c.found = c.owner.segment.CandidatesWithin(c.plan, c.owner.within), 0, 0, false
 }
 
 func (c *cursor) Estimate() int {

@@ -116,7 +116,7 @@ func (p *shardScan) sourcesOf(class rank.Class) (sources []source) {
 		docs := func(c *cursors) segment.Iterator { return p.inClass(class, c, true) }
 		for i := range p.reading.Contents {
 			in := &p.reading.Contents[i]
-			sources = append(sources, p.newContentSource(in, p.newCursors(in.Segment), docs))
+			sources = append(sources, p.newContentSource(in, p.newPassCursors(in), docs))
 		}
 		return sources
 	}
@@ -132,7 +132,7 @@ func (p *shardScan) sourcesOf(class rank.Class) (sources []source) {
 	}
 	for _, src := range p.open {
 		if content, ok := src.(*contentSource); ok {
-			sources = append(sources, p.newContentSource(content.Content, p.newCursors(content.Segment), docs))
+			sources = append(sources, p.newContentSource(content.Content, p.newPassCursors(content.Content), docs))
 		}
 	}
 	return sources

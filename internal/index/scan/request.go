@@ -204,7 +204,7 @@ func (r *request) positions(term int, in *locations.Run) segment.Iterator {
 	var list locations.List
 	switch t := &r.Terms[term]; t.Kind {
 	case query.Text, query.Path:
-		return in.WithPath(r.patterns[term].inPaths, r.run.Disk)
+		return r.withPath(term, in)
 	case query.Repo:
 		list = in.With(locations.ByRepo, r.name(term))
 	case query.Org:

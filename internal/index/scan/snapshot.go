@@ -50,6 +50,7 @@ type Holder interface {
 type Content struct {
 	*segment.Segment
 	Promoted Promotions
+	Labels   Labels
 }
 
 // Promotions lists, for each tier, the docs that have gained a location of that tier

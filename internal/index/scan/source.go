@@ -90,7 +90,7 @@ func (s *contentSource) open() pass {
 		s.spare = nil
 		return p
 	}
-	own := s.newCursors(s.Segment)
+	own := s.newPassCursors(s.Content)
 	return &contentPass{own, s.docs(own)}
 }
 

@@ -26,15 +26,18 @@ type Candidates struct {
 var noCandidates = &Candidates{Iterator: Empty, doc: End}
 
 // Candidates starts a search. A plan of All yields every doc, even one with no text.
-func (s *Segment) Candidates(q *Query) *Candidates {
+func (s *Segment) Candidates(q *Query) *Candidates { return s.CandidatesWithin(q, nil) }
+
+// CandidatesWithin is Candidates for a caller that has no use for docs outside some sets. It may still yield them.
+func (s *Segment) CandidatesWithin(q *Query, within Within) *Candidates {
 	if q.multiline {
-		docs := s.docsWith(q.root)
+		docs := s.docsWith(q.root, within)
 		if refinement := s.refinementOf(q, docs.Estimate()); refinement != nil {
-			docs = And(docs, s.docsWith(refinement))
+			docs = And(docs, s.docsWith(refinement, within))
 		}
 		return &Candidates{Iterator: docs, segment: s, doc: End}
 	}
-	docs := s.scanBlocks(q)
+	docs := s.scanBlocks(q, within)
 	if docs.Estimate() == 0 {
 		return noCandidates
 	}
@@ -80,13 +83,13 @@ func (c *Candidates) Blocks() []uint32 {
 }
 
 // docsWith yields the docs that satisfy a clause with their blocks taken together.
-func (s *Segment) docsWith(c *clause) Iterator {
+func (s *Segment) docsWith(c *clause, within Within) Iterator {
 	if len(c.kids) == 0 {
-		return s.scanBlocks(&Query{root: c})
+		return s.scanBlocks(&Query{root: c}, within)
 	}
 	kids := make([]Iterator, len(c.kids))
 	for i, kid := range c.kids {
-		kids[i] = s.docsWith(kid)
+		kids[i] = s.docsWith(kid, within)
 	}
 	if c.op == planner.And {
 		return And(kids...)
@@ -95,17 +98,22 @@ func (s *Segment) docsWith(c *clause) Iterator {
 }
 
 // scanBlocks yields the docs that satisfy a query within one block.
-func (s *Segment) scanBlocks(q *Query) Iterator {
+func (s *Segment) scanBlocks(q *Query, within Within) Iterator {
 	c := q.root
 	if c.op == planner.All && s.refinementOf(q, int(s.blocks)) == nil {
 		return below(s.docs)
 	}
+	if within.isEmpty() {
+		return Empty
+	}
+	wanted := within.bind()
 	var first postings.Window
 	var done uint32
 	if s.blocks <= fewWindows*postings.WindowSize {
 		for first.Empty() && done < s.blocks {
 			done = first.Fill(done, s.blocks)
 			s.narrow(c, &first)
+			wanted.intersect(&first)
 			if refinement := s.refinementOf(q, first.Len()); refinement != nil {
 				s.narrow(refinement, &first)
 			}
@@ -121,6 +129,7 @@ func (s *Segment) scanBlocks(q *Query) Iterator {
 	if !ok {
 		return Empty
 	}
+	set = set.with(wanted)
 	refinement := s.refinementOf(q, set.most())
 	if refinement != nil {
 		further, ok := s.bind(refinement)

@@ -94,7 +94,7 @@ func (h *history) inSomeCase(word string) string {
 
 func (h *history) path() string {
 	return pick(h.Rand, "", "src/", "vendor/", "docs/", "d\xe9/", fmt.Sprintf("pkg%d/", h.IntN(40))) +
-		h.inSomeCase(pick(h.Rand, vocabulary...)) + pick(h.Rand, ".go", "_test.go", ".py", ".md", ".min.js")
+		h.inSomeCase(pick(h.Rand, vocabulary...)) + pick(h.Rand, ".go", "_test.go", ".py", ".md", ".min.js", ".GO", ".j\u017f", ".go/x")
 }
 
 func (h *history) newWord() uint32 {
@@ -233,7 +233,7 @@ func (h *history) query(depth int) string {
 	}
 	return pick(h.Rand, word, word, word, "content:"+word, fmt.Sprint("rare", h.IntN(300)), `/\w+ rare\d5$/`, `/\d\n`+word+`/`,
 		"/"+word+"|omega/", "path:"+word, "path:*.go", "path:/^pkg1/", fmt.Sprint("repo:o/", h.Uint32N(h.lastRepo+2)), fmt.Sprint("org:", h.IntN(4)),
-		"lang:go", "lang:python", "is:vendored", "is:generated", "is:fork", "is:archived", "is:test", "is:binary", "is:lossy")
+		"lang:go", "lang:python", "path:*.{py,js}", `path:/\.md$/`, "path:**/src/*_test.go", "(lang:go OR path:*.md)", `/\b`+word+`\b/`, "is:vendored", "is:generated", "is:fork", "is:archived", "is:test", "is:binary", "is:lossy")
 }
 
 func (h *history) caller() access.Reader {

@@ -227,6 +227,10 @@ func (s *Shard) contentMerge(inputs []content, quiet bool) job {
 			}
 			merged = []content{at.content(seg)}
 			defer merged[0].letGo()
+			merged[0], err = merged[0].labelled(ctx, snap.stack)
+			if err != nil {
+				return err
+			}
 		}
 
 		s.write.Lock()

@@ -68,10 +68,28 @@ func open(dir disk.Path, table *access.Table, loss *Loss) (*Shard, error) {
 	if err == nil {
 		err = s.upgrade()
 	}
+	if err == nil {
+		err = s.call(context.Background(), s.labelAll)
+	}
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
+}
+
+// labelAll finds each segment's labels, which aren't stored.
+func (s *Shard) labelAll(ctx context.Context) (err error) {
+	s.write.Lock()
+	defer s.write.Unlock()
+	contents := slices.Clone(s.current.contents)
+	for i := range contents {
+		contents[i], err = contents[i].labelled(ctx, s.current.stack)
+		if err != nil {
+			return err
+		}
+	}
+	s.install(contents, s.current.runs, nil)
+	return nil
 }
 
 func (s *Shard) saveNow() error {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"crypto/rand"
 	"iter"
 	"maps"
@@ -13,6 +14,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/cluster/sched"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/index/segment"
@@ -118,6 +120,8 @@ type content struct {
 	*segment.Segment
 	*part
 	promoted scan.Promotions
+	// labels is nil for a pushed segment, until it is merged.
+	labels scan.Labels
 	// doomed holds the docs that a merge is dropping, which no new push may lean on. It may be nil.
 	doomed *roaring.Bitmap
 }
@@ -158,7 +162,7 @@ func newVersion(contents []content, runs []run) *version {
 		v.stats.IndexBytes += uint64(p.data.Size())
 	}
 	for _, c := range contents {
-		v.searchable = append(v.searchable, scan.Content{Segment: c.Segment, Promoted: c.promoted})
+		v.searchable = append(v.searchable, scan.Content{Segment: c.Segment, Promoted: c.promoted, Labels: c.labels})
 		v.stats.Blobs += uint64(c.Len())
 		v.stats.ContentBytes += uint64(c.RawBytes())
 		if c.Outdated() {
@@ -249,23 +253,46 @@ func (c content) with(gained scan.Promotions) content {
 	return c
 }
 
-// promote returns c with the promotions that a run calls for, by walking whichever is quicker.
+// promote returns c with the promotions and labels that a run calls for, by walking whichever is quicker.
 func (c content) promote(r *locations.Run) content {
 	gained, shelved := scan.Promotions{}, scan.Content{Segment: c.Segment}
+	labeller := scan.NewLabeller(c.Segment, c.labels)
+	var spans locations.Spans
+	visit := func(doc uint32, id blob.ID) {
+		spans = locations.Stack{r}.Find(id, spans)
+		shelved.Promote(gained, doc, spans.Tiers())
+		if c.labels != nil {
+			labeller.Add(doc, spans)
+		}
+	}
 	if int(c.Len()) < r.Blobs() {
-		var spans locations.Spans
 		for doc := range c.Len() {
-			spans = locations.Stack{r}.Find(c.Key(doc).ID, spans)
-			shelved.Promote(gained, doc, spans.Tiers())
+			visit(doc, c.Key(doc).ID)
 		}
 	} else {
-		for id, tiers := range r.BlobTiers() {
+		for id := range r.BlobTiers() {
 			if doc, ok := c.Find(id); ok {
-				shelved.Promote(gained, doc, tiers)
+				visit(doc, id)
 			}
 		}
 	}
+	c.labels = labeller.Labels()
 	return c.with(gained)
+}
+
+// labelled returns c with the labels of all of a stack's locations. From then on, promote keeps them whole.
+func (c content) labelled(ctx context.Context, stack locations.Stack) (content, error) {
+	labeller := scan.NewLabeller(c.Segment, scan.Labels{})
+	var spans locations.Spans
+	for doc := range c.Len() {
+		if err := sched.Pause(ctx); err != nil {
+			return c, err
+		}
+		spans = stack.Find(c.Key(doc).ID, spans)
+		labeller.Add(doc, spans)
+	}
+	c.labels = labeller.Labels()
+	return c, nil
 }
 
 // latest is an epoch at which every event counts.

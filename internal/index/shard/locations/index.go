@@ -12,7 +12,7 @@ import (
 // Kind is a property by which a run indexes its positions.
 type Kind uint8
 
-// The kinds. Those from IsVendored on list only the positions that have the property, under id 0.
+// The kinds. Those from IsVendored to IsCROnly list only the positions that have the property, under id 0.
 const (
 	ByRepo Kind = iota
 	ByOwner
@@ -29,6 +29,7 @@ const (
 	IsLossy
 	IsNotebook
 	IsCROnly
+	byExtension // by Label
 	kinds
 )
 
@@ -38,7 +39,7 @@ var flagOf = [kinds]Flags{
 	IsBinarySource: BinarySource, IsLossy: Lossy, IsNotebook: Notebook, IsCROnly: CROnly,
 }
 
-// Is reports whether the location has a property, which is a Kind from IsVendored on.
+// Is reports whether the location has a property, which is a Kind from IsVendored to IsCROnly.
 func (e Ref) Is(kind Kind) bool {
 	_, has := e.key(kind)
 	return has
@@ -57,6 +58,9 @@ func (e Ref) key(kind Kind) (id uint32, has bool) {
 		return e.Word().List(), true
 	case byLanguage:
 		return uint32(e.group().language), e.group().language != 0
+	case byExtension:
+		label, ok := ExtensionLabel(e.Path())
+		return uint32(label), ok
 	case IsFork:
 		return 0, e.Word().IsFork()
 	case IsArchived:
@@ -69,7 +73,7 @@ func (e Ref) key(kind Kind) (id uint32, has bool) {
 func (b *builder) fillKeys() {
 	n := len(b.ranked)
 	pairs := scratch[uint64](b, n)
-	b.keys = scratch[keyRow](b, n*int(IsVendored)+int(kinds))
+	b.keys = scratch[keyRow](b, n*(int(IsVendored)+1)+int(kinds))
 	b.postings = scratch[uint32](b, n*int(kinds))
 	// One pass over the groups serves all kinds that list a flag.
 	flags := scratch[Flags](b, n)

@@ -1,0 +1,53 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/index/scan"
+)
+
+// labelledWorld has one merged segment, where only C files have alpha and only Python files beta.
+func labelledWorld(t *testing.T) *world {
+	w := newWorld(t, 1)
+	for repo := range uint32(2) {
+		files := map[string]string{}
+		for i := range 300 {
+			files[fmt.Sprintf("f%d.c", i)] = fmt.Sprintln("alpha", repo, i)
+			files[fmt.Sprintf("f%d.py", i)] = fmt.Sprintln("beta", repo, i)
+		}
+		w.push(1+repo, files)
+	}
+	w.settle(w.shards[0])
+	return w
+}
+
+func TestLanguagesAndExtensionsRuleOutDocsWithoutReadingLocations(t *testing.T) {
+	w := labelledWorld(t)
+	for range 2 {
+		for _, source := range []string{"alpha lang:python", "beta path:*.c", `beta path:/\.C$/`, "alpha (lang:go OR path:*.{py,h})"} {
+			resp := w.search(all(w.now(source)), scan.Run{})
+			require.Empty(t, resp.Hits, source)
+			require.Zero(t, resp.Work.Tests, source)
+		}
+		reopened := w.open(w.checkpoint(w.shards[0]))
+		w.shards[0] = reopened
+	}
+}
+
+func TestAStoredBlobGainsTheLabelsOfNewLocations(t *testing.T) {
+	w := labelledWorld(t)
+	w.push(3, map[string]string{"copy.rb": "alpha 0 7\n", "copy.\u212At": "alpha 0 8\n", "copy.md\n.txt": "alpha 0 9\n", "copy.\xff": "alpha 0 10\n"})
+	for source, want := range map[string]string{
+		"alpha lang:ruby":              "3:copy.rb",
+		"alpha NOT beta path:*.rb":     "3:copy.rb",
+		"alpha path:*.kt":              "3:copy.\u212At",
+		`alpha path:/\.md$/`:           "3:copy.md\n.txt",
+		"alpha path:*.txt":             "3:copy.md\n.txt",
+		`alpha path:/copy\.\x{FFFD}$/`: "3:copy.\xff",
+	} {
+		require.Equal(t, []string{want}, w.find(source, scan.Run{}), source)
+	}
+}

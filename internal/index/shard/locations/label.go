@@ -1,0 +1,59 @@
+package locations
+
+import (
+	"bytes"
+
+	"github.com/spur-search/spur/internal/search/planner"
+)
+
+// Label is a short hash of a language or of a file's extension. Those of extensions are part of a run's format.
+type Label uint16
+
+const (
+	labelBits       = 12
+	labelsOfOneKind = 1 << labelBits
+	// AnyExtension is the label of a path with a newline, where $ may match before the end.
+	AnyExtension Label = 2 * labelsOfOneKind
+)
+
+// LanguageLabel returns a language's label.
+func LanguageLabel(name string) Label {
+	return labelsOfOneKind + hashLabel([]byte(name))
+}
+
+func hashLabel(text []byte) Label {
+	var hash uint32
+	for _, b := range text {
+		hash = (hash + uint32(b)) * 0x9e3779b1
+	}
+	return Label(hash >> (32 - labelBits))
+}
+
+// ExtensionLabel returns the label of what follows a path's last dot, in any case. It is not ok if the file's name has no dot.
+func ExtensionLabel(path []byte) (label Label, ok bool) {
+	if bytes.IndexByte(path, '\n') >= 0 {
+		return AnyExtension, true
+	}
+	dot := bytes.LastIndexAny(path, "./")
+	if dot < 0 || path[dot] == '/' {
+		return 0, false
+	}
+	var space [32]byte
+	return hashLabel(planner.Fold(space[:0], path[dot:])), true
+}
+
+// WithExtension returns the positions whose path has a label.
+func (r *Run) WithExtension(label Label) List { return r.With(byExtension, uint32(label)) }
+
+// AppendLabels appends the labels of each of the blob's groups. They may repeat.
+func (spans Spans) AppendLabels(dst []Label) []Label {
+	for _, s := range spans {
+		for e := (Ref{s.run, s.first}); e.n < s.end; e.n = e.groupEnd() {
+			dst = append(dst, LanguageLabel(e.Language()))
+			if label, ok := ExtensionLabel(e.Path()); ok {
+				dst = append(dst, label)
+			}
+		}
+	}
+	return dst
+}
