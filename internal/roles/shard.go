@@ -13,6 +13,7 @@ import (
 
 	"github.com/spur-search/spur/internal/cluster/catalog"
 	"github.com/spur-search/spur/internal/cluster/node"
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/limits"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -47,6 +48,7 @@ func shardCommand() *cobra.Command {
 			config.Catalog, config.Relays = catalog.NewClient(p.Pool, catalogs), relays
 			n := node.New(config)
 			n.Register(p.Server)
+			go disk.KeepCacheFitted(ctx)
 			return p.serve(ctx, n.Run)
 		},
 	}.command()

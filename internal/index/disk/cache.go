@@ -11,9 +11,9 @@ const (
 	slabFrames = 512
 	// One frame in trialShare is kept for pages that have not yet been used again.
 	trialShare = 8
-	// A page counts as used again only after so many others have come in. A scan reads
-	// each page several times in a row, which says nothing about the future.
-	sameVisit = 16
+	// A page counts as used again only after one part in visitShare of the cache, and at least leastVisit pages, have
+	// come in. A search reads a page several times, among its other reads, which says nothing about the future.
+	visitShare, leastVisit = 256, 16
 	// noFrame is never used, so that a File's table starts empty.
 	noFrame = 0
 )
@@ -27,6 +27,7 @@ type Cache struct {
 	slabs    []*slab // each is set before any of its frames is given out
 	lastFile atomic.Uint64
 	puts     atomic.Uint32 // a clock, which may wrap
+	visit    atomic.Uint32 // see visitShare
 
 	mu                sync.Mutex // is taken before a frame's
 	made, limit, most uint32     // frames
@@ -123,7 +124,7 @@ func (c *Cache) get(dst []byte, n uint32, key uint64, offset int) (copied int) {
 	f.mu.Lock()
 	if f.key == key {
 		copied = copy(dst, c.page(n)[offset:])
-		f.used = f.used || c.puts.Load()-f.born >= sameVisit
+		f.used = f.used || c.puts.Load()-f.born >= c.visit.Load()
 	}
 	f.mu.Unlock()
 	return copied
@@ -215,6 +216,7 @@ func (c *Cache) grow() bool {
 		c.slabs[i].memory = allocate(int(frames) * PageSize)
 	}
 	c.made = n
+	c.visit.Store(max(leastVisit, n/visitShare))
 	return true
 }
 

@@ -1,12 +1,14 @@
 package disk
 
 import (
+	"context"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/spur-search/spur/internal/headroom"
+	"github.com/spur-search/spur/internal/wait"
 )
 
 // The process's cache takes nearly all the memory that nothing else uses, and gives it back when
@@ -32,15 +34,18 @@ func defaultCache() *Cache {
 		return measured(NewCache(assumedCache))
 	}
 	c := NewCache(memory.Limit)
-	c.Resize(leastCache)
-	go func() { // For the life of the process.
-		for range time.Tick(fitEvery) {
-			if c.Size() > leastCache/2 {
-				fitCache(c, 0)
-			}
-		}
-	}()
+	c.Resize(fittingSize(0, memory))
 	return measured(c)
+}
+
+// KeepCacheFitted sizes the process's cache as memory is taken and freed, until ctx ends.
+func KeepCacheFitted(ctx context.Context) {
+	c := Local().Cache
+	for wait.Sleep(ctx, fitEvery) {
+		if c.Size() > leastCache/2 {
+			fitCache(c, 0)
+		}
+	}
 }
 
 func measured(c *Cache) *Cache {
