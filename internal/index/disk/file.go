@@ -4,7 +4,6 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -16,8 +15,6 @@ const (
 	Slack = 64
 	// maxRead bounds one read into the cache. It holds most posting lists whole, and longer reads saved no more.
 	maxRead = 64 * PageSize
-	// slowRead is ten times what a page takes from the kernel's memory, and less than any disk does.
-	slowRead = 40 * time.Microsecond
 	// requested stands in a File's table for a page that the kernel has been asked to read ahead.
 	requested = math.MaxUint32
 )
@@ -139,14 +136,14 @@ func (f *File) load(dst []byte, at int64, likely Span, meter *Meter) (int, error
 	start := first * PageSize
 	pages := buffer[:min(end*PageSize, f.sums.body)-start]
 
-	began := time.Now()
-	if err := f.readPages(pages, start); err != nil {
+	slow, err := turns.search(end-first, func() error { return f.readPages(pages, start) })
+	if err != nil {
 		return 0, err
 	}
 	if meter != nil {
 		meter.Reads++
 		meter.Bytes += uint64(len(pages))
-		if time.Since(began) > slowRead+time.Duration(end-first)*slowRead/10 {
+		if slow {
 			meter.Slow++
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 )
 
 const (
@@ -48,7 +49,10 @@ func (s *Scanner) refill(at, size int64) error {
 	}
 	start := at - at%PageSize
 	end := min(max(PagesIn(at+size)*PageSize, start+s.step), s.file.sums.body)
-	if start/scanAhead != end/scanAhead {
+	// A scan that is held back reads nothing ahead, which would come in bursts.
+	if delay := turns.scanDelay(time.Now(), s.file.sums.body, end-start); delay > 0 {
+		time.Sleep(delay)
+	} else if start/scanAhead != end/scanAhead {
 		_ = s.file.raw.file.Prefetch(end, 2*scanAhead) // Only advice.
 	}
 	s.start = start

@@ -1,0 +1,28 @@
+package disk
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+)
+
+func TestOnlyScansOfLargeFilesMakeWayAndOnlyWhileSearchesWait(t *testing.T) {
+	turns := diskTurns{scanning: rate.NewLimiter(scanRate, 2*maxScan)}
+	now := time.Unix(1000, 0) // No real clock is read.
+	delayAfter := func(fileSize, bytes int64) (delay time.Duration) {
+		for range bytes / maxScan {
+			delay = turns.scanDelay(now, fileSize, maxScan)
+		}
+		return delay
+	}
+	tenSeconds := 10 * scanRate * int64(runtime.GOMAXPROCS(0))
+	require.Zero(t, delayAfter(largeFile, tenSeconds))
+	turns.lastSlow.Store(now.UnixNano())
+	require.Zero(t, delayAfter(largeFile-1, tenSeconds))
+	require.InDelta(t, 10, delayAfter(largeFile, tenSeconds).Seconds(), 0.2)
+	now = now.Add(2 * busyFor)
+	require.Zero(t, delayAfter(largeFile, tenSeconds))
+}
