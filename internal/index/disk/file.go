@@ -37,8 +37,7 @@ type Meter struct {
 	// Reads counts the calls to the file system, and Bytes what they gave. The kernel may have had them in memory.
 	Reads, Bytes uint64
 	// Slow counts the reads that seem to have waited for a disk.
-	Slow    uint64
-	advised map[int64]bool
+	Slow uint64
 }
 
 // Span is the bytes in [From, To).
@@ -52,15 +51,12 @@ type File struct {
 	id    uint64
 	// frames says where in the cache each page was last put. Another page may have taken its place since.
 	frames []atomic.Uint32
-	mapped []byte
 }
 
 // Checked returns the file for reading through the cache. Close that in place of r.
 func (r *Raw) Checked(sums *Checksums) *File {
 	cache := r.Disk.Cache
-	f := &File{raw: r, sums: sums, cache: cache, id: cache.lastFile.Add(1), frames: make([]atomic.Uint32, PagesIn(sums.body))}
-	f.mapBody()
-	return f
+	return &File{raw: r, sums: sums, cache: cache, id: cache.lastFile.Add(1), frames: make([]atomic.Uint32, PagesIn(sums.body))}
 }
 
 // Close closes the file, and frees its part of the cache. No read may be in progress.
@@ -70,7 +66,6 @@ func (f *File) Close() {
 			f.cache.forget(frame, f.key(int64(page)))
 		}
 	}
-	f.unmapBody()
 	_ = f.raw.Close() // Nothing was written to it.
 }
 
@@ -89,9 +84,6 @@ func (f *File) checkRange(at, size int64) error {
 func (f *File) Read(dst []byte, at int64, likely Span, meter *Meter) error {
 	if err := f.checkRange(at, int64(len(dst))); err != nil {
 		return err
-	}
-	if f.mapped != nil {
-		return f.readMapped(dst, at, likely, meter)
 	}
 	for len(dst) > 0 {
 		page := at / PageSize
@@ -208,10 +200,6 @@ func (f *File) Has(span Span) bool {
 
 // Prefetch starts the read that a miss at the start of a span would make, and doesn't wait for it.
 func (f *File) Prefetch(span Span) {
-	if f.mapped != nil {
-		_ = f.raw.file.Prefetch(span.From, min(span.To-span.From, maxRead))
-		return
-	}
 	span.To = min(span.To, f.sums.body)
 	for span.From >= 0 && span.From < span.To && f.isCached(span.From/PageSize) {
 		span.From += PageSize - span.From%PageSize

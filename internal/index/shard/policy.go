@@ -3,9 +3,7 @@ package shard
 import (
 	"cmp"
 	"math"
-	"os"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -65,12 +63,6 @@ const (
 	promotionWeight = 128
 )
 
-// An experiment: no merge makes a segment of over SPUR_TRY_CAP_MB.
-var segmentCap = func() int64 {
-	megabytes, _ := strconv.ParseInt(os.Getenv("SPUR_TRY_CAP_MB"), 10, 64)
-	return megabytes << 20
-}()
-
 // weight is what the policy knows of a part.
 type weight struct {
 	size, dead, misplaced int64
@@ -112,9 +104,6 @@ func chooseSuffix(parts []weight, quiet time.Duration) int {
 	}
 	from := len(parts)
 	for i, p := range slices.Backward(parts) {
-		if segmentCap > 0 && !p.isRun && rest+p.size > segmentCap {
-			break
-		}
 		if p.worthMerging(rest, quiet) || p.dueForSweep(total, quiet) {
 			from = i
 		}
