@@ -15,33 +15,32 @@ import (
 // anyClass lets Test accept locations of every class.
 const anyClass = rank.Classes
 
-// bestIn is best for the locations of one class. For rank.Other, that takes in the classes of words.
-func (f *file) bestIn(class rank.Class, who audience, exact bool, limit int) []locations.Ref {
+// bestIn is best for the reader's locations of one class. For rank.Other, that takes in the classes of words.
+func (f *file) bestIn(class rank.Class, limit int) []locations.Ref {
 	f.class = class
-	found := f.best(who, exact, limit)
+	found := f.best(reader, true, limit)
 	f.class = anyClass
 	return found
 }
 
-// bestTier returns the tier of the best location that counts for the file's rank, or if not exact, a lower bound on it.
-func (f *file) bestTier(class rank.Class, exact bool) (tier uint8, ok bool) {
-	best := f.bestIn(class, ranker, exact, 1)
-	if len(best) == 0 {
+// bestTier returns the best tier of an audience's matching locations in a class, or if not exact, a lower bound on it.
+func (f *file) bestTier(class rank.Class, who audience, exact bool) (tier uint8, ok bool) {
+	f.class, f.audience, f.exact = class, who, exact
+	f.refs = f.spans.OneOfBestTier(f.view.ContentEpoch, f, f.refs)
+	f.class = anyClass
+	if len(f.refs) == 0 {
 		return 0, false
 	}
-	return best[0].Tier(), true
+	return f.refs[0].Tier(), true
 }
 
 // hitTier is bestTier for any class. It is not ok if the caller can no longer read any location that matches.
 func (f *file) hitTier(exact bool) (tier uint8, ok bool) {
-	best := f.best(reader, exact, 1)
-	switch {
-	case len(best) == 0:
-		return 0, false
-	case f.view.AccessEpoch == f.view.ContentEpoch:
-		return best[0].Tier(), true
+	tier, ok = f.bestTier(anyClass, reader, exact)
+	if !ok || f.view.AccessEpoch == f.view.ContentEpoch {
+		return tier, ok
 	}
-	return f.bestTier(anyClass, exact)
+	return f.bestTier(anyClass, ranker, exact)
 }
 
 // rankFrom returns the file's rank if exact, and otherwise a lower bound on it that reads no content. It
@@ -57,7 +56,7 @@ func (f *file) rankFrom(first rank.Class, tier uint8, exact bool) Rank {
 			}
 		case class <= rank.Defines && f.spans.Crowded() && !f.mayDefine(class):
 		default:
-			if own, ok := f.bestTier(class, exact); ok {
+			if own, ok := f.bestTier(class, ranker, exact); ok {
 				return RankOf(class, own)
 			}
 		}
@@ -76,7 +75,7 @@ func (f *file) ranked(limit int) []locations.Ref {
 		if len(f.byClass) == limit || isWords || class <= rank.Defines && f.spans.Crowded() && !f.mayDefine(class) {
 			continue
 		}
-		f.byClass = append(f.byClass, f.bestIn(class, reader, true, limit-len(f.byClass))...)
+		f.byClass = append(f.byClass, f.bestIn(class, limit-len(f.byClass))...)
 	}
 	return f.byClass
 }

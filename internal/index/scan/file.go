@@ -114,6 +114,8 @@ func (f *file) evalKnown(at locations.Ref, thisRepo bool) query.Tri {
 		switch kind := f.Terms[term].Kind; {
 		case kind == query.Content, kind == query.Text && f.truth[term] == query.Yes:
 			return f.truth[term]
+		case kind == query.Text && f.truth[term] == query.Maybe && !f.exact:
+			return query.Maybe // A bound needn't fetch the path, which could only make that Yes.
 		case kind == query.Text:
 			return max(f.truth[term], f.matchPath(term, at))
 		case kind == query.Symbol:

@@ -76,21 +76,42 @@ func (s Span) crowded() bool { return s.end-s.first > crowdSize }
 // Best returns the first limit locations, by tier, path, attributes and repository, that are live at
 // an epoch and pass a filter. It reuses buffer's memory.
 func (spans Spans) Best(epoch uint64, f Filter, limit int, buffer []Ref) []Ref {
-	best := ranking{buffer[:0], limit}
+	best := ranking{refs: buffer[:0], limit: limit}
+	spans.walk(epoch, f, &best)
+	return best.refs
+}
+
+// OneOfBestTier is Best for one location, but doesn't choose among those of a tier. So it reads
+// no path, and usually stops at the first location that passes.
+func (spans Spans) OneOfBestTier(epoch uint64, f Filter, buffer []Ref) []Ref {
+	best := ranking{refs: buffer[:0], limit: 1, byTier: true}
+	spans.walk(epoch, f, &best)
+	return best.refs
+}
+
+func (spans Spans) walk(epoch uint64, f Filter, best *ranking) {
 	for i, s := range spans {
-		if s.crowded() {
-			s.walkCrowd(epoch, spans[i+1:], f, &best)
-		} else {
-			s.walkAll(epoch, spans[i+1:], f, &best)
+		switch {
+		case best.isDoneWith(s):
+		case s.crowded():
+			s.walkCrowd(epoch, spans[i+1:], f, best)
+		default:
+			s.walkAll(epoch, spans[i+1:], f, best)
 		}
 	}
-	return best.refs
 }
 
 // ranking keeps the best limit locations, in order.
 type ranking struct {
 	refs  []Ref
 	limit int
+	// byTier makes the locations of a tier equal.
+	byTier bool
+}
+
+// isDoneWith reports whether none of a span's events could enter the ranking.
+func (r *ranking) isDoneWith(s Span) bool {
+	return r.byTier && len(r.refs) > 0 && r.refs[0].Tier() <= s.tiers.Best()
 }
 
 func compareRanks(a, b Ref) int {
@@ -101,7 +122,14 @@ func compareRanks(a, b Ref) int {
 }
 
 func (r *ranking) admits(e Ref) bool {
-	return len(r.refs) < r.limit || compareRanks(e, r.refs[len(r.refs)-1]) < 0
+	if len(r.refs) < r.limit {
+		return true
+	}
+	last := r.refs[len(r.refs)-1]
+	if r.byTier {
+		return e.Tier() < last.Tier()
+	}
+	return compareRanks(e, last) < 0
 }
 
 func (r *ranking) add(e Ref) {
@@ -118,6 +146,9 @@ func (s Span) walkAll(epoch uint64, newer Spans, f Filter, best *ranking) {
 		switch f.Test(e) {
 		case Accept:
 			best.add(e)
+			if best.isDoneWith(s) {
+				return
+			}
 		case RejectPath:
 			e.n = max(e.n, e.groupEnd()-1)
 		case Stop:
