@@ -44,6 +44,8 @@ func kindOf(path string) string {
 	switch {
 	case parts[0] == "_log":
 		return "log archive"
+	case parts[0] == "":
+		return "unfinished file"
 	case parts[0] == "marker":
 		return parts[1] + " marker"
 	case len(parts) > 1:
@@ -211,6 +213,8 @@ func (f folder) needs(path string) bool {
 	switch kind := kindOf(path); kind {
 	case "manifest", "MANIFEST", "log":
 		return path == f.newest(kind)
+	case "unfinished file":
+		return false
 	case "sst", "manifest marker":
 		return true
 	default:

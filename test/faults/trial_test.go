@@ -77,7 +77,7 @@ type trial struct {
 	serial int
 }
 
-func begin(t *testing.T, seed uint64, shape harness.Shape) *trial {
+func begin(t *testing.T, seed uint64, shape harness.Shape, changes ...func(*checker.Config)) *trial {
 	t.Parallel()
 	tr := &trial{T: t, Fleet: harness.NewFleet(t, shape), shards: shape.Shards}
 	var urls []string
@@ -85,7 +85,11 @@ func begin(t *testing.T, seed uint64, shape harness.Shape) *trial {
 		tr.admin, urls = gateway.Admin, append(urls, gateway.Admin.URL)
 	}
 	tr.record = filepath.Join(tr.Dir(), "record.jsonl.zst")
-	tr.load = startLoad(t, checker.Config{Gateways: urls, AdminToken: tr.AdminToken, Record: tr.record, Seed: seed})
+	config := checker.Config{Gateways: urls, AdminToken: tr.AdminToken, Record: tr.record, Seed: seed}
+	for _, change := range changes {
+		change(&config)
+	}
+	tr.load = startLoad(t, config)
 	t.Cleanup(func() {
 		// A test that stopped early still says which promises were broken on the way.
 		if tr.load != nil {
@@ -114,8 +118,8 @@ func finishLoad(t *testing.T, load *checker.Load, record string, settle time.Dur
 	return report
 }
 
-// end requires that no promise was broken, and that the shards hold exactly the stored trees.
-func (tr *trial) end() *checker.Report {
+// judge ends the load, and requires that no promise was broken.
+func (tr *trial) judge() *checker.Report {
 	tr.Helper()
 	tr.works()
 	load := tr.load
@@ -124,6 +128,13 @@ func (tr *trial) end() *checker.Report {
 	tr.Log(report)
 	require.Empty(tr, report.Broken)
 	require.Positive(tr, report.Checked["location"])
+	return report
+}
+
+// end is judge, and also requires that the shards hold exactly the stored trees.
+func (tr *trial) end() *checker.Report {
+	tr.Helper()
+	report := tr.judge()
 	tr.AwaitHealthy()
 	verify := harness.Run(tr, tr.AdminToken, "verify", "--server", tr.admin.URL)
 	require.Zero(tr, verify.ExitCode, "spur verify: %s%s", verify.Stdout, verify.Stderr)

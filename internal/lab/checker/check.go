@@ -173,6 +173,8 @@ func (j judge) push(w *write) {
 	case w.Ack == nil:
 	case w.Ack.Commit != c.id || w.Ack.Repo != w.Name:
 		j.broke(RuleForm, "%s is acknowledged as %+v", c.id, *w.Ack)
+	// There is nothing to wait for if the push is lost, or is a change to a damaged repository.
+	case j.MayLoseData:
 	case w.Wait && !w.Ack.Searchable && w.End-w.Start < longestWait-slack:
 		j.broke(RuleForm, "wait=true gave up after %v", w.End-w.Start)
 	}
