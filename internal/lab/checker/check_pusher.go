@@ -22,9 +22,12 @@ func (j judge) pushOnly(w *write) {
 		for _, file := range w.Files {
 			if file.Blob == "" {
 				sent[contract.BlobID(file.Content)] = true
-			} else if !sent[file.Blob] && c.base.tree[file.Path] != file.Blob {
+				continue
+			}
+			if !sent[file.Blob] && c.base.tree[file.Path] != file.Blob {
 				j.broke(RuleToken, "a push token put %s at %s without sending it", file.Blob, file.Path)
 			}
+			sent[file.Blob] = true // What a line keeps in its place has come earlier in the push too.
 		}
 	}
 }
