@@ -26,9 +26,11 @@ const (
 type fake struct {
 	wire.ShardsClient
 	takes time.Duration
-	err   error
-	lacks []uint32
-	calls atomic.Int32
+	// stalled makes pings take as long as searches.
+	stalled bool
+	err     error
+	lacks   []uint32
+	calls   atomic.Int32
 }
 
 func (f *fake) Search(ctx context.Context, req *wire.SearchRequest, _ ...grpc.CallOption) (*wire.SearchResponse, error) {
@@ -44,10 +46,10 @@ func (f *fake) Search(ctx context.Context, req *wire.SearchRequest, _ ...grpc.Ca
 	return resp, f.err
 }
 
-// Lookup answers pings, unless the peer is paused.
+// Lookup answers pings, at once unless the peer is paused or stalled.
 func (f *fake) Lookup(ctx context.Context, _ *wire.LookupRequest, _ ...grpc.CallOption) (*wire.LookupResponse, error) {
-	if f.takes >= time.Minute {
-		<-ctx.Done()
+	if f.takes >= time.Minute || f.stalled {
+		wait.Sleep(ctx, f.takes)
 	}
 	return &wire.LookupResponse{}, ctx.Err()
 }
@@ -99,17 +101,18 @@ func TestFailover(t *testing.T) {
 		want  outcome
 		calls []int32
 	}{
-		"a healthy peer is the only one asked":       {[]*fake{{}, {}}, outcome{all, 0}, []int32{1, 0}},
-		"a failure moves on at once":                 {[]*fake{{err: broken}, {}}, outcome{all, 0}, []int32{1, 1}},
-		"a twin makes up for one shard":              {[]*fake{{lacks: []uint32{1}}, {}}, outcome{all, 0}, []int32{1, 1}},
-		"two peers lack a shard":                     {[]*fake{{lacks: []uint32{1}}, {lacks: []uint32{1}}, {}}, outcome{[]uint32{0, 2}, 0}, []int32{1, 1, 0}},
-		"all fail":                                   {[]*fake{{err: broken}, {err: broken}}, outcome{}, []int32{1, 1}},
-		"a silent peer is hedged":                    {[]*fake{{takes: paused}, {}}, outcome{all, delay}, []int32{1, 1}},
-		"a hedged peer may still win":                {[]*fake{{takes: 2 * delay}, {takes: paused}}, outcome{all, 2 * delay}, []int32{1, 1}},
-		"both answer for a shard":                    {[]*fake{{takes: 2 * delay}, {lacks: []uint32{1}}}, outcome{all, 2 * delay}, []int32{1, 1}},
-		"a slow peer that answers pings is awaited":  {[]*fake{{takes: time.Second}, {takes: paused}}, outcome{all, time.Second}, []int32{1, 1}},
-		"all are busy until the deadline":            {[]*fake{{takes: 2 * time.Second}, {takes: 2 * time.Second}}, outcome{nil, 1500 * time.Millisecond}, []int32{1, 1}},
-		"all ignore pings for a quarter of the time": {[]*fake{{takes: paused}, {takes: paused}}, outcome{nil, 2*delay + 375*time.Millisecond + delay/2}, []int32{1, 1}},
+		"a healthy peer is the only one asked":             {[]*fake{{}, {}}, outcome{all, 0}, []int32{1, 0}},
+		"a failure moves on at once":                       {[]*fake{{err: broken}, {}}, outcome{all, 0}, []int32{1, 1}},
+		"a twin makes up for one shard":                    {[]*fake{{lacks: []uint32{1}}, {}}, outcome{all, 0}, []int32{1, 1}},
+		"two peers lack a shard":                           {[]*fake{{lacks: []uint32{1}}, {lacks: []uint32{1}}, {}}, outcome{[]uint32{0, 2}, 0}, []int32{1, 1, 0}},
+		"all fail":                                         {[]*fake{{err: broken}, {err: broken}}, outcome{}, []int32{1, 1}},
+		"a silent peer is hedged":                          {[]*fake{{takes: paused}, {}}, outcome{all, delay}, []int32{1, 1}},
+		"a hedged peer may still win":                      {[]*fake{{takes: 2 * delay}, {takes: paused}}, outcome{all, 2 * delay}, []int32{1, 1}},
+		"both answer for a shard":                          {[]*fake{{takes: 2 * delay}, {lacks: []uint32{1}}}, outcome{all, 2 * delay}, []int32{1, 1}},
+		"a slow peer that answers pings is awaited":        {[]*fake{{takes: time.Second}, {takes: paused}}, outcome{all, time.Second}, []int32{1, 1}},
+		"all are busy until the deadline":                  {[]*fake{{takes: 2 * time.Second}, {takes: 2 * time.Second}}, outcome{nil, 1500 * time.Millisecond}, []int32{1, 1}},
+		"a peer stalls, pings and all, for under a second": {[]*fake{{takes: 900 * time.Millisecond, stalled: true}}, outcome{all, 900 * time.Millisecond}, []int32{1}},
+		"all ignore pings for a second":                    {[]*fake{{takes: paused}, {takes: paused}}, outcome{nil, 2*delay + time.Second + delay/2}, []int32{1, 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble(t, func(t *testing.T) {

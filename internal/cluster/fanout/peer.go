@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// A peer that leaves a ping unanswered for leastMute, and for a quarter of a request's time, isn't waited for.
-	leastMute   = 200 * time.Millisecond
+	// A peer that leaves a ping unanswered for doubtfulMute is asked last, and its calls are hedged.
+	doubtfulMute = 200 * time.Millisecond
+	// After leastMute, and a quarter of a request's time, it isn't waited for. A busy machine or a slow network can take less.
+	leastMute   = time.Second
 	pingTimeout = 5 * time.Second
 	// suspicion is how long a peer that failed or lost a race is asked last.
 	suspicion = time.Second
@@ -32,8 +34,6 @@ type Peer struct {
 	// These are readings of clock. muteSince is when it was sent a ping that it hasn't answered, or zero.
 	heard, suspectUntil, muteSince atomic.Int64
 	pinging                        atomic.Bool
-	// roundTrip is how long its last answered ping took.
-	roundTrip atomic.Int64
 	// quietUntil keeps a failing peer to a line of the log now and then.
 	quietUntil atomic.Int64
 }
@@ -78,11 +78,7 @@ func (p *Peer) ping() {
 		defer p.pinging.Store(false)
 		ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
 		defer cancel()
-		sent := clock()
-		if _, err := p.client.Lookup(ctx, &wire.LookupRequest{}); err == nil {
-			// A peer that wakes from a pause answers very late, which says nothing of the network.
-			p.roundTrip.Store(int64(min(clock()-sent, 2*leastMute)))
-		}
+		_, _ = p.client.Lookup(ctx, &wire.LookupRequest{})
 		// After a failure or a timeout too: by then calls fail fast, or the map says that it is down.
 		p.muteSince.Store(0)
 	}()
@@ -102,7 +98,7 @@ func (p *Peer) doubt(now time.Duration) int {
 	switch {
 	case p.Down.Load():
 		return mostDoubt
-	case int64(now) < p.suspectUntil.Load(), p.muteFor(now) > leastMute:
+	case int64(now) < p.suspectUntil.Load(), p.muteFor(now) > doubtfulMute:
 		return 1
 	}
 	return 0

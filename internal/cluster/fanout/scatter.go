@@ -213,8 +213,7 @@ func (s *scatterer[Resp]) noteUnanswered() {
 }
 
 func (s *scatterer[Resp]) gone(peer *Peer) bool {
-	// A slow network isn't silence.
-	return peer.Down.Load() || peer.muteFor(clock()) > s.muteLimit+2*time.Duration(peer.roundTrip.Load())
+	return peer.Down.Load() || peer.muteFor(clock()) > s.muteLimit
 }
 
 func (s *scatterer[Resp]) isAnswered(shard uint32) bool { return s.answered.Test(uint(shard)) }
@@ -270,7 +269,8 @@ func (s *scatterer[Resp]) hedgeSlow() {
 		if c.hedged || took < s.hedge || !silent && (s.median == 0 || took < stragglerFactor*s.median) {
 			continue
 		}
-		if s.gone(c.peer) || s.spread.hedges.Spend(savedHedges) || quiet >= longSilence*s.hedge && took >= longSilence*s.hedge {
+		mute := c.peer.Down.Load() || c.peer.muteFor(now) > doubtfulMute
+		if mute || s.spread.hedges.Spend(savedHedges) || quiet >= longSilence*s.hedge && took >= longSilence*s.hedge {
 			c.hedged = true
 			slow = append(slow, c.groups...)
 		}
