@@ -111,7 +111,6 @@ func flood(t *testing.T, caller *contract.Client, connections int, search contra
 func findsAll(t *testing.T, caller *contract.Client, connections, times int, search contract.Search, results int) {
 	var all errgroup.Group
 	for range connections {
-		time.Sleep(3 * time.Millisecond) // In lockstep, they would arrive as one burst after another.
 		all.Go(func() error {
 			for range times {
 				page, err := caller.Search(t.Context(), search)

@@ -2,7 +2,7 @@
 // here until there is room for it, and the caller who has used least goes first.
 //
 // A caller may use the whole cluster while nobody else wants it. In company, one who is over
-// their share (cost.Share) runs one request at a time. Waiting here costs nothing, whereas
+// their share waits until they are back under it. Waiting here costs nothing, whereas
 // work that waits on the shards uses up its time and is thrown away.
 package admit
 
@@ -22,22 +22,8 @@ const (
 	Memory = 384 << 20
 	// backlog is how far ahead the cluster's cores may be booked with background work.
 	backlog = time.Second
-	// briefWork is so little background work that it needn't wait for the backlog to shrink.
-	briefWork = 100 * time.Millisecond
 	// company is how long after a light caller's request the heavy ones keep to their shares.
-	company = 2 * time.Second
-	// The places for foreground work stay between these. Half of the fewest keep the
-	// shards busy, and the most are twice a gateway's peak if every search took its whole timeout.
-	fewestPlaces, mostPlaces = 32, 2048
-	// A caller who has over manyRequests open during overload runs one at a time in company, for floodMemory.
-	// That holds even if the meter prices their requests too low.
-	manyRequests  = 48
-	floodMemory   = 10 * time.Second
-	floodPressure = 0.25
-	// A caller with over fewRequests open isn't light, however cheap they are.
-	fewRequests = 8
-	// pressureFading is the time over which reports of overload are averaged, so that a burst closes no places.
-	pressureFading = 100 * time.Millisecond
+	company = time.Second
 	// recheck is how often those who wait are looked at, as usage fades by itself.
 	recheck = 5 * time.Millisecond
 )
@@ -58,13 +44,11 @@ type Queue struct {
 
 	mu sync.Mutex
 	// cores is the cluster's, as last reported.
-	cores float64
-	// places bounds the foreground steps in flight.
-	places int
+	cores  float64
+	places places
 	held   holdings
-	// pressure is the part of the time, up to reported, for which the cluster was overloaded.
-	pressure float64
-	reported time.Time
+	// usage is everyone's.
+	usage usage
 	// accounts holds the callers who have something in flight, or did lately. lines is those who are waiting.
 	accounts map[Caller]*account
 	lines    []*account
@@ -78,9 +62,9 @@ type Queue struct {
 
 // holdings is what is in flight, for one caller or for all.
 type holdings struct {
-	steps, foreground int
-	background        time.Duration
-	memory            int64
+	foreground int
+	background time.Duration
+	memory     int64
 }
 
 type visit struct {
@@ -90,7 +74,7 @@ type visit struct {
 
 // New returns an empty queue. Until shards report, it takes this machine for the cluster.
 func New() *Queue {
-	return &Queue{names: newNames(), cores: float64(runtime.GOMAXPROCS(0)), places: mostPlaces, accounts: map[Caller]*account{}}
+	return &Queue{names: newNames(), cores: float64(runtime.GOMAXPROCS(0)), places: places{count: mostPlaces}, accounts: map[Caller]*account{}}
 }
 
 // Cores returns the number of cores that serve the cluster's shards.
@@ -124,63 +108,54 @@ func (q *Queue) Report(cores float64, overloaded bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.cores = cores
-	now := time.Now()
-	weight := min(0.1, float64(now.Sub(q.reported))/float64(pressureFading))
-	q.reported = now
-	q.pressure *= 1 - weight
-	if !overloaded {
-		q.places = min(mostPlaces, q.places+1)
-		return
-	}
-	q.pressure += weight
-	if q.overloaded(now) {
-		q.places = max(fewestPlaces, min(q.places, 2*q.held.foreground)-1)
-	}
+	q.places.report(overloaded, time.Now())
 }
 
 // Overloaded reports whether work has lately been waiting for the cluster's cores most of the time.
 func (q *Queue) Overloaded() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.overloaded(time.Now())
+	return q.places.at(time.Now()) <= mostPlaces/2
 }
 
-func (q *Queue) overloaded(now time.Time) bool {
-	return q.pressure > 0.5 && now.Sub(q.reported) < company
-}
-
-// fits reports whether a caller's need can be met now.
+// fits reports whether a caller's need can be met now. Of memory, background work and places,
+// a caller may hold as much as is left free. So there is always some for the next.
 func (q *Queue) fits(a *account, need Need, now time.Time) bool {
-	// Of memory, background work and places, a caller may hold as much as is left free. So there is always some for the next.
-	if free := Memory - q.held.memory; need.Memory > 0 && a.held.memory+need.Memory > free {
-		return false
-	}
 	switch {
+	case need.Memory > 0 && a.held.memory+need.Memory > Memory-q.held.memory:
+		return false
 	case need.Work == 0:
 		return true
-	case a.held.steps > 0 && q.overShare(a, now):
-		return false
-	case need.Background && a.held.background+need.Work <= briefWork:
-		return true
 	case need.Background:
-		return a.held.background <= time.Duration(q.cores*float64(backlog))-q.held.background
+		free := time.Duration(q.cores*float64(backlog)) - q.held.background
+		// A long step counts for as long as it runs.
+		used := max(a.background.cores(now), float64(a.held.background)/float64(fading))
+		return a.held.background <= free && !q.overShare(a, used, now)
 	default:
-		return a.held.foreground < q.places-q.held.foreground
+		free := q.places.at(now) - q.held.foreground
+		return a.held.foreground < free && !q.overShare(a, a.foreground.cores(now), now)
 	}
 }
 
-// overShare reports whether a caller has used more than their share while others were there.
-func (q *Queue) overShare(a *account, now time.Time) bool {
+// overShare reports whether a caller who uses so many cores must make room for others. What
+// those use comes out of the share, so that a flood doesn't take the last cores of a busy cluster.
+func (q *Queue) overShare(a *account, used float64, now time.Time) bool {
 	other := q.light[0]
 	if other.caller == a.caller {
 		other = q.light[1]
 	}
-	return now.Sub(other.at) < company && (a.cores(now) > cost.Share(q.cores) || a.floods(now))
+	if now.Sub(other.at) >= company {
+		return false
+	}
+	return used > q.leastShare() && q.usage.cores(now) > cost.Share(q.cores)
 }
+
+// leastShare is the cores that are left of a share however much others use.
+func (q *Queue) leastShare() float64 { return cost.Share(q.cores) / 4 }
 
 // noteVisit remembers a light caller. Heavy ones aren't company for each other, or cores would lie idle.
 func (q *Queue) noteVisit(a *account, now time.Time) {
-	if a.cores(now) > cost.Share(q.cores)/2 || len(a.waiting) > 0 || a.tickets > fewRequests {
+	if a.cores(now) > q.leastShare()/2 || len(a.waiting) > 0 {
 		return
 	}
 	if q.light[0].caller != a.caller {
@@ -194,10 +169,8 @@ func (q *Queue) dispatch() {
 	for now := time.Now(); len(q.lines) > 0; {
 		var next *waiter
 		for _, a := range q.lines {
-			if next != nil && a.cores(now) > next.ticket.account.cores(now) {
-				continue
-			}
-			if i := slices.IndexFunc(a.waiting, func(w *waiter) bool { return q.fits(a, w.need, now) }); i >= 0 {
+			i := slices.IndexFunc(a.waiting, func(w *waiter) bool { return q.fits(a, w.need, now) })
+			if i >= 0 && (next == nil || a.cores(now) < next.ticket.account.cores(now)) {
 				next = a.waiting[i]
 			}
 		}
@@ -263,14 +236,10 @@ func (q *Queue) dequeue(w *waiter) bool {
 func (q *Queue) wait(ctx context.Context, t *Ticket, need Need) error {
 	now := time.Now()
 	q.mu.Lock()
-	if t.account.open() > manyRequests && q.pressure > floodPressure {
-		t.account.flooded = now
-	}
 	if need.Work > 0 && !need.Background {
 		q.noteVisit(t.account, now)
 	}
-	// Those who wait didn't fit when anything last changed, so this jumps no queue but the caller's own.
-	if (t.begun || len(t.account.waiting) == 0) && q.fits(t.account, need, now) {
+	if len(q.lines) == 0 && q.fits(t.account, need, now) {
 		t.take(need, now)
 		q.mu.Unlock()
 		return nil

@@ -31,68 +31,100 @@ func withEightCores() *Queue {
 	return q
 }
 
-func overload(q *Queue) {
-	for range 20 {
-		time.Sleep(pressureFading / 10)
-		q.Report(q.Cores(), true)
+// report tells the queue the same thing every 10 ms.
+func report(q *Queue, overloaded bool, lasting time.Duration) {
+	for range lasting / (10 * time.Millisecond) {
+		time.Sleep(10 * time.Millisecond)
+		q.Report(q.Cores(), overloaded)
 	}
 }
 
-func TestABurstIsNoOverload(t *testing.T) {
+func overload(q *Queue) { report(q, true, time.Second) }
+
+// use has a caller keep so many cores busy for a second, as far as the queue lets it, while others do the same with a
+// twentieth of a core each. It returns the cores that the caller got.
+func use(t *testing.T, q *Queue, caller Caller, cores float64, others int) (got float64) {
+	const tick = 10 * time.Millisecond
+	for range 100 {
+		began := time.Now()
+		for i := range others {
+			enter(t, q, Caller(fmt.Sprint(i)), Need{Work: tick / 20}).Leave()
+		}
+		if ticket, err := try(t, q, caller, Need{Work: time.Duration(cores * float64(tick))}); err == nil {
+			ticket.Leave()
+			got += cores / 100
+		}
+		time.Sleep(tick - time.Since(began))
+	}
+	return got
+}
+
+func TestBurstsBetweenSilencesCloseNoPlaces(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withEightCores()
-		for range 500 {
-			q.Report(8, true)
+		for range 20 {
+			report(q, true, 100*time.Millisecond)
+			time.Sleep(300 * time.Millisecond)
 		}
+		require.False(t, q.Overloaded())
 		for range 500 {
 			enter(t, q, "caller", brief)
 		}
 	})
 }
 
-func TestAFloodOfCheapRequestsRunsSinglyInOverload(t *testing.T) {
+func TestPlacesOpenAgainWithoutReports(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withEightCores()
-		for range 2 * manyRequests {
-			enter(t, q, "flood", Need{Memory: 1})
-		}
-		enter(t, q, "light", brief).Leave()
 		overload(q)
-		enter(t, q, "flood", brief)
-		_, err := try(t, q, "flood", brief)
-		require.Equal(t, errShareUsed, err)
-		enter(t, q, "light", brief)
-		enter(t, q, "light", brief)
+		require.True(t, q.Overloaded())
+		time.Sleep(time.Second)
+		require.False(t, q.Overloaded())
 	})
 }
 
-func TestWaitingForTheCatalogIsNoFlood(t *testing.T) {
+func TestWhatOthersUseComesOutOfAShare(t *testing.T) {
+	for others, want := range map[int]float64{0: 8, 1: 4, 40: 2, 100: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			q := withEightCores()
+			use(t, q, "heavy", 8, others)
+			require.InEpsilon(t, want, use(t, q, "heavy", 8, others), 0.2, "beside %d others", others)
+		})
+	}
+}
+
+// As when the catalog stalls for a second, and then answers them all.
+func TestAPileOfOpenRequestsIsNoFlood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withEightCores()
-		for range mostPlaces {
-			defer enter(t, q, "caller", brief).AwaitCatalog()()
-			time.Sleep(time.Millisecond)
+		var pile []*Ticket
+		for range 400 {
+			pile = append(pile, enter(t, q, "caller", brief))
+			enter(t, q, "light", Need{Work: time.Microsecond}).Leave()
+			time.Sleep(time.Second / 400)
 		}
-		time.Sleep(lateCatalog)
-		enter(t, q, "light", brief).Leave()
-		overload(q)
-		enter(t, q, "caller", brief)
-		enter(t, q, "caller", brief)
+		report(q, true, 200*time.Millisecond)
+		for _, ticket := range pile {
+			ticket.Leave()
+		}
+		for range 100 {
+			enter(t, q, "caller", brief)
+		}
 	})
 }
 
-func TestAShareBindsOnlyInCompany(t *testing.T) {
+func TestACostlyRegexHoldsUpOnlyItsCallersOtherCostlyWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := withEightCores()
-		for range 50 {
-			enter(t, q, "heavy", Need{Work: 100 * time.Millisecond})
+		q, costly := withEightCores(), Need{Work: 2 * time.Second, Background: true}
+		enter(t, q, "heavy", costly)
+		enter(t, q, "light", brief).Leave()
+		for range 15 {
+			enter(t, q, "heavy", brief)
 		}
-		enter(t, q, "light", brief).Leave()
-		_, err := try(t, q, "heavy", brief)
+		_, err := try(t, q, "heavy", costly)
 		require.Equal(t, errShareUsed, err)
-		enter(t, q, "light", brief).Leave()
 		time.Sleep(company)
-		enter(t, q, "heavy", brief)
+		enter(t, q, "heavy", costly)
 	})
 }
 

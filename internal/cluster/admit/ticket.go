@@ -13,48 +13,50 @@ import (
 // fading is the time over which a caller's usage is averaged. It is also the burst that a caller may have.
 const fading = 250 * time.Millisecond
 
+// usage is work as of a time, with what is older counting for ever less.
+type usage struct {
+	work float64
+	asOf time.Time
+}
+
+// cores returns how many cores the work has lately kept busy.
+func (u *usage) cores(now time.Time) float64 {
+	if now.After(u.asOf) {
+		u.work *= math.Exp(-float64(now.Sub(u.asOf)) / float64(fading))
+		u.asOf = now
+	}
+	return u.work / float64(fading)
+}
+
+// add takes a negative amount too, to give back what was reserved and not used. It returns what it added.
+func (u *usage) add(work time.Duration, now time.Time) time.Duration {
+	before := u.cores(now) * float64(fading)
+	u.work = max(0, before+float64(work))
+	return time.Duration(u.work - before)
+}
+
 // account is one caller's. The queue's lock guards it.
 type account struct {
-	caller Caller
-	// stalled counts those of the tickets that the catalog has held up.
-	tickets, stalled int
-	held             holdings
-	waiting          []*waiter
-	// usage is the caller's work as of a time, with what is older counting for ever less.
-	usage float64
-	asOf  time.Time
-	// flooded is when the caller last had many requests open during overload.
-	flooded time.Time
+	caller  Caller
+	tickets int
+	left    time.Time
+	held    holdings
+	waiting []*waiter
+	// Each has a share of its own, so that a costly regex doesn't hold up the caller's ordinary searches.
+	foreground, background usage
 }
 
-// open counts the caller's requests, without those that piled up through no fault of the caller's.
-func (a *account) open() int { return a.tickets - a.stalled }
-
-func (a *account) floods(now time.Time) bool {
-	return a.open() > manyRequests/2 && now.Sub(a.flooded) < floodMemory
-}
-
-// cores returns how many cores the caller has lately kept busy.
 func (a *account) cores(now time.Time) float64 {
-	if now.After(a.asOf) {
-		a.usage *= math.Exp(-float64(now.Sub(a.asOf)) / float64(fading))
-		a.asOf = now
-	}
-	return a.usage / float64(fading)
-}
-
-// charge adds work, which is negative to give back what was reserved and not used.
-func (a *account) charge(work time.Duration, now time.Time) {
-	a.usage = max(0, a.cores(now)*float64(fading)+float64(work))
+	return a.foreground.cores(now) + a.background.cores(now)
 }
 
 // Ticket is what one request holds. A request that works in steps, as an export does, calls
 // Settle after each and Reserve before the next. Steps that run side by side need a ticket each.
 type Ticket struct {
-	q              *Queue
-	account        *account
-	begun, stalled bool
-	// step is the work that is reserved, if any.
+	q       *Queue
+	account *account
+	begun   bool
+	// step is the last that began. Its Work is zero once it has ended.
 	step   Need
 	memory int64
 	// waited is in nanoseconds.
@@ -79,11 +81,11 @@ func (q *Queue) open(caller Caller) *account {
 	const forgotten = 20 * fading
 	if now.Sub(q.swept) > forgotten {
 		q.swept = now
-		maps.DeleteFunc(q.accounts, func(_ Caller, a *account) bool { return a.tickets == 0 && now.Sub(a.asOf) > forgotten })
+		maps.DeleteFunc(q.accounts, func(_ Caller, a *account) bool { return a.tickets == 0 && now.Sub(a.left) > forgotten })
 	}
 	a := q.accounts[caller]
 	if a == nil {
-		a = &account{caller: caller, asOf: now}
+		a = &account{caller: caller}
 		q.accounts[caller] = a
 	}
 	a.tickets++
@@ -110,8 +112,16 @@ func (t *Ticket) take(need Need, now time.Time) {
 		need.Work = min(need.Work, time.Duration(cost.Share(t.q.cores)*float64(backlog)))
 		t.step = need
 		t.holdStep(1)
-		t.account.charge(need.Work, now)
+		t.charge(need.Work, now)
 	}
+}
+
+func (t *Ticket) charge(work time.Duration, now time.Time) {
+	own := &t.account.foreground
+	if t.step.Background {
+		own = &t.account.background
+	}
+	t.q.usage.add(own.add(work, now), now)
 }
 
 func (t *Ticket) holdMemory(bytes int64) {
@@ -123,7 +133,6 @@ func (t *Ticket) holdMemory(bytes int64) {
 // holdStep adds the ticket's step to what is in flight, or with a sign of -1 takes it out.
 func (t *Ticket) holdStep(sign int) {
 	for _, held := range []*holdings{&t.account.held, &t.q.held} {
-		held.steps += sign
 		if t.step.Background {
 			held.background += time.Duration(sign) * t.step.Work
 		} else {
@@ -138,7 +147,7 @@ func (t *Ticket) Settle(used time.Duration) {
 	t.q.mu.Lock()
 	defer t.q.mu.Unlock()
 	t.q.charged += used
-	t.account.charge(used-t.step.Work, time.Now())
+	t.charge(used-t.step.Work, time.Now())
 	t.endStep()
 	t.q.dispatch()
 }
@@ -146,37 +155,7 @@ func (t *Ticket) Settle(used time.Duration) {
 func (t *Ticket) endStep() {
 	if t.step.Work > 0 {
 		t.holdStep(-1)
-		t.step = Need{}
-	}
-}
-
-// lateCatalog is far more than the catalog takes, unless it is stalled or far away.
-const lateCatalog = 20 * time.Millisecond
-
-// AwaitCatalog says that the request is only waiting for the catalog, until the result is called. If that takes long
-// while the cores have room, the request gives its step back, and never counts toward a flood. Call it once.
-func (t *Ticket) AwaitCatalog() (answered func()) {
-	waiting := true
-	timer := time.AfterFunc(lateCatalog, func() {
-		now := time.Now()
-		t.q.mu.Lock()
-		defer t.q.mu.Unlock()
-		if !waiting || t.q.overloaded(now) {
-			return
-		}
-		t.stalled = true
-		t.account.stalled++
-		t.account.charge(-t.step.Work, now)
-		t.endStep()
-		t.q.dispatch()
-	})
-	return func() {
-		if timer.Stop() {
-			return
-		}
-		t.q.mu.Lock()
-		defer t.q.mu.Unlock()
-		waiting = false
+		t.step.Work = 0
 	}
 }
 
@@ -195,8 +174,6 @@ func (t *Ticket) Leave() {
 	t.endStep()
 	t.holdMemory(-t.memory)
 	t.account.tickets--
-	if t.stalled {
-		t.account.stalled--
-	}
+	t.account.left = time.Now()
 	t.q.dispatch()
 }

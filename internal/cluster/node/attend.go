@@ -11,8 +11,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/internal/cluster/relay"
-	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/release"
+	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
 )
 

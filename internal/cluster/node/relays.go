@@ -126,7 +126,9 @@ func (r *relays) stream(ctx context.Context, listen func(context.Context, relayC
 	}()
 	if err := listen(ctx, r.dial(address)); err != nil && ctx.Err() == nil {
 		relayChanges.Inc()
-		changeLog.Do(func() { slog.Warn("a relay failed or fell silent, so another is tried", "relay", address, "error", err) })
+		changeLog.Do(func() {
+			slog.Warn("a relay failed or fell silent, so another is tried", "relay", address, "error", err)
+		})
 		r.fail(address)
 		wait.Sleep(ctx, changePause)
 	}

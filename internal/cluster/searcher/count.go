@@ -177,7 +177,7 @@ func (c *count) shrinkToFit(rate float64, ask func(rate float64) (round, error))
 
 // askAll reserves the work that a round of all shards is expected to take, and sends it.
 func (c *count) askAll(rate float64, expected, within time.Duration) (round, error) {
-	need := admit.Need{Work: max(expected, cost.Allowance), Background: expected > c.share(cost.Allowance)}
+	need := c.needFor(max(expected, cost.Allowance))
 	if c.by == wire.CountRequest_REPO || c.by == wire.CountRequest_OWNER {
 		need.Memory = min(int64(expected/cost.Group), mostGroups) * groupMemory
 	}
@@ -194,12 +194,15 @@ func (c *count) askAll(rate float64, expected, within time.Duration) (round, err
 func (c *count) ask(shards []uint32, rate float64, budget, within time.Duration) (round, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, time.Duration(float64(within)*roundShare))
 	defer cancel()
-	parts := max(1, len(shards))
+	parts, began := max(1, len(shards)), time.Now()
 	resp, err := c.Shards.Count(ctx, &wire.CountRequest{
 		View: c.begin.View, Shards: shards, By: c.by, Rate: rate, GroupsPerShard: uint32(mostGroups / parts),
 		BudgetUs: uint64(budget.Microseconds()) / uint64(parts),
 	})
 	c.ticket.Settle(cost.Request + cost.Charged(resp.GetWork()))
+	if c.tooBusy(unheard(shards, resp.GetAnswered()), began, within/2) {
+		return round{}, admit.ErrOverloaded
+	}
 	scale := float64(max(1, len(c.shards))) / float64(max(1, len(resp.GetAnswered())))
 	return round{resp, rate, scale}, cmp.Or(err, c.ctx.Err())
 }

@@ -162,14 +162,23 @@ func (p *page) fetch(wants []*wire.Want, room int) (*wire.FetchResponse, error) 
 		p.gaps.outOfBudget = true
 		return &wire.FetchResponse{OutOfBudget: true}, err
 	}
-	ctx, cancel, _ := p.nextRound()
+	ctx, cancel, allowed := p.nextRound()
 	defer cancel()
+	began := time.Now()
 	resp, err := p.Shards.Fetch(ctx, &wire.FetchRequest{View: p.begin.View, Wants: wants, Detail: p.detail, MaxBytes: uint32(room)})
 	if err := cmp.Or(err, p.ctx.Err()); err != nil {
 		return nil, err
 	}
 	p.work.Add(resp.Work)
-	p.lose(unfetched(wants, resp))
+	silent := unfetched(wants, resp)
+	switch {
+	case !p.tooBusy(silent, began, allowed):
+		p.lose(silent)
+	case p.out.Size() == 0:
+		return nil, admit.ErrOverloaded
+	default:
+		resp.OutOfBudget = true
+	}
 	p.gaps.outOfBudget = p.gaps.outOfBudget || resp.OutOfBudget
 	return resp, nil
 }

@@ -19,6 +19,8 @@ const (
 	// sampleShards is under 2% of 2,000 shards. Up to fewShards, asking all is cheaper than an extra round.
 	sampleShards = 36
 	fewShards    = 64
+	// briefRound is how long a brief round takes on the caller's share of the cores.
+	briefRound = 25 * time.Millisecond
 
 	narrowing = "Add a longer literal that every match must contain, or narrow it with repo:, org:, path: or lang:."
 )
@@ -128,7 +130,12 @@ func (p *page) goOn(progress cost.Progress, shards int) error {
 	p.settle()
 	ctx, cancel := p.patience()
 	defer cancel()
-	return p.ticket.Reserve(ctx, admit.Need{Work: budget, Background: true})
+	return p.ticket.Reserve(ctx, p.needFor(budget))
+}
+
+// needFor leaves a brief round in the foreground, where it doesn't wait behind its caller's exports and costly regexes.
+func (j *job) needFor(work time.Duration) admit.Need {
+	return admit.Need{Work: work, Background: work > cost.Limit(j.Queue.Cores(), len(j.shards), briefRound)}
 }
 
 // errTooBroad says how long the page would take, and names only the remedies that would work.

@@ -72,9 +72,7 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 	defer p.ticket.Leave()
 	defer p.settle()
 	defer s.noteIfSlow(p, who)
-	answered := p.ticket.AwaitCatalog()
 	p.job, err = s.start(ctx, &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: cursor.Epoch})
-	answered()
 	if err != nil {
 		return nil, err
 	}

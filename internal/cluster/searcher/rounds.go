@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/cost"
 	"github.com/spur-search/spur/internal/cluster/sched"
@@ -123,8 +125,7 @@ func (p *page) round(todo []*shardScan, req *wire.SearchRequest) (*wire.SearchRe
 	p.load.Add(resp.Load)
 	p.report(resp)
 	silent := unheard(req.Shards, resp.Answered)
-	// A shard that was waited for to the end, in overload, is busy and not missing.
-	if !silent.IsEmpty() && time.Since(began) >= allowed && p.out.Size() == 0 && p.Queue.Overloaded() {
+	if p.tooBusy(silent, began, allowed) && p.out.Size() == 0 {
 		return nil, admit.ErrOverloaded
 	}
 	p.lose(silent)
@@ -141,6 +142,11 @@ func (p *page) round(todo []*shardScan, req *wire.SearchRequest) (*wire.SearchRe
 		}
 	}
 	return resp, nil
+}
+
+// tooBusy reports whether shards were waited for to the end of a round during overload. Those are busy, and not missing.
+func (j *job) tooBusy(silent *roaring.Bitmap, began time.Time, allowed time.Duration) bool {
+	return !silent.IsEmpty() && time.Since(began) >= allowed && j.Queue.Overloaded()
 }
 
 func (s *shardScan) advance(req *wire.SearchRequest, resp *wire.SearchResponse) {
