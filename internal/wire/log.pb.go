@@ -1857,7 +1857,9 @@ type BundleRef struct {
 	// The object's length, so that a small one can be read in one request.
 	Size uint64 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
 	// As in Run.
-	Salt          uint32 `protobuf:"fixed32,6,opt,name=salt,proto3" json:"salt,omitempty"`
+	Salt uint32 `protobuf:"fixed32,6,opt,name=salt,proto3" json:"salt,omitempty"`
+	// The bytes of its largest slice before compression, or zero if that isn't known.
+	LargestSlice  uint64 `protobuf:"varint,7,opt,name=largest_slice,json=largestSlice,proto3" json:"largest_slice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1930,6 +1932,13 @@ func (x *BundleRef) GetSize() uint64 {
 func (x *BundleRef) GetSalt() uint32 {
 	if x != nil {
 		return x.Salt
+	}
+	return 0
+}
+
+func (x *BundleRef) GetLargestSlice() uint64 {
+	if x != nil {
+		return x.LargestSlice
 	}
 	return 0
 }
@@ -4236,14 +4245,15 @@ const file_log_proto_rawDesc = "" +
 	"\findex_length\x18\x05 \x01(\rR\vindexLength\x12\x18\n" +
 	"\aentries\x18\x06 \x01(\x04R\aentries\x12\x16\n" +
 	"\x06holder\x18\a \x01(\tR\x06holder\x12\x12\n" +
-	"\x04salt\x18\b \x01(\aR\x04salt\"\x9a\x01\n" +
+	"\x04salt\x18\b \x01(\aR\x04salt\"\xbf\x01\n" +
 	"\tBundleRef\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12#\n" +
 	"\rheader_length\x18\x02 \x01(\rR\fheaderLength\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\tR\x06holder\x12\x10\n" +
 	"\x03tag\x18\x04 \x01(\rR\x03tag\x12\x12\n" +
 	"\x04size\x18\x05 \x01(\x04R\x04size\x12\x12\n" +
-	"\x04salt\x18\x06 \x01(\aR\x04salt\"^\n" +
+	"\x04salt\x18\x06 \x01(\aR\x04salt\x12#\n" +
+	"\rlargest_slice\x18\a \x01(\x04R\flargestSlice\"^\n" +
 	"\bMoveTree\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x1f\n" +
 	"\vpush_number\x18\x02 \x01(\x04R\n" +

@@ -1795,6 +1795,11 @@ func (m *BundleRef) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LargestSlice != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LargestSlice))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Salt != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Salt))
@@ -4541,6 +4546,9 @@ func (m *BundleRef) SizeVT() (n int) {
 	}
 	if m.Salt != 0 {
 		n += 5
+	}
+	if m.LargestSlice != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LargestSlice))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9863,6 +9871,25 @@ func (m *BundleRef) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Salt = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LargestSlice", wireType)
+			}
+			m.LargestSlice = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LargestSlice |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

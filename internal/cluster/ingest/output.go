@@ -244,7 +244,10 @@ func (in *Ingester) storeBundle(ctx context.Context, cluster string, begun uint6
 	}
 	in.cfg.Recent.Add(name, data)
 	for tag, part := range parts {
-		part.bundleRef = &wire.BundleRef{Object: name, HeaderLength: ref.HeaderLength, Size: ref.Size, Salt: ref.Salt, Holder: in.cfg.Holder, Tag: uint32(tag)}
+		part.bundleRef = &wire.BundleRef{
+			Object: name, Holder: in.cfg.Holder, Tag: uint32(tag),
+			HeaderLength: ref.HeaderLength, Size: ref.Size, Salt: ref.Salt, LargestSlice: ref.LargestSlice,
+		}
 	}
 	return nil
 }

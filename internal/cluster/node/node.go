@@ -70,8 +70,6 @@ type Node struct {
 	readers *readerCache
 	// Small pushes have a lane of their own, so they never queue behind a large one.
 	smallLane, largeLane, merges, restores *semaphore.Weighted
-	// hugeLane is for bundles with a huge file, each of which takes several times its size to index.
-	hugeLane *semaphore.Weighted
 	// uploading admits one checkpoint at a time, so that a slow store isn't sent ever more.
 	uploading *semaphore.Weighted
 
@@ -92,8 +90,8 @@ func New(config Config) *Node {
 	cores := max(1, int(config.Cores+0.5))
 	sched.Process.SetCores(cores)
 	n := &Node{
-		Config: config, readers: newReaderCache(), hugeLane: semaphore.NewWeighted(hugeStages),
-		smallLane: semaphore.NewWeighted(smallStages), largeLane: semaphore.NewWeighted(int64(max(4, cores))),
+		Config: config, readers: newReaderCache(),
+		smallLane: semaphore.NewWeighted(smallStages), largeLane: semaphore.NewWeighted(largeBytes),
 		merges: semaphore.NewWeighted(int64(max(2, cores))), restores: semaphore.NewWeighted(restores), uploading: semaphore.NewWeighted(1),
 	}
 	n.relay = relay.New(relay.Config{Place: relay.InShardProcess, Catalog: config.Catalog, Pool: config.Pool, Store: config.Store})

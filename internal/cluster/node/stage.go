@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,9 +20,9 @@ const (
 	smallPush = 2 << 20
 	// largeWorkers is how many slices of one large push wait in the lane, so that several take turns.
 	largeWorkers = 3
-	// Only a huge file takes a bundle past hugeBundle. A process stages hugeStages of those at once.
-	hugeBundle = 40 << 20
-	hugeStages = 2
+	// largeBytes bounds the large pushes' slices that a process stages at once. It holds two of the largest
+	// files, and indexing takes several times as much.
+	largeBytes = 208 << 20
 	// firstFetch is how long a relay gets for a small slice before another is tried. It doubles each time.
 	firstFetch = 2 * time.Second
 )
@@ -46,6 +47,12 @@ type share struct {
 	ref *wire.BundleRef
 }
 
+// weight is what a share takes of the lane for large pushes: its bytes, or if they are few, a core's part of the lane.
+func (s share) weight(cores float64) int64 {
+	bytes := cmp.Or(s.ref.LargestSlice, s.push.Bytes/uint64(len(s.push.Bundles)))
+	return int64(min(largeBytes, max(bytes, largeBytes/uint64(max(4, cores)))))
+}
+
 // stage starts staging pushes. Small ones that share a bundle share its fetch. The caller holds mu.
 func (r *replica) stage(pushes []*wire.Push) {
 	small := map[string][]share{}
@@ -59,21 +66,18 @@ func (r *replica) stage(pushes []*wire.Push) {
 			small[ref.Object] = append(small[ref.Object], share{s, ref})
 			continue
 		}
-		lane := r.feed.largeLane
-		if push.Bytes > hugeBundle*uint64(len(push.Bundles)) {
-			lane = r.feed.hugeLane
-		}
 		var next atomic.Int32
 		for range min(largeWorkers, len(push.Bundles)) {
 			r.tasks.Go(func() {
 				for i := int(next.Add(1)); i <= len(push.Bundles); i = int(next.Add(1)) {
-					r.stageBundle(s.ctx, lane, 4*firstFetch, share{s, push.Bundles[i-1]})
+					part := share{s, push.Bundles[i-1]}
+					r.stageBundle(s.ctx, r.feed.largeLane, part.weight(r.feed.Cores), 4*firstFetch, part)
 				}
 			})
 		}
 	}
 	for _, shares := range small {
-		r.tasks.Go(func() { r.stageBundle(r.ctx, r.feed.smallLane, firstFetch, shares...) })
+		r.tasks.Go(func() { r.stageBundle(r.ctx, r.feed.smallLane, 1, firstFetch, shares...) })
 	}
 }
 
@@ -91,7 +95,7 @@ func (r *replica) abandon(repo uint32) {
 
 // stageBundle stages this shard's slice of a bundle. One that can't be had is retried,
 // and never taken as empty unless the log gives up its pushes.
-func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, patience time.Duration, shares ...share) {
+func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, weight int64, patience time.Duration, shares ...share) {
 	unread := &obstacle{}
 	for _, s := range shares {
 		unread.pushes = append(unread.pushes, s.staging)
@@ -101,10 +105,10 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, pat
 		if len(unread.unsettled()) == 0 {
 			return nil
 		}
-		if err := lane.Acquire(ctx, 1); err != nil {
+		if err := lane.Acquire(ctx, weight); err != nil {
 			return err
 		}
-		defer lane.Release(1)
+		defer lane.Release(weight)
 		slice, err := r.fetch(ctx, shares[0].ref, patience)
 		if !errors.Is(err, errUnreadable) {
 			r.forget(unread)

@@ -79,10 +79,11 @@ func (b *Builder) Encode() ([]byte, *wire.BundleRef) {
 	room := len(magic) + 2*binary.MaxVarintLen32*len(b.slices) + crc32.Size
 	body := make([]byte, room, room+b.size*2/5)
 	var raw []byte
-	next := uint32(0)
+	next, largest := uint32(0), 0
 	for _, shard := range b.Shards() {
 		slice := b.slices[shard]
 		size := slice.SizeVT()
+		largest = max(largest, size)
 		raw = slices.Grow(raw[:0], size)[:size]
 		_, _ = slice.MarshalToSizedBufferVT(raw) // It can't fail: a slice has only bytes and numbers.
 		start := len(body)
@@ -94,5 +95,5 @@ func (b *Builder) Encode() ([]byte, *wire.BundleRef) {
 	header = salt.Seal(header, 0)
 	data := body[room-len(header):]
 	copy(data, header)
-	return data, &wire.BundleRef{HeaderLength: uint32(len(header)), Size: uint64(len(data)), Salt: uint32(salt)}
+	return data, &wire.BundleRef{HeaderLength: uint32(len(header)), Size: uint64(len(data)), Salt: uint32(salt), LargestSlice: uint64(largest)}
 }
