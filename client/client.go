@@ -144,7 +144,8 @@ func (c *Client) open(ctx context.Context, req request, in any) (io.ReadCloser, 
 			return body, err
 		}
 		pause := max(after, waits.NextBackOff())
-		if waited += pause; waited > c.retryFor || !wait.Sleep(ctx, pause) {
+		waited += pause
+		if waited > c.retryFor || !wait.Sleep(ctx, pause) {
 			return nil, err
 		}
 	}

@@ -164,7 +164,8 @@ func compareCommand() *cobra.Command {
 			return err
 		}
 		printSize(cmd, status)
-		if err = c.Print(cmd.Context(), "Fixed queries", queries.Fixed()); len(fresh) == 0 {
+		err = c.Print(cmd.Context(), "Fixed queries", queries.Fixed())
+		if len(fresh) == 0 {
 			return err
 		}
 		cmd.Println()

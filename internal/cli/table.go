@@ -29,7 +29,8 @@ func (t *table) row(cells ...any) {
 	if t.err == nil {
 		_, t.err = fmt.Fprintln(t.out, strings.Join(texts, "\t"))
 	}
-	if t.rows++; t.rows%tableRows == 0 {
+	t.rows++
+	if t.rows%tableRows == 0 {
 		t.err = t.flush()
 	}
 }

@@ -119,7 +119,8 @@ func (r *race[T]) run(wait time.Duration) (last outcome[T]) {
 			}
 			for range r.Peers {
 				peer := (r.first + turn) % r.Peers
-				if turn++; r.Repeat || !busy[peer] {
+				turn++
+				if r.Repeat || !busy[peer] {
 					busy[peer] = true
 					running++
 					go r.try(peer)

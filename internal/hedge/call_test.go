@@ -46,7 +46,8 @@ func TestCall(t *testing.T) {
 				}
 				began := time.Now()
 				answered, err := Call(t.Context(), policy, func(ctx context.Context, i int) (int32, error) {
-					if attempts.Add(1); !wait.Sleep(ctx, c.peers[i].takes) {
+					attempts.Add(1)
+					if !wait.Sleep(ctx, c.peers[i].takes) {
 						return 0, ctx.Err()
 					}
 					return int32(i), c.peers[i].err

@@ -41,7 +41,8 @@ func (s *startup) noteExit(exit supervisor.Exit) {
 	if !exit.Failed {
 		return
 	}
-	if s.failures[exit.Name]++; s.failures[exit.Name] == startFailures && len(s.hopeless) == 0 {
+	s.failures[exit.Name]++
+	if s.failures[exit.Name] == startFailures && len(s.hopeless) == 0 {
 		s.hopeless <- fmt.Errorf("%s can't start. Its last words:\n%s", exit.Name, exit.Output)
 	}
 }

@@ -71,7 +71,8 @@ func (m *machine) run(ctx context.Context, cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if m.plan(family); len(family.children) == 0 {
+	m.plan(family)
+	if len(family.children) == 0 {
 		return fmt.Errorf("%s has nothing to run: it is in no list of hosts, and has no --gateway or --shard-processes", m.host)
 	}
 	log := m.logs.logger(cmd.ErrOrStderr())

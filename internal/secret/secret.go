@@ -40,7 +40,8 @@ func Lines(path string) ([]string, error) {
 
 func lines(text string) (kept []string) {
 	for line := range strings.Lines(text) {
-		if line = strings.TrimSpace(line); line != "" {
+		line = strings.TrimSpace(line)
+		if line != "" {
 			kept = append(kept, line)
 		}
 	}

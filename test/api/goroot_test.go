@@ -70,7 +70,8 @@ func TestGoSourceTreeAgreesWithAFullScan(t *testing.T) {
 			}
 			answers[i] = answer{}
 			for j, doc := range docs {
-				if doc.Repo = indexed.Repo; matcher.Matches(doc) {
+				doc.Repo = indexed.Repo
+				if matcher.Matches(doc) {
 					answers[i][place{indexed.Repo, indexed.Commit, doc.Path}] = match{blobs[j], matcher.Lines(doc.Text)}
 				}
 			}

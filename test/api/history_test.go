@@ -142,7 +142,8 @@ func (h *history) pushFiles(name string) {
 			continue
 		}
 		given[file.Path] = true
-		if delete(repo.tree, file.Path); !file.Delete {
+		delete(repo.tree, file.Path)
+		if !file.Delete {
 			file.Content = h.content()
 			repo.tree[file.Path] = file.Content
 		}

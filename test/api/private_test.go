@@ -153,7 +153,8 @@ func TestNewReadersNeverSeeAReplacedCommit(t *testing.T) {
 		page := stranger.search("hunter2 repo:@/r")
 		require.Empty(t, page.Results)
 		commit, named := page.Commits[w.name("r")]
-		if indexed = commit; named && commit == "" {
+		indexed = commit
+		if named && commit == "" {
 			require.Equal(t, 1, page.Lag.Repos, "it is not yet indexed for them, and they are told so")
 		}
 		require.NotEqual(t, old, commit)

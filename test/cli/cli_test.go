@@ -66,7 +66,8 @@ func (u user) awaitLines(query string, want ...string) {
 	harness.Eventually(u.t, query, func(context.Context) error {
 		out := u.run("search", "--all", query)
 		got := strings.FieldsFunc(out.Stdout, func(r rune) bool { return r == '\n' })
-		if slices.Sort(got); out.ExitCode > 1 || !slices.Equal(got, want) {
+		slices.Sort(got)
+		if out.ExitCode > 1 || !slices.Equal(got, want) {
 			return fmt.Errorf("it gives %+v", out)
 		}
 		return nil

@@ -26,7 +26,8 @@ func BenchmarkStall(b *testing.B) {
 					// The client asks the victim first.
 					c.log = log.NewEtcd(c.pool, []string{victim.addr, c.members[(at+1)%3].addr, c.members[(at+2)%3].addr})
 					stop := c.keepWriting()
-					if victim.Pause(b); fault == "killed" {
+					victim.Pause(b)
+					if fault == "killed" {
 						victim.Crash()
 					}
 					stalls = append(stalls, c.longestHead(time.Second))

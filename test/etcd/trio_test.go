@@ -161,7 +161,8 @@ func (c *trio) lost(m *member) (lost int) {
 	defer cancel()
 	held, done := map[log.Position]bool{}, errors.New("done")
 	require.ErrorIs(c.t, source.Follow(ctx, log.Position{}, func(entry log.Entry) error {
-		if held[entry.Position] = true; entry.Position == head {
+		held[entry.Position] = true
+		if entry.Position == head {
 			return done
 		}
 		return nil

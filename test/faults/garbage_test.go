@@ -24,7 +24,8 @@ import (
 func noise(random *rand.Rand, size int) string {
 	text := make([]byte, size)
 	for i := range text {
-		if text[i] = byte('!' + random.IntN(94)); i%80 == 79 {
+		text[i] = byte('!' + random.IntN(94))
+		if i%80 == 79 {
 			text[i] = '\n'
 		}
 	}

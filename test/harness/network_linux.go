@@ -115,7 +115,8 @@ func (n *network) copy(to io.Writer, from io.Reader, way func() link, ended chan
 	buffer := make([]byte, 32<<10)
 	for {
 		size, readErr := from.Read(buffer)
-		if n.pass(way); n.breaks(way) {
+		n.pass(way)
+		if n.breaks(way) {
 			return
 		}
 		if err := line.write(buffer[:size], n.delay(way)); err != nil || readErr != nil {

@@ -54,7 +54,8 @@ func TestPagesEndAt32MBWithNoGapOrRepeat(t *testing.T) {
 		page, err := c.Admin.Search(t.Context(), search)
 		require.NoError(t, err)
 		require.Less(t, page.Bytes, contract.FullPageBytes+6<<20, "a page ends with the result that fills it")
-		if search.Cursor = page.Cursor; page.Cursor != "" {
+		search.Cursor = page.Cursor
+		if page.Cursor != "" {
 			require.Equal(t, []string{contract.ReasonLimit}, page.Reasons)
 			require.GreaterOrEqual(t, page.Bytes, contract.FullPageBytes)
 		}
@@ -87,7 +88,8 @@ func TestAnExportResumesAtItsSnapshotWithNoGapOrRepeat(t *testing.T) {
 			require.Equal(t, 20, len(file.Lines))
 			seen[file.Path] = true
 		}
-		if request.Cursor = part.Closing.Cursor; request.Cursor == "" {
+		request.Cursor = part.Closing.Cursor
+		if request.Cursor == "" {
 			require.False(t, part.Closing.Partial)
 			break
 		}

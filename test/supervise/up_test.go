@@ -62,7 +62,8 @@ func awaitLink(t *testing.T, up *harness.Spawned) (server, token string) {
 	var found []string
 	harness.Eventually(t, "the link", func(context.Context) error {
 		require.True(t, up.Alive(), "spur up has ended")
-		if found = link.FindStringSubmatch(up.Output()); found == nil {
+		found = link.FindStringSubmatch(up.Output())
+		if found == nil {
 			return errors.New("it isn't printed")
 		}
 		return nil

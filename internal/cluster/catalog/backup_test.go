@@ -100,7 +100,8 @@ func TestABackupThatIsCutShortAnywhereLeavesAWholeOne(t *testing.T) {
 			failing := hookedStore{backup, func(string) error {
 				mu.Lock()
 				defer mu.Unlock()
-				if left--; left < 0 {
+				left--
+				if left < 0 {
 					return context.Canceled
 				}
 				return nil

@@ -89,7 +89,8 @@ func (c *Client) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.Begin
 	if err != nil {
 		return nil, err
 	}
-	if c.names.advance(req.Known, begin); !begin.FromLeader {
+	c.names.advance(req.Known, begin)
+	if !begin.FromLeader {
 		c.seekLeader(ctx)
 	}
 	return begin, nil

@@ -82,7 +82,8 @@ func (q *queue) take() (commands []*wire.Command) {
 		if t.ctx.Err() != nil {
 			continue
 		}
-		if size += t.cmd.SizeVT(); size > maxCommandBytes || len(commands) == maxCommands {
+		size += t.cmd.SizeVT()
+		if size > maxCommandBytes || len(commands) == maxCommands {
 			q.poke()
 			break
 		}

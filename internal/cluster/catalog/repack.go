@@ -47,7 +47,8 @@ func (p *treePack) choose(v *state.View, after string) string {
 	p.live, p.repos = map[string]uint64{}, map[uint32]*wire.Repo{}
 	for visits, size := 0, uint64(0); visits < packVisits && size < packBytes; visits++ {
 		var holders []uint32
-		if after, holders = v.Sparse(after); after == "" {
+		after, holders = v.Sparse(after)
+		if after == "" {
 			break
 		}
 		// Most runs of a young object are about to be replaced anyway.

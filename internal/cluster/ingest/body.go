@@ -75,7 +75,8 @@ func (r *lineReader) header() (*api.PushHeader, error) {
 	if len(line) > headerBytes {
 		return nil, badLine(1, headerHint, "it is too long to be the header")
 	}
-	if r.done = errors.Is(err, io.EOF); err != nil && !r.done {
+	r.done = errors.Is(err, io.EOF)
+	if err != nil && !r.done {
 		return nil, unreadable(err)
 	}
 	header, err := parseHeader(line)

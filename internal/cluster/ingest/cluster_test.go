@@ -69,7 +69,8 @@ func (c *cluster) change(f func()) {
 
 func (c *cluster) Put(ctx context.Context, id, kind string, begun uint64, data []byte) (name string, err error) {
 	time.Sleep(c.putTime)
-	if c.change(func() { err = c.putError }); err != nil {
+	c.change(func() { err = c.putError })
+	if err != nil {
 		return "", err
 	}
 	return c.Store.Put(ctx, id, kind, begun, data)
@@ -101,7 +102,8 @@ func (c *cluster) RepairTree(context.Context, *wire.RepairTreeRequest) (*wire.Co
 
 func (c *cluster) AwaitPush(ctx context.Context, _ *wire.AwaitPushRequest) (_ *wire.Empty, err error) {
 	var down bool
-	if c.change(func() { down = c.shardsDown }); down {
+	c.change(func() { down = c.shardsDown })
+	if down {
 		<-ctx.Done()
 	}
 	return nil, ctx.Err()

@@ -29,7 +29,8 @@ var strict = json.RejectUnknownMembers(true)
 func decodeLine(text []byte) (line api.PushLine, content []byte, err error) {
 	const space = " \t\r\n"
 	_, rest, _ := bytes.Cut(text, []byte(`"content":`))
-	if rest = bytes.TrimLeft(rest, space); len(rest) > 0 && rest[0] == '"' {
+	rest = bytes.TrimLeft(rest, space)
+	if len(rest) > 0 && rest[0] == '"' {
 		content, end := unquote(rest[1:])
 		open := len(text) - len(rest) + 1
 		if end >= 0 && json.Unmarshal(slices.Concat(text[:open], text[open+end:]), &line, strict) == nil {
@@ -37,7 +38,8 @@ func decodeLine(text []byte) (line api.PushLine, content []byte, err error) {
 		}
 	}
 	line = api.PushLine{}
-	if err = json.Unmarshal(text, &line, strict); line.Content != nil {
+	err = json.Unmarshal(text, &line, strict)
+	if line.Content != nil {
 		content = []byte(*line.Content)
 	}
 	return line, content, err
@@ -53,7 +55,8 @@ func unquote(src []byte) (out []byte, end int) {
 			word := binary.LittleEndian.Uint64(src[i:])
 			binary.LittleEndian.PutUint64(out[n:], word)
 			plain := plainBytes(word)
-			if i, n = i+plain, n+plain; plain == 8 {
+			i, n = i+plain, n+plain
+			if plain == 8 {
 				continue
 			}
 		}
@@ -99,7 +102,8 @@ func unescapeRune(src []byte) (r rune, size int) {
 	if !utf16.IsSurrogate(r) {
 		return r, 6
 	}
-	if r = utf16.DecodeRune(r, codeUnit(src[6:])); r == utf8.RuneError {
+	r = utf16.DecodeRune(r, codeUnit(src[6:]))
+	if r == utf8.RuneError {
 		return 0, 0
 	}
 	return r, 12

@@ -68,7 +68,8 @@ func (g *grouper) add(p *part) *group {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := time.Now()
-	if g.active++; g.active >= g.crowd || now.Sub(g.crowded) > crowdMemory {
+	g.active++
+	if g.active >= g.crowd || now.Sub(g.crowded) > crowdMemory {
 		g.crowd, g.crowded = g.active, now
 	}
 	if g.open == nil {

@@ -103,7 +103,8 @@ func (o *output) builder() *bundle.Builder {
 }
 
 func (o *output) addOp(op *wire.Op) error {
-	if o.builder().AddOp(op); o.open.size() < bundleBytes {
+	o.builder().AddOp(op)
+	if o.open.size() < bundleBytes {
 		return nil
 	}
 	return o.upload()
@@ -167,7 +168,8 @@ func (o *output) flush() error {
 
 // finish returns once everything is stored, and names it all in accept.
 func (o *output) finish(accept *wire.Accept) (err error) {
-	if o.grouped = o.open.size() > 0; o.grouped {
+	o.grouped = o.open.size() > 0
+	if o.grouped {
 		if err := o.in.groups.join(o.ctx, o.seal()); err != nil {
 			return err
 		}

@@ -80,7 +80,8 @@ func (f *file) parse(text []byte) error {
 	if count(line.Content != nil, line.ContentBase64 != nil, line.Blob != "", line.Symlink, line.Oversized, line.Delete) != 1 {
 		return fmt.Errorf("%.100q must have exactly one kind of content", f.Path)
 	}
-	if f.content = line.ContentBase64; line.Content != nil {
+	f.content = line.ContentBase64
+	if line.Content != nil {
 		f.content = content
 	}
 	if !line.Delete {

@@ -269,7 +269,8 @@ func (p *push) startParsing(ctx context.Context, c *chunk) *parsed {
 
 // take emits the adds of a chunk, each with its content.
 func (p *push) take(ctx context.Context, work *parsed) error {
-	if <-work.done; work.err != nil {
+	<-work.done
+	if work.err != nil {
 		return work.err
 	}
 	for _, f := range work.files {
@@ -285,7 +286,8 @@ func (p *push) take(ctx context.Context, work *parsed) error {
 			p.references.have(f.Blob)
 		}
 		if !f.unchanged {
-			if p.adds++; p.storing() {
+			p.adds++
+			if p.storing() {
 				if err := p.out.add(f); err != nil {
 					return err
 				}
@@ -326,7 +328,8 @@ func (p *push) removeOld(ctx context.Context) ([]byte, error) {
 		if old.Path == nil {
 			return nil
 		}
-		if p.removes++; !p.storing() {
+		p.removes++
+		if !p.storing() {
 			return nil
 		}
 		return p.out.remove(old)

@@ -43,7 +43,8 @@ func (r *references) need(ctx context.Context, id blob.ID) {
 		return
 	}
 	r.have(id)
-	if r.queue = append(r.queue, id); len(r.queue) == lookupBatch {
+	r.queue = append(r.queue, id)
+	if len(r.queue) == lookupBatch {
 		r.lookUp(ctx)
 	}
 }

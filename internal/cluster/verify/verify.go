@@ -98,7 +98,8 @@ func (r *run) page(ctx context.Context, after uint32) (last uint32, err error) {
 	if err != nil {
 		return 0, err
 	}
-	if last = math.MaxUint32; len(list.Repos) > 0 {
+	last = math.MaxUint32
+	if len(list.Repos) > 0 {
 		last = list.Repos[len(list.Repos)-1].Id
 	}
 	digest, err := r.shards.Digest(step, r.cluster, r.epoch, after+1, last)

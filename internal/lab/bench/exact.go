@@ -74,7 +74,8 @@ func pages(ctx context.Context, server *client.Client, truth *Truth, q queries.Q
 		if err := j.page(req, page); err != nil {
 			return fmt.Errorf("after %d files: %w", len(j.texts), err)
 		}
-		if req.Cursor = page.Cursor; req.Cursor == "" || len(page.Results) == 0 {
+		req.Cursor = page.Cursor
+		if req.Cursor == "" || len(page.Results) == 0 {
 			break
 		}
 	}

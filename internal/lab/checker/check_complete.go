@@ -84,7 +84,8 @@ func (w *walk) namedCommit(repo *repository, indexed []*commit) {
 		return
 	}
 	for _, name := range w.Query.Root.NamedRepos() {
-		if name = strings.ToLower(name); repo.named(name, w.first) == certain && w.pages[0].Answer.Commits[name] == "" {
+		name = strings.ToLower(name)
+		if repo.named(name, w.first) == certain && w.pages[0].Answer.Commits[name] == "" {
 			w.broke(RuleForm, "commits lacks %s, which the query names", name)
 		}
 	}

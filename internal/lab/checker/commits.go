@@ -98,7 +98,8 @@ func newCommit(w *write, base *commit, texts map[string]*oracle.Text) *commit {
 		maps.Copy(c.tree, base.tree)
 	}
 	for _, file := range w.Files {
-		if delete(c.tree, file.Path); !file.Delete {
+		delete(c.tree, file.Path)
+		if !file.Delete {
 			c.tree[file.Path] = blobOf(file, texts)
 		}
 	}

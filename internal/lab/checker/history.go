@@ -146,7 +146,8 @@ func (h *history) addPush(w *write, repo *repository) error {
 	}
 	base := repo.root
 	if *w.Push.Base != "" {
-		if base = h.commits[*w.Push.Base]; base == nil {
+		base = h.commits[*w.Push.Base]
+		if base == nil {
 			return fmt.Errorf("the base of %s was never pushed", w.Push.Commit)
 		}
 	}
@@ -171,7 +172,8 @@ func (h *history) addPush(w *write, repo *repository) error {
 	}
 	c.sent = min(c.sent, w.Start)
 	if w.Ack != nil {
-		if c.markKnown(w.End); w.Ack.Searchable {
+		c.markKnown(w.End)
+		if w.Ack.Searchable {
 			c.markShown(w.End)
 		}
 	}

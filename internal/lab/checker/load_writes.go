@@ -251,7 +251,8 @@ func (w *repoWriter) newPush(full bool) write {
 	}
 	for _, path := range slices.Sorted(maps.Keys(changes)) {
 		file := changes[path]
-		if delete(tree, path); !file.Delete {
+		delete(tree, path)
+		if !file.Delete {
 			tree[path] = file.Content
 		}
 		request.Files = append(request.Files, file)
@@ -264,7 +265,8 @@ func (w *repoWriter) newFile(old map[string]string, paths []string, full bool) c
 	file := contract.File{Path: w.Path()}
 	if len(paths) > 0 && (w.OneIn(3) || len(paths) >= mostFiles) {
 		file.Path = oracle.Pick(w.Generator, paths...)
-		if file.Delete = !full && w.OneIn(2); file.Delete {
+		file.Delete = !full && w.OneIn(2)
+		if file.Delete {
 			return file
 		}
 	}

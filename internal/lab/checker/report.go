@@ -87,7 +87,8 @@ func newReport(h *history) *Report {
 func (r *Report) add(v Violation) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.Broken[v.Rule]++; r.Broken[v.Rule] <= keptViolations {
+	r.Broken[v.Rule]++
+	if r.Broken[v.Rule] <= keptViolations {
 		r.Violations = append(r.Violations, v)
 	}
 }

@@ -41,7 +41,8 @@ func (s *story) call() call {
 }
 
 func (s *story) write(w write) *write {
-	if w.call, w.Repo = s.call(), 1; w.Name == "" {
+	w.call, w.Repo = s.call(), 1
+	if w.Name == "" {
 		w.Name = repoName
 	}
 	if w.Kind == writePut || w.Kind == writePatch || w.Kind == writeTeam {

@@ -72,7 +72,8 @@ func (m *Model) folder(t tree, number int) string {
 	path := ""
 	for ; number > 0; number /= 8 {
 		s := newStream(t.seed, labelFolder, number)
-		if path = m.name(&s) + "/" + path; number < 8 {
+		path = m.name(&s) + "/" + path
+		if number < 8 {
 			path = pick(&s, topFolders) + "/" + path
 		}
 	}

@@ -98,7 +98,8 @@ func (p *Player) grantAndRevoke(ctx context.Context, random *rand.Rand, due time
 			return change.set(ctx, server, repo, step.guest)
 		})
 		p.finish(ClassSettings, due, err)
-		if certain = certain && err == nil && attempts == 1; certain {
+		certain = certain && err == nil && attempts == 1
+		if certain {
 			p.search(ctx, guestSearch(p.Corpus, repo, token, step.right), time.Now())
 		}
 		due = time.Now()

@@ -68,7 +68,8 @@ func (b *Bulk) Run(ctx context.Context, h *Host) error {
 	for index := range h.Corpus.Repos {
 		switch origin := h.Corpus.Origin(index); {
 		case origin == index:
-			if families[index] = b.Part.owns(len(families)); families[index] {
+			families[index] = b.Part.owns(len(families))
+			if families[index] {
 				origins = append(origins, index)
 			}
 		case families[origin]:

@@ -101,7 +101,8 @@ func (g *gateway) alive() bool { return g.silentFor() < readPatience }
 func (c *Cluster) choose(last *gateway) *gateway {
 	var g *gateway
 	for range c.gateways {
-		if g = c.gateways[c.turn.Add(1)%uint64(len(c.gateways))]; g != last && g.alive() {
+		g = c.gateways[c.turn.Add(1)%uint64(len(c.gateways))]
+		if g != last && g.alive() {
 			break
 		}
 	}

@@ -53,7 +53,8 @@ func (p *Player) nextSearch(random *rand.Rand) Search {
 	}
 	if s.Org != "" || s.Repo != "" {
 		// People search the repositories that they can read, for words that are in them.
-		if source = queries.FromRepo(c, repo); !repo.ReadableBy(user) {
+		source = queries.FromRepo(c, repo)
+		if !repo.ReadableBy(user) {
 			user = repo.Owner.Members[random.IntN(len(repo.Owner.Members))]
 		}
 	}

@@ -46,7 +46,8 @@ func (p *Player) mark(name string, busy bool) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	was := p.busy[name]
-	if delete(p.busy, name); busy {
+	delete(p.busy, name)
+	if busy {
 		p.busy[name] = true
 	}
 	return was != busy
@@ -77,7 +78,8 @@ func (p *Player) push(ctx context.Context, random *rand.Rand, due time.Time) {
 	push.Wait = percent(random, waitingPercent)
 	time.Sleep(time.Until(due))
 	pushed, err := p.Push(ctx, push)
-	if p.finish(ClassPush, due, err); err != nil {
+	p.finish(ClassPush, due, err)
+	if err != nil {
 		return
 	}
 	p.mu.Lock()

@@ -63,7 +63,8 @@ func NewSampler(random *rand.Rand, source Source) (*Sampler, error) {
 }
 
 func head(text []byte) []byte {
-	if text = text[:min(len(text), maxText)]; bytes.IndexByte(text, 0) >= 0 {
+	text = text[:min(len(text), maxText)]
+	if bytes.IndexByte(text, 0) >= 0 {
 		return nil
 	}
 	return text
@@ -91,7 +92,8 @@ func (s *Sampler) Weak(random *rand.Rand) Query { return pick(random, s.weak) }
 // If the source has nothing of the class that was drawn, it is an absent literal.
 func (s *Sampler) Ordinary(random *rand.Rand, source Source) Query {
 	q := pick(random, s.ordinary)
-	switch q.Pattern = ""; q.Class {
+	q.Pattern = ""
+	switch q.Class {
 	case CommonIdent:
 		q.Pattern = pick(random, s.common)
 	case Short:

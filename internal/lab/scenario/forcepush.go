@@ -86,7 +86,8 @@ func (r *rewrite) push(ctx context.Context) error {
 	push.Files = func(yield func(corpus.File) bool) {
 		sent := 0
 		for file := range files {
-			if sent++; len(victims) > 0 && sent == push.Header.Files*(3-len(victims))/3 {
+			sent++
+			if len(victims) > 0 && sent == push.Header.Files*(3-len(victims))/3 {
 				killed = errors.Join(killed, r.kill(victims[0], math.MaxInt))
 				victims = victims[1:]
 			}
@@ -129,7 +130,8 @@ func (r *rewrite) watch(ctx context.Context) error {
 		reported := slices.ContainsFunc(answer.Lag.Behind, func(b api.Behind) bool { return b.Repo == r.repo.Name })
 		switch {
 		case answer.Commits[r.repo.Name] == corpus.Commit(r.revision):
-			if fresh++; fresh == 1 {
+			fresh++
+			if fresh == 1 {
 				switched = time.Now()
 			}
 		case reported:

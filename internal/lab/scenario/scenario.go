@@ -180,7 +180,8 @@ func (s *Stage) export(ctx context.Context, query, blob string) (counts map[stri
 	err = s.Admin(ctx, func(ctx context.Context, server *client.Client) (err error) {
 		counts, strays = map[string]int{}, 0
 		done, err = server.Export(ctx, query, func(file *api.ExportFile) error {
-			if counts[file.Repo]++; file.Blob != blob {
+			counts[file.Repo]++
+			if file.Blob != blob {
 				strays++
 			}
 			return nil

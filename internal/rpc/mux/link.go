@@ -145,7 +145,8 @@ func (l *link) fill(batch *buffer) bool {
 		}
 		b = binary.BigEndian.AppendUint32(append(b, byte(m.kind)), m.id)
 		b = binary.BigEndian.AppendUint32(b, uint32(len(rest)))
-		if b = append(b, rest[:min(len(rest), frameBytes)]...); len(rest) > frameBytes {
+		b = append(b, rest[:min(len(rest), frameBytes)]...)
+		if len(rest) > frameBytes {
 			m.sent += frameBytes
 			l.queue = append(l.queue, m)
 		} else if m.buffer != nil {

@@ -83,7 +83,8 @@ func withPeer(t *testing.T, test func(*testing.T, *peer)) {
 		p, server := &peer{echo: echo{work: func(context.Context) error { return nil }}}, NewServer(nil)
 		wire.RegisterShardsServer(server, &p.echo)
 		p.Client = NewClient(t.Context(), func(context.Context) (io.ReadWriteCloser, error) {
-			if p.dials.Add(1); p.down.Load() {
+			p.dials.Add(1)
+			if p.down.Load() {
 				return nil, errors.New("refused")
 			}
 			near, far := net.Pipe()

@@ -156,7 +156,8 @@ func (d *dfa) advance(state string, r rune, work *meter) (matched bool) {
 		switch inst := &d.prog.Inst[pc]; inst.Op {
 		case syntax.InstFail:
 		case syntax.InstMatch:
-			if matched = true; !d.prog.backward {
+			matched = true
+			if !d.prog.backward {
 				stack = stack[:0]
 			}
 		case syntax.InstAlt, syntax.InstAltMatch:

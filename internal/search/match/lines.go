@@ -141,7 +141,8 @@ func (c *Collector) beginScans(chunk Chunk) {
 	for _, m := range c.matchers {
 		c.scans = append(c.scans, scan{})
 		s := &c.scans[len(c.scans)-1]
-		if s.begin(m, chunk.Text, &c.work); !m.pattern.Multiline {
+		s.begin(m, chunk.Text, &c.work)
+		if !m.pattern.Multiline {
 			s.from = min(skipped, len(s.text))
 			if skipped == len(chunk.Text) {
 				s.last, s.from = -1, len(s.text)

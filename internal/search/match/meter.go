@@ -17,14 +17,16 @@ type meter struct {
 
 // charge records work, and reports whether to go on.
 func (m *meter) charge(work int) bool {
-	if m.spent += work; m.spent >= yieldEvery {
+	m.spent += work
+	if m.spent >= yieldEvery {
 		m.pause()
 	}
 	return m.err == nil
 }
 
 func (m *meter) pause() {
-	if m.spent = 0; m.yield != nil && m.err == nil {
+	m.spent = 0
+	if m.yield != nil && m.err == nil {
 		m.err = m.yield()
 	}
 }

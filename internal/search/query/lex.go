@@ -124,7 +124,8 @@ func opensGroup(s string) bool {
 		case '(':
 			depth++
 		case ')':
-			if depth--; depth == 0 {
+			depth--
+			if depth == 0 {
 				return i > 1 && (i+1 == len(s) || isSpace(s[i+1]) || s[i+1] == ')')
 			}
 		}
@@ -167,12 +168,14 @@ func (l *lexer) term() (token, error) {
 	end := 0
 	switch {
 	case strings.HasPrefix(rest, `"`):
-		if end = closingQuote(rest); end == 0 {
+		end = closingQuote(rest)
+		if end == 0 {
 			return t, unclosedQuote(l.src, l.pos)
 		}
 		t.form, t.value = quoted, unescape(rest[1:end])
 	case strings.HasPrefix(rest, "/"):
-		if end = l.closingSlash(); end > 0 {
+		end = l.closingSlash()
+		if end > 0 {
 			t.form, t.value = slashed, rest[1:end]
 		}
 	}

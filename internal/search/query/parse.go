@@ -251,7 +251,8 @@ func (p *parser) patternTerm(kind Kind, t token) (Term, error) {
 	var err error
 	switch {
 	case t.form == slashed:
-		if p.wide += wideClasses(t.value); p.wide > MaxWideClasses {
+		p.wide += wideClasses(t.value)
+		if p.wide > MaxWideClasses {
 			return Term{}, invalid(p.src, t.at, `Write a class once and repeat it, as in \pL{5}.`, "the query has more than %d Unicode classes", MaxWideClasses)
 		}
 		pattern, err = regexPattern(t.value, p.exactCase)
@@ -263,7 +264,8 @@ func (p *parser) patternTerm(kind Kind, t token) (Term, error) {
 	if err != nil {
 		return Term{}, invalidRegex(p.src, t, err)
 	}
-	if p.program += pattern.size(); p.program > MaxProgram {
+	p.program += pattern.size()
+	if p.program > MaxProgram {
 		return Term{}, invalid(p.src, t.at, "Use smaller repeat counts, or + in place of {n,m}.",
 			"the query's patterns compile to more than %d instructions", MaxProgram)
 	}

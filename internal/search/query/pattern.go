@@ -149,7 +149,8 @@ func wideClasses(source string) int {
 	for i, classEnd := 0, 0; i+1 < len(source); i++ {
 		switch c, rest := source[i], source[i+1:]; {
 		case c == '\\':
-			if i++; rest[0] == 'p' || rest[0] == 'P' {
+			i++
+			if rest[0] == 'p' || rest[0] == 'P' {
 				count++
 			}
 		case c == '[' && i >= classEnd:

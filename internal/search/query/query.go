@@ -145,7 +145,8 @@ func (e *Expr) Eval(term func(term int) Tri) Tri {
 	case And:
 		result := Yes
 		for _, kid := range e.Kids {
-			if result = min(result, kid.Eval(term)); result == No {
+			result = min(result, kid.Eval(term))
+			if result == No {
 				break
 			}
 		}
@@ -153,7 +154,8 @@ func (e *Expr) Eval(term func(term int) Tri) Tri {
 	default:
 		result := No
 		for _, kid := range e.Kids {
-			if result = max(result, kid.Eval(term)); result == Yes {
+			result = max(result, kid.Eval(term))
+			if result == Yes {
 				break
 			}
 		}

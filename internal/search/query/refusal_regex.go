@@ -61,7 +61,8 @@ func strayOperators(source string) []int {
 		case '[':
 			if !unclosed {
 				end := i + classLength(source[i:])
-				if unclosed = end > len(source); !unclosed {
+				unclosed = end > len(source)
+				if !unclosed {
 					i = end - 1
 				}
 			}

@@ -85,7 +85,8 @@ func (m *member) join(ctx context.Context) (*etcdserver.EtcdServer, error) {
 	complained := time.Now()
 	for {
 		how, err := m.admit(ctx)
-		if m.admitted.Store(err == nil); err == nil {
+		m.admitted.Store(err == nil)
+		if err == nil {
 			m.Log.Info("starting", "rejoining", how == rejoin, "term", m.disk.tail.Term, "index", m.disk.tail.Index)
 			return m.start(how == elect)
 		}

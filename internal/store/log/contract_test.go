@@ -101,7 +101,8 @@ func testStart(t *testing.T, l log.Log) {
 func follow(ctx context.Context, l log.Log, after log.Position, n int) (entries []log.Entry, err error) {
 	enough := errors.New("enough")
 	err = l.Follow(ctx, after, func(entry log.Entry) error {
-		if entries = append(entries, entry); len(entries) == n {
+		entries = append(entries, entry)
+		if len(entries) == n {
 			return enough
 		}
 		return nil
@@ -173,7 +174,8 @@ func testRacingWriters(t *testing.T, l log.Log) {
 				if errors.Is(err, log.ErrConflict) {
 					continue
 				}
-				if written++; err != nil || won[entry.Epoch].Swap(&entry) != nil {
+				written++
+				if err != nil || won[entry.Epoch].Swap(&entry) != nil {
 					return errors.Join(err, fmt.Errorf("epoch %d failed, or was won twice", head.Epoch+1))
 				}
 			}

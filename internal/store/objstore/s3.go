@@ -253,7 +253,8 @@ func (s *s3Store) page(a *attempt, prefix, after string) ([]string, error) {
 		if object.Err != nil {
 			return nil, object.Err
 		}
-		if names = append(names, object.Key); len(names) == listPage {
+		names = append(names, object.Key)
+		if len(names) == listPage {
 			break
 		}
 	}

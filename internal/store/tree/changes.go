@@ -45,7 +45,8 @@ type Changes struct {
 func (c *Changes) Add(entry Entry) error {
 	c.loose = append(c.loose, entry)
 	c.count++
-	if c.looseBytes += entryBytes + len(entry.Path); c.looseBytes < spillBytes {
+	c.looseBytes += entryBytes + len(entry.Path)
+	if c.looseBytes < spillBytes {
 		return nil
 	}
 	if err := c.sortLoose(); err != nil {
@@ -112,7 +113,8 @@ func (t Tree) Apply(ctx context.Context, changes *Changes, emit func(*Encoded) e
 		if err != nil {
 			return nil, err
 		}
-		if e.add(entry); len(e.run.data) >= maxRun {
+		e.add(entry)
+		if len(e.run.data) >= maxRun {
 			if err := emit(e.finish()); err != nil {
 				return nil, err
 			}

@@ -45,7 +45,8 @@ func (c *cursor) seek(ctx context.Context, path []byte) error {
 }
 
 func (c *cursor) advance(ctx context.Context) error {
-	if c.entries = c.entries[1:]; len(c.entries) > 0 {
+	c.entries = c.entries[1:]
+	if len(c.entries) > 0 {
 		return nil
 	}
 	return c.load(ctx, nil)
@@ -54,7 +55,8 @@ func (c *cursor) advance(ctx context.Context) error {
 // load decodes the first unread block that reaches path.
 func (c *cursor) load(ctx context.Context, path []byte) error {
 	data, err := c.nextBlock(ctx, path)
-	if c.entries = nil; err == nil && data != nil {
+	c.entries = nil
+	if err == nil && data != nil {
 		c.entries, err = decodeBlock(data, c.salt)
 	}
 	if err != nil {
@@ -72,7 +74,8 @@ func (c *cursor) nextBlock(ctx context.Context, path []byte) ([]byte, error) {
 		c.blocks, c.window = index.blocks, index.data
 	}
 	i := c.next + blockOf(c.blocks[c.next:], path)
-	if c.next = min(i+1, len(c.blocks)); i == len(c.blocks) {
+	c.next = min(i+1, len(c.blocks))
+	if i == len(c.blocks) {
 		return nil, nil
 	}
 	b := c.blocks[i]

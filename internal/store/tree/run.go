@@ -78,7 +78,8 @@ func (e *encoder) add(entry Entry) {
 	e.previous = entry.Path
 	e.run.entries++
 	e.count++
-	if e.pathBytes += len(entry.Path); e.count == blockEntries || e.pathBytes >= blockPathBytes {
+	e.pathBytes += len(entry.Path)
+	if e.count == blockEntries || e.pathBytes >= blockPathBytes {
 		e.closeBlock()
 	}
 }

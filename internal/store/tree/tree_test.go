@@ -77,7 +77,8 @@ func (r *repo) apply(entries iter.Seq[tree.Entry]) {
 		return nil
 	})
 	require.NoError(r, err)
-	if r.runs = kept; len(runs) > 0 {
+	r.runs = kept
+	if len(runs) > 0 {
 		written, err := r.store.Write(r.Context(), "c", 1, runs)
 		require.NoError(r, err)
 		r.runs = append(r.runs, written...)
@@ -133,7 +134,8 @@ func TestRandomChangesAgreeWithAMap(t *testing.T) {
 				}
 				for range size {
 					entry := randomFile(random, path())
-					if entry.Oversized = random.IntN(9) == 0; random.IntN(4) == 0 {
+					entry.Oversized = random.IntN(9) == 0
+					if random.IntN(4) == 0 {
 						entry = tree.Entry{Path: entry.Path, Deleted: true}
 					}
 					changes[string(entry.Path)] = entry
@@ -141,14 +143,16 @@ func TestRandomChangesAgreeWithAMap(t *testing.T) {
 				r.apply(maps.Values(changes))
 				maps.Copy(model, changes)
 				maps.DeleteFunc(model, func(_ string, e tree.Entry) bool { return e.Deleted })
-				if deepest = max(deepest, len(r.runs)); random.IntN(2) == 0 {
+				deepest = max(deepest, len(r.runs))
+				if random.IntN(2) == 0 {
 					r.restart()
 				}
 				for range 30 {
 					path := path()
 					got, found, err := r.tree().Get(t.Context(), []byte(path))
 					require.NoError(t, err)
-					if require.Equal(t, model[path].Path != nil, found); found {
+					require.Equal(t, model[path].Path != nil, found)
+					if found {
 						require.Equal(t, model[path], got)
 					}
 				}

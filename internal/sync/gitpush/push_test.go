@@ -90,7 +90,8 @@ func TestOddFilesArriveExactly(t *testing.T) {
 			require.Equal(t, want, s.Files("o/r"))
 
 			want["empty"] = "filled"
-			if dir.Write(files{"empty": "filled"}); kind != "plain" {
+			dir.Write(files{"empty": "filled"})
+			if kind != "plain" {
 				dir.Commit(nil)
 			}
 			require.Equal(t, 1, push(t, s, "o/r", dir.Path).Uploaded)

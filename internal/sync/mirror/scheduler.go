@@ -104,7 +104,8 @@ func (s *scheduler) next(key *record) func() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	work := s.busy[key]
-	if s.busy[key] = nil; work == nil {
+	s.busy[key] = nil
+	if work == nil {
 		delete(s.busy, key)
 		s.idle.Broadcast()
 	}

@@ -118,7 +118,8 @@ func fit[T interface{ SizeVT() int }](changes []T) []T {
 	const framing = 4 // a field's tag and length
 	size := 0
 	for i, change := range changes {
-		if size += framing + change.SizeVT(); size > maxChangeBytes {
+		size += framing + change.SizeVT()
+		if size > maxChangeBytes {
 			return changes[:i]
 		}
 	}

@@ -53,7 +53,8 @@ func (w *world) prepare(name string, want files) *wire.Command {
 	for _, path := range slices.Sorted(maps.Keys(want)) {
 		if blob, was := had[path]; !was || blob != want[path] {
 			known := w.has(want[path], before.Epoch)
-			if ops = append(ops, op{path: path, blob: want[path], content: !known}); known {
+			ops = append(ops, op{path: path, blob: want[path], content: !known})
+			if known {
 				accept.Lean = before.Epoch
 			}
 		}

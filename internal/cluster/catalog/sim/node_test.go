@@ -175,7 +175,8 @@ func (n *node) checkpoint(shard uint32) *wire.Command {
 	head := n.meta().Epoch
 	c := &wire.Checkpoint{Id: n.id(), Epoch: r.applied, Files: []*wire.CheckpointFile{{Name: n.name}}}
 	if kept := n.checkpoints(shard); len(kept) > 0 {
-		if c.Parent = kept[0].Id; kept[0].Files[0].Name == n.name {
+		c.Parent = kept[0].Id
+		if kept[0].Files[0].Name == n.name {
 			c.Files[0] = kept[0].Files[0]
 		}
 	}

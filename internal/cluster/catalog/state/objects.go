@@ -44,7 +44,8 @@ func (t *txn) hold(k key, fresh *wire.Hold) {
 func (t *txn) release(k key) {
 	hold := &wire.Hold{}
 	t.get(k, hold)
-	if hold.Count--; hold.Count > 0 {
+	hold.Count--
+	if hold.Count > 0 {
 		t.put(k, hold)
 		return
 	}
@@ -63,7 +64,8 @@ func (t *txn) markSparse(object string, size uint64, urgent bool) {
 	for _, value := range t.under(holdsOn(object)) {
 		hold := &wire.Hold{}
 		t.decode(value, hold)
-		if live += hold.Length; 2*live >= size {
+		live += hold.Length
+		if 2*live >= size {
 			break
 		}
 	}

@@ -172,7 +172,8 @@ func (t *traffic) search(random *rand.ChaCha8, due time.Time) error {
 		query += " repo:" + t.RepoName(t.anyRepo(rng))
 	}
 	begin, err := t.client.Begin(t.b.Context(), &wire.BeginRequest{Query: query, Credentials: &wire.Credentials{TokenHash: state.TokenHash(rng.Uint32N(t.Users()))}})
-	if t.record("begin", due); err != nil || begin.Scoped {
+	t.record("begin", due)
+	if err != nil || begin.Scoped {
 		return err
 	}
 	// Ranking favours popular repositories, so those of a page are skewed.
@@ -202,7 +203,8 @@ func (t *traffic) push(random *rand.ChaCha8, due time.Time) error {
 		Name: name, Repo: found.Repo.Id, PushNumber: found.Repo.Acknowledged.Number, Commit: commit, Shards: wire.EncodeBitmap(shards),
 		Bundles: []*wire.BundleRef{{Object: objstore.NewName("full", "bundle", found.Head)}},
 	}}})
-	if t.record("accept", due); api.HasCode(err, api.CodeBaseMismatch) {
+	t.record("accept", due)
+	if api.HasCode(err, api.CodeBaseMismatch) {
 		return nil // Another push to the same repository overtook it.
 	} else if err != nil {
 		return err

@@ -145,7 +145,8 @@ func (p Population) repos(w *sheet, first, last uint32) {
 		}
 		commit := RandomCommit(random, fmt.Sprintf("full.tree.1.%016x", (id-1)/50), id)
 		repo := &wire.Repo{Id: id, Name: p.RepoName(id), Word: uint32(p.word(id)), Acknowledged: commit, Indexed: commit, Shards: encodeShards(shards)}
-		if repo.Public = p.word(id).IsPublic(); !repo.Public {
+		repo.Public = p.word(id).IsPublic()
+		if !repo.Public {
 			repo.Readers = p.readers(p.ownerOf(id))
 		}
 		run := commit.Tree[0]

@@ -66,7 +66,8 @@ func (p *pushes) removeOldest(repo uint32) {
 	if queue[0].Push.Bytes == p.largest {
 		p.findLargest()
 	}
-	if p.byRepo[repo] = queue[1:]; len(queue) == 1 {
+	p.byRepo[repo] = queue[1:]
+	if len(queue) == 1 {
 		delete(p.byRepo, repo)
 	}
 }
@@ -76,7 +77,8 @@ func (p *pushes) findLargest() {
 	was := p.largest
 	p.largest = 0
 	for _, push := range p.bySeq {
-		if p.largest = max(p.largest, push.Push.Bytes); p.largest == was {
+		p.largest = max(p.largest, push.Push.Bytes)
+		if p.largest == was {
 			return
 		}
 	}

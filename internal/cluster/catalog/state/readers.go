@@ -71,7 +71,8 @@ func (t *txn) keepList(id uint32) {
 func (t *txn) unlist(k key) {
 	list := &wire.ReaderList{}
 	t.get(k, list)
-	if list.Uses--; list.Uses > 0 {
+	list.Uses--
+	if list.Uses > 0 {
 		t.put(k, list)
 		return
 	}

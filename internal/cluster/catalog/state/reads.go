@@ -57,7 +57,8 @@ func (v *View) ListRepos(req *wire.ListReposRequest) (*wire.ListReposResponse, e
 			if v.Damaged(repo.Id, epoch) {
 				resp.Damaged = append(resp.Damaged, repo.Id)
 			}
-			if resp.Repos = append(resp.Repos, repo); len(resp.Repos) >= int(min(req.Limit, maxListed)) {
+			resp.Repos = append(resp.Repos, repo)
+			if len(resp.Repos) >= int(min(req.Limit, maxListed)) {
 				break
 			}
 		}
@@ -94,7 +95,8 @@ func (v *View) Updates(after uint64) ([]*wire.Update, error) {
 			return nil, api.Errorf(api.CodeSnapshotExpired, "Restore from a checkpoint.", "epoch %d was lost in a recovery", after)
 		}
 		updates = append(updates, update)
-		if size += len(value); size >= maxUpdateBytes {
+		size += len(value)
+		if size >= maxUpdateBytes {
 			break
 		}
 	}

@@ -27,7 +27,8 @@ func Decode(raw string) *Text {
 		decoded, text.Lossy = fromUTF16(raw[2:], binary.BigEndian)
 	default:
 		decoded = strings.TrimPrefix(raw, "\xEF\xBB\xBF")
-		if text.Lossy = !utf8.ValidString(decoded); text.Lossy {
+		text.Lossy = !utf8.ValidString(decoded)
+		if text.Lossy {
 			decoded = string([]rune(decoded))
 		}
 	}
