@@ -28,11 +28,16 @@ func TestAnswersStayRightWhileDataIsLostForGood(t *testing.T) {
 			store, shape := t.TempDir(), lean(2, 1)
 			shape.StoreFlags = []string{"--store", store}
 			tr := begin(t, 70, shape, func(config *checker.Config) { config.MayLoseData = true })
+			// The load soon replaces its own files. These two stay damaged until they are pushed again.
+			early, late := spread("early/r", "early", 100), spread("late/r", "late", 100)
+			tr.push(early)
 			time.Sleep(long) // so that the first bundles are collected, and can't stand in
 
 			victim := tr.Members(harness.Shard)[0]
 			victim.Kill()
-			tr.works() // These pushes have no copy but their bundles.
+			// These pushes have no copy but their bundles.
+			tr.push(late)
+			tr.works()
 			gateway := tr.Members(harness.Gateway)[0]
 			gateway.Kill() // It keeps the newest bundles in memory.
 			require.NoError(t, os.RemoveAll(victim.Dir))
@@ -48,8 +53,11 @@ func TestAnswersStayRightWhileDataIsLostForGood(t *testing.T) {
 				}
 				return nil
 			})
-			// Meanwhile the load's full pushes and deletions end the damage, but for repositories that it has left.
-			time.Sleep(long)
+			time.Sleep(long) // so that every shard has given up what it lost, and the load has met it
+			for _, push := range []contract.Push{early, late} {
+				tr.push(push)
+				tr.finds("repo:"+push.Repo, len(push.Files))
+			}
 			require.Contains(t, tr.judge().Partial, contract.ReasonDamaged)
 		})
 	}
