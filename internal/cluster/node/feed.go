@@ -94,10 +94,11 @@ func (n *Node) follow(ctx context.Context, req *wire.FollowRequest, each func(up
 				}
 				return nil
 			})
-			if stop != nil || isExpired(err) {
-				return nil // The relay isn't at fault.
+			relayAtFault := stop == nil && !isExpired(err)
+			if relayAtFault {
+				return err
 			}
-			return err
+			return nil
 		})
 		if stop != nil || isExpired(err) || ctx.Err() != nil {
 			return err

@@ -18,7 +18,7 @@ const anyClass = rank.Classes
 // bestIn is best for the reader's locations of one class. For rank.Other, that takes in the classes of words.
 func (f *file) bestIn(class rank.Class, limit int) []locations.Ref {
 	f.class = class
-	found := f.best(reader, true, limit)
+	found := f.best(true, limit)
 	f.class = anyClass
 	return found
 }
@@ -67,7 +67,7 @@ func (f *file) rankFrom(first rank.Class, tier uint8, exact bool) Rank {
 // ranked returns the first limit locations that the caller can read and that match: by class, and then as best does.
 func (f *file) ranked(limit int) []locations.Ref {
 	if len(f.classes) == 1 || f.spans.OnePath() {
-		return f.best(reader, true, limit)
+		return f.best(true, limit)
 	}
 	f.byClass = f.byClass[:0]
 	for _, class := range f.classes {

@@ -199,7 +199,7 @@ func (c *counter) finishBlob(before blobStart) {
 	// Each location costs something, but a blob is read once, however many it has.
 	forLocations := float64(files) * float64(len(c.Terms)) * float64(cost.Test)
 	forBlob := max(0, float64(c.charged()-before.charged)-forLocations)
-	copies := max(1, float64(len(c.file.best(reader, false, copiesToWeigh))))
+	copies := max(1, float64(len(c.file.best(false, copiesToWeigh))))
 	if copies == copiesToWeigh {
 		copies = max(copies, float64(files)/c.rate)
 	}

@@ -38,7 +38,7 @@ func Fetch[R Replica](ctx context.Context, shards []R, req *wire.FetchRequest, r
 				resp.Files = append(resp.Files, &wire.File{Blob: want.Blob, Rest: want})
 				continue
 			}
-			if r.file.start(id, nil, 0); !r.spend(costOfSeek) || len(r.file.best(reader, false, 1)) == 0 {
+			if r.file.start(id, nil, 0); !r.spend(costOfSeek) || len(r.file.best(false, 1)) == 0 {
 				continue
 			}
 			if file := r.file.describe(want, req.Detail); file != nil && r.err == nil {
@@ -89,7 +89,7 @@ func (f *file) describe(want *wire.Want, detail *wire.Detail) *wire.File {
 			return nil
 		}
 		if f.hasSymbol {
-			for _, at := range f.best(reader, true, 1) {
+			for _, at := range f.best(true, 1) {
 				grammar = grammarAt(at)
 			}
 		}
@@ -120,7 +120,7 @@ func (f *file) addAnyLocations(out *wire.File, after *wire.Location, detail *wir
 	last := locations.Event{Path: after.GetPath(), Attributes: linguist.Attributes(after.GetAttributes()), Repo: after.GetRepo()}
 	found := f.spans.Page(f.view.ContentEpoch, f, last, limit+1, f.refs)
 	if len(found) == 0 {
-		return len(f.best(reader, true, 1)) > 0
+		return len(f.best(true, 1)) > 0
 	}
 	out.Locations = copyLocations(f.fit(found[:min(limit, len(found))]))
 	out.MoreLocations = len(out.Locations) < len(found)

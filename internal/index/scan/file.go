@@ -62,10 +62,10 @@ func (f *file) start(id blob.ID, from *cursors, doc uint32) {
 	f.spans = f.reading.Stack.Find(id, f.spans)
 }
 
-// best returns an audience's first limit locations that satisfy the query, or if not exact,
+// best returns the reader's first limit locations that satisfy the query, or if not exact,
 // that may. They last until the next call.
-func (f *file) best(who audience, exact bool, limit int) []locations.Ref {
-	f.audience, f.exact = who, exact
+func (f *file) best(exact bool, limit int) []locations.Ref {
+	f.audience, f.exact = reader, exact
 	f.refs = f.spans.Best(f.view.ContentEpoch, f, limit, f.refs)
 	return f.refs
 }

@@ -58,8 +58,8 @@ func (h *history) sees(snapshot uint64, users ...string) (shown string) {
 	return shown[1:]
 }
 
-func setPublic(name string, public bool) *wire.Command {
-	return &wire.Command{Kind: &wire.Command_SetRepo{SetRepo: &wire.SetRepo{Name: name, Create: true, Public: &public, Readers: &wire.Readers{}}}}
+func setPublic(name string) *wire.Command {
+	return &wire.Command{Kind: &wire.Command_SetRepo{SetRepo: &wire.SetRepo{Name: name, Create: true, Public: new(true), Readers: &wire.Readers{}}}}
 }
 
 func TestEachNewReaderWaitsForThePushesBeforeTheirGrant(t *testing.T) {
@@ -74,7 +74,7 @@ func TestEachNewReaderWaitsForThePushesBeforeTheirGrant(t *testing.T) {
 	require.Equal(t, "c1 - wait -", h.sees(0, users...))
 
 	// The lists of the old readers stay in use, however far the horizon moves.
-	h.write(&wire.Batch{}, setPublic("o/r", true))
+	h.write(&wire.Batch{}, setPublic("o/r"))
 	h.write(&wire.Batch{SnapshotHorizon: h.Meta().Epoch})
 	require.NoError(t, h.Close())
 	h = openAt(t, dir)
@@ -99,7 +99,7 @@ func TestEachNewReaderWaitsForThePushesBeforeTheirGrant(t *testing.T) {
 func TestAFirstPushReplacesNothing(t *testing.T) {
 	h := newHistory(t)
 	first := h.push("o/r", "c1", 0)
-	h.write(&wire.Batch{}, setPublic("o/r", true))
+	h.write(&wire.Batch{}, setPublic("o/r"))
 	require.Empty(t, h.begin("", "needle", 0).View.Withheld)
 	h.publish(first)
 	require.Equal(t, "c1", h.sees(0, ""))
@@ -120,9 +120,9 @@ func TestACommandIsOvertakenOnlyByAWriteThatItCouldUndo(t *testing.T) {
 		overtaken bool
 	}{
 		"a grant, by a revocation of nothing": {setReaders("o/r", "user:a", "user:b"), writes(setReaders("o/r", "user:a")), true},
-		"a grant, by a push":                  {setPublic("o/r", true), pushes, true},
+		"a grant, by a push":                  {setPublic("o/r"), pushes, true},
 		"a revocation, by a push":             {setReaders("o/r"), pushes, false},
-		"a grant, by another repository":      {setPublic("o/r", true), writes(setReaders("o/other")), false},
+		"a grant, by another repository":      {setPublic("o/r"), writes(setReaders("o/other")), false},
 		"a deletion, by a push":               {remove(), pushes, true},
 		"a PUT, by a deletion":                {setReaders("o/r"), writes(remove()), true},
 		"a PUT, by a deletion long ago": {setReaders("o/r"), func(h *history) {
@@ -167,6 +167,6 @@ func TestAnOwnersScopeComesFromReadableRepositoriesAlone(t *testing.T) {
 	require.Equal(t, []any{true, []uint32{}, []uint32{0}}, scope("", "org:o"))
 	require.Equal(t, []any{true, []uint32{3}, []uint32(nil)}, scope("guest", "org:o"))
 	require.Equal(t, []any{false, []uint32(nil), []uint32(nil)}, scope("staff", "org:o"))
-	h.write(&wire.Batch{}, setPublic("o/r", true))
+	h.write(&wire.Batch{}, setPublic("o/r"))
 	require.Equal(t, []any{true, []uint32{3}, []uint32(nil)}, scope("", "org:o"))
 }

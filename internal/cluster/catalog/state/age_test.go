@@ -19,7 +19,7 @@ func BenchmarkLatePage(b *testing.B) {
 	for first := 0; first < repos; first += perEntry {
 		var commands []*wire.Command
 		for i := range perEntry {
-			commands = append(commands, setPublic(fmt.Sprintf("o%d/r", first+i), true))
+			commands = append(commands, setPublic(fmt.Sprintf("o%d/r", first+i)))
 		}
 		h.write(&wire.Batch{}, commands...)
 	}
@@ -116,7 +116,7 @@ func TestLagListsTheFurthestBehindOnceEach(t *testing.T) {
 	h := newHistory(t)
 	names := people(0, 5*maxBehind)
 	for _, name := range names {
-		h.write(&wire.Batch{}, setPublic("o/"+name, true))
+		h.write(&wire.Batch{}, setPublic("o/"+name))
 	}
 	h.publish(h.push("o/"+names[0], "before", 0))
 	snapshot := h.Meta().Epoch

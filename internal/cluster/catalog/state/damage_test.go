@@ -114,7 +114,7 @@ func BenchmarkManyDamaged(b *testing.B) {
 		var commands []*wire.Command
 		var lost []*wire.LostPush
 		for i, name := range some {
-			commands = append(commands, setPublic("o/"+name, true))
+			commands = append(commands, setPublic("o/"+name))
 			lost = append(lost, &wire.LostPush{Seq: 1, Repo: h.Meta().LastRepo + uint32(i) + 1})
 		}
 		h.write(&wire.Batch{LostPushes: lost}, commands...)

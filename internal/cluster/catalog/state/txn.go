@@ -31,6 +31,8 @@ type txn struct {
 
 // since reports whether the entry has this format or a later one. An older entry must fold
 // as it did when it was written, or a replica that replays it would differ from one that doesn't.
+//
+//nolint:unparam // Each caller names its format, though only format 2 has changed anything so far.
 func (t *txn) since(format uint32) bool { return t.batch.Format >= format }
 
 func (s *State) begin(entry log.Entry, batch *wire.Batch, at time.Time) *txn {
