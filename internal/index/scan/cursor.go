@@ -23,10 +23,13 @@ func (r *request) newCursors(seg *segment.Segment) *cursors {
 	return &cursors{segment: seg.Metered(r.run.Disk), request: r, terms: make([]cursor, len(r.Terms))}
 }
 
-// newPassCursors returns cursors that leave out the docs which the query's languages and extensions rule out.
+// newPassCursors returns cursors that leave out the docs which the query's languages, extensions and scope rule out.
 func (r *request) newPassCursors(in *Content) *cursors {
 	c := r.newCursors(in.Segment)
 	c.within = in.Labels.within(r.labels)
+	if docs, ok := r.reading.scope[in.Segment]; ok {
+		c.within = append(c.within, []segment.DocSet{docs})
+	}
 	return c
 }
 

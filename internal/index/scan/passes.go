@@ -38,6 +38,7 @@ func (s *scan) addShard() {
 	if cover.empty() {
 		return
 	}
+	c.keepToScope(cover)
 	p := &shardScan{scan: s, shard: shard, cover: cover, private: s.mayReadPrivate()}
 	p.open, p.cost = p.gatherFew(c.sources(cover), s.classes[0])
 	if len(p.open) == 0 {
@@ -55,11 +56,22 @@ func (p *shardScan) gatherFew(sources []source, class rank.Class) (rest []source
 	rest = sources[:0]
 	for _, src := range sources {
 		own := costOf(src)
-		if own > 0 && !p.gather(src, class, p.private) {
+		if own > 0 && (p.canWait(src, rest) || !p.gather(src, class, p.private)) {
 			rest, cost = append(rest, src), cost+own
 		}
 	}
 	return rest, cost
+}
+
+// canWait reports whether src is matches by path, in a shard whose content has so many that the page
+// will probably fill before the last class. Finding each of them takes a test of a whole chunk of paths.
+func (p *shardScan) canWait(src source, open []source) bool {
+	if len(open) == 0 || len(p.contentTerms) > 1 {
+		return false
+	}
+	_, byPath := src.(*placeSource)
+	_, contentIsOpen := open[0].(*contentSource)
+	return byPath && contentIsOpen
 }
 
 func costOf(src source) int {

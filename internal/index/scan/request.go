@@ -86,6 +86,8 @@ type shardView struct {
 	// probes holds cursors for docs that come from elsewhere than a scan of their segment.
 	// Such docs come in order of id, so each tier of a segment has its own.
 	probes map[probeKey]*cursors
+	// scope is what keepToScope found, or nil.
+	scope map[*segment.Segment]segment.DocSet
 }
 
 type probeKey struct {

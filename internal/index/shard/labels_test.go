@@ -51,3 +51,19 @@ func TestAStoredBlobGainsTheLabelsOfNewLocations(t *testing.T) {
 		require.Equal(t, []string{want}, w.find(source, scan.Run{}), source)
 	}
 }
+
+func TestAScopeRulesOutDocsWithoutReadingLocations(t *testing.T) {
+	w := newWorld(t, 1)
+	w.push(1, numbered(2000, "alpha"))
+	w.push(2, numbered(500, "beta"))
+	w.settle(w.shards[0])
+	require.Zero(t, w.search(all(w.now("alpha repo:o/2")), scan.Run{}).Work.Tests)
+
+	before := w.epoch()
+	w.push(2, map[string]string{"copy.go": numbered(1, "alpha")["dir/f0.go"], "own.go": "alpha of its own\n", "alpha.go": ""})
+	require.Len(t, w.find("alpha repo:o/2", scan.Run{}), 3)
+	for _, source := range []string{"alpha repo:o/2", "alpha NOT own (repo:o/2 OR repo:o/3) lang:go"} {
+		w.check(all(w.now(source)), scan.Run{})
+		w.check(all(view(source, before, w.epoch())), scan.Run{})
+	}
+}
