@@ -25,17 +25,19 @@ func push(t *testing.T, admin *contract.Client, files ...contract.File) {
 // The requests are fewer and the files smaller than the scenario's, and so is the growth that is allowed.
 func TestLargeRequestsTakeLittleMemory(t *testing.T) {
 	c := harness.Up(t, "--shards", "4", "--nodes", "2")
-	large := scenario.Large{Admin: c.Admin, Data: c.Dir, AtOnce: 8, Size: 30_000_000, Out: t.Output()}
+	large := scenario.Large{Admin: c.Admin, Data: c.Dir, Size: 30_000_000, Out: t.Output()}
 	require.NoError(t, large.Load(t.Context()))
 	for _, kind := range large.Cases() {
 		t.Run(kind.Name, func(t *testing.T) {
+			allowed := int64(250)
+			large.AtOnce = 8
+			// These fill budgets that are the same for any size of file, so they are held to the goal itself.
+			// They send so many requests that one copy of the file for each would miss it.
+			if strings.HasPrefix(kind.Name, "upload") || strings.HasSuffix(kind.Name, "different huge files") {
+				allowed, large.AtOnce = scenario.GrowthGoal, 40
+			}
 			growth, err := large.Run(t.Context(), kind)
 			require.NoError(t, err)
-			allowed := int64(250)
-			// These fill budgets that are the same for any size of file, so they are held to the goal itself.
-			if strings.HasPrefix(kind.Name, "upload") || strings.HasSuffix(kind.Name, "different huge files") {
-				allowed = scenario.GrowthGoal
-			}
 			require.Less(t, growth, allowed, "megabytes")
 		})
 	}
