@@ -141,6 +141,7 @@ func compareCommand() *cobra.Command {
 	page := pageFlags(cmd)
 	peer := cmd.Flags().String("peer", "", "the `URL` of a zoekt-webserver -rpc with the same repositories")
 	peerPID := cmd.Flags().Int("peer-pid", 0, "its process id, for its CPU time")
+	cmd.Flags().BoolVar(&c.Brief, "brief", false, "time only pages and exports of the ordinary fresh queries")
 	cmd.Flags().IntVar(&c.Rounds, "rounds", 3, "runs of each measure on each server")
 	cmd.Flags().DurationVar(&c.Duration, "duration", 4*time.Second, "the least length of a throughput run")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -164,7 +165,9 @@ func compareCommand() *cobra.Command {
 			return err
 		}
 		printSize(cmd, status)
-		err = c.Print(cmd.Context(), "Fixed queries", queries.Fixed())
+		if !c.Brief || len(fresh) == 0 {
+			err = c.Print(cmd.Context(), "Fixed queries", queries.Fixed())
+		}
 		if len(fresh) == 0 {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -25,7 +26,9 @@ type Comparison struct {
 	Rounds  int
 	// Duration is the least length of a throughput run. A class's run takes a fifth of it.
 	Duration time.Duration
-	Out      io.Writer
+	// Brief leaves out all but ordinary queries.
+	Brief bool
+	Out   io.Writer
 
 	wrong []map[queries.Query]error // by server
 }
@@ -66,11 +69,14 @@ func (c *Comparison) Print(ctx context.Context, title string, list []queries.Que
 	rows := []row{
 		{"ordinary", Run{Queries: ordinary, Clients: Clients, AtLeast: c.Duration}, []figure{rate, cpu}},
 		{"literals", Run{Queries: queries.Where(list, queries.Query.Literal), Clients: Clients, AtLeast: c.Duration}, []figure{rate}},
-		{"export of ordinary", Run{Queries: ordinary, Export: true, Clients: Clients, AtLeast: c.Duration}, []figure{rate}},
+		{"export of ordinary", Run{Queries: ordinary, Export: true, Clients: Clients, AtLeast: c.Duration}, []figure{rate, cpu}},
 	}
 	for _, class := range queries.Classes {
 		ofClass := queries.Where(list, func(q queries.Query) bool { return q.Class == class })
 		rows = append(rows, row{class, Run{Queries: ofClass, Clients: 1, AtLeast: c.Duration / 5}, []figure{cpu, p99}})
+	}
+	if c.Brief {
+		rows = slices.DeleteFunc(rows, func(r row) bool { return !strings.HasSuffix(r.name, "ordinary") })
 	}
 	if _, err := c.alternate(ctx, Run{Queries: ordinary, Clients: Clients}, 1); err != nil { // to warm both up
 		return err
