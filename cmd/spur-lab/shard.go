@@ -12,7 +12,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
 
-	"github.com/spur-search/spur/internal/cluster/catalog"
+	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
 	"github.com/spur-search/spur/internal/lab/load"
 	"github.com/spur-search/spur/internal/lab/oneshard"
 	"github.com/spur-search/spur/internal/rpc"
@@ -120,7 +120,7 @@ func shardRunCommand() *cobra.Command {
 		}
 		pool := trust.NewPool()
 		defer pool.Close()
-		run.Catalog, run.Shard = catalog.NewClient(pool, []string{*catalogAddress}), wire.NewShardsClient(pool.Mux(*shardAddress))
+		run.Catalog, run.Shard = catalogclient.New(pool, []string{*catalogAddress}), wire.NewShardsClient(pool.Mux(*shardAddress))
 		if run.Cluster, err = content.connect(ctx); err != nil {
 			return err
 		}

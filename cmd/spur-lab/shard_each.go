@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/spur-search/spur/internal/cluster/catalog"
+	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
 	"github.com/spur-search/spur/internal/lab/oneshard"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
@@ -38,7 +38,7 @@ func shardEachCommand() *cobra.Command {
 		}
 		pool := trust.NewPool()
 		defer pool.Close()
-		replica := oneshard.Replica{Catalog: catalog.NewClient(pool, []string{*catalogAddress}), Shard: wire.NewShardsClient(pool.Mux(*shardAddress))}
+		replica := oneshard.Replica{Catalog: catalogclient.New(pool, []string{*catalogAddress}), Shard: wire.NewShardsClient(pool.Mux(*shardAddress))}
 		return replica.AskEach(cmd.Context(), *metrics, list, cmd.OutOrStdout())
 	}
 	return cmd

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/spur-search/spur/internal/cluster/admit"
-	"github.com/spur-search/spur/internal/cluster/catalog"
+	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/cluster/gateway"
 	"github.com/spur-search/spur/internal/cluster/ingest"
@@ -99,7 +99,7 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	// What carries searches to shards must outlive the requests that are draining.
 	backend, stopBackend := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopBackend()
-	catalogs := catalog.NewClient(p.Pool, f.catalogs)
+	catalogs := catalogclient.New(p.Pool, f.catalogs)
 	shards, runShards := f.shards(p, catalogs)
 	recent := bundle.NewRecent(recentBundleBytes)
 	wire.RegisterBundlesServer(p.Server, recent)
@@ -118,7 +118,7 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 }
 
 // shards returns the way to the shards, and what must run for it to work.
-func (f *gatewayFlags) shards(p *process, catalogs *catalog.Client) (fanout.Shards, func(context.Context) error) {
+func (f *gatewayFlags) shards(p *process, catalogs *catalogclient.Client) (fanout.Shards, func(context.Context) error) {
 	if len(f.relays) > 0 {
 		return fanout.OverRelays(p.Pool, f.relays), func(ctx context.Context) error { <-ctx.Done(); return nil }
 	}

@@ -13,8 +13,8 @@ import (
 	"github.com/spur-search/spur/internal/terminal"
 )
 
-// preflightPatience is how long the store gets to answer. If it doesn't, the catalog makes the same check later.
-const preflightPatience = 3 * time.Second
+// preflightTimeout is how long the store gets to answer. If it doesn't, the catalog makes the same check later.
+const preflightTimeout = 3 * time.Second
 
 // checkStore refuses, before any process starts, a store that is missing, or that etcd has lost.
 func (u *up) checkStore(ctx context.Context) error {
@@ -34,7 +34,7 @@ func (u *up) checkStore(ctx context.Context) error {
 	if hasLog {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, preflightPatience)
+	ctx, cancel := context.WithTimeout(ctx, preflightTimeout)
 	defer cancel()
 	if _, err := archive.ForEmptyLog(ctx, store); errors.Is(err, archive.ErrUsed) {
 		return fmt.Errorf("%w.\nTo recover: spur recover %s", err, u.recoverFlags())

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/spur-search/spur/internal/cluster/catalog"
+	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
 	"github.com/spur-search/spur/internal/cluster/relay"
 )
 
@@ -17,7 +17,7 @@ func relayCommand() *cobra.Command {
 			"unless they and the gateways are given --relays.",
 		port: relayPort, store: true, waits: true,
 		run: func(ctx context.Context, p *process) error {
-			r := relay.New(relay.Config{Place: relay.Dedicated, Catalog: catalog.NewClient(p.Pool, catalogs), Pool: p.Pool, Store: p.Store})
+			r := relay.New(relay.Config{Place: relay.Dedicated, Catalog: catalogclient.New(p.Pool, catalogs), Pool: p.Pool, Store: p.Store})
 			r.Register(p.Server)
 			return p.serve(ctx, r.Run)
 		},

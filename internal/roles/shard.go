@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/spur-search/spur/internal/cluster/catalog"
+	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
 	"github.com/spur-search/spur/internal/cluster/node"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/limits"
@@ -45,7 +45,7 @@ func shardCommand() *cobra.Command {
 				runtime.GOMAXPROCS(int(math.Round(config.Cores)) + spareThreads)
 			}
 			config.Self.Address, config.Dir, config.Pool, config.Store = p.Addr, p.Data, p.Pool, p.Store
-			config.Catalog, config.Relays = catalog.NewClient(p.Pool, catalogs), relays
+			config.Catalog, config.Relays = catalogclient.New(p.Pool, catalogs), relays
 			n := node.New(config)
 			n.Register(p.Server)
 			go disk.KeepCacheFitted(ctx)

@@ -2454,7 +2454,7 @@ type Assignment struct {
 	// The shards whose checkpoints it uploads.
 	Uploads []uint32 `protobuf:"varint,4,rep,packed,name=uploads,proto3" json:"uploads,omitempty"`
 	// Which replica of its shards it is. Twins use different relays.
-	Side          uint32 `protobuf:"varint,5,opt,name=side,proto3" json:"side,omitempty"`
+	Slot          uint32 `protobuf:"varint,5,opt,name=slot,proto3" json:"slot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2517,9 +2517,9 @@ func (x *Assignment) GetUploads() []uint32 {
 	return nil
 }
 
-func (x *Assignment) GetSide() uint32 {
+func (x *Assignment) GetSlot() uint32 {
 	if x != nil {
-		return x.Side
+		return x.Slot
 	}
 	return 0
 }
@@ -2531,9 +2531,9 @@ type SlicesRequest struct {
 	First  uint32                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
 	Last   uint32                 `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
 	// For a relay: the one relay that reads this bundle from the store for all, if any.
-	Keeper string `protobuf:"bytes,4,opt,name=keeper,proto3" json:"keeper,omitempty"`
-	// Asks a relay as that keeper.
-	Kept          bool `protobuf:"varint,5,opt,name=kept,proto3" json:"kept,omitempty"`
+	Loader string `protobuf:"bytes,4,opt,name=loader,proto3" json:"loader,omitempty"`
+	// Asks a relay as that loader.
+	AsLoader      bool `protobuf:"varint,5,opt,name=as_loader,json=asLoader,proto3" json:"as_loader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2589,16 +2589,16 @@ func (x *SlicesRequest) GetLast() uint32 {
 	return 0
 }
 
-func (x *SlicesRequest) GetKeeper() string {
+func (x *SlicesRequest) GetLoader() string {
 	if x != nil {
-		return x.Keeper
+		return x.Loader
 	}
 	return ""
 }
 
-func (x *SlicesRequest) GetKept() bool {
+func (x *SlicesRequest) GetAsLoader() bool {
 	if x != nil {
-		return x.Kept
+		return x.AsLoader
 	}
 	return false
 }
@@ -3137,13 +3137,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\rR\x06shards\x12\x18\n" +
 	"\auploads\x18\x04 \x03(\rR\auploads\x12\x12\n" +
-	"\x04side\x18\x05 \x01(\rR\x04side\"\x8e\x01\n" +
+	"\x04slot\x18\x05 \x01(\rR\x04slot\"\x97\x01\n" +
 	"\rSlicesRequest\x12'\n" +
 	"\x06bundle\x18\x01 \x01(\v2\x0f.spur.BundleRefR\x06bundle\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\rR\x04last\x12\x16\n" +
-	"\x06keeper\x18\x04 \x01(\tR\x06keeper\x12\x12\n" +
-	"\x04kept\x18\x05 \x01(\bR\x04kept\"\x9f\x01\n" +
+	"\x06loader\x18\x04 \x01(\tR\x06loader\x12\x1b\n" +
+	"\tas_loader\x18\x05 \x01(\bR\basLoader\"\x9f\x01\n" +
 	"\x0eSlicesResponse\x128\n" +
 	"\x06slices\x18\x01 \x03(\v2 .spur.SlicesResponse.SlicesEntryR\x06slices\x12\x18\n" +
 	"\adamaged\x18\x14 \x01(\bR\adamaged\x1a9\n" +

@@ -2395,8 +2395,8 @@ func (m *Assignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Side != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Side))
+	if m.Slot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Slot))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -2488,9 +2488,9 @@ func (m *SlicesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Kept {
+	if m.AsLoader {
 		i--
-		if m.Kept {
+		if m.AsLoader {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2498,10 +2498,10 @@ func (m *SlicesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if len(m.Keeper) > 0 {
-		i -= len(m.Keeper)
-		copy(dAtA[i:], m.Keeper)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Keeper)))
+	if len(m.Loader) > 0 {
+		i -= len(m.Loader)
+		copy(dAtA[i:], m.Loader)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Loader)))
 		i--
 		dAtA[i] = 0x22
 	}
@@ -3748,8 +3748,8 @@ func (m *Assignment) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.Side != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Side))
+	if m.Slot != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Slot))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3771,11 +3771,11 @@ func (m *SlicesRequest) SizeVT() (n int) {
 	if m.Last != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Last))
 	}
-	l = len(m.Keeper)
+	l = len(m.Loader)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Kept {
+	if m.AsLoader {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -9842,9 +9842,9 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Side", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Slot", wireType)
 			}
-			m.Side = 0
+			m.Slot = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9854,7 +9854,7 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Side |= uint32(b&0x7F) << shift
+				m.Slot |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9986,7 +9986,7 @@ func (m *SlicesRequest) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Keeper", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Loader", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -10014,11 +10014,11 @@ func (m *SlicesRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Keeper = string(dAtA[iNdEx:postIndex])
+			m.Loader = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Kept", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AsLoader", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -10035,7 +10035,7 @@ func (m *SlicesRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Kept = bool(v != 0)
+			m.AsLoader = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1542,7 +1542,7 @@ type Accept struct {
 	Bytes uint64 `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// The oldest epoch at which a shard said that it had a blob whose content is
 	// in none of the bundles. Zero if there is no such blob.
-	Lean uint64 `protobuf:"varint,8,opt,name=lean,proto3" json:"lean,omitempty"`
+	ReuseEpoch uint64 `protobuf:"varint,8,opt,name=reuse_epoch,json=reuseEpoch,proto3" json:"reuse_epoch,omitempty"`
 	// As in api.PushHeader.
 	Source   string `protobuf:"bytes,9,opt,name=source,proto3" json:"source,omitempty"`
 	TakeOver bool   `protobuf:"varint,10,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`
@@ -1633,9 +1633,9 @@ func (x *Accept) GetBytes() uint64 {
 	return 0
 }
 
-func (x *Accept) GetLean() uint64 {
+func (x *Accept) GetReuseEpoch() uint64 {
 	if x != nil {
-		return x.Lean
+		return x.ReuseEpoch
 	}
 	return 0
 }
@@ -3293,12 +3293,13 @@ func (x *Push) GetBytes() uint64 {
 
 // PushRow is the catalog's row for a recent push.
 type PushRow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Push          *Push                  `protobuf:"bytes,1,opt,name=push,proto3" json:"push,omitempty"`
-	Commit        *Commit                `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
-	Lean          uint64                 `protobuf:"varint,3,opt,name=lean,proto3" json:"lean,omitempty"`
-	AcceptedEpoch uint64                 `protobuf:"varint,4,opt,name=accepted_epoch,json=acceptedEpoch,proto3" json:"accepted_epoch,omitempty"`
-	AcceptedMs    int64                  `protobuf:"varint,5,opt,name=accepted_ms,json=acceptedMs,proto3" json:"accepted_ms,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Push   *Push                  `protobuf:"bytes,1,opt,name=push,proto3" json:"push,omitempty"`
+	Commit *Commit                `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
+	// As in Accept.
+	ReuseEpoch    uint64 `protobuf:"varint,3,opt,name=reuse_epoch,json=reuseEpoch,proto3" json:"reuse_epoch,omitempty"`
+	AcceptedEpoch uint64 `protobuf:"varint,4,opt,name=accepted_epoch,json=acceptedEpoch,proto3" json:"accepted_epoch,omitempty"`
+	AcceptedMs    int64  `protobuf:"varint,5,opt,name=accepted_ms,json=acceptedMs,proto3" json:"accepted_ms,omitempty"`
 	// Zero while it is pending.
 	PublishedEpoch uint64 `protobuf:"varint,6,opt,name=published_epoch,json=publishedEpoch,proto3" json:"published_epoch,omitempty"`
 	// As in Accept.
@@ -3351,9 +3352,9 @@ func (x *PushRow) GetCommit() *Commit {
 	return nil
 }
 
-func (x *PushRow) GetLean() uint64 {
+func (x *PushRow) GetReuseEpoch() uint64 {
 	if x != nil {
-		return x.Lean
+		return x.ReuseEpoch
 	}
 	return 0
 }
@@ -4215,7 +4216,7 @@ const file_log_proto_rawDesc = "" +
 	"pushOwners\"6\n" +
 	"\fRevokeTokens\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04user\x18\x02 \x01(\tR\x04user\"\xd1\x02\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\"\xde\x02\n" +
 	"\x06Accept\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x1f\n" +
@@ -4224,8 +4225,9 @@ const file_log_proto_rawDesc = "" +
 	"\x06commit\x18\x04 \x01(\v2\f.spur.CommitR\x06commit\x12)\n" +
 	"\abundles\x18\x05 \x03(\v2\x0f.spur.BundleRefR\abundles\x12\x16\n" +
 	"\x06shards\x18\x06 \x01(\fR\x06shards\x12\x14\n" +
-	"\x05bytes\x18\a \x01(\x04R\x05bytes\x12\x12\n" +
-	"\x04lean\x18\b \x01(\x04R\x04lean\x12\x16\n" +
+	"\x05bytes\x18\a \x01(\x04R\x05bytes\x12\x1f\n" +
+	"\vreuse_epoch\x18\b \x01(\x04R\n" +
+	"reuseEpoch\x12\x16\n" +
 	"\x06source\x18\t \x01(\tR\x06source\x12\x1b\n" +
 	"\ttake_over\x18\n" +
 	" \x01(\bR\btakeOver\x12\x1a\n" +
@@ -4360,12 +4362,13 @@ const file_log_proto_rawDesc = "" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12)\n" +
 	"\abundles\x18\x03 \x03(\v2\x0f.spur.BundleRefR\abundles\x12\x16\n" +
 	"\x06shards\x18\x04 \x01(\fR\x06shards\x12\x14\n" +
-	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\"\xf0\x01\n" +
+	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\"\xfd\x01\n" +
 	"\aPushRow\x12\x1e\n" +
 	"\x04push\x18\x01 \x01(\v2\n" +
 	".spur.PushR\x04push\x12$\n" +
-	"\x06commit\x18\x02 \x01(\v2\f.spur.CommitR\x06commit\x12\x12\n" +
-	"\x04lean\x18\x03 \x01(\x04R\x04lean\x12%\n" +
+	"\x06commit\x18\x02 \x01(\v2\f.spur.CommitR\x06commit\x12\x1f\n" +
+	"\vreuse_epoch\x18\x03 \x01(\x04R\n" +
+	"reuseEpoch\x12%\n" +
 	"\x0eaccepted_epoch\x18\x04 \x01(\x04R\racceptedEpoch\x12\x1f\n" +
 	"\vaccepted_ms\x18\x05 \x01(\x03R\n" +
 	"acceptedMs\x12'\n" +

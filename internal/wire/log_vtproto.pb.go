@@ -1564,8 +1564,8 @@ func (m *Accept) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x4a
 	}
-	if m.Lean != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lean))
+	if m.ReuseEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReuseEpoch))
 		i--
 		dAtA[i] = 0x40
 	}
@@ -3100,8 +3100,8 @@ func (m *PushRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Lean != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lean))
+	if m.ReuseEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReuseEpoch))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -4437,8 +4437,8 @@ func (m *Accept) SizeVT() (n int) {
 	if m.Bytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Bytes))
 	}
-	if m.Lean != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Lean))
+	if m.ReuseEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReuseEpoch))
 	}
 	l = len(m.Source)
 	if l > 0 {
@@ -5046,8 +5046,8 @@ func (m *PushRow) SizeVT() (n int) {
 		l = m.Commit.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Lean != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Lean))
+	if m.ReuseEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReuseEpoch))
 	}
 	if m.AcceptedEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AcceptedEpoch))
@@ -9176,9 +9176,9 @@ func (m *Accept) UnmarshalVT(dAtA []byte) error {
 			}
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lean", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReuseEpoch", wireType)
 			}
-			m.Lean = 0
+			m.ReuseEpoch = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9188,7 +9188,7 @@ func (m *Accept) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Lean |= uint64(b&0x7F) << shift
+				m.ReuseEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12923,9 +12923,9 @@ func (m *PushRow) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lean", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReuseEpoch", wireType)
 			}
-			m.Lean = 0
+			m.ReuseEpoch = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12935,7 +12935,7 @@ func (m *PushRow) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Lean |= uint64(b&0x7F) << shift
+				m.ReuseEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

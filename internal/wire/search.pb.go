@@ -951,11 +951,9 @@ type Want struct {
 	// For unranked locations. Ranked ones go on after locations_given.
 	AfterLocation *Location `protobuf:"bytes,4,opt,name=after_location,json=afterLocation,proto3" json:"after_location,omitempty"`
 	SkipLocations bool      `protobuf:"varint,5,opt,name=skip_locations,json=skipLocations,proto3" json:"skip_locations,omitempty"`
-	SkipLines     bool      `protobuf:"varint,6,opt,name=skip_lines,json=skipLines,proto3" json:"skip_lines,omitempty"`
 	// What earlier pieces held. It counts towards the Detail's limits.
-	LocationsGiven  uint32 `protobuf:"varint,7,opt,name=locations_given,json=locationsGiven,proto3" json:"locations_given,omitempty"`
-	LinesGiven      uint32 `protobuf:"varint,8,opt,name=lines_given,json=linesGiven,proto3" json:"lines_given,omitempty"`
-	DefinitionGiven bool   `protobuf:"varint,9,opt,name=definition_given,json=definitionGiven,proto3" json:"definition_given,omitempty"`
+	LocationsGiven uint32 `protobuf:"varint,7,opt,name=locations_given,json=locationsGiven,proto3" json:"locations_given,omitempty"`
+	LinesGiven     uint32 `protobuf:"varint,8,opt,name=lines_given,json=linesGiven,proto3" json:"lines_given,omitempty"`
 	// Where multi-line patterns had got to, so that the text isn't searched again. See match.Result.
 	Matches []uint32 `protobuf:"varint,10,rep,packed,name=matches,proto3" json:"matches,omitempty"`
 	// For a Lookup: the bytes to skip of the line after after_line.
@@ -1033,13 +1031,6 @@ func (x *Want) GetSkipLocations() bool {
 	return false
 }
 
-func (x *Want) GetSkipLines() bool {
-	if x != nil {
-		return x.SkipLines
-	}
-	return false
-}
-
 func (x *Want) GetLocationsGiven() uint32 {
 	if x != nil {
 		return x.LocationsGiven
@@ -1052,13 +1043,6 @@ func (x *Want) GetLinesGiven() uint32 {
 		return x.LinesGiven
 	}
 	return 0
-}
-
-func (x *Want) GetDefinitionGiven() bool {
-	if x != nil {
-		return x.DefinitionGiven
-	}
-	return false
 }
 
 func (x *Want) GetMatches() []uint32 {
@@ -2447,25 +2431,23 @@ const file_search_proto_rawDesc = "" +
 	"\x05wants\x18\x02 \x03(\v2\n" +
 	".spur.WantR\x05wants\x12$\n" +
 	"\x06detail\x18\x03 \x01(\v2\f.spur.DetailR\x06detail\x12\x1b\n" +
-	"\tmax_bytes\x18\x1e \x01(\rR\bmaxBytes\"\xb9\x03\n" +
+	"\tmax_bytes\x18\x1e \x01(\rR\bmaxBytes\"\xfb\x02\n" +
 	"\x04Want\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04blob\x18\x02 \x01(\fR\x04blob\x12\x1d\n" +
 	"\n" +
 	"after_line\x18\x03 \x01(\rR\tafterLine\x125\n" +
 	"\x0eafter_location\x18\x04 \x01(\v2\x0e.spur.LocationR\rafterLocation\x12%\n" +
-	"\x0eskip_locations\x18\x05 \x01(\bR\rskipLocations\x12\x1d\n" +
-	"\n" +
-	"skip_lines\x18\x06 \x01(\bR\tskipLines\x12'\n" +
+	"\x0eskip_locations\x18\x05 \x01(\bR\rskipLocations\x12'\n" +
 	"\x0flocations_given\x18\a \x01(\rR\x0elocationsGiven\x12\x1f\n" +
 	"\vlines_given\x18\b \x01(\rR\n" +
-	"linesGiven\x12)\n" +
-	"\x10definition_given\x18\t \x01(\bR\x0fdefinitionGiven\x12\x18\n" +
+	"linesGiven\x12\x18\n" +
 	"\amatches\x18\n" +
 	" \x03(\rR\amatches\x12\x16\n" +
 	"\x06offset\x18\v \x01(\rR\x06offset\x12'\n" +
 	"\apending\x18\f \x01(\v2\r.spur.PendingR\apending\x12\x1b\n" +
-	"\tlast_line\x18\r \x01(\rR\blastLine\"3\n" +
+	"\tlast_line\x18\r \x01(\rR\blastLineJ\x04\b\x06\x10\aJ\x04\b\t\x10\n" +
+	"\"3\n" +
 	"\aPending\x12\x14\n" +
 	"\x05lines\x18\x01 \x01(\fR\x05lines\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"\x91\x01\n" +

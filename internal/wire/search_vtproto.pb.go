@@ -918,16 +918,6 @@ func (m *Want) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x52
 	}
-	if m.DefinitionGiven {
-		i--
-		if m.DefinitionGiven {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x48
-	}
 	if m.LinesGiven != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinesGiven))
 		i--
@@ -937,16 +927,6 @@ func (m *Want) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LocationsGiven))
 		i--
 		dAtA[i] = 0x38
-	}
-	if m.SkipLines {
-		i--
-		if m.SkipLines {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x30
 	}
 	if m.SkipLocations {
 		i--
@@ -2587,17 +2567,11 @@ func (m *Want) SizeVT() (n int) {
 	if m.SkipLocations {
 		n += 2
 	}
-	if m.SkipLines {
-		n += 2
-	}
 	if m.LocationsGiven != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LocationsGiven))
 	}
 	if m.LinesGiven != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LinesGiven))
-	}
-	if m.DefinitionGiven {
-		n += 2
 	}
 	if len(m.Matches) > 0 {
 		l = 0
@@ -5663,26 +5637,6 @@ func (m *Want) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SkipLocations = bool(v != 0)
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SkipLines", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.SkipLines = bool(v != 0)
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LocationsGiven", wireType)
@@ -5721,26 +5675,6 @@ func (m *Want) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DefinitionGiven", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.DefinitionGiven = bool(v != 0)
 		case 10:
 			if wireType == 0 {
 				var v uint32

@@ -25,13 +25,13 @@ func (c *campaign) round(number int, sparesStore bool) (damages []*damage) {
 		c.note("round %d spares the store", number)
 	} else {
 		c.note("round %d spares %s and %s", number, side[0].Name, side[1].Name)
-		plan.keeper = side[0]
+		plan.survivor = side[0]
 		plan.caches = slices.DeleteFunc(slices.Clone(caches), func(m *harness.Member) bool { return slices.Contains(side, m) })
 	}
 	for _, i := range c.random.Perm(len(states)) {
 		damages = append(damages, c.volley(plan, states[i])...)
 	}
-	if plan.keeper != nil {
+	if plan.survivor != nil {
 		c.awaitRepair()
 	}
 	noteComplaints(damages, inStore)

@@ -31,8 +31,8 @@ const (
 // plan says what a round may damage.
 type plan struct {
 	caches []*harness.Member
-	// keeper is the shard process that is spared. The store is damaged only if there is one.
-	keeper *harness.Member
+	// survivor is the shard process that is spared. The store is damaged only if there is one.
+	survivor *harness.Member
 }
 
 // state is what the processes do while they are damaged.
@@ -50,8 +50,8 @@ var states = []state{running, stopped, allStopped}
 // the cluster has recovered. More in one cache would only hide behind the first.
 func (c *campaign) volley(p plan, during state) (damages []*damage) {
 	objects, sleeping := c.objectsOfIndexedPushes()
-	if p.keeper != nil {
-		c.awaitCopy(p.keeper, during == allStopped)
+	if p.survivor != nil {
+		c.awaitCopy(p.survivor, during == allStopped)
 	}
 	c.note("damage while %s", during)
 	if during == allStopped {
@@ -70,7 +70,7 @@ func (c *campaign) volley(p plan, during state) (damages []*damage) {
 			damages = append(damages, c.damageCaches(m, true)...)
 		}
 	}
-	if p.keeper != nil {
+	if p.survivor != nil {
 		damages = append(damages, c.damageObjects(objects, sleeping, during == allStopped)...)
 	}
 	c.StartAll()
@@ -113,13 +113,13 @@ func (c *campaign) objectsOfIndexedPushes() (objects folder, sleeping []string) 
 	return objects, sleeping
 }
 
-// awaitCopy waits until the keeper has caught up. If it is to be killed, it must also have saved since.
-func (c *campaign) awaitCopy(keeper *harness.Member, onDisk bool) {
+// awaitCopy waits until the survivor has caught up. If it is to be killed, it must also have saved since.
+func (c *campaign) awaitCopy(survivor *harness.Member, onDisk bool) {
 	c.AwaitHealthy()
 	if onDisk {
 		// The first save may have begun too early.
-		c.awaitSave(keeper)
-		c.awaitSave(keeper)
+		c.awaitSave(survivor)
+		c.awaitSave(survivor)
 	}
 }
 

@@ -60,7 +60,7 @@ func TestRestartWithAnEmptyOrAnOldDisk(t *testing.T) {
 
 // The other cluster has the same shape, names and secret, and a longer log.
 func TestADiskFromAnotherCluster(t *testing.T) {
-	shape := lean(2, 1)
+	shape := minimal(2, 1)
 	shape.Secret = "the same secret in both clusters, and long enough to be accepted"
 	tr := begin(t, 23, shape)
 	other := &trial{T: t, Fleet: harness.NewFleet(t, shape)}
@@ -85,7 +85,7 @@ func TestDamagedFilesHeal(t *testing.T) {
 	t.Parallel()
 	for seed, role := range []string{harness.Shard, harness.Catalog} {
 		t.Run(role, func(t *testing.T) {
-			tr, random := begin(t, uint64(24+seed), lean(2, 1)), oracle.NewGenerator(uint64(seed), 0)
+			tr, random := begin(t, uint64(24+seed), minimal(2, 1)), oracle.NewGenerator(uint64(seed), 0)
 			tr.push(spread("old/r", "settled", 900))
 			for _, damage := range []struct {
 				name  string
@@ -120,7 +120,7 @@ func TestDamagedFilesHeal(t *testing.T) {
 
 // Nothing restarts, so the damage has to be noticed when a search reads it.
 func TestFilesAreDamagedUnderARunningProcess(t *testing.T) {
-	tr := begin(t, 26, lean(2, 1))
+	tr := begin(t, 26, minimal(2, 1))
 	tr.push(spread("old/r", "settled", 900))
 	for _, damage := range []func(file *os.File, size int64) error{
 		func(file *os.File, size int64) error {
@@ -149,7 +149,7 @@ func TestFilesAreDamagedUnderARunningProcess(t *testing.T) {
 }
 
 func TestAShardProcessWithAFullDisk(t *testing.T) {
-	tr := begin(t, 27, lean(2, 2))
+	tr := begin(t, 27, minimal(2, 2))
 	m := tr.Members(harness.Shard)[0]
 	tr.survives(fault{"fill the disk of", func(_ *trial, m *harness.Member) func() { return m.FillDisk() }}, m, long)
 	tr.reliesOn(m)

@@ -46,7 +46,7 @@ func (tr *trial) kept() map[string][]byte {
 func TestStoresStayBoundedUnderChurn(t *testing.T) {
 	const rounds, files, fileSize = 60, 32, 16 << 10
 	const written = rounds * files * fileSize
-	tr, random := begin(t, 40, lean(2, 1)), rand.New(rand.NewPCG(40, 0))
+	tr, random := begin(t, 40, minimal(2, 1)), rand.New(rand.NewPCG(40, 0))
 	for round := range rounds {
 		push := contract.Push{Repo: "churn/r", Commit: fmt.Sprint(round), Full: true, Wait: true}
 		for i := range files {
@@ -89,7 +89,7 @@ func TestStoresStayBoundedUnderChurn(t *testing.T) {
 // so no merge or checkpoint that is due for another reason will sweep it up.
 func TestADeletedRepositoryLeavesTheDisks(t *testing.T) {
 	t.Parallel()
-	tr, random := &trial{T: t, Fleet: harness.NewFleet(t, lean(2, 2))}, rand.New(rand.NewPCG(41, 0))
+	tr, random := &trial{T: t, Fleet: harness.NewFleet(t, minimal(2, 2))}, rand.New(rand.NewPCG(41, 0))
 	tr.admin = tr.Members(harness.Gateway)[0].Admin
 	large, secret := contract.Push{Repo: "stays/r", Commit: "c", Full: true}, contract.Push{Repo: "goes/r", Commit: "c", Full: true, Wait: true}
 	for i := range 400 {
@@ -130,7 +130,7 @@ func TestADeletedRepositoryLeavesTheDisks(t *testing.T) {
 }
 
 func TestAnOldSnapshotIsGoneAndNeverWrong(t *testing.T) {
-	tr := begin(t, 42, lean(2, 1))
+	tr := begin(t, 42, minimal(2, 1))
 	tr.push(spread("paged/r", "paged", 40))
 	tr.finds("paged", 40)
 	search := contract.Search{Query: "paged", Limit: 5, TimeoutMS: longestTimeout}

@@ -18,7 +18,7 @@ import (
 
 // relayedByPeers is a cluster with no relays of the operator's. From 34 shard processes on, it has four ranges.
 func relayedByPeers(nodes int) harness.Shape {
-	shape := lean(nodes, 2)
+	shape := minimal(nodes, 2)
 	shape.Shards, shape.PeerRelays = 2*nodes, true
 	return shape
 }

@@ -25,7 +25,7 @@ func TestAnswersStayRightWhileDataIsLostForGood(t *testing.T) {
 		"bundles":   func(path, _ string) bool { return strings.Contains(path, ".bundle.") },
 	} {
 		t.Run(name, func(t *testing.T) {
-			store, shape := t.TempDir(), lean(2, 1)
+			store, shape := t.TempDir(), minimal(2, 1)
 			shape.StoreFlags = []string{"--store", store}
 			tr := begin(t, 70, shape, func(config *checker.Config) { config.MayLoseData = true })
 			// The load soon replaces its own files. These two stay damaged until they are pushed again.

@@ -20,7 +20,7 @@ import (
 )
 
 func TestTheObjectStoreIsDown(t *testing.T) {
-	tr := begin(t, 30, lean(2, 2))
+	tr := begin(t, 30, minimal(2, 2))
 	stop := tr.staysComplete()
 	for _, outage := range []struct {
 		name  string
@@ -62,7 +62,7 @@ func (tr *trial) machine(m *harness.Member) contract.Machine {
 }
 
 func TestEveryReplicaOfSomeShardsIsDown(t *testing.T) {
-	tr := begin(t, 31, lean(3, 1))
+	tr := begin(t, 31, minimal(3, 1))
 	m := tr.Members(harness.Shard)[0]
 	lost := tr.machine(m).Shards
 	require.Positive(t, lost)
@@ -104,7 +104,7 @@ func TestEveryReplicaOfSomeShardsIsDown(t *testing.T) {
 }
 
 func TestPushesLandWithNoShardUp(t *testing.T) {
-	tr := begin(t, 32, lean(2, 1))
+	tr := begin(t, 32, minimal(2, 1))
 	for _, m := range tr.Members(harness.Shard) {
 		m.Kill()
 	}
@@ -117,7 +117,7 @@ func TestPushesLandWithNoShardUp(t *testing.T) {
 
 // The late process follows the log and answers searches, but its relay can't fetch what it must index.
 func TestASoleReplicaIndexesLate(t *testing.T) {
-	shape := lean(3, 1)
+	shape := minimal(3, 1)
 	shape.Members[harness.Relay] = 2
 	tr := begin(t, 33, shape)
 	starved, fed := tr.Members(harness.Relay)[0], tr.Members(harness.Relay)[1]
@@ -178,7 +178,7 @@ func (tr *trial) starve(relay *harness.Member) (undo func()) {
 }
 
 func TestALostMachineIsReplacedWithNoOperator(t *testing.T) {
-	tr := begin(t, 34, rebuilding(lean(4, 2)))
+	tr := begin(t, 34, rebuilding(minimal(4, 2)))
 	stop := tr.staysComplete()
 	for _, m := range tr.Members(harness.Shard)[:2] {
 		tr.note("destroy %s", m.Name)
@@ -194,7 +194,7 @@ func TestALostMachineIsReplacedWithNoOperator(t *testing.T) {
 }
 
 func TestMachinesAreAddedAndDrained(t *testing.T) {
-	tr := begin(t, 35, lean(2, 1))
+	tr := begin(t, 35, minimal(2, 1))
 	stop := tr.staysComplete()
 	holds := func(m *harness.Member, least, most int) {
 		tr.Await(m.Name+" to hold its share", func(context.Context) error {
@@ -225,7 +225,7 @@ func TestOnARealS3Server(t *testing.T) {
 	if endpoints == "" {
 		t.Skip("SPUR_TEST_S3_ENDPOINTS isn't set; .ci/with-garage starts a server and sets it")
 	}
-	shape := lean(2, 2)
+	shape := minimal(2, 2)
 	server := harness.NewS3(t)
 	shape.StoreFlags, shape.Env = []string{"--store", server.NewBucket(), "--s3-endpoints", endpoints}, server.Env
 	tr := begin(t, 36, shape)

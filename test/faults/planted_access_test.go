@@ -142,7 +142,7 @@ func countsForTheAdmin(admin *contract.Client) bug {
 }
 
 func TestTheCheckerCatchesPlantedFaultsOfRankCountsAndTokens(t *testing.T) {
-	tr := begin(t, 65, lean(2, 1))
+	tr := begin(t, 65, minimal(2, 1))
 	tr.catches(400, func() {},
 		plant("worst file first", ranksBackwards, checker.RuleOrder),
 		plant("symbol finds uses", symbolIsText, checker.RuleMatch),
@@ -179,7 +179,7 @@ func landsLate(method, path string) bug {
 }
 
 func TestTheCheckerCatchesAbandonedWritesThatLandLate(t *testing.T) {
-	tr := begin(t, 63, lean(2, 1))
+	tr := begin(t, 63, minimal(2, 1))
 	tr.catches(400, func() {},
 		plant("settings", landsLate(http.MethodPatch, "/api/v1/repos/"), checker.RuleAccess),
 		plant("team", landsLate(http.MethodPut, "/api/v1/teams/"), checker.RuleAccess),
@@ -190,7 +190,7 @@ func TestTheCheckerCatchesAbandonedWritesThatLandLate(t *testing.T) {
 
 // A paused gateway's kernel takes the request and the close, and the caller goes on through the other.
 func TestWritesAbandonedAtAGatewayThatKeepsStalling(t *testing.T) {
-	shape := lean(2, 1)
+	shape := minimal(2, 1)
 	shape.Members[harness.Gateway], shape.Members[harness.Relay] = 2, 1
 	tr := begin(t, 64, shape)
 	stalling := tr.Members(harness.Gateway)[0]

@@ -177,7 +177,7 @@ func (tr *trial) catches(pushes int64, then func(), bugs ...*planting) {
 
 // beginWithARelay also returns a function that keeps pushes from being indexed until their lag is due.
 func beginWithARelay(t *testing.T, seed uint64) (tr *trial, delayIndexing func()) {
-	shape := lean(2, 1)
+	shape := minimal(2, 1)
 	shape.Members[harness.Relay] = 1
 	tr = begin(t, seed, shape)
 	return tr, func() {

@@ -119,7 +119,7 @@ func TestEverythingIsKilledAtOnce(t *testing.T) {
 // A kill seldom falls between two rounds of a search, or between a write and its answer. Connections
 // that keep breaking do. With one of everything, no twin can cover for a lost message.
 func TestConnectionsKeepBreaking(t *testing.T) {
-	shape := lean(2, 1)
+	shape := minimal(2, 1)
 	shape.Members[harness.Relay] = 1
 	shape.Shards = 100 // enough that lines are fetched in a round of their own
 	tr := begin(t, 13, shape)

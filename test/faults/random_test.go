@@ -20,19 +20,19 @@ var (
 // These faults overlap, and may take the whole service down. They may never make it wrong.
 func TestRandomOverlappingFaults(t *testing.T) {
 	t.Parallel()
-	wide := rebuilding(lean(4, 2))
+	wide := rebuilding(minimal(4, 2))
 	wide.Shards = 100 // enough that a search probes a sample of them first
 	wide.Members[harness.Catalog], wide.Members[harness.Gateway] = 3, 2
-	peers := rebuilding(lean(5, 2))
+	peers := rebuilding(minimal(5, 2))
 	peers.PeerRelays, peers.Members[harness.Catalog], peers.Members[harness.Gateway] = true, 2, 2
 	for name, c := range map[string]struct {
 		shape harness.Shape
 		harsh bool
 	}{
 		"redundant":          {rebuilding(redundant()), false},
-		"one replica":        {rebuilding(lean(3, 1)), false},
+		"one replica":        {rebuilding(minimal(3, 1)), false},
 		"disks and store":    {rebuilding(redundant()), true},
-		"one replica, disks": {rebuilding(lean(3, 1)), true},
+		"one replica, disks": {rebuilding(minimal(3, 1)), true},
 		"many shards":        {wide, true},
 		"peers relay":        {peers, true},
 	} {

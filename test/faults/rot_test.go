@@ -44,7 +44,7 @@ func needle(i int) string { return fmt.Sprintf("needle%dz", i) }
 // beginRot starts one shard with no load, so that its files stay as they are once it has settled.
 func beginRot(t *testing.T, replicas int) *trial {
 	t.Parallel()
-	shape := lean(replicas, replicas)
+	shape := minimal(replicas, replicas)
 	shape.Shards = 1
 	tr := &trial{T: t, Fleet: harness.NewFleet(t, shape)}
 	tr.admin = tr.Members(harness.Gateway)[0].Admin

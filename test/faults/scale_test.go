@@ -39,7 +39,7 @@ func babble(random *rand.Rand, size int) string {
 func TestWeakRegexes(t *testing.T) {
 	// It requires no literal, it has more states than a DFA can keep, and one file matches it.
 	const weak = `/[a-m][a-z ]{18}[n-z] [0-9a-f]{3}\d[a-z]/`
-	shape := lean(2, 1)
+	shape := minimal(2, 1)
 	shape.Shards = 64
 	// What is affordable depends on the cores, so they must not be this machine's.
 	shape.Flags[harness.Shard] = append(shape.Flags[harness.Shard], "--cores", "1")
@@ -105,7 +105,7 @@ func TestOneBlobInManyRepositories(t *testing.T) {
 		original  = "leftpad original\n"
 		emptyEach = 10
 	)
-	tr := begin(t, 51, lean(3, 2))
+	tr := begin(t, 51, minimal(3, 2))
 	name := func(i int) string { return fmt.Sprint("copies/r", i) }
 	// holds is each repository's content at path, or "".
 	holds := make([]string, repos)

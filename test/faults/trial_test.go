@@ -52,8 +52,8 @@ func redundant() harness.Shape {
 	}
 }
 
-// lean has one of each role but the shard processes.
-func lean(nodes, replicas int) harness.Shape {
+// minimal has one of each role but the shard processes.
+func minimal(nodes, replicas int) harness.Shape {
 	shape := redundant()
 	shape.Members = map[string]int{harness.Etcd: 1, harness.Catalog: 1, harness.Gateway: 1, harness.Shard: nodes}
 	shape.Replicas = replicas

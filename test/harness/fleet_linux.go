@@ -90,16 +90,16 @@ func (f *Fleet) path(name string) string { return filepath.Join(f.dir, name) }
 
 // Add makes a member, which the caller starts.
 func (f *Fleet) Add(role string) *Member {
-	m := &Member{fleet: f, listen: FreeAddress(f.t), metrics: FreeAddress(f.t), side: FreeAddress(f.t)}
+	m := &Member{fleet: f, listen: FreeAddress(f.t), metrics: FreeAddress(f.t), secondAddress: FreeAddress(f.t)}
 	m.Role, m.Name = role, fmt.Sprint(role, len(f.Members(role))+1)
 	m.advertise = f.network.front(f.t, m.Name, m.listen)
 	switch role {
 	case Etcd:
-		m.Dir, m.peer = f.path(m.Name), f.network.front(f.t, m.Name, m.side)
+		m.Dir, m.peer = f.path(m.Name), f.network.front(f.t, m.Name, m.secondAddress)
 	case Catalog, Shard:
 		m.Dir = f.path(m.Name)
 	case Gateway:
-		m.Admin = &contract.Client{URL: "http://" + m.side, Token: f.AdminToken}
+		m.Admin = &contract.Client{URL: "http://" + m.secondAddress, Token: f.AdminToken}
 	}
 	f.members = append(f.members, m)
 	return m
@@ -134,14 +134,14 @@ func (f *Fleet) arguments(m *Member) []string {
 	switch m.Role {
 	case Etcd:
 		members := f.list(Etcd, func(m *Member) string { return m.Name + "=" + m.peer })
-		args = append(args, "--name", m.Name, "--members", members, "--peer-listen", m.side)
+		args = append(args, "--name", m.Name, "--members", members, "--peer-listen", m.secondAddress)
 	case Catalog:
 		args = append(args, "--etcd", f.addresses(Etcd), "--shards", strconv.Itoa(f.shape.Shards),
 			"--replicas", strconv.Itoa(f.shape.Replicas), "--min-nodes", strconv.Itoa(f.shape.Members[Shard]))
 	case Relay:
 		args = append(args, "--catalogs", catalogs)
 	case Gateway:
-		args = append(args, "--http", m.side, "--admin-token-file", f.path("admin-token"), "--catalogs", catalogs)
+		args = append(args, "--http", m.secondAddress, "--admin-token-file", f.path("admin-token"), "--catalogs", catalogs)
 		if relays != "" {
 			args = append(args, "--relays", relays)
 		}

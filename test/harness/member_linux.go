@@ -26,9 +26,9 @@ type Member struct {
 
 	fleet *Fleet
 	child *child // nil while it is meant to be down
-	// side is a gateway's address for HTTP, or an etcd member's for its peers.
-	listen, metrics, side string
-	// The proxies in front of listen and side.
+	// secondAddress is a gateway's address for HTTP, or an etcd member's for its peers.
+	listen, metrics, secondAddress string
+	// The proxies in front of listen and secondAddress.
 	advertise, peer string
 }
 

@@ -38,7 +38,8 @@ func nameOf(step int64) (repo, word string) {
 }
 
 func (w *rewriter) run(ctx context.Context) error {
-	for step := w.answered.Load() + 1; ctx.Err() == nil; {
+	step := w.answered.Load() + 1
+	for ctx.Err() == nil {
 		if _, err := w.admin.Push(ctx, commitOf(nameOf(step))); err == nil {
 			w.answered.Store(step)
 			step++

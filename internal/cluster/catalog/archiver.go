@@ -205,7 +205,8 @@ func (r *replica) resumeArchive(ctx context.Context) error {
 // entriesBetween returns consecutive entries in [from, through], of about maxNewBytes
 // at most. They begin after from if the log was trimmed.
 func (r *replica) entriesBetween(ctx context.Context, from, through uint64) (entries []log.Entry, err error) {
-	for size := 0; from <= through; {
+	size := 0
+	for from <= through {
 		page := r.archiver.recent.from(from)
 		if page == nil {
 			if page, err = r.Log.Read(ctx, from); err != nil {

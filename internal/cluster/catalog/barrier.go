@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/log"
 )
 
@@ -67,7 +68,7 @@ func (r *replica) readHead(ctx context.Context) (*headRead, error) {
 		return nil, ctx.Err()
 	}
 	if read.err != nil {
-		return nil, unavailable("can't reach the log: %v", read.err)
+		return nil, rpc.Unavailable("can't reach the log: %v", read.err)
 	}
 	return read, nil
 }
@@ -110,7 +111,7 @@ func (r *replica) until(ctx context.Context, done func() bool) error {
 	return r.applied.Until(ctx, done)
 }
 
-var errRestarting = unavailable("this catalog is catching up with the log")
+var errRestarting = rpc.Unavailable("this catalog is catching up with the log")
 
 // date says when an entry with this stamp was written, by this process's monotonic
 // clock. It believes the leader's clock only within what it knows for itself, and

@@ -237,14 +237,14 @@ func (r *replica) apply(entry log.Entry) error {
 	return nil
 }
 
-// syncPatience bounds what a stalled disk adds to a write, which etcd already holds.
-const syncPatience = time.Second
+// maxSyncWait bounds what a stalled disk adds to a write, which etcd already holds.
+const maxSyncWait = time.Second
 
 // answerOnceSynced lets a recovery from this disk find every write that was answered.
 // Pebble otherwise keeps the end of its log in this process's memory.
 func (r *replica) answerOnceSynced(answer func()) {
 	once := sync.OnceFunc(answer)
-	impatient := time.AfterFunc(syncPatience, once)
+	impatient := time.AfterFunc(maxSyncWait, once)
 	defer impatient.Stop()
 	if err := r.state.Sync(); errors.Is(err, state.ErrDamaged) {
 		r.fail(err)
@@ -274,4 +274,4 @@ func (r *replica) asLeader(f func(*leader.Leader)) error {
 
 func (r *replica) leads() bool { return r.asLeader(func(*leader.Leader) {}) == nil }
 
-var errNotLeader = unavailable("this catalog is not the leader")
+var errNotLeader = rpc.Unavailable("this catalog is not the leader")

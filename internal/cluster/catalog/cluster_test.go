@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
@@ -18,6 +19,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/frame"
@@ -57,7 +59,8 @@ type cluster struct {
 	deletedBy sync.Map
 	// visible is the newest visible epoch in the log.
 	visible atomic.Uint64
-	*Client
+	stubs   []wire.CatalogClient
+	*catalogclient.Client
 }
 
 // member is one replica, and the links to it.
@@ -89,16 +92,16 @@ func run(t *testing.T, replicas int, test func(*testing.T, *cluster)) {
 
 func newCluster(t *testing.T, replicas int) *cluster {
 	c := &cluster{t: t, log: memlog.New(), store: memstore.New()}
-	var stubs []wire.CatalogClient
 	for i := range replicas {
 		m := &member{cluster: c, address: fmt.Sprint("catalog-", i), dir: t.TempDir()}
-		c.members, stubs = append(c.members, m), append(stubs, wire.NewCatalogClient(m))
+		c.members = append(c.members, m)
+		c.stubs = append(c.stubs, wire.NewCatalogClient(m))
 	}
 	for _, m := range c.members {
 		m.start()
-		t.Cleanup(func() { _ = m.stop(); time.Sleep(seekEvery) }) // A test that cares has seen that error.
+		t.Cleanup(func() { _ = m.stop(); time.Sleep(catalogclient.SeekEvery) }) // A test that cares has seen that error.
 	}
-	c.Client = newClient(stubs)
+	c.Client = catalogclient.NewFromStubs(c.stubs, rand.IntN(replicas))
 	time.Sleep(time.Second)
 	return c
 }

@@ -35,10 +35,10 @@ const (
 	// namesPerSweep is how many names a listing of the store may cost for each pause of
 	// ObjectAge/sweepsPerAge. By default that is 110 a second, and a day for ten million.
 	namesPerSweep = 200_000
-	// archivePatience is time for two objects, with one to spare.
-	archivePatience = 3 * archiveEvery
-	// storePatience is how long a starting replica waits to hear from the store. Searches don't need it.
-	storePatience = 2 * time.Second
+	// maxArchiveWait is time for two objects, with one to spare.
+	maxArchiveWait = 3 * archiveEvery
+	// maxStoreWait is how long a starting replica waits to hear from the store. Searches don't need it.
+	maxStoreWait = 2 * time.Second
 )
 
 var (
@@ -50,9 +50,14 @@ var (
 // collectGarbage deletes the objects that have lost their last hold, until ctx ends.
 func (r *replica) collectGarbage(ctx context.Context) {
 	for wait.Sleep(ctx, min(garbageEvery, r.ObjectAge/sweepsPerAge)) {
-		for after, more := "", true; more && ctx.Err() == nil; {
+		after, more := "", true
+		for more && ctx.Err() == nil {
 			var listed []string
-			if r.read(func(v *state.View) error { listed = v.Garbage(after, deletesPerCheck); return nil }) != nil || len(listed) == 0 {
+			err := r.read(func(v *state.View) error {
+				listed = v.Garbage(after, deletesPerCheck)
+				return nil
+			})
+			if err != nil || len(listed) == 0 {
 				break
 			}
 			noteFailure(ctx, "collect", r.collectListed(ctx, listed))
@@ -78,7 +83,7 @@ func (r *replica) collectListed(ctx context.Context, listed []string) error {
 	}
 	deleted, failure := r.deleteAll(ctx, dead)
 	for names := range slices.Chunk(append(deleted, heldAgain...), forgottenAtOnce) {
-		forget := &wire.Command{Id: newCommandID(), Kind: &wire.Command_ForgetGarbage{ForgetGarbage: &wire.ForgetGarbage{Objects: names}}}
+		forget := &wire.Command{Id: wire.NewCommandID(), Kind: &wire.Command_ForgetGarbage{ForgetGarbage: &wire.ForgetGarbage{Objects: names}}}
 		if err := r.submitToLeader(ctx, forget); err != nil {
 			return errors.Join(failure, err)
 		}
@@ -146,7 +151,7 @@ func (r *replica) trimArchive() {
 // still list them as held, so this gives the archive time to catch up. It doesn't insist:
 // a store that is full takes no object until some are deleted. A follower can't tell, and waits it out.
 func (r *replica) deleteAll(ctx context.Context, names []string) (deleted []string, err error) {
-	decided, deadline := r.state.Meta().Epoch, time.Now().Add(archivePatience)
+	decided, deadline := r.state.Meta().Epoch, time.Now().Add(maxArchiveWait)
 	for len(names) > 0 && r.archiver.secured.Load() < decided && time.Now().Before(deadline) {
 		if !wait.Sleep(ctx, tick) {
 			return nil, ctx.Err()
@@ -219,7 +224,7 @@ func (r *replica) checkStoreAtStart(admitted chan<- struct{}) {
 	for r.ctx.Err() == nil && r.sync(r.ctx) != nil {
 		wait.Sleep(r.ctx, tick)
 	}
-	impatient := time.AfterFunc(storePatience, func() { close(admitted) })
+	impatient := time.AfterFunc(maxStoreWait, func() { close(admitted) })
 	defer func() {
 		if impatient.Stop() {
 			close(admitted)

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/wait"
@@ -18,8 +19,7 @@ import (
 )
 
 const (
-	// heartbeat is the longest that a leader leaves the log without an entry.
-	heartbeat = 250 * time.Millisecond
+	heartbeat = leader.Heartbeat
 	// electionAfter is how long the log must be still before another replica
 	// appends. It outlasts an election in etcd. Searches need no leader.
 	// It must be at least succession.

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
 	"github.com/spur-search/spur/internal/wait"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -118,10 +119,10 @@ func TestRestartedLeaderWaitsOutItsForerunnersLease(t *testing.T) {
 func TestSearchesMoveToTheLeaderAndLeaveTheLogAlone(t *testing.T) {
 	run(t, 3, func(t *testing.T, c *cluster) {
 		leads, _ := c.roles()
-		time.Sleep(seekEvery)
+		time.Sleep(catalogclient.SeekEvery)
 		for i, m := range c.members {
 			if m != leads {
-				c.reader.Store(int32(i))
+				c.Client = catalogclient.NewFromStubs(c.stubs, i)
 			}
 		}
 		require.False(t, c.begin(admin, 0).FromLeader)
@@ -137,7 +138,7 @@ func TestSearchesMoveToTheLeaderAndLeaveTheLogAlone(t *testing.T) {
 func TestLosingTheLeaderCostsASearchOneHedge(t *testing.T) {
 	run(t, 3, func(t *testing.T, c *cluster) {
 		leads, _ := c.roles()
-		time.Sleep(seekEvery)
+		time.Sleep(catalogclient.SeekEvery)
 		leads.pause(true)
 		var waited time.Duration
 		for range 100 {
@@ -146,7 +147,7 @@ func TestLosingTheLeaderCostsASearchOneHedge(t *testing.T) {
 			waited += time.Since(began)
 			time.Sleep(50 * time.Millisecond)
 		}
-		require.Equal(t, readHedge, waited)
+		require.Equal(t, catalogclient.ReadHedge, waited)
 		require.True(t, c.begin(admin, 0).FromLeader)
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -37,29 +38,6 @@ func TestDescribeAsksOnlyAboutWhatHasChanged(t *testing.T) {
 		c.members[0].pause(false)
 		require.Equal(t, []string{"2 o/b@2"}, c.describe(begin, 2))
 	})
-}
-
-func TestAnswerThatPredatesAListedChangeIsNotRemembered(t *testing.T) {
-	n := newNames()
-	n.advance(0, &wire.BeginResponse{Leader: "l", Head: 5})
-	late := &wire.DescribeResponse{Leader: "l", Head: 5, Repos: []*wire.RepoName{{Id: 1, Since: 2, Word: 1}}}
-	n.advance(5, &wire.BeginResponse{Leader: "l", Head: 6, ListsChanges: true, Changed: []uint32{1}})
-	n.remember(late)
-	require.Zero(t, n.byID.Len())
-}
-
-func TestNamesAreForgottenWhenChangesCannotBeListed(t *testing.T) {
-	for name, begin := range map[string]*wire.BeginResponse{
-		"idle too long":  {Leader: "l", Head: 9},
-		"another leader": {Leader: "other", Head: 5, ListsChanges: true},
-	} {
-		n := newNames()
-		n.advance(0, &wire.BeginResponse{Leader: "l", Head: 5})
-		n.remember(&wire.DescribeResponse{Leader: "l", Head: 5, Repos: []*wire.RepoName{{Id: 1, Since: 2, Word: 1}}})
-		require.Equal(t, 1, n.byID.Len())
-		n.advance(5, begin)
-		require.Zero(t, n.byID.Len(), name)
-	}
 }
 
 func TestRememberedNamesAgreeWithTheCatalog(t *testing.T) {
@@ -110,5 +88,5 @@ func (c *cluster) changeAtRandom(rng *rand.Rand, commit string, user func() stri
 		cmd.Kind = &wire.Command_SetRepo{SetRepo: &wire.SetRepo{Name: repo(), Public: new(rng.IntN(2) == 0), Readers: readers}}
 	}
 	_, err := c.Submit(c.t.Context(), &cmd)
-	require.True(c.t, isFinal(err), err)
+	require.True(c.t, rpc.IsFinal(err), err)
 }

@@ -7,13 +7,19 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/wait"
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// peerTimeout bounds a catalog's call to the leader. Whatever fails is tried again later.
-const peerTimeout = 5 * time.Second
+const (
+	// peerTimeout bounds a catalog's call to the leader. Whatever fails is tried again later.
+	peerTimeout = 5 * time.Second
+	// reportTimeout outlasts an election in etcd followed by one among catalogs.
+	reportTimeout = 15 * time.Second
+)
 
 // dialLeader returns a client for the catalog that wrote an entry under this name.
 func (c Config) dialLeader(name string) wire.CatalogClient {
@@ -25,14 +31,14 @@ func (c Config) dialLeader(name string) wire.CatalogClient {
 }
 
 // callLeader calls the catalog that wrote the newest entry, which may be this one.
-func callLeader[Req, Resp any](ctx context.Context, r *replica, m method[Req, Resp], req Req) (none Resp, _ error) {
+func callLeader[Req, Resp any](ctx context.Context, r *replica, method func(wire.CatalogClient, context.Context, Req, ...grpc.CallOption) (Resp, error), req Req) (none Resp, _ error) {
 	name := r.state.Meta().Leader
 	if name == "" {
 		return none, errNotLeader
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	return m(r.dialLeader(name), ctx, req)
+	return method(r.dialLeader(name), ctx, req)
 }
 
 // submitToLeader logs a command that can't be refused, from any replica.
@@ -46,13 +52,13 @@ func (r *replica) submitToLeader(ctx context.Context, cmd *wire.Command) error {
 }
 
 func renewCommand(why *wire.RenewCheckpoints) *wire.Command {
-	return &wire.Command{Id: newCommandID(), Kind: &wire.Command_RenewCheckpoints{RenewCheckpoints: why}}
+	return &wire.Command{Id: wire.NewCommandID(), Kind: &wire.Command_RenewCheckpoints{RenewCheckpoints: why}}
 }
 
 // reportBadFiles tells the leader of damage that a restore has met in the catalog's checkpoints.
-// It needs no database. It gives up after patience, since the scrub finds the damage too.
+// It needs no database. It gives up after reportTimeout, since the scrub finds the damage too.
 func (s *Server) reportBadFiles(ctx context.Context, bad []string) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	for {
 		name, err := nextLeader(ctx, s.config.Log)

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -59,7 +60,7 @@ func (q *queue) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, er
 	}
 	q.mu.Unlock()
 	if full {
-		return nil, unavailable("this catalog can't take more writes now")
+		return nil, rpc.Unavailable("this catalog can't take more writes now")
 	}
 	q.poke()
 	select {

@@ -12,8 +12,3 @@ import (
 func (s *Server) ListReadable(ctx context.Context, req *wire.ListReadableRequest) (*wire.ListReadableResponse, error) {
 	return readCurrent(ctx, s, func(v *state.View) (*wire.ListReadableResponse, error) { return v.ListReadable(req, time.Now()) })
 }
-
-// ListReadable reads a page of the repositories that a caller can read.
-func (c *Client) ListReadable(ctx context.Context, req *wire.ListReadableRequest) (*wire.ListReadableResponse, error) {
-	return read(ctx, c, wire.CatalogClient.ListReadable, req)
-}

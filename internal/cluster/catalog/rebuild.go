@@ -17,6 +17,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/blob"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/store/scrub"
 	"github.com/spur-search/spur/internal/store/tree"
@@ -92,7 +93,7 @@ func (r *replica) beginRebuild(repo uint32) (*rebuild, error) {
 		return job, nil
 	}
 	if len(all.running) >= maxRebuilds {
-		return nil, unavailable("%d trees are waiting to be rebuilt", maxRebuilds)
+		return nil, rpc.Unavailable("%d trees are waiting to be rebuilt", maxRebuilds)
 	}
 	job := &rebuild{replica: r, repo: repo, done: make(chan struct{})}
 	all.running[repo] = job
@@ -112,7 +113,7 @@ func (j *rebuild) run() (*wire.Commit, error) {
 		j.rebuilds.slots <- struct{}{}
 		commit, err := j.attempt()
 		<-j.rebuilds.slots
-		if isFinal(err) {
+		if rpc.IsFinal(err) {
 			return commit, err
 		}
 		if pause > time.Second {
@@ -227,7 +228,7 @@ func (j *rebuild) listShard(ctx context.Context, layout *wire.Map, req *wire.Lis
 		}
 		failure = err
 	}
-	return nil, unavailable("no replica of shard %d answers: %v", req.Shard, failure)
+	return nil, rpc.Unavailable("no replica of shard %d answers: %v", req.Shard, failure)
 }
 
 func listReplica(ctx context.Context, replica wire.ReplicasClient, req *wire.ListFilesRequest) (ops []*wire.Op, err error) {

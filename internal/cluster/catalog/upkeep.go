@@ -46,7 +46,7 @@ func (r *replica) pin(ctx context.Context, req *wire.PinRequest) {
 }
 
 func (r *replica) command(ctx context.Context, cmd *wire.Command) (*wire.Refusal, error) {
-	cmd.Id = newCommandID()
+	cmd.Id = wire.NewCommandID()
 	result, err := r.submit(ctx, cmd)
 	return result.GetRefusal(), err
 }

@@ -83,7 +83,7 @@ func pick(from map[uint32][]byte, shards []uint32, into map[uint32][]byte) map[u
 // plan sends every round of a search to the same replicas, whose caches are then
 // warm, and spreads searches over the replicas.
 func (s *Spread) plan(view *wire.View) plan {
-	p := plan{spin: xxhash.Sum64String(view.Query) + view.ContentEpoch + view.User, hedge: s.Hedge}
+	p := plan{rotation: xxhash.Sum64String(view.Query) + view.ContentEpoch + view.User, hedge: s.Hedge}
 	if view.Background {
 		p.hedge = slowHedge
 	}

@@ -115,8 +115,8 @@ type Route struct {
 }
 
 // order returns the peers in the order in which to ask them.
-func (r *Route) order(spin uint64, now time.Duration) []*Peer {
-	first := int(spin % uint64(max(1, len(r.Peers))))
+func (r *Route) order(rotation uint64, now time.Duration) []*Peer {
+	first := int(rotation % uint64(max(1, len(r.Peers))))
 	peers := make([]*Peer, 0, min(mostAsked, len(r.Peers)+len(r.Spares)))
 	for doubt := 0; len(peers) < cap(peers) && doubt <= mostDoubt; doubt++ {
 		for _, some := range [][]*Peer{r.Peers[first:], r.Peers[:first], r.Spares} {

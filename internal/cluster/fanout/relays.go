@@ -80,10 +80,10 @@ func newRelay(pool *rpc.Pool, address string) *Peer {
 	return &Peer{address: address, client: wire.NewShardsClient(relayedConn{pool.Mux(address)})}
 }
 
-// DedicatedRelay returns which of so many dedicated relays looks after one side of
+// DedicatedRelay returns which of so many dedicated relays looks after one slot of
 // a shard. Gateways and shard processes agree on it without talking.
-func DedicatedRelay(relays int, shard, side uint32) int {
-	return (int(shard/RangeSize) + int(side%2)*(relays/2)) % relays
+func DedicatedRelay(relays int, shard, slot uint32) int {
+	return (int(shard/RangeSize) + int(slot%2)*(relays/2)) % relays
 }
 
 // OverRelays returns Shards over the dedicated relays at addrs. Any of them can answer for any shard.

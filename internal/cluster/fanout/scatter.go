@@ -35,8 +35,8 @@ type part[Resp any] struct {
 }
 
 type plan struct {
-	spin  uint64
-	hedge time.Duration
+	rotation uint64
+	hedge    time.Duration
 }
 
 // group is the unanswered shards of one route.
@@ -91,7 +91,7 @@ func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards 
 	if deadline, ok := ctx.Deadline(); ok {
 		s.muteLimit = max(leastMute, time.Until(deadline)/4)
 	}
-	groups := groupByRoute(spread, p.spin, shards)
+	groups := groupByRoute(spread, p.rotation, shards)
 	s.declines = spread.Declines
 	if len(groups) > 0 && groups[0].relayed {
 		s.hedge, s.declines = min(relayPatience*p.hedge, slowHedge), relayDeclines
@@ -131,7 +131,7 @@ func Earlier(ctx context.Context) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(ctx, time.Until(deadline)*15/16)
 }
 
-func groupByRoute(spread *Spread, spin uint64, shards []uint32) (groups []*group) {
+func groupByRoute(spread *Spread, rotation uint64, shards []uint32) (groups []*group) {
 	byRoute, now := map[*Route]*group{}, clock()
 	var last *Route
 	var g *group
@@ -142,7 +142,7 @@ func groupByRoute(spread *Spread, spin uint64, shards []uint32) (groups []*group
 		}
 		if route != last {
 			if last, g = route, byRoute[route]; g == nil {
-				g = &group{untried: route.order(spin, now), relayed: route.Relayed}
+				g = &group{untried: route.order(rotation, now), relayed: route.Relayed}
 				byRoute[route], groups = g, append(groups, g)
 			}
 		}

@@ -48,7 +48,8 @@ func (a *AdminTokens) load() error {
 
 // Watch follows the file until ctx ends. While it is unreadable or empty, the last tokens stay.
 func (a *AdminTokens) Watch(ctx context.Context, log *slog.Logger) {
-	for failing := false; wait.Sleep(ctx, reloadEvery); {
+	failing := false
+	for wait.Sleep(ctx, reloadEvery) {
 		err := a.load()
 		if err != nil && !failing {
 			log.Warn("keeping the last admin tokens", "error", err)

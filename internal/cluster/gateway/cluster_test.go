@@ -23,6 +23,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/catalog"
+	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/ingest"
 	"github.com/spur-search/spur/internal/cluster/node"
@@ -91,7 +92,7 @@ func startWithoutShards(t *testing.T, changes ...func(*Config)) *cluster {
 		Dir:    t.TempDir(), Address: catalogAt.Addr().String(), Log: memlog.New(), Store: store, Shards: 4, Replicas: 1, CheckpointEvery: time.Hour,
 	})
 	c.serve(catalogAt, catalogServer.Run, catalogServer.Register)
-	catalogs := catalog.NewClient(pool, []string{catalogAt.Addr().String()})
+	catalogs := catalogclient.New(pool, []string{catalogAt.Addr().String()})
 	own, recent := relay.New(relay.Config{Catalog: catalogs, Pool: pool, Store: store}), bundle.NewRecent(1<<24)
 	c.serve(relayAt, own.Run, func(server grpc.ServiceRegistrar) {
 		own.Register(server)
@@ -142,7 +143,8 @@ func (c *cluster) run(task func(context.Context) error) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {
-		if err := task(ctx); ctx.Err() == nil {
+		err := task(ctx)
+		if ctx.Err() == nil {
 			assert.NoError(c, err)
 		}
 	})

@@ -25,8 +25,8 @@ import (
 const (
 	// viewTimeout is enough to read a cold tree.
 	viewTimeout = 20 * time.Second
-	// repairPatience is how long a view waits for a bad tree to be rebuilt.
-	repairPatience = 3 * time.Second
+	// maxRepairWait is how long a view waits for a bad tree to be rebuilt.
+	maxRepairWait = 3 * time.Second
 	// viewMemory holds a part of a tree, and the longest list of a folder. entryWork is for reading and sending one entry.
 	viewMemory = 1 << 20
 	entryWork  = 100 * cost.AnswerByte
@@ -79,7 +79,7 @@ func (s *Server) readTree(ctx context.Context, v *view, read func(tree.Tree) err
 	if !objstore.IsDamage(err) {
 		return err
 	}
-	repair, cancel := context.WithTimeout(ctx, repairPatience)
+	repair, cancel := context.WithTimeout(ctx, maxRepairWait)
 	defer cancel()
 	rebuilt, failure := s.cfg.Catalog.RepairTree(repair, &wire.RepairTreeRequest{Repo: v.Repo.Id})
 	if failure != nil || rebuilt.Number != v.Repo.Indexed.GetNumber() {

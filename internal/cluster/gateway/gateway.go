@@ -26,7 +26,7 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// Catalog is the part of catalog.Client that the API uses.
+// Catalog is the part of catalogclient.Client that the API uses.
 type Catalog interface {
 	ingest.Catalog
 	verify.Catalog

@@ -150,9 +150,9 @@ func (c *cluster) Submit(ctx context.Context, command *wire.Command) (*wire.Resu
 }
 
 func (c *cluster) apply(ctx context.Context, accept *wire.Accept, repo *repoModel) error {
-	// Content may come from the repository itself, and from elsewhere only if the push leans on an epoch.
+	// Content may come from the repository itself, and from elsewhere only if the push depends on an epoch.
 	content := map[blob.ID]*wire.Found{}
-	if accept.Lean != 0 {
+	if accept.ReuseEpoch != 0 {
 		content = c.live()
 	}
 	for _, id := range repo.files {
@@ -174,7 +174,8 @@ func (c *cluster) apply(ctx context.Context, accept *wire.Accept, repo *repoMode
 		}
 	}
 	for _, op := range ops {
-		if path, id := string(op.Path), blob.ID(op.Blob); !op.Remove {
+		path, id := string(op.Path), blob.ID(op.Blob)
+		if !op.Remove {
 			_, taken := repo.files[path]
 			if _, has := content[id]; taken || !has || before[path] == id {
 				return fmt.Errorf("it adds %q: taken %t, content %t, unchanged %t", path, taken, has, before[path] == id)

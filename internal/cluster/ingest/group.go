@@ -13,8 +13,9 @@ const (
 	groupBytes = 8 << 20
 	// groupWrites bounds the groups being stored. A slow store then gets larger groups, not more requests.
 	groupWrites = 4
-	// crowdMemory is how long a moment of many concurrent pushes makes later ones wait for company.
-	crowdMemory = time.Second
+	// peakMemory is how long a peak of concurrent pushes is remembered. Until then, later
+	// pushes wait for others to join their group.
+	peakMemory = time.Second
 )
 
 // grouper lets concurrent small pushes share their objects.
@@ -33,9 +34,9 @@ type grouper struct {
 	writing int
 	// closed is when the last group was.
 	closed time.Time
-	// active counts pushes between join and leave. crowd is its peak, last reached at crowded.
-	active, crowd int
-	crowded       time.Time
+	// active counts pushes between join and leave. peak is its recent maximum, last reached at peakAt.
+	active, peak int
+	peakAt       time.Time
 }
 
 type group struct {
@@ -69,8 +70,8 @@ func (g *grouper) add(p *part) *group {
 	defer g.mu.Unlock()
 	now := time.Now()
 	g.active++
-	if g.active >= g.crowd || now.Sub(g.crowded) > crowdMemory {
-		g.crowd, g.crowded = g.active, now
+	if g.active >= g.peak || now.Sub(g.peakAt) > peakMemory {
+		g.peak, g.peakAt = g.active, now
 	}
 	if g.open == nil {
 		g.open = &group{stored: make(chan struct{})}
@@ -79,7 +80,7 @@ func (g *grouper) add(p *part) *group {
 	joined.parts, joined.bytes = append(joined.parts, p), joined.bytes+p.size()
 
 	wait := g.closed.Add(groupInterval).Sub(now)
-	if wait <= 0 || len(joined.parts) >= g.crowd || joined.bytes >= groupBytes {
+	if wait <= 0 || len(joined.parts) >= g.peak || joined.bytes >= groupBytes {
 		g.close(joined)
 	} else if len(joined.parts) == 1 {
 		time.AfterFunc(wait, func() {

@@ -25,7 +25,7 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// Catalog is the part of catalog.Client that pushes use.
+// Catalog is the part of catalogclient.Client that pushes use.
 type Catalog interface {
 	Begin(context.Context, *wire.BeginRequest) (*wire.BeginResponse, error)
 	GetRepo(context.Context, *wire.GetRepoRequest) (*wire.GetRepoResponse, error)

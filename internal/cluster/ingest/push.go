@@ -108,7 +108,7 @@ func (p *push) run(ctx context.Context, lines *lineReader) (*wire.Result, error)
 	}
 	accept := &wire.Accept{
 		Name: p.header.Repo, Repo: p.before.Repo.GetId(), PushNumber: p.last.GetNumber(),
-		Commit: commit, Replaces: p.replaces, Lean: p.references.lean, Source: p.header.Source, TakeOver: p.header.TakeOver,
+		Commit: commit, Replaces: p.replaces, ReuseEpoch: p.references.reuseEpoch, Source: p.header.Source, TakeOver: p.header.TakeOver,
 	}
 	accept.Occupied = p.fewerShards()
 	if err := p.out.finish(accept); err != nil {

@@ -34,7 +34,7 @@ func TestEveryKindOfLine(t *testing.T) {
 		"text": idOf("aé😀\n"), "bytes": idOf("caf\xe9\n"), "r\xe9s": idOf("caf\xe9\n"), "empty": blob.Empty, "empty64": blob.Empty,
 		"link": blob.Empty, "big": blob.Oversized([]byte("big")), "echo": blob.Oversized([]byte("echo")),
 	}, c.repos["o/r"].files)
-	require.Zero(t, c.accepts[0].Lean)
+	require.Zero(t, c.accepts[0].ReuseEpoch)
 }
 
 func TestBadBodiesChangeNothing(t *testing.T) {
@@ -161,7 +161,7 @@ func TestReferences(t *testing.T) {
 	require.Equal(t, []string{idOf("later").String(), idOf("never").String()}, refusal.Blobs)
 
 	c.must(full("c1"), inline("a", "own"), reference("c", "shared"))
-	require.EqualValues(t, 2, c.accepts[1].Lean, "the epoch at which the shard was asked")
+	require.EqualValues(t, 2, c.accepts[1].ReuseEpoch, "the epoch at which the shard was asked")
 	missing, err := c.Missing(t.Context(), nil, []blob.ID{idOf("never"), idOf("own"), idOf("never")})
 	require.NoError(t, err)
 	require.Equal(t, []string{idOf("never").String()}, missing)

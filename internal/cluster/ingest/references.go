@@ -24,8 +24,8 @@ type references struct {
 	known   map[blob.ID]struct{}
 	queue   []blob.ID
 	missing []string
-	// lean is epoch once the push depends on what a shard had then.
-	lean uint64
+	// reuseEpoch is epoch once the push depends on what a shard had then.
+	reuseEpoch uint64
 }
 
 func (in *Ingester) newReferences(owners Owners, cluster *wire.Cluster, epoch uint64) *references {
@@ -63,7 +63,7 @@ func (r *references) lookUp(ctx context.Context) {
 			r.missing = append(r.missing, id.String())
 		}
 	}
-	r.queue, r.lean = nil, r.epoch
+	r.queue, r.reuseEpoch = nil, r.epoch
 }
 
 // refusal returns nil unless a blob was found missing.

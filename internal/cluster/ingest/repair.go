@@ -11,8 +11,8 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// repairPatience is how long a push waits for its repository's tree to be rebuilt. The rebuild goes on without it.
-const repairPatience = 3 * time.Second
+// maxRepairWait is how long a push waits for its repository's tree to be rebuilt. The rebuild goes on without it.
+const maxRepairWait = 3 * time.Second
 
 // replaceAll makes a full push one that trusts nothing stored: it adds every file, and
 // shards first drop all that they have of the repository.
@@ -44,7 +44,7 @@ func (p *push) prepareOld(ctx context.Context) error {
 }
 
 func (p *push) repairTree(ctx context.Context, req *wire.RepairTreeRequest) (*wire.Commit, error) {
-	ctx, cancel := context.WithTimeout(ctx, repairPatience)
+	ctx, cancel := context.WithTimeout(ctx, maxRepairWait)
 	defer cancel()
 	req.Repo = p.before.Repo.GetId()
 	return p.in.cfg.Catalog.RepairTree(ctx, req)

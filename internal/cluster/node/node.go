@@ -21,7 +21,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
-	"github.com/spur-search/spur/internal/cluster/catalog"
+	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
 	"github.com/spur-search/spur/internal/cluster/relay"
 	"github.com/spur-search/spur/internal/cluster/sched"
 	"github.com/spur-search/spur/internal/index/access"
@@ -46,7 +46,7 @@ type Config struct {
 	Self *wire.Node
 	// Dir is its own disk.
 	Dir     string
-	Catalog *catalog.Client
+	Catalog *catalogclient.Client
 	Pool    *rpc.Pool
 	// Relays lists dedicated relays. With none, the shard processes relay for each other.
 	Relays          []string

@@ -67,7 +67,7 @@ func (r *relays) settle(b *wire.Briefing) {
 	case len(r.dedicated) > 0 && len(a.GetShards()) == 0:
 		return
 	case len(r.dedicated) > 0:
-		home := fanout.DedicatedRelay(len(r.dedicated), a.Shards[0], a.Side)
+		home := fanout.DedicatedRelay(len(r.dedicated), a.Shards[0], a.Slot)
 		order = slices.Concat(r.dedicated[home:], r.dedicated[:home])
 	case !slices.Contains(order, r.self):
 		order = append(order, r.self)
@@ -134,9 +134,9 @@ func (r *relays) stream(ctx context.Context, listen func(context.Context, relayC
 	}
 }
 
-// keeper returns the dedicated relay that reads a bundle from the store for all the others.
+// loader returns the dedicated relay that reads a bundle from the store for all the others.
 // Each reading its own ranges would cost a large push hundreds of requests a bundle.
-func (r *relays) keeper(ref *wire.BundleRef) string {
+func (r *relays) loader(ref *wire.BundleRef) string {
 	if len(r.dedicated) <= fewRelays {
 		return ""
 	}

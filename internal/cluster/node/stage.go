@@ -156,7 +156,7 @@ func (r *replica) fetch(ctx context.Context, ref *wire.BundleRef, patience time.
 	attempt, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	address, _ := r.feed.relays.pick()
-	resp, err := r.feed.relays.dial(address).ReadSlices(attempt, &wire.SlicesRequest{Bundle: ref, First: r.number, Last: r.number, Keeper: r.feed.relays.keeper(ref)})
+	resp, err := r.feed.relays.dial(address).ReadSlices(attempt, &wire.SlicesRequest{Bundle: ref, First: r.number, Last: r.number, Loader: r.feed.relays.loader(ref)})
 	if err != nil {
 		if ctx.Err() == nil {
 			r.feed.relays.fail(address)

@@ -16,7 +16,7 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/spur-search/spur/internal/cluster/catalog"
+	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -48,7 +48,7 @@ const (
 // Config connects a relay.
 type Config struct {
 	Place   Place
-	Catalog *catalog.Client
+	Catalog *catalogclient.Client
 	Pool    *rpc.Pool
 	Store   objstore.Store
 }

@@ -19,19 +19,20 @@ import (
 const (
 	// cachedSlices covers the seconds by which a range's processes differ in a bulk load.
 	cachedSlices = 128 << 20
-	// holderPatience is how long a gateway gets before the store is asked as well. Much
+	// holderHedgeDelay is how long a gateway gets before the store is asked as well. Much
 	// less, and every relay turns to the store just when a busy gateway is writing to it most.
-	holderPatience = time.Second
-	// keeperPatience is longer, since a keeper must first read the whole bundle.
-	keeperPatience = 4 * time.Second
-	readTimeout    = time.Minute
+	holderHedgeDelay = time.Second
+	// loaderHedgeDelay is longer, since a loader must first read the whole bundle.
+	loaderHedgeDelay = 4 * time.Second
+	readTimeout      = time.Minute
 	// entryOverhead is about what a cached slice costs besides its bytes.
 	entryOverhead = 64
 )
 
 type slicesOfRange = map[uint32][]byte
 
-// sliceCache holds ranges of bundles, and whole the bundles that this relay keeps for all.
+// sliceCache holds the slices that this relay's processes need, by bundle and range of
+// shards. It also holds whole bundles, if this relay is their loader (see topology.Loader).
 type sliceCache struct {
 	cache  *lru.Cache[string, slicesOfRange]
 	flight singleflight.Group
@@ -52,20 +53,20 @@ func (r *Relay) ReadSlices(ctx context.Context, req *wire.SlicesRequest) (*wire.
 		}
 		return err
 	}
-	if req.Kept {
+	if req.AsLoader {
 		return resp, add(r.slices.once(ctx, req.Bundle.Object, func(ctx context.Context) (slicesOfRange, error) {
 			return bundle.ReadSlices(ctx, r.config.Store, req.Bundle, 0, math.MaxUint32)
 		}))
 	}
-	keeper := req.Keeper
+	loader := req.Loader
 	if l := r.layout.Load(); l != nil && r.config.Place == InShardProcess {
-		keeper = l.Keeper(req.Bundle.Object)
+		loader = l.Loader(req.Bundle.Object)
 	}
 	for next := uint64(req.First); next <= uint64(req.Last); {
 		first, last := r.demand.span(uint32(next))
 		next = uint64(last) + 1
 		err := add(r.slices.once(ctx, fmt.Sprint(req.Bundle.Object, " ", first, last), func(ctx context.Context) (slicesOfRange, error) {
-			return r.load(ctx, &wire.SlicesRequest{Bundle: req.Bundle, First: first, Last: last, Kept: true}, keeper)
+			return r.load(ctx, &wire.SlicesRequest{Bundle: req.Bundle, First: first, Last: last, AsLoader: true}, loader)
 		}))
 		if objstore.IsDamage(err) {
 			return r.readAlone(ctx, req)
@@ -119,9 +120,9 @@ func (c *sliceCache) once(ctx context.Context, key string, read source) (slicesO
 	}
 }
 
-// load asks the gateway that wrote a bundle, then its keeper, then the store. The
+// load asks the gateway that wrote a bundle, then its loader, then the store. The
 // next is asked as soon as one fails, or as well if it is slow.
-func (r *Relay) load(ctx context.Context, req *wire.SlicesRequest, keeper string) (slicesOfRange, error) {
+func (r *Relay) load(ctx context.Context, req *wire.SlicesRequest, loader string) (slicesOfRange, error) {
 	var sources []source
 	if holder := req.Bundle.Holder; holder != "" {
 		sources = append(sources, func(ctx context.Context) (slicesOfRange, error) {
@@ -129,9 +130,9 @@ func (r *Relay) load(ctx context.Context, req *wire.SlicesRequest, keeper string
 			return resp.GetSlices(), err
 		})
 	}
-	if keeper != "" {
+	if loader != "" {
 		sources = append(sources, func(ctx context.Context) (slicesOfRange, error) {
-			resp, err := wire.NewRelayClient(r.config.Pool.Mux(keeper)).ReadSlices(ctx, req)
+			resp, err := wire.NewRelayClient(r.config.Pool.Mux(loader)).ReadSlices(ctx, req)
 			return resp.GetSlices(), err
 		})
 	}
@@ -140,7 +141,7 @@ func (r *Relay) load(ctx context.Context, req *wire.SlicesRequest, keeper string
 	})
 	policy := hedge.Policy{
 		Peers: len(sources), Favourite: new(atomic.Int32), Once: true,
-		Delay: holderPatience, LaterDelay: keeperPatience, Limit: readTimeout,
+		Delay: holderHedgeDelay, LaterDelay: loaderHedgeDelay, Limit: readTimeout,
 	}
 	return hedge.Call(ctx, policy, func(ctx context.Context, i int) (slicesOfRange, error) {
 		slices, err := sources[i](ctx)

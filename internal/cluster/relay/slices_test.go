@@ -26,7 +26,7 @@ func (s *countingStore) Get(ctx context.Context, name string, offset, length int
 	return s.Store.Get(ctx, name, offset, length)
 }
 
-func TestAKeeperReadsABundleOnceForAllRelays(t *testing.T) {
+func TestALoaderReadsABundleOnceForAllRelays(t *testing.T) {
 	const shards = 640
 	store, builder, paths := &countingStore{Store: memstore.New()}, bundle.NewBuilder(shards), map[uint32]string{}
 	for i := 0; len(paths) < shards; i++ {
@@ -53,7 +53,7 @@ func TestAKeeperReadsABundleOnceForAllRelays(t *testing.T) {
 	readAll := func() {
 		r := New(Config{Pool: pool, Store: store})
 		for shard := range uint32(shards) {
-			resp, err := r.ReadSlices(t.Context(), &wire.SlicesRequest{Bundle: ref, First: shard, Last: shard, Keeper: listener.Addr().String()})
+			resp, err := r.ReadSlices(t.Context(), &wire.SlicesRequest{Bundle: ref, First: shard, Last: shard, Loader: listener.Addr().String()})
 			require.NoError(t, err)
 			require.Len(t, resp.Slices, 1)
 			slice, err := bundle.DecodeSlice(ref, resp.Slices[shard])
@@ -68,7 +68,7 @@ func TestAKeeperReadsABundleOnceForAllRelays(t *testing.T) {
 
 	server.Stop()
 	readAll()
-	require.GreaterOrEqual(t, store.gets.Load(), int32(10), "without its keeper, a relay goes to the store")
+	require.GreaterOrEqual(t, store.gets.Load(), int32(10), "without its loader, a relay goes to the store")
 }
 
 func TestARelayReadsTheSlicesThatItsProcessesFollow(t *testing.T) {

@@ -39,13 +39,7 @@ func looksUpLiteral(q *query.Query) bool {
 		}
 		literals++
 	}
-	withoutLiterals := q.Eval(func(i int) query.Tri {
-		if readsContent(q.Terms[i]) {
-			return query.No
-		}
-		return query.Maybe
-	})
-	return literals <= fewTerms && withoutLiterals == query.No
+	return literals <= fewTerms && q.Requires(func(i int) bool { return readsContent(q.Terms[i]) })
 }
 
 func readsContent(term query.Term) bool { return term.Pattern != nil && term.Kind != query.Path }

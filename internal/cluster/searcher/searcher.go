@@ -28,7 +28,7 @@ const (
 	digestTimeout   = 5 * time.Minute
 )
 
-// Catalog is what a search needs of a catalog.Client.
+// Catalog is what a search needs of a catalogclient.Client.
 type Catalog interface {
 	Begin(context.Context, *wire.BeginRequest) (*wire.BeginResponse, error)
 	Describe(ctx context.Context, begin *wire.BeginResponse, repos []uint32) ([]*wire.RepoName, error)

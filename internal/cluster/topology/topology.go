@@ -21,8 +21,8 @@ import (
 const (
 	// directCalls is how many processes a gateway asks itself, to save a hop.
 	directCalls = 16
-	// feedersKept is a range's two feeders, and two that stand in for them.
-	feedersKept = 4
+	// feedersPerRange is a range's two feeders, and two that stand in for them.
+	feedersPerRange = 4
 	// margin is how many ranges on each side of its own a process can relay for.
 	margin = 2
 )
@@ -31,7 +31,7 @@ const (
 type Topology struct {
 	layout *wire.Map
 	nodes  map[string]*wire.Node
-	// replicas lists each shard's processes by side. It is empty until the first placement.
+	// replicas lists each shard's processes by slot. It is empty until the first placement.
 	replicas [][]*wire.Node
 	// held lists each process's shards in order.
 	held   map[string][]uint32
@@ -48,7 +48,7 @@ type shardRange struct {
 
 // New returns the topology of a whole map.
 func New(m *wire.Map) *Topology {
-	t := &Topology{layout: m, nodes: byName(m.Nodes), replicas: Sides(m), held: map[string][]uint32{}}
+	t := &Topology{layout: m, nodes: byName(m.Nodes), replicas: BySlot(m), held: map[string][]uint32{}}
 	t.ranges = make([]shardRange, rangeCount(m))
 	for _, p := range m.Placements {
 		r := &t.ranges[t.RangeOf(p.Shard)]
@@ -89,22 +89,23 @@ func rangeCount(m *wire.Map) int {
 	return int(math.Round(math.Sqrt(float64(asked))))
 }
 
-// Sides returns the processes of each shard of a map, which may be part of one. A
-// process that holds a run of shards has the same place in all their lists, whatever
-// the order in which the replicas were made. So a search that asks one side asks it once.
-func Sides(m *wire.Map) [][]*wire.Node {
+// BySlot returns the processes of each shard of a map, which may be part of one. A
+// replica's slot is its index in that list. A process that holds a run of shards has the
+// same slot for all of them, whatever the order in which the replicas were made. So a
+// search that asks every shard's replica in one slot calls each process only once.
+func BySlot(m *wire.Map) [][]*wire.Node {
 	if len(m.Placements) == 0 {
 		return nil
 	}
 	nodes := byName(m.Nodes)
-	sides := make([][]*wire.Node, m.Cluster.GetShards())
+	bySlot := make([][]*wire.Node, m.Cluster.GetShards())
 	var before []*wire.Node
 	for _, p := range m.Placements {
 		list := make([]*wire.Node, len(p.Nodes))
 		var newcomers []*wire.Node
 		for _, name := range p.Nodes {
-			if side := slices.Index(before, nodes[name]); side >= 0 && side < len(list) {
-				list[side] = nodes[name]
+			if slot := slices.Index(before, nodes[name]); slot >= 0 && slot < len(list) {
+				list[slot] = nodes[name]
 			} else {
 				newcomers = append(newcomers, nodes[name])
 			}
@@ -112,9 +113,9 @@ func Sides(m *wire.Map) [][]*wire.Node {
 		for _, node := range newcomers {
 			list[slices.Index(list, nil)] = node
 		}
-		sides[p.Shard], before = list, list
+		bySlot[p.Shard], before = list, list
 	}
-	return sides
+	return bySlot
 }
 
 // Ranges returns how many ranges there are. With one, gateways ask the shard processes themselves.
@@ -153,14 +154,15 @@ func chooseFeeders(residents []*wire.Node) (addresses []string) {
 	slices.SortFunc(residents, func(a, b *wire.Node) int {
 		return cmp.Compare(xxhash.Sum64String("feeder "+a.Name), xxhash.Sum64String("feeder "+b.Name))
 	})
-	for _, node := range alternateMachines(residents)[:min(len(residents), feedersKept)] {
+	for _, node := range alternateMachines(residents)[:min(len(residents), feedersPerRange)] {
 		addresses = append(addresses, node.Address)
 	}
 	return addresses
 }
 
-// Keeper returns the feeder that reads an object from the store for all the others, or "" if they are too few to need one.
-func (t *Topology) Keeper(object string) string {
+// Loader returns the one feeder that reads an object from the store, so that all other
+// feeders can get it from there. It returns "" if the cluster is too small to need one.
+func (t *Topology) Loader(object string) string {
 	if len(t.ranges) == 1 {
 		return ""
 	}
@@ -182,7 +184,7 @@ func (t *Topology) Briefing(name string) *wire.Briefing {
 		b.Assignment, b.Neighbours = t.assignment(name), t.around(t.held[name])
 	}
 	// Twins use different feeders, so that a paused one holds back only one of them.
-	if b.Assignment.GetSide()%2 == 1 && len(b.Feeders) > 1 {
+	if b.Assignment.GetSlot()%2 == 1 && len(b.Feeders) > 1 {
 		b.Feeders[0], b.Feeders[1] = b.Feeders[1], b.Feeders[0]
 	}
 	return b
@@ -192,7 +194,7 @@ func (t *Topology) assignment(name string) *wire.Assignment {
 	held := t.held[name]
 	a := &wire.Assignment{Cluster: t.layout.Cluster, MapEpoch: t.layout.Epoch, Shards: held}
 	if len(held) > 0 {
-		a.Side = uint32(slices.Index(t.replicas[held[len(held)/2]], t.nodes[name]))
+		a.Slot = uint32(slices.Index(t.replicas[held[len(held)/2]], t.nodes[name]))
 	}
 	for _, shard := range held {
 		// The leader lists first the replica that is to upload.

@@ -33,7 +33,7 @@ const (
 	stepTimeout = time.Minute
 )
 
-// Catalog is the part of catalog.Client that Run uses.
+// Catalog is the part of catalogclient.Client that Run uses.
 type Catalog interface {
 	Begin(context.Context, *wire.BeginRequest) (*wire.BeginResponse, error)
 	ListRepos(context.Context, *wire.ListReposRequest) (*wire.ListReposResponse, error)

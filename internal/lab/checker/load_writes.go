@@ -45,7 +45,8 @@ type repoWriter struct {
 }
 
 func (c client) keepRepositories(slot int) {
-	for name := c.newRepoName(); c.running.Err() == nil; {
+	name := c.newRepoName()
+	for c.running.Err() == nil {
 		w := &repoWriter{client: c, id: int(c.serial.Add(1)), slot: slot, trees: map[string]map[string]string{"": {}}}
 		// Most lives are short, so that even a short run sees deletions.
 		w.steps = 5 + c.IntN(1+c.IntN(1+c.IntN(longestLife)))

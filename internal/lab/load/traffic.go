@@ -205,7 +205,8 @@ func (p *Player) record(s Sample, err error) {
 }
 
 func (p *Player) showProgress(ctx context.Context, start time.Time) {
-	for shown := 0; wait.Sleep(ctx, progressEvery); {
+	shown := 0
+	for wait.Sleep(ctx, progressEvery) {
 		p.mu.Lock()
 		recent := p.run.Samples[shown:]
 		shown += len(recent)

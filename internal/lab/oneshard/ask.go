@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/cluster/catalog"
+	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
 	"github.com/spur-search/spur/internal/cluster/cost"
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/wire"
@@ -48,7 +48,7 @@ type Answer struct {
 
 // Replica is a shard process, the catalog that knows its epochs, and what it holds.
 type Replica struct {
-	Catalog *catalog.Client
+	Catalog *catalogclient.Client
 	Shard   wire.ShardsClient
 	Truth   Truth
 	// CutOffs has the CutOff of each query that is to be sent with one.

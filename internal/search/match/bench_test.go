@@ -33,7 +33,8 @@ func benchBlocks(b *testing.B) (blocks [][]byte, size int64) {
 	for _, name := range names {
 		text, err := os.ReadFile(name)
 		require.NoError(b, err)
-		for size += int64(len(text)); len(text) > 0; {
+		size += int64(len(text))
+		for len(text) > 0 {
 			_, end := lineAround(text, 0, min(2048, len(text)-1))
 			blocks, text = append(blocks, text[:end+1]), text[end+1:]
 		}

@@ -30,7 +30,8 @@ func findAll(m *Matcher, text []byte) [][]int {
 	var matches [][]int
 	var s scan
 	var work meter
-	for s.begin(m, text, &work); s.next(&work); {
+	s.begin(m, text, &work)
+	for s.next(&work) {
 		matches = append(matches, []int{s.start, s.end})
 	}
 	s.release()

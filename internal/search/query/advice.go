@@ -174,12 +174,7 @@ func (r *review) firstFinding(i int) *finding {
 
 // required reports whether every result satisfies the term of token t. It is true of other tokens.
 func (r *review) required(t token) bool {
-	return r.Eval(func(term int) Tri {
-		if r.Terms[term].at == t.at {
-			return No
-		}
-		return Maybe
-	}) == No || t.kind != tokenTerm
+	return t.kind != tokenTerm || r.Requires(func(term int) bool { return r.Terms[term].at == t.at })
 }
 
 // typed returns a token as it stands in the query.

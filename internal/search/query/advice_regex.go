@@ -114,7 +114,8 @@ func missingSlashes(r *review, i int) *finding {
 	case t.form == bare && strings.Contains(source, "|"):
 		// A group may go on after a space, as in (get|set value)s.
 		for next := i + 1; strings.Count(source, "(") > strings.Count(source, ")")+strings.Count(source, `\(`) && r.tokens[next].isWord(); next++ {
-			if longer := r.source[t.valueAt:r.tokens[next].end]; strings.Contains(r.tokens[next].value, ")") {
+			longer := r.source[t.valueAt:r.tokens[next].end]
+			if strings.Contains(r.tokens[next].value, ")") {
 				source, end = longer, r.tokens[next].end
 				break
 			}

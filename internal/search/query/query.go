@@ -60,6 +60,9 @@ func (k Kind) String() string { return kindNames[k] }
 // ReadsContent reports whether a term of this kind depends on a file's text.
 func (k Kind) ReadsContent() bool { return k == Text || k == Content || k == Symbol }
 
+// NamesRepos reports whether terms of this kind choose repositories by name.
+func (k Kind) NamesRepos() bool { return k == Repo || k == Org }
+
 // Term is one test of a file at a location.
 type Term struct {
 	Kind Kind
@@ -134,6 +137,16 @@ const (
 // Eval evaluates the query from what is known of its terms. It asks only about terms
 // that can still change the answer, from left to right.
 func (q *Query) Eval(term func(term int) Tri) Tri { return q.Root.Eval(term) }
+
+// Requires reports whether the query can hold only where one of the chosen terms does.
+func (q *Query) Requires(chosen func(term int) bool) bool {
+	return No == q.Eval(func(term int) Tri {
+		if chosen(term) {
+			return No
+		}
+		return Maybe
+	})
+}
 
 // Eval is Query.Eval for a part of a query.
 func (e *Expr) Eval(term func(term int) Tri) Tri {

@@ -294,7 +294,8 @@ func (l *lexer) pastBlockComment(i int) int {
 		return l.past(i+2, "*/")
 	}
 	open := 1
-	for i += 2; open > 0 && i < len(l.text); {
+	i += 2
+	for open > 0 && i < len(l.text) {
 		// Every opening and closing has a slash, and slashes are rarer in comments than stars.
 		from := i
 		i = l.past(i, "/")

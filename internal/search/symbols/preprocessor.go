@@ -74,7 +74,8 @@ func (l *lexer) directiveEnd(i int) int {
 
 // pastDisabled returns the start of the line that ends an #if 0, which is a comment in all but name.
 func (l *lexer) pastDisabled(i int) int {
-	for open := 1; i < len(l.text); {
+	open := 1
+	for i < len(l.text) {
 		i = l.past(i, "\n")
 		hash := l.pastBlanks(i)
 		if l.at(hash) != '#' {

@@ -41,12 +41,12 @@ func Move(dir string) error {
 
 // makeRoom returns a free path for dir.
 func makeRoom(dir string) (target string, err error) {
-	shelf := filepath.Join(filepath.Dir(dir), Folder)
-	if err := durable.MkdirAll(shelf); err != nil {
+	folder := filepath.Join(filepath.Dir(dir), Folder)
+	if err := durable.MkdirAll(folder); err != nil {
 		return "", err
 	}
 	for n := 1; n <= kept; n++ {
-		target = filepath.Join(shelf, filepath.Base(dir)+"."+strconv.Itoa(n))
+		target = filepath.Join(folder, filepath.Base(dir)+"."+strconv.Itoa(n))
 		if _, err := os.Lstat(target); errors.Is(err, fs.ErrNotExist) {
 			return target, nil
 		}

@@ -111,7 +111,8 @@ func parseTable(header []byte, salt frame.Salt) ([]row, error) {
 		return nil, fmt.Errorf("%w: it isn't a bundle of a version that this release reads", frame.ErrDamaged)
 	}
 	var table []row
-	for next := 0; len(r.Rest) > 0; {
+	next := 0
+	for len(r.Rest) > 0 {
 		shard := next + r.Uvarint(math.MaxInt32-next)
 		table = append(table, row{uint32(shard), int64(r.Uvarint(maxSlice))})
 		next = shard + 1

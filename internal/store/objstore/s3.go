@@ -46,7 +46,7 @@ func (s *s3Store) Put(ctx context.Context, cluster, kind string, begun uint64, d
 	}
 	u := newUpload(data)
 	defer u.body.end()
-	name, err := try(ctx, s.hosts, usualPatience+transferTime(u.size), func(a *attempt) (string, error) {
+	name, err := try(ctx, s.hosts, usualHedgeDelay+transferTime(u.size), func(a *attempt) (string, error) {
 		name := NewName(cluster, kind, begun)
 		return name, s.send(a, name, u)
 	})
@@ -62,7 +62,7 @@ func (s *s3Store) PutAs(ctx context.Context, name string, data []byte) error {
 	defer u.body.end()
 	var turn sync.Mutex
 	stored := false
-	_, err := try(ctx, s.hosts, usualPatience+transferTime(u.size), func(a *attempt) (struct{}, error) {
+	_, err := try(ctx, s.hosts, usualHedgeDelay+transferTime(u.size), func(a *attempt) (struct{}, error) {
 		turn.Lock()
 		defer turn.Unlock()
 		if stored {
@@ -133,7 +133,7 @@ func (s *s3Store) Get(ctx context.Context, name string, offset, length int64) ([
 	if _, err := RangeLength(name, MaxObject, offset, length); err != nil {
 		return nil, err
 	}
-	data, err := try(ctx, s.hosts, usualPatience, func(a *attempt) ([]byte, error) { return s.get(a, name, offset, length) })
+	data, err := try(ctx, s.hosts, usualHedgeDelay, func(a *attempt) ([]byte, error) { return s.get(a, name, offset, length) })
 	return data, describe("get", name, err)
 }
 
@@ -206,7 +206,7 @@ func (s *s3Store) Delete(ctx context.Context, name string) error {
 	if err := checkName(name); err != nil {
 		return err
 	}
-	_, err := try(ctx, s.hosts, usualPatience, func(a *attempt) (struct{}, error) {
+	_, err := try(ctx, s.hosts, usualHedgeDelay, func(a *attempt) (struct{}, error) {
 		return struct{}{}, a.RemoveObject(a.ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{})
 	})
 	if errors.Is(err, ErrNotFound) {
@@ -226,7 +226,7 @@ func (s *s3Store) ListArchive(ctx context.Context, each func(name string) error)
 // list asks for each page afresh, so it outlives the loss of a host.
 func (s *s3Store) list(ctx context.Context, prefix string, each func(name string) error) error {
 	for after := ""; ; {
-		names, err := try(ctx, s.hosts, listPatience, func(a *attempt) ([]string, error) { return s.page(a, s.prefix+prefix, after) })
+		names, err := try(ctx, s.hosts, listHedgeDelay, func(a *attempt) ([]string, error) { return s.page(a, s.prefix+prefix, after) })
 		if err != nil {
 			return describe("list", s.bucket, err)
 		}

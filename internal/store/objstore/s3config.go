@@ -57,7 +57,8 @@ func OpenS3(config S3Config) (Store, error) {
 		return nil, errors.New("an S3 store needs an access key and a secret key, or a role")
 	}
 	s := &s3Store{bucket: config.Bucket, hosts: &hosts{free: rate.NewLimiter(freeHedges, 1)}}
-	if prefix := strings.TrimSuffix(config.Prefix, "/"); config.Prefix != "" {
+	prefix := strings.TrimSuffix(config.Prefix, "/")
+	if config.Prefix != "" {
 		if !fs.ValidPath(prefix) || prefix == "." {
 			return nil, fmt.Errorf("the prefix %q should be like team/spur", config.Prefix)
 		}

@@ -20,13 +20,13 @@ import (
 )
 
 const (
-	// usualPatience is how long an attempt has before another host is asked too. It is about twice a small Garage's p99.
-	usualPatience = 250 * time.Millisecond
-	// listPatience is for a page of 1,000 names.
-	listPatience = time.Second
+	// usualHedgeDelay is how long an attempt has before another host is asked too. It is about twice a small Garage's p99.
+	usualHedgeDelay = 250 * time.Millisecond
+	// listHedgeDelay is for a page of 1,000 names.
+	listHedgeDelay = time.Second
 	// slowRate is the bytes a second below which a transfer counts as late.
 	slowRate = 4 << 20
-	// giveUpFactor is how many times its patience an attempt may run, on top of
+	// giveUpFactor is how many times its hedge delay an attempt may run, on top of
 	// giveUpAfter. A late attempt is left to run, since in an overloaded store
 	// all are late and cancelling them would waste its work.
 	giveUpFactor = 4
@@ -63,19 +63,19 @@ type attempt struct {
 // extend gives the attempt more time, once it knows how much it must transfer.
 func (a *attempt) extend(transfer time.Duration) {
 	if a.late.Stop() {
-		a.late.Reset(usualPatience + transfer)
+		a.late.Reset(usualHedgeDelay + transfer)
 	}
 	a.giveUp.Reset(giveUpAfter + giveUpFactor*transfer)
 }
 
 // try returns the first success of do on any host. It backs off between rounds, and not
 // through the S3 client's own retries, since those would write one name twice.
-func try[T any](ctx context.Context, h *hosts, patience time.Duration, do func(*attempt) (T, error)) (T, error) {
+func try[T any](ctx context.Context, h *hosts, hedgeDelay time.Duration, do func(*attempt) (T, error)) (T, error) {
 	h.budget.Earn(1)
 	began, tried := time.Now(), 0
 	pauses := &backoff.ExponentialBackOff{InitialInterval: 200 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 2, MaxInterval: 5 * time.Second}
 	return backoff.Retry(ctx, func() (T, error) {
-		value, err := (&round[T]{hosts: h, patience: patience, do: do}).run(ctx)
+		value, err := (&round[T]{hosts: h, hedgeDelay: hedgeDelay, do: do}).run(ctx)
 		tried++
 		again := tried < rounds || isThrottled(err) && time.Since(began) < throttledFor
 		if err == nil || again && !IsDamage(err) && !errors.Is(err, ErrRange) {
@@ -88,8 +88,8 @@ func try[T any](ctx context.Context, h *hosts, patience time.Duration, do func(*
 // round asks each host at most once.
 type round[T any] struct {
 	*hosts
-	patience time.Duration
-	do       func(*attempt) (T, error)
+	hedgeDelay time.Duration
+	do         func(*attempt) (T, error)
 	// running counts the attempts under way, and punctual those of them that aren't late.
 	running, punctual atomic.Int32
 	began             time.Time
@@ -101,7 +101,7 @@ func (r *round[T]) run(ctx context.Context) (T, error) {
 	r.began, r.ordered = time.Now(), inOrder(r.list)
 	failures := make([]error, len(r.ordered))
 	policy := hedge.Policy{
-		Peers: len(r.ordered), Favourite: new(atomic.Int32), Once: true, Delay: r.patience, MayHedge: r.mayHedge,
+		Peers: len(r.ordered), Favourite: new(atomic.Int32), Once: true, Delay: r.hedgeDelay, MayHedge: r.mayHedge,
 		Limit: time.Hour, // Each attempt has a limit of its own.
 		Final: func(err error) bool { return errors.Is(err, ErrRange) },
 	}
@@ -143,13 +143,13 @@ func (r *round[T]) ask(ctx context.Context, h *host) (T, error) {
 	a := &attempt{host: h, ctx: limited}
 	r.punctual.Add(1)
 	began := time.Now()
-	a.late = time.AfterFunc(r.patience, func() {
+	a.late = time.AfterFunc(r.hedgeDelay, func() {
 		r.punctual.Add(-1)
 		if !h.answeredSince(began) {
 			h.setHealth(silent)
 		}
 	})
-	a.giveUp = time.AfterFunc(giveUpAfter+giveUpFactor*r.patience, func() { cancel(errors.New("no answer in time")) })
+	a.giveUp = time.AfterFunc(giveUpAfter+giveUpFactor*r.hedgeDelay, func() { cancel(errors.New("no answer in time")) })
 	defer a.giveUp.Stop()
 
 	value, err := r.do(a)

@@ -10,8 +10,8 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// holderPatience is all that a paused gateway adds to a push through another.
-const holderPatience = 100 * time.Millisecond
+// holderTimeout is all that a paused gateway adds to a push through another.
+const holderTimeout = 100 * time.Millisecond
 
 var (
 	reads = promauto.NewCounterVec(prometheus.CounterOpts{
@@ -34,7 +34,7 @@ func (s *Store) askHolder(ctx context.Context, ref *wire.Run) []byte {
 	if s.dial == nil || ref.Holder == "" || ref.Holder == s.self {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, holderPatience)
+	ctx, cancel := context.WithTimeout(ctx, holderTimeout)
 	defer cancel()
 	run, err := s.dial(ref.Holder).ReadRun(ctx, ref)
 	if err != nil || uint64(len(run.Data)) != ref.Length {

@@ -248,7 +248,8 @@ func TestCredentialsAreUsedButNeverWritten(t *testing.T) {
 	})
 	for login, works := range map[string]bool{"ann:hunter2%2F$x": true, "hunter2token": true, "ann:hunter2wrong": false, "ann:hunter2/$x": false, "ann:hunter2#": false} {
 		w.home.Write(files{"urls": strings.Replace(w.url, "//", "//"+login+"@", 1) + "/o/r"})
-		if err := w.once(); works {
+		err := w.once()
+		if works {
 			require.NoError(t, err, w.log())
 		} else {
 			require.Error(t, err)

@@ -62,7 +62,8 @@ func (r *remote) parseURL(text string) error {
 	if err != nil || u.RawQuery != "" || u.Fragment != "" || strings.Contains(u.Path, "@") || (u.Host == "") != (u.Scheme == "file") {
 		return errNotURL
 	}
-	switch password, hasPassword := u.User.Password(); u.Scheme {
+	password, hasPassword := u.User.Password()
+	switch u.Scheme {
 	case "http", "https":
 		if strings.ContainsAny(u.User.Username()+password, "\r\n\x00") {
 			return errNotURL

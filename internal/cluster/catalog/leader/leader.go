@@ -16,6 +16,9 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
+// Heartbeat is the longest that a leader leaves the log without an entry.
+const Heartbeat = 250 * time.Millisecond
+
 // Config holds an operator's choices.
 type Config struct {
 	// MinNodes shard processes must be up before shards are first placed.

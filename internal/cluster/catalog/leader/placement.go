@@ -70,16 +70,16 @@ func (s *survey) lost(n *node) bool { return n.logged.Down && s.silence(n) >= s.
 // shares them with one twin, so a query needs one request for all of them.
 func (p *planner) first() {
 	shards, order := int(p.meta.Cluster.Shards), slices.Clone(p.open)
-	for side := 1; side < p.want; side++ {
-		interleave(order[side*len(order)/p.want : (side+1)*len(order)/p.want])
+	for slot := 1; slot < p.want; slot++ {
+		interleave(order[slot*len(order)/p.want : (slot+1)*len(order)/p.want])
 	}
-	// If one machine has over a side's share of the processes, runs would leave some of them idle for good.
-	crowded := p.largestMachine()*p.want > len(p.open)
+	// If one machine has over a slot's share of the processes, runs would leave some of them idle for good.
+	lopsided := p.largestMachine()*p.want > len(p.open)
 	for shard := range shards {
 		var nodes []*node
-		for side := range p.want {
-			n := order[(side*shards+shard)*len(order)/(p.want*shards)]
-			if crowded || sharesMachine(n, nodes) {
+		for slot := range p.want {
+			n := order[(slot*shards+shard)*len(order)/(p.want*shards)]
+			if lopsided || sharesMachine(n, nodes) {
 				n = p.roomiest(nodes)
 			}
 			if n != nil {

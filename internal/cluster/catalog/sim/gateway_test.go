@@ -55,7 +55,7 @@ func (w *world) prepare(name string, want files) *wire.Command {
 			known := w.has(want[path], before.Epoch)
 			ops = append(ops, op{path: path, blob: want[path], content: !known})
 			if known {
-				accept.Lean = before.Epoch
+				accept.ReuseEpoch = before.Epoch
 			}
 		}
 	}

@@ -142,7 +142,7 @@ func (n *node) publish(r *replica, repo uint32, ops []op, epoch uint64) {
 			r.locations[i].died = epoch
 			continue
 		}
-		require.True(n.t, o.content || r.content[o.blob], "a push leans on blob %d, which is gone", o.blob)
+		require.True(n.t, o.content || r.content[o.blob], "a push depends on blob %d, which is gone", o.blob)
 		r.content[o.blob] = true
 		r.locations = append(r.locations, location{repo, o.path, o.blob, epoch, 0})
 	}

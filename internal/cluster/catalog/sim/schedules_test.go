@@ -118,7 +118,8 @@ func (s *schedule) deliver(cmd *wire.Command) {
 }
 
 func (s *schedule) fault() {
-	switch n := pick(s, s.nodes); s.rng.IntN(9) {
+	n := pick(s, s.nodes)
+	switch s.rng.IntN(9) {
 	case 0:
 		n.paused = true
 	case 1, 2:

@@ -12,31 +12,31 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// leaning returns a push that names blob 1 without content, when that blob's only location has just died.
-func leaning(w *world) *wire.Command {
+// pushOfDeadBlob returns a push that names blob 1 without content, when that blob's only location has just died.
+func pushOfDeadBlob(w *world) *wire.Command {
 	w.push("o/a", files{"x": 1})
 	w.settle(4)
 	cmd := w.prepare("o/b", files{"y": 1})
-	require.NotZero(w.t, cmd.GetAccept().Lean)
+	require.NotZero(w.t, cmd.GetAccept().ReuseEpoch)
 	w.push("o/a", files{})
 	return cmd
 }
 
-func TestPushThatLeansOnACollectedBlobIsRefused(t *testing.T) {
+func TestPushThatReusesACollectedBlobIsRefused(t *testing.T) {
 	w := newWorld(t, 2, 2)
-	cmd := leaning(w)
+	cmd := pushOfDeadBlob(w)
 	w.settle(int(2*snapshotAge/time.Second) + 6)
 	require.False(t, w.nodes[0].replicas[1].content[1])
 	require.Equal(t, api.CodeUnavailable, w.run(cmd))
 }
 
-func TestHorizonWaitsForAPushThatLeans(t *testing.T) {
+func TestHorizonWaitsForAPushThatReusesABlob(t *testing.T) {
 	w := newWorld(t, 1, 1)
-	cmd := leaning(w)
+	cmd := pushOfDeadBlob(w)
 	w.nodes[0].stuck = func(p *wire.Push) bool { return p.Repo == 2 }
 	require.Empty(t, w.run(cmd))
 	w.settle(60)
-	require.Equal(t, cmd.GetAccept().Lean, w.meta().SnapshotHorizon)
+	require.Equal(t, cmd.GetAccept().ReuseEpoch, w.meta().SnapshotHorizon)
 	w.nodes[0].stuck = nil
 	w.settle(4)
 	require.Equal(t, cmd.GetAccept().Commit.Id, w.indexed("o/b"))

@@ -98,21 +98,13 @@ func (s *scope) damaged() (repos []uint32, names []string) {
 
 // onlyNamed returns the repositories that repo: terms name, if the query rules out all others. Otherwise it is nil.
 func (s *scope) onlyNamed() *roaring.Bitmap {
-	if !s.hasNames {
-		return nil
-	}
-	elsewhere := s.query.Eval(func(i int) query.Tri {
-		if s.query.Terms[i].Kind == query.Repo {
-			return query.No
-		}
-		return query.Maybe
-	})
-	if elsewhere != query.No {
+	isRepo := func(i int) bool { return s.query.Terms[i].Kind == query.Repo }
+	if !s.hasNames || !s.query.Requires(isRepo) {
 		return nil
 	}
 	named := roaring.New()
 	for i, term := range s.terms {
-		if s.query.Terms[i].Kind == query.Repo {
+		if isRepo(i) {
 			named.AddMany([]uint32{term.id, term.newer})
 		}
 	}
@@ -193,7 +185,7 @@ func (t *txn) markShardRepos(c *wire.MarkShardRepos, result *wire.Result) *api.E
 func ShardsOf(repo *wire.Repo) *roaring.Bitmap { return decodeShards(repo.GetShards()) }
 
 // acceptWhileDamaged notes a push that will heal its repository. Any other changes only
-// the tree: it may lean on what was lost, and the healing push would undo it anyway.
+// the tree: it may depend on what was lost, and the healing push would undo it anyway.
 func (t *txn) acceptWhileDamaged(push *wire.Push, replaces bool) {
 	if !t.needsFullPush(push.Repo) {
 		return

@@ -54,7 +54,7 @@ func TestOnlyAReplacingPushFromAfterTheLossHeals(t *testing.T) {
 	require.Empty(t, h.begin("stranger", "word", 0).Damaged)
 
 	change := h.push("o/r", "c3", 0)
-	require.Empty(t, h.lastUpdate().Accepted[0].Shards, "a change may lean on what was lost")
+	require.Empty(t, h.lastUpdate().Accepted[0].Shards, "a change may depend on what was lost")
 	healing := h.replace("c3")
 	h.write(&wire.Batch{Publish: []uint64{change, healing}})
 	require.Equal(t, []uint64{change}, h.lastUpdate().Published, "shards can drop only what earlier entries published")

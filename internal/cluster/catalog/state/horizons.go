@@ -29,7 +29,7 @@ func (t *txn) moveHorizons() {
 		return
 	}
 	// The leader couldn't know of pushes accepted in this very entry, so the limit is applied here.
-	wanted := t.pushes.oldestLean(min(t.batch.SnapshotHorizon, m.Visible))
+	wanted := t.pushes.oldestReuseEpoch(min(t.batch.SnapshotHorizon, m.Visible))
 	if horizon := t.reach(tableAtHorizon, m.SnapshotHorizon, wanted); horizon > m.SnapshotHorizon {
 		from := m.SnapshotHorizon
 		m.SnapshotHorizon = horizon
@@ -83,7 +83,8 @@ func (t *txn) reach(table byte, from, wanted uint64) uint64 {
 func (t *txn) doChores(table byte, after, through uint64) {
 	for k, value := range t.between(in(table).epoch(after+1), in(table).epoch(through+1)) {
 		t.delete(k)
-		switch target := key(slices.Clone(value[1:])); value[0] {
+		target := key(slices.Clone(value[1:]))
+		switch value[0] {
 		case choreDelete:
 			t.delete(target)
 		case choreBury:

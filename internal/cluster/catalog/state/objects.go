@@ -69,7 +69,8 @@ func (t *txn) markSparse(object string, size uint64, urgent bool) {
 			break
 		}
 	}
-	if k := in(tableSparse).raw([]byte(object)); live == 0 {
+	k := in(tableSparse).raw([]byte(object))
+	if live == 0 {
 		t.delete(k)
 	} else if urgent || 2*live < size {
 		t.set(k, nil)

@@ -19,6 +19,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/catalog"
+	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/rpc"
@@ -54,14 +55,14 @@ func (l distantLog) Append(ctx context.Context, after log.Position, payload, anc
 type traffic struct {
 	state.Population
 	b      *testing.B
-	client *catalog.Client
+	client *catalogclient.Client
 	from   time.Time
 
 	mu    sync.Mutex
 	waits map[string][]time.Duration
 }
 
-func (h *host) serve(b *testing.B) *catalog.Client {
+func (h *host) serve(b *testing.B) *catalogclient.Client {
 	dir, _ := h.clone(b)
 	history := memlog.New()
 	_, err := history.Append(b.Context(), log.Position{}, firstEntry(b).Payload, nil)
@@ -79,8 +80,9 @@ func (h *host) serve(b *testing.B) *catalog.Client {
 	var running sync.WaitGroup
 	running.Go(func() { assert.NoError(b, replica.Run(b.Context())) })
 	running.Go(func() { assert.NoError(b, server.Serve(listener)) })
-	client := catalog.NewClient(pool, []string{listener.Addr().String()})
-	for err = os.ErrNotExist; err != nil; {
+	client := catalogclient.New(pool, []string{listener.Addr().String()})
+	err = os.ErrNotExist
+	for err != nil {
 		_, err = client.Status(b.Context(), &wire.Empty{})
 	}
 	running.Go(func() { report(b.Context(), client) })
@@ -89,7 +91,7 @@ func (h *host) serve(b *testing.B) *catalog.Client {
 }
 
 // report speaks for shard processes that stage and apply each entry at once.
-func report(ctx context.Context, client *catalog.Client) {
+func report(ctx context.Context, client *catalogclient.Client) {
 	layout := &wire.Map{}
 	_ = client.Follow(ctx, 0, func(updates []*wire.Update) (err error) { // It ends with ctx.
 		last := updates[len(updates)-1]

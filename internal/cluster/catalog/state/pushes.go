@@ -84,11 +84,11 @@ func (p *pushes) findLargest() {
 	}
 }
 
-// oldestLean returns the oldest epoch that a pending push leans on, or limit if that is older.
-func (p *pushes) oldestLean(limit uint64) uint64 {
+// oldestReuseEpoch returns the oldest epoch that a pending push depends on, or limit if that is older.
+func (p *pushes) oldestReuseEpoch(limit uint64) uint64 {
 	for _, push := range p.bySeq {
-		if push.Lean != 0 {
-			limit = min(limit, push.Lean)
+		if push.ReuseEpoch != 0 {
+			limit = min(limit, push.ReuseEpoch)
 		}
 	}
 	return limit
@@ -159,7 +159,7 @@ func (t *txn) accept(c *wire.Accept, result *wire.Result) *api.Error {
 				"%s changed while this push was uploading", c.Name)
 		}
 	}
-	if err := cmp.Or(CheckSource(repo, c.Source, c.TakeOver), t.checkLeans(c), t.checkRoom()); err != nil {
+	if err := cmp.Or(CheckSource(repo, c.Source, c.TakeOver), t.checkDependencies(c), t.checkRoom()); err != nil {
 		return err
 	}
 	touched, err := wire.DecodeBitmap(c.Shards)
@@ -184,7 +184,7 @@ func (t *txn) accept(c *wire.Accept, result *wire.Result) *api.Error {
 	t.meta.LastPush++
 	push := &wire.Push{Seq: t.meta.LastPush, Repo: repo.Id, Bundles: c.Bundles, Shards: c.Shards, Bytes: c.Bytes}
 	t.acceptWhileDamaged(push, c.Replaces)
-	row := &wire.PushRow{Push: push, Commit: c.Commit, Lean: c.Lean, Replaces: c.Replaces, AcceptedEpoch: t.meta.Epoch, AcceptedMs: t.batch.TimeMs}
+	row := &wire.PushRow{Push: push, Commit: c.Commit, ReuseEpoch: c.ReuseEpoch, Replaces: c.Replaces, AcceptedEpoch: t.meta.Epoch, AcceptedMs: t.batch.TimeMs}
 	t.put(pushKey(push.Seq), row)
 	t.pushes.add(&t.rows, row, t.when)
 	t.holdTree(repo.Id, c.Commit.Tree)
@@ -205,9 +205,9 @@ func CheckSource(repo *wire.Repo, source string, takeOver bool) *api.Error {
 		"%s comes from %q, not from %q", repo.Name, repo.Source, source)
 }
 
-// checkLeans refuses a push that depends on something that may have been collected.
-func (t *txn) checkLeans(c *wire.Accept) *api.Error {
-	ok := (c.Lean == 0 || c.Lean >= t.meta.SnapshotHorizon) && t.treeUsable(c.Commit.Tree)
+// checkDependencies refuses a push that depends on something that may have been collected.
+func (t *txn) checkDependencies(c *wire.Accept) *api.Error {
+	ok := (c.ReuseEpoch == 0 || c.ReuseEpoch >= t.meta.SnapshotHorizon) && t.treeUsable(c.Commit.Tree)
 	for _, bundle := range c.Bundles {
 		ok = ok && !t.Collectable(bundle.Object)
 	}

@@ -181,7 +181,8 @@ func (t *txn) setWord(repo *wire.Repo, word access.Word) {
 	if t.since(2) {
 		t.moveAudience(repo.Id, old, word)
 	}
-	if k := in(tableWord).id(repo.Id); word == 0 {
+	k := in(tableWord).id(repo.Id)
+	if word == 0 {
 		t.delete(k)
 	} else {
 		t.set(k, idBytes(repo.Word))

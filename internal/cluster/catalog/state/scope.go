@@ -93,7 +93,7 @@ func (s *scope) resolve(q *query.Query) {
 	s.query, s.terms = q, make([]namedTerm, len(q.Terms))
 	for i, term := range q.Terms {
 		named := &s.terms[i]
-		s.hasNames = s.hasNames || term.Kind == query.Org || term.Kind == query.Repo
+		s.hasNames = s.hasNames || term.Kind.NamesRepos()
 		switch term.Kind {
 		case query.Org:
 			repos, few := s.ownerRepos(term.Name, maxScopedOwner)
@@ -179,7 +179,8 @@ func (s *scope) shards(e *query.Expr) *roaring.Bitmap {
 	case query.And:
 		var common *roaring.Bitmap
 		for _, kid := range e.Kids {
-			if shards := s.shards(kid); common == nil {
+			shards := s.shards(kid)
+			if common == nil {
 				common = shards
 			} else if shards != nil {
 				common.And(shards)
@@ -198,7 +199,7 @@ func (s *scope) shards(e *query.Expr) *roaring.Bitmap {
 		return all
 	case query.Leaf:
 		kind := s.query.Terms[e.Term].Kind
-		if term := s.terms[e.Term]; (kind == query.Repo || kind == query.Org) && !term.many {
+		if term := s.terms[e.Term]; kind.NamesRepos() && !term.many {
 			return s.shardsOf(term.repos)
 		}
 	}

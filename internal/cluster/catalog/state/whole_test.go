@@ -77,7 +77,8 @@ func spoil(t *testing.T, rng *rand.Rand, dir string, older []string) string {
 		require.NoError(t, os.Remove(filepath.Join(dir, name)))
 		return "remove " + name
 	}
-	switch at := rng.IntN(max(1, len(data))); how {
+	at := rng.IntN(max(1, len(data)))
+	switch how {
 	case "flip":
 		data[at] ^= 1 << rng.IntN(8)
 	case "zero":

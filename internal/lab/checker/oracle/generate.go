@@ -132,7 +132,8 @@ func (g Generator) term(repos []string) Node {
 
 func (g Generator) literal() string {
 	word := Pick(g, words...)
-	switch runes := []rune(word); g.IntN(6) {
+	runes := []rune(word)
+	switch g.IntN(6) {
 	case 0:
 		return strings.ToUpper(word)
 	case 1:

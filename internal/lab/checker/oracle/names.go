@@ -94,7 +94,8 @@ func RankOf(name, file string, text *Text) Rank {
 	stem, _, _ := strings.Cut(path.Base(file), ".")
 	consider(stem, classFileName)
 	for _, line := range text.Lines {
-		if defined, _ := definedBy(line); Language(file) == "Go" {
+		defined, _ := definedBy(line)
+		if Language(file) == "Go" {
 			consider(defined, classDefines)
 		}
 		for word := range strings.FieldsSeq(line) {

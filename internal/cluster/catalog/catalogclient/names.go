@@ -1,4 +1,4 @@
-package catalog
+package catalogclient
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -102,7 +103,7 @@ func (c *Client) Describe(ctx context.Context, begin *wire.BeginResponse, ids []
 	view := begin.View
 	mayRead, err := accessCheck(view)
 	if err != nil {
-		return nil, unavailable("the catalog's answer is malformed: %v", err)
+		return nil, rpc.Unavailable("the catalog's answer is malformed: %v", err)
 	}
 	found, rest := c.names.recall(begin, mayRead, ids)
 	if len(rest) == 0 {

@@ -1,8 +1,10 @@
-package catalog
+// Package catalogclient is how other processes call the catalog. It hedges across
+// replicas, finds the leader, and caches the names of repositories for searches.
+package catalogclient
 
 import (
 	"context"
-	crand "crypto/rand"
+
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -22,18 +24,18 @@ import (
 )
 
 const (
-	// readHedge is well above a healthy read, and a small part of a search's second.
-	readHedge = 60 * time.Millisecond
+	// ReadHedge is well above a healthy read, and a small part of a search's second.
+	ReadHedge = 60 * time.Millisecond
 	// leaderHedge is longer, as a write waits for the log and for shards.
 	leaderHedge = 400 * time.Millisecond
 	// retryPause spaces the attempts on a replica that fails at once.
 	retryPause = 50 * time.Millisecond
-	// patience outlasts an election in etcd followed by one among catalogs.
-	patience = 15 * time.Second
-	// seekEvery spaces the searches for the leader while a follower serves reads.
-	seekEvery = time.Second
+	// callTimeout outlasts an election in etcd followed by one among catalogs.
+	callTimeout = 15 * time.Second
+	// SeekEvery spaces the searches for the leader while a follower serves reads.
+	SeekEvery = time.Second
 	// streamSilence is four missed heartbeats of the leader.
-	streamSilence = 4 * heartbeat
+	streamSilence = 4 * leader.Heartbeat
 )
 
 // Client calls whichever catalog replica answers, and finds the leader for calls
@@ -46,37 +48,38 @@ type Client struct {
 	names          *names
 }
 
-// NewClient returns a client for the catalogs at addrs, of which there must be some.
-func NewClient(pool *rpc.Pool, addrs []string) *Client {
+// New returns a client for the catalogs at addrs, of which there must be some.
+func New(pool *rpc.Pool, addrs []string) *Client {
 	var replicas []wire.CatalogClient
 	for _, addr := range addrs {
 		replicas = append(replicas, wire.NewCatalogClient(pool.Mux(addr)))
 	}
-	return newClient(replicas)
+	return NewFromStubs(replicas, rand.IntN(len(replicas)))
 }
 
-func newClient(replicas []wire.CatalogClient) *Client {
-	c := &Client{replicas: replicas, seeks: rate.NewLimiter(rate.Every(seekEvery), 1), names: newNames()}
-	c.reader.Store(rand.Int32N(int32(len(replicas))))
+// NewFromStubs returns a client for these replicas. Its reads begin at replicas[first].
+func NewFromStubs(replicas []wire.CatalogClient, first int) *Client {
+	c := &Client{replicas: replicas, seeks: rate.NewLimiter(rate.Every(SeekEvery), 1), names: newNames()}
+	c.reader.Store(int32(first))
 	return c
 }
 
 type method[Req, Resp any] func(wire.CatalogClient, context.Context, Req, ...grpc.CallOption) (Resp, error)
 
 func read[Req, Resp any](ctx context.Context, c *Client, m method[Req, Resp], req Req) (Resp, error) {
-	return call(ctx, c, &c.reader, readHedge, patience, m, req)
+	return call(ctx, c, &c.reader, ReadHedge, callTimeout, m, req)
 }
 
 func lead[Req, Resp any](ctx context.Context, c *Client, m method[Req, Resp], req Req) (Resp, error) {
-	return call(ctx, c, &c.leader, leaderHedge, patience, m, req)
+	return call(ctx, c, &c.leader, leaderHedge, callTimeout, m, req)
 }
 
 // call asks the favourite replica, then the next whenever one fails or is slow. Every call is idempotent.
 func call[Req, Resp any](ctx context.Context, c *Client, favourite *atomic.Int32, delay, limit time.Duration, m method[Req, Resp], req Req) (Resp, error) {
-	policy := hedge.Policy{Peers: len(c.replicas), Favourite: favourite, Delay: delay, Pause: retryPause, Limit: limit, Final: isFinal}
+	policy := hedge.Policy{Peers: len(c.replicas), Favourite: favourite, Delay: delay, Pause: retryPause, Limit: limit, Final: rpc.IsFinal}
 	resp, err := hedge.Call(ctx, policy, func(ctx context.Context, i int) (Resp, error) { return m(c.replicas[i], ctx, req) })
-	if !isFinal(err) {
-		return resp, unavailable("no catalog answered: %v", err)
+	if !rpc.IsFinal(err) {
+		return resp, rpc.Unavailable("no catalog answered: %v", err)
 	}
 	return resp, err
 }
@@ -88,20 +91,10 @@ func (c *Client) seekLeader(ctx context.Context) {
 		return
 	}
 	go func() {
-		if _, err := call(context.WithoutCancel(ctx), c, &c.leader, readHedge, seekEvery/4, wire.CatalogClient.Pin, &wire.PinRequest{}); err == nil {
+		if _, err := call(context.WithoutCancel(ctx), c, &c.leader, ReadHedge, SeekEvery/4, wire.CatalogClient.Pin, &wire.PinRequest{}); err == nil {
 			c.reader.Store(c.leader.Load())
 		}
 	}()
-}
-
-// isFinal reports whether another replica would give the same answer.
-func isFinal(err error) bool {
-	var refusal *api.Error
-	return err == nil || errors.As(err, &refusal) && refusal.Code != api.CodeUnavailable
-}
-
-func unavailable(format string, args ...any) *api.Error {
-	return api.Errorf(api.CodeUnavailable, "Try again in a moment.", format, args...)
 }
 
 // GetRepo reads one repository.
@@ -112,6 +105,11 @@ func (c *Client) GetRepo(ctx context.Context, req *wire.GetRepoRequest) (*wire.G
 // ListRepos reads a page of all repositories.
 func (c *Client) ListRepos(ctx context.Context, req *wire.ListReposRequest) (*wire.ListReposResponse, error) {
 	return read(ctx, c, wire.CatalogClient.ListRepos, req)
+}
+
+// ListReadable reads a page of the repositories that a caller can read.
+func (c *Client) ListReadable(ctx context.Context, req *wire.ListReadableRequest) (*wire.ListReadableResponse, error) {
+	return read(ctx, c, wire.CatalogClient.ListReadable, req)
 }
 
 // GetTeam reads one team.
@@ -169,7 +167,7 @@ func (c *Client) Pin(ctx context.Context, req *wire.PinRequest) (*wire.Empty, er
 // Submit runs a command once, however often it is retried. After an error with
 // the code unavailable it landed whole or not at all; after any other, not at all.
 func (c *Client) Submit(ctx context.Context, cmd *wire.Command) (*wire.Result, error) {
-	cmd.Id = newCommandID()
+	cmd.Id = wire.NewCommandID()
 	result, err := lead(ctx, c, wire.CatalogClient.Submit, cmd)
 	if err != nil {
 		return nil, err
@@ -213,7 +211,7 @@ func (c *Client) AccessTable(ctx context.Context) (*access.Table, error) {
 			return table, nil
 		}
 	}
-	return nil, unavailable("no catalog sent the access table: %v", failure)
+	return nil, rpc.Unavailable("no catalog sent the access table: %v", failure)
 }
 
 // Follow passes each the updates after an epoch, in order, changing replica when
@@ -231,7 +229,7 @@ func (c *Client) Follow(ctx context.Context, after uint64, each func([]*wire.Upd
 			stop = each(updates.List)
 			return stop
 		})
-		if stop != nil || isFinal(err) {
+		if stop != nil || rpc.IsFinal(err) {
 			return err
 		}
 		if !wait.Sleep(ctx, retryPause) {
@@ -239,5 +237,3 @@ func (c *Client) Follow(ctx context.Context, after uint64, each func([]*wire.Upd
 		}
 	}
 }
-
-func newCommandID() []byte { return []byte(crand.Text()) }

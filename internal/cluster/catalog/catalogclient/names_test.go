@@ -1,0 +1,32 @@
+package catalogclient
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/wire"
+)
+
+func TestAnswerThatPredatesAListedChangeIsNotRemembered(t *testing.T) {
+	n := newNames()
+	n.advance(0, &wire.BeginResponse{Leader: "l", Head: 5})
+	late := &wire.DescribeResponse{Leader: "l", Head: 5, Repos: []*wire.RepoName{{Id: 1, Since: 2, Word: 1}}}
+	n.advance(5, &wire.BeginResponse{Leader: "l", Head: 6, ListsChanges: true, Changed: []uint32{1}})
+	n.remember(late)
+	require.Zero(t, n.byID.Len())
+}
+
+func TestNamesAreForgottenWhenChangesCannotBeListed(t *testing.T) {
+	for name, begin := range map[string]*wire.BeginResponse{
+		"idle too long":  {Leader: "l", Head: 9},
+		"another leader": {Leader: "other", Head: 5, ListsChanges: true},
+	} {
+		n := newNames()
+		n.advance(0, &wire.BeginResponse{Leader: "l", Head: 5})
+		n.remember(&wire.DescribeResponse{Leader: "l", Head: 5, Repos: []*wire.RepoName{{Id: 1, Since: 2, Word: 1}}})
+		require.Equal(t, 1, n.byID.Len())
+		n.advance(5, begin)
+		require.Zero(t, n.byID.Len(), name)
+	}
+}
