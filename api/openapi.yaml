@@ -124,7 +124,7 @@ paths:
       summary: Send a repository's new commit
       security: [{admin: []}, {push: []}]
       parameters:
-        - {name: wait, in: query, description: "Answer once it is searchable, or after 60 seconds.", schema: {type: boolean}}
+        - {name: wait, in: query, description: "Answer once it is searchable, or with `searchable: false` after 60 seconds. That comes at once for changes to a damaged repository, and for a push whose data is lost.", schema: {type: boolean}}
         - {name: Content-Encoding, in: header, schema: {type: string, enum: [identity, gzip, zstd]}}
       requestBody:
         required: true

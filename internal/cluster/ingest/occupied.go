@@ -3,7 +3,6 @@ package ingest
 import (
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/tree"
-	"github.com/spur-search/spur/internal/wire"
 )
 
 // Each change of a file adds a shard to those that a search of its repository asks. A push that reads
@@ -15,11 +14,10 @@ func (p *push) occupy(e tree.Entry) {
 	}
 }
 
-// fewerShards returns the shards that the repository needs, if they are known and at most half of those that are asked.
+// fewerShards returns Accept.occupied.
 func (p *push) fewerShards() []byte {
-	asked := state.ShardsOf(p.before.Repo).GetCardinality()
-	if !p.old.sweep || p.occupied.IsEmpty() || 2*p.occupied.GetCardinality() > asked {
+	if !p.old.sweep {
 		return nil
 	}
-	return wire.EncodeBitmap(&p.occupied)
+	return state.FewerShards(p.before.Repo, &p.occupied)
 }

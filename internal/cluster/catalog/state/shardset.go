@@ -53,6 +53,14 @@ func decodeShards(raw []byte) *roaring.Bitmap {
 	return roaring.BitmapOf(shards...)
 }
 
+// FewerShards encodes the shards that a repository occupies, if they are at most half of those that it is recorded on.
+func FewerShards(repo *wire.Repo, occupied *roaring.Bitmap) []byte {
+	if 2*occupied.GetCardinality() > ShardsOf(repo).GetCardinality() {
+		return nil
+	}
+	return wire.EncodeBitmap(occupied)
+}
+
 // shardsToKeep returns which of a repository's shards stay in its set as it takes a push. The set must
 // cover the indexed commit and every pending one, so it shrinks only if this push follows the indexed commit.
 func (t *txn) shardsToKeep(repo *wire.Repo, c *wire.Accept) *roaring.Bitmap {

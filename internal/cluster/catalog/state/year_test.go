@@ -47,6 +47,8 @@ type year struct {
 	machines []string
 	// objects holds the names that were made in the year and not yet deleted.
 	objects map[string]bool
+	// files holds the shard of each file, for the repositories that have been pushed to.
+	files map[uint32][]uint32
 	// passing holds the repositories, each of an owner of its own, that will be deleted tomorrow.
 	passing []string
 	// largestEntry and slowestEntry are the worst since the last census, and folding the time of pushes pushes.
@@ -60,6 +62,7 @@ func newYear(t testing.TB, p state.Population, machines int) *year {
 	require.NoError(t, err)
 	random := rand.NewChaCha8([32]byte{})
 	y := &year{Population: p, t: t, state: s, now: time.Unix(1e9, 0), random: random, rng: rand.New(random), objects: map[string]bool{}}
+	y.files = map[uint32][]uint32{}
 	config := yearConfig
 	config.MinNodes = machines
 	y.leader = leader.New(config)
@@ -207,17 +210,35 @@ func (y *year) somePushes(count int) (commands []*wire.Command) {
 				continue
 			}
 			taken[repo.Id] = true
-			shards := roaring.New()
-			for range 7 {
-				shards.Add(y.rng.Uint32N(state.PopulationShards))
-			}
+			touched, occupied := y.changeFiles(repo)
 			commands = append(commands, &wire.Command{Kind: &wire.Command_Accept{Accept: &wire.Accept{
 				Name: repo.Name, Repo: repo.Id, PushNumber: repo.Acknowledged.Number, Commit: state.RandomCommit(y.random, trees, slot),
-				Shards: wire.EncodeBitmap(shards), Bundles: []*wire.BundleRef{{Object: y.newObject("bundle")}},
+				Shards: wire.EncodeBitmap(touched), Occupied: occupied, Bundles: []*wire.BundleRef{{Object: y.newObject("bundle")}},
 			}}})
 		}
 	})
 	return commands
+}
+
+// changeFiles gives 7 of a repository's files new content. It returns the shards that this touches, and what a
+// gateway would send as Accept.occupied. A gateway is sure to read the whole tree only up to 500 files.
+func (y *year) changeFiles(repo *wire.Repo) (touched *roaring.Bitmap, occupied []byte) {
+	files := y.files[repo.Id]
+	if files == nil {
+		files = append(state.ShardsOf(repo).ToArray(), 0)
+		y.files[repo.Id] = files
+	}
+	before := roaring.BitmapOf(files...)
+	touched = roaring.New()
+	for _, i := range y.rng.Perm(len(files))[:min(7, len(files))] {
+		touched.Add(files[i])
+		files[i] = y.rng.Uint32N(state.PopulationShards)
+		touched.Add(files[i])
+	}
+	if len(files) > 500 {
+		return touched, nil
+	}
+	return touched, state.FewerShards(repo, roaring.Or(before, touched))
 }
 
 // changesOfAccess gives a private repository a reader whom it never had, replaces a team's members, and adds a token that lasts a day.
@@ -367,8 +388,8 @@ func BenchmarkYear(b *testing.B) {
 func TestNothingGrowsWithAge(t *testing.T) {
 	censuses := newYear(t, 200, 100).run(2, 8, 1000)
 	young, old := censuses[0], censuses[1]
-	// Ids of repositories and owners aren't reused, and each leader leaves one row. A repository's set of shards only grows.
-	grows := []string{"last repo id", "last owner id", "table Y", "shards for a repo: search"}
+	// Ids of repositories and owners aren't reused, and each leader leaves one row.
+	grows := []string{"last repo id", "last owner id", "table Y"}
 	timings := []string{"slowest entry, ms", "fold for each push, µs", "begin a search, µs"}
 	for name, size := range old {
 		if !slices.Contains(grows, name) && !slices.Contains(timings, name) {
