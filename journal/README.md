@@ -26,6 +26,7 @@ Each entry is one design decision: the problem, the options and their numbers, a
 | [shard-merges](shard-merges.md) | When a shard indexes and merges |
 | [small-shards](small-shards.md) | What a search costs in a small shard |
 | [one-measure-of-cost](one-measure-of-cost.md) | How work is counted, shared among callers and refused |
+| [heavy-pages](heavy-pages.md) | How weak regexes were held back before that, and where it fell short |
 | [indexing-behind-searches](indexing-behind-searches.md) | How bulk indexing yields to searches |
 | **Queries** | |
 | [query-syntax](query-syntax.md) | How syntax is told from pasted code |
@@ -58,4 +59,5 @@ Each entry is one design decision: the problem, the options and their numbers, a
 | [web-page](web-page.md) | How the page shows others' code with no build step |
 | **Testing** | |
 | [checker](checker.md) | How the promises are checked from outside |
+| [beside-zoekt](beside-zoekt.md) | Where the goals beside Zoekt are missed, and why |
 | [corpus-generator](corpus-generator.md) | How generated code is made to cost what real code does |
