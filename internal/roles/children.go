@@ -68,7 +68,8 @@ type family struct {
 
 func (f *family) addEtcd(name string, at endpoint, peerListen string, members []string) {
 	args := []string{"--name", name, "--members", strings.Join(members, ","), "--peer-listen", peerListen}
-	// The operator's word about a disk doesn't hold for a restart that they know nothing of.
+	// The operator vouched for the disk at this start only, so an automatic restart doesn't repeat the
+	// flag.
 	checked := []string{variableOf("unchecked") + "=false"}
 	f.add(supervisor.Child{Role: "etcd", Name: name, Dir: filepath.Join(f.dir, name), Durable: true, RestartEnv: checked},
 		at, args, f.pass(passedToEtcd))

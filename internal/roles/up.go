@@ -82,7 +82,7 @@ func (u *up) run(ctx context.Context) error {
 	supervisor.OnExit = start.noteExit
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return supervisor.Run(ctx) })
-	group.Go(func() error { return u.attend(ctx, start) })
+	group.Go(func() error { return u.welcome(ctx, start) })
 	return group.Wait()
 }
 

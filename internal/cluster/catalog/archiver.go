@@ -18,14 +18,15 @@ import (
 )
 
 const (
-	// archiveEvery leaves four of the five seconds that a recovery may lose to a slow store.
+	// archiveEvery is how often new entries are archived. A recovery may lose at most five seconds of
+	// writes, so this leaves four for a slow store.
 	archiveEvery = time.Second
 	// archiveTimeout gives a large object time, and gives up on a store that hangs.
 	archiveTimeout = 30 * time.Second
 	// maxNewBytes bounds the entries that one object adds. It is 15 seconds at peak.
 	maxNewBytes = 8 << 20
-	// maxRecent entries, of maxNewBytes in all, are kept in memory. That spares etcd the
-	// reads, and lets the last entries reach the store after etcd is lost.
+	// The archiver keeps the newest maxRecent entries in memory, up to maxNewBytes in all. That saves
+	// reading them from etcd, and lets it archive them even after etcd is lost.
 	maxRecent = 256
 )
 
@@ -36,9 +37,11 @@ type archiver struct {
 	secured atomic.Uint64
 	recent  recentEntries
 
-	// One goroutine at a time uses the rest. term is the first epoch of the term that they are for.
+	// The fields below are used by one goroutine at a time. They belong to one term as leader, and
+	// term is its first epoch.
 	term uint64
-	// next is the first epoch that no object holds, and once the entries that only one does.
+	// next is the first epoch that is in no object yet. once holds the entries that are in only one,
+	// which the next object repeats.
 	next uint64
 	once []log.Entry
 	// anchorCopies counts the objects that list the checkpoint anchorID.
@@ -116,7 +119,8 @@ func (r *replica) catchUpArchive(ctx context.Context, kind archive.Kind) error {
 	}); err != nil {
 		return err
 	}
-	// An object is known for this history's by its writer, who must have an entry at or after its end.
+	// An object belongs to this history if its writer wrote one of this log's entries, at or after the
+	// object's last.
 	if meta.Leader != r.name {
 		return errNotLeader
 	}

@@ -113,9 +113,9 @@ func (r *replica) until(ctx context.Context, done func() bool) error {
 
 var errRestarting = rpc.Unavailable("this catalog is catching up with the log")
 
-// date says when an entry with this stamp was written, by this process's monotonic
-// clock. It believes the leader's clock only within what it knows for itself, and
-// errs on the early side, so a skewed clock hides no lag.
+// date converts an entry's timestamp to this process's monotonic clock. The leader's clock may be
+// skewed, so the timestamp is clamped to what this process has observed. In doubt it gives the
+// earlier time, so that lag is never under-reported.
 func (b *barrier) date(stamp time.Time) time.Time {
 	b.mu.Lock()
 	defer b.mu.Unlock()

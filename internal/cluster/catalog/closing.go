@@ -15,7 +15,8 @@ import (
 // archive with it. Whoever leads next takes no command until the archive holds later
 // entries, twice. So an archive that ends closed proves that it lacks no answered write.
 
-// closeTimeout is well within the time that a supervisor allows. Without a close, a recovery only has to ask.
+// closeTimeout is well within the time that a supervisor allows for stopping. If the close fails,
+// the only cost is that a later recovery asks the operator to accept a possible loss.
 const closeTimeout = 5 * time.Second
 
 // awaitsArchive reports whether the log is closed, and this term has yet to reach the archive.

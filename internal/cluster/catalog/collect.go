@@ -28,12 +28,14 @@ const (
 	deletesPerSecond = 2000
 	// parallelDeletes reaches that rate if a delete takes 60 ms.
 	parallelDeletes = 128
-	// deletesPerCheck makes the checks before deleting, which take three seconds, a small part of the time.
+	// deletesPerCheck is the size of a batch of deletes. The safety checks before each batch take
+	// three seconds, so batches must be large.
 	deletesPerCheck = 30_000
 	// forgottenAtOnce keeps a command to about 50 KB.
 	forgottenAtOnce = 1000
-	// namesPerSweep is how many names a listing of the store may cost for each pause of
-	// ObjectAge/sweepsPerAge. By default that is 110 a second, and a day for ten million.
+	// namesPerSweep paces listings of the whole store. For every namesPerSweep objects that a listing
+	// finds, the next one waits another ObjectAge/sweepsPerAge. By default that averages 110 names a
+	// second, so ten million objects are listed once a day.
 	namesPerSweep = 200_000
 	// maxArchiveWait is time for two objects, with one to spare.
 	maxArchiveWait = 3 * archiveEvery
@@ -66,7 +68,8 @@ func (r *replica) collectGarbage(ctx context.Context) {
 	}
 }
 
-// collectListed takes objects off the list of garbage, but for those that the store failed to delete.
+// collectListed deletes objects and takes them off the list of garbage. Those that the store
+// failed to delete stay listed.
 func (r *replica) collectListed(ctx context.Context, listed []string) error {
 	var dead, heldAgain []string
 	if err := r.read(func(v *state.View) error {
@@ -144,12 +147,14 @@ func (r *replica) trimArchive() {
 	})
 }
 
-// deleteAll deletes objects that the state has let go of, unless another history may need them.
-// It returns those that are gone.
+// deleteAll deletes objects that the state has released, unless another history may need them. It
+// returns those that are gone.
 //
-// No archived state needs them, since the snapshot horizon stays behind the archive. One may
-// still list them as held, so this gives the archive time to catch up. It doesn't insist:
-// a store that is full takes no object until some are deleted. A follower can't tell, and waits it out.
+// No archived state needs these objects, since the snapshot horizon stays behind the archive. But
+// an archived state may still list them as held, so deleteAll first gives the archive time to
+// catch up. It goes ahead when that time is up, because a full store accepts no archive object
+// until something is deleted. A follower doesn't know how far the archive has come, so it always
+// waits the full time.
 func (r *replica) deleteAll(ctx context.Context, names []string) (deleted []string, err error) {
 	decided, deadline := r.state.Meta().Epoch, time.Now().Add(maxArchiveWait)
 	for len(names) > 0 && r.archiver.secured.Load() < decided && time.Now().Before(deadline) {

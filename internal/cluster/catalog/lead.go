@@ -22,7 +22,7 @@ const (
 	heartbeat = leader.Heartbeat
 	// electionAfter is how long the log must be still before another replica
 	// appends. It outlasts an election in etcd. Searches need no leader.
-	// It must be at least succession.
+	// It must be at least takeoverDelay.
 	electionAfter = 1500 * time.Millisecond
 	// tick is how often the leader looks for decisions that only time has made due.
 	tick = 50 * time.Millisecond
@@ -46,7 +46,7 @@ func (r *replica) lead() {
 	for r.ctx.Err() == nil {
 		if !r.leads() {
 			r.queue.abandon()
-			r.stand()
+			r.campaign()
 			wait.Sleep(r.ctx, tick+rand.N(tick))
 			continue
 		}
@@ -63,14 +63,14 @@ func (r *replica) lead() {
 	}
 }
 
-// stand appends an entry, and so takes over, if the log is new or its leader seems gone.
-func (r *replica) stand() {
+// campaign appends an entry, and so takes over, if the log is new or its leader seems gone.
+func (r *replica) campaign() {
 	r.mu.Lock()
 	meta, still := r.last, time.Since(r.lastEntry)
 	r.mu.Unlock()
 	due := electionAfter
 	if strings.HasPrefix(meta.Leader, r.Address+nameSeparator) {
-		due = succession // It has this address, so it is almost surely dead.
+		due = takeoverDelay // It has this address, so it is almost surely dead.
 	}
 	if meta.Epoch > 0 && still < due || meta.Epoch == 0 && !r.founding {
 		return

@@ -8,22 +8,25 @@ import (
 const (
 	// leaseFor outlasts the gap between heartbeats, so an idle leader always holds a lease.
 	leaseFor = 400 * time.Millisecond
-	// succession is the least time for which a replica must have had the newest entry
+	// takeoverDelay is the least time for which a replica must have had the newest entry
 	// before it appends, unless it wrote that entry. Leases are safe as long as no
 	// machine's monotonic clock runs a quarter faster than another's.
-	succession = leaseFor * 5 / 4
+	takeoverDelay = leaseFor * 5 / 4
 )
 
-// lease is a leader's knowledge that its last entry is the log's newest. Nobody else
-// appends until succession after they got that entry, which was after the leader began
-// to write it. So only its own next append can end the lease early.
+// lease lets a leader answer reads without asking etcd, because it knows that its last entry is
+// the log's newest.
 //
-// A pause after a lease is checked does no harm, as the read may take effect at that check.
+// No other replica appends until takeoverDelay after it received that entry, and it can't have
+// received the entry before the leader began to write it. So the lease is timed from that
+// beginning, and only the leader's own next append can end it early.
+//
+// A pause after the lease is checked does no harm: the read is linearized at the check.
 type lease struct {
 	// epoch is that entry's, and visible the epoch that it makes visible.
 	epoch, visible uint64
-	// from is when its append began. It is zero from just before the next, which a
-	// follower may show before the leader hears that it has landed.
+	// from is when the entry's append began. It is set to zero just before the next append, since a
+	// follower may serve the next entry before the leader hears that it was written.
 	from time.Time
 }
 

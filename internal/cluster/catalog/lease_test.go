@@ -99,7 +99,7 @@ func TestLeaseEndsBeforeAnyoneMaySucceed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := lease{from: time.Now()}
 		require.True(t, l.held())
-		time.Sleep(min(succession, electionAfter) * 4 / 5)
+		time.Sleep(min(takeoverDelay, electionAfter) * 4 / 5)
 		require.False(t, l.held())
 	})
 }

@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	// keysEvery is how soon a withdrawn key stops working, and keysLife how soon if the host can't be reached.
+	// keysEvery is how often the keys are fetched, and so how soon a withdrawn key stops working. If
+	// the host can't be reached, the last keys are used for keysLife.
 	keysEvery = 5 * time.Minute
 	keysLife  = 3*keysEvery + time.Minute
 	// unknownKeyEvery is how often an unknown key id, which anyone can send, may cause a fetch.

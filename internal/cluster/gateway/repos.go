@@ -182,8 +182,9 @@ func (s *Server) deleteRepo(c *call) error {
 	return s.submit(c, &wire.Command{Kind: &wire.Command_DeleteRepo{DeleteRepo: &wire.DeleteRepo{Name: name}}, Precondition: required}, nothing)
 }
 
-// replaceReader translates the name for everyone who is signed in. The catalog has one of its
-// own, so that an api.SignedIn that was stored when it meant nothing grants nothing.
+// replaceReader translates between the API's name for everyone who is signed in and the catalog's.
+// The two differ so that an api.SignedIn that was stored before it had a meaning doesn't start to
+// grant access.
 func replaceReader(readers []string, from, to string) []string {
 	if i := slices.Index(readers, from); i >= 0 {
 		readers[i] = to

@@ -19,13 +19,13 @@ import (
 // another blob id, than the one that the client has.
 var strict = json.RejectUnknownMembers(true)
 
-// decodeLine gives what json.Unmarshal would, except that the bytes of "content"
-// come apart from line, whose Content only says whether there were any.
+// decodeLine parses a line as json.Unmarshal would, but returns the bytes of "content" separately.
+// line.Content only says whether there were any.
 //
-// Nearly all of a push is that one string, which the library reads three times.
-// So it is read here, once, and the library gets the line without it. If the
-// name found here wasn't the line's own member, the rest of the line is invalid
-// too, since no inner object has such a member. The library has the last word on any doubt.
+// Nearly all of a push is that one string, which the library would read three times. So it is
+// decoded here, once, and the library gets the line without it. The "content" found here might
+// belong to an inner object, but no inner object has such a member, so the library then rejects
+// the line. In any doubtful case the library decides.
 func decodeLine(text []byte) (line api.PushLine, content []byte, err error) {
 	const space = " \t\r\n"
 	_, rest, _ := bytes.Cut(text, []byte(`"content":`))
@@ -88,7 +88,8 @@ func unquote(src []byte) (out []byte, end int) {
 // plainBytes counts the bytes of word, from the lowest, before the first quote, backslash or control character.
 func plainBytes(word uint64) int {
 	const ones, highs = 0x0101010101010101, 0x8080808080808080
-	// Each difference borrows into the high bit of the first byte that it looks for, and of none before.
+	// Each subtraction sets the high bit of the first byte that it is testing for, and of no earlier
+	// byte.
 	found := (word - ones*' ') | ((word ^ ones*'"') - ones) | ((word ^ ones*'\\') - ones)
 	return bits.TrailingZeros64(found&^word&highs) / 8
 }

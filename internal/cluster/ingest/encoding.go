@@ -22,7 +22,8 @@ const freeWindow = 128 << 10
 // A decompressor's buffers cost more to make than a small push costs to process.
 var (
 	gzips = sync.Pool{New: func() any { return new(gzip.Reader) }}
-	// zstds is by the bits of the window. In one pool, every decoder would grow to the largest that it met.
+	// zstds has a pool of decoders for each window size, indexed by its logarithm. In a single pool,
+	// every decoder would grow to the largest window that it had seen.
 	zstds [65]sync.Pool
 )
 

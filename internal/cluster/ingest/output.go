@@ -21,7 +21,8 @@ const (
 	bundleBytes = 24 << 20
 	// uploadsPerPush leaves part of uploadBudget to other pushes.
 	uploadsPerPush = 4
-	// shareBytes is the most that a push may add to a group. Above it, a request of its own is a small part of its cost.
+	// shareBytes is the largest push that shares an object with others. For a larger one, a request of
+	// its own adds little to the cost of storing it.
 	shareBytes = 2 << 20
 	// shareAge keeps a slow push out of groups, whose objects would take its old epoch.
 	shareAge = 10 * time.Second

@@ -108,7 +108,8 @@ func (c *copier) copyAll(ctx context.Context, h *history) (own *wire.Checkpoint,
 	return nil, errors.New("the destination doesn't list the objects that it has taken")
 }
 
-// judgeLacking gives up on what two states have both needed, since that wasn't collected.
+// judgeLacking gives up on a missing object once two successive states have both needed it.
+// Garbage collection can't explain such an absence.
 func (c *copier) judgeLacking() error {
 	for _, what := range slices.Sorted(maps.Keys(c.lacking)) {
 		if c.lacked[what] != nil {

@@ -221,9 +221,12 @@ func (r *Recovery) Commit(ctx context.Context) error {
 	return archive.WriteTwice(ctx, r.store, archive.Seed, archive.WriterOf(name), seed)
 }
 
-// epochsToSkip is twice the gap, so that even the end of the lost history is a whole gap
-// behind. The time since the last entry keeps two recoveries from one backup apart: it grows
-// by 1,000 a second, and the log of the earlier one by 50 at most.
+// epochsToSkip returns how far a new generation's epochs jump. It skips the gap twice, so that
+// even the end of the lost history is a whole gap behind.
+//
+// It also adds the milliseconds since the last entry, so that two recoveries from one backup never
+// share an epoch. That term grows by 1,000 a second, while the earlier recovery's log grows by 50
+// at most.
 func (r *Recovery) epochsToSkip() uint64 {
 	if r.history.asOf.IsZero() {
 		return 2 * wire.GenerationGap

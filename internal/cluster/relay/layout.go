@@ -9,8 +9,8 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// mapPause, for each process, spaces a relay's fetches of the map, which changes
-// with every entry while a large cluster starts. It is a quarter of a second at 1,000.
+// A relay waits mapPause for each process in the cluster between fetches of the map: a quarter of
+// a second with 1,000. The map changes with every entry while a large cluster starts.
 const mapPause = 250 * time.Microsecond
 
 // layout is the map, with what follows from it.

@@ -42,7 +42,8 @@ type Client struct {
 	// link is nil while there is none. Calls then wait for a dial, unless the last one failed.
 	link    *link
 	failure error
-	// refusedAt is when the last dial failed, if it did so at once. A call that insists then ends keep's pause by redial.
+	// refusedAt is when the last dial failed, if it failed at once. A call made with Insist then
+	// signals redial, which ends the pause before the next dial.
 	refusedAt time.Time
 	redial    chan struct{}
 	lastID    uint32

@@ -42,8 +42,9 @@ const (
 	kindCancel
 )
 
-// Each end speaks at least every other beat, and closes the link after silentBeats
-// without a word. It counts beats and not time, so its own pause accuses nobody.
+// Each end sends something at least every other beat, and closes the link after silentBeats in
+// which it has received nothing. It counts its own beats and not elapsed time, so a process that
+// was paused doesn't conclude that its peer is dead.
 const (
 	beat        = time.Second
 	silentBeats = 5

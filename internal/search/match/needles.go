@@ -12,12 +12,13 @@ import (
 
 const (
 	bucketCount = 8
-	// maxNeedles bounds the comparisons at a false alarm to 16 a bucket. With more needles,
-	// the probe passes so much text that the DFA alone is as quick.
+	// maxNeedles allows 16 needles in each of the probe's buckets, all of which are compared at a
+	// false positive. With more, the probe passes so much text that the DFA alone is as quick.
 	maxNeedles = 16 * bucketCount
 	// What a false alarm of the probe costs, and each comparison in it, in the meter's units.
 	alarmWork, compareWork = 8, 2
-	// spareWork lets a few false alarms come close together before the search is judged by them.
+	// spareWork is an initial allowance, so that a few false positives close together don't make the
+	// search give up on its needles.
 	spareWork = 128
 	// tooManyAlarms is the result of a search that would take longer than the DFA.
 	tooManyAlarms = -2

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// Each name costs a search a few posting lists. A phrase gives its maxNames longest,
-	// and a regex with over maxPhrases alternatives gives none of theirs.
+	// Each name costs a search a few posting lists, so their number is bounded. Only the maxNames
+	// longest names of a phrase are used. A regex with more than maxPhrases alternatives takes no
+	// names from them.
 	maxNames, maxPhrases = 4, 16
 	// In a phrase, unknown stands for word characters that a regex leaves open, and gap for anything else.
 	unknown, gap = "\x00", " "

@@ -100,8 +100,9 @@ func HasData(dir string) bool {
 // overrideMarker records that the last start was unchecked.
 func (d disk) overrideMarker() string { return filepath.Join(d.dir, "started-unchecked") }
 
-// spendOverride reports whether this start may be unchecked. The flag is the operator's
-// word about one moment, so it counts again only after a start without it.
+// spendOverride reports whether this start may skip the check of the disk. With the flag, the
+// operator vouches for the disk as it is now. So the flag works once, and then not again until
+// there has been a start without it.
 func (d disk) spendOverride(asked bool) (bool, error) {
 	_, err := os.Stat(d.overrideMarker())
 	switch spent := err == nil; {

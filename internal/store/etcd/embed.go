@@ -28,8 +28,8 @@ const (
 	// raftEntries is how many entries, of up to 1 MiB, etcd holds in memory
 	// between snapshots, and again for slow followers.
 	raftEntries = 1000
-	// flushEvery is how often etcd copies what its synced write-ahead log holds into its database.
-	// At its own 100 ms, that takes most of a slow disk's operations.
+	// flushEvery is how often etcd copies its synced write-ahead log into its database. At etcd's
+	// default of 100 ms, that takes most of a slow disk's operations.
 	flushEvery = 2 * time.Second
 )
 

@@ -26,9 +26,9 @@ const (
 	listHedgeDelay = time.Second
 	// slowRate is the bytes a second below which a transfer counts as late.
 	slowRate = 4 << 20
-	// giveUpFactor is how many times its hedge delay an attempt may run, on top of
-	// giveUpAfter. A late attempt is left to run, since in an overloaded store
-	// all are late and cancelling them would waste its work.
+	// An attempt is cancelled after giveUpAfter plus giveUpFactor times its hedge delay. Until then a
+	// late attempt is left to run: in an overloaded store all are late, and cancelling them would
+	// waste its work.
 	giveUpFactor = 4
 	giveUpAfter  = 10 * time.Second
 	// maxParallel is one attempt and its hedge.

@@ -18,7 +18,8 @@ const (
 	horizonEvery = 250 * time.Millisecond
 	// catchUpTime covers how far a replica's disk may be behind when it stops, and its start.
 	catchUpTime = time.Minute
-	// longestStep is how much of the log's past one entry may clean up after a pin has ended.
+	// longestStep bounds how far a horizon moves in one entry, in the log's time. It spreads out the
+	// cleanup that follows the end of a long pin.
 	longestStep = 5 * time.Second
 )
 

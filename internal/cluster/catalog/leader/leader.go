@@ -108,9 +108,9 @@ func (l *Leader) Decide(now time.Time, v *state.View) (batch *wire.Batch, urgent
 	return batch, urgent
 }
 
-// An entry that is too large can never be written, and would stop the cluster. What these
-// cut off is decided again for a later one. An entry has changes of nodes or of placements,
-// never both, and 3/8 of its room is for decisions.
+// These limits keep the leader's decisions within the 3/8 of an entry that is set aside for them.
+// An entry that is too large could never be written, and would stop the cluster. Decisions past a
+// limit are made again for a later entry. An entry changes nodes or placements, never both.
 const (
 	maxChangeBytes = log.MaxPayload / 4
 	maxForget      = 256

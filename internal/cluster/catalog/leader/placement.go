@@ -12,8 +12,9 @@ const (
 	planEvery = 500 * time.Millisecond
 	// maxRestores bounds the replicas that one process is asked to build at a time.
 	maxRestores = 4
-	// spread makes a lost machine cost others a fifth more load. More would make it
-	// likelier that two lost machines share a shard.
+	// spread is how many machines hold the twins of one machine's replicas. When a machine is lost,
+	// each of those takes a fifth more load. A larger number would lower that, but make it likelier
+	// that two lost machines hold both replicas of a shard.
 	spread = 5
 )
 
@@ -101,8 +102,9 @@ func (p *planner) largestMachine() (most int) {
 	return most
 }
 
-// interleave reorders nodes that are sorted by machine, so that neighbours are on
-// spread different machines. A machine's twins are then on as many, which share its load when it is lost.
+// interleave reorders nodes that are sorted by machine. It takes the machines in blocks of spread,
+// and alternates among those of a block. One machine's twins are then on that many machines, which
+// share its load when it is lost.
 func interleave(nodes []*node) {
 	type seat struct{ block, ordinal int }
 	seats := map[*node]seat{}
@@ -168,7 +170,7 @@ func (p *planner) repair(shard int, nodes []*node) bool {
 	}
 	if len(keep) > int(p.meta.Cluster.Replicas) {
 		// A move's new replica is listed last.
-		fullest := p.leaver(shard, keep[:len(keep)-1])
+		fullest := p.replicaToDrop(shard, keep[:len(keep)-1])
 		keep = slices.DeleteFunc(keep, func(n *node) bool { return n == fullest })
 	}
 	if len(keep) == len(nodes) {

@@ -70,9 +70,9 @@ func (p *planner) unlessBusy(n *node) *node {
 	return n
 }
 
-// leaver returns which of a shard's nodes gives it up in a move: the fullest, then
+// replicaToDrop returns which of a shard's nodes gives it up in a move: the fullest, then
 // the one whose run suffers least, and then not the one that uploads.
-func (p *planner) leaver(shard int, nodes []*node) *node {
+func (p *planner) replicaToDrop(shard int, nodes []*node) *node {
 	best := nodes[0]
 	for _, n := range nodes[1:] {
 		if cmp.Or(p.load[n]-p.load[best], p.neighbours(best, shard)-p.neighbours(n, shard)) >= 0 {
@@ -112,12 +112,12 @@ func (p *planner) fill(to *node) bool {
 		for i, nodes := range block {
 			if slices.Contains(nodes, to) {
 				held++
-			} else if from := p.giver(start+i, to); from != nil && p.neighbours(from, start+i) == 0 {
+			} else if from := p.donor(start+i, to); from != nil && p.neighbours(from, start+i) == 0 {
 				alone++
 			}
 		}
 		for shard := start; shard < start+len(block); shard++ {
-			from := p.giver(shard, to)
+			from := p.donor(shard, to)
 			if from == nil {
 				continue
 			}
@@ -133,10 +133,10 @@ func (p *planner) fill(to *node) bool {
 	return best >= 0
 }
 
-// giver returns the node that would give a shard to another for the sake of balance, or nil.
-func (p *planner) giver(shard int, to *node) *node {
+// donor returns the node that would give a shard to another for the sake of balance, or nil.
+func (p *planner) donor(shard int, to *node) *node {
 	nodes := p.placed[shard]
-	from := p.leaver(shard, nodes)
+	from := p.replicaToDrop(shard, nodes)
 	if p.load[from]-p.load[to] < 2 || len(nodes) != len(p.roster.placed[shard]) || sharesMachine(to, nodes) {
 		return nil
 	}
@@ -147,7 +147,7 @@ func (p *planner) giver(shard int, to *node) *node {
 // have fewer. Each such move leaves one run fewer and the load as even, so they come to an end.
 func (p *planner) joinRuns() {
 	for shard, nodes := range p.placed {
-		from := p.leaver(shard, nodes)
+		from := p.replicaToDrop(shard, nodes)
 		if p.neighbours(from, shard) > 0 || len(p.changes) >= maxMoves {
 			continue
 		}
@@ -160,8 +160,8 @@ func (p *planner) joinRuns() {
 	}
 }
 
-// move adds a shard's new replica. A later round drops the leaver's.
+// move adds a shard's new replica. A later round drops the replicaToDrop's.
 func (p *planner) move(shard int, to *node) {
-	p.load[p.leaver(shard, p.placed[shard])]--
+	p.load[p.replicaToDrop(shard, p.placed[shard])]--
 	p.add(shard, p.placed[shard], to)
 }

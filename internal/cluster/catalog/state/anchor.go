@@ -10,7 +10,8 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// With these options neither can fail. An anchor is a quarter of a MiB, and no true one is 64 times that inside.
+// With these options neither constructor can fail. An anchor is at most 256 KiB, and a genuine one
+// never expands to 64 times that.
 var (
 	anchorWriter, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
 	anchorReader, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(64*log.MaxAnchor))

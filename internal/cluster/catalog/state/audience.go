@@ -4,9 +4,10 @@ import (
 	"github.com/spur-search/spur/internal/index/access"
 )
 
-// A repository's audience is its reader list, or if it is public, everyone. Either belongs to
-// one owner. Listing repositories by audience finds those of an owner that a caller can read
-// without touching any other, so that not even the size of a search's scope tells of those.
+// A repository's audience is its reader list or, if it is public, everyone. Each audience belongs
+// to one owner. Repositories are indexed by audience, so that an org: search finds the ones that
+// its caller can read without touching any other. Then nothing about the search, not even the
+// number of shards that it asks, reveals unreadable repositories.
 
 const (
 	// maxScopedLists bounds the reader lists that are looked through to find an owner's.

@@ -6,9 +6,12 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// A push's bundles are needed until each shard that it touches has both its checkpoints past it.
-// Usually the log floor gets there first, which says that of all shards. If it hasn't by the
-// object horizon, the push is filed under a shard that still needs it, and the others' bundles go.
+// A push's bundles are needed until both checkpoints of every shard that it touches include it.
+// Usually the log floor passes the push first, which proves that for all shards at once.
+//
+// If the object horizon gets there first, some shard is late with its checkpoints. A push that
+// such a shard needs is then filed under that shard, to be reviewed when the shard moves on. The
+// bundles of all other pushes are released.
 
 // keepBundles holds a settled push's bundles until no shard can need them.
 func (t *txn) keepBundles(push *wire.Push) {

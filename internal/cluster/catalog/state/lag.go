@@ -16,7 +16,8 @@ const (
 	maxBehind    = 100
 )
 
-// waiting yields, once, each repository that has a push that a snapshot lacks, and since when the oldest has waited.
+// waiting yields each repository that has a push that a snapshot lacks, once, with the time at
+// which the oldest such push was accepted.
 func (v *View) waiting(epoch uint64) iter.Seq2[uint32, time.Time] {
 	return func(yield func(uint32, time.Time) bool) {
 		yielded := map[uint32]bool{} // of those that also have a pending push
@@ -44,7 +45,8 @@ func (v *View) Lag(at time.Time) *wire.Lag {
 	return v.newScope(caller{admin: true}, v.meta.Visible, v.meta.Visible).lag(at)
 }
 
-// lag counts a repository that is withheld however young its push is, as the answer has nothing of it.
+// lag reports the repositories that are behind. A withheld repository counts however recent its
+// push is, since the answer has none of its files.
 func (s *scope) lag(at time.Time) *wire.Lag {
 	lag := &wire.Lag{}
 	var worst furthestBehind

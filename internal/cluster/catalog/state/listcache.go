@@ -10,9 +10,11 @@ import (
 // cachedPrincipals takes about 50 MB. A miss costs a scan of one row for each list.
 const cachedPrincipals = 200_000
 
-// listCache maps a principal to the lists that name it. Its bitmaps are replaced,
-// never changed. A View may find one that is newer than itself, which is harmless:
-// a list is new before any repository has it, and gone only after none has.
+// listCache maps a principal to the reader lists that name it. Its bitmaps are replaced, never
+// changed.
+//
+// A View may get a bitmap that is newer than the View. That is harmless: a list is added before
+// any repository uses it, and removed only after none does.
 type listCache struct {
 	mu      sync.Mutex
 	bitmaps *simplelru.LRU[string, *roaring.Bitmap]

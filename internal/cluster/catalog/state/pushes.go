@@ -36,7 +36,8 @@ type pushes struct {
 	lastPublished map[uint32]uint64
 }
 
-// backlog is what readers need of them. Its slices only lose their starts and grow, so copies can share them.
+// backlog is the part of the pending pushes that readers need. Its slices are only trimmed at the
+// front and appended to, so copies can share them.
 type backlog struct {
 	byRepo map[uint32][]*Pending // oldest first
 	// bytes sums the pending pushes' sizes, of which largest is the greatest.
@@ -72,7 +73,8 @@ func (p *pushes) removeOldest(repo uint32) {
 	}
 }
 
-// findLargest stops at a push as large as the one that left, so that many of one size cost no more than one.
+// findLargest looks for the largest pending push after the previous largest has left. It stops at
+// one of the same size, so that many equal pushes don't make it quadratic.
 func (p *pushes) findLargest() {
 	was := p.largest
 	p.largest = 0

@@ -29,9 +29,12 @@ func checkPrecondition(p *wire.Precondition, name string, exists bool, version u
 	return nil
 }
 
-// overtaken reports whether a command might undo a write that its caller made after
-// giving up on it. The gateway saw the caller still waiting after it read cmd.UnchangedSince,
-// so any such write has a later epoch. If the caller is in fact still there, the gateway tries again.
+// overtaken reports whether a command's target was written after cmd.UnchangedSince.
+//
+// The danger is a caller who gives up on this command and then makes another write, which this one
+// would undo. The gateway read UnchangedSince and then saw the caller still waiting, so any such
+// write has a later epoch. If the caller hasn't given up after all, the gateway sends the command
+// again.
 func (t *txn) overtaken(cmd *wire.Command) bool {
 	since := cmd.UnchangedSince
 	if since == 0 {

@@ -86,7 +86,8 @@ type View struct {
 // Meta returns the position and counters. The caller must not change them.
 func (v *View) Meta() *wire.Meta { return v.meta }
 
-// Showing moves v's visible epoch on to one that an entry it lacks has made visible. v must hold that epoch.
+// Showing advances v's visible epoch, for when a later entry that v doesn't include has made that
+// epoch visible. v must include the epoch itself.
 func (v *View) Showing(visible uint64) *View {
 	if visible > v.meta.Visible {
 		v.meta = proto.CloneOf(v.meta)

@@ -12,13 +12,14 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// Pebble checks each block that it reads, but not that it has all its blocks. If the end of
-// its manifest or a whole log file is lost, it opens with a run of entries missing from the
-// middle of its history, and a revocation may be among them.
+// Pebble checks each block that it reads, but not that it has all its blocks. If the end of its
+// manifest or a whole log file is lost, it opens with a run of entries missing from the middle of
+// its history, and a revocation may be among them.
 //
-// So each entry writes a row for its own epoch, and deletes that of the entry before.
-// After a hole, the row of the last entry before it is never deleted. If the hole reaches
-// back to the first entry, the row that only that entry wrote is missing.
+// To detect such a hole, each entry writes a row for its own epoch and deletes the row of the
+// entry before. So a whole database has exactly one of these rows. A hole leaves a second, since
+// the entry that should have deleted it is missing. A hole that reaches back to the first entry
+// shows in another way: a row that only the first entry writes is absent.
 
 var trailStart = trailKey(0)
 

@@ -47,9 +47,9 @@ func (s *startup) noteExit(exit supervisor.Exit) {
 	}
 }
 
-// attend is what the user sees of `spur up`: it waits for the cluster, indexes
+// welcome is what the user sees of `spur up`: it waits for the cluster, indexes
 // the paths and prints the link.
-func (u *up) attend(ctx context.Context, start *startup) error {
+func (u *up) welcome(ctx context.Context, start *startup) error {
 	cluster := local.Cluster{URL: urlOf(u.listen, false), TokenFile: u.tokenFile}
 	token, err := cluster.Token()
 	if err != nil {
