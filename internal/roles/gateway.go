@@ -120,7 +120,10 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 // shards returns the way to the shards, and what must run for it to work.
 func (f *gatewayFlags) shards(p *process, catalogs *catalogclient.Client) (fanout.Shards, func(context.Context) error) {
 	if len(f.relays) > 0 {
-		return fanout.OverRelays(p.Pool, f.relays), func(ctx context.Context) error { <-ctx.Done(); return nil }
+		return fanout.OverRelays(p.Pool, f.relays), func(ctx context.Context) error {
+			<-ctx.Done()
+			return nil
+		}
 	}
 	own := relay.New(relay.Config{Place: relay.InGateway, Catalog: catalogs, Pool: p.Pool, Store: p.Store})
 	own.Register(p.Server)

@@ -43,7 +43,8 @@ var build = sync.OnceValues(func() (string, error) {
 	}
 	dir, flags := filepath.Join(root, "bin", "test"), []string{"build", "-buildvcs=false"}
 	if os.Getenv("SPUR_TEST_RACE") != "" {
-		dir, flags = dir+"-race", append(flags, "-race")
+		dir += "-race"
+		flags = append(flags, "-race")
 	}
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return "", err

@@ -170,11 +170,20 @@ func (s *Server) runReplica(running context.Context) error {
 	r.lease.Store(&lease{})
 	var group errgroup.Group
 	admitted := make(chan struct{})
-	group.Go(func() error { r.follow(); return nil })
-	group.Go(func() error { r.checkStoreAtStart(admitted); return nil })
+	group.Go(func() error {
+		r.follow()
+		return nil
+	})
+	group.Go(func() error {
+		r.checkStoreAtStart(admitted)
+		return nil
+	})
 	<-admitted
 	for _, loop := range []func(){r.lead, r.keepArchive, r.keepCheckpoints, r.trimArchive, r.repack, r.tendStore} {
-		group.Go(func() error { loop(); return nil })
+		group.Go(func() error {
+			loop()
+			return nil
+		})
 	}
 	// Regular reads also show a rewound log, and date the entries that come after them.
 	for wait.Sleep(ctx, s.checkDelay()) {

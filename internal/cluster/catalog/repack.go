@@ -17,7 +17,10 @@ func (r *replica) repack() {
 	r.every(r.ObjectAge/sweepsPerAge, "repack", func(ctx context.Context) error {
 		for after := ""; ; {
 			var pack treePack
-			if err := r.read(func(v *state.View) error { after = pack.choose(v, after); return nil }); err != nil {
+			if err := r.read(func(v *state.View) error {
+				after = pack.choose(v, after)
+				return nil
+			}); err != nil {
 				return err
 			}
 			// An object that can't be read must not keep the later ones from their turn.
@@ -132,7 +135,8 @@ func (r *replica) copyRuns(ctx context.Context, p *treePack) (data []byte, moved
 		for _, run := range repo.Indexed.Tree {
 			if good, ok := checked[run]; ok {
 				run.Offset = uint64(len(data))
-				data, moved = append(data, good...), append(moved, run)
+				data = append(data, good...)
+				moved = append(moved, run)
 			}
 		}
 	}

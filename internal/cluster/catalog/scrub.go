@@ -99,7 +99,10 @@ func (r *replica) claim() (holder *wire.Scrubber, err error) {
 
 func (r *replica) scrubCheckpoints(ctx context.Context) error {
 	kept := func() (list []*wire.Checkpoint, err error) {
-		err = r.read(func(v *state.View) error { list = v.Checkpoints(nil); return nil })
+		err = r.read(func(v *state.View) error {
+			list = v.Checkpoints(nil)
+			return nil
+		})
 		return list, err
 	}
 	return checkpoint.Scrub(ctx, r.Store, r.state.Meta().Cluster.GetId(), r.ScrubEvery, kept, func(id string) error {
@@ -187,7 +190,10 @@ func (s *objectScrub) pass(ctx context.Context) error {
 func (s *objectScrub) eachHeld(after, through string, each func(name string) error) error {
 	for {
 		var names []string
-		if err := s.read(func(v *state.View) error { names = v.HeldObjects(after, heldAtOnce); return nil }); err != nil || len(names) == 0 {
+		if err := s.read(func(v *state.View) error {
+			names = v.HeldObjects(after, heldAtOnce)
+			return nil
+		}); err != nil || len(names) == 0 {
 			return err
 		}
 		for _, name := range names {
@@ -214,7 +220,10 @@ func (s *objectScrub) check(ctx context.Context, name string) error {
 
 func (s *objectScrub) checkTrees(ctx context.Context, name string) error {
 	var runs map[uint32][]*wire.Run
-	if err := s.read(func(v *state.View) error { runs = v.RunsIn(name); return nil }); err != nil || len(runs) == 0 {
+	if err := s.read(func(v *state.View) error {
+		runs = v.RunsIn(name)
+		return nil
+	}); err != nil || len(runs) == 0 {
 		return err
 	}
 	var suspects []uint32
@@ -225,7 +234,8 @@ func (s *objectScrub) checkTrees(ctx context.Context, name string) error {
 		for repo, own := range runs {
 			for _, run := range own {
 				if _, err := tree.CheckRun(run, data); err != nil {
-					suspects, failure = append(suspects, repo), err
+					suspects = append(suspects, repo)
+					failure = err
 					break
 				}
 			}
@@ -253,7 +263,10 @@ func (s *objectScrub) checkBundle(ctx context.Context, name string) error {
 	}
 	var salt frame.Salt
 	var held bool
-	if err := s.read(func(v *state.View) error { salt, held = v.BundleSalt(name); return nil }); err != nil || !held {
+	if err := s.read(func(v *state.View) error {
+		salt, held = v.BundleSalt(name)
+		return nil
+	}); err != nil || !held {
 		return err
 	}
 	why := &wire.RenewCheckpoints{}

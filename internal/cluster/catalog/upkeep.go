@@ -59,7 +59,10 @@ func (r *replica) keepCheckpoints() {
 	due := time.Now().Add(r.CheckpointEvery)
 	r.every(min(r.CheckpointEvery, renewalCheck), "checkpoint", func(ctx context.Context) error {
 		var renewal *wire.Renewal
-		if err := r.read(func(v *state.View) error { renewal = v.Renewal(nil); return nil }); err != nil {
+		if err := r.read(func(v *state.View) error {
+			renewal = v.Renewal(nil)
+			return nil
+		}); err != nil {
 			return err
 		}
 		if renewal == nil && time.Now().Before(due) {

@@ -143,7 +143,8 @@ func groupByRoute(spread *Spread, rotation uint64, shards []uint32) (groups []*g
 		if route != last {
 			if last, g = route, byRoute[route]; g == nil {
 				g = &group{untried: route.order(rotation, now), relayed: route.Relayed}
-				byRoute[route], groups = g, append(groups, g)
+				byRoute[route] = g
+				groups = append(groups, g)
 			}
 		}
 		g.shards = append(g.shards, shard)
@@ -245,7 +246,8 @@ func (s *scatterer[Resp]) land(c *call[Resp]) {
 		if c.err == nil {
 			g.declines++
 		} else if status.Code(c.err) == codes.Unavailable && !slices.Contains(g.refused, c.peer) {
-			g.refused, g.untried = append(g.refused, c.peer), append(g.untried, c.peer)
+			g.refused = append(g.refused, c.peer)
+			g.untried = append(g.untried, c.peer)
 		}
 		// If the call that failed was itself a hedge, the first is still slow.
 		if g.calls--; g.calls == 0 || c.err != nil {

@@ -75,7 +75,8 @@ func (e *encoder) endPage(page *api.SearchResponse) error {
 func (e *encoder) beginFile(f *api.ExportFile) {
 	e.b = appendLocation(e.b, &api.Location{Repo: f.Repo, Commit: f.Commit, Path: f.Path, PathBase64: f.PathBase64})
 	e.b = appendString(append(e.b[:len(e.b)-1], `,"blob":`...), &f.Blob)
-	e.b, e.items = append(e.b, `,"lines":[`...), 0
+	e.b = append(e.b, `,"lines":[`...)
+	e.items = 0
 }
 
 func (e *encoder) endFile(f *api.ExportFile) {

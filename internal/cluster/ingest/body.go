@@ -128,12 +128,13 @@ func (r *lineReader) readLine(c *chunk) error {
 			return err
 		}
 	}
-	if c.long != nil {
+	switch {
+	case c.long != nil:
 		r.seen++
-	} else if len(bytes.TrimSpace(c.text.Bytes()[start:])) > 0 {
+	case len(bytes.TrimSpace(c.text.Bytes()[start:])) > 0:
 		c.lines = append(c.lines, span{r.line, start, c.text.Len()})
 		r.seen++
-	} else if r.line > 2*r.files+spareBlankLines {
+	case r.line > 2*r.files+spareBlankLines:
 		return badLine(r.line, "Leave blank lines out.", "there are too many blank lines")
 	}
 	return nil

@@ -95,7 +95,8 @@ func (g *grouper) add(p *part) *group {
 // close queues a group for storing. It takes more members while it waits, until it is full. The caller holds mu.
 func (g *grouper) close(ready *group) {
 	if !ready.isDue {
-		ready.isDue, g.due = true, append(g.due, ready)
+		ready.isDue = true
+		g.due = append(g.due, ready)
 	}
 	if g.open == ready && ready.bytes >= groupBytes {
 		g.open = nil

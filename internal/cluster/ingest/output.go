@@ -128,7 +128,8 @@ func (o *output) seal() *part {
 		o.shards.AddMany(sealed.bundle.Shards())
 		o.bytes += sealed.bundle.Size()
 	}
-	o.parts, o.open = append(o.parts, sealed), &part{before: sealed.before}
+	o.parts = append(o.parts, sealed)
+	o.open = &part{before: sealed.before}
 	o.opened = time.Now()
 	return sealed
 }

@@ -56,7 +56,8 @@ func (f *feed) run(ctx context.Context) error {
 		f.mu.Unlock()
 		req := &wire.FollowRequest{After: f.table.Epoch()}
 		for _, r := range members {
-			req.After, req.Shards = min(req.After, r.received.Load()), append(req.Shards, r.number)
+			req.After = min(req.After, r.received.Load())
+			req.Shards = append(req.Shards, r.number)
 		}
 		err := f.follow(stream, req, func(u update) error {
 			f.cache.Apply(u.Update)

@@ -118,10 +118,12 @@ func (r *replica) receive(u update) {
 	for _, seq := range u.Published {
 		if s := r.pending[seq]; s != nil {
 			delete(r.pending, seq)
-			next.Published, next.needs = append(next.Published, seq), append(next.needs, s)
+			next.Published = append(next.Published, seq)
+			next.needs = append(next.needs, s)
 		}
 	}
-	r.steps, r.hash = append(r.steps, next), u.Hash
+	r.steps = append(r.steps, next)
+	r.hash = u.Hash
 	r.received.Store(u.Epoch)
 	r.moved.Fire()
 }

@@ -53,7 +53,10 @@ func (r *Relay) forwardReports(ctx context.Context) {
 	limiter := rate.NewLimiter(rate.Every(forwardEvery), forwardBurst)
 	for limiter.Wait(ctx) == nil {
 		var list []*wire.NodeReport
-		if r.reports.arrived.Until(ctx, func() bool { list = r.reports.take(); return len(list) > 0 }) != nil {
+		if r.reports.arrived.Until(ctx, func() bool {
+			list = r.reports.take()
+			return len(list) > 0
+		}) != nil {
 			return
 		}
 		attempt, cancel := context.WithTimeout(ctx, forwardTimeout)

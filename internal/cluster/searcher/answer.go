@@ -98,7 +98,8 @@ func (j *job) closing(reasons ...reason) *api.ExportDone {
 		reason{api.ReasonDamaged, len(done.Damaged) > 0},
 		reason{api.ReasonOversizedFiles, j.gaps.oversized > 0}) {
 		if r.holds {
-			done.Partial, done.PartialReasons = true, append(done.PartialReasons, r.name)
+			done.Partial = true
+			done.PartialReasons = append(done.PartialReasons, r.name)
 		}
 	}
 	return done

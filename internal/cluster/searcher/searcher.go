@@ -131,7 +131,8 @@ func (s *Searcher) Lookup(ctx context.Context, cluster *wire.Cluster, epoch uint
 	var asked []uint32
 	for _, id := range ids {
 		shard := id.Shard(cluster.Shards)
-		req.Wants, asked = append(req.Wants, &wire.Want{Shard: shard, Blob: id[:]}), append(asked, shard)
+		req.Wants = append(req.Wants, &wire.Want{Shard: shard, Blob: id[:]})
+		asked = append(asked, shard)
 	}
 	resp, _ := s.Shards.Lookup(ctx, req) // A failure is a shard that didn't answer.
 	found = make(map[blob.ID]*wire.Found, len(resp.GetFound()))

@@ -57,7 +57,8 @@ func (p *shardScan) gatherFew(sources []source, class rank.Class) (rest []source
 	for _, src := range sources {
 		own := costOf(src)
 		if own > 0 && (p.canWait(src, rest) || !p.gather(src, class, p.private)) {
-			rest, cost = append(rest, src), cost+own
+			rest = append(rest, src)
+			cost += own
 		}
 	}
 	return rest, cost

@@ -35,7 +35,8 @@ func (o *output) size() uint64 { return o.flushed + uint64(len(o.buffer)) }
 func (o *output) write(data []byte) {
 	for len(data) > 0 {
 		n := min(len(data), flushSize/8)
-		o.buffer, data = append(o.buffer, data[:n]...), data[n:]
+		o.buffer = append(o.buffer, data[:n]...)
+		data = data[n:]
 		o.spill()
 	}
 }

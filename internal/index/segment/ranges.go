@@ -28,7 +28,8 @@ func (s *Segment) Adding(set DocSet, docs []uint32) DocSet {
 	for _, doc := range docs {
 		first, end := s.Blocks(doc)
 		for len(rest) > 0 && rest[0].First < first {
-			set.ranges, rest = append(set.ranges, rest[0]), rest[1:]
+			set.ranges = append(set.ranges, rest[0])
+			rest = rest[1:]
 		}
 		if first < end {
 			set.ranges = append(set.ranges, postings.Range{First: first, End: end})

@@ -188,7 +188,9 @@ func (c *change) seal() error {
 	if err != nil {
 		return err
 	}
-	c.loose, c.added, c.made = nil, append(c.added, r), append(c.made, r)
+	c.loose = nil
+	c.added = append(c.added, r)
+	c.made = append(c.made, r)
 	return nil
 }
 
@@ -213,7 +215,8 @@ func (c *change) mergeNewest() error {
 		return err
 	}
 	c.auditDue = c.auditDue || expired(c.runs[from:], c.progress.Horizon) > 0
-	c.runs, c.made = append(c.runs[:from], merged), append(c.made, merged)
+	c.runs = append(c.runs[:from], merged)
+	c.made = append(c.made, merged)
 	return nil
 }
 

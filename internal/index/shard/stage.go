@@ -274,7 +274,8 @@ func (s *Shard) keep(ctx context.Context, p *stagedPush, events, unclassified []
 	if err != nil {
 		return err
 	}
-	p.loose, p.runs = nil, append(p.runs, built)
+	p.loose = nil
+	p.runs = append(p.runs, built)
 
 	from := tieredSuffix(len(p.runs), func(i int) int64 { return p.runs[i].Size() })
 	if from == len(p.runs) {

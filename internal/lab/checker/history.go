@@ -84,7 +84,8 @@ func (h *history) repository(w *write) *repository {
 	if h.byID[w.Repo] == nil {
 		repo := &repository{lifetime: window{never, never}}
 		repo.root, repo.heldBack = &commit{repo: repo}, &commit{repo: repo}
-		h.byID[w.Repo], h.repos = repo, append(h.repos, repo)
+		h.byID[w.Repo] = repo
+		h.repos = append(h.repos, repo)
 	}
 	repo := h.byID[w.Repo]
 	repo.lifetime.Start = min(repo.lifetime.Start, w.Start)

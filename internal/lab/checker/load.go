@@ -109,7 +109,8 @@ func (l *Load) signIn(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("making a token at %s: %w", host.URL, err)
 		}
-		l.users, l.tokens[user] = append(l.users, user), token
+		l.users = append(l.users, user)
+		l.tokens[user] = token
 	}
 	var err error
 	l.pushToken, err = host.NewToken(ctx, l.header.Namespace+"-"+pusher, ttlSeconds, l.owners()[0])

@@ -203,7 +203,8 @@ func (t *Tally) findEpisodes(h *history) {
 	episode := t.windows[0]
 	for _, w := range t.windows[1:] {
 		if w.Start > episode.End+episodeGap {
-			t.Episodes, episode = append(t.Episodes, h.span(episode)), w
+			t.Episodes = append(t.Episodes, h.span(episode))
+			episode = w
 		}
 		episode.End = max(episode.End, w.End)
 	}

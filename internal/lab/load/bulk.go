@@ -147,5 +147,8 @@ func (b *Bulk) report(ctx context.Context, h *Host, repos int) (stop func()) {
 				float64(b.bytes.Load())/1e6, float64(h.uploaded.Load())/1e6, float64(b.files.Load())/seconds)
 		}
 	})
-	return func() { cancel(); printer.Wait() }
+	return func() {
+		cancel()
+		printer.Wait()
+	}
 }

@@ -73,7 +73,10 @@ func Connect(urls []string, adminToken string) (*Cluster, error) {
 			probes.Go(func() { c.probe(ctx, g) })
 		}
 	}
-	c.stop = func() { cancel(); probes.Wait() }
+	c.stop = func() {
+		cancel()
+		probes.Wait()
+	}
 	return c, nil
 }
 

@@ -164,7 +164,8 @@ func newFile(repo, path string, content []byte) *file {
 	f.folded = bench.Fold(all)
 	start := 0
 	for line := range bytes.Lines(all) {
-		f.lines, f.starts = append(f.lines, bytes.TrimSuffix(line, []byte("\n"))), append(f.starts, start)
+		f.lines = append(f.lines, bytes.TrimSuffix(line, []byte("\n")))
+		f.starts = append(f.starts, start)
 		start += bytes.IndexByte(f.folded[start:], '\n') + 1
 	}
 	return f

@@ -235,7 +235,8 @@ func printRow(out io.Writer, title, engine string, outcomes []Outcome) {
 	var first, absent, refused int
 	var ranks, judgedRanks []int
 	for _, o := range outcomes {
-		ranks, judgedRanks = append(ranks, o.Rank), append(judgedRanks, o.JudgedRank)
+		ranks = append(ranks, o.Rank)
+		judgedRanks = append(judgedRanks, o.JudgedRank)
 		switch {
 		case o.Refused:
 			refused++

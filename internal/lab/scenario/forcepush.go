@@ -60,7 +60,10 @@ func (s *Stage) ForcePush(ctx context.Context, traffic load.Traffic) error {
 		during = s.Play(playing, traffic)
 		return nil
 	})
-	group.Go(func() error { defer stopPlaying(); return r.watch(running) })
+	group.Go(func() error {
+		defer stopPlaying()
+		return r.watch(running)
+	})
 	group.Go(func() error { return r.push(running) })
 	if err := errors.Join(group.Wait(), before.Err(), during.Err()); err != nil {
 		return err

@@ -76,7 +76,10 @@ func (s *Supervisor) Run(ctx context.Context) error {
 			child := &s.Children[i]
 			running.Go(func() { s.keep(ctx, stop, child) })
 		}
-		stops = append(stops, func() { cancel(); running.Wait() })
+		stops = append(stops, func() {
+			cancel()
+			running.Wait()
+		})
 	}
 	<-ctx.Done()
 	for _, stop := range slices.Backward(stops) {

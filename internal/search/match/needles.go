@@ -83,7 +83,8 @@ func cover(plan *planner.Plan) (set []string, cost float64) {
 		kidSet, kidCost := cover(kid)
 		switch {
 		case plan.Op == planner.Or:
-			set, cost = append(set, kidSet...), cost+kidCost
+			set = append(set, kidSet...)
+			cost += kidCost
 		case set == nil || kidCost < cost:
 			set, cost = kidSet, kidCost
 		}

@@ -68,7 +68,8 @@ func strayOperators(source string) []int {
 			}
 			stray[i] = unclosed
 		case '(':
-			open, repeatable = append(open, i), false
+			open = append(open, i)
+			repeatable = false
 		case ')':
 			stray[i] = len(open) == 0
 			open = open[:max(len(open)-1, 0)]

@@ -136,7 +136,8 @@ func (m *Mirror) add(s *source) error {
 	} else if !locked {
 		return fmt.Errorf("another 'spur sync' is mirroring %s to this server", s.label)
 	}
-	m.sources, m.locks = append(m.sources, s), append(m.locks, lock)
+	m.sources = append(m.sources, s)
+	m.locks = append(m.locks, lock)
 	return nil
 }
 

@@ -174,7 +174,10 @@ func (s *Server) missing(_ *http.Request, body *json.Decoder) (any, *api.Error) 
 		return nil, errInvalid
 	}
 	held := s.blobs()
-	list.Blobs = slices.DeleteFunc(list.Blobs, func(id string) bool { _, ok := held[id]; return ok })
+	list.Blobs = slices.DeleteFunc(list.Blobs, func(id string) bool {
+		_, ok := held[id]
+		return ok
+	})
 	return list, nil
 }
 

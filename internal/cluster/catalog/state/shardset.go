@@ -47,7 +47,8 @@ func decodeShards(raw []byte) *roaring.Bitmap {
 		var shard uint32
 		for gap, n := binary.Uvarint(raw[1:]); n > 0; gap, n = binary.Uvarint(raw[1:]) {
 			shard += uint32(gap)
-			shards, raw = append(shards, shard), raw[n:]
+			shards = append(shards, shard)
+			raw = raw[n:]
 		}
 	}
 	return roaring.BitmapOf(shards...)

@@ -126,7 +126,8 @@ func (t *txn) moveMembers(team string, joining, leaving []string) uint64 {
 	size := len(row.GetMembers()) + int(row.GetSize()) + len(joining) - len(leaving)
 	if listed := row.GetMembers(); len(listed) > 0 {
 		t.listMembers(team, nil)
-		joining, leaving = append(joining, without(listed, leaving)...), nil
+		joining = append(joining, without(listed, leaving)...)
+		leaving = nil
 	}
 	for _, user := range joining {
 		t.set(membersOf(team).text(user), nil)

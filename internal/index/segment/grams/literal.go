@@ -43,9 +43,11 @@ func ForLiteral(s string) Literal {
 		case spansLines(trigram): // The first two do, as history starts with newlines.
 			run = 0
 		case frequent(trigram):
-			trigrams, run = append(trigrams, gram{trigram, outside}), run+1
+			trigrams = append(trigrams, gram{trigram, outside})
+			run++
 		default:
-			trigrams, run = append(trigrams, gram{trigram, rare}), 0
+			trigrams = append(trigrams, gram{trigram, rare})
+			run = 0
 		}
 		if hash := sixgram(history); run >= 4 && hash < sixgrams {
 			sixes = append(sixes, gram{Trigrams + hash, six})
