@@ -9,7 +9,7 @@ name is that common. The order must also be the same on every replica, and a pag
 | Option | |
 |---|---|
 | Score every match and sort, as Zoekt does | Not built. It reads all matches or cuts them off at a limit, so pages can't follow each other. Zoekt reaches 0.885 this way |
-| Reorder within a page | What the first release did: 0.193 |
+| Reorder within a page | What the first release did: 0.193, and 0.893 for any name |
 | **A few classes, each with posting lists of its own** | 0.979. The key is (class, tier, id), and [the ranked scan](ranked-scan.md) makes one pass for each class |
 
 A pass is set up only when the scan reaches it. A source with few candidates is gathered once and sorted by what the lists say, since most shards
@@ -42,12 +42,30 @@ A replica indexes each old segment again from its stored text, and answers in th
 one epoch, and cursors from before it keep the old order. With 339 MB and the shard process killed part of the way, `symbol:` got 503 for 20 seconds and other searches
 went on. A kill loses the work on the segment in hand, which at full size can be minutes.
 
+## What it cost
+
+This is 742cb60 beside 3d6f28c, so other changes count too. Each cell has three alternating runs, on a 32-vCPU AMD EPYC VM, in one shard. "Go" is the `src` and `test` of
+Go 1.26 (132 MB), on a quiet machine with the servers on 8 cores. [The small set](../docs/performance/ranking.md#setup) ran beside heavy load. Indexing is the shard process's CPU until 8 or 9 seconds after the push.
+
+    spur-lab bench rate REPOS --server URL --data DIR --limit 50 --max-lines 10 --fresh 1000 --seed 7 --duration 4s --clients 4
+
+| | Goal | 3d6f28c | 742cb60 | Change in each run | |
+|---|---|---|---|---|---|
+| A page, all processes, ms of CPU: Go | +15% | 1.39, 1.40, 1.82 | 1.77, 1.73, 2.17 | +19 to +28% | **missed** |
+| The small set | +15% | 1.28, 1.05, 0.86 | 1.46, 1.23, 1.27 | +14 to +47% | **missed** |
+| A page, the shard process alone: Go | | 0.55, 0.56, 0.70 | 0.80, 0.77, 0.95 | +35 to +46% | |
+| Indexing, seconds of CPU: Go | +20% | 10.0, 9.9, 11.3 | 9.3, 9.8, 11.6 | −7 to +2% | met |
+| The small set | +20% | 15.0, 13.3, 11.9 | 19.8, 16.5, 15.2 | +24 to +32% | **missed** |
+| Stored bytes, to unique content: Go; the small set | | 0.71; 0.70 | 0.79; 0.77 | | |
+
+Finding definitions takes about 0.3 s of the small set's indexing, by the rates that `spur-lab ranking definitions` prints.
+
 ## What went wrong
 
 - **Shelves outlive their reasons.** `spur push --public` made a repository private and then public. A merge in the next five minutes saw both locations, and shelved each
   file as one that private code shares. The admin's search for `the` then queued 11,595 files to return 50, and short words cost 2.5 ms against the first release's 0.65. Anonymous searches
   were unharmed, which hid it when we tried by hand. Now the admin too goes through the runs where private locations are few, and a new repository is made public at once.
-- **We expected a page to cost about the same,** since it reads as many files. [It costs more](../docs/performance/ranking.md#cost), and the profile is flat: gathering, looking up a
+- **We expected a page to cost about the same,** since it reads as many files. [It costs more](#what-it-cost), and the profile is flat: gathering, looking up a
   file's locations twice, and matching a block again to see whether the match is a whole word. Merging that last step into verification is the next thing to try.
 - **The last page of a class is slow.** The lists of a later class hold the earlier ones' files too, and a new request doesn't remember them. With files of 1 kB
   that have the exact word, and one substring, a page of 1,000 counts 23 ms of work. The last full page counts 33, 74 and 329 ms after 1,000, 4,000 and 16,000 files, and
