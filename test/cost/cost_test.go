@@ -30,7 +30,7 @@ func TestCallersOnOneCluster(t *testing.T) {
 	})
 	t.Run("a costly regex doesn't make a caller's others wait in single file", func(t *testing.T) {
 		alone := signIn(t, c.Admin, "alone")
-		flood(t, alone, 1, contract.Search{Query: `/opening\W*\n\s*closing/`, TimeoutMS: patient})
+		flood(t, alone, 32, contract.Search{Query: `/opening\W*\n\s*closing/`, TimeoutMS: patient})
 		findsAll(t, alone, 15, 20, contract.Search{Query: cheapRegex}, 1)
 	})
 	t.Run("a flood of literals gets no search of another refused", func(t *testing.T) {
@@ -85,7 +85,8 @@ func TestAPathRegexIsChargedForItsWork(t *testing.T) {
 }
 
 func TestPrivateCodeChangesNoAnswerOrStats(t *testing.T) {
-	c, random := up(t, 2, "--shards", "8"), rand.New(rand.NewPCG(7, 8))
+	// One process has all the private candidates, so that passing over them outlasts the timeout of 1 ms.
+	c, random := up(t, 2, "--shards", "8", "--nodes", "1"), rand.New(rand.NewPCG(7, 8))
 	push(t, c.Admin, "open/repo", true, 60_000, func(i int) contract.File {
 		return contract.File{Path: fmt.Sprint("open/", i), Content: fmt.Sprintln("hello", i)}
 	})
@@ -104,8 +105,8 @@ func TestPrivateCodeChangesNoAnswerOrStats(t *testing.T) {
 		return answers
 	}
 	before := ask()
-	push(t, c.Admin, "closed/repo", false, 60_000, func(i int) contract.File {
-		return contract.File{Path: fmt.Sprintf("hidden/%d.go", i), Content: "secretword\n" + babble(random, "abcdefghijklmnopqrstuvwxyz     \n", 500)}
+	push(t, c.Admin, "closed/repo", false, 200_000, func(i int) contract.File {
+		return contract.File{Path: fmt.Sprintf("hidden/%d.go", i), Content: "secretword\n" + babble(random, "abcdefghijklmnopqrstuvwxyz     \n", 100)}
 	})
 	awaitIndexed(t, c.Admin)
 	require.Equal(t, before, ask())

@@ -24,6 +24,8 @@ const (
 	backlog = time.Second
 	// company is how long after a light caller's request the heavy ones keep to their shares.
 	company = time.Second
+	// mostWaiting bounds the queue. It is about what arrives at three times a large gateway's capacity, in a search's patience.
+	mostWaiting = 8192
 	// recheck is how often those who wait are looked at, as usage fades by itself.
 	recheck = 5 * time.Millisecond
 )
@@ -52,6 +54,7 @@ type Queue struct {
 	// accounts holds the callers who have something in flight, or did lately. lines is those who are waiting.
 	accounts map[Caller]*account
 	lines    []*account
+	waiting  int
 	swept    time.Time
 	// light is the last two callers who came with little recent usage.
 	light [2]visit
@@ -95,11 +98,7 @@ type State struct {
 func (q *Queue) State() State {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	state := State{Memory: q.held.memory, Charged: q.charged}
-	for _, a := range q.lines {
-		state.Waiting += len(a.waiting)
-	}
-	return state
+	return State{Waiting: q.waiting, Memory: q.held.memory, Charged: q.charged}
 }
 
 // Report takes what shards said with an answer: the cluster's cores, and whether work is waiting
@@ -126,14 +125,16 @@ func (q *Queue) fits(a *account, need Need, now time.Time) bool {
 		return false
 	case need.Work == 0:
 		return true
+	// Background work needs a free place too, though it holds none. So in overload it waits its caller's turn.
+	case a.held.foreground >= q.places.at(now)-q.held.foreground:
+		return false
 	case need.Background:
 		free := time.Duration(q.cores*float64(backlog)) - q.held.background
 		// A long step counts for as long as it runs.
 		used := max(a.background.cores(now), float64(a.held.background)/float64(fading))
 		return a.held.background <= free && !q.overShare(a, used, now)
 	default:
-		free := q.places.at(now) - q.held.foreground
-		return a.held.foreground < free && !q.overShare(a, a.foreground.cores(now), now)
+		return !q.overShare(a, a.foreground.cores(now), now)
 	}
 }
 
@@ -216,6 +217,7 @@ func (q *Queue) enqueue(w *waiter) {
 		}
 	}
 	a.waiting = slices.Insert(a.waiting, place, w)
+	q.waiting++
 }
 
 // dequeue reports whether w was still waiting.
@@ -226,6 +228,7 @@ func (q *Queue) dequeue(w *waiter) bool {
 		return false
 	}
 	a.waiting = slices.Delete(a.waiting, i, i+1)
+	q.waiting--
 	if len(a.waiting) == 0 {
 		q.lines = slices.DeleteFunc(q.lines, func(other *account) bool { return other == a })
 	}
@@ -239,10 +242,15 @@ func (q *Queue) wait(ctx context.Context, t *Ticket, need Need) error {
 	if need.Work > 0 && !need.Background {
 		q.noteVisit(t.account, now)
 	}
+	// A request that fits while others wait goes through dispatch, which may put those first.
 	if len(q.lines) == 0 && q.fits(t.account, need, now) {
 		t.take(need, now)
 		q.mu.Unlock()
 		return nil
+	}
+	if !t.begun && len(t.account.waiting) >= mostWaiting-q.waiting {
+		defer q.mu.Unlock()
+		return t.account.refusal()
 	}
 	w := &waiter{t, need, make(chan struct{})}
 	q.enqueue(w)
@@ -256,14 +264,17 @@ func (q *Queue) wait(ctx context.Context, t *Ticket, need Need) error {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	switch {
-	case !q.dequeue(w):
+	if !q.dequeue(w) {
 		return nil
-	case t.account.tickets > 1:
-		return errShareUsed
-	default:
-		return ErrOverloaded
 	}
+	return t.account.refusal()
+}
+
+func (a *account) refusal() error {
+	if a.tickets > 1 {
+		return errShareUsed
+	}
+	return ErrOverloaded
 }
 
 var (

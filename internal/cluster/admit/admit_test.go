@@ -173,3 +173,37 @@ func TestInOverloadTheLeastServedGoesFirst(t *testing.T) {
 		require.Equal(t, Caller("light"), <-admitted)
 	})
 }
+
+func TestInOverloadBackgroundWorkWaitsForAPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, round := withEightCores(), Need{Work: time.Millisecond, Background: true}
+		overload(q)
+		var last *Ticket
+		for i := range fewestPlaces {
+			last = enter(t, q, Caller(fmt.Sprint(i)), brief)
+		}
+		_, err := try(t, q, "exporter", round)
+		require.Equal(t, ErrOverloaded, err)
+		last.Leave()
+		enter(t, q, "exporter", round)
+		enter(t, q, "light", brief)
+	})
+}
+
+func TestOneCallerCannotFillTheQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, half := withEightCores(), Need{Memory: Memory / 2}
+		enter(t, q, "first", half)
+		enter(t, q, "second", half)
+		join := func(caller Caller) { _, _ = q.Enter(t.Context(), caller, half) } // They wait until the test ends.
+		for range mostWaiting / 2 {
+			go join("heavy")
+		}
+		synctest.Wait()
+		_, err := q.Enter(t.Context(), "heavy", half)
+		require.Equal(t, errShareUsed, err)
+		go join("light")
+		synctest.Wait()
+		require.Equal(t, mostWaiting/2+1, q.State().Waiting)
+	})
+}

@@ -49,11 +49,13 @@ type export struct {
 	*job
 	deadline time.Time
 
-	// writing guards out, files and lines. It is held from a line's beginning to its end.
+	// writing guards out, files, lines and unpaid. It is held from a line's beginning to its end.
 	writing sync.Mutex
 	out     ExportOutput
 	files   int
 	lines   []api.Line // scratch space
+	// unpaid is the bytes written since the caller was last charged for writing.
+	unpaid int
 
 	// mu guards gaps.
 	mu sync.Mutex
@@ -174,7 +176,7 @@ func (e *export) drain(ctx context.Context, shards []uint32, place *wire.ExportP
 }
 
 func (e *export) rounds(ctx context.Context, shards []uint32, after []byte, place *wire.ExportPlace, out chan<- *wire.SearchResponse) error {
-	budget, work, expected := exportRound, exportWork, cost.Allowance
+	budget, work, expected := exportRound, exportWork, exportWork
 	for {
 		if err := e.checkDeadline(); err != nil {
 			return err

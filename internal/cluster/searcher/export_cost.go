@@ -16,12 +16,33 @@ import (
 // An export is refused only if a short trial and then a long one both say so. The short one is mostly spent on starting.
 var exportTrials = []time.Duration{cost.Allowance, 500 * time.Millisecond}
 
+// writtenByteWork is for encoding a byte of an export as JSON, and sending it.
+const writtenByteWork = 4 * cost.TextByte
+
 // trialHits ends a trial. An export that finds so many at once is worth beginning, however long it is.
 const trialHits = 100
 
 // takeTurn waits in the gateway's queue for one round trip. No turn is held while the client reads.
 func (e *export) takeTurn(ctx context.Context, expected time.Duration) (*admit.Ticket, error) {
 	return e.Queue.Enter(ctx, e.Queue.Caller(e.caller), admit.Need{Work: expected, Background: true})
+}
+
+// payToWrite takes a turn for each piece's worth of bytes. A shard sends a file's lines once, but they are written for each of its locations.
+func (e *export) payToWrite(ctx context.Context, bytes int) error {
+	const otherFields = 150
+	e.unpaid += bytes + otherFields
+	if e.unpaid < pieceBytes {
+		return nil
+	}
+	work := time.Duration(e.unpaid) * writtenByteWork
+	ticket, err := e.takeTurn(ctx, work)
+	if err != nil {
+		return err
+	}
+	defer ticket.Leave()
+	ticket.Settle(work)
+	e.unpaid = 0
+	return nil
 }
 
 // search sends a round in its turn, and charges the caller for it.

@@ -91,6 +91,9 @@ func (e *export) writeLine(ctx context.Context, line *api.ExportFile, piece *wir
 	if err := cmp.Or(ctx.Err(), e.checkDeadline()); err != nil {
 		return err
 	}
+	if err := e.payToWrite(ctx, len(line.Repo)+len(line.Path)+len(piece.Lines)); err != nil {
+		return err
+	}
 	e.out.BeginFile(line)
 	whole, err := e.writePieces(ctx, piece)
 	line.MoreLines = !whole

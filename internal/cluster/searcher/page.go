@@ -63,7 +63,8 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 		detail:   &wire.Detail{MaxLines: uint32(req.MaxLines), MaxLocations: uint32(req.MaxLocations), Context: uint32(req.Context)},
 	}
 	lines := req.Limit * (req.MaxLocations + req.MaxLines*(1+2*req.Context))
-	need := admit.Need{Work: cost.Request + time.Duration(req.Limit)*workPerFile, Memory: min(pageMemory, int64(lines)*memoryPerLine)}
+	work := cost.Request + cost.Lookups(len(req.Query), 0) + time.Duration(req.Limit)*workPerFile
+	need := admit.Need{Work: work, Memory: min(pageMemory, int64(lines)*memoryPerLine)}
 	patience, cancel := p.patience()
 	defer cancel()
 	if p.ticket, err = s.Queue.Enter(patience, s.Queue.Caller(who), need); err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/lab/corpus"
 	"github.com/spur-search/spur/internal/lab/queries"
+	"github.com/spur-search/spur/internal/search/text"
 )
 
 // flood is one connection of a user who sends the costliest requests without pause, and ignores Retry-After.
@@ -90,13 +91,16 @@ func exportCommonWord(ctx context.Context, server *client.Client) error {
 	return err
 }
 
-// download reads a file of a public repository, and compares it with the corpus unless a push has changed that.
+// download reads a text file of a public repository, and compares it with the corpus unless a push has changed that.
 func (p *Player) download(random *rand.Rand) Call {
 	repo := p.Corpus.Repo(random.IntN(p.Corpus.Repos))
 	for !repo.Public {
 		repo = p.Corpus.Repo(random.IntN(p.Corpus.Repos))
 	}
 	file := repo.File(random.IntN(repo.Len()))
+	if text.Decode(p.Corpus.Append(nil, file.Blob)).Binary {
+		return p.download(random)
+	}
 	return func(ctx context.Context, server *client.Client) error {
 		body, err := server.File(ctx, repo.Name, file.Path, "")
 		if err != nil {

@@ -1,0 +1,71 @@
+package searcher
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/admit"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// barren is a world whose scans find nothing, and whose trials expect each shard to take so long.
+type barren struct {
+	*world
+	eachShard time.Duration
+	asked     map[uint32]bool
+}
+
+func (*barren) HoldPin(context.Context, *wire.PinRequest) error { return nil }
+
+func (b *barren) Search(_ context.Context, req *wire.SearchRequest) (*wire.SearchResponse, error) {
+	resp := &wire.SearchResponse{Answered: req.Shards, Work: &wire.Work{}}
+	if req.Limit == trialHits {
+		for _, shard := range req.Shards {
+			b.asked[shard] = true
+		}
+		resp.Work.RemainingUs = uint64(b.eachShard.Microseconds()) * uint64(len(req.Shards))
+	}
+	return resp, nil
+}
+
+func TestAnExportIsRefusedOnlyIfAShareCouldNotFinishItInAnHour(t *testing.T) {
+	// One caller has 62.5 cores for 2,000 shards, so an hour allows each shard 112 s.
+	for eachShard, refused := range map[time.Duration]bool{100 * time.Second: false, 125 * time.Second: true} {
+		shards, queue := &barren{newWorld(2000, 0), eachShard, map[uint32]bool{}}, admit.New()
+		queue.Report(4000, false)
+		searcher := New(Config{Catalog: shards, Shards: shards, Queue: queue})
+		done, err := searcher.Export(t.Context(), nil, &api.ExportRequest{Query: `/\w{9}\d{9}/`}, nil)
+		require.Len(t, shards.asked, sampleShards)
+		if !refused {
+			require.NoError(t, err)
+			require.False(t, done.Partial)
+			continue
+		}
+		refusal, ok := errors.AsType[*api.Error](err)
+		require.True(t, ok, "not a refusal: %v", err)
+		require.Equal(t, api.CodeTooBroad, refusal.Code)
+		require.Contains(t, refusal.Hint, "The export would take about 1h6m40s")
+	}
+}
+
+func TestAFetchThatTimesOutInOverloadIsNoMissingShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, queue := newWorld(4, 20), admit.New()
+		w.beforeFetch = func() {
+			for range 85 {
+				time.Sleep(10 * time.Millisecond)
+				queue.Report(8, true)
+			}
+			w.down[0] = true
+		}
+		request := &api.SearchRequest{Query: "needle", Limit: 20, TimeoutMS: 1000}
+		_, err := New(Config{Catalog: w, Shards: w, Queue: queue}).Search(t.Context(), nil, request, &blobList{})
+		require.Equal(t, admit.ErrOverloaded, err)
+	})
+}
