@@ -85,8 +85,8 @@ func TestAPathRegexIsChargedForItsWork(t *testing.T) {
 }
 
 func TestPrivateCodeChangesNoAnswerOrStats(t *testing.T) {
-	// One process has all the private candidates, so that passing over them outlasts the timeout of 1 ms.
-	c, random := up(t, 2, "--shards", "8", "--nodes", "1"), rand.New(rand.NewPCG(7, 8))
+	// There are so many private candidates that passing over them outlasts the timeout of 1 ms.
+	c, random := up(t, 2, "--shards", "8"), rand.New(rand.NewPCG(7, 8))
 	push(t, c.Admin, "open/repo", true, 60_000, func(i int) contract.File {
 		return contract.File{Path: fmt.Sprint("open/", i), Content: fmt.Sprintln("hello", i)}
 	})
