@@ -15,8 +15,9 @@ const (
 	Call = 100 * time.Microsecond
 )
 
-// Share returns how many of some cores are one caller's: half of up to 32, so that a small
-// cluster answers hard queries, and a 32nd of 512 or more, so that a large one has room for many.
+// Share returns how many of a cluster's cores one caller may use. Up to 32 cores it is half of
+// them, so that a small cluster can answer hard queries. From 512 cores it is 1/32, so that a
+// large cluster has room for many callers.
 func Share(cores float64) float64 {
 	return max(1, min(cores/2, max(16, cores/32)))
 }
@@ -55,9 +56,10 @@ func (p Progress) toFill(hits float64) time.Duration {
 	return scale(p.Spent, float64(max(0, p.Wanted-p.Hits))/hits)
 }
 
-// luckyHits is about the most that the work so far may yield on average, given what it did
-// yield. Hits come at random, so a search that has found few may just have been unlucky.
-func (p Progress) luckyHits() float64 {
+// optimisticHits is an upper confidence bound on the hits to expect from the work so far, given
+// how many it found. Hits come at random, so a search that has found few may just have been
+// unlucky.
+func (p Progress) optimisticHits() float64 {
 	return float64(p.Hits) + math.Sqrt(float64(p.Hits)) + 2
 }
 
@@ -70,7 +72,7 @@ func (p Progress) Decide(limit time.Duration) (budget time.Duration, tooBroad bo
 		// The margin saves most searches another round. Doubling bounds the rounds if the estimate is low.
 		return max(likely*5/4, p.Spent, Allowance), false
 	}
-	proof := scale(limit, max(leastTrial, p.luckyHits()/float64(p.Wanted-p.Hits)))
+	proof := scale(limit, max(leastTrial, p.optimisticHits()/float64(p.Wanted-p.Hits)))
 	if p.Spent >= proof {
 		return 0, true
 	}

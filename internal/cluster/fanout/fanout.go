@@ -41,8 +41,8 @@ type Spread struct {
 // slowHedge is for work that is expected to take long, and that nobody sits waiting for.
 const slowHedge = time.Second
 
-// Quota returns how many of the first limit hits to expect, at the very most,
-// from part of the shards. Placement by hash makes that number binomial.
+// Quota returns an upper bound on how many of the first limit hits come from a part of the shards.
+// Blobs are placed by hash, so that number is binomial.
 func Quota(limit uint32, part, all int) uint32 {
 	share := float64(part) / float64(all)
 	mean := float64(limit) * share

@@ -34,7 +34,8 @@ type fake struct {
 }
 
 func (f *fake) Search(ctx context.Context, req *wire.SearchRequest, _ ...grpc.CallOption) (*wire.SearchResponse, error) {
-	if f.calls.Add(1); !wait.Sleep(ctx, f.takes) {
+	f.calls.Add(1)
+	if !wait.Sleep(ctx, f.takes) {
 		return nil, ctx.Err()
 	}
 	resp := &wire.SearchResponse{}
@@ -174,7 +175,7 @@ func TestPausedRelayCostsOneSearchAHedge(t *testing.T) {
 				require.NoError(t, err)
 				require.ElementsMatch(t, shards, resp.Answered)
 			}
-			require.Equal(t, relayPatience*nodeHedge, time.Since(began))
+			require.Equal(t, relayHedgeFactor*nodeHedge, time.Since(began))
 		})
 	}
 }

@@ -14,11 +14,12 @@ import (
 )
 
 const (
-	// A peer that leaves a ping unanswered for doubtfulMute is asked last, and its calls are hedged.
-	doubtfulMute = 200 * time.Millisecond
-	// After leastMute, and a quarter of a request's time, it isn't waited for. A busy machine or a slow network can take less.
-	leastMute   = time.Second
-	pingTimeout = 5 * time.Second
+	// A peer that leaves a ping unanswered for suspectAfter is asked last, and its calls are hedged.
+	suspectAfter = 200 * time.Millisecond
+	// A peer is given up once it has ignored a ping for minGiveUpAfter and for a quarter of the
+	// request's time. A shorter silence may only be a busy machine or a slow network.
+	minGiveUpAfter = time.Second
+	pingTimeout    = 5 * time.Second
 	// suspicion is how long a peer that failed or lost a race is asked last.
 	suspicion = time.Second
 	// mostAsked bounds the peers that one request tries for a shard.
@@ -98,7 +99,7 @@ func (p *Peer) doubt(now time.Duration) int {
 	switch {
 	case p.Down.Load():
 		return mostDoubt
-	case int64(now) < p.suspectUntil.Load(), p.muteFor(now) > doubtfulMute:
+	case int64(now) < p.suspectUntil.Load(), p.muteFor(now) > suspectAfter:
 		return 1
 	}
 	return 0

@@ -18,10 +18,12 @@ const (
 	stragglerFactor = 3
 	// After longSilence times the hedge delay a peer is hedged even if the budget is spent.
 	longSilence = 10
-	// savedHedges covers the calls that are in flight when a peer falls silent.
+	// savedHedges is the capacity of the hedge budget. It is enough to hedge all the calls that are in
+	// flight when a peer falls silent.
 	savedHedges = 100
-	// relayPatience times the hedge delay lets a relay's own hedge act first.
-	relayPatience = 3
+	// A call to a relay is hedged after relayHedgeFactor times the usual delay, so that the relay's
+	// own hedge can act first.
+	relayHedgeFactor = 3
 	// relayDeclines is two: a second relay may reach a process that the first can't. A third is unlikely to.
 	relayDeclines = 2
 )
@@ -89,12 +91,12 @@ func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards 
 	s := &scatterer[Resp]{plan: p, ctx: ctx, spread: spread, ask: ask, results: make(chan *call[Resp])}
 	s.muteLimit = pingTimeout
 	if deadline, ok := ctx.Deadline(); ok {
-		s.muteLimit = max(leastMute, time.Until(deadline)/4)
+		s.muteLimit = max(minGiveUpAfter, time.Until(deadline)/4)
 	}
 	groups := groupByRoute(spread, p.rotation, shards)
 	s.declines = spread.Declines
 	if len(groups) > 0 && groups[0].relayed {
-		s.hedge, s.declines = min(relayPatience*p.hedge, slowHedge), relayDeclines
+		s.hedge, s.declines = min(relayHedgeFactor*p.hedge, slowHedge), relayDeclines
 	}
 	s.launch(groups)
 	s.firstCalls = len(s.flying)
@@ -141,7 +143,8 @@ func groupByRoute(spread *Spread, rotation uint64, shards []uint32) (groups []*g
 			continue
 		}
 		if route != last {
-			if last, g = route, byRoute[route]; g == nil {
+			last, g = route, byRoute[route]
+			if g == nil {
 				g = &group{untried: route.order(rotation, now), relayed: route.Relayed}
 				byRoute[route] = g
 				groups = append(groups, g)
@@ -250,7 +253,8 @@ func (s *scatterer[Resp]) land(c *call[Resp]) {
 			g.untried = append(g.untried, c.peer)
 		}
 		// If the call that failed was itself a hedge, the first is still slow.
-		if g.calls--; g.calls == 0 || c.err != nil {
+		g.calls--
+		if g.calls == 0 || c.err != nil {
 			again = append(again, g)
 		}
 	}
@@ -271,7 +275,7 @@ func (s *scatterer[Resp]) hedgeSlow() {
 		if c.hedged || took < s.hedge || !silent && (s.median == 0 || took < stragglerFactor*s.median) {
 			continue
 		}
-		mute := c.peer.Down.Load() || c.peer.muteFor(now) > doubtfulMute
+		mute := c.peer.Down.Load() || c.peer.muteFor(now) > suspectAfter
 		if mute || s.spread.hedges.Spend(savedHedges) || quiet >= longSilence*s.hedge && took >= longSilence*s.hedge {
 			c.hedged = true
 			slow = append(slow, c.groups...)

@@ -42,9 +42,9 @@ type view struct {
 // admitView waits for the caller's turn to read a tree. The request is charged at once, so that
 // waiting for the catalog or the store holds none of the cores.
 func (s *Server) admitView(c *call) (*admit.Ticket, error) {
-	patience, cancel := context.WithTimeout(c.r.Context(), viewTimeout)
+	queueCtx, cancel := context.WithTimeout(c.r.Context(), viewTimeout)
 	defer cancel()
-	ticket, err := s.cfg.Queue.Enter(patience, s.cfg.Queue.Caller(c.caller), admit.Need{Work: cost.Request, Memory: viewMemory})
+	ticket, err := s.cfg.Queue.Enter(queueCtx, s.cfg.Queue.Caller(c.caller), admit.Need{Work: cost.Request, Memory: viewMemory})
 	if err != nil {
 		return nil, err
 	}

@@ -88,7 +88,8 @@ func (n *Node) follow(ctx context.Context, req *wire.FollowRequest, each func(up
 					if err != nil || u.Previous() != req.After {
 						return errors.Join(errors.New("the relay's updates are out of order"), err)
 					}
-					if stop = each(update{u, shards}); stop != nil {
+					stop = each(update{u, shards})
+					if stop != nil {
 						return stop
 					}
 					req.After = u.Epoch
@@ -117,7 +118,8 @@ func (f *feed) serve(ctx context.Context, r *replica) error {
 	near := func() bool { return r.received.Load()+nearEnough >= f.table.Epoch() }
 	if !near() {
 		err := f.follow(ctx, &wire.FollowRequest{After: r.received.Load(), Shards: []uint32{r.number}}, func(u update) error {
-			if r.receive(u); near() {
+			r.receive(u)
+			if near() {
 				return errNear
 			}
 			return r.awaitRoom(ctx)

@@ -43,7 +43,8 @@ func TestLogGoesOnThroughAnotherRelayWhenOnePauses(t *testing.T) {
 		var epochs []uint64
 		began := time.Now()
 		err := n.follow(t.Context(), &wire.FollowRequest{}, func(u update) error {
-			if epochs = append(epochs, u.Epoch); u.Epoch == 4 {
+			epochs = append(epochs, u.Epoch)
+			if u.Epoch == 4 {
 				return io.EOF
 			}
 			return nil

@@ -113,10 +113,10 @@ func (n *Node) Register(server grpc.ServiceRegistrar) {
 
 // Run hosts replicas until ctx ends.
 func (n *Node) Run(ctx context.Context) error {
-	var attending sync.WaitGroup
-	defer attending.Wait()
-	attending.Go(func() { n.attend(ctx) })
-	attending.Go(func() { _ = n.relay.Run(ctx) }) // It ends only with ctx.
+	var background sync.WaitGroup
+	defer background.Wait()
+	background.Go(func() { n.report(ctx) })
+	background.Go(func() { _ = n.relay.Run(ctx) }) // It ends only with ctx.
 	for ok := true; ok; ok = wait.Sleep(ctx, retryPause) {
 		cache, err := n.loadTable(ctx)
 		if err == nil {
@@ -147,7 +147,8 @@ func (n *Node) hostWith(ctx context.Context, cache *access.Cache) error {
 		last = n.assignment.Load()
 		before, hosted := *n.hosted.Load(), map[uint32]*host{}
 		for _, shard := range last.Shards {
-			if hosted[shard] = before[shard]; hosted[shard] == nil {
+			hosted[shard] = before[shard]
+			if hosted[shard] == nil {
 				h := newHost(ctx, f, last.Cluster.Id, shard)
 				hosted[shard] = h
 				tasks.Go(h.run)

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// shunned is how long a relay that failed is passed over.
-	shunned = 5 * time.Second
+	// avoidFor is how long a relay that failed is passed over.
+	avoidFor = 5 * time.Second
 	// fewRelays can each go to the store.
 	fewRelays = 2
 	// changePause keeps a process from spinning while no relay is up.
@@ -30,7 +30,7 @@ var (
 	relayChanges = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "spur_shard_relay_failures_total", Help: "Streams of the log or of reports that failed or fell silent, and moved to another relay.",
 	})
-	changeLog = rate.Sometimes{Interval: shunned}
+	changeLog = rate.Sometimes{Interval: avoidFor}
 )
 
 type relayClient struct {
@@ -79,7 +79,7 @@ func (r *relays) settle(b *wire.Briefing) {
 	}
 	r.order = order
 	for address, at := range r.failed {
-		if time.Since(at) > shunned {
+		if time.Since(at) > avoidFor {
 			delete(r.failed, address)
 		}
 	}
@@ -92,7 +92,7 @@ func (r *relays) pick() (address string, standIn bool) {
 	defer r.mu.Unlock()
 	best := r.order[0]
 	for _, next := range r.order {
-		if time.Since(r.failed[best]) < shunned && r.failed[next].Before(r.failed[best]) {
+		if time.Since(r.failed[best]) < avoidFor && r.failed[next].Before(r.failed[best]) {
 			best = next
 		}
 	}
@@ -105,7 +105,7 @@ func (r *relays) fail(address string) {
 	r.failed[address] = time.Now()
 }
 
-// stream runs listen on a relay, and shuns that relay if listen fails. It ends listen's
+// stream runs listen on a relay, and avoids that relay if listen fails. It ends listen's
 // context when another relay is to be preferred, or else failures would leave every process on a relay of its own.
 func (r *relays) stream(ctx context.Context, listen func(context.Context, relayClient) error) {
 	moved := r.moved.Next()
@@ -114,7 +114,7 @@ func (r *relays) stream(ctx context.Context, listen func(context.Context, relayC
 	defer cancel()
 	var retry <-chan time.Time
 	if standIn {
-		retry = time.After(jitter(3 * shunned))
+		retry = time.After(jitter(3 * avoidFor))
 	}
 	go func() {
 		defer cancel()

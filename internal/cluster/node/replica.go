@@ -208,7 +208,8 @@ func (r *replica) retry(ctx context.Context, what string, work func() error) boo
 		if err == nil {
 			return true
 		}
-		if r.retire(err); ctx.Err() == nil && attempt&(attempt-1) == 0 {
+		r.retire(err)
+		if ctx.Err() == nil && attempt&(attempt-1) == 0 {
 			slog.Warn("a replica is waiting to retry", "shard", r.number, "work", what, "attempt", attempt+1, "error", err)
 		}
 		wait.Sleep(ctx, min(changePause<<min(attempt, 8), 4*retryPause))

@@ -95,7 +95,7 @@ func (r *replica) abandon(repo uint32) {
 
 // stageBundle stages this shard's slice of a bundle. One that can't be had is retried,
 // and never taken as empty unless the log gives up its pushes.
-func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, weight int64, patience time.Duration, shares ...share) {
+func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, weight int64, timeout time.Duration, shares ...share) {
 	unread := &obstacle{}
 	for _, s := range shares {
 		unread.pushes = append(unread.pushes, s.staging)
@@ -109,14 +109,14 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 			return err
 		}
 		defer lane.Release(weight)
-		slice, err := r.fetch(ctx, shares[0].ref, patience)
+		slice, err := r.fetch(ctx, shares[0].ref, timeout)
 		if !errors.Is(err, errUnreadable) {
 			r.forget(unread)
 		} else if r.meet(unread) {
 			scrub.Found(scrub.Bundle, shares[0].ref.Object, err)
 		}
 		if err != nil {
-			patience = min(2*patience, time.Minute)
+			timeout = min(2*timeout, time.Minute)
 			return err
 		}
 		return r.stageSlice(slice, shares)
@@ -152,8 +152,8 @@ func (r *replica) finish(s *staging) {
 	r.feed.progress.Fire()
 }
 
-func (r *replica) fetch(ctx context.Context, ref *wire.BundleRef, patience time.Duration) (*wire.Slice, error) {
-	attempt, cancel := context.WithTimeout(ctx, patience)
+func (r *replica) fetch(ctx context.Context, ref *wire.BundleRef, timeout time.Duration) (*wire.Slice, error) {
+	attempt, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	address, _ := r.feed.relays.pick()
 	resp, err := r.feed.relays.dial(address).ReadSlices(attempt, &wire.SlicesRequest{Bundle: ref, First: r.number, Last: r.number, Loader: r.feed.relays.loader(ref)})

@@ -23,10 +23,12 @@ const (
 	saveEvery = 30 * time.Second
 	// exitSave is how long a process that is stopping spends on saving.
 	exitSave = 3 * time.Second
-	// A shard's checkpoints are one CheckpointEvery apart for each bytesPerTurn, and maxTurns at most.
+	// A shard waits one CheckpointEvery (a turn) between checkpoints for each bytesPerTurn that it
+	// holds, up to maxTurns.
 	bytesPerTurn = 1 << 30
 	maxTurns     = 6
-	// stuckTurns outlasts a reboot, since a twin's checkpoint uploads the whole shard again.
+	// A replica takes over its twin's checkpoints after stuckTurns without one. That outlasts a
+	// reboot, because taking over means uploading the whole shard again.
 	stuckTurns = 6
 )
 
@@ -37,7 +39,8 @@ var upkeepFailures = promauto.NewCounterVec(prometheus.CounterOpts{
 // attempt runs a job that can wait for its next turn if it fails.
 func (r *replica) attempt(job string, work func() error) {
 	err := work()
-	if r.retire(err); err != nil && r.ctx.Err() == nil {
+	r.retire(err)
+	if err != nil && r.ctx.Err() == nil {
 		upkeepFailures.WithLabelValues(job).Inc()
 		slog.Warn("replica upkeep failed", "shard", r.number, "job", job, "error", err)
 	}

@@ -19,9 +19,9 @@ import (
 const (
 	// slice is how much a job does before it must compete again.
 	slice = time.Millisecond
-	// company is how long after someone's search others keep to half of the cores.
-	company = time.Second
-	// lowWeight is how much faster an export uses up its owner's standing than a search does.
+	// For this long after one owner's search begins, other owners keep to half of the cores.
+	contention = time.Second
+	// lowWeight makes an export's work count this many times a search's in its owner's virtual time.
 	lowWeight = 4
 	// newcomerLead is how far ahead of the others a new owner starts. A search that needs only a
 	// little more than its allowance then finishes at once, however many long ones are waiting.
@@ -39,16 +39,17 @@ type Scheduler struct {
 	running map[bool]int
 	waiting []*Turn
 	owners  map[uint64]*owner
-	// front is the highest standing at which an owner was served.
-	front time.Duration
+	// virtualNow is the highest virtual time at which an owner was served.
+	virtualNow time.Duration
 	// searchers is the last two owners whose searches began.
 	searchers [2]visit
 }
 
-// owner is kept while it has turns in the queue. standing grows by the work that they do.
+// owner is kept while it has turns in the queue. As in fair queuing, its virtual time grows by the
+// work that they do, and the owner with the least goes first.
 type owner struct {
-	turns    int
-	standing time.Duration
+	turns       int
+	virtualTime time.Duration
 }
 
 type visit struct {
@@ -138,7 +139,7 @@ func (t *Turn) requeue(worked time.Duration) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if t.owner == nil {
-		t.owner = cmp.Or(s.owners[t.Owner], &owner{standing: s.front - newcomerLead})
+		t.owner = cmp.Or(s.owners[t.Owner], &owner{virtualTime: s.virtualNow - newcomerLead})
 		t.owner.turns++
 		s.owners[t.Owner] = t.owner
 		t.granted, t.served = make(chan struct{}, 1), worked
@@ -147,7 +148,7 @@ func (t *Turn) requeue(worked time.Duration) bool {
 	if t.Low {
 		used *= lowWeight
 	}
-	t.owner.standing += used
+	t.owner.virtualTime += used
 	t.served = worked
 	t.leave()
 	s.waiting = append(s.waiting, t)
@@ -189,7 +190,7 @@ func (t *Turn) before(other *Turn) bool {
 	if t.owner == other.owner && t.Low != other.Low {
 		return other.Low
 	}
-	return cmp.Or(t.owner.standing-other.owner.standing, t.served-other.served) < 0
+	return cmp.Or(t.owner.virtualTime-other.owner.virtualTime, t.served-other.served) < 0
 }
 
 // hasRoom reports whether a turn may have a core. Requests and upkeep can always have one each,
@@ -200,7 +201,7 @@ func (s *Scheduler) hasRoom(t *Turn, now time.Time) bool {
 		other = s.searchers[1]
 	}
 	cores := s.cores
-	if now.Sub(other.at) < company {
+	if now.Sub(other.at) < contention {
 		cores /= 2
 	}
 	return s.running[t.upkeep] == 0 || s.running[false]+s.running[true] < cores
@@ -219,7 +220,7 @@ func (s *Scheduler) dispatch() {
 		}
 		t := s.waiting[best]
 		s.waiting = slices.Delete(s.waiting, best, best+1)
-		s.front = max(s.front, t.owner.standing)
+		s.virtualNow = max(s.virtualNow, t.owner.virtualTime)
 		s.running[t.upkeep]++
 		t.hasCore = true
 		t.granted <- struct{}{}

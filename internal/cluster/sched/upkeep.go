@@ -45,7 +45,7 @@ func (s *Scheduler) Whole(ctx context.Context, kind Upkeep, job func() error) er
 	err := job()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	t.owner.standing += time.Since(began)
+	t.owner.virtualTime += time.Since(began)
 	return err
 }
 

@@ -11,8 +11,9 @@ const (
 	slabFrames = 512
 	// One frame in trialShare is kept for pages that have not yet been used again.
 	trialShare = 8
-	// A page counts as used again only after one part in visitShare of the cache, and at least leastVisit pages, have
-	// come in. A search reads a page several times, among its other reads, which says nothing about the future.
+	// A search reads the same page several times in quick succession, which doesn't show that later
+	// searches will want it. So a read counts as a new use only if enough other pages have been loaded
+	// in between: 1/visitShare of the cache, and at least leastVisit.
 	visitShare, leastVisit = 256, 16
 	// noFrame is never used, so that a File's table starts empty.
 	noFrame = 0

@@ -31,8 +31,10 @@ func AppendPageSums(dst, data []byte) []byte {
 }
 
 // Checksums say what every byte of a file should be. A file is a body, with a checksum for each
-// page, and then a trailer, which is kept whole. A file's own CRC must be in the trailer:
-// all pages that end with their own CRC have the same one.
+// page, and then a trailer, which is kept whole.
+//
+// A format that has a CRC of its own must put it in the trailer. The CRC of any data followed by
+// its own CRC is a constant, so the checksum of such a page would identify nothing.
 type Checksums struct {
 	body     int64
 	pageSums []byte

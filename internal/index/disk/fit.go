@@ -22,8 +22,9 @@ const (
 	// The reserve is for the heap's growth between two looks at the memory, and for the kernel's
 	// reads and writes. It is one part in reserveShare of the memory, and at least leastReserve.
 	leastReserve, reserveShare = 160 << 20, 20
-	// A cache may be cachePerSpare times what is still spare beyond the reserve. So of the processes
-	// on a machine, the largest cache shrinks first, and all that are busy end up the same size.
+	// A cache may grow to cachePerSpare times the memory that is still free beyond the reserve. All
+	// processes on a machine see the same free memory. So when it runs short the largest cache shrinks
+	// first, and busy processes end up with caches of the same size.
 	cachePerSpare = 16
 	fitEvery      = 200 * time.Millisecond
 )

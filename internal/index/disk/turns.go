@@ -14,8 +14,9 @@ const (
 	slowRead = 40 * time.Microsecond
 	// maxReading reads fill a disk's queue. Each holds a thread, so the rest wait as goroutines.
 	maxReading = 64
-	// For busyFor after a search has waited for the disk, scans of large files keep to scanRate bytes a second
-	// for each of Go's threads. With one core that is a fifth of a replica's share of an SSD, and of its core.
+	// After a search has waited for the disk, scans of large files are throttled for busyFor. They
+	// then read scanRate bytes a second for each of Go's threads. With one core, that is a fifth of a
+	// replica's share of an SSD, and a fifth of its core.
 	busyFor   = time.Second
 	scanRate  = 6 << 20
 	largeFile = 64 << 20

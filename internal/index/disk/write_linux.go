@@ -6,8 +6,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// flushEvery is half of the most that a new file keeps unwritten. The kernel would let it be gigabytes,
-// which no search could take for its own reads, and which the last sync would put ahead of those reads.
+// A new file is flushed after every flushEvery bytes, so at most twice that is dirty. Left alone,
+// the kernel would keep gigabytes dirty. Searches couldn't use that memory, and their reads would
+// queue behind the final sync.
 const flushEvery = 4 << 20
 
 // flushingFile writes itself out as it grows.

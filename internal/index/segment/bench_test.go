@@ -256,7 +256,8 @@ func (r *searcher) run(s *Segment, q search, files int) {
 	c := s.Candidates(Compile(q.plan, false))
 	for doc := c.Seek(0); doc != End; doc = c.Seek(doc + 1) {
 		for _, block := range c.Blocks() {
-			if r.buffer = s.AppendBlock(r.buffer[:0], block); q.matcher.Match(r.buffer) {
+			r.buffer = s.AppendBlock(r.buffer[:0], block)
+			if q.matcher.Match(r.buffer) {
 				r.hits, files = r.hits+1, files-1
 				break
 			}

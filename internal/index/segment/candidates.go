@@ -73,7 +73,8 @@ func (c *Candidates) Blocks() []uint32 {
 	block, end := c.segment.Blocks(c.doc)
 	for ; block < end; block++ {
 		if c.lines != nil {
-			if block, _ = c.lines.nextBlock(block, end); block == End {
+			block, _ = c.lines.nextBlock(block, end)
+			if block == End {
 				break
 			}
 		}
@@ -164,7 +165,8 @@ func (b *blockScan) Seek(doc uint32) uint32 {
 	s, found := b.segment, uint32(End)
 	if doc < s.docs {
 		if block, entry := b.nextBlock(s.firstBlock(doc), s.blocks); block != End {
-			if found = entry.doc(); found < doc || found >= s.docs {
+			found = entry.doc()
+			if found < doc || found >= s.docs {
 				s.fail("block %d is in doc %d", block, found)
 			}
 		}

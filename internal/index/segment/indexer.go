@@ -76,7 +76,8 @@ func (x *indexer) list(slot uint32) []uint32 {
 	return x.sorted[x.starts[i]:x.starts[i+1]]
 }
 
-// sort is a counting sort. Counts go two places on, so that placing leaves each start in its own.
+// sort is a counting sort. Slot i is counted at index i+2, so that after the postings are placed,
+// index i holds the start of slot i.
 func (x *indexer) sort(bin []uint32) {
 	clear(x.starts[:])
 	for _, posting := range bin {

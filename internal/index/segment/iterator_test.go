@@ -61,7 +61,8 @@ func TestAndOrAgreeWithSets(t *testing.T) {
 		for range 300 {
 			it, members := randomIterator(t, r, r.IntN(100), 4)
 			for doc := uint32(0); int(doc) < len(members)+3; doc += r.Uint32N(4) {
-				if want := firstTrue(members, doc); r.IntN(2) == 0 {
+				want := firstTrue(members, doc)
+				if r.IntN(2) == 0 {
 					require.Equal(t, want == doc, Has(it, doc))
 				} else {
 					require.Equal(t, want, it.Seek(doc))

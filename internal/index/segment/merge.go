@@ -138,12 +138,14 @@ func (l *listSource) take(dst []uint32) []uint32 {
 		if int(block) >= len(renumber) {
 			l.from.fail("slot %d lists block %d", slot, block)
 		}
-		if block = renumber[block]; block != dropped {
+		block = renumber[block]
+		if block != dropped {
 			dst[kept] = block
 			kept++
 		}
 	}
-	if l.advance(); l.slot <= slot {
+	l.advance()
+	if l.slot <= slot {
 		l.from.fail("slot %d is out of order", l.slot)
 	}
 	return dst[:kept]

@@ -217,7 +217,8 @@ func (a allOf) skip(from uint32) uint32 {
 
 func (a allOf) intersect(w *postings.Window) {
 	for _, set := range a {
-		if set.intersect(w); w.Empty() {
+		set.intersect(w)
+		if w.Empty() {
 			return
 		}
 	}
@@ -245,7 +246,8 @@ func (a *anyOf) intersect(w *postings.Window) {
 	for _, part := range a.parts {
 		a.trial.Copy(&a.missing)
 		part.intersect(&a.trial)
-		if a.missing.Subtract(&a.trial); a.missing.Empty() {
+		a.missing.Subtract(&a.trial)
+		if a.missing.Empty() {
 			return
 		}
 	}

@@ -21,7 +21,8 @@ func TestCandidatesKeepToSetsOfDocs(t *testing.T) {
 			var steps [2][]uint32
 			members[i] = make([]bool, len(texts))
 			for doc, oneIn := uint32(0), 1<<r.IntN(8); doc < s.Len(); doc++ {
-				if step := r.IntN(2); r.IntN(oneIn) == 0 {
+				step := r.IntN(2)
+				if r.IntN(oneIn) == 0 {
 					steps[step], members[i][doc] = append(steps[step], doc), true
 				}
 			}

@@ -37,7 +37,8 @@ func (w *Writer) sign(block uint32, folded []byte, slots []uint32) {
 	w.signatures[block/8].AddSlots(block%8, slots)
 }
 
-// writeRows halves the signatures, by laying one half on the other, until they are no larger than the text.
+// writeRows shrinks the signatures until they are no larger than the text. Each step ORs one half
+// of a signature into the other.
 func (w *Writer) writeRows() {
 	const band = 64 // rows at a time, so that both sides of the transposition stay in the cache
 	width, count := len(w.signatures), grams.Rows

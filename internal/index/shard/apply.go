@@ -116,7 +116,8 @@ func (c *change) changeAccess(a *wire.AccessChange, later []*wire.AccessChange) 
 		if !checked && slices.ContainsFunc(later, func(b *wire.AccessChange) bool { return b.Repo == a.Repo }) {
 			return
 		}
-		if checked = true; at.Word() != word {
+		checked = true
+		if at.Word() != word {
 			e := at.Event()
 			e.Word, e.Owner, e.Epoch = word, owner, c.step.Epoch
 			c.loose = append(c.loose, e)
@@ -155,7 +156,8 @@ func (c *change) publish(seq uint64) error {
 	}
 	word, owner := c.wordAt(p.repo, c.step.Epoch)
 	add := func(e locations.Event) {
-		if e.Epoch = c.step.Epoch; e.Word != 0 {
+		e.Epoch = c.step.Epoch
+		if e.Word != 0 {
 			e.Word, e.Owner = word, owner
 		}
 		c.loose = append(c.loose, e)

@@ -9,9 +9,10 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// classifyAwaited ends the staging of a batch. An op may be staged before its content, which
-// comes with another slice or an earlier push. Whichever of the two batches gets here last
-// classifies the op, so that Apply, which holds up the whole replica, never reads a text.
+// classifyAwaited ends the staging of a batch. An op can't be classified without its content,
+// which may arrive later, in another slice or with an earlier push. Of the batch with the op and
+// the batch with the content, the one that gets here last classifies it. So Apply, which blocks
+// the whole replica, never has to read a text.
 func (s *Shard) classifyAwaited(ctx context.Context, p *stagedPush, unclassified []locations.Event, ops []*wire.Op) error {
 	waiting := s.await(p, unclassified, ops)
 	if len(waiting) == 0 {

@@ -191,7 +191,8 @@ func (n *bench) benchLoad(b *testing.B, perSecond int) {
 		source, due := n.fresh[i].String(), due
 		wg.Go(func() {
 			resp, err := scan.Search(b.Context(), []*Shard{n.Shard}, n.page(source), run)
-			if waits[i] = time.Since(due); assert.NoError(b, err) {
+			waits[i] = time.Since(due)
+			if assert.NoError(b, err) {
 				assert.Len(b, resp.Answered, 1)
 			}
 		})

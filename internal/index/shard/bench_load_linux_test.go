@@ -81,7 +81,8 @@ func openBench(b *testing.B) *bench {
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, n.Close()) })
 	b.Logf("opened in %v", time.Since(began))
-	if n.epoch, n.seq = max(n.epoch, n.Position().Epoch), n.progress.LastPush; n.seq == 0 {
+	n.epoch, n.seq = max(n.epoch, n.Position().Epoch), n.progress.LastPush
+	if n.seq == 0 {
 		n.fill(b, load)
 	}
 	b.Logf("%+v", n.Stats())
@@ -122,7 +123,8 @@ func (n *bench) setWords(count int, word func(index int) (w access.Word, listOwn
 		u := &wire.Update{Epoch: n.epoch, SnapshotHorizon: n.epoch}
 		for i := first; i < min(count, first+perEntry); i++ {
 			w, owner := word(i)
-			if u.Access = append(u.Access, &wire.AccessChange{Repo: uint32(i + 1), Word: uint32(w)}); owner != 0 {
+			u.Access = append(u.Access, &wire.AccessChange{Repo: uint32(i + 1), Word: uint32(w)})
+			if owner != 0 {
 				u.Lists = append(u.Lists, &wire.ListOwner{List: w.List(), Owner: owner})
 			}
 		}

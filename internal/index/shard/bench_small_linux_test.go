@@ -189,7 +189,8 @@ func (m *machine) requests(b *testing.B, count int) (list []*wire.SearchRequest)
 		case choice < 40:
 			source += fmt.Sprint(" repo:o/", repo+1)
 		}
-		if filters := []string{"lang:go", "lang:python", "path:src/", "path:test"}; m.random.IntN(4) == 0 {
+		filters := []string{"lang:go", "lang:python", "path:src/", "path:test"}
+		if m.random.IntN(4) == 0 {
 			source += " " + filters[m.random.IntN(len(filters))]
 		}
 		list = append(list, &wire.SearchRequest{

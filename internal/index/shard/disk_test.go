@@ -113,7 +113,8 @@ func TestFailedWritesLoseNothing(t *testing.T) {
 				h.step()
 				stepsLeft := h.IntN(20)
 				fs.BeforeChange = func() error {
-					if stepsLeft--; stepsLeft == 0 {
+					stepsLeft--
+					if stepsLeft == 0 {
 						return syscall.ENOSPC
 					}
 					return nil
@@ -206,7 +207,8 @@ func TestEachReadThatFailsOrLiesIsNoticedAndLeavesNoTrace(t *testing.T) {
 		for bad := 1; ; bad++ {
 			fs, reads := start.Crash(h.Rand, 0), 0
 			fs.AfterRead = func(data []byte) error {
-				if reads++; reads == bad {
+				reads++
+				if reads == bad {
 					return harm(data)
 				}
 				return nil

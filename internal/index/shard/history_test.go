@@ -49,14 +49,14 @@ type history struct {
 	// pending holds the accepted pushes in order; unstaged, their ops that shards haven't had.
 	pending  []*testPush
 	unstaged map[*testPush][]*wire.Op
-	// leans holds the epoch at which a push was told that the cluster has its unsent blobs.
-	leans map[*testPush]uint64
+	// reuseEpochs holds the epoch at which a push was told that the cluster has its unsent blobs.
+	reuseEpochs map[*testPush]uint64
 }
 
 func newHistory(t testing.TB, seed uint64) *history {
 	h := &history{
 		world: newWorld(t, []int{1, 2, 5}[seed%3]), Rand: rand.New(rand.NewPCG(seed, 0)), publicOneIn: []int{2, 2, 2, 30}[seed%4],
-		pool: []string{"", "alpha crowd\n", "a\x00binary alpha"}, unstaged: map[*testPush][]*wire.Op{}, leans: map[*testPush]uint64{},
+		pool: []string{"", "alpha crowd\n", "a\x00binary alpha"}, unstaged: map[*testPush][]*wire.Op{}, reuseEpochs: map[*testPush]uint64{},
 	}
 	h.attributes = h.someAttributes
 	return h
@@ -106,7 +106,8 @@ func (h *history) newWord() uint32 {
 }
 
 func (h *history) act() {
-	switch shard := h.IntN(len(h.shards)); h.IntN(20) {
+	shard := h.IntN(len(h.shards))
+	switch h.IntN(20) {
 	case 0, 1, 2, 3, 4, 5:
 		h.step()
 	case 6, 7:
@@ -141,7 +142,8 @@ func (h *history) step() {
 	}
 	for len(h.repos) > 0 && h.IntN(2) == 0 {
 		repo := pick(h.Rand, h.repos...)
-		if change(repo, h.newWord()); h.IntN(6) == 0 {
+		change(repo, h.newWord())
+		if h.IntN(6) == 0 {
 			change(repo, 0)
 			h.repos = slices.DeleteFunc(h.repos, func(r uint32) bool { return r == repo })
 			h.pending = slices.DeleteFunc(h.pending, func(p *testPush) bool { return p.Repo == repo })
@@ -149,16 +151,17 @@ func (h *history) step() {
 	}
 	held := map[uint32]bool{}
 	h.pending = slices.DeleteFunc(h.pending, func(p *testPush) bool {
-		if held[p.Repo] = held[p.Repo] || h.IntN(3) == 0; !held[p.Repo] {
+		held[p.Repo] = held[p.Repo] || h.IntN(3) == 0
+		if !held[p.Repo] {
 			h.stageSome(p, len(h.unstaged[p]))
 			u.Published = append(u.Published, p.Seq)
 		}
 		return !held[p.Repo]
 	})
 	limit := h.epoch()
-	for p, lean := range h.leans {
+	for p, reuseEpoch := range h.reuseEpochs {
 		if slices.Contains(h.pending, p) || slices.Contains(u.Published, p.Seq) {
-			limit = min(limit, lean)
+			limit = min(limit, reuseEpoch)
 		}
 	}
 	if h.IntN(4) == 0 && limit > h.horizon {
@@ -184,7 +187,7 @@ func (h *history) accept(repo uint32) *wire.Push {
 	}
 	p := h.newPush(repo, files)
 	if h.IntN(2) == 0 {
-		h.leans[p] = h.epoch()
+		h.reuseEpochs[p] = h.epoch()
 		for _, at := range h.live(h.epoch()) {
 			delete(p.sent, at.id)
 		}
@@ -259,7 +262,8 @@ func (h *history) ask() {
 	run := scan.Run{Reader: h.caller()}
 	e := pick(h.Rand, h.epoch(), h.oldEpoch())
 	a := pick(h.Rand, e, h.epoch())
-	if run.Ranker = run.Reader; a != e && h.IntN(2) == 0 {
+	run.Ranker = run.Reader
+	if a != e && h.IntN(2) == 0 {
 		run.Ranker = h.caller()
 	}
 	req.View = view(h.query(pick(h.Rand, 0, 1, 2, 2)), e, a)

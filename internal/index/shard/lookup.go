@@ -39,7 +39,8 @@ func (s *Shard) Lookup(ctx context.Context, req *wire.LookupRequest, texts *scan
 				return err
 			}
 			spans = snap.stack.Find(id, spans)
-			if live = spans.Best(req.Epoch, locations.Everything{}, 1, live); len(live) == 0 {
+			live = spans.Best(req.Epoch, locations.Everything{}, 1, live)
+			if len(live) == 0 {
 				continue
 			}
 			index, doc, ok := snap.Find(id)

@@ -20,7 +20,8 @@ import (
 func (s *Shard) Maintain(ctx context.Context) (worked bool, err error) {
 	err = s.call(ctx, func(ctx context.Context) error {
 		job := s.nextJob()
-		if worked = job != nil; worked {
+		worked = job != nil
+		if worked {
 			return sched.Process.Sliced(ctx, sched.Merging, job)
 		}
 		return nil
@@ -276,7 +277,7 @@ func (s *Shard) docsToKeep(ctx context.Context, snap snapshot, inputs []content)
 		}
 	}
 	if len(unplaced) > 0 {
-		kept = append(kept, s.doom(inputs, unplaced)...)
+		kept = append(kept, s.markDropped(inputs, unplaced)...)
 	}
 	slices.SortFunc(kept, func(a, b keptDoc) int { return a.key.Compare(b.key) })
 	return joinCopies(kept), nil
@@ -299,34 +300,35 @@ func joinCopies(sorted []keptDoc) []keptDoc {
 	return joined
 }
 
-// doom decides the fate of docs that had no location, and returns those to keep: the ones that
-// a push has pinned, or has published since. From here on, a push that adds any other finds
-// it absent and indexes it afresh, so a merge never takes a blob from under a push.
-func (s *Shard) doom(inputs []content, docs []keptDoc) (spared []keptDoc) {
+// markDropped takes the docs in which a merge found no location, and returns those that must be
+// kept after all, because a push has pinned or published them since. It marks the rest as being
+// dropped. A later push that adds such a blob finds it absent and indexes it afresh, so a merge
+// never removes a blob that a push relies on.
+func (s *Shard) markDropped(inputs []content, docs []keptDoc) (kept []keptDoc) {
 	s.write.Lock()
 	defer s.write.Unlock()
 	shelves := map[blob.ID]uint8{} // Copies of a blob must get the same key.
-	doomed := map[*part]*roaring.Bitmap{}
+	dropping := map[*part]*roaring.Bitmap{}
 	for _, c := range inputs {
-		doomed[c.part] = roaring.New()
+		dropping[c.part] = roaring.New()
 	}
 	for _, d := range docs {
 		if !s.needs(d.key.ID) {
-			doomed[inputs[d.input].part].Add(d.doc)
+			dropping[inputs[d.input].part].Add(d.doc)
 			continue
 		}
 		if shelf, ok := shelves[d.key.ID]; ok {
 			d.key.Tier = shelf
 		}
 		shelves[d.key.ID] = d.key.Tier
-		spared = append(spared, d)
+		kept = append(kept, d)
 	}
 	contents := slices.Clone(s.current.contents)
 	for i, c := range contents {
-		if docs, ok := doomed[c.part]; ok {
-			contents[i].doomed = docs
+		if docs, ok := dropping[c.part]; ok {
+			contents[i].dropping = docs
 		}
 	}
 	s.install(contents, s.current.runs, nil)
-	return spared
+	return kept
 }

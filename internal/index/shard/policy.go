@@ -11,35 +11,44 @@ import (
 	"github.com/spur-search/spur/internal/index/segment"
 )
 
-// A merge rewrites a part together with all smaller (for runs, newer) ones. What it gains is
-// its waste: their bytes, and the dead and misplaced share of its own. Each rewrite is also
-// uploaded with the next checkpoint, so every rule but the sweep keeps the work in proportion
-// to the bytes pushed.
+// A merge rewrites a part together with all smaller ones (for runs, all newer ones). Its gain is
+// measured as the part's waste: the bytes of those other parts, plus the part's own bytes that are
+// dead or in the wrong partition.
+//
+// Every rewrite is also uploaded with the next checkpoint. So each rule below, except the sweep,
+// keeps the work in proportion to the bytes pushed.
 const (
-	// fanIn sets the write cost of a bulk load: a byte is rewritten once for each factor of it.
+	// fanIn sets the write amplification of a bulk load: a byte is rewritten each time that the shard
+	// grows by this factor.
 	fanIn = 8
-	// While a shard keeps changing, a part is merged for half its size in waste, and
-	// at most at busyRate bytes a second, which is about a tenth of a core.
+	// While a shard keeps changing, a part is merged once its waste is half its size. Such merges
+	// average at most busyRate bytes a second, which is about a tenth of a core.
 	busyShare = 2
 	busyRate  = 4 << 20
-	// A shard is quiet for a part after about as long as merging it would take. It is then merged
-	// for an eighth, or for anything if it is small or was made in the rush that has just ended.
+	// A shard counts as quiet for a part once nothing has changed for about as long as merging that
+	// part would take. The part is then merged if its waste is an eighth of its size. Any waste is
+	// enough if the part is small, or was made during the load that has just ended.
 	quietShare = 8
 	quietRate  = 64 << 20
 	smallPart  = 256 << 10
-	// Those rules rewrite a byte about ten times, which is cheap only in parts that are replaced before
-	// most checkpoints see them. A segment over largePart waits until it is dwarfed, or half dead.
+	// Those rules rewrite each byte about ten times. That is cheap only for parts that are replaced
+	// before most checkpoints see them. So a segment over largePart waits until the smaller ones
+	// together far outweigh it, or until half of it is dead.
 	largePart = 32 << 20
-	// largeSpread is how far a large part's thresholds lie to either side of those, by its phase.
+	// largeSpread is the fraction by which those thresholds vary from one large part to another: see
+	// phase.
 	largeSpread = 0.4
-	// loadPause is how long before the end of a load a part may have been made, to count as its own.
+	// A part counts as made during a load if it was made at most loadPause before the load ended.
 	loadPause = time.Hour
 	// freshRun is the age up to which the oldest run hides little that is dead.
 	freshRun = 3 * time.Hour
-	// Any dead byte is swept in the end, at about sweepRate bytes a second for the whole shard: one of
-	// 30 MB takes two hours. A segment's docs are known to be dead only once the runs were swept, so the
-	// two limits add up to the four weeks that the manual promises. A small shard that is idle doesn't
-	// wait for that, only for about 800 times as long as the merge takes.
+	// The sweep removes dead bytes that no other rule would. It is paced at about sweepRate bytes a
+	// second for the whole shard, so a shard of 30 MB takes two hours.
+	//
+	// A segment's docs are known to be dead only after the runs have been swept. So the limits for
+	// runs and for segments add up, to the four weeks that the manual promises.
+	//
+	// A small, idle shard is swept sooner: after about 800 times as long as the merge takes.
 	sweepRate       = 4 << 10
 	idleSweepRate   = 64 << 10
 	maxRunSweep     = 7 * 24 * time.Hour
@@ -57,8 +66,9 @@ const (
 
 	// maxBuffered segments in memory cost a search some 20 µs.
 	maxBuffered = 12
-	// A search may probe every promoted doc. Beyond the 0.1 ms that freePromotions take, each counts
-	// as this many docs of waste, so a busy shard is put in order when 1 in 256 is out of it.
+	// A search may have to probe every promoted doc. The first freePromotions take 0.1 ms, and are
+	// ignored. Each further one counts as this many docs of waste, so a busy shard is merged when 1
+	// doc in 256 is in the wrong partition.
 	freePromotions  = 1024
 	promotionWeight = 128
 )
@@ -67,8 +77,8 @@ const (
 type weight struct {
 	size, dead, misplaced int64
 	// deadFor is how long it has been known to hold dead bytes.
-	age, deadFor          time.Duration
-	isRun, onDisk, rushed bool
+	age, deadFor                 time.Duration
+	isRun, onDisk, madeWhileBusy bool
 	// phase is in [0, 1), and differs from part to part. All shards fill and decay alike,
 	// so without it they would all start their large merges together.
 	phase float64
@@ -76,7 +86,7 @@ type weight struct {
 
 func (s *Shard) weigh(p *part) weight {
 	w := weight{size: p.data.Size(), dead: p.dead, age: s.now().Sub(p.made), onDisk: p.onDisk}
-	w.rushed = p.rushed && s.changed.Sub(p.made) < loadPause
+	w.madeWhileBusy = p.madeWhileBusy && s.changed.Sub(p.made) < loadPause
 	w.phase = float64(xxhash.Sum64String(p.name)>>11) / (1 << 53)
 	if !p.deadSince.IsZero() {
 		w.deadFor = s.now().Sub(p.deadSince)
@@ -132,9 +142,9 @@ func (p weight) worthMerging(rest int64, quiet time.Duration) bool {
 	case waste == 0:
 		return false
 	case p.size > largePart && !p.isRun:
-		return isQuiet && p.rushed || rested && p.dead+p.misplaced >= size/busyShare
+		return isQuiet && p.madeWhileBusy || rested && p.dead+p.misplaced >= size/busyShare
 	}
-	return isQuiet && (waste >= size/quietShare || size <= smallPart || p.rushed) || rested && waste >= size/busyShare
+	return isQuiet && (waste >= size/quietShare || size <= smallPart || p.madeWhileBusy) || rested && waste >= size/busyShare
 }
 
 // sweepRunsFirst reports whether the oldest run should be rewritten before these segments are. Content
@@ -200,10 +210,10 @@ func (s *Shard) unindexedLimit() int64 {
 	}
 }
 
-// chooseUnindexed returns the segments without an index that should be merged now: all if
-// their text passes limit. Otherwise merging is only copying, and it takes those in memory if
-// they are many or have lain apart for a while, but for one that dwarfs the rest.
-// The caller holds write.
+// chooseUnindexed returns the segments without an index that should be merged now. If their text
+// passes limit, that is all of them, and the merge builds an index. Otherwise a merge only copies.
+// It then takes the segments in memory, if they are many or have waited a while, and leaves out
+// one that is far larger than the rest. The caller holds write.
 func (s *Shard) chooseUnindexed(limit int64) []content {
 	waiting, _ := s.freeContents()
 	waiting = slices.DeleteFunc(waiting, content.Indexed)

@@ -24,7 +24,7 @@ func TestMergesWaitLongerForLessGain(t *testing.T) {
 	}{
 		"a load waits for a wide merge":        {files(0, gb, 8*mb, 8*mb, 8*mb), 0, 4},
 		"a load merges its like-sized parts":   {files(0, gb, 8*mb, 8*mb, 8*mb, 8*mb, 8*mb, 8*mb, 8*mb, 8*mb), 0, 1},
-		"after a load, all becomes one":        {[]weight{{size: 200 * mb, onDisk: true, rushed: true}, {size: kb}}, 6 * time.Second, 0},
+		"after a load, all becomes one":        {[]weight{{size: 200 * mb, onDisk: true, madeWhileBusy: true}, {size: kb}}, 6 * time.Second, 0},
 		"a few pushes leave a settled part":    {files(day, 30*mb, mb), day, 2},
 		"a busy shard merges for a half":       {files(time.Hour, 10*gb, 20*mb, 10*mb), 0, 1},
 		"but not a large part":                 {files(time.Hour, 10*gb, 400*mb, 200*mb), time.Hour, 3},
@@ -78,7 +78,8 @@ func TestSteadyPushesLeaveASearchFewPartsToLookIn(t *testing.T) {
 	for i := range pushes {
 		w.push(1, map[string]string{fmt.Sprint(i, ".go"): strings.Repeat(fmt.Sprintln("alpha", i), 500)})
 		s.searched.Store(true)
-		if w.clock.Add(int64(time.Second / 3)); i%3 == 0 {
+		w.clock.Add(int64(time.Second / 3))
+		if i%3 == 0 {
 			for worked, err := true, error(nil); worked; require.NoError(t, err) {
 				worked, err = s.Maintain(t.Context())
 			}
@@ -94,8 +95,8 @@ func TestAPartIsRushedOnlyByTheLoadThatMadeIt(t *testing.T) {
 	s := w.shards[0]
 	w.push(1, map[string]string{"a.go": "alpha\n"})
 	first := s.current.contents[0].part
-	require.True(t, s.weigh(first).rushed)
+	require.True(t, s.weigh(first).madeWhileBusy)
 	w.clock.Add(int64(2 * loadPause))
 	w.push(1, map[string]string{"b.go": "beta\n"})
-	require.False(t, s.weigh(first).rushed)
+	require.False(t, s.weigh(first).madeWhileBusy)
 }

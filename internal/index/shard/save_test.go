@@ -108,7 +108,8 @@ func TestEveryDamagedFileIsReported(t *testing.T) {
 			data, err := os.ReadFile(file)
 			require.NoError(t, err)
 			require.NoError(t, os.Remove(file))
-			if data = harms[harm](data); data != nil {
+			data = harms[harm](data)
+			if data != nil {
 				require.NoError(t, os.WriteFile(file, data, 0o600))
 			}
 			s, err := Open(filepath.Dir(file), w.table)

@@ -57,7 +57,7 @@ type Stats struct {
 // progress is what Apply moves on, besides the version.
 type progress struct {
 	Position
-	// Horizon is the log's: no push leans on what died at or before it.
+	// Horizon is the log's: no push depends on what died at or before it.
 	Horizon uint64
 	// Floor is the oldest epoch for which the runs hold exact Words. It passes Horizon when
 	// a replica catches up from behind the access table's horizon.

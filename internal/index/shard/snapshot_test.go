@@ -104,7 +104,7 @@ func TestBlobThatDiesAndReturnsRanksTheSameOnEveryReplica(t *testing.T) {
 	}
 }
 
-func TestBlobThatAPushLeansOnOutlivesItsLastLocation(t *testing.T) {
+func TestBlobThatAPushReusesOutlivesItsLastLocation(t *testing.T) {
 	w := newWorld(t, 1)
 	w.push(1, map[string]string{"a.go": "alpha\n"})
 	p := w.newPush(1, map[string]string{"b.go": "alpha\n"})

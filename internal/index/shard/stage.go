@@ -326,7 +326,8 @@ func (s *Shard) unstage(seq uint64) {
 	}
 	delete(s.staged, seq)
 	for _, id := range p.pins {
-		if s.pins[id]--; s.pins[id] == 0 {
+		s.pins[id]--
+		if s.pins[id] == 0 {
 			delete(s.pins, id)
 		}
 	}

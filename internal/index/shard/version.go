@@ -38,8 +38,8 @@ type part struct {
 	made time.Time
 	// onDisk is false for a part that was built in memory. Save writes its files.
 	onDisk bool
-	// rushed means that it was made while the shard was changing.
-	rushed bool
+	// madeWhileBusy means that it was made while the shard was changing.
+	madeWhileBusy bool
 
 	// Under Shard.write.
 	claimed bool  // by a merge
@@ -56,10 +56,10 @@ func (p *part) letGo() {
 
 // place says where a new part goes, and what the policy is to know of it.
 type place struct {
-	name            string
-	base            disk.Path // name, with its folder
-	made, deadSince time.Time
-	onDisk, rushed  bool
+	name                  string
+	base                  disk.Path // name, with its folder
+	made, deadSince       time.Time
+	onDisk, madeWhileBusy bool
 }
 
 func randomName() string {
@@ -69,7 +69,7 @@ func randomName() string {
 
 func (s *Shard) newPlace(onDisk bool) place {
 	at := s.savedPlace(savedPart{Name: randomName(), Made: s.now()})
-	at.onDisk, at.rushed = onDisk, true
+	at.onDisk, at.madeWhileBusy = onDisk, true
 	return at
 }
 
@@ -82,14 +82,16 @@ func (s *Shard) mergedPlace(inputs []*part, large, quiet bool) place {
 	at := s.newPlace(large || quiet)
 	oldest := at.made
 	for _, p := range inputs {
-		if at.onDisk = at.onDisk || p.onDisk; p.made.Before(oldest) {
+		at.onDisk = at.onDisk || p.onDisk
+		if p.made.Before(oldest) {
 			oldest = p.made
 		}
 	}
-	if at.onDisk = at.onDisk || at.made.Sub(oldest) >= maxInMemory; !at.onDisk {
+	at.onDisk = at.onDisk || at.made.Sub(oldest) >= maxInMemory
+	if !at.onDisk {
 		at.made = oldest
 	}
-	at.rushed = !quiet
+	at.madeWhileBusy = !quiet
 	return at
 }
 
@@ -102,7 +104,7 @@ func (p place) target(ext string) disk.Path {
 }
 
 func (p place) part(data partData, files []disk.Stored) *part {
-	made := &part{storedFiles: &storedFiles{files: files}, data: data, name: p.name, made: p.made, deadSince: p.deadSince, onDisk: p.onDisk, rushed: p.rushed}
+	made := &part{storedFiles: &storedFiles{files: files}, data: data, name: p.name, made: p.made, deadSince: p.deadSince, onDisk: p.onDisk, madeWhileBusy: p.madeWhileBusy}
 	made.written.Store(p.onDisk)
 	made.hold()
 	return made
@@ -122,11 +124,11 @@ type content struct {
 	promoted scan.Promotions
 	// labels is nil for a pushed segment, until it is merged.
 	labels scan.Labels
-	// doomed holds the docs that a merge is dropping, which no new push may lean on. It may be nil.
-	doomed *roaring.Bitmap
+	// dropping holds the docs that a merge is dropping, which no new push may depend on. It may be nil.
+	dropping *roaring.Bitmap
 }
 
-func (c *content) isDoomed(doc uint32) bool { return c.doomed != nil && c.doomed.Contains(doc) }
+func (c *content) isDropping(doc uint32) bool { return c.dropping != nil && c.dropping.Contains(doc) }
 
 type run struct {
 	*locations.Run
@@ -201,7 +203,7 @@ func (v *version) Release() {
 // Find returns where a blob's content is to stay: an index into contents, and a doc.
 func (v *version) Find(id blob.ID) (index int, doc uint32, ok bool) {
 	for i := range v.contents {
-		if doc, ok := v.contents[i].Find(id); ok && !v.contents[i].isDoomed(doc) {
+		if doc, ok := v.contents[i].Find(id); ok && !v.contents[i].isDropping(doc) {
 			return i, doc, true
 		}
 	}
@@ -211,7 +213,7 @@ func (v *version) Find(id blob.ID) (index int, doc uint32, ok bool) {
 // grammarsOf returns the grammars whose definitions the copies of a blob hold, of those that are to stay.
 func (v *version) grammarsOf(id blob.ID) (grammars segment.Grammars) {
 	for i := range v.contents {
-		if doc, ok := v.contents[i].Find(id); ok && !v.contents[i].isDoomed(doc) {
+		if doc, ok := v.contents[i].Find(id); ok && !v.contents[i].isDropping(doc) {
 			grammars |= v.contents[i].Info(doc).Grammars
 		}
 	}

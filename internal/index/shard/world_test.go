@@ -104,7 +104,8 @@ func (w *world) newPush(repo uint32, files map[string]string) *testPush {
 		if old != nil && blob.ID(old.Blob) == id && old.Attributes == attributes {
 			continue
 		}
-		if delete(w.trees[repo], path); old != nil {
+		delete(w.trees[repo], path)
+		if old != nil {
 			p.ops = append(p.ops, &wire.Op{Blob: old.Blob, Path: old.Path, Oversized: old.Oversized, Attributes: old.Attributes, Remove: true})
 		}
 		if files[path] != deleted {
@@ -120,7 +121,8 @@ func (w *world) newPush(repo uint32, files map[string]string) *testPush {
 func (w *world) slice(p *testPush, ops []*wire.Op, shard int) (own []*wire.Op, blobs []*wire.Blob) {
 	for _, op := range ops {
 		if id := blob.ID(op.Blob); int(id.Shard(uint32(len(w.shards)))) == shard {
-			if own = append(own, op); !op.Remove && p.sent[id] {
+			own = append(own, op)
+			if !op.Remove && p.sent[id] {
 				blobs = append(blobs, &wire.Blob{Id: op.Blob, Content: w.raw[id]})
 			}
 		}
@@ -206,7 +208,8 @@ func (w *world) settle(s *Shard) {
 		require.Less(w.t, i, 100, "Maintain never ends")
 		w.clock.Add(int64(maxSegmentSweep))
 		worked, err := s.Maintain(w.t.Context())
-		if require.NoError(w.t, err); !worked {
+		require.NoError(w.t, err)
+		if !worked {
 			return
 		}
 	}

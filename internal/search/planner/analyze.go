@@ -13,8 +13,8 @@ const (
 	// MaxLiterals bounds a plan. It is the most that a query can list, at 3 bytes and a bar each.
 	MaxLiterals = query.MaxLength / 4
 
-	// narrowSet is how many spellings a stretch of a regex may multiply into. Each is a
-	// lookup in every segment. It fits four letters of Cyrillic in either case.
+	// narrowSet bounds the alternative strings that one stretch of a regex may expand into. Each costs
+	// a lookup in every segment. It allows four Cyrillic letters in either case.
 	narrowSet = 16
 	// wideSet is the limit for a second try, where the alternative is to read everything.
 	// It fits \d-\d and ab\w.
@@ -269,8 +269,9 @@ func (a analyzer) cross(x, y edge) (edge, bool) {
 	return edge{strings: distinct(set)}, true
 }
 
-// needEachOther reports whether neither set can be looked up alone, and one is tiny. The
-// parser causes this when it factors a first letter such as ж, in either case, out of many words.
+// needEachOther reports whether neither set of strings is long enough to look up alone, and one of
+// them is tiny. That happens when the regex parser factors a common first letter, such as ж in
+// either case, out of many words.
 func needEachOther(xs, ys []string) bool {
 	return max(shortest(xs), shortest(ys)) < MinLiteral && min(len(xs), len(ys)) <= fewVariants
 }

@@ -67,7 +67,8 @@ func (p *Plan) String() string {
 	}
 	parts := make([]string, len(p.Kids))
 	for i, kid := range p.Kids {
-		if parts[i] = kid.String(); kid.Op != Literal {
+		parts[i] = kid.String()
+		if kid.Op != Literal {
 			parts[i] = "(" + parts[i] + ")"
 		}
 	}
@@ -100,7 +101,8 @@ func join(op Op, plans ...*Plan) *Plan {
 			kids = append(kids, p)
 		}
 	}
-	switch kids = dropRedundant(op, kids); len(kids) {
+	kids = dropRedundant(op, kids)
+	switch len(kids) {
 	case 0:
 		return neutral
 	case 1:
@@ -202,7 +204,8 @@ func prune(p *Plan, budget int) (*Plan, int) {
 			share /= len(p.Kids) - i // every branch must keep something
 		}
 		var size int
-		if kids[i], size = prune(kid, share); size == 0 && p.Op == Or {
+		kids[i], size = prune(kid, share)
+		if size == 0 && p.Op == Or {
 			return all, 0
 		}
 		used += size

@@ -43,11 +43,13 @@ func decodeBoth(t *testing.T, block []byte, size int) (text []byte, ok, fast boo
 	text = make([]byte, size)
 	ok = decodePortable(text, block)
 	long := make([]byte, size)
-	if longOK := decodeLong(long, block); ok && len(block) > 0 {
+	longOK := decodeLong(long, block)
+	if ok && len(block) > 0 {
 		require.True(t, longOK && bytes.Equal(text, long), "the long decoder differs on %x", block)
 	}
 	space := make([]byte, margin+size+Slack+margin)
-	if fast = len(block) > 0 && decodeFast(space[margin:margin+size], slices.Grow(block, Slack)); fast {
+	fast = len(block) > 0 && decodeFast(space[margin:margin+size], slices.Grow(block, Slack))
+	if fast {
 		require.True(t, ok && bytes.Equal(text, space[margin:margin+size]), "the decoders differ on %x", block)
 	}
 	require.Equal(t, make([]byte, 2*margin), slices.Concat(space[:margin], space[margin+size+Slack:]))

@@ -37,7 +37,8 @@ func decodeLong(dst, block []byte) bool {
 		// A match may overlap itself. Each copy is of whole periods, and doubles what there is to copy from.
 		for at < end {
 			n := copy(dst[at:end], dst[from:at])
-			if at += n; n >= copyStep {
+			at += n
+			if n >= copyStep {
 				from += n
 			}
 		}

@@ -52,8 +52,9 @@ func spread(gram uint64, slots uint32) uint32 {
 	return uint32(gram * golden >> 32 * uint64(slots) >> 32)
 }
 
-// appendCased appends a slot for the five bytes from each capital that is before a small
-// letter, and for half of all fours of capitals.
+// appendCased appends the slots that tell capitals from small letters. There is one for the five
+// bytes that start at each capital followed by a small letter, and one for half of all runs of
+// four capitals.
 func appendCased(dst []uint32, text []byte) []uint32 {
 	isCapital := func(b byte) bool { return b-'A' < 26 }
 	for i := 0; i+4 <= len(text); i++ {
@@ -105,7 +106,8 @@ func appendShapes(dst []uint32, text []byte) []uint32 {
 		for start < len(text) && text[start] == ' ' {
 			start++
 		}
-		for end = max(start, end); end < len(text) && shapeSymbols[text[end]] != 0; {
+		end = max(start, end)
+		for end < len(text) && shapeSymbols[text[end]] != 0 {
 			end++
 		}
 		if end-start >= planner.ShapeLength {

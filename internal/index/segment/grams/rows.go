@@ -42,7 +42,8 @@ func rowsOf(text []byte) []uint32 {
 	for _, n := range [...]uint{5, 3} {
 		var history uint64
 		for i, b := range text {
-			if history = history<<6 | uint64(codes[b]); uint(i)+1 >= n {
+			history = history<<6 | uint64(codes[b])
+			if uint(i)+1 >= n {
 				rows = append(rows, row(history, n))
 			}
 		}

@@ -33,9 +33,6 @@ var wordBytes = func() (table [256]uint32) {
 	return table
 }()
 
-// IsWordByte reports whether b can be part of a word.
-func IsWordByte(b byte) bool { return wordBytes[b] != 0 }
-
 // AppendWordSlots appends the slot of each word of a text that is not folded. Slots may repeat.
 func AppendWordSlots(dst []uint32, text []byte) []uint32 {
 	// Where words end can't be predicted, so the loop counts instead of branching.
@@ -92,8 +89,9 @@ func ForSpellings(word string) (all [Spellings]Literal) {
 	return all
 }
 
-// A definition is posted under three hashes: two of its folded name, and one of the name as it is.
-// Other names share each of those slots, and next to none shares two.
+// A definition is posted under three hashes: two of its folded name, and one of the name as
+// written. Each of those slots is shared with other names, but two names almost never share two
+// slots.
 const (
 	definitionSlots = 1 << 18
 	// anyDefinition lists each block that has one. wideDefinition lists those with a name that isn't

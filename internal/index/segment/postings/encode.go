@@ -21,8 +21,8 @@ import (
 const (
 	// Slack is how many readable bytes must follow a list, so that it can be read by words.
 	Slack = 8
-	// A list with one value in every denseGap or more is a bitmap. Sizes are level
-	// at 4; up to 8 the bitmap's speed is worth its bytes.
+	// A list with at least one value in every denseGap is stored as a bitmap. The two forms are the
+	// same size at a gap of 4. Up to 8, the bitmap's speed is worth its extra bytes.
 	denseGap = 8
 	// skipBuckets bounds a seek's scan to one cache line, for under 0.25 bits a value.
 	skipBuckets = 256

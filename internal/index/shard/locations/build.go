@@ -123,7 +123,8 @@ func (b *builder) add(e *Event) {
 }
 
 func (s *summary) expire(epoch uint64) {
-	if s.expiring++; s.expiring == 1 || epoch < s.firstExpiry {
+	s.expiring++
+	if s.expiring == 1 || epoch < s.firstExpiry {
 		s.firstExpiry = epoch
 	}
 	s.lastExpiry = max(s.lastExpiry, epoch)

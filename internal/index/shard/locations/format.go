@@ -142,7 +142,8 @@ func parse(data []byte) (*Run, error) {
 		}
 		size := binary.LittleEndian.Uint64(rest)
 		padded := (size + align - 1) &^ (align - 1)
-		if rest = rest[8:]; max(size, padded) > uint64(len(rest)) || !s.set(rest[:size]) {
+		rest = rest[8:]
+		if max(size, padded) > uint64(len(rest)) || !s.set(rest[:size]) {
 			return nil, damaged("section %d has a bad length", i)
 		}
 		rest = rest[padded:]

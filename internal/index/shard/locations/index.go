@@ -145,7 +145,8 @@ type List []uint32
 
 // Seek implements segment.Iterator.
 func (l *List) Seek(n uint32) uint32 {
-	if *l = (*l)[gallop(*l, n):]; len(*l) == 0 {
+	*l = (*l)[gallop(*l, n):]
+	if len(*l) == 0 {
 		return segment.End
 	}
 	return (*l)[0]
@@ -165,7 +166,8 @@ type intervals struct{ bounds []uint32 }
 
 func (v *intervals) Seek(n uint32) uint32 {
 	for ; len(v.bounds) > 0; v.bounds = v.bounds[2:] {
-		if n = max(n, v.bounds[0]); n < v.bounds[1] {
+		n = max(n, v.bounds[0])
+		if n < v.bounds[1] {
 			return n
 		}
 	}

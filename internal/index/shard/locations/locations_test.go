@@ -60,7 +60,8 @@ type oneList struct {
 }
 
 func (f *oneList) Test(e Ref) Verdict {
-	if f.tests++; f.list == 0 || e.Word().List() == f.list {
+	f.tests++
+	if f.list == 0 || e.Word().List() == f.list {
 		return Accept
 	}
 	return Reject

@@ -33,7 +33,8 @@ func Merge(ctx context.Context, base disk.Path, runs Stack, horizon uint64, olde
 			e := &m[0].event
 			hidden := n > 0 && (last.Epoch == e.Epoch || last.Epoch <= horizon) && compareLocations(&last, e) == 0
 			if !hidden {
-				if last = *e; !oldest || e.Word != 0 || e.Epoch > horizon {
+				last = *e
+				if !oldest || e.Word != 0 || e.Epoch > horizon {
 					b.add(e)
 				}
 			}
@@ -63,7 +64,8 @@ func compareCursors(a, b *cursor) int {
 func newMerger(spans Spans) merger {
 	var m merger
 	for i, s := range spans {
-		if at := (Ref{s.run, s.first}); s.first < s.end {
+		at := (Ref{s.run, s.first})
+		if s.first < s.end {
 			m = append(m, &cursor{at, at.Event(), s.end, i})
 		}
 	}

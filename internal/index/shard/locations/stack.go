@@ -41,7 +41,8 @@ func (s Stack) LiveIn(epoch uint64, positions func(*Run) []uint32) iter.Seq[Ref]
 		for i, r := range s {
 			for _, position := range positions(r) {
 				e := r.At(position)
-				if newer = s[i+1:].Find(e.Blob(), newer); e.governs(epoch, newer) && !yield(e) {
+				newer = s[i+1:].Find(e.Blob(), newer)
+				if e.governs(epoch, newer) && !yield(e) {
 					return
 				}
 			}

@@ -6,9 +6,9 @@ import (
 	"github.com/spur-search/spur/internal/index/access"
 )
 
-// A location's tier is its rank, lowest first: by its role, and then by its repository's standing.
-// Private repositories have standings of their own, so that a search by someone who can't read
-// them passes over whole tiers.
+// A location's tier is its rank, lowest first. It goes by the file's role, and then by its
+// repository's standing (see below). Private repositories have standings of their own, so that a
+// search by someone who can't read them skips whole tiers.
 const (
 	privateCode = 0
 	// Public repositories that aren't forks follow, the most popular first.

@@ -183,7 +183,8 @@ func (s Span) walkCrowd(epoch uint64, newer Spans, f Filter, best *ranking) {
 		default:
 			position++
 		}
-		if failures++; failures == crowdSize {
+		failures++
+		if failures == crowdSize {
 			positions = segment.And(own, f.Narrow(Crowd{s.run, position, last, size, s}))
 		}
 	}
@@ -243,12 +244,13 @@ type skipper struct {
 	events   List
 }
 
-// from returns the first event from n on that is worth testing, after one has failed. The
-// indexes are in rank order, so what they admit must be gathered and sorted. That is tried
-// once, when the failures have cost as much as it can.
+// from returns the first event from n on that is worth testing, after one has failed the filter.
+// The indexes could skip many events, but they are in rank order, so their answer must be gathered
+// and sorted. That is tried once, when the failed tests have cost as much as the sorting can.
 func (k *skipper) from(n uint32, s Span, f Filter) uint32 {
-	const patience, few = 1024, 8192
-	if k.failures++; k.failures == patience && s.tiers != 0 {
+	const failuresBeforeIndex, few = 1024, 8192
+	k.failures++
+	if k.failures == failuresBeforeIndex && s.tiers != 0 {
 		own := s.positions()
 		positions := segment.And(own, f.Narrow(Crowd{s.run, own.bounds[0], own.bounds[len(own.bounds)-1], own.Estimate(), s}))
 		position := positions.Seek(0)

@@ -29,7 +29,8 @@ func Build(file disk.Path, all iter.Seq[[]byte]) (*segment.Segment, error) {
 	var held []segment.Doc
 	var w *segment.Writer
 	for doc := range chunks(all) {
-		if held = append(held, doc); w == nil && len(held) <= fewChunks {
+		held = append(held, doc)
+		if w == nil && len(held) <= fewChunks {
 			continue
 		}
 		var err error
@@ -81,7 +82,8 @@ func chunks(all iter.Seq[[]byte]) iter.Seq[segment.Doc] {
 		for path := range all {
 			binary.BigEndian.PutUint32(doc.ID[:], n/PerChunk)
 			addPath(&doc, path)
-			if n++; n%PerChunk != 0 {
+			n++
+			if n%PerChunk != 0 {
 				continue
 			}
 			if !yield(doc) {

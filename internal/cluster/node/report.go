@@ -27,8 +27,8 @@ var uploadingReplicas = promauto.NewGauge(prometheus.GaugeOpts{
 	Name: "spur_shard_uploading_replicas", Help: "Replicas here that upload their shard's checkpoints.",
 })
 
-// attend reports progress and hears assignments, through one relay after another.
-func (n *Node) attend(ctx context.Context) {
+// report reports progress and hears assignments, through one relay after another.
+func (n *Node) report(ctx context.Context) {
 	for ctx.Err() == nil {
 		n.relays.stream(ctx, func(ctx context.Context, client relayClient) error {
 			// However it ends, the cure is another relay.
