@@ -78,7 +78,8 @@ func (n *Names) add(term query.Term, phrase string, skipped map[string]bool) {
 		}
 	}
 	// Some languages allow these in a name, as in $scope, empty? and git-sync.
-	if isLiteral && len(found) <= maxNames && !strings.ContainsFunc(phrase, func(r rune) bool { return !inName(r) && !strings.ContainsRune("$?!=-:.", r) }) {
+	outsideName := func(r rune) bool { return !inName(r) && !strings.ContainsRune("$?!=-:.", r) }
+	if isLiteral && len(found) <= maxNames && !strings.ContainsFunc(phrase, outsideName) {
 		n.Defined = appendNew(n.Defined, phrase)
 	}
 	slices.SortStableFunc(found, func(a, b string) int { return len(b) - len(a) })

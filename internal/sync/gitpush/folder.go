@@ -41,9 +41,9 @@ type folder struct {
 	root string
 	// entries is the last listing, in a fixed order. It also saves hashing unchanged files again.
 	entries []entry
-	// restless is set once a file has changed under a push. The next push takes
+	// changedDuringPush is set once a file has changed under a push. The next push takes
 	// recently written files as they come, or a busy log would stop it for good.
-	restless bool
+	changedDuringPush bool
 }
 
 type entry struct {
@@ -62,7 +62,7 @@ func (f *folder) head(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	f.entries, f.restless = entries, false
+	f.entries, f.changedDuringPush = entries, false
 	sum := sha256.New()
 	for _, e := range entries {
 		fmt.Fprintf(sum, "%d %s %s\x00", e.kind, e.id, e.path)
@@ -130,7 +130,7 @@ func (f *folder) identify(ctx context.Context, entries []entry) error {
 	for i := range entries {
 		e := &entries[i]
 		switch old := before[e.path]; {
-		case e.kind != regular, f.restless && time.Since(e.modified) < restlessFor:
+		case e.kind != regular, f.changedDuringPush && time.Since(e.modified) < restlessFor:
 		case old != nil && old.settled && old.id != (blob.ID{}) && old.size == e.size && old.modified.Equal(e.modified):
 			e.id = old.id
 		default:
@@ -209,7 +209,7 @@ func (f *folder) read(_ context.Context, files iter.Seq2[file, error], wanted fu
 func (f *folder) reread(file file) ([]byte, error) {
 	content, id, err := f.load(file.path)
 	if err == nil && file.id != (blob.ID{}) && id != file.id {
-		f.entries, f.restless = nil, true
+		f.entries, f.changedDuringPush = nil, true
 		return nil, fmt.Errorf("%s: %w", filepath.Join(f.root, file.path), errChanged)
 	}
 	return content, err

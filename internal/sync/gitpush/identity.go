@@ -174,8 +174,9 @@ func (id *Identity) patch(ctx context.Context, c *client.Client, patch api.RepoP
 	return c.PatchRepoAt(ctx, id.Name, repo.Version, patch)
 }
 
-// originAfter is the repository's origin once this source has had its turn. A
-// sync earns the right to delete by pushing, not by finding the commit there.
+// originAfter returns the origin that the repository should have after this source's push. A sync
+// may later delete only what it has pushed itself, not a repository that it found already at the
+// right commit.
 func (id *Identity) originAfter(repo *api.Repo, pushing bool) Origin {
 	recorded := ParseOrigin(repo.Source)
 	after := Origin{Place: id.Origin.Place, HostID: id.Origin.HostID}

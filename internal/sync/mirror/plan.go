@@ -137,8 +137,9 @@ func (p *plan) inherit(t target, old *record, records *ledger) error {
 	return records.forget(old)
 }
 
-// separate deals with new targets that want another's name. None gets it, since the
-// readers of that name may be meant for either. A folder on this machine takes its whole path instead.
+// separate renames new targets that want the same name as another. None of them gets that name,
+// since its readers may be meant for only one. A folder on this machine is named by its whole path
+// instead.
 func (p *plan) separate() {
 	byName, peers := map[string][]int{}, map[string][]gitpush.Witness{}
 	for i, t := range p.targets {
