@@ -27,7 +27,7 @@ We expected a small `GOMAXPROCS` and a large `GOGC` to save much of a query's CP
 | `GOMAXPROCS=2` | 11.4, 11.1 ms | 241, 242 MB |
 | the share, and `GOGC=400` | 11.4, 11.9 ms | 446, 492 MB |
 
-(The searcher was that of the `baseline` tag or minutes later, and the second runs met rising load.) So `GOGC` was left
+(The searcher was that of 1b9c769 or minutes later, and the second runs met rising load.) So `GOGC` was left
 alone, until queries were cheap enough for it to show ([search-fixed-cost.md](search-fixed-cost.md)). Threads are shared out but not
 squeezed, since indexing needs them. Another wrong guess: that an idle
 one-member etcd spends its 24 ms a second on Raft's ticks. With a quarter of the ticks it spent 23. Of an idle process's

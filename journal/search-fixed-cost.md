@@ -1,6 +1,6 @@
 # What a search costs outside the index
 
-**Problem.** Ten times tuned Zoekt's rate on 8 cores leaves 1.5 to 2 ms of CPU for a page of 100 files. At the `baseline` tag it
+**Problem.** Ten times tuned Zoekt's rate on 8 cores leaves 1.5 to 2 ms of CPU for a page of 100 files. At 1b9c769, the first commit that could search, it
 took 3.8 ms, and half of that was outside the shards.
 
 Figures are from `spur-lab bench rate`, with 16 clients, on one shard of 14 open-source repositories (974 MB), with all server processes on

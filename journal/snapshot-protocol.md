@@ -25,7 +25,7 @@ These were weighed on paper before any code; the numbers are arithmetic, not mea
 Slow work (indexing) happens before a push has a place in the order. The ordered step, publishing, only stamps staged
 locations with an epoch. So a slow push holds back its own repository and no other.
 
-The first commit that did this from end to end is tagged `baseline`: 1b9c769.
+The first commit that did this from end to end is 1b9c769.
 
 ## Choices made while building it
 

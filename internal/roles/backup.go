@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -113,8 +114,8 @@ func (b *backingUp) run(ctx context.Context, cmd *cobra.Command) (err error) {
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(cmd.OutOrStdout(), "The backup has %d repositories as of %s.\nCopied %d objects (%.1f MB), of which %d replace damaged ones. Removed %d.\n",
-		result.Repos, result.AsOf.UTC().Format(time.DateTime+" MST"), result.Copied, float64(result.CopiedBytes)/1e6, result.Replaced, result.Removed)
+	_, err = fmt.Fprintf(cmd.OutOrStdout(), "The backup has %s as of %s.\nCopied %d objects (%.1f MB), of which %d replace damaged ones. Removed %d.\n",
+		repositories(int(result.Repos)), result.AsOf.UTC().Format(time.DateTime+" MST"), result.Copied, float64(result.CopiedBytes)/1e6, result.Replaced, result.Removed)
 	return err
 }
 
@@ -144,3 +145,5 @@ func (f *storeFlags) createAlone() error {
 	}
 	return f.create()
 }
+
+func repositories(n int) string { return english.Plural(n, "repository", "repositories") }

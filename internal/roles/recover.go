@@ -216,9 +216,9 @@ func (r *recovering) report(plan *recovery.Recovery) {
 	case plan.Done():
 		fmt.Fprintln(out, "The store already holds a recovery that has more than this machine could add.")
 	case plan.Loss == "":
-		fmt.Fprintf(out, "Recovered %d repositories. No answered write is missing.\n", plan.Repos)
+		fmt.Fprintf(out, "Recovered %s. No answered write is missing.\n", repositories(int(plan.Repos)))
 	default:
-		fmt.Fprintf(out, "%s\n\nRecovered %d repositories. Have the code host send its recent pushes and changes of access again.\n", plan.Loss, plan.Repos)
+		fmt.Fprintf(out, "%s\n\nRecovered %s. Have the code host send its recent pushes and changes of access again.\n", plan.Loss, repositories(int(plan.Repos)))
 	}
 	fmt.Fprintln(out, "Start the cluster as usual. On several machines, first run this on each one that has etcd or a catalog.")
 }
