@@ -36,18 +36,21 @@ func newScheduler(ctx context.Context, slots int, failed func(job, error)) *sche
 }
 
 // poll starts the job once a slot is free, unless the repository is busy; the next pass will do then.
-// The channel is closed once the job has run, or has been passed over.
+// The channel is closed once the job no longer keeps its repository busy, or has been passed over.
 func (s *scheduler) poll(j job) <-chan struct{} {
 	done := make(chan struct{})
-	work := func() {
-		defer close(done)
-		s.run(j, s.pollSlots)
-	}
 	s.pollSlots <- struct{}{}
-	if !s.start(j.record, work, false) {
+	if !s.occupy(j.record, nil) {
 		<-s.pollSlots
 		close(done)
+		return done
 	}
+	go func() {
+		s.run(j, s.pollSlots)
+		follower := s.next(j.record)
+		close(done)
+		s.work(j.record, follower)
+	}()
 	return done
 }
 
@@ -65,10 +68,13 @@ func (s *scheduler) finish(jobs []job) {
 // urge runs the job soon. A job that is under way may have missed the news, so
 // this one follows it; any number of such calls share one run.
 func (s *scheduler) urge(j job) {
-	s.start(j.record, func() {
+	run := func() {
 		s.hookSlots <- struct{}{}
 		s.run(j, s.hookSlots)
-	}, true)
+	}
+	if s.occupy(j.record, run) {
+		go s.work(j.record, run)
+	}
 }
 
 // run runs a job, and frees the slot that it holds.
@@ -82,24 +88,28 @@ func (s *scheduler) run(j job, slots chan struct{}) {
 	}
 }
 
-func (s *scheduler) start(key *record, work func(), orFollow bool) (started bool) {
+// occupy marks a repository busy. If it already is, it reports false, and follower, if any, will run after the current job.
+func (s *scheduler) occupy(key *record, follower func()) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, busy := s.busy[key]; busy {
-		if orFollow {
-			s.busy[key] = work
-		}
-		return false
+	if _, busy := s.busy[key]; !busy {
+		s.busy[key] = nil
+		return true
 	}
-	s.busy[key] = nil
-	go func() {
-		for ; work != nil; work = s.next(key) {
-			work()
-		}
-	}()
-	return true
+	if follower != nil {
+		s.busy[key] = follower
+	}
+	return false
 }
 
+// work runs a busy repository's jobs from this one on, until none follows.
+func (s *scheduler) work(key *record, run func()) {
+	for ; run != nil; run = s.next(key) {
+		run()
+	}
+}
+
+// next returns the job that follows the one that has ended. If there is none, the repository is no longer busy.
 func (s *scheduler) next(key *record) func() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
