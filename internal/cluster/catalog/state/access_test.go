@@ -170,3 +170,17 @@ func TestAnOwnersScopeComesFromReadableRepositoriesAlone(t *testing.T) {
 	h.write(&wire.Batch{}, setPublic("o/r"))
 	require.Equal(t, []any{true, []uint32{3}, []uint32(nil)}, scope("", "org:o"))
 }
+
+func TestASnapshotFromBeforeAUserFirstJoinedShowsThemNothing(t *testing.T) {
+	h := newHistory(t)
+	h.write(&wire.Batch{}, setReaders("o/r", "team:eng"))
+	h.publish(h.push("o/r", "c1", 0))
+	before := h.Meta().Epoch
+
+	h.write(&wire.Batch{}, setTeam("eng", "u"))
+	joined := h.Meta().Epoch
+	h.write(&wire.Batch{}, setTeam("eng"))
+	h.write(&wire.Batch{}, setTeam("eng", "u"))
+	require.Equal(t, "c1", h.sees(joined, "u"))
+	require.Equal(t, "-", h.sees(before, "u"))
+}

@@ -153,13 +153,23 @@ func (t *txn) encode(m message) []byte {
 
 // setVersion writes a versioned row. An empty value deletes it.
 func (t *txn) setVersion(k key, value []byte) {
-	if old, ok := t.bytes(k); ok && binary.BigEndian.Uint64(old) < t.meta.Epoch {
-		past := in(tableHistory).raw(k).epoch(t.meta.Epoch)
-		t.set(past, old[stampLen:])
-		t.later(tableAtHorizon, choreDelete, past)
+	old, exists := t.bytes(k)
+	switch {
+	case exists && binary.BigEndian.Uint64(old) < t.meta.Epoch:
+		t.keepPast(k, old[stampLen:])
+	case !exists && t.since(2):
+		// Without this, the row's first value would seem to have held at every earlier epoch too.
+		t.keepPast(k, nil)
 	}
 	t.set(k, key{}.epoch(t.meta.Epoch).raw(value))
 	if len(value) == 0 {
 		t.later(tableAtHorizon, choreBury, k)
 	}
+}
+
+// keepPast records a versioned row's value before this epoch, until no snapshot can ask for it.
+func (t *txn) keepPast(k key, value []byte) {
+	past := in(tableHistory).raw(k).epoch(t.meta.Epoch)
+	t.set(past, value)
+	t.later(tableAtHorizon, choreDelete, past)
 }
