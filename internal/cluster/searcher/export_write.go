@@ -35,6 +35,10 @@ func (e *export) writeRound(ctx context.Context, resp *wire.SearchResponse, plac
 		return err
 	}
 	for _, hit := range resp.Hits {
+		// An earlier request passed this file while the caller couldn't read it. Going back would lose the place.
+		if bytes.Compare(hit.Blob(), place.Partly.GetBlob()) < 0 {
+			continue
+		}
 		if err := e.writeHit(ctx, hit, names, place); err != nil {
 			return err
 		}
