@@ -22,7 +22,8 @@ func TestDocsStateTheLimitsOfTheCode(t *testing.T) {
 	require.NoError(t, err)
 	units := map[string]int64{"": 1, "bytes": 1, "KiB": 1 << 10, "MiB": 1 << 20, "GiB": 1 << 30, "s": int64(time.Second)}
 	var stated []int64
-	for _, row := range regexp.MustCompile(`\| ([\d,]+) ?(\w*) \|`).FindAllStringSubmatch(string(page), -1) {
+	// A limit's row has three cells, and its number is in the second.
+	for _, row := range regexp.MustCompile(`\| ([\d,]+) ?(\w*) \| .+ \|`).FindAllStringSubmatch(string(page), -1) {
 		n, err := strconv.ParseInt(strings.ReplaceAll(row[1], ",", ""), 10, 64)
 		require.NoError(t, err)
 		stated = append(stated, n*units[row[2]])

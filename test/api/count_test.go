@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -37,9 +38,35 @@ func (w *world) count(count api.CountRequest) *api.CountResponse {
 	}
 	counted, err := w.tryCount(count)
 	require.NoError(w, err, count.Query)
+	w.checkCountForm(counted)
+	return counted
+}
+
+// hurriedCount counts with the shortest timeout, which leaves little to spend. A stalled machine
+// can make shards miss that timeout, so it waits for an answer from all of them.
+func (w *world) hurriedCount(count api.CountRequest) (counted *api.CountResponse) {
+	w.Helper()
+	count.TimeoutMS = 1
+	harness.Eventually(w, "a count that every shard answers", func(context.Context) (err error) {
+		counted, err = w.tryCount(count)
+		if api.HasCode(err, api.CodeRateLimited) {
+			return err
+		}
+		require.NoError(w, err, count.Query)
+		if counted.Shards.Missing > 0 {
+			require.Contains(w, counted.PartialReasons, api.ReasonShardsMissing)
+			return fmt.Errorf("%d shards are missing", counted.Shards.Missing)
+		}
+		return nil
+	})
+	w.checkCountForm(counted)
+	return counted
+}
+
+func (w *world) checkCountForm(counted *api.CountResponse) {
+	w.Helper()
 	require.Equal(w, len(counted.PartialReasons) > 0, counted.Partial)
 	require.Equal(w, counted.Exact, counted.Low == nil && counted.High == nil, "bounds go with an estimate")
-	return counted
 }
 
 func groupsOf(counted *api.CountResponse) map[string]int64 {
@@ -129,8 +156,8 @@ const slowRegex = `/^\S\pL$/`
 
 func countsIgnoreUnreadable(w *world) {
 	w.push("own", files{"a.txt": "xy\n", "b.go": "xy\n\n"})
-	request := api.CountRequest{Query: "org:@ " + slowRegex, By: api.ByLanguage, TimeoutMS: 1}
-	before := w.count(request)
+	request := api.CountRequest{Query: "org:@ " + slowRegex, By: api.ByLanguage}
+	before := w.hurriedCount(request)
 	require.True(w, before.Exact)
 	require.EqualValues(w, 2, before.Files)
 
@@ -138,10 +165,10 @@ func countsIgnoreUnreadable(w *world) {
 	w.push("secret", costly(1000, "xy"))
 	w.push("secret", copies(2000, "py", "xy\n"))
 	w.change("secret", contract.File{Path: "huge.txt", Oversized: true})
-	after := w.count(request)
+	after := w.hurriedCount(request)
 	after.Snapshot, after.Stats = before.Snapshot, before.Stats
 	require.Equal(w, before, after)
-	require.False(w, w.as(w.admin).count(request).Exact, "the same files do cost their reader the exact count")
+	require.False(w, w.as(w.admin).hurriedCount(request).Exact, "the same files do cost their reader the exact count")
 }
 
 func countsReportGaps(w *world) {
@@ -163,7 +190,7 @@ func TestAnEstimateHoldsThoughOneFileHasMostCopies(t *testing.T) {
 
 	held, near := 0, 0
 	for range trials {
-		counted := w.count(api.CountRequest{Query: slowRegex, By: api.ByRepo, TimeoutMS: 1})
+		counted := w.hurriedCount(api.CountRequest{Query: slowRegex, By: api.ByRepo})
 		require.False(t, counted.Exact)
 		require.Equal(t, []string{api.ReasonGroups}, counted.PartialReasons)
 		require.Equal(t, w.name("copies"), counted.Groups[0].Name)

@@ -2,6 +2,7 @@ package harness
 
 import (
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -27,7 +28,7 @@ func newStore(t testing.TB) *Store {
 	s := &Store{backend: s3mem.New()}
 	require.NoError(t, s.backend.CreateBucket(bucket))
 	s3 := gofakes3.New(s.backend).Server()
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case s.Down.Load():
 			http.Error(w, "down", http.StatusServiceUnavailable)
@@ -37,6 +38,9 @@ func newStore(t testing.TB) *Store {
 			s3.ServeHTTP(w, r)
 		}
 	}))
+	// It would complain of every request that a killed process leaves unfinished.
+	server.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
+	server.Start()
 	t.Cleanup(server.Close)
 	s.addr = server.Listener.Addr().String()
 	return s
