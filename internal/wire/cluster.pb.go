@@ -185,7 +185,9 @@ type BeginRequest struct {
 	// For a later page: its content epoch.
 	Snapshot uint64 `protobuf:"varint,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// The head of an earlier answer, to hear what has changed since.
-	Known         uint64 `protobuf:"varint,4,opt,name=known,proto3" json:"known,omitempty"`
+	Known uint64 `protobuf:"varint,4,opt,name=known,proto3" json:"known,omitempty"`
+	// The hash of an earlier answer's View.damaged. If that is still the set, only its hash is sent.
+	KnownDamaged  []byte `protobuf:"bytes,5,opt,name=known_damaged,json=knownDamaged,proto3" json:"known_damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +248,13 @@ func (x *BeginRequest) GetKnown() uint64 {
 		return x.Known
 	}
 	return 0
+}
+
+func (x *BeginRequest) GetKnownDamaged() []byte {
+	if x != nil {
+		return x.KnownDamaged
+	}
+	return nil
 }
 
 type BeginResponse struct {
@@ -2955,12 +2964,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
 	"token_hash\x18\x03 \x01(\fR\ttokenHash\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddress\"\x8b\x01\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\"\xb0\x01\n" +
 	"\fBeginRequest\x123\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x14\n" +
 	"\x05query\x18\x02 \x01(\tR\x05query\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x14\n" +
-	"\x05known\x18\x04 \x01(\x04R\x05known\"\xbe\x03\n" +
+	"\x05known\x18\x04 \x01(\x04R\x05known\x12#\n" +
+	"\rknown_damaged\x18\x05 \x01(\fR\fknownDamaged\"\xbe\x03\n" +
 	"\rBeginResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04view\x18\x02 \x01(\v2\n" +

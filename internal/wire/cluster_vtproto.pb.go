@@ -187,6 +187,13 @@ func (m *BeginRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.KnownDamaged) > 0 {
+		i -= len(m.KnownDamaged)
+		copy(dAtA[i:], m.KnownDamaged)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KnownDamaged)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.Known != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Known))
 		i--
@@ -2908,6 +2915,10 @@ func (m *BeginRequest) SizeVT() (n int) {
 	if m.Known != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Known))
 	}
+	l = len(m.KnownDamaged)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4354,6 +4365,40 @@ func (m *BeginRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownDamaged", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KnownDamaged = append(m.KnownDamaged[:0], dAtA[iNdEx:postIndex]...)
+			if m.KnownDamaged == nil {
+				m.KnownDamaged = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -72,7 +72,7 @@ func (x CountRequest_By) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CountRequest_By.Descriptor instead.
 func (CountRequest_By) EnumDescriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{14, 0}
+	return file_search_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // View is a query, with who asks and when.
@@ -97,6 +97,8 @@ type View struct {
 	Background bool `protobuf:"varint,8,opt,name=background,proto3" json:"background,omitempty"`
 	// Repositories that count as unreadable at E, whatever their readers are. Sorted.
 	Withheld []uint32 `protobuf:"varint,9,rep,packed,name=withheld,proto3" json:"withheld,omitempty"`
+	// More of them: those that have lost data. They may be many, and are the same for all callers.
+	Damaged *RepoSet `protobuf:"bytes,10,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// E is from before the replicas had definitions and words, so every file is in the last class.
 	ByTierOnly    bool `protobuf:"varint,40,opt,name=by_tier_only,json=byTierOnly,proto3" json:"by_tier_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -196,11 +198,72 @@ func (x *View) GetWithheld() []uint32 {
 	return nil
 }
 
+func (x *View) GetDamaged() *RepoSet {
+	if x != nil {
+		return x.Damaged
+	}
+	return nil
+}
+
 func (x *View) GetByTierOnly() bool {
 	if x != nil {
 		return x.ByTierOnly
 	}
 	return false
+}
+
+type RepoSet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A Roaring bitmap.
+	Repos []byte `protobuf:"bytes,1,opt,name=repos,proto3" json:"repos,omitempty"`
+	// Identifies a long repos, which is left out for a process that has it.
+	Hash          []byte `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepoSet) Reset() {
+	*x = RepoSet{}
+	mi := &file_search_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepoSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepoSet) ProtoMessage() {}
+
+func (x *RepoSet) ProtoReflect() protoreflect.Message {
+	mi := &file_search_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepoSet.ProtoReflect.Descriptor instead.
+func (*RepoSet) Descriptor() ([]byte, []int) {
+	return file_search_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RepoSet) GetRepos() []byte {
+	if x != nil {
+		return x.Repos
+	}
+	return nil
+}
+
+func (x *RepoSet) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
 }
 
 type Caller struct {
@@ -216,7 +279,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_search_proto_msgTypes[1]
+	mi := &file_search_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +291,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[1]
+	mi := &file_search_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +304,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{1}
+	return file_search_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Caller) GetAdmin() bool {
@@ -298,7 +361,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_search_proto_msgTypes[2]
+	mi := &file_search_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +373,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[2]
+	mi := &file_search_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +386,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{2}
+	return file_search_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SearchRequest) GetView() *View {
@@ -448,7 +511,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_search_proto_msgTypes[3]
+	mi := &file_search_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +523,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[3]
+	mi := &file_search_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +536,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{3}
+	return file_search_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SearchResponse) GetAnswered() []uint32 {
@@ -549,7 +612,7 @@ type Hit struct {
 
 func (x *Hit) Reset() {
 	*x = Hit{}
-	mi := &file_search_proto_msgTypes[4]
+	mi := &file_search_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +624,7 @@ func (x *Hit) String() string {
 func (*Hit) ProtoMessage() {}
 
 func (x *Hit) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[4]
+	mi := &file_search_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +637,7 @@ func (x *Hit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hit.ProtoReflect.Descriptor instead.
 func (*Hit) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{4}
+	return file_search_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Hit) GetKey() []byte {
@@ -619,7 +682,7 @@ type Work struct {
 
 func (x *Work) Reset() {
 	*x = Work{}
-	mi := &file_search_proto_msgTypes[5]
+	mi := &file_search_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +694,7 @@ func (x *Work) String() string {
 func (*Work) ProtoMessage() {}
 
 func (x *Work) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[5]
+	mi := &file_search_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +707,7 @@ func (x *Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Work.ProtoReflect.Descriptor instead.
 func (*Work) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{5}
+	return file_search_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Work) GetCandidates() uint64 {
@@ -741,7 +804,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_search_proto_msgTypes[6]
+	mi := &file_search_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +816,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[6]
+	mi := &file_search_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +829,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{6}
+	return file_search_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Load) GetProcesses() uint32 {
@@ -817,7 +880,7 @@ type Detail struct {
 
 func (x *Detail) Reset() {
 	*x = Detail{}
-	mi := &file_search_proto_msgTypes[7]
+	mi := &file_search_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +892,7 @@ func (x *Detail) String() string {
 func (*Detail) ProtoMessage() {}
 
 func (x *Detail) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[7]
+	mi := &file_search_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +905,7 @@ func (x *Detail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detail.ProtoReflect.Descriptor instead.
 func (*Detail) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{7}
+	return file_search_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Detail) GetMaxLines() uint32 {
@@ -886,7 +949,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_search_proto_msgTypes[8]
+	mi := &file_search_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +961,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[8]
+	mi := &file_search_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +974,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{8}
+	return file_search_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FetchRequest) GetView() *View {
@@ -968,7 +1031,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_search_proto_msgTypes[9]
+	mi := &file_search_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1043,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[9]
+	mi := &file_search_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1056,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{9}
+	return file_search_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Want) GetShard() uint32 {
@@ -1086,7 +1149,7 @@ type Pending struct {
 
 func (x *Pending) Reset() {
 	*x = Pending{}
-	mi := &file_search_proto_msgTypes[10]
+	mi := &file_search_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1161,7 @@ func (x *Pending) String() string {
 func (*Pending) ProtoMessage() {}
 
 func (x *Pending) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[10]
+	mi := &file_search_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1174,7 @@ func (x *Pending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pending.ProtoReflect.Descriptor instead.
 func (*Pending) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{10}
+	return file_search_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pending) GetLines() []byte {
@@ -1141,7 +1204,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_search_proto_msgTypes[11]
+	mi := &file_search_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1216,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[11]
+	mi := &file_search_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1229,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{11}
+	return file_search_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FetchResponse) GetAnswered() []uint32 {
@@ -1214,7 +1277,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_search_proto_msgTypes[12]
+	mi := &file_search_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1289,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[12]
+	mi := &file_search_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1302,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{12}
+	return file_search_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *File) GetBlob() []byte {
@@ -1304,7 +1367,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_search_proto_msgTypes[13]
+	mi := &file_search_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1379,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[13]
+	mi := &file_search_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1392,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{13}
+	return file_search_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Location) GetRepo() uint32 {
@@ -1377,7 +1440,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_search_proto_msgTypes[14]
+	mi := &file_search_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1452,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[14]
+	mi := &file_search_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1465,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{14}
+	return file_search_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CountRequest) GetView() *View {
@@ -1465,7 +1528,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_search_proto_msgTypes[15]
+	mi := &file_search_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1540,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[15]
+	mi := &file_search_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1553,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{15}
+	return file_search_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CountResponse) GetAnswered() []uint32 {
@@ -1554,7 +1617,7 @@ type ShardCount struct {
 
 func (x *ShardCount) Reset() {
 	*x = ShardCount{}
-	mi := &file_search_proto_msgTypes[16]
+	mi := &file_search_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1629,7 @@ func (x *ShardCount) String() string {
 func (*ShardCount) ProtoMessage() {}
 
 func (x *ShardCount) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[16]
+	mi := &file_search_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1642,7 @@ func (x *ShardCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCount.ProtoReflect.Descriptor instead.
 func (*ShardCount) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{16}
+	return file_search_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardCount) GetShard() uint32 {
@@ -1617,7 +1680,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_search_proto_msgTypes[17]
+	mi := &file_search_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1692,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[17]
+	mi := &file_search_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1705,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{17}
+	return file_search_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Group) GetId() uint32 {
@@ -1690,7 +1753,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_search_proto_msgTypes[18]
+	mi := &file_search_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1765,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[18]
+	mi := &file_search_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1778,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{18}
+	return file_search_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LookupRequest) GetEpoch() uint64 {
@@ -1772,7 +1835,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_search_proto_msgTypes[19]
+	mi := &file_search_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1847,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[19]
+	mi := &file_search_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1860,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{19}
+	return file_search_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LookupResponse) GetAnswered() []uint32 {
@@ -1836,7 +1899,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_search_proto_msgTypes[20]
+	mi := &file_search_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +1911,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[20]
+	mi := &file_search_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +1924,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{20}
+	return file_search_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Found) GetBlob() []byte {
@@ -1912,7 +1975,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_search_proto_msgTypes[21]
+	mi := &file_search_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +1987,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[21]
+	mi := &file_search_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2000,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{21}
+	return file_search_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DigestRequest) GetEpoch() uint64 {
@@ -1978,7 +2041,7 @@ type DigestResponse struct {
 
 func (x *DigestResponse) Reset() {
 	*x = DigestResponse{}
-	mi := &file_search_proto_msgTypes[22]
+	mi := &file_search_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2053,7 @@ func (x *DigestResponse) String() string {
 func (*DigestResponse) ProtoMessage() {}
 
 func (x *DigestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[22]
+	mi := &file_search_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2066,7 @@ func (x *DigestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestResponse.ProtoReflect.Descriptor instead.
 func (*DigestResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{22}
+	return file_search_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DigestResponse) GetAnswered() []uint32 {
@@ -2033,7 +2096,7 @@ type RepoDigest struct {
 
 func (x *RepoDigest) Reset() {
 	*x = RepoDigest{}
-	mi := &file_search_proto_msgTypes[23]
+	mi := &file_search_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2108,7 @@ func (x *RepoDigest) String() string {
 func (*RepoDigest) ProtoMessage() {}
 
 func (x *RepoDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[23]
+	mi := &file_search_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2121,7 @@ func (x *RepoDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepoDigest.ProtoReflect.Descriptor instead.
 func (*RepoDigest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{23}
+	return file_search_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RepoDigest) GetShard() uint32 {
@@ -2105,7 +2168,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_search_proto_msgTypes[24]
+	mi := &file_search_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2180,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[24]
+	mi := &file_search_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2193,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{24}
+	return file_search_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Cursor) GetCluster() string {
@@ -2193,7 +2256,7 @@ type ExportCursor struct {
 
 func (x *ExportCursor) Reset() {
 	*x = ExportCursor{}
-	mi := &file_search_proto_msgTypes[25]
+	mi := &file_search_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2268,7 @@ func (x *ExportCursor) String() string {
 func (*ExportCursor) ProtoMessage() {}
 
 func (x *ExportCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[25]
+	mi := &file_search_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2281,7 @@ func (x *ExportCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportCursor.ProtoReflect.Descriptor instead.
 func (*ExportCursor) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{25}
+	return file_search_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExportCursor) GetSearch() *Cursor {
@@ -2272,7 +2335,7 @@ type ExportPlace struct {
 
 func (x *ExportPlace) Reset() {
 	*x = ExportPlace{}
-	mi := &file_search_proto_msgTypes[26]
+	mi := &file_search_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2347,7 @@ func (x *ExportPlace) String() string {
 func (*ExportPlace) ProtoMessage() {}
 
 func (x *ExportPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[26]
+	mi := &file_search_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2360,7 @@ func (x *ExportPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPlace.ProtoReflect.Descriptor instead.
 func (*ExportPlace) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{26}
+	return file_search_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ExportPlace) GetAfter() []byte {
@@ -2332,7 +2395,7 @@ var File_search_proto protoreflect.FileDescriptor
 
 const file_search_proto_rawDesc = "" +
 	"\n" +
-	"\fsearch.proto\x12\x04spur\"\xb8\x02\n" +
+	"\fsearch.proto\x12\x04spur\"\xe1\x02\n" +
 	"\x04View\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12#\n" +
 	"\rcontent_epoch\x18\x02 \x01(\x04R\fcontentEpoch\x12!\n" +
@@ -2344,9 +2407,14 @@ const file_search_proto_rawDesc = "" +
 	"\n" +
 	"background\x18\b \x01(\bR\n" +
 	"background\x12\x1a\n" +
-	"\bwithheld\x18\t \x03(\rR\bwithheld\x12 \n" +
+	"\bwithheld\x18\t \x03(\rR\bwithheld\x12'\n" +
+	"\adamaged\x18\n" +
+	" \x01(\v2\r.spur.RepoSetR\adamaged\x12 \n" +
 	"\fby_tier_only\x18( \x01(\bR\n" +
-	"byTierOnly\"S\n" +
+	"byTierOnly\"3\n" +
+	"\aRepoSet\x12\x14\n" +
+	"\x05repos\x18\x01 \x01(\fR\x05repos\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"S\n" +
 	"\x06Caller\x12\x14\n" +
 	"\x05admin\x18\x01 \x01(\bR\x05admin\x12\x14\n" +
 	"\x05lists\x18\x02 \x01(\fR\x05lists\x12\x1d\n" +
@@ -2585,90 +2653,92 @@ func file_search_proto_rawDescGZIP() []byte {
 }
 
 var file_search_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_search_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_search_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_search_proto_goTypes = []any{
 	(CountRequest_By)(0),   // 0: spur.CountRequest.By
 	(*View)(nil),           // 1: spur.View
-	(*Caller)(nil),         // 2: spur.Caller
-	(*SearchRequest)(nil),  // 3: spur.SearchRequest
-	(*SearchResponse)(nil), // 4: spur.SearchResponse
-	(*Hit)(nil),            // 5: spur.Hit
-	(*Work)(nil),           // 6: spur.Work
-	(*Load)(nil),           // 7: spur.Load
-	(*Detail)(nil),         // 8: spur.Detail
-	(*FetchRequest)(nil),   // 9: spur.FetchRequest
-	(*Want)(nil),           // 10: spur.Want
-	(*Pending)(nil),        // 11: spur.Pending
-	(*FetchResponse)(nil),  // 12: spur.FetchResponse
-	(*File)(nil),           // 13: spur.File
-	(*Location)(nil),       // 14: spur.Location
-	(*CountRequest)(nil),   // 15: spur.CountRequest
-	(*CountResponse)(nil),  // 16: spur.CountResponse
-	(*ShardCount)(nil),     // 17: spur.ShardCount
-	(*Group)(nil),          // 18: spur.Group
-	(*LookupRequest)(nil),  // 19: spur.LookupRequest
-	(*LookupResponse)(nil), // 20: spur.LookupResponse
-	(*Found)(nil),          // 21: spur.Found
-	(*DigestRequest)(nil),  // 22: spur.DigestRequest
-	(*DigestResponse)(nil), // 23: spur.DigestResponse
-	(*RepoDigest)(nil),     // 24: spur.RepoDigest
-	(*Cursor)(nil),         // 25: spur.Cursor
-	(*ExportCursor)(nil),   // 26: spur.ExportCursor
-	(*ExportPlace)(nil),    // 27: spur.ExportPlace
-	nil,                    // 28: spur.SearchRequest.ResumeEntry
-	nil,                    // 29: spur.SearchResponse.OversizedEntry
-	nil,                    // 30: spur.SearchResponse.StoppedEntry
-	nil,                    // 31: spur.CountResponse.OversizedEntry
+	(*RepoSet)(nil),        // 2: spur.RepoSet
+	(*Caller)(nil),         // 3: spur.Caller
+	(*SearchRequest)(nil),  // 4: spur.SearchRequest
+	(*SearchResponse)(nil), // 5: spur.SearchResponse
+	(*Hit)(nil),            // 6: spur.Hit
+	(*Work)(nil),           // 7: spur.Work
+	(*Load)(nil),           // 8: spur.Load
+	(*Detail)(nil),         // 9: spur.Detail
+	(*FetchRequest)(nil),   // 10: spur.FetchRequest
+	(*Want)(nil),           // 11: spur.Want
+	(*Pending)(nil),        // 12: spur.Pending
+	(*FetchResponse)(nil),  // 13: spur.FetchResponse
+	(*File)(nil),           // 14: spur.File
+	(*Location)(nil),       // 15: spur.Location
+	(*CountRequest)(nil),   // 16: spur.CountRequest
+	(*CountResponse)(nil),  // 17: spur.CountResponse
+	(*ShardCount)(nil),     // 18: spur.ShardCount
+	(*Group)(nil),          // 19: spur.Group
+	(*LookupRequest)(nil),  // 20: spur.LookupRequest
+	(*LookupResponse)(nil), // 21: spur.LookupResponse
+	(*Found)(nil),          // 22: spur.Found
+	(*DigestRequest)(nil),  // 23: spur.DigestRequest
+	(*DigestResponse)(nil), // 24: spur.DigestResponse
+	(*RepoDigest)(nil),     // 25: spur.RepoDigest
+	(*Cursor)(nil),         // 26: spur.Cursor
+	(*ExportCursor)(nil),   // 27: spur.ExportCursor
+	(*ExportPlace)(nil),    // 28: spur.ExportPlace
+	nil,                    // 29: spur.SearchRequest.ResumeEntry
+	nil,                    // 30: spur.SearchResponse.OversizedEntry
+	nil,                    // 31: spur.SearchResponse.StoppedEntry
+	nil,                    // 32: spur.CountResponse.OversizedEntry
 }
 var file_search_proto_depIdxs = []int32{
-	2,  // 0: spur.View.reader:type_name -> spur.Caller
-	2,  // 1: spur.View.ranker:type_name -> spur.Caller
-	1,  // 2: spur.SearchRequest.view:type_name -> spur.View
-	8,  // 3: spur.SearchRequest.detail:type_name -> spur.Detail
-	28, // 4: spur.SearchRequest.resume:type_name -> spur.SearchRequest.ResumeEntry
-	5,  // 5: spur.SearchResponse.hits:type_name -> spur.Hit
-	29, // 6: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
-	6,  // 7: spur.SearchResponse.work:type_name -> spur.Work
-	30, // 8: spur.SearchResponse.stopped:type_name -> spur.SearchResponse.StoppedEntry
-	7,  // 9: spur.SearchResponse.load:type_name -> spur.Load
-	13, // 10: spur.Hit.file:type_name -> spur.File
-	1,  // 11: spur.FetchRequest.view:type_name -> spur.View
-	10, // 12: spur.FetchRequest.wants:type_name -> spur.Want
-	8,  // 13: spur.FetchRequest.detail:type_name -> spur.Detail
-	14, // 14: spur.Want.after_location:type_name -> spur.Location
-	11, // 15: spur.Want.pending:type_name -> spur.Pending
-	13, // 16: spur.FetchResponse.files:type_name -> spur.File
-	6,  // 17: spur.FetchResponse.work:type_name -> spur.Work
-	14, // 18: spur.File.locations:type_name -> spur.Location
-	10, // 19: spur.File.rest:type_name -> spur.Want
-	1,  // 20: spur.CountRequest.view:type_name -> spur.View
-	0,  // 21: spur.CountRequest.by:type_name -> spur.CountRequest.By
-	17, // 22: spur.CountResponse.counts:type_name -> spur.ShardCount
-	31, // 23: spur.CountResponse.oversized:type_name -> spur.CountResponse.OversizedEntry
-	6,  // 24: spur.CountResponse.work:type_name -> spur.Work
-	18, // 25: spur.ShardCount.groups:type_name -> spur.Group
-	10, // 26: spur.LookupRequest.wants:type_name -> spur.Want
-	21, // 27: spur.LookupResponse.found:type_name -> spur.Found
-	6,  // 28: spur.LookupResponse.work:type_name -> spur.Work
-	24, // 29: spur.DigestResponse.digests:type_name -> spur.RepoDigest
-	25, // 30: spur.ExportCursor.search:type_name -> spur.Cursor
-	27, // 31: spur.ExportCursor.places:type_name -> spur.ExportPlace
-	10, // 32: spur.ExportPlace.partly:type_name -> spur.Want
-	3,  // 33: spur.Shards.Search:input_type -> spur.SearchRequest
-	9,  // 34: spur.Shards.Fetch:input_type -> spur.FetchRequest
-	15, // 35: spur.Shards.Count:input_type -> spur.CountRequest
-	19, // 36: spur.Shards.Lookup:input_type -> spur.LookupRequest
-	22, // 37: spur.Shards.Digest:input_type -> spur.DigestRequest
-	4,  // 38: spur.Shards.Search:output_type -> spur.SearchResponse
-	12, // 39: spur.Shards.Fetch:output_type -> spur.FetchResponse
-	16, // 40: spur.Shards.Count:output_type -> spur.CountResponse
-	20, // 41: spur.Shards.Lookup:output_type -> spur.LookupResponse
-	23, // 42: spur.Shards.Digest:output_type -> spur.DigestResponse
-	38, // [38:43] is the sub-list for method output_type
-	33, // [33:38] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	3,  // 0: spur.View.reader:type_name -> spur.Caller
+	3,  // 1: spur.View.ranker:type_name -> spur.Caller
+	2,  // 2: spur.View.damaged:type_name -> spur.RepoSet
+	1,  // 3: spur.SearchRequest.view:type_name -> spur.View
+	9,  // 4: spur.SearchRequest.detail:type_name -> spur.Detail
+	29, // 5: spur.SearchRequest.resume:type_name -> spur.SearchRequest.ResumeEntry
+	6,  // 6: spur.SearchResponse.hits:type_name -> spur.Hit
+	30, // 7: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
+	7,  // 8: spur.SearchResponse.work:type_name -> spur.Work
+	31, // 9: spur.SearchResponse.stopped:type_name -> spur.SearchResponse.StoppedEntry
+	8,  // 10: spur.SearchResponse.load:type_name -> spur.Load
+	14, // 11: spur.Hit.file:type_name -> spur.File
+	1,  // 12: spur.FetchRequest.view:type_name -> spur.View
+	11, // 13: spur.FetchRequest.wants:type_name -> spur.Want
+	9,  // 14: spur.FetchRequest.detail:type_name -> spur.Detail
+	15, // 15: spur.Want.after_location:type_name -> spur.Location
+	12, // 16: spur.Want.pending:type_name -> spur.Pending
+	14, // 17: spur.FetchResponse.files:type_name -> spur.File
+	7,  // 18: spur.FetchResponse.work:type_name -> spur.Work
+	15, // 19: spur.File.locations:type_name -> spur.Location
+	11, // 20: spur.File.rest:type_name -> spur.Want
+	1,  // 21: spur.CountRequest.view:type_name -> spur.View
+	0,  // 22: spur.CountRequest.by:type_name -> spur.CountRequest.By
+	18, // 23: spur.CountResponse.counts:type_name -> spur.ShardCount
+	32, // 24: spur.CountResponse.oversized:type_name -> spur.CountResponse.OversizedEntry
+	7,  // 25: spur.CountResponse.work:type_name -> spur.Work
+	19, // 26: spur.ShardCount.groups:type_name -> spur.Group
+	11, // 27: spur.LookupRequest.wants:type_name -> spur.Want
+	22, // 28: spur.LookupResponse.found:type_name -> spur.Found
+	7,  // 29: spur.LookupResponse.work:type_name -> spur.Work
+	25, // 30: spur.DigestResponse.digests:type_name -> spur.RepoDigest
+	26, // 31: spur.ExportCursor.search:type_name -> spur.Cursor
+	28, // 32: spur.ExportCursor.places:type_name -> spur.ExportPlace
+	11, // 33: spur.ExportPlace.partly:type_name -> spur.Want
+	4,  // 34: spur.Shards.Search:input_type -> spur.SearchRequest
+	10, // 35: spur.Shards.Fetch:input_type -> spur.FetchRequest
+	16, // 36: spur.Shards.Count:input_type -> spur.CountRequest
+	20, // 37: spur.Shards.Lookup:input_type -> spur.LookupRequest
+	23, // 38: spur.Shards.Digest:input_type -> spur.DigestRequest
+	5,  // 39: spur.Shards.Search:output_type -> spur.SearchResponse
+	13, // 40: spur.Shards.Fetch:output_type -> spur.FetchResponse
+	17, // 41: spur.Shards.Count:output_type -> spur.CountResponse
+	21, // 42: spur.Shards.Lookup:output_type -> spur.LookupResponse
+	24, // 43: spur.Shards.Digest:output_type -> spur.DigestResponse
+	39, // [39:44] is the sub-list for method output_type
+	34, // [34:39] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_search_proto_init() }
@@ -2682,7 +2752,7 @@ func file_search_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_search_proto_rawDesc), len(file_search_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

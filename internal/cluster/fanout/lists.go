@@ -13,16 +13,20 @@ import (
 // CachedListBytes holds the reader lists of 80 callers who read 100,000 repositories each, or of thousands of usual ones.
 const CachedListBytes = 16 << 20
 
-// ErrUnknownLists is a peer's request for the Caller.lists that it was sent only the hash of.
+// ErrUnknownLists is a peer's request for a Caller.lists or a RepoSet.repos that it was sent only the hash of.
 var ErrUnknownLists = status.Error(codes.FailedPrecondition, "unknown reader lists")
 
-// withView makes a call that names long reader lists by their hash, and repeats it with the lists if the peer lacks them.
+// withView makes a call that names a view's long sets by their hashes, and repeats it with the sets if the peer lacks one.
 // So they travel to each process once, whichever gateways and relays ask it.
 func withView[Resp any](view *wire.View, call func(*wire.View) (Resp, error)) (Resp, error) {
-	if len(view.Reader.GetListsHash())+len(view.Ranker.GetListsHash()) == 0 {
+	if len(view.Reader.GetListsHash())+len(view.Ranker.GetListsHash())+len(view.Damaged.GetHash()) == 0 {
 		return call(view)
 	}
-	resp, err := call(view.WithCallers(byHash(view.Reader), byHash(view.Ranker)))
+	damaged := view.Damaged
+	if len(damaged.GetHash()) > 0 {
+		damaged = &wire.RepoSet{Hash: damaged.Hash}
+	}
+	resp, err := call(view.WithSets(byHash(view.Reader), byHash(view.Ranker), damaged))
 	if status.Code(err) != status.Code(ErrUnknownLists) {
 		return resp, err
 	}
@@ -36,23 +40,31 @@ func byHash(c *wire.Caller) *wire.Caller {
 	return &wire.Caller{ListsHash: c.ListsHash}
 }
 
-// listCache holds the reader lists that a relay may have to pass on, by hash.
+// listCache holds the long sets that a relay may have to pass on, by hash.
 type listCache struct{ *lru.Cache[string, []byte] }
 
-// complete fills in the lists that a view names only by hash, and keeps those that it brings.
+// complete fills in the sets that a view names only by hash, and keeps those that it brings.
 func (c listCache) complete(view *wire.View) error {
 	for _, caller := range []*wire.Caller{view.GetReader(), view.GetRanker()} {
-		switch hash := string(caller.GetListsHash()); {
-		case hash == "":
-		case len(caller.Lists) > 0:
-			c.Add(hash, bytes.Clone(caller.Lists), len(caller.Lists))
-		default:
-			lists, ok := c.Get(hash)
-			if !ok {
-				return ErrUnknownLists
-			}
-			caller.Lists = lists
+		if caller != nil && !c.fill(caller.ListsHash, &caller.Lists) {
+			return ErrUnknownLists
 		}
 	}
+	if damaged := view.GetDamaged(); damaged != nil && !c.fill(damaged.Hash, &damaged.Repos) {
+		return ErrUnknownLists
+	}
 	return nil
+}
+
+// fill reports false if a set is named only by a hash that isn't known.
+func (c listCache) fill(hash []byte, set *[]byte) (ok bool) {
+	if len(hash) == 0 {
+		return true
+	}
+	if len(*set) > 0 {
+		c.Add(string(hash), bytes.Clone(*set), len(*set))
+		return true
+	}
+	*set, ok = c.Get(string(hash))
+	return ok
 }

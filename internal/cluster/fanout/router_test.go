@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/cluster/topology"
+	"github.com/spur-search/spur/internal/lru"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -86,6 +87,21 @@ func TestLongReaderListsReachEachProcessOnce(t *testing.T) {
 		require.EqualValues(t, 1, p.wholeLists.Load())
 		require.EqualValues(t, searches/2, p.answers.Load(), "twins share the searches evenly")
 	}
+}
+
+func TestALongSetOfDamagedRepositoriesIsSentOnlyIfAskedFor(t *testing.T) {
+	whole := &wire.View{Damaged: &wire.RepoSet{Repos: make([]byte, 200_000), Hash: []byte("hash")}}
+	peer := listCache{lru.New[string, []byte](CachedListBytes)}
+	sent := 0
+	for range 10 {
+		got, err := withView(whole, func(view *wire.View) (*wire.View, error) {
+			sent += len(view.Damaged.Repos)
+			return view, peer.complete(view)
+		})
+		require.NoError(t, err)
+		require.Equal(t, whole.Damaged.Repos, got.Damaged.Repos)
+	}
+	require.Equal(t, len(whole.Damaged.Repos), sent)
 }
 
 func TestNoShardIsMissingWithHalfTheRelaysDead(t *testing.T) {

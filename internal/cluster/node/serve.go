@@ -59,28 +59,34 @@ func (r *replica) reach(ctx context.Context, epoch uint64) bool {
 	return r.ctx.Err() == nil
 }
 
-// readerCache holds long reader lists by their hash.
+// readerCache holds the long sets of views by their hash.
 type readerCache = lru.Cache[string, *roaring.Bitmap]
 
 func newReaderCache() *readerCache { return lru.New[string, *roaring.Bitmap](fanout.CachedListBytes) }
 
 func (n *Node) reader(c *wire.Caller) (access.Reader, error) {
-	if len(c.GetListsHash()) > 0 {
-		if lists, ok := n.readers.Get(string(c.ListsHash)); ok {
-			return access.Reader{Lists: lists}, nil
+	lists, err := n.decodeSet(c.GetLists(), c.GetListsHash())
+	return access.Reader{Admin: c.GetAdmin(), Lists: lists}, err
+}
+
+// decodeSet returns nil for an empty set. A long one has a hash, and may come as that alone.
+func (n *Node) decodeSet(raw, hash []byte) (*roaring.Bitmap, error) {
+	if len(hash) > 0 {
+		if set, ok := n.readers.Get(string(hash)); ok {
+			return set, nil
 		}
-		if len(c.Lists) == 0 {
-			return access.Reader{}, fanout.ErrUnknownLists
+		if len(raw) == 0 {
+			return nil, fanout.ErrUnknownLists
 		}
 	}
-	if len(c.GetLists()) == 0 {
-		return access.Reader{Admin: c.GetAdmin()}, nil
+	if len(raw) == 0 {
+		return nil, nil
 	}
-	lists, err := wire.DecodeBitmap(c.Lists)
-	if err == nil && len(c.ListsHash) > 0 {
-		n.readers.Add(string(c.ListsHash), lists, len(c.Lists))
+	set, err := wire.DecodeBitmap(raw)
+	if err == nil && len(hash) > 0 {
+		n.readers.Add(string(hash), set, len(raw))
 	}
-	return access.Reader{Lists: lists}, err
+	return set, err
 }
 
 func shardsOf(wants []*wire.Want) []uint32 {

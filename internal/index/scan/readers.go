@@ -21,7 +21,10 @@ const (
 
 // couldRead reports whether the caller could read a live location at the content epoch.
 func (r *request) couldRead(at locations.Ref) bool {
-	return r.run.Ranker.CanRead(at.Word()) && !r.view.Withholds(at.Repo())
+	if !r.run.Ranker.CanRead(at.Word()) || r.view.Withholds(at.Repo()) {
+		return false
+	}
+	return r.run.Damaged == nil || !r.run.Damaged.Contains(at.Repo())
 }
 
 // canRead reports whether the caller could read a live location at the content epoch, and still can.

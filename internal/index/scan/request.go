@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment"
@@ -21,6 +23,8 @@ import (
 type Run struct {
 	// Reader and Ranker are the View's callers, decoded. Ranker counts only if the View has one.
 	Reader, Ranker access.Reader
+	// Damaged is the View's, decoded, or nil.
+	Damaged *roaring.Bitmap
 	// Yield, if set, is called between slices of work, with all the work so far. Its error ends the request.
 	Yield func(worked time.Duration) error
 	// Deadline, if set, is when to stop and answer with what there is.

@@ -46,6 +46,8 @@ type Client struct {
 	reader, leader atomic.Int32
 	seeks          *rate.Limiter
 	names          *names
+	// damaged is the last long set of damaged repositories that a Begin returned.
+	damaged atomic.Pointer[wire.RepoSet]
 }
 
 // New returns a client for the catalogs at addrs, of which there must be some.

@@ -85,12 +85,22 @@ func (n *names) remember(resp *wire.DescribeResponse) {
 
 // Begin starts a search: see wire.BeginResponse.
 func (c *Client) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.BeginResponse, error) {
-	req = &wire.BeginRequest{Credentials: req.Credentials, Query: req.Query, Snapshot: req.Snapshot, Known: c.names.known()}
+	damaged := c.damaged.Load()
+	req = &wire.BeginRequest{
+		Credentials: req.Credentials, Query: req.Query, Snapshot: req.Snapshot, Known: c.names.known(), KnownDamaged: damaged.GetHash(),
+	}
 	begin, err := read(ctx, c, wire.CatalogClient.Begin, req)
 	if err != nil {
 		return nil, err
 	}
 	c.names.advance(req.Known, begin)
+	switch set := begin.View.GetDamaged(); {
+	case len(set.GetHash()) == 0:
+	case len(set.Repos) == 0:
+		begin.View.Damaged = damaged
+	default:
+		c.damaged.Store(set)
+	}
 	if !begin.FromLeader {
 		c.seekLeader(ctx)
 	}

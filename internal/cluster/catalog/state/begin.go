@@ -1,8 +1,8 @@
 package state
 
 import (
+	"bytes"
 	"crypto/sha256"
-	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -13,8 +13,8 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// longLists is the size from which a caller's lists cost a relay more to send than to name.
-const longLists = 1024
+// longSet is the size from which a set costs a relay more to send than to name.
+const longSet = 1024
 
 // snapshot returns the epoch that a request asks for, or the visible one for 0.
 func (v *View) snapshot(epoch uint64) (uint64, error) {
@@ -56,9 +56,9 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 		view.Ranker = encodeCaller(s.then)
 	}
 	s.resolve(q)
-	if damaged, names := s.damaged(); len(damaged) > 0 {
-		view.Withheld = slices.Compact(slices.Sorted(slices.Values(append(damaged, s.withheld...))))
-		resp.Damaged = names
+	view.Damaged, resp.Damaged = s.damaged()
+	if len(req.KnownDamaged) > 0 && bytes.Equal(req.KnownDamaged, view.Damaged.GetHash()) {
+		view.Damaged = &wire.RepoSet{Hash: req.KnownDamaged}
 	}
 	for _, term := range s.terms {
 		view.Names = append(view.Names, term.id)
@@ -71,12 +71,16 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 }
 
 func encodeCaller(r access.Reader) *wire.Caller {
-	c := &wire.Caller{Admin: r.Admin, Lists: wire.EncodeBitmap(r.Lists)}
-	if len(c.Lists) >= longLists {
-		sum := sha256.Sum256(c.Lists)
-		c.ListsHash = sum[:]
+	lists := wire.EncodeBitmap(r.Lists)
+	return &wire.Caller{Admin: r.Admin, Lists: lists, ListsHash: hashIfLong(lists)}
+}
+
+func hashIfLong(set []byte) []byte {
+	if len(set) < longSet {
+		return nil
 	}
-	return c
+	sum := sha256.Sum256(set)
+	return sum[:]
 }
 
 // Describe names the repositories of a search's results that the caller may read.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"sync"
+	"sync/atomic"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -24,6 +26,25 @@ type damage struct {
 	current *roaring.Bitmap
 	// healed is kept back to the snapshot horizon, by epoch.
 	healed []healing
+	// recent holds the last result of at, which all first pages ask for.
+	recent *atomic.Pointer[damagedSet]
+}
+
+// damagedSet is the repositories that are withheld at some epoch.
+type damagedSet struct {
+	// It is made of a damage's current, and that many of its last healed.
+	current *roaring.Bitmap
+	healed  int
+
+	repos   *roaring.Bitmap
+	encoded *wire.RepoSet
+	names   atomic.Pointer[nameCache]
+}
+
+// nameCache holds the names of repositories, by id, for the searches that begin between two entries.
+type nameCache struct {
+	access, head uint64
+	byID         sync.Map
 }
 
 type healing struct {
@@ -34,7 +55,7 @@ type healing struct {
 func damageKey(repo uint32) key { return in(tableDamage).id(repo) }
 
 func (r *rows) loadDamage() damage {
-	d := damage{current: roaring.New()}
+	d := damage{current: roaring.New(), recent: new(atomic.Pointer[damagedSet])}
 	for k, value := range r.under(in(tableDamage)) {
 		row := &wire.Damage{}
 		r.decode(value, row)
@@ -52,17 +73,24 @@ func (d damage) healedAfter(epoch uint64) []healing {
 	return d.healed[sort.Search(len(d.healed), func(i int) bool { return d.healed[i].epoch > epoch }):]
 }
 
-// at returns the repositories that are withheld at an epoch. The caller must not change the result.
-func (d damage) at(epoch uint64) *roaring.Bitmap {
+// at returns the repositories that are withheld at an epoch.
+func (d damage) at(epoch uint64) *damagedSet {
 	healed := d.healedAfter(epoch)
-	if len(healed) == 0 {
-		return d.current
+	if set := d.recent.Load(); set != nil && set.current == d.current && set.healed == len(healed) {
+		return set
 	}
 	repos := d.current.Clone()
 	for _, h := range healed {
 		repos.Add(h.repo)
 	}
-	return repos
+	set := &damagedSet{current: d.current, healed: len(healed), repos: repos, encoded: encodeRepos(repos)}
+	d.recent.Store(set)
+	return set
+}
+
+func encodeRepos(repos *roaring.Bitmap) *wire.RepoSet {
+	raw := wire.EncodeBitmap(repos)
+	return &wire.RepoSet{Repos: raw, Hash: hashIfLong(raw)}
 }
 
 // Damaged reports whether a repository is withheld at an epoch because it has lost data.
@@ -73,38 +101,67 @@ func (v *View) Damaged(repo uint32, epoch uint64) bool {
 // DamagedRepos counts the repositories that are withheld from first pages, and names the first.
 func (v *View) DamagedRepos() (count uint64, names []string) {
 	s := v.newScope(caller{admin: true}, v.meta.Visible, v.meta.Visible)
-	repos, names := s.damaged()
-	return uint64(len(repos)), names
+	_, names = s.damaged()
+	return v.damage.at(v.meta.Visible).repos.GetCardinality(), names
 }
 
-// damaged lists, in order, the damaged repositories that concern a search, and names the first.
-func (s *scope) damaged() (repos []uint32, names []string) {
-	suspects := s.damage.at(s.content)
+// damaged returns the damaged repositories that a search must leave out, and names the first that concern it.
+// Unless the query names a few repositories, the set is that of every search, so that it need travel only once.
+func (s *scope) damaged() (set *wire.RepoSet, names []string) {
+	all := s.damage.at(s.content)
+	suspects, set := all.repos, all.encoded
+	if suspects.IsEmpty() {
+		return nil, nil
+	}
 	if named := s.onlyNamed(); named != nil {
 		suspects = roaring.And(suspects, named)
+		set = encodeRepos(suspects)
 	}
 	for id := range roaring.Values(suspects) {
-		if !s.concerns(id) {
-			continue
+		if len(names) == api.MaxDamaged {
+			break
 		}
-		repos = append(repos, id)
-		if len(names) < api.MaxDamaged {
-			names = append(names, cmp.Or(s.Repo(id, s.access), s.Repo(id, now)).GetName())
+		if s.concerns(id) {
+			names = append(names, s.damagedName(all, id))
 		}
 	}
 	slices.Sort(names)
-	return repos, names
+	return set, names
 }
 
-// onlyNamed returns the repositories that repo: terms name, if the query rules out all others. Otherwise it is nil.
+// damagedName saves each search from reading the same api.MaxDamaged rows.
+func (s *scope) damagedName(set *damagedSet, id uint32) string {
+	cache := set.names.Load()
+	if cache == nil || cache.access != s.access || cache.head != s.meta.Epoch {
+		cache = &nameCache{access: s.access, head: s.meta.Epoch}
+		set.names.Store(cache)
+	}
+	if name, ok := cache.byID.Load(id); ok {
+		return name.(string)
+	}
+	name := cmp.Or(s.Repo(id, s.access), s.Repo(id, now)).GetName()
+	cache.byID.Store(id, name)
+	return name
+}
+
+// onlyNamed returns the repositories of the query's repo: terms and of its small owners, if it rules out all others. Otherwise it is nil.
 func (s *scope) onlyNamed() *roaring.Bitmap {
-	isRepo := func(i int) bool { return s.query.Terms[i].Kind == query.Repo }
-	if !s.hasNames || !s.query.Requires(isRepo) {
+	if !s.hasNames {
+		return nil
+	}
+	elsewhere := s.query.Eval(func(i int) query.Tri {
+		if kind := s.query.Terms[i].Kind; kind == query.Repo || kind == query.Org && !s.terms[i].many {
+			return query.No
+		}
+		return query.Maybe
+	})
+	if elsewhere != query.No {
 		return nil
 	}
 	named := roaring.New()
 	for i, term := range s.terms {
-		if isRepo(i) {
+		named.AddMany(term.repos)
+		if s.query.Terms[i].Kind == query.Repo {
 			named.AddMany([]uint32{term.id, term.newer})
 		}
 	}

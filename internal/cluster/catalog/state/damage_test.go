@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/wire"
@@ -36,13 +37,19 @@ func (h *history) lastUpdate() (u *wire.Update) {
 	return u
 }
 
+func damagedIn(t testing.TB, view *wire.View) *roaring.Bitmap {
+	repos, err := wire.DecodeBitmap(view.Damaged.GetRepos())
+	require.NoError(t, err)
+	return repos
+}
+
 func TestOnlyAReplacingPushFromAfterTheLossHeals(t *testing.T) {
 	dir := t.TempDir()
 	h := openAt(t, dir)
 	h.write(&wire.Batch{Cluster: &wire.Cluster{Id: "example", Shards: 16, Replicas: 1}}, setReaders("o/r", "user:u"))
 	damaged := func(snapshot uint64) bool {
 		resp := h.begin("u", "word", snapshot)
-		require.Equal(t, len(resp.Damaged) > 0, resp.View.Withholds(1))
+		require.Equal(t, len(resp.Damaged) > 0, damagedIn(t, resp.View).Contains(1))
 		return len(resp.Damaged) > 0
 	}
 	lost := h.push("o/r", "c1", 0)
@@ -119,13 +126,15 @@ func BenchmarkManyDamaged(b *testing.B) {
 		}
 		h.write(&wire.Batch{LostPushes: lost}, commands...)
 	}
-	for text, withheld := range map[string]int{"needle": repos, "needle repo:o/user000007": 1, "needle -repo:o/user000007": repos - 1} {
+	for text, withheld := range map[string]int{"needle": repos, "needle repo:o/user000007": 1, "needle org:other": 0, "needle -org:o": repos} {
 		b.Run(text, func(b *testing.B) {
+			var resp *wire.BeginResponse
+			var err error
 			for b.Loop() {
-				resp, err := h.search(nil, text, dawn)
+				resp, err = h.search(nil, text, dawn)
 				require.NoError(b, err)
-				require.Len(b, resp.View.Withheld, withheld)
 			}
+			require.EqualValues(b, withheld, damagedIn(b, resp.View).GetCardinality())
 		})
 	}
 }
