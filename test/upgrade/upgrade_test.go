@@ -33,12 +33,10 @@ func push(t *testing.T, c *harness.Cluster, repo, base, commit string, files ...
 	require.NoError(t, err)
 }
 
-// TestWrite leaves a folder with checkpoints, a trimmed log, and later entries that a crash cut off.
-func TestWrite(t *testing.T) {
-	if *write == "" {
-		t.Skip("-write isn't set")
-	}
-	c := harness.Up(t, "--shards", "2", "--nodes", "1", "--checkpoint-every", "2s", "--snapshot-age", "2s", "--object-age", "4s")
+// fill leaves a crashed cluster with checkpoints, a trimmed log, later entries, and pushes that no shard has.
+func fill(t *testing.T, flags ...string) *harness.Cluster {
+	short := []string{"--shards", "2", "--nodes", "1", "--checkpoint-every", "2s", "--snapshot-age", "2s", "--object-age", "4s"}
+	c := harness.Up(t, append(short, flags...)...)
 	require.NoError(t, c.Admin.PutRepo(t.Context(), "acme/open", contract.Settings{Public: true, Stars: 7}))
 	require.NoError(t, c.Admin.PutRepo(t.Context(), "acme/closed", contract.Settings{Readers: []string{"team:core"}}))
 	require.NoError(t, c.Admin.PutTeam(t.Context(), "core", "ada"))
@@ -55,8 +53,16 @@ func TestWrite(t *testing.T) {
 	c.Start()
 	require.NoError(t, c.Admin.DeleteRepo(t.Context(), "acme/deleted"))
 	push(t, c, "acme/open", "a1", "a2", contract.File{Path: "changes.txt", Content: "needle after\n"}, contract.File{Path: "goes.txt", Delete: true})
-	c.Crash()
+	leaveWaiting(t, c)
+	return c
+}
 
+// TestWrite stores such a cluster's folder.
+func TestWrite(t *testing.T) {
+	if *write == "" {
+		t.Skip("-write isn't set")
+	}
+	c := fill(t)
 	// Secrets are made anew, and the rest only describes the processes.
 	for _, name := range []string{"admin-token", "cluster-secret", "debug-token", "etcd-0/tls", "logs", "processes.json"} {
 		require.NoError(t, os.RemoveAll(filepath.Join(c.Dir, name)))
@@ -108,11 +114,15 @@ func unpack(t *testing.T, path string, lost []string) *harness.Cluster {
 	defer archive.Close()
 	c := harness.NewCluster(t)
 	require.NoError(t, os.CopyFS(c.Dir, archive))
-	for _, name := range lost {
+	wipe(t, c, lost)
+	return c
+}
+
+func wipe(t *testing.T, c *harness.Cluster, folders []string) {
+	for _, name := range folders {
 		require.DirExists(t, filepath.Join(c.Dir, name))
 		require.NoError(t, os.RemoveAll(filepath.Join(c.Dir, name)))
 	}
-	return c
 }
 
 func check(t *testing.T, c *harness.Cluster) {
@@ -128,6 +138,7 @@ func check(t *testing.T, c *harness.Cluster) {
 	require.Equal(t, slices.Concat(private, public), find(t, c.Admin.As(token), "needle"))
 	require.Equal(t, slices.Concat(private, public), find(t, c.Admin, "needle"))
 	require.Equal(t, private, find(t, c.Admin, "needle path:vendor lang:go"))
+	checkWaiting(t, c)
 
 	// This push needs the stored tree, and a blob that only the old release was sent.
 	push(t, c, "acme/open", "a2", "a3", contract.File{Path: "lib/shared.go", Delete: true}, contract.File{Path: "moved.go", Blob: contract.BlobID(shared)})

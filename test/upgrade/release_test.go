@@ -1,0 +1,146 @@
+package upgrade_test
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/harness"
+)
+
+var from = flag.String("from", "", "`binary` of the earlier release, for the tests that run it")
+
+// earlier runs f with the earlier release as the harness's binary.
+func earlier(t *testing.T, f func()) {
+	if *from == "" {
+		t.Skip("-from isn't set")
+	}
+	today := os.Getenv("SPUR_TEST_BINARY")
+	t.Setenv("SPUR_TEST_BINARY", *from)
+	defer t.Setenv("SPUR_TEST_BINARY", today)
+	f()
+}
+
+func TestEarlierReleasesBucketOpens(t *testing.T) {
+	var c *harness.Cluster
+	earlier(t, func() {
+		server := harness.NewS3(t)
+		for _, variable := range server.Env {
+			name, value, _ := strings.Cut(variable, "=")
+			t.Setenv(name, value)
+		}
+		c = fill(t, "--store", server.NewBucket(), "--s3-endpoints", server.Endpoints)
+	})
+	wipe(t, c, caches)
+	c.Start()
+	awaitDefinition(t, c)
+	check(t, c)
+}
+
+func TestEarlierReleasesSyncGoesOn(t *testing.T) {
+	root, state := t.TempDir(), t.TempDir()
+	kept := pushtest.Init(t, filepath.Join(root, "kept"))
+	kept.Commit(pushtest.Files{"a.txt": "synced 1\n"})
+	leaves := pushtest.Init(t, filepath.Join(root, "leaves"))
+	leaves.Commit(pushtest.Files{"b.txt": "synced 1\n"})
+	var c *harness.Cluster
+	sync := func() {
+		out := harness.Run(t, c.AdminToken, "sync", "--once", "--public", "--server", c.URL, "--data", state, root)
+		require.Zero(t, out.ExitCode, out.Stderr)
+	}
+	var before []string
+	earlier(t, func() {
+		c = harness.Up(t, "--shards", "2", "--nodes", "1")
+		sync()
+		before = find(t, c.Admin.As(""), "synced")
+		require.Len(t, before, 2)
+		require.NoError(t, c.Stop(syscall.SIGTERM))
+	})
+	commit := kept.Commit(pushtest.Files{"a.txt": "synced 2\n"})
+	require.NoError(t, os.RemoveAll(leaves.Path))
+	c.Start()
+	sync()
+	name, _, _ := strings.Cut(before[0], "@")
+	require.Equal(t, []string{name + "@" + commit + " a.txt:1:synced 2"}, find(t, c.Admin.As(""), "synced"))
+}
+
+// The earlier release is given time to do harm, with horizons so short that it would soon collect.
+func TestEarlierReleaseLeavesUpgradedDataAlone(t *testing.T) {
+	for _, path := range []string{"testdata/v1-waiting.zip", "testdata/v2.zip"} {
+		for name, lost := range map[string][]string{"whole": nil, "only etcd and objects": caches} {
+			t.Run(filepath.Base(path)+"/"+name, func(t *testing.T) {
+				earlier(t, func() {})
+				c := open(t, path, nil)
+				awaitDefinition(t, c)
+				require.NoError(t, c.Stop(syscall.SIGTERM))
+				wipe(t, c, lost)
+				objects := harness.Files(filepath.Join(c.Dir, "objects"))
+				earlier(t, func() {
+					c.Launch("--checkpoint-every", "1s", "--snapshot-age", "1s", "--object-age", "2s")
+					time.Sleep(8 * time.Second)
+					require.Error(t, (&contract.Client{URL: c.URL}).Ready(t.Context()))
+					c.Crash()
+				})
+				require.Equal(t, objects, harness.Files(filepath.Join(c.Dir, "objects")))
+				log, err := os.ReadFile(filepath.Join(c.Dir, "logs", "catalog-0.log"))
+				require.NoError(t, err)
+				t.Logf("%s", log[max(0, len(log)-600):])
+
+				// It does discard the catalog's database, which is a cache. check must see only what today's release does.
+				wipe(t, c, []string{"logs"})
+				c.Start()
+				awaitDefinition(t, c)
+				check(t, c)
+			})
+		}
+	}
+}
+
+func TestReleasesRefuseEachOther(t *testing.T) {
+	const refusal = "stop every process, upgrade them all"
+	join := func(t *testing.T, c *harness.Cluster) *harness.Spawned {
+		w := harness.NewWorkshop(t)
+		return w.Spawn("stranger", "shard", "--name", "stranger", "--data", filepath.Join(w.Dir, "data"), "--listen", harness.FreeAddress(t),
+			"--store", filepath.Join(c.Dir, "objects"), "--secret-file", filepath.Join(c.Dir, "cluster-secret"),
+			"--catalogs", c.Processes("catalog")[0].Addr, "--relays", c.Processes("gateway")[0].Addr)
+	}
+	awaitRefusal := func(t *testing.T, c *harness.Cluster, stranger *harness.Spawned) {
+		harness.Eventually(t, "today's release to say why it refuses", func(context.Context) error {
+			logs := stranger.Output()
+			for path := range harness.Files(filepath.Join(c.Dir, "logs")) {
+				log, _ := os.ReadFile(path)
+				logs += string(log)
+			}
+			if !strings.Contains(logs, refusal) {
+				return errors.New(stranger.Output())
+			}
+			return nil
+		})
+		status, err := c.Admin.Do(t.Context(), http.MethodGet, "/api/v1/status", nil, nil)
+		require.NoError(t, err)
+		require.NotContains(t, string(status), "stranger")
+	}
+	t.Run("an earlier process in today's cluster", func(t *testing.T) {
+		earlier(t, func() {})
+		c := harness.Up(t, "--nodes", "1")
+		var stranger *harness.Spawned
+		earlier(t, func() { stranger = join(t, c) })
+		awaitRefusal(t, c, stranger)
+	})
+	t.Run("today's process in an earlier cluster", func(t *testing.T) {
+		var c *harness.Cluster
+		earlier(t, func() { c = harness.Up(t, "--nodes", "1") })
+		awaitRefusal(t, c, join(t, c))
+	})
+}
