@@ -92,6 +92,13 @@ groups:
         annotations:
           summary: Another copy of this cluster has written to its object store.
           description: Nothing is collected until one copy is chosen. See docs/recovery.md.
+      - alert: SpurLogNotTrimmed
+        expr: max(spur_catalog_epoch{mark="log_floor"}) < max(spur_catalog_epoch{mark="object_horizon"} offset 6h)
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: Some shard has taken no checkpoint for many hours.
+          description: Nothing is lost, but the catalog and the store keep all of that shard's pushes until it takes two. Look for a shard that is missing, or a process whose checkpoints fail.
       - alert: SpurUpkeepFails
         # Collection runs every 30 minutes, and a shorter window would go quiet between its failures.
         expr: increase(spur_catalog_upkeep_failures_total[35m]) > 0 or increase(spur_shard_upkeep_failures_total[35m]) > 0

@@ -62,6 +62,20 @@ tests:
           - {labels: '{alertname="SpurStoreShared"}', value: 1}
           - {labels: '{alertname="SpurUpkeepFails"}', value: 1}
 
+  - name: a log floor that stands still fires
+    interval: 1m
+    input_series:
+      - {series: 'spur_catalog_epoch{mark="object_horizon"}', values: 0+10x600}
+      - {series: 'spur_catalog_epoch{mark="log_floor"}', values: 0+10x100 1000x499}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SpurLogNotTrimmed"})
+        eval_time: 7h
+        exp_samples: []
+      - expr: count(ALERTS{alertname="SpurLogNotTrimmed", alertstate="firing"})
+        eval_time: 9h
+        exp_samples:
+          - {labels: '{}', value: 1}
+
   - name: the other faults fire
     interval: 1m
     input_series:

@@ -3647,7 +3647,10 @@ type Update struct {
 	// Repositories whose locations all end, before this entry's pushes are published.
 	Cleared []uint32 `protobuf:"varint,24,rep,packed,name=cleared,proto3" json:"cleared,omitempty"`
 	// Shards that need a new checkpoint now.
-	Renew         []uint32 `protobuf:"varint,25,rep,packed,name=renew,proto3" json:"renew,omitempty"`
+	Renew []uint32 `protobuf:"varint,25,rep,packed,name=renew,proto3" json:"renew,omitempty"`
+	// If set, accepted and published have lost the pushes that touch none of these shards. Sorted.
+	// All other shards have later checkpoints, which their replicas must restore.
+	OnlyFor       []uint32 `protobuf:"varint,26,rep,packed,name=only_for,json=onlyFor,proto3" json:"only_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3769,6 +3772,13 @@ func (x *Update) GetCleared() []uint32 {
 func (x *Update) GetRenew() []uint32 {
 	if x != nil {
 		return x.Renew
+	}
+	return nil
+}
+
+func (x *Update) GetOnlyFor() []uint32 {
+	if x != nil {
+		return x.OnlyFor
 	}
 	return nil
 }
@@ -4401,7 +4411,7 @@ const file_log_proto_rawDesc = "" +
 	"\tlast_loss\x18\x1e \x01(\x04R\blastLoss\x12!\n" +
 	"\fclasses_from\x18( \x01(\x04R\vclassesFrom\x12-\n" +
 	"\x12popularity_through\x18) \x01(\rR\x11popularityThrough\x12%\n" +
-	"\x0ebundle_horizon\x182 \x01(\x04R\rbundleHorizon\"\x8f\x03\n" +
+	"\x0ebundle_horizon\x182 \x01(\x04R\rbundleHorizon\"\xaa\x03\n" +
 	"\x06Update\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x16\n" +
@@ -4417,7 +4427,8 @@ const file_log_proto_rawDesc = "" +
 	" \x03(\x04R\tpublished\x12\x18\n" +
 	"\askipped\x18\x14 \x01(\x04R\askipped\x12\x18\n" +
 	"\acleared\x18\x18 \x03(\rR\acleared\x12\x14\n" +
-	"\x05renew\x18\x19 \x03(\rR\x05renew\"6\n" +
+	"\x05renew\x18\x19 \x03(\rR\x05renew\x12\x19\n" +
+	"\bonly_for\x18\x1a \x03(\rR\aonlyFor\"6\n" +
 	"\fAccessChange\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x12\n" +
 	"\x04word\x18\x02 \x01(\aR\x04word\"5\n" +

@@ -97,6 +97,10 @@ func (r *replica) receive(u update) {
 		r.fail(fmt.Errorf("%w: entry %d has another parent", errForeign, u.Epoch))
 		return
 	}
+	if len(u.OnlyFor) > 0 && !slices.Contains(u.OnlyFor, r.number) {
+		r.fail(fmt.Errorf("%w: entry %d is kept only for other shards", errTooOld, u.Epoch))
+		return
+	}
 	next := step{Step: shard.Step{
 		Position: shard.Position{Cluster: r.cluster, Shard: r.number, Epoch: u.Epoch, Hash: u.Hash},
 		Horizon:  u.SnapshotHorizon, Access: u.Access, Cleared: u.Cleared,

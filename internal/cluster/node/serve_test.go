@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -50,4 +51,18 @@ func TestReplicaBehindTheAccessEpochStaysOutOfTheAnswer(t *testing.T) {
 		answered, _ := laterPage()
 		require.Equal(t, []uint32{0, 1}, answered)
 	})
+}
+
+// Such an update may have lost a push that the replica has yet to apply.
+func TestAReplicaRefusesAnUpdateThatIsKeptForOtherShards(t *testing.T) {
+	f := newFeed(&Node{Config: Config{Dir: t.TempDir()}}, access.NewCache("", access.NewTable()))
+	h := newHost(t.Context(), f, "cluster", 1)
+	engine, err := shard.Open(h.dir, f.table)
+	require.NoError(t, err)
+	defer engine.Close()
+	r := newReplica(h, engine)
+	r.receive(update{Update: &wire.Update{Epoch: 1, OnlyFor: []uint32{0, 1}}})
+	r.receive(update{Update: &wire.Update{Epoch: 2, OnlyFor: []uint32{0}}})
+	require.EqualValues(t, 1, r.received.Load())
+	require.ErrorIs(t, context.Cause(r.ctx), errTooOld)
 }

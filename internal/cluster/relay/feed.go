@@ -53,7 +53,7 @@ func filter(updates []*update, shards *roaring.Bitmap) *wire.Updates {
 	for _, u := range updates {
 		own := &wire.Update{
 			Epoch: u.Epoch, Skipped: u.Skipped, Hash: u.Hash, Parent: u.Parent, Visible: u.Visible, SnapshotHorizon: u.SnapshotHorizon,
-			Lists: u.Lists, Access: u.Access, Published: u.Published, Cleared: u.Cleared, Renew: u.Renew,
+			Lists: u.Lists, Access: u.Access, Published: u.Published, Cleared: u.Cleared, Renew: u.Renew, OnlyFor: u.OnlyFor,
 		}
 		for i, push := range u.Accepted {
 			if u.shards[i].Intersects(shards) {

@@ -28,15 +28,18 @@ func (t *txn) keepBundles(push *wire.Push) {
 	for _, bundle := range push.Bundles {
 		row.Bundles = append(row.Bundles, &wire.BundleRef{Object: bundle.Object})
 	}
-	t.put(in(tableSettled).epoch(t.meta.Epoch).epoch(push.Seq), row)
+	t.put(settledKey(t.meta.Epoch, push.Seq), row)
 }
+
+func settledKey(epoch, seq uint64) key { return in(tableSettled).epoch(epoch).epoch(seq) }
 
 // moveBundleHorizon looks at the pushes that the log floor, or else the object horizon, has passed.
 func (t *txn) moveBundleHorizon() {
 	m := t.meta
 	wanted := max(m.LogFloor, min(m.ObjectHorizon, m.SnapshotHorizon))
-	horizon := t.reach(tableSettled, m.BundleHorizon, wanted)
+	horizon := t.reach(tableSettled, m.BundleHorizon, t.reach(tableUpdate, m.BundleHorizon, wanted))
 	if horizon > m.BundleHorizon {
+		t.thinUpdates(max(m.BundleHorizon, m.LogFloor), horizon)
 		for k, value := range t.between(in(tableSettled).epoch(m.BundleHorizon+1), in(tableSettled).epoch(horizon+1)) {
 			t.delete(k)
 			t.releaseOrFile(k[1:], value)

@@ -113,6 +113,42 @@ func TestAShardWithoutCheckpointsHoldsOnlyItsOwnBundles(t *testing.T) {
 	require.Zero(t, h.rowsOf(tableSettled)+h.rowsOf(tableFiled)+h.rowsOf(tableReview))
 }
 
+func TestAShardWithoutCheckpointsHoldsOnlyItsOwnPushesInTheLog(t *testing.T) {
+	h := newHistory(t)
+	push := func(name string, shards ...uint32) uint64 {
+		accept := &wire.Accept{
+			Name: name, Commit: &wire.Commit{}, Bundles: []*wire.BundleRef{{Object: h.newObject("bundle")}}, Shards: wire.EncodeBitmap(roaring.BitmapOf(shards...)),
+		}
+		h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_Accept{Accept: accept}})
+		return h.Meta().LastPush
+	}
+	others, own := push("o/a", 2, 3), push("o/b", 0, 2)
+	h.write(&wire.Batch{Publish: []uint64{others, own, push("o/c", 4), push("o/d", 5)}})
+	for shard := uint32(1); shard < h.Meta().Cluster.Shards; shard++ {
+		h.commit(shard)
+		h.commit(shard)
+	}
+	h.passHorizons()
+
+	var accepted, published []uint64
+	var created int
+	h.view(func(v *View) {
+		updates, err := v.Updates(0)
+		require.NoError(t, err)
+		for _, u := range updates {
+			for _, push := range u.Accepted {
+				accepted = append(accepted, push.Seq)
+			}
+			published = append(published, u.Published...)
+			created += len(u.Access)
+			if len(u.Published) > 0 || len(u.Access) > len(u.Accepted) {
+				require.Equal(t, []uint32{0}, u.OnlyFor, "no other shard may take it for the whole entry")
+			}
+		}
+	})
+	require.Equal(t, []any{[]uint64{own}, []uint64{own}, 4}, []any{accepted, published, created})
+}
+
 func TestTheAnchorDoesNotGrowWithTheCatalog(t *testing.T) {
 	h, store := newHistory(t), memstore.New()
 	large := &wire.Checkpoint{Files: []*wire.CheckpointFile{h.newFile("000001.sst", 50_000)}}

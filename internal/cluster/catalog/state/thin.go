@@ -1,0 +1,48 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// A shard that takes no checkpoints holds the log floor, since its acknowledged pushes exist only in the log.
+// It doesn't need the other shards' pushes, so those leave the updates at the same time as their bundles go.
+
+// thinUpdates drops from the updates in (after, through] the pushes that no shard needs any longer.
+func (t *txn) thinUpdates(after, through uint64) {
+	if after >= through {
+		return
+	}
+	behind := roaring.New()
+	for shard := range t.meta.Cluster.GetShards() {
+		if t.floors[shard] < through {
+			behind.Add(shard)
+		}
+	}
+	// With none behind, the log floor is about to drop these updates whole.
+	if behind.IsEmpty() {
+		return
+	}
+	needless := func(push *wire.Push) bool {
+		shards, err := wire.DecodeBitmap(push.Shards)
+		t.check(err)
+		return !shards.Intersects(behind)
+	}
+	onlyFor := behind.ToArray()
+	for k, value := range t.between(in(tableUpdate).epoch(after+1), in(tableUpdate).epoch(through+1)) {
+		update := &wire.Update{}
+		t.decode(value, update)
+		update.Accepted = slices.DeleteFunc(update.Accepted, needless)
+		update.Published = slices.DeleteFunc(update.Published, func(seq uint64) bool {
+			push := &wire.Push{}
+			return t.get(settledKey(update.Epoch, seq), push) && needless(push)
+		})
+		update.OnlyFor = onlyFor
+		if update.SizeVT() < len(value) {
+			t.put(k, update)
+		}
+	}
+}
