@@ -81,3 +81,14 @@ func BenchmarkOpenCache(b *testing.B) {
 		require.NoError(b, err)
 	}
 }
+
+func TestStoredCacheOpens(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, os.CopyFS(dir, os.DirFS("testdata")))
+	cache, hash, err := OpenCache(filepath.Join(dir, "v1.access"))
+	require.NoError(t, err)
+	table := cache.Table()
+	require.Equal(t, []uint64{2, 12}, []uint64{table.Epoch(), hash})
+	require.Equal(t, []Word{Public(4, 0), Private(3)}, []Word{table.Word(1, 1), table.Word(1, 2)})
+	require.EqualValues(t, 4, table.Owner(Private(3)))
+}

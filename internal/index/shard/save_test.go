@@ -15,7 +15,7 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-var writeFixture = flag.Bool("write-fixture", false, "store a new testdata/v1, which must not exist")
+var writeFixture = flag.Bool("write-fixture", false, "store a new testdata/v2, which must not exist")
 
 func listDir(t *testing.T, dir string) (names []string) {
 	entries, err := os.ReadDir(dir)
@@ -38,19 +38,36 @@ func fixtureWorld(t *testing.T) *world {
 	return w
 }
 
-func TestStoredFixtureOpens(t *testing.T) {
-	w := fixtureWorld(t)
-	if *writeFixture {
-		require.NoError(t, os.CopyFS("testdata/v1", os.DirFS(w.checkpoint(w.shards[0]))))
-	}
-	dir := t.TempDir()
-	require.NoError(t, os.CopyFS(dir, os.DirFS("testdata/v1")))
+var fixtureQueries = []string{"alpha", "path:f14", "lang:python", "org:1 path:f1.go", "best"}
+
+// openFixture puts a stored folder in the place of a fixtureWorld's shard.
+func (w *world) openFixture(path string) {
+	dir := w.t.TempDir()
+	require.NoError(w.t, os.CopyFS(dir, os.DirFS(path)))
 	position := w.shards[0].Position()
 	w.shards[0] = w.open(dir)
-	require.Equal(t, position, w.shards[0].Position())
-	require.Len(t, w.shards[0].Pending(), 1)
-	require.NoError(t, w.shards[0].Scrub(t.Context(), nil))
-	w.checkThroughUpgrade("alpha", "path:f14", "lang:python", "org:1 path:f1.go", "best")
+	require.Equal(w.t, position, w.shards[0].Position())
+	require.Len(w.t, w.shards[0].Pending(), 1)
+	require.NoError(w.t, w.shards[0].Scrub(w.t.Context(), nil))
+}
+
+func TestStoredVersion1Opens(t *testing.T) {
+	w := fixtureWorld(t)
+	w.openFixture("testdata/v1")
+	w.checkThroughUpgrade(fixtureQueries...)
+}
+
+func TestStoredVersion2Opens(t *testing.T) {
+	w := fixtureWorld(t)
+	if *writeFixture {
+		require.NoError(t, os.CopyFS("testdata/v2", os.DirFS(w.checkpoint(w.shards[0]))))
+	}
+	w.openFixture("testdata/v2")
+	require.Zero(t, w.shards[0].Stats().OutdatedBytes)
+	for _, source := range fixtureQueries {
+		w.check(all(w.now(source)), admin)
+		w.check(all(view(source, 2, w.epoch())), admin)
+	}
 }
 
 func TestCrashGivesTheLastSaveAndRemovesTheRest(t *testing.T) {

@@ -301,6 +301,19 @@ func TestOpensTheStoredFixtureWhereverItLies(t *testing.T) {
 	require.Equal(t, sample(), files)
 }
 
+func TestOpensTheStoredVersion2(t *testing.T) {
+	data, err := os.ReadFile("testdata/v2.run")
+	require.NoError(t, err)
+	r := newRepo(t)
+	r.objects.Plant("stored", data)
+	r.runs = []*wire.Run{{Object: "stored", Length: uint64(len(data)), IndexLength: 48, Salt: 3324713555}}
+	files, err := r.scan()
+	require.NoError(t, err)
+	want := sample()
+	want[0].Attributes, want[1].Attributes = 2, 1
+	require.Equal(t, want, files)
+}
+
 func TestAnotherRunInARunsPlaceIsDamage(t *testing.T) {
 	older, r := newRepo(t), newRepo(t)
 	files := sample()

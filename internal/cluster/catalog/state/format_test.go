@@ -16,11 +16,17 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// The fixture is a log with every kind of command and decision, and a checkpoint
-// of the catalog that read it. Never make it anew: add one beside it for a new format.
-const fixture = "testdata/format1"
+// Each fixture is a log with every kind of command of its format, and a checkpoint of the catalog that read it.
+// A later one goes on from the one before. Never make one anew: add one beside them for a new format.
+var fixtures = []string{"testdata/format1", "testdata/format2"}
 
-func replayFixture(t *testing.T) *history {
+// eachOpening runs a test on a fixture's log and on its checkpoint.
+func eachOpening(t *testing.T, fixture string, test func(*testing.T, *history)) {
+	t.Run(filepath.Base(fixture)+"/log", func(t *testing.T) { test(t, replayFixture(t, fixture)) })
+	t.Run(filepath.Base(fixture)+"/checkpoint", func(t *testing.T) { test(t, restoreFixture(t, fixture)) })
+}
+
+func replayFixture(t *testing.T, fixture string) *history {
 	text, err := os.ReadFile(filepath.Join(fixture, "payloads.txt"))
 	require.NoError(t, err)
 	h := openAt(t, t.TempDir())
@@ -32,7 +38,7 @@ func replayFixture(t *testing.T) *history {
 	return h
 }
 
-func restoreFixture(t *testing.T) *history {
+func restoreFixture(t *testing.T, fixture string) *history {
 	objects, dir := t.TempDir(), filepath.Join(t.TempDir(), "db")
 	require.NoError(t, os.CopyFS(objects, os.DirFS(filepath.Join(fixture, "objects"))))
 	store, err := objstore.OpenDir(objects)
@@ -46,9 +52,8 @@ func restoreFixture(t *testing.T) *history {
 }
 
 func TestStoredFormatsOpen(t *testing.T) {
-	for name, open := range map[string]func(*testing.T) *history{"log": replayFixture, "checkpoint": restoreFixture} {
-		t.Run(name, func(t *testing.T) {
-			h := open(t)
+	for _, fixture := range fixtures {
+		eachOpening(t, fixture, func(t *testing.T, h *history) {
 			resp, err := h.search(&wire.Credentials{TokenHash: []byte("token")}, "repo:ACME/api", dawn.Add(time.Minute))
 			require.NoError(t, err)
 			require.Equal(t, []any{"ada", "acme/api", "c1", []uint32{1, 5, 9}, 60.0},
@@ -67,6 +72,22 @@ func TestStoredFormatsOpen(t *testing.T) {
 	}
 }
 
+func TestStoredFormat2Opens(t *testing.T) {
+	eachOpening(t, "testdata/format2", func(t *testing.T, h *history) {
+		const app = "new/team/app"
+		require.Equal(t, []bool{true, false, true}, []bool{h.canRead("cy", app), h.canRead("di", app), h.canRead("ed", app)})
+		require.Equal(t, "n1", h.begin("cy", "repo:"+app, 0).Named[0].Commit)
+		require.Empty(t, h.begin("flo", "repo:"+app, 0).Named[0].Commit, "a new reader waits for the pending push")
+		require.Equal(t, []string{"new/lost"}, h.begin("anyone", "word", 0).Damaged)
+		_, err := h.search(&wire.Credentials{TokenHash: []byte("pusher")}, "word", dawn)
+		require.Equal(t, ErrPushOnly(), err)
+		h.view(func(v *View) {
+			shard := uint32(2)
+			require.Equal(t, v.Checkpoints(&shard)[0].Files[0].Parts, v.Renewal(&shard).BadFiles)
+		})
+	})
+}
+
 // A catalog that restores and one that replays must go on to judge every command alike.
 func TestStoredLogStillFoldsToTheStoredRows(t *testing.T) {
 	dump := func(h *history) (lines []string) {
@@ -78,5 +99,7 @@ func TestStoredLogStillFoldsToTheStoredRows(t *testing.T) {
 		}))
 		return lines
 	}
-	require.Equal(t, dump(restoreFixture(t)), dump(replayFixture(t)))
+	for _, fixture := range fixtures {
+		require.Equal(t, dump(restoreFixture(t, fixture)), dump(replayFixture(t, fixture)), fixture)
+	}
 }

@@ -22,8 +22,8 @@ func (t *txn) thinUpdates(after, through uint64) {
 			behind.Add(shard)
 		}
 	}
-	// With none behind, the log floor is about to drop these updates whole.
-	if behind.IsEmpty() {
+	// With none behind, the log floor is about to drop these updates whole. With all behind, each push is needed.
+	if behind.IsEmpty() || behind.GetCardinality() == uint64(t.meta.Cluster.GetShards()) {
 		return
 	}
 	needless := func(push *wire.Push) bool {

@@ -122,13 +122,18 @@ func TestAShardWithoutCheckpointsHoldsOnlyItsOwnPushesInTheLog(t *testing.T) {
 		h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_Accept{Accept: accept}})
 		return h.Meta().LastPush
 	}
-	others, own := push("o/a", 2, 3), push("o/b", 0, 2)
-	h.write(&wire.Batch{Publish: []uint64{others, own, push("o/c", 4), push("o/d", 5)}})
+	own := push("o/own", 0, 2)
+	all := []uint64{own}
+	for _, name := range people(0, 10) {
+		all = append(all, push("o/"+name, 2, 3))
+	}
+	h.write(&wire.Batch{Publish: all})
+	pushed := h.Meta().Epoch
 	for shard := uint32(1); shard < h.Meta().Cluster.Shards; shard++ {
 		h.commit(shard)
 		h.commit(shard)
 	}
-	h.passHorizons()
+	h.write(&wire.Batch{SnapshotHorizon: pushed, ObjectHorizon: pushed})
 
 	var accepted, published []uint64
 	var created int
@@ -146,7 +151,7 @@ func TestAShardWithoutCheckpointsHoldsOnlyItsOwnPushesInTheLog(t *testing.T) {
 			}
 		}
 	})
-	require.Equal(t, []any{[]uint64{own}, []uint64{own}, 4}, []any{accepted, published, created})
+	require.Equal(t, []any{[]uint64{own}, []uint64{own}, len(all)}, []any{accepted, published, created})
 }
 
 func TestTheAnchorDoesNotGrowWithTheCatalog(t *testing.T) {
