@@ -178,6 +178,35 @@ func landsLate(method, path string) bug {
 	}
 }
 
+// pushesLandLate is landsLate for pushes. One whose caller has gone is made after the next push to its
+// repository, however long that takes, since an earlier landing would break no promise.
+func pushesLandLate() bug {
+	const stall = 20 * time.Millisecond
+	var held sync.Map // by repository
+	return func(e exchange) ([]byte, error) {
+		push, _ := e.push()
+		if push.Repo == "" {
+			return e.forward(e.body)
+		}
+		select {
+		case <-time.After(stall):
+		case <-e.caller.Done():
+			e.caller, e.etag = context.WithoutCancel(e.caller), new(string)
+			held.Store(push.Repo, e)
+			return nil, context.Canceled
+		}
+		answer, err := e.forward(e.body)
+		if err != nil {
+			return answer, err
+		}
+		if value, ok := held.LoadAndDelete(push.Repo); ok {
+			late := value.(exchange)
+			_, _ = late.forward(late.body) // Nobody waits for its answer.
+		}
+		return answer, nil
+	}
+}
+
 func TestTheCheckerCatchesAbandonedWritesThatLandLate(t *testing.T) {
 	tr := begin(t, 63, minimal(2, 1))
 	tr.catches(400, func() {},
@@ -185,7 +214,7 @@ func TestTheCheckerCatchesAbandonedWritesThatLandLate(t *testing.T) {
 		plant("team", landsLate(http.MethodPut, "/api/v1/teams/"), checker.RuleAccess),
 		plant("deletion", landsLate(http.MethodDelete, "/api/v1/repos/"), checker.RuleDurable, checker.RuleComplete),
 		plant("revocation", landsLate(http.MethodDelete, "/api/v1/tokens"), checker.RuleToken),
-		plant("push", landsLate(http.MethodPost, "/api/v1/push"), checker.RuleDurable))
+		plant("push", pushesLandLate(), checker.RuleDurable))
 }
 
 // A paused gateway's kernel takes the request and the close, and the caller goes on through the other.

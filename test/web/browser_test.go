@@ -30,6 +30,14 @@ func chromium(t *testing.T) string {
 	return ""
 }
 
+// browserTemp returns a folder for what a killed browser leaves behind. It holds a socket, for which t.TempDir's path may be too long.
+func browserTemp(t *testing.T) string {
+	dir, err := os.MkdirTemp("", "spur-web-")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(dir)) })
+	return dir
+}
+
 // tab is a browser with a fresh profile.
 type tab struct {
 	t    *testing.T
@@ -43,7 +51,7 @@ type tab struct {
 func newTab(t *testing.T, site string, more ...chromedp.ExecAllocatorOption) *tab {
 	// The sandbox needs privileges that containers lack. The browser can reach only loopback.
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(chromium(t)), chromedp.NoSandbox,
-		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.*"))
+		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.*"), chromedp.Env("TMPDIR="+browserTemp(t)))
 	ctx, stopAllocator := chromedp.NewExecAllocator(context.Background(), append(options, more...)...)
 	ctx, stop := chromedp.NewContext(ctx)
 	messages := chromedp.Console(ctx)
