@@ -69,6 +69,7 @@ func (h *history) upkeep() (savedEpoch uint64, err error) {
 }
 
 func TestAPowerCutAtAnyStepLeavesTheLastSaveOrALaterOne(t *testing.T) {
+	skipIfShort(t)
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -99,7 +100,15 @@ func TestAPowerCutAtAnyStepLeavesTheLastSaveOrALaterOne(t *testing.T) {
 	}
 }
 
+// skipIfShort leaves out a test that opens a shard hundreds of times, which takes minutes under the race detector.
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too slow for -short")
+	}
+}
+
 func TestFailedWritesLoseNothing(t *testing.T) {
+	skipIfShort(t)
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

@@ -26,7 +26,11 @@ import (
 var histories = flag.Uint64("histories", 12, "how many random histories to check")
 
 func TestRandomHistoriesAgreeWithTheModel(t *testing.T) {
-	for seed := range *histories {
+	count := *histories
+	if testing.Short() {
+		count = 2
+	}
+	for seed := range count {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			h := newHistory(t, seed)

@@ -107,6 +107,7 @@ func TestEarlierReleasesLocationsAreClassifiedAnewOnce(t *testing.T) {
 }
 
 func TestAPowerCutAtAnyStepOfAnUpgradeLosesNothing(t *testing.T) {
+	skipIfShort(t)
 	w, fs := earlierClassesWorld(t), copyToDisk(t, "testdata/v1-classes")
 	random := rand.New(rand.NewPCG(1, 0))
 	var cuts []*disktest.FS
