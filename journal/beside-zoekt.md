@@ -1,6 +1,6 @@
 # Where the goals beside Zoekt are missed
 
-The figures are in [the manual](../docs/performance/zoekt.md). Profiles here are of the same machine and repositories, under
+Today's figures are in [the manual](../docs/performance/zoekt.md). Profiles here are of its first set of repositories, under
 `spur-lab bench rate` or `spur push`.
 
 ## Export: 2x, against a goal of 3x
@@ -45,3 +45,26 @@ answers that are promised to follow Linguist, so we didn't:
 
 With 12 fixed queries, p99 is the slowest one. That is `aop`, whose 100 files have 1.4 MB of matching lines, where most of the class have about 60 KB.
 The time goes to sending them. Zoekt is told to stop at 504 matches a shard, and Spur sends every line. Nothing was changed for it.
+
+## With ranking and checked reads: further from the goals
+
+The sections above are of 3d6f28c, on a Xeon, where fresh pages were 11x. The goals then rose to 20x for pages and 4x for exports.
+
+**The draw matters more than the code.** Over ten draws Spur's page took 1.2 to 1.6 ms, and Zoekt's 8.6 to 20.7. Twenty times the worst draw is 0.43 ms,
+which is about what the gateway and the catalog take before a shard does anything.
+
+| A page, 1.24 ms | Share of its process |
+|---|---|
+| Shard, 0.82 ms: building the hits' lines | 25% |
+| Shard: verifying and ranking candidates | 25% |
+| Shard: posting lists | 20% |
+| Shard: copying from the cache of checked pages (part of all three) | 11% |
+| Gateway, 0.36 ms: system calls | 16% |
+| Gateway: writing results | 16% |
+| Gateway: advice on the query | 6% |
+
+We looked for a fixed cost to remove, and found none above a twentieth of the whole. [Refined plans](refined-plans.md) and [filters](filters-in-lists.md)
+halve the CPU of a large shard, but these queries have no filters, and most of their time goes to files that do match.
+
+**Indexing** now also finds definitions, words, marks, shapes and capitals. Of the shard's 37 s, writing lists takes 25%, compressing 19%, grams 8%,
+the refining slots 8%, classifying 6% and words 4%. The gateway takes 9.7 s, about half of it in zstd. Nothing was changed for it.

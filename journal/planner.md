@@ -34,3 +34,5 @@ Now literals are first cut to their shortest useful prefix, which merges spellin
 
 **Known weak.** A literal outside ASCII that ignores case is planned in pieces of three or four letters, with up to 16
 spellings each.
+
+[Refined plans](refined-plans.md) adds what substrings leave out.
