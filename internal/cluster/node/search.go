@@ -11,6 +11,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/cost"
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/cluster/sched"
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/wire"
@@ -39,6 +40,10 @@ func evaluate[Resp any](ctx context.Context, n *Node, view *wire.View, shards []
 		}
 		turn := sched.Process.Begin(ctx, job)
 		run.Yield = turn.Yield
+		if view.Background {
+			run.Disk = &disk.Meter{Background: true}
+			run.Yield = sparingTheDisk(turn, run.Disk)
+		}
 		resp, err = work(engines, run)
 		turn.End()
 		var damage *scan.DamageError
@@ -53,6 +58,18 @@ func evaluate[Resp any](ctx context.Context, n *Node, view *wire.View, shards []
 		replicas = slices.Delete(replicas, i, i+1)
 	}
 	return new(Resp), nil
+}
+
+// sparingTheDisk is a turn's Yield for background work, which rests after its reads while searches need the disk.
+func sparingTheDisk(turn *sched.Turn, meter *disk.Meter) func(time.Duration) error {
+	var counted uint64
+	return func(worked time.Duration) error {
+		if delay := disk.BackgroundDelay(meter.Slow - counted); delay > 0 {
+			turn.Rest(delay)
+		}
+		counted = meter.Slow
+		return turn.Yield(worked)
+	}
 }
 
 // jobFor describes a view's work to the scheduler.

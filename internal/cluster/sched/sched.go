@@ -14,6 +14,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/spur-search/spur/internal/wait"
 )
 
 const (
@@ -87,6 +89,8 @@ type Turn struct {
 	Job
 	s   *Scheduler
 	ctx context.Context
+	// rested means that it gave up its core within a slice.
+	rested bool
 
 	// The scheduler's lock guards these. served is the job's work as of its last slice.
 	served  time.Duration
@@ -115,9 +119,10 @@ func (s *Scheduler) noteSearch(owner uint64) {
 
 // Yield is told all the work that the job has done. If that ends its slice, it waits for another. It returns ctx's error.
 func (t *Turn) Yield(worked time.Duration) error {
-	if worked < t.Free || t.owner != nil && worked < t.served+slice {
+	if worked < t.Free || t.owner != nil && !t.rested && worked < t.served+slice {
 		return t.ctx.Err()
 	}
+	t.rested = false
 	if t.requeue(worked) {
 		return t.ctx.Err()
 	}
@@ -131,6 +136,21 @@ func (t *Turn) Yield(worked time.Duration) error {
 	case <-t.ctx.Done():
 	}
 	return t.ctx.Err()
+}
+
+// Rest gives up the job's core for a while, but not past its deadline. Its next Yield waits for another.
+func (t *Turn) Rest(d time.Duration) {
+	if t.owner != nil {
+		t.s.mu.Lock()
+		t.leave()
+		t.s.dispatch()
+		t.s.mu.Unlock()
+		t.rested = true
+	}
+	if !t.Deadline.IsZero() {
+		d = min(d, time.Until(t.Deadline))
+	}
+	wait.Sleep(t.ctx, d)
 }
 
 // requeue ends the turn's slice, and reports whether it got the next at once.

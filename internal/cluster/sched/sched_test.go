@@ -61,3 +61,18 @@ func TestABriefJobGoesBeforeLongOnes(t *testing.T) {
 		require.Greater(t, got[4], 490)
 	})
 }
+
+func TestAJobThatRestsLeavesItsCoreToOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(1)
+		turn := s.Begin(t.Context(), Job{Owner: 1, Low: true})
+		defer turn.End()
+		require.NoError(t, turn.Yield(0))
+		var resting sync.WaitGroup
+		resting.Go(func() { turn.Rest(time.Second) })
+		require.InEpsilon(t, 500, compete(t, s, Job{Owner: 2})[2], 0.02)
+		resting.Wait()
+		require.NoError(t, turn.Yield(0))
+		require.Empty(t, compete(t, s, Job{Owner: 2}), "it has the core again")
+	})
+}

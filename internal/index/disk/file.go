@@ -38,6 +38,8 @@ type Meter struct {
 	Reads, Bytes uint64
 	// Slow counts the reads that seem to have waited for a disk.
 	Slow uint64
+	// Background marks a request that others needn't make way for.
+	Background bool
 }
 
 // Span is the bytes in [From, To).
@@ -136,7 +138,7 @@ func (f *File) load(dst []byte, at int64, likely Span, meter *Meter) (int, error
 	start := first * PageSize
 	pages := buffer[:min(end*PageSize, f.sums.body)-start]
 
-	slow, err := turns.search(end-first, func() error { return f.readPages(pages, start) })
+	slow, err := turns.search(end-first, meter != nil && meter.Background, func() error { return f.readPages(pages, start) })
 	if err != nil {
 		return 0, err
 	}

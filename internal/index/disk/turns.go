@@ -20,34 +20,60 @@ const (
 	busyFor   = time.Second
 	scanRate  = 6 << 20
 	largeFile = 64 << 20
+	// Exports then keep to backgroundRate waits for the disk a second for each thread, which is about an eighth of that share.
+	backgroundRate = 100
 )
 
 // turns is shared by all files of the process.
-var turns = diskTurns{reading: make(chan struct{}, maxReading), scanning: rate.NewLimiter(scanRate, 2*maxScan)}
+var turns = diskTurns{
+	reading:  make(chan struct{}, maxReading),
+	scanning: rate.NewLimiter(scanRate, 2*maxScan), background: rate.NewLimiter(backgroundRate*perRead, maxReading*perRead),
+}
+
+// perRead is the tokens that a background read is worth, to be divided by the number of threads.
+const perRead = 1024
 
 type diskTurns struct {
-	reading  chan struct{}
-	scanning *rate.Limiter
+	reading              chan struct{}
+	scanning, background *rate.Limiter
 	// lastSlow is when a search last waited for the disk, in Unix nanoseconds.
 	lastSlow atomic.Int64
 }
 
 // search runs a search's read of so many pages, and reports whether it seems to have waited for a disk.
-func (t *diskTurns) search(pages int64, read func() error) (slow bool, err error) {
+func (t *diskTurns) search(pages int64, background bool, read func() error) (slow bool, err error) {
 	t.reading <- struct{}{}
 	defer func() { <-t.reading }()
 	began := time.Now()
 	err = read()
 	slow = time.Since(began) > slowRead+time.Duration(pages)*slowRead/10
-	if slow {
+	if slow && !background {
 		t.lastSlow.Store(time.Now().UnixNano())
 	}
 	return slow, err
 }
 
+func (t *diskTurns) busy(now time.Time) bool {
+	return now.Sub(time.Unix(0, t.lastSlow.Load())).Abs() <= busyFor
+}
+
+// Busy reports whether a search has lately waited for the disk.
+func Busy() bool { return turns.busy(time.Now()) }
+
+// BackgroundDelay returns how long background work must rest, after so many slow reads.
+func BackgroundDelay(reads uint64) time.Duration { return turns.backgroundDelay(time.Now(), reads) }
+
+func (t *diskTurns) backgroundDelay(now time.Time, reads uint64) time.Duration {
+	if reads == 0 || !t.busy(now) {
+		return 0
+	}
+	share := int(min(reads, maxReading)) * perRead / runtime.GOMAXPROCS(0)
+	return t.background.ReserveN(now, share).DelayFrom(now)
+}
+
 // scanDelay returns how long a scan of a file must wait before it reads so many bytes.
 func (t *diskTurns) scanDelay(now time.Time, fileSize, bytes int64) time.Duration {
-	if sinceSlow := now.Sub(time.Unix(0, t.lastSlow.Load())); fileSize < largeFile || sinceSlow.Abs() > busyFor {
+	if fileSize < largeFile || !t.busy(now) {
 		return 0
 	}
 	share := int(min(bytes, 2*maxScan)) / runtime.GOMAXPROCS(0)

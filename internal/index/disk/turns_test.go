@@ -26,3 +26,17 @@ func TestOnlyScansOfLargeFilesMakeWayAndOnlyWhileSearchesWait(t *testing.T) {
 	now = now.Add(2 * busyFor)
 	require.Zero(t, delayAfter(largeFile, tenSeconds))
 }
+
+func TestBackgroundReadsMakeWayOnlyWhileSearchesWait(t *testing.T) {
+	turns := diskTurns{background: rate.NewLimiter(backgroundRate*perRead, maxReading*perRead)}
+	now := time.Unix(1000, 0)
+	afterTenSeconds := func() (delay time.Duration) {
+		for range backgroundRate * runtime.GOMAXPROCS(0) {
+			delay = turns.backgroundDelay(now, 10)
+		}
+		return delay
+	}
+	require.Zero(t, afterTenSeconds())
+	turns.lastSlow.Store(now.UnixNano())
+	require.InDelta(t, 10, afterTenSeconds().Seconds(), 1)
+}

@@ -1,5 +1,7 @@
 package scan
 
+import "github.com/spur-search/spur/internal/index/disk"
+
 // A read from disk blocks its goroutine, so a scan that waits for each block in turn keeps
 // one disk read in flight for each request. Once a request has seen slow reads, a second pass runs
 // ahead of each segment's stream and asks the kernel for the blocks that will be needed.
@@ -22,6 +24,9 @@ func (s *scan) readAhead(st *stream, verified bool) {
 	}
 	src, ok := st.source.(*contentSource)
 	if !ok || s.run.Disk.Slow < slowReads || 2*st.read < st.seen {
+		return
+	}
+	if s.run.Disk.Background && disk.Busy() {
 		return
 	}
 	if st.lead == 0 && (st.scout == nil || !st.scout.ended()) {
