@@ -56,6 +56,26 @@ release showed the slowdown. The test checks only that the line is decoded once,
 Fifty uploads of one 100 MB file grew a shard process by 1,454 MB in one of two runs, as it staged a slice for each core. Bundles with a huge file
 now have a lane of two, and in one run no process grew by over 735 MB.
 
+## Before and after
+
+One run of [`spur-lab scenario large`](../docs/performance/large.md) on 9e50ee1, on a shared 32-vCPU VM.
+
+| 50 at once | Growth, MB | Peak of any process, MB | Last answer began, s | Release 3d6f28c, **2** at once: peak, MB | Began, s |
+|---|---|---|---|---|---|
+| Search, 1 MB files | 28 | 513 | 0.04 | 7,675, and healthy shards called missing | 7.2 |
+| Search, 100 MB | 128 | 427 | 0.09 | 8,430 | 2.1 |
+| Multi-line search, 100 MB | 163 | 498 | 0.28 | 5,718 | 1.2 |
+| Search, one line | 79 | 467 | 0.20 | 5,188 | 0.05 |
+| Export, 100 MB | 151 | 612 | 0.04 | 5,178 | 2.3 |
+| Multi-line export, 100 MB | 95 | 664 | 0.11 | 2,886 | 23.9 |
+| Download, 100 MB | 2 | 403 | 0.04 | 2,246 | 0.36 |
+| Download, one line | 78 | 416 | 0.22 | 2,087 | 0.29 |
+| Count, one line | 73 | 458 | 0.17 | no count | |
+| Multi-line search, eight different files of 100 MB | 284 | 710 | 1.5 | not run | |
+| Upload of one 100 MB file to 50 repositories | 665 | 1,065 | 12.0 | not run | |
+
+3d6f28c ran with `--at-once 2`, as 50 wouldn't fit the machine. Much of its later peaks is left from the first case.
+
 ## Export throughput: no gain
 
 The goal was twice the release's rate. 3,540 exports of the fixed queries, on 518 MB of Go, PostgreSQL, Kafka, Django and Moby, four runs each in turns, on the shared machine:
