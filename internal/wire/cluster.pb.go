@@ -2463,7 +2463,7 @@ type Assignment struct {
 	// The shards whose checkpoints it uploads.
 	Uploads []uint32 `protobuf:"varint,4,rep,packed,name=uploads,proto3" json:"uploads,omitempty"`
 	// Which replica of its shards it is. Twins use different relays.
-	Slot          uint32 `protobuf:"varint,5,opt,name=slot,proto3" json:"slot,omitempty"`
+	ReplicaIndex  uint32 `protobuf:"varint,5,opt,name=replica_index,json=replicaIndex,proto3" json:"replica_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2526,9 +2526,9 @@ func (x *Assignment) GetUploads() []uint32 {
 	return nil
 }
 
-func (x *Assignment) GetSlot() uint32 {
+func (x *Assignment) GetReplicaIndex() uint32 {
 	if x != nil {
-		return x.Slot
+		return x.ReplicaIndex
 	}
 	return 0
 }
@@ -3140,14 +3140,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"unreadable\x18\x14 \x03(\v2\x0e.spur.LostPushR\n" +
 	"unreadable\x12%\n" +
-	"\x0eoutdated_bytes\x18( \x01(\x04R\routdatedBytes\"\x98\x01\n" +
+	"\x0eoutdated_bytes\x18( \x01(\x04R\routdatedBytes\"\xa9\x01\n" +
 	"\n" +
 	"Assignment\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\rR\x06shards\x12\x18\n" +
-	"\auploads\x18\x04 \x03(\rR\auploads\x12\x12\n" +
-	"\x04slot\x18\x05 \x01(\rR\x04slot\"\x97\x01\n" +
+	"\auploads\x18\x04 \x03(\rR\auploads\x12#\n" +
+	"\rreplica_index\x18\x05 \x01(\rR\freplicaIndex\"\x97\x01\n" +
 	"\rSlicesRequest\x12'\n" +
 	"\x06bundle\x18\x01 \x01(\v2\x0f.spur.BundleRefR\x06bundle\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\x12\x12\n" +

@@ -2402,8 +2402,8 @@ func (m *Assignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Slot != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Slot))
+	if m.ReplicaIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaIndex))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -3759,8 +3759,8 @@ func (m *Assignment) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.Slot != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Slot))
+	if m.ReplicaIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9887,9 +9887,9 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Slot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaIndex", wireType)
 			}
-			m.Slot = 0
+			m.ReplicaIndex = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9899,7 +9899,7 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Slot |= uint32(b&0x7F) << shift
+				m.ReplicaIndex |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

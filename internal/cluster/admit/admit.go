@@ -1,7 +1,7 @@
 // Package admit is a gateway's one queue. Every request that takes much work or memory waits
 // here until there is room for it, and the caller who has used least goes first.
 //
-// A caller may use the whole cluster while nobody else wants it. In company, one who is over
+// A caller may use the whole cluster while nobody else wants it. Under contention, one who is over
 // their share waits until they are back under it. Waiting here costs nothing, whereas
 // work that waits on the shards uses up its time and is thrown away.
 package admit
@@ -22,8 +22,8 @@ const (
 	Memory = 384 << 20
 	// backlog is how far ahead the cluster's cores may be booked with background work.
 	backlog = time.Second
-	// company is how long after a light caller's request the heavy ones keep to their shares.
-	company = time.Second
+	// contention is how long after a light caller's request the heavy ones keep to their shares.
+	contention = time.Second
 	// mostWaiting bounds the queue. It is about what arrives at three times a large gateway's capacity, in a search's patience.
 	mostWaiting = 8192
 	// recheck is how often those who wait are looked at, as usage fades by itself.
@@ -46,9 +46,9 @@ type Queue struct {
 
 	mu sync.Mutex
 	// cores is the cluster's, as last reported.
-	cores  float64
-	places places
-	held   holdings
+	cores float64
+	limit concurrencyLimit
+	held  holdings
 	// usage is everyone's.
 	usage usage
 	// accounts holds the callers who have something in flight, or did lately. lines is those who are waiting.
@@ -77,7 +77,7 @@ type visit struct {
 
 // New returns an empty queue. Until shards report, it takes this machine for the cluster.
 func New() *Queue {
-	return &Queue{names: newNames(), cores: float64(runtime.GOMAXPROCS(0)), places: places{count: mostPlaces}, accounts: map[Caller]*account{}}
+	return &Queue{names: newNames(), cores: float64(runtime.GOMAXPROCS(0)), limit: concurrencyLimit{count: maxInFlight}, accounts: map[Caller]*account{}}
 }
 
 // Cores returns the number of cores that serve the cluster's shards.
@@ -102,22 +102,22 @@ func (q *Queue) State() State {
 }
 
 // Report takes what shards said with an answer: the cluster's cores, and whether work is waiting
-// for them. Only that closes places. A slow round trip doesn't, as the fault may be this gateway's own.
+// for them. Only that lowers the concurrency limit. A slow round trip doesn't, as the fault may be this gateway's own.
 func (q *Queue) Report(cores float64, overloaded bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.cores = cores
-	q.places.report(overloaded, time.Now())
+	q.limit.report(overloaded, time.Now())
 }
 
 // Overloaded reports whether work has lately been waiting for the cluster's cores most of the time.
 func (q *Queue) Overloaded() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.places.at(time.Now()) <= mostPlaces/2
+	return q.limit.at(time.Now()) <= maxInFlight/2
 }
 
-// fits reports whether a caller's need can be met now. Of memory, background work and places,
+// fits reports whether a caller's need can be met now. Of memory, background work and the concurrency limit,
 // a caller may hold as much as is left free. So there is always some for the next.
 func (q *Queue) fits(a *account, need Need, now time.Time) bool {
 	switch {
@@ -126,12 +126,12 @@ func (q *Queue) fits(a *account, need Need, now time.Time) bool {
 	case need.Work == 0:
 		return true
 	// Background work needs a free place too, though it holds none. So in overload it waits its caller's turn.
-	case a.held.foreground >= q.places.at(now)-q.held.foreground:
+	case a.held.foreground >= q.limit.at(now)-q.held.foreground:
 		return false
 	case need.Background:
 		free := time.Duration(q.cores*float64(backlog)) - q.held.background
 		// A long step counts for as long as it runs.
-		used := max(a.background.cores(now), float64(a.held.background)/float64(fading))
+		used := max(a.background.cores(now), float64(a.held.background)/float64(usageWindow))
 		return a.held.background <= free && !q.overShare(a, used, now)
 	default:
 		return !q.overShare(a, a.foreground.cores(now), now)
@@ -145,7 +145,7 @@ func (q *Queue) overShare(a *account, used float64, now time.Time) bool {
 	if other.caller == a.caller {
 		other = q.light[1]
 	}
-	if now.Sub(other.at) >= company {
+	if now.Sub(other.at) >= contention {
 		return false
 	}
 	return used > q.leastShare() && q.usage.cores(now) > cost.Share(q.cores)
@@ -154,7 +154,7 @@ func (q *Queue) overShare(a *account, used float64, now time.Time) bool {
 // leastShare is the cores that are left of a share however much others use.
 func (q *Queue) leastShare() float64 { return cost.Share(q.cores) / 4 }
 
-// noteVisit remembers a light caller. Heavy ones aren't company for each other, or cores would lie idle.
+// noteVisit remembers a light caller. Heavy ones don't hold each other back, or cores would lie idle.
 func (q *Queue) noteVisit(a *account, now time.Time) {
 	if a.cores(now) > q.leastShare()/2 || len(a.waiting) > 0 {
 		return
@@ -167,7 +167,8 @@ func (q *Queue) noteVisit(a *account, now time.Time) {
 
 // dispatch admits all who fit, the caller with the least usage first.
 func (q *Queue) dispatch() {
-	for now := time.Now(); len(q.lines) > 0; {
+	now := time.Now()
+	for len(q.lines) > 0 {
 		var next *waiter
 		for _, a := range q.lines {
 			i := slices.IndexFunc(a.waiting, func(w *waiter) bool { return q.fits(a, w.need, now) })

@@ -59,7 +59,7 @@ func use(t *testing.T, q *Queue, caller Caller, cores float64, others int) (got 
 	return got
 }
 
-func TestBurstsBetweenSilencesCloseNoPlaces(t *testing.T) {
+func TestBurstsBetweenSilencesKeepTheLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withEightCores()
 		for range 20 {
@@ -73,7 +73,7 @@ func TestBurstsBetweenSilencesCloseNoPlaces(t *testing.T) {
 	})
 }
 
-func TestPlacesOpenAgainWithoutReports(t *testing.T) {
+func TestLimitRecoversWithoutReports(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withEightCores()
 		overload(q)
@@ -123,7 +123,7 @@ func TestACostlyRegexHoldsUpOnlyItsCallersOtherCostlyWork(t *testing.T) {
 		}
 		_, err := try(t, q, "heavy", costly)
 		require.Equal(t, errShareUsed, err)
-		time.Sleep(company)
+		time.Sleep(contention)
 		enter(t, q, "heavy", costly)
 	})
 }
@@ -148,12 +148,12 @@ func TestInOverloadTheLeastServedGoesFirst(t *testing.T) {
 		q := withEightCores()
 		overload(q)
 		var last *Ticket
-		for range fewestPlaces / 2 {
+		for range minInFlight / 2 {
 			last = enter(t, q, "heavy", brief)
 		}
 		_, err := try(t, q, "heavy", brief)
 		require.Equal(t, errShareUsed, err)
-		for i := range fewestPlaces / 2 {
+		for i := range minInFlight / 2 {
 			enter(t, q, Caller(fmt.Sprint(i)), brief)
 		}
 		_, err = try(t, q, "other", brief)
@@ -179,7 +179,7 @@ func TestInOverloadBackgroundWorkWaitsForAPlace(t *testing.T) {
 		q, round := withEightCores(), Need{Work: time.Millisecond, Background: true}
 		overload(q)
 		var last *Ticket
-		for i := range fewestPlaces {
+		for i := range minInFlight {
 			last = enter(t, q, Caller(fmt.Sprint(i)), brief)
 		}
 		_, err := try(t, q, "exporter", round)

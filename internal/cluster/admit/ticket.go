@@ -10,8 +10,8 @@ import (
 	"github.com/spur-search/spur/internal/cluster/cost"
 )
 
-// fading is the time over which a caller's usage is averaged. It is also the burst that a caller may have.
-const fading = 250 * time.Millisecond
+// usageWindow is the time over which a caller's usage is averaged. It is also the burst that a caller may have.
+const usageWindow = 250 * time.Millisecond
 
 // usage is work as of a time, with what is older counting for ever less.
 type usage struct {
@@ -22,15 +22,15 @@ type usage struct {
 // cores returns how many cores the work has lately kept busy.
 func (u *usage) cores(now time.Time) float64 {
 	if now.After(u.asOf) {
-		u.work *= math.Exp(-float64(now.Sub(u.asOf)) / float64(fading))
+		u.work *= math.Exp(-float64(now.Sub(u.asOf)) / float64(usageWindow))
 		u.asOf = now
 	}
-	return u.work / float64(fading)
+	return u.work / float64(usageWindow)
 }
 
 // add takes a negative amount too, to give back what was reserved and not used. It returns what it added.
 func (u *usage) add(work time.Duration, now time.Time) time.Duration {
-	before := u.cores(now) * float64(fading)
+	before := u.cores(now) * float64(usageWindow)
 	u.work = max(0, before+float64(work))
 	return time.Duration(u.work - before)
 }
@@ -78,7 +78,7 @@ func (q *Queue) open(caller Caller) *account {
 	now := time.Now()
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	const forgotten = 20 * fading
+	const forgotten = 20 * usageWindow
 	if now.Sub(q.swept) > forgotten {
 		q.swept = now
 		maps.DeleteFunc(q.accounts, func(_ Caller, a *account) bool { return a.tickets == 0 && now.Sub(a.left) > forgotten })

@@ -80,10 +80,10 @@ func newRelay(pool *rpc.Pool, address string) *Peer {
 	return &Peer{address: address, client: wire.NewShardsClient(relayedConn{pool.Mux(address)})}
 }
 
-// DedicatedRelay returns which of so many dedicated relays looks after one slot of
+// DedicatedRelay returns which of so many dedicated relays looks after one replica of
 // a shard. Gateways and shard processes agree on it without talking.
-func DedicatedRelay(relays int, shard, slot uint32) int {
-	return (int(shard/RangeSize) + int(slot%2)*(relays/2)) % relays
+func DedicatedRelay(relays int, shard, index uint32) int {
+	return (int(shard/RangeSize) + int(index%2)*(relays/2)) % relays
 }
 
 // OverRelays returns Shards over the dedicated relays at addrs. Any of them can answer for any shard.

@@ -51,12 +51,12 @@ func NewRouter(pool *rpc.Pool) *Router {
 // Direct routes each shard of a map, which may be part of one, to its replicas.
 func (r *Router) Direct(m *wire.Map) {
 	r.replace(func(peer func(*wire.Node, bool) *Peer) []*Route {
-		bySlot := topology.BySlot(m)
-		routes := make([]*Route, len(bySlot))
-		for shard, nodes := range bySlot {
+		replicas := topology.Replicas(m)
+		routes := make([]*Route, len(replicas))
+		for shard, nodes := range replicas {
 			switch {
 			case len(nodes) == 0:
-			case shard > 0 && slices.Equal(nodes, bySlot[shard-1]):
+			case shard > 0 && slices.Equal(nodes, replicas[shard-1]):
 				routes[shard] = routes[shard-1]
 			default:
 				routes[shard] = &Route{}

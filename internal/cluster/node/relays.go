@@ -67,7 +67,7 @@ func (r *relays) settle(b *wire.Briefing) {
 	case len(r.dedicated) > 0 && len(a.GetShards()) == 0:
 		return
 	case len(r.dedicated) > 0:
-		home := fanout.DedicatedRelay(len(r.dedicated), a.Shards[0], a.Slot)
+		home := fanout.DedicatedRelay(len(r.dedicated), a.Shards[0], a.ReplicaIndex)
 		order = slices.Concat(r.dedicated[home:], r.dedicated[:home])
 	case !slices.Contains(order, r.self):
 		order = append(order, r.self)

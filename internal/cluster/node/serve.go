@@ -113,7 +113,8 @@ func (n *Node) Lookup(ctx context.Context, req *wire.LookupRequest) (*wire.Looku
 	}
 	for _, r := range n.ready(ctx, shardsOf(req.Wants), req.Epoch) {
 		found, err := r.engine.Lookup(ctx, fanout.NarrowLookup(req, wants[r.number]), texts)
-		if r.retire(err); err == nil {
+		r.retire(err)
+		if err == nil {
 			resp.Answered, resp.Found = append(resp.Answered, r.number), append(resp.Found, found...)
 		}
 	}
@@ -125,7 +126,8 @@ func (n *Node) Digest(ctx context.Context, req *wire.DigestRequest) (*wire.Diges
 	resp := &wire.DigestResponse{}
 	for _, r := range n.ready(ctx, req.Shards, req.Epoch) {
 		digests, err := r.engine.Digest(req)
-		if r.retire(err); err == nil {
+		r.retire(err)
+		if err == nil {
 			resp.Answered, resp.Digests = append(resp.Answered, r.number), append(resp.Digests, digests...)
 		}
 	}

@@ -38,7 +38,7 @@ func (j *job) describe(ctx context.Context, files []*wire.File) (map[uint32]*wir
 	slices.Sort(ids)
 	view := j.begin.View
 	for batch := range slices.Chunk(slices.Compact(ids), describeBatch) {
-		ctx, cancel := context.WithTimeout(ctx, catalogPatience)
+		ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 		repos, err := j.Catalog.Describe(ctx, j.begin, batch)
 		cancel()
 		if err != nil {

@@ -80,10 +80,10 @@ func (r round) rateFor(hits int, budget time.Duration) float64 {
 func (s *Searcher) Count(ctx context.Context, who *wire.Credentials, req *api.CountRequest) (*api.CountResponse, error) {
 	timeout := time.Duration(req.TimeoutMS) * time.Millisecond
 	c := &count{ctx: ctx, deadline: time.Now().Add(timeout), timeout: timeout, by: groupings[req.By]}
-	patience, cancel := c.patience()
+	queueCtx, cancel := c.queueContext()
 	defer cancel()
 	var err error
-	c.ticket, err = s.Queue.Enter(patience, s.Queue.Caller(who), admit.Need{Work: cost.Request + cost.Allowance})
+	c.ticket, err = s.Queue.Enter(queueCtx, s.Queue.Caller(who), admit.Need{Work: cost.Request + cost.Allowance})
 	if err != nil {
 		return nil, err
 	}
@@ -99,7 +99,7 @@ func (s *Searcher) Count(ctx context.Context, who *wire.Credentials, req *api.Co
 	return c.answer(best, req.Limit)
 }
 
-func (c *count) patience() (context.Context, context.CancelFunc) {
+func (c *count) queueContext() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(c.ctx, time.Duration(float64(time.Until(c.deadline))*waitShare))
 }
 
@@ -181,9 +181,9 @@ func (c *count) askAll(rate float64, expected, within time.Duration) (round, err
 	if c.by == wire.CountRequest_REPO || c.by == wire.CountRequest_OWNER {
 		need.Memory = min(int64(expected/cost.Group), mostGroups) * groupMemory
 	}
-	patience, cancel := c.patience()
+	queueCtx, cancel := c.queueContext()
 	defer cancel()
-	if err := c.ticket.Reserve(patience, need); err != nil {
+	if err := c.ticket.Reserve(queueCtx, need); err != nil {
 		return round{}, err
 	}
 	// Shards differ, so each may take more than its part.

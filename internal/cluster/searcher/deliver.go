@@ -23,8 +23,8 @@ const (
 	pageMemory = 2 * pieceBytes
 	// pieceWork is about what a piece takes, at both ends.
 	pieceWork = pieceBytes * cost.AnswerByte
-	// piecePatience is how long a piece may wait in the queue, and then for its shard, once the answer has begun.
-	piecePatience = api.MaxTimeoutMS * time.Millisecond
+	// pieceTimeout is how long a piece may wait in the queue, and then for its shard, once the answer has begun.
+	pieceTimeout = api.MaxTimeoutMS * time.Millisecond
 	// longestPage ends a page that is read very slowly, well before its snapshot expires.
 	longestPage = 2 * time.Minute
 )
@@ -197,10 +197,10 @@ func (p *page) prepareFetch() (inTime bool, err error) {
 	if time.Since(p.began) > longestPage {
 		return false, nil
 	}
-	patience, cancel := context.WithTimeout(p.ctx, piecePatience)
+	queueCtx, cancel := context.WithTimeout(p.ctx, pieceTimeout)
 	defer cancel()
-	admitted := p.ticket.Reserve(patience, admit.Need{Work: pieceWork, Background: true}) == nil
-	p.deadline = time.Now().Add(piecePatience)
+	admitted := p.ticket.Reserve(queueCtx, admit.Need{Work: pieceWork, Background: true}) == nil
+	p.deadline = time.Now().Add(pieceTimeout)
 	return admitted, p.ctx.Err()
 }
 

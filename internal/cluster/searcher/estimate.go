@@ -122,7 +122,7 @@ func (p *page) goOn(progress cost.Progress, shards int) error {
 		return nil
 	}
 	p.settle()
-	ctx, cancel := p.patience()
+	ctx, cancel := p.queueContext()
 	defer cancel()
 	return p.ticket.Reserve(ctx, p.needFor(budget))
 }

@@ -72,9 +72,9 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.E
 	if err != nil {
 		return nil, err
 	}
-	patience, stop := context.WithTimeout(ctx, exportWait)
+	queueCtx, stop := context.WithTimeout(ctx, exportWait)
 	defer stop()
-	ticket, err := s.Queue.Enter(patience, s.Queue.Caller(who), admit.Need{Memory: exportMemory})
+	ticket, err := s.Queue.Enter(queueCtx, s.Queue.Caller(who), admit.Need{Memory: exportMemory})
 	if err != nil {
 		return nil, err
 	}
@@ -111,14 +111,16 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.E
 func (e *export) drainAll(ctx context.Context) error {
 	var runs [exportGroups][]uint32
 	for _, shard := range e.shards {
-		if run := shard / (e.begin.Cluster.Shards/exportGroups + 1); !e.gaps.missing.Contains(shard) {
+		run := shard / (e.begin.Cluster.Shards/exportGroups + 1)
+		if !e.gaps.missing.Contains(shard) {
 			runs[run] = append(runs[run], shard)
 		}
 	}
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(exportWorkers)
 	for i, place := range e.state.Places {
-		if place.Done = place.Done || len(runs[i]) == 0; place.Done {
+		place.Done = place.Done || len(runs[i]) == 0
+		if place.Done {
 			continue
 		}
 		workers.Go(func() error {
@@ -197,7 +199,8 @@ func (e *export) rounds(ctx context.Context, shards []uint32, after []byte, plac
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		switch shards = resp.Answered; {
+		shards = resp.Answered
+		switch {
 		case len(resp.Covered) == 0:
 			return nil
 		case bytes.Compare(resp.Covered, after) <= 0:

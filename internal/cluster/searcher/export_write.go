@@ -60,7 +60,8 @@ func (e *export) writeHit(ctx context.Context, hit *wire.Hit, names map[uint32]*
 	}
 	for ; ; file = nil {
 		if file == nil {
-			if file, err = e.fetch(ctx, want); file == nil {
+			file, err = e.fetch(ctx, want)
+			if file == nil {
 				return err
 			}
 			if names, err = e.describe(ctx, []*wire.File{file}); err != nil {
@@ -122,7 +123,8 @@ func (e *export) writePieces(ctx context.Context, piece *wire.File) (whole bool,
 		if err := e.out.Flush(); err != nil {
 			return false, err
 		}
-		if piece, err = e.fetch(ctx, piece.Rest); piece == nil {
+		piece, err = e.fetch(ctx, piece.Rest)
+		if piece == nil {
 			return false, err
 		}
 	}

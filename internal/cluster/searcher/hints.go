@@ -14,7 +14,7 @@ import (
 // and not just this page, found nothing. All that it uses must come from the query, or
 // from what the caller can read.
 func (j *job) advise(ctx context.Context, empty bool) query.Advice {
-	ctx, cancel := context.WithTimeout(ctx, catalogPatience)
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	advice := j.query.Advise(query.Facts{
 		Empty: empty, Absent: j.begin.Absent,

@@ -65,9 +65,9 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 	lines := req.Limit * (req.MaxLocations + req.MaxLines*(1+2*req.Context))
 	work := cost.Request + cost.Lookups(len(req.Query), 0) + time.Duration(req.Limit)*workPerFile
 	need := admit.Need{Work: work, Memory: min(pageMemory, int64(lines)*memoryPerLine)}
-	patience, cancel := p.patience()
+	queueCtx, cancel := p.queueContext()
 	defer cancel()
-	if p.ticket, err = s.Queue.Enter(patience, s.Queue.Caller(who), need); err != nil {
+	if p.ticket, err = s.Queue.Enter(queueCtx, s.Queue.Caller(who), need); err != nil {
 		return nil, err
 	}
 	defer p.ticket.Leave()
@@ -95,8 +95,8 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 	return resp, nil
 }
 
-// patience returns the context for a wait in the gateway's queue.
-func (p *page) patience() (context.Context, context.CancelFunc) {
+// queueContext returns the context for a wait in the gateway's queue.
+func (p *page) queueContext() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(p.ctx, time.Duration(float64(time.Until(p.deadline))*waitShare))
 }
 

@@ -54,7 +54,8 @@ func (w *world) Search(_ context.Context, req *wire.SearchRequest) (*wire.Search
 	resp := &wire.SearchResponse{Answered: slices.DeleteFunc(slices.Clone(req.Shards), func(shard uint32) bool { return w.down[shard] })}
 	for _, key := range w.keys {
 		if slices.Contains(resp.Answered, w.shardOf(key)) && bytes.Compare(key, req.After) > 0 && (req.Until == nil || bytes.Compare(key, req.Until) <= 0) {
-			if resp.Hits = append(resp.Hits, &wire.Hit{Key: key}); len(resp.Hits) == int(req.Limit) {
+			resp.Hits = append(resp.Hits, &wire.Hit{Key: key})
+			if len(resp.Hits) == int(req.Limit) {
 				resp.Covered = key
 				break
 			}

@@ -21,11 +21,11 @@ import (
 )
 
 const (
-	// catalogPatience outlasts an election in etcd. Without the catalog there is
+	// catalogTimeout outlasts an election in etcd. Without the catalog there is
 	// no answer at all, so it gets this long even under a shorter timeout.
-	catalogPatience = 2 * time.Second
-	lookupTimeout   = 3 * time.Second
-	digestTimeout   = 5 * time.Minute
+	catalogTimeout = 2 * time.Second
+	lookupTimeout  = 3 * time.Second
+	digestTimeout  = 5 * time.Minute
 )
 
 // Catalog is what a search needs of a catalogclient.Client.
@@ -80,7 +80,7 @@ func (s *Searcher) start(ctx context.Context, req *wire.BeginRequest) (*job, err
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, catalogPatience)
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	begin, err := s.Catalog.Begin(ctx, req)
 	if err != nil {

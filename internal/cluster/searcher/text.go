@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// textPatience is how long each piece of a text may wait in the gateway's queue, and then for its shard.
-	textPatience = 15 * time.Second
+	// textTimeout is how long each piece of a text may wait in the gateway's queue, and then for its shard.
+	textTimeout = 15 * time.Second
 	// firstPieceOfRange holds the 500 lines that an agent usually reads.
 	firstPieceOfRange = 64 << 10
 )
@@ -35,10 +35,10 @@ type Text struct {
 // ReadText passes each the text a piece at a time, and at least once. The last piece has More unset.
 // The caller has checked that who may read it.
 func (s *Searcher) ReadText(ctx context.Context, who *wire.Credentials, text Text, each func(*wire.Found) error) error {
-	patience, cancel := context.WithTimeout(ctx, textPatience)
+	queueCtx, cancel := context.WithTimeout(ctx, textTimeout)
 	defer cancel()
 	caller := s.Queue.Caller(who)
-	ticket, err := s.Queue.Enter(patience, caller, admit.Need{Work: cost.Request, Memory: pageMemory})
+	ticket, err := s.Queue.Enter(queueCtx, caller, admit.Need{Work: cost.Request, Memory: pageMemory})
 	if err != nil {
 		return err
 	}
@@ -65,7 +65,7 @@ func (s *Searcher) ReadText(ctx context.Context, who *wire.Credentials, text Tex
 		if err := each(piece); err != nil || !piece.More {
 			return err
 		}
-		if err := reserve(ctx, ticket, pieceBytes*(cost.TextByte+sentByteWork), textPatience); err != nil {
+		if err := reserve(ctx, ticket, pieceBytes*(cost.TextByte+sentByteWork), textTimeout); err != nil {
 			return err
 		}
 	}
@@ -75,14 +75,14 @@ func (s *Searcher) ReadText(ctx context.Context, who *wire.Credentials, text Tex
 const sentByteWork = 2 * cost.TextByte
 
 // reserve waits for the turn of some background work.
-func reserve(ctx context.Context, ticket *admit.Ticket, work, patience time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func reserve(ctx context.Context, ticket *admit.Ticket, work, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return ticket.Reserve(ctx, admit.Need{Work: work, Background: true})
 }
 
 func (s *Searcher) readPiece(ctx context.Context, req *wire.LookupRequest) (*wire.Found, *wire.Work, error) {
-	ctx, cancel := context.WithTimeout(ctx, textPatience)
+	ctx, cancel := context.WithTimeout(ctx, textTimeout)
 	defer cancel()
 	resp, _ := s.Shards.Lookup(ctx, req) // A failure is a shard that didn't answer.
 	if len(resp.GetFound()) == 0 {

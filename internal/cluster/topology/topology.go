@@ -31,7 +31,7 @@ const (
 type Topology struct {
 	layout *wire.Map
 	nodes  map[string]*wire.Node
-	// replicas lists each shard's processes by slot. It is empty until the first placement.
+	// replicas lists each shard's processes by replica index. It is empty until the first placement.
 	replicas [][]*wire.Node
 	// held lists each process's shards in order.
 	held   map[string][]uint32
@@ -48,7 +48,7 @@ type shardRange struct {
 
 // New returns the topology of a whole map.
 func New(m *wire.Map) *Topology {
-	t := &Topology{layout: m, nodes: byName(m.Nodes), replicas: BySlot(m), held: map[string][]uint32{}}
+	t := &Topology{layout: m, nodes: byName(m.Nodes), replicas: Replicas(m), held: map[string][]uint32{}}
 	t.ranges = make([]shardRange, rangeCount(m))
 	for _, p := range m.Placements {
 		r := &t.ranges[t.RangeOf(p.Shard)]
@@ -89,23 +89,23 @@ func rangeCount(m *wire.Map) int {
 	return int(math.Round(math.Sqrt(float64(asked))))
 }
 
-// BySlot returns the processes of each shard of a map, which may be part of one. A
-// replica's slot is its index in that list. A process that holds a run of shards has the
-// same slot for all of them, whatever the order in which the replicas were made. So a
-// search that asks every shard's replica in one slot calls each process only once.
-func BySlot(m *wire.Map) [][]*wire.Node {
+// Replicas returns the processes of each shard of a map, which may be part of one. A
+// replica's index is its position in that list. A process that holds a run of shards has the
+// same index for all of them, whatever the order in which the replicas were made. So a
+// search that asks every shard's replica at one index calls each process only once.
+func Replicas(m *wire.Map) [][]*wire.Node {
 	if len(m.Placements) == 0 {
 		return nil
 	}
 	nodes := byName(m.Nodes)
-	bySlot := make([][]*wire.Node, m.Cluster.GetShards())
+	replicas := make([][]*wire.Node, m.Cluster.GetShards())
 	var before []*wire.Node
 	for _, p := range m.Placements {
 		list := make([]*wire.Node, len(p.Nodes))
 		var newcomers []*wire.Node
 		for _, name := range p.Nodes {
-			if slot := slices.Index(before, nodes[name]); slot >= 0 && slot < len(list) {
-				list[slot] = nodes[name]
+			if index := slices.Index(before, nodes[name]); index >= 0 && index < len(list) {
+				list[index] = nodes[name]
 			} else {
 				newcomers = append(newcomers, nodes[name])
 			}
@@ -113,9 +113,9 @@ func BySlot(m *wire.Map) [][]*wire.Node {
 		for _, node := range newcomers {
 			list[slices.Index(list, nil)] = node
 		}
-		bySlot[p.Shard], before = list, list
+		replicas[p.Shard], before = list, list
 	}
-	return bySlot
+	return replicas
 }
 
 // Ranges returns how many ranges there are. With one, gateways ask the shard processes themselves.
@@ -184,7 +184,7 @@ func (t *Topology) Briefing(name string) *wire.Briefing {
 		b.Assignment, b.Neighbours = t.assignment(name), t.around(t.held[name])
 	}
 	// Twins use different feeders, so that a paused one holds back only one of them.
-	if b.Assignment.GetSlot()%2 == 1 && len(b.Feeders) > 1 {
+	if b.Assignment.GetReplicaIndex()%2 == 1 && len(b.Feeders) > 1 {
 		b.Feeders[0], b.Feeders[1] = b.Feeders[1], b.Feeders[0]
 	}
 	return b
@@ -194,7 +194,7 @@ func (t *Topology) assignment(name string) *wire.Assignment {
 	held := t.held[name]
 	a := &wire.Assignment{Cluster: t.layout.Cluster, MapEpoch: t.layout.Epoch, Shards: held}
 	if len(held) > 0 {
-		a.Slot = uint32(slices.Index(t.replicas[held[len(held)/2]], t.nodes[name]))
+		a.ReplicaIndex = uint32(slices.Index(t.replicas[held[len(held)/2]], t.nodes[name]))
 	}
 	for _, shard := range held {
 		// The leader lists first the replica that is to upload.

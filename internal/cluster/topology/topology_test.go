@@ -65,8 +65,8 @@ func TestAProcessThatIsDownStopsFeedingAndKeepsItsUploads(t *testing.T) {
 func TestSidesKeepARunTogether(t *testing.T) {
 	m := dealt(1000)
 	slices.Reverse(m.Placements[2].Nodes)
-	bySlot := BySlot(m)
-	require.Equal(t, bySlot[1], bySlot[2])
+	replicas := Replicas(m)
+	require.Equal(t, replicas[1], replicas[2])
 }
 
 // A gateway and a relay may have maps from before and after the cluster grew.

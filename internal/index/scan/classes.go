@@ -54,7 +54,7 @@ func (f *file) rankFrom(first rank.Class, tier uint8, exact bool) Rank {
 			if f.hasWords(class, exact) {
 				return RankOf(class, tier)
 			}
-		case class <= rank.Defines && f.spans.Crowded() && !f.mayDefine(class):
+		case class <= rank.Defines && f.spans.HasMany() && !f.mayDefine(class):
 		default:
 			if own, ok := f.bestTier(class, ranker, exact); ok {
 				return RankOf(class, own)
@@ -72,7 +72,7 @@ func (f *file) ranked(limit int) []locations.Ref {
 	f.byClass = f.byClass[:0]
 	for _, class := range f.classes {
 		isWords := class == rank.WordExactly || class == rank.Word
-		if len(f.byClass) == limit || isWords || class <= rank.Defines && f.spans.Crowded() && !f.mayDefine(class) {
+		if len(f.byClass) == limit || isWords || class <= rank.Defines && f.spans.HasMany() && !f.mayDefine(class) {
 			continue
 		}
 		f.byClass = append(f.byClass, f.bestIn(class, limit-len(f.byClass))...)
@@ -111,7 +111,7 @@ func (r *request) classOfPath(at locations.Ref) rank.Class {
 	return class
 }
 
-// mayDefine spares a walk through a crowd. It reports whether the index lets any copy of the blob be in a class of definitions.
+// mayDefine spares a walk through many locations. It reports whether the index lets any copy of the blob be in a class of definitions.
 func (f *file) mayDefine(class rank.Class) bool {
 	for _, c := range f.reading.Contents {
 		if doc, ok := c.Find(f.id); ok && f.readBy(c.Info(doc).Grammars) && f.copyMayDefine(class) {

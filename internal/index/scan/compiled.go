@@ -101,7 +101,8 @@ func compilePattern(source *query.Pattern) pattern {
 		inPaths:   segment.Compile(plan, false).Refined(refinement),
 		matcher:   sync.OnceValue(func() *match.Matcher { return match.Compile(source) }),
 	}
-	if p.inContent = p.inPaths; source.Multiline {
+	p.inContent = p.inPaths
+	if source.Multiline {
 		p.inContent = segment.Compile(plan, true).Refined(refinement)
 	}
 	return p

@@ -91,7 +91,7 @@ func (c *counter) countShard() {
 	if cover.empty() {
 		return
 	}
-	if picks := c.rate * float64(c.reading.Stack.Len()); c.sample != nil && picks*placeWeight < float64(cover.cost()) {
+	if picks := c.rate * float64(c.reading.Stack.Len()); c.sample != nil && picks*locationWeight < float64(cover.cost()) {
 		c.countPicks()
 		return
 	}

@@ -7,27 +7,30 @@ import (
 	"github.com/spur-search/spur/internal/search/query"
 )
 
-// cover says where to look for a query's matches in one shard. Each match is among the
-// candidates of content in the segments, or has a location where places holds, with Text
-// terms read as tests of the path. A nil expression has no candidates.
-type cover struct{ content, places side }
+// cover says where to look for a query's matches in one shard. There are two ways to find them: by
+// content, through the segments' posting lists, and by location, through the runs' indexes. Every
+// match is a candidate of at least one of the two. In locations, Text terms are read as tests of
+// the path.
+type cover struct{ content, locations selection }
 
-type side struct {
+// selection is the candidates of an expression. A nil expression has none.
+type selection struct {
 	expr *query.Expr
 	// count estimates its candidates.
 	count int
 }
 
-// placeWeight: a candidate that comes from a location costs a search for its doc and a probe
-// of the postings. A segment's estimate is its rarest list, most of which other lists rule out.
-const placeWeight = 16
+// locationWeight is the cost of a candidate found by location, in candidates found by content. The
+// first needs a search for its doc and a probe of the postings. The second is cheap on average: a
+// segment's estimate is its rarest list, most of which the other lists rule out.
+const locationWeight = 16
 
-// fewPlaces are quicker to try one by one than it is to ask every segment and run about a term.
-const fewPlaces = 4
+// fewLocations are quicker to try one by one than it is to ask every segment and run about a term.
+const fewLocations = 4
 
-func (c cover) empty() bool { return c.content.expr == nil && c.places.expr == nil }
+func (c cover) empty() bool { return c.content.expr == nil && c.locations.expr == nil }
 
-func (c cover) cost() int { return c.content.count + placeWeight*c.places.count }
+func (c cover) cost() int { return c.content.count + locationWeight*c.locations.count }
 
 // coverer chooses a shard's cover from the sizes of its posting lists. The iterators that it
 // opens to learn them are kept for the scan.
@@ -54,14 +57,14 @@ func (r *request) newCoverer(s *shardView) *coverer {
 func (c *coverer) cover(e *query.Expr) cover {
 	switch {
 	case !c.ReadsContent(e):
-		return cover{places: c.places(e)}
+		return cover{locations: c.locations(e)}
 	case e.Op == query.And:
 		return c.coverAnd(e)
 	case e.Op == query.Or:
 		var all cover
 		for _, kid := range e.Kids {
 			one := c.cover(kid)
-			all = cover{either(all.content, one.content), either(all.places, one.places)}
+			all = cover{either(all.content, one.content), either(all.locations, one.locations)}
 		}
 		return all
 	case e.Op == query.Not || c.patterns[e.Term].unplanned: // Every blob has a doc.
@@ -69,63 +72,68 @@ func (c *coverer) cover(e *query.Expr) cover {
 	}
 	leaf := cover{content: c.content(e, func(i int) int { return c.cursors[i].term(e.Term).Estimate() })}
 	if c.Terms[e.Term].Kind == query.Text {
-		leaf.places = c.places(e)
+		leaf.locations = c.locations(e)
 	}
 	return leaf
 }
 
-// coverAnd starts from the cheapest kid that reads content. Another such kid narrows its
-// content, but brings along all that match by path, so it joins only if those are few.
-// The other kids narrow the places, or drive the scan themselves if that is cheaper.
+// coverAnd starts from the cheapest kid that reads content. Intersecting with another such kid
+// narrows the content, but adds all the files which that kid matches by path, so it is done only
+// if those are few. Kids that don't read content narrow the locations, or drive the scan alone if
+// that is cheaper.
 func (c *coverer) coverAnd(e *query.Expr) cover {
 	if scope, ok := c.smallScope(e); ok {
-		return cover{places: scope}
+		return cover{locations: scope}
 	}
-	var qualifiers side
+	var qualifiers selection
 	var covers []cover
 	for _, kid := range e.Kids {
-		var s side
 		if c.ReadsContent(kid) {
 			covers = append(covers, c.cover(kid))
-			if last := len(covers) - 1; covers[last].empty() {
+			last := len(covers) - 1
+			if covers[last].empty() {
 				return cover{}
-			} else if covers[last].cost() < covers[0].cost() {
+			}
+			if covers[last].cost() < covers[0].cost() {
 				covers[0], covers[last] = covers[last], covers[0]
 			}
-		} else if s = c.places(kid); s.expr == nil {
+			continue
+		}
+		switch s := c.locations(kid); {
+		case s.expr == nil:
 			return cover{}
-		} else if qualifiers.expr == nil {
+		case qualifiers.expr == nil:
 			qualifiers = s
-		} else {
+		default:
 			qualifiers = both(qualifiers, s)
 		}
 	}
 	best := covers[0]
 	for _, other := range covers[1:] {
-		if placeWeight*other.places.count < covers[0].content.count {
-			best = cover{both(best.content, other.content), either(best.places, other.places)}
+		if locationWeight*other.locations.count < covers[0].content.count {
+			best = cover{both(best.content, other.content), either(best.locations, other.locations)}
 		}
 	}
 	if qualifiers.expr == nil {
 		return best
 	}
-	best.places = both(best.places, qualifiers)
-	if scoped := (cover{places: qualifiers}); scoped.cost() < best.cost() {
+	best.locations = both(best.locations, qualifiers)
+	if scoped := (cover{locations: qualifiers}); scoped.cost() < best.cost() {
 		return scoped
 	}
 	return best
 }
 
-// smallScope finds among an And's kids a repo: or org: that has few places here, or as in most shards, none.
-func (c *coverer) smallScope(e *query.Expr) (side, bool) {
+// smallScope finds among an And's kids a repo: or org: that has few locations here, or as in most shards, none.
+func (c *coverer) smallScope(e *query.Expr) (selection, bool) {
 	for _, kid := range e.Kids {
 		if c.isScope(kid) {
-			if s := c.places(kid); s.count <= fewPlaces {
+			if s := c.locations(kid); s.count <= fewLocations {
 				return s, true
 			}
 		}
 	}
-	return side{}, false
+	return selection{}, false
 }
 
 func (c *coverer) isScope(e *query.Expr) bool {
@@ -135,21 +143,21 @@ func (c *coverer) isScope(e *query.Expr) bool {
 	return e.Op == query.Or && !slices.ContainsFunc(e.Kids, func(kid *query.Expr) bool { return !c.isScope(kid) })
 }
 
-func both(a, b side) side {
+func both(a, b selection) selection {
 	if a.expr == nil || b.expr == nil {
-		return side{}
+		return selection{}
 	}
-	return side{join(query.And, a.expr, b.expr), min(a.count, b.count)}
+	return selection{join(query.And, a.expr, b.expr), min(a.count, b.count)}
 }
 
-func either(a, b side) side {
+func either(a, b selection) selection {
 	if a.expr == nil {
 		return b
 	}
 	if b.expr == nil {
 		return a
 	}
-	return side{join(query.Or, a.expr, b.expr), a.count + b.count}
+	return selection{join(query.Or, a.expr, b.expr), a.count + b.count}
 }
 
 // join keeps a long chain flat. It never changes a, which may be the shared query's.
@@ -160,8 +168,8 @@ func join(op query.Op, a, b *query.Expr) *query.Expr {
 	return &query.Expr{Op: op, Kids: []*query.Expr{a, b}}
 }
 
-func sideOf(e *query.Expr, parts int, count func(part int) int) side {
-	s := side{}
+func selectionOf(e *query.Expr, parts int, count func(part int) int) selection {
+	s := selection{}
 	for i := range parts {
 		s.count += count(i)
 	}
@@ -171,15 +179,15 @@ func sideOf(e *query.Expr, parts int, count func(part int) int) side {
 	return s
 }
 
-func (c *coverer) content(e *query.Expr, count func(segment int) int) side {
-	return sideOf(e, len(c.cursors), count)
+func (c *coverer) content(e *query.Expr, count func(segment int) int) selection {
+	return selectionOf(e, len(c.cursors), count)
 }
 
-func (c *coverer) places(e *query.Expr) side {
-	return sideOf(e, len(c.positions), func(run int) int { return c.countPlaces(e, run) })
+func (c *coverer) locations(e *query.Expr) selection {
+	return selectionOf(e, len(c.positions), func(run int) int { return c.countLocations(e, run) })
 }
 
-func (c *coverer) countPlaces(e *query.Expr, run int) int {
+func (c *coverer) countLocations(e *query.Expr, run int) int {
 	r := c.shard.Stack[run]
 	count := int(r.Positions())
 	switch e.Op {
@@ -190,12 +198,12 @@ func (c *coverer) countPlaces(e *query.Expr, run int) int {
 		count = c.positions[run][e.Term].Estimate()
 	case query.And:
 		for _, kid := range e.Kids {
-			count = min(count, c.countPlaces(kid, run))
+			count = min(count, c.countLocations(kid, run))
 		}
 	case query.Or:
 		count = 0
 		for _, kid := range e.Kids {
-			count += c.countPlaces(kid, run)
+			count += c.countLocations(kid, run)
 		}
 	}
 	return count
@@ -211,10 +219,10 @@ func (c *coverer) sources(cover cover) (all []source) {
 			}
 		}
 	}
-	if e := cover.places.expr; e != nil {
+	if e := cover.locations.expr; e != nil {
 		for i, run := range c.shard.Stack {
-			if c.countPlaces(e, i) > 0 {
-				all = append(all, c.placesWhere(e, run, c.positions[i]))
+			if c.countLocations(e, i) > 0 {
+				all = append(all, c.locationsWhere(e, run, c.positions[i]))
 			}
 		}
 	}

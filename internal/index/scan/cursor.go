@@ -116,7 +116,8 @@ func (c *cursor) Seek(doc uint32) uint32 {
 // Has is Seek for one doc, without the search for the next candidate.
 func (c *cursor) Has(doc uint32) bool {
 	if !c.knows(doc) {
-		if c.from, c.at, c.found = doc, doc, c.candidates.Has(doc); !c.found {
+		c.from, c.at, c.found = doc, doc, c.candidates.Has(doc)
+		if !c.found {
 			c.at++
 		}
 	}

@@ -7,17 +7,17 @@ import (
 	"github.com/spur-search/spur/internal/search/rank"
 )
 
-// remaining estimates what the rest of a stopped scan would be charged. It supposes that each kind
-// of source will go on costing, for its length, what it has cost up to the key reached, and that each candidate
-// of the passes which haven't begun will cost what those so far have.
+// remaining estimates what the rest of a stopped scan would be charged. It extrapolates twice.
+// Each kind of source is assumed to go on costing as much for its length as it has so far. Each
+// candidate of a pass that hasn't begun is assumed to cost as much as the candidates so far.
 //
-// The file in which the scan stopped says nothing of the others, and may be huge. It only
-// counts for what was spent on it, which must be spent again.
+// The file in which the scan stopped may be huge, so it isn't extrapolated. Only what was spent on
+// it is added, since that must be spent again.
 func (s *scan) remaining(reached key) time.Duration {
 	var kinds [2 * rank.Classes]struct{ charged, behind, ahead float64 }
 	for _, st := range s.streams {
 		index := 2 * st.class
-		if _, ok := st.source.(*placeSource); ok {
+		if _, ok := st.source.(*locationSource); ok {
 			index++
 		}
 		kind := &kinds[index]

@@ -31,14 +31,16 @@ func Fetch[R Replica](ctx context.Context, shards []R, req *wire.FetchRequest, r
 			if err != nil {
 				return err
 			}
-			if r.reading = byNumber[want.Shard]; r.reading == nil {
+			r.reading = byNumber[want.Shard]
+			if r.reading == nil {
 				continue
 			}
 			if r.room <= 0 {
 				resp.Files = append(resp.Files, &wire.File{Blob: want.Blob, Rest: want})
 				continue
 			}
-			if r.file.start(id, nil, 0); !r.spend(costOfSeek) || len(r.file.best(false, 1)) == 0 {
+			r.file.start(id, nil, 0)
+			if !r.spend(costOfSeek) || len(r.file.best(false, 1)) == 0 {
 				continue
 			}
 			if file := r.file.describe(want, req.Detail); file != nil && r.err == nil {
@@ -130,7 +132,8 @@ func (f *file) addAnyLocations(out *wire.File, after *wire.Location, detail *wir
 // addBestLocations gives a file those of its locations that earlier pieces didn't.
 func (f *file) addBestLocations(out *wire.File, found []locations.Ref, given int) {
 	out.Locations = copyLocations(f.fit(found[min(given, len(found)):]))
-	if given += len(out.Locations); given < len(found) {
+	given += len(out.Locations)
+	if given < len(found) {
 		out.Rest = &wire.Want{Shard: f.reading.Shard, Blob: out.Blob, LocationsGiven: uint32(given)}
 	}
 }

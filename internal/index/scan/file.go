@@ -172,29 +172,29 @@ func (f *file) evalExact(at locations.Ref) query.Tri {
 }
 
 // Narrow implements locations.Filter.
-func (f *file) Narrow(crowd locations.Crowd) segment.Iterator {
+func (f *file) Narrow(remainder locations.Remainder) segment.Iterator {
 	f.probe()
-	size := crowd.Size
-	kids := []segment.Iterator{crowd.All()}
+	size := remainder.Size
+	kids := []segment.Iterator{remainder.All()}
 	if it := iterate(f.Root, func(term int) segment.Iterator {
 		if readsContent(f.Terms[term].Kind) && f.truth[term] != query.No {
 			return nil
 		}
-		return f.positions(term, crowd.Run)
+		return f.positions(term, remainder.Run)
 	}); it != nil {
 		kids = append(kids, it)
 		size = min(size, it.Estimate())
 	}
 	if f.class.AnyCase() == rank.Named {
-		kids = append(kids, f.named(f.class, crowd.Run))
+		kids = append(kids, f.named(f.class, remainder.Run))
 	}
 	who := f.run.Ranker
 	if who.Admin || size < testsPerLookup {
 		return segment.And(kids...)
 	}
-	if lists := crowd.ListsAmong(who.Lists); lists == nil || lists.GetCardinality()*testsPerLookup <= uint64(size) {
-		public := crowd.With(locations.ByReaders, 0).Within(crowd.First, crowd.End)
-		kids = append(kids, segment.Or(&public, f.listed(crowd.Run, crowd.First, crowd.End, lists)))
+	if lists := remainder.ListsAmong(who.Lists); lists == nil || lists.GetCardinality()*testsPerLookup <= uint64(size) {
+		public := remainder.With(locations.ByReaders, 0).Within(remainder.First, remainder.End)
+		kids = append(kids, segment.Or(&public, f.listed(remainder.Run, remainder.First, remainder.End, lists)))
 	}
 	return segment.And(kids...)
 }
@@ -224,7 +224,8 @@ func (f *file) verify(term int) query.Tri {
 		found = f.matches(term, wholeText)
 	} else {
 		for _, block := range f.termBlocks(term) {
-			if found = f.matches(term, block); found || f.err != nil {
+			found = f.matches(term, block)
+			if found || f.err != nil {
 				break
 			}
 			f.misses[term]++

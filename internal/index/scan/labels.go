@@ -135,7 +135,7 @@ func (r *request) withPath(term int, in *locations.Run) segment.Iterator {
 		}
 	}
 	byExtension := segment.Or(lists...)
-	if byExtension.Estimate() > fewPlaces {
+	if byExtension.Estimate() > fewLocations {
 		// The index of paths is coarser. It adds something only if the pattern has more than the extension.
 		if byText := in.WithPath(p.inPaths, r.run.Disk); byText.Estimate() < byExtension.Estimate()/4 {
 			return segment.And(byText, byExtension)

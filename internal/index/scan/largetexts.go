@@ -123,14 +123,16 @@ func (c *textCache) drop(t *largeText) {
 // largeRead names a block of a doc, or its wholeText, if that is large. Otherwise size is 0.
 func largeRead(seg *segment.Segment, doc, block uint32) (key textKey, size int) {
 	if block != wholeText {
-		if size = seg.LongSize(block); size < largeSize {
+		size = seg.LongSize(block)
+		if size < largeSize {
 			return key, 0
 		}
 		key.line = seg.FirstLine(block)
 	}
 	info := seg.Info(doc)
 	if block == wholeText {
-		if size = int(info.RawSize); size < largeSize {
+		size = int(info.RawSize)
+		if size < largeSize {
 			return key, 0
 		}
 	}

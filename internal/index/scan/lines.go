@@ -32,7 +32,8 @@ func (f *file) addLines(out *wire.File, want *wire.Want, detail *wire.Detail, gr
 	if whole {
 		options.Place = want.GetMatches()
 		f.collector.Start(f.everyMatcher(), options)
-		if f.read(wholeText); f.err == nil {
+		f.read(wholeText)
+		if f.err == nil {
 			f.collect(f.chunk(1, grammar, byName), len(options.Place) > 0)
 		}
 	} else {

@@ -25,7 +25,7 @@ type shardScan struct {
 	cost int
 	// inOpenContent means that any match that is left, and whose content has a name, is among open's segments.
 	inOpenContent bool
-	// private means that passes must go through private shelves too.
+	// private means that passes must go through private partitions too.
 	private bool
 	readers readerSources
 }
@@ -44,8 +44,8 @@ func (s *scan) addShard() {
 	if len(p.open) == 0 {
 		return
 	}
-	_, placesLeft := p.open[len(p.open)-1].(*placeSource)
-	p.inOpenContent = cover.content.expr != nil && (!placesLeft || len(s.contentTerms) == 1)
+	_, locationsLeft := p.open[len(p.open)-1].(*locationSource)
+	p.inOpenContent = cover.content.expr != nil && (!locationsLeft || len(s.contentTerms) == 1)
 	current := slices.IndexFunc(s.classes, func(class rank.Class) bool { return class >= s.from.rank.class() })
 	s.waiting = append(s.waiting, p)
 	p.postponeClasses(s.classes[current:])
@@ -70,14 +70,14 @@ func (p *shardScan) canWait(src source, open []source) bool {
 	if len(open) == 0 || len(p.contentTerms) > 1 {
 		return false
 	}
-	_, byPath := src.(*placeSource)
+	_, byPath := src.(*locationSource)
 	_, contentIsOpen := open[0].(*contentSource)
 	return byPath && contentIsOpen
 }
 
 func costOf(src source) int {
-	if _, ok := src.(*placeSource); ok {
-		return placeWeight * src.estimate()
+	if _, ok := src.(*locationSource); ok {
+		return locationWeight * src.estimate()
 	}
 	return src.estimate()
 }
@@ -121,7 +121,7 @@ func (p *shardScan) sourcesOf(class rank.Class) (sources []source) {
 	if class.AnyCase() == rank.Named {
 		for _, r := range p.reading.Stack {
 			positions := func() segment.Iterator { return p.named(class, r) }
-			sources = append(sources, p.newPlaceSource(r, positions, func(at locations.Ref) bool { return p.classOfPath(at) <= class }))
+			sources = append(sources, p.newLocationSource(r, positions, func(at locations.Ref) bool { return p.classOfPath(at) <= class }))
 		}
 		return sources
 	}

@@ -59,7 +59,7 @@ func (s *scan) addStreams(src source, class rank.Class, private bool) {
 		s.enqueue(entry{key: st.key(), stream: st})
 	}
 	content, ok := src.(*contentSource)
-	if !ok || s.unranked && private { // That walks every shelf, in no order of tiers.
+	if !ok || s.unranked && private { // That walks every partition, in no order of tiers.
 		return
 	}
 	for tier, docs := range content.Promoted {
@@ -84,7 +84,7 @@ func (s *scan) addPromoted(src *contentSource, docs locations.List, bound Rank) 
 }
 
 // gather queues all of a source's candidates if they are few, and reports whether they were. That
-// takes one pass, where streams would take one for each class, and on a late page for each shelf.
+// takes one pass, where streams would take one for each class, and on a late page for each partition.
 // The candidates enter at a class or a later one.
 func (s *scan) gather(src source, class rank.Class, private bool) bool {
 	all := s.whole(src, private)
@@ -112,10 +112,10 @@ func (s *scan) gather(src source, class rank.Class, private bool) bool {
 // whole returns a stream over all of a source, in no order of keys. It lasts until the next call.
 func (r *request) whole(src source, private bool) stream {
 	if content, ok := src.(*contentSource); ok && len(content.Promoted) > 0 {
-		private = true // A doc on a private shelf may have become public.
+		private = true // A doc in a private partition may have become public.
 	}
 	pieces := r.pieces[:0]
-	for in := range src.shelves(private) {
+	for in := range src.partitions(private) {
 		if last := len(pieces) - 1; last >= 0 && pieces[last].to == in.first {
 			pieces[last].to = in.end
 		} else {
@@ -126,7 +126,8 @@ func (r *request) whole(src source, private bool) stream {
 	return stream{source: src, pieces: pieces}
 }
 
-// seemsMany reports whether gathering should stop after so many steps. It stops early if they came too thick.
+// seemsMany reports whether gathering should stop after so many steps. It stops early if the
+// candidates so far were so dense that there are probably too many.
 func (s *scan) seemsMany(all *stream, steps int) bool {
 	const sample = 8
 	if steps < sample {

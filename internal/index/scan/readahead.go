@@ -14,8 +14,9 @@ const (
 	blocksAhead = 4
 )
 
-// readAhead is called once for each of a stream's candidates. It leads by no more than the stream
-// has used, so a short page wastes little, and not at all where locations rule most candidates out.
+// readAhead is called once for each of a stream's candidates. It prefetches no more candidates
+// than the stream has already read, so a short page wastes little. It prefetches none if locations
+// are ruling most candidates out.
 func (s *scan) readAhead(st *stream, verified bool) {
 	st.seen++
 	st.lead = max(0, st.lead-1)

@@ -61,7 +61,7 @@ type readerSources struct {
 	count   int
 }
 
-// cheaperThan reports whether going through them is cheaper than a pass of this cost over private shelves.
+// cheaperThan reports whether going through them is cheaper than a pass of this cost over private partitions.
 func (own *readerSources) cheaperThan(r *request, cost int) bool {
 	lists := r.run.Ranker.Lists
 	switch {
@@ -82,28 +82,29 @@ func (own *readerSources) lookUp(r *request, lists *roaring.Bitmap) {
 			return true
 		})
 		positions := func() segment.Iterator { return r.listed(in, 0, in.Positions(), lists) }
-		own.sources = append(own.sources, &placeSource{request: r, Run: in, positions: positions})
+		own.sources = append(own.sources, &locationSource{request: r, Run: in, positions: positions})
 	}
 }
 
 // takeAllPrivate serves those who read too much to look up. Private locations may still be few
-// where the shelves promise many, since a shelf stays as it is when its repositories turn public.
+// where the partitions promise many, since a partition stays as it is when its repositories turn public.
 func (own *readerSources) takeAllPrivate(r *request) {
 	for _, in := range r.reading.Stack {
 		all := privatePositions{in}
 		own.count += all.Estimate()
-		own.sources = append(own.sources, &placeSource{request: r, Run: in, positions: func() segment.Iterator { return all }})
+		own.sources = append(own.sources, &locationSource{request: r, Run: in, positions: func() segment.Iterator { return all }})
 	}
 }
 
 // isReaderSource tells the sources of readerSources, which alone have no test of their own.
 func isReaderSource(src source) bool {
-	places, ok := src.(*placeSource)
-	return ok && places.admits == nil
+	byLocation, ok := src.(*locationSource)
+	return ok && byLocation.admits == nil
 }
 
-// lowerBoundOfOwn is lowerBound for a file from readerSources. A scan goes through those because others' files
-// have many candidates, so ruling one out isn't charged: the charge would tell of what the caller can't read.
+// lowerBoundOfOwn is lowerBound for a file from readerSources. Ruling such a file out isn't
+// charged. A scan uses readerSources only when other people's private files have many candidates,
+// so the charge would reveal something about files that the caller can't read.
 func (s *scan) lowerBoundOfOwn(least Rank) (bound Rank, ok bool) {
 	charged, tests, steps := s.charged(), s.work.Tests, s.work.MatchSteps
 	s.withoutBudget(func() { bound, ok = s.lowerBound(least) })
@@ -129,7 +130,8 @@ func (p privatePositions) Seek(position uint32) uint32 {
 
 func (p privatePositions) Estimate() (count int) {
 	for tier := range locations.Tiers {
-		if first, end := p.run.InTier(tier); locations.Private.Has(tier) {
+		first, end := p.run.InTier(tier)
+		if locations.Private.Has(tier) {
 			count += int(end - first)
 		}
 	}

@@ -22,7 +22,7 @@ func (c *coverer) keepToScope(cover cover) {
 		return
 	}
 	kid := slices.IndexFunc(c.Root.Kids, c.isScope)
-	if kid < 0 || c.places(c.Root.Kids[kid]).count > min(cover.content.count, largestScope) {
+	if kid < 0 || c.locations(c.Root.Kids[kid]).count > min(cover.content.count, largestScope) {
 		return
 	}
 	docs, ok := c.docsIn(c.Root.Kids[kid])

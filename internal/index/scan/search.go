@@ -98,7 +98,8 @@ func (s *scan) fill(req *wire.SearchRequest) key {
 	settled := beyond
 	for len(s.queue) > 0 {
 		e := s.queue[0]
-		if s.reading = e.shard; !s.spend(costOfSeek) {
+		s.reading = e.shard
+		if !s.spend(costOfSeek) {
 			return s.unsettled(e.key, settled)
 		}
 		switch {
@@ -142,9 +143,9 @@ func (s *scan) withoutBudget(work func()) {
 	s.budget = budget
 }
 
-// settle considers a candidate, and reports whether that filled the page. The budget may stop
-// it only once the file itself has cost that much, so that a scan which goes on loses little.
-// One that has gone on already finishes the file.
+// settle considers a candidate, and reports whether that filled the page. Work on an interrupted
+// file is lost, so the budget interrupts a file only if that file alone has cost the whole budget.
+// A scan that was resumed always finishes the file.
 func (s *scan) settle(e entry, req *wire.SearchRequest) (full bool) {
 	if budget := s.budget; budget != 0 {
 		s.budget += s.charged()

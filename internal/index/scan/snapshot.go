@@ -46,7 +46,7 @@ type Holder interface {
 // Content is a segment as one snapshot sees it. A blob may be in several.
 //
 // For each location of a blob there is a copy that has its definitions in the location's language, if
-// it has any, and whose shelf, or a tier that Promoted gives it, is a lower bound on the location's tier.
+// it has any, and whose partition, or a tier that Promoted gives it, is a lower bound on the location's tier.
 type Content struct {
 	*segment.Segment
 	Promoted Promotions
@@ -54,7 +54,7 @@ type Content struct {
 }
 
 // Promotions lists, for each tier, the docs that have gained a location of that tier
-// since their segment put them on a worse shelf. It is nil if there are none.
+// since their segment put them in a worse partition. It is nil if there are none.
 type Promotions map[uint8]locations.List
 
 // Count returns how many there are in all.

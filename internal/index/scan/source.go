@@ -9,13 +9,13 @@ import (
 	"github.com/spur-search/spur/internal/search/query"
 )
 
-// source is the candidates in a segment or a run. Either is a list of blobs, divided into shelves.
+// source is the candidates in a segment or a run. Either is a list of blobs, divided into partitions.
 type source interface {
-	// shelves yields them in the list's order. Unless private is set, their tiers are
+	// partitions yields them in the list's order. Unless private is set, their tiers are
 	// bounds for public locations only, and those that have none are left out.
-	shelves(private bool) iter.Seq[shelf]
-	// seek returns a shelf's first blob whose id is not less than id, or its end.
-	seek(in shelf, id blob.ID) uint32
+	partitions(private bool) iter.Seq[partition]
+	// seek returns a partition's first blob whose id is not less than id, or its end.
+	seek(in partition, id blob.ID) uint32
 	id(n uint32) blob.ID
 	// weight measures the blobs before n by about what verifying them would cost.
 	weight(n uint32) float64
@@ -25,8 +25,8 @@ type source interface {
 	open() pass
 }
 
-// shelf is the blobs in [first, end), which are in order of id. None has a better tier, unless it is promoted.
-type shelf struct {
+// partition is the blobs in [first, end), which are in order of id. None has a better tier, unless it is promoted.
+type partition struct {
 	first, end uint32
 	tier       uint8
 }
@@ -55,19 +55,19 @@ func (r *request) newContentSource(in *Content, unused *cursors, docs func(*curs
 	return &contentSource{request: r, Content: in, docs: docs, spare: &contentPass{unused, docs(unused)}}
 }
 
-func (s *contentSource) shelves(private bool) iter.Seq[shelf] {
-	return func(yield func(shelf) bool) {
+func (s *contentSource) partitions(private bool) iter.Seq[partition] {
+	return func(yield func(partition) bool) {
 		for t := range s.Tiers() {
 			tier := s.bound(t.Number, private)
-			if tier < locations.Tiers && !yield(shelf{t.First, t.End, tier}) {
+			if tier < locations.Tiers && !yield(partition{t.First, t.End, tier}) {
 				return
 			}
 		}
 	}
 }
 
-func (s *contentSource) seek(in shelf, id blob.ID) uint32 { return s.SeekID(in.first, in.end, id) }
-func (s *contentSource) id(doc uint32) blob.ID            { return s.Key(doc).ID }
+func (s *contentSource) seek(in partition, id blob.ID) uint32 { return s.SeekID(in.first, in.end, id) }
+func (s *contentSource) id(doc uint32) blob.ID                { return s.Key(doc).ID }
 
 func (s *contentSource) weight(doc uint32) float64 {
 	if doc == 0 {
@@ -109,8 +109,8 @@ func (p *contentPass) next(doc uint32) (uint32, bool) {
 func (p *contentPass) after(doc uint32) uint32 { return doc + 1 }
 func (p *contentPass) cursors() *cursors       { return p.own }
 
-// placeSource is the locations of a run that some of its lists yield, and that pass a test.
-type placeSource struct {
+// locationSource is the locations of a run that some of its lists yield, and that pass a test.
+type locationSource struct {
 	*request
 	*locations.Run
 	positions func() segment.Iterator
@@ -119,13 +119,13 @@ type placeSource struct {
 	admits func(locations.Ref) bool
 }
 
-func (r *request) newPlaceSource(in *locations.Run, positions func() segment.Iterator, admits func(locations.Ref) bool) *placeSource {
-	return &placeSource{request: r, Run: in, positions: positions, spare: positions(), admits: admits}
+func (r *request) newLocationSource(in *locations.Run, positions func() segment.Iterator, admits func(locations.Ref) bool) *locationSource {
+	return &locationSource{request: r, Run: in, positions: positions, spare: positions(), admits: admits}
 }
 
-// placesWhere returns the locations where an expression may hold, with Text terms read as tests of the path.
+// locationsWhere returns the locations where an expression may hold, with Text terms read as tests of the path.
 // unused holds iterators of its terms, or nils.
-func (r *request) placesWhere(e *query.Expr, in *locations.Run, unused []segment.Iterator) *placeSource {
+func (r *request) locationsWhere(e *query.Expr, in *locations.Run, unused []segment.Iterator) *locationSource {
 	positions := func() segment.Iterator {
 		all := iterate(e, func(term int) segment.Iterator {
 			if it := unused[term]; it != nil {
@@ -139,7 +139,7 @@ func (r *request) placesWhere(e *query.Expr, in *locations.Run, unused []segment
 		}
 		return all
 	}
-	return r.newPlaceSource(in, positions, func(at locations.Ref) bool {
+	return r.newLocationSource(in, positions, func(at locations.Ref) bool {
 		return query.No != e.Eval(func(term int) query.Tri {
 			if readsRepo(r.Terms[term].Kind) {
 				return query.Maybe
@@ -149,29 +149,29 @@ func (r *request) placesWhere(e *query.Expr, in *locations.Run, unused []segment
 	})
 }
 
-func (s *placeSource) shelves(private bool) iter.Seq[shelf] {
-	return func(yield func(shelf) bool) {
+func (s *locationSource) partitions(private bool) iter.Seq[partition] {
+	return func(yield func(partition) bool) {
 		for tier := range locations.Tiers {
 			first, end := s.InTier(tier)
-			if first < end && (private || !locations.Private.Has(tier)) && !yield(shelf{first, end, tier}) {
+			if first < end && (private || !locations.Private.Has(tier)) && !yield(partition{first, end, tier}) {
 				return
 			}
 		}
 	}
 }
 
-func (s *placeSource) seek(in shelf, id blob.ID) uint32 {
+func (s *locationSource) seek(in partition, id blob.ID) uint32 {
 	return s.SeekKey(segment.Key{Tier: in.tier, ID: id})
 }
 
-func (s *placeSource) id(position uint32) blob.ID     { return s.At(position).Blob() }
-func (s *placeSource) weight(position uint32) float64 { return float64(position) }
+func (s *locationSource) id(position uint32) blob.ID     { return s.At(position).Blob() }
+func (s *locationSource) weight(position uint32) float64 { return float64(position) }
 
 // estimate must precede open.
-func (s *placeSource) estimate() int { return s.spare.Estimate() }
+func (s *locationSource) estimate() int { return s.spare.Estimate() }
 
-func (s *placeSource) open() pass {
-	p := &placePass{s, s.spare}
+func (s *locationSource) open() pass {
+	p := &locationPass{s, s.spare}
 	s.spare = nil
 	if p.positions == nil {
 		p.positions = s.positions()
@@ -179,17 +179,17 @@ func (s *placeSource) open() pass {
 	return p
 }
 
-type placePass struct {
-	source    *placeSource
+type locationPass struct {
+	source    *locationSource
 	positions segment.Iterator
 }
 
 // next tests paths only. Whether a location is live, readable and in the right
-// repository is left to file, which doesn't have to walk a crowd to tell.
-func (p *placePass) next(position uint32) (uint32, bool) {
-	const patience = clockEvery / costOfTest / 4
+// repository is left to file, which doesn't have to test many locations to tell.
+func (p *locationPass) next(position uint32) (uint32, bool) {
+	const testsPerCall = clockEvery / costOfTest / 4
 	s := p.source
-	for range patience {
+	for range testsPerCall {
 		position = p.positions.Seek(position)
 		if position == segment.End {
 			break
@@ -210,5 +210,5 @@ func (p *placePass) next(position uint32) (uint32, bool) {
 	return position, false
 }
 
-func (p *placePass) after(position uint32) uint32 { return p.source.SkipBlob(position) }
-func (p *placePass) cursors() *cursors            { return nil }
+func (p *locationPass) after(position uint32) uint32 { return p.source.SkipBlob(position) }
+func (p *locationPass) cursors() *cursors            { return nil }

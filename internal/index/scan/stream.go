@@ -6,9 +6,9 @@ import (
 	"github.com/spur-search/spur/internal/search/rank"
 )
 
-// piece is the part [from, to) of a shelf, whose blobs all enter a scan at one rank.
+// piece is the part [from, to) of a partition, whose blobs all enter a scan at one rank.
 type piece struct {
-	shelf
+	partition
 	from, to uint32
 	rank     Rank
 }
@@ -70,10 +70,10 @@ func (s *stream) weights(k key) (behind, ahead float64) {
 		if p.rank < k.rank {
 			split = p.to
 		} else if p.rank == k.rank {
-			split = min(max(p.from, s.source.seek(p.shelf, k.id)), p.to)
+			split = min(max(p.from, s.source.seek(p.partition, k.id)), p.to)
 		}
 		// One blob may have millions of paths, so a key doesn't tell how many have been tested.
-		if _, places := s.source.(*placeSource); places {
+		if _, byLocation := s.source.(*locationSource); byLocation {
 			split = max(split, min(s.at, p.to))
 		}
 		behind += s.source.weight(split) - s.source.weight(p.from)
@@ -82,14 +82,15 @@ func (s *stream) weights(k key) (behind, ahead float64) {
 	return behind, ahead
 }
 
-// cut divides a source, whose blobs are in a class or a later one, into as few streams as it can. A late page must
-// look at the shelves before its own, as their blobs may rank worse than their bounds. But it
-// reads only the ids that it covers, so it costs about what a first page does.
+// cut divides a source, whose blobs are in a class or a later one, into as few streams as it can.
+// A later page must also look at the partitions before the one that it starts in, since their
+// blobs may rank worse than their bounds. But it reads only the range of ids that it covers, so it
+// costs about as much as a first page.
 func (w *window) cut(src source, class rank.Class, private bool) (streams []*stream) {
 	var last *stream
 	add := func(p piece) {
 		if p.rank == w.to.rank {
-			p.to = min(p.to, src.seek(p.shelf, w.to.id))
+			p.to = min(p.to, src.seek(p.partition, w.to.id))
 		}
 		if p.rank > w.to.rank || p.from >= p.to {
 			return
@@ -100,7 +101,7 @@ func (w *window) cut(src source, class rank.Class, private bool) (streams []*str
 		}
 		last.pieces = append(last.pieces, p)
 	}
-	for whole := range src.shelves(private) {
+	for whole := range src.partitions(private) {
 		if bound := RankOf(class, whole.tier); !w.unranked && bound > w.from.rank {
 			add(piece{whole, whole.first, whole.end, bound})
 			continue

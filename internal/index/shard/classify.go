@@ -96,7 +96,7 @@ func grammarsOf(language string) segment.Grammars {
 // indexed returns the blob as a doc, with the definitions that some grammars find.
 func (c *classifier) indexed(grammars segment.Grammars) segment.Doc {
 	doc := c.doc
-	doc.Tier, doc.Grammars = scan.ShelfFor(c.tiers), 0
+	doc.Tier, doc.Grammars = scan.PartitionFor(c.tiers), 0
 	doc.Define(grammars)
 	return doc
 }

@@ -250,7 +250,7 @@ func (s *Shard) contentMerge(inputs []content, quiet bool) job {
 	})
 }
 
-// docsToKeep lists a merge's output in order: each blob once, on the shelf of its locations.
+// docsToKeep lists a merge's output in order: each blob once, in the partition of its locations.
 func (s *Shard) docsToKeep(ctx context.Context, snap snapshot, inputs []content) ([]keptDoc, error) {
 	var kept, unplaced []keptDoc
 	var spans locations.Spans
@@ -263,13 +263,13 @@ func (s *Shard) docsToKeep(ctx context.Context, snap snapshot, inputs []content)
 			d := keptDoc{info.Key, uint32(i), doc, info.Grammars}
 			spans = snap.stack.Find(d.key.ID, spans)
 			if c.Outdated() {
-				d.key.Tier = scan.ShelfFor(0)
+				d.key.Tier = scan.PartitionFor(0)
 				for language := range spans.Languages() {
 					d.grammars |= grammarsOf(language)
 				}
 			}
 			if tiers := spans.Tiers(); tiers != 0 {
-				d.key.Tier = scan.ShelfFor(tiers)
+				d.key.Tier = scan.PartitionFor(tiers)
 				kept = append(kept, d)
 			} else {
 				unplaced = append(unplaced, d)
@@ -307,7 +307,7 @@ func joinCopies(sorted []keptDoc) []keptDoc {
 func (s *Shard) markDropped(inputs []content, docs []keptDoc) (kept []keptDoc) {
 	s.write.Lock()
 	defer s.write.Unlock()
-	shelves := map[blob.ID]uint8{} // Copies of a blob must get the same key.
+	partitions := map[blob.ID]uint8{} // Copies of a blob must get the same key.
 	dropping := map[*part]*roaring.Bitmap{}
 	for _, c := range inputs {
 		dropping[c.part] = roaring.New()
@@ -317,10 +317,10 @@ func (s *Shard) markDropped(inputs []content, docs []keptDoc) (kept []keptDoc) {
 			dropping[inputs[d.input].part].Add(d.doc)
 			continue
 		}
-		if shelf, ok := shelves[d.key.ID]; ok {
-			d.key.Tier = shelf
+		if partition, ok := partitions[d.key.ID]; ok {
+			d.key.Tier = partition
 		}
-		shelves[d.key.ID] = d.key.Tier
+		partitions[d.key.ID] = d.key.Tier
 		kept = append(kept, d)
 	}
 	contents := slices.Clone(s.current.contents)

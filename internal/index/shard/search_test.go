@@ -168,7 +168,7 @@ func TestExportPagesThroughTheEmptyFile(t *testing.T) {
 	}
 }
 
-// A merge shelves these files as shared with private code, and they stay there when the private locations have gone.
+// A merge partitions these files as shared with private code, and they stay there when the private locations have gone.
 func TestAPageStopsEarlyAmongFilesThatWereOncePrivate(t *testing.T) {
 	walked := func(files int) uint64 {
 		w := newWorld(t, 1)

@@ -257,12 +257,12 @@ func (c content) with(gained scan.Promotions) content {
 
 // promote returns c with the promotions and labels that a run calls for, by walking whichever is quicker.
 func (c content) promote(r *locations.Run) content {
-	gained, shelved := scan.Promotions{}, scan.Content{Segment: c.Segment}
+	gained, unpromoted := scan.Promotions{}, scan.Content{Segment: c.Segment}
 	labeller := scan.NewLabeller(c.Segment, c.labels)
 	var spans locations.Spans
 	visit := func(doc uint32, id blob.ID) {
 		spans = locations.Stack{r}.Find(id, spans)
-		shelved.Promote(gained, doc, spans.Tiers())
+		unpromoted.Promote(gained, doc, spans.Tiers())
 		if c.labels != nil {
 			labeller.Add(doc, spans)
 		}

@@ -86,8 +86,9 @@ func call[Req, Resp any](ctx context.Context, c *Client, favourite *atomic.Int32
 	return resp, err
 }
 
-// seekLeader moves reads to the leader, whose lease spares them a trip to etcd. It
-// looks in the background, with a pin of nothing, so that a lost leader delays no search.
+// seekLeader moves reads to the leader, which can answer under its lease without asking etcd. It
+// finds the leader with an empty Pin, which only the leader answers. That runs in the background,
+// so that no search waits for a dead leader.
 func (c *Client) seekLeader(ctx context.Context) {
 	if len(c.replicas) == 1 || !c.seeks.Allow() {
 		return
@@ -216,9 +217,9 @@ func (c *Client) AccessTable(ctx context.Context) (*access.Table, error) {
 	return nil, rpc.Unavailable("no catalog sent the access table: %v", failure)
 }
 
-// Follow passes each the updates after an epoch, in order, changing replica when
-// one fails or falls silent. It returns when ctx ends, when each fails, or with
-// the code snapshot_expired if the log no longer reaches back that far.
+// Follow calls each with the updates after an epoch, in order. It changes replica when one fails
+// or falls silent. It returns when ctx ends, when each returns an error, or with the code
+// snapshot_expired if the log no longer reaches back that far.
 func (c *Client) Follow(ctx context.Context, after uint64, each func([]*wire.Update) error) error {
 	for turn := int(c.reader.Load()); ; turn++ {
 		var stop error

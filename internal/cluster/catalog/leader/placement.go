@@ -71,15 +71,15 @@ func (s *survey) lost(n *node) bool { return n.logged.Down && s.silence(n) >= s.
 // shares them with one twin, so a query needs one request for all of them.
 func (p *planner) first() {
 	shards, order := int(p.meta.Cluster.Shards), slices.Clone(p.open)
-	for slot := 1; slot < p.want; slot++ {
-		interleave(order[slot*len(order)/p.want : (slot+1)*len(order)/p.want])
+	for index := 1; index < p.want; index++ {
+		interleave(order[index*len(order)/p.want : (index+1)*len(order)/p.want])
 	}
-	// If one machine has over a slot's share of the processes, runs would leave some of them idle for good.
+	// If one machine has over 1/p.want of the processes, runs would leave some of them idle for good.
 	lopsided := p.largestMachine()*p.want > len(p.open)
 	for shard := range shards {
 		var nodes []*node
-		for slot := range p.want {
-			n := order[(slot*shards+shard)*len(order)/(p.want*shards)]
+		for index := range p.want {
+			n := order[(index*shards+shard)*len(order)/(p.want*shards)]
 			if lopsided || sharesMachine(n, nodes) {
 				n = p.roomiest(nodes)
 			}

@@ -126,7 +126,7 @@ func TestPlacementOnUnevenMachines(t *testing.T) {
 	}
 }
 
-// runs returns how many runs of neighbouring shards the processes hold. A search calls those of one slot.
+// runs returns how many runs of neighbouring shards the processes hold. A search calls those of one replica index.
 func (f *farm) runs() (runs int) {
 	for shard, p := range f.layout.Placements {
 		for _, name := range p.Nodes {

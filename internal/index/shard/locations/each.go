@@ -28,7 +28,7 @@ func (s Span) each(epoch uint64, newer Spans, f Filter, visit func(Ref)) bool {
 		return verdict
 	}
 	e := Ref{s.run, s.first}
-	for failures := 0; e.n < s.end && failures < crowdSize; e.n++ {
+	for failures := 0; e.n < s.end && failures < manyEvents; e.n++ {
 		switch test(e) {
 		case Stop:
 			return false
@@ -43,7 +43,7 @@ func (s Span) each(epoch uint64, newer Spans, f Filter, visit func(Ref)) bool {
 		return true
 	}
 	rest := Span{s.run, e.n, s.end, s.tiers}.positions()
-	positions := segment.And(rest, f.Narrow(Crowd{s.run, rest.bounds[0], rest.bounds[len(rest.bounds)-1], rest.Estimate(), s}))
+	positions := segment.And(rest, f.Narrow(Remainder{s.run, rest.bounds[0], rest.bounds[len(rest.bounds)-1], rest.Estimate(), s}))
 	for position := positions.Seek(0); position != segment.End; position = positions.Seek(position) {
 		switch test(s.run.At(position)) {
 		case Stop:

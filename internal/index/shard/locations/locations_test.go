@@ -67,11 +67,11 @@ func (f *oneList) Test(e Ref) Verdict {
 	return Reject
 }
 
-func (f *oneList) Narrow(c Crowd) segment.Iterator {
+func (f *oneList) Narrow(c Remainder) segment.Iterator {
 	return new(c.With(ByReaders, f.list).Within(c.First, c.End))
 }
 
-func TestCrowdIsNotWalked(t *testing.T) {
+func TestManyLocationsAreNotAllTested(t *testing.T) {
 	const repos = 50_000 // enough for mapped scratch tables
 	var events []Event
 	for repo := uint32(1); repo <= repos; repo++ {
@@ -82,7 +82,7 @@ func TestCrowdIsNotWalked(t *testing.T) {
 
 	caller := &oneList{list: repos - 1}
 	require.EqualValues(t, repos-1, spans.Best(2, caller, 5, nil)[0].Repo())
-	require.LessOrEqual(t, caller.tests, crowdSize+1)
+	require.LessOrEqual(t, caller.tests, manyEvents+1)
 	require.Len(t, spans.Best(1, &oneList{list: 3}, 5, nil), 1)
 	require.Empty(t, spans.Best(2, &oneList{list: 3}, 5, nil))
 

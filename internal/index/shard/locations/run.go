@@ -27,9 +27,9 @@ type Run struct {
 	pathIndex *segment.Segment // nil if there are few paths
 	stamp     uint64
 	outdated  bool
-	// crowdLists holds the reader lists of the crowds that searches have asked about, by their
+	// listsByBlob holds the reader lists of the blobs with many locations that searches have asked about, by their
 	// first event. It takes about two bytes for each of their events, and goes with the run.
-	crowdLists sync.Map
+	listsByBlob sync.Map
 
 	data      []byte
 	memory    *disk.Memory    // holds data, if that was read from a file

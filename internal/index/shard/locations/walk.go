@@ -10,9 +10,9 @@ import (
 	"github.com/spur-search/spur/internal/index/segment"
 )
 
-// crowdSize is how many of a blob's events are tested one by one before the indexes are
+// manyEvents is how many of a blob's events are tested one by one before the indexes are
 // asked. Setting up their iterators costs about as much as these tests.
-const crowdSize = 48
+const manyEvents = 48
 
 // Verdict is a Filter's answer.
 type Verdict uint8
@@ -29,32 +29,33 @@ const (
 type Filter interface {
 	// Test judges an event, which need not be live.
 	Test(Ref) Verdict
-	// Narrow returns a superset of the crowd's positions that pass.
-	Narrow(Crowd) segment.Iterator
+	// Narrow returns a superset of the remainder's positions that pass.
+	Narrow(Remainder) segment.Iterator
 }
 
-// Crowd is what is left of a blob's positions in a run: about Size of those in [First, End).
-type Crowd struct {
+// Remainder is the part of a blob's positions in a run that a walk hasn't tested yet: about Size
+// of those in [First, End). Only a blob with more than manyEvents gets one.
+type Remainder struct {
 	*Run
 	First, End uint32
 	Size       int
 	span       Span
 }
 
-// ListsAmong returns a subset of lists that holds all that the crowd has. It keeps nil.
-func (c Crowd) ListsAmong(lists *roaring.Bitmap) *roaring.Bitmap {
-	const fewLists = 64 // are quicker to look up than the crowd's are to gather
+// ListsAmong returns a subset of lists that holds all that the remainder has. It keeps nil.
+func (c Remainder) ListsAmong(lists *roaring.Bitmap) *roaring.Bitmap {
+	const fewLists = 64 // are quicker to look up than the remainder's are to gather
 	if lists == nil || lists.GetCardinality() <= fewLists {
 		return lists
 	}
-	own, ok := c.crowdLists.Load(c.span.first)
+	own, ok := c.listsByBlob.Load(c.span.first)
 	if !ok {
 		all := make([]uint32, 0, c.span.end-c.span.first)
 		for _, e := range c.events[c.span.first:c.span.end] {
 			all = append(all, e.word.List())
 		}
 		slices.Sort(all)
-		own, _ = c.crowdLists.LoadOrStore(c.span.first, roaring.BitmapOf(all...))
+		own, _ = c.listsByBlob.LoadOrStore(c.span.first, roaring.BitmapOf(all...))
 	}
 	return roaring.And(own.(*roaring.Bitmap), lists)
 }
@@ -66,12 +67,12 @@ type Everything struct{}
 func (Everything) Test(Ref) Verdict { return Accept }
 
 // Narrow implements Filter.
-func (Everything) Narrow(c Crowd) segment.Iterator { return c.All() }
+func (Everything) Narrow(c Remainder) segment.Iterator { return c.All() }
 
-// Crowded reports whether the blob has too many events to test each.
-func (spans Spans) Crowded() bool { return slices.ContainsFunc(spans, Span.crowded) }
+// HasMany reports whether the blob has too many events to test each.
+func (spans Spans) HasMany() bool { return slices.ContainsFunc(spans, Span.hasMany) }
 
-func (s Span) crowded() bool { return s.end-s.first > crowdSize }
+func (s Span) hasMany() bool { return s.end-s.first > manyEvents }
 
 // Best returns the first limit locations, by tier, path, attributes and repository, that are live at
 // an epoch and pass a filter. It reuses buffer's memory.
@@ -93,8 +94,8 @@ func (spans Spans) walk(epoch uint64, f Filter, best *ranking) {
 	for i, s := range spans {
 		switch {
 		case best.isDoneWith(s):
-		case s.crowded():
-			s.walkCrowd(epoch, spans[i+1:], f, best)
+		case s.hasMany():
+			s.walkMany(epoch, spans[i+1:], f, best)
 		default:
 			s.walkAll(epoch, spans[i+1:], f, best)
 		}
@@ -157,9 +158,9 @@ func (s Span) walkAll(epoch uint64, newer Spans, f Filter, best *ranking) {
 	}
 }
 
-// walkCrowd goes in rank order, so it ends once the ranking is full. If the first few
+// walkMany goes in rank order, so it ends once the ranking is full. If the first few
 // don't fill it, it lets the indexes skip those that can't pass.
-func (s Span) walkCrowd(epoch uint64, newer Spans, f Filter, best *ranking) {
+func (s Span) walkMany(epoch uint64, newer Spans, f Filter, best *ranking) {
 	own := s.positions()
 	if len(own.bounds) == 0 {
 		return
@@ -184,8 +185,8 @@ func (s Span) walkCrowd(epoch uint64, newer Spans, f Filter, best *ranking) {
 			position++
 		}
 		failures++
-		if failures == crowdSize {
-			positions = segment.And(own, f.Narrow(Crowd{s.run, position, last, size, s}))
+		if failures == manyEvents {
+			positions = segment.And(own, f.Narrow(Remainder{s.run, position, last, size, s}))
 		}
 	}
 }
@@ -204,7 +205,7 @@ func (s Span) positions() *intervals {
 
 // Page is Best in order of path, attributes and repository, starting beyond the location of an event. A nil path
 // starts at the beginning. It reads only the stretch that it covers, so paging through
-// a crowd is linear in all.
+// all of a blob's locations takes linear time.
 func (spans Spans) Page(epoch uint64, f Filter, after Event, limit int, buffer []Ref) []Ref {
 	rest := slices.Clone(spans)
 	if after.Path != nil {
@@ -252,7 +253,7 @@ func (k *skipper) from(n uint32, s Span, f Filter) uint32 {
 	k.failures++
 	if k.failures == failuresBeforeIndex && s.tiers != 0 {
 		own := s.positions()
-		positions := segment.And(own, f.Narrow(Crowd{s.run, own.bounds[0], own.bounds[len(own.bounds)-1], own.Estimate(), s}))
+		positions := segment.And(own, f.Narrow(Remainder{s.run, own.bounds[0], own.bounds[len(own.bounds)-1], own.Estimate(), s}))
 		position := positions.Seek(0)
 		for ; position != segment.End && len(k.events) < few; position = positions.Seek(position + 1) {
 			k.events = append(k.events, s.run.ranked[position])

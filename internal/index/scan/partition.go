@@ -1,0 +1,68 @@
+package scan
+
+import (
+	"github.com/spur-search/spur/internal/index/shard/locations"
+)
+
+// A segment's docs are sorted into partitions, so that a scan can read the best-ranked ones first
+// and stop early. (Package segment calls a partition's number the doc's tier.)
+//
+// A partition gives two lower bounds on the tier at which its blobs can rank: one for a scan of
+// all locations, and one for a scan of public ones. There are three groups of partitions, each
+// with one partition for each tier.
+const (
+	// publicPartitions hold the blobs whose best location is public, by its tier.
+	publicPartitions = 0
+	// sharedPartitions hold the other blobs that have a public location, by the best of those.
+	sharedPartitions = locations.Tiers
+	// privatePartitions hold the rest. Most searches never walk them.
+	privatePartitions = 2 * locations.Tiers
+)
+
+// PartitionFor returns the partition of a blob whose locations have these tiers.
+func PartitionFor(tiers locations.TierSet) uint8 {
+	public, private := (tiers &^ locations.Private).Best(), (tiers & locations.Private).Best()
+	switch {
+	case public == locations.Tiers:
+		return privatePartitions + min(private, locations.Tiers-1)
+	case public < private:
+		return publicPartitions + public
+	}
+	// A shared partition's role bounds its private locations.
+	if best, _ := locations.BestOfRole(public); private < best {
+		_, public = locations.BestOfRole(private)
+	}
+	return sharedPartitions + public
+}
+
+// bound returns the best tier that a partition's blobs have, among public locations unless private is set.
+// It is locations.Tiers if they have none.
+func (c *Content) bound(partition uint8, private bool) uint8 {
+	var best, public uint8
+	switch {
+	case c.Outdated():
+		best, public = locations.FromVersion1(partition)
+	case partition >= privatePartitions:
+		best, public = partition-privatePartitions, locations.Tiers
+	case partition >= sharedPartitions:
+		public = partition - sharedPartitions
+		best, _ = locations.BestOfRole(public)
+	default:
+		best, public = partition, partition
+	}
+	if private {
+		return best
+	}
+	return public
+}
+
+// Promote adds to gained what a doc needs so that scans find it in time for locations of these tiers.
+func (c *Content) Promote(gained Promotions, doc uint32, tiers locations.TierSet) {
+	partition := c.Key(doc).Tier
+	if public := (tiers &^ locations.Private).Best(); public < c.bound(partition, false) {
+		gained[public] = append(gained[public], doc)
+	}
+	if private := (tiers & locations.Private).Best(); private < c.bound(partition, true) {
+		gained[private] = append(gained[private], doc)
+	}
+}
