@@ -32,6 +32,8 @@ Each entry is one design decision: the problem, the options and their numbers, a
 | [query-syntax](query-syntax.md) | How syntax is told from pasted code |
 | [query-advice](query-advice.md) | What a mistaken query is told, and how a literal matches both Unicode forms |
 | [planner](planner.md) | How a regex becomes required substrings |
+| [refined-plans](refined-plans.md) | How a plan keeps words, gaps, capitals, shapes and long runs |
+| [filters-in-lists](filters-in-lists.md) | How `lang:`, extensions and `repo:` narrow the posting lists |
 | [matcher](matcher.md) | How candidates are verified |
 | [linguist](linguist.md) | How files are classified |
 | [classes](classes.md) | Where attributes live, what `lang:` finds, and how an empty answer knows of files that aren't text |
