@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/spur-search/spur/internal/wire"
@@ -18,6 +20,9 @@ import (
 func (s *State) Snapshot(dir string) (epoch uint64, files []string, err error) {
 	// Pebble's copy is consistent by itself, so the log needn't wait for its syncs.
 	if err := s.db.Checkpoint(dir, pebble.WithFlushedWAL()); err != nil {
+		if record.IsInvalidRecord(err) || errors.Is(err, fs.ErrNotExist) {
+			err = fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
 		return 0, nil, err
 	}
 	if epoch, err = s.proveCopy(dir); err != nil {
