@@ -53,7 +53,7 @@ can't heal it.
 
 ## What damage costs a search
 
-Damaged repositories ride on the list that a search already sends to shards for embargoes. Measured on the catalog's `Begin` alone, with public repositories, as the
+Damaged repositories first rode on the list that a search already sends to shards for embargoes. Measured on the catalog's `Begin` alone, with public repositories, as the
 mean of 20 calls on a busy 32-vCPU VM:
 
 | Damaged | No scope | With `repo:` | Bytes sent to each shard process, no scope |
@@ -62,7 +62,13 @@ mean of 20 calls on a busy 32-vCPU VM:
 | 1,000 | 4.7 ms | 0.04 ms | 1,901 |
 | 100,000 | 25 ms | 6.4 ms | 283,520 |
 
-A search that `repo:` confines now looks only at the repositories that it names: 0.02 ms at 100,000, against 1.5 before on the same machine (`BenchmarkManyDamaged`).
+That is fine for lost bundles, but a lost segment of a full-size shard would damage millions. Three changes followed:
 
-That is fine for lost bundles. A large segment of a full-size shard, lost in the store and on both replicas, would damage millions, and peak load couldn't
-be served until they were healed. The remedy would be for shard processes to keep the set themselves, beside the access table.
+- A search that `repo:` or a small `org:` confines looks only at those repositories.
+- Any other gets the whole set, whatever its caller may read. So one bitmap serves all searches, and travels by its hash as long reader lists do, to
+  gateways too. Shard processes could have kept the set from the log instead, but a loss holds at once, before they have applied it.
+- I expected that to be the cost, but `Begin` still took 4.6 ms. It was reading the rows of the 1,000 repositories that an answer names, as the table's second row
+  had hinted. Those names are now read once for each entry of the log.
+
+At 100,000, `BenchmarkManyDamaged` gives 0.08 ms with no scope, in one run on a busy machine with no new entries. A search that few of them concern still goes through
+all, in 2.7 ms. While repositories are being healed, each entry changes the set, and it travels again.

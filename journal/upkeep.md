@@ -53,8 +53,10 @@ The anchor could have pointed into the archive, which lists the checkpoints too.
 more file of the checkpoint, which the scrub, repair and backup handle without knowing of it. The limit is now the command that commits a wholly new checkpoint:
 640 KB, which by arithmetic is six times that of a catalog of 40 M repositories.
 
-A shard without checkpoints needs only the bundles that touch it, about one push in 150. Those are filed under it, and the rest go. It still holds
-the log's updates for everyone. Thinning those for one shard would let a replica of another skip a push unawares, so that wasn't built.
+A shard without checkpoints needs only the bundles that touch it, about one push in 150. Those are filed under it, and the rest go. At first it still held
+the log's updates for everyone, since thinning them would let a replica of another shard skip a push unawares. A thinned update now names the shards that it is
+whole for, and any other replica that meets it restores a checkpoint. This is smaller, and not bounded. A bound would have to drop acknowledged pushes, or refuse
+everyone's for one shard's sake, so an alert calls an operator instead.
 
 ## A simulated year
 
@@ -62,3 +64,6 @@ the log's updates for everyone. Thinning those for one shard would let a replica
 Reading the fold for more of the kind found that all tokens that expired together were dropped in one entry, and that one unreadable tree object
 stopped each pass of repacking at the same place. My first timings were by the clock, and doubled over the year just as the machine's other load did.
 It now uses its thread's CPU time.
+
+The year also showed a `repo:` search growing from 425 to 1,092 shards after [that had been fixed](layout.md#a-repositorys-shards). The model had no files: each push
+touched seven random shards and never sent the exact set. With files, and the gateway's own rule for sending it, the figure stays between 134 and 171.

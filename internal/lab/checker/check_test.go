@@ -180,9 +180,10 @@ func TestADamagedRecordIsAnError(t *testing.T) {
 }
 
 func TestAStoredRecordStillReads(t *testing.T) {
-	report, err := Check("testdata/record-v1.jsonl.zst")
-	require.NoError(t, err)
-	require.Empty(t, report.Broken)
-	require.Equal(t, 169, report.Checked["location"])
-	require.Equal(t, 15, report.Checked["push"])
+	for version, want := range map[string][]int{"v1": {169, 15}, "v2": {279, 18}} {
+		report, err := Check("testdata/record-" + version + ".jsonl.zst")
+		require.NoError(t, err)
+		require.Empty(t, report.Broken)
+		require.Equal(t, want, []int{report.Checked["location"], report.Checked["push"]})
+	}
 }
