@@ -54,11 +54,7 @@ The cache stays. It is the only one that met the aim in every row at some size. 
 - a record's own CRC doesn't tie it to its file, so the quick way of mapping would accept another segment's record at the same offset;
 - a file system that tests can break sees every read, which it can't with a mapping.
 
-A full-size shard under a memory limit wasn't measured. Its cache will hold a small share of the index, so the checks
-may well cost more than 10% there, unless its reads from disk dominate.
-
-The default size is an eighth of the memory limit, because the cache can't give memory back and the kernel's can. Processes
-that share a machine don't know of each other, so each stops growing while less than half of its memory is available.
+At full size, [mapping lost by far](larger-than-memory.md), and the cache was given nearly all spare memory in place of an eighth.
 
 ## Tying a folder together
 
