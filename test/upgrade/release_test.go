@@ -95,7 +95,7 @@ func TestEarlierReleaseLeavesUpgradedDataAlone(t *testing.T) {
 				require.Equal(t, objects, harness.Files(filepath.Join(c.Dir, "objects")))
 				log, err := os.ReadFile(filepath.Join(c.Dir, "logs", "catalog-0.log"))
 				require.NoError(t, err)
-				t.Logf("%s", log[max(0, len(log)-600):])
+				require.Regexp(t, "has format 2: upgrade this catalog|the log no longer holds the next entry", string(log))
 
 				// It does discard the catalog's database, which is a cache. check must see only what today's release does.
 				wipe(t, c, []string{"logs"})
@@ -111,7 +111,8 @@ func TestReleasesRefuseEachOther(t *testing.T) {
 	const refusal = "stop every process, upgrade them all"
 	join := func(t *testing.T, c *harness.Cluster) *harness.Spawned {
 		w := harness.NewWorkshop(t)
-		return w.Spawn("stranger", "shard", "--name", "stranger", "--data", filepath.Join(w.Dir, "data"), "--listen", harness.FreeAddress(t),
+		return w.Spawn("stranger", "shard", "--name", "stranger", "--machine", "other",
+			"--data", filepath.Join(w.Dir, "data"), "--listen", harness.FreeAddress(t),
 			"--store", filepath.Join(c.Dir, "objects"), "--secret-file", filepath.Join(c.Dir, "cluster-secret"),
 			"--catalogs", c.Processes("catalog")[0].Addr, "--relays", c.Processes("gateway")[0].Addr)
 	}
