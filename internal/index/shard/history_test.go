@@ -26,15 +26,15 @@ import (
 var histories = flag.Uint64("histories", 12, "how many random histories to check")
 
 func TestRandomHistoriesAgreeWithTheModel(t *testing.T) {
-	count := *histories
+	count, moves := *histories, 150
 	if testing.Short() {
-		count = 2
+		count, moves = 3, 40
 	}
 	for seed := range count {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			h := newHistory(t, seed)
-			for range 150 {
+			for range moves {
 				h.act()
 			}
 			h.finish()
