@@ -6,13 +6,16 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
 )
 
@@ -165,5 +168,37 @@ func TestPartThatIsBadInEveryCopyCostsOnlyTheRepositoriesThatItHeld(t *testing.T
 			c.wipe(c.Members(harness.Shard)...)
 			c.requireAll(w)
 		})
+	}
+}
+
+// So many that their set travels by its hash, and is then remembered by the gateway and the shard processes.
+func TestHundredsOfDamagedRepositoriesAreAllWithheld(t *testing.T) {
+	c := start(t, 1, 2, often)
+	w := world{}
+	var damaged []string
+	var pushes errgroup.Group
+	pushes.SetLimit(32)
+	for i := range 1600 {
+		repo, on := fmt.Sprintf("o/r%04d", i), []uint32{1}
+		if i%2 == 0 {
+			damaged, on = append(damaged, repo), []uint32{0, 1}
+		}
+		list := files(repo[2:], 1, on...)
+		w[repo] = list
+		pushes.Go(func() error {
+			_, err := c.admin.Push(t.Context(), contract.Push{Repo: repo, Commit: "1", Full: true, Files: list, Wait: true})
+			return err
+		})
+	}
+	require.NoError(t, pushes.Wait())
+	c.settleCheckpoints()
+	c.flip(c.copies(c.firstShardFiles(".seg")...)...)
+	c.wipe(c.Members(harness.Shard)...)
+	for range 3 {
+		c.requireAll(w, damaged...)
+	}
+	c.pushFull(damaged[0], "1", w[damaged[0]])
+	for range 3 {
+		c.requireAll(w, damaged[1:]...)
 	}
 }

@@ -3,12 +3,14 @@ package state
 import (
 	"encoding/hex"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/store/checkpoint"
@@ -26,13 +28,20 @@ func eachOpening(t *testing.T, fixture string, test func(*testing.T, *history)) 
 	t.Run(filepath.Base(fixture)+"/checkpoint", func(t *testing.T) { test(t, restoreFixture(t, fixture)) })
 }
 
-func replayFixture(t *testing.T, fixture string) *history {
+func readPayloads(t *testing.T, fixture string) (payloads [][]byte) {
 	text, err := os.ReadFile(filepath.Join(fixture, "payloads.txt"))
 	require.NoError(t, err)
-	h := openAt(t, t.TempDir())
 	for line := range strings.FieldsSeq(string(text)) {
 		payload, err := hex.DecodeString(line)
 		require.NoError(t, err)
+		payloads = append(payloads, payload)
+	}
+	return payloads
+}
+
+func replayFixture(t *testing.T, fixture string) *history {
+	h := openAt(t, t.TempDir())
+	for _, payload := range readPayloads(t, fixture) {
 		h.apply(h.Position().Next(payload))
 	}
 	return h
@@ -88,18 +97,43 @@ func TestStoredFormat2Opens(t *testing.T) {
 	})
 }
 
+func (h *history) dump() (lines []string) {
+	h.view(func(v *View) {
+		for k, value := range v.between(nil, nil) {
+			lines = append(lines, fmt.Sprintf("%q %x", k, value))
+		}
+	})
+	return lines
+}
+
 // A catalog that restores and one that replays must go on to judge every command alike.
 func TestStoredLogStillFoldsToTheStoredRows(t *testing.T) {
-	dump := func(h *history) (lines []string) {
-		require.NoError(t, h.Read(func(v *View) error {
-			for k, value := range v.between(nil, nil) {
-				lines = append(lines, fmt.Sprintf("%q %x", k, value))
-			}
-			return nil
-		}))
-		return lines
-	}
 	for _, fixture := range fixtures {
-		require.Equal(t, dump(restoreFixture(t, fixture)), dump(replayFixture(t, fixture)), fixture)
+		require.Equal(t, restoreFixture(t, fixture).dump(), replayFixture(t, fixture).dump(), fixture)
+	}
+}
+
+// After each entry the power fails, and some of what wasn't synced is lost. The catalog then replays the rest.
+func TestAPowerCutAtAnyEntryOfTheUpgradeLosesNothing(t *testing.T) {
+	const fixture = "testdata/format2"
+	want, payloads := restoreFixture(t, fixture).dump(), readPayloads(t, fixture)
+	open := func(fs vfs.FS) *history {
+		s, err := Open(fs, "db")
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, s.Close()) })
+		return &history{State: s, t: t}
+	}
+	fs, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))
+	h := open(fs)
+	for i, payload := range payloads {
+		h.apply(h.Position().Next(payload))
+		if i%3 == 0 {
+			require.NoError(t, h.Sync())
+		}
+		left := open(fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}))
+		for _, later := range payloads[left.Meta().Epoch:] {
+			left.apply(left.Position().Next(later))
+		}
+		require.Equal(t, want, left.dump(), "cut after entry %d", i+1)
 	}
 }
