@@ -148,11 +148,14 @@ func (q *Queue) overShare(a *account, used float64, now time.Time) bool {
 	if now.Sub(other.at) >= contention {
 		return false
 	}
-	return used > q.leastShare() && q.usage.cores(now) > cost.Share(q.cores)
+	return used > q.leastShare() && q.usage.cores(now) > q.share()
 }
 
+// share is in charged cores. An ordinary search is charged about half of what it takes, since work in the index isn't.
+func (q *Queue) share() float64 { return cost.Share(q.cores) / 2 }
+
 // leastShare is the cores that are left of a share however much others use.
-func (q *Queue) leastShare() float64 { return cost.Share(q.cores) / 4 }
+func (q *Queue) leastShare() float64 { return q.share() / 4 }
 
 // noteVisit remembers a light caller. Heavy ones don't hold each other back, or cores would lie idle.
 func (q *Queue) noteVisit(a *account, now time.Time) {
@@ -169,13 +172,7 @@ func (q *Queue) noteVisit(a *account, now time.Time) {
 func (q *Queue) dispatch() {
 	now := time.Now()
 	for len(q.lines) > 0 {
-		var next *waiter
-		for _, a := range q.lines {
-			i := slices.IndexFunc(a.waiting, func(w *waiter) bool { return q.fits(a, w.need, now) })
-			if i >= 0 && (next == nil || a.cores(now) < next.ticket.account.cores(now)) {
-				next = a.waiting[i]
-			}
-		}
+		next := q.next(now)
 		if next == nil {
 			q.dispatchLater()
 			return
@@ -184,6 +181,22 @@ func (q *Queue) dispatch() {
 		next.ticket.take(next.need, now)
 		close(next.admitted)
 	}
+}
+
+// next returns the waiter to admit, or nil. In overload thousands wait, so it looks at none until there is room.
+func (q *Queue) next(now time.Time) (next *waiter) {
+	if q.held.foreground >= q.limit.at(now) {
+		return nil
+	}
+	for _, a := range q.lines {
+		if next != nil && a.cores(now) >= next.ticket.account.cores(now) {
+			continue
+		}
+		if i := slices.IndexFunc(a.waiting, func(w *waiter) bool { return q.fits(a, w.need, now) }); i >= 0 {
+			next = a.waiting[i]
+		}
+	}
+	return next
 }
 
 func (q *Queue) dispatchLater() {

@@ -84,7 +84,7 @@ func TestLimitRecoversWithoutReports(t *testing.T) {
 }
 
 func TestWhatOthersUseComesOutOfAShare(t *testing.T) {
-	for others, want := range map[int]float64{0: 8, 1: 4, 40: 2, 100: 1} {
+	for others, want := range map[int]float64{0: 8, 1: 2, 20: 1, 100: 0.5} {
 		synctest.Test(t, func(t *testing.T) {
 			q := withEightCores()
 			use(t, q, "heavy", 8, others)
