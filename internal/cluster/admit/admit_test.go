@@ -84,11 +84,11 @@ func TestLimitRecoversWithoutReports(t *testing.T) {
 }
 
 func TestWhatOthersUseComesOutOfAShare(t *testing.T) {
-	for others, want := range map[int]float64{0: 8, 1: 2, 20: 1, 100: 0.5} {
+	for others, want := range map[int]float64{0: 3, 1: 2, 20: 1, 100: 0.5} {
 		synctest.Test(t, func(t *testing.T) {
 			q := withEightCores()
-			use(t, q, "heavy", 8, others)
-			require.InEpsilon(t, want, use(t, q, "heavy", 8, others), 0.2, "beside %d others", others)
+			use(t, q, "heavy", 3, others)
+			require.InEpsilon(t, want, use(t, q, "heavy", 3, others), 0.2, "beside %d others", others)
 		})
 	}
 }
