@@ -53,7 +53,8 @@ but any two lost machines would then be likelier to share a shard.
 Until the catalog marks a process down, after 3 s, nothing told a paused process from one busy with a long regex. Every
 search waited 800 ms, the gateways' windows filled, and over 400 searches got 429 in one episode. Counting unanswered calls
 would have called a healthy process dead under 16 heavy queries. So a silent peer is pinged, and one that ignores the ping
-for a quarter of the request's time isn't waited for. The same fault then gave p99 334 ms and no 429.
+for a quarter of the request's time isn't waited for. The same fault then gave p99 334 ms and no 429. That called busy processes missing,
+so [the wait is now at least a second](one-measure-of-cost.md#what-else-went-wrong).
 
 ## One user's 64 connections
 

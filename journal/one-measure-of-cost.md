@@ -15,7 +15,7 @@ and at 20 TB a page could verify more than an export.
 - A refusal needs evidence: a search first spends at least a 32nd of the limit, and enough that finding so few hits wasn't bad luck.
   A page that costs within about twice the limit may never give that evidence, and is then answered or cut short.
 
-We expected less code, and were wrong. The guards were 762 lines. The prices, queue, scheduler, estimates and addresses are about 1,200.
+We expected less code, and were wrong. The guards were 762 lines. The prices, queue, scheduler, estimates and addresses are about 1,200, and removing rules hardly changed that.
 
 ## The meter's error
 
@@ -50,9 +50,8 @@ a constant changed, and includes the changes above it. The baseline itself varie
 | An allowance of 2 ms | 67 | 149 | 785 |
 | An allowance of 1 ms, and resting sooner | 73 | 412 | 264 |
 
-None helped, and a small allowance cut ordinary searches short. Our reading, without a profile, is that a flood of cheap requests stays
-under any share that is reckoned in prices, fills the cores, and so closes the gateway's places on everyone. So the queue now also counts a caller's open
-requests during overload, which needs no price.
+None helped, and a small allowance cut ordinary searches short. We guessed that a flood of cheap requests stays under any share that is
+reckoned in prices, and so had the queue count a caller's open requests during overload. That is a75083b.
 
 ## Against the guards
 
@@ -68,13 +67,76 @@ The same scenarios on 1 GB, three runs of each in turn. Each version plays half 
 | That caller's ordinary answers a second | 639 to 722 | 392 to 440 |
 | Most answers over fewest, among four callers | 3.6x to 4.8x | 7.0x to 7.5x |
 
-Capacity halved, and we have no profile that divides the loss between ranking by class and admission. The lone caller gets fewer answers, partly because
-weak regexes that were refused now run. The last row was 1.26x before open requests were counted: the caller on 32 connections passed for a light one, so the
-other three ran singly. A light caller now has at most 8 requests open; that hasn't been measured.
+The lone caller gets fewer answers, partly because weak regexes that were refused now run. The last row was 1.26x before open requests
+were counted: the caller on 32 connections passed for a light one, so the other three ran singly.
+
+## Counting open requests was a mistake
+
+Each rule needed another. A pile of searches behind a stalled catalog looked like a flood, so they got an exemption. A caller on 32 connections
+looked light, so there was a second threshold. And the penalty fed itself: whoever is held to one request at a time has many open, so a
+busy but honest caller stayed held for 10 s after one stall. All of it is gone.
+
+| Before | Now | Why |
+|---|---|---|
+| Over a share, or over 48 open: one request at a time | Over a share: wait until back under it | One request can fill half the cores. Waiting gives a caller exactly its share, and ends by itself |
+| A share is half the cores | What others use comes out of it, down to a quarter | Half for a flood and half for the rest is a full cluster |
+| One usage for each caller | One for brief work and one for long | A costly regex held up its caller's ordinary searches |
+| The concurrency limit falls by one for each report of overload, and at once to twice what is in flight | It halves in 100 ms of overload, and doubles in 100 ms without | A slow gateway hears only bursts, and the limit never rose in the silences |
+| Background work ignores the limit | It needs room under it to start | A flood's exports ran on while others' searches were refused |
+| An export pays for the bytes that shards send | And for those that it writes | A file's lines are written for each location. That was 41% of the gateway's CPU in a flood |
+
+Three runs of each in turn on the idle VM, with phases of 5 s. [The manual](../docs/performance/scale-failures.md#weak-regexes-and-overload) has each run.
+
+| | 3d6f28c | 6e3175d |
+|---|---|---|
+| Capacity, searches/s | 3,543 to 4,062 | 2,214 to 2,303 |
+| Ordinary p99 with 5% weak regexes | | 1.9x to 2.6x |
+| Others' searches refused in a flood | | 2.8% to 4.0% |
+| Good answers at 3x capacity | | 69% to 78% |
+| One caller alone, ordinary answers a second | | 1,051 to 1,175 |
+| Most answers over fewest, among four callers | | 1.12x to 1.14x |
+
+Shares became fair, but the flood still filled the cores, and overload got worse. We think that the first is because an ordinary search is charged about half of what it
+takes, so half of the cores in charges was all of them. The second may be because each arrival looked at every waiter. 3f63f54 halves the share in charges, and looks at no waiter while
+the limit is full. **Neither change has been measured.** Three earlier runs, of f6258ca on a host whose vCPUs waited over half of the time, were worse in every row: capacity was 604 to 910, and 11% to 32% were refused in a flood.
+
+## Where the capacity went
+
+Not to admission: the queue, the meter and the scheduler aren't among a profile's first 100 functions. Both versions played the same 500 searches/s on 1 GB
+(`spur-lab load --pushes 0 --seed 1`), side by side on a shared machine. These are CPU seconds in 10 s, from one pair of profiles.
+
+| | 3d6f28c | With ranking by class |
+|---|---|---|
+| Gateway | 3.2 | 3.6 |
+| Catalog | 1.1 | 1.3 |
+| Shard processes | 6.1 | 11.8 |
+| of which opening posting lists | 1.0 | 2.4 |
+| of which walking a file's locations, and verifying it | 1.6 | 2.5 |
+| of which testing paths | under 0.3 | 0.8 |
+| of which further rounds | | 0.3 |
+
+A page must now show that no better class has more files. So a shard opens more lists, through a cache that checks and copies them, and ranks
+all of a source's candidates where it used to stop at the first few. No query or class stands out.
+
+| Tried, each in one or two runs | Shards' CPU, over 3d6f28c's |
+|---|---|
+| Finding a file's tier without reading its paths | 1.96 to 2.00, from 1.94: no gain that we could see |
+| Gathering up to 16, 40, 200 or 1,000 candidates, in place of about 60 | 2.4, 2.0, 1.8, 2.6 |
+| Leaving matches by path for the last class, when the content has many | 1.71 to 1.85 |
+
+With 200 pushes/s, merges took 44% more CPU and staging 48% more, for the new lists and the definitions. At 100 searches/s that is more than the searches' own increase.
 
 ## What else went wrong
 
-- Searches that waited for a stalled catalog kept their places and looked like a flood. They now give them back after 20 ms, unless the cores are full.
 - A path regex was charged for its bytes and not for the DFA states that it built, so the worst ones were never refused.
 - Once it was, 100,000 paths of one blob were estimated at 36 hours. Progress was measured in blob ids, and there was only one.
-- A gateway whose packets were 200 ms late called every shard missing, since pings were allowed 200 ms.
+- A gateway whose packets were 200 ms late called every shard missing, since pings were allowed 200 ms. So did a machine
+  with a load average of 220. They now get a second. The price is that when all of a shard's replicas fall silent, searches take their whole timeout for that second.
+- The lab's flood got `invalid_request` for downloading binary files.
+
+## What is still wrong
+
+- **The charge isn't quite blind to private code.** Only readable files are charged, but the index chooses which to visit, by counts that include private ones.
+  With 60,000 public files on one shard process and `timeout_ms: 1`, `NOT hello lang:go` is complete while no file is Go, and gets `budget` once 200,000 private files are.
+  That tells of a term in tens of thousands of private files. Choosing from readable counts alone would close it.
+- Merges are admitted by number, and not by memory.
