@@ -18,8 +18,10 @@ var singlyQuoted = regexp.MustCompile(`(?:^|[ :])([‘‚])[^‘’]+(’)(?: |$
 // r.Query is nil in that case.
 func oddCharacters(r *review, text string) (findings []*finding) {
 	enclosing := map[int]bool{}
-	for _, match := range singlyQuoted.FindAllStringSubmatchIndex(text, -1) {
-		enclosing[match[2]], enclosing[match[4]] = true, true
+	if strings.Contains(text, "’") {
+		for _, match := range singlyQuoted.FindAllStringSubmatchIndex(text, -1) {
+			enclosing[match[2]], enclosing[match[4]] = true, true
+		}
 	}
 	byHint := map[string]*finding{}
 	skipTo := 0

@@ -36,8 +36,11 @@ var qualifierLike = regexp.MustCompile(`(?s)^([-!]?)([a-zA-Z]+)([:=])([^:=/].*|/
 // foreignQualifier finds a literal that was meant as a qualifier.
 func foreignQualifier(r *review, i int) *finding {
 	t := r.tokens[i]
+	if !t.isWord() || !strings.ContainsAny(r.typed(t), ":=") {
+		return nil
+	}
 	match := qualifierLike.FindStringSubmatch(r.typed(t))
-	if !t.isWord() || match == nil {
+	if match == nil {
 		return nil
 	}
 	sign, typedName, separator, value := strings.ReplaceAll(match[1], "!", "-"), match[2], match[3], match[4]

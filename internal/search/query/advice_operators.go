@@ -104,6 +104,9 @@ var groupAfterQualifier = regexp.MustCompile(`(?:^|[ (])((-?)(repo|org|user|lang
 
 // groupedValues finds lang:(go OR c). It works on the text, which may not parse. r.Query is nil in that case.
 func groupedValues(r *review, text string) (findings []*finding) {
+	if !strings.Contains(text, ":(") {
+		return nil
+	}
 	for _, match := range groupAfterQualifier.FindAllStringSubmatchIndex(text, -1) {
 		start, end := match[2], match[3]
 		if r.Query != nil && tokenAt(r.tokens, indexOf(r.tokens, start)).at != start {
@@ -130,8 +133,11 @@ var fuzzyTerm = regexp.MustCompile(`^(\w{3,}|".+")~\d?$`)
 // fuzzyMark finds Lucene's word~2 and "two words"~3.
 func fuzzyMark(r *review, i int) *finding {
 	t := r.tokens[i]
+	if !t.isWord() || !strings.Contains(r.typed(t), "~") {
+		return nil
+	}
 	match := fuzzyTerm.FindStringSubmatch(r.typed(t))
-	if !t.isWord() || match == nil {
+	if match == nil {
 		return nil
 	}
 	return found(guess, "Spur has no fuzzy or proximity search, so the ~ was searched for as text.", edit{t.at, t.end, match[1]})

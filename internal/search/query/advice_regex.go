@@ -26,7 +26,13 @@ var regexSigns = regexp.MustCompile(strings.Join([]string{
 	`[\pL)\]]\?[\pL:]`,                   // colou?r
 }, "|"))
 
+// regexSignMarks has a character of each of regexSigns. Most terms have none, and every search asks.
+const regexSignMarks = `\*+|^$[{?`
+
 func looksLikeRegex(text string) bool {
+	if !strings.ContainsAny(text, regexSignMarks) {
+		return false
+	}
 	isURL := strings.Contains(text, "://") && !strings.ContainsAny(text, `\*|`) && !strings.Contains(text, "?://")
 	return !isURL && regexSigns.MatchString(text)
 }
