@@ -37,15 +37,15 @@ func (c cover) cost() int { return c.content.count + locationWeight*c.locations.
 type coverer struct {
 	*request
 	shard     *shardView
-	cursors   []cursors            // by segment
+	cursors   []*cursors           // by segment
 	positions [][]segment.Iterator // by run and term
 }
 
 func (r *request) newCoverer(s *shardView) *coverer {
-	c := &coverer{r, s, make([]cursors, len(s.Contents)), make([][]segment.Iterator, len(s.Stack))}
-	terms := make([]cursor, len(s.Contents)*len(r.Terms))
+	c := &coverer{r, s, make([]*cursors, len(s.Contents)), make([][]segment.Iterator, len(s.Stack))}
 	for i, in := range s.Contents {
-		c.cursors[i] = cursors{segment: in.Metered(r.run.Disk), within: in.Labels.within(r.labels), request: r, terms: terms[i*len(r.Terms):][:len(r.Terms)]}
+		c.cursors[i] = r.newCursors(in.Segment)
+		c.cursors[i].within = in.Labels.within(r.labels)
 	}
 	all := make([]segment.Iterator, len(s.Stack)*len(r.Terms))
 	for i := range s.Stack {
@@ -215,7 +215,7 @@ func (c *coverer) sources(cover cover) (all []source) {
 		docs := func(lists *cursors) segment.Iterator { return lists.docs(e) }
 		for i := range c.shard.Contents {
 			if c.cursors[i].mayYield(e) {
-				all = append(all, c.newContentSource(&c.shard.Contents[i], &c.cursors[i], docs))
+				all = append(all, c.newContentSource(&c.shard.Contents[i], c.cursors[i], docs))
 			}
 		}
 	}

@@ -16,11 +16,13 @@ type cursors struct {
 	request *request
 	terms   []cursor
 	// names is by term and class. It is nil until a class is asked about.
-	names [][rank.Other]*cursor
+	names []cursor
 }
 
 func (r *request) newCursors(seg *segment.Segment) *cursors {
-	return &cursors{segment: seg.Metered(r.run.Disk), request: r, terms: make([]cursor, len(r.Terms))}
+	c := r.cursorSets.New()
+	c.segment, c.request, c.terms = seg.Using(&r.scratch), r, r.cursorArena.Make(len(r.Terms))
+	return c
 }
 
 // newPassCursors returns cursors that leave out the docs which the query's languages, extensions and scope rule out.
@@ -44,12 +46,13 @@ func (c *cursors) term(term int) *cursor {
 // named returns the cursor on a term's names in the lists of a class. The term must have such names.
 func (c *cursors) named(term int, class rank.Class) *cursor {
 	if c.names == nil {
-		c.names = make([][rank.Other]*cursor, len(c.terms))
+		c.names = c.request.cursorArena.Make(len(c.terms) * int(rank.Other))
 	}
-	if c.names[term][class] == nil {
-		c.names[term][class] = &cursor{owner: c, plan: c.request.namePlans().content[term][class]}
+	named := &c.names[term*int(rank.Other)+int(class)]
+	if named.owner == nil {
+		named.owner, named.plan = c, c.request.namePlans().content[term][class]
 	}
-	return c.names[term][class]
+	return named
 }
 
 // mayYield reports whether iterate may yield any doc.

@@ -51,9 +51,10 @@ func (f *file) keepFound() *found {
 			f.blocksIn(list)
 		}
 	}
-	kept := &found{f.cursors, f.doc, slices.Clone(f.answers)}
+	kept := f.keptFound.New()
+	*kept = found{f.cursors, f.doc, f.keptAnswers.Clone(f.answers)}
 	for i, a := range kept.answers {
-		kept.answers[i].blocks = slices.Clone(a.blocks)
+		kept.answers[i].blocks = f.keptBlocks.Clone(a.blocks)
 	}
 	return kept
 }

@@ -126,7 +126,7 @@ func (c *compiled) labelsFor(e *query.Expr) (wanted [][]locations.Label) {
 func (r *request) withPath(term int, in *locations.Run) segment.Iterator {
 	p := &r.patterns[term]
 	if p.extensions == nil {
-		return in.WithPath(p.inPaths, r.run.Disk)
+		return in.WithPath(p.inPaths, &r.scratch)
 	}
 	var lists []segment.Iterator
 	for _, label := range p.extensions {
@@ -137,7 +137,7 @@ func (r *request) withPath(term int, in *locations.Run) segment.Iterator {
 	byExtension := segment.Or(lists...)
 	if byExtension.Estimate() > fewLocations {
 		// The index of paths is coarser. It adds something only if the pattern has more than the extension.
-		if byText := in.WithPath(p.inPaths, r.run.Disk); byText.Estimate() < byExtension.Estimate()/4 {
+		if byText := in.WithPath(p.inPaths, &r.scratch); byText.Estimate() < byExtension.Estimate()/4 {
 			return segment.And(byText, byExtension)
 		}
 	}

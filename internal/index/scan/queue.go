@@ -38,9 +38,19 @@ func (q *queue) Pop() any {
 func (s *scan) enqueue(e entry) {
 	e.shard = s.reading
 	if e.key.before(s.to) {
-		s.queue = append(s.queue, e)
+		s.queue = s.appendEntry(s.queue, e)
 		heap.Push(&s.queue, nil)
 	}
+}
+
+// appendEntry is append with memory from the request's arena.
+func (s *scan) appendEntry(entries []entry, e entry) []entry {
+	const least = 16
+	if len(entries) == cap(entries) {
+		larger := s.entries.Make(max(least, 2*len(entries)))
+		entries = append(larger[:0], entries...)
+	}
+	return append(entries, e)
 }
 
 // postpone runs expand when the scan reaches a rank, if it does.
@@ -95,7 +105,7 @@ func (s *scan) gather(src source, class rank.Class, private bool) bool {
 		}
 		if all.candidate {
 			s.file.turnTo(src.id(all.at), all.pass.cursors(), all.at)
-			s.gathered = append(s.gathered, entry{key: key{id: s.file.id}, found: s.file.keepFound()})
+			s.gathered = s.appendEntry(s.gathered, entry{key: key{id: s.file.id}, found: s.file.keepFound()})
 		}
 	}
 	// They are in the order of their docs, so the lists of the classes are read forwards.

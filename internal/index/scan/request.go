@@ -10,6 +10,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/arena"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/shard/locations"
@@ -80,6 +81,25 @@ type buffers struct {
 	pieces            []piece
 	matchers          []*match.Matcher
 	collector         match.Collector
+
+	// What these give out lasts until the request ends.
+	scratch     segment.Scratch
+	cursorSets  arena.Arena[cursors]
+	cursorArena arena.Arena[cursor]
+	keptFound   arena.Arena[found]
+	keptAnswers arena.Arena[answer]
+	keptBlocks  arena.Arena[uint32]
+	entries     arena.Arena[entry]
+}
+
+func (b *buffers) resetArenas() {
+	b.scratch.Reset()
+	b.cursorSets.Reset()
+	b.cursorArena.Reset()
+	b.keptFound.Reset()
+	b.keptAnswers.Reset()
+	b.keptBlocks.Reset()
+	b.entries.Reset()
 }
 
 var bufferPool = sync.Pool{New: func() any { return new(buffers) }}
@@ -113,6 +133,7 @@ func serve[R Replica](ctx context.Context, shards []R, view *wire.View, run Run,
 	if run.Disk == nil {
 		r.run.Disk = new(disk.Meter)
 	}
+	r.scratch.Meter = r.run.Disk
 	r.classes = c.ranking.Classes
 	if view.ByTierOnly {
 		r.classes = r.classes[len(r.classes)-1:]
@@ -165,6 +186,7 @@ func (r *request) close() {
 		clear(r.refs[:cap(r.refs)])
 		clear(r.byClass[:cap(r.byClass)])
 		clear(r.matchers)
+		r.resetArenas()
 		bufferPool.Put(r.buffers)
 	}
 }

@@ -34,7 +34,7 @@ func (c *coverer) keepToScope(cover cover) {
 		in := &c.shard.Contents[i]
 		slices.Sort(docs[i])
 		c.shard.scope[in.Segment] = in.Adding(segment.DocSet{}, slices.Compact(docs[i]))
-		c.cursors[i] = *c.newPassCursors(in)
+		c.cursors[i] = c.newPassCursors(in)
 	}
 }
 

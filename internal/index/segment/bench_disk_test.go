@@ -20,7 +20,7 @@ func BenchmarkDiskReads(b *testing.B) {
 	var reads []uint64
 	for _, q := range searches[len(searches)-counted:] {
 		before := meter.Reads
-		r.run(s.Metered(&meter), q, files)
+		r.run(s.Using(&Scratch{Meter: &meter}), q, files)
 		reads = append(reads, meter.Reads-before)
 	}
 	slices.Sort(reads)

@@ -9,8 +9,8 @@ import (
 // a caller reads on in order, so both a probe of one doc and a full scan are cheap.
 const firstSpan = 64
 
-// A segment of up to fewWindows, or 64 MB of text, is first searched for any candidate at all, on the
-// stack. Most that a search meets have none, and setting up a scan would cost more than finding that out.
+// A segment of up to fewWindows, or 64 MB of text, is first searched for any candidate at
+// all. Most that a search meets have none, and setting up a scan would cost more than finding that out.
 const fewWindows = 8
 
 // Candidates is an Iterator over the docs that may match a query.
@@ -20,6 +20,8 @@ type Candidates struct {
 	lines   *blockScan // nil if every block of a candidate is one too
 	doc     uint32
 	blocks  []uint32
+	// fewBlocks spares blocks an allocation, for most docs.
+	fewBlocks [16]uint32
 }
 
 // noCandidates is shared, since none of its methods changes it.
@@ -30,6 +32,9 @@ func (s *Segment) Candidates(q *Query) *Candidates { return s.CandidatesWithin(q
 
 // CandidatesWithin is Candidates for a caller that has no use for docs outside some sets. It may still yield them.
 func (s *Segment) CandidatesWithin(q *Query, within Within) *Candidates {
+	if s.scratch == nil {
+		s = s.Using(new(Scratch))
+	}
 	if q.multiline {
 		docs := s.docsWith(q.root, within)
 		if refinement := s.refinementOf(q, docs.Estimate()); refinement != nil {
@@ -41,8 +46,11 @@ func (s *Segment) CandidatesWithin(q *Query, within Within) *Candidates {
 	if docs.Estimate() == 0 {
 		return noCandidates
 	}
-	lines, _ := docs.(*blockScan)
-	return &Candidates{Iterator: docs, segment: s, lines: lines, doc: End}
+	c := s.scratch.candidates.New()
+	c.Iterator, c.segment, c.doc = docs, s, End
+	c.lines, _ = docs.(*blockScan)
+	c.blocks = c.fewBlocks[:0]
+	return c
 }
 
 // Seek moves to the first candidate at or after doc and returns it, or End.
@@ -108,22 +116,23 @@ func (s *Segment) scanBlocks(q *Query, within Within) Iterator {
 		return Empty
 	}
 	wanted := within.bind()
-	var first postings.Window
+	first := &s.scratch.first
+	first.Clear()
 	var done uint32
-	if s.blocks <= fewWindows*postings.WindowSize {
+	if s.blocks <= fewWindows*postings.WindowSize && (s.small() || !q.byName) {
 		for first.Empty() && done < s.blocks {
 			done = first.Fill(done, s.blocks)
-			s.narrow(c, &first)
-			wanted.intersect(&first)
+			s.narrow(c, first)
+			wanted.intersect(first)
 			if refinement := s.refinementOf(q, first.Len()); refinement != nil {
-				s.narrow(refinement, &first)
+				s.narrow(refinement, first)
 			}
 		}
 		if first.Empty() {
 			return Empty
 		}
 		if done == s.blocks {
-			return &blockScan{segment: s, clause: c, most: first.Len(), done: done, window: first}
+			return s.newBlockScan(c, first.Len(), first, done)
 		}
 	}
 	set, ok := s.bind(c)
@@ -139,7 +148,18 @@ func (s *Segment) scanBlocks(q *Query, within Within) Iterator {
 		}
 		set = set.with(further)
 	}
-	return &blockScan{segment: s, clause: c, refinement: refinement, set: set, most: set.most(), span: firstSpan, done: done, window: first}
+	scan := s.newBlockScan(c, set.most(), first, done)
+	scan.refinement, scan.set = refinement, set
+	return scan
+}
+
+// newBlockScan starts with a window that has all the candidates before done.
+func (s *Segment) newBlockScan(c *clause, most int, window *postings.Window, done uint32) *blockScan {
+	scan := s.scratch.scans.New()
+	scan.segment, scan.clause, scan.most = s, c, most
+	scan.done, scan.span = done, firstSpan
+	scan.window.Copy(window)
+	return scan
 }
 
 // blockScan evaluates postings a window at a time, and then the filters of the blocks that are left.

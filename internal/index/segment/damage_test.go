@@ -164,7 +164,7 @@ func TestAMeterCountsReadsAndAMergeLeavesTheCacheAlone(t *testing.T) {
 	require.NoError(t, err)
 	var first, second disk.Meter
 	for _, meter := range []*disk.Meter{&first, &second} {
-		_, err = answers(s.Metered(meter))
+		_, err = answers(s.Using(&Scratch{Meter: meter}))
 		require.NoError(t, err)
 	}
 	require.GreaterOrEqual(t, first.Bytes, s.recordBytes)

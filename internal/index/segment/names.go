@@ -14,18 +14,18 @@ func requiring(literal grams.Literal) *clause {
 // HoldingWord finds the blocks that have a whole word of ASCII letters, digits and underscores.
 func HoldingWord(word string, exactCase bool) *Query {
 	if exactCase {
-		return &Query{root: requiring(grams.ForWord(word))}
+		return &Query{root: requiring(grams.ForWord(word)), byName: true}
 	}
 	root := &clause{op: planner.Or}
 	for _, spelling := range grams.ForSpellings(word) {
 		root.kids = append(root.kids, requiring(spelling))
 	}
-	return &Query{root: root}
+	return &Query{root: root, byName: true}
 }
 
 // Defining finds the blocks that define a name, by any grammar.
 func Defining(name string, exactCase bool) *Query {
-	return &Query{root: requiring(grams.ForDefinition(name, exactCase))}
+	return &Query{root: requiring(grams.ForDefinition(name, exactCase)), byName: true}
 }
 
 // DefiningAny finds the blocks that have a definition.
@@ -41,9 +41,10 @@ func combine(op planner.Op, queries []*Query) *Query {
 	if len(queries) == 1 {
 		return queries[0]
 	}
-	root := &clause{op: op}
+	all := &Query{root: &clause{op: op}, byName: true}
 	for _, q := range queries {
-		root.kids = append(root.kids, q.root)
+		all.root.kids = append(all.root.kids, q.root)
+		all.byName = all.byName && q.byName
 	}
-	return &Query{root: root}
+	return all
 }

@@ -19,6 +19,8 @@ const minSlots, maxSlots, maxLists = 6, 12, 8
 type Query struct {
 	root      *clause
 	multiline bool
+	// byName means that it looks up only words or definitions. Their lists are short, and seldom rule each other out.
+	byName bool
 	// refinement, if set, gives a further condition. Only a query with many candidates is worth its planning.
 	refinement func() *clause
 }
@@ -180,7 +182,7 @@ func (l *listSet) skip(from uint32) uint32      { return l.open().Skip(from) }
 
 func (l *listSet) open() *postings.List {
 	if l.list == nil {
-		l.list = new(postings.List)
+		l.list = l.segment.scratch.lists.New()
 		l.segment.openList(l.list, l.place)
 	}
 	return l.list
@@ -254,70 +256,96 @@ func (a *anyOf) intersect(w *postings.Window) {
 	w.Subtract(&a.missing)
 }
 
-// binder gathers the parts of one conjunction.
-type binder struct {
-	places []listPlace
-	others allOf // unions, required lists, and a small segment's rows
-}
-
 // bind finds a clause's lists. It returns false if no block can satisfy it.
 func (s *Segment) bind(c *clause) (allOf, bool) {
-	b, ok := s.gather(binder{places: make([]listPlace, 0, 32)}, c)
+	sc, start := s.scratch, len(s.scratch.places)
+	defer func() { sc.places = sc.places[:start] }()
+	others, ok := s.gather(nil, c)
 	if !ok {
 		return nil, false
 	}
-	slices.SortFunc(b.places, rarestFirst)
-	places := slices.Compact(b.places)
-	lists := make([]listSet, min(len(places), maxLists))
-	sets := make(allOf, len(lists), len(lists)+len(b.others))
-	for i := range lists {
-		lists[i].segment, lists[i].place = s, places[i]
-		sets[i] = &lists[i]
+	places := sc.places[start:]
+	if len(places) == 0 {
+		slices.SortStableFunc(others, smallestFirst)
+		return others, true
 	}
-	return sets.with(b.others), true
+	slices.SortFunc(places, rarestFirst)
+	places = slices.Compact(places)
+	places = places[:min(len(places), maxLists)]
+	sets := allOf(sc.sets.Make(len(places) + len(others)))[:0]
+	for _, place := range places {
+		sets = append(sets, s.newListSet(place))
+	}
+	return sets.with(others), true
 }
+
+func (s *Segment) newListSet(place listPlace) *listSet {
+	set := s.scratch.listSets.New()
+	set.segment, set.place = s, place
+	return set
+}
+
+func smallestFirst(a, b blockSet) int { return cmp.Compare(a.most(), b.most()) }
 
 // with adds parts to an intersection.
 func (a allOf) with(parts allOf) allOf {
 	if len(parts) > 0 {
 		a = append(a, parts...)
-		slices.SortStableFunc(a, func(x, y blockSet) int { return cmp.Compare(x.most(), y.most()) })
+		slices.SortStableFunc(a, smallestFirst)
 	}
 	return a
 }
 
-func (s *Segment) gather(b binder, c *clause) (_ binder, ok bool) {
+// gather finds the parts of a conjunction. Lists that may stand in for each other go on the scratch's stack
+// of places. The rest are appended to others: unions, required lists, and a small segment's rows.
+func (s *Segment) gather(others allOf, c *clause) (_ allOf, ok bool) {
+	sc := s.scratch
 	switch c.op {
 	case planner.Literal:
 		if s.small() {
-			b.others = append(b.others, &rowSet{s, &c.literal})
-			break
+			return sc.appendSet(others, &rowSet{s, &c.literal}), true
 		}
-		before := len(b.places)
-		b.places, ok = s.findLists(b.places, c.literal.Slots)
-		if c.required {
-			for _, place := range b.places[before:] {
-				b.others = append(b.others, &listSet{segment: s, place: place})
+		before := len(sc.places)
+		sc.places, ok = s.findLists(sc.places, c.literal.Slots)
+		if ok && c.required {
+			for _, place := range sc.places[before:] {
+				others = sc.appendSet(others, s.newListSet(place))
 			}
-			b.places = b.places[:before]
+			sc.places = sc.places[:before]
 		}
-		return b, ok
+		return others, ok
 	case planner.And:
 		for _, kid := range c.kids {
-			if b, ok = s.gather(b, kid); !ok {
-				return b, false
+			if others, ok = s.gather(others, kid); !ok {
+				return nil, false
 			}
 		}
 	case planner.Or:
-		union := new(anyOf)
-		for _, kid := range c.kids {
-			if part, ok := s.bind(kid); ok {
-				union.parts = append(union.parts, part)
-				union.count += part.most()
-			}
-		}
-		b.others = append(b.others, union)
-		return b, len(union.parts) > 0
+		return s.gatherUnion(others, c.kids)
 	}
-	return b, c.op != planner.None
+	return others, c.op != planner.None
+}
+
+// gatherUnion is gather for the kids of an Or.
+func (s *Segment) gatherUnion(others allOf, kids []*clause) (_ allOf, ok bool) {
+	sc := s.scratch
+	parts, count := sc.parts.Make(len(kids))[:0], 0
+	for _, kid := range kids {
+		if part, ok := s.bind(kid); ok {
+			parts = append(parts, part)
+			count += part.most()
+		}
+	}
+	if len(parts) == 0 {
+		return nil, false
+	}
+	if len(parts) == 1 { // Most words have one spelling.
+		for _, set := range parts[0] {
+			others = sc.appendSet(others, set)
+		}
+		return others, true
+	}
+	union := sc.unions.New()
+	union.parts, union.count = parts, count
+	return sc.appendSet(others, union), true
 }

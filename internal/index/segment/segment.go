@@ -23,8 +23,9 @@ import (
 // Segment is an open segment. It starts with one reference.
 type Segment struct {
 	*stored
-	meter *disk.Meter   // see Metered
-	scan  *disk.Scanner // see forScan
+	meter   *disk.Meter   // see Using
+	scratch *Scratch      // see Using
+	scan    *disk.Scanner // see forScan
 }
 
 // stored is what all views of a segment share.
@@ -82,15 +83,6 @@ func (s *Segment) Outdated() bool { return s.outdated }
 
 // Checksums describes the segment's file, or the one that WriteFile would make.
 func (s *Segment) Checksums() *disk.Checksums { return s.checksums }
-
-// Metered returns a view of the segment that counts its reading in meter, for the meter's
-// goroutine. The view has no reference of its own. meter may be nil.
-func (s *Segment) Metered(meter *disk.Meter) *Segment {
-	if s.file == nil || meter == nil {
-		return s
-	}
-	return &Segment{stored: s.stored, meter: meter}
-}
 
 // forScan returns a view for one goroutine that reads roughly in order, past the cache.
 func (s *Segment) forScan() *Segment {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/shard/paths"
 )
@@ -126,12 +125,12 @@ func (r *Run) WithLanguage(name string) List {
 	return nil
 }
 
-// WithPath returns a superset of the positions whose path satisfies a plan. meter may be nil.
-func (r *Run) WithPath(q *segment.Query, meter *disk.Meter) segment.Iterator {
+// WithPath returns a superset of the positions whose path satisfies a plan.
+func (r *Run) WithPath(q *segment.Query, scratch *segment.Scratch) segment.Iterator {
 	if r.pathIndex == nil {
 		return r.All()
 	}
-	if docs := r.pathIndex.Metered(meter).Candidates(q); docs.Estimate() > 0 {
+	if docs := r.pathIndex.Using(scratch).Candidates(q); docs.Estimate() > 0 {
 		return &chunkIterator{docs: docs, starts: r.chunks}
 	}
 	return segment.Empty
