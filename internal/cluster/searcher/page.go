@@ -7,6 +7,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/cost"
+	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -53,6 +54,11 @@ type page struct {
 // Search answers a request whose defaults are filled in. It gives out the results, and returns the rest of the page.
 func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.SearchRequest, out PageOutput) (*api.SearchResponse, error) {
 	began, timeout := time.Now(), time.Duration(req.TimeoutMS)*time.Millisecond
+	// A query is charged by its length, and one that is too long to be read must not be.
+	if len(req.Query) > query.MaxLength {
+		_, err := query.Parse(req.Query)
+		return nil, err
+	}
 	cursor, err := parseCursor(req)
 	if err != nil {
 		return nil, err
