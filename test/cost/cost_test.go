@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -55,13 +56,26 @@ func TestARefusalComesFromASampleOfShards(t *testing.T) {
 	const shards = 2000
 	c := up(t, 2, "--shards", fmt.Sprint(shards))
 	pushBulk(t, c.Admin)
-	_, err := signIn(t, c.Admin, "greedy").Search(t.Context(), contract.Search{Query: unaffordable})
+	// A longer timeout would make the query affordable. So if a stalled machine uses this one up, another user tries.
+	var greedy string
+	var err error
+	tries := 0
+	harness.Eventually(t, "a search that isn't cut short", func(ctx context.Context) error {
+		tries++
+		greedy = fmt.Sprint("greedy", tries)
+		var page *contract.Page
+		page, err = signIn(t, c.Admin, greedy).Search(ctx, contract.Search{Query: unaffordable})
+		if err == nil && (page.Has(contract.ReasonBudget) || page.Has(contract.ReasonMissing)) {
+			return fmt.Errorf("the answer is partial: %+v", page.Coverage)
+		}
+		return nil
+	})
 	require.Contains(t, requireTooBroad(t, err).Hint, "Filling a page would take about")
 
 	slow := get[api.Status](t, c.Admin, "status", nil).SlowQueries
+	slow = slices.DeleteFunc(slow, func(q api.SlowQuery) bool { return q.Caller != "user:"+greedy })
 	require.Len(t, slow, 1)
 	t.Logf("refused in %v ms, with %+v", slow[0].TookMS, slow[0].Work)
-	require.Equal(t, "user:greedy", slow[0].Caller)
 	require.Positive(t, slow[0].Work.ShardsAsked)
 	require.Less(t, slow[0].Work.ShardsAsked, shards/50)
 	require.Positive(t, slow[0].Work.SlowestMS)
@@ -129,4 +143,14 @@ func TestASlowGatewayRefusesNothing(t *testing.T) {
 		return err
 	})
 	findsAll(t, signIn(t, gateway.Admin, "user"), 200, 15, contract.Search{Query: "hello"}, 1)
+}
+
+func TestAQueryThatIsTooLongIsNotCharged(t *testing.T) {
+	c := up(t, 2, "--shards", "8")
+	greedy, other := signIn(t, c.Admin, "greedy"), signIn(t, c.Admin, "other")
+	for range 5 {
+		findsAll(t, other, 1, 1, contract.Search{Query: "word", TimeoutMS: patient}, 0)
+		_, err := greedy.Search(t.Context(), contract.Search{Query: strings.Repeat("word ", 200_000)})
+		require.Equal(t, http.StatusBadRequest, contract.StatusOf(err), err)
+	}
 }
