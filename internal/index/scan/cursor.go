@@ -30,7 +30,7 @@ func (r *request) newPassCursors(in *Content) *cursors {
 	c := r.newCursors(in.Segment)
 	c.within = in.Labels.within(r.labels)
 	if docs, ok := r.reading.scope[in.Segment]; ok {
-		c.within = append(c.within, []segment.DocSet{docs})
+		c.within = append(c.within, docs)
 	}
 	return c
 }

@@ -111,7 +111,7 @@ type shardView struct {
 	// Such docs come in order of id, so each tier of a segment has its own.
 	probes map[probeKey]*cursors
 	// scope is what keepToScope found, or nil.
-	scope map[*segment.Segment]segment.DocSet
+	scope map[*segment.Segment][]segment.DocSet
 }
 
 type probeKey struct {

@@ -2,8 +2,11 @@ package scan
 
 import (
 	"slices"
+	"weak"
 
 	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/shard/locations"
+	"github.com/spur-search/spur/internal/lru"
 	"github.com/spur-search/spur/internal/search/query"
 )
 
@@ -13,47 +16,105 @@ const (
 	// largestScope is in locations. Finding their docs takes about 25 ms.
 	largestScope = 100_000
 	costOfFind   = costOfSeek / 4
+	// findsPerCandidate is how many locations' docs are found in the time that it takes to rule a candidate out.
+	findsPerCandidate = costOfSeek / costOfFind
+	// The docs of fewer locations than worthKeeping are found in a tenth of a millisecond.
+	worthKeeping = 256
+	// keptScopeBytes holds the docs of ten of the largest scopes.
+	keptScopeBytes = 8 << 20
+	bytesPerDoc    = 8
 )
+
+// scopeKey names the docs in one segment of a repository's or an owner's locations in one run.
+// Both are immutable, so those docs never change. The key keeps neither in memory.
+type scopeKey struct {
+	run     weak.Pointer[locations.Run]
+	segment weak.Pointer[segment.Segment]
+	kind    query.Kind
+	name    uint32
+}
+
+// keptScopes spares later searches of a large repository the finding of its docs. It is the
+// same for every caller and epoch, since it only rules docs out.
+var keptScopes = lru.New[scopeKey, segment.DocSet](keptScopeBytes)
 
 // keepToScope finds the docs of the query's repo: or org:, if that is cheaper than to rule out a
 // cover's candidates one by one. Passes then intersect them with the posting lists.
 func (c *coverer) keepToScope(cover cover) {
-	if c.Root.Op != query.And || cover.content.count < manyCandidates {
+	if c.Root.Op != query.And || len(c.contentTerms) == 0 {
+		return
+	}
+	// Even if the cover goes by location, the passes of the classes go by content.
+	if cover.content.count < manyCandidates && cover.locations.count < worthKeeping {
 		return
 	}
 	kid := slices.IndexFunc(c.Root.Kids, c.isScope)
-	if kid < 0 || c.locations(c.Root.Kids[kid]).count > min(cover.content.count, largestScope) {
+	if kid < 0 || c.locations(c.Root.Kids[kid]).count > min(findsPerCandidate*cover.cost(), largestScope) {
 		return
 	}
-	docs, ok := c.docsIn(c.Root.Kids[kid])
-	if !ok {
+	scope := make(map[*segment.Segment][]segment.DocSet, len(c.shard.Contents))
+	for _, in := range c.shard.Contents {
+		scope[in.Segment] = c.docsIn(c.Root.Kids[kid], in.Segment)
+	}
+	if c.err != nil {
 		return
 	}
-	c.shard.scope = map[*segment.Segment]segment.DocSet{}
+	c.shard.scope = scope
 	for i := range c.shard.Contents {
-		in := &c.shard.Contents[i]
-		slices.Sort(docs[i])
-		c.shard.scope[in.Segment] = in.Adding(segment.DocSet{}, slices.Compact(docs[i]))
-		c.cursors[i] = c.newPassCursors(in)
+		c.cursors[i] = c.newPassCursors(&c.shard.Contents[i])
 	}
 }
 
-// docsIn returns, by segment, every copy of each blob that has had a location in a scope. It is not ok if the request must stop.
-func (c *coverer) docsIn(scope *query.Expr) (docs [][]uint32, ok bool) {
-	docs = make([][]uint32, len(c.shard.Contents))
-	for _, run := range c.shard.Stack {
-		positions := iterate(scope, func(term int) segment.Iterator { return c.request.positions(term, run) })
-		for at := positions.Seek(0); at != segment.End; at = positions.Seek(at + 1) {
-			if !c.spend(costOfFind) {
-				return nil, false
+// docsIn returns sets that together hold a segment's copy of each blob that has had a location in a scope.
+func (c *coverer) docsIn(scope *query.Expr, seg *segment.Segment) (sets []segment.DocSet) {
+	var rest []uint32
+	for _, term := range appendTerms(nil, scope) {
+		for _, run := range c.shard.Stack {
+			positions := c.request.positions(term, run)
+			if positions.Estimate() < worthKeeping {
+				rest = c.appendDocs(rest, seg, run, positions)
+				continue
 			}
-			id := run.At(at).Blob()
-			for i, in := range c.shard.Contents {
-				if doc, found := in.Find(id); found {
-					docs[i] = append(docs[i], doc)
+			key := scopeKey{weak.Make(run), weak.Make(seg), c.Terms[term].Kind, c.name(term)}
+			set, ok := keptScopes.Get(key)
+			if !ok {
+				docs := c.appendDocs(nil, seg, run, positions)
+				if c.err != nil {
+					return nil
 				}
+				set = setOf(seg, docs)
+				keptScopes.Add(key, set, len(docs)*bytesPerDoc)
 			}
+			sets = append(sets, set)
 		}
 	}
-	return docs, true
+	if len(rest) > 0 {
+		sets = append(sets, setOf(seg, rest))
+	}
+	return sets
+}
+
+// appendDocs appends a segment's docs of the blobs at some positions. It leaves some out if the request must stop.
+func (c *coverer) appendDocs(docs []uint32, seg *segment.Segment, run *locations.Run, positions segment.Iterator) []uint32 {
+	for at := positions.Seek(0); at != segment.End && c.spend(costOfFind); at = positions.Seek(at + 1) {
+		if doc, found := seg.Find(run.At(at).Blob()); found {
+			docs = append(docs, doc)
+		}
+	}
+	return docs
+}
+
+func setOf(seg *segment.Segment, docs []uint32) segment.DocSet {
+	slices.Sort(docs)
+	return seg.Adding(segment.DocSet{}, slices.Compact(docs))
+}
+
+func appendTerms(terms []int, e *query.Expr) []int {
+	if e.Op == query.Leaf {
+		return append(terms, e.Term)
+	}
+	for _, kid := range e.Kids {
+		terms = appendTerms(terms, kid)
+	}
+	return terms
 }

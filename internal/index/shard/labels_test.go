@@ -67,3 +67,24 @@ func TestAScopeRulesOutDocsWithoutReadingLocations(t *testing.T) {
 		w.check(all(view(source, before, w.epoch())), scan.Run{})
 	}
 }
+
+func TestALargeScopesDocsAreFoundOnce(t *testing.T) {
+	w := newWorld(t, 1)
+	w.push(1, numbered(3000, "alpha"))
+	w.push(2, numbered(600, "beta"))
+	w.push(3, numbered(600, "alpha gamma"))
+	w.settle(w.shards[0])
+	inIndex := func(source string) uint64 { return w.search(all(w.now(source)), scan.Run{}).Work.IndexNs }
+	first := inIndex("alpha repo:o/2")
+	require.Less(t, inIndex("alpha repo:o/2"), first/4)
+
+	// What was kept for one scope and one run serves no other.
+	w.check(all(w.now("alpha repo:o/3")), scan.Run{})
+	w.push(2, numbered(300, "alpha"))
+	for range 2 {
+		for _, source := range []string{"alpha repo:o/2", "alpha (repo:o/2 OR repo:o/3)"} {
+			w.check(all(w.now(source)), scan.Run{})
+		}
+		w.settle(w.shards[0])
+	}
+}
