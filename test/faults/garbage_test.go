@@ -54,23 +54,32 @@ func TestStoresStayBoundedUnderChurn(t *testing.T) {
 		}
 		tr.push(push)
 	}
-	// The checker's load is still running, so the stores must shrink while they are in use.
-	tr.Await("the churn to be collected", func(context.Context) error {
-		sizes := map[string]int64{}
-		for _, object := range tr.Store.Objects(t) {
-			sizes["the object store"] += int64(len(object))
+	within := func(limit int64, sizes map[string]int64) error {
+		for place, size := range sizes {
+			if size > limit {
+				return fmt.Errorf("%s holds %d bytes, after %d were written and %d are live", place, size, written, written/rounds)
+			}
 		}
+		return nil
+	}
+	// The checker's load is still running, so the stores must shrink while they are in use.
+	tr.Await("the churn to leave the disks", func(context.Context) error {
+		sizes := map[string]int64{}
 		for _, m := range tr.Members(harness.Shard) {
 			for _, size := range harness.Files(m.Dir) {
 				sizes[m.Name] += size
 			}
 		}
-		for place, size := range sizes {
-			if size > written/2 {
-				return fmt.Errorf("%s holds %d bytes, after %d were written and %d are live", place, size, written, written/rounds)
-			}
+		return within(written/4, sizes)
+	})
+	// Later objects don't count: they copy those disks, or the catalog, which the load keeps growing.
+	earlier := tr.Store.Objects(t)
+	tr.Await("the churn to leave the object store", func(context.Context) error {
+		var size int64
+		for name := range tr.Store.Objects(t) {
+			size += int64(len(earlier[name]))
 		}
-		return nil
+		return within(written/4, map[string]int64{"the object store": size})
 	})
 	tr.Await("etcd's log and history to be trimmed", func(ctx context.Context) error {
 		etcd := tr.Members(harness.Etcd)[0]
