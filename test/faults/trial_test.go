@@ -31,7 +31,7 @@ const (
 )
 
 // TestMain changes the default of -parallel. A cluster keeps up to a core busy, but waits enough
-// that two cores can carry three, and so finish within go test's ten minutes.
+// that two cores can carry three.
 func TestMain(m *testing.M) {
 	if err := flag.Set("test.parallel", strconv.Itoa(max(3, runtime.GOMAXPROCS(0)/3))); err != nil {
 		panic(err)
