@@ -8,7 +8,7 @@ builds:
     goos: [linux, darwin]
     goarch: [amd64, arm64]
     flags: [-trimpath]
-    ldflags: ["-s -w -X github.com/spur-search/spur/internal/release.linked={{ .Version }}"]
+    ldflags: ["-s -w -X github.com/spur-search/spur/internal/base/release.linked={{ .Version }}"]
     mod_timestamp: "{{ .CommitTimestamp }}"
 
 archives:

@@ -7,7 +7,7 @@ COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
 ARG VERSION=dev
-RUN CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X github.com/spur-search/spur/internal/release.linked=$VERSION" -o /usr/local/bin/spur ./cmd/spur
+RUN CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X github.com/spur-search/spur/internal/base/release.linked=$VERSION" -o /usr/local/bin/spur ./cmd/spur
 
 FROM debian:stable-slim
 # git reads repositories and ssh reaches them; tini reaps the helpers that outlive them.

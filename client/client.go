@@ -23,7 +23,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/wait"
+	"github.com/spur-search/spur/internal/base/wait"
 )
 
 const (

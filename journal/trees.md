@@ -45,7 +45,7 @@ answer at once to "is this file there already?", and the removes need a sorted p
 
 The first force-push of 2 M files peaked at 1,072 MB, although the sums said about 420 MB. The sums were close (470 MB live);
 Go's collector doubled it. A fixed low `GOGC` would collect a search-only gateway's small heap all the time, and a memory limit
-makes the collector spin when several large files really need the room. `internal/headroom` sets the pace from the live heap after each
+makes the collector spin when several large files really need the room. `internal/base/headroom` sets the pace from the live heap after each
 collection instead. With that, and one copy fewer of each bundle, the peak was 755 MB at 40% of room and 678 MB at 25%.
 
 Writing each new run into the gateway's own cache was meant to spare the store its reads. That holds for one gateway. With several, a

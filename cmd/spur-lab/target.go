@@ -9,10 +9,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/base/secret"
 	"github.com/spur-search/spur/internal/lab/corpus"
 	"github.com/spur-search/spur/internal/lab/load"
 	"github.com/spur-search/spur/internal/lab/local"
-	"github.com/spur-search/spur/internal/secret"
 )
 
 // target is the flags that name a cluster. There is no default, because these commands write to it.

@@ -8,8 +8,8 @@ import (
 	"os/signal"
 	"syscall"
 
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/cli"
-	"github.com/spur-search/spur/internal/release"
 	"github.com/spur-search/spur/internal/roles"
 )
 

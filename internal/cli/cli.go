@@ -16,7 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/terminal"
+	"github.com/spur-search/spur/internal/base/terminal"
 )
 
 // exitStatus ends a command that has already said all there is to say.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/base/secret"
 	"github.com/spur-search/spur/internal/cli/local"
-	"github.com/spur-search/spur/internal/secret"
 )
 
 // calling completes a command that calls a server.

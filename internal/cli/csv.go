@@ -7,7 +7,7 @@ import (
 	"strconv"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/terminal"
+	"github.com/spur-search/spur/internal/base/terminal"
 )
 
 // byteOrderMark tells Excel that a file is UTF-8.

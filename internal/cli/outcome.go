@@ -8,7 +8,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/terminal"
+	"github.com/spur-search/spur/internal/base/terminal"
 )
 
 // outcome is what a page and an export both say about themselves.

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/terminal"
+	"github.com/spur-search/spur/internal/base/terminal"
 )
 
 // The colours are grep's.

@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/spur-search/spur/client"
-	"github.com/spur-search/spur/internal/limits"
+	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/base/terminal"
 	"github.com/spur-search/spur/internal/sync/gitpush"
-	"github.com/spur-search/spur/internal/terminal"
 )
 
 type pushFlags struct {

@@ -12,9 +12,9 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/base/terminal"
 	"github.com/spur-search/spur/internal/search/planner"
 	"github.com/spur-search/spur/internal/search/query"
-	"github.com/spur-search/spur/internal/terminal"
 )
 
 // queryFlags turn a command's arguments into a query.

@@ -16,8 +16,8 @@ import (
 	"golang.org/x/net/netutil"
 
 	"github.com/spur-search/spur/client"
-	"github.com/spur-search/spur/internal/limits"
-	"github.com/spur-search/spur/internal/secret"
+	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/base/secret"
 	"github.com/spur-search/spur/internal/sync/forge"
 	"github.com/spur-search/spur/internal/sync/mirror"
 )

@@ -8,7 +8,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/terminal"
+	"github.com/spur-search/spur/internal/base/terminal"
 )
 
 // coverage is what a page and a count both say of how complete they are.

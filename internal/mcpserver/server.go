@@ -13,7 +13,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
-	"github.com/spur-search/spur/internal/terminal"
+	"github.com/spur-search/spur/internal/base/terminal"
 )
 
 // maxAnswer is about 15,000 tokens: under what agents accept from one tool call.

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/spur-search/spur/internal/secret"
+	"github.com/spur-search/spur/internal/base/secret"
 	"github.com/spur-search/spur/internal/store/durable"
 )
 

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
+	"github.com/spur-search/spur/internal/base/secret"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
 	"github.com/spur-search/spur/internal/cluster/fanout"
@@ -18,7 +19,6 @@ import (
 	"github.com/spur-search/spur/internal/cluster/relay"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/mcpserver"
-	"github.com/spur-search/spur/internal/secret"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/web"

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/spur-search/spur/internal/base/secret"
 	"github.com/spur-search/spur/internal/rpc"
-	"github.com/spur-search/spur/internal/secret"
 )
 
 // metricsOffset leads from a process's port to the port of its metrics.

@@ -13,8 +13,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/pflag"
 
-	"github.com/spur-search/spur/internal/release"
-	"github.com/spur-search/spur/internal/secret"
+	"github.com/spur-search/spur/internal/base/release"
+	"github.com/spur-search/spur/internal/base/secret"
 )
 
 // metricsTimeout drops a connection that sends no request.

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spur-search/spur/internal/base/terminal"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/etcd"
-	"github.com/spur-search/spur/internal/terminal"
 )
 
 // preflightTimeout is how long the store gets to answer. If it doesn't, the catalog makes the same check later.

@@ -16,8 +16,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/spur-search/spur/internal/headroom"
-	"github.com/spur-search/spur/internal/release"
+	"github.com/spur-search/spur/internal/base/headroom"
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/objstore"
 )

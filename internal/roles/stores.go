@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/spur-search/spur/internal/base/secret"
 	"github.com/spur-search/spur/internal/rpc"
-	"github.com/spur-search/spur/internal/secret"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/store/objstore"
 )

@@ -18,7 +18,7 @@ import (
 	"math/big"
 	"time"
 
-	"github.com/spur-search/spur/internal/secret"
+	"github.com/spur-search/spur/internal/base/secret"
 )
 
 // ServerName is the name in every process's certificate. A peer is trusted for

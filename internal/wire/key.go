@@ -1,6 +1,6 @@
 package wire
 
-import "github.com/spur-search/spur/internal/blob"
+import "github.com/spur-search/spur/internal/base/blob"
 
 // KeyLen is the length of a Hit's key: two bytes of rank, and then the blob's id. Keys sort as bytes.
 const KeyLen = 2 + len(blob.ID{})

@@ -15,7 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/spur-search/spur/internal/procattr"
+	"github.com/spur-search/spur/internal/base/procattr"
 )
 
 // child is a spur process that the test itself started.

@@ -15,8 +15,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/lab/checker/contract"
-	"github.com/spur-search/spur/internal/wait"
 	"github.com/spur-search/spur/test/harness"
 )
 

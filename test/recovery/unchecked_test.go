@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/spur-search/spur/internal/procattr"
+	"github.com/spur-search/spur/internal/base/procattr"
 	"github.com/spur-search/spur/test/harness"
 )
 

@@ -20,7 +20,7 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 
-	"github.com/spur-search/spur/internal/secret"
+	"github.com/spur-search/spur/internal/base/secret"
 )
 
 // Cluster is a running `spur up`.

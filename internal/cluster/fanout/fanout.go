@@ -12,7 +12,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/spur-search/spur/internal/hedge"
+	"github.com/spur-search/spur/internal/base/hedge"
 	"github.com/spur-search/spur/internal/wire"
 )
 

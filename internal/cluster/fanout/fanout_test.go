@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
-	"github.com/spur-search/spur/internal/hedge"
-	"github.com/spur-search/spur/internal/wait"
+	"github.com/spur-search/spur/internal/base/hedge"
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/wire"
 )
 

@@ -6,7 +6,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/spur-search/spur/internal/lru"
+	"github.com/spur-search/spur/internal/base/lru"
 	"github.com/spur-search/spur/internal/wire"
 )
 

@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/base/lru"
 	"github.com/spur-search/spur/internal/cluster/topology"
-	"github.com/spur-search/spur/internal/lru"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
 )

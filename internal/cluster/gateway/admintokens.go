@@ -13,8 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/spur-search/spur/internal/secret"
-	"github.com/spur-search/spur/internal/wait"
+	"github.com/spur-search/spur/internal/base/secret"
+	"github.com/spur-search/spur/internal/base/wait"
 )
 
 // reloadEvery is how soon a change to the file takes effect.

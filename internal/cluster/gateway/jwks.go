@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
-	"github.com/spur-search/spur/internal/wait"
+	"github.com/spur-search/spur/internal/base/wait"
 )
 
 const (

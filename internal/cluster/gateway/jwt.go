@@ -12,7 +12,7 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
-	"github.com/spur-search/spur/internal/limits"
+	"github.com/spur-search/spur/internal/base/limits"
 )
 
 // clockSkew is how far the code host's clock may be from ours.

@@ -2,7 +2,7 @@ package gateway
 
 import (
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/base/blob"
 )
 
 func (s *Server) push(c *call) error {

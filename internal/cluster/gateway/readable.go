@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/limits"
+	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/wire"
 )
 

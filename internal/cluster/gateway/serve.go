@@ -9,8 +9,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/caller"
-	"github.com/spur-search/spur/internal/limits"
 )
 
 const (

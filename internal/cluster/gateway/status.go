@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/cluster/verify"
-	"github.com/spur-search/spur/internal/limits"
-	"github.com/spur-search/spur/internal/release"
 	"github.com/spur-search/spur/internal/wire"
 )
 

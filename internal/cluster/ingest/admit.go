@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/limits"
-	"github.com/spur-search/spur/internal/wait"
+	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/wire"
 )
 

@@ -13,7 +13,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/limits"
+	"github.com/spur-search/spur/internal/base/limits"
 )
 
 // freeWindow is the largest zstd window that needs no share of windowBudget. A small body has one this small.

@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/blob"
-	"github.com/spur-search/spur/internal/limits"
+	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/limits"
 )
 
 func TestEveryKindOfLine(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/wire"
 )
 

@@ -4,7 +4,7 @@ import (
 	"os"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/limits"
+	"github.com/spur-search/spur/internal/base/limits"
 )
 
 // spooledLine is a long line in a temporary file. However slowly it arrives, it holds no memory that another push needs.

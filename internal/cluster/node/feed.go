@@ -11,10 +11,10 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/relay"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/rpc"
-	"github.com/spur-search/spur/internal/wait"
 	"github.com/spur-search/spur/internal/wire"
 )
 

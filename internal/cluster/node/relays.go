@@ -12,8 +12,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/fanout"
-	"github.com/spur-search/spur/internal/wait"
 	"github.com/spur-search/spur/internal/wire"
 )
 

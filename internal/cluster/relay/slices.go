@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"github.com/spur-search/spur/internal/hedge"
-	"github.com/spur-search/spur/internal/lru"
+	"github.com/spur-search/spur/internal/base/hedge"
+	"github.com/spur-search/spur/internal/base/lru"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"

@@ -15,7 +15,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/spur-search/spur/internal/wait"
+	"github.com/spur-search/spur/internal/base/wait"
 )
 
 const (

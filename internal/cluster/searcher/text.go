@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/cost"
 	"github.com/spur-search/spur/internal/wire"

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/spur-search/spur/internal/headroom"
+	"github.com/spur-search/spur/internal/base/headroom"
 )
 
 const slabBytes = slabFrames * PageSize

@@ -7,8 +7,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/spur-search/spur/internal/headroom"
-	"github.com/spur-search/spur/internal/wait"
+	"github.com/spur-search/spur/internal/base/headroom"
+	"github.com/spur-search/spur/internal/base/wait"
 )
 
 // The process's cache takes nearly all the memory that nothing else uses, and gives it back when

@@ -8,9 +8,9 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/cluster/cost"
-	"github.com/spur-search/spur/internal/index/shard/locations"
+	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/wire"
 )
 

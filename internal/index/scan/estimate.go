@@ -3,7 +3,7 @@ package scan
 import (
 	"time"
 
-	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/search/rank"
 )
 

@@ -8,9 +8,9 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/segment"
-	"github.com/spur-search/spur/internal/index/shard/locations"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/search/symbols"
 	"github.com/spur-search/spur/internal/wire"

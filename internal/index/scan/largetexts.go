@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/index/segment"
 )
 

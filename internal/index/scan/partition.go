@@ -1,7 +1,7 @@
 package scan
 
 import (
-	"github.com/spur-search/spur/internal/index/shard/locations"
+	"github.com/spur-search/spur/internal/index/locations"
 )
 
 // A segment's docs are sorted into partitions, so that a scan can read the best-ranked ones first

@@ -3,8 +3,8 @@ package scan
 import (
 	"container/heap"
 
+	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/segment"
-	"github.com/spur-search/spur/internal/index/shard/locations"
 	"github.com/spur-search/spur/internal/search/rank"
 )
 

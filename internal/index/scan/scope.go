@@ -4,9 +4,9 @@ import (
 	"slices"
 	"weak"
 
+	"github.com/spur-search/spur/internal/base/lru"
+	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/segment"
-	"github.com/spur-search/spur/internal/index/shard/locations"
-	"github.com/spur-search/spur/internal/lru"
 	"github.com/spur-search/spur/internal/search/query"
 )
 

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/spur-search/spur/internal/blob"
-	"github.com/spur-search/spur/internal/index/shard/locations"
+	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/search/rank"
 	"github.com/spur-search/spur/internal/wire"
 )

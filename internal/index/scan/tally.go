@@ -1,7 +1,7 @@
 package scan
 
 import (
-	"github.com/spur-search/spur/internal/index/shard/locations"
+	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/wire"
 )
 

@@ -3,7 +3,7 @@ package segment
 import (
 	"math/bits"
 
-	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/base/blob"
 )
 
 // idTable finds a doc by its id, whichever tier it is in. It is a hash table with linear probing,

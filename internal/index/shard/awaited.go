@@ -3,9 +3,9 @@ package shard
 import (
 	"context"
 
-	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/segment"
-	"github.com/spur-search/spur/internal/index/shard/locations"
 	"github.com/spur-search/spur/internal/wire"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/disk"
-	"github.com/spur-search/spur/internal/index/shard/locations"
+	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/wire"
 )
 

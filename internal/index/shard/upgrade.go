@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/spur-search/spur/internal/cluster/sched"
-	"github.com/spur-search/spur/internal/index/shard/locations"
+	"github.com/spur-search/spur/internal/index/locations"
 )
 
 // upgrade classifies anew, from the stored text, each run that an earlier release wrote. It is

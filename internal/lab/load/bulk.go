@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/lab/corpus"
-	"github.com/spur-search/spur/internal/wait"
 )
 
 const progressEvery = 5 * time.Second

@@ -18,7 +18,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/prometheus/procfs"
 
-	"github.com/spur-search/spur/internal/secret"
+	"github.com/spur-search/spur/internal/base/secret"
 )
 
 // Process is an entry of processes.json.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/lab/load"
 	"github.com/spur-search/spur/internal/lab/queries"
-	"github.com/spur-search/spur/internal/wait"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/lab/load"
 	"github.com/spur-search/spur/internal/lab/queries"
-	"github.com/spur-search/spur/internal/wait"
 )
 
 // Run is open-loop traffic for a replica.

@@ -11,10 +11,10 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/lab/load"
 	"github.com/spur-search/spur/internal/lab/local"
 	"github.com/spur-search/spur/internal/store/checkpoint"
-	"github.com/spur-search/spur/internal/wait"
 )
 
 const (

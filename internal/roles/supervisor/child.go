@@ -12,7 +12,7 @@ import (
 
 	"gopkg.in/natefinch/lumberjack.v2"
 
-	"github.com/spur-search/spur/internal/procattr"
+	"github.com/spur-search/spur/internal/base/procattr"
 )
 
 const (

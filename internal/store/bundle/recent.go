@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/lru"
+	"github.com/spur-search/spur/internal/base/lru"
 	"github.com/spur-search/spur/internal/wire"
 )
 

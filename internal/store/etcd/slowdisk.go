@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/spur-search/spur/internal/wait"
+	"github.com/spur-search/spur/internal/base/wait"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/spur-search/spur/internal/hedge"
+	"github.com/spur-search/spur/internal/base/hedge"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"golang.org/x/time/rate"
 
-	"github.com/spur-search/spur/internal/hedge"
+	"github.com/spur-search/spur/internal/base/hedge"
 	"github.com/spur-search/spur/internal/store/frame"
 )
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/spur-search/spur/internal/lru"
+	"github.com/spur-search/spur/internal/base/lru"
 	"github.com/spur-search/spur/internal/store/frame"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"

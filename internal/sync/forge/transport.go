@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/spur-search/spur/internal/wait"
+	"github.com/spur-search/spur/internal/base/wait"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/spur-search/spur/internal/limits"
+	"github.com/spur-search/spur/internal/base/limits"
 )
 
 const (

@@ -22,8 +22,8 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
-	"github.com/spur-search/spur/internal/blob"
-	"github.com/spur-search/spur/internal/wait"
+	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/wait"
 )
 
 const (

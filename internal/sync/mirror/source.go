@@ -9,7 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/spur-search/spur/internal/limits"
+	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/search/text"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )

@@ -15,11 +15,11 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/hedge"
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
-	"github.com/spur-search/spur/internal/hedge"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/rpc"
-	"github.com/spur-search/spur/internal/wait"
 	"github.com/spur-search/spur/internal/wire"
 )
 

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
-	"github.com/spur-search/spur/internal/release"
 	"github.com/spur-search/spur/internal/wire"
 )
 

@@ -14,7 +14,7 @@ import (
 	"bytes"
 	"cmp"
 
-	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/search/linguist"
 )

@@ -4,7 +4,7 @@ import (
 	"iter"
 	"sort"
 
-	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/search/linguist"
 )
 

@@ -11,14 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/blob"
-	"github.com/spur-search/spur/internal/limits"
+	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/store/tree"
 )
 
 func TestDocsStateTheLimitsOfTheCode(t *testing.T) {
-	page, err := os.ReadFile("../../docs/limits.md")
+	page, err := os.ReadFile("../../../docs/limits.md")
 	require.NoError(t, err)
 	units := map[string]int64{"": 1, "bytes": 1, "KiB": 1 << 10, "MiB": 1 << 20, "GiB": 1 << 30, "s": int64(time.Second)}
 	var stated []int64

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
 
-	"github.com/spur-search/spur/internal/secret"
+	"github.com/spur-search/spur/internal/base/secret"
 )
 
 var encodings = map[string]encoding.Encoding{

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/spur-search/spur/internal/index/paths"
 	"github.com/spur-search/spur/internal/index/segment"
-	"github.com/spur-search/spur/internal/index/shard/paths"
 )
 
 // Kind is a property by which a run indexes its positions.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment"
@@ -124,7 +124,7 @@ func TestRowsHaveTheDocumentedSizes(t *testing.T) {
 
 // FuzzRun skips the checksum. Reading must end, and never crash.
 func FuzzRun(f *testing.F) {
-	names, _ := filepath.Glob("../testdata/v*/*" + Ext)
+	names, _ := filepath.Glob("../shard/testdata/v*/*" + Ext)
 	require.NotEmpty(f, names)
 	for _, name := range names {
 		data, err := os.ReadFile(name)

@@ -3,7 +3,7 @@ package locations
 import (
 	"context"
 
-	"github.com/spur-search/spur/internal/blob"
+	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/search/linguist"
 )

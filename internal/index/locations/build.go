@@ -8,8 +8,8 @@ import (
 
 	"github.com/spur-search/spur/internal/cluster/sched"
 	"github.com/spur-search/spur/internal/index/disk"
+	"github.com/spur-search/spur/internal/index/paths"
 	"github.com/spur-search/spur/internal/index/segment"
-	"github.com/spur-search/spur/internal/index/shard/paths"
 	"github.com/spur-search/spur/internal/search/linguist"
 )
 
