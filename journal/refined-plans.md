@@ -24,7 +24,8 @@ queries read mostly false blocks. The patterns that hunt for secrets were the wo
 ## Results
 
 18 repositories, 3.3 GB, with four forks each, in one replica that `spur-lab shard each` asks as one shard of 2,000. The machine was heavily shared.
-The lists of queries are model-written. The first two were looked at while tuning, and the third was written afterwards. "Before" is the build just before
+The lists of queries are model-written. The first two were looked at while tuning, and the third was written afterwards. All three are in `internal/lab/oneshard/testdata`.
+The ordinary queries were sampled from other people's code, and aren't kept. "Before" is the build just before
 this change and [the filters](filters-in-lists.md). CPU is the shard process's, in ms, and is the range of three runs.
 
 | List | Refused, before | After | CPU, before | After | CPU with no limit on cost, before | After |

@@ -58,3 +58,40 @@ it would be a second generated decoder for every message.
 
 **go-enry's 30 ms at start** stays. Go runs a linked package's initialisers before `main`, so only a fork, a copy or a second binary
 avoids it ([linguist.md](linguist.md)).
+
+## Winning back what ranking cost
+
+With [ranking](ranking.md) and [checked reads](checked-reads.md), a page on generated text took 0.77 ms in the shard, against 3d6f28c's 0.52. We aimed to
+get that back, and **didn't**: it takes 0.76 (0.73 to 0.78), against 0.52 (0.47 to 0.55), [on an idle machine](../docs/performance/zoekt.md#against-earlier-versions).
+The rate went from 0.80 of the release's to 0.83, which is within the spread of the runs.
+
+To see small steps, we ran two builds at once on the same 8 cores of a shared machine, each under `spur-lab bench rate` with the fixed
+queries. Two copies of one build differed by up to 5%.
+
+| Step | ms of CPU a page, before | After | |
+|---|---|---|---|
+| Arenas for lists, windows and cursors; lists of names opened without a trial window. Shard | 0.342, 0.328 | 0.316, 0.308 | Kept, though a later pair of runs gave only -5% and -2% |
+| Advice runs a regex only on a term that has one of its marks. Gateway | 0.261, 0.248 | 0.246, 0.235 | Kept, though a later pair gave -3% and +4% |
+| Finding the whole word also verifies the term. Shard | 0.317, 0.305, 0.369, 0.313 | 0.318, 0.304, 0.358, 0.311 | Dropped |
+
+Setting up lists was most of a search's garbage. The trial window was meant to be on the stack, but an interface takes it, so it was on the heap.
+Allocating fell from 12% of the shard's profile to 7%. We don't know why the idle machine shows less of that gain. Its queries are fresh ones, and its cache starts empty.
+
+The third step was the one that the work on ranking had proposed. It probably fails because the matcher's second run is over a block that is already in the processor's cache. Of what is left,
+intersecting lists takes 14%, copies from the cache 7%, finding a blob's locations 4%, and the table of blocks 3%.
+
+**A large repository.** `toString repo:X` found the docs of all X's files anew for each search. And when the scan went by X's locations, the passes of the classes
+still went through every repository's lists. Now those passes keep to the scope too. Runs and segments never change, so a process keeps up to 8 MB of such sets,
+by run, segment and name. We asked for 23 common strings in each of FFmpeg and Mastodon (10,000 files each), on a shard of 654 MB on a shared machine. The answers were the same.
+
+| ms | Median | Worst |
+|---|---|---|
+| Before, two runs | 8.7, 7.8 | 24, 42 |
+| After, four runs, the first from a restart | 2.0, 1.8, 1.8, 1.6 | 13, 9, 6, 5 |
+
+The first search of a repository after a merge still pays for finding its docs.
+
+**Left as they are.** On that shard, warm, the estimates for `"the the the"` and `"this this this"` were 1.6 and 1.3 times what the whole scans were charged. An estimate extrapolates from
+the first partitions, which hold source code. Sampling the later ones might mend that, but must count only what the caller can read, and wasn't built.
+From a cold cache `"the the the"` was charged 289 ms, and warm 110, so the cache can decide a refusal. Without a price on reads, a hard regex would have a
+[full shard's disk](larger-than-memory.md) until its timeout, so the price stays.
