@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/lab/corpus"
 )
 
@@ -92,15 +93,19 @@ func (p *Player) grantAndRevoke(ctx context.Context, random *rand.Rand, due time
 		guest string
 		right Right
 	}{{guest, Granted}, {"", Denied}} {
-		attempts := 0
+		attempts, began := 0, time.Now()
 		err := p.Admin(ctx, func(ctx context.Context, server *client.Client) error {
 			attempts++
 			return change.set(ctx, server, repo, step.guest)
 		})
 		p.finish(ClassSettings, due, err)
 		certain = certain && err == nil && attempts == 1
+		right := step.right
+		if right == Granted && time.Since(began) >= limits.GrantWaitTime {
+			right = Pending
+		}
 		if certain {
-			p.search(ctx, guestSearch(p.Corpus, repo, token, step.right), time.Now())
+			p.search(ctx, guestSearch(p.Corpus, repo, token, right), time.Now())
 		}
 		due = time.Now()
 	}
@@ -116,7 +121,7 @@ func guestSearch(c *corpus.Corpus, changed *corpus.Repo, token string, right Rig
 		switch {
 		case repo.Index == changed.Index:
 			return right
-		case !repo.Public && repo.Owner.Name == changed.Owner.Name && right == Granted:
+		case !repo.Public && repo.Owner.Name == changed.Owner.Name && right != Denied:
 			return Changing // The guest may have joined the owner's team.
 		}
 		return Stranger(repo)

@@ -39,11 +39,13 @@ type Search struct {
 // Right is whether a caller may read a repository.
 type Right uint8
 
-// Changing is for access that the traffic alters, so that either answer is right.
+// Changing is for access that the traffic alters, so that either answer is right. Pending is a
+// grant whose answer gave up waiting for earlier pushes: an answer that reports their lag may leave the repository out.
 const (
 	Denied Right = iota
 	Changing
 	Granted
+	Pending
 )
 
 // Place is a path in a repository.
@@ -173,11 +175,18 @@ func (s *Search) checkComplete(answer *api.SearchResponse, all []found) error {
 	}
 	for _, place := range want {
 		returned := slices.ContainsFunc(all, func(f found) bool { return f.at.Repo == place.Repo.Name && f.at.Path == place.Path })
-		if !returned && s.Readable(place.Repo) == Granted {
+		right := s.Readable(place.Repo)
+		owed := right == Granted || right == Pending && !mayLag(answer.Lag, place.Repo.Name)
+		if owed && !returned {
 			return fmt.Errorf("%s in %s is left out of a complete answer", place.Path, place.Repo.Name)
 		}
 	}
 	return nil
+}
+
+// mayLag reports whether a repository is listed as behind, or may be among those that the list has no room for.
+func mayLag(lag api.Lag, repo string) bool {
+	return lag.Repos > len(lag.Behind) || slices.ContainsFunc(lag.Behind, func(b api.Behind) bool { return b.Repo == repo })
 }
 
 // PlantSearch looks for a repository's plant everywhere.

@@ -60,6 +60,14 @@ func TestCheckCatchesEachBrokenPromise(t *testing.T) {
 	excused := answer(c, 0, places[1:])
 	excused.Partial, excused.PartialReasons, excused.Shards.Missing = true, []string{api.ReasonShardsMissing}, 1
 	require.NoError(t, Check(c, &search, excused))
+
+	search.Readable = func(*corpus.Repo) Right { return Pending }
+	withheld := answer(c, 0, places[1:])
+	require.ErrorContains(t, Check(c, &search, withheld), "left out")
+	withheld.Lag = api.Lag{Repos: 1, Behind: []api.Behind{{Repo: places[0].Repo.Name, Seconds: 11}}}
+	require.NoError(t, Check(c, &search, withheld))
+	search.Readable = everything
+	require.ErrorContains(t, Check(c, &search, withheld), "left out")
 }
 
 func TestCheckCatchesMixedAndStaleCommits(t *testing.T) {
