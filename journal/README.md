@@ -50,6 +50,8 @@ Each entry is one design decision: the problem, the options and their numbers, a
 | [bundles-and-group-commit](bundles-and-group-commit.md) | How pushes share writes to the object store |
 | [trees](trees.md) | How a repository's files are stored and compared |
 | [s3-client](s3-client.md) | How a small S3 store is used safely, and the hedge that lost data |
+| [cluster-of-3d6f28c](cluster-of-3d6f28c.md) | What the first release did on 2,000 shards |
+| [a-cluster-of-220](a-cluster-of-220.md) | Why this one hasn't been run on 1,000 machines yet |
 | [slow-disks-and-paused-hosts](slow-disks-and-paused-hosts.md) | How a sick store host or etcd disk is got past, and when it can't be |
 | [repair](repair.md) | How the store is repaired, who decides that data is lost, and how a push heals |
 | **Clients** | |

@@ -7,7 +7,7 @@ The probe, the lanes and the window described here are replaced by [one measure 
 A search waits for its slowest shard, and at peak 60% of 400 searches a second go to all 2,000. We climbed in four steps
 and followed the bottleneck: 2,000 shards in 200 processes on one machine, then 16, 54 and 156 machines of 4 vCPUs. The
 machines' traffic runs through user-space tunnels, so a packet costs more than on a real network. The current figures are
-in [docs/performance/cluster.md](../docs/performance/cluster.md).
+in [the run on 3d6f28c](cluster-of-3d6f28c.md).
 
 ## Overload made hedging eat the cluster
 
