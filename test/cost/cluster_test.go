@@ -60,6 +60,8 @@ func awaitIndexed(t *testing.T, admin *contract.Client) {
 		}
 		return err
 	})
+	// A push ceases to be pending just before searches see it. A change of settings is answered only once they see all that came before.
+	require.NoError(t, admin.PutRepo(t.Context(), "empty/repo", contract.Settings{}))
 }
 
 // babble returns random text from an alphabet.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/cdproto/input"
+	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
@@ -80,7 +81,19 @@ func (b *tab) do(steps ...chromedp.Action[chromedp.Void]) {
 	require.NoError(b.t, chromedp.Do(ctx, steps...))
 }
 
-func (b *tab) open(path string) { b.t.Helper(); b.do(chromedp.Navigate(b.site + path)) }
+func (b *tab) open(path string) { b.t.Helper(); b.navigate(b.site + path) }
+
+// navigate asks the page itself whether it has loaded. chromedp.Navigate guesses that from events,
+// and on a busy machine it can return too early, or never.
+func (b *tab) navigate(url string) {
+	b.t.Helper()
+	ctx, cancel := context.WithTimeout(b.ctx, harness.Patience)
+	defer cancel()
+	result, err := chromedp.Call(ctx, page.Navigate, page.NavigateParams{URL: url})
+	require.NoError(b.t, err, url)
+	require.Empty(b.t, result.ErrorText, url)
+	b.expect("document.readyState", "complete")
+}
 
 func (b *tab) click(selector string) { b.t.Helper(); b.do(chromedp.Click(chromedp.CSS(selector))) }
 

@@ -93,7 +93,7 @@ func TestSignInWithAJWTOverHTTPS(t *testing.T) {
 	b := newTab(t, site, trust)
 	// followLink arrives from another site, which a SameSite cookie must survive.
 	followLink := func(path string) {
-		b.do(chromedp.Navigate(host.URL))
+		b.navigate(host.URL)
 		b.expectCount("#spur", 1)
 		b.eval(fmt.Sprintf(`document.getElementById("spur").href = %q`, site+path))
 		b.click("#spur")
