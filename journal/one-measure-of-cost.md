@@ -98,7 +98,16 @@ Three runs of each in turn on the idle VM, with phases of 5 s. [The manual](../d
 
 Shares became fair, but the flood still filled the cores, and overload got worse. We think that the first is because an ordinary search is charged about half of what it
 takes, so half of the cores in charges was all of them. The second may be because each arrival looked at every waiter. 3f63f54 halves the share in charges, and looks at no waiter while
-the limit is full. **Neither change has been measured.** Three earlier runs, of f6258ca on a host whose vCPUs waited over half of the time, were worse in every row: capacity was 604 to 910, and 11% to 32% were refused in a flood.
+the limit is full. Three alternating runs, with other changes between the two commits too:
+
+| | 6e3175d | 48d1130 |
+|---|---|---|
+| Good answers at 3x capacity | 68, 76, 84% | 133, 110, 107% |
+| Others refused in a flood | 0.9, 2.0, 2.1% | 0.9, 0.9, 3.8% |
+| p99 with weak regexes | 1.6, 2.0, 2.2x | 1.3, 1.9, 2.3x |
+| Cores used by one caller alone | 89, 93, 94% | 84, 87, 89% |
+
+So overload is mended and the flood isn't, and a lone caller loses about five points. Over 100% means that the phase that measures capacity understates it.
 
 ## Where the capacity went
 
