@@ -108,6 +108,7 @@ the limit is full. Three alternating runs, with other changes between the two co
 | Cores used by one caller alone | 89, 93, 94% | 84, 87, 89% |
 
 So overload is mended and the flood isn't, and a lone caller loses about five points. Over 100% means that the phase that measures capacity understates it.
+Three earlier runs, of f6258ca on a host whose vCPUs waited over half of the time, were worse in every row: capacity was 604 to 910, and 11% to 32% were refused in a flood.
 
 ## Where the capacity went
 
