@@ -93,6 +93,15 @@ No wrong answer and no lost push. The longest run was `go test ./test/faults -ru
 - **With the object store down,** a push's error didn't mention the store.
 - **Losing etcd's leader** stalled searches for 1.1 to 1.6 s in four runs, with the machine's load average near 200.
 
+## On real machines
+
+Release 3d6f28c took 112 faults on twelve machines, one at a time, with wrong clocks, full disks and a machine destroyed for good among them. No promise was broken in 154,000 pages.
+[The run at 48d1130](../docs/performance/faults.md) made faults overlap, and damaged files. Its three rehearsals at ec04767 (seeds 1811 to 1813) broke no promise either, and taught two things:
+
+- **Short random faults seldom hold a push for 10 s,** so they hardly test a grant that gives up waiting. Blocking the shard machines' calls to gateways and the store for 25 s gave 11 such grants, all answered rightly.
+- **The manual's `sync` after Garage's layout is needed.** Our set-up had skipped it. When all hosts lost power six minutes later, none could read its layout, and the store was down for 2.5 minutes, until
+  we applied the layout again by hand. Nothing was lost. With the `sync`, the same power cut healed by itself.
+
 ## Wrong guesses
 
 - That a 400 never answers a valid request. Reading a binary file gets one, which the API leaves open. The rule now allows
