@@ -316,7 +316,8 @@ func (s *Segment) gather(others allOf, c *clause) (_ allOf, ok bool) {
 		return others, ok
 	case planner.And:
 		for _, kid := range c.kids {
-			if others, ok = s.gather(others, kid); !ok {
+			others, ok = s.gather(others, kid)
+			if !ok {
 				return nil, false
 			}
 		}

@@ -44,7 +44,8 @@ func (x *reindexer) order(ctx context.Context, kept []keptDoc) (order []segment.
 		if !from.Outdated() && from.Info(d.doc).Grammars == d.grammars {
 			continue
 		}
-		if order[i], err = x.add(ctx, d); err != nil {
+		order[i], err = x.add(ctx, d)
+		if err != nil {
 			return nil, err
 		}
 	}
