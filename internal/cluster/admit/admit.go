@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/cluster/cost"
+	"github.com/spur-search/spur/internal/base/cost"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/spur-search/spur/internal/cluster/cost"
+	"github.com/spur-search/spur/internal/base/cost"
 )
 
 // usageWindow is the time over which a caller's usage is averaged. It is also the burst that a caller may have.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/cluster/admit"
-	"github.com/spur-search/spur/internal/cluster/cost"
 	"github.com/spur-search/spur/internal/wire"
 )
 

@@ -7,7 +7,7 @@ import (
 	"encoding/hex"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/cluster/cost"
+	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/wire"
 )
 

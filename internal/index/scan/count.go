@@ -9,7 +9,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/spur-search/spur/internal/base/blob"
-	"github.com/spur-search/spur/internal/cluster/cost"
+	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/wire"
 )

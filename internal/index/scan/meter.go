@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/spur-search/spur/internal/cluster/cost"
+	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/search/match"
 	"github.com/spur-search/spur/internal/wire"

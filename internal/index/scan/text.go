@@ -6,8 +6,8 @@ import (
 	"sort"
 	"time"
 
+	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/base/wait"
-	"github.com/spur-search/spur/internal/cluster/cost"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/wire"
 )

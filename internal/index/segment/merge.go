@@ -6,7 +6,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/spur-search/spur/internal/cluster/sched"
+	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment/grams"
 	"github.com/spur-search/spur/internal/index/segment/postings"

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/spur-search/spur/internal/cluster/sched"
+	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/disk"
 )
 
