@@ -469,6 +469,7 @@ components:
         damaged: {$ref: "#/components/schemas/Damaged"}
         hint: {type: string}
         suggestion: {$ref: "#/components/schemas/Suggestion"}
+        suggestion_sure: {type: boolean, description: "The suggestion is worth running without asking. Show its results apart from these."}
         cursor: {type: string, description: Empty on the last page.}
         snapshot: {type: string}
         commits: {type: object, additionalProperties: {type: string}}

@@ -93,6 +93,8 @@ type SearchResponse struct {
 	Hint           string `json:"hint,omitempty"`
 	// Suggestion is a whole query that is likely what was meant. It comes with a Hint.
 	Suggestion string `json:"suggestion,omitempty"`
+	// SuggestionSure says that a client should run the Suggestion too, and show its results apart from these.
+	SuggestionSure bool `json:"suggestion_sure,omitzero"`
 	// Cursor is empty on the last page.
 	Cursor   string `json:"cursor"`
 	Snapshot string `json:"snapshot"`
