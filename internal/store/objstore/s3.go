@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/md5"
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -77,34 +78,62 @@ func (s *s3Store) PutAs(ctx context.Context, name string, data []byte) error {
 
 // upload is what the attempts to store one object share.
 type upload struct {
-	body                  *loan
-	size                  int64
-	sha256, md5, checksum string
+	body             *loan
+	size             int64
+	sha256, checksum string
+	md5              [md5.Size]byte
 }
 
 func newUpload(data []byte) *upload {
-	signed, etag := sha256.Sum256(data), md5.Sum(data)
+	signed := sha256.Sum256(data)
 	return &upload{
 		body: &loan{data: data}, size: int64(len(data)),
-		sha256: hex.EncodeToString(signed[:]), md5: hex.EncodeToString(etag[:]), checksum: checksum(data),
+		sha256: hex.EncodeToString(signed[:]), md5: md5.Sum(data), checksum: checksum(data),
 	}
 }
 
-// send makes one PUT. The server checks the signed SHA-256.
+// send makes one PUT. The server checks the signed SHA-256, and a bucket with Object Lock demands the MD5.
 //
 // A 200 may come from a proxy that stored nothing, so it counts only with the content's
 // MD5 as its ETag. A bucket that encrypts gives other ETags, and is asked for the object.
 func (s *s3Store) send(a *attempt, name string, u *upload) error {
 	options := minio.PutObjectOptions{UserMetadata: map[string]string{checksumKey: u.checksum}, DisableContentSha256: true}
-	answer, err := a.PutObject(a.ctx, s.bucket, s.prefix+name, io.NewSectionReader(u.body, 0, u.size), u.size, "", u.sha256, options)
-	if err != nil || strings.EqualFold(answer.ETag, u.md5) {
+	body := io.NewSectionReader(u.body, 0, u.size)
+	answer, err := a.PutObject(a.ctx, s.bucket, s.prefix+name, body, u.size, base64.StdEncoding.EncodeToString(u.md5[:]), u.sha256, options)
+	if err != nil || strings.EqualFold(answer.ETag, hex.EncodeToString(u.md5[:])) {
 		return err
 	}
-	stored, err := a.StatObject(a.ctx, s.bucket, s.prefix+name, minio.StatObjectOptions{})
+	stored, err := s.stat(a, name)
+	if err != nil && !isAbsent(err) {
+		return fmt.Errorf("the PUT was answered, but the object isn't there, or can't be looked up: %w", err)
+	}
 	if err != nil || stored.Size != u.size || stored.UserMetadata[checksumKey] != u.checksum {
 		return errors.New("the PUT was answered, but the object isn't there; is a proxy answering in the store's place?")
 	}
 	return nil
+}
+
+// stat makes one HEAD. Its answer has no body to hold a code, so a 503 is taken for S3's usual one.
+func (s *s3Store) stat(a *attempt, name string) (minio.ObjectInfo, error) {
+	info, err := a.StatObject(a.ctx, s.bucket, s.prefix+name, minio.StatObjectOptions{})
+	answer := minio.ToErrorResponse(err)
+	if answer.StatusCode == http.StatusServiceUnavailable {
+		answer.Code = slowDown
+		return info, answer
+	}
+	return info, err
+}
+
+func isAbsent(err error) bool { return minio.ToErrorResponse(err).Code == minio.NoSuchKey }
+
+// confirmAbsent asks again with a GET, whose 404 shows who sent it.
+func (s *s3Store) confirmAbsent(a *attempt, name string) error {
+	body, _, _, err := a.GetObject(a.ctx, s.bucket, s.prefix+name, minio.GetObjectOptions{})
+	if err != nil {
+		return err
+	}
+	_ = body.Close() // Nothing was written to it.
+	return errors.New("a HEAD was told that the object is absent, and a GET that it is there")
 }
 
 // loan is a caller's slice, which net/http may go on reading for an attempt that
@@ -192,7 +221,10 @@ func objectSize(header http.Header, offset, bodySize int64) (int64, error) {
 
 // checkEmptyRange judges a range that holds no bytes, which HTTP can't ask for.
 func (s *s3Store) checkEmptyRange(a *attempt, name string, offset, length int64) error {
-	info, err := a.StatObject(a.ctx, s.bucket, s.prefix+name, minio.StatObjectOptions{})
+	info, err := s.stat(a, name)
+	if isAbsent(err) {
+		return s.confirmAbsent(a, name)
+	}
 	if err != nil {
 		return err
 	}

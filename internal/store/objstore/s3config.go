@@ -51,12 +51,13 @@ func OpenS3(config S3Config) (Store, error) {
 		return nil, errors.New("an S3 store needs at least one endpoint")
 	}
 	keys := credentials.NewStaticV4(config.AccessKey, config.SecretKey, config.SessionToken)
+	s := &s3Store{bucket: config.Bucket, hosts: &hosts{free: rate.NewLimiter(freeHedges, 1)}}
 	if config.Role {
-		keys = credentials.NewIAM("")
+		s.hosts.role = newRole(newTransport())
+		keys = credentials.New(s.hosts.role)
 	} else if config.AccessKey == "" || config.SecretKey == "" {
 		return nil, errors.New("an S3 store needs an access key and a secret key, or a role")
 	}
-	s := &s3Store{bucket: config.Bucket, hosts: &hosts{free: rate.NewLimiter(freeHedges, 1)}}
 	prefix := strings.TrimSuffix(config.Prefix, "/")
 	if config.Prefix != "" {
 		if !fs.ValidPath(prefix) || prefix == "." {
@@ -84,18 +85,22 @@ func newClient(endpoint, region string, keys *credentials.Credentials) (*minio.C
 	if err != nil || address.Scheme != "http" && address.Scheme != "https" || strings.Trim(address.Path, "/") != "" {
 		return nil, errors.New("it should be http://HOST:PORT or https://HOST")
 	}
-	proxyFor := httpproxy.FromEnvironment().ProxyFunc()
 	return minio.NewCore(address.Host, &minio.Options{
 		Creds:      keys,
 		Secure:     address.Scheme == "https",
 		Region:     cmp.Or(region, s3utils.GetRegionFromURL(*address), defaultRegion),
 		MaxRetries: 1, // See try.
-		Transport: &http.Transport{
-			Proxy:               func(r *http.Request) (*url.URL, error) { return proxyFor(r.URL) },
-			DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
-			MaxIdleConnsPerHost: idleConnections,
-			IdleConnTimeout:     idleTimeout,
-			DisableCompression:  true,
-		},
+		Transport:  genuine{newTransport()},
 	})
+}
+
+func newTransport() *http.Transport {
+	proxyFor := httpproxy.FromEnvironment().ProxyFunc()
+	return &http.Transport{
+		Proxy:               func(r *http.Request) (*url.URL, error) { return proxyFor(r.URL) },
+		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		MaxIdleConnsPerHost: idleConnections,
+		IdleConnTimeout:     idleTimeout,
+		DisableCompression:  true,
+	}
 }

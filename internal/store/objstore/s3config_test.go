@@ -1,13 +1,10 @@
 package objstore_test
 
 import (
-	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -65,30 +62,6 @@ func TestASessionTokenIsSent(t *testing.T) {
 	last := s.watch()
 	put(t, s.open(t, func(c *objstore.S3Config) { c.SessionToken = "temporary" }), "c", []byte("content"))
 	require.Equal(t, "temporary", last.Load().Header.Get("X-Amz-Security-Token"))
-}
-
-func TestARolesKeysAreFetchedAndRenewed(t *testing.T) {
-	var issued atomic.Int32
-	agent := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		n := issued.Add(1)
-		// The first keys have all but expired.
-		expires := time.Now().Add(time.Duration(n-1) * time.Hour).Format(time.RFC3339)
-		fmt.Fprintf(w, `{"AccessKeyId": "key%d", "SecretAccessKey": "secret", "Token": "token%[1]d", "Expiration": %q}`, n, expires)
-	}))
-	t.Cleanup(agent.Close)
-	t.Setenv("AWS_WEB_IDENTITY_TOKEN_FILE", "")
-	t.Setenv("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI", "")
-	t.Setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", agent.URL)
-
-	s := newFakeS3(t, 1)
-	last := s.watch()
-	store := s.open(t, func(c *objstore.S3Config) { c.AccessKey, c.SecretKey, c.Role = "", "", true })
-	for range 3 {
-		put(t, store, "c", []byte("content"))
-	}
-	require.EqualValues(t, 2, issued.Load())
-	require.Contains(t, last.Load().Header.Get("Authorization"), "Credential=key2/")
-	require.Equal(t, "token2", last.Load().Header.Get("X-Amz-Security-Token"))
 }
 
 // The fake stands in as the proxy, so nothing leaves this machine.

@@ -41,6 +41,8 @@ const (
 	rounds = 2
 	// throttledFor is how long a request goes on while the store says to slow down.
 	throttledFor = 30 * time.Second
+	// slowDown is S3's code for that.
+	slowDown = "SlowDown"
 )
 
 func transferTime(size int64) time.Duration { return time.Duration(size) * time.Second / slowRate }
@@ -50,6 +52,8 @@ type hosts struct {
 	list   []*host
 	budget hedge.Budget
 	free   *rate.Limiter
+	// role is nil if the keys are fixed.
+	role *role
 }
 
 // attempt is one try at a request, on one host.
@@ -98,6 +102,11 @@ type round[T any] struct {
 }
 
 func (r *round[T]) run(ctx context.Context) (T, error) {
+	if r.role != nil {
+		if err := r.role.awaitKeys(ctx); err != nil {
+			return *new(T), err
+		}
+	}
 	r.began, r.ordered = time.Now(), inOrder(r.list)
 	failures := make([]error, len(r.ordered))
 	policy := hedge.Policy{
@@ -162,7 +171,7 @@ func (r *round[T]) ask(ctx context.Context, h *host) (T, error) {
 	case err == nil || errors.Is(err, ErrRange):
 		h.setHealth(shown)
 		return value, err
-	case minio.ToErrorResponse(err).Code == minio.NoSuchKey:
+	case isAbsent(err):
 		h.setHealth(shown)
 		return value, ErrNotFound
 	case ctx.Err() == nil:
@@ -187,8 +196,9 @@ func verdict(failures []error) error {
 	return cmp.Or(other, corrupt, ErrNotFound)
 }
 
-// isThrottled reports the answer with which S3 and its kin ask for fewer requests.
+// isThrottled reports the answers with which S3 and its kin ask for fewer requests. The service
+// that encrypts a bucket does so with a 400, and the code ThrottlingException or KMS.ThrottlingException.
 func isThrottled(err error) bool {
 	answer, _ := errors.AsType[minio.ErrorResponse](err)
-	return answer.StatusCode == http.StatusTooManyRequests || strings.HasPrefix(answer.Code, "SlowDown")
+	return answer.StatusCode == http.StatusTooManyRequests || strings.HasPrefix(answer.Code, slowDown) || strings.Contains(answer.Code, "Throttl")
 }
