@@ -21,7 +21,7 @@ var (
 	passedToEtcd     = []string{"election-timeout", "etcd-quota-mib"}
 	passedToCatalogs = []string{"snapshot-age", "object-age", "checkpoint-every", "scrub-every", "rebuild-after",
 		"etcd-plain", "etcd-ca-file", "etcd-cert-file", "etcd-key-file"}
-	passedToShards   = []string{"checkpoint-every", "scrub-every"}
+	passedToShards   = []string{"checkpoint-every", "scrub-every", "cache-mib"}
 	passedToGateways = []string{"tls-cert-file", "tls-key-file", "jwks-url", "jwt-issuer", "jwt-audience", "stop-notice", "trusted-proxies"}
 )
 

@@ -10,6 +10,7 @@ import (
 	"runtime"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
@@ -25,6 +26,7 @@ const mostCores = 1024
 
 func shardCommand() *cobra.Command {
 	var catalogs, relays addresses
+	var cacheMiB uint32
 	config := node.Config{Self: &wire.Node{}}
 	cmd := role{
 		use: "shard", short: "Run a shard process",
@@ -46,6 +48,7 @@ func shardCommand() *cobra.Command {
 			}
 			config.Self.Address, config.Dir, config.Pool, config.Store = p.Addr, p.Data, p.Pool, p.Store
 			config.Catalog, config.Relays = catalogclient.New(p.Pool, catalogs), relays
+			disk.LimitCache(int64(cacheMiB) << 20)
 			n := node.New(config)
 			n.Register(p.Server)
 			go disk.KeepCacheFitted(ctx)
@@ -60,6 +63,11 @@ func shardCommand() *cobra.Command {
 	flags.Float64Var(&config.Cores, "cores", 0, "its share of the machine's cores, if other shard processes run there (default all)")
 	flags.DurationVar(&config.CheckpointEvery, "checkpoint-every", defaultCheckpointEvery, "time between the checkpoints of a shard of up to 1 GiB; a larger one waits in proportion, up to six times as long")
 	flags.DurationVar(&config.ScrubEvery, "scrub-every", defaultScrubEvery, scrubEveryHelp)
+	addCacheFlag(flags, &cacheMiB)
 	markRequired(cmd, "name", "machine")
 	return cmd
+}
+
+func addCacheFlag(flags *pflag.FlagSet, mib *uint32) {
+	flags.Uint32Var(mib, "cache-mib", 0, "the most memory, in `MiB`, that each shard process's cache takes (default: what is spare)")
 }

@@ -31,6 +31,7 @@ func (f *superviseFlags) add(cmd *cobra.Command, defaultData string) {
 	flags.StringVar(&f.data, "data", defaultData, "`folder` for data, tokens and logs")
 	flags.DurationVar(&f.restartAfter, "restart-after", 2*time.Second, "pause before a process that died is restarted")
 	addEtcdFlags(flags, new(etcd.Config))
+	addCacheFlag(flags, new(uint32))
 	new(gatewayFlags).addPublic(cmd)
 	f.timing.add(flags)
 	f.store.add(flags)

@@ -1,6 +1,8 @@
 package headroom
 
 import (
+	"cmp"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,14 +17,16 @@ type Memory struct{ Limit, Spare int64 }
 
 // cgroupFiles names what one version of cgroups says of memory.
 type cgroupFiles struct {
-	root, limit, usage string
+	root, usage string
+	// limits each hold a number of bytes past which the group is killed or throttled.
+	limits []string
 	// cached are the lines of memory.stat that count files' pages, in the group and those below it.
 	cached [2]string
 }
 
 var (
-	cgroupV1 = cgroupFiles{"/sys/fs/cgroup/memory", "memory.limit_in_bytes", "memory.usage_in_bytes", [2]string{"total_active_file", "total_inactive_file"}}
-	cgroupV2 = cgroupFiles{"/sys/fs/cgroup", "memory.max", "memory.current", [2]string{"active_file", "inactive_file"}}
+	cgroupV1 = cgroupFiles{"/sys/fs/cgroup/memory", "memory.usage_in_bytes", []string{"memory.limit_in_bytes"}, [2]string{"total_active_file", "total_inactive_file"}}
+	cgroupV2 = cgroupFiles{"/sys/fs/cgroup", "memory.current", []string{"memory.max", "memory.high"}, [2]string{"active_file", "inactive_file"}}
 )
 
 // ReadMemory returns the tightest of the machine's memory and that of the process's cgroups.
@@ -57,10 +61,12 @@ func (c cgroupFiles) tighten(memory Memory, group string) Memory {
 	machine := memory.Limit
 	for group = filepath.Join("/", group); ; group = filepath.Dir(group) {
 		dir := filepath.Join(c.root, group)
-		if limit, ok := readNumber(filepath.Join(dir, c.limit)); ok && limit < machine {
+		stat := readStat(dir)
+		limit := c.limitOf(dir, stat)
+		if limit < machine {
 			usage, _ := readNumber(filepath.Join(dir, c.usage))
 			memory.Limit = min(memory.Limit, limit)
-			memory.Spare = min(memory.Spare, limit-usage+c.cachedIn(dir))
+			memory.Spare = min(memory.Spare, limit-usage+stat[c.cached[0]]+stat[c.cached[1]])
 		}
 		if group == "/" {
 			return memory
@@ -68,16 +74,28 @@ func (c cgroupFiles) tighten(memory Memory, group string) Memory {
 	}
 }
 
-func (c cgroupFiles) cachedIn(dir string) (bytes int64) {
-	stat, _ := os.ReadFile(filepath.Join(dir, "memory.stat")) // Without it, nothing counts as spare that isn't free.
-	for line := range strings.Lines(string(stat)) {
-		name, value, _ := strings.Cut(strings.TrimSpace(line), " ")
-		if slices.Contains(c.cached[:], name) {
-			n, _ := strconv.ParseInt(value, 10, 64)
-			bytes += n
+// inheritedLimit is the line of memory.stat by which version 1 shows the limits of groups that a container can't see.
+const inheritedLimit = "hierarchical_memory_limit"
+
+func (c cgroupFiles) limitOf(dir string, stat map[string]int64) int64 {
+	limit := cmp.Or(stat[inheritedLimit], math.MaxInt64)
+	for _, name := range c.limits {
+		bytes, limited := readNumber(filepath.Join(dir, name))
+		if limited {
+			limit = min(limit, bytes)
 		}
 	}
-	return bytes
+	return limit
+}
+
+func readStat(dir string) map[string]int64 {
+	text, _ := os.ReadFile(filepath.Join(dir, "memory.stat")) // Without it, nothing counts as spare that isn't free.
+	stat := map[string]int64{}
+	for line := range strings.Lines(string(text)) {
+		name, value, _ := strings.Cut(strings.TrimSpace(line), " ")
+		stat[name], _ = strconv.ParseInt(value, 10, 64)
+	}
+	return stat
 }
 
 // readNumber returns false for a file that is absent, or says "max".

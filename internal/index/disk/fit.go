@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -29,14 +30,25 @@ const (
 	fitEvery      = 200 * time.Millisecond
 )
 
+// cacheLimit is zero unless LimitCache has set it.
+var cacheLimit int64
+
+// LimitCache keeps the process's cache within so many bytes, however much seems spare. Zero
+// sets no limit. Call it before Local.
+func LimitCache(bytes int64) { cacheLimit = bytes }
+
 func defaultCache() *Cache {
 	memory, known := headroom.ReadMemory()
 	if !known {
-		return measured(NewCache(assumedCache))
+		return measured(NewCache(cmp.Or(cacheLimit, assumedCache)))
 	}
-	c := NewCache(memory.Limit)
+	return measured(fittedCache(memory, cacheLimit))
+}
+
+func fittedCache(memory headroom.Memory, limit int64) *Cache {
+	c := NewCache(min(memory.Limit, cmp.Or(limit, memory.Limit)))
 	c.Resize(fittingSize(0, memory))
-	return measured(c)
+	return c
 }
 
 // KeepCacheFitted sizes the process's cache as memory is taken and freed, until ctx ends.
