@@ -1,5 +1,7 @@
 package api
 
+import "strings"
+
 // SignedIn stands for every user, among a repository's readers.
 const SignedIn = "user:*"
 
@@ -62,6 +64,40 @@ type Status struct {
 	// ReindexBytes of content to go. Until that ends, results are in the old order and symbol: is unavailable.
 	Reindexing   bool  `json:"reindexing"`
 	ReindexBytes int64 `json:"reindex_bytes"`
+	// Catalogs are the addresses of those that are up, and have caught up with the log.
+	Catalogs []string     `json:"catalogs"`
+	Etcd     []EtcdMember `json:"etcd"`
+	// NeededHosts must not be stopped now. Any one other host may be.
+	NeededHosts []NeededHost `json:"needed_hosts"`
+}
+
+// EtcdMember is one of the servers that hold the log.
+type EtcdMember struct {
+	Address string `json:"address"`
+	State   string `json:"state"`
+}
+
+// The states of an EtcdMember. One that has restarted counts as down until the others have admitted it.
+const (
+	MemberLeader   = "leader"
+	MemberFollower = "follower"
+	MemberNoLeader = "no_leader"
+	MemberDown     = "down"
+)
+
+// DescribeEtcd lists members with their states, for people.
+func DescribeEtcd(members []EtcdMember) string {
+	var parts []string
+	for _, m := range members {
+		parts = append(parts, m.Address+" "+strings.ReplaceAll(m.State, "_", " "))
+	}
+	return strings.Join(parts, ", ")
+}
+
+// NeededHost is a host whose loss would stop the cluster, or leave shards missing.
+type NeededHost struct {
+	Host   string `json:"host"`
+	Reason string `json:"reason"`
 }
 
 // LogStatus says which catalog leads, and how far the log has got, in epochs.

@@ -801,6 +801,20 @@ components:
         machines: {type: array, items: {$ref: "#/components/schemas/Machine"}}
         slow_queries: {type: array, items: {$ref: "#/components/schemas/SlowQuery"}}
         log: {$ref: "#/components/schemas/LogStatus"}
+        catalogs: {type: array, items: {type: string}, description: The addresses of those that are up and have caught up with the log.}
+        etcd: {type: array, items: {$ref: "#/components/schemas/EtcdMember"}}
+        needed_hosts:
+          type: array
+          description: The hosts that must not be stopped now. Any one other may be.
+          items: {$ref: "#/components/schemas/NeededHost"}
+    EtcdMember:
+      type: object
+      properties:
+        address: {type: string}
+        state: {type: string, enum: [leader, follower, no_leader, down]}
+    NeededHost:
+      type: object
+      properties: {host: {type: string}, reason: {type: string}}
     ShardStatus:
       type: object
       required: [total, serving, replicated, merging]

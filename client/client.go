@@ -137,15 +137,17 @@ func (c *Client) open(ctx context.Context, req request, in any) (io.ReadCloser, 
 	}
 	waits := backoff.NewExponentialBackOff()
 	waits.InitialInterval = 50 * time.Millisecond
-	var waited time.Duration
+	var giveUp time.Time
 	for {
 		body, after, err := c.attempt(ctx, req)
 		if err == nil || !retryable(err, req.once) {
 			return body, err
 		}
 		pause := max(after, waits.NextBackOff())
-		waited += pause
-		if waited > c.retryFor || !wait.Sleep(ctx, pause) {
+		if giveUp.IsZero() {
+			giveUp = time.Now().Add(c.retryFor)
+		}
+		if pause > time.Until(giveUp) || !wait.Sleep(ctx, pause) {
 			return nil, err
 		}
 	}

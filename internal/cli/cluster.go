@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -16,15 +17,23 @@ import (
 	"github.com/spur-search/spur/internal/base/wait"
 )
 
-// drainPoll is short beside the time that moving a shard takes.
-const drainPoll = 500 * time.Millisecond
+const (
+	// drainPoll is short beside the time that moving a shard takes.
+	drainPoll = 500 * time.Millisecond
+	// statusTimeout outlasts the gateway's own wait for the catalogs.
+	statusTimeout = 10 * time.Second
+)
 
 func statusCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "status", Short: "Show the cluster's shards, size and lag", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "status", Short: "Show the cluster's shards, size and lag, and whether a host may be stopped", Args: cobra.NoArgs}
 	asJSON := cmd.Flags().Bool("json", false, "print the API's answer")
 	slow := cmd.Flags().Bool("slow", false, "list this gateway's slowest searches of the last 15 minutes")
-	return calling(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
-		status, err := c.Status(cmd.Context())
+	// Whoever asks during an outage wants to hear of it, and not to wait for its end.
+	const noRetries = -1
+	return callingWithRetries(cmd, noRetries, func(cmd *cobra.Command, c *client.Client, _ []string) error {
+		ctx, cancel := context.WithTimeout(cmd.Context(), statusTimeout)
+		defer cancel()
+		status, err := c.Status(ctx)
 		if err != nil {
 			return err
 		}
@@ -57,6 +66,14 @@ func printStatus(w io.Writer, s *api.Status) error {
 	}
 	if s.Repairing > 0 {
 		table.row("store", "writing new checkpoints for "+english.Plural(s.Repairing, "damaged copy", "damaged copies"))
+	}
+	table.row("etcd", api.DescribeEtcd(s.Etcd))
+	table.row("catalogs", strings.Join(s.Catalogs, ", "))
+	if len(s.NeededHosts) == 0 {
+		table.row("restart", "any one host may be stopped")
+	}
+	for _, needed := range s.NeededHosts {
+		table.row("restart", fmt.Sprintf("don't stop %s: %s", needed.Host, needed.Reason))
 	}
 	table.row("versions", fmt.Sprintf("gateway %s; catalog's leader %s", s.Version, s.Log.LeaderVersion))
 	table.row()
@@ -143,7 +160,7 @@ func drainCommand() *cobra.Command {
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	undo := cmd.Flags().Bool("undo", false, "let the machine take shards again")
-	await := cmd.Flags().Bool("wait", false, "return once the machine holds no shard, and can be switched off")
+	await := cmd.Flags().Bool("wait", false, "return once the machine holds no shard; 'spur status' says whether it may then be stopped")
 	cmd.MarkFlagsMutuallyExclusive("undo", "wait")
 	return calling(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		err := c.Drain(cmd.Context(), api.DrainRequest{Machine: args[0], Draining: !*undo})

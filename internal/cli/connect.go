@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,12 +15,18 @@ import (
 
 // calling completes a command that calls a server.
 func calling(cmd *cobra.Command, run func(cmd *cobra.Command, c *client.Client, args []string) error) *cobra.Command {
+	return callingWithRetries(cmd, 0, run)
+}
+
+// callingWithRetries is calling with the client's RetryFor.
+func callingWithRetries(cmd *cobra.Command, retryFor time.Duration, run func(cmd *cobra.Command, c *client.Client, args []string) error) *cobra.Command {
 	server := cmd.Flags().String("server", "", "the server's `URL` (default: $SPUR_SERVER, or the 'spur up' running here); the token is read from $SPUR_TOKEN, or the file $SPUR_TOKEN_FILE")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		config, err := locate(cmd, cmp.Or(*server, os.Getenv("SPUR_SERVER")))
 		if err != nil {
 			return err
 		}
+		config.RetryFor = retryFor
 		c, err := client.New(config)
 		if err != nil {
 			return err

@@ -2882,11 +2882,142 @@ func (x *ClusterStatus) GetLeaderVersion() string {
 	return ""
 }
 
+type CatalogHealth struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	CaughtUp      bool                   `protobuf:"varint,2,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	Etcd          []*EtcdMember          `protobuf:"bytes,3,rep,name=etcd,proto3" json:"etcd,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatalogHealth) Reset() {
+	*x = CatalogHealth{}
+	mi := &file_cluster_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogHealth) ProtoMessage() {}
+
+func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogHealth.ProtoReflect.Descriptor instead.
+func (*CatalogHealth) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *CatalogHealth) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *CatalogHealth) GetCaughtUp() bool {
+	if x != nil {
+		return x.CaughtUp
+	}
+	return false
+}
+
+func (x *CatalogHealth) GetEtcd() []*EtcdMember {
+	if x != nil {
+		return x.Etcd
+	}
+	return nil
+}
+
+// See log.Member.
+type EtcdMember struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Answers       bool                   `protobuf:"varint,2,opt,name=answers,proto3" json:"answers,omitempty"`
+	HasLeader     bool                   `protobuf:"varint,3,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
+	Leads         bool                   `protobuf:"varint,4,opt,name=leads,proto3" json:"leads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EtcdMember) Reset() {
+	*x = EtcdMember{}
+	mi := &file_cluster_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EtcdMember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EtcdMember) ProtoMessage() {}
+
+func (x *EtcdMember) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EtcdMember.ProtoReflect.Descriptor instead.
+func (*EtcdMember) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *EtcdMember) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *EtcdMember) GetAnswers() bool {
+	if x != nil {
+		return x.Answers
+	}
+	return false
+}
+
+func (x *EtcdMember) GetHasLeader() bool {
+	if x != nil {
+		return x.HasLeader
+	}
+	return false
+}
+
+func (x *EtcdMember) GetLeads() bool {
+	if x != nil {
+		return x.Leads
+	}
+	return false
+}
+
 type NodeStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Node    *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Shards  uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
 	Serving uint32                 `protobuf:"varint,3,opt,name=serving,proto3" json:"serving,omitempty"`
+	// The shards that no other process serves.
+	ServingAlone uint32 `protobuf:"varint,4,opt,name=serving_alone,json=servingAlone,proto3" json:"serving_alone,omitempty"`
 	// Empty if this leader has had no report from it.
 	Version       string `protobuf:"bytes,60,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2895,7 +3026,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[42]
+	mi := &file_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2907,7 +3038,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[42]
+	mi := &file_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2920,7 +3051,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{42}
+	return file_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -2940,6 +3071,13 @@ func (x *NodeStatus) GetShards() uint32 {
 func (x *NodeStatus) GetServing() uint32 {
 	if x != nil {
 		return x.Serving
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetServingAlone() uint32 {
+	if x != nil {
+		return x.ServingAlone
 	}
 	return 0
 }
@@ -3188,14 +3326,26 @@ const file_cluster_proto_rawDesc = "" +
 	"reindexing\x18( \x01(\bR\n" +
 	"reindexing\x12%\n" +
 	"\x0eoutdated_bytes\x18) \x01(\x04R\routdatedBytes\x12%\n" +
-	"\x0eleader_version\x18< \x01(\tR\rleaderVersion\"x\n" +
+	"\x0eleader_version\x18< \x01(\tR\rleaderVersion\"l\n" +
+	"\rCatalogHealth\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
+	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp\x12$\n" +
+	"\x04etcd\x18\x03 \x03(\v2\x10.spur.EtcdMemberR\x04etcd\"u\n" +
+	"\n" +
+	"EtcdMember\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
+	"\aanswers\x18\x02 \x01(\bR\aanswers\x12\x1d\n" +
+	"\n" +
+	"has_leader\x18\x03 \x01(\bR\thasLeader\x12\x14\n" +
+	"\x05leads\x18\x04 \x01(\bR\x05leads\"\x9d\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +
 	".spur.NodeR\x04node\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x18\n" +
-	"\aserving\x18\x03 \x01(\rR\aserving\x12\x18\n" +
-	"\aversion\x18< \x01(\tR\aversion2\xfe\a\n" +
+	"\aserving\x18\x03 \x01(\rR\aserving\x12#\n" +
+	"\rserving_alone\x18\x04 \x01(\rR\fservingAlone\x12\x18\n" +
+	"\aversion\x18< \x01(\tR\aversion2\xaa\b\n" +
 	"\aCatalog\x120\n" +
 	"\x05Begin\x12\x12.spur.BeginRequest\x1a\x13.spur.BeginResponse\x129\n" +
 	"\bDescribe\x12\x15.spur.DescribeRequest\x1a\x16.spur.DescribeResponse\x126\n" +
@@ -3210,7 +3360,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06GetMap\x12\x13.spur.GetMapRequest\x1a\t.spur.Map\x12K\n" +
 	"\x0eGetCheckpoints\x12\x1b.spur.GetCheckpointsRequest\x1a\x1c.spur.GetCheckpointsResponse\x127\n" +
 	"\tGetAccess\x12\x16.spur.GetAccessRequest\x1a\x10.spur.AccessPage0\x01\x12.\n" +
-	"\x06Follow\x12\x13.spur.FollowRequest\x1a\r.spur.Updates0\x01\x12%\n" +
+	"\x06Follow\x12\x13.spur.FollowRequest\x1a\r.spur.Updates0\x01\x12*\n" +
+	"\x06Health\x12\v.spur.Empty\x1a\x13.spur.CatalogHealth\x12%\n" +
 	"\x06Submit\x12\r.spur.Command\x1a\f.spur.Result\x12$\n" +
 	"\x03Pin\x12\x10.spur.PinRequest\x1a\v.spur.Empty\x12$\n" +
 	"\x06Report\x12\r.spur.Reports\x1a\v.spur.Empty\x12*\n" +
@@ -3241,7 +3392,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_cluster_proto_goTypes = []any{
 	(*RunBytes)(nil),               // 0: spur.RunBytes
 	(*Empty)(nil),                  // 1: spur.Empty
@@ -3285,111 +3436,116 @@ var file_cluster_proto_goTypes = []any{
 	(*SlicesRequest)(nil),          // 39: spur.SlicesRequest
 	(*SlicesResponse)(nil),         // 40: spur.SlicesResponse
 	(*ClusterStatus)(nil),          // 41: spur.ClusterStatus
-	(*NodeStatus)(nil),             // 42: spur.NodeStatus
-	nil,                            // 43: spur.SlicesResponse.SlicesEntry
-	(*Cluster)(nil),                // 44: spur.Cluster
-	(*View)(nil),                   // 45: spur.View
-	(*Repo)(nil),                   // 46: spur.Repo
-	(*SetTeam)(nil),                // 47: spur.SetTeam
-	(*AddToken)(nil),               // 48: spur.AddToken
-	(*Node)(nil),                   // 49: spur.Node
-	(*Placement)(nil),              // 50: spur.Placement
-	(*LostPush)(nil),               // 51: spur.LostPush
-	(*Checkpoint)(nil),             // 52: spur.Checkpoint
-	(*Renewal)(nil),                // 53: spur.Renewal
-	(*Update)(nil),                 // 54: spur.Update
-	(*BundleRef)(nil),              // 55: spur.BundleRef
-	(*Command)(nil),                // 56: spur.Command
-	(*Run)(nil),                    // 57: spur.Run
-	(*Result)(nil),                 // 58: spur.Result
-	(*Commit)(nil),                 // 59: spur.Commit
+	(*CatalogHealth)(nil),          // 42: spur.CatalogHealth
+	(*EtcdMember)(nil),             // 43: spur.EtcdMember
+	(*NodeStatus)(nil),             // 44: spur.NodeStatus
+	nil,                            // 45: spur.SlicesResponse.SlicesEntry
+	(*Cluster)(nil),                // 46: spur.Cluster
+	(*View)(nil),                   // 47: spur.View
+	(*Repo)(nil),                   // 48: spur.Repo
+	(*SetTeam)(nil),                // 49: spur.SetTeam
+	(*AddToken)(nil),               // 50: spur.AddToken
+	(*Node)(nil),                   // 51: spur.Node
+	(*Placement)(nil),              // 52: spur.Placement
+	(*LostPush)(nil),               // 53: spur.LostPush
+	(*Checkpoint)(nil),             // 54: spur.Checkpoint
+	(*Renewal)(nil),                // 55: spur.Renewal
+	(*Update)(nil),                 // 56: spur.Update
+	(*BundleRef)(nil),              // 57: spur.BundleRef
+	(*Command)(nil),                // 58: spur.Command
+	(*Run)(nil),                    // 59: spur.Run
+	(*Result)(nil),                 // 60: spur.Result
+	(*Commit)(nil),                 // 61: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
 	2,  // 0: spur.BeginRequest.credentials:type_name -> spur.Credentials
-	44, // 1: spur.BeginResponse.cluster:type_name -> spur.Cluster
-	45, // 2: spur.BeginResponse.view:type_name -> spur.View
+	46, // 1: spur.BeginResponse.cluster:type_name -> spur.Cluster
+	47, // 2: spur.BeginResponse.view:type_name -> spur.View
 	5,  // 3: spur.BeginResponse.lag:type_name -> spur.Lag
 	7,  // 4: spur.BeginResponse.named:type_name -> spur.RepoName
 	6,  // 5: spur.Lag.behind:type_name -> spur.Behind
 	7,  // 6: spur.DescribeResponse.repos:type_name -> spur.RepoName
 	2,  // 7: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
-	44, // 8: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
-	46, // 9: spur.GetRepoResponse.repo:type_name -> spur.Repo
-	46, // 10: spur.ListReposResponse.repos:type_name -> spur.Repo
+	46, // 8: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
+	48, // 9: spur.GetRepoResponse.repo:type_name -> spur.Repo
+	48, // 10: spur.ListReposResponse.repos:type_name -> spur.Repo
 	2,  // 11: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
-	46, // 12: spur.ListReadableResponse.repos:type_name -> spur.Repo
-	47, // 13: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	48, // 14: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
-	44, // 15: spur.Map.cluster:type_name -> spur.Cluster
-	49, // 16: spur.Map.nodes:type_name -> spur.Node
-	50, // 17: spur.Map.placements:type_name -> spur.Placement
-	51, // 18: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	52, // 19: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	53, // 20: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	48, // 12: spur.ListReadableResponse.repos:type_name -> spur.Repo
+	49, // 13: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	50, // 14: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	46, // 15: spur.Map.cluster:type_name -> spur.Cluster
+	51, // 16: spur.Map.nodes:type_name -> spur.Node
+	52, // 17: spur.Map.placements:type_name -> spur.Placement
+	53, // 18: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	54, // 19: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	55, // 20: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
 	32, // 21: spur.AccessPage.history:type_name -> spur.PastWord
-	54, // 22: spur.Updates.list:type_name -> spur.Update
+	56, // 22: spur.Updates.list:type_name -> spur.Update
 	36, // 23: spur.Reports.list:type_name -> spur.NodeReport
-	49, // 24: spur.NodeReport.node:type_name -> spur.Node
+	51, // 24: spur.NodeReport.node:type_name -> spur.Node
 	37, // 25: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	51, // 26: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	44, // 27: spur.Assignment.cluster:type_name -> spur.Cluster
-	55, // 28: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	43, // 29: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	44, // 30: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	53, // 26: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	46, // 27: spur.Assignment.cluster:type_name -> spur.Cluster
+	57, // 28: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	45, // 29: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	46, // 30: spur.ClusterStatus.cluster:type_name -> spur.Cluster
 	5,  // 31: spur.ClusterStatus.lag:type_name -> spur.Lag
-	42, // 32: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	49, // 33: spur.NodeStatus.node:type_name -> spur.Node
-	3,  // 34: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	8,  // 35: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	10, // 36: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	12, // 37: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	14, // 38: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
-	16, // 39: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	18, // 40: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
-	20, // 41: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
-	22, // 42: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	24, // 43: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	28, // 44: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	30, // 45: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	33, // 46: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	56, // 47: spur.Catalog.Submit:input_type -> spur.Command
-	23, // 48: spur.Catalog.Pin:input_type -> spur.PinRequest
-	35, // 49: spur.Catalog.Report:input_type -> spur.Reports
-	1,  // 50: spur.Catalog.Status:input_type -> spur.Empty
-	26, // 51: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	27, // 52: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	33, // 53: spur.Relay.Follow:input_type -> spur.FollowRequest
-	39, // 54: spur.Relay.ReadSlices:input_type -> spur.SlicesRequest
-	39, // 55: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	57, // 56: spur.Trees.ReadRun:input_type -> spur.Run
-	4,  // 57: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	9,  // 58: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	11, // 59: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	13, // 60: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	15, // 61: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	17, // 62: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	19, // 63: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	21, // 64: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	1,  // 65: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	25, // 66: spur.Catalog.GetMap:output_type -> spur.Map
-	29, // 67: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	31, // 68: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	34, // 69: spur.Catalog.Follow:output_type -> spur.Updates
-	58, // 70: spur.Catalog.Submit:output_type -> spur.Result
-	1,  // 71: spur.Catalog.Pin:output_type -> spur.Empty
-	1,  // 72: spur.Catalog.Report:output_type -> spur.Empty
-	41, // 73: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	59, // 74: spur.Catalog.RepairTree:output_type -> spur.Commit
-	27, // 75: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	34, // 76: spur.Relay.Follow:output_type -> spur.Updates
-	40, // 77: spur.Relay.ReadSlices:output_type -> spur.SlicesResponse
-	40, // 78: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	0,  // 79: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	57, // [57:80] is the sub-list for method output_type
-	34, // [34:57] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	44, // 32: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	43, // 33: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	51, // 34: spur.NodeStatus.node:type_name -> spur.Node
+	3,  // 35: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	8,  // 36: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	10, // 37: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	12, // 38: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	14, // 39: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
+	16, // 40: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	18, // 41: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	20, // 42: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	22, // 43: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	24, // 44: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	28, // 45: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	30, // 46: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	33, // 47: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	1,  // 48: spur.Catalog.Health:input_type -> spur.Empty
+	58, // 49: spur.Catalog.Submit:input_type -> spur.Command
+	23, // 50: spur.Catalog.Pin:input_type -> spur.PinRequest
+	35, // 51: spur.Catalog.Report:input_type -> spur.Reports
+	1,  // 52: spur.Catalog.Status:input_type -> spur.Empty
+	26, // 53: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	27, // 54: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	33, // 55: spur.Relay.Follow:input_type -> spur.FollowRequest
+	39, // 56: spur.Relay.ReadSlices:input_type -> spur.SlicesRequest
+	39, // 57: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	59, // 58: spur.Trees.ReadRun:input_type -> spur.Run
+	4,  // 59: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	9,  // 60: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	11, // 61: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	13, // 62: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	15, // 63: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	17, // 64: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	19, // 65: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	21, // 66: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	1,  // 67: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	25, // 68: spur.Catalog.GetMap:output_type -> spur.Map
+	29, // 69: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	31, // 70: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	34, // 71: spur.Catalog.Follow:output_type -> spur.Updates
+	42, // 72: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	60, // 73: spur.Catalog.Submit:output_type -> spur.Result
+	1,  // 74: spur.Catalog.Pin:output_type -> spur.Empty
+	1,  // 75: spur.Catalog.Report:output_type -> spur.Empty
+	41, // 76: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	61, // 77: spur.Catalog.RepairTree:output_type -> spur.Commit
+	27, // 78: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	34, // 79: spur.Relay.Follow:output_type -> spur.Updates
+	40, // 80: spur.Relay.ReadSlices:output_type -> spur.SlicesResponse
+	40, // 81: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	0,  // 82: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	59, // [59:83] is the sub-list for method output_type
+	35, // [35:59] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -3405,7 +3561,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   44,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -34,6 +34,7 @@ const (
 	Catalog_GetCheckpoints_FullMethodName = "/spur.Catalog/GetCheckpoints"
 	Catalog_GetAccess_FullMethodName      = "/spur.Catalog/GetAccess"
 	Catalog_Follow_FullMethodName         = "/spur.Catalog/Follow"
+	Catalog_Health_FullMethodName         = "/spur.Catalog/Health"
 	Catalog_Submit_FullMethodName         = "/spur.Catalog/Submit"
 	Catalog_Pin_FullMethodName            = "/spur.Catalog/Pin"
 	Catalog_Report_FullMethodName         = "/spur.Catalog/Report"
@@ -63,6 +64,8 @@ type CatalogClient interface {
 	GetCheckpoints(ctx context.Context, in *GetCheckpointsRequest, opts ...grpc.CallOption) (*GetCheckpointsResponse, error)
 	GetAccess(ctx context.Context, in *GetAccessRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[AccessPage], error)
 	Follow(ctx context.Context, in *FollowRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Updates], error)
+	// Health needs no quorum in etcd.
+	Health(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*CatalogHealth, error)
 	// The rest need the leader. Submit returns once the command is durable and,
 	// if it changes access, visible.
 	Submit(ctx context.Context, in *Command, opts ...grpc.CallOption) (*Result, error)
@@ -231,6 +234,16 @@ func (c *catalogClient) Follow(ctx context.Context, in *FollowRequest, opts ...g
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Catalog_FollowClient = grpc.ServerStreamingClient[Updates]
 
+func (c *catalogClient) Health(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*CatalogHealth, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CatalogHealth)
+	err := c.cc.Invoke(ctx, Catalog_Health_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *catalogClient) Submit(ctx context.Context, in *Command, opts ...grpc.CallOption) (*Result, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Result)
@@ -312,6 +325,8 @@ type CatalogServer interface {
 	GetCheckpoints(context.Context, *GetCheckpointsRequest) (*GetCheckpointsResponse, error)
 	GetAccess(*GetAccessRequest, grpc.ServerStreamingServer[AccessPage]) error
 	Follow(*FollowRequest, grpc.ServerStreamingServer[Updates]) error
+	// Health needs no quorum in etcd.
+	Health(context.Context, *Empty) (*CatalogHealth, error)
 	// The rest need the leader. Submit returns once the command is durable and,
 	// if it changes access, visible.
 	Submit(context.Context, *Command) (*Result, error)
@@ -370,6 +385,9 @@ func (UnimplementedCatalogServer) GetAccess(*GetAccessRequest, grpc.ServerStream
 }
 func (UnimplementedCatalogServer) Follow(*FollowRequest, grpc.ServerStreamingServer[Updates]) error {
 	return status.Error(codes.Unimplemented, "method Follow not implemented")
+}
+func (UnimplementedCatalogServer) Health(context.Context, *Empty) (*CatalogHealth, error) {
+	return nil, status.Error(codes.Unimplemented, "method Health not implemented")
 }
 func (UnimplementedCatalogServer) Submit(context.Context, *Command) (*Result, error) {
 	return nil, status.Error(codes.Unimplemented, "method Submit not implemented")
@@ -630,6 +648,24 @@ func _Catalog_Follow_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Catalog_FollowServer = grpc.ServerStreamingServer[Updates]
 
+func _Catalog_Health_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).Health(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_Health_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).Health(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Catalog_Submit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Command)
 	if err := dec(in); err != nil {
@@ -788,6 +824,10 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetCheckpoints",
 			Handler:    _Catalog_GetCheckpoints_Handler,
+		},
+		{
+			MethodName: "Health",
+			Handler:    _Catalog_Health_Handler,
 		},
 		{
 			MethodName: "Submit",

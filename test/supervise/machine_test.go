@@ -2,6 +2,7 @@ package supervise_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -60,15 +61,21 @@ func (s *site) start(hosts ...string) {
 		admin := &contract.Client{URL: urlOf(host), Token: adminToken}
 		harness.Eventually(s.t, host+" to be ready", admin.Ready)
 		harness.AwaitSettled(s.t, admin)
-		// Only a member that serves has rejoined, and lets the next machine stop.
-		harness.Eventually(s.t, host+"'s etcd", func(context.Context) error {
-			conn, err := net.Dial("tcp", host+":7071")
-			if err != nil {
-				return err
-			}
-			return conn.Close()
-		})
+		s.awaitStatus(host, "any one host may be stopped")
 	}
+}
+
+// awaitStatus waits until `spur status` prints something, and returns all that it printed.
+func (s *site) awaitStatus(host, text string) (printed string) {
+	harness.Eventually(s.t, "the status to say "+text, func(context.Context) error {
+		result := harness.Run(s.t, adminToken, "status", "--server", urlOf(host))
+		printed = result.Stdout + result.Stderr
+		if !strings.Contains(printed, text) {
+			return errors.New(printed)
+		}
+		return nil
+	})
+	return printed
 }
 
 func urlOf(host string) string { return "http://" + host + ":7070" }
@@ -98,6 +105,26 @@ func TestThreeMachinesOutliveAReplacementAndARotation(t *testing.T) {
 	for _, text := range []string{"first", "second", "step00", "step22"} {
 		awaitFound(t, urlOf(s.hosts[0]), adminToken, text)
 	}
+}
+
+func TestStatusKeepsEtcdsQuorumInSight(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.write("secret", rpc.NewSecret())
+	s.start(s.hosts...)
+	drained, next, last := s.hosts[0], s.hosts[1], s.hosts[2]
+	require.Empty(t, harness.Run(t, adminToken, "drain", drained, "--wait", "--server", urlOf(last)).Stderr)
+	s.machines[drained].Stop()
+
+	// Every shard is replicated, and etcd has a leader.
+	status := s.awaitStatus(last, "6 fully replicated")
+	require.Contains(t, status, drained+":7071 down")
+	require.Contains(t, status, "don't stop "+next+": etcd would lose its quorum")
+	require.Contains(t, status, "don't stop "+last+": etcd would lose its quorum")
+
+	s.machines[next].Crash()
+	status = s.awaitStatus(last, "etcd has no quorum")
+	require.Contains(t, status, next+":7071 down")
 }
 
 func TestMachineExplainsMistakes(t *testing.T) {

@@ -35,6 +35,7 @@ type Catalog interface {
 	ListTeams(context.Context, *wire.ListTeamsRequest) (*wire.ListTeamsResponse, error)
 	ListTokens(context.Context, *wire.ListTokensRequest) (*wire.ListTokensResponse, error)
 	Status(context.Context, *wire.Empty) (*wire.ClusterStatus, error)
+	Health(context.Context) []*wire.CatalogHealth
 }
 
 // Searcher is searcher.Searcher.

@@ -16,17 +16,30 @@ import (
 const (
 	// probeTimeout is under the deadline of any load balancer's check.
 	probeTimeout = time.Second
+	// statusTimeout outlasts an election in etcd followed by one among catalogs.
+	statusTimeout = 5 * time.Second
 	// startGrace is how long a new gateway waits for every shard before it makes
 	// do with some. Without it, one restarted during an outage would never serve.
 	startGrace = 2 * time.Minute
 )
 
 func (s *Server) status(c *call) error {
-	ctx, cancel := c.briefly()
+	ctx, cancel := context.WithTimeout(c.r.Context(), statusTimeout)
 	defer cancel()
+	found := healthOf(s.cfg.Catalog.Health(ctx))
+	if found.hopeless() {
+		return found.outage()
+	}
 	now, err := s.cfg.Catalog.Status(ctx, &wire.Empty{})
 	if err != nil {
-		return err
+		return found.outage()
+	}
+	if len(found.catalogs) == 0 || !found.isQuorum(len(found.voters())) {
+		// An election or a start has ended since.
+		found = healthOf(s.cfg.Catalog.Health(c.r.Context()))
+	}
+	if !found.isQuorum(len(found.voters())) {
+		return found.outage()
 	}
 	status := api.Status{
 		Version: release.Version(),
@@ -35,6 +48,7 @@ func (s *Server) status(c *call) error {
 		PendingPushes: int64(now.PendingPushes), Lag: searcher.Lag(now.Lag), SlowQueries: s.cfg.Searcher.SlowQueries(),
 		DamagedRepos: int64(now.DamagedRepos), Damaged: now.Damaged, Repairing: int(now.Renewing),
 		Reindexing: now.Reindexing, ReindexBytes: int64(now.OutdatedBytes),
+		Etcd: found.etcd, Catalogs: found.catalogs, NeededHosts: found.neededHosts(now.Nodes),
 		Log: api.LogStatus{
 			Leader: now.Leader, LeaderVersion: now.LeaderVersion, Head: now.Head, Visible: now.Visible,
 			SnapshotHorizon: now.SnapshotHorizon, ObjectHorizon: now.ObjectHorizon,

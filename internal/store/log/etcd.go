@@ -17,6 +17,7 @@ import (
 // Etcd is the Log in an etcd cluster. It calls etcd's gRPC API on one connection
 // for each member, because etcd's own client keeps sending to a paused member.
 type Etcd struct {
+	addrs   []string
 	members []*grpc.ClientConn
 	// preferred is the member that last answered first.
 	preferred atomic.Int32
@@ -27,7 +28,7 @@ type Etcd struct {
 // NewEtcd returns the log held by the members at addrs, of which there must be
 // at least one. It doesn't wait for them.
 func NewEtcd(pool *rpc.Pool, addrs []string) *Etcd {
-	l := &Etcd{}
+	l := &Etcd{addrs: addrs}
 	for _, addr := range addrs {
 		l.members = append(l.members, pool.Conn(addr))
 	}

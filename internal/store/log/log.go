@@ -64,6 +64,8 @@ type Log interface {
 	Anchor(ctx context.Context) ([]byte, error)
 	// Trim drops the entries up to and including an epoch, and frees their space.
 	Trim(ctx context.Context, through uint64) error
+	// Members describes the servers that hold the log.
+	Members(ctx context.Context) []Member
 }
 
 // Next returns the entry that follows p with this payload.

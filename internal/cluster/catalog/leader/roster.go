@@ -165,14 +165,19 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 	}
 	for shard, nodes := range l.roster.placed {
 		var serving []*wire.ReplicaReport
+		var server *wire.NodeStatus
 		var outdated uint64
 		for _, n := range nodes {
 			byNode[n.name].Shards++
 			outdated = max(outdated, n.replicas[uint32(shard)].GetOutdatedBytes())
 			if s.standing(n, uint32(shard)) == current {
-				byNode[n.name].Serving++
+				server = byNode[n.name]
+				server.Serving++
 				serving = append(serving, n.replicas[uint32(shard)])
 			}
+		}
+		if len(serving) == 1 {
+			server.ServingAlone++
 		}
 		addShard(status, serving)
 		status.OutdatedBytes += outdated

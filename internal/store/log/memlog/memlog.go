@@ -122,3 +122,8 @@ func (l *Log) Trim(ctx context.Context, through uint64) error {
 	maps.DeleteFunc(l.entries, func(epoch uint64, _ *log.Entry) bool { return epoch <= through })
 	return ctx.Err()
 }
+
+// Members returns one member, which is always well.
+func (l *Log) Members(context.Context) []log.Member {
+	return []log.Member{{Address: "memory:1", Answers: true, HasLeader: true, Leads: true}}
+}

@@ -1,0 +1,31 @@
+package catalogclient
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// healthTimeout outlasts a catalog's wait for a silent member of etcd.
+const healthTimeout = 1500 * time.Millisecond
+
+// Health asks every catalog about itself and etcd, and returns what those that answer say.
+func (c *Client) Health(ctx context.Context) []*wire.CatalogHealth {
+	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
+	defer cancel()
+	answers := make([]*wire.CatalogHealth, len(c.replicas))
+	var calls sync.WaitGroup
+	for i, replica := range c.replicas {
+		calls.Go(func() {
+			answer, err := replica.Health(ctx, &wire.Empty{})
+			if err == nil {
+				answers[i] = answer
+			}
+		})
+	}
+	calls.Wait()
+	return slices.DeleteFunc(answers, func(answer *wire.CatalogHealth) bool { return answer == nil })
+}

@@ -1,0 +1,135 @@
+package gateway
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// health is what the catalogs say of themselves and of etcd, which needs neither a leader nor a quorum.
+type health struct {
+	// catalogs are the addresses of those that have caught up with the log.
+	catalogs []string
+	etcd     []api.EtcdMember
+}
+
+// memberStates is in order, best first.
+var memberStates = []string{api.MemberLeader, api.MemberFollower, api.MemberNoLeader, api.MemberDown}
+
+func stateOf(m *wire.EtcdMember) string {
+	switch {
+	case m.Leads:
+		return api.MemberLeader
+	case m.HasLeader:
+		return api.MemberFollower
+	case m.Answers:
+		return api.MemberNoLeader
+	}
+	return api.MemberDown
+}
+
+// healthOf gives each member the best state that any catalog saw, since a catalog may itself be cut off.
+func healthOf(answers []*wire.CatalogHealth) health {
+	var h health
+	states := map[string]string{}
+	for _, answer := range answers {
+		if answer.CaughtUp {
+			h.catalogs = append(h.catalogs, answer.Address)
+		}
+		for _, m := range answer.Etcd {
+			best, seen := cmp.Or(states[m.Address], api.MemberDown), stateOf(m)
+			states[m.Address] = memberStates[min(slices.Index(memberStates, best), slices.Index(memberStates, seen))]
+		}
+	}
+	for _, address := range slices.Sorted(maps.Keys(states)) {
+		h.etcd = append(h.etcd, api.EtcdMember{Address: address, State: states[address]})
+	}
+	return h
+}
+
+// voters returns the addresses of the members that are part of a quorum.
+func (h health) voters() []string {
+	var addresses []string
+	for _, m := range h.etcd {
+		if m.State == api.MemberLeader || m.State == api.MemberFollower {
+			addresses = append(addresses, m.Address)
+		}
+	}
+	return addresses
+}
+
+func (h health) isQuorum(members int) bool { return members > len(h.etcd)/2 }
+
+// hopeless reports that too few members answer for an election to end.
+func (h health) hopeless() bool {
+	answering := 0
+	for _, m := range h.etcd {
+		if m.State != api.MemberDown {
+			answering++
+		}
+	}
+	return len(h.etcd) > 0 && !h.isQuorum(answering)
+}
+
+// outage explains why the catalog's leader gave no status.
+func (h health) outage() error {
+	switch {
+	case len(h.etcd) == 0:
+		return api.Errorf(api.CodeUnavailable, "Start a catalog, or see its log.", "no catalog answers")
+	case !h.isQuorum(len(h.voters())):
+		return api.Errorf(api.CodeUnavailable, "Start every member: one that has restarted waits for both others. Stop no more hosts.",
+			"etcd has no quorum: %s", api.DescribeEtcd(h.etcd))
+	}
+	return api.Errorf(api.CodeUnavailable, "Wait, or see the catalogs' logs.", "no catalog leads, though etcd has a quorum: %s", api.DescribeEtcd(h.etcd))
+}
+
+// neededHosts returns the hosts that the cluster can't do without just now.
+func (h health) neededHosts(nodes []*wire.NodeStatus) []api.NeededHost {
+	reasons := map[string][]string{}
+	voters := h.voters()
+	for host, count := range countByHost(voters) {
+		if !h.isQuorum(len(voters) - count) {
+			reasons[host] = append(reasons[host], "etcd would lose its quorum")
+		}
+	}
+	for host, count := range countByHost(h.catalogs) {
+		if count == len(h.catalogs) {
+			reasons[host] = append(reasons[host], "no other host has a catalog")
+		}
+	}
+	alone := map[string]int{}
+	for _, n := range nodes {
+		alone[hostOf(n.Node.GetAddress())] += int(n.ServingAlone)
+	}
+	for host, shards := range alone {
+		if shards > 0 {
+			reasons[host] = append(reasons[host], fmt.Sprintf("%s would be missing", english.Plural(shards, "shard", "")))
+		}
+	}
+	needed := []api.NeededHost{}
+	for _, host := range slices.Sorted(maps.Keys(reasons)) {
+		needed = append(needed, api.NeededHost{Host: host, Reason: strings.Join(reasons[host], "; ")})
+	}
+	return needed
+}
+
+func countByHost(addresses []string) map[string]int {
+	counts := map[string]int{}
+	for _, address := range addresses {
+		counts[hostOf(address)]++
+	}
+	return counts
+}
+
+func hostOf(address string) string {
+	host, _, _ := net.SplitHostPort(address) // Each process has checked its own.
+	return host
+}

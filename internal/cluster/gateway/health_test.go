@@ -1,0 +1,27 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+func TestNeededHosts(t *testing.T) {
+	well := []*wire.EtcdMember{
+		{Address: "a:1", Answers: true, HasLeader: true, Leads: true},
+		{Address: "b:1", Answers: true, HasLeader: true},
+		{Address: "c:1", Answers: true, HasLeader: true},
+	}
+	unseen := []*wire.EtcdMember{{Address: "a:1"}, {Address: "b:1"}, {Address: "c:1"}}
+	cutOff := []*wire.EtcdMember{well[0], well[1], {Address: "c:1", Answers: true}}
+	needed := func(first, second []*wire.EtcdMember, bothCaughtUp bool, alone uint32) []api.NeededHost {
+		found := healthOf([]*wire.CatalogHealth{{Address: "a:2", CaughtUp: true, Etcd: first}, {Address: "b:2", CaughtUp: bothCaughtUp, Etcd: second}})
+		return found.neededHosts([]*wire.NodeStatus{{Node: &wire.Node{Address: "d:3"}, ServingAlone: alone}})
+	}
+	require.Empty(t, needed(well, unseen, true, 0))
+	require.Equal(t, []api.NeededHost{{Host: "a", Reason: "no other host has a catalog"}, {Host: "d", Reason: "2 shards would be missing"}}, needed(well, well, false, 2))
+	require.Equal(t, []api.NeededHost{{Host: "a", Reason: "etcd would lose its quorum"}, {Host: "b", Reason: "etcd would lose its quorum"}}, needed(cutOff, cutOff, true, 0))
+}

@@ -1,0 +1,33 @@
+package log
+
+import (
+	"context"
+	"sync"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+// Member is one of the servers that hold the log.
+type Member struct {
+	Address string
+	// Answers is false for one that is down, out of reach, or held back from voting.
+	Answers bool
+	// HasLeader says that it is part of a quorum.
+	HasLeader, Leads bool
+}
+
+// Members asks each member about itself, which needs no quorum. It waits for a silent one until ctx ends.
+func (l *Etcd) Members(ctx context.Context) []Member {
+	members := make([]Member, len(l.members))
+	var calls sync.WaitGroup
+	for i, conn := range l.members {
+		calls.Go(func() {
+			status, err := pb.NewMaintenanceClient(conn).Status(ctx, &pb.StatusRequest{})
+			hasLeader := status.GetLeader() != 0
+			leads := hasLeader && status.Leader == status.Header.GetMemberId()
+			members[i] = Member{Address: l.addrs[i], Answers: err == nil, HasLeader: hasLeader, Leads: leads}
+		})
+	}
+	calls.Wait()
+	return members
+}
