@@ -69,3 +69,25 @@ A private one with readers is still adopted, by a fork too, since refusing would
 
 **A repository that leaves its list is emptied if it has settings.** That gives no wrong answer: it has no files, and its name shows only to those who could read it.
 It stays. For an organisation only readers count as settings, or one star would keep a deleted repository for ever.
+
+## The host's word isn't proof
+
+Five leaks and losses were found in one release. In each, something that the host said was taken for more than it meant.
+
+| Taken for granted | What broke it | Now |
+|---|---|---|
+| "Public" means anyone | Gitea's `REQUIRE_SIGNIN_VIEW`, GitHub Enterprise's private mode | A request with no login must succeed |
+| A failed listing or fetch is an outage | With no token, that is how turning private looks | The same request, in each pass, and before a failed start exits |
+| An id is never used again | Gitea 1.25.5, restored from a copy, gave id 1 to the next repository | The id and the time of creation, or else the commit |
+| `-deleted-2024` is GitLab's mark | A live project of that name | The number must be the id, in the rename that adds it or in the deletion |
+| An organisation's URL stays | Its rename made a new source, with no records | A source with no records looks through the server's list once |
+
+**Who asks.** `git ls-remote` with the credential helper cleared would share git's proxy and certificates. But git also finds a login in `.netrc`,
+in `http.extraHeader`, in cookies and through `url.insteadOf`, and any one of them would make internal code public. Go's HTTP client knows none, so it asks.
+The host's API, called with no token, would cost a request of GitHub's 60 an hour, and says nothing about a list of URLs.
+
+**A 404.** Some hosts hide a private repository with it, and some proxies answer with it while the host restarts. Ignoring it leaks, and obeying it for good
+would make a whole index private in one restart. So it hides at once, and is undone only if anyone can fetch the very commit that was public, with the settings untouched.
+
+**The commit as proof of a rename** needs no new field, and was the first idea. It fails for forks, for empty repositories and after a force-push, and costs a fetch.
+It remains for repositories that were pushed before the time of creation was kept.

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -46,6 +47,8 @@ LEVEL = Error
 type realGitea struct {
 	t          *testing.T
 	url, token string
+	// whileStopped stops it, calls change, and starts it again.
+	whileStopped func(change func())
 }
 
 func startGitea(t *testing.T) (realGitea, orgSync) {
@@ -72,10 +75,20 @@ func startGitea(t *testing.T) (realGitea, orgSync) {
 	run("admin", "user", "create", "--admin", "--username=boss", "--random-password", "--email=boss@example.com", "--must-change-password=false")
 	g := realGitea{t: t, url: "http://" + address, token: run("admin", "user", "generate-access-token", "--username=boss", "--scopes=all", "--raw")}
 	readOnly := run("admin", "user", "generate-access-token", "--username=boss", "--token-name=spur", "--scopes=read:organization,read:repository", "--raw")
-	server := command("web")
-	require.NoError(t, server.Start())
+	var server *exec.Cmd
+	start := func() {
+		server = command("web")
+		require.NoError(t, server.Start())
+		awaitPort(t, address)
+	}
+	g.whileStopped = func(change func()) {
+		require.NoError(t, server.Process.Kill())
+		_ = server.Wait() // It was killed.
+		change()
+		start()
+	}
+	start()
 	t.Cleanup(func() { _ = server.Wait() }) // The test's context kills it.
-	awaitPort(t, address)
 	g.call("POST /orgs", `{"username": "acme"}`)
 	return g, s.orgSync("gitea", g.url+"/acme", readOnly)
 }
@@ -129,6 +142,53 @@ func (g realGitea) setPrivate(name string, private bool) {
 func (g realGitea) starAndArchive(name string) {
 	g.call("PUT /user/starred/acme/"+name, "")
 	g.call("PATCH /repos/acme/"+name, `{"archived": true}`)
+}
+
+func (g realGitea) renameOrg(to string) { g.call("POST /orgs/acme/rename", `{"new_name": %q}`, to) }
+
+func TestGiteaThatRequiresSigningIn(t *testing.T) {
+	g, o := startGitea(t)
+	g.create("api", "apiword", false)
+	o.once()
+	o.finds(stranger, "apiword", "acme/api")
+
+	g.whileStopped(func() {
+		config, err := os.ReadFile(o.root.Join("app.ini"))
+		require.NoError(t, err)
+		o.root.Write(files{"app.ini": string(config) + "\n[service]\nREQUIRE_SIGNIN_VIEW = true\n"})
+	})
+	g.create("web", "webword", false)
+	o.once()
+	o.finds(o.AdminToken, "apiword OR webword", "acme/api", "acme/web")
+	o.finds(stranger, "apiword OR webword")
+}
+
+func TestGiteaRestoredFromItsBackupUsesAnIDAgain(t *testing.T) {
+	g, o := startGitea(t)
+	ann := strings.TrimSpace(o.must("token", "create", "ann"))
+	data, backup := o.root.Join("data"), o.root.Join("backup")
+	g.whileStopped(func() { require.NoError(t, exec.CommandContext(t.Context(), "cp", "-a", data, backup).Run()) })
+	g.create("lost", "lostword", true)
+	created := time.Now()
+	o.once()
+	o.grantToAnn("acme/lost")
+
+	g.whileStopped(func() {
+		require.NoError(t, os.RemoveAll(data))
+		require.NoError(t, os.Rename(backup, data))
+	})
+	time.Sleep(time.Until(created.Add(time.Second))) // Gitea keeps whole seconds.
+	g.create("payroll", "payrollword", true)
+	o.once()
+	require.Contains(t, o.settings("acme/payroll").Source, "(id 1,")
+	require.Contains(t, o.settings("acme/lost").Source, "(id 1,")
+	o.finds(o.AdminToken, "lostword OR payrollword", "acme/payroll")
+	o.finds(ann, "payrollword")
+}
+
+func TestAnOrgIsRenamedOnGitea(t *testing.T) {
+	g, o := startGitea(t)
+	followsARenamedOrg(t, o, g)
 }
 
 func TestFollowsAnOrgOnGitea(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,6 +30,11 @@ type mockHost struct {
 	kind string
 	// anonymous has it serve without a token, as a GitLab does that then gives only a project's basic fields.
 	anonymous bool
+	// signInRequired keeps even public repositories from those without the token.
+	signInRequired bool
+	// org is the organisation's name, which it has at first as "acme". A hidden one can't be listed.
+	org    string
+	hidden bool
 
 	mu     sync.Mutex
 	repos  []*mockRepo
@@ -41,7 +47,9 @@ type mockHost struct {
 }
 
 type mockRepo struct {
-	id, stars               int
+	id, stars int
+	// created is left out of its JSON if it is zero.
+	created                 time.Time
 	name                    string
 	private, fork, archived bool
 	// more overrides fields of its JSON.
@@ -49,13 +57,13 @@ type mockRepo struct {
 }
 
 func newMockHost(s site, kind string) (*mockHost, orgSync) {
-	h := &mockHost{site: s, kind: kind}
+	h := &mockHost{site: s, kind: kind, org: "acme"}
 	rest := http.NewServeMux()
 	if kind == "github" {
-		rest.HandleFunc("GET /api/v3/orgs/acme/repos", h.servePage)
+		rest.HandleFunc("GET /api/v3/orgs/{org}/repos", h.servePage)
 		rest.HandleFunc("GET /api/v3/repos/{path...}", h.serveRepo)
 	} else {
-		rest.HandleFunc("GET /api/v4/groups/acme/projects", h.servePage)
+		rest.HandleFunc("GET /api/v4/groups/{org}/projects", h.servePage)
 		rest.HandleFunc("GET /api/v4/groups/broken/projects", h.serveBroken)
 		rest.HandleFunc("GET /api/v4/projects/{path}", h.serveRepo)
 	}
@@ -67,7 +75,7 @@ func newMockHost(s site, kind string) (*mockHost, orgSync) {
 			h.mu.Lock()
 			defer h.mu.Unlock()
 			rest.ServeHTTP(w, r)
-		case !isREST && (h.anonymous || password == mockToken):
+		case !isREST && (password == mockToken || h.isOpen(r.URL.Path)):
 			git.ServeHTTP(w, r)
 		default:
 			w.Header().Set("WWW-Authenticate", `Basic realm="mock"`)
@@ -78,7 +86,21 @@ func newMockHost(s site, kind string) (*mockHost, orgSync) {
 	return h, s.orgSync(kind, server.URL+"/acme", mockToken)
 }
 
+// isOpen reports whether git's request for a path needs no login.
+func (h *mockHost) isOpen(path string) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	isClosed := func(r *mockRepo) bool {
+		return strings.HasPrefix(path, "/"+h.org+"/"+r.name+".git/") && (r.private || len(r.more) > 0)
+	}
+	return !h.signInRequired && !h.hidden && !slices.ContainsFunc(h.repos, isClosed)
+}
+
 func (h *mockHost) servePage(w http.ResponseWriter, r *http.Request) {
+	if h.hidden || r.PathValue("org") != h.org {
+		http.NotFound(w, r)
+		return
+	}
 	page, _ := strconv.Atoi(r.FormValue("page"))
 	if page == 2 && h.secondPages > 0 {
 		h.secondPages--
@@ -113,7 +135,7 @@ func (h *mockHost) serveBroken(w http.ResponseWriter, _ *http.Request) {
 
 func (h *mockHost) serveRepo(w http.ResponseWriter, r *http.Request) {
 	for _, repo := range h.repos {
-		if "acme/"+repo.name == r.PathValue("path") {
+		if h.org+"/"+repo.name == r.PathValue("path") {
 			_ = json.NewEncoder(w).Encode(h.describe(repo))
 			return
 		}
@@ -123,16 +145,19 @@ func (h *mockHost) serveRepo(w http.ResponseWriter, r *http.Request) {
 
 func (h *mockHost) describe(r *mockRepo) map[string]any {
 	if h.anonymous {
-		return map[string]any{"id": r.id, "path_with_namespace": "acme/" + r.name, "star_count": r.stars}
+		return map[string]any{"id": r.id, "path_with_namespace": h.org + "/" + r.name, "star_count": r.stars}
 	}
 	fields := map[string]any{"id": r.id, "archived": r.archived, "visibility": "public"}
+	if !r.created.IsZero() {
+		fields["created_at"] = r.created
+	}
 	if r.private {
 		fields["visibility"] = "private"
 	}
 	if h.kind == "github" {
-		maps.Copy(fields, map[string]any{"full_name": "acme/" + r.name, "private": r.private, "fork": r.fork, "stargazers_count": r.stars})
+		maps.Copy(fields, map[string]any{"full_name": h.org + "/" + r.name, "private": r.private, "fork": r.fork, "stargazers_count": r.stars})
 	} else {
-		maps.Copy(fields, map[string]any{"path_with_namespace": "acme/" + r.name, "star_count": r.stars, "repository_access_level": "enabled"})
+		maps.Copy(fields, map[string]any{"path_with_namespace": h.org + "/" + r.name, "star_count": r.stars, "repository_access_level": "enabled"})
 		if r.fork {
 			fields["forked_from_project"] = map[string]any{"id": 1}
 		}
@@ -151,16 +176,16 @@ func (h *mockHost) find(name string) *mockRepo {
 	return h.repos[slices.IndexFunc(h.repos, func(r *mockRepo) bool { return r.name == name })]
 }
 
-func (h *mockHost) folder(name string) string { return h.root.Join("acme/" + name + ".git") }
+func (h *mockHost) folder(name string) string { return h.root.Join(h.org + "/" + name + ".git") }
 
 func (h *mockHost) add(r mockRepo) {
 	h.lastID++
-	r.id = h.lastID
+	r.id, r.created = h.lastID, time.Now()
 	h.repos = append(h.repos, &r)
 }
 
 func (h *mockHost) create(name, word string, private bool) {
-	h.repo("acme/"+name+".git", word)
+	h.repo(h.org+"/"+name+".git", word)
 	h.add(mockRepo{name: name, private: private})
 }
 
@@ -186,3 +211,8 @@ func (h *mockHost) remove(name string) {
 func (h *mockHost) setPrivate(name string, private bool) { h.find(name).private = private }
 
 func (h *mockHost) starAndArchive(name string) { h.find(name).stars, h.find(name).archived = 1, true }
+
+func (h *mockHost) renameOrg(to string) {
+	require.NoError(h.t, os.Rename(h.root.Join(h.org), h.root.Join(to)))
+	h.org = to
+}

@@ -28,6 +28,7 @@ type codeHost interface {
 	setPrivate(name string, private bool)
 	starAndArchive(name string)
 	fork(name, to string)
+	renameOrg(to string)
 }
 
 // orgSync is the command that mirrors an organisation with --public.

@@ -1,4 +1,4 @@
-// Package forge asks GitHub, GitLab and Gitea which repositories an organisation has.
+// Package forge asks GitHub, GitLab and Gitea which repositories an organisation has, and any git host whether one is open to all.
 //
 // A listing is whole or it is an error. The token goes only to the host that the user named: the
 // hosts' clients never see it, and a repository's URL is built from that host's address, not read from its answer.
@@ -33,11 +33,12 @@ const (
 
 // Repo is what a host says about a repository.
 type Repo struct {
-	// ID stays the same through renames, and is never used again.
-	ID int64
+	// ID and Created, a Unix time, stay the same through renames. Only together do they identify
+	// it, since a host that is restored from a backup uses ids again. Created is 0 if the host doesn't say.
+	ID, Created int64
 	// Path is its whole name on the host, such as acme/backend/api.
 	Path string
-	// Private is set unless anyone may read its code without signing in.
+	// Private is set unless the host calls its code public. Only TryAccess can tell that it is.
 	Private        bool
 	Fork, Archived bool
 	Stars          int

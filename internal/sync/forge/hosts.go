@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"code.gitea.io/sdk/gitea"
 	"github.com/google/go-github/v93/github"
@@ -55,7 +56,10 @@ func fromGitHub(r *github.Repository) Repo {
 		return Repo{}
 	}
 	public := r.Private != nil && !*r.Private && (r.Visibility == nil || *r.Visibility == "public")
-	return Repo{ID: r.GetID(), Path: r.GetFullName(), Private: !public, Fork: r.GetFork(), Archived: r.GetArchived(), Stars: r.GetStargazersCount()}
+	return Repo{
+		ID: r.GetID(), Created: unixTime(r.CreatedAt.GetTime()), Path: r.GetFullName(),
+		Private: !public, Fork: r.GetFork(), Archived: r.GetArchived(), Stars: r.GetStargazersCount(),
+	}
 }
 
 type gitLabAPI struct {
@@ -98,7 +102,10 @@ func (a gitLabAPI) repo(p *gitlab.Project) Repo {
 	isVisible := p.Visibility == gitlab.PublicVisibility || (a.anonymous && p.Visibility == "")
 	// A public project can keep its code to its members.
 	public := isVisible && p.RepositoryAccessLevel != gitlab.PrivateAccessControl
-	return Repo{ID: p.ID, Path: p.PathWithNamespace, Private: !public, Fork: p.ForkedFromProject != nil, Archived: p.Archived, Stars: int(p.StarCount)}
+	return Repo{
+		ID: p.ID, Created: unixTime(p.CreatedAt), Path: p.PathWithNamespace,
+		Private: !public, Fork: p.ForkedFromProject != nil, Archived: p.Archived, Stars: int(p.StarCount),
+	}
 }
 
 type giteaAPI struct {
@@ -142,5 +149,12 @@ func fromGitea(r *gitea.Repository) Repo {
 	}
 	// Gitea marks a repository neither private nor internal when its owner is for signed-in users only.
 	public := !r.Private && !r.Internal && r.Owner != nil && r.Owner.Visibility == gitea.VisibleTypePublic
-	return Repo{ID: r.ID, Path: r.FullName, Private: !public, Fork: r.Fork, Archived: r.Archived, Stars: r.Stars}
+	return Repo{ID: r.ID, Created: unixTime(&r.Created), Path: r.FullName, Private: !public, Fork: r.Fork, Archived: r.Archived, Stars: r.Stars}
+}
+
+func unixTime(t *time.Time) int64 {
+	if t == nil {
+		return 0
+	}
+	return max(t.Unix(), 0)
 }

@@ -152,7 +152,7 @@ func (id *Identity) checkPublicAdoption(repo *api.Repo, options Options) error {
 func (id *Identity) SetPublic(ctx context.Context, c *client.Client, public bool) (pending bool, err error) {
 	for range maxAttempts {
 		var change *api.Change
-		change, err = id.patch(ctx, c, api.RepoPatch{Public: &public})
+		change, err = id.Patch(ctx, c, api.RepoPatch{Public: &public})
 		if err == nil {
 			return change.Pending, nil
 		}
@@ -163,7 +163,8 @@ func (id *Identity) SetPublic(ctx context.Context, c *client.Client, public bool
 	return false, err
 }
 
-func (id *Identity) patch(ctx context.Context, c *client.Client, patch api.RepoPatch) (*api.Change, error) {
+// Patch changes settings, if the repository is this source's.
+func (id *Identity) Patch(ctx context.Context, c *client.Client, patch api.RepoPatch) (*api.Change, error) {
 	repo, err := c.Repo(ctx, id.Name)
 	if err != nil {
 		return nil, err
@@ -179,9 +180,9 @@ func (id *Identity) patch(ctx context.Context, c *client.Client, patch api.RepoP
 // right commit.
 func (id *Identity) originAfter(repo *api.Repo, pushing bool) Origin {
 	recorded := ParseOrigin(repo.Source)
-	after := Origin{Place: id.Origin.Place, HostID: id.Origin.HostID}
+	after := Origin{Place: id.Origin.Place, HostID: id.Origin.HostID, Created: id.Origin.Created}
 	if after.HostID == "" && recorded.Place == after.Place && !id.TakeOver {
-		after.HostID = recorded.HostID
+		after.HostID, after.Created = recorded.HostID, recorded.Created
 	}
 	switch {
 	case id.Origin.Sync != "" && (pushing || id.Adopt):

@@ -1,15 +1,17 @@
 package gitpush
 
 import (
+	"fmt"
 	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 )
 
 const (
-	// maxPlace leaves room for the rest of an Origin within 255 bytes. None has both Former and a HostID.
+	// maxPlace can't change, since stored places are compared with new ones.
 	maxPlace = 200
 	// maxHost leaves most of maxPlace to the path.
 	maxHost = 64
@@ -22,18 +24,21 @@ type Origin struct {
 	Place string
 	// HostID is the host's own id for the repository, if its organisation's listing gave one.
 	HostID string
+	// Created is the Unix time at which the host made the repository of that id, or 0 if that isn't known.
+	Created int64
 	// Sync identifies the list, folder or URL from which `spur sync` pushed, and which may therefore delete.
 	Sync string
 	// Former says that the place now holds another repository than the one that was pushed.
 	Former bool
 }
 
-var originText = regexp.MustCompile(`(?s)^(formerly )?(.*?)(?: \(id ([0-9]+)\))?(?: \(sync ([0-9a-f]+)\))?$`)
+var originText = regexp.MustCompile(`(?s)^(formerly )?(.*?)(?: \(id ([0-9]+)(?:, created ([0-9]{1,18}))?\))?(?: \(sync ([0-9a-f]+)\))?$`)
 
 // ParseOrigin undoes String.
 func ParseOrigin(source string) Origin {
 	parts := originText.FindStringSubmatch(source)
-	return Origin{Former: parts[1] != "", Place: parts[2], HostID: parts[3], Sync: parts[4]}
+	created, _ := strconv.ParseInt(parts[4], 10, 64) // It is 0 if there is none.
+	return Origin{Former: parts[1] != "", Place: parts[2], HostID: parts[3], Created: created, Sync: parts[5]}
 }
 
 func (o Origin) String() string {
@@ -41,8 +46,12 @@ func (o Origin) String() string {
 	if o.Former {
 		text = "formerly " + text
 	}
-	if o.HostID != "" {
+	switch {
+	case o.HostID == "":
+	case o.Created == 0:
 		text += " (id " + o.HostID + ")"
+	default:
+		text += fmt.Sprintf(" (id %s, created %d)", o.HostID, o.Created)
 	}
 	if o.Sync != "" {
 		text += " (sync " + o.Sync + ")"
@@ -53,8 +62,11 @@ func (o Origin) String() string {
 // HasSameID reports two origins that one host knows as one repository, whatever their paths.
 func (o Origin) HasSameID(other Origin) bool {
 	host, _, _ := strings.Cut(o.Place, "/")
-	return o.HostID != "" && o.HostID == other.HostID && strings.HasPrefix(other.Place, host+"/")
+	return o.HostID != "" && o.HostID == other.HostID && strings.HasPrefix(other.Place, host+"/") && !CreatedApart(o.Created, other.Created)
 }
+
+// CreatedApart reports two times of creation that are both known, and differ.
+func CreatedApart(a, b int64) bool { return a != 0 && b != 0 && a != b }
 
 // HasOtherID reports two origins whose ids show that they are different repositories, even at one path.
 func (o Origin) HasOtherID(other Origin) bool {

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/url"
 	"path"
-	"regexp"
 	"strings"
 )
 
@@ -51,6 +50,7 @@ type payload struct {
 	Path        string      `json:"path_with_namespace"`
 	OldPath     string      `json:"old_path_with_namespace"`
 	Visibility  string      `json:"project_visibility"`
+	GroupID     json.Number `json:"group_id"`
 	GroupPath   string      `json:"full_path"`
 	OldFullPath string      `json:"old_full_path"`
 	Username    string      `json:"username"`
@@ -95,8 +95,17 @@ func (r repository) path() string {
 // gitLabPublic is the visibility_level of a project that anyone may read.
 const gitLabPublic = 20
 
-// setAside is what GitLab adds to the path of a project or group that it is going to delete.
-var setAside = regexp.MustCompile(`-(?:deletion_scheduled|deleted)-\d+(/|$)`)
+// noteSetAside finds the suffix that GitLab gives a project or group that it is going to delete, and takes it off the path.
+// People use such names too. GitLab's ends in the id, and comes only with the rename that adds it, or with the deletion.
+func (e *event) noteSetAside(id string) {
+	for _, mark := range []string{"-deletion_scheduled-", "-deleted-"} {
+		original, isMarked := strings.CutSuffix(e.path, mark+id)
+		if id != "" && isMarked && (e.deleted || original == e.from) {
+			e.path, e.retired = original, !e.deleted
+			return
+		}
+	}
+}
 
 func parseEvent(header http.Header, body []byte) (event, error) {
 	var p payload
@@ -133,8 +142,8 @@ func parseEvent(header http.Header, body []byte) (event, error) {
 		e.host = strings.ToLower(u.Hostname())
 		e.prefix = strings.Trim(strings.TrimSuffix(strings.ToLower(u.Path), strings.ToLower(e.path)), "/")
 	}
-	if header.Get("X-Gitlab-Token") != "" && setAside.MatchString(e.path) {
-		e.path, e.retired = setAside.ReplaceAllString(e.path, "$1"), !e.deleted
+	if header.Get("X-Gitlab-Token") != "" {
+		e.noteSetAside(cmp.Or(e.id, p.GroupID.String()))
 	}
 	return e, nil
 }

@@ -105,7 +105,7 @@ func TestDeletedAndMadeAgainStartsPrivate(t *testing.T) {
 
 func TestGitLabGroupSetAsideTakesItsProjects(t *testing.T) {
 	w, _, m := publicWorld(t)
-	w.tell(m, `{"event_name": "group_rename", "old_full_path": "o", "full_path": "o-deletion_scheduled-3"}`, "X-Gitlab-Token", secret)
+	w.tell(m, `{"event_name": "group_rename", "group_id": 3, "old_full_path": "o", "full_path": "o-deletion_scheduled-3"}`, "X-Gitlab-Token", secret)
 	require.NoError(t, m.Once())
 	require.Nil(t, w.spur.Files("o/r"))
 }
@@ -125,4 +125,25 @@ func TestBitbucketDataCenter(t *testing.T) {
 	w.list("scm/pay/api")
 	w.tell(w.open(), `{"changes": [{"type": "UPDATE"}], "repository": {"id": 4, "slug": "api", "project": {"key": "PAY"}, "links": {"self": []}}}`)
 	require.Equal(t, files{"a": "1"}, w.spur.Files("scm/pay/api"))
+}
+
+func TestALiveGitLabProjectMayBeCalledDeleted(t *testing.T) {
+	for name, body := range map[string]string{
+		"a push":                  `{"event_name": "push", "project": {"id": 9, "path_with_namespace": "o/r-deleted-2024"}}`,
+		"a push, by chance of id": `{"event_name": "push", "project": {"id": 2024, "path_with_namespace": "o/r-deleted-2024"}}`,
+		"a push, in such a group": `{"event_name": "push", "project": {"id": 9, "path_with_namespace": "o-deleted-9/r"}}`,
+		"a rename":                `{"event_name": "project_rename", "project_id": 9, "old_path_with_namespace": "o/r", "path_with_namespace": "o/r-deleted-2024"}`,
+		"another's rename":        `{"event_name": "project_rename", "project_id": 2024, "old_path_with_namespace": "o/x", "path_with_namespace": "o/r-deleted-2024"}`,
+		"a group's rename":        `{"event_name": "group_rename", "group_id": 3, "old_full_path": "o", "full_path": "o-deleted-2024"}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, _, m := publicWorld(t)
+			w.repo("o/r-deleted-2024", files{"b": "2"})
+			w.list("o/r", "o/r-deleted-2024")
+			require.NoError(t, m.Once())
+			w.tell(m, body, "X-Gitlab-Token", secret)
+			require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
+			require.Equal(t, files{"b": "2"}, w.spur.Files("o/r-deleted-2024"))
+		})
+	}
 }

@@ -3,8 +3,8 @@
 //
 // A failure is never taken for a deletion. A repository leaves the index only
 // if this mirror pushed it, and then it left its list, folder or organisation, or if its host
-// said in a signed webhook that it was deleted. The mirror makes nothing public
-// that has been private. Credentials in URLs reach only the git processes that need them.
+// said in a signed webhook that it was deleted. The mirror makes nothing public that has been
+// private, or that can't be fetched without a login. Credentials in URLs reach only the git processes that need them.
 package mirror
 
 import (
@@ -65,7 +65,7 @@ func Open(ctx context.Context, config Config) (_ *Mirror, err error) {
 	if config.Data, err = filepath.Abs(config.Data); err != nil {
 		return nil, err
 	}
-	m := &Mirror{config: config, records: ledger{records: map[*record]bool{}}, passSoon: make(chan struct{}, 1)}
+	m := &Mirror{config: config, records: ledger{records: map[string]*record{}}, passSoon: make(chan struct{}, 1)}
 	m.jobs = newScheduler(ctx, gitpush.Workers(), m.failed)
 	for _, arg := range config.Sources {
 		s, err := newSource(arg, config)
@@ -94,8 +94,9 @@ func Open(ctx context.Context, config Config) (_ *Mirror, err error) {
 func (m *Mirror) start() error {
 	listed, err := listTargets(m.sources)
 	if err := errors.Join(err, m.listingErrors()); err != nil {
-		return err
+		return errors.Join(err, m.followAccessUnlisted())
 	}
+	var newOrgs []*source
 	for _, s := range m.sources {
 		if err := upgradeMarks(s, listed); err != nil {
 			return err
@@ -108,6 +109,12 @@ func (m *Mirror) start() error {
 			return err
 		}
 		m.records.add(records...)
+		if s.org != nil && len(records) == 0 {
+			newOrgs = append(newOrgs, s)
+		}
+	}
+	if err := m.recallFormerNames(m.jobs.ctx, newOrgs, listed); err != nil {
+		return err
 	}
 	return m.adoptPlan(listed)
 }
@@ -189,6 +196,19 @@ func (m *Mirror) listSoon() {
 }
 
 func (m *Mirror) pass() {
+	// Deletions and renames go first, since they free names that new repositories may want.
+	m.withdrawDeparted()
+	idReused := m.renameAll()
+	if idReused {
+		m.withdrawDeparted() // What looked like one repository is one that has left, and a new one.
+	}
+	for _, t := range m.plan.Load().targets {
+		m.jobs.poll(m.syncJob(t))
+	}
+}
+
+// withdrawDeparted makes a new plan, and deals with the repositories that it lacks.
+func (m *Mirror) withdrawDeparted() {
 	leaving, err := m.replan()
 	if err != nil && m.jobs.ctx.Err() == nil {
 		m.failures.Add(1)
@@ -198,22 +218,7 @@ func (m *Mirror) pass() {
 		m.failures.Add(1)
 		m.config.Log.Error("keeping to an organisation's last listing", "error", err)
 	}
-	// Deletions and renames go first, since they free names that new repositories may want.
 	m.jobs.finish(leaving)
-	targets := m.plan.Load().targets
-	var renames []job
-	for _, t := range targets {
-		if t.isRenamed() {
-			renames = append(renames, job{record: t.record, do: func(ctx context.Context) error {
-				_ = m.rename(ctx, t) // The target's own job tries again, and logs why.
-				return nil
-			}})
-		}
-	}
-	m.jobs.finish(renames)
-	for _, t := range targets {
-		m.jobs.poll(m.syncJob(t))
-	}
 }
 
 // replan reads the sources again, and returns jobs for what has left them, with an

@@ -25,8 +25,13 @@ type listing struct {
 
 func (l *listing) id() string { return strconv.FormatInt(l.ID, 10) }
 
+// listedOrigin is the origin of a target that its host has listed.
+func (t target) listedOrigin() gitpush.Origin {
+	return gitpush.Origin{Place: t.remote.key(), HostID: t.listed.id(), Created: t.listed.Created, Sync: t.from.id}
+}
+
 func newOrgSource(ctx context.Context, org *forge.Org, config Config) *source {
-	s := &source{label: org.String(), isOrg: true}
+	s := &source{label: org.String(), org: org}
 	var last []target
 	s.list = func() ([]target, error) {
 		targets, err := readOrg(ctx, org)
@@ -123,49 +128,6 @@ func skipped(first, second []target) []target {
 	return slices.DeleteFunc(slices.Clone(first), func(t target) bool { return inSecond[t.id()] })
 }
 
-// hide makes private a repository that is no longer listed. To a token that can't
-// read private repositories, that is the only sign of its having turned private.
-func (m *Mirror) hide(ctx context.Context, r *record) error {
-	s := r.get()
-	if s.Name == "" || s.HostID == "" {
-		return nil
-	}
-	repo, err := gitpush.Lookup(ctx, m.config.Client, s.Name)
-	if err != nil || repo == nil || !repo.Public || !gitpush.ParseOrigin(repo.Source).HasSameID(s.origin()) {
-		return err
-	}
-	if _, err := m.config.Client.PatchRepoAt(ctx, repo.Name, repo.Version, api.RepoPatch{Public: new(false)}); err != nil {
-		return err
-	}
-	m.config.Log.Info("private, as its host no longer lists it", "repo", repo.Name)
-	return nil
-}
-
-// isRenamed reports a target that its host lists under another path than before.
-func (t target) isRenamed() bool {
-	before := t.record.get().ListedAs
-	return t.listed != nil && before != "" && before != t.listed.name
-}
-
-// rename gives a repository its new name, with its readers. The server refuses a name that another repository has.
-func (m *Mirror) rename(ctx context.Context, t target) error {
-	if !t.isRenamed() {
-		return nil
-	}
-	id, name := t.identity(), t.listed.name
-	repo, err := gitpush.Lookup(ctx, m.config.Client, id.Name)
-	if err != nil {
-		return err
-	}
-	if repo != nil && repo.Name != name && gitpush.ParseOrigin(repo.Source).HasSameID(id.Origin) {
-		if _, err := m.config.Client.PatchRepoAt(ctx, repo.Name, repo.Version, api.RepoPatch{Name: &name}); err != nil {
-			return fmt.Errorf("%s keeps its name, and can't be renamed to %s: %w", repo.Name, name, err)
-		}
-		m.config.Log.Info("renamed", "repo", name, "was", repo.Name)
-	}
-	return t.record.update(func(s *state) { s.Name, s.ListedAs = name, name })
-}
-
 // confirmListing asks the host again before a new commit goes to readers of the old one. Since the
 // listing, the repository may have turned private, or another may have taken its path.
 func (s *step) confirmListing(ctx context.Context) error {
@@ -186,7 +148,7 @@ func (s *step) confirmListing(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if now.ID != s.listed.ID {
+	if now.ID != s.listed.ID || now.Created != s.listed.Created {
 		return errors.New("another repository has taken its path since the last listing")
 	}
 	return s.record.update(func(state *state) { state.Host.noteVisibility(now.Private) })

@@ -29,7 +29,7 @@ func listTargets(sources []*source) ([]target, error) {
 		if err != nil {
 			return nil, err
 		}
-		if len(targets) == 0 && !s.isOrg {
+		if len(targets) == 0 && s.org == nil {
 			// An unmounted volume and a list that is being rewritten look like this too.
 			return nil, fmt.Errorf("%s holds no git repositories; to remove the last one from the index, use 'spur repo delete'", s.label)
 		}
@@ -67,7 +67,11 @@ func makePlan(listed []target, records *ledger) (*plan, error) {
 	// Those with a given name choose first.
 	for _, named := range []bool{true, false} {
 		for _, t := range listed {
-			if t.named == named && !p.addKnown(t, byKey[t.key()], taken) && !repeats(t, byKey[t.key()]) {
+			if t.named != named {
+				continue
+			}
+			candidates := slices.DeleteFunc(slices.Clone(byKey[t.key()]), t.onlySharesID)
+			if !p.addKnown(t, candidates, taken) && !repeats(t, candidates) {
 				fresh = append(fresh, t)
 			}
 		}
@@ -80,8 +84,7 @@ func makePlan(listed []target, records *ledger) (*plan, error) {
 		}
 	}
 	for _, t := range fresh {
-		t.record = newRecord(t.from.dir, t.id(), state{Key: t.key(), Named: t.named, Path: t.path})
-		records.add(t.record)
+		t.record = records.create(t)
 		p.targets = append(p.targets, t)
 		if old := unlisted[strings.ToLower(t.name)]; old != nil && t.named {
 			if err := p.inherit(t, old, records); err != nil {
@@ -97,6 +100,12 @@ func makePlan(listed []target, records *ledger) (*plan, error) {
 	}
 	p.separate()
 	return p, nil
+}
+
+// onlySharesID reports the record of another repository, to which the host once gave the target's id.
+func (t target) onlySharesID(r *record) bool {
+	s := r.get()
+	return t.listed != nil && (s.IDReused || gitpush.CreatedApart(s.HostCreated, t.listed.Created))
 }
 
 // addKnown adds the target once for each record that is its own, and reports whether any is.

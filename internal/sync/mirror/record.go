@@ -15,6 +15,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/spur-search/spur/internal/sync/forge"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
@@ -49,6 +50,14 @@ type state struct {
 	// HostID is set for a repository of an organisation, and ListedAs is the name that its path last gave it.
 	HostID   string `json:"host_id,omitempty"`
 	ListedAs string `json:"listed_as,omitempty"`
+	// HostCreated is the Unix time at which the host made the repository that was pushed, if that is known.
+	HostCreated int64 `json:"host_created,omitzero"`
+	// IDReused says that the host has given its id to another repository.
+	IDReused bool `json:"id_reused,omitzero"`
+	// Access is who could fetch its remote at the last try.
+	Access forge.Access `json:"access,omitempty"`
+	// HiddenVersion is that of its settings when it was made private for what may be an outage.
+	HiddenVersion string `json:"hidden_version,omitempty"`
 	// Left says that it has left its list or folder, and that this has been dealt with.
 	Left bool `json:"left,omitzero"`
 
@@ -56,7 +65,9 @@ type state struct {
 }
 
 // origin is what the server had after the last pass.
-func (s state) origin() gitpush.Origin { return gitpush.Origin{Place: s.Place, HostID: s.HostID} }
+func (s state) origin() gitpush.Origin {
+	return gitpush.Origin{Place: s.Place, HostID: s.HostID, Created: s.HostCreated}
+}
 
 // hostNews is what webhooks and listings have said about a repository. It is saved before
 // a webhook is answered, so neither a restart nor an outage of Spur loses it.
@@ -154,33 +165,48 @@ func (r *record) erase() error {
 
 // ledger is the records of all sources. It is safe for concurrent use.
 type ledger struct {
-	mu      sync.Mutex
-	records map[*record]bool
+	mu sync.Mutex
+	// records are by their paths.
+	records map[string]*record
 }
 
 func (l *ledger) add(records ...*record) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, r := range records {
-		l.records[r] = true
+		l.records[r.path] = r
 	}
+}
+
+// create adds a record for a target that has none.
+func (l *ledger) create(t target) *record {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	blank := state{Key: t.key(), Named: t.named, Path: t.path}
+	r := newRecord(t.from.dir, t.id(), blank)
+	// A repository that had the same id may still have its record.
+	for l.records[r.path] != nil {
+		r = newRecord(t.from.dir, r.path, blank)
+	}
+	l.records[r.path] = r
+	return r
 }
 
 func (l *ledger) all() []*record {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return slices.Collect(maps.Keys(l.records))
+	return slices.Collect(maps.Values(l.records))
 }
 
 func (l *ledger) has(r *record) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.records[r]
+	return l.records[r.path] == r
 }
 
 func (l *ledger) forget(r *record) error {
 	l.mu.Lock()
-	delete(l.records, r)
+	delete(l.records, r.path)
 	l.mu.Unlock()
 	return r.erase()
 }

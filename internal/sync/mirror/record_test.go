@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// storedState is what testdata/v2 holds. It sets every field, so that none can be renamed unnoticed.
+// storedState is what testdata/v2 holds. It sets every field that the format began with, so that none can be renamed unnoticed.
 var storedState = state{
 	Format: 2, Key: "example.com#7", Name: "acme/api", Named: true, Path: "/srv/git/api", Place: "example.com/acme/api", Commit: "c1",
 	Pushed: true, Adopt: true, Replaces: "example.com/acme/old", HostID: "7", ListedAs: "acme/api", Left: true,

@@ -15,6 +15,8 @@ import (
 // remote is a git URL, with its credentials kept apart so that they reach no log, error, file or argument list.
 type remote struct {
 	url string
+	// scheme is empty for a bare path.
+	scheme string
 	// host has no port, and path no ".git" or outer slashes. Both are as webhooks name a repository.
 	host, path string
 	// port is empty if it is the protocol's usual one.
@@ -34,7 +36,7 @@ var errNotURL = errors.New("expected a git URL, such as https://host/owner/name.
 func parseRemote(text string) (remote, error) {
 	r := remote{url: text}
 	if short := scpLike.FindStringSubmatch(text); short != nil && !strings.Contains(text, "://") {
-		r.host, r.path = short[1], short[2]
+		r.scheme, r.host, r.path = "ssh", short[1], short[2]
 	} else if strings.HasPrefix(text, "/") {
 		r.path = text
 	} else if err := r.parseURL(text); err != nil {
@@ -76,12 +78,16 @@ func (r *remote) parseURL(text string) error {
 	default:
 		return errNotURL
 	}
-	r.url, r.host, r.path = u.String(), u.Hostname(), u.Path
+	r.url, r.scheme, r.host, r.path = u.String(), u.Scheme, u.Hostname(), u.Path
 	if u.Port() != usualPorts[u.Scheme] {
 		r.port = u.Port()
 	}
 	return nil
 }
+
+func (r remote) isHTTP() bool { return r.scheme == "http" || r.scheme == "https" }
+
+func (r remote) isSSH() bool { return r.scheme == "ssh" }
 
 // key is the same for a repository by any protocol and login.
 func (r remote) key() string {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/search/text"
+	"github.com/spur-search/spur/internal/sync/forge"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
@@ -29,8 +30,9 @@ type source struct {
 	list func() ([]target, error)
 	// single says that it is one repository, which therefore never leaves it.
 	single bool
-	// isOrg says that it is an organisation, which its host lists, and listsNothing that its last listing was empty.
-	isOrg, listsNothing bool
+	// org is set if it is an organisation, which its host lists. listsNothing says that its last listing was empty.
+	org          *forge.Org
+	listsNothing bool
 	// listingError is why an organisation's newest listing failed. list then returns the one before it.
 	listingError error
 	// mayTakeOver is set until --repo has had its effect.

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +22,10 @@ type step struct {
 
 func (m *Mirror) sync(ctx context.Context, t target) error {
 	// A repository that can't have its new name goes on under the old one.
-	renameErr := m.rename(ctx, t)
+	mayPush, renameErr := m.rename(ctx, t)
+	if !mayPush {
+		return renameErr
+	}
 	return errors.Join(renameErr, m.syncContent(ctx, t))
 }
 
@@ -56,8 +60,17 @@ func (s *step) syncRemote(ctx context.Context) error {
 	if withdrawn, err := s.obeyDeletion(ctx, fetchErr == nil); withdrawn || err != nil {
 		return err
 	}
-	if fetchErr != nil {
-		return fetchErr
+	var accessErr error
+	if s.remote.isHTTP() {
+		// A fetch with no login fails once the remote has turned private, so this goes on after a failure.
+		fetched := ""
+		if fetchErr == nil {
+			fetched, _ = clone.Head(ctx) // If the clone can't be read, the push says so.
+		}
+		accessErr = s.followAccess(ctx, s.record, s.id, s.remote.url, fetched)
+	}
+	if err := cmp.Or(fetchErr, accessErr); err != nil {
+		return err
 	}
 	if s.listed != nil {
 		if err := s.confirmListing(ctx); err != nil {
@@ -109,51 +122,9 @@ func (s *step) push(ctx context.Context, path string) (changed bool, err error) 
 	}
 	return result.Changed, s.record.update(func(state *state) {
 		state.Name, state.Place, state.Commit = result.Repo, result.Origin.Place, result.Commit
-		state.Pushed = s.isOwn(result.Origin)
+		state.Pushed, state.HostCreated = s.isOwn(result.Origin), result.Origin.Created
 		state.Adopt, state.Replaces, state.Left = false, "", false
 	})
-}
-
-// startsPublic decides for a repository that the server may lack. --public is for code that
-// is new to Spur. What has been there and comes back, under whichever name, may have been made private meanwhile.
-func (s *step) startsPublic(ctx context.Context, path string) (bool, error) {
-	own := s.record.get()
-	if !s.config.Public || own.Name != "" || own.Host.Private || own.Host.MakePrivate {
-		return false, nil
-	}
-	local, _ := git.Find(path)
-	for _, r := range s.plan.Load().moved {
-		other := r.get()
-		same := other.Key == own.Key || strings.EqualFold(other.Name, s.id.Name) || strings.EqualFold(other.Host.MovedTo, s.hostPath())
-		if other.Name == "" || (!same && !local.HasCommit(ctx, other.Commit)) {
-			continue
-		}
-		repo, err := gitpush.Lookup(ctx, s.config.Client, other.Name)
-		if err != nil {
-			return false, err
-		}
-		// A record that the ledger has forgotten was of a public repository.
-		if (repo != nil && !repo.Public) || (repo == nil && s.records.has(r)) {
-			return false, nil
-		}
-	}
-	return true, nil
-}
-
-// makePrivate tells the server what the host has said, if it hasn't heard yet.
-func (m *Mirror) makePrivate(ctx context.Context, r *record, id gitpush.Identity) error {
-	if !r.get().Host.MakePrivate {
-		return nil
-	}
-	_, err := id.SetPublic(ctx, m.config.Client, false)
-	switch {
-	case api.HasCode(err, api.CodeNotFound), api.HasCode(err, api.CodeOtherSource):
-		return nil // There is nothing of this repository to hide yet, but there may be after this pass.
-	case err != nil:
-		return err
-	}
-	m.config.Log.Info("private, as its host says", "repo", id.Name)
-	return r.update(func(s *state) { s.Host.MakePrivate = false })
 }
 
 // obeyDeletion acts on the host's word that the repository is deleted, and reports whether there is nothing to push.

@@ -35,10 +35,15 @@ func (t target) key() string {
 		return t.path
 	}
 	if t.listed != nil {
-		host, _, _ := strings.Cut(t.remote.key(), "/")
-		return host + "#" + t.listed.id()
+		return listedKey(t.remote.key(), t.listed.id())
 	}
 	return t.remote.key()
+}
+
+// listedKey is the key of the repository that has this id on the host of a place.
+func listedKey(place, hostID string) string {
+	host, _, _ := strings.Cut(place, "/")
+	return host + "#" + hostID
 }
 
 // id is the same for lines of a list that ask for the same thing.
@@ -90,7 +95,7 @@ func (t target) identity() gitpush.Identity {
 		id.Origin.Place = gitpush.LocalPlace(t.localPath())
 	}
 	if t.listed != nil {
-		id.Origin.HostID = t.listed.id()
+		id.Origin = t.listedOrigin()
 	}
 	switch {
 	case t.named || s.Name != "":

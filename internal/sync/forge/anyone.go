@@ -1,0 +1,68 @@
+package forge
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+)
+
+const (
+	// refsPath is the first thing that git asks a remote for, and refsType what a git server answers with.
+	refsPath = "/info/refs"
+	refsType = "application/x-git-upload-pack-advertisement"
+	// maxRedirects allows for a change of scheme, of host and of name.
+	maxRedirects = 5
+)
+
+// stranger has no login of any kind. Git itself would find one in a credential
+// helper, in .netrc, or in settings that add a header or rewrite the URL.
+var stranger = &http.Client{
+	Timeout: requestTimeout,
+	CheckRedirect: func(next *http.Request, earlier []*http.Request) error {
+		isSignInPage := !strings.HasSuffix(next.URL.Path, refsPath)
+		if isSignInPage || len(earlier) > maxRedirects {
+			return http.ErrUseLastResponse
+		}
+		next.URL.User = nil
+		return nil
+	},
+}
+
+// Access is who can fetch a repository.
+type Access string
+
+// What a host may say to someone with no login.
+const (
+	Anyone Access = "anyone"
+	// Login says that the host asks for one.
+	Login Access = "login"
+	// Absent is any other refusal, such as a 404 or a web page. A proxy answers so while the host behind it is down.
+	Absent Access = "absent"
+)
+
+// TryAccess finds out whether git could fetch from an http or https URL with no login, on any kind of host.
+// What a host calls public may still be for those who have signed in. An error means that the host gave no verdict.
+func TryAccess(ctx context.Context, gitURL string) (Access, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimRight(gitURL, "/")+refsPath+"?service=git-upload-pack", nil)
+	if err != nil {
+		return "", err
+	}
+	request.Header.Set("Git-Protocol", "version=2") // The answer then lists no refs.
+	request.Header.Set("User-Agent", "git/spur")    // Some hosts serve git only to git.
+	const undecided = "can't tell whether it can be fetched with no login"
+	response, err := stranger.Do(request)
+	if err != nil {
+		return "", fmt.Errorf("%s: %w", undecided, err)
+	}
+	defer response.Body.Close()
+	switch status := response.StatusCode; {
+	case status >= http.StatusInternalServerError, status == http.StatusTooManyRequests, status == http.StatusRequestTimeout:
+		return "", fmt.Errorf("%s: %s answers %s", undecided, request.URL.Host, response.Status)
+	case status == http.StatusUnauthorized, status == http.StatusForbidden:
+		return Login, nil
+	case status == http.StatusOK && strings.HasPrefix(response.Header.Get("Content-Type"), refsType):
+		return Anyone, nil
+	}
+	return Absent, nil
+}
