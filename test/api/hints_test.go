@@ -19,6 +19,7 @@ func TestQueriesAsPeopleTypeThem(t *testing.T) {
 		"braces":                 braces,
 		"unicode forms":          unicodeForms,
 		"strings in pasted code": inFile("die(\"bad input\");\ndie(\"bad\"); // input\");\n", lines{`die("bad input");`: "1", `(die("bad input"); OR absent)`: "1"}),
+		"slashes in a regex":     slashesInARegex,
 		"habits and pasting":     habitsAndPasting,
 		"wrong names":            wrongNames,
 		"unreadable names":       adviceHidesUnreadable,
@@ -134,6 +135,14 @@ func habitsAndPasting(w *world) {
 		w.suggests(c.query, c.cause, c.suggestion, c.want...)
 	}
 	require.Zero(w, w.advice(`absent("word") lang:go repo:@/r`), "an honest zero has no hint")
+}
+
+func slashesInARegex(w *world) {
+	w.push("r", files{"a": "url = \"https://ann:pw@host/v1\"\n", "b": "https://host/v2 x\nfree(p)\n"})
+	w.finds(`/https://[^ ]+:[^ ]+\x40/`, "r/a:1")
+	w.suggests(`https://[^ ]+:[^ ]+\x40`, "slashes", `/https:\/\/[^ ]+:[^ ]+\x40/`, "r/a:1")
+	w.suggests(`/host/v[^ ]+ x/`, `\/`, `/host\/v[^ ]+ x/`, "r/b:1")
+	w.suggests(`/free\(`, "each end", `/free\(/`, "r/b:2")
 }
 
 func wrongNames(w *world) {

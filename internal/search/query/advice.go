@@ -61,7 +61,7 @@ func found(c confidence, hint string, edits ...edit) *finding { return &finding{
 // tokenRules each look at one token. The first that finds a mistake in it decides.
 var tokenRules = []func(r *review, i int) *finding{
 	grepCommand, grepFlag, singleQuotes, escapedSpace, wrongName, splitLanguage, foreignQualifier, regexFlags, wrongPath, excludedWord,
-	foreignOperator, pastedOperator, swallowedOperator, severalLines, wildcards, missingSlashes, misleadingRegex, pastedPath,
+	foreignOperator, pastedOperator, swallowedOperator, severalLines, wildcards, brokenSlashes, missingSlashes, misleadingRegex, pastedPath,
 	fuzzyMark, pastedRepo,
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"regexp/syntax"
+	"slices"
 	"strings"
 	"unicode/utf8"
 )
@@ -33,7 +34,7 @@ func looksLikeRegex(text string) bool {
 	if !strings.ContainsAny(text, regexSignMarks) {
 		return false
 	}
-	isURL := strings.Contains(text, "://") && !strings.ContainsAny(text, `\*|`) && !strings.Contains(text, "?://")
+	isURL := strings.Contains(text, "://") && !strings.ContainsAny(text, `\*|^`) && !strings.Contains(text, "]+") && !strings.Contains(text, "?://")
 	return !isURL && regexSigns.MatchString(text)
 }
 
@@ -96,6 +97,72 @@ func (r *review) exactCase() bool {
 	return false
 }
 
+// brokenSlashes finds a regex that was read as words, since it has a slash too many or too few.
+func brokenSlashes(r *review, i int) *finding {
+	t := r.tokens[i]
+	if !t.readsContent() || t.form != bare || !strings.Contains(r.source[t.valueAt:], "/") {
+		return nil
+	}
+	const lacksOne = "A regex needs a slash at each end. With only one, it is searched for as it stands."
+	mend := func(hint, source string, end int) *finding {
+		if !looksLikeRegex(source) || asRegex(source) == "" {
+			return nil
+		}
+		return found(likely, hint, edit{t.valueAt, end, asRegex(source)})
+	}
+	end := r.endOfOpenRegex(i)
+	if !strings.HasPrefix(t.value, "/") {
+		source, isClosed := strings.CutSuffix(r.source[t.valueAt:end], "/")
+		if !isClosed || strings.Contains(source, "/") {
+			return nil
+		}
+		return mend(lacksOne, source, end)
+	}
+	if strings.HasPrefix(t.value, "//") || strings.HasPrefix(t.value, "/*") {
+		return nil // It is a comment.
+	}
+	last := i
+	for ; ; last++ {
+		stop := r.tokens[last].end
+		if stop >= end && stop > t.valueAt+1 && r.source[stop-1] == '/' {
+			const hint = `A slash inside a regex is written \/. Without that, the whole is searched for as it stands.`
+			return mend(hint, r.source[t.valueAt+1:stop-1], stop)
+		}
+		if !r.tokens[last+1].isText() {
+			break
+		}
+	}
+	// Where a word that is plainly part of the regex follows, the regex goes on.
+	for ; last > i; last-- {
+		if looksLikeRegex(r.typed(r.tokens[last])) {
+			end = max(end, r.tokens[last].end)
+			break
+		}
+	}
+	source := r.source[t.valueAt+1 : end]
+	if strings.Contains(strings.ReplaceAll(source, `\/`, ""), "/") {
+		return nil // The first slash is one of a path.
+	}
+	return mend(lacksOne, source, end)
+}
+
+// endOfOpenRegex returns where the regex that begins at token i ends. A class
+// or a choice may go on after a space, as in [^ ]+ and (get|set value)s.
+func (r *review) endOfOpenRegex(i int) int {
+	t := r.tokens[i]
+	isOpen := func(source string) bool {
+		return slices.ContainsFunc(strayOperators(source), func(at int) bool {
+			return source[at] == '[' || source[at] == '(' && strings.Contains(source[at:], "|")
+		})
+	}
+	for last := i; r.tokens[last].isText() || last == i; last++ {
+		if end := r.tokens[last].end; !isOpen(r.source[t.valueAt:end]) {
+			return end
+		}
+	}
+	return t.end
+}
+
 // missingSlashes finds a regex that is written as a literal.
 func missingSlashes(r *review, i int) *finding {
 	t := r.tokens[i]
@@ -115,17 +182,9 @@ func missingSlashes(r *review, i int) *finding {
 		hint, source = "In quotes, a regex is searched for as it stands.", source[1:len(source)-1]
 	case t.form == quoted && !r.isCommand():
 		certainty = guess // Quotes are how one asks for text as it stands.
-	case t.form == bare && len(source) > 2 && source[0] == '/' && source[len(source)-1] == '/':
-		hint, source = `A slash inside a regex is written \/. Without that, the whole is searched for as it stands.`, source[1:len(source)-1]
-	case t.form == bare && strings.Contains(source, "|"):
-		// A group may go on after a space, as in (get|set value)s.
-		for next := i + 1; strings.Count(source, "(") > strings.Count(source, ")")+strings.Count(source, `\(`) && r.tokens[next].isWord(); next++ {
-			longer := r.source[t.valueAt:r.tokens[next].end]
-			if strings.Contains(r.tokens[next].value, ")") {
-				source, end = longer, r.tokens[next].end
-				break
-			}
-		}
+	case t.form == bare:
+		end = r.endOfOpenRegex(i)
+		source = r.source[t.valueAt:end]
 	}
 	regex := asRegex(source)
 	if regex == "" {

@@ -201,15 +201,20 @@ func closingQuote(s string) int {
 
 // closingSlash returns how far away the end of the regex at l.pos is, or 0 if this is
 // no regex: it never closes, or is a comment, as in // and /* */.
+// No path begins with a URL, so a regex that does needs no escapes for its slashes.
 func (l *lexer) closingSlash() int {
 	s := l.src[l.pos:]
+	isURL := false
 	for i, classEnd := 1, 0; i < len(s); i++ {
 		switch {
 		case s[i] == '\\':
 			i++
+		case !isURL && strings.HasPrefix(s[i:], "://") && i > 1 && !strings.ContainsAny(s[:i], "= \t"):
+			isURL = true
+			i += len("//")
 		case s[i] == '[' && i >= classEnd:
 			classEnd = i + classLength(s[i:])
-		case s[i] != '/' || i < classEnd && !l.endsTerm(l.pos+i+1):
+		case s[i] != '/' || (i < classEnd || isURL) && !l.endsTerm(l.pos+i+1):
 		case i == 1 || i > 2 && s[1] == '*' && s[i-1] == '*':
 			return 0
 		default:

@@ -62,6 +62,16 @@ func TestPastedCodeIsLiterals(t *testing.T) {
 	})
 }
 
+func TestARegexForAURLNeedsNoEscapes(t *testing.T) {
+	requireParses(t, [][2]string{
+		{`/https://[^ ]+:[^ ]+@/`, `/https://[^ ]+:[^ ]+@/`},
+		{`(/\w+://host/[a-z/]+/ OR x) path:a/`, `(/\w+://host/[a-z/]+/ OR "x") AND path:"a/"`},
+		{`/https?:/// x`, `/https?:/// AND "x"`},
+		{`/login?next=http://x/ y`, `"/login?next=http://x/" AND "y"`},
+		{`/proxy/http://x/`, `"/proxy/http://x/"`},
+	})
+}
+
 func TestQualifiers(t *testing.T) {
 	requireParses(t, [][2]string{
 		{`content:"a b" content:/a b/ content:path:x`, `content:"a b" AND content:/a b/ AND content:"path:x"`},
