@@ -10,7 +10,6 @@ import (
 	"iter"
 	"os"
 	"path"
-	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
 
@@ -32,20 +31,12 @@ func readAttributes(ctx context.Context, source tree, change change) (map[string
 	if err != nil || len(rules) == 0 {
 		return nil, err
 	}
-	dir, err := os.MkdirTemp("", "spur-attributes-")
+	scratch, err := newScratch(ctx)
 	if err != nil {
 		return nil, err
 	}
-	defer os.RemoveAll(dir)
-	if err := writeRules(dir, rules); err != nil {
-		return nil, err
-	}
-	scratch := git.Repo{
-		Dir:    filepath.Join(dir, ".git"),
-		Config: []string{"core.attributesFile=" + os.DevNull, "core.ignoreCase=false"},
-		Env:    []string{"GIT_WORK_TREE=" + dir, "GIT_ATTR_NOSYSTEM=1"},
-	}
-	if _, err := scratch.Run(ctx, "init", "--quiet", "--template="); err != nil {
+	defer os.RemoveAll(workTree(scratch))
+	if err := writeRules(workTree(scratch), rules); err != nil {
 		return nil, err
 	}
 	return checkAttributes(ctx, scratch, change.files)
@@ -92,28 +83,10 @@ func each(files []file) iter.Seq2[file, error] {
 	}
 }
 
-// writeRules writes nothing outside dir, whatever paths a commit holds.
-func writeRules(dir string, rules map[string][]byte) error {
-	root, err := os.OpenRoot(dir)
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-	for name, content := range rules {
-		if err := root.MkdirAll(path.Dir(name), 0o700); err != nil {
-			return err
-		}
-		if err := root.WriteFile(name, content, 0o600); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func checkAttributes(ctx context.Context, scratch git.Repo, files iter.Seq2[file, error]) (map[string]api.Attributes, error) {
 	scratch.Env = append(scratch.Env, "GIT_FLUSH=0")
 	cmd := scratch.Command(ctx, "check-attr", "--stdin", "-z", "linguist-generated", "linguist-vendored", "linguist-language")
-	cmd.Dir = filepath.Dir(scratch.Dir)
+	cmd.Dir = workTree(scratch)
 	in, err := cmd.StdinPipe()
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package gitpush
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -35,10 +36,15 @@ const (
 // errChanged means that a folder changed between being listed and being sent.
 var errChanged = errors.New("it changed while it was being read")
 
+// errIgnored means that a rule above a folder leaves all of it out.
+var errIgnored = errors.New("a .gitignore leaves it out")
+
 // folder is a plain folder. Its commit is a hash of its paths and contents, so
 // that an unchanged folder needs no push, from whichever machine.
 type folder struct {
 	root string
+	// foundUnder is the folder that the user named, if this one was found under it.
+	foundUnder string
 	// entries is the last listing, in a fixed order. It also saves hashing unchanged files again.
 	entries []entry
 	// changedDuringPush is set once a file has changed under a push. The next push takes
@@ -73,7 +79,35 @@ func (f *folder) head(ctx context.Context) (string, error) {
 	return fmt.Sprintf("%s%.16x", folderPrefix, sum.Sum(nil)), nil
 }
 
+// list returns the files that no .gitignore leaves out, be it in the folder or above it.
 func (f *folder) list(ctx context.Context) ([]entry, error) {
+	named := cmp.Or(f.foundUnder, f.root)
+	entries, err := f.listBelow(ctx, ruleTop(named))
+	if errors.Is(err, errIgnored) {
+		// A folder that the user names is wanted, whatever the rules above it say.
+		entries, err = f.listBelow(ctx, named)
+	}
+	if errors.Is(err, errIgnored) {
+		return nil, nil
+	}
+	return entries, err
+}
+
+// listBelow applies the rules of top and of the folders below it.
+func (f *folder) listBelow(ctx context.Context, top string) (entries []entry, err error) {
+	rules := &ignorer{top: top}
+	defer func() { err = errors.Join(err, rules.close()) }()
+	ignored, err := rules.enterParents(ctx, f.root)
+	if err != nil {
+		return nil, err
+	}
+	if ignored {
+		return nil, errIgnored
+	}
+	return f.walk(ctx, rules)
+}
+
+func (f *folder) walk(ctx context.Context, rules *ignorer) ([]entry, error) {
 	var entries []entry
 	began := time.Now()
 	// The trailing separator follows a root that is itself a link.
@@ -90,8 +124,21 @@ func (f *folder) list(ctx context.Context) ([]entry, error) {
 			return err
 		case d.IsDir() && (d.Name() == ".git" || isSpurData(path) || git.IsBare(path)):
 			return fs.SkipDir
-		case d.Name() == ".git" || (!info.Mode().IsRegular() && d.Type() != fs.ModeSymlink):
-			return ctx.Err()
+		case relative == ".":
+			return rules.enter(ctx, f.root)
+		case d.Name() == ".git":
+			return nil
+		}
+		ignored, err := rules.ignores(path, d.IsDir())
+		switch {
+		case err != nil:
+			return err
+		case d.IsDir() && ignored:
+			return fs.SkipDir
+		case d.IsDir():
+			return cmp.Or(ctx.Err(), rules.enter(ctx, path))
+		case ignored || (!info.Mode().IsRegular() && d.Type() != fs.ModeSymlink):
+			return nil
 		}
 		e := entry{
 			file: file{path: filepath.ToSlash(relative)},

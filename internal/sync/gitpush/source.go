@@ -118,6 +118,9 @@ func Discover(paths []string) (Found, error) {
 				continue // It has just gone.
 			}
 			source.Name = nameUnder(root.Path, path)
+			if plain, ok := source.tree.(*folder); ok {
+				plain.foundUnder = root.Path
+			}
 			found.Sources = append(found.Sources, source)
 		}
 	}
