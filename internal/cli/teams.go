@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -10,15 +11,13 @@ import (
 )
 
 func teamCommand() *cobra.Command {
-	set := calling(&cobra.Command{Use: "set TEAM USER...", Short: "Replace a team's members", Example: "  spur team set acme/eng ann bob", Args: cobra.MinimumNArgs(2)},
-		func(cmd *cobra.Command, c *client.Client, args []string) error {
-			return c.PutTeam(cmd.Context(), args[0], args[1:])
-		})
-	add := calling(&cobra.Command{Use: "add TEAM USER...", Short: "Add members to a team", Args: cobra.MinimumNArgs(2)},
-		func(cmd *cobra.Command, c *client.Client, args []string) error {
-			return c.PatchTeam(cmd.Context(), args[0], api.TeamPatch{Add: args[1:]})
-		})
-	remove := calling(&cobra.Command{Use: "remove TEAM USER...", Short: "Remove members from a team", Args: cobra.MinimumNArgs(2)}, removeMembers)
+	set := membersCommand("set", "Replace a team's members", func(cmd *cobra.Command, c *client.Client, team string, users []string) error {
+		return c.PutTeam(cmd.Context(), team, users)
+	})
+	add := membersCommand("add", "Add members to a team", func(cmd *cobra.Command, c *client.Client, team string, users []string) error {
+		return c.PatchTeam(cmd.Context(), team, api.TeamPatch{Add: users})
+	})
+	remove := membersCommand("remove", "Remove members from a team", removeMembers)
 	empty := calling(&cobra.Command{Use: "clear TEAM", Short: "Remove all of a team's members", Args: cobra.ExactArgs(1)},
 		func(cmd *cobra.Command, c *client.Client, args []string) error {
 			return c.PutTeam(cmd.Context(), args[0], nil)
@@ -26,9 +25,26 @@ func teamCommand() *cobra.Command {
 	return parent("team", "List teams, and change who is in them", teamListCommand(), teamShowCommand(), set, add, remove, empty)
 }
 
+// membersCommand returns a command that takes a team and a list of users.
+func membersCommand(verb, short string, change func(cmd *cobra.Command, c *client.Client, team string, users []string) error) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     verb + " TEAM USER...",
+		Short:   short,
+		Example: fmt.Sprintf("  spur team %s acme/eng ann bob\n  spur team %[1]s acme/eng ann,bob\n  spur team %[1]s acme/eng --file members.txt", verb),
+		Args:    cobra.MinimumNArgs(1),
+	}
+	file := cmd.Flags().String("file", "", "read users from this `FILE`, one on each line")
+	return calling(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
+		users, err := members(args[1:], *file)
+		if err != nil {
+			return err
+		}
+		return change(cmd, c, args[0], users)
+	})
+}
+
 // removeMembers refuses a name that isn't there, so that a mistyped one doesn't pass for a revocation.
-func removeMembers(cmd *cobra.Command, c *client.Client, args []string) error {
-	name, users := args[0], args[1:]
+func removeMembers(cmd *cobra.Command, c *client.Client, name string, users []string) error {
 	team, err := c.Team(cmd.Context(), name)
 	if err != nil {
 		return err

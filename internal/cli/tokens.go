@@ -31,7 +31,7 @@ func tokenCreateCommand() *cobra.Command {
 		if cmd.Flags().Changed("push") && len(*owners) == 0 {
 			return errors.New("--push needs an owner")
 		}
-		token, err := c.CreateToken(cmd.Context(), api.TokenRequest{User: args[0], TTLSeconds: int64(ttl.Seconds()), Push: *owners})
+		token, err := c.CreateToken(cmd.Context(), api.TokenRequest{User: trimName(args[0]), TTLSeconds: int64(ttl.Seconds()), Push: *owners})
 		if err != nil {
 			return err
 		}
@@ -45,7 +45,7 @@ func tokenListCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list [USER]", Short: "List the tokens that haven't expired", Args: cobra.MaximumNArgs(1)}
 	asJSON := cmd.Flags().Bool("json", false, "print a line of JSON for each token")
 	return calling(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
-		return printList(cmd.OutOrStdout(), c.Tokens(cmd.Context(), strings.Join(args, "")), *asJSON, func(token api.TokenInfo) []any {
+		return printList(cmd.OutOrStdout(), c.Tokens(cmd.Context(), trimName(strings.Join(args, ""))), *asJSON, func(token api.TokenInfo) []any {
 			rights := "reads"
 			if len(token.Push) > 0 {
 				rights = "pushes to " + strings.Join(token.Push, ", ")
@@ -62,6 +62,6 @@ func tokenRevokeCommand() *cobra.Command {
 		if (*id == "") == (len(args) == 0) {
 			return errors.New("give either a user or --id")
 		}
-		return c.RevokeTokens(cmd.Context(), api.RevokeRequest{ID: *id, User: strings.Join(args, "")})
+		return c.RevokeTokens(cmd.Context(), api.RevokeRequest{ID: *id, User: trimName(strings.Join(args, ""))})
 	})
 }
