@@ -1,72 +1,113 @@
 package cli
 
 import (
-	"encoding/csv"
+	"bufio"
+	"cmp"
+	"errors"
 	"io"
+	"os"
 	"regexp"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/terminal"
 )
 
-// byteOrderMark tells Excel that a file is UTF-8.
-const byteOrderMark = "\uFEFF"
+// csvHeadings starts with a byte-order mark, which tells Excel that the file is UTF-8.
+const csvHeadings = "\uFEFFrepo,path,line,text,commit,url\n"
 
-// sheet writes an export as CSV, with a row for each matching line. The page's csv.js writes the same columns.
+// sheet writes an export as CSV, with a row for each matching line, by repository and path. The page's csv.js writes the same.
+// An export comes in no order and may outgrow memory, so the rows wait in a temporary file.
 type sheet struct {
-	out   io.Writer
-	rows  *csv.Writer
-	begun bool
+	spool   *os.File
+	pending *bufio.Writer
+	size    int64
+	files   []spooledFile
 }
 
-func newSheet(out io.Writer) *sheet { return &sheet{out: out, rows: csv.NewWriter(out)} }
-
-// begin writes the headings, once. It waits for the first answer, so that a refusal prints nothing.
-func (s *sheet) begin() error {
-	if s.begun {
-		return nil
-	}
-	s.begun = true
-	_, err := io.WriteString(s.out, byteOrderMark+"repo,path,line,text,commit,url\n")
-	return outputError(err)
+// spooledFile says where one file's rows are in the spool.
+type spooledFile struct {
+	repo, path     string
+	offset, length int64
 }
 
-func (s *sheet) file(file *api.ExportFile) error {
-	if err := s.begin(); err != nil {
-		return err
+func newSheet() (*sheet, error) {
+	spool, err := os.CreateTemp("", "spur-export-")
+	if err != nil {
+		return nil, err
 	}
+	// With no name, it can't outlive the process.
+	if err := os.Remove(spool.Name()); err != nil {
+		return nil, errors.Join(err, spool.Close())
+	}
+	return &sheet{spool: spool, pending: bufio.NewWriter(spool)}, nil
+}
+
+func (s *sheet) close() error { return s.spool.Close() }
+
+func (s *sheet) add(file *api.ExportFile) error {
 	lines := file.Lines
 	if len(lines) == 0 {
 		lines = []api.Line{{}} // Only the path matched.
 	}
+	offset := s.size
 	for _, line := range lines {
-		number := ""
-		if line.Number > 0 {
-			number = strconv.Itoa(line.Number)
+		written, err := s.pending.WriteString(csvRow(file, line))
+		if err != nil {
+			return err
 		}
-		link := file.WebURL.Link(file.Commit, api.DecodePath(file.Path, file.PathBase64), line.Number)
-		row := []string{textCell(file.Repo), textCell(file.Path), number, textCell(line.Text), textCell(file.Commit), link}
-		if err := s.rows.Write(row); err != nil {
+		s.size += int64(written)
+	}
+	s.files = append(s.files, spooledFile{file.Repo, file.Path, offset, s.size - offset})
+	return nil
+}
+
+func (s *sheet) writeTo(out io.Writer) error {
+	if err := s.pending.Flush(); err != nil {
+		return err
+	}
+	slices.SortStableFunc(s.files, func(a, b spooledFile) int {
+		return cmp.Or(strings.Compare(a.repo, b.repo), strings.Compare(a.path, b.path))
+	})
+	if _, err := io.WriteString(out, csvHeadings); err != nil {
+		return outputError(err)
+	}
+	for _, file := range s.files {
+		if _, err := io.Copy(out, io.NewSectionReader(s.spool, file.offset, file.length)); err != nil {
 			return outputError(err)
 		}
 	}
 	return nil
 }
 
-func (s *sheet) flush() error {
-	s.rows.Flush()
-	return outputError(s.rows.Error())
+func csvRow(file *api.ExportFile, line api.Line) string {
+	number := ""
+	if line.Number > 0 {
+		number = strconv.Itoa(line.Number)
+	}
+	link := file.WebURL.Link(file.Commit, api.DecodePath(file.Path, file.PathBase64), line.Number)
+	return strings.Join([]string{textCell(file.Repo), textCell(file.Path), number, textCell(line.Text), textCell(file.Commit), textCell(link)}, ",") + "\n"
 }
 
-// notPlainText matches what starts as a formula or an escaped cell does, and what holds only a number or a date.
-var notPlainText = regexp.MustCompile(`^[\s\p{Z}]*[-=+@'＝＋－＠]|^[\d\s.,:/%$()eE+-]*\d[\d\s.,:/%$()eE+-]*$`)
+var (
+	// notPlainText matches what starts as a formula or an escaped cell does, and what holds only a number or a date.
+	notPlainText = regexp.MustCompile(`^[\s\p{Z}"]*[-=+@＝＋－＠]|^[\s\p{Z}]*'|^[\d\s.,:/%$()eE+-]*\d[\d\s.,:/%$()eE+-]*$`)
+	// innerFormula matches a formula that would start a cell in a spreadsheet that splits at semicolons or tabs. Such a one ignores our quotes.
+	innerFormula = regexp.MustCompile(`([;\t])([\p{Z}"]*[-=+@＝＋－＠])`)
+	needsQuotes  = regexp.MustCompile(`[",;\t]|^\p{Z}`)
+)
 
-// textCell puts an apostrophe before text that a spreadsheet could take for a formula, a number or a date.
+// textCell writes a cell, with an apostrophe before text that a spreadsheet could take for a formula, a number or a date.
 func textCell(text string) string {
 	text = terminal.Safe(text)
 	if notPlainText.MatchString(text) {
-		return "'" + text
+		text = "'" + text
+	}
+	text = innerFormula.ReplaceAllString(text, "$1'$2")
+	if needsQuotes.MatchString(text) {
+		return `"` + strings.ReplaceAll(text, `"`, `""`) + `"`
 	}
 	return text
 }

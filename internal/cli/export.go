@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"errors"
-
 	"github.com/spf13/cobra"
 
 	"github.com/spur-search/spur/api"
@@ -18,8 +16,8 @@ func exportCommand() *cobra.Command {
 		Long: `Print a line of JSON for each matching file at each of its paths, all at one snapshot,
 and then a closing line with "done": true. Without that line, the export failed.
 
-With --csv, print a row for each matching line, with its link on the code host.
-CSV has no closing line, so check the exit status.
+With --csv, print a row for each matching line, by repository and path, with its link on the code host.
+The rows come once the export has ended. CSV has no closing line, so check the exit status.
 
 The exit status is 0 for a match, 1 for none, and 2 for an error or an export that lacks shards.`,
 		Example: `  spur export 'log4j path:pom.xml' > log4j.jsonl
@@ -32,12 +30,16 @@ The exit status is 0 for a match, 1 for none, and 2 for an error or an export th
 }
 
 func (s *searchFlags) exportCSV(cmd *cobra.Command, c *client.Client, out *printer) (outcome, error) {
-	rows := newSheet(out)
-	done, err := c.Export(cmd.Context(), s.request.Query, rows.file)
+	rows, err := newSheet()
 	if err != nil {
-		return outcome{}, errors.Join(err, rows.flush())
+		return outcome{}, err
 	}
-	return exportOutcome(done), errors.Join(rows.begin(), rows.flush())
+	defer rows.close()
+	done, err := c.Export(cmd.Context(), s.request.Query, rows.add)
+	if err != nil {
+		return outcome{}, err
+	}
+	return exportOutcome(done), rows.writeTo(out)
 }
 
 func exportOutcome(done *api.ExportDone) outcome {

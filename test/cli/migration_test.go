@@ -39,7 +39,7 @@ func TestCountAndExportCallSites(t *testing.T) {
 	for _, row := range u.exportCSV("repo:o/b", "/open|1e5/") {
 		cells = append(cells, strings.Join(row[:4], "|"))
 	}
-	require.Equal(t, []string{`o/b|'=x.txt|1|'=open("a,b")`, "o/b|'=x.txt|2|'\t@open", "o/b|'=x.txt|3|'1e5"}, cells)
+	require.Equal(t, []string{`o/b|'=x.txt|1|'=open("a,b")`, "o/b|'=x.txt|2|'\t'@open", "o/b|'=x.txt|3|'1e5"}, cells)
 	require.Equal(t, []string{"o/a", "b.py", "", ""}, u.exportCSV("path:b.py")[0][:4])
 	require.Empty(t, u.run("export", "--csv", "/(/").Stdout)
 }

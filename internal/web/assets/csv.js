@@ -1,25 +1,36 @@
-// Turns an export into CSV, with a row for each matching line. internal/cli/csv.go writes the same columns.
+// Turns an export into CSV, with a row for each matching line, by repository and path. internal/cli/csv.go writes the same.
 import { hostURL, toBytes } from "./links.js";
 
 // The byte-order mark tells Excel that the file is UTF-8.
 const headings = "\uFEFFrepo,path,line,text,commit,url\n";
 
 // What starts as a formula or an escaped cell does, and what holds only a number or a date.
-const notPlainText = /^\s*[-=+@'＝＋－＠]|^(?=\D*\d)[\d\s.,:/%$()eE+-]*$/;
+const notPlainText = /^[\s"]*[-=+@＝＋－＠]|^\s*'|^(?=\D*\d)[\d\s.,:/%$()eE+-]*$/;
+// A formula that would start a cell in a spreadsheet that splits at semicolons or tabs. Such a one ignores our quotes.
+const innerFormula = /([;\t])([\p{Z}"]*[-=+@＝＋－＠])/gu;
+// A line break would start a row there, and the other marks reorder text.
+const controls = /(?!\t)[\p{Cc}\p{Bidi_Control}]/gu;
+
+/** @param {string} control */
+function spellOut(control) {
+  const code = control.charCodeAt(0);
+  return code < 0x20 ? `\\x${code.toString(16).padStart(2, "0")}` : `\\u${code.toString(16).padStart(4, "0")}`;
+}
 
 /** @param {string} text */
-const textCell = (text) => (notPlainText.test(text) ? `'${text}` : text);
-
-/** @param {string} cell */
-const quoted = (cell) => (/[",\r\n]|^\s/.test(cell) ? `"${cell.replaceAll('"', '""')}"` : cell);
+function textCell(text) {
+  const safe = text.replace(controls, spellOut);
+  const cell = (notPlainText.test(safe) ? `'${safe}` : safe).replace(innerFormula, "$1'$2");
+  return /[",;\t]|^\p{Z}/u.test(cell) ? `"${cell.replaceAll('"', '""')}"` : cell;
+}
 
 /** @param {API.ExportFile} file */
 function rowsOf({ repo, path, path_base64, commit, lines, web_url }) {
   const place = { repo, commit, bytes: toBytes(path, path_base64) };
   // A match on the path alone has no lines.
   return (lines.length > 0 ? lines : [{ number: 0, text: "" }]).map(({ number, text }) => {
-    const cells = [textCell(repo), textCell(path), `${number || ""}`, textCell(text), textCell(commit), hostURL(web_url, place, number)];
-    return `${cells.map(quoted).join(",")}\n`;
+    const cells = [textCell(repo), textCell(path), `${number || ""}`, textCell(text), textCell(commit), textCell(hostURL(web_url, place, number))];
+    return `${cells.join(",")}\n`;
   }).join("");
 }
 
@@ -29,7 +40,9 @@ function rowsOf({ repo, path, path_base64, commit, lines, web_url }) {
  * @param {AbortSignal} signal
  */
 export async function toCSV(jsonLines, signal) {
-  const parts = [new Blob([headings])];
+  /** @type {{repo: string, path: string, rows: Uint8Array<ArrayBuffer>}[]} */
+  const files = [];
+  const encoder = new TextEncoder();
   const reader = jsonLines.stream().pipeThrough(new TextDecoderStream()).getReader();
   let unfinished = "";
   for (let piece = await reader.read(); !piece.done; piece = await reader.read()) {
@@ -37,7 +50,13 @@ export async function toCSV(jsonLines, signal) {
     const lines = piece.value.split("\n");
     lines[0] = unfinished + lines[0];
     unfinished = lines.pop() ?? "";
-    parts.push(new Blob(lines.map((line) => JSON.parse(line)).filter((file) => !file.done).map(rowsOf)));
+    for (const file of lines.map((line) => JSON.parse(line))) {
+      if (!file.done) files.push({ repo: file.repo, path: file.path, rows: encoder.encode(rowsOf(file)) });
+    }
   }
-  return new Blob(parts, { type: "text/csv" });
+  files.sort((a, b) => compare(a.repo, b.repo) || compare(a.path, b.path));
+  return new Blob([headings, ...files.map(({ rows }) => rows)], { type: "text/csv" });
 }
+
+/** @type {(a: string, b: string) => number} */
+const compare = (a, b) => Number(a > b) - Number(a < b);
