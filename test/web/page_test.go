@@ -74,6 +74,8 @@ func TestPage(t *testing.T) {
 		"totals and CSV":         totalsAndCSV,
 
 		"a sign-out in another tab is shown":         signOutElsewhere,
+		"a sign-out leaves no private name":          signOutLeavesNoName,
+		"the next user sees no private name":         nextUserSeesNoName,
 		"the end of a token is shown":                tokenEnds,
 		"an export never changes hands":              exportAfterSignOut,
 		"Back shows nothing private once it is out":  backAfterSignOut,
@@ -250,7 +252,7 @@ func signIn(b *tab, c *harness.Cluster) {
 	b.expect("document.cookie + localStorage.length + sessionStorage.length", "00")
 
 	b.click("#account button")
-	b.expectTexts("#account a", "Sign in")
+	b.expectLeft()
 	b.eval("history.back()")
 	b.expectSays(".empty", "Only public repositories were searched")
 

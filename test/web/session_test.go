@@ -38,12 +38,59 @@ func signOutElsewhere(b *tab, c *harness.Cluster) {
 	other.open("/")
 	other.click("#account button")
 	other.expectTexts("#account a", "Sign in")
-	b.expectSignedOut()
+	other.expectLeft()
+	b.expectLeft()
 
 	other.open("/signin#token=" + c.AdminToken)
 	b.expectTexts(".user", "admin")
+	b.expect("q.value + location.search", "")
+	b.typeInto("#q", "classified\r")
 	b.expectTexts("mark", "classified")
 	b.expectCount(".notice", 0)
+}
+
+// expectLeft checks that nothing remains of a user who signed out.
+func (b *tab) expectLeft() {
+	b.t.Helper()
+	b.expectCount(".home", 1)
+	b.expectTexts(".notice strong", "You are signed out")
+	b.expect("q.value + location.search + document.title", "Spur")
+}
+
+func signOutLeavesNoName(b *tab, c *harness.Cluster) {
+	signInAndSearch(b, c)
+	b.click(".result .repo")
+	b.expectTexts(".tree a", "key.txt")
+	b.click(".tree a")
+	b.expectCount(".file", 1)
+	b.click("#account button")
+	b.expectLeft()
+	b.screenshot("left")
+	for range 2 {
+		b.eval(`new Promise((done) => { addEventListener("popstate", done); history.back(); })`)
+		b.expectLeft()
+	}
+}
+
+func nextUserSeesNoName(b *tab, c *harness.Cluster) {
+	signInAndSearch(b, c)
+	b.open("/tree?repo=acme/secret")
+	b.expect("q.value", "repo:acme/secret ")
+	b.dropCookie()
+	b.click(".tree a")
+	b.expectSays(".notice", "You are signed out")
+	b.expect("q.value", "")
+
+	token, err := c.Admin.NewToken(b.t.Context(), "bob", 3600)
+	require.NoError(b.t, err)
+	b.click("#account a")
+	b.typeInto("#token", token+"\r")
+	b.expectTexts(".user", "bob")
+	b.expect("q.value + location.search", "")
+	b.eval("history.back()")
+	b.expect("navigation.currentEntry.index === navigation.entries().length - 2", "true")
+	b.expectCount(".home", 1)
+	b.expect("q.value + location.search", "")
 }
 
 func tokenEnds(b *tab, c *harness.Cluster) {

@@ -7,7 +7,7 @@ import { refusalNotice, slowNotice } from "./notices.js";
 import { currentPosition, measureBars, restorePosition } from "./position.js";
 import { reposView } from "./repos.js";
 import { searchView } from "./search.js";
-import { checkSession, knownSession, signInFromLink, signInView, watchSession } from "./session.js";
+import { checkSession, claimEntry, knownSession, signInFromLink, signInView, watchSession } from "./session.js";
 import { statusView } from "./status.js";
 
 /** @typedef {import("./position.js").Position} Position */
@@ -48,14 +48,17 @@ async function render(returning) {
   loading.abort();
   loading = new AbortController();
   const { signal } = loading;
-  const params = new URLSearchParams(location.search);
-  if (location.pathname === "/") setQuery(params.get("q") ?? "");
   byId("help").hidePopover();
   byId("view").ariaBusy = "true";
 
   const load = async () => {
     // Kept results are shown only to the session that they were found for. If it has changed, this render is aborted.
     const session = await (saved ? checkSession() : knownSession());
+    signal.throwIfAborted();
+    const dropped = claimEntry(session);
+    const params = new URLSearchParams(location.search);
+    if (location.pathname === "/") setQuery(params.get("q") ?? "");
+    if (dropped) return searchView({ params, session, signal });
     const view = views.get(location.pathname) ?? searchView;
     return saved?.page ?? view({ params, session, signal, position });
   };
@@ -93,6 +96,7 @@ function forget() {
   kept.clear();
   shown = undefined;
   document.title = "Spur";
+  setQuery("");
   fill(byId("view"));
   fill(byId("outcome"));
 }
@@ -121,7 +125,8 @@ function display(page) {
 function go(url) {
   const target = new URL(url, location.href);
   savePosition();
-  if (target.href !== location.href) history.pushState(target.pathname === "/signin" ? { afterSignIn: location.href } : null, "", url);
+  const state = target.pathname === "/signin" ? { afterSignIn: location.href, owner: history.state?.owner } : null;
+  if (target.href !== location.href) history.pushState(state, "", url);
   else history.replaceState({ ...history.state, position: undefined }, "");
   render(false);
 }
@@ -145,8 +150,18 @@ function onClick(event) {
 
 function onHistory() {
   if (location.hash.startsWith("#token=")) location.reload();
-  else if (shown?.url === currentURL() && !byId("view").ariaBusy) shown.page.followHash?.();
+  else if (shown?.url === currentURL() && !byId("view").ariaBusy) followHash(shown.page);
   else render(true);
+}
+
+/**
+ * A link to a fragment makes a new entry in the history, which has no owner yet.
+ * @param {Page} page
+ */
+async function followHash(page) {
+  page.followHash?.();
+  const dropped = claimEntry(await knownSession());
+  if (dropped) render(false);
 }
 
 history.scrollRestoration = "manual";

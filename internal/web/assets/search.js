@@ -54,7 +54,7 @@ async function queryOf(params, signal) {
   if (!edit) return written;
   const { query } = await editQuery(written, edit, signal);
   signal.throwIfAborted();
-  history.replaceState(null, "", searchURL(query));
+  history.replaceState(history.state, "", searchURL(query));
   setQuery(query);
   return query;
 }

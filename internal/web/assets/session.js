@@ -14,6 +14,8 @@ import { notice, refusalNotice, signInLink } from "./notices.js";
 
 const endpoint = "/api/v1/session";
 const otherTabs = new BroadcastChannel("spur-session");
+// Under this key, localStorage has the time of the last sign-out. It tells a user who left from a token that ran out.
+const signedOutKey = "signed-out";
 
 /** @type {Session | undefined} */
 let current;
@@ -74,8 +76,42 @@ async function askSession() {
 function show({ name, admin, ended }) {
   if (name) fill(byId("account"), admin && h("a", { href: "/status" }, "Status"), h("span", { class: "user" }, name), button("Sign out", "link", signOut));
   else fill(byId("account"), signInLink());
-  fill(byId("session"), ended && notice("warning", "You are signed out",
-    "Your sign-in has ended, or you signed out in another tab. Only public repositories are shown. ", signInLink()));
+  fill(byId("session"), ended && signedOutNotice());
+}
+
+const signedOutNotice = () => notice("warning", "You are signed out", "Only public repositories are shown. ", signInLink());
+
+function recordSignOut() {
+  try {
+    localStorage.setItem(signedOutKey, `${Date.now()}`);
+  } catch {
+    // The browser is set to refuse storage, so every end of a session counts as a sign-out.
+  }
+}
+
+/** @param {number} time */
+function signedOutSince(time) {
+  try {
+    return Number(localStorage.getItem(signedOutKey)) >= time;
+  } catch {
+    return true;
+  }
+}
+
+/**
+ * Marks the current entry of the history as this user's. Its URL may name private code, so an entry of
+ * someone who has signed out, or of another user, becomes the first page. It reports whether that happened.
+ * One whose token merely ran out stays, so that they can sign in and go on.
+ * @param {Session} session
+ */
+export function claimEntry({ name }) {
+  /** @type {{name: string, since: number} | undefined} */
+  const owner = history.state?.owner;
+  const foreign = !!owner && owner.name !== name && (!!name || signedOutSince(owner.since));
+  if (foreign) history.replaceState(null, "", "/");
+  if (foreign && !name) fill(byId("session"), signedOutNotice());
+  if (name && owner?.name !== name) history.replaceState({ ...history.state, owner: { name, since: Date.now() } }, "");
+  return foreign;
 }
 
 async function signOut() {
@@ -87,17 +123,22 @@ async function signOut() {
     byId("session").scrollIntoView({ block: "nearest" });
     return;
   }
+  recordSignOut();
   otherTabs.postMessage("changed");
-  // Loading the page again drops every result that it holds.
-  location.assign("/");
+  // Loading the page again drops every result that it holds, and claimEntry then drops its URL.
+  location.reload();
 }
 
-/** @param {string} token */
+/**
+ * Returns the user's name.
+ * @param {string} token
+ */
 async function signIn(token) {
   await request(endpoint, { method: "POST", json: { token } });
   otherTabs.postMessage("changed");
   const { name } = await askSession();
   if (!name) throw unavailable("The browser didn't keep the sign-in.", "Allow cookies for this site.");
+  return name;
 }
 
 /** Signs in from a link that ends in #token=, and first takes the token out of the address and the history. */
@@ -118,8 +159,10 @@ export async function signInView() {
   form.addEventListener("submit", async (event) => {
     event.preventDefault();
     try {
-      await signIn(token.value.trim());
-      location.replace(history.state?.afterSignIn ?? "/");
+      const name = await signIn(token.value.trim());
+      const { afterSignIn = "/", owner } = history.state ?? {};
+      // The place that another user had reached isn't this one's to see.
+      location.replace(!owner || owner.name === name ? afterSignIn : "/");
     } catch (error) {
       fill(problem, refusalNotice(error, { retry: () => form.requestSubmit() }));
     }
