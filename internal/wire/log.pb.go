@@ -54,7 +54,9 @@ type Batch struct {
 	// The replicas have indexed the definitions and words of all that format 1 stored.
 	Reindexed bool `protobuf:"varint,40,opt,name=reindexed,proto3" json:"reindexed,omitempty"`
 	// If set, the log floor goes no further than this.
-	FloorLimit    *uint64 `protobuf:"varint,50,opt,name=floor_limit,json=floorLimit,proto3,oneof" json:"floor_limit,omitempty"`
+	FloorLimit *uint64 `protobuf:"varint,50,opt,name=floor_limit,json=floorLimit,proto3,oneof" json:"floor_limit,omitempty"`
+	// The snapshots whose pins exports have renewed since the last entry, so that a later leader knows of them.
+	ExportPins    []uint64 `protobuf:"varint,60,rep,packed,name=export_pins,json=exportPins,proto3" json:"export_pins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +215,13 @@ func (x *Batch) GetFloorLimit() uint64 {
 		return *x.FloorLimit
 	}
 	return 0
+}
+
+func (x *Batch) GetExportPins() []uint64 {
+	if x != nil {
+		return x.ExportPins
+	}
+	return nil
 }
 
 // Generation continues a history after a recovery, at an epoch that the lost entries can't have reached.
@@ -505,7 +514,9 @@ type Command struct {
 	// epoch, which was the newest while its caller was still waiting for it.
 	UnchangedSince uint64 `protobuf:"varint,32,opt,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty"`
 	// For SetRepo, DeleteRepo and SetTeam.
-	Precondition  *Precondition `protobuf:"bytes,33,opt,name=precondition,proto3" json:"precondition,omitempty"`
+	Precondition *Precondition `protobuf:"bytes,33,opt,name=precondition,proto3" json:"precondition,omitempty"`
+	// If set: the hash of the token that the command is made with. It is refused unless that token allows it now.
+	ByToken       []byte `protobuf:"bytes,60,opt,name=by_token,json=byToken,proto3" json:"by_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -690,6 +701,13 @@ func (x *Command) GetUnchangedSince() uint64 {
 func (x *Command) GetPrecondition() *Precondition {
 	if x != nil {
 		return x.Precondition
+	}
+	return nil
+}
+
+func (x *Command) GetByToken() []byte {
+	if x != nil {
+		return x.ByToken
 	}
 	return nil
 }
@@ -1402,7 +1420,9 @@ type AddToken struct {
 	// In the catalog's row only: the epoch that added it.
 	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// If any: the token reads nothing, and pushes to these owners. They are in lower case.
-	PushOwners    []string `protobuf:"bytes,5,rep,name=push_owners,json=pushOwners,proto3" json:"push_owners,omitempty"`
+	PushOwners []string `protobuf:"bytes,5,rep,name=push_owners,json=pushOwners,proto3" json:"push_owners,omitempty"`
+	// If set, this is a browser's session, and this is the hash of the token that signed it in.
+	Parent        []byte `protobuf:"bytes,60,opt,name=parent,proto3" json:"parent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1468,6 +1488,13 @@ func (x *AddToken) GetEpoch() uint64 {
 func (x *AddToken) GetPushOwners() []string {
 	if x != nil {
 		return x.PushOwners
+	}
+	return nil
+}
+
+func (x *AddToken) GetParent() []byte {
+	if x != nil {
+		return x.Parent
 	}
 	return nil
 }
@@ -3300,7 +3327,7 @@ type PushRow struct {
 	ReuseEpoch    uint64 `protobuf:"varint,3,opt,name=reuse_epoch,json=reuseEpoch,proto3" json:"reuse_epoch,omitempty"`
 	AcceptedEpoch uint64 `protobuf:"varint,4,opt,name=accepted_epoch,json=acceptedEpoch,proto3" json:"accepted_epoch,omitempty"`
 	AcceptedMs    int64  `protobuf:"varint,5,opt,name=accepted_ms,json=acceptedMs,proto3" json:"accepted_ms,omitempty"`
-	// Zero while it is pending.
+	// Zero while it is pending. If its repository was deleted first, the epoch of that.
 	PublishedEpoch uint64 `protobuf:"varint,6,opt,name=published_epoch,json=publishedEpoch,proto3" json:"published_epoch,omitempty"`
 	// As in Accept.
 	Replaces      bool `protobuf:"varint,20,opt,name=replaces,proto3" json:"replaces,omitempty"`
@@ -3425,6 +3452,10 @@ type Meta struct {
 	PopularityThrough uint32 `protobuf:"varint,41,opt,name=popularity_through,json=popularityThrough,proto3" json:"popularity_through,omitempty"`
 	// The bundles of pushes that were settled up to here are kept only for shards whose checkpoints are older.
 	BundleHorizon uint64 `protobuf:"varint,50,opt,name=bundle_horizon,json=bundleHorizon,proto3" json:"bundle_horizon,omitempty"`
+	// Who was in which team is known back to here: the snapshot horizon, or the epoch before a kept embargo began.
+	MembershipHorizon uint64 `protobuf:"varint,60,opt,name=membership_horizon,json=membershipHorizon,proto3" json:"membership_horizon,omitempty"`
+	// As in the newest Batch.
+	ExportPins    []uint64 `protobuf:"varint,61,rep,packed,name=export_pins,json=exportPins,proto3" json:"export_pins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3625,6 +3656,20 @@ func (x *Meta) GetBundleHorizon() uint64 {
 		return x.BundleHorizon
 	}
 	return 0
+}
+
+func (x *Meta) GetMembershipHorizon() uint64 {
+	if x != nil {
+		return x.MembershipHorizon
+	}
+	return 0
+}
+
+func (x *Meta) GetExportPins() []uint64 {
+	if x != nil {
+		return x.ExportPins
+	}
+	return nil
 }
 
 // Update is what one log entry means to shard processes.
@@ -4086,7 +4131,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\x04spur\"\x90\x05\n" +
+	"\tlog.proto\x12\x04spur\"\xb1\x05\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x17\n" +
@@ -4114,7 +4159,9 @@ const file_log_proto_rawDesc = "" +
 	"lostShards\x12\x1c\n" +
 	"\treindexed\x18( \x01(\bR\treindexed\x12$\n" +
 	"\vfloor_limit\x182 \x01(\x04H\x00R\n" +
-	"floorLimit\x88\x01\x01B\x0e\n" +
+	"floorLimit\x88\x01\x01\x12\x1f\n" +
+	"\vexport_pins\x18< \x03(\x04R\n" +
+	"exportPinsB\x0e\n" +
 	"\f_floor_limit\"S\n" +
 	"\n" +
 	"Generation\x12\x14\n" +
@@ -4136,7 +4183,7 @@ const file_log_proto_rawDesc = "" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x1a\n" +
-	"\breplicas\x18\x03 \x01(\rR\breplicas\"\xea\x06\n" +
+	"\breplicas\x18\x03 \x01(\rR\breplicas\"\x85\a\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
 	"\bset_repo\x18\x02 \x01(\v2\r.spur.SetRepoH\x00R\asetRepo\x123\n" +
@@ -4158,7 +4205,8 @@ const file_log_proto_rawDesc = "" +
 	"\x10mark_shard_repos\x18\x15 \x01(\v2\x14.spur.MarkShardReposH\x00R\x0emarkShardRepos\x12<\n" +
 	"\x0eforget_garbage\x182 \x01(\v2\x13.spur.ForgetGarbageH\x00R\rforgetGarbage\x12'\n" +
 	"\x0funchanged_since\x18  \x01(\x04R\x0eunchangedSince\x126\n" +
-	"\fprecondition\x18! \x01(\v2\x12.spur.PreconditionR\fpreconditionB\x06\n" +
+	"\fprecondition\x18! \x01(\v2\x12.spur.PreconditionR\fprecondition\x12\x19\n" +
+	"\bby_token\x18< \x01(\fR\abyTokenB\x06\n" +
 	"\x04kind\"Z\n" +
 	"\fPrecondition\x12\x16\n" +
 	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x1a\n" +
@@ -4215,7 +4263,7 @@ const file_log_proto_rawDesc = "" +
 	"ChangeTeam\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03add\x18\x02 \x03(\tR\x03add\x12\x16\n" +
-	"\x06remove\x18\x03 \x03(\tR\x06remove\"\x88\x01\n" +
+	"\x06remove\x18\x03 \x03(\tR\x06remove\"\xa0\x01\n" +
 	"\bAddToken\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1d\n" +
@@ -4223,7 +4271,8 @@ const file_log_proto_rawDesc = "" +
 	"expires_ms\x18\x03 \x01(\x03R\texpiresMs\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vpush_owners\x18\x05 \x03(\tR\n" +
-	"pushOwners\"6\n" +
+	"pushOwners\x12\x16\n" +
+	"\x06parent\x18< \x01(\fR\x06parent\"6\n" +
 	"\fRevokeTokens\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\"\xde\x02\n" +
@@ -4383,7 +4432,7 @@ const file_log_proto_rawDesc = "" +
 	"\vaccepted_ms\x18\x05 \x01(\x03R\n" +
 	"acceptedMs\x12'\n" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
-	"\breplaces\x18\x14 \x01(\bR\breplaces\"\x89\x06\n" +
+	"\breplaces\x18\x14 \x01(\bR\breplaces\"\xd9\x06\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -4411,7 +4460,10 @@ const file_log_proto_rawDesc = "" +
 	"\tlast_loss\x18\x1e \x01(\x04R\blastLoss\x12!\n" +
 	"\fclasses_from\x18( \x01(\x04R\vclassesFrom\x12-\n" +
 	"\x12popularity_through\x18) \x01(\rR\x11popularityThrough\x12%\n" +
-	"\x0ebundle_horizon\x182 \x01(\x04R\rbundleHorizon\"\xaa\x03\n" +
+	"\x0ebundle_horizon\x182 \x01(\x04R\rbundleHorizon\x12-\n" +
+	"\x12membership_horizon\x18< \x01(\x04R\x11membershipHorizon\x12\x1f\n" +
+	"\vexport_pins\x18= \x03(\x04R\n" +
+	"exportPins\"\xaa\x03\n" +
 	"\x06Update\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x16\n" +

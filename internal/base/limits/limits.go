@@ -26,6 +26,8 @@ const (
 	HeaderBytes = 256 << 10
 	// TokenLife is the longest that a user's token may last.
 	TokenLife = 10 * 365 * 24 * time.Hour
+	// Sessions is how many browsers one token keeps signed in. It bounds the rows that a user can make.
+	Sessions = 100
 	// ExportAge is how long after an export began it may still be resumed.
 	ExportAge = time.Hour
 	// FolderEntries is more than anyone scrolls through.
@@ -51,6 +53,8 @@ const (
 	Pushes = 1_024
 	// PushQueueTime is how long a large push waits for its turn before it gets 429.
 	PushQueueTime = 30 * time.Second
+	// PushTime is how long a push may take to arrive. Until it has, it keeps old data from being deleted.
+	PushTime = time.Hour
 	// PushWaitTime is how long wait=true waits for a push to be searchable.
 	PushWaitTime = 60 * time.Second
 	// StallTime is how long a client may neither send nor receive in the middle of a body.

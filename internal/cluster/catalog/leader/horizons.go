@@ -1,6 +1,8 @@
 package leader
 
 import (
+	"maps"
+	"slices"
 	"sort"
 	"time"
 
@@ -32,11 +34,27 @@ type pin struct {
 // Pin keeps the horizons from passing some epochs for a while.
 func (l *Leader) Pin(now time.Time, req *wire.PinRequest) {
 	l.pins[pin{req.Snapshot, req.Objects, req.Linger}] = now
+	// Pushes and checkpoints pin objects too. They renew their pins for as long as they need them.
+	byExport := req.Snapshot != 0 && req.Objects == 0
+	if byExport && !slices.Contains(l.unlogged, req.Snapshot) {
+		l.unlogged = append(l.unlogged, req.Snapshot)
+	}
 }
 
-// MoveHorizons adds the horizons to an entry that is about to be written, if they are due to move.
+// noteExports keeps what a later term must know: no one renews the pin of an export that waits to be resumed.
+func (l *Leader) noteExports(now time.Time, snapshots []uint64) {
+	for _, snapshot := range snapshots {
+		l.exports[snapshot] = now
+	}
+	maps.DeleteFunc(l.exports, func(snapshot uint64, renewed time.Time) bool {
+		return l.lapsed(pin{snapshot: snapshot, linger: true}, renewed, now)
+	})
+}
+
+// MoveHorizons adds the horizons to an entry that is about to be written, if they are due to move, and exports' new pins.
 func (l *Leader) MoveHorizons(now time.Time, batch *wire.Batch) {
-	// Pins live in the leader's memory, so a new one first waits for their renewal.
+	batch.ExportPins, l.unlogged = l.unlogged, nil
+	// Other pins live only in the leader's memory, so a new one first waits for their renewal.
 	if now.Sub(l.since) < 2*PinRenewal || now.Sub(l.lastHorizon) < horizonEvery {
 		return
 	}

@@ -13,12 +13,14 @@ import (
 // ticking is a leader whose log gains an entry each second.
 type ticking struct {
 	*Leader
-	now  time.Time
-	meta wire.Meta
+	follower *Leader
+	now      time.Time
+	meta     wire.Meta
 }
 
 func newTicking() *ticking {
-	l := &ticking{Leader: New(Config{SnapshotAge: 6 * time.Minute, ObjectAge: time.Minute}), now: time.Unix(0, 0)}
+	config := Config{SnapshotAge: 6 * time.Minute, ObjectAge: time.Minute}
+	l := &ticking{Leader: New(config), follower: New(config), now: time.Unix(0, 0)}
 	l.TakeOffice(l.now)
 	return l
 }
@@ -36,7 +38,9 @@ func (l *ticking) pass(d time.Duration, each func()) (longest uint64) {
 		longest = max(longest, horizon-l.meta.SnapshotHorizon)
 		l.meta.Epoch++
 		l.meta.Visible, l.meta.SnapshotHorizon = l.meta.Epoch, horizon
+		l.meta.ExportPins = batch.ExportPins
 		l.Observe(l.now, &l.meta)
+		l.follower.Observe(l.now, &l.meta)
 	}
 	return longest
 }
@@ -61,4 +65,24 @@ func TestNoExportHoldsTheHorizonForEverAndItCatchesUpInSteps(t *testing.T) {
 	require.Equal(t, pin.Snapshot, l.meta.SnapshotHorizon)
 	require.LessOrEqual(t, l.pass(30*time.Minute, renew), uint64(6))
 	require.InDelta(t, 6*60, l.meta.Visible-l.meta.SnapshotHorizon, 1)
+}
+
+func TestAnExportsPinOutlastsChangesOfLeaderAndIsNotProlongedByThem(t *testing.T) {
+	l := newTicking()
+	l.pass(10*time.Minute, nil)
+	snapshot := l.meta.Visible
+	l.pass(5*time.Minute, func() { l.Pin(l.now, &wire.PinRequest{Snapshot: snapshot}) })
+	l.Pin(l.now, &wire.PinRequest{Snapshot: snapshot, Linger: true}) // The leader is lost before it logs this.
+	changeLeaders := func(minutes int) {
+		for range minutes {
+			l.Leader, l.follower = l.follower, l.Leader
+			l.TakeOffice(l.now)
+			l.pass(time.Minute, nil)
+		}
+	}
+	changeLeaders(5)
+	require.Equal(t, snapshot, l.meta.SnapshotHorizon)
+	changeLeaders(2)
+	require.Greater(t, l.meta.SnapshotHorizon, snapshot)
+	require.Empty(t, l.exports)
 }

@@ -36,11 +36,14 @@ type Leader struct {
 	marks  []mark // oldest first
 	// snapshotHorizon is that of the last entry.
 	snapshotHorizon uint64
+	// exports holds, by snapshot, when the log last told of an export's pin.
+	exports map[uint64]time.Time
 
 	// These start afresh with each term.
 	since                 time.Time
 	roster                roster
 	pins                  map[pin]time.Time
+	unlogged              []uint64             // the snapshots that exports have pinned since the last entry
 	ready                 map[uint64]time.Time // by push: when one replica of each shard had staged it
 	lastHorizon, lastPlan time.Time
 }
@@ -56,15 +59,16 @@ type mark struct {
 const markEvery = 100 * time.Millisecond
 
 // New returns a Leader that has yet to take office.
-func New(config Config) *Leader { return &Leader{config: config} }
+func New(config Config) *Leader { return &Leader{config: config, exports: map[uint64]time.Time{}} }
 
 // Observe notes an applied entry. Followers call it too, so that a change of
-// leader doesn't hold the horizons back.
+// leader neither holds the horizons back nor loses an export's snapshot.
 func (l *Leader) Observe(now time.Time, meta *wire.Meta) {
 	if n := len(l.marks); n == 0 || now.Sub(l.marks[n-1].at) >= markEvery {
 		l.marks = append(l.marks, mark{now, meta.Epoch, meta.Visible})
 	}
 	l.snapshotHorizon = meta.SnapshotHorizon
+	l.noteExports(now, meta.ExportPins)
 	keep := max(l.oldestExport(), l.config.ObjectAge, stalledAfter)
 	for len(l.marks) > 1 && now.Sub(l.marks[1].at) > keep {
 		l.marks = l.marks[1:]
@@ -84,6 +88,11 @@ func (l *Leader) markBefore(now time.Time, age time.Duration) mark {
 func (l *Leader) TakeOffice(now time.Time) {
 	l.since, l.roster = now, roster{nodes: map[string]*node{}}
 	l.pins, l.ready = map[pin]time.Time{}, map[uint64]time.Time{}
+	l.unlogged = nil
+	// Any of them may have reached its deadline since, and be waiting to be resumed.
+	for snapshot, renewed := range l.exports {
+		l.pins[pin{snapshot: snapshot, linger: true}] = renewed
+	}
 }
 
 // Decide returns the decisions for the next entry, and whether anyone waits for them.

@@ -128,6 +128,8 @@ func TestPinHoldsASnapshotUntilItLapses(t *testing.T) {
 		w.settle(2)
 		w.collect()
 	}
+	w.leader.TakeOffice(w.now) // The next leader has only what the log told it.
+	w.settle(int(snapshotAge / time.Second))
 	commits, _ := w.search(pinned)
 	require.Equal(t, commit, commits["o/a"].Id)
 	w.age()

@@ -184,3 +184,69 @@ func TestASnapshotFromBeforeAUserFirstJoinedShowsThemNothing(t *testing.T) {
 	require.Equal(t, "c1", h.sees(joined, "u"))
 	require.Equal(t, "-", h.sees(before, "u"))
 }
+
+// pendingRemoval returns a history in which o/r is at c1, team t reads it, and the push of c2 is pending.
+func pendingRemoval(t *testing.T, dir string, members ...string) (h *history, seq uint64) {
+	h = openAt(t, dir)
+	h.write(&wire.Batch{Cluster: &wire.Cluster{Id: "example", Shards: 16, Replicas: 1}}, setReaders("o/r", "team:t"), setTeam("t", members...))
+	h.publish(h.push("o/r", "c1", 0))
+	return h, h.push("o/r", "c2", 0)
+}
+
+func TestAnEmbargoGoesByTheTeamsOfItsBeginning(t *testing.T) {
+	dir := t.TempDir()
+	h, seq := pendingRemoval(t, dir, "alice")
+	h.write(&wire.Batch{}, setReaders("o/r", "user:alice", "user:bob"))
+	h.write(&wire.Batch{}, setTeam("t", "bob"))
+	require.Equal(t, "c1 wait", h.sees(0, "alice", "bob"))
+
+	h.write(&wire.Batch{SnapshotHorizon: h.Meta().Epoch})
+	require.NoError(t, h.Close())
+	h = openAt(t, dir)
+	require.Equal(t, "c1 wait", h.sees(0, "alice", "bob"), "the horizon has passed its beginning")
+
+	held := h.Meta().Epoch
+	h.publish(seq)
+	h.write(&wire.Batch{SnapshotHorizon: held})
+	require.Equal(t, "c2 c2", h.sees(0, "alice", "bob"))
+	require.Equal(t, "c1 wait", h.sees(held, "alice", "bob"), "it has ended, and a snapshot still has it")
+
+	h.write(&wire.Batch{SnapshotHorizon: h.Meta().Epoch})
+	h.view(func(v *View) {
+		require.True(t, v.holdsOnly(in(tableHistory), in(tableHistory).end()))
+		require.True(t, v.holdsOnly(in(tableMembership), in(tableMembership).end(), membershipKey("bob", "t")))
+	})
+}
+
+func TestTheSameReadersMayBeOtherPeopleAtASecondGrant(t *testing.T) {
+	h, _ := pendingRemoval(t, t.TempDir(), "alice", "bob")
+	h.write(&wire.Batch{}, setReaders("o/r", "team:t", "user:guest"))
+	h.write(&wire.Batch{}, setReaders("o/r", "team:t"))
+	h.write(&wire.Batch{}, setTeam("t", "alice"))
+	h.write(&wire.Batch{}, setReaders("o/r", "team:t", "user:bob"))
+	require.Equal(t, "c1 wait", h.sees(0, "alice", "bob"))
+}
+
+func TestARepositoryLagsUntilItsDeletionIsVisible(t *testing.T) {
+	dir := t.TempDir()
+	h, _ := pendingRemoval(t, dir, "alice")
+	remove := &wire.Command{Id: []byte("delete"), Kind: &wire.Command_DeleteRepo{DeleteRepo: &wire.DeleteRepo{Name: "o/r"}}}
+	h.apply(h.Position().Next(encoded(&wire.Batch{Format: Format, Commands: []*wire.Command{remove}})))
+	behind := func() (names []string) {
+		resp, err := h.search(&wire.Credentials{User: "alice"}, "needle", time.Now().Add(time.Minute))
+		require.NoError(t, err)
+		for _, b := range resp.Lag.Behind {
+			names = append(names, b.Repo)
+		}
+		return names
+	}
+	require.Equal(t, "c1", h.sees(0, "alice"))
+	require.Equal(t, []string{"o/r"}, behind())
+	require.NoError(t, h.Close())
+	h = openAt(t, dir)
+	require.Equal(t, []string{"o/r"}, behind())
+
+	h.write(&wire.Batch{})
+	require.Equal(t, "-", h.sees(0, "alice"))
+	require.Empty(t, behind())
+}

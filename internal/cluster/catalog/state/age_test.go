@@ -151,7 +151,9 @@ func TestATeamOfFormat1KeepsItsMembersAndItsPast(t *testing.T) {
 		for user, want := range map[string][2][]string{
 			"stays": {{"team:t"}, {"team:t"}}, "leaves": {{"team:t", "team:other"}, {"team:other"}}, "joins": {nil, {"team:t"}},
 		} {
-			require.Equal(t, want, [2][]string{v.teams(user, 1), v.teams(user, 2)}, user)
+			before, _ := v.teams(user, 1)
+			after, _ := v.teams(user, 2)
+			require.Equal(t, want, [2][]string{before, after}, user)
 		}
 		return nil
 	}))

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"sort"
 
@@ -13,6 +14,9 @@ import (
 // publish the secret. But the change of settings holds at once, and the push only when
 // it is published. An embargo bridges that gap: until then, the repository is withheld
 // from everyone who couldn't read it before the change.
+//
+// That depends on the teams of that time, and not of today. Teams are taken as they were before the
+// change's entry, whose commands were all in flight together, and so may count in any order.
 
 // embargoes indexes the rows of tableEmbargo. Readers share its slices, so no element is ever changed.
 type embargoes struct {
@@ -44,6 +48,19 @@ func (all embargoes) endedAfter(epoch uint64) []*wire.Embargo {
 	return all.ended[first:]
 }
 
+// unendedAt yields the embargoes that hold at an epoch or a later one.
+func (all embargoes) unendedAt(epoch uint64) iter.Seq[*wire.Embargo] {
+	return func(yield func(*wire.Embargo) bool) {
+		for _, list := range [][]*wire.Embargo{all.running, all.endedAfter(epoch)} {
+			for _, e := range list {
+				if !yield(e) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // addsReaders reports whether a change lets anyone read a repository who can't now.
 func addsReaders(repo *wire.Repo, c *wire.SetRepo) bool {
 	if repo.Public {
@@ -64,7 +81,9 @@ func (t *txn) beginEmbargo(repo *wire.Repo) {
 	}
 	e := &wire.Embargo{Repo: repo.Id, PushNumber: last, Before: repo.Word, Began: t.meta.Epoch}
 	if slices.ContainsFunc(t.embargoes.running, func(other *wire.Embargo) bool {
-		return other.Repo == e.Repo && other.PushNumber == e.PushNumber && other.Before == e.Before
+		// At another epoch the same list may have stood for other people.
+		sameTeams := other.Began == e.Began || !t.since(3)
+		return other.Repo == e.Repo && other.PushNumber == e.PushNumber && other.Before == e.Before && sameTeams
 	}) {
 		return
 	}
@@ -105,13 +124,20 @@ func (v *View) awaitedPush(repo uint32) (number uint64) {
 	return number
 }
 
-// embargoed lists, in order, the repositories that are withheld at an epoch from a reader whom their settings admit.
-func (v *View) embargoed(reader access.Reader, epoch uint64) (repos []uint32) {
-	for _, list := range [][]*wire.Embargo{v.embargoes.running, v.embargoes.endedAfter(epoch)} {
-		for _, e := range list {
-			if e.Began <= epoch && !reader.CanRead(access.Word(e.Before)) && reader.CanRead(v.table.Word(e.Repo, epoch)) {
-				repos = append(repos, e.Repo)
-			}
+// embargoed lists, in order, the repositories that are withheld at an epoch from a caller whom their settings admit.
+// has is the caller's rights at that epoch.
+func (v *View) embargoed(who caller, has rights, epoch uint64) (repos []uint32) {
+	for e := range v.embargoes.unendedAt(epoch) {
+		if e.Began > epoch || !has.CanRead(v.table.Word(e.Repo, epoch)) {
+			continue
+		}
+		// Rows are read only for someone whose teams have changed since it began.
+		had := has
+		if has.teamsChanged >= e.Began {
+			had = v.rightsAt(who, e.Began-1)
+		}
+		if !had.CanRead(access.Word(e.Before)) {
+			repos = append(repos, e.Repo)
 		}
 	}
 	slices.Sort(repos)

@@ -39,6 +39,9 @@ func (t *txn) moveHorizons() {
 		t.damage.healed = t.damage.healedAfter(horizon)
 		t.expireTokens()
 	}
+	if t.since(3) {
+		t.moveMembershipHorizon()
+	}
 	floor := m.SnapshotHorizon
 	for shard := range m.Cluster.GetShards() {
 		floor = min(floor, t.floors[shard])
@@ -56,6 +59,20 @@ func (t *txn) moveHorizons() {
 	}
 	if t.since(2) {
 		t.moveBundleHorizon()
+	}
+}
+
+// moveMembershipHorizon forgets who was in which team, as far as no snapshot and no embargo can ask.
+func (t *txn) moveMembershipHorizon() {
+	wanted := t.meta.SnapshotHorizon
+	for e := range t.embargoes.unendedAt(wanted) {
+		wanted = min(wanted, e.Began-1)
+	}
+	from := t.meta.MembershipHorizon
+	horizon := t.reach(tableAtMembershipHorizon, from, wanted)
+	if horizon > from {
+		t.meta.MembershipHorizon = horizon
+		t.doChores(tableAtMembershipHorizon, from, horizon)
 	}
 }
 

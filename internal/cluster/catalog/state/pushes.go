@@ -19,7 +19,7 @@ type Pending struct {
 	Since time.Time
 }
 
-// published is what lag needs to know of a push that some snapshot lacks.
+// published is what lag needs to know of a push that some snapshot lacks. One that was dropped with its repository is among them.
 type published struct {
 	repo  uint32
 	epoch uint64
@@ -236,9 +236,7 @@ func (t *txn) publish(seq uint64) {
 	repo.Indexed = push.Commit
 	t.putRepo(repo)
 	t.settle(push)
-	t.put(pushKey(seq), &wire.PushRow{Push: &wire.Push{Repo: repo.Id}, AcceptedMs: push.AcceptedMs, PublishedEpoch: t.meta.Epoch})
-	t.later(tableAtHorizon, choreDelete, pushKey(seq))
-	t.pushes.notePublished(published{repo: repo.Id, epoch: t.meta.Epoch, since: push.Since})
+	t.keepForLag(push)
 	t.update.Published = append(t.update.Published, seq)
 }
 
@@ -246,8 +244,20 @@ func (t *txn) dropPending(repo uint32) {
 	for _, push := range t.pushes.byRepo[repo] {
 		t.releaseTree(repo, push.Commit.Tree)
 		t.settle(push)
-		t.delete(pushKey(push.Push.Seq))
+		if t.since(3) {
+			t.keepForLag(push) // Searches show the repository until its deletion is visible.
+		} else {
+			t.delete(pushKey(push.Push.Seq))
+		}
 	}
+}
+
+// keepForLag remembers a settled push for the snapshots before this epoch, which lack it.
+func (t *txn) keepForLag(push *Pending) {
+	k, repo := pushKey(push.Push.Seq), push.Push.Repo
+	t.put(k, &wire.PushRow{Push: &wire.Push{Repo: repo}, AcceptedMs: push.AcceptedMs, PublishedEpoch: t.meta.Epoch})
+	t.later(tableAtHorizon, choreDelete, k)
+	t.pushes.notePublished(published{repo: repo, epoch: t.meta.Epoch, since: push.Since})
 }
 
 // settle ends a push's wait.

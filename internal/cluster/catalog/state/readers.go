@@ -96,13 +96,21 @@ type caller struct {
 	pushOwners []string
 }
 
-// reader returns a caller's rights at an epoch.
-func (v *View) reader(c caller, epoch uint64) access.Reader {
+// rights is what a caller can read at some epoch.
+type rights struct {
+	access.Reader
+	// teamsChanged is the last epoch at which they joined or left a team, if the membership horizon hasn't passed it.
+	teamsChanged uint64
+}
+
+func (v *View) rightsAt(c caller, epoch uint64) rights {
 	reader := access.Reader{Admin: c.admin, Lists: roaring.New()}
-	if c.user != "" {
-		for _, principal := range append(v.teams(c.user, epoch), "user:"+c.user, SignedIn) {
-			reader.Lists.Or(v.listsOf(principal))
-		}
+	if c.user == "" {
+		return rights{Reader: reader}
 	}
-	return reader
+	teams, changed := v.teams(c.user, epoch)
+	for _, principal := range append(teams, "user:"+c.user, SignedIn) {
+		reader.Lists.Or(v.listsOf(principal))
+	}
+	return rights{reader, changed}
 }

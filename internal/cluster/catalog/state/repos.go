@@ -17,6 +17,12 @@ const now = math.MaxUint64
 func repoKey(id uint32) key   { return in(tableRepo).id(id) }
 func nameKey(name string) key { return in(tableName).text(strings.ToLower(name)) }
 
+// OwnerOf returns the first part of a repository's name, in lower case.
+func OwnerOf(repo string) string {
+	owner, _, _ := strings.Cut(strings.ToLower(repo), "/")
+	return owner
+}
+
 // Repo returns a repository as it was at an epoch, or nil if it didn't exist.
 func (v *View) Repo(id uint32, epoch uint64) *wire.Repo {
 	return v.decodeRepo(v.at(repoKey(id), epoch))
@@ -139,7 +145,7 @@ func (t *txn) deleteRepo(name string, required *wire.Precondition) *api.Error {
 
 // wordOf works out a repository's Word, taking a use of its reader list.
 func (t *txn) wordOf(repo *wire.Repo) access.Word {
-	ownerName, _, _ := strings.Cut(strings.ToLower(repo.Name), "/")
+	ownerName := OwnerOf(repo.Name)
 	owner := t.ownerID(ownerName)
 	if owner == 0 {
 		t.meta.LastOwner++

@@ -50,9 +50,11 @@ const (
 	tableNode       = 'N'
 	tableWriter     = 'Y'
 	tablePlacement  = 'P'
-	// Chores that fall due at the snapshot horizon, and at the log floor.
-	tableAtHorizon = 'q'
-	tableAtFloor   = 'Q'
+	tableSession    = 'I'
+	// Chores that fall due at the snapshot horizon, the membership horizon, and the log floor.
+	tableAtMembershipHorizon = 'E'
+	tableAtHorizon           = 'q'
+	tableAtFloor             = 'Q'
 )
 
 var metaKey = in(tableMeta)
@@ -156,6 +158,14 @@ func (r *rows) under(prefix key) iter.Seq2[key, []byte] {
 // empty value is a deletion. Each replaced value stays in tableHistory, under
 // the row's key and the epoch that replaced it, until the horizon passes.
 const stampLen = 8
+
+// writtenAt returns the epoch that wrote a versioned row, or 0 if there is no row.
+func writtenAt(stamped []byte) uint64 {
+	if len(stamped) < stampLen {
+		return 0
+	}
+	return binary.BigEndian.Uint64(stamped)
+}
 
 // at returns a versioned row's value at an epoch, empty if it had none.
 func (r *rows) at(k key, epoch uint64) []byte {

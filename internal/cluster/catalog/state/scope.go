@@ -43,13 +43,12 @@ type namedTerm struct {
 }
 
 func (v *View) newScope(who caller, content, access uint64) *scope {
-	s := &scope{View: v, content: content, access: access, reader: v.reader(who, access)}
-	s.then = s.reader
+	has := v.rightsAt(who, access)
+	had := has
 	if content != access {
-		s.then = v.reader(who, content)
+		had = v.rightsAt(who, content)
 	}
-	s.withheld = v.embargoed(s.then, content)
-	return s
+	return &scope{View: v, content: content, access: access, then: had.Reader, reader: has.Reader, withheld: v.embargoed(who, had, content)}
 }
 
 // mayRead reports whether the caller could read a repository at the snapshot, and still can.

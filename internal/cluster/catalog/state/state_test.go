@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/log"
@@ -179,4 +180,27 @@ func TestDamagedAnchorIsAnError(t *testing.T) {
 	anchor[len(anchor)-6] ^= 1
 	_, err = DecodeAnchor(anchor)
 	require.ErrorIs(t, err, log.ErrDamaged)
+}
+
+func TestASessionEndsWithItsTokenOrWhenThereAreTooMany(t *testing.T) {
+	h := newHistory(t)
+	h.write(&wire.Batch{}, addToken("parent", "u"))
+	for i := range limits.Sessions + 1 {
+		session := &wire.AddToken{Hash: fmt.Append(nil, "session", i), User: "u", Parent: []byte("parent"), ExpiresMs: dawn.Add(24 * time.Hour).UnixMilli()}
+		h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_AddToken{AddToken: session}})
+	}
+	works := func(hash string, at time.Time) bool {
+		_, err := h.search(&wire.Credentials{TokenHash: []byte(hash)}, "needle", at)
+		return err == nil
+	}
+	require.False(t, works("session0", dawn))
+	require.True(t, works("session1", dawn))
+	require.False(t, works("session1", dawn.Add(time.Hour)))
+
+	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_RevokeTokens{RevokeTokens: &wire.RevokeTokens{Hash: []byte("parent")}}})
+	h.view(func(v *View) {
+		for _, table := range []byte{tableToken, tableUserToken, tableExpiry, tableSession} {
+			require.True(t, v.holdsOnly(in(table), in(table).end()), "table %c", table)
+		}
+	})
 }

@@ -51,16 +51,17 @@ func (v *View) ListTeams(req *wire.ListTeamsRequest) *wire.ListTeamsResponse {
 	return resp
 }
 
-// teams returns the principals of a user's teams.
-func (v *View) teams(user string, epoch uint64) []string {
-	teams := v.listedTeams(user, epoch)
+// teams returns the principals of a user's teams at an epoch, and the newest epoch that changed them.
+func (v *View) teams(user string, epoch uint64) (teams []string, changed uint64) {
+	teams, changed = v.listedTeams(user, epoch)
 	prefix := in(tableMembership).text(user)
 	for k, stamped := range v.between(prefix, prefix.end()) {
+		changed = max(changed, writtenAt(stamped))
 		if len(v.version(k, stamped, epoch)) > 0 {
 			teams = append(teams, "team:"+withoutEnd(k[len(prefix):]))
 		}
 	}
-	return teams
+	return teams, changed
 }
 
 func sortedSet(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
@@ -150,10 +151,12 @@ func (t *txn) listMembers(name string, members []string) {
 		t.setVersion(in(tableUserTeams).text(user), t.encode(&wire.Readers{Principals: teams}))
 	}
 	for _, user := range without(before, members) {
-		setTeams(user, slices.DeleteFunc(t.listedTeams(user, now), func(p string) bool { return p == principal }))
+		teams, _ := t.listedTeams(user, now)
+		setTeams(user, slices.DeleteFunc(teams, func(p string) bool { return p == principal }))
 	}
 	for _, user := range without(members, before) {
-		setTeams(user, append(t.listedTeams(user, now), principal))
+		teams, _ := t.listedTeams(user, now)
+		setTeams(user, append(teams, principal))
 	}
 	if len(members) == 0 {
 		t.delete(teamKey(name))
@@ -163,9 +166,11 @@ func (t *txn) listMembers(name string, members []string) {
 	t.meta.LastChange = t.meta.Epoch
 }
 
-// listedTeams returns the principals in a user's list of format 1.
-func (v *View) listedTeams(user string, epoch uint64) []string {
-	teams := &wire.Readers{}
-	v.decode(v.at(in(tableUserTeams).text(user), epoch), teams)
-	return teams.Principals
+// listedTeams is teams, for a user's list of format 1.
+func (v *View) listedTeams(user string, epoch uint64) (teams []string, changed uint64) {
+	k := in(tableUserTeams).text(user)
+	stamped, _ := v.bytes(k)
+	list := &wire.Readers{}
+	v.decode(v.version(k, stamped, epoch), list)
+	return list.Principals, writtenAt(stamped)
 }

@@ -13,16 +13,23 @@ import (
 const tokenGrace = 24 * time.Hour
 
 func tokenKeys(token *wire.AddToken) []key {
-	return []key{
+	keys := []key{
 		in(tableToken).raw(token.Hash),
 		in(tableUserToken).text(token.User).raw(token.Hash),
 		in(tableExpiry).epoch(uint64(token.ExpiresMs)).raw(token.Hash),
 	}
+	if isSession(token) {
+		keys = append(keys, sessionsOf(token.Parent).epoch(token.Epoch).raw(token.Hash))
+	}
+	return keys
 }
 
 func (t *txn) addToken(token *wire.AddToken) {
 	if t.since(2) {
 		token.Epoch = t.meta.Epoch
+	}
+	if isSession(token) {
+		t.admitSession(token)
 	}
 	keys := tokenKeys(token)
 	t.put(keys[0], token)
@@ -36,6 +43,9 @@ func (t *txn) dropToken(hash []byte) {
 	if t.get(in(tableToken).raw(hash), token) {
 		for _, k := range tokenKeys(token) {
 			t.delete(k)
+		}
+		for _, session := range t.sessions(hash) {
+			t.dropToken(session)
 		}
 	}
 }
@@ -84,7 +94,7 @@ func (v *View) ListTokens(req *wire.ListTokensRequest, at time.Time) *wire.ListT
 	read := 0
 	for k := range v.between(first, table.end()) {
 		hash := k[len(table):]
-		if token := v.liveToken(hash, at); token != nil {
+		if token := v.liveToken(hash, at); token != nil && !isSession(token) {
 			resp.Tokens = append(resp.Tokens, token)
 		}
 		read++
@@ -112,9 +122,34 @@ func (v *View) identify(c *wire.Credentials, at time.Time) (caller, error) {
 	}
 	token := v.liveToken(c.TokenHash, at)
 	if token == nil {
-		return caller{}, api.Errorf(api.CodeUnauthenticated, "Ask the code host for a new token.", "the token is unknown or has expired")
+		return caller{}, errNoToken()
 	}
 	return caller{user: token.User, pushOwners: token.PushOwners}, nil
+}
+
+func errNoToken() *api.Error {
+	return api.Errorf(api.CodeUnauthenticated, "Ask the code host for a new token, or sign in again.", "the token is unknown or has expired")
+}
+
+// checkToken judges a command by its token as it lands. A body may take long to arrive, and
+// meanwhile the token may have ended, or the repository gone to another owner.
+func (t *txn) checkToken(cmd *wire.Command) *api.Error {
+	if len(cmd.ByToken) == 0 {
+		return nil
+	}
+	token := t.liveToken(cmd.ByToken, time.UnixMilli(t.batch.TimeMs))
+	if token == nil {
+		return errNoToken()
+	}
+	accept := cmd.GetAccept()
+	if accept == nil {
+		return nil // Any other command finds its target by the name that the gateway has checked.
+	}
+	repo := t.Repo(accept.Repo, now)
+	if repo != nil && !slices.Contains(token.PushOwners, OwnerOf(repo.Name)) {
+		return api.Errorf(api.CodeForbidden, "Ask the admin where it is now.", "%s has moved to an owner that this token can't push to", accept.Name)
+	}
+	return nil
 }
 
 // authenticate is identify, for a caller who wants to read.

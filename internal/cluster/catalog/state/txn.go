@@ -31,8 +31,6 @@ type txn struct {
 
 // since reports whether the entry has this format or a later one. An older entry must fold
 // as it did when it was written, or a replica that replays it would differ from one that doesn't.
-//
-//nolint:unparam // Each caller names its format, though only format 2 has changed anything so far.
 func (t *txn) since(format uint32) bool { return t.batch.Format >= format }
 
 func (s *State) begin(entry log.Entry, batch *wire.Batch, at time.Time) *txn {
@@ -40,6 +38,7 @@ func (s *State) begin(entry log.Entry, batch *wire.Batch, at time.Time) *txn {
 	before := m.meta
 	m.meta = proto.CloneOf(m.meta)
 	m.meta.Format, m.meta.Epoch, m.meta.Hash, m.meta.Leader = batch.Format, entry.Epoch, entry.Hash[:], batch.Leader
+	m.meta.ExportPins = batch.ExportPins
 	writes := s.db.NewIndexedBatch()
 	return &txn{
 		View:   View{moment: m, rows: rows{from: writes}},
@@ -106,6 +105,9 @@ func (t *txn) once(cmd *wire.Command) *wire.Result {
 
 // command runs cmd. Each kind checks all that it needs before it writes anything.
 func (t *txn) command(cmd *wire.Command, result *wire.Result) *api.Error {
+	if err := t.checkToken(cmd); err != nil {
+		return err
+	}
 	switch kind := cmd.Kind.(type) {
 	case *wire.Command_SetRepo:
 		return t.setRepo(kind.SetRepo, cmd.Precondition, result)
@@ -163,7 +165,7 @@ func (t *txn) setVersion(k key, value []byte) {
 	}
 	t.set(k, key{}.epoch(t.meta.Epoch).raw(value))
 	if len(value) == 0 {
-		t.later(tableAtHorizon, choreBury, k)
+		t.later(t.historyChores(k), choreBury, k)
 	}
 }
 
@@ -171,5 +173,13 @@ func (t *txn) setVersion(k key, value []byte) {
 func (t *txn) keepPast(k key, value []byte) {
 	past := in(tableHistory).raw(k).epoch(t.meta.Epoch)
 	t.set(past, value)
-	t.later(tableAtHorizon, choreDelete, past)
+	t.later(t.historyChores(k), choreDelete, past)
+}
+
+// historyChores returns the table whose horizon ends a versioned row's history.
+func (t *txn) historyChores(k key) byte {
+	if t.since(3) && (k[0] == tableMembership || k[0] == tableUserTeams) {
+		return tableAtMembershipHorizon
+	}
+	return tableAtHorizon
 }

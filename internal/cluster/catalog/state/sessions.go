@@ -1,0 +1,36 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// A browser's session is a token of its own, so checking one costs what checking any token does.
+// It ends with its parent, the token that signed it in. The admin token and JWTs have no row here:
+// the gateway checks those.
+
+func isSession(token *wire.AddToken) bool { return len(token.Parent) > 0 }
+
+func sessionsOf(parent []byte) key { return in(tableSession).raw(parent) }
+
+// sessions returns the hashes of a token's sessions, oldest first.
+func (v *View) sessions(parent []byte) (hashes [][]byte) {
+	for _, hash := range v.under(sessionsOf(parent)) {
+		hashes = append(hashes, slices.Clone(hash))
+	}
+	return hashes
+}
+
+// admitSession keeps a new session from outlasting its parent, and ends the oldest if the parent has too many.
+func (t *txn) admitSession(session *wire.AddToken) {
+	parent := &wire.AddToken{}
+	if t.get(in(tableToken).raw(session.Parent), parent) {
+		session.ExpiresMs = min(session.ExpiresMs, parent.ExpiresMs)
+	}
+	others := t.sessions(session.Parent)
+	if len(others) >= limits.Sessions {
+		t.dropToken(others[0])
+	}
+}
