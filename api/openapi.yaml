@@ -318,7 +318,7 @@ paths:
       responses: *session
     delete:
       operationId: signOut
-      summary: Clear the cookie
+      summary: End the session, and clear its cookie
       security: []
       responses: *session
 

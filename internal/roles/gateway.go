@@ -33,12 +33,12 @@ const (
 )
 
 type gatewayFlags struct {
-	http, adminTokenFile            string
-	catalogs, relays                addresses
-	certFile, keyFile               string
-	jwksURL, jwtIssuer, jwtAudience string
-	stopNotice                      time.Duration
-	trustedProxies                  string
+	http, adminTokenFile string
+	catalogs, relays     addresses
+	certFile, keyFile    string
+	jwt                  gateway.JWTConfig
+	stopNotice           time.Duration
+	trustedProxies       string
 }
 
 func gatewayCommand() *cobra.Command {
@@ -64,9 +64,10 @@ func (f *gatewayFlags) addPublic(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.certFile, "tls-cert-file", "", "`file` with the certificate chain, to serve HTTPS on --http")
 	flags.StringVar(&f.keyFile, "tls-key-file", "", "`file` with that certificate's key")
-	flags.StringVar(&f.jwksURL, "jwks-url", "", "`URL` of the code host's keys, to accept its JWTs")
-	flags.StringVar(&f.jwtIssuer, "jwt-issuer", "", "the `iss` that a JWT must have")
-	flags.StringVar(&f.jwtAudience, "jwt-audience", "", "the `aud` that a JWT must have")
+	flags.StringVar(&f.jwt.KeysURL, "jwks-url", "", "`URL` of the code host's keys, to accept its JWTs")
+	flags.StringVar(&f.jwt.Issuer, "jwt-issuer", "", "the `iss` that a JWT must have")
+	flags.StringVar(&f.jwt.Audience, "jwt-audience", "", "the `aud` that a JWT must have")
+	flags.StringVar(&f.jwt.UserClaim, "jwt-user-claim", "sub", "the `claim` of a JWT that names its user, such as preferred_username for Gitea and GitLab")
 	flags.StringVar(&f.trustedProxies, "trusted-proxies", "", "`addresses` or CIDR ranges, separated by commas, whose X-Forwarded-For says where a caller is")
 	flags.DurationVar(&f.stopNotice, "stop-notice", 0, "how long to go on serving, with /readyz failing, after a signal to stop")
 	cmd.MarkFlagsRequiredTogether("tls-cert-file", "tls-key-file")
@@ -81,8 +82,8 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	if cfg.TrustedProxies, err = gateway.ParseProxies(f.trustedProxies); err != nil {
 		return fmt.Errorf("--trusted-proxies: %w", err)
 	}
-	if f.jwksURL != "" {
-		if cfg.JWT, err = gateway.NewJWTVerifier(ctx, f.jwksURL, f.jwtIssuer, f.jwtAudience, p.Log); err != nil {
+	if f.jwt.KeysURL != "" {
+		if cfg.JWT, err = gateway.NewJWTVerifier(ctx, f.jwt, p.Log); err != nil {
 			return err
 		}
 	}

@@ -20,7 +20,7 @@ func TestTokens(t *testing.T) {
 		"a push token pushes to its owners alone":   pushTokenKeepsToItsOwners,
 		"a push token reads no code":                pushTokenReadsNothing,
 		"a push token changes no setting":           pushTokenChangesNoSetting,
-		"a push token sets its repositories' links": pushTokenSetsLinks,
+		"a push token sees no readers":              pushTokenSeesNoReaders,
 		"a push token can't use others' content":    pushTokenBorrowsNoContent,
 		"tokens are listed, and revoked by id":      tokensAreListed,
 		"teams are listed":                          teamsAreListed,
@@ -87,6 +87,7 @@ func pushTokenChangesNoSetting(w *world) {
 		{"PATCH", "repos/@/r", `{"public": true}`},
 		{"PATCH", "repos/@/r", `{"readers": ["user:x"], "source": "s"}`},
 		{"PATCH", "repos/@/r", `{"name": "@/moved"}`},
+		{"PATCH", "repos/@/r", `{"web_url": "https://example.com/{path}#L{line}"}`},
 		{"PUT", "repos/@/r", `{}`},
 		{"DELETE", "repos/@/r", ``},
 		{"PUT", "teams/@", `{"members": ["x"]}`},
@@ -95,6 +96,7 @@ func pushTokenChangesNoSetting(w *world) {
 	} {
 		w.refused(send(call[0], call[1], call[2], nil), "forbidden", call)
 	}
+	w.refused(send("PUT", "repos/@/new", `{"web_url": "https://example.com/{path}#L{line}"}`, ifAbsent), "forbidden")
 	w.refused(send("PUT", "repos/@/new", `{"public": true}`, ifAbsent), "forbidden")
 	w.refused(send("PUT", "repos/@/new", `{"readers": ["user:x"]}`, ifAbsent), "forbidden")
 	require.NoError(w, send("PUT", "repos/@/new", `{"source": "s"}`, ifAbsent))
@@ -103,28 +105,15 @@ func pushTokenChangesNoSetting(w *world) {
 	w.as(w.admin.As("")).finds("@word")
 }
 
-func pushTokenSetsLinks(w *world) {
-	const link = "https://example.com/{path}#L{line}"
+func pushTokenSeesNoReaders(w *world) {
 	w.pushWord()
-	other := newWorld(w.T, w.cluster)
-	other.pushWord()
-	pusher := w.pusher()
-	patch := func(repo string, settings map[string]any) error {
-		return errorOf(pusher.JSON(w.Context(), http.MethodPatch, "/api/v1/repos/"+repo, settings))
-	}
-	linkOf := func(repo string) api.WebURL {
-		found, err := w.goClient().Repo(w.Context(), repo)
+	describe := func(caller *contract.Client) string {
+		body, err := caller.Do(w.Context(), http.MethodGet, "/api/v1/repos/"+w.name("r"), nil, nil)
 		require.NoError(w, err)
-		return found.WebURL
+		return string(body)
 	}
-	w.refused(patch(other.name("r"), map[string]any{"web_url": link}), "forbidden")
-	w.refused(patch(w.name("r"), map[string]any{"web_url": link, "public": true}), "forbidden")
-	w.refused(patch(w.name("r"), map[string]any{"web_url": "javascript:{path}"}), "invalid_request")
-	require.Empty(w, linkOf(w.name("r")))
-
-	require.NoError(w, patch(w.name("r"), map[string]any{"web_url": link}))
-	require.EqualValues(w, link, linkOf(w.name("r")))
-	require.Empty(w, linkOf(other.name("r")))
+	require.Contains(w, describe(w.admin), "user:")
+	require.NotContains(w, describe(w.pusher()), "user:")
 }
 
 func pushTokenBorrowsNoContent(w *world) {

@@ -8,8 +8,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"log/slog"
-	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -66,25 +64,17 @@ func (a *AdminTokens) has(hash [sha256.Size]byte) bool {
 	return matches == 1
 }
 
-// adminCookie returns what stands for the admin token in a cookie. Browsers send
-// cookies to every port of a host, so the token itself must not be in one.
-// It works on every gateway, until it expires or that token is removed.
-func adminCookie(tokenHash [sha256.Size]byte, expires int64) string {
-	text := strconv.FormatInt(expires, 10) + ":"
+// adminSeal shows which admin token began a session, without giving that token away.
+func adminSeal(tokenHash [sha256.Size]byte, secret string) string {
 	mac := hmac.New(sha256.New, tokenHash[:])
-	mac.Write([]byte("spur admin session " + text))
-	return text + hex.EncodeToString(mac.Sum(nil))
+	mac.Write([]byte("spur admin session " + secret))
+	return hex.EncodeToString(mac.Sum(nil))
 }
 
-// signed reports whether value is a current adminCookie.
-func (a *AdminTokens) signed(value string, now time.Time) bool {
-	text, _, _ := strings.Cut(value, ":")
-	expires, err := strconv.ParseInt(text, 10, 64)
-	if err != nil || now.Unix() >= expires {
-		return false
-	}
+// sealed reports whether seal is the adminSeal of a token that is still in the file.
+func (a *AdminTokens) sealed(seal, secret string) bool {
 	for _, hash := range *a.hashes.Load() {
-		if hmac.Equal([]byte(value), []byte(adminCookie(hash, expires))) {
+		if hmac.Equal([]byte(seal), []byte(adminSeal(hash, secret))) {
 			return true
 		}
 	}

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"crypto/sha256"
-	"net/http"
 	"strings"
 
 	"github.com/spur-search/spur/api"
@@ -54,7 +53,7 @@ func (s *Server) identify(c *call) (err error) {
 		if !strings.EqualFold(scheme, "Bearer") {
 			return api.Errorf(api.CodeUnauthenticated, tokenHint, "the Authorization header holds no bearer token")
 		}
-		c.caller, err = s.credentials(c.r, token)
+		_, err = s.identifyToken(c, token)
 		return err
 	}
 	// This comes first, since a refusal by cookie would clear the other session's.
@@ -62,33 +61,41 @@ func (s *Server) identify(c *call) (err error) {
 		return err
 	}
 	cookie, err := c.r.Cookie(cookieName)
-	c.byCookie = err == nil
-	switch {
-	case !c.byCookie:
-		c.caller, err = &wire.Credentials{Address: addressOf(c.r, s.cfg.TrustedProxies)}, nil
-	case s.cfg.Admin.signed(cookie.Value, c.began):
-		c.caller = &wire.Credentials{Admin: true}
-	default:
-		c.caller, err = s.credentials(c.r, cookie.Value)
+	if err == nil {
+		c.byCookie = true
+		c.caller, err = s.sessionCredentials(c, sessionCookie(cookie.Value))
+		return err
 	}
-	return err
+	c.caller = &wire.Credentials{Address: addressOf(c.r, s.cfg.TrustedProxies)}
+	return nil
 }
 
-// credentials checks the admin token and JWTs. Any other token is the catalog's to check.
-func (s *Server) credentials(r *http.Request, token string) (*wire.Credentials, error) {
+// identifyToken sets c.caller. It checks the admin token, and a JWT, which it returns. Any other token is the catalog's to check.
+func (s *Server) identifyToken(c *call, token string) (*verifiedJWT, error) {
 	token = strings.TrimSpace(token)
-	hash := sha256.Sum256([]byte(token))
-	if s.cfg.Admin.has(hash) {
-		return &wire.Credentials{Admin: true}, nil
+	c.tokenHash = sha256.Sum256([]byte(token))
+	switch {
+	case s.cfg.Admin.has(c.tokenHash):
+		c.caller = &wire.Credentials{Admin: true}
+		return nil, nil
+	case s.cfg.JWT == nil || strings.Count(token, ".") != 2:
+		c.caller = &wire.Credentials{TokenHash: c.tokenHash[:]}
+		return nil, nil
 	}
-	if s.cfg.JWT == nil || strings.Count(token, ".") != 2 {
-		return &wire.Credentials{TokenHash: hash[:]}, nil
-	}
-	user, err := s.cfg.JWT.user(r.Context(), token)
+	verified, err := s.cfg.JWT.verify(c.r.Context(), token)
 	if err != nil {
 		return nil, api.Errorf(api.CodeUnauthenticated, tokenHint, "the JWT is refused: %.200s", err.Error())
 	}
-	return &wire.Credentials{User: user}, nil
+	c.caller = &wire.Credentials{User: verified.user}
+	return verified, nil
+}
+
+// confirmAdmin refuses a write whose admin token was withdrawn while the body arrived.
+func (s *Server) confirmAdmin(c *call) error {
+	if c.caller.GetAdmin() && !s.cfg.Admin.has(c.tokenHash) {
+		return api.Errorf(api.CodeUnauthenticated, tokenHint, "the admin token was withdrawn during this request")
+	}
+	return nil
 }
 
 // whoIs has the catalog check a user's token, for a request that wouldn't otherwise ask it.

@@ -88,16 +88,20 @@ func TestSessions(t *testing.T) {
 	require.True(t, c.ok("", "POST session", `{"token": "`+token+`"}`, "X-Forwarded-Proto", "https").Cookies()[0].Secure)
 	require.Negative(t, c.ok("", "DELETE session", "", user...).Cookies()[0].MaxAge)
 
-	c.ok(root, "DELETE tokens", `{"user": "u1"}`)
-	require.Negative(t, c.refused(api.CodeUnauthenticated, "", "GET search?q=abc", "", user...).Cookies()[0].MaxAge)
+	for _, revocation := range []string{`{"token": "TOKEN"}`, `{"user": "u1"}`} {
+		token := c.token("u1")
+		user := c.signIn(token)
+		c.ok(root, "DELETE tokens", strings.Replace(revocation, "TOKEN", token, 1))
+		require.Negative(t, c.refused(api.CodeUnauthenticated, "", "GET search?q=abc", "", user...).Cookies()[0].MaxAge)
+	}
 }
 
 func TestAdminTokensRotateWithoutARestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tokens := adminTokens(t, "old\n")
 		go tokens.Watch(t.Context(), slog.New(slog.DiscardHandler))
-		cookie := adminCookie(sha256.Sum256([]byte("old")), time.Now().Add(time.Hour).Unix())
-		require.False(t, tokens.signed(cookie, time.Now().Add(time.Hour)))
+		seal := adminSeal(sha256.Sum256([]byte("old")), "secret")
+		require.False(t, tokens.sealed(seal, "another secret"))
 		for _, step := range []struct{ file, valid string }{{"# a note\n old \r\n\nnew", "old new"}, {"", "old new"}, {"new\n", "new"}} {
 			require.NoError(t, os.WriteFile(tokens.path, []byte(step.file), 0o600))
 			time.Sleep(reloadEvery)
@@ -109,7 +113,7 @@ func TestAdminTokensRotateWithoutARestart(t *testing.T) {
 				}
 			}
 			require.Equal(t, strings.Fields(step.valid), valid)
-			require.Equal(t, valid[0] == "old", tokens.signed(cookie, time.Now()), "a session ends with its token")
+			require.Equal(t, valid[0] == "old", tokens.sealed(seal, "secret"), "a session ends with its token")
 		}
 	})
 }
@@ -121,7 +125,7 @@ func TestJWTs(t *testing.T) {
 		fmt.Fprintf(w, `{"keys": [{"kty": "OKP", "crv": "Ed25519", "kid": "k", "x": %q}]}`, base64.RawURLEncoding.EncodeToString(public))
 	}))
 	defer host.Close()
-	verifier, err := NewJWTVerifier(t.Context(), host.URL, "host", "spur", slog.New(slog.DiscardHandler))
+	verifier, err := NewJWTVerifier(t.Context(), JWTConfig{KeysURL: host.URL, Issuer: "host", Audience: "spur", UserClaim: "sub"}, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	c := start(t, func(cfg *Config) { cfg.JWT = verifier })
 	sign := func(method jwt.SigningMethod, key any, changes jwt.MapClaims) string {
@@ -137,7 +141,12 @@ func TestJWTs(t *testing.T) {
 	good := sign(jwt.SigningMethodEdDSA, key, nil)
 	c.ok(root, "PUT repos/o/r", `{"readers": ["user:u1"]}`)
 	c.ok(good, "GET repos/o/r", "")
-	c.ok("", "GET repos/o/r", "", c.signIn(good)...)
+	session := c.signIn(good)
+	c.ok("", "GET repos/o/r", "", session...)
+	c.ok("", "DELETE session", "", session...)
+	c.refused(api.CodeUnauthenticated, "", "GET repos/o/r", "", session...)
+	numbered := sign(jwt.SigningMethodEdDSA, key, jwt.MapClaims{"sub": 12345678})
+	require.Equal(t, api.Session{User: "12345678"}, as[api.Session](c, c.ok(numbered, "GET session", "")))
 	c.refused(api.CodeForbidden, good, "DELETE repos/o/r", "")
 
 	bad := []string{"a.b.c", sign(jwt.SigningMethodEdDSA, otherKey, nil), sign(jwt.SigningMethodHS256, []byte(public), nil),
@@ -149,7 +158,7 @@ func TestJWTs(t *testing.T) {
 		c.refused(api.CodeUnauthenticated, token, "GET repos/o/r", "")
 	}
 
-	_, err = NewJWTVerifier(t.Context(), host.URL, "host", "", nil)
+	_, err = NewJWTVerifier(t.Context(), JWTConfig{KeysURL: host.URL, Issuer: "host"}, nil)
 	require.ErrorContains(t, err, "audience")
 	require.False(t, private("http://keys.example/jwks"))
 	require.True(t, private("https://keys.example/jwks"))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"net/http"
@@ -53,6 +54,8 @@ type call struct {
 	began   time.Time
 	// caller is set before a handler runs, unless its route is open.
 	caller *wire.Credentials
+	// tokenHash is that of the token that caller came from, unless that was a cookie.
+	tokenHash [sha256.Size]byte
 	// byCookie says that caller came from the session cookie.
 	byCookie bool
 	// pushOwners is set if the caller's token can only push, and the route is for pushers.

@@ -2,7 +2,7 @@
 // checks every input against package limits, and hands the work to the catalog,
 // the searcher and ingest. It keeps no state that another gateway lacks.
 //
-// Only bearer tokens write: the admin's, and those that can only push. What a caller may read is decided by
+// Only bearer tokens change repositories and rights: the admin's, and those that can only push. What a caller may read is decided by
 // the catalog on every request, so nothing here caches a right.
 package gateway
 

@@ -2,12 +2,17 @@ package gateway
 
 import (
 	"context"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -44,7 +49,9 @@ type keySet struct {
 
 type fetchedKeys struct {
 	keyfunc.Keyfunc
-	at time.Time
+	// byFingerprint holds the same keys, for sessions to name.
+	byFingerprint map[string]any
+	at            time.Time
 }
 
 var errStaleKeys = errors.New("the code host's keys can't be fetched")
@@ -66,22 +73,59 @@ func (k *keySet) find(ctx context.Context, token *jwt.Token) (any, error) {
 	if key, err := k.lookUp(token); err == nil {
 		return key, nil
 	}
-	// Those who come during the fetch wait for it, so that a new key works for all at once.
+	k.lookForNewKeys(ctx)
+	return k.lookUp(token)
+}
+
+// lookForNewKeys fetches the keys early. Those who come during the fetch wait for it, so that a new key works for all at once.
+func (k *keySet) lookForNewKeys(ctx context.Context) {
 	_, _, _ = k.fetches.Do("", func() (any, error) {
 		if k.extra.Allow() {
 			k.refresh(context.WithoutCancel(ctx))
 		}
 		return nil, nil
 	})
-	return k.lookUp(token)
+}
+
+// fresh returns the keys, or nil if they are too old to trust.
+func (k *keySet) fresh() *fetchedKeys {
+	keys := k.current.Load()
+	if keys == nil || time.Since(keys.at) > keysLife {
+		return nil
+	}
+	return keys
 }
 
 func (k *keySet) lookUp(token *jwt.Token) (any, error) {
-	keys := k.current.Load()
-	if keys == nil || time.Since(keys.at) > keysLife {
+	keys := k.fresh()
+	if keys == nil {
 		return nil, errStaleKeys
 	}
 	return keys.Keyfunc.Keyfunc(token)
+}
+
+// signerOf returns the fingerprint of the key that signed a verified token, or "" if it has just been withdrawn.
+func (k *keySet) signerOf(token *jwt.Token) string {
+	signed := token.Raw[:strings.LastIndexByte(token.Raw, '.')]
+	for fingerprint, key := range k.current.Load().byFingerprint {
+		if token.Method.Verify(signed, token.Signature, key) == nil {
+			return fingerprint
+		}
+	}
+	return ""
+}
+
+// holds reports whether the host publishes the key with a fingerprint.
+func (k *keySet) holds(ctx context.Context, fingerprint string) bool {
+	known := func() bool {
+		keys := k.fresh()
+		return keys != nil && keys.byFingerprint[fingerprint] != nil
+	}
+	if known() {
+		return true
+	}
+	k.lookForNewKeys(ctx) // Another gateway may have seen it first.
+	return known()
 }
 
 func (k *keySet) refresh(ctx context.Context) {
@@ -92,15 +136,16 @@ func (k *keySet) refresh(ctx context.Context) {
 		return
 	}
 	// A slow fetch must not replace the keys of one that began after it.
-	for fresh := (&fetchedKeys{keys, began}); ; {
+	keys.at = began
+	for {
 		old := k.current.Load()
-		if old != nil && old.at.After(began) || k.current.CompareAndSwap(old, fresh) {
+		if old != nil && old.at.After(began) || k.current.CompareAndSwap(old, keys) {
 			return
 		}
 	}
 }
 
-func (k *keySet) fetch(ctx context.Context) (keyfunc.Keyfunc, error) {
+func (k *keySet) fetch(ctx context.Context) (*fetchedKeys, error) {
 	ctx, cancel := context.WithTimeout(ctx, keysTimeout)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, k.url, nil)
@@ -119,15 +164,41 @@ func (k *keySet) fetch(ctx context.Context) (keyfunc.Keyfunc, error) {
 	if err := json.NewDecoder(io.LimitReader(resp.Body, maxKeysBytes)).Decode(&set); err != nil {
 		return nil, err
 	}
-	usable := jwkset.NewMemoryStorage()
-	for i, raw := range set.Keys {
+	// An empty list withdraws every key. No list at all is some other page, such as a proxy's.
+	if set.Keys == nil {
+		return nil, errors.New(`the answer has no "keys"`)
+	}
+	return k.usable(ctx, set.Keys)
+}
+
+// usable returns those of the published keys that can check a signature.
+func (k *keySet) usable(ctx context.Context, published []json.RawMessage) (keys *fetchedKeys, err error) {
+	keys = &fetchedKeys{byFingerprint: map[string]any{}}
+	storage := jwkset.NewMemoryStorage()
+	add := func(raw json.RawMessage) error {
 		key, err := jwkset.NewJWKFromRawJSON(raw, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{})
-		if err == nil {
-			err = usable.KeyWrite(ctx, key)
+		if err != nil || !forSignatures(key.Marshal()) {
+			return err
 		}
+		encoded, err := x509.MarshalPKIXPublicKey(key.Key())
 		if err != nil {
+			return err
+		}
+		fingerprint := sha256.Sum256(encoded)
+		keys.byFingerprint[hex.EncodeToString(fingerprint[:])] = key.Key()
+		return storage.KeyWrite(ctx, key)
+	}
+	for i, raw := range published {
+		if err := add(raw); err != nil {
 			k.log.Warn("skipping a key of the JWKS", "number", i+1, "error", err)
 		}
 	}
-	return keyfunc.New(keyfunc.Options{Storage: usable})
+	keys.Keyfunc, err = keyfunc.New(keyfunc.Options{Storage: storage})
+	return keys, err
+}
+
+// forSignatures is false for a key that the host has published for another use, such as encryption.
+func forSignatures(key jwkset.JWKMarshal) bool {
+	mayVerify := len(key.KEYOPS) == 0 || slices.Contains(key.KEYOPS, jwkset.KeyOpsVerify)
+	return mayVerify && (key.USE == "" || key.USE == jwkset.UseSig)
 }

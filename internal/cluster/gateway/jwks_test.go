@@ -4,7 +4,9 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -16,19 +18,28 @@ import (
 )
 
 // keyHost serves a JWKS without a network, or fails while it is down.
-type keyHost struct{ down atomic.Bool }
+type keyHost struct {
+	down atomic.Bool
+	body atomic.Value
+}
+
+// keyWith returns a JWKS of one key, which has these further fields.
+func keyWith(fields string) string {
+	return `{"keys": [{"kty": "OKP", "crv": "Ed25519", "kid": "k", "x": "` + strings.Repeat("A", 43) + `"` + fields + `}]}`
+}
 
 func (h *keyHost) RoundTrip(*http.Request) (*http.Response, error) {
 	if h.down.Load() {
 		return nil, errors.New("down")
 	}
-	body := `{"keys": [{"kty": "OKP", "crv": "Ed25519", "kid": "k", "x": "` + strings.Repeat("A", 43) + `"}]}`
+	body, _ := h.body.Load().(string)
 	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(body))}, nil
 }
 
 func TestKeysOutlastAShortOutageOnly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		host := &keyHost{}
+		host.body.Store(keyWith(""))
 		keys := followKeys(t.Context(), "https://keys.example", &http.Client{Transport: host}, slog.New(slog.DiscardHandler))
 		findAfter := func(pause time.Duration) error {
 			time.Sleep(pause)
@@ -41,4 +52,24 @@ func TestKeysOutlastAShortOutageOnly(t *testing.T) {
 		host.down.Store(false)
 		require.NoError(t, findAfter(unknownKeyEvery))
 	})
+}
+
+func TestWhichAnswersWithdrawAKey(t *testing.T) {
+	for answer, kept := range map[string]bool{
+		`{}`: true, `null`: true, `{"keys": null}`: true, `{"message": "down for maintenance"}`: true, `<html>`: true,
+		keyWith(`, "use": "sig", "key_ops": ["verify"]`): true,
+		`{"keys": []}`: false, keyWith(`, "use": "enc"`): false, keyWith(`, "key_ops": ["encrypt"]`): false,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			host := &keyHost{}
+			host.body.Store(keyWith(""))
+			keys := followKeys(t.Context(), "https://keys.example", &http.Client{Transport: host}, slog.New(slog.DiscardHandler))
+			fingerprints := slices.Collect(maps.Keys(keys.fresh().byFingerprint))
+			host.body.Store(answer)
+			time.Sleep(keysEvery + time.Second)
+			_, err := keys.find(t.Context(), &jwt.Token{Header: map[string]any{"kid": "k", "alg": "EdDSA"}})
+			require.Equal(t, kept, err == nil, answer)
+			require.Equal(t, kept, keys.holds(t.Context(), fingerprints[0]), answer)
+		})
+	}
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/cluster/ingest"
 )
 
 func (s *Server) push(c *call) error {
@@ -11,7 +12,8 @@ func (s *Server) push(c *call) error {
 	if p.err != nil {
 		return p.err
 	}
-	answer, err := s.cfg.Ingester.Push(c.r.Context(), c.pushOwners, c, c.r.Header.Get("Content-Encoding"), wait)
+	sender := ingest.Sender{Owners: c.pushOwners, TokenHash: c.caller.TokenHash, Confirm: func() error { return s.confirmAdmin(c) }}
+	answer, err := s.cfg.Ingester.Push(c.r.Context(), sender, c, c.r.Header.Get("Content-Encoding"), wait)
 	if err != nil {
 		return err
 	}

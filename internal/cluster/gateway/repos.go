@@ -47,7 +47,7 @@ func (s *Server) getRepo(c *call) error {
 	if err != nil {
 		return err
 	}
-	// A push needs the repository's commit and source, so a token that can push there sees what the admin does.
+	// A push needs the repository's commit and source, so a token that can push there reads it as the admin.
 	if len(session.Push) > 0 {
 		c.caller = &wire.Credentials{Admin: ingest.Owners(session.Push).Check(name) == nil}
 	}
@@ -57,6 +57,9 @@ func (s *Server) getRepo(c *call) error {
 	}
 	repo := describe(found.Repo, c.caller)
 	repo.LagSeconds, repo.Damaged = found.LagSeconds, found.Damaged
+	if len(session.Push) > 0 {
+		repo.Readers = nil
+	}
 	if c.caller.Admin {
 		c.setETag(repo.Version)
 	}
@@ -128,8 +131,8 @@ func (s *Server) patchRepo(c *call) error {
 	if err := c.decode(&patch); err != nil {
 		return err
 	}
-	// The source and its links are part of a push, and nothing else here is.
-	if c.pushOwners != nil && patch != (api.RepoPatch{Source: patch.Source, WebURL: patch.WebURL}) {
+	// The source is part of a push, and nothing else here is. Links aren't: they send every reader to another site.
+	if c.pushOwners != nil && patch != (api.RepoPatch{Source: patch.Source}) {
 		return state.ErrPushOnly()
 	}
 	return s.setRepo(c, false, patch)

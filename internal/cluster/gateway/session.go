@@ -1,23 +1,59 @@
 package gateway
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
+	"crypto/sha512"
 	"encoding/hex"
+	"errors"
 	"net/http"
 	"strings"
 	"time"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 const (
 	cookieName = "spur_session"
 	// sessionLife is the longest that a browser stays signed in. Its token may end sooner.
 	sessionLife = 30 * 24 * time.Hour
-	// cookieBytes is what browsers keep of a cookie. They drop a longer one silently.
-	cookieBytes = 4000
 )
+
+// sessionCookie is "SECRET", "SECRET.admin.SEAL" or "SECRET.key.FINGERPRINT". It holds no token, so
+// a copy is worth nothing once the session has ended. The catalog has a row for the hash of the
+// whole text, and ends that with a token of its own. The last two forms let a gateway end it with
+// the admin token, or with the key that signed a JWT.
+type sessionCookie string
+
+const (
+	byAdmin = "admin"
+	byKey   = "key"
+)
+
+// hash is of another kind than a token's, so that a cookie and a bearer token can't stand for each other.
+func (cookie sessionCookie) hash() []byte {
+	sum := sha512.Sum512_256([]byte(cookie))
+	return sum[:]
+}
+
+// sessionCredentials checks what the catalog can't. It leaves a user's row to the request's own call to the catalog.
+func (s *Server) sessionCredentials(c *call, cookie sessionCookie) (*wire.Credentials, error) {
+	secret, rest, _ := strings.Cut(string(cookie), ".")
+	kind, proof, _ := strings.Cut(rest, ".")
+	row := &wire.Credentials{TokenHash: cookie.hash()}
+	switch {
+	case kind == "", kind == byKey && s.cfg.JWT != nil && s.cfg.JWT.keys.holds(c.r.Context(), proof):
+		return row, nil
+	case kind == byAdmin && s.cfg.Admin.sealed(proof, secret):
+		if _, err := s.whoIs(c, row); err != nil {
+			return nil, err
+		}
+		return &wire.Credentials{Admin: true}, nil
+	}
+	return nil, api.Errorf(api.CodeUnauthenticated, "Sign in again.", "the session has ended")
+}
 
 func (s *Server) getSession(c *call) error {
 	session, err := s.whoIs(c, c.caller)
@@ -47,37 +83,70 @@ func (c *call) checkSession() error {
 	return nil
 }
 
-// signIn checks a token and puts it in a cookie. The token is checked again on every request.
+// signIn checks a token, and begins a session in place of any that the browser had.
 func (s *Server) signIn(c *call) error {
 	var req api.Token
 	if err := c.decode(&req); err != nil {
 		return err
 	}
-	value := strings.TrimSpace(req.Token)
-	if len(value) > cookieBytes {
-		return api.Errorf(api.CodeTooLarge, "Use a JWT with fewer claims.", "a cookie holds a token of at most %d bytes", cookieBytes)
-	}
-	caller, err := s.credentials(c.r, value)
+	verified, err := s.identifyToken(c, req.Token)
 	if err != nil {
 		return err
 	}
-	session, err := s.whoIs(c, caller)
+	session, err := s.whoIs(c, c.caller)
 	if err != nil {
 		return err
 	}
 	if len(session.Push) > 0 {
 		return state.ErrPushOnly()
 	}
-	if session.Admin {
-		value = adminCookie(sha256.Sum256([]byte(value)), c.began.Add(sessionLife).Unix())
+	if err := s.endSession(c); err != nil {
+		return err
 	}
-	c.setCookie(value, int(sessionLife.Seconds()))
+	secret := rand.Text()
+	cookie := sessionCookie(secret)
+	row := &wire.AddToken{User: session.User, Parent: c.tokenHash[:], ExpiresMs: c.began.Add(sessionLife).UnixMilli()}
+	switch {
+	case session.Admin:
+		cookie = sessionCookie(secret + "." + byAdmin + "." + adminSeal(c.tokenHash, secret))
+	case verified != nil:
+		cookie = sessionCookie(secret + "." + byKey + "." + s.cfg.JWT.keys.signerOf(verified.token))
+		row.ExpiresMs = min(row.ExpiresMs, verified.expires.UnixMilli())
+	}
+	row.Hash = cookie.hash()
+	if _, err := s.write(c, &wire.Command{Kind: &wire.Command_AddToken{AddToken: row}}); err != nil {
+		return err
+	}
+	c.setCookie(string(cookie), int(sessionLife.Seconds()))
 	return c.answer(session)
 }
 
+// signOut keeps the cookie if it fails, so that it can be tried again.
 func (s *Server) signOut(c *call) error {
+	if err := s.endSession(c); err != nil {
+		return err
+	}
 	c.clearCookie()
 	return c.answer(api.Session{})
+}
+
+// endSession ends the session of the request's cookie, if there is one.
+func (s *Server) endSession(c *call) error {
+	cookie, err := c.r.Cookie(cookieName)
+	if errors.Is(err, http.ErrNoCookie) {
+		return nil
+	}
+	hash := sessionCookie(cookie.Value).hash()
+	// Anyone can send a cookie, and only a live one is worth an entry in the log.
+	_, err = s.whoIs(c, &wire.Credentials{TokenHash: hash})
+	if api.HasCode(err, api.CodeUnauthenticated) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	_, err = s.write(c, &wire.Command{Kind: &wire.Command_RevokeTokens{RevokeTokens: &wire.RevokeTokens{Hash: hash}}})
+	return err
 }
 
 func (c *call) clearCookie() { c.setCookie("", -1) }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,4 +26,26 @@ func TestARequestIsAnsweredOnlyForTheSessionThatItNames(t *testing.T) {
 			require.Empty(t, c.refused(api.CodeUnauthenticated, "", line, "", sent...).Cookies(), "the other session stays")
 		}
 	}
+}
+
+func TestACopyOfACookieEndsWithItsSession(t *testing.T) {
+	c := start(t)
+	for _, token := range []string{c.token("u1"), root} {
+		ended, replaced, other := c.signIn(token), c.signIn(token), c.signIn(token)
+		require.NotContains(t, ended[1], token)
+		value := strings.TrimPrefix(ended[1], cookieName+"=")
+		c.refused(api.CodeUnauthenticated, value, "GET session", "")
+		c.refused(api.CodeUnauthenticated, "", "POST session", `{"token": "`+value+`"}`)
+
+		c.ok("", "DELETE session", "", ended...)
+		c.ok("", "DELETE session", "", ended...)
+		c.ok("", "POST session", `{"token": "`+token+`"}`, replaced...)
+		for _, line := range []string{"GET session", "GET search?q=abc", "GET readable", "GET status"} {
+			c.refused(api.CodeUnauthenticated, "", line, "", ended...)
+			c.refused(api.CodeUnauthenticated, "", line, "", replaced...)
+		}
+		c.ok("", "GET search?q=abc", "", other...)
+		c.ok(token, "GET search?q=abc", "")
+	}
+	require.Len(t, as[api.TokenList](c, c.ok(root, "GET tokens", "")).Tokens, 1, "sessions aren't listed")
 }

@@ -89,7 +89,7 @@ func BenchmarkPush(b *testing.B) {
 				b.ReportAllocs()
 				for b.Loop() {
 					s.last = nil
-					_, err := in.Push(b.Context(), nil, bytes.NewReader(data), "", false)
+					_, err := in.Push(b.Context(), Sender{}, bytes.NewReader(data), "", false)
 					require.NoError(b, err)
 				}
 				b.ReportMetric(float64(len(lines)*b.N)/b.Elapsed().Seconds(), "files/s")
@@ -134,7 +134,7 @@ func BenchmarkForcePush(b *testing.B) {
 			version := 0
 			push := func() {
 				version++
-				_, err := in.Push(b.Context(), nil, streamTree(fmt.Sprint(version), files, samples), "", false)
+				_, err := in.Push(b.Context(), Sender{}, streamTree(fmt.Sprint(version), files, samples), "", false)
 				require.NoError(b, err)
 			}
 			push()

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/spur-search/spur/api"
 )
@@ -28,6 +29,21 @@ var (
 	readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 64<<10) }}
 	chunks  = sync.Pool{New: func() any { return new(chunk) }}
 )
+
+var errTooSlow = errors.New("the body is still arriving")
+
+// timedBody fails once its deadline has passed. The gateway ends a read that gets nothing.
+type timedBody struct {
+	body     io.Reader
+	deadline time.Time
+}
+
+func (b timedBody) Read(p []byte) (int, error) {
+	if time.Now().After(b.deadline) {
+		return 0, errTooSlow
+	}
+	return b.body.Read(p)
+}
 
 // lineReader cuts a body into its header and chunks of lines, and holds it to the header's count of files.
 type lineReader struct {

@@ -268,7 +268,7 @@ func body(header api.PushHeader, lines ...api.PushLine) *bytes.Buffer {
 
 // send returns "ok", the code of the refusal, or any other error's text.
 func (c *cluster) send(body io.Reader) string {
-	_, err := c.Push(c.t.Context(), nil, body, "", false)
+	_, err := c.Push(c.t.Context(), Sender{}, body, "", false)
 	return outcome(err)
 }
 

@@ -74,6 +74,9 @@ func (in *Ingester) openZstd(ctx context.Context, body *bufio.Reader) (io.Reader
 }
 
 func unreadable(err error) error {
+	if errors.Is(err, errTooSlow) {
+		return api.Errorf(api.CodeTooLarge, splitHint, "the push has taken over %.0f minutes to arrive", limits.PushTime.Minutes())
+	}
 	if errors.Is(err, zstd.ErrWindowSizeExceeded) || errors.Is(err, zstd.ErrDecoderSizeExceeded) {
 		return api.Errorf(api.CodeTooLarge, "Compress at a lower level.", "the body's zstd window is over %d MiB", limits.ZstdWindowBytes>>20)
 	}

@@ -80,9 +80,9 @@ func New(cfg Config) *Ingester {
 
 // Push reads one push from body, whose Content-Encoding is encoding, and
 // returns once it is durable; with wait, once it is searchable too, or
-// limits.PushWaitTime has passed. The caller has checked that the sender may push to owners.
-func (in *Ingester) Push(ctx context.Context, owners Owners, body io.Reader, encoding string, wait bool) (*api.PushResponse, error) {
-	header, landed, err := in.land(ctx, owners, body, encoding)
+// limits.PushWaitTime has passed.
+func (in *Ingester) Push(ctx context.Context, sender Sender, body io.Reader, encoding string, wait bool) (*api.PushResponse, error) {
+	header, landed, err := in.land(ctx, sender, body, encoding)
 	if _, refused := errors.AsType[*api.Error](err); refused {
 		return nil, err
 	} else if err != nil {
@@ -100,12 +100,12 @@ func (in *Ingester) Push(ctx context.Context, owners Owners, body io.Reader, enc
 	return answer, nil
 }
 
-func (in *Ingester) land(ctx context.Context, owners Owners, body io.Reader, encoding string) (*api.PushHeader, *wire.Result, error) {
+func (in *Ingester) land(ctx context.Context, sender Sender, body io.Reader, encoding string) (*api.PushHeader, *wire.Result, error) {
 	if !in.pushes.TryAcquire(1) {
 		return nil, nil, busy("this gateway has %d pushes in progress", limits.Pushes)
 	}
 	defer in.pushes.Release(1)
-	lines, err := in.openBody(ctx, body, encoding)
+	lines, err := in.openBody(ctx, timedBody{body, time.Now().Add(limits.PushTime)}, encoding)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -114,14 +114,14 @@ func (in *Ingester) land(ctx context.Context, owners Owners, body io.Reader, enc
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := owners.Check(header.Repo); err != nil {
+	if err := sender.Owners.Check(header.Repo); err != nil {
 		return nil, nil, err
 	}
 	before, err := in.getRepo(ctx, header.Repo)
 	if err != nil {
 		return nil, nil, err
 	}
-	p, err := in.newPush(owners, header, before)
+	p, err := in.newPush(sender, header, before)
 	if err != nil {
 		return nil, nil, err
 	}

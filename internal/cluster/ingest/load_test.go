@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -159,7 +160,7 @@ func TestZstdWindowsShareABudget(t *testing.T) {
 			_, _ = body(full(commit), bulk("v", files, 8000)...).WriteTo(z)
 			require.NoError(t, z.Close())
 			defer func() { zstds = [len(zstds)]sync.Pool{} }() // A decoder must not leave this bubble.
-			_, err := c.Push(t.Context(), nil, &packed, "zstd", false)
+			_, err := c.Push(t.Context(), Sender{}, &packed, "zstd", false)
 			return outcome(err)
 		}
 		require.True(t, c.windows.TryAcquire(windowBudget-4<<20))
@@ -175,7 +176,7 @@ func TestWaitGivesUpWithoutFailing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		for _, c.shardsDown = range []bool{true, false} { // The second time it is a repeat.
-			answer, err := c.Push(t.Context(), nil, body(full("c1"), inline("a", "1")), "", true)
+			answer, err := c.Push(t.Context(), Sender{}, body(full("c1"), inline("a", "1")), "", true)
 			require.NoError(t, err)
 			require.Equal(t, &api.PushResponse{Repo: "o/r", Commit: "c1", Searchable: !c.shardsDown}, answer)
 		}
@@ -186,10 +187,34 @@ func TestNothingIsAcceptedUnlessItIsStored(t *testing.T) {
 	c := newCluster(t)
 	c.putError = errors.New("the disk is full")
 	for _, files := range []int{1, 400, 4000} { // In a group, alone, and streamed.
-		_, err := c.Push(t.Context(), nil, body(full("c1"), bulk("v", files, 8000)...), "", false)
+		_, err := c.Push(t.Context(), Sender{}, body(full("c1"), bulk("v", files, 8000)...), "", false)
 		require.Equal(t, api.CodeUnavailable, outcome(err))
 		require.EqualError(t, err, "the object store didn't take the push: the disk is full")
 	}
 	require.Empty(t, c.accepts)
 	require.True(t, c.uploads.TryAcquire(uploadBudget), "all was given back")
+}
+
+func TestATrickledPushIsRefusedAndLetsTheHorizonsGo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		received, sent := io.Pipe()
+		go func() {
+			_, err := io.Copy(sent, body(full("c1"), inline("a", "1")))
+			for minute := 0; err == nil && minute < 2*int(limits.PushTime.Minutes()); minute++ {
+				time.Sleep(time.Minute)
+				_, err = io.WriteString(sent, " ")
+			}
+			sent.Close()
+		}()
+		_, err := c.Push(t.Context(), Sender{}, received, "", false)
+		received.Close()
+		require.Equal(t, api.CodeTooLarge, outcome(err))
+		require.Empty(t, c.accepts)
+		require.Len(t, c.pins, 1)
+		for _, held := range c.pins {
+			require.Error(t, held.Err())
+		}
+		time.Sleep(time.Minute) // The sender finds that no one reads.
+	})
 }

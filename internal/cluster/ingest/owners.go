@@ -2,10 +2,19 @@ package ingest
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
 )
+
+// Sender is whose push it is. Their right is checked when the push begins, and again when it lands.
+type Sender struct {
+	Owners Owners
+	// TokenHash is set for a token that can only push, which the catalog checks.
+	TokenHash []byte
+	// Confirm, if set, fails once a right has ended that the catalog doesn't know of.
+	Confirm func() error
+}
 
 // Owners are those that a token can push to, in lower case. Nil is the admin's, who can push anywhere.
 //
@@ -15,7 +24,7 @@ type Owners []string
 
 // Check refuses a repository of another owner.
 func (o Owners) Check(repo string) error {
-	owner, _, _ := strings.Cut(strings.ToLower(repo), "/")
+	owner := state.OwnerOf(repo)
 	if o == nil || slices.Contains(o, owner) {
 		return nil
 	}

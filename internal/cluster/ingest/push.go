@@ -33,6 +33,7 @@ const (
 // push is one push on its way in.
 type push struct {
 	in     *Ingester
+	sender Sender
 	header *api.PushHeader
 	// before is the only read of the repository that the push is ever resolved against.
 	before *wire.GetRepoResponse
@@ -54,12 +55,12 @@ type push struct {
 	held int64
 }
 
-func (in *Ingester) newPush(owners Owners, header *api.PushHeader, before *wire.GetRepoResponse) (*push, error) {
+func (in *Ingester) newPush(sender Sender, header *api.PushHeader, before *wire.GetRepoResponse) (*push, error) {
 	last := before.Repo.GetAcknowledged()
 	p := &push{
-		in: in, header: header, before: before, last: last, repeat: header.Commit == last.GetId(),
+		in: in, sender: sender, header: header, before: before, last: last, repeat: header.Commit == last.GetId(),
 		old:        newOldTree(in.cfg.Trees.Open(last.GetTree()), header.Full, header.Files),
-		references: in.newReferences(owners, before.Cluster, before.Epoch),
+		references: in.newReferences(sender.Owners, before.Cluster, before.Epoch),
 	}
 	if err := limits.CheckSource(header.Source); err != nil {
 		return nil, err
@@ -124,9 +125,14 @@ func (p *push) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, err
 	if err := caller.Check(ctx); err != nil {
 		return nil, err
 	}
+	if p.sender.Confirm != nil {
+		if err := p.sender.Confirm(); err != nil {
+			return nil, err
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
-	cmd.UnchangedSince = p.before.Head
+	cmd.UnchangedSince, cmd.ByToken = p.before.Head, p.sender.TokenHash
 	result, err := p.in.cfg.Catalog.Submit(ctx, cmd)
 	if result.GetOvertaken() {
 		return nil, api.Errorf(api.CodeBaseMismatch, "Read the repository again, and push again.", "%s changed while this push was uploading", p.header.Repo)

@@ -89,7 +89,7 @@ func TestCompressedBodies(t *testing.T) {
 		require.NoError(t, w.Close())
 		c := newCluster(t)
 		send := func(data []byte, encoding string) string {
-			_, err := c.Push(t.Context(), nil, bytes.NewReader(data), encoding, false)
+			_, err := c.Push(t.Context(), Sender{}, bytes.NewReader(data), encoding, false)
 			return outcome(err)
 		}
 		for cut := range packed.Len() {
@@ -101,7 +101,7 @@ func TestCompressedBodies(t *testing.T) {
 		require.True(t, c.windows.TryAcquire(windowBudget), "all was given back")
 	}
 	hugeWindow := []byte{0x28, 0xb5, 0x2f, 0xfd, 0, 20 << 3, 1, 0, 0}
-	_, err := newCluster(t).Push(t.Context(), nil, bytes.NewReader(hugeWindow), "zstd", false)
+	_, err := newCluster(t).Push(t.Context(), Sender{}, bytes.NewReader(hugeWindow), "zstd", false)
 	require.Equal(t, api.CodeTooLarge, outcome(err))
 }
 
@@ -153,7 +153,7 @@ func TestReferences(t *testing.T) {
 	c := newCluster(t)
 	c.must(api.PushHeader{Repo: "o/other", Commit: "c", Full: true}, inline("x", "shared"))
 
-	_, err := c.Push(t.Context(), nil, body(full("c1"), reference("a", "later"), inline("b", "later"),
+	_, err := c.Push(t.Context(), Sender{}, body(full("c1"), reference("a", "later"), inline("b", "later"),
 		reference("c", "shared"), reference("d", "never"), reference("e", "never")), "", false)
 	var refusal *api.Error
 	require.ErrorAs(t, err, &refusal)

@@ -97,5 +97,9 @@ func (p *pusher) recordWebURL(ctx context.Context) error {
 	if links == "" && !hadLinks {
 		return nil
 	}
-	return p.client.PatchRepo(ctx, p.source.Name, api.RepoPatch{WebURL: &links})
+	err := p.client.PatchRepo(ctx, p.source.Name, api.RepoPatch{WebURL: &links})
+	if api.HasCode(err, api.CodeForbidden) {
+		return nil // The token can only push, so links are left to the admin.
+	}
+	return err
 }
