@@ -7,6 +7,7 @@ Each entry is one design decision: the problem, the options and their numbers, a
 | **Consistency** | |
 | [snapshot-protocol](snapshot-protocol.md) | How one epoch stands for every repository's commit |
 | [new-readers](new-readers.md) | What someone who is given access may see of the past |
+| [rights-in-time](rights-in-time.md) | When an embargo, a push and a session are judged, and how an export outlasts a leader |
 | [abandoned-writes](abandoned-writes.md) | How a write that was given up on is kept from undoing a later one |
 | [catalog-proves-itself](catalog-proves-itself.md) | How the catalog knows that its database has no hole |
 | [begin-read](begin-read.md) | Whether a search begins with a read of etcd or a lease |

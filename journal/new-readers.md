@@ -29,7 +29,7 @@ These were weighed on paper; only the last was built.
 | **An embargo**: the word changes at once, and the catalog remembers the word before | Each search looks through the embargoes that hold at its epoch |
 
 An embargo is (repository, word before, push number, epochs). A search withholds the repository if its caller can't read the word
-before. That is exact for any mix of users and teams, and several changes stack: each reader waits only for the pushes before their own grant.
+before. That is exact for any mix of users and teams, [if the teams are those of that time](rights-in-time.md). Several changes stack: each reader waits only for the pushes before their own grant.
 The cost is one test of a bitmap for each embargo, and there is one only where readers are added while a second or later push is pending.
 The lag report already walks all pending pushes, so the order of the cost is unchanged.
 

@@ -35,6 +35,7 @@ func checkCommand() *cobra.Command {
 	flags.DurationVar(&config.SnapshotAge, "snapshot-age", 5*time.Minute, "how long a snapshot must stay usable")
 	flags.BoolVar(&config.Proxied, "proxied", false, "the servers are load balancers, which may hide from a gateway that its caller has gone")
 	flags.BoolVar(&config.MayLoseData, "may-lose-data", false, "the faults may destroy every copy of something, so a repository may be withheld as damaged")
+	flags.BoolVar(&config.Starved, "starved", false, "shards will be kept from indexing, so wait for no push, and change access around those that lag")
 	judge := addJudgement(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		config.Gateways = t.servers

@@ -222,3 +222,34 @@ func TestDamagedExcusesOnlyWhatItLists(t *testing.T) {
 		"named to a stranger": breaks(RuleAccess, afterLoss(func(s *story) { damaged(s.finds("bob"), repoName) })),
 	})
 }
+
+func TestAnEmbargoGoesByWhoCouldReadWhenItBegan(t *testing.T) {
+	// At first cy reads through the team, and bob doesn't. They then change places.
+	regrouped := func(s *story) {
+		s.joinTeam("cy")
+		s.pushC2()
+		s.write(write{Kind: writePatch, Change: change{Readers: &[]string{"user:bob", "user:cy"}}}).Receipt.Pending = true
+		s.joinTeam("bob")
+	}
+	judgeAll(t, map[string]tale{
+		"the one who joined waits":   allowed(func(s *story) { regrouped(s); lagging(s.finds("bob"), 1) }),
+		"the one who left reads on":  allowed(func(s *story) { regrouped(s); s.findsC1("cy") }),
+		"the one who joined sees it": breaks(RuleReplaced, func(s *story) { regrouped(s); s.findsC1("bob") }),
+		"the one who left waits":     breaks(RuleComplete, func(s *story) { regrouped(s); s.finds("cy") }),
+	})
+}
+
+func TestLagIsDueWhileADeletionIsUnderWay(t *testing.T) {
+	during := func(s *story) *contract.Page {
+		s.pushC2()
+		s.now += 11 * time.Second
+		deletion := s.write(write{Kind: writeDelete})
+		answer := s.findsC1("ann")
+		deletion.End = s.now
+		return answer
+	}
+	judgeAll(t, map[string]tale{
+		"reported": allowed(func(s *story) { lagging(during(s), 11) }),
+		"silent":   breaks(RuleLag, func(s *story) { during(s) }),
+	})
+}

@@ -44,7 +44,13 @@ func (w *walk) lag(lag contract.Lag, fitting map[*repository][]*commit) {
 		if w.showsHeldBack(repo, commits) {
 			due, heldBack = true, true
 		}
-		if !due || w.admits(repo) != certain {
+		due = due && w.admits(repo) == certain
+		// A result proves its repository readable and in scope, even if a deletion was under way.
+		if shown := w.commitOfResults(repo); shown != nil {
+			overdue = w.overdue(shown)
+			due, heldBack = overdue > 0, false
+		}
+		if !due {
 			continue
 		}
 		i := slices.IndexFunc(lag.Behind, func(b contract.Behind) bool { return repo.named(b.Repo, w.call.window) != impossible })
@@ -63,6 +69,21 @@ func (w *walk) lag(lag contract.Lag, fitting map[*repository][]*commit) {
 			w.isBehind(behind, fitting)
 		}
 	}
+}
+
+// commitOfResults returns the commit at which a single page has results from a repository, or nil.
+func (w *walk) commitOfResults(repo *repository) *commit {
+	if len(w.pages) != 1 {
+		return nil
+	}
+	for _, result := range w.pages[0].Answer.Results {
+		for _, location := range result.Locations {
+			if c := w.commits[location.Commit]; c != nil && c.repo == repo {
+				return c
+			}
+		}
+	}
+	return nil
 }
 
 // showsHeldBack reports whether a single page says that a repository has no commit, though it has. So

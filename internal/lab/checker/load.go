@@ -31,6 +31,9 @@ type Config struct {
 	Proxied bool
 	// MayLoseData says that the faults may destroy every copy of something, which allows `damaged`.
 	MayLoseData bool
+	// Starved says that shards will be kept from indexing. Writers then don't wait for their
+	// pushes, and further clients change access around a push that lags.
+	Starved bool
 }
 
 const (
@@ -130,7 +133,11 @@ func (l *Load) startClients() {
 	for range sharedContents {
 		l.shared = append(l.shared, setup.newContent())
 	}
-	for range 2 * l.config.Repos {
+	writers := l.config.Repos
+	if l.config.Starved {
+		writers *= 2
+	}
+	for range 2 * writers {
 		l.slots = append(l.slots, setup.newName())
 	}
 	for i := range l.teams {
@@ -153,6 +160,12 @@ func (l *Load) startClients() {
 		}
 	}
 	l.clients.Go(next().keepTokens)
+	if l.config.Starved {
+		for slot := range l.config.Repos {
+			c := next()
+			l.clients.Go(func() { c.keepRegrouping(l.config.Repos + slot) })
+		}
+	}
 }
 
 // Progress returns how many pushes have been acknowledged, and how many pages answered.

@@ -44,10 +44,14 @@ type repoWriter struct {
 	haunted bool
 }
 
+func (c client) newRepoWriter(slot int) *repoWriter {
+	return &repoWriter{client: c, id: int(c.serial.Add(1)), slot: slot, trees: map[string]map[string]string{"": {}}}
+}
+
 func (c client) keepRepositories(slot int) {
 	name := c.newRepoName()
 	for c.running.Err() == nil {
-		w := &repoWriter{client: c, id: int(c.serial.Add(1)), slot: slot, trees: map[string]map[string]string{"": {}}}
+		w := c.newRepoWriter(slot)
 		// Most lives are short, so that even a short run sees deletions.
 		w.steps = 5 + c.IntN(1+c.IntN(1+c.IntN(longestLife)))
 		w.setName(name)
@@ -245,7 +249,7 @@ func (w *repoWriter) newPush(full bool) write {
 	}
 	changes[markerPath] = contract.File{Path: markerPath, Content: "// " + push.Commit + "\n"}
 
-	request := write{Kind: writePush, Repo: w.id, Name: w.name, Push: push, Wait: w.OneIn(5)}
+	request := write{Kind: writePush, Repo: w.id, Name: w.name, Push: push, Wait: w.OneIn(5) && !w.config.Starved}
 	tree := maps.Clone(old)
 	if push.Full {
 		clear(tree)

@@ -24,25 +24,35 @@ func (h *history) visible(user string, repo *repository, snapshot string, w wind
 
 // replacedBefore reports whether a commit had certainly been replaced before the repository's own
 // settings let the user in. That is so if at some instant between the replacement and w, the settings
-// were shut to the user and to every team that the user has since been in.
+// were shut to the user and to every team that the user was in from then until they were let in.
 func (h *history) replacedBefore(user string, c *commit, w window) bool {
 	next := c.next()
-	if user == admin || c.id == "" || next == nil {
+	if user == admin || c.id == "" || next == nil || next.known >= w.Start {
 		return false
 	}
 	// Settings are best known just after an answer.
-	shutJustAfter := func(answer time.Duration) bool {
-		if answer < next.known || answer >= w.Start {
-			return false
+	instants := []time.Duration{next.known + 1}
+	for _, set := range c.repo.settings {
+		if set.End >= next.known && set.End < w.Start {
+			instants = append(instants, set.End+1)
 		}
-		at := answer + 1
-		return h.admitted(user, c.repo, window{at, at}, window{at, w.End}) == impossible
 	}
-	return shutJustAfter(next.known) || slices.ContainsFunc(c.repo.settings, func(set *write) bool { return shutJustAfter(set.End) })
+	for _, shut := range instants {
+		admittedAt := func(at, teamsUntil time.Duration) certainty {
+			return h.admitted(user, c.repo, window{at, at}, window{shut, teamsUntil})
+		}
+		letInBy := func(at time.Duration) bool {
+			return at > shut && admittedAt(shut, at) == impossible && admittedAt(at, at) == certain
+		}
+		if admittedAt(shut, w.End) == impossible || slices.ContainsFunc(instants, letInBy) {
+			return true
+		}
+	}
+	return false
 }
 
 // mayBeHeldBack reports whether the user may have to wait for a push that follows this commit,
-// having been added to the repository's readers after that push landed.
+// not having been a reader when the settings changed after that push landed.
 func (h *history) mayBeHeldBack(user string, c *commit, w window) bool {
 	pushed := never
 	for _, push := range c.successors(w.End) {
@@ -53,21 +63,8 @@ func (h *history) mayBeHeldBack(user string, c *commit, w window) bool {
 		lands := set.effect()
 		return lands.Start <= w.End && lands.End >= pushed && (lands.End >= w.Start || set.Receipt != nil && set.Receipt.Pending)
 	}
-	if pushed == never || !slices.ContainsFunc(c.repo.settings, mayStillWait) {
-		return false
-	}
-	return !h.listedThroughout(user, c.repo, window{min(pushed, w.Start), w.End}, w)
-}
-
-// listedThroughout reports whether one and the same setting certainly let the user in for all of a
-// window. Somebody whose team is swapped for another of theirs may count as a new reader.
-func (h *history) listedThroughout(user string, repo *repository, settings, teams window) bool {
-	if across(repo.public.during(settings), sure) == certain {
-		return true
-	}
-	lists := repo.readers.during(settings)
-	return slices.ContainsFunc(lists[0], func(reader string) bool {
-		listed := across(lists, func(readers []string) certainty { return sure(slices.Contains(readers, reader)) })
-		return min(listed, h.covers(reader, user, teams)) == certain
+	return pushed != never && slices.ContainsFunc(c.repo.settings, func(set *write) bool {
+		lands := window{set.effect().Start, min(set.effect().End, w.End)}
+		return mayStillWait(set) && h.admitted(user, c.repo, lands, lands) != certain
 	})
 }

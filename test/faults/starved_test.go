@@ -1,0 +1,53 @@
+//go:build linux
+
+package faults
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/lab/checker"
+	"github.com/spur-search/spur/test/harness"
+)
+
+// The default is long enough for two grants to wait their 10 seconds in turn, and far past both horizons.
+var (
+	starvedLag    = flag.Duration("lag", 26*time.Second, "how far behind the starved shards are to fall")
+	starvedRounds = flag.Int("starvings", 1, "how many times to starve the shards")
+)
+
+// Shards follow the log and answer searches, but get nothing to index, while access goes on changing.
+func TestAccessChangesWhileShardsAreStarved(t *testing.T) {
+	shape := minimal(2, 1)
+	shape.Members[harness.Relay], shape.Members[harness.Catalog] = 1, 2
+	tr := begin(t, *randomSeed, shape, func(config *checker.Config) { config.Starved = true })
+	for round := range *starvedRounds {
+		tr.note("starve the shards")
+		undo := tr.starve(tr.Members(harness.Relay)[0])
+		// This widens the moment between a change's being logged and its being visible.
+		tr.Delay(tr.Members(harness.Shard)[0].Name, 50*time.Millisecond)
+		tr.push(spread(fmt.Sprint("late/r", round), "late", 50))
+		if round%2 == 1 {
+			tr.note("restart the catalog's leader")
+			time.Sleep(*starvedLag / 2)
+			kill.inject(tr, tr.Leader(harness.Catalog))()
+		}
+		tr.Await("the pushes to lag", func(ctx context.Context) error {
+			repo, err := tr.admin.Repo(ctx, fmt.Sprint("late/r", round), "")
+			if err == nil && repo.LagSeconds < starvedLag.Seconds() {
+				err = fmt.Errorf("they lag by %.0f s", repo.LagSeconds)
+			}
+			return err
+		})
+		tr.note("undo")
+		undo()
+		tr.finds("late", 50)
+		tr.servesFor(brief)
+	}
+	require.Positive(t, tr.end().Checked["lag report"])
+}
