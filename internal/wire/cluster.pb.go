@@ -1855,7 +1855,9 @@ type GetCheckpointsResponse struct {
 	// As in Meta. A request from before it may not know to withhold a repository.
 	LastLoss uint64 `protobuf:"varint,22,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
 	// As in Update, for the entry at head.
-	HeadHash      uint64 `protobuf:"fixed64,23,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"`
+	HeadHash uint64 `protobuf:"fixed64,23,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"`
+	// The Cluster.History of the log.
+	History       uint64 `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1939,6 +1941,13 @@ func (x *GetCheckpointsResponse) GetHeadHash() uint64 {
 	return 0
 }
 
+func (x *GetCheckpointsResponse) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
 type GetAccessRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1985,7 +1994,9 @@ type AccessPage struct {
 	Words  []uint32 `protobuf:"fixed32,4,rep,packed,name=words,proto3" json:"words,omitempty"`
 	Owners []uint32 `protobuf:"fixed32,5,rep,packed,name=owners,proto3" json:"owners,omitempty"`
 	// Oldest first.
-	History       []*PastWord `protobuf:"bytes,6,rep,name=history,proto3" json:"history,omitempty"`
+	History []*PastWord `protobuf:"bytes,6,rep,name=history,proto3" json:"history,omitempty"`
+	// As in Update, for the entry at epoch.
+	Hash          uint64 `protobuf:"fixed64,7,opt,name=hash,proto3" json:"hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2060,6 +2071,13 @@ func (x *AccessPage) GetHistory() []*PastWord {
 		return x.History
 	}
 	return nil
+}
+
+func (x *AccessPage) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
 }
 
 // PastWord says that a repository had a word until an epoch.
@@ -2270,8 +2288,10 @@ type NodeReport struct {
 	Node     *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Replicas []*ReplicaReport       `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Its shards that have no replica here, and no checkpoint that is whole.
-	Unrestorable  []uint32 `protobuf:"varint,20,rep,packed,name=unrestorable,proto3" json:"unrestorable,omitempty"`
-	Version       string   `protobuf:"bytes,60,opt,name=version,proto3" json:"version,omitempty"`
+	Unrestorable []uint32 `protobuf:"varint,20,rep,packed,name=unrestorable,proto3" json:"unrestorable,omitempty"`
+	// The Cluster.History that its replicas follow. The leader of another hears only that the process is up.
+	History       uint64 `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
+	Version       string `protobuf:"bytes,60,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2325,6 +2345,13 @@ func (x *NodeReport) GetUnrestorable() []uint32 {
 		return x.Unrestorable
 	}
 	return nil
+}
+
+func (x *NodeReport) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
 }
 
 func (x *NodeReport) GetVersion() string {
@@ -3229,7 +3256,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12.\n" +
 	"\n" +
 	"unreadable\x18\x02 \x03(\v2\x0e.spur.LostPushR\n" +
-	"unreadable\"\xed\x01\n" +
+	"unreadable\"\x87\x02\n" +
 	"\x16GetCheckpointsResponse\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.spur.CheckpointR\x04list\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x1b\n" +
@@ -3237,8 +3264,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\arenewal\x18\x14 \x01(\v2\r.spur.RenewalR\arenewal\x12\x19\n" +
 	"\bgiven_up\x18\x15 \x03(\x04R\agivenUp\x12\x1b\n" +
 	"\tlast_loss\x18\x16 \x01(\x04R\blastLoss\x12\x1b\n" +
-	"\thead_hash\x18\x17 \x01(\x06R\bheadHash\"\x12\n" +
-	"\x10GetAccessRequest\"\xaa\x01\n" +
+	"\thead_hash\x18\x17 \x01(\x06R\bheadHash\x12\x18\n" +
+	"\ahistory\x18F \x01(\x06R\ahistory\"\x12\n" +
+	"\x10GetAccessRequest\"\xbe\x01\n" +
 	"\n" +
 	"AccessPage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3246,7 +3274,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05first\x18\x03 \x01(\rR\x05first\x12\x14\n" +
 	"\x05words\x18\x04 \x03(\aR\x05words\x12\x16\n" +
 	"\x06owners\x18\x05 \x03(\aR\x06owners\x12(\n" +
-	"\ahistory\x18\x06 \x03(\v2\x0e.spur.PastWordR\ahistory\"H\n" +
+	"\ahistory\x18\x06 \x03(\v2\x0e.spur.PastWordR\ahistory\x12\x12\n" +
+	"\x04hash\x18\a \x01(\x06R\x04hash\"H\n" +
 	"\bPastWord\x12\x14\n" +
 	"\x05until\x18\x01 \x01(\x04R\x05until\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x12\n" +
@@ -3257,13 +3286,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\aUpdates\x12 \n" +
 	"\x04list\x18\x01 \x03(\v2\f.spur.UpdateR\x04list\"/\n" +
 	"\aReports\x12$\n" +
-	"\x04list\x18\x01 \x03(\v2\x10.spur.NodeReportR\x04list\"\x9b\x01\n" +
+	"\x04list\x18\x01 \x03(\v2\x10.spur.NodeReportR\x04list\"\xb5\x01\n" +
 	"\n" +
 	"NodeReport\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +
 	".spur.NodeR\x04node\x12/\n" +
 	"\breplicas\x18\x02 \x03(\v2\x13.spur.ReplicaReportR\breplicas\x12\"\n" +
 	"\funrestorable\x18\x14 \x03(\rR\funrestorable\x12\x18\n" +
+	"\ahistory\x18F \x01(\x06R\ahistory\x12\x18\n" +
 	"\aversion\x18< \x01(\tR\aversion\"\xc4\x02\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +

@@ -1,8 +1,19 @@
 package wire
 
+import "github.com/cespare/xxhash/v2"
+
 // GenerationGap is the least number of epochs that a recovery skips. At the leader's
 // fastest pace, 50 entries a second, a lost history takes over two years to use them.
 const GenerationGap = 1 << 32
 
+// History names the log that a cluster's epochs and ids belong to. Each recovery begins another.
+// Epochs can't say that: a restored history's may be lower than those of the one that was lost.
+func (c *Cluster) History() uint64 { return xxhash.Sum64String(c.GetId()) ^ c.GetGeneration() }
+
 // Previous returns the epoch of the update before this one.
 func (u *Update) Previous() uint64 { return u.Epoch - 1 - u.Skipped }
+
+// Follows reports whether u is the next update of the same log.
+func (u *Update) Follows(before *Update) bool {
+	return u.History == before.History && u.Previous() == before.Epoch && u.Parent == before.Hash
+}

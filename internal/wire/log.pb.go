@@ -230,7 +230,9 @@ type Generation struct {
 	// The last epoch that was recovered.
 	After uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
 	// How far each writer had come in the archive, whether or not its entries were recovered.
-	Superseded    []*WriterEnd `protobuf:"bytes,2,rep,name=superseded,proto3" json:"superseded,omitempty"`
+	Superseded []*WriterEnd `protobuf:"bytes,2,rep,name=superseded,proto3" json:"superseded,omitempty"`
+	// Random. It becomes Cluster.generation.
+	Id            uint64 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +279,13 @@ func (x *Generation) GetSuperseded() []*WriterEnd {
 		return x.Superseded
 	}
 	return nil
+}
+
+func (x *Generation) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
 }
 
 type WriterEnd struct {
@@ -428,12 +437,14 @@ func (x *LogTail) GetRecovered() uint64 {
 	return 0
 }
 
-// Cluster is fixed when the log begins.
+// Cluster is fixed when the log begins, but for its generation.
 type Cluster struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Shards        uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
-	Replicas      uint32                 `protobuf:"varint,3,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Shards   uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
+	Replicas uint32                 `protobuf:"varint,3,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	// The id of the latest recovery, or zero. With id it names the history: see Cluster.History.
+	Generation    uint64 `protobuf:"fixed64,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -489,6 +500,13 @@ func (x *Cluster) GetReplicas() uint32 {
 	return 0
 }
 
+func (x *Cluster) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, and the same on each retry, so that a retry finds its own result.
@@ -516,7 +534,9 @@ type Command struct {
 	// For SetRepo, DeleteRepo and SetTeam.
 	Precondition *Precondition `protobuf:"bytes,33,opt,name=precondition,proto3" json:"precondition,omitempty"`
 	// If set: the hash of the token that the command is made with. It is refused unless that token allows it now.
-	ByToken       []byte `protobuf:"bytes,60,opt,name=by_token,json=byToken,proto3" json:"by_token,omitempty"`
+	ByToken []byte `protobuf:"bytes,60,opt,name=by_token,json=byToken,proto3" json:"by_token,omitempty"`
+	// If set: the Cluster.History that it was made from. Any other refuses it.
+	History       uint64 `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -710,6 +730,13 @@ func (x *Command) GetByToken() []byte {
 		return x.ByToken
 	}
 	return nil
+}
+
+func (x *Command) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
 }
 
 type isCommand_Kind interface {
@@ -2190,8 +2217,10 @@ func (x *CheckpointFile) GetInherited() bool {
 
 // Checkpoints holds the newest two, newest first.
 type Checkpoints struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	List          []*Checkpoint          `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	List  []*Checkpoint          `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
+	// In the log's anchor only: the Cluster.History of the log. Earlier releases left it out.
+	History       uint64 `protobuf:"fixed64,2,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2231,6 +2260,13 @@ func (x *Checkpoints) GetList() []*Checkpoint {
 		return x.List
 	}
 	return nil
+}
+
+func (x *Checkpoints) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
 }
 
 type CommitCheckpoint struct {
@@ -3695,7 +3731,9 @@ type Update struct {
 	Renew []uint32 `protobuf:"varint,25,rep,packed,name=renew,proto3" json:"renew,omitempty"`
 	// If set, accepted and published have lost the pushes that touch none of these shards. Sorted.
 	// All other shards have later checkpoints, which their replicas must restore.
-	OnlyFor       []uint32 `protobuf:"varint,26,rep,packed,name=only_for,json=onlyFor,proto3" json:"only_for,omitempty"`
+	OnlyFor []uint32 `protobuf:"varint,26,rep,packed,name=only_for,json=onlyFor,proto3" json:"only_for,omitempty"`
+	// The Cluster.History of the log that it was read from. It isn't stored.
+	History       uint64 `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3826,6 +3864,13 @@ func (x *Update) GetOnlyFor() []uint32 {
 		return x.OnlyFor
 	}
 	return nil
+}
+
+func (x *Update) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
 }
 
 // AccessChange gives a repository a new access.Word. Zero deletes it.
@@ -4162,13 +4207,14 @@ const file_log_proto_rawDesc = "" +
 	"floorLimit\x88\x01\x01\x12\x1f\n" +
 	"\vexport_pins\x18< \x03(\x04R\n" +
 	"exportPinsB\x0e\n" +
-	"\f_floor_limit\"S\n" +
+	"\f_floor_limit\"c\n" +
 	"\n" +
 	"Generation\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12/\n" +
 	"\n" +
 	"superseded\x18\x02 \x03(\v2\x0f.spur.WriterEndR\n" +
-	"superseded\"9\n" +
+	"superseded\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\x06R\x02id\"9\n" +
 	"\tWriterEnd\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xdd\x01\n" +
@@ -4179,11 +4225,14 @@ const file_log_proto_rawDesc = "" +
 	"\bpayloads\x18\x04 \x03(\fR\bpayloads\x12(\n" +
 	"\x06anchor\x18\x05 \x03(\v2\x10.spur.CheckpointR\x06anchor\x12\x17\n" +
 	"\atime_ms\x18\x06 \x01(\x03R\x06timeMs\x12\x1c\n" +
-	"\trecovered\x18\a \x01(\x04R\trecovered\"M\n" +
+	"\trecovered\x18\a \x01(\x04R\trecovered\"m\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x1a\n" +
-	"\breplicas\x18\x03 \x01(\rR\breplicas\"\x85\a\n" +
+	"\breplicas\x18\x03 \x01(\rR\breplicas\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x06R\n" +
+	"generation\"\x9f\a\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
 	"\bset_repo\x18\x02 \x01(\v2\r.spur.SetRepoH\x00R\asetRepo\x123\n" +
@@ -4206,7 +4255,8 @@ const file_log_proto_rawDesc = "" +
 	"\x0eforget_garbage\x182 \x01(\v2\x13.spur.ForgetGarbageH\x00R\rforgetGarbage\x12'\n" +
 	"\x0funchanged_since\x18  \x01(\x04R\x0eunchangedSince\x126\n" +
 	"\fprecondition\x18! \x01(\v2\x12.spur.PreconditionR\fprecondition\x12\x19\n" +
-	"\bby_token\x18< \x01(\fR\abyTokenB\x06\n" +
+	"\bby_token\x18< \x01(\fR\abyToken\x12\x18\n" +
+	"\ahistory\x18F \x01(\x06R\ahistoryB\x06\n" +
 	"\x04kind\"Z\n" +
 	"\fPrecondition\x12\x16\n" +
 	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x1a\n" +
@@ -4332,9 +4382,10 @@ const file_log_proto_rawDesc = "" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\fR\bchecksum\x12\x14\n" +
 	"\x05parts\x18\x04 \x03(\tR\x05parts\x12\x1c\n" +
-	"\tinherited\x18\x05 \x01(\bR\tinherited\"3\n" +
+	"\tinherited\x18\x05 \x01(\bR\tinherited\"M\n" +
 	"\vCheckpoints\x12$\n" +
-	"\x04list\x18\x01 \x03(\v2\x10.spur.CheckpointR\x04list\"\x85\x01\n" +
+	"\x04list\x18\x01 \x03(\v2\x10.spur.CheckpointR\x04list\x12\x18\n" +
+	"\ahistory\x18\x02 \x01(\x06R\ahistory\"\x85\x01\n" +
 	"\x10CommitCheckpoint\x12\x19\n" +
 	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x88\x01\x01\x120\n" +
 	"\n" +
@@ -4463,7 +4514,7 @@ const file_log_proto_rawDesc = "" +
 	"\x0ebundle_horizon\x182 \x01(\x04R\rbundleHorizon\x12-\n" +
 	"\x12membership_horizon\x18< \x01(\x04R\x11membershipHorizon\x12\x1f\n" +
 	"\vexport_pins\x18= \x03(\x04R\n" +
-	"exportPins\"\xaa\x03\n" +
+	"exportPins\"\xc4\x03\n" +
 	"\x06Update\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x16\n" +
@@ -4480,7 +4531,8 @@ const file_log_proto_rawDesc = "" +
 	"\askipped\x18\x14 \x01(\x04R\askipped\x12\x18\n" +
 	"\acleared\x18\x18 \x03(\rR\acleared\x12\x14\n" +
 	"\x05renew\x18\x19 \x03(\rR\x05renew\x12\x19\n" +
-	"\bonly_for\x18\x1a \x03(\rR\aonlyFor\"6\n" +
+	"\bonly_for\x18\x1a \x03(\rR\aonlyFor\x12\x18\n" +
+	"\ahistory\x18F \x01(\x06R\ahistory\"6\n" +
 	"\fAccessChange\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x12\n" +
 	"\x04word\x18\x02 \x01(\aR\x04word\"5\n" +

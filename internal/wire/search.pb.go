@@ -100,7 +100,9 @@ type View struct {
 	// More of them: those that have lost data. They may be many, and are the same for all callers.
 	Damaged *RepoSet `protobuf:"bytes,10,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// E is from before the replicas had definitions and words, so every file is in the last class.
-	ByTierOnly    bool `protobuf:"varint,40,opt,name=by_tier_only,json=byTierOnly,proto3" json:"by_tier_only,omitempty"`
+	ByTierOnly bool `protobuf:"varint,40,opt,name=by_tier_only,json=byTierOnly,proto3" json:"by_tier_only,omitempty"`
+	// The Cluster.History that the epochs and ids belong to. A replica of another doesn't answer.
+	History       uint64 `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +212,13 @@ func (x *View) GetByTierOnly() bool {
 		return x.ByTierOnly
 	}
 	return false
+}
+
+func (x *View) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
 }
 
 type RepoSet struct {
@@ -1745,8 +1754,10 @@ type LookupRequest struct {
 	// With text: stop at about this many bytes of each. Zero is no limit.
 	MaxBytes uint32 `protobuf:"varint,30,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	// With text: whose work it is, and whether it goes behind searches, as in a View.
-	User          uint64 `protobuf:"varint,31,opt,name=user,proto3" json:"user,omitempty"`
-	Background    bool   `protobuf:"varint,32,opt,name=background,proto3" json:"background,omitempty"`
+	User       uint64 `protobuf:"varint,31,opt,name=user,proto3" json:"user,omitempty"`
+	Background bool   `protobuf:"varint,32,opt,name=background,proto3" json:"background,omitempty"`
+	// As in View.
+	History       uint64 `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1821,6 +1832,13 @@ func (x *LookupRequest) GetBackground() bool {
 		return x.Background
 	}
 	return false
+}
+
+func (x *LookupRequest) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
 }
 
 type LookupResponse struct {
@@ -1964,11 +1982,13 @@ func (x *Found) GetLossy() bool {
 
 // DigestRequest asks what shards hold of the repositories with ids in [first, last].
 type DigestRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Shards        []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
-	First         uint32                 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
-	Last          uint32                 `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Epoch  uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Shards []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	First  uint32                 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	Last   uint32                 `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
+	// As in View.
+	History       uint64 `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2027,6 +2047,13 @@ func (x *DigestRequest) GetFirst() uint32 {
 func (x *DigestRequest) GetLast() uint32 {
 	if x != nil {
 		return x.Last
+	}
+	return 0
+}
+
+func (x *DigestRequest) GetHistory() uint64 {
+	if x != nil {
+		return x.History
 	}
 	return 0
 }
@@ -2395,7 +2422,7 @@ var File_search_proto protoreflect.FileDescriptor
 
 const file_search_proto_rawDesc = "" +
 	"\n" +
-	"\fsearch.proto\x12\x04spur\"\xe1\x02\n" +
+	"\fsearch.proto\x12\x04spur\"\xfb\x02\n" +
 	"\x04View\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12#\n" +
 	"\rcontent_epoch\x18\x02 \x01(\x04R\fcontentEpoch\x12!\n" +
@@ -2411,7 +2438,8 @@ const file_search_proto_rawDesc = "" +
 	"\adamaged\x18\n" +
 	" \x01(\v2\r.spur.RepoSetR\adamaged\x12 \n" +
 	"\fby_tier_only\x18( \x01(\bR\n" +
-	"byTierOnly\"3\n" +
+	"byTierOnly\x12\x18\n" +
+	"\ahistory\x18F \x01(\x06R\ahistory\"3\n" +
 	"\aRepoSet\x12\x14\n" +
 	"\x05repos\x18\x01 \x01(\fR\x05repos\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"S\n" +
@@ -2577,7 +2605,7 @@ const file_search_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1a\n" +
 	"\blanguage\x18\x02 \x01(\tR\blanguage\x12\x12\n" +
 	"\x04repo\x18\x03 \x01(\rR\x04repo\x12\x14\n" +
-	"\x05files\x18\x04 \x01(\x04R\x05files\"\xac\x01\n" +
+	"\x05files\x18\x04 \x01(\x04R\x05files\"\xc6\x01\n" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
 	"\x05wants\x18\x02 \x03(\v2\n" +
@@ -2587,7 +2615,8 @@ const file_search_proto_rawDesc = "" +
 	"\x04user\x18\x1f \x01(\x04R\x04user\x12\x1e\n" +
 	"\n" +
 	"background\x18  \x01(\bR\n" +
-	"background\"o\n" +
+	"background\x12\x18\n" +
+	"\ahistory\x18F \x01(\x06R\ahistory\"o\n" +
 	"\x0eLookupResponse\x12\x1a\n" +
 	"\banswered\x18\x01 \x03(\rR\banswered\x12!\n" +
 	"\x05found\x18\x02 \x03(\v2\v.spur.FoundR\x05found\x12\x1e\n" +
@@ -2598,12 +2627,13 @@ const file_search_proto_rawDesc = "" +
 	"\x04text\x18\x02 \x01(\fR\x04text\x12\x16\n" +
 	"\x06binary\x18\x03 \x01(\bR\x06binary\x12\x12\n" +
 	"\x04more\x18\x1e \x01(\bR\x04more\x12\x14\n" +
-	"\x05lossy\x18\x04 \x01(\bR\x05lossy\"g\n" +
+	"\x05lossy\x18\x04 \x01(\bR\x05lossy\"\x81\x01\n" +
 	"\rDigestRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\rR\x05first\x12\x12\n" +
-	"\x04last\x18\x04 \x01(\rR\x04last\"X\n" +
+	"\x04last\x18\x04 \x01(\rR\x04last\x12\x18\n" +
+	"\ahistory\x18F \x01(\x06R\ahistory\"X\n" +
 	"\x0eDigestResponse\x12\x1a\n" +
 	"\banswered\x18\x01 \x03(\rR\banswered\x12*\n" +
 	"\adigests\x18\x02 \x03(\v2\x10.spur.RepoDigestR\adigests\"^\n" +

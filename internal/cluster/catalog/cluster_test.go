@@ -34,7 +34,7 @@ func TestMain(m *testing.M) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	// A compressor makes a channel at its first use, which must not belong to one test's bubble.
 	_, _ = frame.Expand(frame.Compress(nil, make([]byte, 1024)), 1024)
-	_, _ = state.EncodeAnchor(&wire.Checkpoint{Id: "first use"})
+	_, _ = state.EncodeAnchor(nil, &wire.Checkpoint{Id: "first use"})
 	os.Exit(m.Run())
 }
 
@@ -284,6 +284,8 @@ func (c *cluster) report() {
 	go func() {
 		for ctx := c.t.Context(); wait.Sleep(ctx, 100*time.Millisecond); {
 			report := &wire.NodeReport{Node: &wire.Node{Name: "node", Machine: "machine"}}
+			status, _ := c.Status(ctx, &wire.Empty{}) // Without a leader the report goes nowhere.
+			report.History = status.GetCluster().History()
 			for shard := range uint32(4) {
 				report.Replicas = append(report.Replicas, &wire.ReplicaReport{Shard: shard, Received: c.head(), Applied: c.head()})
 			}

@@ -126,7 +126,7 @@ func anchorAfter(v *state.View, commands []*wire.Command) ([]byte, error) {
 	for _, cmd := range commands {
 		if c := cmd.GetCommitCheckpoint(); c != nil && c.Shard == nil {
 			if kept, refusal := v.CheckpointsAfter(c); refusal == nil {
-				return state.EncodeAnchor(kept.List...)
+				return state.EncodeAnchor(v.Meta().Cluster, kept.List...)
 			}
 		}
 	}

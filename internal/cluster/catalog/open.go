@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,7 +56,7 @@ func (s *Server) prepareLog(ctx context.Context) (founding bool, err error) {
 	if seed == nil {
 		return true, nil
 	}
-	anchor, err := state.EncodeAnchor(seed.Anchor...)
+	anchor, err := state.EncodeAnchor(seed.Cluster, seed.Anchor...)
 	if err != nil {
 		return false, err
 	}
@@ -68,10 +69,11 @@ func (s *Server) openDatabase(ctx context.Context) (*state.State, error) {
 	if err != nil {
 		return nil, err
 	}
-	anchor, err := state.DecodeAnchor(raw)
+	kept, err := state.DecodeAnchor(raw)
 	if err != nil {
 		return nil, err
 	}
+	anchor := kept.List
 	cluster, err := clusterOf(ctx, s.config.Log, anchor)
 	if err != nil {
 		return nil, err
@@ -88,11 +90,46 @@ func (s *Server) openDatabase(ctx context.Context) (*state.State, error) {
 	}
 	meta := st.Meta()
 	otherCluster := meta.Cluster != nil && cluster != "" && meta.Cluster.Id != cluster
-	otherGeneration := meta.Epoch > 0 && len(anchor) > 0 && anchor[0].Epoch >= meta.Epoch+wire.GenerationGap
-	if otherCluster || otherGeneration {
+	if otherCluster {
 		return nil, errors.Join(errOtherHistory, st.Close())
 	}
+	if meta.Epoch > 0 && ofOtherGeneration(meta, kept) {
+		// If it is etcd that is out of date, a recovery will want this disk where it is.
+		return nil, errors.Join(cmp.Or(s.checkLogReachesStore(ctx, cluster), errOtherHistory), st.Close())
+	}
 	return st, nil
+}
+
+// ofOtherGeneration compares a disk with the log's anchor. The recoveries of release 8a4a678 have no
+// id, so only the epochs that they skipped tell of them.
+func ofOtherGeneration(disk *wire.Meta, anchor *wire.Checkpoints) bool {
+	if len(anchor.List) == 0 {
+		return false
+	}
+	if anchor.List[0].Epoch >= disk.Epoch+wire.GenerationGap {
+		return true
+	}
+	if anchor.History == 0 {
+		return disk.Cluster.Generation != 0
+	}
+	return anchor.History != disk.Cluster.History()
+}
+
+// checkLogReachesStore returns errBehindStore if the archive goes on past etcd's newest entry.
+func (s *Server) checkLogReachesStore(ctx context.Context, cluster string) error {
+	listing, err := archive.List(ctx, s.config.Store)
+	if err != nil {
+		return err
+	}
+	head, err := s.config.Log.Head(ctx)
+	if err != nil {
+		return err
+	}
+	newest := listing.Of(cluster).Newest()
+	if newest.Last > head.Epoch {
+		return fmt.Errorf("%w (it has %s)", errBehindStore, newest.Name)
+	}
+	return nil
 }
 
 // restore uses the good files of a discarded database too. If a checkpoint is damaged, it has the leader take new ones.

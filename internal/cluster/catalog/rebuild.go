@@ -202,7 +202,7 @@ func (j *rebuild) listFiles(ctx context.Context, layout *wire.Map, shards *roari
 	group.SetLimit(shardsAtOnce)
 	for shard := range roaring.Values(shards) {
 		group.Go(func() error {
-			ops, err := j.listShard(ctx, layout, &wire.ListFilesRequest{Shard: shard, Repo: j.repo, Epoch: epoch})
+			ops, err := j.listShard(ctx, layout, &wire.ListFilesRequest{Shard: shard, Repo: j.repo, Epoch: epoch, History: layout.Cluster.History()})
 			mu.Lock()
 			defer mu.Unlock()
 			for _, op := range ops {

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/search/query"
@@ -144,6 +145,9 @@ func (s *Server) GetAccess(_ *wire.GetAccessRequest, stream grpc.ServerStreaming
 
 // Follow implements wire.CatalogServer.
 func (s *Server) Follow(req *wire.FollowRequest, stream grpc.ServerStreamingServer[wire.Updates]) error {
+	if err := s.checkReached(stream.Context(), req.After); err != nil {
+		return err
+	}
 	for after := req.After; ; {
 		updates, err := readAfter(s, func(r *replica) error { return r.reach(stream.Context(), after+1) },
 			func(v *state.View) ([]*wire.Update, error) { return v.Updates(after) })
@@ -155,6 +159,21 @@ func (s *Server) Follow(req *wire.FollowRequest, stream grpc.ServerStreamingServ
 		}
 		after = updates[len(updates)-1].Epoch
 	}
+}
+
+// checkReached refuses an epoch that the log has yet to reach, since that is another history's.
+func (s *Server) checkReached(ctx context.Context, epoch uint64) error {
+	r, err := s.replica()
+	if err != nil || epoch <= r.state.Meta().Epoch {
+		return err
+	}
+	if err := r.catchUp(ctx); err != nil {
+		return err
+	}
+	if epoch > r.state.Meta().Epoch {
+		return api.Errorf(api.CodeSnapshotExpired, "Restore from a checkpoint.", "epoch %d is of another history", epoch)
+	}
+	return nil
 }
 
 // Submit implements wire.CatalogServer.
@@ -205,9 +224,17 @@ func (s *Server) Pin(_ context.Context, req *wire.PinRequest) (*wire.Empty, erro
 
 // Report implements wire.CatalogServer.
 func (s *Server) Report(_ context.Context, req *wire.Reports) (*wire.Empty, error) {
+	r, err := s.replica()
+	if err != nil {
+		return nil, err
+	}
+	history := r.state.Meta().Cluster.History()
 	return s.tellLeader(func(l *leader.Leader) {
 		now := time.Now()
 		for _, report := range req.List {
+			if report.History != history {
+				report = &wire.NodeReport{Node: report.Node, Version: report.Version}
+			}
 			l.Report(now, report)
 		}
 	})

@@ -124,7 +124,9 @@ func (s *Spread) Fetch(ctx context.Context, req *wire.FetchRequest) (*wire.Fetch
 
 // NarrowLookup returns a request's part for some of its wants.
 func NarrowLookup(req *wire.LookupRequest, wants []*wire.Want) *wire.LookupRequest {
-	return &wire.LookupRequest{Epoch: req.Epoch, Wants: wants, Text: req.Text, MaxBytes: req.MaxBytes, User: req.User, Background: req.Background}
+	return &wire.LookupRequest{
+		History: req.History, Epoch: req.Epoch, Wants: wants, Text: req.Text, MaxBytes: req.MaxBytes, User: req.User, Background: req.Background,
+	}
 }
 
 // Lookup implements Shards. A blob may come twice.
@@ -145,7 +147,7 @@ func (s *Spread) Lookup(ctx context.Context, req *wire.LookupRequest) (*wire.Loo
 // Digest implements Shards.
 func (s *Spread) Digest(ctx context.Context, req *wire.DigestRequest) (*wire.DigestResponse, error) {
 	parts := scatter(ctx, s, plan{req.Epoch, slowHedge}, req.Shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.DigestResponse, error) {
-		return peer.client.Digest(ctx, &wire.DigestRequest{Epoch: req.Epoch, Shards: shards, First: req.First, Last: req.Last})
+		return peer.client.Digest(ctx, &wire.DigestRequest{History: req.History, Epoch: req.Epoch, Shards: shards, First: req.First, Last: req.Last})
 	})
 	return mergeDigests(parts), nil
 }

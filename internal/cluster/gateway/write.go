@@ -33,7 +33,9 @@ func (s *Server) write(c *call, command *wire.Command) (*wire.Result, error) {
 			return nil, err
 		}
 		// Each attempt is a command of its own, as the last may still be on its way to a slow replica.
-		result, err := s.cfg.Catalog.Submit(ctx, &wire.Command{Kind: command.Kind, Precondition: command.Precondition, UnchangedSince: begun.Head})
+		result, err := s.cfg.Catalog.Submit(ctx, &wire.Command{
+			Kind: command.Kind, Precondition: command.Precondition, UnchangedSince: begun.Head, History: begun.Cluster.History(),
+		})
 		if err != nil {
 			return nil, err
 		}

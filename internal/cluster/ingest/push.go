@@ -133,6 +133,7 @@ func (p *push) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, err
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	cmd.UnchangedSince, cmd.ByToken = p.before.Head, p.sender.TokenHash
+	cmd.History = p.before.Cluster.History()
 	result, err := p.in.cfg.Catalog.Submit(ctx, cmd)
 	if result.GetOvertaken() {
 		return nil, api.Errorf(api.CodeBaseMismatch, "Read the repository again, and push again.", "%s changed while this push was uploading", p.header.Repo)

@@ -17,6 +17,9 @@ const renewPause = time.Second
 // checkpoint uploads the replica, unless the newest checkpoint is as new, or it
 // hasn't got past a bad bundle that its checkpoint would then need.
 func (r *replica) checkpoint() error {
+	if !r.proved.Load() {
+		return nil
+	}
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
 	if err := r.feed.uploading.Acquire(ctx, 1); err != nil {
@@ -53,7 +56,7 @@ func (h *host) upload(ctx context.Context, saved *shard.Saved, begun uint64, par
 		return err
 	}
 	commit := &wire.CommitCheckpoint{Shard: &h.number, Checkpoint: uploaded.Since(parent), Salvaged: salvaged}
-	_, err = h.feed.Catalog.Submit(ctx, &wire.Command{Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: commit}})
+	_, err = h.submit(ctx, &wire.Command{Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: commit}})
 	return err
 }
 

@@ -26,8 +26,10 @@ const nearEnough = 64
 // own, so that it holds up no other.
 type feed struct {
 	*Node
-	table *access.Table
-	cache *access.Cache
+	// history is the one that the table was proved to be of. The feed ends with it.
+	history uint64
+	table   *access.Table
+	cache   *access.Cache
 	// advanced fires when the table has.
 	advanced wait.Signal
 
@@ -36,8 +38,8 @@ type feed struct {
 	restart context.CancelFunc
 }
 
-func newFeed(n *Node, cache *access.Cache) *feed {
-	return &feed{Node: n, table: cache.Table(), cache: cache, members: map[*replica]bool{}, restart: func() {}}
+func newFeed(n *Node, cache *access.Cache, history uint64) *feed {
+	return &feed{Node: n, history: history, table: cache.Table(), cache: cache, members: map[*replica]bool{}, restart: func() {}}
 }
 
 // update is a wire.Update with the shards of each accepted push decoded.
@@ -59,8 +61,10 @@ func (f *feed) run(ctx context.Context) error {
 			req.After = min(req.After, r.received.Load())
 			req.Shards = append(req.Shards, r.number)
 		}
-		err := f.follow(stream, req, func(u update) error {
-			f.cache.Apply(u.Update)
+		err := f.follow(stream, f.history, req, func(u update) error {
+			if err := extendTable(f.cache, u.Update); err != nil {
+				return err
+			}
 			for _, r := range members {
 				r.receive(u)
 			}
@@ -68,15 +72,15 @@ func (f *feed) run(ctx context.Context) error {
 			return nil
 		})
 		restart()
-		if isExpired(err) {
+		if isExpired(err) || errors.Is(err, errUnfitTable) {
 			return err
 		}
 	}
 	return ctx.Err()
 }
 
-// follow reads the log through one relay after another, until ctx ends, each fails or the log has moved on too far.
-func (n *Node) follow(ctx context.Context, req *wire.FollowRequest, each func(update) error) error {
+// follow reads one history's log through one relay after another, until ctx ends, each fails or the log has moved on too far.
+func (n *Node) follow(ctx context.Context, history uint64, req *wire.FollowRequest, each func(update) error) error {
 	for {
 		var stop, err error
 		n.relays.stream(ctx, func(ctx context.Context, client relayClient) error {
@@ -85,8 +89,8 @@ func (n *Node) follow(ctx context.Context, req *wire.FollowRequest, each func(up
 			}, func(updates *wire.Updates) error {
 				for _, u := range updates.List {
 					shards, err := u.AcceptedShards()
-					if err != nil || u.Previous() != req.After {
-						return errors.Join(errors.New("the relay's updates are out of order"), err)
+					if err != nil || u.Previous() != req.After || u.History != history {
+						return errors.Join(errors.New("the relay's updates are out of order, or of another history"), err)
 					}
 					stop = each(update{u, shards})
 					if stop != nil {
@@ -117,7 +121,7 @@ func (f *feed) serve(ctx context.Context, r *replica) error {
 	// It stays behind the table, which must have applied whatever a replica does.
 	near := func() bool { return r.received.Load()+nearEnough >= f.table.Epoch() }
 	if !near() {
-		err := f.follow(ctx, &wire.FollowRequest{After: r.received.Load(), Shards: []uint32{r.number}}, func(u update) error {
+		err := f.follow(ctx, f.history, &wire.FollowRequest{After: r.received.Load(), Shards: []uint32{r.number}}, func(u update) error {
 			r.receive(u)
 			if near() {
 				return errNear

@@ -42,7 +42,7 @@ func TestLogGoesOnThroughAnotherRelayWhenOnePauses(t *testing.T) {
 		n.relays.settle(&wire.Briefing{Feeders: []string{"first", "second"}})
 		var epochs []uint64
 		began := time.Now()
-		err := n.follow(t.Context(), &wire.FollowRequest{}, func(u update) error {
+		err := n.follow(t.Context(), 0, &wire.FollowRequest{}, func(u update) error {
 			epochs = append(epochs, u.Epoch)
 			if u.Epoch == 4 {
 				return io.EOF

@@ -47,6 +47,15 @@ func newHost(ctx context.Context, f *feed, cluster string, number uint32) *host 
 	return &host{feed: f, cluster: cluster, number: number, dir: f.shardDir(number), ctx: ctx, cancel: cancel, done: make(chan struct{})}
 }
 
+// provedReplica returns the replica if there is one that may speak for the shard, or else nil.
+func (h *host) provedReplica() *replica {
+	r := h.open.Load()
+	if r == nil || !r.proved.Load() {
+		return nil
+	}
+	return r
+}
+
 // stop returns once the folder is no longer in use.
 func (h *host) stop() {
 	h.cancel()
@@ -102,12 +111,18 @@ func (f *feed) predatesRecovery(at shard.Position) bool {
 }
 
 func (h *host) checkpoints(ctx context.Context, unreadable ...*wire.LostPush) (*wire.GetCheckpointsResponse, error) {
-	return h.feed.Catalog.GetCheckpoints(ctx, &wire.GetCheckpointsRequest{Shard: h.number, Unreadable: unreadable})
+	return h.feed.askCatalog(ctx, &wire.GetCheckpointsRequest{Shard: h.number, Unreadable: unreadable})
+}
+
+// submit runs a command, unless the log has become another history's.
+func (h *host) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, error) {
+	cmd.History = h.feed.history
+	return h.feed.Catalog.Submit(ctx, cmd)
 }
 
 // askForCheckpoints logs that the shard's checkpoints must be taken anew.
 func (h *host) askForCheckpoints(ctx context.Context, why *wire.RenewCheckpoints) error {
 	why.Shards = []uint32{h.number}
-	_, err := h.feed.Catalog.Submit(ctx, &wire.Command{Kind: &wire.Command_RenewCheckpoints{RenewCheckpoints: why}})
+	_, err := h.submit(ctx, &wire.Command{Kind: &wire.Command_RenewCheckpoints{RenewCheckpoints: why}})
 	return err
 }

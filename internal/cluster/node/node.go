@@ -118,9 +118,9 @@ func (n *Node) Run(ctx context.Context) error {
 	background.Go(func() { n.report(ctx) })
 	background.Go(func() { _ = n.relay.Run(ctx) }) // It ends only with ctx.
 	for ok := true; ok; ok = wait.Sleep(ctx, retryPause) {
-		cache, err := n.loadTable(ctx)
+		f, err := n.loadTable(ctx)
 		if err == nil {
-			err = n.hostWith(ctx, cache)
+			err = n.hostWith(ctx, f)
 		}
 		if ctx.Err() == nil {
 			slog.Warn("loading the access table again", "reason", err)
@@ -130,21 +130,24 @@ func (n *Node) Run(ctx context.Context) error {
 }
 
 // hostWith follows the assignment for as long as the log can keep a table current.
-func (n *Node) hostWith(ctx context.Context, cache *access.Cache) error {
+func (n *Node) hostWith(ctx context.Context, f *feed) error {
 	ctx, cancel := context.WithCancelCause(ctx)
-	f := newFeed(n, cache)
 	n.table.Store(f.table)
 	defer n.table.Store(nil)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { cancel(f.run(ctx)) })
-	tasks.Go(func() { keepTable(ctx, cache) })
+	tasks.Go(func() { cancel(f.watchHistory(ctx)) })
+	tasks.Go(func() { keepTable(ctx, f.cache) })
 	defer n.hosted.Store(&map[uint32]*host{})
 	for last := (*wire.Assignment)(nil); ; {
 		if err := n.assigned.Until(ctx, func() bool { return n.assignment.Load() != last }); err != nil {
 			return err
 		}
 		last = n.assignment.Load()
+		if last.Cluster.History() != f.history {
+			continue // One of the two is about to be replaced.
+		}
 		before, hosted := *n.hosted.Load(), map[uint32]*host{}
 		for _, shard := range last.Shards {
 			hosted[shard] = before[shard]

@@ -30,6 +30,9 @@ type replica struct {
 	tasks sync.WaitGroup
 
 	received, applied atomic.Uint64
+	// proved is set once the folder's last entry is known to be the log's. Until then the
+	// replica neither answers, reports nor checkpoints.
+	proved atomic.Bool
 	// moved fires when a step is queued or applied.
 	moved wait.Signal
 	// behindSince is when a request first found it behind, or nil if the last one didn't.
@@ -59,6 +62,8 @@ func newReplica(h *host, engine *shard.Shard) *replica {
 	r.ctx, r.fail = context.WithCancelCause(h.ctx)
 	at := engine.Position()
 	r.hash = at.Hash
+	tableEpoch, tableHash := h.feed.table.Position()
+	r.proved.Store(at.Epoch == 0 || at.Epoch == tableEpoch && at.Hash == tableHash)
 	r.received.Store(at.Epoch)
 	r.applied.Store(at.Epoch)
 	r.mu.Lock()
@@ -97,6 +102,7 @@ func (r *replica) receive(u update) {
 		r.fail(fmt.Errorf("%w: entry %d has another parent", errForeign, u.Epoch))
 		return
 	}
+	r.proved.Store(true)
 	if len(u.OnlyFor) > 0 && !slices.Contains(u.OnlyFor, r.number) {
 		r.fail(fmt.Errorf("%w: entry %d is kept only for other shards", errTooOld, u.Epoch))
 		return

@@ -44,7 +44,8 @@ func (n *Node) report(ctx context.Context) {
 }
 
 func (n *Node) accept(b *wire.Briefing) error {
-	if b.MapEpoch <= n.briefing.Load().GetMapEpoch() {
+	otherHistory := b.Assignment != nil && b.Assignment.Cluster.History() != n.assignment.Load().GetCluster().History()
+	if b.MapEpoch <= n.briefing.Load().GetMapEpoch() && !otherHistory {
 		return nil
 	}
 	n.briefing.Store(b)
@@ -63,7 +64,8 @@ func (n *Node) sendReports(ctx context.Context, send func(*wire.NodeReport) erro
 		changed := n.progress.Next()
 		report := &wire.NodeReport{Node: n.Self, Version: release.Version()}
 		for _, h := range *n.hosted.Load() {
-			if r := h.open.Load(); r != nil {
+			report.History = h.feed.history
+			if r := h.provedReplica(); r != nil {
 				report.Replicas = append(report.Replicas, r.report())
 			} else if h.unrestorable.Load() {
 				report.Unrestorable = append(report.Unrestorable, h.number)

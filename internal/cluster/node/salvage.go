@@ -120,5 +120,5 @@ func (h *host) beginEmpty(ctx context.Context, kept *wire.GetCheckpointsResponse
 
 func (h *host) mark(ctx context.Context, repos *wire.MarkShardRepos) (*wire.Result, error) {
 	repos.Shard = h.number
-	return h.feed.Catalog.Submit(ctx, &wire.Command{Kind: &wire.Command_MarkShardRepos{MarkShardRepos: repos}})
+	return h.submit(ctx, &wire.Command{Kind: &wire.Command_MarkShardRepos{MarkShardRepos: repos}})
 }

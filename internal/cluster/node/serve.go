@@ -22,12 +22,12 @@ const (
 	closeBehind = 8
 )
 
-// ready returns those of these shards' replicas that have applied an epoch.
-func (n *Node) ready(ctx context.Context, shards []uint32, epoch uint64) []*replica {
+// ready returns those of these shards' replicas that have applied an epoch of a history.
+func (n *Node) ready(ctx context.Context, shards []uint32, history, epoch uint64) []*replica {
 	hosted, replicas := *n.hosted.Load(), make([]*replica, 0, len(shards))
 	for _, number := range shards {
-		if h := hosted[number]; h != nil {
-			if r := h.open.Load(); r != nil && r.reach(ctx, epoch) {
+		if h := hosted[number]; h != nil && h.feed.history == history {
+			if r := h.provedReplica(); r != nil && r.reach(ctx, epoch) {
 				replicas = append(replicas, r)
 			}
 		}
@@ -111,7 +111,7 @@ func (n *Node) Lookup(ctx context.Context, req *wire.LookupRequest) (*wire.Looku
 		texts = &scan.TextReader{Yield: turn.Yield}
 		resp.Work = &texts.Work
 	}
-	for _, r := range n.ready(ctx, shardsOf(req.Wants), req.Epoch) {
+	for _, r := range n.ready(ctx, shardsOf(req.Wants), req.History, req.Epoch) {
 		found, err := r.engine.Lookup(ctx, fanout.NarrowLookup(req, wants[r.number]), texts)
 		r.retire(err)
 		if err == nil {
@@ -124,7 +124,7 @@ func (n *Node) Lookup(ctx context.Context, req *wire.LookupRequest) (*wire.Looku
 // Digest implements wire.ShardsServer.
 func (n *Node) Digest(ctx context.Context, req *wire.DigestRequest) (*wire.DigestResponse, error) {
 	resp := &wire.DigestResponse{}
-	for _, r := range n.ready(ctx, req.Shards, req.Epoch) {
+	for _, r := range n.ready(ctx, req.Shards, req.History, req.Epoch) {
 		digests, err := r.engine.Digest(req)
 		r.retire(err)
 		if err == nil {

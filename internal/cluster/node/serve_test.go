@@ -24,7 +24,7 @@ func advance(t *testing.T, r *replica) {
 func TestReplicaBehindTheAccessEpochStaysOutOfTheAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := &Node{Config: Config{Dir: t.TempDir()}, readers: newReaderCache()}
-		f, hosted := newFeed(n, access.NewCache("", access.NewTable())), map[uint32]*host{}
+		f, hosted := newFeed(n, access.NewCache("", access.NewTable()), 0), map[uint32]*host{}
 		for number := range uint32(2) {
 			h := newHost(t.Context(), f, "cluster", number)
 			engine, err := shard.Open(h.dir, f.table)
@@ -55,7 +55,7 @@ func TestReplicaBehindTheAccessEpochStaysOutOfTheAnswer(t *testing.T) {
 
 // Such an update may have lost a push that the replica has yet to apply.
 func TestAReplicaRefusesAnUpdateThatIsKeptForOtherShards(t *testing.T) {
-	f := newFeed(&Node{Config: Config{Dir: t.TempDir()}}, access.NewCache("", access.NewTable()))
+	f := newFeed(&Node{Config: Config{Dir: t.TempDir()}}, access.NewCache("", access.NewTable()), 0)
 	h := newHost(t.Context(), f, "cluster", 1)
 	engine, err := shard.Open(h.dir, f.table)
 	require.NoError(t, err)

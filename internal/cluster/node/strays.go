@@ -45,7 +45,7 @@ func (f *feed) dropStray(ctx context.Context, dir, cluster string, number uint32
 	if f.foreign(contents.Position, cluster, number) || f.predatesRecovery(contents.Position) {
 		return aside.Move(dir)
 	}
-	kept, err := f.Catalog.GetCheckpoints(ctx, &wire.GetCheckpointsRequest{Shard: number})
+	kept, err := f.askCatalog(ctx, &wire.GetCheckpointsRequest{Shard: number})
 	if err != nil {
 		return err
 	}

@@ -30,24 +30,21 @@ var tablesFetched = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "spur_shard_access_tables_fetched_total", Help: "Access tables fetched whole, because the one on disk was absent, damaged, too old or from another history.",
 })
 
-var (
-	errUnfitTable = errors.New("the log doesn't lead on from it")
-	errAtHead     = errors.New("the table has reached the log's head")
-)
-
-// loadTable returns an access table that is at least as new as the log was when it was called. It
-// comes from this process's disk, or else its feeder, or else a catalog: 1,000 copies are too many for the catalogs.
-func (n *Node) loadTable(ctx context.Context) (*access.Cache, error) {
+// loadTable returns a feed whose access table is proved, and at least as new as the log was when it was called.
+// The table comes from this process's disk, or else its feeder, or else a catalog: 1,000 copies are too many for the catalogs.
+func (n *Node) loadTable(ctx context.Context) (*feed, error) {
 	path := filepath.Join(n.Dir, tableFile)
 	// The feeders are known from the first assignment on.
 	if err := n.assigned.Until(ctx, func() bool { return n.assignment.Load() != nil }); err != nil {
 		return nil, err
 	}
-	cache, hash, err := access.OpenCache(path)
+	var f *feed
+	cache, err := access.OpenCache(path)
 	if err == nil {
+		f, err = n.prove(ctx, cache)
 		// A catalog that doesn't answer is no reason to give the file up.
-		if err = n.catchUp(ctx, cache, &hash); !errors.Is(err, errUnfitTable) {
-			return cache, err
+		if !errors.Is(err, errUnfitTable) {
+			return f, err
 		}
 	}
 	if !errors.Is(err, fs.ErrNotExist) {
@@ -59,48 +56,18 @@ func (n *Node) loadTable(ctx context.Context) (*access.Cache, error) {
 	if len(n.Relays) == 0 && len(feeders) > 0 && !slices.Contains(feeders, n.Self.Address) {
 		table, err := n.copyTable(ctx, feeders[0])
 		if err == nil {
-			cache = access.NewCache(path, table)
-			err = n.catchUp(ctx, cache, nil)
+			f, err = n.prove(ctx, access.NewCache(path, table))
 		}
 		if err == nil {
-			return cache, nil
+			return f, nil
 		}
 		slog.Warn("can't copy the feeder's access table", "feeder", feeders[0], "reason", err)
 	}
 	table, err := n.Catalog.AccessTable(ctx)
-	return access.NewCache(path, table), err
-}
-
-// catchUp brings a table to the log's head. If hash is given, it checks that the table's last entry is the log's.
-func (n *Node) catchUp(ctx context.Context, cache *access.Cache, hash *uint64) error {
-	log, err := n.Catalog.GetCheckpoints(ctx, &wire.GetCheckpointsRequest{})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	switch at := cache.Table().Epoch(); {
-	case at > log.Head, at < log.LogFloor, log.Head >= at+wire.GenerationGap, at == log.Head && hash != nil && *hash != log.HeadHash:
-		return errUnfitTable
-	case at == log.Head:
-		return nil
-	}
-	err = n.follow(ctx, &wire.FollowRequest{After: cache.Table().Epoch()}, func(u update) error {
-		if hash != nil && u.Parent != *hash {
-			return errUnfitTable
-		}
-		hash = &u.Hash
-		cache.Apply(u.Update)
-		if u.Epoch >= log.Head {
-			return errAtHead
-		}
-		return nil
-	})
-	switch {
-	case errors.Is(err, errAtHead):
-		return nil
-	case isExpired(err):
-		return errUnfitTable
-	}
-	return err
+	return n.prove(ctx, access.NewCache(path, table))
 }
 
 func (n *Node) copyTable(ctx context.Context, address string) (*access.Table, error) {

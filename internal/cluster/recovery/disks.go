@@ -43,6 +43,21 @@ func readDisks(paths []string) ([]disk, error) {
 	return disks, nil
 }
 
+// ofNewestHistory leaves out the disks of any history but the one that the archive ends in, however
+// far they have come. A recovery ended theirs, and the store may lack their objects.
+func (s *source) ofNewestHistory(ctx context.Context, disks []disk) ([]disk, error) {
+	for _, o := range slices.Backward(s.listing) {
+		tail, err := s.read(ctx, o)
+		if err != nil {
+			return nil, err
+		}
+		if tail != nil {
+			return slices.DeleteFunc(disks, func(d disk) bool { return d.meta.Cluster.History() != tail.Cluster.History() }), nil
+		}
+	}
+	return disks, nil
+}
+
 // copyTo links the database into dir, and checks every block of it.
 func (d disk) copyTo(dir string) (err error) {
 	st, err := state.Open(vfs.Default, d.path)

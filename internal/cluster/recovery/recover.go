@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	mathrand "math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -85,6 +86,9 @@ func Prepare(ctx context.Context, config Config) (*Recovery, error) {
 	}
 	if s.listing.Newest().Kind == archive.Backup {
 		disks = nil // One that is further on names objects that the backup lacks.
+	}
+	if disks, err = s.ofNewestHistory(ctx, disks); err != nil {
+		return nil, err
 	}
 	if r.history, err = s.longest(ctx, disks); err != nil {
 		return nil, err
@@ -191,7 +195,8 @@ func (r *Recovery) Commit(ctx context.Context) error {
 	h, name := r.history, "recovery#"+rand.Text()
 	recovered := h.Position()
 	skipTo := log.Position{Epoch: r.reached + r.epochsToSkip(), Hash: recovered.Hash}
-	first, err := h.append(skipTo, name, &wire.Batch{Generation: &wire.Generation{After: recovered.Epoch, Superseded: r.writerEnds()}})
+	generation := &wire.Generation{Id: mathrand.Uint64(), After: recovered.Epoch, Superseded: r.writerEnds()}
+	first, err := h.append(skipTo, name, &wire.Batch{Generation: generation})
 	if err != nil {
 		return err
 	}
@@ -216,7 +221,7 @@ func (r *Recovery) Commit(ctx context.Context) error {
 	if err := r.checkStopped(ctx); err != nil {
 		return err
 	}
-	seed := archive.NewTail(r.Cluster, []log.Entry{second})
+	seed := archive.NewTail(h.Meta().Cluster, []log.Entry{second})
 	seed.Anchor, seed.Recovered, seed.TimeMs = []*wire.Checkpoint{uploaded}, recovered.Epoch, time.Now().UnixMilli()
 	return archive.WriteTwice(ctx, r.store, archive.Seed, archive.WriterOf(name), seed)
 }

@@ -24,6 +24,8 @@ type feed struct {
 	grew     wait.Signal
 	heard    touch
 	mapEpoch atomic.Uint64
+	// restarts counts the times that it began anew, perhaps in another history.
+	restarts atomic.Uint64
 
 	mu      sync.Mutex
 	updates []*update // each follows the one before
@@ -52,7 +54,7 @@ func filter(updates []*update, shards *roaring.Bitmap) *wire.Updates {
 	filtered := &wire.Updates{}
 	for _, u := range updates {
 		own := &wire.Update{
-			Epoch: u.Epoch, Skipped: u.Skipped, Hash: u.Hash, Parent: u.Parent, Visible: u.Visible, SnapshotHorizon: u.SnapshotHorizon,
+			History: u.History, Epoch: u.Epoch, Skipped: u.Skipped, Hash: u.Hash, Parent: u.Parent, Visible: u.Visible, SnapshotHorizon: u.SnapshotHorizon,
 			Lists: u.Lists, Access: u.Access, Published: u.Published, Cleared: u.Cleared, Renew: u.Renew, OnlyFor: u.OnlyFor,
 		}
 		for i, push := range u.Accepted {
@@ -83,6 +85,8 @@ func (f *feed) forget() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.updates = nil
+	f.mapEpoch.Store(0)
+	f.restarts.Add(1)
 }
 
 func (f *feed) add(list []*wire.Update) error {
@@ -91,6 +95,10 @@ func (f *feed) add(list []*wire.Update) error {
 		return err
 	}
 	f.mu.Lock()
+	if kept := len(f.updates); kept > 0 && !list[0].Follows(f.updates[kept-1].Update) {
+		f.mu.Unlock()
+		return errors.New("the log is of another history now")
+	}
 	f.updates = append(f.updates, updates...)
 	f.updates = f.updates[max(0, len(f.updates)-keptUpdates):]
 	f.mu.Unlock()

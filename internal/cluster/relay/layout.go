@@ -21,7 +21,14 @@ type layout struct {
 
 // followMap fetches the map whenever the log tells of a newer one.
 func (r *Relay) followMap(ctx context.Context) {
-	for have := uint64(0); r.feed.grew.Until(ctx, func() bool { return r.feed.mapEpoch.Load() > have }) == nil; {
+	var have, restarts uint64
+	outdated := func() bool {
+		if now := r.feed.restarts.Load(); now != restarts {
+			have, restarts = 0, now // Another history's map may have a lower epoch.
+		}
+		return r.feed.mapEpoch.Load() > have
+	}
+	for r.feed.grew.Until(ctx, outdated) == nil {
 		pause := signOfLife
 		m, err := r.config.Catalog.GetMap(ctx, &wire.GetMapRequest{After: have})
 		noteFailure(ctx, "map", err)

@@ -127,7 +127,7 @@ func (j *job) want(id []byte) *wire.Want {
 func (s *Searcher) Lookup(ctx context.Context, cluster *wire.Cluster, epoch uint64, ids []blob.ID, text bool) (found map[blob.ID]*wire.Found, complete bool) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	req := &wire.LookupRequest{Epoch: epoch, Text: text}
+	req := &wire.LookupRequest{History: cluster.History(), Epoch: epoch, Text: text}
 	var asked []uint32
 	for _, id := range ids {
 		shard := id.Shard(cluster.Shards)
@@ -146,5 +146,5 @@ func (s *Searcher) Lookup(ctx context.Context, cluster *wire.Cluster, epoch uint
 func (s *Searcher) Digest(ctx context.Context, cluster *wire.Cluster, epoch uint64, first, last uint32) (*wire.DigestResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, digestTimeout)
 	defer cancel()
-	return s.Shards.Digest(ctx, &wire.DigestRequest{Epoch: epoch, Shards: allShards(cluster), First: first, Last: last})
+	return s.Shards.Digest(ctx, &wire.DigestRequest{History: cluster.History(), Epoch: epoch, Shards: allShards(cluster), First: first, Last: last})
 }

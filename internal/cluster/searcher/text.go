@@ -55,7 +55,8 @@ func (s *Searcher) ReadText(ctx context.Context, who *wire.Credentials, text Tex
 			AfterLine: uint32(cutter.line - 1), Offset: uint32(cutter.offset), LastLine: uint32(min(text.EndLine, math.MaxInt32)),
 		}
 		piece, work, err := s.readPiece(ctx, &wire.LookupRequest{
-			Epoch: text.Epoch, Wants: []*wire.Want{want}, Text: true, MaxBytes: size, User: caller.ID(), Background: background,
+			History: text.Cluster.History(), Epoch: text.Epoch,
+			Wants: []*wire.Want{want}, Text: true, MaxBytes: size, User: caller.ID(), Background: background,
 		})
 		if err != nil {
 			return err

@@ -51,27 +51,28 @@ type cacheFile struct {
 func NewCache(path string, table *Table) *Cache { return &Cache{path: path, table: table} }
 
 // OpenCache reads the file at path, up to its first bad record. The table is then exactly as it was
-// after the log entry with this hash, and the caller must check that its log has that entry.
-func OpenCache(path string) (c *Cache, hash uint64, err error) {
+// after the log entry at its Position, and the caller must check that its log has that entry.
+func OpenCache(path string) (*Cache, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	defer file.Close()
 	in, header := bufio.NewReaderSize(file, 1<<20), make([]byte, len(cacheMagic)+4)
 	if _, err := io.ReadFull(in, header); err != nil || string(header[:len(cacheMagic)]) != cacheMagic {
-		return nil, 0, errBadCache
+		return nil, errBadCache
 	}
-	c = NewCache(path, NewTable())
+	c := NewCache(path, NewTable())
 	c.file = cacheFile{salt: frame.Salt(binary.LittleEndian.Uint32(header[len(cacheMagic):])), size: int64(len(header))}
 	for err == nil {
 		err = c.readRecord(in)
 	}
 	// Updates follow the last page, so one that is as new as the pages proves them all.
 	if c.last == nil || c.last.Epoch != c.table.Epoch() {
-		return nil, 0, errBadCache
+		return nil, errBadCache
 	}
-	return c, c.last.Hash, nil
+	c.table.hash = c.last.Hash // Pages of earlier releases have none.
+	return c, nil
 }
 
 func (c *Cache) readRecord(in io.Reader) error {

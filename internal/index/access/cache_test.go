@@ -36,7 +36,7 @@ func TestCacheGivesOnlyTablesThatWereTrue(t *testing.T) {
 		if epoch%10 == 0 {
 			require.NoError(t, cache.Save())
 			var err error
-			cache, _, err = OpenCache(path)
+			cache, err = OpenCache(path)
 			require.NoError(t, err)
 			require.Equal(t, epoch, cache.Table().Epoch())
 		}
@@ -49,12 +49,12 @@ func TestCacheGivesOnlyTablesThatWereTrue(t *testing.T) {
 		flipped[i] ^= 1 << (i % 8)
 		for _, bad := range [][]byte{flipped, good[:i]} {
 			require.NoError(t, os.WriteFile(path, bad, 0o600))
-			cache, hash, err := OpenCache(path)
+			cache, err := OpenCache(path)
 			if err != nil {
 				continue
 			}
 			older++
-			at := cache.Table().Epoch()
+			at, hash := cache.Table().Position()
 			require.Less(t, at, uint64(last))
 			require.Equal(t, 1000+at, hash)
 			for epoch := range at + 1 {
@@ -77,7 +77,7 @@ func BenchmarkOpenCache(b *testing.B) {
 	require.NoError(b, cache.Save())
 	b.SetBytes(cache.file.size)
 	for b.Loop() {
-		_, _, err := OpenCache(path)
+		_, err := OpenCache(path)
 		require.NoError(b, err)
 	}
 }
@@ -85,10 +85,11 @@ func BenchmarkOpenCache(b *testing.B) {
 func TestStoredCacheOpens(t *testing.T) {
 	dir := t.TempDir()
 	require.NoError(t, os.CopyFS(dir, os.DirFS("testdata")))
-	cache, hash, err := OpenCache(filepath.Join(dir, "v1.access"))
+	cache, err := OpenCache(filepath.Join(dir, "v1.access"))
 	require.NoError(t, err)
 	table := cache.Table()
-	require.Equal(t, []uint64{2, 12}, []uint64{table.Epoch(), hash})
+	epoch, hash := table.Position()
+	require.Equal(t, []uint64{2, 12}, []uint64{epoch, hash})
 	require.Equal(t, []Word{Public(4, 0), Private(3)}, []Word{table.Word(1, 1), table.Word(1, 2)})
 	require.EqualValues(t, 4, table.Owner(Private(3)))
 }

@@ -21,6 +21,7 @@ type Table struct {
 	mu      sync.RWMutex
 	history []change            // oldest first
 	byRepo  map[uint32][]change // the same changes
+	hash    uint64              // of the entry at epoch
 }
 
 // change records that a repository had the Word before until epoch.
@@ -35,6 +36,13 @@ func NewTable() *Table { return &Table{byRepo: map[uint32][]change{}} }
 
 // Epoch returns the last epoch applied.
 func (t *Table) Epoch() uint64 { return t.epoch.Load() }
+
+// Position returns the last epoch applied and that entry's hash, which stands for all entries up to it.
+func (t *Table) Position() (epoch, hash uint64) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.Epoch(), t.hash
+}
 
 // Apply takes the access changes and the snapshot horizon of an update. Updates
 // must come in order; one that is already applied does nothing.
@@ -55,6 +63,7 @@ func (t *Table) Apply(u *wire.Update) {
 		t.words.set(c.Repo, c.Word)
 	}
 	t.forget(u.SnapshotHorizon)
+	t.hash = u.Hash
 	t.epoch.Store(u.Epoch)
 }
 

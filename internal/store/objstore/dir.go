@@ -87,15 +87,17 @@ func folderOf(name string) uint64 {
 func (s *dirStore) path(name string) string { return filepath.Join(s.folder(folderOf(name)), name) }
 
 // makeFolder syncs the root even if the folder exists, since the process that
-// made it may not have done so yet.
+// made it may not have done so yet. One that it has made before may be gone: a restore replaces the store.
 func (s *dirStore) makeFolder(i uint64) error {
-	if s.made[i].Load() {
+	err := os.Mkdir(s.folder(i), 0o700)
+	exists := errors.Is(err, fs.ErrExist)
+	if exists && s.made[i].Load() {
 		return nil
 	}
-	if err := os.Mkdir(s.folder(i), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err != nil && !exists {
 		return err
 	}
-	err := durable.Sync(s.root)
+	err = durable.Sync(s.root)
 	s.made[i].Store(err == nil)
 	return err
 }

@@ -57,3 +57,16 @@ func TestFolderThatIsNotMountedIsNeitherCreatedNorTakenForEmpty(t *testing.T) {
 	require.NoError(t, err)
 	put(t, store, "c", []byte("y"))
 }
+
+// A restore replaces the folder under the processes that were left running.
+func TestAFolderStoreTakesObjectsAfterItWasReplaced(t *testing.T) {
+	root := filepath.Join(t.TempDir(), "store")
+	store, err := objstore.OpenDir(root)
+	require.NoError(t, err)
+	name, err := store.Put(t.Context(), "example", "bundle", 1, []byte("before"))
+	require.NoError(t, err)
+	require.NoError(t, os.RemoveAll(root))
+	_, err = objstore.OpenDir(root)
+	require.NoError(t, err)
+	require.NoError(t, store.PutAs(t.Context(), name, []byte("after")))
+}

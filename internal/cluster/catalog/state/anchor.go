@@ -19,8 +19,8 @@ var (
 
 // EncodeAnchor returns the log's anchor for these checkpoints of the catalog.
 // It names only their listings, so its size doesn't depend on the catalog's.
-func EncodeAnchor(newestFirst ...*wire.Checkpoint) ([]byte, error) {
-	brief := &wire.Checkpoints{}
+func EncodeAnchor(cluster *wire.Cluster, newestFirst ...*wire.Checkpoint) ([]byte, error) {
+	brief := &wire.Checkpoints{History: cluster.History()}
 	for _, c := range newestFirst {
 		brief.List = append(brief.List, checkpoint.Brief(c))
 	}
@@ -33,7 +33,7 @@ func EncodeAnchor(newestFirst ...*wire.Checkpoint) ([]byte, error) {
 }
 
 // DecodeAnchor undoes EncodeAnchor. A log with no anchor has no checkpoints.
-func DecodeAnchor(anchor []byte) ([]*wire.Checkpoint, error) {
+func DecodeAnchor(anchor []byte) (*wire.Checkpoints, error) {
 	kept := &wire.Checkpoints{}
 	raw, err := anchorReader.DecodeAll(anchor, nil)
 	if err == nil {
@@ -42,5 +42,5 @@ func DecodeAnchor(anchor []byte) ([]*wire.Checkpoint, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: its anchor: %w", log.ErrDamaged, err)
 	}
-	return kept.List, nil
+	return kept, nil
 }

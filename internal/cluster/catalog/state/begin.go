@@ -41,6 +41,7 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 		return nil, err
 	}
 	view := &wire.View{Query: req.Query, ContentEpoch: content, AccessEpoch: v.meta.Visible, User: xxhash.Sum64String(who.user)}
+	view.History = v.meta.Cluster.History()
 	resp := &wire.BeginResponse{Cluster: v.meta.Cluster, View: view, User: who.user, PushOwners: who.pushOwners, Head: v.meta.Epoch, Leader: v.meta.Leader}
 	resp.Changed, resp.ListsChanges = v.changedAfter(req.Known)
 	if q == nil {

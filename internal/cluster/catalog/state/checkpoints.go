@@ -42,7 +42,7 @@ func (v *View) CheckpointsAfter(c *wire.CommitCheckpoint) (*wire.Checkpoints, *a
 	if !ok || c.Checkpoint.Parent != parent.GetId() || c.Checkpoint.Epoch < earliest {
 		return nil, api.Errorf(api.CodeBaseMismatch, "Begin again from the newest checkpoint.", "another checkpoint came first")
 	}
-	// It may be of a replica that has yet to find that a recovery has ended its history.
+	// A replica that is this far back may yet find that its next entry was lost.
 	if c.Checkpoint.Epoch < v.meta.GenerationStart {
 		return nil, errStale("checkpoint")
 	}

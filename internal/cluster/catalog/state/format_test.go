@@ -56,7 +56,7 @@ func restoreFixture(t *testing.T, fixture string) *history {
 	require.NoError(t, err)
 	kept, err := DecodeAnchor(anchor)
 	require.NoError(t, err)
-	require.NoError(t, checkpoint.Download(t.Context(), store, kept[0], dir))
+	require.NoError(t, checkpoint.Download(t.Context(), store, kept.List[0], dir))
 	return openAt(t, dir)
 }
 

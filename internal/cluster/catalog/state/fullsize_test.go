@@ -138,7 +138,7 @@ func (h *host) restore(b *testing.B) {
 	require.NoError(b, err)
 	b.ReportMetric(float64(len(files)), "files")
 	timed(b, "verify-s", func() { require.NoError(b, s.Verify(outgoing, uploaded, nil)) })
-	anchor, err := state.EncodeAnchor(uploaded, uploaded)
+	anchor, err := state.EncodeAnchor(nil, uploaded, uploaded)
 	require.NoError(b, err)
 	b.ReportMetric(float64(len(anchor))/1024, "anchor-KiB")
 	b.ReportMetric(float64(uploaded.SizeVT())/1024, "listing-KiB")

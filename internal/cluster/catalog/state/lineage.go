@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/wire"
@@ -55,6 +56,20 @@ func (v *View) Outgrown(listing archive.Listing, archived uint64) archive.Listin
 	})
 }
 
+// shortHash returns the hash of the entry that meta was taken at, as updates carry it.
+func shortHash(meta *wire.Meta) uint64 {
+	position := PositionOf(meta)
+	return binary.BigEndian.Uint64(position.Hash[:])
+}
+
+// checkHistory refuses a command whose ids and epochs are another history's.
+func (t *txn) checkHistory(cmd *wire.Command) *api.Error {
+	if cmd.History == 0 || cmd.History == t.meta.Cluster.History() {
+		return nil
+	}
+	return api.Errorf(api.CodeUnavailable, "Send it again.", "the cluster was recovered while the request was on its way")
+}
+
 // recordLineage notes who wrote the entry, and begins a generation if it is a recovery's.
 func (t *txn) recordLineage() {
 	t.meta.Closed = t.batch.Closed
@@ -66,10 +81,11 @@ func (t *txn) recordLineage() {
 	for _, end := range generation.Superseded {
 		t.setWriterEnd(end.Writer, max(end.Epoch, t.writerEnd(end.Writer)))
 	}
+	t.meta.Cluster.Generation = generation.Id
 	t.update.Skipped = t.meta.Epoch - 1 - generation.After
-	// Moving the object horizon refuses any push that was begun in the lost history.
+	// Moving the object horizon frees the objects that only the lost history held.
 	t.meta.GenerationStart, t.meta.Visible, t.meta.ObjectHorizon = t.meta.Epoch, t.meta.Epoch, t.meta.Epoch
-	// A relay or a shard process that has a map of the lost history takes only a later one.
+	// The map names the history too.
 	t.changeLayout()
 }
 

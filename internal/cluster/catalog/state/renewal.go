@@ -1,7 +1,6 @@
 package state
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/spur-search/spur/api"
@@ -32,10 +31,10 @@ func (v *View) Renewing() (count uint32) {
 
 // GetCheckpoints tells a replica what it can restore from, and what it may go on without.
 func (v *View) GetCheckpoints(req *wire.GetCheckpointsRequest) *wire.GetCheckpointsResponse {
-	head, kept := PositionOf(v.meta), v.Checkpoints(&req.Shard)
+	kept := v.Checkpoints(&req.Shard)
 	resp := &wire.GetCheckpointsResponse{
 		List: kept, Renewal: v.Renewal(&req.Shard), LogFloor: v.floorOf(kept), LastLoss: v.meta.LastLoss,
-		Head: head.Epoch, HeadHash: binary.BigEndian.Uint64(head.Hash[:]),
+		Head: v.meta.Epoch, HeadHash: shortHash(v.meta), History: v.meta.Cluster.History(),
 	}
 	for _, push := range req.Unreadable {
 		if v.GivenUp(push) {

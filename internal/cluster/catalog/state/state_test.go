@@ -175,7 +175,7 @@ func TestVerifyFindsDamageInNewTablesOnly(t *testing.T) {
 }
 
 func TestDamagedAnchorIsAnError(t *testing.T) {
-	anchor, err := EncodeAnchor(&wire.Checkpoint{Id: "checkpoint"})
+	anchor, err := EncodeAnchor(nil, &wire.Checkpoint{Id: "checkpoint"})
 	require.NoError(t, err)
 	anchor[len(anchor)-6] ^= 1
 	_, err = DecodeAnchor(anchor)

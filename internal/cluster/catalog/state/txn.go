@@ -105,6 +105,9 @@ func (t *txn) once(cmd *wire.Command) *wire.Result {
 
 // command runs cmd. Each kind checks all that it needs before it writes anything.
 func (t *txn) command(cmd *wire.Command, result *wire.Result) *api.Error {
+	if refusal := t.checkHistory(cmd); refusal != nil {
+		return refusal
+	}
 	if err := t.checkToken(cmd); err != nil {
 		return err
 	}

@@ -1,0 +1,83 @@
+package recovery_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/test/harness"
+)
+
+// newFleet starts a cluster whose processes can be stopped one by one, on a folder store.
+func newFleet(t *testing.T, store string) *harness.Fleet {
+	return harness.NewFleet(t, harness.Shape{
+		Members: map[string]int{harness.Etcd: 1, harness.Catalog: 1, harness.Gateway: 1, harness.Shard: 2},
+		Shards:  4, Replicas: 2, PeerRelays: true, StoreFlags: []string{"--store", store},
+		Flags: map[string][]string{harness.Shard: {"--checkpoint-every", "1s"}},
+	})
+}
+
+// wipe kills the members of these roles, and removes their disks.
+func wipe(t *testing.T, fleet *harness.Fleet, roles ...string) {
+	t.Helper()
+	for _, m := range fleet.Members(roles...) {
+		m.Kill()
+		require.NoError(t, os.RemoveAll(m.Dir))
+	}
+}
+
+// requireNeverSees searches until an answer is complete. No answer on the way may have a result.
+func requireNeverSees(t *testing.T, client *contract.Client, query string) {
+	t.Helper()
+	harness.Eventually(t, "a complete answer", func(ctx context.Context) error {
+		page, err := client.Search(ctx, contract.Search{Query: query, TimeoutMS: 10_000})
+		if err != nil {
+			return err
+		}
+		require.Empty(t, page.Results)
+		if page.Partial {
+			return fmt.Errorf("it has %+v", page.Coverage)
+		}
+		return nil
+	})
+}
+
+func TestProcessesThatOutliveARestoreToLowerEpochsForgetWhatWasLost(t *testing.T) {
+	t.Parallel()
+	store, backup := filepath.Join(t.TempDir(), "store"), filepath.Join(t.TempDir(), "backup")
+	fleet := newFleet(t, store)
+	admin := fleet.Members(harness.Gateway)[0].Admin
+	push(t, admin, "o/a", "kept")
+	succeed(t, "backup", "--store", store, "--to", backup)
+	// Two recoveries skip more epochs than one restore does.
+	for range 2 {
+		archived(t, store)
+		wipe(t, fleet, harness.Etcd, harness.Catalog)
+		succeed(t, "recover", "--data", t.TempDir(), "--store", store, "--accept-loss")
+		fleet.StartAll()
+		requireSees(t, admin, "o/a@kept")
+	}
+	push(t, admin, "o/a", "secret")
+	lateDisk := fleet.Members(harness.Catalog)[0].Backup()
+	wipe(t, fleet, harness.Etcd, harness.Catalog)
+	require.NoError(t, os.RemoveAll(store))
+
+	succeed(t, "recover", "--data", t.TempDir(), "--from", backup, "--store", store, "--accept-loss")
+	harness.ReplaceDir(t, fleet.Members(harness.Catalog)[0].Dir, lateDisk)
+	fleet.StartAll()
+	requireNeverSees(t, admin, "secret")
+	requireSees(t, admin, "o/a@kept")
+	push(t, admin, "o/b", "later")
+
+	// No checkpoint of the lost history has been committed.
+	wipe(t, fleet, harness.Shard)
+	fleet.StartAll()
+	requireSees(t, admin, "o/a@kept", "o/b@later")
+	fleet.AwaitHealthy()
+	verify(t, admin)
+}
