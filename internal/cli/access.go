@@ -123,22 +123,28 @@ func repoCreateCommand() *cobra.Command {
 		} else if !api.HasCode(err, api.CodeNotFound) {
 			return err
 		}
+		if err := reviewReaders(cmd, c, settings.Readers); err != nil {
+			return err
+		}
 		return c.PutRepo(cmd.Context(), args[0], *settings)
 	})
 }
 
 func repoSetCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "set OWNER/NAME",
-		Short:   "Change the given settings of a repository, and no others",
-		Example: "  spur repo set acme/api --public=false --readers user:ann,team:acme/eng",
-		Args:    cobra.ExactArgs(1),
+		Use:     "set OWNER/NAME...",
+		Short:   "Change the given settings of repositories, and no others",
+		Example: "  spur repo set acme/api --public=false --readers user:ann,team:acme/eng\n  spur repo set acme/old acme/older --archived",
+		Args:    cobra.MinimumNArgs(1),
 	}
 	s := settingsFlags(cmd.Flags())
 	links := cmd.Flags().String("web-url", "", "the `PATTERN` of links to its code host, as https://HOST/OWNER/NAME/blob/{commit}/{path}#L{line}")
 	cmd.MarkFlagsOneRequired("public", "readers", "stars", "fork", "archived", "web-url")
 	return calling(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
-		return c.PatchRepo(cmd.Context(), args[0], api.RepoPatch{
+		if err := reviewReaders(cmd, c, s.Readers); err != nil {
+			return err
+		}
+		return patchRepos(cmd, c, args, api.RepoPatch{
 			Public:   changed(cmd, "public", s.Public),
 			Readers:  changed(cmd, "readers", s.Readers),
 			WebURL:   changed(cmd, "web-url", api.WebURL(*links)),
@@ -147,4 +153,46 @@ func repoSetCommand() *cobra.Command {
 			Archived: changed(cmd, "archived", s.Archived),
 		})
 	})
+}
+
+// patchRepos changes none unless all exist. After that, one that fails doesn't spare the rest from a revocation.
+func patchRepos(cmd *cobra.Command, c *client.Client, names []string, patch api.RepoPatch) error {
+	if len(names) == 1 {
+		return c.PatchRepo(cmd.Context(), names[0], patch)
+	}
+	for _, name := range names {
+		if _, err := c.Repo(cmd.Context(), name); err != nil {
+			return fmt.Errorf("nothing has changed: %w", err)
+		}
+	}
+	var failures []error
+	for _, name := range names {
+		if err := c.PatchRepo(cmd.Context(), name, patch); err != nil {
+			failures = append(failures, fmt.Errorf("%s: %w", name, err))
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// reviewReaders trims the readers' names in place, and tells of each team that doesn't exist.
+// That is no error: a team may be made later, and a change that removes others must not wait for it.
+func reviewReaders(cmd *cobra.Command, c *client.Client, readers []string) error {
+	for i, reader := range readers {
+		kind, name, found := strings.Cut(trimName(reader), ":")
+		if !found {
+			continue // The server says what is wrong.
+		}
+		name = trimName(name)
+		readers[i] = kind + ":" + name
+		if kind != "team" || name == "" {
+			continue
+		}
+		_, err := c.Team(cmd.Context(), name)
+		if api.HasCode(err, api.CodeNotFound) {
+			notef(cmd.ErrOrStderr(), "there is no team %q, so no one reads through it yet; check 'spur team list', or make it with 'spur team set'", name)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -64,6 +64,9 @@ func TestPrinting(t *testing.T) {
 		{"locations": [{"repo": "o/r", "path": "x?", "path_base64": "eOk="}, {"repo": "o/s", "path": "x\ny"}]}]}`)
 	for flag, want := range map[string]string{
 		"-C1": "o/r/a-1-b1\no/r/a:2:x one\no/r/a:3:x \\x1b[2J\no/r/a-4-b4\n--\no/r/a-8-b8\no/r/a:9:…far x\no/r/x\\xe9\no/s/x\\x0ay\n",
+		"-A1": "o/r/a:2:x one\no/r/a:3:x \\x1b[2J\no/r/a-4-b4\n--\no/r/a:9:…far x\no/r/x\\xe9\no/s/x\\x0ay\n",
+		"-B1": "o/r/a-1-b1\no/r/a:2:x one\no/r/a:3:x \\x1b[2J\n--\no/r/a-8-b8\no/r/a:9:…far x\no/r/x\\xe9\no/s/x\\x0ay\n",
+		"-o":  "o/r/a:2:x\no/r/a:3:x\no/r/a:9:x\n",
 		"-l":  "o/r/a\no/r/x\\xe9\no/s/x\\x0ay\n",
 		"-c":  "o/r/a:3\no/r/x\\xe9:0\no/s/x\\x0ay:0\n",
 	} {

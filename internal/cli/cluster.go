@@ -55,8 +55,12 @@ func printStatus(w io.Writer, s *api.Status) error {
 	if s.Shards.Merging > 0 {
 		content = "about " + content + ", until shards have merged"
 	}
-	table.row("content", content)
-	table.row("index", humanize.Bytes(uint64(s.IndexBytes))+" for each replica")
+	counted := ""
+	if s.Shards.Serving < s.Shards.Total {
+		counted = "; only the serving shards are counted"
+	}
+	table.row("content", content+counted)
+	table.row("index", humanize.Bytes(uint64(s.IndexBytes))+" for each replica"+counted)
 	table.row("pushes", fmt.Sprintf("%d pending; %s", s.PendingPushes, s.Lag))
 	if s.DamagedRepos > 0 {
 		table.row("damaged", fmt.Sprintf("%s in all: %s", humanize.Comma(s.DamagedRepos), api.DescribeDamaged(s.Damaged)))

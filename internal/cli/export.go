@@ -5,6 +5,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/present"
 )
 
 // exportCommand is `spur search --all --json` under the name that the API gives it.
@@ -43,5 +44,5 @@ func (s *searchFlags) exportCSV(cmd *cobra.Command, c *client.Client, out *print
 }
 
 func exportOutcome(done *api.ExportDone) outcome {
-	return outcome{done.Files, done.PartialReasons, done.OversizedFiles, done.Damaged, done.Hint, done.Suggestion, done.Shards, done.Lag}
+	return outcome{done.Files, present.OfExport(done)}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/terminal"
+	"github.com/spur-search/spur/internal/present"
 )
 
 // The colours are grep's.
@@ -17,14 +18,18 @@ const (
 	colorName   = "\x1b[35m"
 	colorNumber = "\x1b[32m"
 	colorMatch  = "\x1b[1;31m"
+	colorLabel  = "\x1b[1m"
 	colorOff    = "\x1b[m"
 )
 
 // style says what is printed of a file.
 type style struct {
-	namesOnly, counts bool
-	context           int
+	namesOnly, counts, onlyMatching bool
+	// before and after are lines of context.
+	before, after int
 }
+
+func (s style) hasContext() bool { return s.before+s.after > 0 }
 
 // printer writes files as grep does: NAME:NUMBER:TEXT, once for each copy. On
 // a terminal, the names of identical files stand together above their lines.
@@ -58,6 +63,41 @@ func (p *printer) paint(color, text string) string {
 	return color + terminal.Safe(text) + colorOff
 }
 
+// withSuggestion prints the results of a page's suggestion and then its own, each under a label.
+func (p *printer) withSuggestion(page, followed *api.SearchResponse) error {
+	p.label("Results of the suggested query " + asArgument(page.Suggestion))
+	if err := p.files(followed.Results); err != nil {
+		return err
+	}
+	covered := present.OfPage(followed).Gaps()
+	for _, note := range covered.Notes(words) {
+		p.label(note)
+	}
+	if followed.Cursor != "" {
+		p.label("More files match it")
+	}
+	fmt.Fprintln(p)
+	p.started = false
+	if len(page.Results) == 0 {
+		p.label("The query as typed found nothing")
+		return nil
+	}
+	p.label("Results of the query as typed")
+	return p.files(page.Results)
+}
+
+// label prints a line that no result looks like, since a repository's name can't start with #.
+func (p *printer) label(text string) { fmt.Fprintln(p, p.paint(colorLabel, "# "+text)) }
+
+func (p *printer) files(results []api.Result) error {
+	for _, result := range results {
+		if err := p.file(result); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (p *printer) file(result api.Result) error {
 	headed := p.headings && !p.namesOnly && !p.counts
 	if headed && p.started {
@@ -68,10 +108,12 @@ func (p *printer) file(result api.Result) error {
 		switch {
 		case p.counts:
 			fmt.Fprintf(p, "%s:%d\n", name, len(result.Lines))
+		case p.onlyMatching && !headed && len(result.Lines) == 0:
+			// Only the path matched, and a name among the matches would be taken for one.
 		case p.namesOnly || headed || len(result.Lines) == 0:
 			fmt.Fprintln(p, name)
 		default:
-			if p.context > 0 && p.started {
+			if p.hasContext() && p.started {
 				fmt.Fprint(p, "--\n")
 			}
 			p.rows(name, result)
@@ -97,16 +139,44 @@ func fileName(at api.Location) string {
 
 func (p *printer) rows(name string, result api.Result) {
 	last := 0
+	result.Lines = p.trimContext(result.Lines)
 	for row := range result.Rows() {
-		if p.context > 0 && last > 0 && row.Number > last+1 {
+		if p.hasContext() && last > 0 && row.Number > last+1 {
 			fmt.Fprint(p, "--\n")
 		}
-		if name != "" {
-			fmt.Fprint(p, name+row.Separator())
+		for _, text := range p.texts(row.Line) {
+			if name != "" {
+				fmt.Fprint(p, name+row.Separator())
+			}
+			fmt.Fprint(p, p.paint(colorNumber, strconv.Itoa(row.Number))+row.Separator()+text+"\n")
 		}
-		fmt.Fprint(p, p.paint(colorNumber, strconv.Itoa(row.Number))+row.Separator()+p.marked(row.Line)+"\n")
 		last = row.Number
 	}
+}
+
+// trimContext returns the lines with only as much context on each side as was asked for.
+func (p *printer) trimContext(lines []api.Line) []api.Line {
+	trimmed := make([]api.Line, len(lines))
+	for i, line := range lines {
+		line.Before = line.Before[max(0, len(line.Before)-p.before):]
+		line.After = line.After[:min(len(line.After), p.after)]
+		trimmed[i] = line
+	}
+	return trimmed
+}
+
+// texts returns what is printed of a line: all of it, or each match that isn't empty.
+func (p *printer) texts(line api.Line) []string {
+	if !p.onlyMatching {
+		return []string{p.marked(line)}
+	}
+	var matches []string
+	for _, r := range line.Ranges {
+		if 0 <= r[0] && r[0] < r[1] && r[1] <= len(line.Text) {
+			matches = append(matches, p.paint(colorMatch, line.Text[r[0]:r[1]]))
+		}
+	}
+	return matches
 }
 
 // marked returns a line's text with its matches in colour.

@@ -13,6 +13,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/base/terminal"
+	"github.com/spur-search/spur/internal/present"
 	"github.com/spur-search/spur/internal/search/planner"
 	"github.com/spur-search/spur/internal/search/query"
 )
@@ -61,6 +62,7 @@ type searchFlags struct {
 	queryFlags
 	style
 	request   api.SearchRequest
+	context   int
 	timeout   time.Duration
 	json, all bool
 	csv       bool
@@ -78,6 +80,9 @@ func searchCommand() *cobra.Command {
   a b   a OR b   NOT a   ( )       combined on whole files
   repo:owner/name  org:owner  lang:go  path:*.go  content:word  -is:vendored  case:yes
 
+A qualified name or a message with values in it also gets the results of the query
+that finds its source, under a heading. They don't count toward the exit status.
+
 Anything left out of the answer is said on stderr. The exit status is 0 for a
 match, 1 for none, and 2 for an error or an answer that lacks shards or stopped early.`,
 		Example: `  spur search '/func \w+Error\(/ lang:go'
@@ -90,7 +95,10 @@ match, 1 for none, and 2 for an error or an answer that lacks shards or stopped 
 	s.register(flags)
 	flags.BoolVarP(&s.namesOnly, "files-with-matches", "l", false, "print only the names of the files")
 	flags.BoolVarP(&s.counts, "count", "c", false, "print the number of matching lines in each file")
-	flags.IntVarP(&s.request.Context, "context", "C", 0, "print `N` lines around each match")
+	flags.BoolVarP(&s.onlyMatching, "only-matching", "o", false, "print only the matches, each on a line of its own")
+	flags.IntVarP(&s.context, "context", "C", 0, "print `N` lines around each match")
+	flags.IntVarP(&s.after, "after-context", "A", 0, "print `N` lines after each match")
+	flags.IntVarP(&s.before, "before-context", "B", 0, "print `N` lines before each match")
 	flags.BoolVar(&s.all, "all", false, "print every match in every file, in no particular order")
 	flags.BoolVar(&s.json, "json", false, "print the API's answer: one JSON object, or JSON Lines with --all")
 	flags.IntVar(&s.request.Limit, "limit", api.DefaultLimit, "print at most `N` distinct files")
@@ -100,7 +108,7 @@ match, 1 for none, and 2 for an error or an answer that lacks shards or stopped 
 	flags.DurationVar(&s.timeout, "timeout", api.MaxTimeoutMS*time.Millisecond, "answer with what there is after this long")
 	flags.StringVar(&s.color, "color", "auto", "`WHEN` to use colour: auto (on a terminal, unless $NO_COLOR is set), always or never")
 	flags.BoolP("line-number", "n", true, "accepted out of habit: lines are always numbered")
-	cmd.MarkFlagsMutuallyExclusive("files-with-matches", "count", "json")
+	cmd.MarkFlagsMutuallyExclusive("files-with-matches", "count", "only-matching", "json")
 	_ = cmd.RegisterFlagCompletionFunc("color", cobra.FixedCompletions([]string{"auto", "always", "never"}, cobra.ShellCompDirectiveNoFileComp))
 	return calling(cmd, s.run)
 }
@@ -110,7 +118,10 @@ func (s *searchFlags) run(cmd *cobra.Command, c *client.Client, args []string) e
 	if err != nil {
 		return err
 	}
-	s.request.Query, s.context = written, s.request.Context
+	s.request.Query = written
+	if err := s.settleContext(cmd.Flags()); err != nil {
+		return err
+	}
 	out, err := newPrinter(cmd.OutOrStdout(), s.style, s.color)
 	if err != nil {
 		return err
@@ -125,13 +136,29 @@ func (s *searchFlags) run(cmd *cobra.Command, c *client.Client, args []string) e
 	if err = errors.Join(err, out.flush()); err != nil {
 		return err
 	}
-	for _, note := range outcome.notes() {
-		notef(cmd.ErrOrStderr(), "%s", note)
-	}
-	if s.fixed && outcome.suggestion != "" {
+	outcome.tell(cmd.ErrOrStderr())
+	if s.fixed && outcome.Suggestion != "" {
 		notef(cmd.ErrOrStderr(), "that is a whole query, so leave out -F")
 	}
 	return outcome.status()
+}
+
+// settleContext lets -A and -B override -C, as grep does. The server sends as many lines on both sides.
+func (s *searchFlags) settleContext(flags *pflag.FlagSet) error {
+	if !flags.Changed("before-context") {
+		s.before = s.context
+	}
+	if !flags.Changed("after-context") {
+		s.after = s.context
+	}
+	if min(s.before, s.after) < 0 {
+		return errors.New("a number of lines of context can't be negative")
+	}
+	if s.onlyMatching {
+		s.before, s.after = 0, 0
+	}
+	s.request.Context = max(s.before, s.after)
+	return nil
 }
 
 func (s *searchFlags) page(cmd *cobra.Command, c *client.Client, out *printer) (outcome, error) {
@@ -145,22 +172,31 @@ func (s *searchFlags) page(cmd *cobra.Command, c *client.Client, out *printer) (
 	if err != nil {
 		return outcome{}, err
 	}
+	found := outcome{len(answer.Results), present.OfPage(answer)}
+	if s.namesOnly {
+		found.Coverage = found.Without(api.ReasonLines)
+	}
 	if s.json {
-		err = printJSON(out, answer)
-	} else {
-		for _, result := range answer.Results {
-			err = errors.Join(err, out.file(result))
+		return found, printJSON(out, answer)
+	}
+	if s.follows(out) {
+		followed := present.Follow(cmd.Context(), c, s.request, answer)
+		if followed != nil {
+			found.Suggestion = ""
+			return found, out.withSuggestion(answer, followed)
 		}
 	}
-	reasons := answer.PartialReasons
-	if s.namesOnly {
-		reasons = slices.DeleteFunc(reasons, func(reason string) bool { return reason == api.ReasonLines })
-	}
-	return outcome{len(answer.Results), reasons, answer.OversizedFiles, answer.Damaged, answer.Hint, answer.Suggestion, answer.Shards, answer.Lag}, err
+	return found, out.files(answer.Results)
+}
+
+// follows reports whether the output has a place for a suggestion's results. Counts, and bare names or matches that a program reads, have none.
+func (s *searchFlags) follows(out *printer) bool {
+	bare := s.namesOnly || s.onlyMatching
+	return !s.counts && !s.fixed && (out.headings || !bare)
 }
 
 func (s *searchFlags) export(cmd *cobra.Command, c *client.Client, out *printer) (outcome, error) {
-	for _, name := range []string{"context", "limit", "max-lines", "max-locations", "cursor", "timeout"} {
+	for _, name := range []string{"context", "after-context", "before-context", "limit", "max-lines", "max-locations", "cursor", "timeout"} {
 		if cmd.Flags().Changed(name) {
 			return outcome{}, &api.Error{
 				Message: "--" + name + " doesn't go with --all, which prints every matching line and nothing else",

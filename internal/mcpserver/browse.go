@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -62,10 +63,7 @@ type listFolderInput struct {
 }
 
 func (t tools) listFolder(ctx context.Context, _ *mcp.CallToolRequest, in listFolderInput) (*mcp.CallToolResult, any, error) {
-	if in.Path == "." {
-		in.Path = ""
-	}
-	tree, err := t.client.Tree(ctx, in.Repo, in.Path, "")
+	tree, err := t.client.Tree(ctx, in.Repo, fromRoot(in.Path), "")
 	if err != nil {
 		return failure(err)
 	}
@@ -89,6 +87,9 @@ func (t tools) listFolder(ctx context.Context, _ *mcp.CallToolRequest, in listFo
 	}
 	return answer(heading + names.String())
 }
+
+// fromRoot accepts /src, ./src and . as agents write them.
+func fromRoot(name string) string { return path.Clean("/" + name)[1:] }
 
 // quoteIfOdd quotes a name that could pass for another line of the answer.
 func quoteIfOdd(name string) string {

@@ -6,24 +6,26 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/present"
 )
 
 const countDescription = `Count the files that match a query of search, in all or by repository, owner or language. Each copy of a file counts. ` +
-	`A number that would take too long is estimated, as "about N (LOW to HIGH)".`
+	`A number that would take too long is estimated, as "about N (LOW to HIGH)". With lines, it counts matching lines too.`
 
 const (
 	defaultGroups = 30
-	// maxGroups keeps an answer within about maxAnswer.
-	maxGroups = 1000
+	maxGroups     = 1000
 )
 
 type countInput struct {
 	Query      string `json:"query" jsonschema:"the query"`
 	By         string `json:"by,omitempty" jsonschema:"repo, org or language; default the total alone"`
 	Limit      int    `json:"limit,omitempty" jsonschema:"how many groups to list, largest first; default 30, at most 1000"`
+	Lines      bool   `json:"lines,omitempty" jsonschema:"count matching lines too; slower, and not by language"`
 	WholeWords bool   `json:"whole_words,omitempty" jsonschema:"match literals and regexes only as whole words"`
 }
 
@@ -32,22 +34,58 @@ func (t tools) count(ctx context.Context, _ *mcp.CallToolRequest, in countInput)
 	if err != nil {
 		return failure(err)
 	}
-	limit := min(cmp.Or(in.Limit, defaultGroups), maxGroups)
-	counted, err := t.client.Count(ctx, api.CountRequest{Query: query, By: in.By, Limit: limit, TimeoutMS: timeoutMS})
+	request := api.CountRequest{Query: query, By: in.By, Limit: min(cmp.Or(in.Limit, defaultGroups), maxGroups), TimeoutMS: timeoutMS}
+	if in.Lines {
+		return t.countLines(ctx, request)
+	}
+	counted, err := t.client.Count(ctx, request)
 	if err != nil {
 		return failure(err)
 	}
-	covered := coverage{
-		reasons: counted.PartialReasons, damaged: counted.Damaged, oversized: counted.OversizedFiles,
-		shards: counted.Shards, lag: counted.Lag, hint: counted.Hint, suggestion: counted.Suggestion,
-	}
-	var out strings.Builder
-	if covered.hasFault() {
-		out.WriteString("PARTIAL count. ")
-	}
-	fmt.Fprintf(&out, "Matching files: %s.\n%s", counted.Tally, covered.notes())
+	var groups []string
 	for _, group := range counted.Groups {
-		fmt.Fprintf(&out, "%s: %s\n", cmp.Or(group.Name, "(no language)"), group.Tally)
+		groups = append(groups, fmt.Sprintf("%s: %s %s", cmp.Or(group.Name, "(no language)"), group.Tally, english.PluralWord(int(group.Files), "file", "")))
 	}
-	return answer(out.String())
+	return answer(countText("Matching files: "+counted.Tally.String(), groups, present.OfCount(counted)))
+}
+
+// countLines adds up as much of an export as comes within the timeout.
+func (t tools) countLines(ctx context.Context, request api.CountRequest) (*mcp.CallToolResult, any, error) {
+	if err := request.Normalize(); err != nil {
+		return failure(err)
+	}
+	count, err := present.NewLineCount(request.By)
+	if err != nil {
+		return failure(err)
+	}
+	done, err := t.client.ExportPart(ctx, api.ExportRequest{Query: request.Query, TimeoutMS: request.TimeoutMS}, count.Add)
+	if err != nil {
+		return failure(err)
+	}
+	if done.Cursor != "" {
+		done.Hint = "The true numbers are larger. Narrow the query, or count files alone."
+	}
+	tallies, covered := count.Largest(request.Limit, done)
+	var groups []string
+	for _, tally := range tallies {
+		groups = append(groups, fmt.Sprintf("%s: %s in %s", tally.Name, english.Plural(tally.Lines, "line", ""), english.Plural(tally.Files, "file", "")))
+	}
+	total := fmt.Sprintf("Matching lines: %d, in %s", count.Total.Lines, english.Plural(count.Total.Files, "file", ""))
+	return answer(countText(total, groups, covered))
+}
+
+func countText(total string, groups []string, covered present.Coverage) string {
+	var list strings.Builder
+	for _, group := range groups {
+		if list.Len() > maxAnswer {
+			covered = covered.Without(api.ReasonGroups)
+			covered.Reasons = append(covered.Reasons, api.ReasonGroups)
+			break
+		}
+		fmt.Fprintln(&list, group)
+	}
+	if covered.HasGap() {
+		total = "PARTIAL count. " + total
+	}
+	return total + ".\n" + notes(covered) + list.String()
 }

@@ -4,13 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
-	"strings"
 
-	"github.com/dustin/go-humanize/english"
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/terminal"
+	"github.com/spur-search/spur/internal/present"
 	"github.com/spur-search/spur/internal/search/query"
 )
 
@@ -18,18 +17,22 @@ const searchDescription = `Search code with GitHub's code search syntax. Files c
 
 word  "two words"  /regex/   a literal or a Go (RE2) regex, in the content or the path; matched line by line; case is ignored
 a b   a OR b   NOT a   ( )   combined on whole files
-symbol:Name  symbol:/regex/   where a function, type, class or constant is defined
+symbol:Name  symbol:/regex/   where a function, type, class or constant is defined; symbol:Type.name for a member
 repo:owner/name  org:owner  lang:go,c  path:*.{ts,tsx}  path:/regex/  content:word  -is:vendored  -is:generated  -is:test  case:yes
 
 Examples: /func \w+Error\(/ lang:go     "connection refused" org:acme -path:test     repo:acme/api path:*.md
 
-The first line says PARTIAL if something couldn't be searched. Only a complete answer with no hint after that line shows that something doesn't exist.`
+The first line says PARTIAL if something couldn't be searched. Only a "Complete answer" with no hint after that line shows that something doesn't exist.
+A qualified name, a stack frame or a logged message also gets the results of the query that finds its source, marked SUGGESTED.`
 
 // An agent's context is scarcer than a screen, and it waits more patiently than a person.
 const (
 	defaultLimit    = 20
 	defaultMaxLines = 5
-	timeoutMS       = 5000
+	timeoutMS       = api.MaxTimeoutMS
+	// maxNames is the part of an answer that the files' names may take, and maxFollowed the part for a suggestion's results.
+	maxNames    = maxAnswer / 2
+	maxFollowed = maxAnswer / 4
 )
 
 type searchInput struct {
@@ -51,61 +54,44 @@ func (t tools) search(ctx context.Context, _ *mcp.CallToolRequest, in searchInpu
 	if in.NamesOnly {
 		in.MaxLines, in.Context = 1, 0
 	}
-	page, err := t.client.Search(ctx, api.SearchRequest{
+	request := api.SearchRequest{
 		Query: written, Context: in.Context, Cursor: in.Cursor, TimeoutMS: timeoutMS,
 		Limit: cmp.Or(in.Limit, defaultLimit), MaxLines: cmp.Or(in.MaxLines, defaultMaxLines),
-	})
+	}
+	page, err := t.fittingPage(ctx, request)
 	if err != nil {
 		return failure(err)
 	}
-	if in.NamesOnly {
-		dropLines(page)
+	own := listing{page: page, namesOnly: in.NamesOnly, continued: in.Cursor != ""}
+	followed := present.Follow(ctx, t.client, request, page)
+	if followed == nil {
+		return answer(own.text(maxAnswer))
 	}
-	var files strings.Builder
-	shortened := false
-	for _, result := range page.Results {
-		if !in.NamesOnly {
-			files.WriteString("\n")
-		}
-		shortened = !writeResult(&files, result) || shortened
-	}
-	return answer(summary(page, shortened) + files.String())
+	suggested := listing{page: followed, namesOnly: in.NamesOnly}.text(maxFollowed)
+	return answer(fmt.Sprintf("SUGGESTED query, which was run for you: %s\n%s\nAS TYPED\n%s",
+		terminal.Safe(page.Suggestion), suggested, own.text(maxAnswer-len(suggested))))
 }
 
-// writeResult reports whether all the lines fitted. Every file is named even
-// so, or the cursor would skip those that weren't.
-func writeResult(out *strings.Builder, result api.Result) (whole bool) {
-	for _, at := range result.Locations {
-		fmt.Fprintf(out, "repo=%s path=%q\n", at.Repo, at.Path)
-	}
-	for row := range result.Rows() {
-		if out.Len() > maxAnswer {
-			return false
+// fittingPage asks again for fewer files until their names fit. Leaving some out would make the cursor skip them.
+func (t tools) fittingPage(ctx context.Context, request api.SearchRequest) (*api.SearchResponse, error) {
+	for {
+		page, err := t.client.Search(ctx, request)
+		if err != nil {
+			return nil, err
 		}
-		fmt.Fprintf(out, "%d%s%s\n", row.Number, row.Separator(), row.Text)
+		fitting, size := 0, 0
+		for _, result := range page.Results {
+			size += len(names(result))
+			if size > maxNames && fitting > 0 {
+				break
+			}
+			fitting++
+		}
+		if fitting == len(page.Results) || fitting >= request.Limit {
+			return page, nil
+		}
+		request.Limit = fitting
 	}
-	return true
-}
-
-func summary(page *api.SearchResponse, shortened bool) string {
-	covered := coverage{
-		reasons: page.PartialReasons, damaged: page.Damaged, oversized: page.OversizedFiles,
-		shards: page.Shards, lag: page.Lag, hint: page.Hint, suggestion: page.Suggestion, cursor: page.Cursor,
-	}
-	state := "Complete answer"
-	switch {
-	case covered.hasFault():
-		state = "PARTIAL answer"
-	case page.Cursor != "":
-		state = "Best matches"
-	case len(page.PartialReasons) > 0 || shortened:
-		state = "All distinct files"
-	}
-	text := fmt.Sprintf("%s: %s, at snapshot %s.\n%s", state, english.Plural(len(page.Results), "file", ""), page.Snapshot, covered.notes())
-	if shortened {
-		text += "- The last files are listed without their lines, to save space. Ask for fewer files, lines or context.\n"
-	}
-	return text
 }
 
 func queryOf(written string, wholeWords bool) (string, error) {
@@ -113,12 +99,4 @@ func queryOf(written string, wholeWords bool) (string, error) {
 		return query.WholeWords(written)
 	}
 	return written, nil
-}
-
-// dropLines leaves only the names of a page's files.
-func dropLines(page *api.SearchResponse) {
-	page.PartialReasons = slices.DeleteFunc(page.PartialReasons, func(reason string) bool { return reason == api.ReasonLines })
-	for i := range page.Results {
-		page.Results[i].Lines = nil
-	}
 }

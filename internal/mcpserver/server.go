@@ -6,8 +6,11 @@
 package mcpserver
 
 import (
+	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
@@ -30,6 +33,7 @@ var schemas = mcp.NewSchemaCache()
 func New(c *client.Client, version string) *mcp.Server {
 	server := mcp.NewServer(&mcp.Implementation{Name: "spur", Title: "Spur code search", Version: version},
 		&mcp.ServerOptions{Instructions: instructions, SchemaCache: schemas})
+	server.AddReceivingMiddleware(dropNulls)
 	readOnly := &mcp.ToolAnnotations{ReadOnlyHint: true, IdempotentHint: true, OpenWorldHint: new(false)}
 	mcp.AddTool(server, &mcp.Tool{Name: "search", Description: searchDescription, Annotations: readOnly}, tools{c}.search)
 	mcp.AddTool(server, &mcp.Tool{Name: "read_file", Description: readDescription, Annotations: readOnly}, tools{c}.readFile)
@@ -37,6 +41,25 @@ func New(c *client.Client, version string) *mcp.Server {
 	mcp.AddTool(server, &mcp.Tool{Name: "list_repos", Description: listReposDescription, Annotations: readOnly}, tools{c}.listRepos)
 	mcp.AddTool(server, &mcp.Tool{Name: "list_folder", Description: listFolderDescription, Annotations: readOnly}, tools{c}.listFolder)
 	return server
+}
+
+// dropNulls takes an argument of null, which many models write for one that they don't need, as left out.
+func dropNulls(next mcp.MethodHandler) mcp.MethodHandler {
+	return func(ctx context.Context, method string, req mcp.Request) (mcp.Result, error) {
+		call, isCall := req.GetParams().(*mcp.CallToolParamsRaw)
+		var arguments map[string]json.RawMessage
+		// The tool itself refuses arguments that are no object.
+		if !isCall || call == nil || json.Unmarshal(call.Arguments, &arguments) != nil {
+			return next(ctx, method, req)
+		}
+		maps.DeleteFunc(arguments, func(_ string, value json.RawMessage) bool { return string(value) == "null" })
+		given, err := json.Marshal(arguments)
+		if err != nil {
+			return nil, err
+		}
+		call.Arguments = given
+		return next(ctx, method, req)
+	}
 }
 
 type tools struct{ client *client.Client }

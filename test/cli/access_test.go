@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/client"
 )
 
 func TestTeamsAndTokensAreReadBack(t *testing.T) {
@@ -24,4 +26,24 @@ func TestTeamsAndTokensAreReadBack(t *testing.T) {
 	left := strings.Fields(u.must("token", "list"))
 	require.Equal(t, []string{"ann", "reads"}, []string{left[1], left[len(left)-1]})
 	require.Len(t, left, 4)
+}
+
+func TestSeveralRepositoriesAreSetAtOnce(t *testing.T) {
+	u := newUser(t)
+	u.must("repo", "create", "o/a")
+	u.must("repo", "create", "o/b")
+	u.must("team", "set", "eng", "\uFEFFann,bob")
+	readable := func() int {
+		list, err := client.New(client.Config{Server: u.URL, Token: strings.TrimSpace(u.must("token", "create", "ann"))})
+		require.NoError(t, err)
+		page, err := list.ReadablePage(t.Context(), "", "", 0)
+		require.NoError(t, err)
+		return len(page.Repos)
+	}
+	require.Contains(t, u.run("repo", "set", "o/a", "o/absent", "--readers=team:eng").Stderr, "nothing has changed")
+	require.Zero(t, readable())
+	said := u.run("repo", "set", "o/a", "o/b", "--readers=team:egn, team:eng").Stderr
+	require.Contains(t, said, `no team "egn"`)
+	require.NotContains(t, said, `"eng"`)
+	require.Equal(t, 2, readable())
 }

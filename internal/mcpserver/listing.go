@@ -1,0 +1,80 @@
+package mcpserver
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/present"
+)
+
+// listing is a page of results, as an agent reads it.
+type listing struct {
+	page      *api.SearchResponse
+	namesOnly bool
+	// continued says that earlier pages had other files.
+	continued bool
+}
+
+// text names every file, and gives as many of their lines as fit in about room bytes.
+func (l listing) text(room int) string {
+	for _, result := range l.page.Results {
+		room -= len(names(result)) + 1
+	}
+	var files strings.Builder
+	shortened := false
+	for _, result := range l.page.Results {
+		if l.namesOnly {
+			files.WriteString(names(result))
+			continue
+		}
+		files.WriteString("\n" + names(result))
+		for row := range result.Rows() {
+			line := fmt.Sprintf("%d%s%s\n", row.Number, row.Separator(), row.Text)
+			room -= len(line)
+			if room < 0 {
+				shortened = true
+				break
+			}
+			files.WriteString(line)
+		}
+	}
+	return l.summary(shortened) + files.String()
+}
+
+func names(result api.Result) string {
+	var out strings.Builder
+	for _, at := range result.Locations {
+		fmt.Fprintf(&out, "repo=%s path=%q\n", at.Repo, at.Path)
+	}
+	return out.String()
+}
+
+func (l listing) summary(shortened bool) string {
+	covered := present.OfPage(l.page)
+	if l.namesOnly {
+		covered = covered.Without(api.ReasonLines)
+	}
+	state := "Complete answer"
+	switch {
+	case covered.HasGap():
+		state = "PARTIAL answer"
+	case l.page.Cursor != "":
+		state = "Best matches"
+	case l.continued:
+		state = "Last page"
+	case covered.Lag.Repos > 0:
+		state = "LAGGING answer"
+	case l.page.SuggestionSure:
+		state = "Literal matches only"
+	case len(covered.Reasons) > 0 || shortened:
+		state = "All distinct files"
+	}
+	text := fmt.Sprintf("%s: %s, at snapshot %s.\n%s", state, english.Plural(len(l.page.Results), "file", ""), l.page.Snapshot, notes(covered))
+	if shortened {
+		text += "- The last files are listed without their lines, to save space. Ask for fewer files, lines or context.\n"
+	}
+	return text
+}

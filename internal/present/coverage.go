@@ -1,0 +1,103 @@
+// Package present holds what the command line and the MCP server both make of an answer:
+// what it leaves out, and the results of a sure suggestion. Each has its own words for them.
+package present
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/spur-search/spur/api"
+)
+
+// Coverage is what a page, a count and an export all say of how complete they are.
+type Coverage struct {
+	Reasons, Damaged         []string
+	Oversized                int
+	Shards                   api.Shards
+	Lag                      api.Lag
+	Hint, Suggestion, Cursor string
+}
+
+// OfPage returns a page's Coverage.
+func OfPage(page *api.SearchResponse) Coverage {
+	return Coverage{
+		Reasons: page.PartialReasons, Damaged: page.Damaged, Oversized: page.OversizedFiles,
+		Shards: page.Shards, Lag: page.Lag, Hint: page.Hint, Suggestion: page.Suggestion, Cursor: page.Cursor,
+	}
+}
+
+// OfCount returns a count's Coverage.
+func OfCount(count *api.CountResponse) Coverage {
+	return Coverage{
+		Reasons: count.PartialReasons, Damaged: count.Damaged, Oversized: count.OversizedFiles,
+		Shards: count.Shards, Lag: count.Lag, Hint: count.Hint, Suggestion: count.Suggestion,
+	}
+}
+
+// OfExport returns an export's Coverage.
+func OfExport(done *api.ExportDone) Coverage {
+	return Coverage{
+		Reasons: done.PartialReasons, Damaged: done.Damaged, Oversized: done.OversizedFiles,
+		Shards: done.Shards, Lag: done.Lag, Hint: done.Hint, Suggestion: done.Suggestion,
+	}
+}
+
+// Without drops reasons that don't apply to what is shown, as that of lines doesn't to a list of names.
+func (c Coverage) Without(reasons ...string) Coverage {
+	c.Reasons = slices.DeleteFunc(slices.Clone(c.Reasons), func(reason string) bool { return slices.Contains(reasons, reason) })
+	return c
+}
+
+// Gaps keeps only the reasons why something in scope wasn't searched. The others say that there is more than was asked for.
+func (c Coverage) Gaps() Coverage {
+	return c.Without(api.ReasonLimit, api.ReasonLines, api.ReasonLocations, api.ReasonGroups)
+}
+
+// HasGap reports whether something in scope wasn't searched.
+func (c Coverage) HasGap() bool { return len(c.Gaps().Reasons) > 0 || c.Shards.Missing > 0 }
+
+// Words are one audience's sentences. They may hold {missing}, {total}, {damaged}, {oversized}, {cursor}, {lag} and {reason}.
+type Words struct {
+	Reasons map[string]string
+	// Unknown is for a reason of a later release.
+	Unknown string
+	Lag     string
+	Suggest func(query string) string
+}
+
+// Notes has a sentence for each thing that the answer leaves out, and then its advice.
+func (c Coverage) Notes(words Words) []string {
+	var notes []string
+	for _, reason := range c.Reasons {
+		sentence, known := words.Reasons[reason]
+		if !known {
+			sentence = words.Unknown
+		}
+		notes = append(notes, c.fill(sentence, reason))
+	}
+	if c.Lag.Repos > 0 {
+		notes = append(notes, c.fill(words.Lag, ""))
+	}
+	if c.Hint != "" {
+		notes = append(notes, c.Hint)
+	}
+	if c.Suggestion != "" {
+		notes = append(notes, words.Suggest(c.Suggestion))
+	}
+	return notes
+}
+
+func (c Coverage) fill(sentence, reason string) string {
+	return strings.NewReplacer(
+		"{missing}", strconv.Itoa(c.Shards.Missing),
+		"{total}", strconv.Itoa(c.Shards.Total),
+		"{damaged}", api.DescribeDamaged(c.Damaged),
+		"{oversized}", english.Plural(c.Oversized, "file is", "files are"),
+		"{cursor}", c.Cursor,
+		"{lag}", c.Lag.String(),
+		"{reason}", reason,
+	).Replace(sentence)
+}

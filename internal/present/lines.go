@@ -1,0 +1,61 @@
+package present
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spur-search/spur/api"
+)
+
+// LineCount adds up an export's matching lines. Each copy of a file counts, as it does in a count of files.
+type LineCount struct {
+	Total  LineTally
+	by     string
+	groups map[string]LineTally
+}
+
+// LineTally is the matching lines of a group, and the files that hold them or match by their path.
+type LineTally struct {
+	Name  string `json:"name,omitempty"`
+	Lines int    `json:"lines"`
+	Files int    `json:"files"`
+}
+
+// NewLineCount returns a count that is grouped by api.ByRepo or api.ByOrg, or with "" not at all.
+func NewLineCount(by string) (*LineCount, error) {
+	if by != "" && by != api.ByRepo && by != api.ByOrg {
+		return nil, api.Errorf(api.CodeInvalidRequest, "For one language, put lang: in the query.", "lines are counted by repo or org, and not by %.40q", by)
+	}
+	return &LineCount{by: by, groups: map[string]LineTally{}}, nil
+}
+
+// Add counts one line of an export. It never fails.
+func (c *LineCount) Add(file *api.ExportFile) error {
+	c.Total.Files++
+	c.Total.Lines += len(file.Lines)
+	if c.by == "" {
+		return nil
+	}
+	name := file.Repo
+	if c.by == api.ByOrg {
+		name, _, _ = strings.Cut(strings.ToLower(name), "/")
+	}
+	before := c.groups[name]
+	c.groups[name] = LineTally{Name: name, Lines: before.Lines + len(file.Lines), Files: before.Files + 1}
+	return nil
+}
+
+// Largest returns up to limit groups, most lines first, and the Coverage of that list.
+func (c *LineCount) Largest(limit int, done *api.ExportDone) ([]LineTally, Coverage) {
+	groups := slices.SortedFunc(maps.Values(c.groups), func(a, b LineTally) int {
+		return cmp.Or(b.Lines-a.Lines, strings.Compare(a.Name, b.Name))
+	})
+	covered := OfExport(done)
+	if len(groups) > limit {
+		groups = groups[:limit]
+		covered.Reasons = append(covered.Reasons, api.ReasonGroups)
+	}
+	return groups, covered
+}
