@@ -86,6 +86,13 @@ groups:
         annotations:
           summary: The newest writes aren't reaching the object store.
           description: A recovery without etcd or a catalog's disk would lose them, and backups lack them. The catalog's log names the cause.
+      - alert: SpurBackupStale
+        expr: time() - (max(spur_catalog_last_backup_timestamp_seconds) > 0) > 26 * 3600
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: No backup has succeeded for over a day.
+          description: Run `spur backup` by hand; it says why it fails. This never fires for a cluster that has had no backup.
       - alert: SpurStoreShared
         expr: spur_catalog_store_shared > 0
         labels: {severity: page}

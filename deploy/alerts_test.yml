@@ -62,6 +62,20 @@ tests:
           - {labels: '{alertname="SpurStoreShared"}', value: 1}
           - {labels: '{alertname="SpurUpkeepFails"}', value: 1}
 
+  - name: a backup that is over a day old fires
+    interval: 1m
+    input_series:
+      - {series: 'spur_catalog_last_backup_timestamp_seconds{instance="leader"}', values: 0x59 3600x1740}
+      - {series: 'spur_catalog_last_backup_timestamp_seconds{instance="follower"}', values: 0x1800}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SpurBackupStale"})
+        eval_time: 26h
+        exp_samples: []
+      - expr: count(ALERTS{alertname="SpurBackupStale", alertstate="firing"})
+        eval_time: 28h
+        exp_samples:
+          - {labels: '{}', value: 1}
+
   - name: a log floor that stands still fires
     interval: 1m
     input_series:

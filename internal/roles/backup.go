@@ -2,6 +2,7 @@ package roles
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/spur-search/spur/internal/cluster/recovery"
+	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/objstore"
 )
 
@@ -24,10 +26,12 @@ type clusterStore struct {
 	store         storeFlags
 	// settings are those that `spur up` has left in --data, if any.
 	settings *settings
+	// ofMachine says that --data is the folder of `spur machine`.
+	ofMachine bool
 }
 
 func (c *clusterStore) add(flags *pflag.FlagSet, defaultData string) {
-	flags.StringVar(&c.data, "data", defaultData, "the `folder` of spur up, which knows its store, or of spur machine")
+	flags.StringVar(&c.data, "data", defaultData, "the `folder` of spur up or spur machine, which knows its store")
 	flags.StringVar(&c.cluster, "cluster", "", "the cluster's `id`, if the store holds several")
 	c.store.add(flags)
 }
@@ -41,11 +45,19 @@ func (c *clusterStore) settle(flags *pflag.FlagSet) (err error) {
 	if err != nil {
 		return err
 	}
-	c.settings = last
-	if last != nil && !flags.Changed("store") {
-		c.store.location = last.Store
-		inherit(flags, "s3-endpoints", &c.store.endpoints, last.S3Endpoints)
-		inherit(flags, "s3-region", &c.store.region, last.S3Region)
+	note, err := loadStoreNote(c.data)
+	if err != nil {
+		return err
+	}
+	c.settings, c.ofMachine = last, note != nil
+	if last != nil && note == nil {
+		note = &storeNote{Location: last.Store, Endpoints: last.S3Endpoints, Region: last.S3Region, Role: last.S3Role}
+	}
+	if note != nil && !flags.Changed("store") {
+		c.store.location = note.Location
+		inherit(flags, "s3-endpoints", &c.store.endpoints, note.Endpoints)
+		inherit(flags, "s3-region", &c.store.region, note.Region)
+		inherit(flags, "s3-role", &c.store.role, note.Role)
 	}
 	if c.store.location == "" {
 		c.store.location = ownStore(c.data)
@@ -111,12 +123,22 @@ func (b *backingUp) run(ctx context.Context, cmd *cobra.Command) (err error) {
 		return err
 	}
 	result, err := recovery.Backup(ctx, config)
+	if errors.Is(err, objstore.ErrNoStore) && !cmd.Flags().Changed("store") {
+		return fmt.Errorf("%w\nName the store with --store, or the cluster's folder with --data", err)
+	}
+	if err != nil && !errors.Is(err, recovery.ErrUnproved) {
+		return err
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "The backup has %s as of %s.\nCopied %d objects (%.1f MB), of which %d replace damaged ones. Removed %d.\n",
+		repositories(int(result.Repos)), result.AsOf.UTC().Format(time.DateTime+" MST"), result.Copied, float64(result.CopiedBytes)/1e6, result.Replaced, result.Removed)
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(cmd.OutOrStdout(), "The backup has %s as of %s.\nCopied %d objects (%.1f MB), of which %d replace damaged ones. Removed %d.\n",
-		repositories(int(result.Repos)), result.AsOf.UTC().Format(time.DateTime+" MST"), result.Copied, float64(result.CopiedBytes)/1e6, result.Replaced, result.Removed)
-	return err
+	// Keys that can only read the store are enough for the backup itself.
+	if err := archive.WriteReceipt(ctx, config.From, result.Cluster, result.AsOf); err != nil {
+		slog.Warn("can't note this backup in the store, so the cluster's metrics won't show it", "error", err)
+	}
+	return nil
 }
 
 // createTarget makes the backup's own folder but not its parent, which may be a disk that isn't mounted.

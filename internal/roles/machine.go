@@ -71,6 +71,9 @@ func (m *machine) run(ctx context.Context, cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	if err := m.store.saveNote(m.data); err != nil {
+		return err
+	}
 	m.plan(family)
 	if len(family.children) == 0 {
 		return fmt.Errorf("%s has nothing to run: it is in no list of hosts, and has no --gateway or --shard-processes", m.host)

@@ -157,7 +157,8 @@ func (r *recovering) copyBackup(ctx context.Context, config recovery.Config) err
 		return err
 	}
 	result, err := recovery.Backup(ctx, recovery.BackupConfig{From: backup, To: config.Store, Cluster: r.cluster, Work: config.Work, Salvage: true})
-	if err != nil {
+	// The loss is accepted, so the source may as well be the store of a cluster that crashed.
+	if err != nil && !errors.Is(err, recovery.ErrUnproved) {
 		return fmt.Errorf("copy the backup to %s: %w", r.store.location, err)
 	}
 	if len(result.Damaged) > 0 {
@@ -198,12 +199,12 @@ func (r *recovering) prepareFolder(plan *recovery.Recovery) error {
 
 // saveSettings tells `spur up` where the store is, or it would begin a new cluster on one of its own.
 func (r *recovering) saveSettings(plan *recovery.Recovery) error {
-	if os.Getenv(variableOf("host")) != "" {
-		return nil // The folder is for `spur machine`, which keeps no settings.
+	if r.ofMachine || os.Getenv(variableOf("host")) != "" {
+		return r.store.saveNote(r.data)
 	}
 	s := cmp.Or(r.settings, defaultSettings())
 	s.Shards, s.Replicas = int(plan.Cluster.Shards), int(plan.Cluster.Replicas)
-	s.Store, s.S3Endpoints, s.S3Region = r.store.location, r.store.endpoints, r.store.region
+	s.Store, s.S3Endpoints, s.S3Region, s.S3Role = r.store.location, r.store.endpoints, r.store.region, r.store.role
 	if s.Store == ownStore(r.data) {
 		s.Store = ""
 	}

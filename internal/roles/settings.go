@@ -33,6 +33,7 @@ type settings struct {
 	Store       string         `json:"store"`
 	S3Endpoints []string       `json:"s3_endpoints,omitempty"`
 	S3Region    string         `json:"s3_region"`
+	S3Role      bool           `json:"s3_role,omitempty"`
 	Ports       map[string]int `json:"ports"`
 
 	// resumed says that the folder had settings before this run.
@@ -104,6 +105,7 @@ func (s *settings) inherit(last *settings, flags *pflag.FlagSet) error {
 	inherit(flags, "store", &s.Store, last.Store)
 	inherit(flags, "s3-endpoints", &s.S3Endpoints, last.S3Endpoints)
 	inherit(flags, "s3-region", &s.S3Region, last.S3Region)
+	inherit(flags, "s3-role", &s.S3Role, last.S3Role)
 	switch {
 	case s.Shards != last.Shards:
 		return fmt.Errorf("--shards %d, which can't change", last.Shards)

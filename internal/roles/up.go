@@ -88,7 +88,7 @@ func (u *up) run(ctx context.Context) error {
 
 // settleFlags reconciles the flags with the last run's settings.
 func (u *up) settleFlags() (err error) {
-	u.Store, u.S3Endpoints, u.S3Region = u.store.location, u.store.endpoints, u.store.region
+	u.Store, u.S3Endpoints, u.S3Region, u.S3Role = u.store.location, u.store.endpoints, u.store.region, u.store.role
 	if u.Store != "" && !strings.Contains(u.Store, "://") {
 		if u.Store, err = filepath.Abs(u.Store); err != nil {
 			return err
@@ -97,7 +97,7 @@ func (u *up) settleFlags() (err error) {
 	if err := u.settle(u.data, u.cmd.Flags()); err != nil {
 		return err
 	}
-	u.store.location, u.store.endpoints, u.store.region = u.Store, u.S3Endpoints, u.S3Region
+	u.store.location, u.store.endpoints, u.store.region, u.store.role = u.Store, u.S3Endpoints, u.S3Region, u.S3Role
 	if u.Store == "" {
 		u.store.location = ownStore(u.data)
 	}

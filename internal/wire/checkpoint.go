@@ -15,6 +15,14 @@ func (c *Checkpoint) Parts() iter.Seq[string] {
 	}
 }
 
+// FileIDs returns the ID of each of a checkpoint's files.
+func (c *Checkpoint) FileIDs() (ids []string) {
+	for _, file := range c.Files {
+		ids = append(ids, file.ID())
+	}
+	return ids
+}
+
 // Since returns c as it is committed: of a file that it shares with its parent, it has only the name.
 func (c *Checkpoint) Since(parent *Checkpoint) *Checkpoint {
 	inherited := parent.filesByName()

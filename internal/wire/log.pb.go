@@ -232,7 +232,9 @@ type Generation struct {
 	// How far each writer had come in the archive, whether or not its entries were recovered.
 	Superseded []*WriterEnd `protobuf:"bytes,2,rep,name=superseded,proto3" json:"superseded,omitempty"`
 	// Random. It becomes Cluster.generation.
-	Id            uint64 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
+	Id uint64 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
+	// Answered writes may be lost, and a revocation among them. So all tokens so far end.
+	EndsTokens    bool `protobuf:"varint,4,opt,name=ends_tokens,json=endsTokens,proto3" json:"ends_tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,6 +288,13 @@ func (x *Generation) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *Generation) GetEndsTokens() bool {
+	if x != nil {
+		return x.EndsTokens
+	}
+	return false
 }
 
 type WriterEnd struct {
@@ -2275,7 +2284,11 @@ type CommitCheckpoint struct {
 	Shard      *uint32     `protobuf:"varint,1,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
 	Checkpoint *Checkpoint `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// It is what was left of a lost shard, and takes the place of all earlier ones.
-	Salvaged      bool `protobuf:"varint,20,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
+	Salvaged bool `protobuf:"varint,20,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
+	// Its inherited files are those of the older checkpoint, whose place it takes, and not its parent's.
+	FromOlder bool `protobuf:"varint,70,opt,name=from_older,json=fromOlder,proto3" json:"from_older,omitempty"`
+	// It is the newest checkpoint again, with the content of its bad files taken from elsewhere.
+	Mended        bool `protobuf:"varint,71,opt,name=mended,proto3" json:"mended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2327,6 +2340,20 @@ func (x *CommitCheckpoint) GetCheckpoint() *Checkpoint {
 func (x *CommitCheckpoint) GetSalvaged() bool {
 	if x != nil {
 		return x.Salvaged
+	}
+	return false
+}
+
+func (x *CommitCheckpoint) GetFromOlder() bool {
+	if x != nil {
+		return x.FromOlder
+	}
+	return false
+}
+
+func (x *CommitCheckpoint) GetMended() bool {
+	if x != nil {
+		return x.Mended
 	}
 	return false
 }
@@ -3491,7 +3518,9 @@ type Meta struct {
 	// Who was in which team is known back to here: the snapshot horizon, or the epoch before a kept embargo began.
 	MembershipHorizon uint64 `protobuf:"varint,60,opt,name=membership_horizon,json=membershipHorizon,proto3" json:"membership_horizon,omitempty"`
 	// As in the newest Batch.
-	ExportPins    []uint64 `protobuf:"varint,61,rep,packed,name=export_pins,json=exportPins,proto3" json:"export_pins,omitempty"`
+	ExportPins []uint64 `protobuf:"varint,61,rep,packed,name=export_pins,json=exportPins,proto3" json:"export_pins,omitempty"`
+	// The tokens that were added before this epoch have ended.
+	TokensFrom    uint64 `protobuf:"varint,70,opt,name=tokens_from,json=tokensFrom,proto3" json:"tokens_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3706,6 +3735,13 @@ func (x *Meta) GetExportPins() []uint64 {
 		return x.ExportPins
 	}
 	return nil
+}
+
+func (x *Meta) GetTokensFrom() uint64 {
+	if x != nil {
+		return x.TokensFrom
+	}
+	return 0
 }
 
 // Update is what one log entry means to shard processes.
@@ -4207,14 +4243,16 @@ const file_log_proto_rawDesc = "" +
 	"floorLimit\x88\x01\x01\x12\x1f\n" +
 	"\vexport_pins\x18< \x03(\x04R\n" +
 	"exportPinsB\x0e\n" +
-	"\f_floor_limit\"c\n" +
+	"\f_floor_limit\"\x84\x01\n" +
 	"\n" +
 	"Generation\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12/\n" +
 	"\n" +
 	"superseded\x18\x02 \x03(\v2\x0f.spur.WriterEndR\n" +
 	"superseded\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\x06R\x02id\"9\n" +
+	"\x02id\x18\x03 \x01(\x06R\x02id\x12\x1f\n" +
+	"\vends_tokens\x18\x04 \x01(\bR\n" +
+	"endsTokens\"9\n" +
 	"\tWriterEnd\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xdd\x01\n" +
@@ -4385,13 +4423,16 @@ const file_log_proto_rawDesc = "" +
 	"\tinherited\x18\x05 \x01(\bR\tinherited\"M\n" +
 	"\vCheckpoints\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.spur.CheckpointR\x04list\x12\x18\n" +
-	"\ahistory\x18\x02 \x01(\x06R\ahistory\"\x85\x01\n" +
+	"\ahistory\x18\x02 \x01(\x06R\ahistory\"\xbc\x01\n" +
 	"\x10CommitCheckpoint\x12\x19\n" +
 	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x88\x01\x01\x120\n" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\v2\x10.spur.CheckpointR\n" +
 	"checkpoint\x12\x1a\n" +
-	"\bsalvaged\x18\x14 \x01(\bR\bsalvagedB\b\n" +
+	"\bsalvaged\x18\x14 \x01(\bR\bsalvaged\x12\x1d\n" +
+	"\n" +
+	"from_older\x18F \x01(\bR\tfromOlder\x12\x16\n" +
+	"\x06mended\x18G \x01(\bR\x06mendedB\b\n" +
 	"\x06_shard\")\n" +
 	"\rForgetGarbage\x12\x18\n" +
 	"\aobjects\x18\x01 \x03(\tR\aobjects\"\x87\x01\n" +
@@ -4483,7 +4524,7 @@ const file_log_proto_rawDesc = "" +
 	"\vaccepted_ms\x18\x05 \x01(\x03R\n" +
 	"acceptedMs\x12'\n" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
-	"\breplaces\x18\x14 \x01(\bR\breplaces\"\xd9\x06\n" +
+	"\breplaces\x18\x14 \x01(\bR\breplaces\"\xfa\x06\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -4514,7 +4555,9 @@ const file_log_proto_rawDesc = "" +
 	"\x0ebundle_horizon\x182 \x01(\x04R\rbundleHorizon\x12-\n" +
 	"\x12membership_horizon\x18< \x01(\x04R\x11membershipHorizon\x12\x1f\n" +
 	"\vexport_pins\x18= \x03(\x04R\n" +
-	"exportPins\"\xc4\x03\n" +
+	"exportPins\x12\x1f\n" +
+	"\vtokens_from\x18F \x01(\x04R\n" +
+	"tokensFrom\"\xc4\x03\n" +
 	"\x06Update\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x16\n" +

@@ -105,16 +105,35 @@ func TestAMachineWaitsForItsStoreToBeMounted(t *testing.T) {
 	s := newSite(t, 1)
 	s.start()
 	push(t, s.admin, "o/a", "one")
-	s.machines[s.hosts[0]].Stop() // The replicas save what they have, and so can start without the store.
+	s.machines[s.hosts[0]].Stop()
 	require.NoError(t, os.Rename(s.store, s.store+".unmounted"))
 
-	s.start()
-	requireSees(t, s.admin, "o/a@one")
+	// Only the store can show that the folder isn't an old copy.
+	s.spawn(s.hosts...)
+	s.awaitLog(s.hosts[0], "catalog", "can't compare the log with the object store")
 	_, err := s.admin.Push(t.Context(), commitOf("o/a", "refused"))
+	require.Error(t, err)
+	_, err = s.admin.Search(t.Context(), contract.Search{Query: "needle"})
 	require.Error(t, err)
 	require.NoDirExists(t, s.store)
 	require.NoError(t, os.Rename(s.store+".unmounted", s.store))
+	requireSees(t, s.admin, "o/a@one")
 	push(t, s.admin, "o/a", "two")
+}
+
+func TestAMachinesFolderNamesItsStore(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.start()
+	push(t, s.admin, "o/a", "one")
+	dir, backup := filepath.Join(s.Dir, s.hosts[0]), filepath.Join(t.TempDir(), "backup")
+	require.Contains(t, succeed(t, "backup", "--data", dir, "--to", backup), "1 repository")
+	s.machines[s.hosts[0]].Crash()
+	lose(t, dir, "etcd-*")
+	succeed(t, "recover", "--data", dir, "--accept-loss")
+	require.NoFileExists(t, filepath.Join(dir, "up.json"))
+	s.start()
+	requireSees(t, s.admin, "o/a@one")
 }
 
 // The manual says that it is best to stop them, but on a thousand machines some process will be missed.

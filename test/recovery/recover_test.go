@@ -58,7 +58,10 @@ func TestAfterACleanStopLosingEtcdLosesNothing(t *testing.T) {
 	require.Contains(t, fail(t, "recover", "--data", c.Dir), "--accept-loss")
 	succeed(t, "recover", "--data", c.Dir, "--accept-loss")
 	c.Start()
-	requireSees(t, ada, "o/a@two")
+	requireSees(t, as(t, c.Admin, "ada"), "o/a@two")
+	// Its revocation might have been among the writes that were lost.
+	_, err = ada.Search(t.Context(), contract.Search{Query: "needle"})
+	require.Equal(t, http.StatusUnauthorized, contract.StatusOf(err), err)
 }
 
 func TestACatalogsDiskKeepsWhatTheStoreNeverGot(t *testing.T) {
@@ -69,7 +72,6 @@ func TestACatalogsDiskKeepsWhatTheStoreNeverGot(t *testing.T) {
 	push(t, c.Admin, "o/a", "one")
 	stored := archived(t, store)
 	push(t, c.Admin, "o/a", "two")
-	bob := as(t, c.Admin, "bob")
 	require.NoError(t, c.Admin.PutRepo(t.Context(), "o/a", contract.Settings{Readers: []string{"user:ada"}}))
 	c.Crash()
 	rewindArchive(t, store, stored)
@@ -83,7 +85,7 @@ func TestACatalogsDiskKeepsWhatTheStoreNeverGot(t *testing.T) {
 	succeed(t, "recover", "--data", c.Dir, "--accept-loss")
 	c.Start()
 	requireSees(t, c.Admin, "o/a@two")
-	requireSees(t, bob)
+	requireSees(t, as(t, c.Admin, "bob"))
 	verify(t, c.Admin)
 }
 

@@ -157,7 +157,7 @@ func (r *replica) extendArchive(ctx context.Context, kind archive.Kind, meta *wi
 	tail := archive.NewTail(meta.Cluster, entries)
 	tail.TimeMs = stampOf(last)
 	if last.Epoch < meta.Epoch {
-		kind = archive.Open
+		kind = archive.Partial
 	} else if len(anchor) > 0 && (anchor[0].Id != a.anchorID || a.anchorCopies < 2) {
 		tail.Anchor = anchor
 	}

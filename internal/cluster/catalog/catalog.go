@@ -21,8 +21,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
@@ -168,22 +166,13 @@ func (s *Server) runReplica(running context.Context) error {
 		leader: leader.New(s.config.Config), last: st.Meta(), lastEntry: time.Now(), queue: newQueue(), founding: founding,
 	}
 	r.lease.Store(&lease{})
-	var group errgroup.Group
-	admitted := make(chan struct{})
-	group.Go(func() error {
-		r.follow()
-		return nil
-	})
-	group.Go(func() error {
-		r.checkStoreAtStart(admitted)
-		return nil
-	})
-	<-admitted
-	for _, loop := range []func(){r.lead, r.keepArchive, r.keepCheckpoints, r.trimArchive, r.repack, r.tendStore} {
-		group.Go(func() error {
-			loop()
-			return nil
-		})
+	var loops sync.WaitGroup
+	loops.Go(r.follow)
+	loops.Go(r.checkStoreAtStart)
+	if r.awaitAdmission() {
+		for _, loop := range []func(){r.lead, r.keepArchive, r.keepCheckpoints, r.trimArchive, r.watchBackups, r.repack, r.tendStore} {
+			loops.Go(loop)
+		}
 	}
 	// Regular reads also show a rewound log, and date the entries that come after them.
 	for wait.Sleep(ctx, s.checkDelay()) {
@@ -195,7 +184,7 @@ func (s *Server) runReplica(running context.Context) error {
 		}
 	}
 	s.live.Store(nil)
-	_ = group.Wait()
+	loops.Wait()
 	if errors.Is(context.Cause(ctx), context.Cause(running)) {
 		r.closeLog()
 	}

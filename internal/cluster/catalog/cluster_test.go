@@ -55,6 +55,8 @@ type cluster struct {
 	// unlistable makes it fail their listings, but for the archive's, and undeletable their deletes of some names.
 	unlistable  atomic.Bool
 	undeletable sync.Map
+	// archiveUnlistable makes it fail their listings of the archive.
+	archiveUnlistable atomic.Bool
 	// deletedBy holds, by name, the member that deleted an object.
 	deletedBy sync.Map
 	// visible is the newest visible epoch in the log.
@@ -179,6 +181,13 @@ func (s memberStore) List(ctx context.Context, each func(string) error) error {
 		return syscall.EIO
 	}
 	return s.Store.List(ctx, each)
+}
+
+func (s memberStore) ListArchive(ctx context.Context, each func(string) error) error {
+	if s.m.archiveUnlistable.Load() {
+		return syscall.EIO
+	}
+	return s.Store.ListArchive(ctx, each)
 }
 
 func (s memberStore) Delete(ctx context.Context, name string) error {

@@ -3,8 +3,6 @@ package catalog
 import (
 	"context"
 	"errors"
-	"fmt"
-	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -39,14 +37,6 @@ const (
 	namesPerSweep = 200_000
 	// maxArchiveWait is time for two objects, with one to spare.
 	maxArchiveWait = 3 * archiveEvery
-	// maxStoreWait is how long a starting replica waits to hear from the store. Searches don't need it.
-	maxStoreWait = 2 * time.Second
-)
-
-var (
-	errSharedStore = errors.New("another copy of this cluster has written to the object store, so nothing is deleted from it; see docs/recovery.md")
-	errBehindStore = errors.New("the object store holds later writes of this cluster than etcd does: either etcd's folder is an old copy, " +
-		"or a copy of the cluster uses this store. To go on from the store, stop every copy and run `spur recover`")
 )
 
 // collectGarbage deletes the objects that have lost their last hold, until ctx ends.
@@ -192,60 +182,4 @@ func deleteEach(ctx context.Context, store objstore.Store, names []string) (dele
 	}
 	err = group.Wait()
 	return deleted, err
-}
-
-// checkOwnStore returns nil if the store answers, and no other history of this cluster has written to it.
-func (r *replica) checkOwnStore(ctx context.Context) error {
-	listing, err := archive.List(ctx, r.Store)
-	if err != nil {
-		return err
-	}
-	if err := r.catchUp(ctx); err != nil {
-		return err
-	}
-	var own, foreign archive.Listing
-	if err := r.read(func(v *state.View) error {
-		listing = listing.Of(v.Meta().Cluster.GetId())
-		own, foreign = listing.Where(v.Owns), listing.Where(func(o archive.Object) bool { return !v.Owns(o) })
-		return nil
-	}); err != nil {
-		return err
-	}
-	if len(foreign) == 0 {
-		storeShared.Set(0)
-		return nil
-	}
-	storeShared.Set(1)
-	// Two copies that started at the same moment have both answered writes, and both may go on.
-	if own.Newest().Last < foreign[0].Last {
-		return fmt.Errorf("%w (it has %s)", errBehindStore, foreign.Newest().Name)
-	}
-	return fmt.Errorf("%w (it has %s)", errSharedStore, foreign.Newest().Name)
-}
-
-// checkStoreAtStart stops the replica if the store has moved on without its log. It
-// closes admitted once it knows, or has found that the store is slow to answer.
-func (r *replica) checkStoreAtStart(admitted chan<- struct{}) {
-	for r.ctx.Err() == nil && r.sync(r.ctx) != nil {
-		wait.Sleep(r.ctx, tick)
-	}
-	impatient := time.AfterFunc(maxStoreWait, func() { close(admitted) })
-	defer func() {
-		if impatient.Stop() {
-			close(admitted)
-		}
-	}()
-	for ok := true; ok; ok = wait.Sleep(r.ctx, heartbeat) {
-		switch err := r.checkOwnStore(r.ctx); {
-		case errors.Is(err, errBehindStore):
-			r.fail(err)
-			return
-		case errors.Is(err, errSharedStore):
-			slog.Error("the object store is shared", "error", err)
-			fallthrough
-		case err == nil:
-			r.storeChecked.Store(true)
-			return
-		}
-	}
 }

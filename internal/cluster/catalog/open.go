@@ -80,7 +80,11 @@ func (s *Server) openDatabase(ctx context.Context) (*state.State, error) {
 	}
 	if _, err := os.Stat(s.databaseDir()); errors.Is(err, fs.ErrNotExist) && len(anchor) > 0 {
 		slog.Info("restoring the catalog", "epoch", anchor[0].Epoch)
-		if err := s.restore(ctx, anchor); err != nil {
+		err := s.restore(ctx, anchor)
+		// A cluster's first checkpoint has no other beside it, but until the second the log is whole.
+		if errors.Is(err, checkpoint.ErrDamaged) && s.logIsWhole(ctx) {
+			slog.Warn("folding the whole log in place of a damaged checkpoint", "reason", err)
+		} else if err != nil {
 			return nil, err
 		}
 	}
@@ -115,26 +119,15 @@ func ofOtherGeneration(disk *wire.Meta, anchor *wire.Checkpoints) bool {
 	return anchor.History != disk.Cluster.History()
 }
 
-// checkLogReachesStore returns errBehindStore if the archive goes on past etcd's newest entry.
-func (s *Server) checkLogReachesStore(ctx context.Context, cluster string) error {
-	listing, err := archive.List(ctx, s.config.Store)
-	if err != nil {
-		return err
-	}
-	head, err := s.config.Log.Head(ctx)
-	if err != nil {
-		return err
-	}
-	newest := listing.Of(cluster).Newest()
-	if newest.Last > head.Epoch {
-		return fmt.Errorf("%w (it has %s)", errBehindStore, newest.Name)
-	}
-	return nil
+// logIsWhole reports whether etcd still has the first entry.
+func (s *Server) logIsWhole(ctx context.Context) bool {
+	entries, err := s.config.Log.Read(ctx, 1)
+	return err == nil && len(entries) > 0 && entries[0].Epoch == 1
 }
 
 // restore uses the good files of a discarded database too. If a checkpoint is damaged, it has the leader take new ones.
 func (s *Server) restore(ctx context.Context, anchor []*wire.Checkpoint) error {
-	bad, err := checkpoint.Replace(ctx, s.config.Store, anchor, s.discardedDir(), s.databaseDir())
+	bad, err := checkpoint.Replace(ctx, s.config.Store, anchor, []string{s.discardedDir()}, s.databaseDir())
 	switch {
 	case len(bad) == 0:
 	case err == nil:

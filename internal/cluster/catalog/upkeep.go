@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spur-search/spur/internal/base/wait"
@@ -80,10 +81,15 @@ func (r *replica) keepCheckpoints() {
 func (r *replica) checkpoint(ctx context.Context, uploader *checkpoint.Uploader) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var parent *wire.Checkpoint
+	// The catalog has no replica with the same files to mend a checkpoint from, so its two share no object.
+	var parent, reusable *wire.Checkpoint
 	if err := r.read(func(v *state.View) error {
-		if kept := v.Checkpoints(nil); len(kept) > 0 {
-			parent = checkpoint.Without(kept[0], v.Renewal(nil).GetBadFiles())
+		kept := v.Checkpoints(nil)
+		if len(kept) > 0 {
+			parent = kept[0]
+		}
+		if len(kept) > 1 {
+			reusable = checkpoint.Without(kept[1], slices.Concat(parent.FileIDs(), v.Renewal(nil).GetBadFiles()))
 		}
 		return nil
 	}); err != nil {
@@ -99,17 +105,18 @@ func (r *replica) checkpoint(ctx context.Context, uploader *checkpoint.Uploader)
 		return err
 	}
 	r.pin(ctx, &wire.PinRequest{Objects: epoch})
-	uploaded, err := uploader.Upload(ctx, r.state.Meta().Cluster.Id, epoch, epoch, dir, files, parent)
+	uploaded, err := uploader.Upload(ctx, r.state.Meta().Cluster.Id, epoch, epoch, dir, files, reusable)
 	if err != nil {
 		return err
 	}
-	if err := r.state.Verify(dir, uploaded, parent); err != nil {
+	uploaded.Parent = parent.GetId()
+	if err := r.state.Verify(dir, uploaded, reusable); err != nil {
 		return err
 	}
 	if err := checkpoint.AddListing(ctx, r.Store, r.state.Meta().Cluster.Id, epoch, uploaded); err != nil {
 		return err
 	}
-	commit := &wire.CommitCheckpoint{Checkpoint: uploaded.Since(parent)}
+	commit := &wire.CommitCheckpoint{Checkpoint: uploaded.Since(reusable), FromOlder: true}
 	refusal, err := r.command(ctx, &wire.Command{Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: commit}})
 	if refusal != nil {
 		return errors.New(refusal.Message)

@@ -45,17 +45,17 @@ func (r *replica) checkpoint() error {
 	if err := r.feed.Catalog.HoldPin(ctx, &wire.PinRequest{Objects: kept.Head}); err != nil {
 		return err
 	}
-	return r.upload(ctx, saved, kept.Head, checkpoint.Without(parent, kept.Renewal.GetBadFiles()), false)
+	return r.upload(ctx, saved, kept.Head, checkpoint.Without(parent, kept.Renewal.GetBadFiles()), &wire.CommitCheckpoint{})
 }
 
-// upload stores a saved state and commits it. The caller has pinned begun.
-func (h *host) upload(ctx context.Context, saved *shard.Saved, begun uint64, parent *wire.Checkpoint, salvaged bool) error {
+// upload stores a saved state and fills in and submits commit. The caller has pinned begun.
+func (h *host) upload(ctx context.Context, saved *shard.Saved, begun uint64, parent *wire.Checkpoint, commit *wire.CommitCheckpoint) error {
 	open := func(name string) (checkpoint.File, error) { return saved.Open(name) }
 	uploaded, err := checkpoint.UploadImmutable(ctx, h.feed.Store, h.cluster, begun, saved.Epoch, saved.Files, open, parent)
 	if err != nil {
 		return err
 	}
-	commit := &wire.CommitCheckpoint{Shard: &h.number, Checkpoint: uploaded.Since(parent), Salvaged: salvaged}
+	commit.Shard, commit.Checkpoint = &h.number, uploaded.Since(parent)
 	_, err = h.submit(ctx, &wire.Command{Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: commit}})
 	return err
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -16,6 +17,8 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
+var errMended = errors.New("its checkpoint was mended, and is yet to be restored")
+
 // restorer makes a host's folder fit to open. It never removes a folder before its
 // replacement is whole, since the folder may have the last good copy of some file.
 type restorer struct {
@@ -26,6 +29,8 @@ type restorer struct {
 	failures int
 	// strandedSince is when every checkpoint was first found damaged, or zero.
 	strandedSince time.Time
+	// beyondMending is the id of the last checkpoint that the folders set aside couldn't make whole.
+	beyondMending string
 }
 
 // note takes the reason for which a replica ended.
@@ -104,11 +109,21 @@ func (r *restorer) repair(kept *wire.GetCheckpointsResponse) error {
 		return err
 	case kept.LogFloor == 0:
 		return os.RemoveAll(r.dir)
+	case r.beyondMending != kept.List[0].Id && aside.Has(r.dir):
+		unmended := r.mendFromSpares(kept)
+		if !errors.Is(unmended, shard.ErrDamaged) {
+			return cmp.Or(unmended, errMended)
+		}
+		r.beyondMending = kept.List[0].Id
 	case kept.Renewal.GetLost() && r.unrestorable.Load():
 		return errors.Join(err, r.salvage(kept)) // The next round restores what was salvaged.
 	}
 	return err
 }
+
+// spares returns the folders that may have what the store's checkpoints have lost. A replica that had
+// applied lost entries is of no use as it stands, but most of its files are older than those.
+func (h *host) spares() []string { return append([]string{h.dir}, aside.Places(h.dir)...) }
 
 // download replaces the folder with the first of these checkpoints that is whole, and reports any that isn't.
 func (r *restorer) download(list []*wire.Checkpoint) error {
@@ -124,7 +139,7 @@ func (r *restorer) download(list []*wire.Checkpoint) error {
 	}
 	defer r.feed.restores.Release(1)
 	slog.Info("restoring a replica", "shard", r.number, "epoch", list[0].Epoch)
-	bad, err := checkpoint.Replace(r.ctx, r.feed.Store, list, r.dir, r.dir)
+	bad, err := checkpoint.Replace(r.ctx, r.feed.Store, list, r.spares(), r.dir)
 	if len(bad) == 0 {
 		return err
 	}

@@ -19,6 +19,42 @@ const markedAtOnce = 2000
 // salvage is for a shard that the log calls lost. It marks as damaged the repositories
 // whose data is gone, and then commits what is left as the shard's only checkpoint.
 func (h *host) salvage(kept *wire.GetCheckpointsResponse) error {
+	err := h.commitRemade(kept, &wire.CommitCheckpoint{Salvaged: true}, func(ctx context.Context, dir string) (*shard.Shard, error) {
+		engine, err := h.salvageFiles(ctx, kept, dir)
+		if errors.Is(err, shard.ErrDamaged) {
+			return h.beginEmpty(ctx, kept, dir)
+		}
+		return engine, err
+	})
+	if err != nil {
+		return err
+	}
+	return aside.Move(h.dir)
+}
+
+// mendFromSpares commits the newest checkpoint anew, if the folders that were set aside here have all
+// the content that it has lost. It comes before the replica says that it can't be restored, so that
+// a twin with no such folder gives nothing up meanwhile.
+func (h *host) mendFromSpares(kept *wire.GetCheckpointsResponse) error {
+	return h.commitRemade(kept, &wire.CommitCheckpoint{Mended: true}, func(ctx context.Context, dir string) (*shard.Shard, error) {
+		engine, loss, err := h.openRemains(ctx, kept.List[0], dir)
+		if err == nil && (loss.Everything || len(loss.Repos) > 0) {
+			return nil, errors.Join(shard.ErrDamaged, engine.Close())
+		}
+		return engine, err
+	})
+}
+
+// openRemains opens in dir all that can be had of a checkpoint.
+func (h *host) openRemains(ctx context.Context, c *wire.Checkpoint, dir string) (*shard.Shard, *shard.Loss, error) {
+	if err := checkpoint.Salvage(ctx, h.feed.Store, c, h.spares(), dir); err != nil {
+		return nil, nil, err
+	}
+	return shard.Salvage(dir, h.feed.table, h.spares())
+}
+
+// commitRemade uploads the shard that remake opens in a scratch folder.
+func (h *host) commitRemade(kept *wire.GetCheckpointsResponse, commit *wire.CommitCheckpoint, remake func(ctx context.Context, dir string) (*shard.Shard, error)) error {
 	ctx, cancel := context.WithCancel(h.ctx)
 	defer cancel()
 	if err := h.feed.Catalog.HoldPin(ctx, &wire.PinRequest{Objects: kept.Head}); err != nil {
@@ -26,10 +62,7 @@ func (h *host) salvage(kept *wire.GetCheckpointsResponse) error {
 	}
 	dir := h.dir + ".salvage"
 	defer os.RemoveAll(dir)
-	engine, err := h.salvageFiles(ctx, kept, dir)
-	if errors.Is(err, shard.ErrDamaged) {
-		engine, err = h.beginEmpty(ctx, kept, dir)
-	}
+	engine, err := remake(ctx, dir)
 	if err != nil {
 		return err
 	}
@@ -40,10 +73,7 @@ func (h *host) salvage(kept *wire.GetCheckpointsResponse) error {
 	}
 	defer saved.Release()
 	// Nothing is inherited from checkpoints that are known to be damaged.
-	if err := h.upload(ctx, saved, kept.Head, &wire.Checkpoint{Id: kept.List[0].Id}, true); err != nil {
-		return err
-	}
-	return aside.Move(h.dir)
+	return h.upload(ctx, saved, kept.Head, &wire.Checkpoint{Id: kept.List[0].Id}, commit)
 }
 
 // salvageFiles opens what is left of the checkpoint that has lost least. It is shard.ErrDamaged if none has its manifest.
@@ -51,10 +81,7 @@ func (h *host) salvageFiles(ctx context.Context, kept *wire.GetCheckpointsRespon
 	// Lost content costs the repositories that had it. Lost locations cost all that were there, so they are the last choice.
 	for _, withLocations := range []bool{true, false} {
 		for _, c := range kept.List {
-			if err := checkpoint.Salvage(ctx, h.feed.Store, c, h.dir, dir); err != nil {
-				return nil, err
-			}
-			engine, loss, err := shard.Salvage(dir, h.feed.table)
+			engine, loss, err := h.openRemains(ctx, c, dir)
 			switch {
 			case errors.Is(err, shard.ErrDamaged):
 				continue
@@ -78,6 +105,9 @@ func (h *host) salvageFiles(ctx context.Context, kept *wire.GetCheckpointsRespon
 }
 
 func (h *host) markSome(ctx context.Context, repos []uint32) error {
+	if len(repos) == 0 {
+		return nil
+	}
 	slog.Error("a shard has lost files for good", "shard", h.number, "repositories", len(repos))
 	for some := range slices.Chunk(repos, markedAtOnce) {
 		if _, err := h.mark(ctx, &wire.MarkShardRepos{Repos: some}); err != nil {

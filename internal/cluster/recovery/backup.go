@@ -3,14 +3,12 @@ package recovery
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -25,8 +23,6 @@ import (
 // already has a state that doesn't need it, and the backup moves on to that.
 
 const (
-	// listEvery is how often the archive is listed while waiting for it to grow.
-	listEvery = 500 * time.Millisecond
 	// backupWriter marks a backup's objects in the archive, as no leader wrote them.
 	backupWriter = 0
 )
@@ -46,6 +42,8 @@ type BackupConfig struct {
 
 // BackupResult describes a backup that is complete.
 type BackupResult struct {
+	// Cluster is the id of the cluster that it is of.
+	Cluster string
 	// AsOf is the time of its last entry.
 	AsOf  time.Time
 	Repos uint64
@@ -55,8 +53,9 @@ type BackupResult struct {
 	Copied, CopiedBytes, Replaced, Removed int64
 }
 
-// Backup brings a backup up to date with every write that was answered before the call,
-// if the cluster's archive is. It may run while the cluster does.
+// Backup brings a backup up to date with every write that was answered before the call. It may run
+// while the cluster does. If the store can't show that it has them all, the backup still gets what
+// the store has, and the result comes with ErrUnproved.
 func Backup(ctx context.Context, config BackupConfig) (*BackupResult, error) {
 	listing, err := archive.List(ctx, config.From)
 	if err != nil {
@@ -75,12 +74,20 @@ func Backup(ctx context.Context, config BackupConfig) (*BackupResult, error) {
 	}
 	c := newCopier(config)
 	for {
-		h, err := current(ctx, &source{store: config.From, work: config.Work}, id)
+		s := &source{store: config.From, work: config.Work}
+		proved, err := s.listOnceCurrent(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		h, err := s.foldForBackup(ctx)
 		if err != nil {
 			return nil, err
 		}
 		err = c.finish(ctx, h, earlier)
 		h.close()
+		if err == nil && !proved {
+			err = ErrUnproved
+		}
 		if !errors.Is(err, errMoveOn) {
 			return c.result(), err
 		}
@@ -115,57 +122,13 @@ func claimTarget(ctx context.Context, target objstore.Store, cluster string) (ar
 	return archive.List(ctx, target)
 }
 
-// current returns the cluster's history as of some moment after the call.
-func current(ctx context.Context, s *source, cluster string) (*history, error) {
-	if err := s.listOnceCurrent(ctx, cluster); err != nil {
-		return nil, err
-	}
-	h, err := s.fromStore(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if h == nil {
-		return nil, errors.New("no checkpoint of the catalog in the store is whole")
-	}
-	// The newest object has no overlap yet, so only the one before it must be reached.
-	newest := s.listing.Newest()
-	older := s.listing.Where(func(o archive.Object) bool { return o.Last < newest.Last })
-	if reached := h.epoch(); reached < older.Newest().Last || reached < newest.Last && newest.Kind != archive.Open {
-		h.close()
-		return nil, fmt.Errorf("the store's copy of the log can't be followed past epoch %d; a running cluster mends that with its next checkpoint", reached)
-	}
-	return h, nil
-}
-
-// listOnceCurrent waits for two more objects, the second of which was begun after the call, unless the cluster has stopped.
-func (s *source) listOnceCurrent(ctx context.Context, cluster string) error {
-	ends := map[uint64]bool{}
-	for grew := time.Now(); ; {
-		listing, err := archive.List(ctx, s.store)
-		if err != nil {
-			return err
-		}
-		s.listing = listing.Of(cluster)
-		newest := s.listing.Newest()
-		if !ends[newest.Last] {
-			ends[newest.Last], grew = true, time.Now()
-		}
-		if len(ends) > 2 || newest.Kind != archive.Open || time.Since(grew) > quietFor {
-			return nil
-		}
-		if !wait.Sleep(ctx, listEvery) {
-			return ctx.Err()
-		}
-	}
-}
-
 // finish makes the target a backup of h, and removes what only earlier ones needed.
 func (c *copier) finish(ctx context.Context, h *history, earlier archive.Listing) error {
 	meta := h.Meta()
 	if meta.Epoch < earlier.Newest().Last {
-		return errors.New("the destination holds a later backup than this store would give, and is left as it is")
+		return errors.New("the destination holds a later backup than this store would give, and is left as it is; give an empty one")
 	}
-	c.asOf, c.repos = h.asOf, meta.Repos
+	c.cluster, c.asOf, c.repos = meta.Cluster.Id, h.asOf, meta.Repos
 	parent, err := c.copyAll(ctx, h)
 	if err != nil {
 		return err

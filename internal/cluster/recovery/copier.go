@@ -37,6 +37,7 @@ var errMoveOn = errors.New("some objects can't be had")
 // copier copies the objects that a state needs, each only once its checksums have held.
 type copier struct {
 	BackupConfig
+	cluster                                string
 	asOf                                   time.Time
 	repos                                  uint64
 	copied, copiedBytes, replaced, removed atomic.Int64
@@ -63,7 +64,7 @@ func (c *copier) result() *BackupResult {
 		damaged = slices.Sorted(maps.Keys(c.lacked))
 	}
 	return &BackupResult{
-		Damaged: damaged, AsOf: c.asOf, Repos: c.repos,
+		Cluster: c.cluster, Damaged: damaged, AsOf: c.asOf, Repos: c.repos,
 		Copied: c.copied.Load(), CopiedBytes: c.copiedBytes.Load(), Replaced: c.replaced.Load(), Removed: c.removed.Load(),
 	}
 }
@@ -92,7 +93,10 @@ func (c *copier) copyAll(ctx context.Context, h *history) (own *wire.Checkpoint,
 		before := c.copied.Load()
 		if err := h.Read(func(v *state.View) (err error) {
 			own, err = c.pass(ctx, v)
-			return err
+			if err != nil {
+				return err
+			}
+			return c.forgiveBundles(ctx, v)
 		}); err != nil {
 			return nil, err
 		}
@@ -170,6 +174,37 @@ func (c *copier) pass(ctx context.Context, v *state.View) (own *wire.Checkpoint,
 	return own, err
 }
 
+// forgiveBundles takes off the list of what is lacking each bundle whose bad slices no shard would read. The
+// cluster repairs a bundle by making those slices needless, and holds it for as long as any other is needed.
+func (c *copier) forgiveBundles(ctx context.Context, v *state.View) error {
+	for name := range c.lacking {
+		salt, held := v.BundleSalt(name)
+		if !held || !isBundle(name) {
+			continue
+		}
+		data, err := c.From.Get(ctx, name, 0, -1)
+		if err != nil && !unusable(err) {
+			return err
+		}
+		bad, _ := bundle.Check(data, salt) // With no slice named, any may be bad.
+		if v.NeedsSlices(name, bad) {
+			continue
+		}
+		delete(c.lacking, name)
+		if len(bad) > 0 && !c.targetHas(name) {
+			if err := c.put(ctx, name, data); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func isBundle(name string) bool {
+	_, kind, _, _ := objstore.ParseName(name)
+	return kind == "bundle"
+}
+
 // pendingRuns returns, by object, the trees of the pushes that are yet to be published.
 func pendingRuns(v *state.View) map[string][]*wire.Run {
 	runs := map[string][]*wire.Run{}
@@ -186,7 +221,7 @@ func pendingRuns(v *state.View) map[string][]*wire.Run {
 // checkerOf returns the check of a held object's bytes, or nil if it isn't copied by itself.
 // A checkpoint's parts go with their file, and a tree that only old snapshots use isn't needed.
 func checkerOf(v *state.View, name string, pending []*wire.Run) func([]byte) error {
-	if _, kind, _, _ := objstore.ParseName(name); kind == "bundle" {
+	if isBundle(name) {
 		salt, _ := v.BundleSalt(name)
 		return func(data []byte) error {
 			_, err := bundle.Check(data, salt)

@@ -8,8 +8,8 @@ import (
 	"github.com/spur-search/spur/internal/store/archive"
 )
 
-const whatLossMeans = "Any kind of write may be among them: pushes, and revocations too. A reader who was removed, a token\n" +
-	"that was revoked or a repository that was deleted or made private then comes back as it was before."
+const whatLossMeans = "Any kind of write may be among them: pushes, and revocations too. A reader who was removed, or a\n" +
+	"repository that was deleted or made private, then comes back as it was before. All tokens but the admin's end."
 
 // describeLoss says which answered writes a history may lack, or "" if the archive proves that it lacks none.
 func (s *source) describeLoss(h *history) (string, error) {

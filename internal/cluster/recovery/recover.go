@@ -173,7 +173,7 @@ func checkHolds(ctx context.Context, store objstore.Store, cluster string) error
 // checkStopped fails if the archive has grown since it was listed.
 func (r *Recovery) checkStopped(ctx context.Context) error {
 	before := r.listing.Of(r.Cluster.Id).Newest()
-	if before.Kind == archive.Open && !wait.Sleep(ctx, quietFor-time.Since(r.listed)) {
+	if !before.Kind.Final() && !wait.Sleep(ctx, quietFor-time.Since(r.listed)) {
 		return ctx.Err()
 	}
 	now, err := archive.List(ctx, r.store)
@@ -186,7 +186,7 @@ func (r *Recovery) checkStopped(ctx context.Context) error {
 // Done reports whether an earlier recovery that had more is waiting in the store. Commit then does nothing.
 func (r *Recovery) Done() bool { return r.done }
 
-// Commit begins a new generation: it stores a checkpoint, and then the seed from which the
+// Commit begins a new generation: it stores checkpoints, and then the seed from which the
 // first catalog to find etcd empty starts the log. Until the seed, it may be cut short harmlessly.
 func (r *Recovery) Commit(ctx context.Context) error {
 	if r.done {
@@ -195,35 +195,80 @@ func (r *Recovery) Commit(ctx context.Context) error {
 	h, name := r.history, "recovery#"+rand.Text()
 	recovered := h.Position()
 	skipTo := log.Position{Epoch: r.reached + r.epochsToSkip(), Hash: recovered.Hash}
-	generation := &wire.Generation{Id: mathrand.Uint64(), After: recovered.Epoch, Superseded: r.writerEnds()}
-	first, err := h.append(skipTo, name, &wire.Batch{Generation: generation})
-	if err != nil {
+	generation := &wire.Generation{Id: mathrand.Uint64(), After: recovered.Epoch, Superseded: r.writerEnds(), EndsTokens: r.Loss != ""}
+	if _, err := h.append(skipTo, name, &wire.Batch{Generation: generation}); err != nil {
 		return err
 	}
-	// It shares nothing with older checkpoints, whose objects may be what was damaged.
-	uploaded, err := h.checkpoint(ctx, r.store, nil)
-	if err != nil {
-		return err
-	}
-	if err := h.Read(func(v *state.View) error {
-		if kept := v.Checkpoints(nil); len(kept) > 0 {
-			uploaded.Parent = kept[0].Id
+	if r.Loss != "" {
+		if err := h.publishPending(name); err != nil {
+			return err
 		}
-		return nil
-	}); err != nil {
+	}
+	commits, err := h.checkpointTwice(ctx, r.store)
+	if err != nil {
 		return err
 	}
-	commit := &wire.Command{Id: []byte(rand.Text()), Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: &wire.CommitCheckpoint{Checkpoint: uploaded}}}
-	second, err := h.append(first.Position, name, &wire.Batch{Commands: []*wire.Command{commit}})
+	last, err := h.append(h.Position(), name, &wire.Batch{Commands: commits})
 	if err != nil {
 		return err
 	}
 	if err := r.checkStopped(ctx); err != nil {
 		return err
 	}
-	seed := archive.NewTail(h.Meta().Cluster, []log.Entry{second})
-	seed.Anchor, seed.Recovered, seed.TimeMs = []*wire.Checkpoint{uploaded}, recovered.Epoch, time.Now().UnixMilli()
+	seed := archive.NewTail(h.Meta().Cluster, []log.Entry{last})
+	seed.Recovered, seed.TimeMs = recovered.Epoch, time.Now().UnixMilli()
+	if err := h.Read(func(v *state.View) error {
+		seed.Anchor = v.Checkpoints(nil)
+		return nil
+	}); err != nil {
+		return err
+	}
 	return archive.WriteTwice(ctx, r.store, archive.Seed, archive.WriterOf(name), seed)
+}
+
+// publishPending publishes every push that was accepted. The lost entries may have, and searches must
+// not go back to a commit that they saw replaced. A shard is missing until it has applied them.
+func (h *history) publishPending(leader string) error {
+	for {
+		var oldest []uint64
+		if err := h.Read(func(v *state.View) error {
+			for _, queue := range v.Pending() {
+				oldest = append(oldest, queue[0].Push.Seq)
+			}
+			return nil
+		}); err != nil || len(oldest) == 0 {
+			return err
+		}
+		slices.Sort(oldest)
+		if _, err := h.append(h.Position(), leader, &wire.Batch{Publish: oldest, Visible: h.epoch() + 1}); err != nil {
+			return err
+		}
+	}
+}
+
+// checkpointTwice returns the commands that commit two checkpoints of the database as it stands. They
+// share no object with each other, or with older ones, whose objects may be what was damaged.
+func (h *history) checkpointTwice(ctx context.Context, store objstore.Store) (commits []*wire.Command, _ error) {
+	var parent string
+	if err := h.Read(func(v *state.View) error {
+		if kept := v.Checkpoints(nil); len(kept) > 0 {
+			parent = kept[0].Id
+		}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	for range 2 {
+		uploaded, err := h.checkpoint(ctx, store, nil)
+		if err != nil {
+			return nil, err
+		}
+		uploaded.Parent = parent
+		parent = uploaded.Id
+		commit := &wire.Command_CommitCheckpoint{CommitCheckpoint: &wire.CommitCheckpoint{Checkpoint: uploaded}}
+		commits = append(commits, &wire.Command{Id: wire.NewCommandID(), Kind: commit})
+	}
+	return commits, nil
 }
 
 // epochsToSkip returns how far a new generation's epochs jump. It skips the gap twice, so that

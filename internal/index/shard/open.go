@@ -63,6 +63,9 @@ func open(dir disk.Path, table *access.Table, loss *Loss) (*Shard, error) {
 		err = s.removeLeftovers(names)
 	}
 	if err == nil && loss != nil {
+		err = s.borrowContent(loss.donors)
+	}
+	if err == nil && loss != nil {
 		err = s.dropWhatIsLost(loss)
 	}
 	if err == nil {

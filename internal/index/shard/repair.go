@@ -7,9 +7,11 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -85,15 +87,17 @@ type Loss struct {
 	Repos []uint32
 	// Everything is set instead if a run of locations is gone, since the shard can't tell whose they were.
 	Everything bool
+
+	donors []string
 }
 
-// Salvage opens a folder that has lost files, and drops every location of each repository
-// that they held. The shard then answers for no earlier epoch. It is ErrDamaged if the manifest is lost.
-func Salvage(dir string, table *access.Table) (*Shard, *Loss, error) {
+// Salvage opens a folder that has lost files. It takes the content that it can from the segments in the
+// folders donors, and drops every location of each repository that still lacks some. The shard then answers for no earlier epoch. It is ErrDamaged if the manifest is lost.
+func Salvage(dir string, table *access.Table, donors []string) (*Shard, *Loss, error) {
 	if _, err := Inspect(dir); err != nil {
 		return nil, nil, err
 	}
-	loss := &Loss{}
+	loss := &Loss{donors: donors}
 	s, err := open(disk.Local().Path(dir), table, loss)
 	return s, loss, err
 }
@@ -132,14 +136,20 @@ func (s *Shard) dropWhatIsLost(loss *Loss) error {
 // reposWithoutContent is called with write held.
 func (s *Shard) reposWithoutContent() []uint32 {
 	repos := map[uint32]bool{}
-	every := func(r *locations.Run) []uint32 { return r.Range(locations.ByRepo, 0, math.MaxUint32) }
-	for at := range s.current.stack.LiveIn(latest, every) {
-		file := newClassifier(s.current, at.Blob())
-		file.grammars = grammarsOf(at.Language())
-		_, _, stored := s.current.Find(file.id)
-		if !stored || !s.current.outdated && file.lacksDefinitions() {
+	for at := range s.current.stack.LiveIn(latest, everyLocation) {
+		if s.current.lacksContent(at.Blob(), grammarsOf(at.Language())) {
 			repos[at.Repo()] = true
 		}
 	}
 	return slices.Sorted(maps.Keys(repos))
+}
+
+func everyLocation(r *locations.Run) []uint32 { return r.Range(locations.ByRepo, 0, math.MaxUint32) }
+
+// lacksContent reports whether no segment has a blob, or none has the definitions that some grammars find in it.
+func (v *version) lacksContent(id blob.ID, grammars segment.Grammars) bool {
+	file := newClassifier(v, id)
+	file.grammars = grammars
+	_, _, stored := v.Find(id)
+	return !stored || !v.outdated && file.lacksDefinitions()
 }

@@ -34,6 +34,8 @@ type Kind string
 const (
 	// Open is the usual kind: more entries may have followed.
 	Open Kind = "open"
+	// Partial ends before the entry that was the newest when it was begun. Its leader is catching up.
+	Partial Kind = "partial"
 	// Closed ends with a clean shutdown. No write is answered after it until the archive has later objects.
 	Closed Kind = "closed"
 	// Seed is the start of a generation, from which a catalog fills an empty etcd. It is closed too.
@@ -41,6 +43,9 @@ const (
 	// Backup names the checkpoint of a complete backup, and holds no entries.
 	Backup Kind = "backup"
 )
+
+// Final reports whether an archive that ends with this kind has no leader that may extend it at any moment.
+func (k Kind) Final() bool { return k != Open && k != Partial }
 
 // Object is what a name says of one object of the archive.
 type Object struct {

@@ -1,6 +1,6 @@
 // Package aside keeps the folders that a process can't use and didn't expect:
-// they may be the last copy of another history. Spur never reads them again, so
-// an operator may remove them at any time.
+// they may be the last copy of another history. Spur reads them again only for files and
+// content that a checksum or a blob's id vouches for, so an operator may remove them at any time.
 package aside
 
 import (
@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"github.com/spur-search/spur/internal/store/durable"
@@ -39,17 +40,33 @@ func Move(dir string) error {
 	return errors.Join(durable.Sync(filepath.Dir(target)), durable.Sync(filepath.Dir(dir)))
 }
 
+// Places returns the paths at which copies of dir are, if there are any.
+func Places(dir string) (paths []string) {
+	for n := 1; n <= kept; n++ {
+		paths = append(paths, filepath.Join(filepath.Dir(dir), Folder, filepath.Base(dir)+"."+strconv.Itoa(n)))
+	}
+	return paths
+}
+
+// Has reports whether a copy of dir was set aside.
+func Has(dir string) bool {
+	return slices.ContainsFunc(Places(dir), func(path string) bool {
+		_, err := os.Lstat(path)
+		return err == nil
+	})
+}
+
 // makeRoom returns a free path for dir.
-func makeRoom(dir string) (target string, err error) {
-	folder := filepath.Join(filepath.Dir(dir), Folder)
-	if err := durable.MkdirAll(folder); err != nil {
+func makeRoom(dir string) (string, error) {
+	if err := durable.MkdirAll(filepath.Join(filepath.Dir(dir), Folder)); err != nil {
 		return "", err
 	}
-	for n := 1; n <= kept; n++ {
-		target = filepath.Join(folder, filepath.Base(dir)+"."+strconv.Itoa(n))
+	places := Places(dir)
+	for _, target := range places {
 		if _, err := os.Lstat(target); errors.Is(err, fs.ErrNotExist) {
 			return target, nil
 		}
 	}
-	return target, os.RemoveAll(target)
+	latest := places[len(places)-1]
+	return latest, os.RemoveAll(latest)
 }

@@ -190,13 +190,13 @@ func TestReplaceJoinsTheGoodFilesOfAFolderAndTheStore(t *testing.T) {
 	f.store.Plant(b, nil)
 	f.flip("b")
 
-	bad, err := Replace(t.Context(), f.store, kept, f.dir, f.dir)
+	bad, err := Replace(t.Context(), f.store, kept, []string{f.dir}, f.dir)
 	require.ErrorIs(t, err, ErrDamaged)
 	require.Equal(t, []string{b}, bad)
 	require.FileExists(t, filepath.Join(f.dir, "a"), "the last good copy")
 
 	f.store.Plant(b, good)
-	_, err = Replace(t.Context(), f.store, kept, f.dir, f.dir)
+	_, err = Replace(t.Context(), f.store, kept, []string{f.dir}, f.dir)
 	require.NoError(t, err)
 	require.Equal(t, f.want, restore(t, f.store, f.upload(2, nil)))
 }

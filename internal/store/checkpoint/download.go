@@ -34,7 +34,7 @@ func Download(ctx context.Context, store objstore.Store, checkpoint *wire.Checkp
 	if err := os.Remove(dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	_, err := assemble(ctx, store, checkpoint, dir, filepath.Clean(dir))
+	_, err := assemble(ctx, store, checkpoint, nil, filepath.Clean(dir))
 	return err
 }
 
@@ -42,20 +42,20 @@ func Download(ctx context.Context, store objstore.Store, checkpoint *wire.Checkp
 type fetcher struct {
 	store objstore.Store
 	parts *semaphore.Weighted
-	// spare is a folder that may have some of the files already.
-	spare string
+	// spares are folders that may have some of the files already.
+	spares []string
 }
 
 // fetchAll makes dir a folder of these files. It goes on past those that are damaged,
 // leaves them out, and returns their ids with ErrDamaged.
-func fetchAll(ctx context.Context, store objstore.Store, files []*wire.CheckpointFile, spare, dir string) (bad []string, err error) {
+func fetchAll(ctx context.Context, store objstore.Store, files []*wire.CheckpointFile, spares []string, dir string) (bad []string, err error) {
 	if err := os.RemoveAll(dir); err != nil {
 		return nil, err
 	}
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
 	}
-	f := fetcher{store, semaphore.NewWeighted(parallelParts), spare}
+	f := fetcher{store, semaphore.NewWeighted(parallelParts), spares}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelParts)
 	damage := make([]error, len(files))
@@ -91,12 +91,23 @@ func (f fetcher) file(ctx context.Context, file *wire.CheckpointFile, dir string
 	if err := durable.MkdirAll(filepath.Dir(path)); err != nil {
 		return err
 	}
-	if spare := filepath.Join(f.spare, file.Name); !holds(spare, file) || os.Link(spare, path) != nil {
+	if !f.linkSpare(file, path) {
 		if err := f.download(ctx, file, path); err != nil {
 			return errors.Join(err, os.RemoveAll(path))
 		}
 	}
 	return errors.Join(durable.Sync(path), durable.Sync(filepath.Dir(path)))
+}
+
+// linkSpare reports whether a spare folder had the file whole, and path now has it too.
+func (f fetcher) linkSpare(file *wire.CheckpointFile, path string) bool {
+	for _, folder := range f.spares {
+		spare := filepath.Join(folder, file.Name)
+		if holds(spare, file) && os.Link(spare, path) == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // holds reports whether path can be read, and has the bytes that a checkpoint lists.

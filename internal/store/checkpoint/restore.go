@@ -14,16 +14,16 @@ import (
 )
 
 // Replace makes dir a copy of the first of these checkpoints that can be had whole.
-// Good files of the folder spare, which may be dir or absent, are used in place of the
+// Good files of the folders spares, which may be dir or absent, are used in place of the
 // store's. dir is left as it is unless Replace succeeds.
 //
 // bad holds the ID of each file that was found damaged, also on success. The
 // error is ErrDamaged only if every checkpoint is.
-func Replace(ctx context.Context, store objstore.Store, newestFirst []*wire.Checkpoint, spare, dir string) (bad []string, err error) {
+func Replace(ctx context.Context, store objstore.Store, newestFirst []*wire.Checkpoint, spares []string, dir string) (bad []string, err error) {
 	dir = filepath.Clean(dir)
 	var damage, other error
 	for _, c := range newestFirst {
-		found, err := assemble(ctx, store, c, spare, dir)
+		found, err := assemble(ctx, store, c, spares, dir)
 		bad = append(bad, found...)
 		switch {
 		case err == nil:
@@ -41,9 +41,9 @@ func Replace(ctx context.Context, store objstore.Store, newestFirst []*wire.Chec
 }
 
 // Salvage puts into the folder target, which it empties first, the files of a
-// checkpoint that the store or the folder spare has whole.
-func Salvage(ctx context.Context, store objstore.Store, c *wire.Checkpoint, spare, target string) error {
-	_, err := fetchAll(ctx, store, c.GetFiles(), spare, target)
+// checkpoint that the store or one of the folders spares has whole.
+func Salvage(ctx context.Context, store objstore.Store, c *wire.Checkpoint, spares []string, target string) error {
+	_, err := fetchAll(ctx, store, c.GetFiles(), spares, target)
 	if errors.Is(err, ErrDamaged) {
 		return nil
 	}
@@ -64,7 +64,7 @@ func Mend(ctx context.Context, store objstore.Store, kept []*wire.Checkpoint, di
 				good[file.Name] = true
 				continue
 			}
-			_, err := fetchAll(ctx, store, []*wire.CheckpointFile{file}, dir, scratch)
+			_, err := fetchAll(ctx, store, []*wire.CheckpointFile{file}, nil, scratch)
 			if errors.Is(err, ErrDamaged) {
 				continue
 			}
@@ -82,14 +82,14 @@ func Mend(ctx context.Context, store objstore.Store, kept []*wire.Checkpoint, di
 }
 
 // assemble works in a folder beside dir, so dir is replaced whole and durably, or not at all.
-func assemble(ctx context.Context, store objstore.Store, c *wire.Checkpoint, spare, dir string) (bad []string, err error) {
+func assemble(ctx context.Context, store objstore.Store, c *wire.Checkpoint, spares []string, dir string) (bad []string, err error) {
 	partial := dir + partialSuffix
 	defer os.RemoveAll(partial)
 	files, bad, err := filesOf(ctx, store, c)
 	if err != nil {
 		return bad, err
 	}
-	if bad, err = fetchAll(ctx, store, files, spare, partial); err != nil {
+	if bad, err = fetchAll(ctx, store, files, spares, partial); err != nil {
 		return bad, err
 	}
 	replaced := dir + replacedSuffix

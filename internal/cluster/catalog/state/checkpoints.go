@@ -31,22 +31,27 @@ func (v *View) CheckpointsAfter(c *wire.CommitCheckpoint) (*wire.Checkpoints, *a
 	if len(kept) > 0 {
 		parent = kept[0]
 	}
-	earliest := parent.GetEpoch()
+	source, earliest := parent, parent.GetEpoch()
+	if c.FromOlder && len(kept) == keptCheckpoints {
+		source = kept[keptCheckpoints-1]
+	}
 	if c.Salvaged {
 		if !v.Renewal(c.Shard).GetLost() {
 			return nil, errNotLost(c.GetShard())
 		}
 		kept, earliest = nil, v.floorOf(kept)
 	}
-	whole, ok := c.Checkpoint.Whole(parent)
+	whole, ok := c.Checkpoint.Whole(source)
 	if !ok || c.Checkpoint.Parent != parent.GetId() || c.Checkpoint.Epoch < earliest {
 		return nil, api.Errorf(api.CodeBaseMismatch, "Begin again from the newest checkpoint.", "another checkpoint came first")
 	}
-	// A replica that is this far back may yet find that its next entry was lost.
-	if c.Checkpoint.Epoch < v.meta.GenerationStart {
+	// A replica that is this far back may yet find that its next entry was lost. What is mended or salvaged
+	// comes from a kept checkpoint, so it is of this history however old it is.
+	fromKept := c.Mended || c.Salvaged && v.meta.Format >= 3
+	if c.Checkpoint.Epoch < v.meta.GenerationStart && !fromKept {
 		return nil, errStale("checkpoint")
 	}
-	for part := range c.Checkpoint.Parts() { // The parent holds those that are inherited.
+	for part := range c.Checkpoint.Parts() { // A kept one holds those that are inherited.
 		if v.Collectable(part) {
 			return nil, errStale("checkpoint")
 		}

@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/spur-search/spur/internal/store/frame"
@@ -63,4 +64,41 @@ func (v *View) Awaits(bundle string) bool {
 		}
 	}
 	return false
+}
+
+// NeedsSlices reports whether one of these shards, or with nil any shard, would read a held bundle after
+// restoring a kept checkpoint. It goes through all recent pushes, so it is only for a bundle that is damaged.
+func (v *View) NeedsSlices(bundle string, shards []uint32) bool {
+	if v.Awaits(bundle) {
+		return true
+	}
+	found, needed := false, false
+	consider := func(epoch uint64, row []byte) {
+		push := &wire.Push{}
+		v.decode(row, push)
+		if !slices.ContainsFunc(push.Bundles, func(ref *wire.BundleRef) bool { return ref.Object == bundle }) {
+			return
+		}
+		found = true
+		touched, err := wire.DecodeBitmap(push.Shards)
+		if err != nil {
+			v.check(err)
+			return
+		}
+		for _, shard := range touched.ToArray() {
+			if shards != nil && !slices.Contains(shards, shard) {
+				continue
+			}
+			kept := v.Checkpoints(&shard)
+			needed = needed || len(kept) == 0 || kept[len(kept)-1].Epoch < epoch
+		}
+	}
+	for id, row := range v.under(in(tableSettled)) {
+		consider(binary.BigEndian.Uint64(id), row)
+	}
+	const shardLen = 4
+	for id, row := range v.under(in(tableFiled)) {
+		consider(binary.BigEndian.Uint64(id[shardLen:]), row)
+	}
+	return needed || !found // The pushes of format 1 have no such rows.
 }

@@ -82,6 +82,9 @@ func (t *txn) recordLineage() {
 		t.setWriterEnd(end.Writer, max(end.Epoch, t.writerEnd(end.Writer)))
 	}
 	t.meta.Cluster.Generation = generation.Id
+	if generation.EndsTokens {
+		t.meta.TokensFrom = t.meta.Epoch
+	}
 	t.update.Skipped = t.meta.Epoch - 1 - generation.After
 	// Moving the object horizon frees the objects that only the lost history held.
 	t.meta.GenerationStart, t.meta.Visible, t.meta.ObjectHorizon = t.meta.Epoch, t.meta.Epoch, t.meta.Epoch

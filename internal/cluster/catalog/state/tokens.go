@@ -106,10 +106,10 @@ func (v *View) ListTokens(req *wire.ListTokensRequest, at time.Time) *wire.ListT
 	return resp
 }
 
-// liveToken returns nil for a token that is unknown or has expired.
+// liveToken returns nil for a token that is unknown, has expired, or was ended by a recovery.
 func (v *View) liveToken(hash []byte, at time.Time) *wire.AddToken {
 	token := &wire.AddToken{}
-	if !v.get(in(tableToken).raw(hash), token) || at.UnixMilli() >= token.ExpiresMs {
+	if !v.get(in(tableToken).raw(hash), token) || at.UnixMilli() >= token.ExpiresMs || token.Epoch < v.meta.TokensFrom {
 		return nil
 	}
 	return token

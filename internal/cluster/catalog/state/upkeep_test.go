@@ -175,7 +175,7 @@ func TestTheAnchorDoesNotGrowWithTheCatalog(t *testing.T) {
 	listing := kept.List[0].Files[0].ID()
 	store.Plant(listing, []byte("spoilt"))
 	restored := filepath.Join(t.TempDir(), "db")
-	bad, err := checkpoint.Replace(t.Context(), store, kept.List, restored, restored)
+	bad, err := checkpoint.Replace(t.Context(), store, kept.List, nil, restored)
 	require.NoError(t, err)
 	require.Equal(t, []string{listing}, bad)
 	require.Equal(t, epoch, openAt(t, restored).Meta().Epoch)
