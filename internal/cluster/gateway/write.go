@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 	"strings"
@@ -29,12 +30,13 @@ func (s *Server) write(c *call, command *wire.Command) (*wire.Result, error) {
 		if err != nil {
 			return nil, err
 		}
-		if err := caller.Check(ctx); err != nil {
+		if err := cmp.Or(caller.Check(ctx), s.confirmAdmin(c)); err != nil {
 			return nil, err
 		}
 		// Each attempt is a command of its own, as the last may still be on its way to a slow replica.
 		result, err := s.cfg.Catalog.Submit(ctx, &wire.Command{
 			Kind: command.Kind, Precondition: command.Precondition, UnchangedSince: begun.Head, History: begun.Cluster.History(),
+			ByToken: c.caller.GetTokenHash(),
 		})
 		if err != nil {
 			return nil, err

@@ -63,6 +63,10 @@ func TestAWriteIsJudgedByItsTokenWhenItLands(t *testing.T) {
 	c.refused(api.CodeUnauthenticated, token, "POST push", push)
 
 	token = pusher()
+	act <- revoke
+	c.refused(api.CodeUnauthenticated, token, "PATCH repos/o/r", `{"source": "late"}`)
+
+	token = pusher()
 	act <- func() { c.ok(root, "PATCH repos/o/r", `{"name": "other/r"}`) }
 	c.refused(api.CodeForbidden, token, "POST push", push)
 	c.ok(root, "PATCH repos/other/r", `{"name": "o/r"}`)
