@@ -1,7 +1,6 @@
 package api_test
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -19,7 +18,6 @@ func TestCounts(t *testing.T) {
 	inWorlds(t, map[string]func(*world){
 		"a count equals the export's, in all and by group": countsEqualExports,
 		"groups are bounded, and say so":                   groupsAreBounded,
-		"unreadable files change nothing in a count":       countsIgnoreUnreadable,
 		"a count says what it couldn't search":             countsReportGaps,
 	})
 }
@@ -38,35 +36,9 @@ func (w *world) count(count api.CountRequest) *api.CountResponse {
 	}
 	counted, err := w.tryCount(count)
 	require.NoError(w, err, count.Query)
-	w.checkCountForm(counted)
-	return counted
-}
-
-// hurriedCount counts with the shortest timeout, which leaves little to spend. A stalled machine
-// can make shards miss that timeout, so it waits for an answer from all of them.
-func (w *world) hurriedCount(count api.CountRequest) (counted *api.CountResponse) {
-	w.Helper()
-	count.TimeoutMS = 1
-	harness.Eventually(w, "a count that every shard answers", func(context.Context) (err error) {
-		counted, err = w.tryCount(count)
-		if api.HasCode(err, api.CodeRateLimited) {
-			return err
-		}
-		require.NoError(w, err, count.Query)
-		if counted.Shards.Missing > 0 {
-			require.Contains(w, counted.PartialReasons, api.ReasonShardsMissing)
-			return fmt.Errorf("%d shards are missing", counted.Shards.Missing)
-		}
-		return nil
-	})
-	w.checkCountForm(counted)
-	return counted
-}
-
-func (w *world) checkCountForm(counted *api.CountResponse) {
-	w.Helper()
 	require.Equal(w, len(counted.PartialReasons) > 0, counted.Partial)
 	require.Equal(w, counted.Exact, counted.Low == nil && counted.High == nil, "bounds go with an estimate")
+	return counted
 }
 
 func groupsOf(counted *api.CountResponse) map[string]int64 {
@@ -138,12 +110,12 @@ func groupsAreBounded(w *world) {
 	require.True(w, api.HasCode(errorOf(w.tryCount(api.CountRequest{Query: "/(/"})), api.CodeInvalidQuery))
 }
 
-// costly returns files whose text takes about 0.1 ms each to verify. One in three has the word.
+// costly returns files whose text takes about 20 µs each to verify. One in 15 has the word.
 func costly(n int, word string) files {
-	all, filler := files{}, strings.Repeat("some filler text, to be read in vain\n", 1500)
+	all, filler := files{}, strings.Repeat("some filler text, to be read in vain\n", 300)
 	for i := range n {
 		last := "nothing"
-		if i%3 == 0 {
+		if i%15 == 0 {
 			last = word
 		}
 		all[fmt.Sprintf("f%d.txt", i)] = fmt.Sprintf("%s%d\n%s\n", filler, i, last)
@@ -154,21 +126,14 @@ func costly(n int, word string) files {
 // slowRegex has no trigram, and matches a line of two characters.
 const slowRegex = `/^\S\pL$/`
 
-func countsIgnoreUnreadable(w *world) {
-	w.push("own", files{"a.txt": "xy\n", "b.go": "xy\n\n"})
-	request := api.CountRequest{Query: "org:@ " + slowRegex, By: api.ByLanguage}
-	before := w.hurriedCount(request)
-	require.True(w, before.Exact)
-	require.EqualValues(w, 2, before.Files)
-
-	w.put("secret", contract.Settings{})
-	w.push("secret", costly(1000, "xy"))
-	w.push("secret", copies(2000, "py", "xy\n"))
-	w.change("secret", contract.File{Path: "huge.txt", Oversized: true})
-	after := w.hurriedCount(request)
-	after.Snapshot, after.Stats = before.Snapshot, before.Stats
-	require.Equal(w, before, after)
-	require.False(w, w.as(w.admin).hurriedCount(request).Exact, "the same files do cost their reader the exact count")
+// slowerRegexes matches the same files, and reads each many times over. On the costly files below, one
+// core can't count them exactly even with the longest timeout, which a stalled machine can't use up.
+func slowerRegexes() string {
+	terms := []string{slowRegex}
+	for length := 8; length < 28; length++ {
+		terms = append(terms, fmt.Sprintf(`content:/^\S.{%d}$/`, length))
+	}
+	return "(" + strings.Join(terms, " OR ") + ")"
 }
 
 func countsReportGaps(w *world) {
@@ -180,17 +145,46 @@ func countsReportGaps(w *world) {
 	require.NotEmpty(w, w.count(api.CountRequest{Query: "repo:@/r repo:@/other"}).Hint)
 }
 
-// Nearly all matches are copies of one file, in one shard. A sample of shards or of blobs would be far out.
-func TestAnEstimateHoldsThoughOneFileHasMostCopies(t *testing.T) {
+func TestCountsOfCostlyFiles(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, harness.Up(t, "--shards", "80", "--nodes", "2", "--replicas", "1", "--restart-after", "1h"))
-	w.push("many", costly(12_000, "xy"))
+	cluster := harness.NewCluster(t)
+	cluster.Env = []string{"GOMAXPROCS=2"} // A caller's share is then one core, on any machine.
+	cluster.Start("--shards", "80", "--nodes", "2", "--replicas", "1", "--restart-after", "1h")
+	w := newWorld(t, cluster)
+	outsider := w.as(w.signIn("outsider"))
+	w.push("own", files{"a.txt": "xy\n", "b.go": "xy\n\n"})
+	w.put("own", contract.Settings{Readers: []string{"user:outsider"}})
+	request := api.CountRequest{Query: "org:@ " + slowerRegexes(), By: api.ByLanguage}
+	before := outsider.count(request)
+	require.True(t, before.Exact)
+	require.EqualValues(t, 2, before.Files)
+
+	w.push("many", costly(60_000, "xy"))
 	w.push("copies", copies(60_000, "v", "xy\n"))
+	w.put("secret", contract.Settings{})
+	w.push("secret", copies(2000, "py", "xy\n"))
+	w.change("secret", contract.File{Path: "huge.txt", Oversized: true})
+
+	t.Run("unreadable files change nothing", func(t *testing.T) {
+		outsider.T = t
+		after := outsider.count(request)
+		after.Snapshot, after.Stats = before.Snapshot, before.Stats
+		require.Equal(t, before, after)
+		require.False(t, outsider.as(w.admin).count(request).Exact, "the same files do cost their reader the exact count")
+	})
+	t.Run("an estimate holds though one file has most copies", func(t *testing.T) {
+		w.T = t
+		estimatesHold(t, w)
+	})
+}
+
+// Nearly all matches are copies of one file, in one shard. A sample of shards or of blobs would be far out.
+func estimatesHold(t *testing.T, w *world) {
 	const truth, trials = 64_000, 40
 
 	held, near := 0, 0
 	for range trials {
-		counted := w.hurriedCount(api.CountRequest{Query: slowRegex, By: api.ByRepo})
+		counted := w.count(api.CountRequest{Query: slowerRegexes(), By: api.ByRepo})
 		require.False(t, counted.Exact)
 		require.Equal(t, []string{api.ReasonGroups}, counted.PartialReasons)
 		require.Equal(t, w.name("copies"), counted.Groups[0].Name)

@@ -34,6 +34,10 @@ func TestPushSuppliesLinksWithoutTheLogin(t *testing.T) {
 
 	u.pushFiles("o/r", files{"other": "needle\n"})
 	require.Empty(t, link(), "the links of an earlier source go")
+
+	t.Setenv("SPUR_TOKEN", strings.TrimSpace(u.must("token", "create", "ci", "--push=o")))
+	u.must("push", "--repo=o/pushed", "--wait", clone)
+	require.NotContains(t, u.must("repo", "show", "--json", "o/pushed"), "gitlab.example.com/o/r/-/blob", "a token that can only push sets no links")
 }
 
 func TestSyncGuessesLinksFromAListedURL(t *testing.T) {

@@ -3,12 +3,10 @@
 package cost
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -56,26 +54,19 @@ func TestARefusalComesFromASampleOfShards(t *testing.T) {
 	const shards = 2000
 	c := up(t, 2, "--shards", fmt.Sprint(shards))
 	pushBulk(t, c.Admin)
-	// A longer timeout would make the query affordable. So if a stalled machine uses this one up, another user tries.
-	var greedy string
-	var err error
-	tries := 0
-	harness.Eventually(t, "a search that isn't cut short", func(ctx context.Context) error {
-		tries++
-		greedy = fmt.Sprint("greedy", tries)
-		var page *contract.Page
-		page, err = signIn(t, c.Admin, greedy).Search(ctx, contract.Search{Query: unaffordable})
-		if err == nil && (page.Has(contract.ReasonBudget) || page.Has(contract.ReasonMissing)) {
-			return fmt.Errorf("the answer is partial: %+v", page.Coverage)
-		}
-		return nil
-	})
+	// This is unaffordable even with the longest timeout, which a stalled machine can't use up.
+	var terms []string
+	for gap := 14; gap < 30; gap++ {
+		terms = append(terms, strings.Replace(unaffordable, "18", fmt.Sprint(gap), 1))
+	}
+	_, err := signIn(t, c.Admin, "greedy").Search(t.Context(), contract.Search{Query: strings.Join(terms, " OR "), TimeoutMS: patient})
+	t.Log(requireTooBroad(t, err).Hint)
 	require.Contains(t, requireTooBroad(t, err).Hint, "Filling a page would take about")
 
 	slow := get[api.Status](t, c.Admin, "status", nil).SlowQueries
-	slow = slices.DeleteFunc(slow, func(q api.SlowQuery) bool { return q.Caller != "user:"+greedy })
 	require.Len(t, slow, 1)
 	t.Logf("refused in %v ms, with %+v", slow[0].TookMS, slow[0].Work)
+	require.Equal(t, "user:greedy", slow[0].Caller)
 	require.Positive(t, slow[0].Work.ShardsAsked)
 	require.Less(t, slow[0].Work.ShardsAsked, shards/50)
 	require.Positive(t, slow[0].Work.SlowestMS)
@@ -133,15 +124,9 @@ func TestASlowGatewayRefusesNothing(t *testing.T) {
 	gateway := fleet.Members(harness.Gateway)[0]
 	push(t, gateway.Admin, "open/repo", true, 1, func(int) contract.File { return contract.File{Path: "a", Content: "hello\n"} })
 	awaitIndexed(t, gateway.Admin)
+	// This opens the connections to the shards, which would take several of the slow round trips.
+	findsAll(t, gateway.Admin, 1, 1, contract.Search{Query: "hello", TimeoutMS: patient}, 1)
 	fleet.Delay(gateway.Name, 200*time.Millisecond)
-	// Opening connections to the shards takes several of those round trips.
-	harness.Eventually(t, "a whole answer", func(ctx context.Context) error {
-		page, err := gateway.Admin.Search(ctx, contract.Search{Query: "hello", TimeoutMS: patient})
-		if err == nil && page.Partial {
-			err = fmt.Errorf("it is %+v", page.Coverage)
-		}
-		return err
-	})
 	findsAll(t, signIn(t, gateway.Admin, "user"), 200, 15, contract.Search{Query: "hello"}, 1)
 }
 

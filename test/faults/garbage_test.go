@@ -43,25 +43,51 @@ func (tr *trial) kept() map[string][]byte {
 	return all
 }
 
-func TestStoresStayBoundedUnderChurn(t *testing.T) {
-	const rounds, files, fileSize = 60, 32, 16 << 10
-	const written = rounds * files * fileSize
-	tr, random := begin(t, 40, minimal(2, 1)), rand.New(rand.NewPCG(40, 0))
-	for round := range rounds {
+const (
+	churnRounds, churnFiles, churnFileSize = 60, 32, 16 << 10
+	churned                                = churnRounds * churnFiles * churnFileSize
+)
+
+// churn replaces all of one repository's files, again and again.
+func (tr *trial) churn() {
+	random := rand.New(rand.NewPCG(40, 0))
+	for round := range churnRounds {
 		push := contract.Push{Repo: "churn/r", Commit: fmt.Sprint(round), Full: true, Wait: true}
-		for i := range files {
-			push.Files = append(push.Files, contract.File{Path: fmt.Sprint(i), Content: noise(random, fileSize)})
+		for i := range churnFiles {
+			push.Files = append(push.Files, contract.File{Path: fmt.Sprint(i), Content: noise(random, churnFileSize)})
 		}
 		tr.push(push)
 	}
-	within := func(limit int64, sizes map[string]int64) error {
-		for place, size := range sizes {
-			if size > limit {
-				return fmt.Errorf("%s holds %d bytes, after %d were written and %d are live", place, size, written, written/rounds)
-			}
+}
+
+func within(limit int64, sizes map[string]int64) error {
+	for place, size := range sizes {
+		if size > limit {
+			return fmt.Errorf("%s holds %d bytes, after %d were written and %d are live", place, size, churned, churned/churnRounds)
 		}
-		return nil
 	}
+	return nil
+}
+
+// With no other load, what the cluster rightly keeps doesn't grow while the test waits. So every object counts.
+func TestTheWholeStoreShrinksAfterChurn(t *testing.T) {
+	t.Parallel()
+	tr := &trial{T: t, Fleet: harness.NewFleet(t, minimal(2, 1))}
+	tr.admin = tr.Members(harness.Gateway)[0].Admin
+	tr.churn()
+	tr.Await("the object store to shrink", func(context.Context) error {
+		var size int64
+		for _, object := range tr.Store.Objects(t) {
+			size += int64(len(object))
+		}
+		return within(churned/4, map[string]int64{"the object store": size})
+	})
+	tr.finds("repo:churn/r", churnFiles)
+}
+
+func TestStoresStayBoundedUnderChurn(t *testing.T) {
+	tr := begin(t, 40, minimal(2, 1))
+	tr.churn()
 	// The checker's load is still running, so the stores must shrink while they are in use.
 	tr.Await("the churn to leave the disks", func(context.Context) error {
 		sizes := map[string]int64{}
@@ -70,7 +96,7 @@ func TestStoresStayBoundedUnderChurn(t *testing.T) {
 				sizes[m.Name] += size
 			}
 		}
-		return within(written/4, sizes)
+		return within(churned/4, sizes)
 	})
 	// Later objects don't count: they copy those disks, or the catalog, which the load keeps growing.
 	earlier := tr.Store.Objects(t)
@@ -79,7 +105,7 @@ func TestStoresStayBoundedUnderChurn(t *testing.T) {
 		for name := range tr.Store.Objects(t) {
 			size += int64(len(earlier[name]))
 		}
-		return within(written/4, map[string]int64{"the object store": size})
+		return within(churned/4, map[string]int64{"the object store": size})
 	})
 	tr.Await("etcd's log and history to be trimmed", func(ctx context.Context) error {
 		etcd := tr.Members(harness.Etcd)[0]

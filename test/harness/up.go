@@ -23,6 +23,8 @@ type Cluster struct {
 	Dir        string // its --data
 	AdminToken string
 	Admin      *contract.Client
+	// Env is added to the environment at the next start.
+	Env []string
 
 	t   testing.TB
 	log string
@@ -78,7 +80,7 @@ func (c *Cluster) Stop(signal syscall.Signal) error {
 func (c *Cluster) Launch(args ...string) {
 	c.t.Helper()
 	own := []string{"up", "--data", c.Dir, "--listen", strings.TrimPrefix(c.URL, "http://")}
-	c.up = startChild(c.t, "up", c.log, nil, append(own, args...)...)
+	c.up = startChild(c.t, "up", c.log, c.Env, append(own, args...)...)
 }
 
 // Crash kills `spur up` and all of its processes with no warning.
