@@ -20,7 +20,7 @@ import (
 
 // Each fixture is a log with every kind of command of its format, and a checkpoint of the catalog that read it.
 // A later one goes on from the one before. Never make one anew: add one beside them for a new format.
-var fixtures = []string{"testdata/format1", "testdata/format2"}
+var fixtures = []string{"testdata/format1", "testdata/format2", "testdata/format3"}
 
 // eachOpening runs a test on a fixture's log and on its checkpoint.
 func eachOpening(t *testing.T, fixture string, test func(*testing.T, *history)) {
@@ -97,6 +97,16 @@ func TestStoredFormat2Opens(t *testing.T) {
 	})
 }
 
+func TestStoredFormat3Opens(t *testing.T) {
+	eachOpening(t, "testdata/format3", func(t *testing.T, h *history) {
+		require.Equal(t, "c1 wait", h.sees(0, "alice", "bob"))
+		resp, err := h.search(&wire.Credentials{TokenHash: []byte("session")}, "word", dawn)
+		require.NoError(t, err)
+		require.Equal(t, "alice", resp.User)
+		require.NotEmpty(t, h.Meta().ExportPins)
+	})
+}
+
 func (h *history) dump() (lines []string) {
 	h.view(func(v *View) {
 		for k, value := range v.between(nil, nil) {
@@ -115,7 +125,7 @@ func TestStoredLogStillFoldsToTheStoredRows(t *testing.T) {
 
 // After each entry the power fails, and some of what wasn't synced is lost. The catalog then replays the rest.
 func TestAPowerCutAtAnyEntryOfTheUpgradeLosesNothing(t *testing.T) {
-	const fixture = "testdata/format2"
+	fixture := fixtures[len(fixtures)-1]
 	want, payloads := restoreFixture(t, fixture).dump(), readPayloads(t, fixture)
 	open := func(fs vfs.FS) *history {
 		s, err := Open(fs, "db")

@@ -28,6 +28,8 @@ var dawn = time.Unix(1e9, 0)
 type history struct {
 	*State
 	t testing.TB
+	// payloads holds those of the entries that it has applied.
+	payloads [][]byte
 }
 
 func openAt(t testing.TB, dir string) *history {
@@ -53,6 +55,7 @@ func (h *history) write(batch *wire.Batch, commands ...*wire.Command) {
 }
 
 func (h *history) apply(entry log.Entry) {
+	h.payloads = append(h.payloads, entry.Payload)
 	results, err := h.Apply(entry, func(stamp time.Time) time.Time { return stamp })
 	require.NoError(h.t, err)
 	for _, result := range results {

@@ -1,0 +1,64 @@
+package state
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/store/checkpoint"
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+var writeFixture = flag.Bool("write-fixture", false, "write the fixture of the newest format, which must not have been released")
+
+// useNewestFormat writes entries that use what the newest format has added.
+func useNewestFormat(h *history) {
+	h.write(&wire.Batch{}, setReaders("o/r", "team:t"), setTeam("t", "alice"), addToken("alice's", "alice"))
+	h.publish(h.push("o/r", "c1", 0))
+	h.push("o/r", "c2", 0)
+	h.write(&wire.Batch{}, setReaders("o/r", "user:alice", "user:bob"))
+	h.write(&wire.Batch{}, setTeam("t", "bob"))
+
+	session := addToken("session", "alice")
+	session.ByToken, session.GetAddToken().Parent = []byte("alice's"), []byte("alice's")
+	h.write(&wire.Batch{SnapshotHorizon: h.Meta().Epoch}, session)
+
+	h.push("o/deleted", "d1", 0)
+	deletion := &wire.Command{Kind: &wire.Command_DeleteRepo{DeleteRepo: &wire.DeleteRepo{Name: "o/deleted"}}}
+	h.write(&wire.Batch{ExportPins: []uint64{h.Meta().Epoch}}, deletion)
+}
+
+func TestWriteFixture(t *testing.T) {
+	if !*writeFixture {
+		t.Skip("-write-fixture isn't given")
+	}
+	fixture := fixtures[Format-1]
+	h := replayFixture(t, fixtures[Format-2])
+	useNewestFormat(h)
+	require.NoError(t, os.RemoveAll(fixture))
+	require.NoError(t, os.MkdirAll(filepath.Join(fixture, "objects"), 0o755))
+
+	var payloads strings.Builder
+	for _, payload := range h.payloads {
+		fmt.Fprintf(&payloads, "%x\n", payload)
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(fixture, "payloads.txt"), []byte(payloads.String()), 0o644))
+
+	copied := filepath.Join(t.TempDir(), "copy")
+	require.NoError(t, h.db.Flush())
+	epoch, files, err := h.Snapshot(copied)
+	require.NoError(t, err)
+	store, err := objstore.OpenDir(filepath.Join(fixture, "objects"))
+	require.NoError(t, err)
+	uploaded, err := (&checkpoint.Uploader{Store: store}).Upload(t.Context(), "example", epoch, epoch, copied, files, nil)
+	require.NoError(t, err)
+	anchor, err := EncodeAnchor(h.Meta().Cluster, uploaded)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(fixture, "anchor"), anchor, 0o644))
+}
