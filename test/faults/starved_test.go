@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/lab/checker"
+	"github.com/spur-search/spur/internal/lab/checker/oracle"
 	"github.com/spur-search/spur/test/harness"
 )
 
@@ -26,16 +27,16 @@ func TestAccessChangesWhileShardsAreStarved(t *testing.T) {
 	shape := minimal(2, 1)
 	shape.Members[harness.Relay], shape.Members[harness.Catalog] = 1, 2
 	tr := begin(t, *randomSeed, shape, func(config *checker.Config) { config.Starved = true })
+	random := oracle.NewGenerator(*randomSeed, 0)
 	for round := range *starvedRounds {
 		tr.note("starve the shards")
 		undo := tr.starve(tr.Members(harness.Relay)[0])
 		// This widens the moment between a change's being logged and its being visible.
 		tr.Delay(tr.Members(harness.Shard)[0].Name, 50*time.Millisecond)
 		tr.push(spread(fmt.Sprint("late/r", round), "late", 50))
-		if round%2 == 1 {
-			tr.note("restart the catalog's leader")
-			time.Sleep(*starvedLag / 2)
-			kill.inject(tr, tr.Leader(harness.Catalog))()
+		// The first round has no other fault, so that its clients get through all of their steps.
+		if round > 0 {
+			tr.stumble(random, *starvedLag)
 		}
 		tr.Await("the pushes to lag", func(ctx context.Context) error {
 			repo, err := tr.admin.Repo(ctx, fmt.Sprint("late/r", round), "")
@@ -50,4 +51,17 @@ func TestAccessChangesWhileShardsAreStarved(t *testing.T) {
 		tr.servesFor(brief)
 	}
 	require.Positive(t, tr.end().Checked["lag report"])
+}
+
+// stumble kills or pauses a random member now and then, for about so long.
+func (tr *trial) stumble(random oracle.Generator, during time.Duration) {
+	const every = 12 * time.Second // A grant's wait fits between two.
+	for range during / every {
+		time.Sleep(every - brief)
+		f, m := oracle.Pick(random, kill, pause), oracle.Pick(random, tr.Members()...)
+		tr.note("%s %s", f.name, m.Name)
+		undo := f.inject(tr, m)
+		time.Sleep(brief)
+		undo()
+	}
 }
