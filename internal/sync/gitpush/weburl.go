@@ -23,6 +23,7 @@ var (
 	scpRemote = regexp.MustCompile(`^git@([\w.-]+):([^/~].*)$`)
 	// bitbucketServerPath is how Bitbucket Data Center serves a project's repository over HTTP.
 	bitbucketServerPath = regexp.MustCompile(`^(.*)/scm/([^/~]+)/([^/]+)$`)
+	bitbucketServerSite = regexp.MustCompile(`/projects/([^/]+)/repos/([^/]+)$`)
 )
 
 // WebURLOf guesses the links to a repository's files from its git URL, or returns "".
@@ -68,12 +69,57 @@ func siteOf(remote string) *url.URL {
 	switch {
 	case u.Scheme == "http", u.Scheme == "https":
 		return &url.URL{Scheme: u.Scheme, Host: strings.ToLower(u.Host), Path: path}
-	case u.Scheme != "ssh", u.User.Username() != "git", !strings.Contains(u.Hostname(), "."):
-		return nil // It is a folder, someone's own account, or an alias that only ssh knows.
-	case strings.Count(path, "/") > 2 && !strings.Contains(u.Hostname(), "gitlab"):
-		return nil // Only GitLab nests its owners, so this is a path on the server's disk.
+	case u.Scheme == "ssh" && u.User.Username() == "git":
+		return siteOfSSH(strings.ToLower(u.Hostname()), path)
 	}
-	return &url.URL{Scheme: "https", Host: strings.ToLower(u.Hostname()), Path: path}
+	return nil // It is a folder, or someone's own account.
+}
+
+// publicHosts maps the names at which the public code hosts take ssh to those of their sites.
+var publicHosts = map[string]string{
+	"github.com": "github.com", "ssh.github.com": "github.com",
+	"gitlab.com": "gitlab.com", "altssh.gitlab.com": "gitlab.com",
+	"bitbucket.org": "bitbucket.org", "altssh.bitbucket.org": "bitbucket.org",
+	"codeberg.org": "codeberg.org",
+}
+
+var (
+	// ownHost is a company's own installation, named after its kind, as gitlab.example.com is.
+	ownHost = regexp.MustCompile(`^(github|gitlab|gitea|forgejo|bitbucket)(\.[a-z0-9-]+)+\.[a-z]+$`)
+	// publicAlias is a name for a second account in ~/.ssh/config, such as github.com.work.
+	publicAlias = regexp.MustCompile(`^\w+\.(com|org)[.-]`)
+)
+
+// siteOfSSH returns nil unless the host's name tells both its site and its kind. Any other name may be an alias that only ssh knows.
+func siteOfSSH(host, path string) *url.URL {
+	site, public := publicHosts[host]
+	if !public {
+		site = host
+	}
+	switch {
+	case !public && (!ownHost.MatchString(host) || publicAlias.MatchString(host)):
+		return nil
+	case strings.Count(path, "/") > 2 && !strings.HasPrefix(site, "gitlab."):
+		return nil // Only GitLab nests its owners, so this is a path on the server's disk.
+	case !public && strings.HasPrefix(host, "bitbucket."):
+		path = "/scm" + path // Data Center leaves that out over ssh.
+	}
+	return &url.URL{Scheme: "https", Host: site, Path: path}
+}
+
+// isGuess reports whether links are exactly what WebURLOf makes of their own address.
+func isGuess(links api.WebURL) bool {
+	for _, form := range []string{GitLabLink, GitHubLink, GiteaLink, bitbucketLink, bitbucketServerLink} {
+		address, found := strings.CutSuffix(string(links), form)
+		if !found {
+			continue
+		}
+		if form == bitbucketServerLink {
+			address = bitbucketServerSite.ReplaceAllString(address, "/scm/$1/$2")
+		}
+		return WebURLOf(address) == links
+	}
+	return false
 }
 
 // webURL returns the source's own links, or else those of its remote named origin.
@@ -86,15 +132,21 @@ func (s *Source) webURL(ctx context.Context) api.WebURL {
 	return WebURLOf(strings.TrimSpace(remote))
 }
 
-// recordWebURL gives links to a repository that has none, and replaces those of an earlier source.
+// recordWebURL makes a repository's links follow its source, and that source's origin.
 // Links that an admin has set stay while the source does.
 func (p *pusher) recordWebURL(ctx context.Context) error {
-	hadLinks := p.before != nil && p.before.WebURL != ""
-	if hadLinks && (p.before.Source == "" || ParseOrigin(p.before.Source).Place == p.source.Origin.Place) {
-		return nil
+	var had api.WebURL
+	if p.before != nil {
+		had = p.before.WebURL
+	}
+	if had != "" {
+		sameSource := ParseOrigin(p.before.Source).Place == p.source.Origin.Place
+		if p.before.Source == "" || sameSource && !isGuess(had) {
+			return nil
+		}
 	}
 	links := p.source.webURL(ctx)
-	if links == "" && !hadLinks {
+	if links == had {
 		return nil
 	}
 	err := p.client.PatchRepo(ctx, p.source.Name, api.RepoPatch{WebURL: &links})

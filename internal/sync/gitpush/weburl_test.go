@@ -10,13 +10,18 @@ import (
 
 func TestWebURLOf(t *testing.T) {
 	for remote, want := range map[string]string{
-		"git@github.com:acme/api.git":                  "https://github.com/acme/api/blob/C/a.go?plain=1#L7",
-		"https://ann:secret@git.example.com/acme/api/": "https://git.example.com/acme/api/blob/C/a.go?plain=1#L7",
-		"ssh://git@gitlab.example.com:2222/a/b/c.git":  "https://gitlab.example.com/a/b/c/-/blob/C/a.go?plain=1#L7",
-		"http://gitea.example.com:3000/acme/api.git":   "http://gitea.example.com:3000/acme/api/src/commit/C/a.go?display=source#L7",
-		"https://ann@bitbucket.org/acme/api.git":       "https://bitbucket.org/acme/api/src/C/a.go#lines-7",
-		"https://example.com/git/scm/acme/api.git":     "https://example.com/git/projects/acme/repos/api/browse/a.go?at=C#7",
+		"git@github.com:acme/api.git":                       "https://github.com/acme/api/blob/C/a.go?plain=1#L7",
+		"https://ann:secret@git.example.com/acme/api/":      "https://git.example.com/acme/api/blob/C/a.go?plain=1#L7",
+		"ssh://git@gitlab.example.com:2222/a/b/c.git":       "https://gitlab.example.com/a/b/c/-/blob/C/a.go?plain=1#L7",
+		"http://gitea.example.com:3000/acme/api.git":        "http://gitea.example.com:3000/acme/api/src/commit/C/a.go?display=source#L7",
+		"https://ann@bitbucket.org/acme/api.git":            "https://bitbucket.org/acme/api/src/C/a.go#lines-7",
+		"https://example.com/git/scm/acme/api.git":          "https://example.com/git/projects/acme/repos/api/browse/a.go?at=C#7",
+		"ssh://git@ssh.github.com:443/acme/api.git":         "https://github.com/acme/api/blob/C/a.go?plain=1#L7",
+		"git@altssh.bitbucket.org:acme/api.git":             "https://bitbucket.org/acme/api/src/C/a.go#lines-7",
+		"ssh://git@bitbucket.example.com:7999/acme/api.git": "https://bitbucket.example.com/projects/acme/repos/api/browse/a.go?at=C#7",
 
+		"git@github.com-work:acme/api": "", "git@github.com.work:acme/api": "", "git@work.github.com:acme/api": "", "git@gitlab.work:acme/api": "",
+		"ssh://git@git.example.com:7999/acme/api.git": "",
 		"": "", "/srv/git/api.git": "", "../acme/api": "", "file:///srv/git/api.git": "", `C:\git\acme\api`: "",
 		"git@example.com:/srv/api.git": "", "ssh://git@example.com/srv/git/api.git": "", "ann@example.com:src/api": "", "git@work:acme/api": "",
 		"https://ann:12/34@example.com/acme/api": "", "https://example.com/acme/api?token=secret": "", "https://dev.azure.com/a/b/_git/c": "",
