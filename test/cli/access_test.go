@@ -1,11 +1,14 @@
 package cli_test
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
 )
 
@@ -46,4 +49,36 @@ func TestSeveralRepositoriesAreSetAtOnce(t *testing.T) {
 	require.Contains(t, said, `no team "egn"`)
 	require.NotContains(t, said, `"eng"`)
 	require.Equal(t, 2, readable())
+}
+
+func TestRepositoriesAreInOrderAcrossPages(t *testing.T) {
+	u := newUser(t)
+	admin, err := client.New(client.Config{Server: u.URL, Token: u.AdminToken})
+	require.NoError(t, err)
+	// Ann's lie on both sides of a long run of others', and are made in another order than their names'.
+	var want []string
+	for i := 59; i >= 0; i-- {
+		name := fmt.Sprintf("%c/r%02d", "aB"[i/30], i)
+		var settings api.RepoSettings
+		if i < 12 || i > 55 {
+			settings = api.RepoSettings{Public: i%2 == 0, Readers: []string{"user:ann"}}
+			want = slices.Insert(want, 0, name)
+		}
+		require.NoError(t, admin.PutRepo(t.Context(), name, settings))
+	}
+	u.pushFiles("z/last", nil) // Once that is searchable, the others are listed.
+	ann, err := client.New(client.Config{Server: u.URL, Token: strings.TrimSpace(u.must("token", "create", "ann"))})
+	require.NoError(t, err)
+	for _, limit := range []int{1, 2, 5, 100} {
+		var names []string
+		for page := new(api.RepoList); len(names) == 0 || page.Cursor != ""; {
+			page, err = ann.ReadablePage(t.Context(), "", page.Cursor, limit)
+			require.NoError(t, err)
+			require.NotEmpty(t, page.Repos)
+			for _, repo := range page.Repos {
+				names = append(names, repo.Name)
+			}
+		}
+		require.Equal(t, want, names, limit)
+	}
 }

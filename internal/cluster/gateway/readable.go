@@ -38,6 +38,5 @@ func (s *Server) listReadable(c *call) error {
 		repo.Damaged = slices.Contains(page.Damaged, row.Id)
 		list.Repos = append(list.Repos, repo)
 	}
-	slices.SortFunc(list.Repos, func(a, b api.Repo) int { return strings.Compare(strings.ToLower(a.Name), strings.ToLower(b.Name)) })
 	return c.answer(list)
 }

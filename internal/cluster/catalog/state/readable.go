@@ -3,6 +3,8 @@ package state
 import (
 	"bytes"
 	"iter"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -11,7 +13,7 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// ListReadable returns the next repositories that a caller can read. It touches the rows of no others.
+// ListReadable returns the next repositories that a caller can read, in the order of their names.
 func (v *View) ListReadable(req *wire.ListReadableRequest, at time.Time) (*wire.ListReadableResponse, error) {
 	who, err := v.authenticate(req.Credentials, at)
 	if err != nil {
@@ -22,16 +24,13 @@ func (v *View) ListReadable(req *wire.ListReadableRequest, at time.Time) (*wire.
 		return nil, api.Errorf(api.CodeUnavailable, "Try again in a few minutes.", "repositories are still being listed after an upgrade")
 	}
 	resp := &wire.ListReadableResponse{}
-	var last key
-	for k, id := range s.readableAfter(req.Owner, req.After) {
-		repo := v.Repo(id, now)
-		if repo == nil || !s.mayRead(id) {
-			continue
-		}
-		if len(resp.Repos) >= int(min(req.Limit, maxListed)) {
-			resp.Last = last
-			break
-		}
+	limit := int(min(req.Limit, maxListed))
+	repos := s.readableAfter(req.Owner, req.After, limit+1)
+	if len(repos) > limit && limit > 0 {
+		resp.Last = nameKey(repos[limit-1].Name)
+	}
+	for _, repo := range repos[:min(len(repos), limit)] {
+		id := repo.Id
 		repo.Indexed = nil
 		if !s.withholds(id) {
 			repo.Indexed = v.Repo(id, s.content).GetIndexed()
@@ -39,51 +38,108 @@ func (v *View) ListReadable(req *wire.ListReadableRequest, at time.Time) (*wire.
 		if v.Damaged(id, s.content) {
 			resp.Damaged = append(resp.Damaged, id)
 		}
-		resp.Repos, last = append(resp.Repos, repo), bytes.Clone(k)
+		resp.Repos = append(resp.Repos, repo)
 	}
 	return resp, nil
 }
 
-// readableAfter yields the repositories that the caller could read at the content epoch, in the order of the keys that list them.
-func (s *scope) readableAfter(owner string, after key) iter.Seq2[key, uint32] {
-	return func(yield func(key, uint32) bool) {
-		for from, to := range s.readableRanges(owner) {
-			if bytes.Compare(to, after) <= 0 {
-				continue
-			}
-			if bytes.Compare(from, after) <= 0 {
-				from = after.raw([]byte{0})
-			}
-			for k, stamped := range s.between(from, to) {
-				value := s.version(k, stamped, s.content)
-				if len(value) == 0 {
-					continue
-				}
-				if k[0] == tableAudience {
-					value = k[len(audienceKey(0)):]
-				}
-				if !yield(k, readID(value)) {
-					return
-				}
-			}
+// listGrowth is how many times more rows each try of readableAfter may read than the last.
+const listGrowth = 4
+
+// readableAfter returns the first readable repositories whose names' keys follow a key: as many as are wanted, or more, or all.
+//
+// Sorting all of a caller's repositories is cheap if they are few, and walking all names is cheap if most are theirs.
+// It tries both with a growing budget, and so costs a few times the cheaper. Both give the same answer.
+func (s *scope) readableAfter(owner string, after key, wanted int) []*wire.Repo {
+	names := in(tableName)
+	if owner != "" {
+		names = names.raw([]byte(strings.ToLower(owner) + "/"))
+	}
+	from, to := names, names.end()
+	if bytes.Compare(from, after) <= 0 {
+		from = after.raw([]byte{0})
+	}
+	if bytes.Compare(from, to) >= 0 {
+		return nil
+	}
+	for rows := listGrowth * wanted; ; rows *= listGrowth {
+		if ids, ok := s.audienceRepos(owner, rows); ok {
+			return s.sortedBetween(ids, from, to)
+		}
+		if repos, ok := s.walkNames(from, to, wanted, rows); ok {
+			return repos
 		}
 	}
 }
 
-// readableRanges yields ranges of keys, in order: for the admin those of names, and for anyone
-// else those of their reader lists and then of public repositories. An owner of "" is any.
-func (s *scope) readableRanges(owner string) iter.Seq2[key, key] {
+// walkNames is not ok if it would have to read more than so many rows.
+func (s *scope) walkNames(from, to key, wanted, rows int) (repos []*wire.Repo, ok bool) {
+	for k, stamped := range s.between(from, to) {
+		if rows == 0 {
+			return nil, false
+		}
+		rows--
+		id := readID(s.version(k, stamped, now))
+		if id == 0 || !s.mayRead(id) {
+			continue
+		}
+		if repo := s.Repo(id, now); repo != nil {
+			repos = append(repos, repo)
+		}
+		if len(repos) == wanted {
+			break
+		}
+	}
+	return repos, true
+}
+
+// sortedBetween returns those of some repositories whose names' keys are in a range, in that order.
+func (s *scope) sortedBetween(ids []uint32, from, to key) []*wire.Repo {
+	byKey := map[string]*wire.Repo{}
+	for _, id := range ids {
+		repo := s.Repo(id, now)
+		if repo == nil {
+			continue
+		}
+		k := nameKey(repo.Name)
+		if bytes.Compare(from, k) <= 0 && bytes.Compare(k, to) < 0 {
+			byKey[string(k)] = repo
+		}
+	}
+	var repos []*wire.Repo
+	for _, k := range slices.Sorted(maps.Keys(byKey)) {
+		repos = append(repos, byKey[k])
+	}
+	return repos
+}
+
+// audienceRepos returns all that the caller can read, and touches the rows of no others.
+// It is not ok for the admin, or if it would have to read more than so many rows.
+func (s *scope) audienceRepos(owner string, rows int) (ids []uint32, ok bool) {
+	if s.reader.Admin {
+		return nil, false
+	}
+	for from, to := range s.audienceRanges(owner) {
+		for k, stamped := range s.between(from, to) {
+			if rows == 0 {
+				return nil, false
+			}
+			rows--
+			id := readID(k[len(audienceKey(0)):])
+			if len(s.version(k, stamped, s.content)) > 0 && s.mayRead(id) {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids, true
+}
+
+// audienceRanges yields the ranges of keys of the caller's reader lists, and then of public repositories. An owner of "" is any.
+func (s *scope) audienceRanges(owner string) iter.Seq2[key, key] {
 	return func(yield func(from, to key) bool) {
 		under := func(prefix key) bool { return yield(prefix, prefix.end()) }
 		ownerID := s.ownerID(owner)
-		switch {
-		case owner != "" && ownerID == 0:
-			return
-		case s.reader.Admin && owner == "":
-			under(in(tableName))
-			return
-		case s.reader.Admin:
-			under(in(tableName).raw([]byte(strings.ToLower(owner) + "/")))
+		if owner != "" && ownerID == 0 {
 			return
 		}
 		for lists := s.then.Lists.Iterator(); lists.HasNext(); {
