@@ -83,12 +83,13 @@ paths:
     get:
       operationId: getFile
       summary: A file's text at the indexed commit
-      description: A binary file gets 400, and one over 100 MiB gets 413.
+      description: A binary file gets 400, and one over 100 MiB gets 413, both with Spur-Commit and Spur-Web-Url.
       parameters:
         - $ref: "#/components/parameters/repo"
         - $ref: "#/components/parameters/path"
         - $ref: "#/components/parameters/path_base64"
         - $ref: "#/components/parameters/snapshot"
+        - {name: or_latest, in: query, description: "If the snapshot has expired, send the file as it is now.", schema: {type: boolean}}
         - {name: start_line, in: query, description: The first line to send., schema: {type: integer, minimum: 1}}
         - {name: end_line, in: query, description: The last line to send., schema: {type: integer, minimum: 1}}
       responses:

@@ -46,7 +46,7 @@ func (t tools) count(ctx context.Context, _ *mcp.CallToolRequest, in countInput)
 	for _, group := range counted.Groups {
 		groups = append(groups, fmt.Sprintf("%s: %s %s", cmp.Or(group.Name, "(no language)"), group.Tally, english.PluralWord(int(group.Files), "file", "")))
 	}
-	return answer(countText("Matching files: "+counted.Tally.String(), groups, present.OfCount(counted)))
+	return answer(countText("Matching files: "+counted.String(), groups, present.OfCount(counted)))
 }
 
 // countLines adds up as much of an export as comes within the timeout.

@@ -35,6 +35,7 @@ declare namespace API {
 
   interface SearchResponse extends Coverage {
     results: Result[];
+    suggestion_sure?: boolean;
     web_urls?: Record<string, string>;
     cursor: string;
     snapshot: string;

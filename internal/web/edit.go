@@ -14,6 +14,8 @@ type editedQuery struct {
 	Query     string   `json:"query"`
 	Filters   []string `json:"filters"`
 	ExactCase bool     `json:"exact_case"`
+	// Facets has an entry for "lang" and for "repo", if the query is narrowed to some.
+	Facets map[string]*facet `json:"facets"`
 	// Error says why the edit wasn't made.
 	Error *api.Error `json:"error,omitempty"`
 }
@@ -46,7 +48,11 @@ func edit(params url.Values) editedQuery {
 }
 
 func describe(text string, draft *query.Draft) editedQuery {
-	return editedQuery{Query: text, Filters: append([]string{}, draft.Filters()...), ExactCase: draft.ExactCase()}
+	facets := facetsOf(draft)
+	for _, chosen := range facets {
+		chosen.Wider = widen(text, chosen)
+	}
+	return editedQuery{Query: text, Filters: append([]string{}, draft.Filters()...), ExactCase: draft.ExactCase(), Facets: facets}
 }
 
 // apply makes the one edit that params names, if any.
@@ -55,7 +61,7 @@ func apply(draft *query.Draft, params url.Values) (string, error) {
 	switch {
 	case params.Has("require"):
 		err = draft.Require(params.Get("require"))
-	case params.Has("allow"):
+	case params.Has("allow") && !isChosen(draft, params.Get("allow")):
 		err = draft.Allow(params.Get("allow"))
 	case params.Has("remove"):
 		draft.Remove(params.Get("remove"))

@@ -41,3 +41,27 @@ func secondFilter(b *tab, _ *harness.Cluster) {
 	b.expectTexts(`[data-filter="repo"] small`, "45")
 	b.expectSays(".filters", "Counts with + cover only the 30 files shown")
 }
+
+func otherChoicesStay(b *tab, _ *harness.Cluster) {
+	b.open(search("greeting lang:golang repo:ACME/api"))
+	b.expectTexts(`[data-filter="lang"] li span`, "Go", "Python")
+	b.expectTexts(`[data-filter="repo"] li span`, "acme/api")
+	b.screenshot("scoped")
+	b.click(".others")
+	b.expectTexts(`[data-filter="repo"] li span`, "acme/api", "acme/copy")
+	b.expectTexts(".filters [aria-current] span", "Go", "acme/api")
+	b.screenshot("chosen")
+
+	b.typeInto(`[data-filter="lang"] input`, "Go\r")
+	b.expect(`document.querySelector('[data-filter="lang"] input').value`, "")
+	b.expectTexts(".chip", "lang:golang", "repo:ACME/api")
+	b.click(`.filters a[title="lang:Python"]`)
+	b.expectCount(".result", 2)
+	b.click(`.filters a[title="Remove lang:golang"][aria-current]`)
+	b.expect("q.value", "greeting lang:Python repo:ACME/api")
+
+	b.open(search("parseError"))
+	b.click(`.filters a[title="repo:acme/copy"]`)
+	b.expectTexts(".filters [aria-current] span", "acme/copy")
+	b.expectTexts(`[data-filter="repo"] li span`, "acme/api", "acme/copy")
+}

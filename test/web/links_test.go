@@ -27,6 +27,16 @@ func linksAndRepositories(b *tab, c *harness.Cluster) {
 	b.click(`[data-line="2"] a`)
 	b.expect(href, link+"#L2")
 	b.screenshot("host-file-phone")
+	b.eval(`location.hash = "#L2-L4"`)
+	b.expect(href, link+"#L2-L4")
+	const ranges = `import("/assets/links.js").then((m) => ["/-/blob/{path}#L", "/{path}#lines-", "/{path}#", "/{path}#n"]
+		.map((form) => m.hostURL("https://h" + form + "{line}", {bytes: "a"}, 2, 4).split("#")[1]))`
+	require.Equal(b.t, "L2-4,lines-2:4,2-4,n2", b.eval(ranges))
+
+	push(b.t, c, "hosted/app", "c2", contract.Settings{Public: true}, contract.File{Path: "a b.go", Content: "\x00"})
+	b.open("/file?repo=hosted/app&path=a+b.go")
+	b.expectSays(".notice", "binary")
+	b.expect(href, "https://git.example.com/acme/hosted/blob/c2/a%20b.go")
 
 	b.click(`nav a[href="/repos"]`)
 	b.expectSays(".tree", "acme/api")
@@ -36,4 +46,17 @@ func linksAndRepositories(b *tab, c *harness.Cluster) {
 	b.expectTexts(".tree a", "hosted/app")
 	b.click(".tree a")
 	b.expectTexts(".tree a", "a b.go")
+}
+
+func boxFollowsRepository(b *tab, _ *harness.Cluster) {
+	b.open("/tree?repo=acme/api")
+	b.expect("q.value", "repo:acme/api ")
+	b.click(`nav a[href="/repos"]`)
+	b.click(`.tree a[href*="acme/odd"]`)
+	b.expect("q.value", "repo:acme/odd ")
+
+	b.open(search("greeting (repo:acme/API OR repo:acme/odd)"))
+	b.click(".result .repo")
+	b.expectCount(".tree", 1)
+	b.expect("q.value", "greeting (repo:acme/API OR repo:acme/odd)")
 }

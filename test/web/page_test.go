@@ -1,7 +1,9 @@
 package web_test
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -70,8 +72,16 @@ func TestPage(t *testing.T) {
 		"dark mode and a phone":      darkAndNarrow,
 		"lag and an old link":        lagAndOldLink,
 
-		"links and repositories": linksAndRepositories,
-		"totals and CSV":         totalsAndCSV,
+		"links and repositories":           linksAndRepositories,
+		"totals come back":                 totalsComeBack,
+		"lines are counted":                linesAreCounted,
+		"a sure suggestion":                sureSuggestion,
+		"a broad query waits":              broadQueryWaits,
+		"the box follows the repository":   boxFollowsRepository,
+		"other choices stay":               otherChoicesStay,
+		"an old link marks nothing else":   oldLinkMarksNothing,
+		"a reload returns to opened lines": reloadReturnsToLines,
+		"totals and CSV":                   totalsAndCSV,
 
 		"a sign-out in another tab is shown":         signOutElsewhere,
 		"a sign-out leaves no private name":          signOutLeavesNoName,
@@ -191,7 +201,8 @@ func filesAndFolders(b *tab, _ *harness.Cluster) {
 	b.open("/file?repo=acme/api&path=long.txt#L7001")
 	b.expectTexts(".selected code", "echo")
 	b.click("a.more")
-	b.expectTexts(".selected .number", "5000")
+	b.expectInSight(`[data-line="5000"] .number`)
+	b.expectCount(".selected", 0)
 
 	b.open("/file?repo=acme/api&path=logo.bin")
 	b.expectSays(".notice", "binary")
@@ -339,4 +350,15 @@ func missingShards(b *tab, c *harness.Cluster) {
 	b.expectTexts(".export .warning strong", "The export is incomplete", "2 of 4 shards didn't answer")
 	require.Contains(b.t, b.downloaded("spur-export-incomplete.jsonl"), `"shards_missing"`)
 	b.screenshot("export-incomplete")
+
+	harness.Eventually(b.t, "the status to lack the shards", func(ctx context.Context) error {
+		status, err := c.Admin.Status(ctx)
+		if err == nil && status.Shards.Serving == status.Shards.Total {
+			return errors.New("all are serving")
+		}
+		return err
+	})
+	b.open("/status")
+	b.expectSays(".tiles b", "at least ")
+	b.screenshot("status-down")
 }

@@ -3,6 +3,7 @@ package web_test
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"sync/atomic"
 
 	"github.com/chromedp/cdproto/input"
@@ -118,6 +119,14 @@ func choosingLines(b *tab, c *harness.Cluster) {
 	b.expect("location.hash", "#L4999-L5002")
 	b.expectInSight(".selected .number")
 	b.screenshot("range")
+	for typed, hash := range map[string]string{"6,100": "#L6100", "L9 – 7": "#L7-L9", "7,020-9,000": "#L7020-L7025"} {
+		b.eval("lines.select()")
+		b.typeInto("#lines", typed+"\r")
+		b.expect("location.hash", hash)
+	}
+	b.eval("lines.select()")
+	b.typeInto("#lines", "100,200\r")
+	b.expect("lines.validationMessage", "This file has 7,025 lines.")
 
 	b.open("/file?repo=acme/secret&path=key.txt#L1-L2")
 	b.click(".notice a")
@@ -171,6 +180,8 @@ func phoneBearings(b *tab, _ *harness.Cluster) {
 	b.expectInSight(".selected .number")
 	b.expectInSight(".crumbs a")
 	b.tap(`[data-line="304"] .number`)
+	b.expect("location.hash", "#L304")
+	b.tap(`[data-line="300"] .number`)
 	b.expect("location.hash", "#L300-L304")
 	b.expect("document.documentElement.scrollWidth", "360")
 	b.screenshot("phone-range")
@@ -217,4 +228,59 @@ func legibleNumbers(b *tab, _ *harness.Cluster) {
 	b.click("#theme")
 	b.expect(contrast+" >= 4.5", "true")
 	b.screenshot("dark")
+}
+
+func reloadReturnsToLines(b *tab, _ *harness.Cluster) {
+	// It is out of the window, or absent, unless the place has been found again.
+	reloadAt := func(line string) {
+		b.t.Helper()
+		row := fmt.Sprintf(`document.querySelector('[data-line="%s"]')`, line)
+		b.eval(row + ".scrollIntoView()")
+		place := b.eval("Math.round(" + row + ".getBoundingClientRect().top)")
+		b.eval("window.earlier = true")
+		b.do(chromedp.Reload())
+		b.expect("!window.earlier && Math.round("+row+"?.getBoundingClientRect().top)", place)
+	}
+	b.do(chromedp.EmulateViewport(1280, 300))
+	b.open(search("echo"))
+	b.click(".result button.more")
+	b.expectCount(".hit", 25)
+	reloadAt("7012")
+
+	b.open("/file?repo=acme/api&path=long.txt#L4999-L5002")
+	b.click(`[data-line="5003"] .number`)
+	b.expect("location.hash", "#L5003")
+	reloadAt("4000")
+	b.expectTexts(".selected .number", "5003")
+}
+
+func oldLinkMarksNothing(b *tab, c *harness.Cluster) {
+	b.throughProxy(degrade)
+	public, filler := contract.Settings{Public: true}, strings.Repeat("filler\n", 300)
+	same := contract.File{Path: "same.txt", Content: filler + "steady\n"}
+	push(b.t, c, "old/links", "first", public, same, contract.File{Path: "a.txt", Content: filler + "drifting\n" + filler})
+	linkTo := func(query string) string {
+		b.open(search(query))
+		b.expectCount(".result", 1)
+		return b.eval(`document.querySelector(".result .stop").getAttribute("href")`)
+	}
+	changed, unchanged := linkTo("drifting"), linkTo("steady")
+	push(b.t, c, "old/links", "second", public, same, contract.File{Path: "a.txt", Content: "new\n" + filler + "drifting\n" + filler})
+	require.NoError(b.t, c.Admin.PatchRepo(b.t.Context(), "old/links", contract.Patch{"web_url": "https://git.example.com/{commit}/{path}#L{line}"}))
+
+	b.open(unchanged)
+	b.expectTexts(".selected code", "steady")
+	b.expectCount(".notice", 0)
+
+	b.open(changed)
+	b.expectInSight(`[data-line="301"] .number`)
+	b.expectInSight(".notice strong")
+	b.expectCount(".selected", 0)
+	b.expect(`document.querySelector(".notice a").href`, "https://git.example.com/first/a.txt#L301")
+	b.screenshot("old-link")
+	b.click(`[data-line="302"] .number`)
+	b.expectCount(".notice", 0)
+	b.do(chromedp.Reload())
+	b.expectTexts(".selected code", "drifting")
+	b.expect(`new URLSearchParams(location.search).get("commit")`, "second")
 }

@@ -1,11 +1,14 @@
 package web_test
 
 import (
+	"net/http"
 	"strings"
+	"sync/atomic"
 
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/test/harness"
 )
 
@@ -30,4 +33,46 @@ func totalsAndCSV(b *tab, _ *harness.Cluster) {
 	b.do(chromedp.EmulateViewport(360, 740))
 	b.expect("document.documentElement.scrollWidth <= innerWidth", "true")
 	b.screenshot("totals-phone")
+}
+
+func totalsComeBack(b *tab, _ *harness.Cluster) {
+	var stalled atomic.Bool
+	var refusals atomic.Int32
+	b.throughProxy(func(response *http.Response) error {
+		if !isCall(response, http.MethodPost, "count") {
+			return nil
+		}
+		if stalled.Load() {
+			<-response.Request.Context().Done()
+		} else if refusals.Add(-1) >= 0 {
+			return refuse(response, api.CodeRateLimited, "Try again in a second.")
+		}
+		return nil
+	})
+	const total = "45 files in 1 repository"
+	stalled.Store(true)
+	b.open(search("numbered"))
+	b.click(".result .stop")
+	b.expectCount(".file", 1)
+	stalled.Store(false)
+	b.eval("history.back()")
+	b.expectSays("h1", total)
+
+	b.click("footer button")
+	b.expectCount(".result", 45)
+	refusals.Store(2)
+	b.eval(`document.querySelector("h1").remove()`)
+	b.do(chromedp.Reload())
+	b.expectSays("h1", total)
+}
+
+func linesAreCounted(b *tab, _ *harness.Cluster) {
+	b.open(search("greeting"))
+	b.expectSays("h1", "5 matching lines")
+	b.expectCount(".count-lines[hidden]", 1)
+
+	b.open(search("echo OR numbered"))
+	b.click(".count-lines")
+	b.expectSays(".export", "70 matching lines in 46 files")
+	b.screenshot("lines-counted")
 }

@@ -58,7 +58,12 @@ func (s *Server) openView(c *call) (*view, error) {
 	if err != nil {
 		return nil, api.Errorf(api.CodeInvalidRequest, "Copy it from a result, and percent-encode it.", "path_base64 isn't base64")
 	}
+	orLatest := p.flag("or_latest")
 	found, err := s.readRepo(c, p.Get("repo"), p)
+	if orLatest && api.HasCode(err, api.CodeSnapshotExpired) {
+		p.Del("snapshot")
+		found, err = s.readRepo(c, p.Get("repo"), p)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -118,6 +123,9 @@ func (s *Server) locateText(c *call) (v *view, text searcher.Text, err error) {
 
 func (s *Server) file(c *call) error {
 	v, text, err := s.locateText(c)
+	if v != nil && (err == nil || api.HasCode(err, api.CodeTooLarge)) {
+		v.nameCommit(c.w.Header())
+	}
 	if err != nil {
 		return err
 	}
@@ -131,6 +139,14 @@ func (s *Server) file(c *call) error {
 	return nil
 }
 
+// nameCommit says where the file is on the code host. A refusal to show it needs that most.
+func (v *view) nameCommit(header http.Header) {
+	header.Set("Spur-Commit", url.PathEscape(v.Repo.Indexed.GetId()))
+	if v.Repo.WebUrl != "" {
+		header.Set("Spur-Web-Url", v.Repo.WebUrl)
+	}
+}
+
 // sendPiece writes the next piece of a file's text. A text of one piece goes with its length.
 func (v *view) sendPiece(c *call, piece *wire.Found) error {
 	const textType = "text/plain; charset=utf-8"
@@ -141,11 +157,7 @@ func (v *view) sendPiece(c *call, piece *wire.Found) error {
 		header := c.w.Header()
 		header.Set("Content-Type", textType)
 		header.Set("Content-Security-Policy", "default-src 'none'; sandbox")
-		header.Set("Spur-Commit", url.PathEscape(v.Repo.Indexed.GetId()))
 		header.Set("Spur-Snapshot", searcher.FormatSnapshot(v.Cluster, v.Epoch))
-		if v.Repo.WebUrl != "" {
-			header.Set("Spur-Web-Url", v.Repo.WebUrl)
-		}
 		header.Set("Spur-Blob", blob.ID(piece.Blob).String())
 		if piece.Lossy {
 			header.Set("Spur-Lossy", "true")

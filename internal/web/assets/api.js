@@ -2,9 +2,13 @@
 
 /** A refusal from the server, or a failure to reach it. */
 export class Refusal extends Error {
-  /** @param {API.Error} error */
-  constructor({ code, message, hint, suggestion }) {
+  /**
+   * @param {API.Error} error
+   * @param {Headers} [headers]
+   */
+  constructor({ code, message, hint, suggestion }, headers) {
     super(message);
+    this.headers = headers;
     this.code = code;
     this.hint = hint;
     this.suggestion = suggestion;
@@ -14,7 +18,7 @@ export class Refusal extends Error {
 /** @type {(message: string, hint: string) => Refusal} */
 export const unavailable = (message, hint) => new Refusal({ code: "unavailable", message, hint });
 
-// A search gives up after 3 s, so a request that takes this long deserves a word.
+// A search gives up after 3 s, unless it is a broad one, so a request that takes this long deserves a word.
 const slowMS = 5000;
 // Longer than any of the gateway's own timeouts.
 const giveUpMS = 30_000;
@@ -60,7 +64,7 @@ export async function open(url, { method = "GET", json, signal }) {
   if (response.ok) return response;
   const body = await response.json().catch(() => null);
   if (response.status === 401 && url.includes("session=")) requests.dispatchEvent(new Event("unauthenticated"));
-  throw body?.error?.code ? new Refusal(body.error) : unavailable(`The server answered ${response.status}.`, "Try again in a moment.");
+  throw body?.error?.code ? new Refusal(body.error, response.headers) : unavailable(`The server answered ${response.status}.`, "Try again in a moment.");
 }
 
 /**

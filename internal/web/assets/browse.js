@@ -1,12 +1,15 @@
 // The file view and the folder view.
 import { call, Refusal } from "./api.js";
 import { count, h, hostLink } from "./dom.js";
-import { fileLines } from "./lines.js";
-import { fileURL, hostURL, parsePlace, placeQuery, readable, searchURL, toBytes, treeURL } from "./links.js";
+import { chosen, fileLines } from "./lines.js";
+import { fileURL, hostURL, parsePlace, placeQuery, readable, renameView, searchURL, shortBlob, toBytes, treeURL } from "./links.js";
 import { notice, refusalNotice } from "./notices.js";
+import { measureBars } from "./position.js";
 import { qualifier } from "./query.js";
 
 /** @typedef {import("./links.js").Place} Place */
+
+const apiQuery = (/** @type {Place} */ place) => placeQuery({ ...place, commit: "", blob: "" });
 
 /**
  * Reads a place at its snapshot, or as it is now if that has expired.
@@ -17,7 +20,7 @@ import { qualifier } from "./query.js";
  */
 async function read(endpoint, place, signal) {
   try {
-    return { ...(await call(`${endpoint}?${placeQuery({ ...place, commit: "" })}`, { signal })), snapshot: place.snapshot };
+    return { ...(await call(`${endpoint}?${apiQuery(place)}`, { signal })), snapshot: place.snapshot };
   } catch (error) {
     if (!place.snapshot || !(error instanceof Refusal) || error.code !== "snapshot_expired") throw error;
     return read(endpoint, { ...place, snapshot: "" }, signal);
@@ -27,20 +30,28 @@ async function read(endpoint, place, signal) {
 const short = (/** @type {string} */ commit) => (/^[0-9a-f]{40,}$/.test(commit) ? commit.slice(0, 8) : commit);
 
 /**
- * The breadcrumbs, the commit, and a notice if that isn't the commit that the link named.
- * @param {Place} asked
+ * The breadcrumbs and the commit. The bar stays in sight, and so does a notice in it.
  * @param {Place} place
  * @param {(HTMLElement | undefined)[]} controls
+ * @param {HTMLElement | false} [warning]
  */
-function heading(asked, place, ...controls) {
+function heading(place, controls = [], warning) {
   const parts = place.bytes ? place.bytes.split("/") : [];
   const crumbs = [place.repo, ...parts.map(readable)].flatMap((name, i) =>
     i === parts.length ? [h("b", {}, name)] : [h("a", { href: treeURL({ ...place, bytes: parts.slice(0, i).join("/") }) }, name), h("i", {}, "/")]);
-  return [
-    h("div", { class: "bar" }, h("h1", { class: "crumbs" }, ...crumbs), ...controls, !!place.commit && h("span", { class: "tag commit", title: `Commit ${place.commit}` }, short(place.commit))),
-    !!asked.commit && !!place.commit && asked.commit !== place.commit &&
-      notice("info", "This is a newer commit than the link's", `Commit ${short(asked.commit)} is no longer indexed, so lines may have moved.`),
-  ];
+  const commit = !!place.commit && h("span", { class: "tag commit", title: `Commit ${place.commit}` }, short(place.commit));
+  return h("div", { class: "bar" }, h("h1", { class: "crumbs" }, ...crumbs), ...controls, commit, warning);
+}
+
+/**
+ * Says so if a link named another commit, unless the file is known to be the same.
+ * @param {Place} asked
+ * @param {Place} place
+ * @param {import("./dom.js").Child[]} consequence
+ */
+function newerNotice(asked, place, ...consequence) {
+  const same = !asked.commit || asked.commit === place.commit || (!!asked.blob && asked.blob === place.blob);
+  return !same && notice("warning", "This is a newer commit than the link's", `Commit ${short(asked.commit ?? "")} is no longer indexed`, ...consequence);
 }
 
 /** @type {import("./main.js").View} */
@@ -55,35 +66,51 @@ export async function treeView({ params, signal }) {
     return h("li", {}, h("a", { class: `stop ${type}`, href: type === "folder" ? treeURL(child) : fileURL(child) }, name));
   });
   const everything = [qualifier("repo", place.repo), place.bytes && qualifier("path", `${readable(place.bytes)}/`)].join(" ").trim();
-  const content = h("div", { class: "browse" }, ...heading(asked, place),
+  const content = h("div", { class: "browse" }, heading(place, [], newerNotice(asked, place, ".")),
     tree.truncated && notice("info", `Only the first ${count(rows.length, "entry", "entries")} are listed`, h("a", { href: searchURL(everything) }, "Search this folder"), " to find the others."),
     rows.length > 0 ? h("ul", { class: "card tree" }, ...rows) : h("p", { class: "empty" }, "There are no files here."));
-  return { title: `${place.repo}/${readable(place.bytes)}`, content, query: `${qualifier("repo", place.repo)} ` };
+  return { title: `${place.repo}/${readable(place.bytes)}`, content, repo: place.repo };
 }
 
 /** @type {import("./main.js").View} */
-export async function fileView({ params, signal }) {
+export async function fileView({ params, signal, position }) {
   const asked = parsePlace(params);
   const name = readable(asked.bytes).replace(/^.*\//s, "");
   const title = `${name} · ${asked.repo}`;
   const answer = await read("file", asked, signal).catch((/** @type {unknown} */ error) => ({ error }));
-  if ("error" in answer) return { title, content: h("div", { class: "browse" }, ...heading(asked, asked), refusalNotice(answer.error)), failed: true };
-
-  const { headers, body, snapshot } = answer;
-  const place = { ...asked, snapshot, commit: decodeURIComponent(headers.get("Spur-Commit") ?? "") };
-  const lineOnHost = (/** @type {number} */ line) => hostURL(headers.get("Spur-Web-Url") ?? "", place, line);
-  const onHost = hostLink(lineOnHost(0));
-  if (body === "") {
+  // The refusal of a file that can't be shown, such as a binary one, still says where it is.
+  const headers = "error" in answer ? answer.error instanceof Refusal && answer.error.headers : answer.headers;
+  const header = (/** @type {string} */ key) => (headers && headers.get(key)) || "";
+  const pattern = header("Spur-Web-Url");
+  const snapshot = "error" in answer ? asked.snapshot : answer.snapshot;
+  const place = { ...asked, snapshot, commit: decodeURIComponent(header("Spur-Commit")), blob: shortBlob(header("Spur-Blob")) };
+  const onHost = hostLink(hostURL(pattern, place, 0));
+  if ("error" in answer) return { title, content: h("div", { class: "browse" }, heading(place, [onHost]), refusalNotice(answer.error)), failed: true };
+  if (answer.body === "") {
     const nothing = notice("info", "This is an empty file or a symbolic link", "Spur finds a link by its path, and doesn't keep what it points to.");
-    return { title, content: h("div", { class: "browse" }, ...heading(asked, place, onHost), nothing) };
+    return { title, repo: place.repo, content: h("div", { class: "browse" }, heading(place, [onHost], newerNotice(asked, place, ".")), nothing) };
   }
-  const lines = body.split("\n");
+
+  const lines = answer.body.split("\n");
   if (lines.at(-1) === "") lines.pop();
-  const rawURL = `/api/v1/file?${placeQuery({ ...place, commit: "" })}`;
-  const { element, chooser, followHash } = fileLines(lines, name.replace(/^.*\./s, ""), rawURL, (line) => onHost?.setAttribute("href", lineOnHost(line)));
-  const content = h("div", { class: "browse" }, ...heading(asked, place, chooser, onHost),
+  const rawURL = `/api/v1/file?${apiQuery(place)}${snapshot ? "&or_latest=true" : ""}`;
+  const { from, to } = chosen();
+  const linkedLines = from === to ? `line ${from}` : `lines ${from} to ${to}`;
+  const asLinked = hostLink(hostURL(pattern, asked, from, to));
+  const warning = newerNotice(asked, place, from ? `. What was ${linkedLines} may have moved, so nothing is marked. ` : ", so the file may differ. ", asLinked && "See it as it was on ", asLinked);
+  const { element, chooser, followHash } = fileLines(lines, {
+    extension: name.replace(/^.*\./s, ""), rawURL, outdated: !!warning, firstLine: position?.line,
+    onMark: (choice) => onHost?.setAttribute("href", hostURL(pattern, place, choice.from, choice.to)),
+    // Lines that are chosen here are of this commit, and the address must say so for whoever gets it.
+    onChoice: () => {
+      renameView(fileURL(place) + location.hash);
+      if (warning) warning.remove();
+      measureBars();
+    },
+  });
+  const content = h("div", { class: "browse" }, heading(place, [chooser, onHost], warning),
     h("article", { class: "card file" }, h("header", {}, h("span", { class: "language" }, count(lines.length, "line")),
-      headers.get("Spur-Lossy") === "true" && h("span", { class: "tag" }, "not UTF-8"),
+      header("Spur-Lossy") === "true" && h("span", { class: "tag" }, "not UTF-8"),
       h("a", { href: rawURL, target: "_blank" }, "Raw")), element));
-  return { title, content, followHash };
+  return { title, repo: place.repo, content, followHash };
 }

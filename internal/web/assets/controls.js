@@ -2,7 +2,7 @@
 import { byId } from "./dom.js";
 import { navigate, searchURL } from "./links.js";
 import { step } from "./position.js";
-import { editQuery } from "./query.js";
+import { editQuery, qualifier } from "./query.js";
 
 export const queryBox = /** @type {HTMLInputElement} */ (byId("q"));
 
@@ -10,6 +10,18 @@ export const queryBox = /** @type {HTMLInputElement} */ (byId("q"));
 export function setQuery(query) {
   queryBox.value = query;
   showCase();
+}
+
+/**
+ * Offers a search of the repository in view, unless the box holds a query that may find something in it.
+ * @param {string} repo
+ */
+export function scopeTo(repo) {
+  const scope = qualifier("repo", repo);
+  const words = queryBox.value.toLowerCase().split(/[\s()]+/).filter(Boolean);
+  const scopes = words.filter((word) => word.startsWith("repo:"));
+  const elsewhere = scopes.length > 0 && !scopes.includes(scope.toLowerCase());
+  if (words.length === 0 || elsewhere) setQuery(`${scope} `);
 }
 
 /**

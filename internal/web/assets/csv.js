@@ -1,4 +1,5 @@
 // Turns an export into CSV, with a row for each matching line, by repository and path. internal/cli/csv.go writes the same.
+import { eachFile } from "./jsonl.js";
 import { hostURL, toBytes } from "./links.js";
 
 // The byte-order mark tells Excel that the file is UTF-8.
@@ -35,7 +36,6 @@ function rowsOf({ repo, path, path_base64, commit, lines, web_url }) {
 }
 
 /**
- * Reads the export a piece at a time, since it may be longer than a string can be.
  * @param {Blob} jsonLines
  * @param {AbortSignal} signal
  */
@@ -43,17 +43,7 @@ export async function toCSV(jsonLines, signal) {
   /** @type {{repo: string, path: string, rows: Uint8Array<ArrayBuffer>}[]} */
   const files = [];
   const encoder = new TextEncoder();
-  const reader = jsonLines.stream().pipeThrough(new TextDecoderStream()).getReader();
-  let unfinished = "";
-  for (let piece = await reader.read(); !piece.done; piece = await reader.read()) {
-    signal.throwIfAborted();
-    const lines = piece.value.split("\n");
-    lines[0] = unfinished + lines[0];
-    unfinished = lines.pop() ?? "";
-    for (const file of lines.map((line) => JSON.parse(line))) {
-      if (!file.done) files.push({ repo: file.repo, path: file.path, rows: encoder.encode(rowsOf(file)) });
-    }
-  }
+  await eachFile(jsonLines, signal, (file) => files.push({ repo: file.repo, path: file.path, rows: encoder.encode(rowsOf(file)) }));
   files.sort((a, b) => compare(a.repo, b.repo) || compare(a.path, b.path));
   return new Blob([headings, ...files.map(({ rows }) => rows)], { type: "text/csv" });
 }

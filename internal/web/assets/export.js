@@ -3,15 +3,21 @@
 import { apiURL, open, Refusal, unavailable } from "./api.js";
 import { toCSV } from "./csv.js";
 import { button, byId, count, fill, h, size } from "./dom.js";
+import { eachFile } from "./jsonl.js";
 import { coverageNotices, gapsOf, notice, refusalNotice } from "./notices.js";
 
 // Far more than a closing line takes.
 const tailBytes = 1 << 20;
 const newline = 0x0a;
 
+/** @typedef {"jsonl" | "csv" | "count"} Format what becomes of an export: a file of one of two kinds, or a count of its lines */
+
+const exportWords = { busy: "Exporting", wait: "The file is saved once it has all arrived. ", cancelled: "The export was cancelled", failed: "The export failed, and nothing was saved" };
+const countWords = { busy: "Counting lines", wait: "That reads every match. ", cancelled: "The count was cancelled", failed: "The lines couldn't be counted" };
+
 /**
  * @typedef {object} Exporter
- * @property {(label: string, style: string, format?: "jsonl" | "csv") => HTMLElement} link makes a control that starts the export
+ * @property {(label: string, style: string, format?: Format) => HTMLElement} link makes a control that starts the export
  * @property {HTMLElement} report shows its progress and outcome
  */
 
@@ -32,25 +38,25 @@ export function exporter(query, session) {
     fill(report.isConnected ? report : byId("outcome"), outcome);
   };
 
-  /** @param {"jsonl" | "csv"} format */
+  /** @param {Format} format */
   const run = async (format) => {
     if (running) return;
     const retry = () => run(format);
     running = true;
     const stop = new AbortController();
     const progress = h("span", { "aria-hidden": "true" });
-    fill(report, notice("info", "Exporting", "The file is saved once it has all arrived. ", progress, button("Cancel", "link", () => stop.abort())));
+    const words = format === "count" ? countWords : exportWords;
+    fill(report, notice("info", words.busy, words.wait, progress, button("Cancel", "link", () => stop.abort())));
     report.focus();
     try {
       const { file, closing } = await download(url, stop.signal, (bytes) => fill(progress, `${size(bytes)} so far. `));
       const name = gapsOf(closing).length > 0 ? `spur-export-incomplete.${format}` : `spur-export.${format}`;
-      save(format === "csv" ? await toCSV(file, stop.signal) : file, name);
-      const saved = savedNotice(closing, name, session);
-      fill(saved, ...saved.children, ...coverageNotices(closing, "export", retry));
-      conclude(saved);
+      if (format !== "count") save(format === "csv" ? await toCSV(file, stop.signal) : file, name);
+      const outcome = format === "count" ? await linesNotice(file, closing, stop.signal) : savedNotice(closing, name, session);
+      fill(outcome, ...outcome.children, ...coverageNotices(closing, "export", retry));
+      conclude(outcome);
     } catch (error) {
-      conclude(stop.signal.aborted ? notice("info", "The export was cancelled", "Nothing was saved.")
-        : refusalNotice(error, { retry, title: "The export failed, and nothing was saved" }));
+      conclude(stop.signal.aborted ? notice("info", words.cancelled, "Nothing was saved.") : refusalNotice(error, { retry, title: words.failed }));
     } finally {
       running = false;
     }
@@ -58,6 +64,7 @@ export function exporter(query, session) {
 
   /** @type {Exporter["link"]} */
   const link = (label, style, format = "jsonl") => {
+    if (format === "count") return Object.assign(button(label, style, () => run(format)), { title: "Count every matching line" });
     if (format === "csv") return Object.assign(button(label, style, () => run(format)), { title: "Download every matching line, for a spreadsheet" });
     const element = h("a", { class: style, href: url, download: "spur-export.jsonl", title: "Download every match as JSON Lines" }, label);
     element.addEventListener("click", (event) => {
@@ -141,4 +148,17 @@ function save(file, name) {
 function savedNotice(closing, name, session) {
   const saved = `${name} lists ${count(closing.files, "file")}${session.name ? "" : ", from public repositories only"}.`;
   return gapsOf(closing).length > 0 ? notice("warning", "The export is incomplete", saved) : notice("info", "The export is saved", saved);
+}
+
+/**
+ * @param {Blob} jsonLines
+ * @param {API.ExportDone} closing
+ * @param {AbortSignal} signal
+ */
+async function linesNotice(jsonLines, closing, signal) {
+  let lines = 0;
+  await eachFile(jsonLines, signal, (file) => (lines += file.lines.length));
+  const total = `${count(lines, "matching line")} in ${count(closing.files, "file")}`;
+  const whole = gapsOf(closing).length === 0;
+  return notice(whole ? "info" : "warning", whole ? total : `At least ${total}`, "Each copy of a file counts.");
 }

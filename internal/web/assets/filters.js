@@ -25,16 +25,26 @@ const filterURL = (query, filter) => searchURL(query, /^(lang|repo):/.test(filte
 /**
  * @param {string} query
  * @param {string[]} active the filters that it has
+ * @param {import("./query.js").Facets} narrowed
+ * @param {HTMLElement | false} otherRepos a control that lists more repositories
  */
-export function filterPanel(query, active) {
+export function filterPanel(query, active, narrowed, otherRepos) {
   const chips = active.map((filter) => h("a", { class: "chip", href: searchURL(query, { remove: filter }), "aria-label": `Remove ${filter}`, title: `Remove ${filter}` }, filter));
   const choice = (/** @type {string} */ filter, /** @type {string} */ label, number = "") =>
     !active.includes(filter) && h("li", {}, h("a", { href: filterURL(query, filter), title: filter }, h("span", {}, label), h("small", {}, number)));
+  /** @type {(name: string, value: string, number: string) => HTMLElement | false} */
+  const facetChoice = (name, value, number) => {
+    const chosen = new Map(Object.entries(narrowed[name]?.chosen ?? {})).get(value.toLowerCase());
+    if (!chosen) return choice(name === "path" ? folderFilter(value) : qualifier(name, value), value, number);
+    const link = { href: searchURL(query, { remove: chosen }), title: `Remove ${chosen}`, "aria-current": "true" };
+    return h("li", {}, h("a", link, h("span", {}, value), h("small", {}, number)));
+  };
 
   const lists = facets.map(() => h("ul", {}));
   const caveat = h("p", { class: "caveat" });
   const folded = h("details", {}, h("summary", {}, "Filters"), h("div", {}, caveat,
-    ...facets.map(({ title, name, example }, i) => h("section", { "data-filter": name }, h("h2", {}, title), lists[i], typedFilter(query, title, name, example))),
+    ...facets.map(({ title, name, example }, i) => h("section", { "data-filter": name }, h("h2", {}, title, h("span", { class: "unit" }, "files")),
+      lists[i], name === "repo" && otherRepos, typedFilter(query, title, name, example))),
     h("section", {}, h("h2", {}, "Leave out"), h("ul", {}, ...exclusions.map(([kind, label]) => choice(`-is:${kind}`, label))))));
   folded.open = matchMedia("(width >= 800px)").matches;
 
@@ -42,18 +52,19 @@ export function filterPanel(query, active) {
    * Offers the commonest values: by the totals if there are any, and otherwise in the results loaded so far.
    * @param {API.Result[]} results
    * @param {boolean} complete there are no other results
-   * @param {import("./totals.js").Totals} [totals]
+   * @param {import("./totals.js").Totals} totals
    */
   const show = (results, complete, totals) => {
     const exact = complete && !results.some((result) => result.more_locations);
-    fill(caveat, !exact && results.length > 0 && `${totals ? "Counts with + cover" : "Counts cover"} only the ${count(results.length, "file")} shown.`);
+    fill(caveat, !exact && results.length > 0 && `${totals.all ? "Counts with + cover" : "Counts cover"} only the ${count(results.length, "file")} shown.`);
     facets.forEach(({ name, values }, i) => {
-      const groups = name === "lang" || name === "repo" ? totals?.[name].groups.filter((group) => group.name) : undefined;
+      const counted = { lang: totals.lang, repo: totals.repo ?? totals.all }[name];
+      const groups = counted?.groups.filter((group) => group.name);
       // An estimate lists no group where all are too small for its sample.
       const choices = groups?.length ? groups.slice(0, maxChoices).map((group) => [group.name, tallyText(group)])
         : tally(results.flatMap(values)).map(([value, n]) => [value, exact ? `${n}` : `${n}+`]);
       const focused = lists[i].querySelector(":focus")?.getAttribute("href");
-      fill(lists[i], ...choices.map(([value, number]) => choice(name === "path" ? folderFilter(value) : qualifier(name, value), value, number)));
+      fill(lists[i], ...choices.map(([value, number]) => facetChoice(name, value, number)));
       [...lists[i].querySelectorAll("a")].find((link) => link.getAttribute("href") === focused)?.focus({ preventScroll: true });
     });
   };

@@ -18,57 +18,90 @@ const leadBytes = 200;
  * Reads #L12, #L12-L20, or #L12C6001-L12C6010.
  * @returns {Choice}
  */
-function chosen() {
+export function chosen() {
   const [, first = "0", start, last = first, end] = /^#L(\d+)(?:C(\d+))?(?:-L(\d+)(?:C(\d+))?)?$/.exec(location.hash) ?? [];
   const [from, to] = [Number(first), Number(last)].sort((a, b) => a - b);
   return { from, to, bytes: start && end && from === to ? [Number(start) - 1, Number(end) - 1] : undefined };
 }
 
+/** @type {Choice} */
+const nothing = { from: 0, to: 0 };
+
+/** Reads #at5001, which shows a line's page and chooses nothing. */
+const pagedTo = () => Number(/^#at(\d+)$/.exec(location.hash)?.[1] ?? 0);
+
+// A comma only ever separates thousands, as it does where the page writes a number.
+const typedNumber = String.raw`L?(\d{1,3}(?:,\d{3})+|\d+)`;
+const typedRange = String.raw`\s*${typedNumber}(?:(?:\s*(?:[\-–:]|\.\.|to)\s*|\s+)${typedNumber})?\s*`;
+
 /**
- * Choosing lines adds nothing to the history, so Back still leads to the results.
- * @param {number} from
- * @param {number} to
+ * @typedef {object} FileOptions
+ * @property {string} extension
+ * @property {string} rawURL
+ * @property {boolean} outdated the URL's lines are those of another version, so they aren't marked
+ * @property {number} [firstLine] must be among those shown at first, since the reader was there
+ * @property {(choice: Choice) => void} onMark is told which lines are marked
+ * @property {() => void} onChoice is told that the reader has chosen lines
  */
-function choose(from, to) {
-  history.replaceState(history.state, "", from === to ? `#L${from}` : `#L${Math.min(from, to)}-L${Math.max(from, to)}`);
-}
 
 /**
  * @param {string[]} lines
- * @param {string} extension
- * @param {string} rawURL
- * @param {(line: number) => void} onChoice is told the first chosen line, or 0
+ * @param {FileOptions} options
  */
-export function fileLines(lines, extension, rawURL, onChoice) {
+export function fileLines(lines, { extension, rawURL, outdated, firstLine, onMark, onChoice }) {
   const element = h("div", {});
-  const input = h("input", { id: "lines", placeholder: "10-20", pattern: String.raw`\s*L?\d+(\D+\d+)?\s*`, title: "A line, or a range such as 10-20", required: "", autocomplete: "off", enterkeyhint: "go" });
+  const input = h("input", { id: "lines", placeholder: "10-20", pattern: typedRange, title: "A line, or a range such as 10-20", required: "", autocomplete: "off", enterkeyhint: "go" });
   const chooser = h("form", { class: "chooser" }, h("label", { for: "lines" }, "Lines"), input);
+  const marked = () => (outdated ? nothing : chosen());
+
+  /**
+   * Choosing lines adds nothing to the history, so Back still leads to the results.
+   * @type {(from: number, to: number) => void}
+   */
+  const choose = (from, to) => {
+    history.replaceState(history.state, "", from === to ? `#L${from}` : `#L${Math.min(from, to)}-L${Math.max(from, to)}`);
+    outdated = false;
+    onChoice();
+  };
 
   const highlight = () => {
-    const { from, to } = chosen();
-    onChoice(from);
+    const { from, to } = marked();
+    onMark({ from, to });
     input.value = from === to ? `${from || ""}` : `${from}-${to}`;
+    input.setCustomValidity("");
     for (const row of element.querySelectorAll(".line")) {
       const line = Number(row.getAttribute("data-line"));
       row.classList.toggle("selected", from <= line && line <= to);
     }
   };
 
+  // The line that the reader has just tapped. One that a link chose starts no range.
+  let tapped = 0;
   let shown = "";
   const followHash = () => {
-    const choice = chosen();
-    const [start, end] = windowOf(choice, lines.length);
+    const choice = marked();
+    const wanted = pagedTo() ? { from: pagedTo(), to: pagedTo() } : chosen();
+    const [start, end] = windowOf(firstLine ? including(wanted, firstLine) : wanted, lines.length);
+    firstLine = undefined;
+    tapped = 0;
     const key = JSON.stringify([start, end, choice.bytes && choice, choice.to > end && choice.to]);
     if (key !== shown) fill(element, ...page(lines, start, end, choice, { extension, rawURL }));
     shown = key;
     highlight();
-    (element.querySelector(".selected mark") ?? element.querySelector(".selected .number"))?.scrollIntoView({ block: "center" });
+    (element.querySelector(".selected mark") ?? element.querySelector(`[data-line="${wanted.from}"] .number`))?.scrollIntoView({ block: "center" });
   };
 
+  input.addEventListener("input", () => input.setCustomValidity(""));
   chooser.addEventListener("submit", (event) => {
     event.preventDefault();
-    const [from, to = from] = (input.value.match(/\d+/g) ?? []).map((number) => Math.min(Math.max(Number(number), 1), lines.length));
-    choose(from, to);
+    const [, first = "", last = first] = new RegExp(`^${typedRange}$`).exec(input.value) ?? [];
+    const [from, to] = [first, last].map((number) => Math.max(Number(number.replaceAll(",", "")), 1)).sort((a, b) => a - b);
+    if (from > lines.length) {
+      input.setCustomValidity(`This file has ${count(lines.length, "line")}.`);
+      input.reportValidity();
+      return;
+    }
+    choose(from, Math.min(to, lines.length));
     followHash();
   });
 
@@ -78,13 +111,24 @@ export function fileLines(lines, extension, rawURL, onChoice) {
     const line = event.target instanceof HTMLAnchorElement && Number(event.target.parentElement?.dataset.line);
     if (!line) return;
     event.preventDefault();
-    const { from, to } = chosen();
     // A finger has no shift key, so its second tap ends a range.
-    const extend = from > 0 && (event.shiftKey || (byTouch && from === to));
-    choose(extend ? from : line, line);
+    const start = event.shiftKey ? marked().from : byTouch && tapped;
+    choose(start || line, line);
+    tapped = start ? 0 : line;
     highlight();
   });
   return { element, chooser, followHash };
+}
+
+/**
+ * Widens a range to hold a line. If both can't be shown at once, the line wins.
+ * @param {Choice} range
+ * @param {number} line
+ * @returns {Choice}
+ */
+function including(range, line) {
+  const from = Math.min(range.from || line, line);
+  return { from: line - from < mostLines - pageLines ? from : line, to: Math.max(range.to, line) };
 }
 
 /**
@@ -108,10 +152,10 @@ function windowOf({ from, to }, total) {
 function page(lines, start, end, choice, { extension, rawURL }) {
   const rows = lines.slice(start, end).map((text, i) => rowOf(start + i + 1, text, choice));
   const later = choice.to > end ? h("a", { class: "more", href: `#L${end + 1}-L${choice.to}` }, "The rest of the chosen lines")
-    : h("a", { class: "more", href: `#L${end + 1}` }, "Later lines");
+    : h("a", { class: "more", href: `#at${end + 1}` }, "Later lines");
   return [
     rows.some((row) => row.shortened) && h("p", { class: "more" }, "Very long lines are shortened. ", h("a", { href: rawURL, target: "_blank" }, "Open the raw file"), " for all of them."),
-    start > 0 && h("a", { class: "more", href: `#L${start}` }, "Earlier lines"),
+    start > 0 && h("a", { class: "more", href: `#at${start}` }, "Earlier lines"),
     codeBlock(rows, extension, (line) => `#L${line}`),
     end < lines.length && later,
   ];

@@ -1,9 +1,15 @@
 // The page's own URLs. A path need not be UTF-8, so it is held as bytes, one to a character.
 
 /**
- * A file or a folder. A link keeps the snapshot and the commit that it was found at.
- * @typedef {{repo: string, bytes: string, snapshot?: string, commit?: string}} Place
+ * A file or a folder. A link keeps the snapshot and the commit that it was found at, and the start of a file's blob id.
+ * @typedef {{repo: string, bytes: string, snapshot?: string, commit?: string, blob?: string}} Place
  */
+
+/**
+ * Enough of a blob id to tell whether a file has changed.
+ * @param {string} blob
+ */
+export const shortBlob = (blob) => blob.slice(0, 10);
 
 /**
  * @param {string} readable
@@ -22,10 +28,11 @@ export function readable(bytes) {
  * The query string that names a place, both to the API and in the page's URLs.
  * @param {Place} place
  */
-export function placeQuery({ repo, bytes, snapshot, commit }) {
+export function placeQuery({ repo, bytes, snapshot, commit, blob }) {
   const path = readable(bytes);
   const params = new URLSearchParams({ repo, ...(toBytes(path) === bytes ? { path } : { path_base64: btoa(bytes) }) });
   if (commit) params.set("commit", commit);
+  if (blob) params.set("blob", blob);
   if (snapshot) params.set("snapshot", snapshot);
   return params.toString().replaceAll("%2F", "/");
 }
@@ -36,28 +43,34 @@ export function placeQuery({ repo, bytes, snapshot, commit }) {
  */
 export function parsePlace(params) {
   const bytes = toBytes(params.get("path") ?? "", params.get("path_base64"));
-  return { repo: params.get("repo") ?? "", bytes, snapshot: params.get("snapshot") ?? "", commit: params.get("commit") ?? "" };
+  return { repo: params.get("repo") ?? "", bytes, snapshot: params.get("snapshot") ?? "", commit: params.get("commit") ?? "", blob: params.get("blob") ?? "" };
 }
 
 /** @param {Place} place */
 export const fileURL = (place) => `/file?${placeQuery(place)}`;
 
 /** @param {Place} place */
-export const treeURL = (place) => `/tree?${placeQuery(place)}`;
+export const treeURL = (place) => `/tree?${placeQuery({ ...place, blob: "" })}`;
 
 /** @param {string} bytes */
 const escapeBytes = (bytes) => bytes.replace(/[^\w./~-]/g, (byte) => `%${byte.charCodeAt(0).toString(16).toUpperCase().padStart(2, "0")}`);
 
+// How each host goes on from a range's first line to its last, by the fragment of its pattern.
+const rangeJoints = new Map([["L{line}", "-L"], ["lines-{line}", ":"], ["{line}", "-"]]);
+
 /**
- * The link to a line on the code host, or with a line of 0 to the file. It is "" if there is no pattern.
+ * The link to lines on the code host, or with a line of 0 to the file. It is "" if there is no pattern.
  * @param {string | undefined} pattern a repository's web_url
  * @param {Place} place
  * @param {number} line
  */
-export function hostURL(pattern, { commit = "", bytes }, line) {
+export function hostURL(pattern, { commit = "", bytes }, line, last = line) {
   if (!pattern || !/^https?:/i.test(pattern)) return "";
-  return (line ? pattern : pattern.split("#")[0])
-    .replaceAll("{commit}", escapeBytes(toBytes(commit))).replaceAll("{path}", escapeBytes(bytes)).replaceAll("{line}", `${line}`);
+  const [page, fragment] = pattern.split("#");
+  const joint = page.includes("/-/blob/") ? "-" : rangeJoints.get(fragment); // GitLab writes #L1-2.
+  const lines = last > line && joint ? `${line}${joint}${last}` : `${line}`;
+  return (line ? pattern : page)
+    .replaceAll("{commit}", escapeBytes(toBytes(commit))).replaceAll("{path}", escapeBytes(bytes)).replaceAll("{line}", lines);
 }
 
 /**
@@ -65,6 +78,23 @@ export function hostURL(pattern, { commit = "", bytes }, line) {
  * @param {import("./query.js").Edit} [edit] made when the link is followed
  */
 export const searchURL = (query, edit) => `/?${new URLSearchParams({ q: query, ...edit })}`;
+
+/**
+ * The link to a suggested query. It keeps the query that is shown now, so that the next view can lead back to it.
+ * @param {string} suggestion
+ */
+export function suggestionURL(suggestion) {
+  const from = new URLSearchParams(location.search).get("q");
+  return from ? `${searchURL(suggestion)}&${new URLSearchParams({ from })}` : searchURL(suggestion);
+}
+
+/**
+ * Gives the view that is shown another URL.
+ * @param {string} url
+ */
+export function renameView(url) {
+  dispatchEvent(new CustomEvent("spur:rename", { detail: url }));
+}
 
 /**
  * Goes to one of the page's URLs, without loading the page again.

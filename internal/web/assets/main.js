@@ -1,7 +1,7 @@
 // Starts the page, and shows the view that the URL names. The URL is all the state that a view has.
 import { requests } from "./api.js";
 import { fileView, treeView } from "./browse.js";
-import { queryBox, setQuery, startControls } from "./controls.js";
+import { queryBox, scopeTo, setQuery, startControls } from "./controls.js";
 import { byId, fill, h } from "./dom.js";
 import { refusalNotice, slowNotice } from "./notices.js";
 import { currentPosition, measureBars, restorePosition } from "./position.js";
@@ -16,7 +16,8 @@ import { statusView } from "./status.js";
  * @typedef {object} Page
  * @property {string} title
  * @property {HTMLElement} content
- * @property {string} [query] for the search box, if that is empty
+ * @property {string} [repo] the one in view, for the search box
+ * @property {(signal: AbortSignal) => void} [shown] called each time that the content is shown; the signal says when it is left
  * @property {HTMLElement} [focus]
  * @property {() => void} [followHash] called once the content is shown, and when the URL's fragment changes
  * @property {boolean} [keep] Back returns to this content as it was left, without searching again
@@ -68,6 +69,7 @@ async function render(returning) {
   scrollTo(0, 0);
   page.followHash?.();
   if (position && !page.failed) restorePosition(position);
+  page.shown?.(signal);
 }
 
 function keepShown() {
@@ -117,7 +119,7 @@ function display(page) {
   fill(byId("outcome"));
   byId("view").ariaBusy = null;
   measureBars();
-  if (page.query && !queryBox.value) setQuery(page.query);
+  if (page.repo) scopeTo(page.repo);
   (home ? queryBox : page.focus)?.focus();
 }
 
@@ -129,6 +131,12 @@ function go(url) {
   if (target.href !== location.href) history.pushState(state, "", url);
   else history.replaceState({ ...history.state, position: undefined }, "");
   render(false);
+}
+
+/** @param {string} url */
+function rename(url) {
+  history.replaceState(history.state, "", url);
+  if (shown) shown.url = currentURL();
 }
 
 function retry() {
@@ -182,6 +190,7 @@ addEventListener("beforeunload", savePosition);
 addEventListener("pagehide", forget);
 addEventListener("pageshow", (event) => event.persisted && location.reload());
 addEventListener("spur:navigate", (event) => go(/** @type {CustomEvent<string>} */ (event).detail));
+addEventListener("spur:rename", (event) => rename(/** @type {CustomEvent<string>} */ (event).detail));
 addEventListener("spur:retry", retry);
 if (badLink) {
   display(badLink);

@@ -1,7 +1,7 @@
 // Says plainly what went wrong, or what an answer lacks. That there are more results is neither.
 import { Refusal } from "./api.js";
 import { button, count, duration, h } from "./dom.js";
-import { retryView, searchURL } from "./links.js";
+import { retryView, suggestionURL } from "./links.js";
 
 /**
  * @param {"info" | "warning" | "error"} level
@@ -31,7 +31,7 @@ const wording = new Map([
 export const signInLink = () => h("a", { href: "/signin" }, "Sign in");
 
 /** @param {string | undefined} query */
-const suggestionLink = (query) => !!query && h("span", { class: "suggestion" }, "Search for ", h("a", { href: searchURL(query) }, h("code", {}, query)));
+const suggestionLink = (query) => !!query && h("span", { class: "suggestion" }, "Search for ", h("a", { href: suggestionURL(query) }, h("code", {}, query)));
 
 export const slowNotice = () => notice("warning", "The server hasn't answered yet", "Still waiting. ", button("Try again", "link", retryView));
 

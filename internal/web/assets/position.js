@@ -6,7 +6,10 @@ import { byId } from "./dom.js";
  * @typedef {object} Position
  * @property {number} results how many were loaded
  * @property {number} anchor the index of the first result in the window, or -1
+ * @property {number} [line] the number of a file's first line in the window; it is then the anchor
  * @property {number} scroll from the anchor's top, or the page's
+ * @property {number[]} [opened] the indexes of the results that show all their lines
+ * @property {number[]} [unfolded] and of those that show their other places
  * @property {number} focus the index of the stop in focus, or -1
  */
 
@@ -20,18 +23,39 @@ const rowOf = (stop) => stop.closest("article") ?? stop;
 
 const focusedStop = () => stops().findIndex((stop) => rowOf(stop).contains(document.activeElement));
 
+/**
+ * The index of the last element that starts above the window, or -1. A file has thousands, so it bisects.
+ * @param {HTMLElement[]} elements from the top down
+ */
+function lastAbove(elements) {
+  let [above, below] = [-1, elements.length];
+  while (below - above > 1) {
+    const middle = Math.floor((above + below) / 2);
+    if (elements[middle].getBoundingClientRect().top <= 0) above = middle;
+    else below = middle;
+  }
+  return above;
+}
+
 /** @returns {Position} */
 export function currentPosition() {
   const results = all(".result");
-  // A result is a better anchor than the page's top, since notices and opened results come and go.
-  const anchor = results.findLastIndex((result) => result.getBoundingClientRect().top <= 0);
-  const scroll = anchor < 0 ? scrollY : -results[anchor].getBoundingClientRect().top;
-  return { results: results.length, anchor, scroll, focus: focusedStop() };
+  const lines = all(".file .line");
+  // A result or a line is a better anchor than the page's top, since notices, opened results and a file's other pages come and go.
+  const anchor = lastAbove(results);
+  const row = lines[lastAbove(lines)];
+  const top = (row ?? results[anchor])?.getBoundingClientRect().top ?? -scrollY;
+  const matching = (/** @type {string} */ selector) => results.flatMap((result, i) => (result.matches(selector) ? [i] : []));
+  return {
+    results: all(".typed .result").length, anchor, line: row && Number(row.dataset.line), scroll: -top, focus: focusedStop(),
+    opened: matching(".opened"), unfolded: matching(":has(.also[open])"),
+  };
 }
 
 /** @param {Position} position */
-export function restorePosition({ anchor, scroll, focus }) {
-  const box = all(".result")[anchor]?.getBoundingClientRect();
+export function restorePosition({ anchor, line, scroll, focus }) {
+  const element = line ? all(`.file [data-line="${line}"]`)[0] : all(".result")[anchor];
+  const box = element?.getBoundingClientRect();
   const gap = 14; // between results
   scrollTo(0, box ? scrollY + box.top + Math.min(scroll, box.height + gap) : scroll);
   stops()[focus]?.focus({ preventScroll: true });

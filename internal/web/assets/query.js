@@ -12,6 +12,13 @@ import { Refusal, request } from "./api.js";
  * @property {string} query
  * @property {string[]} filters those that can be removed
  * @property {boolean} exact_case
+ * @property {Facets} facets
+ */
+
+/**
+ * What a query has chosen among languages and among repositories. `chosen` maps each name, in lower case,
+ * to its filter. `wider` is the query without those filters, and may be empty.
+ * @typedef {Partial<Record<string, {chosen: Record<string, string>, wider: string}>>} Facets
  */
 
 /**

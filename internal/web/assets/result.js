@@ -2,7 +2,7 @@
 import { search } from "./api.js";
 import { codeBlock } from "./code.js";
 import { button, count, h, hostLink } from "./dom.js";
-import { fileURL, hostURL, navigate, retryView, toBytes, treeURL } from "./links.js";
+import { fileURL, hostURL, navigate, retryView, shortBlob, toBytes, treeURL } from "./links.js";
 import { refusalNotice } from "./notices.js";
 import { editQuery, qualifier } from "./query.js";
 
@@ -23,7 +23,7 @@ const mostLocations = 500;
  */
 export function resultCard(result, origin) {
   const [first] = result.locations;
-  const place = placeOf(first, origin);
+  const place = placeOf(first, origin, result.blob);
   const title = pathLink(first, matchURL(place, bestLine(result.lines)));
   title.classList.add("stop");
   const header = h("header", {},
@@ -98,8 +98,8 @@ const changedNote = () => h("p", { class: "more" }, "This file has changed, or c
  * @param {API.Location} location
  * @param {Origin} origin
  */
-function placeOf({ repo, path, path_base64, commit }, { snapshot }) {
-  return { repo, bytes: toBytes(path, path_base64), commit, snapshot };
+function placeOf({ repo, path, path_base64, commit }, { snapshot }, blob = "") {
+  return { repo, bytes: toBytes(path, path_base64), commit, snapshot, blob: shortBlob(blob) };
 }
 
 /**
@@ -119,7 +119,7 @@ function pathLink({ path }, href) {
  * @returns {HTMLElement[]}
  */
 function linesOf(result, origin, shown) {
-  const place = placeOf(result.locations[0], origin);
+  const place = placeOf(result.locations[0], origin, result.blob);
   const linkTo = (/** @type {number} */ number) => {
     const line = result.lines.find((line) => line.number === number);
     return line ? matchURL(place, line) : `${fileURL(place)}#L${number}`;
@@ -130,12 +130,37 @@ function linesOf(result, origin, shown) {
   if (shown === mostLines) return [code, h("a", { class: "more", href: matchURL(place, result.lines.at(-1)) }, "Open the file for the rest")];
 
   const label = result.more_lines ? "Show more matching lines" : `Show ${count(hidden, "more matching line")}`;
-  return [code, moreButton(label, async (more) => {
+  /** @param {HTMLButtonElement} more */
+  const open = async (more) => {
     const whole = result.more_lines ? await withMoreLines(result, origin) : result;
     if (!whole) return more.replaceWith(changedNote());
+    more.closest("article")?.classList.add("opened");
     code.remove();
     more.replaceWith(...linesOf(whole, origin, mostLines));
-  })];
+  };
+  const more = moreButton(label, open);
+  openers.set(more, () => open(more));
+  return [code, more];
+}
+
+/**
+ * What each button for more lines does.
+ * @type {WeakMap<Element, () => Promise<void>>}
+ */
+const openers = new WeakMap();
+
+/**
+ * Opens the results that the reader had opened. One that fails to keeps its button.
+ * @param {Element} view
+ * @param {import("./position.js").Position} position
+ */
+export async function reopen(view, { opened = [], unfolded = [] }) {
+  const cards = view.querySelectorAll(".result");
+  for (const i of unfolded) cards[i]?.querySelector(".also")?.setAttribute("open", "");
+  for (const i of opened) {
+    const more = cards[i]?.querySelector(":scope > button.more");
+    if (more) await openers.get(more)?.().catch(() => {});
+  }
 }
 
 /**
@@ -186,7 +211,7 @@ function alsoIn({ blob, lines, locations, more_locations: more }, origin) {
   const number = more ? `more than ${others.length} other places` : count(others.length, "other place");
   const details = h("details", { class: "also" },
     h("summary", {}, `Also in ${number}`, h("span", {}, [...new Set(others.map(({ repo }) => repo))].slice(0, 3).join(", "))),
-    h("ul", {}, ...others.map((other) => h("li", {}, h("span", { class: "repo" }, other.repo), pathLink(other, matchURL(placeOf(other, origin), bestLine(lines))),
+    h("ul", {}, ...others.map((other) => h("li", {}, h("span", { class: "repo" }, other.repo), pathLink(other, matchURL(placeOf(other, origin, blob), bestLine(lines))),
       hostLinkOf(other, lines, origin)))));
   if (more && locations.length >= mostLocations) details.append(origin.exporting.link("Export all, for every place", "more"));
   else if (more) {

@@ -7,34 +7,81 @@ import { filterPanel } from "./filters.js";
 import { retryView, searchURL } from "./links.js";
 import { coverageNotices, gapsOf, refusalNotice, signInLink } from "./notices.js";
 import { editOf, editQuery } from "./query.js";
-import { resultCard } from "./result.js";
+import { reopen, resultCard } from "./result.js";
+import { suggestedResults } from "./suggested.js";
 import { fetchTotals, headline } from "./totals.js";
 
 /** @typedef {import("./session.js").Session} Session */
+
+// A person would rather wait a little than be told that shards are missing.
+const timeoutMS = 3000;
+// The most that the API allows.
+const longestTimeoutMS = 10_000;
 
 /** @type {import("./main.js").View} */
 export async function searchView({ params, session, signal, position }) {
   const query = await queryOf(params, signal);
   if (!query) return { title: "", content: h("div", { class: "home" }, ...[...byId("help").children].map((help) => help.cloneNode(true))) };
 
-  // A person would rather wait a little than be told that shards are missing.
-  const request = { query, limit: 30, max_lines: 10, max_locations: 10, context: 1, timeout_ms: 3000 };
-  const [answer, described] = await Promise.allSettled([search(request, signal), editQuery(query, {}, signal)]);
+  const request = { query, limit: 30, max_lines: 10, max_locations: 10, context: 1, timeout_ms: timeoutMS };
+  const [answer, described] = await Promise.allSettled([firstPage(request, signal), editQuery(query, {}, signal)]);
   // A search is worth showing without its chips.
-  const filters = filterPanel(query, described.status === "fulfilled" ? described.value.filters : []);
+  const { filters: active = [], facets = {} } = described.status === "fulfilled" ? described.value : {};
+  // A search of one repository asks few shards, and a count of the others asks all. So that is only for a reader who uses the filters.
+  const offersOthers = !!facets.repo?.wider && !history.state?.filtered;
+  const filters = filterPanel(query, active, facets, offersOthers && button("Other repositories", "link others", countOthers));
   const exporting = exporter(query, session);
-  const layout = (/** @type {HTMLElement[]} */ ...parts) => h("div", { class: "search" }, filters.element, h("section", { "aria-label": "Results" }, ...parts));
+  const from = params.get("from");
+  const wayBack = !!from && h("p", { class: "from" }, "Suggested for ", h("a", { href: searchURL(from) }, h("code", {}, from)));
+  const layout = (/** @type {import("./dom.js").Child[]} */ ...parts) =>
+    h("div", { class: "search" }, filters.element, h("section", { "aria-label": "Results" }, wayBack, ...parts));
 
   if (answer.status === "rejected") {
     const refusal = refusalNotice(answer.reason);
-    if (answer.reason instanceof Refusal && answer.reason.code === "too_broad") refusal.append(exporting.link("Export all", "link"));
+    if (isTooBroad(answer.reason)) refusal.append(exporting.link("Export all", "link"));
     return { title: "", content: layout(refusal, exporting.report), failed: true };
   }
-  const list = resultList(request, answer.value, { session, filters, exporting });
-  // The results are shown without waiting for the totals.
-  if (needsCount(answer.value)) fetchTotals(query, signal).then(list.showTotals);
-  await list.loadAtLeast(position?.results ?? 0, signal);
-  return { title: query, content: layout(...list.parts), keep: true };
+  const { asked, page } = answer.value;
+  const suggested = await suggestedResults(asked, page, session, signal);
+  const first = suggested ? { ...page, suggestion: undefined, hint: gapsOf(page).includes("budget") ? page.hint : undefined } : page;
+  const list = resultList(asked, first, { session, filters, exporting, besideSuggestion: !!suggested });
+  const content = layout(suggested, ...list.parts);
+  if (position) {
+    await list.loadAtLeast(position.results, signal);
+    await reopen(content, position);
+  }
+  /** @type {import("./totals.js").Totals} */
+  let totals = {};
+  // The results don't wait for the totals. If the reader leaves before those come, Back asks again.
+  const shown = async (/** @type {AbortSignal} */ left) => {
+    const counted = await fetchTotals(needsCount(page) ? query : "", offersOthers ? { lang: facets.lang } : facets, totals, left);
+    if (left.aborted) return;
+    totals = counted;
+    list.showTotals(totals);
+  };
+  return { title: query, content, shown, keep: true };
+}
+
+function countOthers() {
+  history.replaceState({ ...history.state, filtered: true }, "");
+  retryView();
+}
+
+const isTooBroad = (/** @type {unknown} */ error) => error instanceof Refusal && error.code === "too_broad";
+
+/**
+ * A query that is too broad for the usual wait gets the longest, since the reader has no way to ask for that.
+ * @param {API.SearchRequest} request
+ * @param {AbortSignal} signal
+ */
+async function firstPage(request, signal) {
+  try {
+    return { asked: request, page: await search(request, signal) };
+  } catch (error) {
+    if (!isTooBroad(error)) throw error;
+    const asked = { ...request, timeout_ms: longestTimeoutMS };
+    return { asked, page: await search(asked, signal) };
+  }
 }
 
 /**
@@ -54,7 +101,7 @@ async function queryOf(params, signal) {
   if (!edit) return written;
   const { query } = await editQuery(written, edit, signal);
   signal.throwIfAborted();
-  history.replaceState(history.state, "", searchURL(query));
+  history.replaceState({ ...history.state, filtered: true }, "", searchURL(query));
   setQuery(query);
   return query;
 }
@@ -63,27 +110,33 @@ async function queryOf(params, signal) {
  * The results so far, with what is said above and below them.
  * @param {API.SearchRequest} request
  * @param {API.SearchResponse} first
- * @param {{session: Session, filters: ReturnType<typeof filterPanel>, exporting: import("./export.js").Exporter}} context
+ * @param {{session: Session, filters: ReturnType<typeof filterPanel>, exporting: import("./export.js").Exporter, besideSuggestion: boolean}} context
  */
-function resultList(request, first, { session, filters, exporting }) {
+function resultList(request, first, { session, filters, exporting, besideSuggestion }) {
   /** @type {API.Result[]} */
   const results = [];
   /** @type {API.Coverage} */
   let coverage = first;
   let cursor = "";
-  /** @type {import("./totals.js").Totals | undefined} */
-  let totals;
+  /** @type {import("./totals.js").Totals} */
+  let totals = {};
   const summary = h("h1", { role: "status" });
   const notices = h("div", { class: "notices" });
-  const list = h("div", { class: "list" });
+  const list = h("div", { class: "list typed" });
   const footer = h("footer", { tabindex: "-1" });
+  const countLines = exporting.link("Count lines", "count-lines", "count");
 
   const showNumbers = () => {
     const whole = gapsOf(coverage).length === 0;
-    const total = totals && headline(totals);
-    const shown = cursor ? `first ${results.length} shown` : totals?.repo.files !== results.length && `${results.length} distinct`;
-    const notes = [total?.bounds, total ? shown : copiesOf(results), !whole && "incomplete", !session.name && "public repositories only", milliseconds(first.stats.took_ms)];
+    const total = totals.all && headline(totals.all);
+    const shown = cursor ? `first ${results.length} shown` : totals.all?.files !== results.length && `${results.length} distinct`;
+    const lines = cursor ? undefined : matchingLines(results);
+    const notes = [
+      besideSuggestion && "for the query as typed", total?.bounds, !!lines && count(lines, "matching line"), total ? shown : copiesOf(results),
+      !whole && "incomplete", !session.name && "public repositories only", milliseconds(first.stats.took_ms),
+    ];
     fill(summary, total?.text ?? `${cursor ? "First " : ""}${count(results.length, "file")}`, ...notes.map((note) => note && h("small", {}, note)));
+    countLines.hidden = lines !== undefined;
     filters.show(results, whole && !cursor, totals);
   };
 
@@ -101,7 +154,7 @@ function resultList(request, first, { session, filters, exporting }) {
     list.append(...page.results.map((result) => resultCard(result, { request: asked, snapshot: page.snapshot, webURLs: page.web_urls, exporting })));
     showNumbers();
     fill(notices, ...coverageNotices(coverage, "search", retryView));
-    fill(footer, cursor ? button("Show more results", "stop", showMore) : ending(whole, results.length, session));
+    fill(footer, cursor ? button("Show more results", "stop", showMore) : !(besideSuggestion && results.length === 0) && ending(whole, results.length, session));
   };
 
   /** @type {(signal?: AbortSignal) => Promise<boolean>} */
@@ -132,7 +185,7 @@ function resultList(request, first, { session, filters, exporting }) {
 
   show(first, request);
   const mayHaveMatches = results.length > 0 || gapsOf(first).length > 0;
-  const bar = h("div", { class: "bar" }, summary, mayHaveMatches && h("div", { class: "actions" }, exporting.link("CSV", "csv", "csv"), exporting.link("Export all", "button")));
+  const bar = h("div", { class: "bar" }, summary, mayHaveMatches && h("div", { class: "actions" }, countLines, exporting.link("CSV", "csv", "csv"), exporting.link("Export all", "button")));
   return { parts: [bar, exporting.report, notices, list, footer], loadAtLeast, showTotals };
 }
 
@@ -150,6 +203,15 @@ function combine(earlier, page) {
     shards: page.shards.missing > earlier.shards.missing ? page.shards : earlier.shards,
     hint: page.hint ?? earlier.hint,
   };
+}
+
+/**
+ * The lines of all copies, as an export has them. It is undefined if a result lacks some.
+ * @param {API.Result[]} results
+ */
+function matchingLines(results) {
+  if (results.some((result) => result.more_lines || result.more_locations)) return undefined;
+  return results.reduce((sum, { lines, locations }) => sum + lines.length * locations.length, 0);
 }
 
 /**

@@ -12,15 +12,18 @@ export async function statusView({ signal }) {
   const status = JSON.parse((await call("status", { signal })).body);
   const { shards, lag } = status;
   const machines = status.machines.toSorted((a, b) => Number(a.up) - Number(b.up) || a.name.localeCompare(b.name, "en", { numeric: true }));
+  // Shards report their own sizes, so one that is down adds nothing.
+  const partly = shards.serving < shards.total;
+  const atLeast = partly ? "at least " : "";
   const content = h("div", { class: "status" },
     h("div", { class: "bar" }, h("h1", {}, "Status"), button("Refresh", "", retryView)),
-    shards.serving < shards.total &&
-      notice("warning", `${count(shards.total - shards.serving, "shard is", "shards are")} not serving`, "Searches leave them out, and say so."),
+    partly &&
+      notice("warning", `${count(shards.total - shards.serving, "shard is", "shards are")} not serving`, "Searches leave them out, and say so. The sizes below lack them too."),
     status.damaged_repos > 0 && damageNotice(status.damaged ?? [], status.damaged_repos),
     h("dl", { class: "tiles" },
       tile("Shards serving", `${number(shards.serving)} of ${number(shards.total)}`, `${number(shards.replicated)} on all replicas, ${number(shards.merging)} merging`),
-      tile("Repositories", number(status.repos), count(status.blobs, "distinct file")),
-      tile("Unique content", size(status.content_bytes), `stored in ${size(status.index_bytes)}, with its index`),
+      tile("Repositories", number(status.repos), atLeast + count(status.blobs, "distinct file")),
+      tile("Unique content", atLeast + size(status.content_bytes), `stored in ${atLeast}${size(status.index_bytes)}, with its index`),
       tile("Pushes waiting", number(status.pending_pushes), lag.repos > 0 ? `the oldest for ${duration(lag.max_seconds)}` : "none for over 10 s")),
     table("Machines", "No shard process has joined.", ["Process", "State", "Shards serving", "Machine", "Address", "Version"],
       machines.map((m) => [m.name, state(m), `${m.serving} of ${m.shards}`, m.machine, h("code", {}, m.address), m.version])),

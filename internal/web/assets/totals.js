@@ -1,33 +1,56 @@
 // How many files match in all, and in each language and repository.
-import { call } from "./api.js";
+import { call, Refusal } from "./api.js";
 import { count } from "./dom.js";
 import { gapsOf } from "./notices.js";
 
-// Each search of the page pays for two counts, so they settle early for an estimate.
+// Each search of the page pays for its counts, so they settle early for an estimate.
 const timeoutMS = 500;
+// A count that was refused as too much at once is tried again after the server's Retry-After, and given longer.
+const retryAfterMS = 1000;
+const retryTimeoutMS = 3000;
 
 /**
- * @typedef {object} Totals
- * @property {API.Count} repo
- * @property {API.Count} lang
+ * `all` counts the query by repository. The other two are the filters' choices, so each leaves out the query's own choice of its kind.
+ * @typedef {{all?: API.Count, repo?: API.Count, lang?: API.Count}} Totals
  */
 
 /**
- * Resolves to nothing if a count fails or lacks shards. The page then says only what its results show.
+ * Resolves to nothing if the count fails or lacks shards. The page then says only what its results show.
  * @param {string} query
+ * @param {string} by
  * @param {AbortSignal} signal
- * @returns {Promise<Totals | undefined>}
  */
-export async function fetchTotals(query, signal) {
-  /** @type {(by: string) => Promise<API.Count>} */
-  const countBy = async (by) => JSON.parse((await call("count", { method: "POST", json: { query, by, timeout_ms: timeoutMS }, signal })).body);
-  try {
-    const [repo, lang] = await Promise.all([countBy("repo"), countBy("language")]);
-    const usable = (/** @type {API.Count} */ counted) => counted.files > 0 && gapsOf(counted).every((reason) => reason === "groups");
-    return usable(repo) && usable(lang) ? { repo, lang } : undefined;
-  } catch {
-    return undefined;
-  }
+async function countBy(query, by, signal) {
+  /** @type {(timeout: number) => Promise<API.Count>} */
+  const ask = async (timeout) => JSON.parse((await call("count", { method: "POST", json: { query, by, timeout_ms: timeout }, signal })).body);
+  /** @param {unknown} error */
+  const askAgain = async (error) => {
+    if (!(error instanceof Refusal) || error.code !== "rate_limited") throw error;
+    await new Promise((resolve) => setTimeout(resolve, retryAfterMS));
+    return ask(retryTimeoutMS);
+  };
+  const counted = await ask(timeoutMS).catch(askAgain).catch(() => undefined);
+  const usable = counted && counted.files > 0 && gapsOf(counted).every((reason) => ["groups", "oversized_files"].includes(reason));
+  return usable ? counted : undefined;
+}
+
+/**
+ * Makes the counts that `known` lacks.
+ * @param {string} query "" if its results are their own count
+ * @param {import("./query.js").Facets} facets
+ * @param {Totals} known
+ * @param {AbortSignal} signal
+ * @returns {Promise<Totals>}
+ */
+export async function fetchTotals(query, facets, known, signal) {
+  /** @type {(counted: string | undefined, by: string) => Promise<API.Count | undefined> | undefined} */
+  const countIfAny = (counted, by) => (counted ? countBy(counted, by, signal) : undefined);
+  const [all, repo, lang] = await Promise.all([
+    known.all ?? countIfAny(query, "repo"),
+    known.repo ?? countIfAny(facets.repo?.wider, "repo"),
+    known.lang ?? countIfAny(facets.lang?.wider || query, "language"),
+  ]);
+  return { all, repo, lang };
 }
 
 /**
@@ -38,10 +61,10 @@ export const tallyText = ({ files, high }) => (high === undefined ? files.toLoca
 
 /**
  * The heading's text, and the bounds of an estimate.
- * @param {Totals} totals
+ * @param {API.Count} all
  */
-export function headline({ repo }) {
-  if (!repo.exact) return { text: `About ${tallyText(repo).slice(1)} files`, bounds: `${repo.low?.toLocaleString("en")} to ${repo.high?.toLocaleString("en")}` };
-  const over = repo.partial_reasons.includes("groups") ? "over " : "";
-  return { text: `${count(repo.files, "file")} in ${over}${count(repo.groups.length, "repository", "repositories")}`, bounds: "" };
+export function headline(all) {
+  if (!all.exact) return { text: `About ${tallyText(all).slice(1)} files`, bounds: `${all.low?.toLocaleString("en")} to ${all.high?.toLocaleString("en")} files` };
+  const over = all.partial_reasons.includes("groups") ? "over " : "";
+  return { text: `${count(all.files, "file")} in ${over}${count(all.groups.length, "repository", "repositories")}`, bounds: "" };
 }

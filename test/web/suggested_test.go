@@ -1,0 +1,79 @@
+package web_test
+
+import (
+	"encoding/json"
+	"net/http"
+	"sync/atomic"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/test/harness"
+)
+
+func sureSuggestion(b *tab, _ *harness.Cluster) {
+	// next is suggested by the next answer alone.
+	var next atomic.Pointer[string]
+	b.throughProxy(func(response *http.Response) error {
+		if !isCall(response, http.MethodPost, "search") {
+			return nil
+		}
+		suggestion := next.Swap(nil)
+		if suggestion == nil {
+			return nil
+		}
+		var page api.SearchResponse
+		if err := json.NewDecoder(response.Body).Decode(&page); err != nil {
+			return err
+		}
+		page.Hint, page.Suggestion, page.SuggestionSure = "This looks like a qualified name.", *suggestion, true
+		return replaceJSON(response, page)
+	})
+	suggesting := func(query, suggestion string) {
+		next.Store(&suggestion)
+		b.open(search(query))
+	}
+
+	suggesting("parseError", "symbol:greeting")
+	b.expectTexts(".suggested > h2 code", "symbol:greeting")
+	b.expectTexts(".suggested h2 .path", "tools/greet.py")
+	b.expectTexts(".typed h2 .path", "cmd/server.go")
+	b.expectSays("h1", "2 files in 2 repositoriesfor the query as typed")
+	b.expectCount(".notice", 0)
+	b.screenshot("suggested")
+
+	b.do(chromedp.EmulateViewport(360, 740))
+	suggesting("Cart.nowhere", "numbered")
+	b.expectCount(".suggested .result", 3)
+	b.expectSays("h1", "0 files")
+	b.expect("document.documentElement.scrollWidth <= innerWidth", "true")
+	b.screenshot("suggested-phone")
+	b.click(".suggested .all")
+	b.expectCount(".typed .result", 30)
+	b.click(".from a")
+	b.expect("q.value", "Cart.nowhere")
+
+	suggesting("parseError", "nowhere")
+	b.expectTexts(".suggestion a", "nowhere")
+	b.expectCount(".suggested", 0)
+}
+
+func broadQueryWaits(b *tab, _ *harness.Cluster) {
+	var refused atomic.Bool
+	b.throughProxy(func(response *http.Response) error {
+		if isCall(response, http.MethodPost, "search") && !refused.Swap(true) {
+			return refuse(response, api.CodeTooBroad, "Or wait for it, with timeout_ms 10000.")
+		}
+		return nil
+	})
+	b.open("/")
+	b.expectCount(".home", 1)
+	b.eval(`(window.timeouts = [], window.fetch = new Proxy(fetch, { apply(target, self, [url, options]) {
+		if (url.includes("/search")) timeouts.push(JSON.parse(options.body).timeout_ms);
+		return target(url, options);
+	} }))`)
+	b.press("numbered\r")
+	b.click("footer button")
+	b.expectCount(".result", 45)
+	b.expect("timeouts", "3000,10000,10000")
+}
