@@ -58,6 +58,17 @@ func (m *Member) Kill() {
 	m.fleet.network.update(func() { delete(m.fleet.network.pids, m.Name) })
 }
 
+// Stop sends the member SIGTERM, and requires a clean exit.
+func (m *Member) Stop() {
+	m.child.signal(m.fleet.t, unix.SIGTERM)
+	<-m.child.exited
+	require.NoError(m.fleet.t, m.child.err, m.Name)
+	m.Kill()
+}
+
+// Running reports whether the member was started, and has neither been killed nor ended by itself.
+func (m *Member) Running() bool { return m.child != nil && m.child.running() }
+
 // Pause freezes the member.
 func (m *Member) Pause() { m.child.Pause(m.fleet.t) }
 

@@ -121,6 +121,9 @@ func (j judge) refusal(codes ...string) {
 	if r == nil {
 		return
 	}
+	if j.call.is(http.StatusUnauthorized) && j.tokensEnded(j.call.window) {
+		codes = append(codes, "unauthenticated")
+	}
 	temporary := r.Code == "rate_limited" || r.Code == "unavailable"
 	switch {
 	case !slices.Contains(codesOfStatus[r.Status], r.Code) || !temporary && !slices.Contains(codes, r.Code):
@@ -132,7 +135,8 @@ func (j judge) refusal(codes ...string) {
 
 // expiry checks that a snapshot, which a request that began at taken was given, didn't go too soon.
 func (j judge) expiry(taken time.Duration) {
-	if age := j.call.End - taken; j.call.is(http.StatusGone) && age < j.SnapshotAge {
+	age := j.call.End - taken
+	if j.call.is(http.StatusGone) && age < j.SnapshotAge && !j.recovered(window{taken, j.call.End}) {
 		j.broke(RuleCursor, "the snapshot expired after %v", age)
 	}
 }

@@ -16,6 +16,7 @@ import (
 type history struct {
 	header
 	footer       *footer
+	recoveries   []*recovery
 	repos        []*repository
 	byID         map[int]*repository
 	teams        map[string]register[[]string]
@@ -43,9 +44,10 @@ func readHistory(path string) (*history, error) {
 		paths: map[string]map[string]bool{},
 		texts: map[string]*oracle.Text{contract.BlobID(""): {}}, snapshots: map[string]window{}, pinned: map[repoAt]*commit{},
 	}
-	if err := scanRecord(path, h.addEvent, "header", "write", "footer"); err != nil {
+	if err := scanRecord(path, h.addEvent, "header", "write", "recovery", "footer"); err != nil {
 		return nil, err
 	}
+	h.endTokens()
 	if h.footer == nil {
 		return nil, fmt.Errorf("%s has no closing line, so it may lack writes that its answers show", path)
 	}
@@ -67,6 +69,8 @@ func (h *history) addEvent(e *event) error {
 		return fmt.Errorf("its version is %d, and this program reads up to version %d", h.Version, recordVersion)
 	case e.Footer != nil:
 		h.footer = e.Footer
+	case e.Recovery != nil:
+		h.recoveries = append(h.recoveries, e.Recovery)
 	case e.Write != nil:
 		return h.addWrite(e.Write)
 	case e.Search != nil:

@@ -56,10 +56,8 @@ type Load struct {
 	header   header
 	recorder *recorder
 	users    []string
-	tokens   map[string]string
-	// pushToken is the pusher's, or "" if the cluster is of a release that has no such tokens.
-	pushToken string
-	shared    []string // contents that many repositories hold
+	tokens   atomic.Pointer[map[string]string]
+	shared   []string // contents that many repositories hold
 
 	running context.Context
 	stop    context.CancelFunc
@@ -86,6 +84,9 @@ func Start(ctx context.Context, config Config) (*Load, error) {
 		Version: recordVersion, Namespace: "chk" + strconv.FormatInt(now.UnixMicro(), 36), Seed: config.Seed,
 		Started: now, Gateways: config.Gateways, SnapshotAge: config.SnapshotAge, MayLoseData: config.MayLoseData,
 	}}
+	for i := range userCount {
+		l.users = append(l.users, fmt.Sprintf("%s-u%d", l.header.Namespace, i))
+	}
 	if err := l.signIn(ctx); err != nil {
 		return nil, err
 	}
@@ -101,27 +102,30 @@ func Start(ctx context.Context, config Config) (*Load, error) {
 // ttlSeconds is longer than any run.
 const ttlSeconds = 7 * 24 * 3600
 
+// signIn makes new tokens for all of the load's callers.
 func (l *Load) signIn(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, longTimeout)
 	defer cancel()
-	l.tokens = map[string]string{admin: l.config.AdminToken, anonymous: ""}
+	tokens := map[string]string{admin: l.config.AdminToken, anonymous: ""}
 	host := &contract.Client{URL: l.config.Gateways[0], Token: l.config.AdminToken}
-	for i := range userCount {
-		user := fmt.Sprintf("%s-u%d", l.header.Namespace, i)
+	for _, user := range l.users {
 		token, err := host.NewToken(ctx, user, ttlSeconds)
 		if err != nil {
 			return fmt.Errorf("making a token at %s: %w", host.URL, err)
 		}
-		l.users = append(l.users, user)
-		l.tokens[user] = token
+		tokens[user] = token
 	}
 	var err error
-	l.pushToken, err = host.NewToken(ctx, l.header.Namespace+"-"+pusher, ttlSeconds, l.owners()[0])
+	tokens[pusher], err = host.NewToken(ctx, l.header.Namespace+"-"+pusher, ttlSeconds, l.owners()[0])
 	if err != nil && contract.StatusOf(err) != http.StatusBadRequest {
 		return fmt.Errorf("making a push token at %s: %w", host.URL, err)
 	}
+	l.tokens.Store(&tokens)
 	return nil
 }
+
+// tokenOf returns a caller's token. The pusher's is "" if the cluster is of a release that has no such tokens.
+func (l *Load) tokenOf(caller string) string { return (*l.tokens.Load())[caller] }
 
 func (l *Load) startClients() {
 	var stream uint64
@@ -273,9 +277,9 @@ func (c client) send(gateway int, w write) *write {
 	if w.Wait {
 		timeout = longTimeout
 	}
-	token := c.tokens[admin]
+	token := c.tokenOf(admin)
 	if w.PushOnly {
-		token = c.pushToken
+		token = c.tokenOf(pusher)
 	}
 	w.call = c.timed(gateway, token, timeout, w.submit)
 	w.Gone = !c.config.Proxied && w.is(http.StatusServiceUnavailable) && w.Refusal.Code == "unavailable"
@@ -289,7 +293,7 @@ func (c client) abandon(w write) *write {
 	c.writing.RLock()
 	defer c.writing.RUnlock()
 	patience := time.Duration(c.ExpFloat64() * float64(meanPatience))
-	w.call = c.timed(c.anyGateway(), c.tokens[admin], callTimeout, func(ctx context.Context, host *contract.Client) error {
+	w.call = c.timed(c.anyGateway(), c.tokenOf(admin), callTimeout, func(ctx context.Context, host *contract.Client) error {
 		err := host.Abandon(ctx, patience, w.submit)
 		w.Gone = errors.Is(err, contract.ErrAbandoned) || contract.StatusOf(err) == http.StatusServiceUnavailable
 		return err

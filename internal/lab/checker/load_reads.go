@@ -151,20 +151,20 @@ func (c client) resume(s search, pages int) search {
 
 func (c client) page(gateway int, s search, request contract.Search) (p page) {
 	if s.Count {
-		p.call = c.timed(gateway, c.tokens[s.User], callTimeout, func(ctx context.Context, caller *contract.Client) (err error) {
+		p.call = c.timed(gateway, c.tokenOf(s.User), callTimeout, func(ctx context.Context, caller *contract.Client) (err error) {
 			p.Count, err = caller.CountByRepo(ctx, request.Query)
 			return err
 		})
 		return p
 	}
 	if s.Export {
-		p.call = c.timed(gateway, c.tokens[s.User], longTimeout, func(ctx context.Context, caller *contract.Client) (err error) {
+		p.call = c.timed(gateway, c.tokenOf(s.User), longTimeout, func(ctx context.Context, caller *contract.Client) (err error) {
 			p.Export, err = caller.ExportPart(ctx, request)
 			return err
 		})
 		return p
 	}
-	p.call = c.timed(gateway, c.tokens[s.User], callTimeout, func(ctx context.Context, caller *contract.Client) (err error) {
+	p.call = c.timed(gateway, c.tokenOf(s.User), callTimeout, func(ctx context.Context, caller *contract.Client) (err error) {
 		p.Answer, err = caller.Search(ctx, request)
 		return err
 	})
@@ -174,7 +174,7 @@ func (c client) page(gateway int, s search, request contract.Search) (p page) {
 	return p
 }
 
-func (c client) read(gateway int, r read) read { return c.readWith(c.tokens[r.User], gateway, r) }
+func (c client) read(gateway int, r read) read { return c.readWith(c.tokenOf(r.User), gateway, r) }
 
 func (c client) readWith(token string, gateway int, r read) read {
 	r.call = c.timed(gateway, token, callTimeout, func(ctx context.Context, caller *contract.Client) (err error) {
@@ -212,7 +212,7 @@ func (c client) closingPass(ctx context.Context) error {
 			return err
 		}
 	}
-	for _, user := range slices.Sorted(maps.Keys(c.tokens)) {
+	for _, user := range append([]string{admin, anonymous}, c.users...) {
 		all := oracle.Or(c.everything(), oracle.Term(oracle.OpContent, c.header.Namespace))
 		err := persist(ctx, func() error {
 			p := c.search(c.anyGateway(), search{User: user, Query: oracle.Query{Root: all}, Export: true}, 1).Pages[0]

@@ -155,10 +155,10 @@ func (w *repoWriter) retire() bool {
 
 func (w *repoWriter) push() {
 	request := w.newPush(w.OneIn(8))
-	request.PushOnly = w.pushToken != "" && w.OneIn(6)
+	request.PushOnly = w.tokenOf(pusher) != "" && w.OneIn(6)
 	w.deliver(request)
 	if request.PushOnly {
-		w.readWith(w.pushToken, w.anyGateway(), oracle.Pick(w.Generator,
+		w.readWith(w.tokenOf(pusher), w.anyGateway(), oracle.Pick(w.Generator,
 			read{User: pusher, Name: w.name, Path: markerPath}, read{User: pusher, Name: w.name, Folder: true}))
 	}
 }
