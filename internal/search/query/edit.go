@@ -18,7 +18,7 @@ type Draft struct {
 
 // piece is a token as it was written.
 type piece struct {
-	token
+	Token
 	// space is what came before text.
 	space, text string
 }
@@ -41,18 +41,18 @@ func piecesOf(src string) ([]piece, error) {
 	var pieces []piece
 	space := " "
 	for i, t := range tokens[:len(tokens)-1] {
-		pieces = append(pieces, piece{t, space, src[t.at:t.end]})
-		space = src[t.end:tokens[i+1].at]
+		pieces = append(pieces, piece{t, space, src[t.At:t.End]})
+		space = src[t.End:tokens[i+1].At]
 	}
 	return pieces, nil
 }
 
-func syntaxPiece(kind tokenKind, text string) piece {
-	return piece{token{kind: kind}, " ", text}
+func syntaxPiece(kind TokenKind, text string) piece {
+	return piece{Token{Kind: kind}, " ", text}
 }
 
 func (p piece) isFilter() bool {
-	return p.kind == tokenTerm && slices.Contains([]string{"lang", "language", "repo", "org", "user", "path", "is"}, p.qualifier)
+	return p.Kind == TokenTerm && slices.Contains([]string{"lang", "language", "repo", "org", "user", "path", "is"}, p.Qualifier)
 }
 
 // clause is pieces[from:to]: a filter, or a group of filters joined by OR, that the whole query requires.
@@ -64,7 +64,7 @@ type clause struct {
 
 // hasOuterOr reports whether a term added at the end would apply to the last alternative only.
 func (d *Draft) hasOuterOr() bool {
-	return slices.ContainsFunc(d.outer(), func(i int) bool { return d.pieces[i].kind == tokenOr })
+	return slices.ContainsFunc(d.outer(), func(i int) bool { return d.pieces[i].Kind == TokenOr })
 }
 
 // outer lists the pieces that are inside no group. A group's opening parenthesis is one.
@@ -75,10 +75,10 @@ func (d *Draft) outer() []int {
 		if depth == 0 {
 			indexes = append(indexes, i)
 		}
-		switch p.kind {
-		case tokenOpen:
+		switch p.Kind {
+		case TokenOpen:
 			depth++
-		case tokenClose:
+		case TokenClose:
 			depth--
 		}
 	}
@@ -86,11 +86,11 @@ func (d *Draft) outer() []int {
 }
 
 // kindAt is tokenEnd outside the query.
-func (d *Draft) kindAt(i int) tokenKind {
+func (d *Draft) kindAt(i int) TokenKind {
 	if i < 0 || i >= len(d.pieces) {
-		return tokenEnd
+		return TokenEnd
 	}
-	return d.pieces[i].kind
+	return d.pieces[i].Kind
 }
 
 func (d *Draft) clauses() []clause {
@@ -99,7 +99,7 @@ func (d *Draft) clauses() []clause {
 	}
 	var clauses []clause
 	for _, i := range d.outer() {
-		if c, ok := d.clauseAt(i); ok && d.kindAt(i-1) != tokenNot {
+		if c, ok := d.clauseAt(i); ok && d.kindAt(i-1) != TokenNot {
 			clauses = append(clauses, c)
 		}
 	}
@@ -107,15 +107,15 @@ func (d *Draft) clauses() []clause {
 }
 
 func (d *Draft) clauseAt(from int) (clause, bool) {
-	if d.kindAt(from) != tokenOpen {
+	if d.kindAt(from) != TokenOpen {
 		return clause{from, from + 1, []int{from}}, d.pieces[from].isFilter()
 	}
 	c := clause{from: from}
 	for i := from + 1; i < len(d.pieces) && d.pieces[i].isFilter(); i += 2 {
 		c.filters = append(c.filters, i)
 		c.to = i + 2
-		if d.kindAt(i+1) != tokenOr {
-			return c, d.kindAt(i+1) == tokenClose
+		if d.kindAt(i+1) != TokenOr {
+			return c, d.kindAt(i+1) == TokenClose
 		}
 	}
 	return c, false
@@ -152,7 +152,7 @@ func (d *Draft) Require(filter string) error {
 		}
 	}
 	if d.hasOuterOr() {
-		d.pieces = slices.Concat([]piece{syntaxPiece(tokenOpen, "(")}, d.pieces, []piece{syntaxPiece(tokenClose, ")")})
+		d.pieces = slices.Concat([]piece{syntaxPiece(TokenOpen, "(")}, d.pieces, []piece{syntaxPiece(TokenClose, ")")})
 	}
 	d.pieces = append(d.pieces, added)
 	return nil
@@ -178,8 +178,8 @@ func (d *Draft) Allow(filter string) error {
 }
 
 func sameKind(a, b piece) bool {
-	name := func(p piece) string { return strings.Replace(p.qualifier, "language", "lang", 1) }
-	return !a.negated && !b.negated && name(a) == name(b)
+	name := func(p piece) string { return strings.Replace(p.Qualifier, "language", "lang", 1) }
+	return !a.Negated && !b.Negated && name(a) == name(b)
 }
 
 // Remove takes out the first of Filters that is written so.
@@ -206,24 +206,24 @@ func (d *Draft) rewrite(c clause, filters []piece) {
 	var written []piece
 	for i, filter := range filters {
 		if i > 0 {
-			written = append(written, syntaxPiece(tokenOr, "OR"))
+			written = append(written, syntaxPiece(TokenOr, "OR"))
 		}
 		filter.space = " "
 		written = append(written, filter)
 	}
 	switch {
 	case len(filters) > 1:
-		written = slices.Concat([]piece{syntaxPiece(tokenOpen, "(")}, written, []piece{syntaxPiece(tokenClose, ")")})
-	case len(filters) == 0 && d.kindAt(c.from-1) == tokenAnd:
+		written = slices.Concat([]piece{syntaxPiece(TokenOpen, "(")}, written, []piece{syntaxPiece(TokenClose, ")")})
+	case len(filters) == 0 && d.kindAt(c.from-1) == TokenAnd:
 		c.from--
-	case len(filters) == 0 && d.kindAt(c.to) == tokenAnd:
+	case len(filters) == 0 && d.kindAt(c.to) == TokenAnd:
 		c.to++
 	}
 	d.replace(c.from, c.to, written...)
 }
 
 func (d *Draft) replace(from, to int, with ...piece) {
-	if to < len(d.pieces) && d.pieces[to].space == "" && d.pieces[to].kind != tokenClose {
+	if to < len(d.pieces) && d.pieces[to].space == "" && d.pieces[to].Kind != TokenClose {
 		d.pieces[to].space = " "
 	}
 	d.pieces = slices.Replace(d.pieces, from, to, with...)
@@ -231,7 +231,7 @@ func (d *Draft) replace(from, to int, with ...piece) {
 
 // ExactCase reports whether the query has case:yes.
 func (d *Draft) ExactCase() bool {
-	return slices.ContainsFunc(d.pieces, func(p piece) bool { return p.kind == tokenCase && p.value == "yes" })
+	return slices.ContainsFunc(d.pieces, func(p piece) bool { return p.Kind == TokenCase && p.Value == "yes" })
 }
 
 // SetExactCase sets case: for the whole query.
@@ -240,10 +240,10 @@ func (d *Draft) SetExactCase(exact bool) {
 	if exact {
 		value = "yes"
 	}
-	setting := piece{token{kind: tokenCase, qualifier: "case", form: bare, value: value}, " ", "case:" + value}
+	setting := piece{Token{Kind: TokenCase, Qualifier: "case", Form: Bare, Value: value}, " ", "case:" + value}
 	for i := len(d.pieces) - 1; i >= 0; i-- {
 		switch {
-		case d.kindAt(i) != tokenCase:
+		case d.kindAt(i) != TokenCase:
 		case !exact && d.isSpare(i):
 			d.replace(i, i+1)
 		default:
@@ -257,8 +257,8 @@ func (d *Draft) SetExactCase(exact bool) {
 
 // isSpare reports whether no operator or group would be left without a term if piece i went.
 func (d *Draft) isSpare(i int) bool {
-	followsTerm := i > 0 && d.pieces[i-1].endsTerm()
-	leadsTerm := i+1 < len(d.pieces) && d.pieces[i+1].startsTerm()
+	followsTerm := i > 0 && d.pieces[i-1].EndsTerm()
+	leadsTerm := i+1 < len(d.pieces) && d.pieces[i+1].StartsTerm()
 	return followsTerm || leadsTerm || len(d.pieces) == 1
 }
 
@@ -266,8 +266,8 @@ func (d *Draft) isSpare(i int) bool {
 func (d *Draft) Text() (string, error) {
 	for _, quoting := range []func(piece) bool{
 		func(piece) bool { return false },
-		func(p piece) bool { return strings.HasPrefix(p.value, "/") },
-		func(p piece) bool { return strings.ContainsAny(p.value, `/"()`) },
+		func(p piece) bool { return strings.HasPrefix(p.Value, "/") },
+		func(p piece) bool { return strings.ContainsAny(p.Value, `/"()`) },
 	} {
 		text := d.spell(quoting)
 		read, err := piecesOf(text)
@@ -289,24 +289,24 @@ func (d *Draft) spell(quoting func(piece) bool) string {
 			text.WriteString(p.text)
 			continue
 		}
-		qualifier := p.text[:p.valueAt-p.at]
-		text.WriteString(qualifier + Quote(p.value))
+		qualifier := p.text[:p.ValueAt-p.At]
+		text.WriteString(qualifier + Quote(p.Value))
 	}
 	return text.String()
 }
 
 // isBareLiteral reports whether quotes would leave the piece's meaning as it is.
 func (p piece) isBareLiteral() bool {
-	if p.kind != tokenTerm || p.form != bare {
+	if p.Kind != TokenTerm || p.Form != Bare {
 		return false
 	}
-	return p.qualifier == "" || p.qualifier == "content" || p.qualifier == "path" && !isGlob(p.value)
+	return p.Qualifier == "" || p.Qualifier == "content" || p.Qualifier == "path" && !isGlob(p.Value)
 }
 
 func sameMeaning(read, wanted piece) bool {
-	if wanted.kind != tokenTerm && wanted.kind != tokenCase {
-		return read.kind == wanted.kind
+	if wanted.Kind != TokenTerm && wanted.Kind != TokenCase {
+		return read.Kind == wanted.Kind
 	}
-	sameForm := read.form == wanted.form || read.form == quoted && wanted.isBareLiteral()
-	return sameForm && read.kind == wanted.kind && read.qualifier == wanted.qualifier && read.negated == wanted.negated && read.value == wanted.value
+	sameForm := read.Form == wanted.Form || read.Form == Quoted && wanted.isBareLiteral()
+	return sameForm && read.Kind == wanted.Kind && read.Qualifier == wanted.Qualifier && read.Negated == wanted.Negated && read.Value == wanted.Value
 }

@@ -7,10 +7,11 @@ import (
 
 // isGlob reports whether an unquoted path: value is more than a substring.
 func isGlob(value string) bool {
-	return strings.HasPrefix(value, "/") || hasWildcard(value)
+	return strings.HasPrefix(value, "/") || HasWildcard(value)
 }
 
-func hasWildcard(glob string) bool {
+// HasWildcard reports whether a glob has a * or a ?, or braces that make a choice.
+func HasWildcard(glob string) bool {
 	return strings.ContainsAny(glob, "*?") || len(braceSyntax(glob)) > 0
 }
 
@@ -54,7 +55,7 @@ func globPattern(glob string, exactCase bool) (*Pattern, error) {
 		b.WriteString(expr)
 		at += length
 	}
-	if hasWildcard(glob) {
+	if HasWildcard(glob) {
 		b.WriteString(`\z`)
 	}
 	re, err := syntax.Parse(b.String(), parseFlags(exactCase)|syntax.DotNL)

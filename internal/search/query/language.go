@@ -9,19 +9,19 @@ import (
 	"github.com/go-enry/go-enry/v2/data"
 )
 
-// choices splits lang:a,b into a token for each language. Any other token is its only choice.
-func choices(t token) []token {
-	if t.qualifier != "lang" && t.qualifier != "language" || t.form == slashed {
-		return []token{t}
+// Choices splits lang:a,b into a token for each language. Any other token is its only choice.
+func Choices(t Token) []Token {
+	if t.Qualifier != "lang" && t.Qualifier != "language" || t.Form == Slashed {
+		return []Token{t}
 	}
-	var tokens []token
-	for name := range strings.FieldsFuncSeq(t.value, func(r rune) bool { return r == ',' }) {
+	var tokens []Token
+	for name := range strings.FieldsFuncSeq(t.Value, func(r rune) bool { return r == ',' }) {
 		choice := t
-		choice.value = name
+		choice.Value = name
 		tokens = append(tokens, choice)
 	}
 	if len(tokens) == 0 {
-		return []token{t}
+		return []Token{t}
 	}
 	return tokens
 }
@@ -47,12 +47,19 @@ func LookUpLanguage(name string) (language string, ok bool) {
 	if language, ok := languageKeys()[separators.Replace(name)]; ok {
 		return language, true
 	}
-	if languages := languagesOfExtension(name); len(languages) == 1 {
+	if languages := LanguagesOfExtension(name); len(languages) == 1 {
 		return languages[0], true
 	}
 	return "", false
 }
 
-func languagesOfExtension(name string) []string {
+// LanguageSpellings returns every name and alias that LookUpLanguage knows, without separators, sorted.
+func LanguageSpellings() []string { return slices.Sorted(maps.Keys(languageKeys())) }
+
+// WithoutSeparators spells a language's name as LanguageSpellings does.
+func WithoutSeparators(name string) string { return separators.Replace(name) }
+
+// LanguagesOfExtension returns those whose files may end in a name such as go, .go or *.go.
+func LanguagesOfExtension(name string) []string {
 	return data.LanguagesByExtension["."+strings.TrimLeft(name, "*.")]
 }

@@ -6,32 +6,7 @@ import (
 	"unicode/utf8"
 )
 
-type tokenKind uint8
-
-const (
-	tokenEnd tokenKind = iota
-	tokenTerm
-	tokenOpen
-	tokenClose
-	tokenAnd
-	tokenOr
-	tokenNot
-	tokenCase
-)
-
-type token struct {
-	kind tokenKind
-	// The token is the bytes of the query from at to end. Its value, as typed, starts at valueAt.
-	at, valueAt, end int
-	// qualifier is the word before the colon, or empty.
-	qualifier string
-	negated   bool
-	form      form
-	// value has no quotes or slashes around it. A literal's escapes are resolved.
-	value string
-}
-
-var operators = map[string]tokenKind{"AND": tokenAnd, "OR": tokenOr, "NOT": tokenNot}
+var operators = map[string]TokenKind{"AND": TokenAnd, "OR": TokenOr, "NOT": TokenNot}
 
 // lexer splits a query into tokens. Its difficulty is pasted code, whose parentheses,
 // quotes and slashes must stay text. They are syntax only where they open a term and
@@ -49,38 +24,38 @@ type lexer struct {
 func isSpace(c byte) bool { return c == ' ' || c == '\t' || c == '\n' || c == '\r' }
 
 // lex applies the limits as it goes, since each token may look ahead to the end.
-func lex(src string) ([]token, error) {
+func lex(src string) ([]Token, error) {
 	l := lexer{src: src}
-	tokens := make([]token, 0, 4)
+	tokens := make([]Token, 0, 4)
 	for terms := 0; ; {
 		t, err := l.next()
-		t.end = l.pos
-		if t.kind == tokenTerm || t.kind == tokenCase {
+		t.End = l.pos
+		if t.Kind == TokenTerm || t.Kind == TokenCase {
 			terms++
 		}
 		switch {
 		case err != nil:
 			return nil, err
 		case l.groups > MaxDepth:
-			return nil, tooDeep(src, t.at)
+			return nil, tooDeep(src, t.At)
 		case terms > MaxTerms:
-			return nil, tooManyTerms(src, t.at)
+			return nil, tooManyTerms(src, t.At)
 		}
 		tokens = append(tokens, t)
-		if t.kind == tokenEnd {
+		if t.Kind == TokenEnd {
 			return tokens, nil
 		}
-		if t.kind != tokenTerm || t.qualifier != "" {
+		if t.Kind != TokenTerm || t.Qualifier != "" {
 			l.codeParens = 0
 		}
 	}
 }
 
-func (l *lexer) next() (token, error) {
+func (l *lexer) next() (Token, error) {
 	for l.pos < len(l.src) && isSpace(l.src[l.pos]) {
 		l.pos++
 	}
-	t := token{at: l.pos}
+	t := Token{At: l.pos}
 	rest := l.src[l.pos:]
 	switch {
 	case rest == "":
@@ -88,18 +63,18 @@ func (l *lexer) next() (token, error) {
 	case rest[0] == '(' && opensGroup(rest):
 		l.pos++
 		l.groups++
-		t.kind = tokenOpen
+		t.Kind = TokenOpen
 		return t, nil
 	case l.closesGroup(rest):
 		l.pos++
 		l.groups--
-		t.kind = tokenClose
+		t.Kind = TokenClose
 		return t, nil
 	}
 	word := rest[:len(rest)-len(strings.TrimLeft(rest, "ADNORT"))]
 	if kind, ok := operators[word]; ok && (l.endsTerm(l.pos+len(word)) || rest[len(word)] == '(') {
 		l.pos += len(word)
-		t.kind, t.value = kind, word
+		t.Kind, t.Value = kind, word
 		return t, nil
 	}
 	return l.term()
@@ -115,7 +90,7 @@ func (l *lexer) closesGroup(rest string) bool {
 // parenthesis inside its first word and goes on, or has nothing in it.
 func opensGroup(s string) bool {
 	inner := strings.TrimLeft(s, "(")
-	if name, _ := cutQualifier(inner); name != "" || strings.HasPrefix(inner, `"`) || strings.HasPrefix(inner, "/") {
+	if name, _ := CutQualifier(inner); name != "" || strings.HasPrefix(inner, `"`) || strings.HasPrefix(inner, "/") {
 		return true
 	}
 	depth := 0
@@ -133,9 +108,9 @@ func opensGroup(s string) bool {
 	return true
 }
 
-// cutQualifier returns the qualifier that s starts with, if any, and the length of
+// CutQualifier returns the qualifier that s starts with, if any, and the length of
 // "-name:". A double colon, as in path::Path, is code.
-func cutQualifier(s string) (name string, length int) {
+func CutQualifier(s string) (name string, length int) {
 	unsigned := strings.TrimPrefix(s, "-")
 	name, value, found := strings.Cut(unsigned, ":")
 	if !found || strings.HasPrefix(value, ":") {
@@ -153,36 +128,36 @@ func (l *lexer) endsTerm(i int) bool {
 	return i == len(l.src) || isSpace(l.src[i]) || l.closesGroup(l.src[i:])
 }
 
-func (l *lexer) term() (token, error) {
-	t := token{kind: tokenTerm, at: l.pos}
-	if name, length := cutQualifier(l.src[l.pos:]); name != "" {
-		t.qualifier, t.negated = name, l.src[l.pos] == '-'
+func (l *lexer) term() (Token, error) {
+	t := Token{Kind: TokenTerm, At: l.pos}
+	if name, length := CutQualifier(l.src[l.pos:]); name != "" {
+		t.Qualifier, t.Negated = name, l.src[l.pos] == '-'
 		l.pos += length
 		l.codeParens = 0
 		if name == "case" {
-			t.kind = tokenCase
+			t.Kind = TokenCase
 		}
 	}
-	t.valueAt = l.pos
+	t.ValueAt = l.pos
 	rest := l.src[l.pos:]
 	end := 0
 	switch {
 	case strings.HasPrefix(rest, `"`):
 		end = closingQuote(rest)
 		if end == 0 {
-			return t, unclosedQuote(l.src, l.pos)
+			return t, unclosedQuote(l.src, t)
 		}
-		t.form, t.value = quoted, unescape(rest[1:end])
+		t.Form, t.Value = Quoted, unescape(rest[1:end])
 	case strings.HasPrefix(rest, "/"):
 		end = l.closingSlash()
 		if end > 0 {
-			t.form, t.value = slashed, rest[1:end]
+			t.Form, t.Value = Slashed, rest[1:end]
 		}
 	}
 	if end > 0 && l.endsTerm(l.pos+end+1) {
 		l.pos += end + 1
 	} else {
-		t.form, t.value = bare, unescape(l.word())
+		t.Form, t.Value = Bare, unescape(l.word())
 	}
 	return t, nil
 }
@@ -213,7 +188,7 @@ func (l *lexer) closingSlash() int {
 			isURL = true
 			i += len("//")
 		case s[i] == '[' && i >= classEnd:
-			classEnd = i + classLength(s[i:])
+			classEnd = i + ClassLength(s[i:])
 		case s[i] != '/' || (i < classEnd || isURL) && !l.endsTerm(l.pos+i+1):
 		case i == 1 || i > 2 && s[1] == '*' && s[i-1] == '*':
 			return 0
@@ -261,19 +236,20 @@ func (l *lexer) opensQuotedTerm(i int) bool {
 		return false
 	}
 	before := strings.TrimLeft(l.src[l.pos+space+1:i], "(")
-	if _, length := cutQualifier(before); length < len(before) {
+	if _, length := CutQualifier(before); length < len(before) {
 		return false
 	}
 	// Code goes on after a string with punctuation, as in log("a ", "b"), and not with a word.
 	next, _ := utf8.DecodeRuneInString(l.src[i+1:])
-	if before == "" && !isWordRune(next) {
+	if before == "" && !IsWordRune(next) {
 		return false
 	}
 	end := closingQuote(l.src[i:])
 	return end > 0 && l.endsTerm(i+end+1)
 }
 
-func isWordRune(r rune) bool { return r == '_' || unicode.IsLetter(r) || unicode.IsDigit(r) }
+// IsWordRune reports a letter, a digit or an underscore, of any script.
+func IsWordRune(r rune) bool { return r == '_' || unicode.IsLetter(r) || unicode.IsDigit(r) }
 
 func isEscape(s string) bool { return strings.HasPrefix(s, `\"`) || strings.HasPrefix(s, `\\`) }
 

@@ -76,64 +76,6 @@ func hasRune(ranges []rune, r rune) bool {
 	return false
 }
 
-var obstacleAdvice = []struct {
-	obstacle    Obstacles
-	hint, lists string
-}{
-	{LossyFiles, "Some files in scope aren't UTF-8, so only their ASCII text can be found", "is:lossy"},
-	{BinarySources, "Some source files in scope are binary (they hold a NUL, as UTF-16 with no byte-order mark does), so only their paths were searched", "is:binary-source"},
-	{CROnlyFiles, `Some files in scope end their lines with a lone CR, which ^, $ and \n don't take for a line break`, "is:cr-only"},
-	{Notebooks, `Some notebooks in scope store their code as JSON strings, in which " is \" and \ is \\, and each line is quoted`, "path:*.ipynb"},
-}
-
-// Explain tells of obstacles that a search found. It suggests a query that lists the first kind.
-func (q *Query) Explain(found Obstacles) (advice Advice) {
-	var hints []string
-	for _, o := range obstacleAdvice {
-		if found&o.obstacle == 0 {
-			continue
-		}
-		if len(hints) == 0 {
-			advice.Suggestion = q.listing(o.lists)
-		}
-		hints = append(hints, o.hint+"; "+o.lists+" lists them.")
-	}
-	advice.Hint = strings.Join(hints, " ")
-	return advice
-}
-
-// listing gives a query for the files in scope that have a qualifier, or nothing if that would be past a limit.
-func (q *Query) listing(qualifier string) string {
-	source := strings.TrimSpace(q.scope(q.Root) + " " + qualifier)
-	if _, err := Parse(source); err != nil {
-		return ""
-	}
-	return source
-}
-
-// scope gives a query for the files that e's qualifiers don't rule out. It is empty if they rule out none.
-func (q *Query) scope(e *Expr) string {
-	if e.Op == Leaf || e.Op == Not {
-		if q.ReadsContent(e) {
-			return ""
-		}
-		return q.format(e, false)
-	}
-	var parts []string
-	for _, kid := range e.Kids {
-		part := q.scope(kid)
-		if part != "" {
-			parts = append(parts, part)
-		} else if e.Op == Or {
-			return ""
-		}
-	}
-	if e.Op == Or {
-		return "(" + strings.Join(parts, " OR ") + ")"
-	}
-	return strings.Join(parts, " ")
-}
-
 // ReadsContent reports whether any term under e reads content.
 func (q *Query) ReadsContent(e *Expr) bool {
 	if e.Op == Leaf {

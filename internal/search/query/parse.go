@@ -7,22 +7,13 @@ import (
 	"unicode/utf8"
 )
 
-// Parse parses a query. Its errors are *api.Error, with the code invalid_query.
+// Parse parses a query. Its errors are *Fault.
 func Parse(src string) (*Query, error) {
-	q, err := parse(src)
-	if err != nil {
-		return nil, withSuggestion(src, err)
-	}
-	return q, nil
-}
-
-// parse is Parse without the work of finding a suggestion. Its errors are *refusal.
-func parse(src string) (*Query, error) {
 	if len(src) > MaxLength {
 		return nil, tooLong(src)
 	}
 	if !utf8.ValidString(src) {
-		return nil, invalid(src, firstInvalid(src), `Send the query as UTF-8. /\x{FFFD}/ finds a file's invalid bytes.`, "the query is not UTF-8")
+		return nil, Invalid(src, firstInvalid(src), `Send the query as UTF-8. /\x{FFFD}/ finds a file's invalid bytes.`, "the query is not UTF-8")
 	}
 	tokens, err := lex(src)
 	if err != nil {
@@ -39,7 +30,7 @@ func parse(src string) (*Query, error) {
 	if root == nil {
 		return nil, p.nothingToSearch(0)
 	}
-	return &Query{Terms: p.terms, Root: root, source: src, tokens: tokens}, nil
+	return &Query{Terms: p.terms, Root: root, Source: src, Tokens: tokens}, nil
 }
 
 func firstInvalid(s string) int {
@@ -56,7 +47,7 @@ func firstInvalid(s string) int {
 type parser struct {
 	src string
 	// tokens are those of all that have yet to be taken.
-	all, tokens []token
+	all, tokens []Token
 	terms       []Term
 	exactCase   bool
 	depth       int
@@ -69,27 +60,26 @@ type parser struct {
 func (p *parser) readCase() error {
 	seen := false
 	for i, t := range p.tokens {
-		if t.kind != tokenCase {
+		if t.Kind != TokenCase {
 			continue
 		}
-		if t.negated || i > 0 && p.tokens[i-1].kind == tokenNot {
-			return invalid(p.src, t.at, "Leave it out to ignore case.", "case: can't be negated").mend(p.without(t))
+		if t.Negated || i > 0 && p.tokens[i-1].Kind == TokenNot {
+			return p.fault(NegatedCase, t, "Leave it out to ignore case.", "case: can't be negated")
 		}
-		if t.value != "yes" && t.value != "no" {
-			return invalid(p.src, t.at, "Write case:yes for exact case, or put the word in quotes to search for it.", "case: takes yes or no").
-				mend(p.likelyCase(t))
+		if t.Value != "yes" && t.Value != "no" {
+			return p.fault(UnknownCase, t, "Write case:yes for exact case, or put the word in quotes to search for it.", "case: takes yes or no")
 		}
-		if seen && p.exactCase != (t.value == "yes") {
-			return invalid(p.src, t.at, "case: applies to the whole query. Use /(?-i)Regex/ for exact case in one term.", "case:yes and case:no are both given")
+		if seen && p.exactCase != (t.Value == "yes") {
+			return Invalid(p.src, t.At, "case: applies to the whole query. Use /(?-i)Regex/ for exact case in one term.", "case:yes and case:no are both given")
 		}
-		seen, p.exactCase = true, t.value == "yes"
+		seen, p.exactCase = true, t.Value == "yes"
 	}
 	return nil
 }
 
-func (p *parser) take() token {
+func (p *parser) take() Token {
 	t := p.tokens[0]
-	if t.kind != tokenEnd {
+	if t.Kind != TokenEnd {
 		p.tokens = p.tokens[1:]
 	}
 	return t
@@ -103,7 +93,7 @@ func (p *parser) or() (*Expr, error) {
 			return nil, err
 		}
 		result = join(Or, result, kid)
-		if p.tokens[0].kind != tokenOr {
+		if p.tokens[0].Kind != TokenOr {
 			return result, nil
 		}
 		p.take()
@@ -118,10 +108,10 @@ func (p *parser) and() (*Expr, error) {
 			return nil, err
 		}
 		result = join(And, result, kid)
-		switch p.tokens[0].kind {
-		case tokenEnd, tokenClose, tokenOr:
+		switch p.tokens[0].Kind {
+		case TokenEnd, TokenClose, TokenOr:
 			return result, nil
-		case tokenAnd:
+		case TokenAnd:
 			p.take()
 		}
 	}
@@ -146,38 +136,37 @@ func join(op Op, left, right *Expr) *Expr {
 }
 
 func (p *parser) unary() (*Expr, error) {
-	switch t := p.take(); t.kind {
-	case tokenTerm:
+	switch t := p.take(); t.Kind {
+	case TokenTerm:
 		return p.leaf(t)
-	case tokenCase:
+	case TokenCase:
 		return nil, nil
-	case tokenNot, tokenOpen:
+	case TokenNot, TokenOpen:
 		if p.depth == MaxDepth {
-			return nil, tooDeep(p.src, t.at)
+			return nil, tooDeep(p.src, t.At)
 		}
 		p.depth++
 		defer func() { p.depth-- }()
-		if t.kind == tokenNot {
+		if t.Kind == TokenNot {
 			return p.not(t)
 		}
 		return p.group(t)
-	case tokenAnd, tokenOr:
-		return nil, invalid(p.src, t.at, fmt.Sprintf(`Put a term on each side of it, or write "%s" to search for the word.`, t.value),
-			"%s has no term before it", t.value).mend(edit{t.at, t.end, ""})
+	case TokenAnd, TokenOr:
+		return nil, p.fault(LeadingOperator, t, fmt.Sprintf(`Put a term on each side of it, or write "%s" to search for the word.`, t.Value),
+			"%s has no term before it", t.Value)
 	default:
 		if strings.TrimSpace(p.src) == "" {
-			return nil, p.nothingToSearch(t.at)
+			return nil, p.nothingToSearch(t.At)
 		}
-		return nil, invalid(p.src, t.at, "Add a term, or put the operator or parenthesis in quotes to search for it.", "a term is missing").
-			mend(p.danglingOperator(t))
+		return nil, p.fault(MissingTerm, t, "Add a term, or put the operator or parenthesis in quotes to search for it.", "a term is missing")
 	}
 }
 
 func (p *parser) nothingToSearch(at int) error {
-	return invalid(p.src, at, `Give a word, a "quoted phrase", a /regex/ or a qualifier such as path:main.go.`, "there is nothing to search for")
+	return Invalid(p.src, at, `Give a word, a "quoted phrase", a /regex/ or a qualifier such as path:main.go.`, "there is nothing to search for")
 }
 
-func (p *parser) not(t token) (*Expr, error) {
+func (p *parser) not(t Token) (*Expr, error) {
 	p.nots++
 	kid, err := p.unary()
 	p.nots--
@@ -185,54 +174,53 @@ func (p *parser) not(t token) (*Expr, error) {
 		return nil, err
 	}
 	if kid == nil {
-		return nil, p.nothingToSearch(t.at)
+		return nil, p.nothingToSearch(t.At)
 	}
 	return &Expr{Op: Not, Kids: []*Expr{kid}}, nil
 }
 
-func (p *parser) group(open token) (*Expr, error) {
+func (p *parser) group(open Token) (*Expr, error) {
 	inner, err := p.or()
 	if err != nil {
 		return nil, err
 	}
-	if p.take().kind != tokenClose {
-		return nil, invalid(p.src, open.at, `Close it, or put the term in quotes, as in "(x", to search for a parenthesis.`, "the parenthesis is never closed").
-			mend(p.unclosedGroup(open))
+	if p.take().Kind != TokenClose {
+		return nil, p.fault(UnclosedGroup, open, `Close it, or put the term in quotes, as in "(x", to search for a parenthesis.`, "the parenthesis is never closed")
 	}
 	return inner, nil
 }
 
 // leaf makes a term of a token, or an OR of terms where it lists several languages.
-func (p *parser) leaf(t token) (*Expr, error) {
+func (p *parser) leaf(t Token) (*Expr, error) {
 	var result *Expr
-	for _, choice := range choices(t) {
+	for _, choice := range Choices(t) {
 		if len(p.terms) == MaxTerms {
-			return nil, tooManyTerms(p.src, t.at)
+			return nil, tooManyTerms(p.src, t.At)
 		}
 		term, err := p.term(choice)
 		if err != nil {
 			return nil, err
 		}
-		term.Positive = p.nots == 0 && !t.negated
-		term.at = t.at
+		term.Positive = p.nots == 0 && !t.Negated
+		term.At = t.At
 		result = join(Or, result, &Expr{Op: Leaf, Term: len(p.terms)})
 		p.terms = append(p.terms, term)
 	}
-	if t.negated {
+	if t.Negated {
 		return &Expr{Op: Not, Kids: []*Expr{result}}, nil
 	}
 	return result, nil
 }
 
-func (p *parser) term(t token) (Term, error) {
+func (p *parser) term(t Token) (Term, error) {
 	switch {
-	case t.value == "" && t.qualifier == "":
-		return Term{}, p.nothingToSearch(t.at)
-	case t.value == "":
-		return Term{}, invalid(p.src, t.at, fmt.Sprintf(`Put the value right after the colon, or write "%s:" to search for that text.`, t.qualifier),
-			"%s: has no value", t.qualifier).mend(p.missingValue(t))
+	case t.Value == "" && t.Qualifier == "":
+		return Term{}, p.nothingToSearch(t.At)
+	case t.Value == "":
+		return Term{}, p.fault(MissingValue, t, fmt.Sprintf(`Put the value right after the colon, or write "%s:" to search for that text.`, t.Qualifier),
+			"%s: has no value", t.Qualifier)
 	}
-	switch t.qualifier {
+	switch t.Qualifier {
 	case "":
 		return p.patternTerm(Text, t)
 	case "content":
@@ -246,27 +234,27 @@ func (p *parser) term(t token) (Term, error) {
 	}
 }
 
-func (p *parser) patternTerm(kind Kind, t token) (Term, error) {
+func (p *parser) patternTerm(kind Kind, t Token) (Term, error) {
 	var pattern *Pattern
 	var err error
 	switch {
-	case t.form == slashed:
-		p.wide += wideClasses(t.value)
+	case t.Form == Slashed:
+		p.wide += WideClasses(t.Value)
 		if p.wide > MaxWideClasses {
-			return Term{}, invalid(p.src, t.at, `Write a class once and repeat it, as in \pL{5}.`, "the query has more than %d Unicode classes", MaxWideClasses)
+			return Term{}, Invalid(p.src, t.At, `Write a class once and repeat it, as in \pL{5}.`, "the query has more than %d Unicode classes", MaxWideClasses)
 		}
-		pattern, err = regexPattern(t.value, p.exactCase)
-	case t.form == bare && kind == Path && isGlob(t.value):
-		pattern, err = globPattern(t.value, p.exactCase)
+		pattern, err = regexPattern(t.Value, p.exactCase)
+	case t.Form == Bare && kind == Path && isGlob(t.Value):
+		pattern, err = globPattern(t.Value, p.exactCase)
 	default:
-		pattern = literalPattern(t.value, p.exactCase)
+		pattern = literalPattern(t.Value, p.exactCase)
 	}
 	if err != nil {
-		return Term{}, invalidRegex(p.src, t, err)
+		return Term{}, p.badRegex(t, err)
 	}
 	p.program += pattern.size()
 	if p.program > MaxProgram {
-		return Term{}, invalid(p.src, t.at, "Use smaller repeat counts, or + in place of {n,m}.",
+		return Term{}, Invalid(p.src, t.At, "Use smaller repeat counts, or + in place of {n,m}.",
 			"the query's patterns compile to more than %d instructions", MaxProgram)
 	}
 	if kind == Symbol {
@@ -275,13 +263,12 @@ func (p *parser) patternTerm(kind Kind, t token) (Term, error) {
 	return Term{Kind: kind, Pattern: pattern}, nil
 }
 
-func (p *parser) nameTerm(t token) (Term, error) {
-	if t.form == slashed {
-		return Term{}, invalid(p.src, t.at, "Give the exact name. Join several with OR.", "%s: takes no regex", t.qualifier).
-			mend(namesInRegex(t))
+func (p *parser) nameTerm(t Token) (Term, error) {
+	if t.Form == Slashed {
+		return Term{}, p.fault(RegexForName, t, "Give the exact name. Join several with OR.", "%s: takes no regex", t.Qualifier)
 	}
-	name := strings.ToLower(t.value)
-	switch t.qualifier {
+	name := strings.ToLower(t.Value)
+	switch t.Qualifier {
 	case "repo":
 		return Term{Kind: Repo, Name: name}, nil
 	case "org", "user":
@@ -290,12 +277,12 @@ func (p *parser) nameTerm(t token) (Term, error) {
 		if kind := slices.Index(kindNames[:], name); kind >= int(Vendored) {
 			return Term{Kind: Kind(kind)}, nil
 		}
-		return Term{}, invalid(p.src, t.at, "Use is:vendored, is:generated, is:test, is:fork, is:archived, is:binary, is:binary-source, is:lossy or is:cr-only.", "is: doesn't know %q", t.value).
-			mend(p.likelyClass(t))
+		return Term{}, p.fault(UnknownClass, t, "Use is:vendored, is:generated, is:test, is:fork, is:archived, is:binary, is:binary-source, is:lossy or is:cr-only.", "is: doesn't know %q", t.Value)
 	default:
 		if language, ok := LookUpLanguage(name); ok {
 			return Term{Kind: Language, Name: language}, nil
 		}
-		return Term{}, p.unknownLanguage(t)
+		return Term{}, p.fault(UnknownLanguage, t,
+			`Use a name or alias from GitHub Linguist, such as lang:go, lang:c++ or lang:emacs-lisp. For an extension, use path:*.ext.`, "%q is not a known language", t.Value)
 	}
 }

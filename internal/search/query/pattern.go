@@ -13,17 +13,18 @@ type Pattern struct {
 	// Multiline means that the pattern applies to the whole text, not to each line alone.
 	Multiline bool
 
-	form   form
+	form   Form
 	source string
 }
 
-// form is how a value was written.
-type form uint8
+// Form is how a value was written.
+type Form uint8
 
+// The forms. A pattern that was typed bare counts as Quoted.
 const (
-	bare form = iota
-	quoted
-	slashed
+	Bare Form = iota
+	Quoted
+	Slashed
 	globbed
 )
 
@@ -35,7 +36,7 @@ func Quote(text string) string { return `"` + quoteEscaper.Replace(text) + `"` }
 // String gives the pattern in the query language, without its case rule.
 func (p *Pattern) String() string {
 	switch p.form {
-	case slashed:
+	case Slashed:
 		return "/" + p.source + "/"
 	case globbed:
 		return p.source
@@ -56,7 +57,7 @@ func parseFlags(exactCase bool) syntax.Flags {
 // literalPattern builds the syntax tree directly, which is ten times quicker than parsing.
 func literalPattern(literal string, exactCase bool) *Pattern {
 	re := literalRegexp(literal, parseFlags(exactCase))
-	return &Pattern{Regexp: re, form: quoted, source: literal}
+	return &Pattern{Regexp: re, form: Quoted, source: literal}
 }
 
 func regexPattern(source string, exactCase bool) (*Pattern, error) {
@@ -64,7 +65,7 @@ func regexPattern(source string, exactCase bool) (*Pattern, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Pattern{Regexp: re, Multiline: spansLines(source), form: slashed, source: source}, nil
+	return &Pattern{Regexp: re, Multiline: spansLines(source), form: Slashed, source: source}, nil
 }
 
 // spansLines reports whether a valid regex holds the escape \n or sets the s flag.
@@ -81,7 +82,7 @@ func spansLines(source string) bool {
 			i++
 		case i < classEnd:
 		case rest[0] == '[':
-			classEnd = i + classLength(rest)
+			classEnd = i + ClassLength(rest)
 		case strings.HasPrefix(rest, "(?"):
 			flags := rest[2:]
 			if set := flags[:len(flags)-len(strings.TrimLeft(flags, "imsU"))]; strings.Contains(set, "s") {
@@ -92,9 +93,9 @@ func spansLines(source string) bool {
 	return false
 }
 
-// classLength measures the character class that opens s. One that never closes
+// ClassLength measures the character class that opens s. One that never closes
 // is longer than s, so that no caller measures the same text twice.
-func classLength(s string) int {
+func ClassLength(s string) int {
 	first := 1
 	if strings.HasPrefix(s, "[^") {
 		first = 2
@@ -117,7 +118,7 @@ func classLength(s string) int {
 // size is what the pattern counts toward MaxProgram. A literal counts as it was typed:
 // its other Unicode forms add instructions, but a text can follow only one form at a time.
 func (p *Pattern) size() int {
-	if p.form == quoted {
+	if p.form == Quoted {
 		return utf8.RuneCountInString(p.source)
 	}
 	return programSize(p.Regexp)
@@ -143,8 +144,8 @@ func programSize(re *syntax.Regexp) int {
 	}
 }
 
-// wideClasses counts, before parsing, a regex's \p classes and its ranges that end beyond ASCII.
-func wideClasses(source string) int {
+// WideClasses counts, before parsing, a regex's \p classes and its ranges that end beyond ASCII.
+func WideClasses(source string) int {
 	count := 0
 	for i, classEnd := 0, 0; i+1 < len(source); i++ {
 		switch c, rest := source[i], source[i+1:]; {
@@ -154,7 +155,7 @@ func wideClasses(source string) int {
 				count++
 			}
 		case c == '[' && i >= classEnd:
-			classEnd = i + classLength(source[i:])
+			classEnd = i + ClassLength(source[i:])
 		case c == '-' && i < classEnd && (rest[0] >= utf8.RuneSelf || strings.HasPrefix(rest, `\x{`)):
 			count++
 		}

@@ -1,9 +1,7 @@
 // Package query parses Spur's query language (docs/query-language.md).
 //
-// Parsing is pure, and its cost is bounded by the limits below. Every refusal is an
-// *api.Error that says where the fault is and what to do, with a query to try where there
-// is a likely one. Advise does the same for a valid query that probably doesn't say
-// what was meant. A Query is immutable, so goroutines may share it.
+// Parsing is pure, and its cost is bounded by the limits below. Every refusal is a *Fault
+// that says where it is and what to do. A Query is immutable, so goroutines may share it.
 package query
 
 import (
@@ -55,6 +53,9 @@ var kindNames = [...]string{
 	"text", "content", "symbol", "path", "repo", "org", "language", "vendored", "generated", "fork", "archived", "test", "binary", "binary-source", "lossy", "cr-only",
 }
 
+// ClassNames returns the values of is:.
+func ClassNames() []string { return kindNames[Vendored:] }
+
 func (k Kind) String() string { return kindNames[k] }
 
 // ReadsContent reports whether a term of this kind depends on a file's text.
@@ -73,8 +74,8 @@ type Term struct {
 	// Positive is true if the term is under no NOT. Only such terms contribute lines.
 	Positive bool
 
-	// at is the offset of the token that the term came from.
-	at int
+	// At is the offset of the token that the term came from.
+	At int
 }
 
 // String gives the term in the query language.
@@ -119,9 +120,9 @@ type Query struct {
 	Terms []Term
 	Root  *Expr
 
-	// The query as it was typed, for Advise.
-	source string
-	tokens []token
+	// Source and Tokens are the query as it was typed.
+	Source string
+	Tokens []Token
 }
 
 // Tri is a truth value that may be unknown.
@@ -178,6 +179,9 @@ func (e *Expr) Eval(term func(term int) Tri) Tri {
 
 // String gives the query as it was understood, with every operator written out.
 func (q *Query) String() string { return q.format(q.Root, true) }
+
+// Format is String for a part of the query. It puts parentheses around an AND or an OR.
+func (q *Query) Format(e *Expr) string { return q.format(e, false) }
 
 func (q *Query) format(e *Expr, top bool) string {
 	switch e.Op {

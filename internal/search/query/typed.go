@@ -7,7 +7,7 @@ import (
 )
 
 // Literal returns a literal as it was typed. It is not ok for a regex or a glob.
-func (p *Pattern) Literal() (literal string, ok bool) { return p.source, p.form == quoted }
+func (p *Pattern) Literal() (literal string, ok bool) { return p.source, p.form == Quoted }
 
 // AsTyped returns a regex's tree with its letters in the case that they were typed in, which Regexp forgets.
 func (p *Pattern) AsTyped() *syntax.Regexp {
@@ -28,10 +28,8 @@ func ignoresCase(re *syntax.Regexp) bool {
 // ofName turns a pattern into one for a definition's name, which is one line. A literal must be all of it.
 func (p *Pattern) ofName() {
 	p.Multiline = false
-	if p.form == quoted {
+	if p.form == Quoted {
 		parts := []*syntax.Regexp{{Op: syntax.OpBeginLine}, p.Regexp, {Op: syntax.OpEndLine}}
 		p.Regexp = &syntax.Regexp{Op: syntax.OpConcat, Sub: parts}
 	}
 }
-
-func (t token) isSymbol() bool { return t.qualifier == "symbol" || t.qualifier == "sym" }

@@ -12,15 +12,15 @@ func WholeWords(src string) (string, error) {
 		return "", err
 	}
 	for i, p := range d.pieces {
-		if p.kind != tokenTerm || p.qualifier != "" && p.qualifier != "content" || p.value == "" {
+		if p.Kind != TokenTerm || p.Qualifier != "" && p.Qualifier != "content" || p.Value == "" {
 			continue
 		}
-		source := `\b(?:` + p.value + `)\b`
-		if p.form != slashed {
-			source = wordRegex(p.value)
+		source := `\b(?:` + p.Value + `)\b`
+		if p.Form != Slashed {
+			source = wordRegex(p.Value)
 		}
-		qualifier := p.text[:p.valueAt-p.at]
-		p.form, p.value, p.text = slashed, source, qualifier+"/"+source+"/"
+		qualifier := p.text[:p.ValueAt-p.At]
+		p.Form, p.Value, p.text = Slashed, source, qualifier+"/"+source+"/"
 		d.pieces[i] = p
 	}
 	return d.Text()
@@ -37,7 +37,7 @@ func wordRegex(literal string) string {
 
 func wordEdge(last rune, lineEdge string) string {
 	switch {
-	case !isWordRune(last):
+	case !IsWordRune(last):
 		return ""
 	case last < 0x80:
 		return `\b`

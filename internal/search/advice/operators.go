@@ -1,10 +1,12 @@
-package query
+package advice
 
 import (
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/spur-search/spur/internal/search/query"
 )
 
 // oftenExcluded are words that follow a dash far more often to be excluded than to be found.
@@ -15,13 +17,13 @@ var dashedWord = regexp.MustCompile(`^[-!](?:\pL[\pL\pN_./*-]+$|".+"$|/.+/$|\(.)
 
 // excludedWord finds "a -b". A dash negates only a qualifier, so that -Wall can be searched for.
 func excludedWord(r *review, i int) *finding {
-	t := r.tokens[i]
-	if !t.isWord() || len(r.Terms) < 2 {
+	t := r.Tokens[i]
+	if !t.IsWord() || len(r.Terms) < 2 {
 		return nil
 	}
 	typed := r.typed(t)
-	if word, ok := strings.CutPrefix(typed, "+"); ok && word != "" && isWordRune([]rune(word)[0]) {
-		return found(guess, "Every term is required anyway, and a + before one is searched for.", edit{t.at, t.at + 1, ""})
+	if word, ok := strings.CutPrefix(typed, "+"); ok && word != "" && query.IsWordRune([]rune(word)[0]) {
+		return found(guess, "Every term is required anyway, and a + before one is searched for.", edit{t.At, t.At + 1, ""})
 	}
 	if !dashedWord.MatchString(typed) || !r.Terms[r.termOf(t)].Positive {
 		return nil
@@ -34,33 +36,33 @@ func excludedWord(r *review, i int) *finding {
 		certainty = likely
 	}
 	return found(certainty, fmt.Sprintf("%s was searched for with its %c. To exclude files that have a term, put NOT before it.", brief(typed), typed[0]),
-		edit{t.at, t.at + 1, "NOT "})
+		edit{t.At, t.At + 1, "NOT "})
 }
 
 // foreignOperator finds or, not, || and the like between terms.
 func foreignOperator(r *review, i int) *finding {
-	t, before, after := r.tokens[i], tokenAt(r.tokens, i-1), tokenAt(r.tokens, i+1)
-	if !t.isWord() || !after.startsTerm() {
+	t, before, after := r.Tokens[i], query.TokenAt(r.Tokens, i-1), query.TokenAt(r.Tokens, i+1)
+	if !t.IsWord() || !after.StartsTerm() {
 		return nil
 	}
 	// Beside a qualifier or a group, it can't be a word of a sentence or of pasted code.
-	besideSyntax := after.kind == tokenOpen || after.qualifier != "" && (before.qualifier != "" || strings.EqualFold(t.value, "not"))
+	besideSyntax := after.Kind == query.TokenOpen || after.Qualifier != "" && (before.Qualifier != "" || strings.EqualFold(t.Value, "not"))
 	var texts int
-	for _, other := range r.tokens {
-		if other.isText() {
+	for _, other := range r.Tokens {
+		if other.IsText() {
 			texts++
 		}
 	}
 	var operator string
 	certainty := guess
-	switch word := strings.ToLower(t.value); {
-	case word == "not" && (besideSyntax || strings.EqualFold(before.value, "and") || texts == 3 && before.isText()):
+	switch word := strings.ToLower(t.Value); {
+	case word == "not" && (besideSyntax || strings.EqualFold(before.Value, "and") || texts == 3 && before.IsText()):
 		operator = "NOT"
-	case !before.endsTerm():
+	case !before.EndsTerm():
 		return nil
 	case word == "or", word == "|", word == "||":
 		operator = "OR"
-		if word == "or" && texts == 3 && before.isText() && after.isText() {
+		if word == "or" && texts == 3 && before.IsText() && after.IsText() {
 			certainty = sure // "or" is in nearly every file, so results are those that have both.
 		}
 	case word == "and", word == "&&":
@@ -68,36 +70,36 @@ func foreignOperator(r *review, i int) *finding {
 	default:
 		return nil
 	}
-	if besideSyntax && before.qualifier == after.qualifier && after.qualifier != "" {
+	if besideSyntax && before.Qualifier == after.Qualifier && after.Qualifier != "" {
 		certainty = sure
 	}
-	return found(certainty, fmt.Sprintf("%s was searched for as text. The operators are AND, OR and NOT, in capitals.", t.value), edit{t.at, t.end, operator})
+	return found(certainty, fmt.Sprintf("%s was searched for as text. The operators are AND, OR and NOT, in capitals.", t.Value), edit{t.At, t.End, operator})
 }
 
 // sqlKeywords are those that follow each of the query language's operators in SQL.
-var sqlKeywords = map[tokenKind][]string{tokenNot: {"NULL", "EXISTS", "IN", "LIKE", "FOUND"}, tokenOr: {"REPLACE", "IGNORE", "ALTER"}}
+var sqlKeywords = map[query.TokenKind][]string{query.TokenNot: {"NULL", "EXISTS", "IN", "LIKE", "FOUND"}, query.TokenOr: {"REPLACE", "IGNORE", "ALTER"}}
 
 // pastedOperator finds SQL such as IS NOT NULL, which excludes the very files that were wanted.
 func pastedOperator(r *review, i int) *finding {
-	t, after := r.tokens[i], tokenAt(r.tokens, i+1)
-	if !after.isWord() || !slices.Contains(sqlKeywords[t.kind], strings.TrimRight(after.value, ",;")) {
+	t, after := r.Tokens[i], query.TokenAt(r.Tokens, i+1)
+	if !after.IsWord() || !slices.Contains(sqlKeywords[t.Kind], strings.TrimRight(after.Value, ",;")) {
 		return nil
 	}
-	phrase := r.source[t.at:after.end]
-	return found(sure, fmt.Sprintf("%s is an operator. To search for %s, put it in quotes.", t.value, brief(phrase)), edit{t.at, after.end, Quote(phrase)})
+	phrase := r.Source[t.At:after.End]
+	return found(sure, fmt.Sprintf("%s is an operator. To search for %s, put it in quotes.", t.Value, brief(phrase)), edit{t.At, after.End, query.Quote(phrase)})
 }
 
 // swallowedOperator finds log(" OR print(", whose two quotation marks make one string of the operator.
 func swallowedOperator(r *review, i int) *finding {
-	t := r.tokens[i]
-	if !t.isWord() || !strings.Contains(t.value, `" OR `) {
+	t := r.Tokens[i]
+	if !t.IsWord() || !strings.Contains(t.Value, `" OR `) {
 		return nil
 	}
-	choices := strings.Split(t.value, " OR ")
+	choices := strings.Split(t.Value, " OR ")
 	for i, choice := range choices {
-		choices[i] = Quote(choice)
+		choices[i] = query.Quote(choice)
 	}
-	return found(likely, "A quoted string inside a term keeps its spaces, so this OR was searched for as text.", edit{t.at, t.end, strings.Join(choices, " OR ")})
+	return found(likely, "A quoted string inside a term keeps its spaces, so this OR was searched for as text.", edit{t.At, t.End, strings.Join(choices, " OR ")})
 }
 
 var groupAfterQualifier = regexp.MustCompile(`(?:^|[ (])((-?)(repo|org|user|lang|language|path|content):\(([^()]+ (?:OR|or) [^()]+)\))`)
@@ -109,7 +111,7 @@ func groupedValues(r *review, text string) (findings []*finding) {
 	}
 	for _, match := range groupAfterQualifier.FindAllStringSubmatchIndex(text, -1) {
 		start, end := match[2], match[3]
-		if r.Query != nil && tokenAt(r.tokens, indexOf(r.tokens, start)).at != start {
+		if r.Query != nil && query.TokenAt(r.Tokens, query.IndexOf(r.Tokens, start)).At != start {
 			continue // It is inside a literal.
 		}
 		values := strings.Split(strings.ReplaceAll(text[match[8]:match[9]], " or ", " OR "), " OR ")
@@ -132,13 +134,13 @@ var fuzzyTerm = regexp.MustCompile(`^(\w{3,}|".+")~\d?$`)
 
 // fuzzyMark finds Lucene's word~2 and "two words"~3.
 func fuzzyMark(r *review, i int) *finding {
-	t := r.tokens[i]
-	if !t.isWord() || !strings.Contains(r.typed(t), "~") {
+	t := r.Tokens[i]
+	if !t.IsWord() || !strings.Contains(r.typed(t), "~") {
 		return nil
 	}
 	match := fuzzyTerm.FindStringSubmatch(r.typed(t))
 	if match == nil {
 		return nil
 	}
-	return found(guess, "Spur has no fuzzy or proximity search, so the ~ was searched for as text.", edit{t.at, t.end, match[1]})
+	return found(guess, "Spur has no fuzzy or proximity search, so the ~ was searched for as text.", edit{t.At, t.End, match[1]})
 }

@@ -1,4 +1,4 @@
-package query
+package advice
 
 import (
 	"fmt"
@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/search/query"
 )
 
 const (
@@ -30,11 +31,11 @@ var (
 // wrongName reviews a repo: or org: term that names nothing, or that no repository could be called.
 // Its hint depends on the name alone, so an absent repository and an unreadable one get the same.
 func wrongName(r *review, i int) *finding {
-	t := r.tokens[i]
-	term := Term{Kind: Org, Name: strings.ToLower(t.value)}
-	switch t.qualifier {
+	t := r.Tokens[i]
+	term := query.Term{Kind: query.Org, Name: strings.ToLower(t.Value)}
+	switch t.Qualifier {
 	case "repo":
-		term.Kind = Repo
+		term.Kind = query.Repo
 	case "org", "user":
 	default:
 		return nil
@@ -42,34 +43,34 @@ func wrongName(r *review, i int) *finding {
 	if isPossible(term) && !r.absent[term.String()] {
 		return nil
 	}
-	if names := listedNames(t.value); len(names) > 1 {
+	if names := listedNames(t.Value); len(names) > 1 {
 		for i, name := range names {
 			names[i] = asValue(name)
 		}
-		return found(sure, t.qualifier+": takes one name. Join several with OR.", edit{t.at, t.end, anyOf(t.qualifier, names, t.negated)})
+		return found(sure, t.Qualifier+": takes one name. Join several with OR.", edit{t.At, t.End, anyOf(t.Qualifier, names, t.Negated)})
 	}
 	hint := nameHint(t, term)
 	readings := r.readings(t)
 	if !r.Terms[r.termOf(t)].Positive {
 		// Excluding a whole owner in place of one repository would hide matches.
-		readings = slices.DeleteFunc(readings, func(reading Term) bool { return reading.Kind != term.Kind })
+		readings = slices.DeleteFunc(readings, func(reading query.Term) bool { return reading.Kind != term.Kind })
 	}
 	if reading, ok := r.firstReadable(readings); ok {
-		return found(sure, hint, edit{t.at, t.end, t.sign() + reading.String()})
+		return found(sure, hint, edit{t.At, t.End, t.Sign() + reading.String()})
 	}
-	if t.qualifier == "user" && len(r.Terms) == 1 {
-		return found(sure, hint+" To search for the text, put it in quotes.", edit{t.at, t.end, Quote(r.typed(t))})
+	if t.Qualifier == "user" && len(r.Terms) == 1 {
+		return found(sure, hint+" To search for the text, put it in quotes.", edit{t.At, t.End, query.Quote(r.typed(t))})
 	}
-	return found(sure, hint, removal(r.tokens, i))
+	return found(sure, hint, removal(r.Tokens, i))
 }
 
-func (r *review) termOf(t token) int {
-	return slices.IndexFunc(r.Terms, func(term Term) bool { return term.at == t.at })
+func (r *review) termOf(t query.Token) int {
+	return slices.IndexFunc(r.Terms, func(term query.Term) bool { return term.At == t.At })
 }
 
 // isPossible reports whether a Repo or Org term has a well-formed name.
-func isPossible(term Term) bool {
-	if term.Kind == Org {
+func isPossible(term query.Term) bool {
+	if term.Kind == query.Org {
 		return !strings.Contains(term.Name, "/") && limits.CheckRepoName(term.Name+"/x") == nil
 	}
 	return limits.CheckRepoName(term.Name) == nil
@@ -82,7 +83,7 @@ func listedNames(value string) []string {
 		prefix, suffix, value = value[:open], value[end+1:], value[open+1:end]
 	}
 	names := strings.FieldsFunc(value, func(r rune) bool { return r == ',' || r == '|' })
-	if len(names) > MaxTerms || len(prefix)+len(suffix) > limits.RepoNameBytes {
+	if len(names) > query.MaxTerms || len(prefix)+len(suffix) > limits.RepoNameBytes {
 		return nil
 	}
 	for i, name := range names {
@@ -91,33 +92,33 @@ func listedNames(value string) []string {
 	return names
 }
 
-func nameHint(t token, term Term) string {
-	name := brief(t.value)
+func nameHint(t query.Token, term query.Term) string {
+	name := brief(t.Value)
 	switch {
 	case hostPrefix.MatchString(term.Name):
-		return t.qualifier + ": takes a name, not a URL."
-	case strings.ContainsAny(t.value, `*?^$\[`):
-		return t.qualifier + ": takes an exact name, not a glob or a regex. org: finds all of an owner's repositories."
-	case term.Kind == Org && strings.Contains(t.value, "/"):
-		return t.qualifier + ": takes only the first part of a name, and repo: takes a whole one."
-	case term.Kind == Org:
+		return t.Qualifier + ": takes a name, not a URL."
+	case strings.ContainsAny(t.Value, `*?^$\[`):
+		return t.Qualifier + ": takes an exact name, not a glob or a regex. org: finds all of an owner's repositories."
+	case term.Kind == query.Org && strings.Contains(t.Value, "/"):
+		return t.Qualifier + ": takes only the first part of a name, and repo: takes a whole one."
+	case term.Kind == query.Org:
 		return fmt.Sprintf("The owner %s has no repository that you can read. Check the name, and that you are signed in.", name)
-	case !strings.Contains(t.value, "/"):
+	case !strings.Contains(t.Value, "/"):
 		return fmt.Sprintf("repo: takes a full name, as in repo:owner/%s. For all of an owner's repositories, use org:.", name)
 	}
 	hint := fmt.Sprintf("There is no repository %s that you can read.", name)
 	switch {
 	case strings.HasSuffix(term.Name, ".git"):
 		return hint + " Names have no .git at the end."
-	case strings.Contains(t.value, "@"):
+	case strings.Contains(t.Value, "@"):
 		return hint + " repo: takes no revision: each repository is searched at one commit."
 	}
 	return hint + " Check that the name is whole and rightly spelled, and that you are signed in."
 }
 
 // readings returns what a wrong name may have meant, likeliest first.
-func (r *review) readings(t token) []Term {
-	name := regexMarks.Replace(strings.ToLower(t.value))
+func (r *review) readings(t query.Token) []query.Term {
+	name := regexMarks.Replace(strings.ToLower(t.Value))
 	if host := hostPrefix.FindString(name); host != "" {
 		name, _, _ = strings.Cut(name[len(host):], "?")
 	}
@@ -126,37 +127,37 @@ func (r *review) readings(t token) []Term {
 	parts := strings.Split(strings.TrimSuffix(strings.Trim(name, "/.,; "), ".git"), "/")
 	parts = parts[:min(len(parts), maxNameParts)]
 
-	var terms []Term
+	var terms []query.Term
 	// A first part with a dot is more likely a host than an owner.
 	if len(parts) > 1 && strings.Contains(parts[0], ".") {
 		terms = readingsOfPath(parts[1:])
 	}
-	if len(parts) == 1 && t.qualifier == "repo" {
+	if len(parts) == 1 && t.Qualifier == "repo" {
 		for _, other := range r.Terms {
-			if other.Kind == Org && other.Positive && len(terms) < maxNameParts {
-				terms = append(terms, Term{Kind: Repo, Name: other.Name + "/" + parts[0]})
+			if other.Kind == query.Org && other.Positive && len(terms) < maxNameParts {
+				terms = append(terms, query.Term{Kind: query.Repo, Name: other.Name + "/" + parts[0]})
 			}
 		}
 	}
 	terms = append(terms, readingsOfPath(parts)...)
-	return slices.DeleteFunc(terms, func(term Term) bool { return !isPossible(term) || r.absent[term.String()] })
+	return slices.DeleteFunc(terms, func(term query.Term) bool { return !isPossible(term) || r.absent[term.String()] })
 }
 
 // readingsOfPath returns the repositories that a path may lie in, and then its owner.
-func readingsOfPath(parts []string) []Term {
-	var terms []Term
+func readingsOfPath(parts []string) []query.Term {
+	var terms []query.Term
 	if len(parts) > 2 {
 		inner := pageSuffix.ReplaceAllString("/"+strings.Join(parts[2:], "/"), "")
-		terms = append(terms, Term{Kind: Repo, Name: parts[0] + "/" + parts[1] + inner})
+		terms = append(terms, query.Term{Kind: query.Repo, Name: parts[0] + "/" + parts[1] + inner})
 	}
 	for n := len(parts); n >= 2; n-- {
-		terms = append(terms, Term{Kind: Repo, Name: strings.Join(parts[:n], "/")})
+		terms = append(terms, query.Term{Kind: query.Repo, Name: strings.Join(parts[:n], "/")})
 	}
-	return append(terms, Term{Kind: Org, Name: parts[0]})
+	return append(terms, query.Term{Kind: query.Org, Name: parts[0]})
 }
 
 // lookUp is Facts.Readable within the bound on its calls.
-func (r *review) lookUp(names []Term) []bool {
+func (r *review) lookUp(names []query.Term) []bool {
 	if r.Readable == nil || r.lookups == maxLookups || len(names) == 0 {
 		return nil
 	}
@@ -166,28 +167,28 @@ func (r *review) lookUp(names []Term) []bool {
 
 // pastedRepo finds a word or a path that starts with the name or the address of a readable repository.
 func pastedRepo(r *review, i int) *finding {
-	t := r.tokens[i]
-	if !r.Empty || !t.isWord() && t.qualifier != "path" || t.form != bare || !strings.Contains(t.value, "/") || !r.required(t) {
+	t := r.Tokens[i]
+	if !r.Empty || !t.IsWord() && t.Qualifier != "path" || t.Form != query.Bare || !strings.Contains(t.Value, "/") || !r.required(t) {
 		return nil
 	}
-	repos := slices.DeleteFunc(r.readings(t), func(reading Term) bool { return reading.Kind != Repo })
+	repos := slices.DeleteFunc(r.readings(t), func(reading query.Term) bool { return reading.Kind != query.Repo })
 	known := slices.Index(r.lookUp(repos), true)
 	if known < 0 {
 		return nil
 	}
 	scope := repos[known].String()
 	// The name is in lower case. A path is matched in any case too.
-	_, rest, _ := strings.Cut(strings.ToLower(t.value), repos[known].Name+"/")
+	_, rest, _ := strings.Cut(strings.ToLower(t.Value), repos[known].Name+"/")
 	if path := strings.TrimLeft(fileInAddress.ReplaceAllString(rest, ""), "/"); path != "" {
 		scope += " path:" + asValue(path)
 	}
-	return found(guess, "A file's path doesn't hold its repository's name. Use repo: for that.", edit{t.at, t.end, scope})
+	return found(guess, "A file's path doesn't hold its repository's name. Use repo: for that.", edit{t.At, t.End, scope})
 }
 
 // firstReadable picks a reading that names something. If that can't be asked, it picks the likeliest.
-func (r *review) firstReadable(readings []Term) (Term, bool) {
+func (r *review) firstReadable(readings []query.Term) (query.Term, bool) {
 	if len(readings) == 0 {
-		return Term{}, false
+		return query.Term{}, false
 	}
 	readable := r.lookUp(readings)
 	if readable == nil {
@@ -196,16 +197,16 @@ func (r *review) firstReadable(readings []Term) (Term, bool) {
 	if i := slices.Index(readable, true); i >= 0 {
 		return readings[i], true
 	}
-	return Term{}, false
+	return query.Term{}, false
 }
 
 // splitLanguage finds lang:emacs lisp, whose first word happens to be a language too.
 func splitLanguage(r *review, i int) *finding {
-	remedy, ok := joinedLanguage(r.tokens[i], tokenAt(r.tokens, i+1))
+	remedy, ok := joinedLanguage(r.Tokens[i], query.TokenAt(r.Tokens, i+1))
 	if !ok {
 		return nil
 	}
-	if strings.HasSuffix(r.tokens[i].value, ",") {
+	if strings.HasSuffix(r.Tokens[i].Value, ",") {
 		return found(sure, "A space ends a list of languages. Leave it out after the comma.", remedy)
 	}
 	return found(guess, "A space ends a language's name. Write it with a hyphen, or in quotes.", remedy)

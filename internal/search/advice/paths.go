@@ -1,9 +1,11 @@
-package query
+package advice
 
 import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/spur-search/spur/internal/search/query"
 )
 
 var (
@@ -17,43 +19,43 @@ var (
 
 // wrongPath reviews the value of a path: term.
 func wrongPath(r *review, i int) *finding {
-	t := r.tokens[i]
-	if t.qualifier != "path" || t.form == slashed {
+	t := r.Tokens[i]
+	if t.Qualifier != "path" || t.Form == query.Slashed {
 		return nil
 	}
-	typed, value := r.typedValue(t), t.value
+	typed, value := r.typedValue(t), t.Value
 	mend := func(certainty confidence, hint, value string) *finding {
-		return found(certainty, hint, edit{t.valueAt, t.end, value})
+		return found(certainty, hint, edit{t.ValueAt, t.End, value})
 	}
 	const fromRoot = "Paths start at the repository's root, with no ./ before them. A leading / anchors one there."
 	switch {
 	case value == "./" || value == "." && r.Empty:
-		return found(likely, fromRoot, removal(r.tokens, i))
+		return found(likely, fromRoot, removal(r.Tokens, i))
 	case strings.HasPrefix(value, "./"):
 		return mend(likely, fromRoot, anchored(value[1:]))
 	case relativeStart.MatchString(value) && relativeStart.ReplaceAllString(value, "") != "":
 		return mend(likely, fromRoot, asValue(relativeStart.ReplaceAllString(value, "")))
-	case strings.HasPrefix(value, "!") && len(value) > 1 && !t.negated:
-		return found(likely, "To exclude paths, write -path:.", edit{t.at, t.end, "-path:" + asValue(value[1:])})
+	case strings.HasPrefix(value, "!") && len(value) > 1 && !t.Negated:
+		return found(likely, "To exclude paths, write -path:.", edit{t.At, t.End, "-path:" + asValue(value[1:])})
 	case extensionGroup.MatchString(typed):
 		return mend(likely, "A glob has no (a|b). Write {a,b}.", strings.NewReplacer("(", "{", "|", ",", ")", "}").Replace(typed))
-	case t.form == bare && pathRegexSigns.MatchString(typed) && asRegex(typed) != "":
+	case t.Form == query.Bare && pathRegexSigns.MatchString(typed) && asRegex(typed) != "":
 		return mend(likely, "A regex after path: goes between slashes. Without them it is a glob, or a part of the path.", asRegex(typed))
 	case absolutePath.MatchString(value):
 		return mend(likely, "Paths start at the repository's root, not at a disk's.", asValue(value[strings.LastIndexAny(value, `/\`)+1:]))
 	case strings.Contains(value, `\`):
 		return mend(likely, `Folders are separated by /, not by \.`, asValue(strings.ReplaceAll(value, `\`, "/")))
-	case t.form == quoted && strings.Contains(value, "*"):
+	case t.Form == query.Quoted && strings.Contains(value, "*"):
 		return mend(likely, "In quotes, * is no wildcard. In a glob, ? can stand for a space.", strings.ReplaceAll(value, " ", "?"))
-	case t.form == quoted && strings.HasPrefix(value, "/") && len(value) > 1:
+	case t.Form == query.Quoted && strings.HasPrefix(value, "/") && len(value) > 1:
 		return mend(guess, "In quotes, a leading / doesn't anchor a path at the root.", anchored(value))
 	case lineNumber.MatchString(value):
 		return mend(likely, "A path has no line number.", asValue(lineNumber.ReplaceAllString(value, "$1")))
-	case t.form == quoted:
+	case t.Form == query.Quoted:
 		return nil
 	case strings.ContainsAny(value, ",|") && !strings.Contains(value, "{"):
 		return listedPaths(t)
-	case !hasWildcard(value):
+	case !query.HasWildcard(value):
 		return nil
 	case strings.HasSuffix(value, "/"):
 		return mend(likely, "A glob must reach the end of a file's path. To take all that is in a folder, end it with /**.", value+"**")
@@ -85,28 +87,28 @@ func anchored(path string) string {
 	return path
 }
 
-func listedPaths(t token) *finding {
-	paths := strings.FieldsFunc(t.value, func(r rune) bool { return r == ',' || r == '|' })
+func listedPaths(t query.Token) *finding {
+	paths := strings.FieldsFunc(t.Value, func(r rune) bool { return r == ',' || r == '|' })
 	if len(paths) < 2 || slices.ContainsFunc(paths, func(path string) bool { return path != asValue(path) }) {
 		return nil
 	}
-	return found(likely, "path: takes one value. Join several with OR, or use a glob such as *.{a,b}.", edit{t.at, t.end, anyOf("path", paths, t.negated)})
+	return found(likely, "path: takes one value. Join several with OR, or use a glob such as *.{a,b}.", edit{t.At, t.End, anyOf("path", paths, t.Negated)})
 }
 
 var pastedFile = regexp.MustCompile(`^[\w./@-]+\.[a-zA-Z]\w*$`)
 
 // pastedPath finds a file's name as a compiler or a shell prints it: ./src/a.go:12.
 func pastedPath(r *review, i int) *finding {
-	t := r.tokens[i]
-	if !t.isWord() {
+	t := r.Tokens[i]
+	if !t.IsWord() {
 		return nil
 	}
-	path := relativeStart.ReplaceAllString(lineNumber.ReplaceAllString(t.value, "$1"), "")
+	path := relativeStart.ReplaceAllString(lineNumber.ReplaceAllString(t.Value, "$1"), "")
 	// A name with a number after it may as well be a host and a port.
 	ending := path[strings.LastIndex(path, ".")+1:]
-	isHost := !strings.Contains(t.value, "/") && (len(languagesOfExtension(ending)) == 0 || slices.Contains([]string{"com", "org", "io"}, ending))
-	if path == t.value || isHost || !pastedFile.MatchString(path) {
+	isHost := !strings.Contains(t.Value, "/") && (len(query.LanguagesOfExtension(ending)) == 0 || slices.Contains([]string{"com", "org", "io"}, ending))
+	if path == t.Value || isHost || !pastedFile.MatchString(path) {
 		return nil
 	}
-	return found(guess, "A file's path has no ./ before it and no line number after it.", edit{t.at, t.end, "path:" + path})
+	return found(guess, "A file's path has no ./ before it and no line number after it.", edit{t.At, t.End, "path:" + path})
 }

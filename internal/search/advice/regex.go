@@ -1,4 +1,4 @@
-package query
+package advice
 
 import (
 	"fmt"
@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/spur-search/spur/internal/search/query"
 )
 
 const regexHint = "A regex goes between slashes. Without them, it is searched for as it stands."
@@ -47,7 +49,7 @@ var slashEscaper = strings.NewReplacer(`\\`, `\\`, `\/`, `\/`, `/`, `\/`)
 func asRegex(source string) string {
 	source = slashEscaper.Replace(inGoSyntax(grepSyntax.Replace(source)))
 	for _, candidate := range []string{source, escapeAt(source, strayOperators(source))} {
-		if candidate == "" || wideClasses(candidate) > MaxWideClasses {
+		if candidate == "" || query.WideClasses(candidate) > query.MaxWideClasses {
 			break
 		}
 		if _, err := syntax.Parse(candidate, syntax.Perl); err == nil {
@@ -57,8 +59,8 @@ func asRegex(source string) string {
 	return ""
 }
 
-func (t token) readsContent() bool {
-	return t.kind == tokenTerm && (t.qualifier == "" || t.qualifier == "content")
+func readsContent(t query.Token) bool {
+	return t.Kind == query.TokenTerm && (t.Qualifier == "" || t.Qualifier == "content")
 }
 
 // flaggedRegex matches /regex/flags at the start of a text.
@@ -66,16 +68,16 @@ var flaggedRegex = regexp.MustCompile(`^/((?:\\.|\[[^\]]*\]|[^\\/])+)/([gimsu]{1
 
 // regexFlags finds /retry/i, which is a literal, as /usr/bin is.
 func regexFlags(r *review, i int) *finding {
-	t := r.tokens[i]
-	if t.kind != tokenTerm || t.form != bare {
+	t := r.Tokens[i]
+	if t.Kind != query.TokenTerm || t.Form != query.Bare {
 		return nil
 	}
-	match := flaggedRegex.FindStringSubmatchIndex(r.source[t.valueAt:])
+	match := flaggedRegex.FindStringSubmatchIndex(r.Source[t.ValueAt:])
 	if match == nil {
 		return nil
 	}
-	source, flags := r.source[t.valueAt+match[2]:t.valueAt+match[3]], r.source[t.valueAt+match[4]:t.valueAt+match[5]]
-	if t.qualifier == "path" && flags != "i" {
+	source, flags := r.Source[t.ValueAt+match[2]:t.ValueAt+match[3]], r.Source[t.ValueAt+match[4]:t.ValueAt+match[5]]
+	if t.Qualifier == "path" && flags != "i" {
 		return nil // It is a path such as /docs/ui.
 	}
 	if strings.Contains(flags, "s") {
@@ -85,13 +87,13 @@ func regexFlags(r *review, i int) *finding {
 		source = "(?i)" + source
 	}
 	return found(likely, "A regex takes no flags after its closing slash: with them it is searched for as it stands. Case is ignored anyway, and other flags go inside, as in /(?s)a.b/.",
-		edit{t.valueAt, t.valueAt + match[5], "/" + source + "/"})
+		edit{t.ValueAt, t.ValueAt + match[5], "/" + source + "/"})
 }
 
 func (r *review) exactCase() bool {
-	for _, t := range r.tokens {
-		if t.kind == tokenCase {
-			return t.value == "yes"
+	for _, t := range r.Tokens {
+		if t.Kind == query.TokenCase {
+			return t.Value == "yes"
 		}
 	}
 	return false
@@ -99,8 +101,8 @@ func (r *review) exactCase() bool {
 
 // brokenSlashes finds a regex that was read as words, since it has a slash too many or too few.
 func brokenSlashes(r *review, i int) *finding {
-	t := r.tokens[i]
-	if !t.readsContent() || t.form != bare || !strings.Contains(r.source[t.valueAt:], "/") {
+	t := r.Tokens[i]
+	if !readsContent(t) || t.Form != query.Bare || !strings.Contains(r.Source[t.ValueAt:], "/") {
 		return nil
 	}
 	const lacksOne = "A regex needs a slash at each end. With only one, it is searched for as it stands."
@@ -108,38 +110,38 @@ func brokenSlashes(r *review, i int) *finding {
 		if !looksLikeRegex(source) || asRegex(source) == "" {
 			return nil
 		}
-		return found(likely, hint, edit{t.valueAt, end, asRegex(source)})
+		return found(likely, hint, edit{t.ValueAt, end, asRegex(source)})
 	}
 	end := r.endOfOpenRegex(i)
-	if !strings.HasPrefix(t.value, "/") {
-		source, isClosed := strings.CutSuffix(r.source[t.valueAt:end], "/")
+	if !strings.HasPrefix(t.Value, "/") {
+		source, isClosed := strings.CutSuffix(r.Source[t.ValueAt:end], "/")
 		if !isClosed || strings.Contains(source, "/") {
 			return nil
 		}
 		return mend(lacksOne, source, end)
 	}
-	if strings.HasPrefix(t.value, "//") || strings.HasPrefix(t.value, "/*") {
+	if strings.HasPrefix(t.Value, "//") || strings.HasPrefix(t.Value, "/*") {
 		return nil // It is a comment.
 	}
 	last := i
 	for ; ; last++ {
-		stop := r.tokens[last].end
-		if stop >= end && stop > t.valueAt+1 && r.source[stop-1] == '/' {
+		stop := r.Tokens[last].End
+		if stop >= end && stop > t.ValueAt+1 && r.Source[stop-1] == '/' {
 			const hint = `A slash inside a regex is written \/. Without that, the whole is searched for as it stands.`
-			return mend(hint, r.source[t.valueAt+1:stop-1], stop)
+			return mend(hint, r.Source[t.ValueAt+1:stop-1], stop)
 		}
-		if !r.tokens[last+1].isText() {
+		if !r.Tokens[last+1].IsText() {
 			break
 		}
 	}
 	// Where a word that is plainly part of the regex follows, the regex goes on.
 	for ; last > i; last-- {
-		if looksLikeRegex(r.typed(r.tokens[last])) {
-			end = max(end, r.tokens[last].end)
+		if looksLikeRegex(r.typed(r.Tokens[last])) {
+			end = max(end, r.Tokens[last].End)
 			break
 		}
 	}
-	source := r.source[t.valueAt+1 : end]
+	source := r.Source[t.ValueAt+1 : end]
 	if strings.Contains(strings.ReplaceAll(source, `\/`, ""), "/") {
 		return nil // The first slash is one of a path.
 	}
@@ -149,48 +151,48 @@ func brokenSlashes(r *review, i int) *finding {
 // endOfOpenRegex returns where the regex that begins at token i ends. A class
 // or a choice may go on after a space, as in [^ ]+ and (get|set value)s.
 func (r *review) endOfOpenRegex(i int) int {
-	t := r.tokens[i]
+	t := r.Tokens[i]
 	isOpen := func(source string) bool {
 		return slices.ContainsFunc(strayOperators(source), func(at int) bool {
 			return source[at] == '[' || source[at] == '(' && strings.Contains(source[at:], "|")
 		})
 	}
-	for last := i; r.tokens[last].isText() || last == i; last++ {
-		if end := r.tokens[last].end; !isOpen(r.source[t.valueAt:end]) {
+	for last := i; r.Tokens[last].IsText() || last == i; last++ {
+		if end := r.Tokens[last].End; !isOpen(r.Source[t.ValueAt:end]) {
 			return end
 		}
 	}
-	return t.end
+	return t.End
 }
 
 // missingSlashes finds a regex that is written as a literal.
 func missingSlashes(r *review, i int) *finding {
-	t := r.tokens[i]
-	if !t.readsContent() || t.form == slashed {
+	t := r.Tokens[i]
+	if !readsContent(t) || t.Form == query.Slashed {
 		return nil
 	}
 	source := r.typedValue(t)
-	if t.form == quoted {
+	if t.Form == query.Quoted {
 		source = source[1 : len(source)-1]
 	}
 	if !looksLikeRegex(source) {
 		return nil
 	}
-	hint, certainty, end := regexHint, likely, t.end
+	hint, certainty, end := regexHint, likely, t.End
 	switch {
-	case t.form == quoted && len(source) > 2 && source[0] == '/' && source[len(source)-1] == '/':
+	case t.Form == query.Quoted && len(source) > 2 && source[0] == '/' && source[len(source)-1] == '/':
 		hint, source = "In quotes, a regex is searched for as it stands.", source[1:len(source)-1]
-	case t.form == quoted && !r.isCommand():
+	case t.Form == query.Quoted && !r.isCommand():
 		certainty = guess // Quotes are how one asks for text as it stands.
-	case t.form == bare:
+	case t.Form == query.Bare:
 		end = r.endOfOpenRegex(i)
-		source = r.source[t.valueAt:end]
+		source = r.Source[t.ValueAt:end]
 	}
 	regex := asRegex(source)
 	if regex == "" {
 		return nil
 	}
-	return found(certainty, hint, edit{t.valueAt, end, regex})
+	return found(certainty, hint, edit{t.ValueAt, end, regex})
 }
 
 var (
@@ -200,22 +202,22 @@ var (
 
 // wildcards finds *.go and get*Name outside path:.
 func wildcards(r *review, i int) *finding {
-	t := r.tokens[i]
-	if !t.readsContent() || t.form != bare || !strings.Contains(t.value, "*") {
+	t := r.Tokens[i]
+	if !readsContent(t) || t.Form != query.Bare || !strings.Contains(t.Value, "*") {
 		return nil
 	}
-	if t.isWord() && fileGlob.MatchString(t.value) {
-		return found(likely, "A glob works only after path:.", edit{t.at, t.at, "path:"})
+	if t.IsWord() && fileGlob.MatchString(t.Value) {
+		return found(likely, "A glob works only after path:.", edit{t.At, t.At, "path:"})
 	}
-	if !wildWord.MatchString(t.value) || strings.Contains(t.value, ".*") {
+	if !wildWord.MatchString(t.Value) || strings.Contains(t.Value, ".*") {
 		return nil
 	}
 	const hint = "* is no wildcard in a word. A word is found inside longer ones anyway, and a /regex/ can leave a gap."
-	word := strings.Trim(t.value, "*")
+	word := strings.Trim(t.Value, "*")
 	if strings.Contains(word, "*") {
 		word = "/" + strings.ReplaceAll(regexp.QuoteMeta(word), `\*`, `.*`) + "/"
 	}
-	return found(guess, hint, edit{t.valueAt, t.end, word})
+	return found(guess, hint, edit{t.ValueAt, t.End, word})
 }
 
 var (
@@ -232,28 +234,28 @@ var (
 
 // misleadingRegex finds valid regexes that mean something else in Go than in the tools that people know.
 func misleadingRegex(r *review, i int) *finding {
-	t := r.tokens[i]
-	if t.kind != tokenTerm || t.form != slashed {
+	t := r.Tokens[i]
+	if t.Kind != query.TokenTerm || t.Form != query.Slashed {
 		return nil
 	}
-	mend := func(source string) edit { return edit{t.valueAt, t.end, "/" + source + "/"} }
-	if mended := unicodeBoundaries(t.value); mended != t.value {
+	mend := func(source string) edit { return edit{t.ValueAt, t.End, "/" + source + "/"} }
+	if mended := unicodeBoundaries(t.Value); mended != t.Value {
 		return found(sure, `\b knows only ASCII letters, so beside any other it doesn't find the edge of a word.`, mend(mended))
 	}
 	switch {
-	case bareNamedClass.MatchString(t.value) && !strings.Contains(t.value, "[[") && !strings.Contains(t.value, ":]]"):
-		return found(sure, "A named class goes inside another pair of brackets, as in [[:alpha:]].", mend(bareNamedClass.ReplaceAllString(t.value, "$1[$2]")))
-	case openRepeat.MatchString(t.value):
-		return found(likely, "In Go's syntax, {,n} is text. Write {0,n}.", mend(openRepeat.ReplaceAllString(t.value, "{0,$1}")))
-	case boundaryBesideMark.MatchString(t.value):
-		return found(likely, `\b beside punctuation needs a letter or digit on its other side.`, mend(boundaryBesideMark.ReplaceAllString(t.value, "$1$2")))
-	case grepSigns.MatchString(t.value):
-		mended := grepRepeat.ReplaceAllString(grepGroup.ReplaceAllString(t.value, "($1)"), "{$1}")
+	case bareNamedClass.MatchString(t.Value) && !strings.Contains(t.Value, "[[") && !strings.Contains(t.Value, ":]]"):
+		return found(sure, "A named class goes inside another pair of brackets, as in [[:alpha:]].", mend(bareNamedClass.ReplaceAllString(t.Value, "$1[$2]")))
+	case openRepeat.MatchString(t.Value):
+		return found(likely, "In Go's syntax, {,n} is text. Write {0,n}.", mend(openRepeat.ReplaceAllString(t.Value, "{0,$1}")))
+	case boundaryBesideMark.MatchString(t.Value):
+		return found(likely, `\b beside punctuation needs a letter or digit on its other side.`, mend(boundaryBesideMark.ReplaceAllString(t.Value, "$1$2")))
+	case grepSigns.MatchString(t.Value):
+		mended := grepRepeat.ReplaceAllString(grepGroup.ReplaceAllString(t.Value, "($1)"), "{$1}")
 		return found(likely, `Unlike in grep, \|, \<, \> and \{ match those characters. Write |, \b and { for the operators.`, mend(grepSyntax.Replace(mended)))
-	case strings.Contains(t.value, `\r\n`):
-		return found(likely, `A line ends in \n alone, even in a file that was saved with \r\n.`, mend(strings.ReplaceAll(t.value, `\r\n`, `\n`)))
-	case strings.Contains(t.value, `\w`) && utf8.RuneCountInString(t.value) < len(t.value) && !strings.Contains(t.value, "["):
-		return found(guess, `\w matches only ASCII letters. \pL matches any.`, mend(strings.ReplaceAll(t.value, `\w`, `[\pL\pN_]`)))
+	case strings.Contains(t.Value, `\r\n`):
+		return found(likely, `A line ends in \n alone, even in a file that was saved with \r\n.`, mend(strings.ReplaceAll(t.Value, `\r\n`, `\n`)))
+	case strings.Contains(t.Value, `\w`) && utf8.RuneCountInString(t.Value) < len(t.Value) && !strings.Contains(t.Value, "["):
+		return found(guess, `\w matches only ASCII letters. \pL matches any.`, mend(strings.ReplaceAll(t.Value, `\w`, `[\pL\pN_]`)))
 	}
 	return unescapedCode(t, mend)
 }
@@ -266,15 +268,15 @@ var (
 )
 
 // unescapedCode finds code between slashes whose $ or () was meant as text.
-func unescapedCode(t token, mend func(string) edit) *finding {
+func unescapedCode(t query.Token, mend func(string) edit) *finding {
 	const hint = "In a regex, %s. Put a backslash before it to match the character."
 	switch {
-	case dollarStart.MatchString(t.value) && !strings.Contains(t.value, "["):
-		return found(likely, fmt.Sprintf(hint, "$ is the end of a line"), mend(dollarStart.ReplaceAllString(t.value, `$1\$$$2`)))
-	case emptyCall.MatchString(t.value):
-		return found(sure, fmt.Sprintf(hint, "a parenthesis makes a group"), mend(emptyCall.ReplaceAllString(t.value, `$1\(\)`)))
-	case plainCode.MatchString(t.value):
-		return found(likely, "In a regex, parentheses and brackets are syntax. Quotes search for code as it stands.", edit{t.valueAt, t.end, Quote(t.value)})
+	case dollarStart.MatchString(t.Value) && !strings.Contains(t.Value, "["):
+		return found(likely, fmt.Sprintf(hint, "$ is the end of a line"), mend(dollarStart.ReplaceAllString(t.Value, `$1\$$$2`)))
+	case emptyCall.MatchString(t.Value):
+		return found(sure, fmt.Sprintf(hint, "a parenthesis makes a group"), mend(emptyCall.ReplaceAllString(t.Value, `$1\(\)`)))
+	case plainCode.MatchString(t.Value):
+		return found(likely, "In a regex, parentheses and brackets are syntax. Quotes search for code as it stands.", edit{t.ValueAt, t.End, query.Quote(t.Value)})
 	}
 	return nil
 }
@@ -292,14 +294,14 @@ func unicodeBoundaries(source string) string {
 
 // severalLines finds a quoted literal with a line break, which no line can match.
 func severalLines(r *review, i int) *finding {
-	t := r.tokens[i]
-	if !t.readsContent() || t.form != quoted || !strings.Contains(t.value, "\n") {
+	t := r.Tokens[i]
+	if !readsContent(t) || t.Form != query.Quoted || !strings.Contains(t.Value, "\n") {
 		return nil
 	}
-	lines := strings.Split(t.value, "\n")
+	lines := strings.Split(t.Value, "\n")
 	for i, line := range lines {
 		lines[i] = slashEscaper.Replace(regexp.QuoteMeta(strings.Trim(line, spaces)))
 	}
 	return found(likely, `A literal is matched against each line alone. A regex with \n can span lines.`,
-		edit{t.valueAt, t.end, "/" + strings.Join(lines, `\s*\n\s*`) + "/"})
+		edit{t.ValueAt, t.End, "/" + strings.Join(lines, `\s*\n\s*`) + "/"})
 }

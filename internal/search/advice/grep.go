@@ -1,9 +1,11 @@
-package query
+package advice
 
 import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/spur-search/spur/internal/search/query"
 )
 
 const grepHint = "A query takes no command or flags of grep: they were searched for as text. Use path:, lang:, case:yes, NOT and /regex/."
@@ -31,11 +33,11 @@ var (
 func (r *review) commandLength() int {
 	start := 0
 	for _, word := range []string{"$", "git"} {
-		if r.tokens[start].isWord() && r.tokens[start].value == word {
+		if r.Tokens[start].IsWord() && r.Tokens[start].Value == word {
 			start++
 		}
 	}
-	if t := r.tokens[start]; t.isWord() && slices.Contains(grepCommands, t.value) && r.tokens[start+1].isText() {
+	if t := r.Tokens[start]; t.IsWord() && slices.Contains(grepCommands, t.Value) && r.Tokens[start+1].IsText() {
 		return start + 1
 	}
 	return 0
@@ -45,13 +47,13 @@ func (r *review) isCommand() bool { return r.commandLength() > 0 }
 
 // grepCommand finds the name of a pasted command, and the folder at its end.
 func grepCommand(r *review, i int) *finding {
-	t, length := r.tokens[i], r.commandLength()
+	t, length := r.Tokens[i], r.commandLength()
 	switch {
 	case length == 0:
 		return nil
 	case i == 0:
-		return found(likely, grepHint, edit{t.at, r.tokens[length].at, ""})
-	case i > length && t.isWord() && slices.Contains([]string{".", "./", "*", "--", "-e"}, t.value), i == length && t.value == "-e":
+		return found(likely, grepHint, edit{t.At, r.Tokens[length].At, ""})
+	case i > length && t.IsWord() && slices.Contains([]string{".", "./", "*", "--", "-e"}, t.Value), i == length && t.Value == "-e":
 		return found(likely, grepHint, r.dropping(i, i))
 	}
 	return nil
@@ -59,21 +61,21 @@ func grepCommand(r *review, i int) *finding {
 
 // dropping takes out a run of tokens. Unlike removal, it never overlaps its neighbours' edits.
 func (r *review) dropping(first, last int) edit {
-	return edit{r.tokens[first].at, r.tokens[last+1].at, ""}
+	return edit{r.Tokens[first].At, r.Tokens[last+1].At, ""}
 }
 
 // grepFlag finds the flags of grep and ripgrep, and writes what they do in the query language.
 func grepFlag(r *review, i int) *finding {
-	t := r.tokens[i]
-	if !t.isWord() || len(r.Terms) < 2 {
+	t := r.Tokens[i]
+	if !t.IsWord() || len(r.Terms) < 2 {
 		return nil
 	}
 	if f := r.valueFlag(i); f != nil {
 		return f
 	}
-	letters, isLong := longSwitches[t.value]
-	if !isLong && (commonSwitches.MatchString(t.value) || r.isCommand() && switches.MatchString(t.value)) {
-		letters = t.value[1:]
+	letters, isLong := longSwitches[t.Value]
+	if !isLong && (commonSwitches.MatchString(t.Value) || r.isCommand() && switches.MatchString(t.Value)) {
+		letters = t.Value[1:]
 	}
 	if letters == "" {
 		return nil
@@ -82,7 +84,7 @@ func grepFlag(r *review, i int) *finding {
 	switch {
 	case r.isCommand():
 		certainty = likely
-	case i == 0 && r.tokens[1].isText():
+	case i == 0 && r.Tokens[1].IsText():
 		certainty = sure
 	}
 	flag := r.dropping(i, i)
@@ -90,35 +92,35 @@ func grepFlag(r *review, i int) *finding {
 		flag.text = "case:yes "
 	}
 	edits := []edit{flag}
-	pattern := slices.IndexFunc(r.tokens[r.commandLength():], func(t token) bool { return t.isText() && !strings.HasPrefix(t.value, "-") })
+	pattern := slices.IndexFunc(r.Tokens[r.commandLength():], func(t query.Token) bool { return t.IsText() && !strings.HasPrefix(t.Value, "-") })
 	if pattern < 0 {
 		return nil
 	}
-	p := r.tokens[r.commandLength()+pattern]
+	p := r.Tokens[r.commandLength()+pattern]
 	if strings.Contains(letters, "v") {
-		edits = append(edits, edit{p.at, p.at, "NOT "})
+		edits = append(edits, edit{p.At, p.At, "NOT "})
 	}
-	if word := strings.Trim(p.value, "'"); strings.Contains(letters, "w") && !strings.ContainsFunc(word, func(c rune) bool { return !isWordRune(c) }) {
-		edits = append(edits, edit{p.at, p.end, wholeWord(word)})
+	if word := strings.Trim(p.Value, "'"); strings.Contains(letters, "w") && !strings.ContainsFunc(word, func(c rune) bool { return !query.IsWordRune(c) }) {
+		edits = append(edits, edit{p.At, p.End, wholeWord(word)})
 	}
 	return found(certainty, grepHint, edits...)
 }
 
 // valueFlag reviews --include=*.go, -t go and the like.
 func (r *review) valueFlag(i int) *finding {
-	flag, value, last := r.tokens[i].value, "", i
+	flag, value, last := r.Tokens[i].Value, "", i
 	if match := joinedValue.FindStringSubmatch(flag); match != nil {
 		flag, value = match[1]+match[3]+match[5], match[2]+match[4]+match[6]
-	} else if next := r.tokens[i+1]; next.isText() {
-		value, last = next.value, i+1
+	} else if next := r.Tokens[i+1]; next.IsText() {
+		value, last = next.Value, i+1
 	}
 	qualifier, ok := valueFlags[flag]
 	value = strings.ReplaceAll(strings.Trim(value, `'"`), `\*`, "*")
-	_, isLanguage := LookUpLanguage(strings.ToLower(value))
+	_, isLanguage := query.LookUpLanguage(strings.ToLower(value))
 	switch {
 	case !ok, value == "":
 		return nil
-	case strings.HasSuffix(qualifier, "lang:") && !isLanguage && len(languagesOfExtension(value)) == 0:
+	case strings.HasSuffix(qualifier, "lang:") && !isLanguage && len(query.LanguagesOfExtension(value)) == 0:
 		return nil
 	case qualifier == "" && (!r.isCommand() || flag != "--color" && strings.Trim(value, "0123456789") != ""):
 		return nil
@@ -136,5 +138,5 @@ func (r *review) valueFlag(i int) *finding {
 	if flag == "--exclude-dir" {
 		value = strings.TrimSuffix(value, "/") + "/**"
 	}
-	return found(certainty, grepHint, edit{r.tokens[i].at, r.tokens[last].end, qualifier + asValue(value)})
+	return found(certainty, grepHint, edit{r.Tokens[i].At, r.Tokens[last].End, qualifier + asValue(value)})
 }

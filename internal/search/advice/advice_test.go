@@ -1,4 +1,4 @@
-package query
+package advice
 
 import (
 	"errors"
@@ -14,14 +14,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/search/query"
 )
 
 var update = flag.Bool("update", false, "rewrite testdata/advice.txt with today's advice; read the difference before you keep it")
 
+func mustParse(t *testing.T, src string) *query.Query {
+	q, err := Parse(src)
+	require.NoError(t, err, src)
+	return q
+}
+
 // isReadable stands for a caller who can read three repositories.
-func isReadable(term Term) bool {
+func isReadable(term query.Term) bool {
 	return slices.ContainsFunc([]string{"acme/api", "acme/web", "corp/bank/web"}, func(repo string) bool {
-		return term.Kind == Repo && repo == term.Name || term.Kind == Org && strings.Split(repo, "/")[0] == term.Name
+		return term.Kind == query.Repo && repo == term.Name || term.Kind == query.Org && strings.Split(repo, "/")[0] == term.Name
 	})
 }
 
@@ -31,18 +38,18 @@ func adviceOn(src string, empty bool) (advice Advice, refused bool) {
 	if refusal, ok := errors.AsType[*api.Error](err); ok {
 		return Advice{refusal.Hint, refusal.Suggestion}, true
 	}
-	facts := Facts{Empty: empty, Readable: func(terms []Term) (readable []bool) {
+	facts := Facts{Empty: empty, Readable: func(terms []query.Term) (readable []bool) {
 		for _, term := range terms {
 			readable = append(readable, isReadable(term))
 		}
 		return readable
 	}}
 	for i, term := range q.Terms {
-		if (term.Kind == Repo || term.Kind == Org) && !isReadable(term) {
+		if (term.Kind == query.Repo || term.Kind == query.Org) && !isReadable(term) {
 			facts.Absent = append(facts.Absent, uint32(i))
 		}
 	}
-	return q.Advise(facts), false
+	return For(q, facts), false
 }
 
 // codePoint is how the transcript spells a character that can't be seen, as in <00a0>.
@@ -97,13 +104,31 @@ func TestAdviceOnQueriesAsPeopleTypeThem(t *testing.T) {
 	require.Equal(t, len(wantLines), len(gotLines))
 }
 
+func TestABadRegexIsExplained(t *testing.T) {
+	for _, c := range []struct{ src, message, hint string }{
+		{`é /\w+Error(/`, "column 12: bad regex: missing closing )", `/\w+Error\(/`},
+		{`path:/a)[/`, "column 8", `/a\)\[/`},
+		{`/*.go/`, "column 2", `/\*.go/`},
+		{`/c++/`, "column 3", `/c\+\+/`},
+		{`/a(?=b)/`, "column 3", "lookahead"},
+		{`/(a)\1/`, "column 5", "backreferences"},
+		{`/a{1001}/`, "repeat count", "1000"},
+	} {
+		_, err := Parse(c.src)
+		var refusal *api.Error
+		require.ErrorAs(t, err, &refusal, c.src)
+		require.Contains(t, refusal.Message, c.message, c.src)
+		require.Contains(t, refusal.Hint, c.hint, c.src)
+	}
+}
+
 func TestRemovalTakesSpareOperatorsWithIt(t *testing.T) {
 	for src, want := range map[string]string{
 		`x a`: `a`, `a  x   b`: `a   b`, `a AND x`: `a`, `x AND a`: `a`, `a OR x`: `a`, `x OR a`: `a`, `a OR x OR b`: `a OR b`,
 		`a OR x b`: `a OR b`, `a OR x AND b`: `a OR b`, `a x OR b`: `a OR b`, `a NOT (x) b`: `a b`, `(x a) b`: `(a) b`, `(a OR NOT x) b`: `(a) b`,
 	} {
-		tokens := mustParse(t, src).tokens
-		i := slices.IndexFunc(tokens, func(t token) bool { return t.value == "x" })
+		tokens := mustParse(t, src).Tokens
+		i := slices.IndexFunc(tokens, func(t query.Token) bool { return t.Value == "x" })
 		require.Equal(t, want, apply(src, []edit{removal(tokens, i)}), src)
 	}
 }
@@ -111,7 +136,7 @@ func TestRemovalTakesSpareOperatorsWithIt(t *testing.T) {
 func TestAdviceAsksAboutFewNames(t *testing.T) {
 	var asked int
 	q := mustParse(t, strings.Repeat("repo:https://host/"+strings.Repeat("a/", 20)+" OR ", 100)+"x")
-	q.Advise(Facts{Readable: func(terms []Term) []bool {
+	For(q, Facts{Readable: func(terms []query.Term) []bool {
 		asked += len(terms)
 		return nil
 	}})
@@ -127,7 +152,7 @@ func FuzzSuggestionsParse(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, src string, empty bool) {
 		advice, _ := adviceOn(src, empty)
-		require.Less(t, len(advice.Hint), 2*MaxLength+1000)
+		require.Less(t, len(advice.Hint), 2*query.MaxLength+1000)
 		if advice.Suggestion != "" {
 			require.NotEmpty(t, advice.Hint)
 			require.NotEqual(t, src, advice.Suggestion)

@@ -1,10 +1,12 @@
-package query
+package advice
 
 import (
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/spur-search/spur/internal/search/query"
 )
 
 // synonyms maps the qualifiers of GitHub's older search, Sourcegraph, Zoekt, GitLab,
@@ -35,8 +37,8 @@ var qualifierLike = regexp.MustCompile(`(?s)^([-!]?)([a-zA-Z]+)([:=])([^:=/].*|/
 
 // foreignQualifier finds a literal that was meant as a qualifier.
 func foreignQualifier(r *review, i int) *finding {
-	t := r.tokens[i]
-	if !t.isWord() || !strings.ContainsAny(r.typed(t), ":=") {
+	t := r.Tokens[i]
+	if !t.IsWord() || !strings.ContainsAny(r.typed(t), ":=") {
 		return nil
 	}
 	match := qualifierLike.FindStringSubmatch(r.typed(t))
@@ -50,9 +52,9 @@ func foreignQualifier(r *review, i int) *finding {
 	}
 	preface := fmt.Sprintf("%s%s%s is not a qualifier here, so it was searched for as text. ", strings.Trim(match[1], "-"), brief(typedName), separator)
 	replace := func(certainty confidence, advice, with string) *finding {
-		return found(certainty, preface+advice, edit{t.at, t.end, with})
+		return found(certainty, preface+advice, edit{t.At, t.End, with})
 	}
-	if own, _ := cutQualifier(name + ":x"); own != "" {
+	if own, _ := query.CutQualifier(name + ":x"); own != "" {
 		if separator == "=" {
 			return replace(guess, "Use "+own+":.", sign+own+":"+value)
 		}
@@ -66,7 +68,7 @@ func foreignQualifier(r *review, i int) *finding {
 	}
 	reason := whyLeaveOut(name, strings.ToLower(value))
 	if reason != "" && len(r.Terms) > 1 && (r.Empty || !r.Terms[r.termOf(t)].Positive) {
-		return found(likely, preface+reason, removal(r.tokens, i))
+		return found(likely, preface+reason, removal(r.Tokens, i))
 	}
 	if reason != "" {
 		return found(guess, preface+reason)
@@ -80,7 +82,7 @@ func foreignQualifier(r *review, i int) *finding {
 // translate writes another tool's qualifier as Spur's, or returns "" if it has none for it.
 func translate(name, value, sign string) (advice, with string) {
 	lower := strings.ToLower(value)
-	_, isLanguage := LookUpLanguage(lower)
+	_, isLanguage := query.LookUpLanguage(lower)
 	// not writes a negated literal, which a dash can't.
 	not := strings.ReplaceAll(sign, "-", "NOT ")
 	if own, ok := synonyms[name]; ok {

@@ -1,10 +1,16 @@
-package query
+// Package advice says why a query probably doesn't mean what its author wanted, and suggests one that does.
+//
+// It is pure, and changes nothing about what a query matches. It knows only the query and some
+// Facts, so it can tell a caller only what those do. Every suggestion parses, and keeps the query's scope.
+package advice
 
 import (
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/spur-search/spur/internal/search/query"
 )
 
 // Advice says why a query probably doesn't mean what its author wanted.
@@ -16,16 +22,17 @@ type Advice struct {
 	Suggestion string
 }
 
-// Facts is what a search has learned that bears on advice. Advice depends on nothing
-// but these and the query, so it can tell a caller only what these do.
+// Facts is what a search has learned that bears on advice.
 type Facts struct {
 	// Empty means that the search found nothing.
 	Empty bool
+	// Obstacles are those that an empty search found in its scope.
+	Obstacles query.Obstacles
 	// Absent indexes the Repo and Org terms that name nothing that the caller can read.
 	Absent []uint32
 	// Readable, if set, reports which of some Repo and Org terms name something that the
 	// caller can read. It chooses among readings of a mistyped name, and may return nil.
-	Readable func([]Term) []bool
+	Readable func([]query.Term) []bool
 }
 
 const (
@@ -71,11 +78,17 @@ var queryRules = []func(r *review) *finding{
 	halfScoped,
 }
 
-// Advise looks for the mistakes that people make: habits of other tools, and the marks that pasting leaves.
-func (q *Query) Advise(facts Facts) Advice { return advise(q.source, q, nil, facts) }
+// For looks for the mistakes that people make: habits of other tools, and the marks that pasting leaves.
+func For(q *query.Query, facts Facts) Advice {
+	advice := advise(q.Source, q, nil, facts)
+	if facts.Empty {
+		advice.Hint = strings.TrimSpace(advice.Hint + " " + strings.Join(obstacleHints(q, facts.Obstacles), " "))
+	}
+	return advice
+}
 
 // advise takes src with the result of parsing it, and mends it round by round.
-func advise(src string, q *Query, err error, facts Facts) Advice {
+func advise(src string, q *query.Query, err error, facts Facts) Advice {
 	r := &review{Facts: facts, absent: map[string]bool{}}
 	for _, i := range facts.Absent {
 		r.absent[q.Terms[i].String()] = true
@@ -96,7 +109,7 @@ func advise(src string, q *Query, err error, facts Facts) Advice {
 			break
 		}
 		text = mended
-		q, err = parse(text)
+		q, err = query.Parse(text)
 		if err == nil {
 			suggestion = text
 		}
@@ -108,7 +121,7 @@ func advise(src string, q *Query, err error, facts Facts) Advice {
 type review struct {
 	Facts
 	// Query is the query as mended so far.
-	*Query
+	*query.Query
 	// absent holds the terms, in print, that are known to name nothing.
 	absent map[string]bool
 	// lookups counts the calls to Readable.
@@ -123,8 +136,8 @@ func (r *review) findings(text string, err error, mayGuess bool) []*finding {
 	if groups := groupedValues(r, text); len(groups) > 0 {
 		return groups
 	}
-	if fault, ok := errors.AsType[*refusal](err); ok {
-		return []*finding{found(sure, fault.hint, fault.remedy)}
+	if fault, ok := errors.AsType[*query.Fault](err); ok {
+		return []*finding{refusal{fault, text}.finding()}
 	}
 	var kept, guesses []*finding
 	keep := func(f *finding, unproven bool) {
@@ -137,8 +150,8 @@ func (r *review) findings(text string, err error, mayGuess bool) []*finding {
 		}
 	}
 	mendedTo := 0
-	for i, t := range r.tokens {
-		if t.kind == tokenEnd || t.at < mendedTo {
+	for i, t := range r.Tokens {
+		if t.Kind == query.TokenEnd || t.At < mendedTo {
 			continue
 		}
 		f := r.firstFinding(i)
@@ -146,7 +159,7 @@ func (r *review) findings(text string, err error, mayGuess bool) []*finding {
 			continue
 		}
 		keep(f, r.Empty || !r.required(t))
-		if len(f.edits) > 0 && f.edits[0].start >= t.at && f.edits[0].text != "" {
+		if len(f.edits) > 0 && f.edits[0].start >= t.At && f.edits[0].text != "" {
 			mendedTo = f.edits[0].end
 		}
 	}
@@ -173,15 +186,15 @@ func (r *review) firstFinding(i int) *finding {
 }
 
 // required reports whether every result satisfies the term of token t. It is true of other tokens.
-func (r *review) required(t token) bool {
-	return t.kind != tokenTerm || r.Requires(func(term int) bool { return r.Terms[term].at == t.at })
+func (r *review) required(t query.Token) bool {
+	return t.Kind != query.TokenTerm || r.Requires(func(term int) bool { return r.Terms[term].At == t.At })
 }
 
 // typed returns a token as it stands in the query.
-func (r *review) typed(t token) string { return r.source[t.at:t.end] }
+func (r *review) typed(t query.Token) string { return r.Source[t.At:t.End] }
 
 // typedValue returns what follows a token's qualifier, with its quotes and escapes.
-func (r *review) typedValue(t token) string { return r.source[t.valueAt:t.end] }
+func (r *review) typedValue(t query.Token) string { return r.Source[t.ValueAt:t.End] }
 
 // brief shortens a part of a query for use in a hint.
 func brief(text string) string {

@@ -1,4 +1,4 @@
-package query
+package advice
 
 import (
 	"fmt"
@@ -8,6 +8,8 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
+
+	"github.com/spur-search/spur/internal/search/query"
 )
 
 // singlyQuoted matches a whole term, or a qualifier's value, in ‘these’ quotes.
@@ -25,7 +27,7 @@ func oddCharacters(r *review, text string) (findings []*finding) {
 	}
 	byHint := map[string]*finding{}
 	skipTo := 0
-	var t token
+	var t query.Token
 	for at, c := range text {
 		plain, hint := plainCharacter(c)
 		if hint == "" || at < skipTo {
@@ -34,14 +36,14 @@ func oddCharacters(r *review, text string) (findings []*finding) {
 		if enclosing[at] {
 			plain = `"`
 		}
-		if r.Query != nil && at >= t.end {
-			t = r.tokens[indexOf(r.tokens, at+1)-1]
+		if r.Query != nil && at >= t.End {
+			t = r.Tokens[query.IndexOf(r.Tokens, at+1)-1]
 			if r.isDeliberate(t) {
-				skipTo = t.end
+				skipTo = t.End
 				continue
 			}
 		}
-		if t.form == quoted && plain == `"` {
+		if t.Form == query.Quoted && plain == `"` {
 			plain = `\"`
 		}
 		if byHint[hint] == nil {
@@ -54,14 +56,14 @@ func oddCharacters(r *review, text string) (findings []*finding) {
 }
 
 // isDeliberate reports whether the odd characters of a token are probably what is searched for.
-func (r *review) isDeliberate(t token) bool {
+func (r *review) isDeliberate(t query.Token) bool {
 	switch {
-	case t.qualifier == "repo", t.qualifier == "org", t.qualifier == "user":
+	case t.Qualifier == "repo", t.Qualifier == "org", t.Qualifier == "user":
 		return false
-	case utf8.RuneCountInString(t.value) == 1 && len(r.Terms) == 1, t.form == slashed && strings.ContainsAny(t.value, "[|"):
+	case utf8.RuneCountInString(t.Value) == 1 && len(r.Terms) == 1, t.Form == query.Slashed && strings.ContainsAny(t.Value, "[|"):
 		return true
 	default:
-		return !r.Empty && (r.required(t) || utf8.RuneCountInString(t.value) == 1)
+		return !r.Empty && (r.required(t) || utf8.RuneCountInString(t.Value) == 1)
 	}
 }
 
@@ -69,7 +71,7 @@ func (r *review) isDeliberate(t token) bool {
 func plainCharacter(c rune) (plain, hint string) {
 	const quotes = "Typographic quotes are searched for as they stand. Only straight ones quote a phrase, or match those in code."
 	switch {
-	case c >= ' ' && c <= '~', c < ' ' && isSpace(byte(c)):
+	case c >= ' ' && c <= '~', c < ' ' && strings.ContainsRune(spaces, c):
 		return "", ""
 	case strings.ContainsRune("“”„‟«»″＂", c):
 		return `"`, quotes
@@ -90,33 +92,33 @@ func plainCharacter(c rune) (plain, hint string) {
 
 // singleQuotes finds 'a phrase' or `a phrase`, whose quotes are searched for, and whose spaces split it.
 func singleQuotes(r *review, i int) *finding {
-	t := r.tokens[i]
-	if t.kind != tokenTerm || t.form != bare || !strings.ContainsAny(t.value[:1], "'`") {
+	t := r.Tokens[i]
+	if t.Kind != query.TokenTerm || t.Form != query.Bare || !strings.ContainsAny(t.Value[:1], "'`") {
 		return nil
 	}
-	phrase, rest, closed := strings.Cut(r.source[t.valueAt+1:], t.value[:1])
-	end := len(r.source) - len(rest)
-	if !closed || phrase == "" || end < t.end || r.tokens[indexOf(r.tokens, end)-1].end != end {
+	phrase, rest, closed := strings.Cut(r.Source[t.ValueAt+1:], t.Value[:1])
+	end := len(r.Source) - len(rest)
+	if !closed || phrase == "" || end < t.End || r.Tokens[query.IndexOf(r.Tokens, end)-1].End != end {
 		return nil
 	}
 	const hint = "Only double quotes quote a phrase. Others are searched for as they stand."
 	switch {
-	case t.qualifier != "" && t.qualifier != "content":
-		return found(likely, hint, edit{t.valueAt, end, asValue(phrase)})
+	case t.Qualifier != "" && t.Qualifier != "content":
+		return found(likely, hint, edit{t.ValueAt, end, asValue(phrase)})
 	case looksLikeRegex(phrase) && asRegex(phrase) != "":
-		return found(likely, hint+" "+regexHint, edit{t.valueAt, end, asRegex(phrase)})
-	case end > t.end || r.isCommand():
-		return found(likely, hint, edit{t.valueAt, end, Quote(phrase)})
+		return found(likely, hint+" "+regexHint, edit{t.ValueAt, end, asRegex(phrase)})
+	case end > t.End || r.isCommand():
+		return found(likely, hint, edit{t.ValueAt, end, query.Quote(phrase)})
 	}
-	return found(guess, hint, edit{t.valueAt, end, Quote(phrase)})
+	return found(guess, hint, edit{t.ValueAt, end, query.Quote(phrase)})
 }
 
 // escapedSpace finds my\ docs, as a shell writes it.
 func escapedSpace(r *review, i int) *finding {
-	t, next := r.tokens[i], tokenAt(r.tokens, i+1)
-	if t.kind != tokenTerm || t.form != bare || len(t.value) < 2 || !strings.HasSuffix(t.value, `\`) || !next.isWord() || next.at != t.end+1 {
+	t, next := r.Tokens[i], query.TokenAt(r.Tokens, i+1)
+	if t.Kind != query.TokenTerm || t.Form != query.Bare || len(t.Value) < 2 || !strings.HasSuffix(t.Value, `\`) || !next.IsWord() || next.At != t.End+1 {
 		return nil
 	}
 	return found(likely, "A backslash doesn't escape a space. Put the phrase in quotes.",
-		edit{t.valueAt, next.end, Quote(strings.TrimSuffix(t.value, `\`) + " " + next.value)})
+		edit{t.ValueAt, next.End, query.Quote(strings.TrimSuffix(t.Value, `\`) + " " + next.Value)})
 }

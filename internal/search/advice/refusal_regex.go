@@ -1,38 +1,33 @@
-package query
+package advice
 
 import (
-	"errors"
 	"fmt"
 	"regexp"
 	"regexp/syntax"
 	"strings"
+
+	"github.com/spur-search/spur/internal/search/query"
 )
 
-// invalidRegex explains why the regex in t doesn't parse.
-func invalidRegex(src string, t token, err error) error {
-	var fault *syntax.Error
-	if !errors.As(err, &fault) {
-		return invalid(src, t.at, "Use Go (RE2) syntax.", "%v", err)
-	}
-	start := t.at + strings.IndexByte(src[t.at:], '/') + 1
-	at := max(strings.Index(t.value, fault.Expr), 0)
-	hint := "Use Go (RE2) syntax, or put the text in quotes to search for it as it stands."
-	mended := inGoSyntax(t.value)
-	switch fault.Code {
+// explainRegex says better than the parser can why a regex is refused, and returns it mended.
+func explainRegex(src string, fault *query.Fault) (explained query.Fault, mended string) {
+	t := fault.Token
+	explained, mended = *fault, inGoSyntax(t.Value)
+	switch fault.Regex {
 	case syntax.ErrMissingParen, syntax.ErrUnexpectedParen, syntax.ErrMissingBracket, syntax.ErrMissingRepeatArgument, syntax.ErrInvalidRepeatOp:
-		if strays := strayOperators(t.value); len(strays) > 0 {
-			at = strays[0]
-			mended = escapeAt(t.value, strays)
-			hint = fmt.Sprintf(`To match %c itself, escape it as \%[1]c, like this: /%s/`, t.value[at], mended)
+		if strays := strayOperators(t.Value); len(strays) > 0 {
+			mended = escapeAt(t.Value, strays)
+			hint := fmt.Sprintf(`To match %c itself, escape it as \%[1]c, like this: /%s/`, t.Value[strays[0]], mended)
+			explained = *query.Invalid(src, t.ValueAt+1+strays[0], hint, "bad regex: %s", fault.Regex)
 		}
 	case syntax.ErrInvalidPerlOp, syntax.ErrInvalidNamedCapture:
-		hint = "Go (RE2) syntax has no lookahead or lookbehind. To exclude files, add NOT and a second term."
+		explained.Hint = "Go (RE2) syntax has no lookahead or lookbehind. To exclude files, add NOT and a second term."
 	case syntax.ErrInvalidEscape:
-		hint = `Go (RE2) syntax has no such escape, and no backreferences. Write \\ to match a backslash.`
+		explained.Hint = `Go (RE2) syntax has no such escape, and no backreferences. Write \\ to match a backslash.`
 	case syntax.ErrInvalidRepeatSize:
-		hint = "A repeat goes up to 1000, nested ones multiplied, and its minimum comes first."
+		explained.Hint = "A repeat goes up to 1000, nested ones multiplied, and its minimum comes first."
 	}
-	return invalid(src, start+at, hint, "bad regex: %s", fault.Code).mend(edit{t.valueAt, t.end, "/" + mended + "/"})
+	return explained, mended
 }
 
 var (
@@ -60,7 +55,7 @@ func strayOperators(source string) []int {
 			i++
 		case '[':
 			if !unclosed {
-				end := i + classLength(source[i:])
+				end := i + query.ClassLength(source[i:])
 				unclosed = end > len(source)
 				if !unclosed {
 					i = end - 1

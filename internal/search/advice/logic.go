@@ -1,10 +1,12 @@
-package query
+package advice
 
 import (
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/spur-search/spur/internal/search/query"
 )
 
 // extensionGlob matches a glob such as *.go. No path matches two different ones.
@@ -13,30 +15,30 @@ var extensionGlob = regexp.MustCompile(`^\*\.\w+$`)
 // contradiction finds terms that an AND requires together, and that no file can satisfy at once.
 func contradiction(r *review) *finding { return r.contradictionIn(r.Root) }
 
-func (r *review) contradictionIn(e *Expr) *finding {
-	var leaves []Term
+func (r *review) contradictionIn(e *query.Expr) *finding {
+	var leaves []query.Term
 	for _, kid := range e.Kids {
 		if f := r.contradictionIn(kid); f != nil {
 			return f
 		}
-		if e.Op == And && kid.Op == Leaf {
+		if e.Op == query.And && kid.Op == query.Leaf {
 			leaves = append(leaves, r.Terms[kid.Term])
 		}
 	}
 	for i, first := range leaves {
-		rivals := slices.DeleteFunc(slices.Clone(leaves[i+1:]), func(other Term) bool { return !exclusive(first, other) })
+		rivals := slices.DeleteFunc(slices.Clone(leaves[i+1:]), func(other query.Term) bool { return !exclusive(first, other) })
 		if len(rivals) == 0 {
 			continue
 		}
-		t := r.tokens[indexOf(r.tokens, first.at)]
+		t := r.Tokens[query.IndexOf(r.Tokens, first.At)]
 		either := []string{r.typed(t)}
 		var edits []edit
 		for _, rival := range rivals {
-			at := indexOf(r.tokens, rival.at)
-			either = append(either, r.typed(r.tokens[at]))
-			edits = append(edits, removal(r.tokens, at))
+			at := query.IndexOf(r.Tokens, rival.At)
+			either = append(either, r.typed(r.Tokens[at]))
+			edits = append(edits, removal(r.Tokens, at))
 		}
-		edits = append(edits, edit{t.at, t.end, "(" + strings.Join(either, " OR ") + ")"})
+		edits = append(edits, edit{t.At, t.End, "(" + strings.Join(either, " OR ") + ")"})
 		hint := fmt.Sprintf("No file has both %s and %s. To search both, use OR: (%[1]s OR %[2]s).", brief(either[0]), brief(either[1]))
 		if e == r.Root {
 			return found(likely, hint, edits...) // Results would show that one language includes the other.
@@ -46,18 +48,18 @@ func (r *review) contradictionIn(e *Expr) *finding {
 	return nil
 }
 
-func exclusive(a, b Term) bool {
-	if a.Kind == Org && b.Kind == Repo {
+func exclusive(a, b query.Term) bool {
+	if a.Kind == query.Org && b.Kind == query.Repo {
 		a, b = b, a
 	}
 	switch {
-	case (a.Kind == Repo || a.Kind == Org) && (!isPossible(a) || !isPossible(b)):
+	case (a.Kind == query.Repo || a.Kind == query.Org) && (!isPossible(a) || !isPossible(b)):
 		return false // The fault is in a name.
-	case a.Kind == Repo && b.Kind == Org:
+	case a.Kind == query.Repo && b.Kind == query.Org:
 		return !strings.HasPrefix(a.Name, b.Name+"/")
 	case a.Kind != b.Kind:
 		return false
-	case a.Kind == Path:
+	case a.Kind == query.Path:
 		x, y := a.Pattern.String(), b.Pattern.String()
 		return extensionGlob.MatchString(x) && extensionGlob.MatchString(y) && !strings.EqualFold(x, y)
 	default:
@@ -67,11 +69,11 @@ func exclusive(a, b Term) bool {
 
 // halfScoped finds "a OR b repo:x", whose qualifier limits only b.
 func halfScoped(r *review) *finding {
-	isScope := func(t token) bool {
-		return t.kind == tokenCase || t.qualifier != "" && t.qualifier != "content" && !t.isSymbol()
+	isScope := func(t query.Token) bool {
+		return t.Kind == query.TokenCase || t.Qualifier != "" && t.Qualifier != "content" && !t.IsSymbol()
 	}
-	tokens := r.tokens[:len(r.tokens)-1]
-	first := slices.IndexFunc(tokens, func(t token) bool { return !isScope(t) })
+	tokens := r.Tokens[:len(r.Tokens)-1]
+	first := slices.IndexFunc(tokens, func(t query.Token) bool { return !isScope(t) })
 	if first < 0 {
 		return nil
 	}
@@ -79,8 +81,8 @@ func halfScoped(r *review) *finding {
 	for isScope(tokens[end-1]) {
 		end--
 	}
-	hasQualifier := func(tokens []token) bool {
-		return slices.ContainsFunc(tokens, func(t token) bool { return t.kind == tokenTerm })
+	hasQualifier := func(tokens []query.Token) bool {
+		return slices.ContainsFunc(tokens, func(t query.Token) bool { return t.Kind == query.TokenTerm })
 	}
 	// With qualifiers on both sides, each side may well have its own.
 	if hasQualifier(tokens[:first]) == hasQualifier(tokens[end:]) {
@@ -92,11 +94,11 @@ func halfScoped(r *review) *finding {
 		return nil
 	}
 	for i, t := range choices {
-		if i%2 == 0 && (t.kind != tokenTerm || isScope(t)) || i%2 == 1 && t.kind != tokenOr {
+		if i%2 == 0 && (t.Kind != query.TokenTerm || isScope(t)) || i%2 == 1 && t.Kind != query.TokenOr {
 			return nil
 		}
 	}
-	start, stop := tokens[first].at, tokens[end-1].end
+	start, stop := tokens[first].At, tokens[end-1].End
 	return found(sure, "AND binds tighter than OR, so the qualifiers limit only the term beside them. Put the choices in parentheses.",
-		edit{start, stop, "(" + r.source[start:stop] + ")"})
+		edit{start, stop, "(" + r.Source[start:stop] + ")"})
 }
