@@ -14,6 +14,7 @@ import (
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/base/terminal"
 	"github.com/spur-search/spur/internal/present"
+	"github.com/spur-search/spur/internal/search/advice"
 	"github.com/spur-search/spur/internal/search/planner"
 	"github.com/spur-search/spur/internal/search/query"
 )
@@ -240,15 +241,27 @@ func explainCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			parsed, err := query.Parse(written)
+			parsed, err := advice.Parse(written)
 			if err != nil {
 				return err
 			}
-			_, err = fmt.Fprint(cmd.OutOrStdout(), safeLines(planner.Explain(parsed)))
+			_, err = fmt.Fprint(cmd.OutOrStdout(), safeLines(planner.Explain(parsed)+explainAdvice(parsed)))
 			return outputError(err)
 		},
 	}
 	takeQuery(cmd)
 	q.register(cmd.Flags())
 	return cmd
+}
+
+// explainAdvice returns what a search would be told if it found nothing.
+func explainAdvice(q *query.Query) (text string) {
+	ifEmpty := advice.For(q, advice.Facts{Empty: true})
+	if ifEmpty.Hint != "" {
+		text = "if nothing is found: " + ifEmpty.Hint + "\n"
+	}
+	if ifEmpty.Suggestion != "" {
+		text += "then try: " + ifEmpty.Suggestion + "\n"
+	}
+	return text
 }

@@ -15,16 +15,17 @@ import (
 
 func TestQueriesAsPeopleTypeThem(t *testing.T) {
 	inWorlds(t, map[string]func(*world){
-		"lists of languages":     listsOfLanguages,
-		"braces":                 braces,
-		"unicode forms":          unicodeForms,
-		"strings in pasted code": inFile("die(\"bad input\");\ndie(\"bad\"); // input\");\n", lines{`die("bad input");`: "1", `(die("bad input"); OR absent)`: "1"}),
-		"slashes in a regex":     slashesInARegex,
-		"habits and pasting":     habitsAndPasting,
-		"wrong names":            wrongNames,
-		"unreadable names":       adviceHidesUnreadable,
-		"misleading results":     misleadingResults,
-		"refusals":               refusalsSuggest,
+		"lists of languages":       listsOfLanguages,
+		"braces":                   braces,
+		"unicode forms":            unicodeForms,
+		"strings in pasted code":   inFile("die(\"bad input\");\ndie(\"bad\"); // input\");\n", lines{`die("bad input");`: "1", `(die("bad input"); OR absent)`: "1"}),
+		"slashes in a regex":       slashesInARegex,
+		"pasted code and messages": pastedCode,
+		"habits and pasting":       habitsAndPasting,
+		"wrong names":              wrongNames,
+		"unreadable names":         adviceHidesUnreadable,
+		"misleading results":       misleadingResults,
+		"refusals":                 refusalsSuggest,
 	})
 }
 
@@ -145,6 +146,27 @@ func slashesInARegex(w *world) {
 	w.suggests(`/free\(`, "each end", `/free\(/`, "r/b:2")
 }
 
+func pastedCode(w *world) {
+	w.push("r", files{
+		"a.go":  "func f() {\n\tif (err != nil) {\n\t\tlog.Printf(\"Could not allocate %d pages\", n)\n\t\tlog.Print(\"unknown user \" + name + \" in the group\")\n",
+		"b.sql": "WHERE price > 1 AND\n",
+		"c.lua": "function total() end\n",
+	})
+	w.finds(`if (err != nil`, "r/a.go:2")
+	w.finds(`price > 1 AND`, "r/b.sql:1")
+	w.suggests(`Could not allocate 15721 pages repo:@/r`, "values", `/Could not allocate .+ pages/ repo:@/r`, "r/a.go:3")
+	w.finds(w.advice(`unknown user alice in the group`).Suggestion, "r/a.go:4")
+	w.suggests(`type:symbol f`, "symbol:", `symbol:f`, "r/a.go:1")
+	w.suggests(`symbol:total lang:lua`, "no definitions in Lua", `total lang:lua`, "r/c.lua:1")
+
+	var answer struct {
+		Sure bool `json:"suggestion_sure"`
+	}
+	require.NoError(w, json.Unmarshal(w.lastLine("search", "f()"), &answer))
+	require.True(w, answer.Sure)
+	w.suggests(`f()`, "definition", `symbol:f`, "r/a.go:1")
+}
+
 func wrongNames(w *world) {
 	w.push("flink", files{"a": "tok\n"})
 	w.push("bank/web", files{"b": "tok\n"})
@@ -155,7 +177,7 @@ func wrongNames(w *world) {
 	w.suggests(`tok repo:@/bank`, "whole", `tok org:@`, all...)
 	w.suggests(`tok org:@/bank`, "first part", `tok org:@`, all...)
 	w.suggests(`tok org:@x`, "@x", `tok`, all...)
-	w.suggests(`tok repo:flink`, "full name", `tok`, all...)
+	w.suggests(`tok repo:flink`, "full name", `tok repo:@/flink`, "flink/a:1")
 	w.suggests(`tok repo:@/flink.git`, ".git", `tok repo:@/flink`, "flink/a:1")
 	w.suggests(`tok repo:@/flink/src`, "@/flink/src", `tok repo:@/flink`, "flink/a:1")
 	w.suggests(`tok repo:https://host/@/bank/web/-/tree/main`, "URL", `tok repo:@/bank/web`, "bank/web/b:1")
@@ -166,7 +188,7 @@ func adviceHidesUnreadable(w *world) {
 	callers := []*world{w.as(w.signIn(unique("stranger"))), w.as(w.admin.As(""))}
 	ask := func() (all []advice) {
 		for _, caller := range callers {
-			for _, query := range []string{`tok repo:@/secret`, `tok org:@`, `tok repo:@/secret.git`, `tok repo:https://host/@/secret/src`, `tok r:@/secret`, `tok -repo:@/secret`} {
+			for _, query := range []string{`tok repo:@/secret`, `tok org:@`, `tok repo:@/secret.git`, `tok repo:https://host/@/secret/src`, `tok r:@/secret`, `tok repo:secret`, `tok -repo:@/secret`} {
 				got := caller.advice(query)
 				require.NotEmpty(w, got.Hint, query)
 				all = append(all, got)

@@ -1,39 +1,56 @@
 package searcher
 
 import (
-	"cmp"
 	"context"
+	"path"
 	"slices"
 	"strings"
 
+	"github.com/spur-search/spur/internal/search/advice"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
 
+// reposToRecall is one page of the catalog's list. Among many more, a short name is hardly ever the only one.
+const reposToRecall = 1000
+
 // advise gives an answer its hint and suggestion. empty means that the whole search,
 // and not just this page, found nothing. All that it uses must come from the query, or
 // from what the caller can read.
-func (j *job) advise(ctx context.Context, empty bool) query.Advice {
+func (j *job) advise(ctx context.Context, empty bool) advice.Advice {
+	given := advice.For(j.query, advice.Facts{
+		Empty: empty, Obstacles: j.gaps.obstacles, Absent: j.begin.Absent,
+		Readable: func(names []query.Term) []bool { return j.readable(ctx, names) },
+		Called:   func(name string) []string { return j.called(ctx, name) },
+	})
+	if j.gaps.outOfBudget {
+		given.Hint = strings.TrimSpace("The search stopped before it had read every candidate. " + narrowing + " " + given.Hint)
+	}
+	return given
+}
+
+// called returns the repositories whose names have this last part, among the first that
+// the caller can read. Their private ones come first. It returns nil if they can't be listed.
+func (j *job) called(ctx context.Context, name string) (repos []string) {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
-	advice := j.query.Advise(query.Facts{
-		Empty: empty, Absent: j.begin.Absent,
-		Readable: func(names []query.Term) []bool { return j.readable(ctx, names) },
-	})
-	if empty {
-		files := j.query.Explain(j.gaps.obstacles)
-		advice.Hint = strings.TrimSpace(advice.Hint + " " + files.Hint)
-		advice.Suggestion = cmp.Or(advice.Suggestion, files.Suggestion)
+	page, err := j.Catalog.ListReadable(ctx, &wire.ListReadableRequest{Credentials: j.caller, Limit: reposToRecall})
+	if err != nil {
+		return nil
 	}
-	if j.gaps.outOfBudget {
-		advice.Hint = strings.TrimSpace("The search stopped before it had read every candidate. " + narrowing + " " + advice.Hint)
+	for _, repo := range page.Repos {
+		if strings.EqualFold(path.Base(repo.Name), name) {
+			repos = append(repos, repo.Name)
+		}
 	}
-	return advice
+	return repos
 }
 
 // readable asks the catalog which of these repo: and org: terms name something that the
 // caller can read, as the caller could by searching for them. It returns nil if that fails.
 func (j *job) readable(ctx context.Context, names []query.Term) []bool {
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
 	terms := make([]string, len(names))
 	for i, name := range names {
 		terms[i] = name.String()

@@ -94,7 +94,7 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 		return nil, err
 	}
 	advice := p.advise(ctx, p.results == 0 && req.Cursor == "")
-	resp.Hint, resp.Suggestion = advice.Hint, advice.Suggestion
+	resp.Hint, resp.Suggestion, resp.SuggestionSure = advice.Hint, advice.Suggestion, advice.Sure && req.Cursor == ""
 	if who.GetAdmin() {
 		resp.Stats.Work = new(p.workDone())
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/fanout"
+	"github.com/spur-search/spur/internal/search/advice"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -32,6 +33,7 @@ const (
 type Catalog interface {
 	Begin(context.Context, *wire.BeginRequest) (*wire.BeginResponse, error)
 	Describe(ctx context.Context, begin *wire.BeginResponse, repos []uint32) ([]*wire.RepoName, error)
+	ListReadable(context.Context, *wire.ListReadableRequest) (*wire.ListReadableResponse, error)
 	HoldPin(context.Context, *wire.PinRequest) error
 }
 
@@ -76,7 +78,7 @@ type gaps struct {
 }
 
 func (s *Searcher) start(ctx context.Context, req *wire.BeginRequest) (*job, error) {
-	q, err := query.Parse(req.Query)
+	q, err := advice.Parse(req.Query)
 	if err != nil {
 		return nil, err
 	}

@@ -20,12 +20,16 @@ type Advice struct {
 	// Suggestion is the query with those causes mended and all else as it was typed.
 	// It parses. It is empty where there is no likely one.
 	Suggestion string
+	// Sure says that the suggestion is worth running unasked.
+	Sure bool
 }
 
 // Facts is what a search has learned that bears on advice.
 type Facts struct {
 	// Empty means that the search found nothing.
 	Empty bool
+	// LacksPhrase means that it found something, but no file that has the query's words in a row.
+	LacksPhrase bool
 	// Obstacles are those that an empty search found in its scope.
 	Obstacles query.Obstacles
 	// Absent indexes the Repo and Org terms that name nothing that the caller can read.
@@ -33,6 +37,8 @@ type Facts struct {
 	// Readable, if set, reports which of some Repo and Org terms name something that the
 	// caller can read. It chooses among readings of a mistyped name, and may return nil.
 	Readable func([]query.Term) []bool
+	// Called, if set, returns repositories that the caller can read, and whose names have this last part.
+	Called func(name string) []string
 }
 
 const (
@@ -54,6 +60,8 @@ const (
 	likely
 	// A sure mistake is pointed out whatever was found.
 	sure
+	// A certain one has so clear a remedy that clients try it by themselves.
+	certain
 )
 
 // finding is one mistake, and the edits that mend it.
@@ -67,7 +75,7 @@ func found(c confidence, hint string, edits ...edit) *finding { return &finding{
 
 // tokenRules each look at one token. The first that finds a mistake in it decides.
 var tokenRules = []func(r *review, i int) *finding{
-	grepCommand, grepFlag, singleQuotes, escapedSpace, wrongName, splitLanguage, foreignQualifier, regexFlags, wrongPath, excludedWord,
+	grepCommand, grepFlag, singleQuotes, escapedSpace, wrongName, splitLanguage, symbolType, languageWithoutDefinitions, foreignQualifier, regexFlags, wrongPath, excludedWord,
 	foreignOperator, pastedOperator, swallowedOperator, severalLines, wildcards, brokenSlashes, missingSlashes, misleadingRegex, pastedPath,
 	fuzzyMark, pastedRepo,
 }
@@ -80,11 +88,56 @@ var queryRules = []func(r *review) *finding{
 
 // For looks for the mistakes that people make: habits of other tools, and the marks that pasting leaves.
 func For(q *query.Query, facts Facts) Advice {
-	advice := advise(q.Source, q, nil, facts)
+	advice, isPasted := forPasted(q, facts)
+	if isPasted {
+		return advice
+	}
+	advice = advise(q.Source, q, nil, facts)
 	if facts.Empty {
 		advice.Hint = strings.TrimSpace(advice.Hint + " " + strings.Join(obstacleHints(q, facts.Obstacles), " "))
 	}
 	return advice
+}
+
+// forPasted recognizes a query whose whole text is a name, a stack frame or a message. The
+// rules for single tokens would only take its parts for mistakes. Its scope stays as it is.
+func forPasted(q *query.Query, facts Facts) (Advice, bool) {
+	passage, ok := q.Passage()
+	r := &review{Facts: facts, Query: q}
+	if !ok || len(facts.Absent) > 0 {
+		return Advice{}, false
+	}
+	text := q.Source[passage.At:passage.End]
+	f := pastedName(text)
+	if f == nil && len(passage.Words()) > 1 {
+		f = pastedMessage(text, facts.Empty || facts.LacksPhrase)
+	}
+	if f == nil || r.hasPlainerMistake() {
+		return Advice{}, false
+	}
+	suggestion := apply(q.Source, []edit{{passage.At, passage.End, f.edits[0].text}})
+	if _, err := query.Parse(suggestion); err != nil {
+		return Advice{}, false
+	}
+	return Advice{Hint: f.hint, Suggestion: suggestion, Sure: f.confidence == certain}, true
+}
+
+// hasPlainerMistake reports a command, another tool's qualifier, or a scope that can't hold anything.
+func (r *review) hasPlainerMistake() bool {
+	if r.isCommand() || contradiction(r) != nil || r.Empty && len(oddCharacters(r, r.Source)) > 0 {
+		return true
+	}
+	// Whatever was found, these rules say how likely their mistake is as they would of an empty answer.
+	ifEmpty := &review{Facts: Facts{Empty: true}, Query: r.Query}
+	for i := range r.Tokens[:len(r.Tokens)-1] {
+		for _, rule := range []func(*review, int) *finding{wrongName, wrongPath, symbolType, foreignQualifier, grepFlag, excludedWord} {
+			f := rule(ifEmpty, i)
+			if f != nil && f.confidence > guess {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // advise takes src with the result of parsing it, and mends it round by round.
@@ -114,7 +167,7 @@ func advise(src string, q *query.Query, err error, facts Facts) Advice {
 			suggestion = text
 		}
 	}
-	return Advice{strings.Join(hints[:min(len(hints), maxCauses)], " "), suggestion}
+	return Advice{Hint: strings.Join(hints[:min(len(hints), maxCauses)], " "), Suggestion: suggestion}
 }
 
 // review is the state of one call to advise.
@@ -139,6 +192,8 @@ func (r *review) findings(text string, err error, mayGuess bool) []*finding {
 	if fault, ok := errors.AsType[*query.Fault](err); ok {
 		return []*finding{refusal{fault, text}.finding()}
 	}
+	// A parenthesis that is left open shows that the query is code, which is meant as it stands.
+	mayGuess = mayGuess && strings.Count(text, "(") <= strings.Count(text, ")")
 	var kept, guesses []*finding
 	keep := func(f *finding, unproven bool) {
 		switch {

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"path"
 	"regexp"
 	"slices"
 	"strconv"
@@ -25,9 +26,11 @@ func mustParse(t *testing.T, src string) *query.Query {
 	return q
 }
 
-// isReadable stands for a caller who can read three repositories.
+// readableRepos are those of the caller in these tests.
+var readableRepos = []string{"acme/api", "acme/web", "corp/bank/web"}
+
 func isReadable(term query.Term) bool {
-	return slices.ContainsFunc([]string{"acme/api", "acme/web", "corp/bank/web"}, func(repo string) bool {
+	return slices.ContainsFunc(readableRepos, func(repo string) bool {
 		return term.Kind == query.Repo && repo == term.Name || term.Kind == query.Org && strings.Split(repo, "/")[0] == term.Name
 	})
 }
@@ -36,7 +39,7 @@ func isReadable(term query.Term) bool {
 func adviceOn(src string, empty bool) (advice Advice, refused bool) {
 	q, err := Parse(src)
 	if refusal, ok := errors.AsType[*api.Error](err); ok {
-		return Advice{refusal.Hint, refusal.Suggestion}, true
+		return Advice{Hint: refusal.Hint, Suggestion: refusal.Suggestion}, true
 	}
 	facts := Facts{Empty: empty, Readable: func(terms []query.Term) (readable []bool) {
 		for _, term := range terms {
@@ -44,6 +47,9 @@ func adviceOn(src string, empty bool) (advice Advice, refused bool) {
 		}
 		return readable
 	}}
+	facts.Called = func(name string) []string {
+		return slices.DeleteFunc(slices.Clone(readableRepos), func(repo string) bool { return path.Base(repo) != name })
+	}
 	for i, term := range q.Terms {
 		if (term.Kind == query.Repo || term.Kind == query.Org) && !isReadable(term) {
 			facts.Absent = append(facts.Absent, uint32(i))
@@ -89,7 +95,10 @@ func TestAdviceOnQueriesAsPeopleTypeThem(t *testing.T) {
 		case advice.Hint != "":
 			fmt.Fprintf(&got, "\tif empty: %s\n", advice.Hint)
 		}
-		if advice.Suggestion != "" {
+		switch {
+		case advice.Sure:
+			fmt.Fprintf(&got, "\tfollow: %s\n", advice.Suggestion)
+		case advice.Suggestion != "":
 			fmt.Fprintf(&got, "\ttry: %s\n", advice.Suggestion)
 		}
 	}
@@ -159,4 +168,16 @@ func FuzzSuggestionsParse(f *testing.F) {
 			mustParse(t, advice.Suggestion)
 		}
 	})
+}
+
+func BenchmarkOrdinaryQueries(b *testing.B) {
+	for _, src := range []string{"NewReader", "skip list lang:go", "failed to open the file", `/func \w+Error\(/`, "Cart.total"} {
+		q, err := Parse(src)
+		require.NoError(b, err)
+		b.Run(src, func(b *testing.B) {
+			for b.Loop() {
+				For(q, Facts{})
+			}
+		})
+	}
 }

@@ -142,8 +142,6 @@ func whyLeaveOut(name, value string) string {
 	switch {
 	case name == "in" && among("file", "path", "name", "content", "readme", "description"):
 		return "A term is looked for in both the content and the path. content: and path: choose one."
-	case name == "type" && among("symbol"):
-		return "To find only definitions, put symbol: before the name."
 	case name == "type" && among("file", "code", "path", "filename", "filematch", "repo", "diff", "commit"):
 		return "Spur searches the content and the paths of files, and nothing else."
 	case (name == "fork" || name == "archived") && among("yes", "true"):

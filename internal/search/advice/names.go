@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxLookups bounds the calls to Facts.Readable for one query.
+	// maxLookups bounds the calls to Facts.Readable and Facts.Called for one query.
 	maxLookups = 3
 	// maxNameParts bounds the readings of one name.
 	maxNameParts = 10
@@ -139,8 +139,24 @@ func (r *review) readings(t query.Token) []query.Term {
 			}
 		}
 	}
+	if len(parts) == 1 && len(terms) == 0 && t.Qualifier == "repo" {
+		terms = r.onlyRepoCalled(parts[0])
+	}
 	terms = append(terms, readingsOfPath(parts)...)
 	return slices.DeleteFunc(terms, func(term query.Term) bool { return !isPossible(term) || r.absent[term.String()] })
+}
+
+// onlyRepoCalled returns the repository that has this last part of a name, if the caller can read just one.
+func (r *review) onlyRepoCalled(name string) []query.Term {
+	if r.Called == nil || r.lookups == maxLookups {
+		return nil
+	}
+	r.lookups++
+	repos := r.Called(name)
+	if len(repos) != 1 {
+		return nil
+	}
+	return []query.Term{{Kind: query.Repo, Name: strings.ToLower(repos[0])}}
 }
 
 // readingsOfPath returns the repositories that a path may lie in, and then its owner.

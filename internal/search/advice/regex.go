@@ -83,20 +83,11 @@ func regexFlags(r *review, i int) *finding {
 	if strings.Contains(flags, "s") {
 		source = "(?s)" + source
 	}
-	if strings.Contains(flags, "i") && r.exactCase() {
+	if strings.Contains(flags, "i") && r.ExactCase {
 		source = "(?i)" + source
 	}
 	return found(likely, "A regex takes no flags after its closing slash: with them it is searched for as it stands. Case is ignored anyway, and other flags go inside, as in /(?s)a.b/.",
 		edit{t.ValueAt, t.ValueAt + match[5], "/" + source + "/"})
-}
-
-func (r *review) exactCase() bool {
-	for _, t := range r.Tokens {
-		if t.Kind == query.TokenCase {
-			return t.Value == "yes"
-		}
-	}
-	return false
 }
 
 // brokenSlashes finds a regex that was read as words, since it has a slash too many or too few.

@@ -16,13 +16,6 @@ func Explain(q *query.Query) string {
 			fmt.Fprintf(&b, "%s\n  %s\n", term, explainTerm(term))
 		}
 	}
-	advice := q.Advise(query.Facts{Empty: true})
-	if advice.Hint != "" {
-		fmt.Fprintf(&b, "if nothing is found: %s\n", advice.Hint)
-	}
-	if advice.Suggestion != "" {
-		fmt.Fprintf(&b, "then try: %s\n", advice.Suggestion)
-	}
 	return b.String()
 }
 

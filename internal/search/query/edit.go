@@ -267,7 +267,7 @@ func (d *Draft) Text() (string, error) {
 	for _, quoting := range []func(piece) bool{
 		func(piece) bool { return false },
 		func(p piece) bool { return strings.HasPrefix(p.Value, "/") },
-		func(p piece) bool { return strings.ContainsAny(p.Value, `/"()`) },
+		func(p piece) bool { return strings.ContainsAny(p.Value, `/"()`) || p.Value == "AND" },
 	} {
 		text := d.spell(quoting)
 		read, err := piecesOf(text)

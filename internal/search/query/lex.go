@@ -1,6 +1,7 @@
 package query
 
 import (
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -19,13 +20,65 @@ type lexer struct {
 	// codeParens carries over from one word to the next, so that the second word
 	// of f(a, b) closes what the first one opened.
 	codeParens int
+	// unclosed has the offsets of the parentheses that are known to open no group.
+	unclosed []int
 }
 
 func isSpace(c byte) bool { return c == ' ' || c == '\t' || c == '\n' || c == '\r' }
 
-// lex applies the limits as it goes, since each token may look ahead to the end.
+// lex takes a parenthesis that is never closed for text, and an AND at the end too: pasted code may stop anywhere.
 func lex(src string) ([]Token, error) {
-	l := lexer{src: src}
+	var unclosed []int
+	for {
+		l := lexer{src: src, unclosed: unclosed}
+		tokens, err := l.all()
+		if err != nil {
+			return nil, err
+		}
+		more := unclosedInCode(tokens)
+		if len(more) > 0 && len(unclosed) < MaxDepth {
+			unclosed = append(unclosed, more...)
+			continue
+		}
+		last := len(tokens) - 2
+		if last > 0 && tokens[last].Kind == TokenAnd && tokens[last-1].EndsTerm() {
+			tokens[last].Kind, tokens[last].ValueAt = TokenTerm, tokens[last].At
+		}
+		return tokens, nil
+	}
+}
+
+// unclosedInCode returns the offsets of the parentheses that never close, and that
+// weren't meant as a group: they follow no NOT, open no qualifier or regex, and hold no OR.
+func unclosedInCode(tokens []Token) (offsets []int) {
+	type group struct {
+		at       int
+		isSyntax bool
+	}
+	var open []group
+	for i, t := range tokens {
+		switch {
+		case t.Kind == TokenOpen:
+			first := tokens[i+1]
+			open = append(open, group{t.At, TokenAt(tokens, i-1).Kind == TokenNot || first.Qualifier != "" || first.Form == Slashed})
+		case t.Kind == TokenClose:
+			open = open[:len(open)-1]
+		case t.Kind == TokenOr && len(open) > 0:
+			open[len(open)-1].isSyntax = true
+		}
+	}
+	for _, g := range open {
+		if g.isSyntax {
+			return nil
+		}
+		offsets = append(offsets, g.at)
+	}
+	return offsets
+}
+
+// all applies the limits as it goes, since each token may look ahead to the end.
+func (l *lexer) all() ([]Token, error) {
+	src := l.src
 	tokens := make([]Token, 0, 4)
 	for terms := 0; ; {
 		t, err := l.next()
@@ -60,7 +113,7 @@ func (l *lexer) next() (Token, error) {
 	switch {
 	case rest == "":
 		return t, nil
-	case rest[0] == '(' && opensGroup(rest):
+	case rest[0] == '(' && opensGroup(rest) && !slices.Contains(l.unclosed, l.pos):
 		l.pos++
 		l.groups++
 		t.Kind = TokenOpen

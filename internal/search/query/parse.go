@@ -30,7 +30,7 @@ func Parse(src string) (*Query, error) {
 	if root == nil {
 		return nil, p.nothingToSearch(0)
 	}
-	return &Query{Terms: p.terms, Root: root, Source: src, Tokens: tokens}, nil
+	return &Query{Terms: p.terms, Root: root, ExactCase: p.exactCase, Source: src, Tokens: tokens}, nil
 }
 
 func firstInvalid(s string) int {
@@ -258,7 +258,7 @@ func (p *parser) patternTerm(kind Kind, t Token) (Term, error) {
 			"the query's patterns compile to more than %d instructions", MaxProgram)
 	}
 	if kind == Symbol {
-		pattern.ofName()
+		return symbolTerm(pattern, p.exactCase), nil
 	}
 	return Term{Kind: kind, Pattern: pattern}, nil
 }

@@ -58,6 +58,12 @@ func TestPastedCodeIsLiterals(t *testing.T) {
 		{`/* x */`, `"/*" AND "x" AND "*/"`},
 		{`a / b`, `"a" AND "/" AND "b"`},
 		{`"a\"b\\c\nd" a\\b\"c\n`, `"a\"b\\c\\nd" AND "a\\b\"c\\n"`},
+		{`if (err != nil`, `"if" AND "(err" AND "!=" AND "nil"`},
+		{`if ((a && b) || c (lang:go OR lang:c)`, `"if" AND "((a" AND "&&" AND "b)" AND "||" AND "c" AND (language:Go OR language:C)`},
+		{`f ( x`, `"f" AND "(" AND "x"`},
+		{`("a b", c`, `"(\"a b\"," AND "c"`},
+		{`(`, `"("`},
+		{`WHERE (a = 1 AND`, `"WHERE" AND "(a" AND "=" AND "1" AND "AND"`},
 		{`User:x file:y`, `"User:x" AND "file:y"`},
 	})
 }
@@ -84,6 +90,33 @@ func TestQualifiers(t *testing.T) {
 		{`is:vendored is:generated is:fork is:archived`, `is:vendored AND is:generated AND is:fork AND is:archived`},
 		{`a OR (case:yes) /[/]/`, `"a" OR /[/]/`},
 	})
+}
+
+func TestQualifiedSymbols(t *testing.T) {
+	for src, want := range map[string]*QualifiedName{
+		`symbol:total`: nil, `symbol:.hidden`: nil, `symbol:/a.b/`: nil, `symbol:git-sync`: nil,
+		`symbol:Cart.total`:          {"total", "Cart", []string{}},
+		`sym:shop::Cart::~Cart`:      {"Cart", "Cart", []string{"shop"}},
+		`symbol:Shop::Cart#empty?`:   {"empty?", "Cart", []string{"Shop"}},
+		`symbol:\App\Shop\Cart`:      {"Cart", "Shop", []string{"App"}},
+		`symbol:net/http.Header.Get`: {"Get", "Header", []string{"net", "http"}},
+	} {
+		require.Equal(t, want, mustParse(t, src).Terms[0].Qualified, src)
+	}
+}
+
+func TestPhrase(t *testing.T) {
+	for src, want := range map[string]string{
+		`skip list`: `skip list`, `lang:go (skip list) -is:test`: `skip list`, `(see docs) for "more"`: `(see docs) for "more"`, `no page (of 20)`: `no page (of 20)`,
+		`skip`: ``, `"skip" list`: ``, `skip AND list`: ``, `skip lang:go list`: ``, `NOT (skip list)`: ``, `lang:go OR skip list`: ``, `symbol:a skip list`: ``,
+		`(lang:go a) b`: ``,
+	} {
+		got := ""
+		if phrase, _ := mustParse(t, src).Phrase(); phrase != nil {
+			got, _ = phrase.Literal()
+		}
+		require.Equal(t, want, got, src)
+	}
 }
 
 func TestCaseAppliesToEveryPattern(t *testing.T) {
@@ -126,6 +159,8 @@ func TestRefusals(t *testing.T) {
 		{`é /a(?=b)/`, "column 5: bad regex", "RE2"},
 		{`a "b`, "column 3: the quotation mark is never closed", `\"`},
 		{`a (b OR c`, "column 3: the parenthesis is never closed", "quotes"},
+		{`a (lang:go b`, "never closed", "quotes"},
+		{`a NOT (b c`, "never closed", "quotes"},
 		{`a OR`, "column 5: a term is missing", "Add a term"},
 		{`AND a`, "column 1: AND has no term before it", `"AND"`},
 		{`path: a`, "path: has no value", `"path:"`},

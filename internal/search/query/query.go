@@ -71,6 +71,8 @@ type Term struct {
 	Pattern *Pattern
 	// Name is in lower case for Repo and Org, and is Linguist's own name for Language.
 	Name string
+	// Qualified is set for a Symbol whose literal has several parts.
+	Qualified *QualifiedName
 	// Positive is true if the term is under no NOT. Only such terms contribute lines.
 	Positive bool
 
@@ -119,6 +121,8 @@ type Query struct {
 	// Terms are in the order that they were written.
 	Terms []Term
 	Root  *Expr
+	// ExactCase is set by case:yes.
+	ExactCase bool
 
 	// Source and Tokens are the query as it was typed.
 	Source string

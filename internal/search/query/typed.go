@@ -24,12 +24,3 @@ func (p *Pattern) IgnoresCase() bool { return ignoresCase(p.Regexp) }
 func ignoresCase(re *syntax.Regexp) bool {
 	return re.Flags&syntax.FoldCase != 0 || slices.ContainsFunc(re.Sub, ignoresCase)
 }
-
-// ofName turns a pattern into one for a definition's name, which is one line. A literal must be all of it.
-func (p *Pattern) ofName() {
-	p.Multiline = false
-	if p.form == Quoted {
-		parts := []*syntax.Regexp{{Op: syntax.OpBeginLine}, p.Regexp, {Op: syntax.OpEndLine}}
-		p.Regexp = &syntax.Regexp{Op: syntax.OpConcat, Sub: parts}
-	}
-}

@@ -1,0 +1,150 @@
+package advice
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/spur-search/spur/internal/search/query"
+)
+
+// A message from a log has values where its source has %d, {name} or " + n + ".
+
+const (
+	// leastFixed letters must remain of a message without its values, or the suggestion would find anything.
+	leastFixed = 8
+	// A guess at the value tries at most maxGuesses words, each with the guessContext words on either side.
+	maxGuesses, guessContext = 8, 4
+)
+
+var (
+	// logPrefix is a time, a level and a thread or a logger, as a logging library puts them before a message.
+	logPrefix = regexp.MustCompile(`^(?:(?:\[[^\]]*\]:?|\d[\d/:.,TZ+-]{5,}|TRACE|DEBUG|INFO|WARN|WARNING|ERROR|FATAL|(?:\w+\.)+\w+(?:Exception|Error):|-) +)+`)
+	// plainValue is what no message has as its own text: a quoted string, a URL, a path, an id, an address or a number.
+	plainValue = regexp.MustCompile(`\B(?:"[^"]*"|'[^']*'|` + "`[^`]*`" + `)\B|\w+://[^\s,;)]+|(?:\B|\b[A-Z]:)[~.]*[/\\][\w./\\-]*\w|` +
+		`\b(?:0x[0-9a-fA-F]+|[0-9a-f]{8}(?:-[0-9a-f]{4,12}){4}|[0-9a-f]{12,})\b|(?:\B-|\b)\d+(?:[.:,]\d+)*(?:[a-zA-Zµ]{1,3})?\b`)
+	twoTerms  = regexp.MustCompile(`^\S+ (?:and|or|not|and not) \S+$`)
+	codeMarks = regexp.MustCompile(`[;{}]$|[=!]=|:=| = |&&|\|\||\w\(\w*[,)]|%[sdvqw]\b|\{\w*\}`)
+
+	// messageWords make a sentence of some words, and are never a message's value.
+	messageWords = strings.Fields(`a an the is are was were be been has have had do does did not no cannot can can't could couldn't doesn't don't isn't
+		must should will would to of for in on at by with from into as and or but if when while than that this it too already only
+		error failed failure unable invalid unknown unexpected unsupported missing expected got found exists`)
+)
+
+// pastedMessage finds a message with values in it. lacksPhrase says that no result has it as it stands.
+func pastedMessage(text string, lacksPhrase bool) *finding {
+	if strings.Count(text, " ") < 2 || !lacksPhrase && !strings.ContainsAny(text, "0123456789\"'`/") {
+		return nil
+	}
+	message := strings.Join(strings.Fields(logPrefix.ReplaceAllString(text, "")), " ")
+	if !readsAsMessage(message) {
+		return nil
+	}
+	hint := "That looks like a message with values in it, which its source doesn't have."
+	suggestion := withoutValues(message)
+	switch {
+	case suggestion != "":
+	case !lacksPhrase:
+		return nil
+	case logPrefix.MatchString(text):
+		hint, suggestion = "That looks like a line of a log, whose time and level are in no source.", query.Quote(message)
+	default:
+		hint, suggestion = "No file has those words in a row. If they are a message, one of them may be a value.", withAnyWordAsValue(message)
+	}
+	if suggestion == "" {
+		return nil
+	}
+	if !lacksPhrase {
+		return found(sure, hint, edit{text: suggestion})
+	}
+	return found(certain, hint, edit{text: suggestion})
+}
+
+// readsAsMessage tells a sentence from code, and from a few keywords.
+func readsAsMessage(text string) bool {
+	if twoTerms.MatchString(text) {
+		return false
+	}
+	words := strings.Fields(plainValue.ReplaceAllString(text, ""))
+	plain, isSentence := 0, false
+	for _, word := range words {
+		if core := coreOf(word); core != "" && !strings.ContainsFunc(core, func(r rune) bool { return !unicode.IsLetter(r) && r != '\'' }) {
+			plain++
+		}
+		isSentence = isSentence || isMessageWord(word) || strings.HasSuffix(word, ":")
+	}
+	hasValue := plainValue.MatchString(text)
+	isSentence = isSentence || hasValue && plain > 2 || text != "" && unicode.IsUpper([]rune(text)[0]) && (hasValue || plain > 3)
+	return isSentence && plain >= 2 && 2*plain >= len(words) && !codeMarks.MatchString(text)
+}
+
+// coreOf returns a word without the punctuation around it.
+func coreOf(word string) string {
+	return strings.TrimFunc(word, func(r rune) bool { return !query.IsWordRune(r) })
+}
+
+func isMessageWord(word string) bool {
+	return slices.Contains(messageWords, strings.ToLower(coreOf(word)))
+}
+
+// withoutValues returns a regex with a gap for each plain value, or "" if there is none, or too little else.
+func withoutValues(message string) string {
+	fixed := plainValue.Split(message, -1)
+	if len(fixed) == 1 || countLetters(strings.Join(fixed, "")) < leastFixed {
+		return ""
+	}
+	return "/" + withGaps(fixed, ".+") + "/"
+}
+
+// withAnyWordAsValue returns a regex with a choice for each word that may be the value.
+func withAnyWordAsValue(message string) string {
+	words := strings.Fields(message)
+	var choices []string
+	// Values tend to come last.
+	for i, word := range slices.Backward(words) {
+		core := coreOf(word)
+		// In name=value, the value is what follows the sign.
+		value := core[strings.LastIndexAny(core, "=:([<")+1:]
+		if value == "" || isMessageWord(value) || len(choices) == maxGuesses {
+			continue
+		}
+		at := strings.LastIndex(word, value)
+		before := strings.Join(append(slices.Clone(words[max(i-guessContext, 0):i]), word[:at]), " ")
+		after := strings.Join(append([]string{word[at+len(value):]}, words[i+1:min(i+1+guessContext, len(words))]...), " ")
+		if countLetters(before+after) >= leastFixed {
+			choices = append(choices, withGaps([]string{before, after}, `\W.*`))
+		}
+	}
+	if len(choices) == 0 {
+		return ""
+	}
+	return "/" + strings.Join(choices, "|") + "/"
+}
+
+// withGaps writes the text around a message's values as a regex. Every placeholder begins with a
+// mark, which tells a last one from other words. A first one ends in nothing that they share.
+func withGaps(fixed []string, gap string) string {
+	var parts []string
+	for _, text := range fixed {
+		parts = append(parts, slashEscaper.Replace(regexp.QuoteMeta(text)))
+	}
+	end := ""
+	if last := len(parts) - 1; parts[last] == "" {
+		parts, end = parts[:last], `\W`
+	}
+	if parts[0] == "" {
+		return `\S` + strings.Join(parts[1:], gap) + end
+	}
+	return strings.Join(parts, gap) + end
+}
+
+func countLetters(text string) (letters int) {
+	for _, r := range text {
+		if unicode.IsLetter(r) {
+			letters++
+		}
+	}
+	return letters
+}

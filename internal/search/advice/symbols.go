@@ -1,0 +1,75 @@
+package advice
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/search/symbols"
+)
+
+// regexAnchors turns the ends of a name into those of a word. A negated class stays as it is.
+var regexAnchors = strings.NewReplacer(`[^`, `[^`, `\$`, `\$`, `^`, `\b`, `$`, `\b`)
+
+// languageWithoutDefinitions finds a symbol: term beside a lang: or a path: whose files have none.
+func languageWithoutDefinitions(r *review, i int) *finding {
+	t := r.Tokens[i]
+	if !t.IsSymbol() || !r.Terms[r.termOf(t)].Positive {
+		return nil
+	}
+	for _, term := range r.Terms {
+		languages := languagesOf(term)
+		hasDefinitions := func(language string) bool { return symbols.GrammarOf(language) != symbols.None }
+		if !term.Positive || len(languages) == 0 || slices.ContainsFunc(languages, hasDefinitions) {
+			continue
+		}
+		files := term.Name
+		if term.Kind == query.Path {
+			files = term.Pattern.String()
+		}
+		hint := fmt.Sprintf("Spur knows no definitions in %s files, so symbol: finds nothing there. The name by itself does.", brief(files))
+		return found(sure, hint, edit{t.At, t.End, plainName(r, t)})
+	}
+	return nil
+}
+
+// languagesOf returns those that a lang: term or a path: such as *.lua allows.
+func languagesOf(term query.Term) []string {
+	switch {
+	case term.Kind == query.Language:
+		return []string{term.Name}
+	case term.Kind == query.Path && extensionGlob.MatchString(term.Pattern.String()):
+		return query.LanguagesOfExtension(term.Pattern.String())
+	}
+	return nil
+}
+
+// plainName writes a symbol: term as one that finds its name anywhere.
+func plainName(r *review, t query.Token) string {
+	if qualified := r.Terms[r.termOf(t)].Qualified; qualified != nil {
+		return asValue(qualified.Owner) + " " + asValue(qualified.Name)
+	}
+	if t.Form == query.Slashed {
+		return "/" + regexAnchors.Replace(t.Value) + "/"
+	}
+	return r.typedValue(t)
+}
+
+// symbolType finds Sourcegraph's type:symbol, and puts symbol: before each name.
+func symbolType(r *review, i int) *finding {
+	t := r.Tokens[i]
+	if !t.IsWord() || t.Value != "type:symbol" && t.Value != "select:symbol" {
+		return nil
+	}
+	edits := []edit{removal(r.Tokens, i)}
+	for other, name := range r.Tokens {
+		if other != i && name.IsText() && !qualifierLike.MatchString(name.Value) {
+			edits = append(edits, edit{name.At, name.End, "symbol:" + r.typed(name)})
+		}
+	}
+	if len(edits) == 1 {
+		return nil
+	}
+	return found(likely, t.Value+" is not a qualifier here, so it was searched for as text. To find only definitions, put symbol: before the name.", edits...)
+}

@@ -1,0 +1,85 @@
+package query
+
+import (
+	"slices"
+	"strings"
+)
+
+// Passage is the part of a query that is plain text, as when it was pasted: all that the query looks for
+// in files, with no operator or qualifier among it. Every result has each of its terms.
+type Passage struct {
+	// It is the bytes of the query from At to End.
+	At, End int
+	// Tokens are its terms, and the parentheses among them.
+	Tokens []Token
+}
+
+// Passage returns the query's, if it has one.
+func (q *Query) Passage() (p Passage, ok bool) {
+	first := slices.IndexFunc(q.Tokens, Token.IsText)
+	if first < 0 {
+		return p, false
+	}
+	last := first
+	for i, t := range q.Tokens {
+		if t.IsText() {
+			last = i
+		}
+	}
+	depth, least := 0, 0
+	for _, t := range q.Tokens[first : last+1] {
+		switch {
+		case t.Kind == TokenOpen:
+			depth++
+		case t.Kind == TokenClose:
+			depth--
+			least = min(least, depth)
+		case !t.IsText():
+			return p, false
+		}
+	}
+	// Groups that open before its first term, or close after its last, belong to it too.
+	for ; least < 0; least++ {
+		first, depth = first-1, depth+1
+		if q.Tokens[first].Kind != TokenOpen {
+			return p, false
+		}
+	}
+	for ; depth > 0; depth-- {
+		last++
+		if q.Tokens[last].Kind != TokenClose {
+			return p, false
+		}
+	}
+	isText := func(term int) bool { return q.Terms[term].Kind == Text }
+	isForeign := func(t Term) bool { return t.Kind == Content || t.Kind == Symbol || t.Kind == Text && !t.Positive }
+	if slices.ContainsFunc(q.Terms, isForeign) || !q.Requires(isText) {
+		return p, false
+	}
+	return Passage{At: q.Tokens[first].At, End: q.Tokens[last].End, Tokens: q.Tokens[first : last+1]}, true
+}
+
+// Words returns the passage's terms that have no quotes or slashes.
+func (p Passage) Words() (words []string) {
+	for _, t := range p.Tokens {
+		if t.IsWord() {
+			words = append(words, t.Value)
+		}
+	}
+	return words
+}
+
+// Phrase returns a passage of several bare words as one literal, and those words. Otherwise it returns nil.
+func (q *Query) Phrase() (phrase *Pattern, words []string) {
+	if len(q.Terms) < 2 {
+		return nil, nil
+	}
+	p, _ := q.Passage()
+	words = p.Words()
+	if len(words) < 2 {
+		return nil, nil
+	}
+	return literalPattern(unescape(oneLine.Replace(q.Source[p.At:p.End])), q.ExactCase), words
+}
+
+var oneLine = strings.NewReplacer("\r\n", " ", "\n", " ", "\t", " ")
