@@ -504,6 +504,7 @@ components:
         number: {type: integer, minimum: 1}
         text: {type: string}
         offset: {type: integer, description: Where text starts in a line that was cut to a window.}
+        truncated: {type: boolean, description: The line goes on after text.}
         ranges:
           type: array
           description: The start and end, in bytes of text, of each match.

@@ -1,6 +1,28 @@
 package api
 
-import "iter"
+import (
+	"iter"
+	"unicode/utf8"
+)
+
+// IsCut reports whether Text is only a part of the line.
+func (l Line) IsCut() bool { return l.Offset > 0 || l.Truncated }
+
+// Elide puts an ellipsis at each end of the line's text, as it is to be shown, at which the line was cut.
+func (l Line) Elide(text string) string {
+	if l.Offset > 0 {
+		text = "…" + text
+	}
+	if l.Truncated {
+		text += "…"
+	}
+	return text
+}
+
+// contextRow takes a text that fills its window as cut, since context comes with no mark.
+func contextRow(number int, text string) Row {
+	return Row{Line: Line{Number: number, Text: text, Truncated: len(text) > MaxLineBytes-utf8.UTFMax}}
+}
 
 // Row is a line to show: one that matches, or one of its context.
 type Row struct {
@@ -28,12 +50,12 @@ func (r Result) Rows() iter.Seq[Row] {
 		}
 		for i, line := range r.Lines {
 			for j, text := range line.Before {
-				show(Row{Line: Line{Number: line.Number - len(line.Before) + j, Text: text}})
+				show(contextRow(line.Number-len(line.Before)+j, text))
 			}
 			show(Row{Line: line, Matches: true})
 			for j, text := range line.After {
 				if number := line.Number + 1 + j; i+1 == len(r.Lines) || number < r.Lines[i+1].Number {
-					show(Row{Line: Line{Number: number, Text: text}})
+					show(contextRow(number, text))
 				}
 			}
 		}

@@ -20,6 +20,8 @@ const (
 	MaxContext = 100
 	// MaxPageBytes of results make a page full. No one result takes much more.
 	MaxPageBytes = 32 << 20
+	// MaxLineBytes of a line are sent. A longer one is cut to a window.
+	MaxLineBytes = 1024
 
 	// MaxExportMS is the deadline of one export request.
 	MaxExportMS = 300_000
@@ -139,6 +141,8 @@ type Line struct {
 	Text   string `json:"text"`
 	// Offset is where Text starts in a line that was cut to a window.
 	Offset int `json:"offset"`
+	// Truncated says that the line goes on after Text.
+	Truncated bool `json:"truncated,omitzero"`
 	// Ranges are the matches, as sorted byte ranges [start, end) in Text.
 	Ranges [][2]int `json:"ranges"`
 	Before []string `json:"before,omitempty"`

@@ -88,7 +88,7 @@ func csvRow(file *api.ExportFile, line api.Line) string {
 		number = strconv.Itoa(line.Number)
 	}
 	link := file.WebURL.Link(file.Commit, api.DecodePath(file.Path, file.PathBase64), line.Number)
-	return strings.Join([]string{textCell(file.Repo), textCell(file.Path), number, textCell(line.Text), textCell(file.Commit), textCell(link)}, ",") + "\n"
+	return strings.Join([]string{textCell(file.Repo), textCell(file.Path), number, textCell(line.Elide(line.Text)), textCell(file.Commit), textCell(link)}, ",") + "\n"
 }
 
 var (

@@ -38,6 +38,8 @@ type printer struct {
 	style
 	color, headings bool
 	started         bool
+	// lostMatches says that -o met a line that was cut, whose rest may have more.
+	lostMatches bool
 }
 
 func newPrinter(w io.Writer, s style, color string) (*printer, error) {
@@ -170,6 +172,7 @@ func (p *printer) texts(line api.Line) []string {
 	if !p.onlyMatching {
 		return []string{p.marked(line)}
 	}
+	p.lostMatches = p.lostMatches || line.Truncated
 	var matches []string
 	for _, r := range line.Ranges {
 		if 0 <= r[0] && r[0] < r[1] && r[1] <= len(line.Text) {
@@ -182,9 +185,6 @@ func (p *printer) texts(line api.Line) []string {
 // marked returns a line's text with its matches in colour.
 func (p *printer) marked(line api.Line) string {
 	var text []byte
-	if line.Offset > 0 {
-		text = append(text, "…"...)
-	}
 	done := 0
 	for _, r := range line.Ranges {
 		if p.color && done <= r[0] && r[0] <= r[1] && r[1] <= len(line.Text) {
@@ -193,5 +193,5 @@ func (p *printer) marked(line api.Line) string {
 			done = r[1]
 		}
 	}
-	return string(text) + terminal.Safe(line.Text[done:])
+	return line.Elide(string(text) + terminal.Safe(line.Text[done:]))
 }

@@ -138,6 +138,9 @@ func (s *searchFlags) run(cmd *cobra.Command, c *client.Client, args []string) e
 		return err
 	}
 	outcome.tell(cmd.ErrOrStderr())
+	if out.lostMatches {
+		notef(cmd.ErrOrStderr(), "some lines are over %d bytes, and only the matches near their first are printed", api.MaxLineBytes)
+	}
 	if s.fixed && outcome.Suggestion != "" {
 		notef(cmd.ErrOrStderr(), "that is a whole query, so leave out -F")
 	}

@@ -24,7 +24,7 @@ func (l listing) text(room int) string {
 		room -= len(names(result)) + 1
 	}
 	var files strings.Builder
-	shortened := false
+	shortened, cut := false, false
 	for _, result := range l.page.Results {
 		if l.namesOnly {
 			files.WriteString(names(result))
@@ -32,7 +32,8 @@ func (l listing) text(room int) string {
 		}
 		files.WriteString("\n" + names(result))
 		for row := range result.Rows() {
-			line := fmt.Sprintf("%d%s%s\n", row.Number, row.Separator(), row.Text)
+			line := fmt.Sprintf("%d%s%s\n", row.Number, row.Separator(), row.Elide(row.Text))
+			cut = cut || row.IsCut()
 			room -= len(line)
 			if room < 0 {
 				shortened = true
@@ -41,7 +42,7 @@ func (l listing) text(room int) string {
 			files.WriteString(line)
 		}
 	}
-	return l.summary(shortened) + files.String()
+	return l.summary(shortened, cut) + files.String()
 }
 
 func names(result api.Result) string {
@@ -52,7 +53,7 @@ func names(result api.Result) string {
 	return out.String()
 }
 
-func (l listing) summary(shortened bool) string {
+func (l listing) summary(shortened, cut bool) string {
 	covered := present.OfPage(l.page)
 	if l.namesOnly {
 		covered = covered.Without(api.ReasonLines)
@@ -69,12 +70,15 @@ func (l listing) summary(shortened bool) string {
 		state = "LAGGING answer"
 	case l.page.SuggestionSure:
 		state = "Literal matches only"
-	case len(covered.Reasons) > 0 || shortened:
+	case len(covered.Reasons) > 0 || shortened || cut:
 		state = "All distinct files"
 	}
 	text := fmt.Sprintf("%s: %s, at snapshot %s.\n%s", state, english.Plural(len(l.page.Results), "file", ""), l.page.Snapshot, notes(covered))
 	if shortened {
 		text += "- The last files are listed without their lines, to save space. Ask for fewer files, lines or context.\n"
+	}
+	if cut {
+		text += "- Long lines are cut to the part around their first match, at each …\n"
 	}
 	return text
 }

@@ -100,6 +100,7 @@ declare namespace API {
     number: number;
     text: string;
     offset: number;
+    truncated?: boolean;
     ranges: [number, number][];
     definition?: boolean;
     before?: string[];
@@ -130,6 +131,8 @@ declare namespace API {
     damaged_repos: number;
     damaged?: string[];
     lag: Lag;
+    etcd: { address: string; state: string }[];
+    needed_hosts: { host: string; reason: string }[];
     machines: { name: string; machine: string; address: string; version: string; up: boolean; draining: boolean; shards: number; serving: number }[];
     slow_queries?: { query: string; took_ms: number; caller: string; work: { total_ms: number; slowest_process: string; slowest_ms: number } }[];
   }

@@ -15,7 +15,7 @@ import (
 // may be joined end to end. Every number is a uvarint.
 //
 //	run   = count of lines, count of their ranges, line...
-//	line  = number, offset, 1 for a definition or 0, text, count of ranges, (start, end)..., texts before, texts after
+//	line  = number, offset, 1 for a definition or 0, 1 if truncated or 0, text, count of ranges, (start, end)..., texts before, texts after
 //	texts = count, text...
 //	text  = length, bytes
 
@@ -27,6 +27,8 @@ type Line struct {
 	Ranges        []uint32
 	Before, After [][]byte
 	Definition    bool
+	// Truncated says that the line goes on after Text.
+	Truncated bool
 }
 
 // Weight is about the bytes that a line takes in memory or in an answer.
@@ -59,7 +61,8 @@ func PackLines(lines []Line) []byte {
 	for i := range lines {
 		line := &lines[i]
 		b = appendNumber(appendNumber(b, line.Number), line.Offset)
-		b = appendText(appendFlag(b, line.Definition), line.Text)
+		b = appendFlag(appendFlag(b, line.Definition), line.Truncated)
+		b = appendText(b, line.Text)
 		b = appendNumber(b, len(line.Ranges)/2)
 		for _, bound := range line.Ranges {
 			b = appendNumber(b, bound)
@@ -98,7 +101,7 @@ func UnpackLines(packed []byte, spare []api.Line) ([]api.Line, error) {
 		ranges := make([][2]int, 0, rangeCount)
 		lines = slices.Grow(lines, count)
 		for range count {
-			line, first := api.Line{Number: u.number(), Offset: u.number(), Definition: u.number() != 0, Text: u.nextText()}, len(ranges)
+			line, first := api.Line{Number: u.number(), Offset: u.number(), Definition: u.number() != 0, Truncated: u.number() != 0, Text: u.nextText()}, len(ranges)
 			for range u.count() {
 				ranges = append(ranges, [2]int{u.number(), u.number()})
 			}
@@ -117,7 +120,7 @@ func UnpackFound(packed []byte) ([]Line, error) {
 	public, err := UnpackLines(packed, nil)
 	lines := make([]Line, len(public))
 	for i, line := range public {
-		lines[i] = Line{Number: uint32(line.Number), Offset: uint32(line.Offset), Text: []byte(line.Text), Definition: line.Definition}
+		lines[i] = Line{Number: uint32(line.Number), Offset: uint32(line.Offset), Text: []byte(line.Text), Definition: line.Definition, Truncated: line.Truncated}
 		for _, bounds := range line.Ranges {
 			lines[i].Ranges = append(lines[i].Ranges, uint32(bounds[0]), uint32(bounds[1]))
 		}

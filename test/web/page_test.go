@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -189,6 +190,11 @@ func filesAndFolders(b *tab, _ *harness.Cluster) {
 	b.expectSays(".t-keyword", "func")
 	b.screenshot("file")
 
+	// An epoch that the log hasn't reached gets the same refusal as one that has expired.
+	raw := regexp.MustCompile(`(snapshot=\w+-)\d+`).ReplaceAllString(b.eval(`document.querySelector(".file > header > a").href`), "${1}99999999")
+	require.Equal(b.t, server, b.eval(fmt.Sprintf("fetch(%q).then((r) => r.text())", raw)))
+	require.Equal(b.t, "410", b.eval(fmt.Sprintf("fetch(%q).then((r) => r.status)", strings.Replace(raw, "&or_latest=true", "", 1))))
+
 	b.click(".crumbs a")
 	b.expectTexts(".tree .folder", strings.TrimSuffix(markup, "/script>"), "cmd", "d\uFFFDr", "tools")
 	b.screenshot("folder")
@@ -273,6 +279,8 @@ func signIn(b *tab, c *harness.Cluster) {
 	b.click(`#account a[href="/status"]`)
 	b.expectSays(".tiles", "4 of 4")
 	b.expectTexts(".state", "up", "up")
+	b.expectSays("td:last-child", "leader")
+	b.expectSays("h2", "Hosts that must not be stopped")
 	b.expectSays("th", "Took") // the slowest queries are listed
 	b.screenshot("status")
 }

@@ -147,7 +147,11 @@ func clickLeadsToMatch(b *tab, _ *harness.Cluster) {
 	b.expectTexts(".crumbs a", "acme/copy", "old")
 	b.expectTexts(".selected .number", "3")
 
+	b.allowDownloads()
 	b.open(search("faraway"))
+	b.expectCount(".cut.truncated", 1)
+	b.click("button.csv")
+	require.Regexp(b.t, ",…é+farawayy+…,", b.downloaded("spur-export.csv"))
 	b.click(".result .stop")
 	b.expectTexts(".file mark", "faraway")
 	b.expectInSight(".file mark")

@@ -102,6 +102,7 @@ func appendLine(b []byte, l *api.Line) []byte {
 	b = appendInt(append(b, `{"number":`...), l.Number)
 	b = appendString(append(b, `,"text":`...), &l.Text)
 	b = appendInt(append(b, `,"offset":`...), l.Offset)
+	b = appendIf(b, l.Truncated, `,"truncated":true`)
 	b = appendList(b, `,"ranges":`, l.Ranges, appendRange)
 	if len(l.Before) > 0 {
 		b = appendList(b, `,"before":`, l.Before, appendString)

@@ -7,12 +7,13 @@ import (
 	"slices"
 	"unicode/utf8"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/wire"
 )
 
 const (
 	// MaxLine is the most bytes of a line that a result shows.
-	MaxLine = 1024
+	MaxLine = api.MaxLineBytes
 	// windowLead is how much of a longer line is shown before its first match.
 	windowLead = 256
 )
@@ -115,6 +116,7 @@ func (c *Collector) Add(chunk Chunk) (full bool, err error) {
 		defines := c.takeDefined(line, window)
 		if wanted {
 			c.addLine(chunk.Text[window.start:window.end], number, window.start-line.start, defines)
+			c.result.Lines[len(c.result.Lines)-1].Truncated = window.end < line.end
 		}
 	}
 	for len(c.scans) > 0 {

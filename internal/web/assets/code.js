@@ -9,6 +9,7 @@ import { fill, h } from "./dom.js";
  * @property {string} text
  * @property {[number, number][]} [ranges] in bytes; present if the line matches
  * @property {boolean} [cut] the text starts partway into the line
+ * @property {boolean} [truncated] the line goes on after it
  */
 
 // Prism's grammars backtrack, and run on the page's only thread. Past these sizes, text stays plain.
@@ -39,7 +40,7 @@ export function codeBlock(rows, language, linkTo) {
   const runs = [];
   rows.forEach((row, i) => (row.number - 1 === rows[i - 1]?.number ? runs[runs.length - 1].push(row) : runs.push([row])));
   for (const run of runs) {
-    const cells = run.map((row) => h("code", { class: row.cut ? "cut" : "" }, ...paint([{ text: row.text, style: "" }], row)));
+    const cells = run.map((row) => h("code", { class: [row.cut && "cut", row.truncated && "truncated"].filter(Boolean).join(" ") }, ...paint([{ text: row.text, style: "" }], row)));
     const lines = run.map((row, i) => {
       const number = h("a", { class: "number", href: linkTo(row.number), tabindex: "-1" }, String(row.number));
       return h("div", { class: row.ranges ? "line hit" : "line", "data-line": String(row.number) }, number, cells[i]);

@@ -29,8 +29,9 @@ function textCell(text) {
 function rowsOf({ repo, path, path_base64, commit, lines, web_url }) {
   const place = { repo, commit, bytes: toBytes(path, path_base64) };
   // A match on the path alone has no lines.
-  return (lines.length > 0 ? lines : [{ number: 0, text: "" }]).map(({ number, text }) => {
-    const cells = [textCell(repo), textCell(path), `${number || ""}`, textCell(text), textCell(commit), textCell(hostURL(web_url, place, number))];
+  return (lines.length > 0 ? lines : [{ number: 0, text: "", offset: 0, truncated: false }]).map(({ number, text, offset, truncated }) => {
+    const shown = `${offset > 0 ? "…" : ""}${text}${truncated ? "…" : ""}`;
+    const cells = [textCell(repo), textCell(path), `${number || ""}`, textCell(shown), textCell(commit), textCell(hostURL(web_url, place, number))];
     return `${cells.join(",")}\n`;
   }).join("");
 }

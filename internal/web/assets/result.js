@@ -11,6 +11,8 @@ const firstLines = 3;
 // The most that a click asks for. Beyond them there are the file view and export.
 const mostLines = 500;
 const mostLocations = 500;
+// Context comes with no mark of a cut. It is cut between characters, at up to 1,024 bytes.
+const fullContextBytes = 1021;
 
 /**
  * The search that a result came from.
@@ -184,7 +186,7 @@ async function withMoreLines(result, { request }) {
  * @param {number} shown
  */
 function rowsOf(lines, shown) {
-  const matching = new Map(lines.map(({ number, text, ranges, offset }) => [number, { number, text, ranges, cut: offset > 0 }]));
+  const matching = new Map(lines.map(({ number, text, ranges, offset, truncated }) => [number, { number, text, ranges, truncated, cut: offset > 0 }]));
   /** @type {Map<number, import("./code.js").Row>} */
   const rows = new Map();
   const best = bestLine(lines);
@@ -193,7 +195,7 @@ function rowsOf(lines, shown) {
   for (const { number, text, before = [], after = [] } of chosen) {
     [...before, text, ...after].forEach((text, i) => {
       const at = number - before.length + i;
-      rows.set(at, matching.get(at) ?? { number: at, text });
+      rows.set(at, matching.get(at) ?? { number: at, text, truncated: new TextEncoder().encode(text).length >= fullContextBytes });
     });
   }
   return [...rows.values()];
