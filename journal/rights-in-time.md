@@ -80,7 +80,21 @@ Bob's and Alice's steps and then delete the lagging repository under three searc
 
 `go test ./test/faults -run Starved` starves the shards for 26 seconds, which is six times that cluster's snapshot horizon.
 
-| Binary | Violations |
-|---|---|
-| 8a4a678 | 70: `replaced` 20, `lag` 28, `complete` 11, `form` 6, `in-commit` 3, `monotonic` 2 |
-| With these changes | none |
+| Binary | Runs | Violations |
+|---|---|---|
+| 8a4a678 | That one, twice | 70 and 74. The first: `lag` 28, `replaced` 20, `complete` 11, `form` 6, `in-commit` 3, `monotonic` 2 |
+| With these changes | That one | none |
+| | Seeds 1 to 3, starved three times for 70 s, with one restart of the catalog's leader each | none |
+| | Seeds 4 to 7, starved four times for 65 s, with 60 kills and pauses in all | none |
+
+The seven long runs checked 52,763 first pages and 953 grants that were answered as pending.
+
+## Tests that had been given retries
+
+A refusal and an estimated count both depend on the timeout, so their tests used a short one. A stalled machine used it up, and they were made to try again,
+which would also have hidden a real failure. They now use the longest timeout, and a query that one core can't afford even then: 16 or 21 regexes in place of one.
+
+My first counts of that kind took 5 to 6 seconds each, on 12,000 files of 55 KB. The times suggest that when one file costs about a process's whole allowance, the trial's sample shrinks until it holds none,
+and an exact count is tried in vain. The answers were right. The test now has 60,000 files of 11 KB, and a count takes 0.3 s.
+
+The store's total had stopped being checked, because the checker's own load grows the catalog without end. It is now checked in a cluster with no other load, at half the first limit.
