@@ -16,6 +16,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/cluster/gateway"
 	"github.com/spur-search/spur/internal/cluster/ingest"
+	"github.com/spur-search/spur/internal/cluster/pacing"
 	"github.com/spur-search/spur/internal/cluster/relay"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/mcpserver"
@@ -75,7 +76,7 @@ func (f *gatewayFlags) addPublic(cmd *cobra.Command) {
 }
 
 func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err error) {
-	cfg := gateway.Config{Queue: admit.New(), Trees: tree.NewStore(p.Store, treeCacheBytes), Log: p.Log, Metrics: prometheus.DefaultRegisterer}
+	cfg := gateway.Config{Queue: admit.New(), Log: p.Log, Metrics: prometheus.DefaultRegisterer}
 	if cfg.Admin, err = gateway.LoadAdminTokens(f.adminTokenFile); err != nil {
 		return err
 	}
@@ -102,11 +103,14 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	defer stopBackend()
 	catalogs := catalogclient.New(p.Pool, f.catalogs)
 	shards, runShards := f.shards(p, catalogs)
+	store := pacing.NewTimed(p.Store, catalogs.Pace)
+	go store.Report(backend)
+	cfg.Trees = tree.NewStore(store, treeCacheBytes)
 	recent := bundle.NewRecent(recentBundleBytes)
 	wire.RegisterBundlesServer(p.Server, recent)
 	wire.RegisterTreesServer(p.Server, cfg.Trees.Share(p.Addr, func(peer string) wire.TreesClient { return wire.NewTreesClient(p.Pool.Conn(peer)) }))
 	cfg.Catalog, cfg.Searcher = catalogs, searcher.New(searcher.Config{Catalog: catalogs, Shards: shards, Queue: cfg.Queue})
-	cfg.Ingester = ingest.New(ingest.Config{Catalog: catalogs, Blobs: cfg.Searcher, Store: p.Store, Trees: cfg.Trees, Recent: recent, Holder: p.Addr})
+	cfg.Ingester = ingest.New(ingest.Config{Catalog: catalogs, Blobs: cfg.Searcher, Store: store, Trees: cfg.Trees, Recent: recent, Holder: p.Addr})
 	server := gateway.New(cfg)
 	server.Mount("/mcp", mcpserver.Handler(server, version))
 	server.Mount("/", web.Handler())

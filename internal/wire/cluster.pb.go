@@ -2909,6 +2909,122 @@ func (x *ClusterStatus) GetLeaderVersion() string {
 	return ""
 }
 
+type PaceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How long the caller's latest writes took, beyond what their sizes explain.
+	WritesMs []uint32 `protobuf:"varint,1,rep,packed,name=writes_ms,json=writesMs,proto3" json:"writes_ms,omitempty"`
+	// What it wants to write, if anything.
+	Bytes uint64 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// This is a new job, which would rather come back than queue.
+	Begins        bool `protobuf:"varint,3,opt,name=begins,proto3" json:"begins,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PaceRequest) Reset() {
+	*x = PaceRequest{}
+	mi := &file_cluster_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PaceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PaceRequest) ProtoMessage() {}
+
+func (x *PaceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PaceRequest.ProtoReflect.Descriptor instead.
+func (*PaceRequest) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *PaceRequest) GetWritesMs() []uint32 {
+	if x != nil {
+		return x.WritesMs
+	}
+	return nil
+}
+
+func (x *PaceRequest) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *PaceRequest) GetBegins() bool {
+	if x != nil {
+		return x.Begins
+	}
+	return false
+}
+
+type PaceResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Refused bool                   `protobuf:"varint,1,opt,name=refused,proto3" json:"refused,omitempty"`
+	// The bytes may be written after this long.
+	WaitMs        uint64 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PaceResponse) Reset() {
+	*x = PaceResponse{}
+	mi := &file_cluster_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PaceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PaceResponse) ProtoMessage() {}
+
+func (x *PaceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PaceResponse.ProtoReflect.Descriptor instead.
+func (*PaceResponse) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *PaceResponse) GetRefused() bool {
+	if x != nil {
+		return x.Refused
+	}
+	return false
+}
+
+func (x *PaceResponse) GetWaitMs() uint64 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
 type CatalogHealth struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -2920,7 +3036,7 @@ type CatalogHealth struct {
 
 func (x *CatalogHealth) Reset() {
 	*x = CatalogHealth{}
-	mi := &file_cluster_proto_msgTypes[42]
+	mi := &file_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2932,7 +3048,7 @@ func (x *CatalogHealth) String() string {
 func (*CatalogHealth) ProtoMessage() {}
 
 func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[42]
+	mi := &file_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2945,7 +3061,7 @@ func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogHealth.ProtoReflect.Descriptor instead.
 func (*CatalogHealth) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{42}
+	return file_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CatalogHealth) GetAddress() string {
@@ -2982,7 +3098,7 @@ type EtcdMember struct {
 
 func (x *EtcdMember) Reset() {
 	*x = EtcdMember{}
-	mi := &file_cluster_proto_msgTypes[43]
+	mi := &file_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2994,7 +3110,7 @@ func (x *EtcdMember) String() string {
 func (*EtcdMember) ProtoMessage() {}
 
 func (x *EtcdMember) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[43]
+	mi := &file_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3007,7 +3123,7 @@ func (x *EtcdMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EtcdMember.ProtoReflect.Descriptor instead.
 func (*EtcdMember) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{43}
+	return file_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *EtcdMember) GetAddress() string {
@@ -3053,7 +3169,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[44]
+	mi := &file_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3065,7 +3181,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[44]
+	mi := &file_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3078,7 +3194,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{44}
+	return file_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -3356,7 +3472,14 @@ const file_cluster_proto_rawDesc = "" +
 	"reindexing\x18( \x01(\bR\n" +
 	"reindexing\x12%\n" +
 	"\x0eoutdated_bytes\x18) \x01(\x04R\routdatedBytes\x12%\n" +
-	"\x0eleader_version\x18< \x01(\tR\rleaderVersion\"l\n" +
+	"\x0eleader_version\x18< \x01(\tR\rleaderVersion\"X\n" +
+	"\vPaceRequest\x12\x1b\n" +
+	"\twrites_ms\x18\x01 \x03(\rR\bwritesMs\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +
+	"\x06begins\x18\x03 \x01(\bR\x06begins\"A\n" +
+	"\fPaceResponse\x12\x18\n" +
+	"\arefused\x18\x01 \x01(\bR\arefused\x12\x17\n" +
+	"\await_ms\x18\x02 \x01(\x04R\x06waitMs\"l\n" +
 	"\rCatalogHealth\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
 	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp\x12$\n" +
@@ -3375,7 +3498,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x18\n" +
 	"\aserving\x18\x03 \x01(\rR\aserving\x12#\n" +
 	"\rserving_alone\x18\x04 \x01(\rR\fservingAlone\x12\x18\n" +
-	"\aversion\x18< \x01(\tR\aversion2\xaa\b\n" +
+	"\aversion\x18< \x01(\tR\aversion2\xd9\b\n" +
 	"\aCatalog\x120\n" +
 	"\x05Begin\x12\x12.spur.BeginRequest\x1a\x13.spur.BeginResponse\x129\n" +
 	"\bDescribe\x12\x15.spur.DescribeRequest\x1a\x16.spur.DescribeResponse\x126\n" +
@@ -3395,7 +3518,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06Submit\x12\r.spur.Command\x1a\f.spur.Result\x12$\n" +
 	"\x03Pin\x12\x10.spur.PinRequest\x1a\v.spur.Empty\x12$\n" +
 	"\x06Report\x12\r.spur.Reports\x1a\v.spur.Empty\x12*\n" +
-	"\x06Status\x12\v.spur.Empty\x1a\x13.spur.ClusterStatus\x123\n" +
+	"\x06Status\x12\v.spur.Empty\x1a\x13.spur.ClusterStatus\x12-\n" +
+	"\x04Pace\x12\x11.spur.PaceRequest\x1a\x12.spur.PaceResponse\x123\n" +
 	"\n" +
 	"RepairTree\x12\x17.spur.RepairTreeRequest\x1a\f.spur.Commit\x12,\n" +
 	"\n" +
@@ -3422,7 +3546,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_cluster_proto_goTypes = []any{
 	(*RunBytes)(nil),               // 0: spur.RunBytes
 	(*Empty)(nil),                  // 1: spur.Empty
@@ -3466,63 +3590,65 @@ var file_cluster_proto_goTypes = []any{
 	(*SlicesRequest)(nil),          // 39: spur.SlicesRequest
 	(*SlicesResponse)(nil),         // 40: spur.SlicesResponse
 	(*ClusterStatus)(nil),          // 41: spur.ClusterStatus
-	(*CatalogHealth)(nil),          // 42: spur.CatalogHealth
-	(*EtcdMember)(nil),             // 43: spur.EtcdMember
-	(*NodeStatus)(nil),             // 44: spur.NodeStatus
-	nil,                            // 45: spur.SlicesResponse.SlicesEntry
-	(*Cluster)(nil),                // 46: spur.Cluster
-	(*View)(nil),                   // 47: spur.View
-	(*Repo)(nil),                   // 48: spur.Repo
-	(*SetTeam)(nil),                // 49: spur.SetTeam
-	(*AddToken)(nil),               // 50: spur.AddToken
-	(*Node)(nil),                   // 51: spur.Node
-	(*Placement)(nil),              // 52: spur.Placement
-	(*LostPush)(nil),               // 53: spur.LostPush
-	(*Checkpoint)(nil),             // 54: spur.Checkpoint
-	(*Renewal)(nil),                // 55: spur.Renewal
-	(*Update)(nil),                 // 56: spur.Update
-	(*BundleRef)(nil),              // 57: spur.BundleRef
-	(*Command)(nil),                // 58: spur.Command
-	(*Run)(nil),                    // 59: spur.Run
-	(*Result)(nil),                 // 60: spur.Result
-	(*Commit)(nil),                 // 61: spur.Commit
+	(*PaceRequest)(nil),            // 42: spur.PaceRequest
+	(*PaceResponse)(nil),           // 43: spur.PaceResponse
+	(*CatalogHealth)(nil),          // 44: spur.CatalogHealth
+	(*EtcdMember)(nil),             // 45: spur.EtcdMember
+	(*NodeStatus)(nil),             // 46: spur.NodeStatus
+	nil,                            // 47: spur.SlicesResponse.SlicesEntry
+	(*Cluster)(nil),                // 48: spur.Cluster
+	(*View)(nil),                   // 49: spur.View
+	(*Repo)(nil),                   // 50: spur.Repo
+	(*SetTeam)(nil),                // 51: spur.SetTeam
+	(*AddToken)(nil),               // 52: spur.AddToken
+	(*Node)(nil),                   // 53: spur.Node
+	(*Placement)(nil),              // 54: spur.Placement
+	(*LostPush)(nil),               // 55: spur.LostPush
+	(*Checkpoint)(nil),             // 56: spur.Checkpoint
+	(*Renewal)(nil),                // 57: spur.Renewal
+	(*Update)(nil),                 // 58: spur.Update
+	(*BundleRef)(nil),              // 59: spur.BundleRef
+	(*Command)(nil),                // 60: spur.Command
+	(*Run)(nil),                    // 61: spur.Run
+	(*Result)(nil),                 // 62: spur.Result
+	(*Commit)(nil),                 // 63: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
 	2,  // 0: spur.BeginRequest.credentials:type_name -> spur.Credentials
-	46, // 1: spur.BeginResponse.cluster:type_name -> spur.Cluster
-	47, // 2: spur.BeginResponse.view:type_name -> spur.View
+	48, // 1: spur.BeginResponse.cluster:type_name -> spur.Cluster
+	49, // 2: spur.BeginResponse.view:type_name -> spur.View
 	5,  // 3: spur.BeginResponse.lag:type_name -> spur.Lag
 	7,  // 4: spur.BeginResponse.named:type_name -> spur.RepoName
 	6,  // 5: spur.Lag.behind:type_name -> spur.Behind
 	7,  // 6: spur.DescribeResponse.repos:type_name -> spur.RepoName
 	2,  // 7: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
-	46, // 8: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
-	48, // 9: spur.GetRepoResponse.repo:type_name -> spur.Repo
-	48, // 10: spur.ListReposResponse.repos:type_name -> spur.Repo
+	48, // 8: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
+	50, // 9: spur.GetRepoResponse.repo:type_name -> spur.Repo
+	50, // 10: spur.ListReposResponse.repos:type_name -> spur.Repo
 	2,  // 11: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
-	48, // 12: spur.ListReadableResponse.repos:type_name -> spur.Repo
-	49, // 13: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	50, // 14: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
-	46, // 15: spur.Map.cluster:type_name -> spur.Cluster
-	51, // 16: spur.Map.nodes:type_name -> spur.Node
-	52, // 17: spur.Map.placements:type_name -> spur.Placement
-	53, // 18: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	54, // 19: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	55, // 20: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	50, // 12: spur.ListReadableResponse.repos:type_name -> spur.Repo
+	51, // 13: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	52, // 14: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	48, // 15: spur.Map.cluster:type_name -> spur.Cluster
+	53, // 16: spur.Map.nodes:type_name -> spur.Node
+	54, // 17: spur.Map.placements:type_name -> spur.Placement
+	55, // 18: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	56, // 19: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	57, // 20: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
 	32, // 21: spur.AccessPage.history:type_name -> spur.PastWord
-	56, // 22: spur.Updates.list:type_name -> spur.Update
+	58, // 22: spur.Updates.list:type_name -> spur.Update
 	36, // 23: spur.Reports.list:type_name -> spur.NodeReport
-	51, // 24: spur.NodeReport.node:type_name -> spur.Node
+	53, // 24: spur.NodeReport.node:type_name -> spur.Node
 	37, // 25: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	53, // 26: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	46, // 27: spur.Assignment.cluster:type_name -> spur.Cluster
-	57, // 28: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	45, // 29: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	46, // 30: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	55, // 26: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	48, // 27: spur.Assignment.cluster:type_name -> spur.Cluster
+	59, // 28: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	47, // 29: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	48, // 30: spur.ClusterStatus.cluster:type_name -> spur.Cluster
 	5,  // 31: spur.ClusterStatus.lag:type_name -> spur.Lag
-	44, // 32: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	43, // 33: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	51, // 34: spur.NodeStatus.node:type_name -> spur.Node
+	46, // 32: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	45, // 33: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	53, // 34: spur.NodeStatus.node:type_name -> spur.Node
 	3,  // 35: spur.Catalog.Begin:input_type -> spur.BeginRequest
 	8,  // 36: spur.Catalog.Describe:input_type -> spur.DescribeRequest
 	10, // 37: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
@@ -3537,42 +3663,44 @@ var file_cluster_proto_depIdxs = []int32{
 	30, // 46: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
 	33, // 47: spur.Catalog.Follow:input_type -> spur.FollowRequest
 	1,  // 48: spur.Catalog.Health:input_type -> spur.Empty
-	58, // 49: spur.Catalog.Submit:input_type -> spur.Command
+	60, // 49: spur.Catalog.Submit:input_type -> spur.Command
 	23, // 50: spur.Catalog.Pin:input_type -> spur.PinRequest
 	35, // 51: spur.Catalog.Report:input_type -> spur.Reports
 	1,  // 52: spur.Catalog.Status:input_type -> spur.Empty
-	26, // 53: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	27, // 54: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	33, // 55: spur.Relay.Follow:input_type -> spur.FollowRequest
-	39, // 56: spur.Relay.ReadSlices:input_type -> spur.SlicesRequest
-	39, // 57: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	59, // 58: spur.Trees.ReadRun:input_type -> spur.Run
-	4,  // 59: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	9,  // 60: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	11, // 61: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	13, // 62: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	15, // 63: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	17, // 64: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	19, // 65: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	21, // 66: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	1,  // 67: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	25, // 68: spur.Catalog.GetMap:output_type -> spur.Map
-	29, // 69: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	31, // 70: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	34, // 71: spur.Catalog.Follow:output_type -> spur.Updates
-	42, // 72: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	60, // 73: spur.Catalog.Submit:output_type -> spur.Result
-	1,  // 74: spur.Catalog.Pin:output_type -> spur.Empty
-	1,  // 75: spur.Catalog.Report:output_type -> spur.Empty
-	41, // 76: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	61, // 77: spur.Catalog.RepairTree:output_type -> spur.Commit
-	27, // 78: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	34, // 79: spur.Relay.Follow:output_type -> spur.Updates
-	40, // 80: spur.Relay.ReadSlices:output_type -> spur.SlicesResponse
-	40, // 81: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	0,  // 82: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	59, // [59:83] is the sub-list for method output_type
-	35, // [35:59] is the sub-list for method input_type
+	42, // 53: spur.Catalog.Pace:input_type -> spur.PaceRequest
+	26, // 54: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	27, // 55: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	33, // 56: spur.Relay.Follow:input_type -> spur.FollowRequest
+	39, // 57: spur.Relay.ReadSlices:input_type -> spur.SlicesRequest
+	39, // 58: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	61, // 59: spur.Trees.ReadRun:input_type -> spur.Run
+	4,  // 60: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	9,  // 61: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	11, // 62: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	13, // 63: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	15, // 64: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	17, // 65: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	19, // 66: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	21, // 67: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	1,  // 68: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	25, // 69: spur.Catalog.GetMap:output_type -> spur.Map
+	29, // 70: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	31, // 71: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	34, // 72: spur.Catalog.Follow:output_type -> spur.Updates
+	44, // 73: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	62, // 74: spur.Catalog.Submit:output_type -> spur.Result
+	1,  // 75: spur.Catalog.Pin:output_type -> spur.Empty
+	1,  // 76: spur.Catalog.Report:output_type -> spur.Empty
+	41, // 77: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	43, // 78: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	63, // 79: spur.Catalog.RepairTree:output_type -> spur.Commit
+	27, // 80: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	34, // 81: spur.Relay.Follow:output_type -> spur.Updates
+	40, // 82: spur.Relay.ReadSlices:output_type -> spur.SlicesResponse
+	40, // 83: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	0,  // 84: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	60, // [60:85] is the sub-list for method output_type
+	35, // [35:60] is the sub-list for method input_type
 	35, // [35:35] is the sub-list for extension type_name
 	35, // [35:35] is the sub-list for extension extendee
 	0,  // [0:35] is the sub-list for field type_name
@@ -3591,7 +3719,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   46,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -39,6 +39,7 @@ const (
 	Catalog_Pin_FullMethodName            = "/spur.Catalog/Pin"
 	Catalog_Report_FullMethodName         = "/spur.Catalog/Report"
 	Catalog_Status_FullMethodName         = "/spur.Catalog/Status"
+	Catalog_Pace_FullMethodName           = "/spur.Catalog/Pace"
 	Catalog_RepairTree_FullMethodName     = "/spur.Catalog/RepairTree"
 	Catalog_ClaimScrub_FullMethodName     = "/spur.Catalog/ClaimScrub"
 )
@@ -72,6 +73,8 @@ type CatalogClient interface {
 	Pin(ctx context.Context, in *PinRequest, opts ...grpc.CallOption) (*Empty, error)
 	Report(ctx context.Context, in *Reports, opts ...grpc.CallOption) (*Empty, error)
 	Status(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ClusterStatus, error)
+	// Pace gives upkeep its turns at the object store: see package pacing.
+	Pace(ctx context.Context, in *PaceRequest, opts ...grpc.CallOption) (*PaceResponse, error)
 	// RepairTree checks a repository's tree, rebuilds it from the shards if it is bad, and returns its commit.
 	RepairTree(ctx context.Context, in *RepairTreeRequest, opts ...grpc.CallOption) (*Commit, error)
 	// ClaimScrub returns the catalog that scrubs the object store, which is the caller if no other is.
@@ -284,6 +287,16 @@ func (c *catalogClient) Status(ctx context.Context, in *Empty, opts ...grpc.Call
 	return out, nil
 }
 
+func (c *catalogClient) Pace(ctx context.Context, in *PaceRequest, opts ...grpc.CallOption) (*PaceResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PaceResponse)
+	err := c.cc.Invoke(ctx, Catalog_Pace_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *catalogClient) RepairTree(ctx context.Context, in *RepairTreeRequest, opts ...grpc.CallOption) (*Commit, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Commit)
@@ -333,6 +346,8 @@ type CatalogServer interface {
 	Pin(context.Context, *PinRequest) (*Empty, error)
 	Report(context.Context, *Reports) (*Empty, error)
 	Status(context.Context, *Empty) (*ClusterStatus, error)
+	// Pace gives upkeep its turns at the object store: see package pacing.
+	Pace(context.Context, *PaceRequest) (*PaceResponse, error)
 	// RepairTree checks a repository's tree, rebuilds it from the shards if it is bad, and returns its commit.
 	RepairTree(context.Context, *RepairTreeRequest) (*Commit, error)
 	// ClaimScrub returns the catalog that scrubs the object store, which is the caller if no other is.
@@ -400,6 +415,9 @@ func (UnimplementedCatalogServer) Report(context.Context, *Reports) (*Empty, err
 }
 func (UnimplementedCatalogServer) Status(context.Context, *Empty) (*ClusterStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method Status not implemented")
+}
+func (UnimplementedCatalogServer) Pace(context.Context, *PaceRequest) (*PaceResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Pace not implemented")
 }
 func (UnimplementedCatalogServer) RepairTree(context.Context, *RepairTreeRequest) (*Commit, error) {
 	return nil, status.Error(codes.Unimplemented, "method RepairTree not implemented")
@@ -738,6 +756,24 @@ func _Catalog_Status_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Catalog_Pace_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PaceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).Pace(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_Pace_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).Pace(ctx, req.(*PaceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Catalog_RepairTree_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RepairTreeRequest)
 	if err := dec(in); err != nil {
@@ -844,6 +880,10 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Status",
 			Handler:    _Catalog_Status_Handler,
+		},
+		{
+			MethodName: "Pace",
+			Handler:    _Catalog_Pace_Handler,
 		},
 		{
 			MethodName: "RepairTree",

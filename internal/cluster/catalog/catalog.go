@@ -24,6 +24,7 @@ import (
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/pacing"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/aside"
@@ -131,6 +132,7 @@ type replica struct {
 	// applied fires after each entry, and each new lease.
 	applied wait.Signal
 
+	governor   pacing.Governor
 	scrubClaim scrubClaim
 	rebuilds   rebuilds
 

@@ -170,6 +170,13 @@ func (p peer) ClaimScrub(ctx context.Context, req *wire.Scrubber, _ ...grpc.Call
 	return p.to.server.Load().ClaimScrub(ctx, req)
 }
 
+func (p peer) Pace(ctx context.Context, req *wire.PaceRequest, _ ...grpc.CallOption) (*wire.PaceResponse, error) {
+	if err := p.to.fromClient.pass(ctx); err != nil {
+		return nil, err
+	}
+	return p.to.server.Load().Pace(ctx, req)
+}
+
 // memberStore is the store as one member reaches it.
 type memberStore struct {
 	*memstore.Store

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
@@ -22,10 +21,8 @@ const (
 	sweepsPerAge = 4
 	// garbageEvery is the longest pause in collecting listed garbage. It keeps the deletes from coming in bursts.
 	garbageEvery = time.Minute
-	// deletesPerSecond is over four times the peak's rate of new objects. A backlog goes no faster, to leave the store room.
-	deletesPerSecond = 2000
-	// parallelDeletes reaches that rate if a delete takes 60 ms.
-	parallelDeletes = 128
+	// parallelDeletes reaches 1,000 a second, twice the peak's new objects, if each takes 60 ms. The leader sets their pace.
+	parallelDeletes = 64
 	// deletesPerCheck is the size of a batch of deletes. The safety checks before each batch take
 	// three seconds, so batches must be large.
 	deletesPerCheck = 30_000
@@ -155,7 +152,7 @@ func (r *replica) deleteAll(ctx context.Context, names []string) (deleted []stri
 	if err := r.checkOwnStore(ctx); err != nil {
 		return nil, err
 	}
-	return deleteEach(ctx, r.Store, names)
+	return deleteEach(ctx, r.pacedStore(), names)
 }
 
 // deleteEach goes on past objects that can't be deleted, and returns the first error.
@@ -163,9 +160,8 @@ func deleteEach(ctx context.Context, store objstore.Store, names []string) (dele
 	var mu sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(parallelDeletes)
-	limiter := rate.NewLimiter(deletesPerSecond, parallelDeletes)
 	for _, name := range names {
-		if limiter.Wait(ctx) != nil {
+		if ctx.Err() != nil {
 			break
 		}
 		group.Go(func() error {

@@ -28,6 +28,9 @@ var (
 	storeShared = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "spur_catalog_store_shared", Help: "1 if another copy of this cluster has written to the object store.",
 	})
+	upkeepRate = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "spur_catalog_upkeep_bytes_per_second", Help: "On the leader, what checkpoints and deletes may now take of the object store.",
+	})
 	objectsDeleted = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "spur_catalog_objects_deleted_total", Help: "Objects that garbage collection has deleted.",
 	})

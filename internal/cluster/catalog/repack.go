@@ -88,7 +88,7 @@ func (r *replica) rewrite(ctx context.Context, p *treePack) error {
 	if err != nil || len(p.repos) == 0 {
 		return err
 	}
-	name, err := r.Store.Put(ctx, meta.Cluster.Id, tree.Kind, meta.Epoch, data)
+	name, err := r.pacedStore().Put(ctx, meta.Cluster.Id, tree.Kind, meta.Epoch, data)
 	if err != nil {
 		return err
 	}

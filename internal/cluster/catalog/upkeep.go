@@ -56,7 +56,7 @@ func (r *replica) command(ctx context.Context, cmd *wire.Command) (*wire.Refusal
 // shards may still need, so etcd can be trimmed. It doesn't wait for the
 // next turn while a kept checkpoint is known to be damaged.
 func (r *replica) keepCheckpoints() {
-	uploader := &checkpoint.Uploader{Store: r.Store}
+	uploader := &checkpoint.Uploader{Store: r.pacedStore()}
 	due := time.Now().Add(r.CheckpointEvery)
 	r.every(min(r.CheckpointEvery, renewalCheck), "checkpoint", func(ctx context.Context) error {
 		var renewal *wire.Renewal

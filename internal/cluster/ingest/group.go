@@ -7,8 +7,10 @@ import (
 )
 
 const (
-	// groupInterval holds a busy gateway to 25 groups, and so 50 writes, a second.
-	groupInterval = 40 * time.Millisecond
+	// The interval between groups is twice the time of a write, within these bounds. That holds a busy
+	// gateway to 25 groups a second, and to 7 if the store is as slow as Garage. Each is two objects to write and delete.
+	leastInterval = 40 * time.Millisecond
+	mostInterval  = 150 * time.Millisecond
 	// groupBytes closes a group early. By then a write's cost is in its bytes.
 	groupBytes = 8 << 20
 	// groupWrites bounds the groups being stored. A slow store then gets larger groups, not more requests.
@@ -20,7 +22,7 @@ const (
 
 // grouper lets concurrent small pushes share their objects.
 //
-// A group is stored groupInterval after the one before it, or as soon as waiting
+// A group is stored an interval after the one before it, or as soon as waiting
 // can gain nothing: when it has as many members as there have lately been pushes
 // in progress at once. So a lone push never waits, nor does a client that sends
 // one after another, while a stream from many clients makes few writes.
@@ -32,8 +34,9 @@ type grouper struct {
 	// due holds the groups that wait for one of groupWrites, oldest first. The last may still be open.
 	due     []*group
 	writing int
-	// closed is when the last group was.
-	closed time.Time
+	// closed is when the last group was, and lastWrite how long the last one took to store.
+	closed    time.Time
+	lastWrite time.Duration
 	// active counts pushes between join and leave. peak is its recent maximum, last reached at peakAt.
 	active, peak int
 	peakAt       time.Time
@@ -79,7 +82,7 @@ func (g *grouper) add(p *part) *group {
 	joined := g.open
 	joined.parts, joined.bytes = append(joined.parts, p), joined.bytes+p.size()
 
-	wait := g.closed.Add(groupInterval).Sub(now)
+	wait := g.closed.Add(groupInterval(g.lastWrite)).Sub(now)
 	if wait <= 0 || len(joined.parts) >= g.peak || joined.bytes >= groupBytes {
 		g.close(joined)
 	} else if len(joined.parts) == 1 {
@@ -90,6 +93,10 @@ func (g *grouper) add(p *part) *group {
 		})
 	}
 	return joined
+}
+
+func groupInterval(write time.Duration) time.Duration {
+	return min(max(2*write, leastInterval), mostInterval)
 }
 
 // close queues a group for storing. It takes more members while it waits, until it is full. The caller holds mu.
@@ -115,12 +122,14 @@ func (g *grouper) write() {
 		g.open = nil
 	}
 	go func() {
+		began := time.Now()
 		// No member's context applies, since one that leaves must not fail the others. store has its own timeout.
 		next.err = g.store(context.Background(), next.parts)
 		close(next.stored)
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		g.writing--
+		g.lastWrite = time.Since(began)
 		g.write()
 	}()
 }

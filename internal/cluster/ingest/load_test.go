@@ -30,7 +30,7 @@ func repoNumber(i int) api.PushHeader {
 }
 
 func TestPeakTrafficMakesFewWrites(t *testing.T) {
-	for _, putTime := range []time.Duration{3 * time.Millisecond, 70 * time.Millisecond} {
+	for putTime, groups := range map[time.Duration]int{3 * time.Millisecond: 65, 70 * time.Millisecond: 30} {
 		synctest.Test(t, func(t *testing.T) {
 			c := newCluster(t)
 			c.putTime = putTime
@@ -39,12 +39,12 @@ func TestPeakTrafficMakesFewWrites(t *testing.T) {
 				pushes.Go(func() {
 					began := time.Now()
 					assert.Equal(t, "ok", c.push(repoNumber(i), inline("own", fmt.Sprint(i)), inline("LICENSE", "shared")))
-					assert.LessOrEqual(t, time.Since(began), putTime+groupInterval)
+					assert.LessOrEqual(t, time.Since(began), putTime+groupInterval(putTime))
 				})
 				time.Sleep(2 * time.Millisecond)
 			}
 			pushes.Wait()
-			require.Less(t, len(c.Names()), 2*65, "writes in two seconds")
+			require.Less(t, len(c.Names()), 2*groups, "writes in two seconds")
 			require.Equal(t, c.objects("bundle"), c.objects("tree"))
 		})
 	}
@@ -66,7 +66,7 @@ func TestClientsThatWaitForTheirAnswerAreNotHeldBack(t *testing.T) {
 			}
 			pushes.Wait()
 			// Only a client's last push may wait, for others that have already finished.
-			require.LessOrEqual(t, time.Since(began), 102*c.putTime+time.Duration(min(clients-1, 2))*groupInterval)
+			require.LessOrEqual(t, time.Since(began), 102*c.putTime+time.Duration(min(clients-1, 2))*leastInterval)
 		})
 	}
 }

@@ -2,11 +2,15 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"github.com/spur-search/spur/internal/base/trickle"
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/pacing"
 	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/store/checkpoint"
+	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/scrub"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -14,9 +18,18 @@ import (
 // renewPause spaces a replica's attempts at a checkpoint that was asked for.
 const renewPause = time.Second
 
-// checkpoint uploads the replica, unless the newest checkpoint is as new, or it
-// hasn't got past a bad bundle that its checkpoint would then need.
-func (r *replica) checkpoint() error {
+// occasion is why a checkpoint is taken.
+type occasion int
+
+const (
+	inTurn occasion = iota
+	forTwin
+	asRepair
+)
+
+// checkpoint uploads the replica, unless the newest checkpoint is as new, it hasn't got past
+// a bad bundle that its checkpoint would then need, or an upload in turn wouldn't pay yet.
+func (r *replica) checkpoint(why occasion) error {
 	if !r.proved.Load() {
 		return nil
 	}
@@ -42,16 +55,50 @@ func (r *replica) checkpoint() error {
 	if saved.Epoch <= max(parent.GetEpoch(), kept.Renewal.GetThrough()) {
 		return nil
 	}
+	parent = checkpoint.Without(parent, kept.Renewal.GetBadFiles())
+	fresh := freshBytes(saved, parent)
+	if why == inTurn && !r.lastUpload.allowsNext(time.Now(), fresh, saved.Pushed) {
+		return nil
+	}
+	store, err := r.storeFor(ctx, why, fresh)
+	if err != nil {
+		return err
+	}
 	if err := r.feed.Catalog.HoldPin(ctx, &wire.PinRequest{Objects: kept.Head}); err != nil {
 		return err
 	}
-	return r.upload(ctx, saved, kept.Head, checkpoint.Without(parent, kept.Renewal.GetBadFiles()), &wire.CommitCheckpoint{})
+	if err := r.upload(trickle.With(ctx), store, saved, kept.Head, parent, &wire.CommitCheckpoint{}); err != nil {
+		return err
+	}
+	r.lastUpload = newUploadMark(time.Now(), saved.Pushed, r.feed.CheckpointEvery)
+	return nil
 }
 
-// upload stores a saved state and fills in and submits commit. The caller has pinned begun.
-func (h *host) upload(ctx context.Context, saved *shard.Saved, begun uint64, parent *wire.Checkpoint, commit *wire.CommitCheckpoint) error {
+// freshBytes returns how much of a saved state its parent lacks.
+func freshBytes(saved *shard.Saved, parent *wire.Checkpoint) (bytes int64) {
+	for i, name := range saved.Files {
+		if !slices.ContainsFunc(parent.GetFiles(), func(file *wire.CheckpointFile) bool { return file.Name == name }) {
+			bytes += saved.Size(i)
+		}
+	}
+	return bytes
+}
+
+// storeFor returns the way to the store for a checkpoint, or pacing.ErrBusy. A repair is never refused.
+func (r *replica) storeFor(ctx context.Context, why occasion, fresh int64) (objstore.Store, error) {
+	switch {
+	case fresh <= freeBytes:
+		return r.feed.Store, nil
+	case why == asRepair:
+		return pacing.NewPaced(r.feed.Store, r.feed.Catalog.Pace), nil
+	}
+	return pacing.Begin(ctx, r.feed.Store, r.feed.Catalog.Pace, fresh)
+}
+
+// upload stores a saved state, and fills in and submits commit. The caller has pinned begun.
+func (h *host) upload(ctx context.Context, store objstore.Store, saved *shard.Saved, begun uint64, parent *wire.Checkpoint, commit *wire.CommitCheckpoint) error {
 	open := func(name string) (checkpoint.File, error) { return saved.Open(name) }
-	uploaded, err := checkpoint.UploadImmutable(ctx, h.feed.Store, h.cluster, begun, saved.Epoch, saved.Files, open, parent)
+	uploaded, err := checkpoint.UploadImmutable(ctx, store, h.cluster, begun, saved.Epoch, saved.Files, open, parent)
 	if err != nil {
 		return err
 	}
@@ -82,7 +129,7 @@ func (r *replica) renewCheckpoints() {
 			if why == nil || !why.ByAnyReplica && !why.Lost && !r.feed.uploads(r.number) {
 				continue
 			}
-			r.attempt("checkpoint", r.checkpoint)
+			r.attempt("checkpoint", func() error { return r.checkpoint(asRepair) })
 		}
 		r.askToRenew()
 		wait.Sleep(r.ctx, jitter(renewPause))

@@ -42,6 +42,8 @@ type replica struct {
 	// renewals wakes renewCheckpoints, and obstructed clearObstacles.
 	renewals   chan struct{}
 	obstructed wait.Signal
+	// lastUpload belongs to the holder of Node.uploading.
+	lastUpload uploadMark
 
 	mu   sync.Mutex
 	hash uint64 // of the last update received
@@ -60,6 +62,7 @@ func newReplica(h *host, engine *shard.Shard) *replica {
 	r := &replica{host: h, engine: engine, pending: map[uint64]*staging{}, unstaged: map[uint64]*staging{}}
 	r.renewals, r.obstacles = make(chan struct{}, 1), map[*obstacle]bool{}
 	r.ctx, r.fail = context.WithCancelCause(h.ctx)
+	r.lastUpload = newUploadMark(time.Now(), 0, h.feed.CheckpointEvery)
 	at := engine.Position()
 	r.hash = at.Hash
 	tableEpoch, tableHash := h.feed.table.Position()

@@ -73,7 +73,7 @@ func (h *host) commitRemade(kept *wire.GetCheckpointsResponse, commit *wire.Comm
 	}
 	defer saved.Release()
 	// Nothing is inherited from checkpoints that are known to be damaged.
-	return h.upload(ctx, saved, kept.Head, &wire.Checkpoint{Id: kept.List[0].Id}, commit)
+	return h.upload(ctx, h.feed.Store, saved, kept.Head, &wire.Checkpoint{Id: kept.List[0].Id}, commit)
 }
 
 // salvageFiles opens what is left of the checkpoint that has lost least. It is shard.ErrDamaged if none has its manifest.

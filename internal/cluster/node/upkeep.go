@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/pacing"
 	"github.com/spur-search/spur/internal/store/scrub"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -30,6 +32,13 @@ const (
 	// A replica takes over its twin's checkpoints after stuckTurns without one. That outlasts a
 	// reboot, because taking over means uploading the whole shard again.
 	stuckTurns = 6
+	// A merge makes new files of bytes that the store already has. So a checkpoint waits until it would
+	// upload at most uploadsPerPushed times what was pushed since the last one, plus freeBytes.
+	uploadsPerPushed = 1.5
+	freeBytes        = 1 << 20
+	// It waits for half to all of mostWaitedTurns at most, so that the log is trimmed and deleted
+	// content leaves the store. All shards merge at about the same time, and this spreads their uploads.
+	mostWaitedTurns = 12
 )
 
 var upkeepFailures = promauto.NewCounterVec(prometheus.CounterOpts{
@@ -66,22 +75,41 @@ func (r *replica) keep() {
 	every := r.checkpointEvery()
 	nextTurn := time.Now().Add(every/2 + rand.N(every))
 	var watch uploadWatch
+	postponed := false
 	for applied := r.applied.Load(); wait.Sleep(r.ctx, jitter(min(saveEvery, r.feed.CheckpointEvery/2))); applied = r.applied.Load() {
 		now := time.Now()
 		if r.applied.Load() == applied {
 			r.attempt("check", r.checkFloor)
 		}
-		uploads := false
-		if now.After(nextTurn) {
+		r.attempt("save", func() error { return r.save(r.ctx) })
+		turnHasCome := now.After(nextTurn)
+		if turnHasCome {
 			nextTurn = now.Add(r.checkpointEvery())
-			uploads = r.feed.uploads(r.number) || r.uploaderIsStuck(&watch)
 		}
-		if uploads {
-			r.attempt("checkpoint", r.checkpoint)
-		} else {
-			r.attempt("save", func() error { return r.save(r.ctx) })
+		if r.feed.uploads(r.number) {
+			if postponed || turnHasCome {
+				postponed = r.attemptCheckpoint(inTurn)
+			}
+		} else if turnHasCome && r.uploaderIsStuck(&watch) {
+			busy := r.attemptCheckpoint(forTwin)
+			if busy {
+				watch = uploadWatch{} // The uploader may only be waiting too.
+			}
 		}
 	}
+}
+
+// attemptCheckpoint reports whether it was told to come back later.
+func (r *replica) attemptCheckpoint(why occasion) (busy bool) {
+	r.attempt("checkpoint", func() error {
+		err := r.checkpoint(why)
+		busy = errors.Is(err, pacing.ErrBusy)
+		if busy {
+			return nil
+		}
+		return err
+	})
+	return busy
 }
 
 // checkpointEvery is longer for a large shard. Most of its small merges are then
@@ -91,13 +119,31 @@ func (r *replica) checkpointEvery() time.Duration {
 	return time.Duration(turns) * r.feed.CheckpointEvery
 }
 
+// uploadMark is what a replica remembers of its last checkpoint, or of its start.
+type uploadMark struct {
+	// pushed is as in shard.Saved.
+	pushed int64
+	// waitUntil is when the next one no longer has to pay.
+	waitUntil time.Time
+}
+
+func newUploadMark(now time.Time, pushed int64, turn time.Duration) uploadMark {
+	half := mostWaitedTurns * turn / 2
+	return uploadMark{pushed: pushed, waitUntil: now.Add(half + rand.N(half+1))}
+}
+
+// allowsNext reports whether it is time for a checkpoint that would upload fresh bytes.
+func (m uploadMark) allowsNext(now time.Time, fresh, pushed int64) bool {
+	return float64(fresh) <= freeBytes+uploadsPerPushed*float64(pushed-m.pushed) || now.After(m.waitUntil)
+}
+
 // uploadWatch counts the turns for which a shard's newest checkpoint has stayed the same.
 type uploadWatch struct {
 	newest string
 	turns  int
 }
 
-func (w *uploadWatch) stuck(kept []*wire.Checkpoint) bool {
+func (w *uploadWatch) stuck(kept []*wire.Checkpoint, patience int) bool {
 	var newest string
 	if len(kept) > 0 {
 		newest = kept[0].Id
@@ -106,14 +152,19 @@ func (w *uploadWatch) stuck(kept []*wire.Checkpoint) bool {
 		*w = uploadWatch{newest: newest}
 	}
 	w.turns++
-	return w.turns > stuckTurns
+	return w.turns > patience
 }
 
 // uploaderIsStuck reports whether this replica should take a checkpoint in its twin's
 // place. A shard that takes none holds back the log's floor for the whole cluster.
 func (r *replica) uploaderIsStuck(watch *uploadWatch) bool {
 	kept, err := r.checkpoints(r.ctx)
-	return err == nil && watch.stuck(kept.List)
+	patience := stuckTurns
+	if r.engine.DiskBytes() > freeBytes {
+		// The uploader may be waiting for its checkpoint to pay.
+		patience += int(mostWaitedTurns * r.feed.CheckpointEvery / r.checkpointEvery())
+	}
+	return err == nil && watch.stuck(kept.List, patience)
 }
 
 func (r *replica) save(ctx context.Context) error {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,8 +13,19 @@ func TestATwinStepsInOnlyWhileCheckpointsStandStill(t *testing.T) {
 	var watch uploadWatch
 	for _, kept := range [][]*wire.Checkpoint{nil, {{Id: "first"}}, {{Id: "second"}, {Id: "first"}}} {
 		for range stuckTurns {
-			require.False(t, watch.stuck(kept))
+			require.False(t, watch.stuck(kept, stuckTurns))
 		}
-		require.True(t, watch.stuck(kept))
+		require.True(t, watch.stuck(kept, stuckTurns))
 	}
+}
+
+func TestAMergedShardIsUploadedOnceThatPaysOrItHasWaitedLongEnough(t *testing.T) {
+	const mib = 1 << 20
+	began := time.Now()
+	mark, nextTurn := newUploadMark(began, 100*mib, time.Minute), began.Add(time.Minute)
+	require.True(t, mark.allowsNext(nextTurn, 1000, 100*mib), "a manifest alone")
+	require.True(t, mark.allowsNext(nextTurn, 5*mib, 105*mib), "what was pushed")
+	require.False(t, mark.allowsNext(nextTurn, 40*mib, 105*mib), "all, because of a merge")
+	require.True(t, mark.allowsNext(nextTurn, 60*mib, 145*mib))
+	require.True(t, mark.allowsNext(nextTurn.Add(mostWaitedTurns*time.Minute), 40*mib, 100*mib))
 }

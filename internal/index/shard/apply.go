@@ -229,6 +229,9 @@ func (c *change) commit() {
 		c.mu.Unlock()
 	} else {
 		c.touch()
+		for _, r := range c.added {
+			c.pushed.Add(r.Size())
+		}
 		c.install(c.contents, c.runs, func() {
 			c.advance(c.step)
 			if horizon := c.table.Horizon(); horizon > c.step.Epoch {

@@ -101,9 +101,14 @@ type Saved struct {
 	Files []string
 	// Release lets the files go. It may be called more than once.
 	Release func()
+	// Pushed counts the bytes of new text and locations that the shard has taken since it was opened.
+	Pushed int64
 
 	stored []disk.Stored // in the order of Files
 }
+
+// Size returns the size of Files[i].
+func (s *Saved) Size(i int) int64 { return s.stored[i].Checksums.Size() }
 
 // Open reads one of Files. Each read gives the bytes that the shard wrote or opened, or an
 // ErrDamaged, so a copy made through it needs no other check.

@@ -51,7 +51,7 @@ func (s *Shard) Save(ctx context.Context) (saved *Saved, err error) {
 		}
 		files := s.lastSave.files
 		files.hold()
-		saved = &Saved{snap.Position, files.names(), sync.OnceFunc(files.drop), files.written()}
+		saved = &Saved{Position: snap.Position, Files: files.names(), Release: sync.OnceFunc(files.drop), Pushed: s.pushed.Load(), stored: files.written()}
 		return nil
 	})
 	return saved, err

@@ -90,6 +90,7 @@ type Shard struct {
 	auditDue   bool      // blobs may have lost their last location
 
 	lastSave  *manifestFile // under saving
+	pushed    atomic.Int64  // see Saved.Pushed
 	searched  atomic.Bool
 	reindexed atomic.Uint64 // the bytes done of the outdated segment that is being merged
 	unsettled atomic.Bool   // Stats.Merging, as of the last change or call of Maintain

@@ -235,6 +235,7 @@ func (s *Shard) addContent(ctx context.Context, docs []segment.Doc) error {
 	// A blob that another push published meanwhile has its promotions on that push's copy.
 	s.install(append(slices.Clip(s.current.contents), c), s.current.runs, nil)
 	s.touch()
+	s.pushed.Add(int64(size))
 	s.auditDue = s.auditDue || s.pins[docs[0].ID] == 0 // The push ended meanwhile.
 	return nil
 }

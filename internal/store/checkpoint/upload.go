@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/spur-search/spur/internal/base/trickle"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -100,6 +101,9 @@ func uploadAll(ctx context.Context, store objstore.Store, cluster string, begun,
 ) (*wire.Checkpoint, error) {
 	puts, ctx := errgroup.WithContext(ctx)
 	puts.SetLimit(parallelParts - 1) // One more part is being read.
+	if trickle.IsOn(ctx) {
+		puts.SetLimit(1) // More would only share its pace.
+	}
 	call := &upload{
 		puts: puts, parent: map[string]*wire.CheckpointFile{},
 		put: func(part []byte) (string, error) { return store.Put(ctx, cluster, Kind, begun, part) },
@@ -175,10 +179,13 @@ func (u *upload) send(ctx context.Context, name string, source io.ReaderAt, size
 		}
 		offset := int64(i) * partSize
 		part := make([]byte, min(partSize, size-offset))
-		if _, err := source.ReadAt(part, offset); err != nil {
+		if err := trickle.Each(ctx, part, func(at int, piece []byte) error {
+			_, err := source.ReadAt(piece, offset+int64(at))
+			hash.Write(piece)
+			return err
+		}); err != nil {
 			return nil, err
 		}
-		hash.Write(part)
 		u.puts.Go(func() (err error) {
 			file.Parts[i], err = u.put(part)
 			return err

@@ -18,6 +18,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/minio/minio-go/v7"
 
+	"github.com/spur-search/spur/internal/base/trickle"
 	"github.com/spur-search/spur/internal/store/frame"
 )
 
@@ -37,7 +38,7 @@ type s3Store struct {
 	hosts  *hosts
 }
 
-func checksum(data []byte) string { return strconv.FormatUint(xxhash.Sum64(data), 16) }
+func formatChecksum(sum uint64) string { return strconv.FormatUint(sum, 16) }
 
 // Put gives each attempt a name of its own, so the one that is cancelled can't
 // touch the one that was answered.
@@ -45,9 +46,12 @@ func (s *s3Store) Put(ctx context.Context, cluster, kind string, begun uint64, d
 	if err := CheckPut(NewName(cluster, kind, begun), data); err != nil {
 		return "", err
 	}
-	u := newUpload(data)
+	u, err := newUpload(ctx, data)
+	if err != nil {
+		return "", err
+	}
 	defer u.body.end()
-	name, err := try(ctx, s.hosts, usualHedgeDelay+transferTime(u.size), func(a *attempt) (string, error) {
+	name, err := try(ctx, s.hosts, putHedgeDelay(ctx, u.size), func(a *attempt) (string, error) {
 		name := NewName(cluster, kind, begun)
 		return name, s.send(a, name, u)
 	})
@@ -59,11 +63,14 @@ func (s *s3Store) PutAs(ctx context.Context, name string, data []byte) error {
 	if err := CheckPut(name, data); err != nil {
 		return err
 	}
-	u := newUpload(data)
+	u, err := newUpload(ctx, data)
+	if err != nil {
+		return err
+	}
 	defer u.body.end()
 	var turn sync.Mutex
 	stored := false
-	_, err := try(ctx, s.hosts, usualHedgeDelay+transferTime(u.size), func(a *attempt) (struct{}, error) {
+	_, err = try(ctx, s.hosts, putHedgeDelay(ctx, u.size), func(a *attempt) (struct{}, error) {
 		turn.Lock()
 		defer turn.Unlock()
 		if stored {
@@ -81,15 +88,20 @@ type upload struct {
 	body             *loan
 	size             int64
 	sha256, checksum string
-	md5              [md5.Size]byte
+	md5              []byte
 }
 
-func newUpload(data []byte) *upload {
-	signed := sha256.Sum256(data)
+func newUpload(ctx context.Context, data []byte) (*upload, error) {
+	signed, etag, sum := sha256.New(), md5.New(), xxhash.New()
+	hashes := io.MultiWriter(signed, etag, sum)
+	err := trickle.Each(ctx, data, func(_ int, piece []byte) error {
+		_, err := hashes.Write(piece)
+		return err
+	})
 	return &upload{
 		body: &loan{data: data}, size: int64(len(data)),
-		sha256: hex.EncodeToString(signed[:]), md5: md5.Sum(data), checksum: checksum(data),
-	}
+		sha256: hex.EncodeToString(signed.Sum(nil)), md5: etag.Sum(nil), checksum: formatChecksum(sum.Sum64()),
+	}, err
 }
 
 // send makes one PUT. The server checks the signed SHA-256, and a bucket with Object Lock demands the MD5.
@@ -98,9 +110,9 @@ func newUpload(data []byte) *upload {
 // MD5 as its ETag. A bucket that encrypts gives other ETags, and is asked for the object.
 func (s *s3Store) send(a *attempt, name string, u *upload) error {
 	options := minio.PutObjectOptions{UserMetadata: map[string]string{checksumKey: u.checksum}, DisableContentSha256: true}
-	body := io.NewSectionReader(u.body, 0, u.size)
-	answer, err := a.PutObject(a.ctx, s.bucket, s.prefix+name, body, u.size, base64.StdEncoding.EncodeToString(u.md5[:]), u.sha256, options)
-	if err != nil || strings.EqualFold(answer.ETag, hex.EncodeToString(u.md5[:])) {
+	body := trickle.Reader(a.ctx, io.NewSectionReader(u.body, 0, u.size))
+	answer, err := a.PutObject(a.ctx, s.bucket, s.prefix+name, body, u.size, base64.StdEncoding.EncodeToString(u.md5), u.sha256, options)
+	if err != nil || strings.EqualFold(answer.ETag, hex.EncodeToString(u.md5)) {
 		return err
 	}
 	stored, err := s.stat(a, name)
@@ -198,7 +210,7 @@ func (s *s3Store) get(a *attempt, name string, offset, length int64) ([]byte, er
 	if _, err := io.ReadFull(body, data); err != nil {
 		return nil, fmt.Errorf("the body was cut short: %w", err)
 	}
-	if want := info.UserMetadata[checksumKey]; length == size && want != "" && want != checksum(data) {
+	if want := info.UserMetadata[checksumKey]; length == size && want != "" && want != formatChecksum(xxhash.Sum64(data)) {
 		return nil, fmt.Errorf("%w: the body fails its checksum", frame.ErrDamaged)
 	}
 	return data, nil

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/spur-search/spur/internal/base/hedge"
+	"github.com/spur-search/spur/internal/base/trickle"
 	"github.com/spur-search/spur/internal/store/frame"
 )
 
@@ -31,6 +32,8 @@ const (
 	// waste its work.
 	giveUpFactor = 4
 	giveUpAfter  = 10 * time.Second
+	// upkeepPatience delays the hedge of a write that nobody waits for, since it would double a slow store's work.
+	upkeepPatience = 4
 	// maxParallel is one attempt and its hedge.
 	maxParallel = 2
 	// savedHedges covers the calls that are in flight when a host falls silent.
@@ -46,6 +49,20 @@ const (
 )
 
 func transferTime(size int64) time.Duration { return time.Duration(size) * time.Second / slowRate }
+
+// PutTime returns how much of a Put's time its size can explain, in a store that is well.
+func PutTime(ctx context.Context, size int64) time.Duration {
+	const passes = 2 // One hashes, and one sends.
+	return transferTime(size) + passes*trickle.Time(ctx, size)
+}
+
+func putHedgeDelay(ctx context.Context, size int64) time.Duration {
+	delay := usualHedgeDelay + PutTime(ctx, size)
+	if trickle.IsOn(ctx) {
+		return upkeepPatience * delay
+	}
+	return delay
+}
 
 // hosts all serve one bucket.
 type hosts struct {
