@@ -146,7 +146,5 @@ With 200 pushes/s, merges took 44% more CPU and staging 48% more, for the new li
 
 ## What is still wrong
 
-- **The charge isn't quite blind to private code.** Only readable files are charged, but the index chooses which to visit, by counts that include private ones.
-  With 60,000 public files on one shard process and `timeout_ms: 1`, `NOT hello lang:go` is complete while no file is Go, and gets `budget` once 200,000 private files are.
-  That tells of a term in tens of thousands of private files. Choosing from readable counts alone would close it.
+- The charge wasn't blind to private code. [It is now](charges-blind-to-private-code.md).
 - Merges are admitted by number, and not by memory.

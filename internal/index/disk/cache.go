@@ -29,6 +29,8 @@ type Cache struct {
 	lastFile atomic.Uint64
 	puts     atomic.Uint32 // a clock, which may wrap
 	visit    atomic.Uint32 // see visitShare
+	// shortfall is the pages of the open files, less limit.
+	shortfall atomic.Int64
 
 	mu                sync.Mutex // is taken before a frame's
 	made, limit, most uint32     // frames
@@ -59,8 +61,13 @@ type queue struct{ oldest, newest, len uint32 }
 // NewCache returns a cache of at most so many bytes, or of one page. It takes memory only as it fills.
 func NewCache(size int64) *Cache {
 	most := uint32(min(max(size/PageSize, 1), math.MaxInt32))
-	return &Cache{limit: most, most: most, slabs: make([]*slab, most/slabFrames+1)}
+	c := &Cache{limit: most, most: most, slabs: make([]*slab, most/slabFrames+1)}
+	c.shortfall.Store(-int64(most))
+	return c
 }
+
+// Outgrown reports whether the files that are open are larger than the cache may be.
+func (c *Cache) Outgrown() bool { return c.shortfall.Load() > 0 }
 
 // Size returns the bytes that the cache has taken.
 func (c *Cache) Size() int64 {
@@ -81,6 +88,7 @@ func (c *Cache) Resize(size int64) {
 func (c *Cache) shrinkTo(limit uint32) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.shortfall.Add(int64(c.limit) - int64(limit))
 	c.limit = limit
 	if c.made <= limit {
 		return false

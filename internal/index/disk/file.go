@@ -58,6 +58,7 @@ type File struct {
 // Checked returns the file for reading through the cache. Close that in place of r.
 func (r *Raw) Checked(sums *Checksums) *File {
 	cache := r.Disk.Cache
+	cache.shortfall.Add(PagesIn(sums.body))
 	return &File{raw: r, sums: sums, cache: cache, id: cache.lastFile.Add(1), frames: make([]atomic.Uint32, PagesIn(sums.body))}
 }
 
@@ -68,6 +69,7 @@ func (f *File) Close() {
 			f.cache.forget(frame, f.key(int64(page)))
 		}
 	}
+	f.cache.shortfall.Add(-int64(len(f.frames)))
 	_ = f.raw.Close() // Nothing was written to it.
 }
 

@@ -101,7 +101,7 @@ func chunks(all iter.Seq[[]byte]) iter.Seq[segment.Doc] {
 // addPath adds a line. Its stem counts as a definition, so that segment.Defining finds the files of a name.
 func addPath(doc *segment.Doc, path []byte) {
 	start := len(doc.Text)
-	doc.Text = appendLine(doc.Text, path)
+	doc.Text = AppendLine(doc.Text, path)
 	line := doc.Text[start : len(doc.Text)-1]
 	start += bytes.LastIndexByte(line, '/') + 1
 	if stem := Stem(doc.Text[start : len(doc.Text)-1]); len(stem) > 0 {
@@ -120,8 +120,8 @@ func Stem(name []byte) []byte {
 	return name
 }
 
-// appendLine writes a path as matchers read it, on one line.
-func appendLine(dst, path []byte) []byte {
+// AppendLine writes a path as matchers read it, on one line.
+func AppendLine(dst, path []byte) []byte {
 	if !utf8.Valid(path) {
 		path = text.Repair(path)
 	}

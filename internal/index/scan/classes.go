@@ -157,5 +157,5 @@ func (f *file) blockHasWord(term int, class rank.Class, block uint32) (found boo
 func (f *file) eachMatch(term int, visit func(start, end int) bool) {
 	// An error is also in f.err.
 	steps, _ := f.patterns[term].matcher().Each(f.text, f.inText, visit)
-	f.chargeSteps(steps)
+	f.countSteps(steps)
 }

@@ -39,6 +39,9 @@ type compiled struct {
 	// definingTerms are those that have names of definitions.
 	definingTerms []int
 	hasSymbol     bool
+	// chargesSymbol means that there is one symbol: term, which isn't looked up by name. Every plan reads the same blocks for that.
+	chargesSymbol bool
+	hasWeakPath   bool
 }
 
 type pattern struct {
@@ -48,6 +51,9 @@ type pattern struct {
 	inContent, inPaths *segment.Query
 	// extensions is extensionsOf a path: term.
 	extensions []locations.Label
+	// weakPath is the plan of a path: term that may be costly to test on many paths. That is left to an
+	// audit, so that it is charged. Until then only the plan rules a path out.
+	weakPath *planner.Plan
 	// Most shards have no candidate for most queries, and need no matcher.
 	matcher func() *match.Matcher
 }
@@ -68,10 +74,13 @@ func compile(source string) (*compiled, error) {
 			c.patterns[i] = compilePattern(term.Pattern)
 		}
 		if term.Kind == query.Path {
-			c.patterns[i].extensions = extensionsOf(term.Pattern)
+			c.patterns[i].preparePath(term.Pattern)
+			c.hasWeakPath = c.hasWeakPath || c.patterns[i].weakPath != nil
 		}
 		if term.Kind == query.Symbol {
 			c.patterns[i].inContent = planSymbol(term.Pattern, c.patterns[i].inContent)
+			_, byName := symbolName(term.Pattern)
+			c.chargesSymbol = !byName && !c.hasSymbol
 			c.patterns[i].unplanned, c.hasSymbol = false, true
 		}
 		if len(c.ranking.Terms[i].Defined) > 0 {
@@ -91,6 +100,15 @@ func compile(source string) (*compiled, error) {
 	c.labels = c.labelsFor(q.Root)
 	compiledQueries.Add(source, c)
 	return c, nil
+}
+
+// preparePath adds what a path: term needs.
+func (p *pattern) preparePath(source *query.Pattern) {
+	p.extensions = extensionsOf(source)
+	if _, isLiteral := source.Literal(); p.extensions == nil && (!isLiteral || p.unplanned) {
+		p.weakPath = planner.For(source)
+		p.inPaths = segment.Compile(p.weakPath, false)
+	}
 }
 
 func compilePattern(source *query.Pattern) pattern {

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -8,7 +9,6 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/wire"
@@ -23,8 +23,7 @@ func Count[R Replica](ctx context.Context, shards []R, req *wire.CountRequest, b
 	}
 	resp := new(wire.CountResponse)
 	answered, err := serve(ctx, shards, req.View, run, func(r *request) error {
-		r.budget = budget
-		c := counter{request: r, rate: req.Rate, seen: roaring.New(), tally: tally{by: req.By, room: int(req.GroupsPerShard) * len(r.shards)}}
+		c := counter{request: r, budget: cmp.Or(budget, noLimit), rate: req.Rate, audited: roaring.New(), tally: tally{by: req.By, room: int(req.GroupsPerShard) * len(r.shards)}}
 		if req.Rate < 1 {
 			c.sample = locations.NewSample(req.Rate)
 		}
@@ -40,17 +39,20 @@ func Count[R Replica](ctx context.Context, shards []R, req *wire.CountRequest, b
 // counter is the state of one Count.
 type counter struct {
 	*request
+	budget time.Duration
 	rate   float64
 	sample *locations.Sample // nil if every location counts
 	tally  tally
-	// seen holds the blobs of this shard that are done. Several segments and runs may offer the same one.
-	seen *roaring.Bitmap
+	// audited holds the blobs of this shard that a sample has met. Several runs may offer the same one.
+	audited *roaring.Bitmap
+	blob    blobCount
 	// exactCost estimates, from the sample, what counting every location would be charged.
 	exactCost float64
 }
 
 func (c *counter) serve(resp *wire.CountResponse) error {
-	for _, c.reading = range c.shards {
+	for _, shard := range c.shards {
+		c.reading = shard
 		if !c.spend(costOfSeek) {
 			break
 		}
@@ -59,7 +61,7 @@ func (c *counter) serve(resp *wire.CountResponse) error {
 			resp.Counts = append(resp.Counts, counts)
 		}
 	}
-	if errors.Is(c.err, errBudget) {
+	if c.stoppedEarly() {
 		resp.Counts, resp.OutOfBudget, c.err = nil, true, nil
 	} else if c.err == nil && len(c.contentTerms) > 0 {
 		c.noteUnsearched(resp)
@@ -74,135 +76,138 @@ func (c *counter) serve(resp *wire.CountResponse) error {
 
 // noteUnsearched reports the files in scope whose text wasn't searched, as a search does.
 func (c *counter) noteUnsearched(resp *wire.CountResponse) {
-	c.budget, c.deadline = 0, time.Time{}
-	s := scan{request: c.request, resp: new(wire.SearchResponse)}
-	s.countOversized()
-	resp.Oversized = s.resp.Oversized
+	c.deadline = time.Time{}
+	resp.Oversized = c.countOversized()
 	if len(resp.Counts) == 0 {
-		resp.Obstacles = uint32(s.findObstacles())
+		resp.Obstacles = uint32(c.findObstacles())
 	}
 }
 
 // countShard starts from the query's candidates, or from the sample if that is smaller.
 // Either way each location has the same chance, so the choice doesn't show in the answer.
 func (c *counter) countShard() {
-	coverer := c.newCoverer(c.reading)
-	cover := coverer.cover(c.Root)
-	if cover.empty() {
-		return
-	}
-	if picks := c.rate * float64(c.reading.Stack.Len()); c.sample != nil && picks*locationWeight < float64(cover.cost()) {
+	shard := []*shardView{c.reading}
+	c.audited.Clear()
+	switch {
+	case c.sample == nil:
+		c.eachByID(shard, c.countAll)
+	case c.rate*float64(c.reading.Stack.Len())*locationWeight < float64(c.newCoverer(c.reading).cover(c.Root).cost()):
 		c.countPicks()
-		return
-	}
-	c.seen.Clear()
-	private := c.mayReadPrivate()
-	var readers readerSources
-	if private && readers.cheaperThan(c.request, cover.cost()) {
-		private = false
-		c.countSources(readers.sources, true)
-	}
-	c.countSources(coverer.sources(cover), private)
-}
-
-func (c *counter) countSources(sources []source, private bool) {
-	for _, src := range sources {
-		all := c.whole(src, private)
-		for all.advance() && c.spend(costOfSeek) {
-			if all.candidate {
-				c.countCandidate(src.id(all.at), all.pass.cursors(), all.at)
-			}
-		}
+	default:
+		c.eachByID(shard, c.countPicksOfBlob)
 	}
 }
 
-func (c *counter) countCandidate(id blob.ID, from *cursors, doc uint32) {
-	before := c.startBlob(id, from, doc)
-	spans, epoch := c.file.spans, c.view.ContentEpoch
-	if len(spans) == 0 || !c.seen.CheckedAdd(c.reading.Stack.Number(spans)) {
-		return
+// countAll counts every location of the request's file.
+func (c *counter) countAll() (stop bool) {
+	f := &c.file
+	if _, ok := f.candidateTier(); !ok {
+		return false
 	}
-	if c.sample == nil {
-		spans.Each(epoch, &c.file, c.add)
-	} else {
-		for at := range c.sample.OfBlob(spans, epoch) {
-			if !c.addIfMatches(at) {
-				break
-			}
+	c.startBlob()
+	f.audit(c.budget)
+	f.audience, f.exact = reader, true
+	f.spans.Each(c.view.ContentEpoch, f, c.add)
+	c.finishBlob()
+	return false
+}
+
+func (c *counter) countPicksOfBlob() (stop bool) {
+	c.startBlob()
+	for at := range c.sample.OfBlob(c.file.spans, c.view.ContentEpoch) {
+		if !c.countPick(at) {
+			break
 		}
 	}
-	c.finishBlob(before)
+	c.finishBlob()
+	return false
 }
 
 func (c *counter) countPicks() {
-	var before blobStart
 	started := false
 	for at := range c.sample.OfStack(c.reading.Stack, c.view.ContentEpoch) {
 		if !started || at.Blob() != c.file.id {
 			if started {
-				c.finishBlob(before)
+				c.finishBlob()
 			}
-			before, started = c.startBlob(at.Blob(), nil, 0), true
+			c.file.start(at.Blob(), nil, 0)
+			c.startBlob()
+			started = true
 		}
-		if !c.spend(costOfSeek) || !c.addIfMatches(at) {
-			return
+		if !c.spend(costOfSeek) || !c.countPick(at) {
+			break
 		}
 	}
 	if started {
-		c.finishBlob(before)
+		c.finishBlob()
 	}
 }
 
-// addIfMatches reports whether to go on.
-func (c *counter) addIfMatches(at locations.Ref) bool {
-	if c.file.Test(at) == locations.Accept {
+// countPick counts a location of the request's file if it matches, and reports whether to go on.
+func (c *counter) countPick(at locations.Ref) bool {
+	f := &c.file
+	f.audience, f.exact = reader, false
+	if f.Test(at) != locations.Accept || f.probe() && f.Test(at) != locations.Accept {
+		return c.err == nil
+	}
+	if c.audited.CheckedAdd(c.reading.Stack.Number(f.spans)) {
+		f.audit(c.budget)
+	}
+	f.audience, f.exact = reader, true
+	if f.Test(at) == locations.Accept {
 		c.add(at)
 	}
 	return c.err == nil
 }
 
+// blobCount is the count of one blob.
+type blobCount struct {
+	// before is the charge when the count turned to the blob.
+	before time.Duration
+	// The budget has room for mostFiles.
+	files, mostFiles, groups int
+}
+
+func (c *counter) perFile() time.Duration { return time.Duration(len(c.Terms)) * cost.Test }
+
+func (c *counter) startBlob() { c.blob = blobCount{before: c.charged()} }
+
 func (c *counter) add(at locations.Ref) {
-	if !c.tally.add(at) {
-		return
+	if c.blob.files == 0 {
+		c.blob.mostFiles = int((c.budget - c.charged()) / c.perFile())
 	}
-	c.work.AnswerBytes += uint64(cost.Group / cost.AnswerByte)
-	if c.tally.room < 0 && c.err == nil {
+	c.blob.files++
+	if c.tally.add(at) {
+		c.blob.groups++
+	}
+	if c.err == nil && (c.blob.files > c.blob.mostFiles || c.tally.room < 0) {
+		// Locations come in no fixed order, so the charge must not say how many there had been.
 		c.err = errBudget
+		c.blob.files, c.blob.groups = max(0, min(c.blob.mostFiles, int(cost.Allowance/c.perFile()))), 0
 	}
-}
-
-// blobStart is what had been done when the count turned to a blob.
-type blobStart struct {
-	files, verifiedBytes uint64
-	charged              time.Duration
-}
-
-func (c *counter) startBlob(id blob.ID, from *cursors, doc uint32) blobStart {
-	c.file.start(id, from, doc)
-	c.file.audience, c.file.exact = reader, true
-	return blobStart{c.tally.files, c.work.VerifiedBytes, c.charged()}
 }
 
 // copiesToWeigh is how many of a blob's locations are looked for, to tell how likely it was to be sampled.
 const copiesToWeigh = 32
 
 // finishBlob charges for a blob that matched or was read, and adds what it stands for to exactCost.
-func (c *counter) finishBlob(before blobStart) {
-	files := c.tally.files - before.files
-	if files == 0 && c.work.VerifiedBytes == before.verifiedBytes {
+func (c *counter) finishBlob() {
+	files := c.blob.files
+	if files == 0 && c.charged() == c.blob.before {
 		return
 	}
 	c.chargeCandidate()
+	c.work.AnswerBytes += uint64(c.blob.groups) * uint64(cost.Group/cost.AnswerByte)
+	// Each location costs something, but a blob is read once, however many it has.
+	forBlob, forLocations := c.charged()-c.blob.before, time.Duration(files)*c.perFile()
+	c.work.Tests += uint64(files * len(c.Terms))
 	if c.sample == nil {
 		return
 	}
-	// Each location costs something, but a blob is read once, however many it has.
-	forLocations := float64(files) * float64(len(c.Terms)) * float64(cost.Test)
-	forBlob := max(0, float64(c.charged()-before.charged)-forLocations)
 	copies := max(1, float64(len(c.file.best(false, copiesToWeigh))))
 	if copies == copiesToWeigh {
 		copies = max(copies, float64(files)/c.rate)
 	}
 	sampled := -math.Expm1(copies * math.Log1p(-c.rate))
-	c.exactCost += forLocations/c.rate + forBlob/sampled
+	c.exactCost += float64(forLocations)/c.rate + float64(forBlob)/sampled
 }

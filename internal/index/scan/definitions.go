@@ -46,9 +46,7 @@ func (f *file) verifySymbol(term int, at locations.Ref) query.Tri {
 	}
 	grammar := grammarAt(at)
 	holds := f.readBy(segment.GrammarsOf(grammar)) && slices.ContainsFunc(f.termBlocks(term), func(block uint32) bool {
-		return f.readToVerify(block) && slices.ContainsFunc(f.definitions, func(d segment.Definition) bool {
-			return d.Grammar == grammar && f.symbolMatches(term, d)
-		})
+		return f.blockDefines(term, grammar, block)
 	})
 	if f.err != nil {
 		return query.Maybe
@@ -60,12 +58,26 @@ func (f *file) verifySymbol(term int, at locations.Ref) query.Tri {
 	return tri(holds)
 }
 
+// blockDefines reports whether a block has a definition that a symbol: term matches. An audit pays for the block only
+// if the grammar finds some definition in it. The index may offer it for those of another, which only a private copy has.
+func (f *file) blockDefines(term int, grammar symbols.Grammar, block uint32) bool {
+	f.read(block)
+	if slices.ContainsFunc(f.definitions, func(d segment.Definition) bool { return d.Grammar == grammar }) {
+		f.countVerified()
+	} else {
+		f.spend(len(f.text))
+	}
+	return f.err != nil || slices.ContainsFunc(f.definitions, func(d segment.Definition) bool {
+		return d.Grammar == grammar && f.symbolMatches(term, d)
+	})
+}
+
 func (f *file) symbolMatches(term int, d segment.Definition) bool {
 	if !f.spend(costOfTest) {
 		return false
 	}
-	matched, steps, err := f.patterns[term].matcher().MatchYield(f.text[d.Start:d.End], f.inText)
-	f.chargeSteps(steps)
+	matched, steps, err := f.matcher(term).MatchYield(f.text[d.Start:d.End], f.inText)
+	f.countSteps(steps)
 	return matched && err == nil
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 
@@ -48,7 +47,7 @@ func Fetch[R Replica](ctx context.Context, shards []R, req *wire.FetchRequest, r
 			}
 		}
 		resp.Work = r.finishWork()
-		if errors.Is(r.err, errBudget) {
+		if r.stoppedEarly() {
 			resp.OutOfBudget = true
 			return nil
 		}

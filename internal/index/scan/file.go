@@ -30,7 +30,8 @@ type file struct {
 	definitionOf [segment.MaxGrammar + 1]bestDefinition
 
 	found
-	probed bool
+	// probed means that probe has asked the index, and ruledOut that it ruled some term out.
+	probed, ruledOut bool
 	// buffered is the block in the text buffer.
 	buffered uint32
 
@@ -81,7 +82,7 @@ func (f *file) Test(at locations.Ref) locations.Verdict {
 	if f.class != anyClass && !f.mayBeIn(f.class, at) {
 		return locations.RejectPath
 	}
-	f.chargeTest()
+	f.countTest()
 	result := f.evalKnown(at, true)
 	if result == query.Maybe && f.exact {
 		result = f.evalExact(at)
@@ -120,6 +121,8 @@ func (f *file) evalKnown(at locations.Ref, thisRepo bool) query.Tri {
 			return max(f.truth[term], f.matchPath(term, at))
 		case kind == query.Symbol:
 			return f.symbolKnown(term, at)
+		case kind == query.Path && !f.exact && f.patterns[term].weakPath != nil:
+			return f.mayHoldAt(term, at)
 		case kind == query.Path:
 			return f.matchPath(term, at)
 		case !thisRepo && readsRepo(kind):
@@ -140,7 +143,7 @@ func (f *file) matchPath(term int, at locations.Ref) query.Tri {
 	if f.inPath[term] == query.Maybe {
 		f.pathSteps = 0
 		f.inPath[term] = tri(f.holdsAt(term, at))
-		f.chargeSteps(f.pathSteps)
+		f.countSteps(f.pathSteps)
 	}
 	return f.inPath[term]
 }
@@ -200,18 +203,18 @@ func (f *file) Narrow(remainder locations.Remainder) segment.Iterator {
 }
 
 // probe asks the index about every content term, once, and reports whether it ruled any out.
-func (f *file) probe() (learned bool) {
+func (f *file) probe() bool {
 	if f.probed || len(f.contentTerms) == 0 || !f.locate() {
-		return false
+		return f.ruledOut
 	}
 	f.probed = true
 	for _, term := range f.contentTerms {
 		if f.truth[term] == query.Maybe && f.Terms[term].Kind != query.Symbol && len(f.termBlocks(term)) == 0 {
-			f.truth[term], learned = query.No, true
+			f.truth[term], f.ruledOut = query.No, true
 		}
 	}
 	f.spend(costOfSeek)
-	return learned
+	return f.ruledOut
 }
 
 // verify reads the content, after probe, to settle a term.
@@ -245,7 +248,7 @@ func (f *file) read(block uint32) {
 	if block == f.buffered {
 		return
 	}
-	defer f.chargeReadsSince(*f.run.Disk)
+	f.blocksRead++
 	f.returnLarge()
 	switch {
 	case f.readLarge(block):
@@ -270,7 +273,7 @@ func (r *request) emptyDefinitions() *[]segment.Definition {
 func (f *file) readToVerify(block uint32) bool {
 	if f.err == nil && block != f.buffered {
 		f.read(block)
-		f.chargeVerified()
+		f.countVerified()
 	}
 	return f.err == nil
 }
@@ -279,7 +282,7 @@ func (f *file) matches(term int, block uint32) bool {
 	if !f.readToVerify(block) {
 		return false
 	}
-	found, steps, err := f.patterns[term].matcher().MatchYield(f.text, f.inText)
-	f.chargeSteps(steps)
+	found, steps, err := f.matcher(term).MatchYield(f.text, f.inText)
+	f.countSteps(steps)
 	return found && err == nil
 }

@@ -25,8 +25,15 @@ type answer struct {
 
 // turnTo turns to a blob, without finding its locations. If it comes from a scan of a segment, from is the scan's cursors.
 func (f *file) turnTo(id blob.ID, from *cursors, doc uint32) {
-	f.id, f.probed = id, false
+	f.id = id
 	f.useCopy(from, doc)
+	f.forgetContent()
+}
+
+// forgetContent forgets all that reading the blob has shown.
+func (f *file) forgetContent() {
+	f.probed, f.ruledOut, f.buffered = false, false, noText
+	clear(f.misses)
 	clear(f.symbols)
 	clear(f.definitionOf[:])
 	for _, term := range f.contentTerms {

@@ -56,6 +56,10 @@ func firstKeyAfter(encoded []byte) key {
 	if length < wire.KeyLen {
 		return k
 	}
+	return k.next()
+}
+
+func (k key) next() key {
 	for i := len(k.id) - 1; i >= 0; i-- {
 		k.id[i]++
 		if k.id[i] != 0 {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/index/segment"
@@ -83,8 +84,9 @@ func (c *textCache) publish(t *largeText) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	t.ready = true
-	c.bytes += len(t.text) - t.size
-	t.size = len(t.text)
+	size := len(t.text) + len(t.definitions)*int(unsafe.Sizeof(segment.Definition{}))
+	c.bytes += size - t.size
+	t.size = size
 }
 
 func (c *textCache) release(t *largeText) {
@@ -166,14 +168,15 @@ func (f *file) readLarge(block uint32) bool {
 			f.spend(int(largePoll))
 			continue
 		}
-		f.large, f.ownText = t, f.text
+		f.large, f.ownText, f.ownDefinitions = t, f.text, f.definitions
 		if isNew {
 			f.spend(size)
 			t.fill(seg, f.doc, block)
 		}
 		f.text = t.text
-		if wanted := f.emptyDefinitions(); wanted != nil {
-			*wanted = append(*wanted, t.definitions...)
+		f.definitions = nil
+		if f.wantsDefinitions {
+			f.definitions = t.definitions
 		}
 		return true
 	}
@@ -186,6 +189,6 @@ func (f *file) readLarge(block uint32) bool {
 func (r *request) returnLarge() {
 	if r.large != nil {
 		largeTexts.release(r.large)
-		r.large, r.text = nil, r.ownText
+		r.large, r.text, r.definitions = nil, r.ownText, r.ownDefinitions
 	}
 }

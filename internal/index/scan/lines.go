@@ -165,12 +165,17 @@ func (f *file) chunk(firstLine uint32, grammar symbols.Grammar, byName bool) mat
 // collect gives a chunk to the collector, and reports whether that is the end.
 // A text that is resumed was charged for with its first piece.
 func (f *file) collect(chunk match.Chunk, resumed bool) (done bool) {
+	before := len(f.collector.Finish().Lines)
 	full, err := f.collector.Add(chunk)
 	if f.err == nil {
 		f.err = err
 	}
-	if !resumed {
+	switch {
+	case resumed:
+	case len(f.collector.Finish().Lines) > before:
 		f.chargeShown()
+	default:
+		f.spend(len(f.text))
 	}
 	return f.err != nil || full
 }

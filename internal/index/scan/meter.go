@@ -5,73 +5,83 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/base/cost"
-	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/search/match"
 	"github.com/spur-search/spur/internal/wire"
 )
 
 // A request's work goes on one meter, in one of two ways.
 //
-//   - spend is for walking the index, which lists files that the caller can't read too.
-//     It moves the request back in the process's queue, and has no other effect.
-//   - The charge methods are for work on what the caller can read. That uses up the budget,
-//     and is all that an estimate rests on.
+//   - Work is charged only if every plan would do it, whatever else the shard holds: see audit.go.
+//     That uses up the budget, and is all that an estimate rests on.
+//   - All other work is spent. It moves the request back in the process's queue, and only the deadline ends it.
 const (
 	costOfTest = int(cost.Test)
 	costOfSeek = int(cost.Seek)
-	// clockEvery is the work, in nanoseconds, between looks at the budget and the clock.
+	// clockEvery is the work, in nanoseconds, between looks at the clock.
 	clockEvery  = 25_000
 	sliceOfWork = 150 * time.Microsecond
 )
 
-var errBudget = errors.New("out of budget")
+var (
+	errBudget = errors.New("out of budget")
+	errLate   = errors.New("out of time")
+)
 
 // meter counts a request's work, and knows when that must stop.
 type meter struct {
 	work *wire.Work
-	// textReads is the reads that were charged, of all that Run.Disk counts.
-	textReads uint64
-	// budget limits the charged work, and deadline the time. Zero is no limit.
-	budget   time.Duration
+	// auditing means that the count methods charge, until the charge is over chargeLimit. Otherwise they spend.
+	auditing    bool
+	chargeLimit time.Duration
+	// deadline is zero for none.
 	deadline time.Time
-	// unchecked is the work since the last look at those.
+	// unchecked is the work since the last look at the clock.
 	unchecked  int
 	sliceBegan time.Time
 }
 
 func (m *meter) charged() time.Duration { return cost.Charged(m.work) }
 
-// spend counts nanoseconds of work in the index, and reports whether to go on.
+// stoppedEarly reports whether the budget or the deadline has ended the work.
+func (r *request) stoppedEarly() bool {
+	return errors.Is(r.err, errBudget) || errors.Is(r.err, errLate)
+}
+
+// spend counts nanoseconds of work that isn't charged, and reports whether to go on.
 func (r *request) spend(ns int) bool {
 	r.work.IndexNs += uint64(ns)
 	return r.tick(time.Duration(ns))
 }
 
-// chargeCandidate counts a readable file that the index couldn't rule out.
+// count adds so many things of one price to a counter of the request's work, or else spends as much.
+func (r *request) count(counter *uint64, things int, price time.Duration) {
+	if !r.auditing {
+		r.spend(things * int(price))
+		return
+	}
+	*counter += uint64(things)
+	if r.err == nil && r.charged() > r.chargeLimit {
+		r.err = errBudget
+	}
+	r.tick(time.Duration(things) * price)
+}
+
+// countTest counts the query's evaluation on a location.
+func (r *request) countTest() { r.count(&r.work.Tests, len(r.Terms), cost.Test) }
+
+// countSteps counts a matcher's steps on a path or a text.
+func (r *request) countSteps(steps int) { r.count(&r.work.MatchSteps, steps, cost.MatchStep) }
+
+// countVerified counts the text buffer, read to find out whether or how a file matches.
+func (r *request) countVerified() { r.count(&r.work.VerifiedBytes, len(r.text), cost.TextByte) }
+
+// chargeCandidate counts a hit, or a file whose audit was charged.
 func (r *request) chargeCandidate() {
 	r.work.Candidates++
 	r.tick(cost.Candidate)
 }
 
-// chargeTest counts the query's evaluation on a readable location.
-func (r *request) chargeTest() {
-	r.work.Tests += uint64(len(r.Terms))
-	r.tick(time.Duration(len(r.Terms)) * cost.Test)
-}
-
-// chargeSteps counts a matcher's steps on a readable path or text.
-func (r *request) chargeSteps(steps int) {
-	r.work.MatchSteps += uint64(steps)
-	r.tick(time.Duration(steps) * cost.MatchStep)
-}
-
-// chargeVerified counts the text buffer, read to find out whether a file matches.
-func (r *request) chargeVerified() {
-	r.work.VerifiedBytes += uint64(len(r.text))
-	r.tick(time.Duration(len(r.text)) * cost.TextByte)
-}
-
-// chargeShown counts the text buffer, read for a hit's lines.
+// chargeShown counts the text buffer, which has lines that a hit shows.
 func (r *request) chargeShown() {
 	r.work.ShownBytes += uint64(len(r.text))
 	r.tick(time.Duration(len(r.text)) * cost.TextByte)
@@ -82,16 +92,9 @@ func (r *request) chargeAnswer(file *wire.File) {
 	r.work.AnswerBytes += uint64(file.SizeVT())
 }
 
-// chargeReadsSince counts the disk reads that were made for a readable file's text.
-func (r *request) chargeReadsSince(before disk.Meter) {
-	reads := r.run.Disk.Reads - before.Reads
-	r.work.DiskReads += reads
-	r.textReads += reads
-}
-
 // yieldInText is called by matchers inside a huge text.
 func (r *request) yieldInText() error {
-	r.chargeSteps(match.StepsPerYield)
+	r.countSteps(match.StepsPerYield)
 	return r.err
 }
 
@@ -109,33 +112,26 @@ func (r *request) pause() {
 	if time.Since(r.sliceBegan) >= sliceOfWork {
 		r.endSlice()
 	}
-	r.checkBudget()
-}
-
-func (r *request) checkBudget() {
-	if r.err == nil && r.budget != 0 && r.charged() >= r.budget {
-		r.err = errBudget
-	}
 }
 
 func (r *request) endSlice() {
 	r.err = r.ctx.Err()
 	if r.err == nil && r.run.Yield != nil {
-		r.err = r.run.Yield(cost.Total(r.work) + r.indexReads())
+		r.err = r.run.Yield(cost.Total(r.work) + r.unchargedReads())
 	}
 	r.sliceBegan = time.Now()
 	if r.err == nil && !r.deadline.IsZero() && r.sliceBegan.After(r.deadline) {
-		r.err = errBudget
+		r.err = errLate
 	}
 }
 
-// indexReads prices the disk reads that weren't charged.
-func (r *request) indexReads() time.Duration {
-	return time.Duration(r.run.Disk.Reads-r.textReads) * cost.DiskRead
+// unchargedReads prices the reads from disk beyond those that audits have been charged.
+func (r *request) unchargedReads() time.Duration {
+	return time.Duration(r.run.Disk.Reads-min(r.run.Disk.Reads, r.work.DiskReads)) * cost.DiskRead
 }
 
 // finishWork returns the request's work. Call it once.
 func (r *request) finishWork() *wire.Work {
-	r.work.IndexNs += uint64(r.indexReads())
+	r.work.IndexNs += uint64(r.unchargedReads())
 	return r.work
 }

@@ -48,10 +48,16 @@ func planAny(names []string, class rank.Class, plan func(name string, exactCase 
 
 // planSymbol narrows a symbol: term's plan to the blocks that have a definition which may match.
 func planSymbol(p *query.Pattern, inText *segment.Query) *segment.Query {
-	// The lists have a name as it was written, and one that isn't ASCII may match in other Unicode forms.
-	name, isLiteral := p.Literal()
-	if !isLiteral || strings.ContainsFunc(name, func(r rune) bool { return r > 0x7f }) {
+	name, ok := symbolName(p)
+	if !ok {
 		return segment.Both(segment.DefiningAny(), inText)
 	}
 	return segment.Defining(name, !p.IgnoresCase())
+}
+
+// symbolName returns the name by which a symbol: term can be looked up, if there is one.
+// The lists have a name as it was written, and one that isn't ASCII may match in other Unicode forms.
+func symbolName(p *query.Pattern) (name string, ok bool) {
+	name, ok = p.Literal()
+	return name, ok && !strings.ContainsFunc(name, func(r rune) bool { return r > 0x7f })
 }

@@ -21,13 +21,14 @@ var obstacleLists = []struct {
 
 // findObstacles says what may have kept the scan from a hit. One location in any of the request's
 // shards proves an obstacle, and runs list those locations, so it reads no content and seldom more than a few rows.
-func (s *scan) findObstacles() (found query.Obstacles) {
+func (r *request) findObstacles() (found query.Obstacles) {
 	for _, list := range obstacleLists {
-		if s.obstacles&list.obstacle == 0 {
+		if r.obstacles&list.obstacle == 0 {
 			continue
 		}
-		for _, s.reading = range s.shards {
-			if s.hasInScope(list.kind) {
+		for _, shard := range r.shards {
+			r.reading = shard
+			if r.hasInScope(list.kind) {
 				found |= list.obstacle
 				break
 			}
@@ -37,16 +38,16 @@ func (s *scan) findObstacles() (found query.Obstacles) {
 }
 
 // hasInScope reports whether the shard being read has a live location in scope with a property.
-func (s *scan) hasInScope(kind locations.Kind) bool {
-	for i, in := range s.reading.Stack {
+func (r *request) hasInScope(kind locations.Kind) bool {
+	for i, in := range r.reading.Stack {
 		list := in.With(kind, 0)
 		if len(list) == 0 {
 			continue
 		}
-		positions := s.narrowToScope(in, list)
-		for position := positions.Seek(0); position != segment.End && s.spend(costOfTest); position = positions.Seek(position + 1) {
+		positions := r.narrowToScope(in, list)
+		for position := positions.Seek(0); position != segment.End && r.spend(costOfTest); position = positions.Seek(position + 1) {
 			at := in.At(position)
-			if s.inScope(at) && at.LiveUnder(s.reading.Stack[i+1:], s.view.ContentEpoch) {
+			if r.inScope(at) && at.LiveUnder(r.reading.Stack[i+1:], r.view.ContentEpoch) {
 				return true
 			}
 		}
@@ -55,15 +56,15 @@ func (s *scan) hasInScope(kind locations.Kind) bool {
 }
 
 // narrowToScope returns a part of list that holds all of it that the qualifiers allow.
-func (s *scan) narrowToScope(in *locations.Run, list locations.List) segment.Iterator {
+func (r *request) narrowToScope(in *locations.Run, list locations.List) segment.Iterator {
 	if len(list) <= fewToTest {
 		return &list
 	}
-	allowed := iterate(s.Root, func(term int) segment.Iterator {
-		if readsContent(s.Terms[term].Kind) {
+	allowed := iterate(r.Root, func(term int) segment.Iterator {
+		if readsContent(r.Terms[term].Kind) {
 			return nil
 		}
-		return s.positions(term, in)
+		return r.positions(term, in)
 	})
 	if allowed == nil {
 		return &list
@@ -72,11 +73,11 @@ func (s *scan) narrowToScope(in *locations.Run, list locations.List) segment.Ite
 }
 
 // inScope reports whether the caller can read a location, and the qualifiers don't rule it out.
-func (s *scan) inScope(at locations.Ref) bool {
-	return s.canRead(at) && s.Eval(func(term int) query.Tri {
-		if readsContent(s.Terms[term].Kind) {
+func (r *request) inScope(at locations.Ref) bool {
+	return r.canRead(at) && r.Eval(func(term int) query.Tri {
+		if readsContent(r.Terms[term].Kind) {
 			return query.Maybe
 		}
-		return tri(s.holdsAt(term, at))
+		return tri(r.holdsAt(term, at))
 	}) != query.No
 }

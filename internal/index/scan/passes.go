@@ -16,9 +16,6 @@ import (
 // there. The last pass is over the cover itself, which holds every match.
 type shardScan struct {
 	*scan
-	shard *shardView
-	// next is the class of the next pass.
-	next  rank.Class
 	cover cover
 	// open holds the cover's sources that weren't gathered, and cost estimates their candidates.
 	open []source
@@ -32,23 +29,22 @@ type shardScan struct {
 
 // addShard queues the candidates of the shard being read, or the means to find them.
 func (s *scan) addShard() {
-	shard, c := s.reading, s.newCoverer(s.reading)
+	c := s.newCoverer(s.reading)
 	cover := c.cover(s.Root)
-	s.work.ContentBytes += shard.ContentBytes
 	if cover.empty() {
 		return
 	}
 	c.keepToScope(cover)
-	p := &shardScan{scan: s, shard: shard, cover: cover, private: s.mayReadPrivate()}
-	p.open, p.cost = p.gatherFew(c.sources(cover), s.classes[0])
+	p := &shardScan{scan: s, cover: cover, private: s.mayReadPrivate()}
+	p.open, p.cost = p.gatherFew(c.sources(cover), s.passes[0])
 	if len(p.open) == 0 {
 		return
 	}
 	_, locationsLeft := p.open[len(p.open)-1].(*locationSource)
 	p.inOpenContent = cover.content.expr != nil && (!locationsLeft || len(s.contentTerms) == 1)
-	current := slices.IndexFunc(s.classes, func(class rank.Class) bool { return class >= s.from.rank.class() })
-	s.waiting = append(s.waiting, p)
-	p.postponeClasses(s.classes[current:])
+	current := slices.IndexFunc(s.passes, func(class rank.Class) bool { return class >= s.from.rank.class() })
+	s.waiting++
+	p.postponeClasses(s.passes[current:])
 }
 
 // gatherFew returns the sources that have too many candidates to gather, and the cost of those.
@@ -83,10 +79,9 @@ func costOf(src source) int {
 }
 
 func (p *shardScan) postponeClasses(classes []rank.Class) {
-	p.next = classes[0]
-	p.postpone(RankOf(p.next, 0), func() {
-		if last := p.addPass(p.next); last {
-			p.waiting = slices.DeleteFunc(p.waiting, func(other *shardScan) bool { return other == p })
+	p.postpone(RankOf(classes[0], 0), func() {
+		if last := p.addPass(classes[0]); last {
+			p.waiting--
 		} else {
 			p.postponeClasses(classes[1:])
 		}

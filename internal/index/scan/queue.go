@@ -17,7 +17,8 @@ type entry struct {
 	expand func()
 	// found, if set, is what the index has said of the blob already.
 	found *found
-	// bounded means that lowerBound gave the key.
+	// bounds are set if bounded is. The key has their lowest rank.
+	bounds  bounds
 	bounded bool
 }
 
@@ -65,7 +66,6 @@ func (s *scan) postpone(until Rank, expand func()) {
 // addStreams queues a source whose blobs are in a class or a later one.
 func (s *scan) addStreams(src source, class rank.Class, private bool) {
 	for _, st := range s.cut(src, class, private) {
-		s.streams = append(s.streams, st)
 		s.enqueue(entry{key: st.key(), stream: st})
 	}
 	content, ok := src.(*contentSource)
@@ -112,8 +112,8 @@ func (s *scan) gather(src source, class rank.Class, private bool) bool {
 	for _, e := range s.gathered {
 		s.file.resume(e.key.id, e.found)
 		least := s.entry(key{RankOf(class, 0), e.key.id})
-		if bound, ok := s.lowerBound(least.rank); ok {
-			s.enqueue(entry{key: key{bound, e.key.id}, found: s.file.keepFound(), bounded: true})
+		if b, ok := s.boundsFrom(least.rank); ok {
+			s.enqueue(entry{key: key{b.lowest, e.key.id}, found: s.file.keepFound(), bounds: b, bounded: true})
 		}
 	}
 	return true

@@ -48,7 +48,7 @@ func (r *request) listed(in *locations.Run, first, end uint32, lists *roaring.Bi
 		lists.Iterate(func(id uint32) bool {
 			all = append(all, in.With(locations.ByReaders, id).Within(first, end)...)
 			r.spend(testsPerLookup * costOfTest)
-			return true // A scan trusts its streams even after its budget has run out.
+			return true // A scan trusts its streams even after its time has run out.
 		})
 	}
 	slices.Sort(all)
@@ -94,25 +94,6 @@ func (own *readerSources) takeAllPrivate(r *request) {
 		own.count += all.Estimate()
 		own.sources = append(own.sources, &locationSource{request: r, Run: in, positions: func() segment.Iterator { return all }})
 	}
-}
-
-// isReaderSource tells the sources of readerSources, which alone have no test of their own.
-func isReaderSource(src source) bool {
-	byLocation, ok := src.(*locationSource)
-	return ok && byLocation.admits == nil
-}
-
-// lowerBoundOfOwn is lowerBound for a file from readerSources. Ruling such a file out isn't
-// charged. A scan uses readerSources only when other people's private files have many candidates,
-// so the charge would reveal something about files that the caller can't read.
-func (s *scan) lowerBoundOfOwn(least Rank) (bound Rank, ok bool) {
-	charged, tests, steps := s.charged(), s.work.Tests, s.work.MatchSteps
-	s.withoutBudget(func() { bound, ok = s.lowerBound(least) })
-	if !ok {
-		s.work.IndexNs += uint64(s.charged() - charged)
-		s.work.Tests, s.work.MatchSteps = tests, steps
-	}
-	return bound, ok
 }
 
 // privatePositions is a segment.Iterator over a run's private tiers.

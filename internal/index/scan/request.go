@@ -13,8 +13,10 @@ import (
 	"github.com/spur-search/spur/internal/index/arena"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/paths"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/search/match"
+	"github.com/spur-search/spur/internal/search/planner"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/search/rank"
 	"github.com/spur-search/spur/internal/wire"
@@ -32,9 +34,12 @@ type Run struct {
 	Deadline time.Time
 	// Disk, if set, counts the request's reads of lists and text.
 	Disk *disk.Meter
+	// FromDisk means that the process stores more than its memory holds, so that reading a file is charged more.
+	FromDisk bool
 }
 
-const maxKeptBytes = 1 << 20 // of a pooled text buffer
+// Pooled buffers hold at most so much text, and so many names of definitions.
+const maxKeptBytes, maxKeptNames = 1 << 20, 1 << 16
 
 // request is the state of one Search or Fetch. It belongs to one goroutine.
 type request struct {
@@ -59,19 +64,24 @@ type request struct {
 	err    error
 	inText func() error // yieldInText, bound once
 
-	// large is the shared text that stands in the text buffer's place, if any, and ownText that buffer.
-	large   *largeText
-	ownText []byte
+	// large is the shared text that stands in the text buffer's place, if any. The request's own buffers are put aside meanwhile.
+	large          *largeText
+	ownText        []byte
+	ownDefinitions []segment.Definition
 	// room is the bytes of files that the response may still take.
 	room int
 
-	// pathSteps adds up holdsAt's work on paths. Its callers know whether that may be charged.
+	// pathSteps adds up holdsAt's work on paths, for its callers to count.
 	pathSteps int
+	// blocksRead counts the reads into the text buffer.
+	blocksRead int
+	// auditMatchers is by term, and made as audits need them.
+	auditMatchers []*match.Matcher
 }
 
 // buffers are reused from one request to the next.
 type buffers struct {
-	text []byte
+	text, pathLine, foldedPath []byte
 	// definitions are those in text.
 	definitions       []segment.Definition
 	definitionClasses []rank.Class
@@ -182,7 +192,7 @@ func (r *request) close() {
 		s.Release()
 	}
 	r.returnLarge()
-	if cap(r.text) <= maxKeptBytes {
+	if cap(r.text) <= maxKeptBytes && cap(r.names) <= maxKeptNames {
 		clear(r.refs[:cap(r.refs)])
 		clear(r.byClass[:cap(r.byClass)])
 		clear(r.matchers)
@@ -199,11 +209,25 @@ func (r *request) name(term int) uint32 {
 	return 0
 }
 
+// matcher returns a term's. An audit is charged for the states of a DFA that it builds, so other work must not build them first.
+func (r *request) matcher(term int) *match.Matcher {
+	if !r.auditing {
+		return r.patterns[term].matcher()
+	}
+	if r.auditMatchers == nil {
+		r.auditMatchers = make([]*match.Matcher, len(r.Terms))
+	}
+	if r.auditMatchers[term] == nil {
+		r.auditMatchers[term] = r.patterns[term].matcher().Anew()
+	}
+	return r.auditMatchers[term]
+}
+
 // holdsAt tests a term on a location alone. For a Text term that is its path.
 func (r *request) holdsAt(term int, at locations.Ref) bool {
 	switch t := &r.Terms[term]; t.Kind {
 	case query.Text, query.Path:
-		matched, steps := r.patterns[term].matcher().MatchPathSteps(at.Path())
+		matched, steps := r.matcher(term).MatchPathSteps(at.Path())
 		r.pathSteps += max(steps, len(at.Path()))
 		return matched
 	case query.Repo:
@@ -217,6 +241,16 @@ func (r *request) holdsAt(term int, at locations.Ref) bool {
 	default:
 		return at.Is(propertyOf[t.Kind])
 	}
+}
+
+// mayHoldAt is holdsAt for a weak path: term, without its matcher.
+func (r *request) mayHoldAt(term int, at locations.Ref) query.Tri {
+	r.pathLine = paths.AppendLine(r.pathLine[:0], at.Path())
+	r.foldedPath = planner.Fold(r.foldedPath[:0], r.pathLine)
+	if r.patterns[term].weakPath.HoldsIn(r.foldedPath) {
+		return query.Maybe
+	}
+	return query.No
 }
 
 // propertyOf gives what each is: term asks of a location.

@@ -87,13 +87,12 @@ func TestOthersPrivateFilesAreNotCharged(t *testing.T) {
 		return cost.Charged(resp.Work)
 	}
 	member := scan.Run{Reader: access.Reader{Lists: roaring.BitmapOf(2)}}
-	for _, source := range []string{"alpha", "alphabet", "lphab", "symbol:alpha", "/a.p.a/", "path:f1", "NOT beta"} {
+	sources := []string{"alpha", "alphabet", "lphab", "symbol:alpha", "/a.p.a/", "path:f1", "NOT beta"}
+	for _, source := range sources {
 		require.Zero(t, charge(beside, scan.Run{}, source), source)
-		// The plan may differ, and with it how often a hit's locations are tested.
-		require.InEpsilon(t, charge(alone, member, source), charge(beside, member, source), 0.1, source)
 	}
-	// Only the others' files have these. The caller pays for the index's false candidates among their own, which vary a little.
-	for _, source := range []string{`"of 0"`, `content:"of 0"`, "/of 0$/"} {
-		require.LessOrEqual(t, charge(beside, member, source), charge(alone, member, source)*5/4, source)
+	// Only the others' files have the last three.
+	for _, source := range append(sources, `"of 0"`, `content:"of 0"`, "/of 0$/") {
+		require.Equal(t, charge(alone, member, source), charge(beside, member, source), source)
 	}
 }

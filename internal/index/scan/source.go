@@ -17,8 +17,6 @@ type source interface {
 	// seek returns a partition's first blob whose id is not less than id, or its end.
 	seek(in partition, id blob.ID) uint32
 	id(n uint32) blob.ID
-	// weight measures the blobs before n by about what verifying them would cost.
-	weight(n uint32) float64
 	// estimate is at least about the number of candidates. Zero means surely none.
 	estimate() int
 	// open starts a pass over the candidates. Passes are independent.
@@ -68,14 +66,6 @@ func (s *contentSource) partitions(private bool) iter.Seq[partition] {
 
 func (s *contentSource) seek(in partition, id blob.ID) uint32 { return s.SeekID(in.first, in.end, id) }
 func (s *contentSource) id(doc uint32) blob.ID                { return s.Key(doc).ID }
-
-func (s *contentSource) weight(doc uint32) float64 {
-	if doc == 0 {
-		return 0
-	}
-	_, blocks := s.Blocks(doc - 1)
-	return float64(blocks)
-}
 
 // estimate must precede open.
 func (s *contentSource) estimate() int {
@@ -144,6 +134,9 @@ func (r *request) locationsWhere(e *query.Expr, in *locations.Run, unused []segm
 			if readsRepo(r.Terms[term].Kind) {
 				return query.Maybe
 			}
+			if r.patterns[term].weakPath != nil {
+				return r.mayHoldAt(term, at)
+			}
 			return tri(r.holdsAt(term, at))
 		})
 	})
@@ -164,8 +157,7 @@ func (s *locationSource) seek(in partition, id blob.ID) uint32 {
 	return s.SeekKey(segment.Key{Tier: in.tier, ID: id})
 }
 
-func (s *locationSource) id(position uint32) blob.ID     { return s.At(position).Blob() }
-func (s *locationSource) weight(position uint32) float64 { return float64(position) }
+func (s *locationSource) id(position uint32) blob.ID { return s.At(position).Blob() }
 
 // estimate must precede open.
 func (s *locationSource) estimate() int { return s.spare.Estimate() }
@@ -199,12 +191,7 @@ func (p *locationPass) next(position uint32) (uint32, bool) {
 		if s.admits == nil || s.admits(at) {
 			return position, true
 		}
-		if s.canRead(at) {
-			s.chargeTest()
-			s.chargeSteps(s.pathSteps)
-		} else {
-			s.spend(costOfTest + s.pathSteps)
-		}
+		s.spend(costOfTest + s.pathSteps)
 		position = s.SkipPath(position)
 	}
 	return position, false

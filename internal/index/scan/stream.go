@@ -1,8 +1,6 @@
 package scan
 
 import (
-	"time"
-
 	"github.com/spur-search/spur/internal/search/rank"
 )
 
@@ -18,13 +16,10 @@ type stream struct {
 	source source
 	pass   pass // nil until the scan reaches the stream
 	pieces []piece
-	class  rank.Class // of its pass
 	// It has reached at, in pieces[current].
 	current   int
 	at        uint32
 	candidate bool // at is one
-	// charged is the cost of its candidates so far.
-	charged time.Duration
 	// Of the candidates seen, how many were read; and how many more the scout has prefetched.
 	seen, read, lead int
 	scout            *stream
@@ -63,25 +58,6 @@ func (s *stream) enterPiece() bool {
 	return true
 }
 
-// weights measures the parts of the stream that enter before a key, and from it on.
-func (s *stream) weights(k key) (behind, ahead float64) {
-	for _, p := range s.pieces {
-		split := p.from
-		if p.rank < k.rank {
-			split = p.to
-		} else if p.rank == k.rank {
-			split = min(max(p.from, s.source.seek(p.partition, k.id)), p.to)
-		}
-		// One blob may have millions of paths, so a key doesn't tell how many have been tested.
-		if _, byLocation := s.source.(*locationSource); byLocation {
-			split = max(split, min(s.at, p.to))
-		}
-		behind += s.source.weight(split) - s.source.weight(p.from)
-		ahead += s.source.weight(p.to) - s.source.weight(split)
-	}
-	return behind, ahead
-}
-
 // cut divides a source, whose blobs are in a class or a later one, into as few streams as it can.
 // A later page must also look at the partitions before the one that it starts in, since their
 // blobs may rank worse than their bounds. But it reads only the range of ids that it covers, so it
@@ -96,7 +72,7 @@ func (w *window) cut(src source, class rank.Class, private bool) (streams []*str
 			return
 		}
 		if last == nil || last.pieces[len(last.pieces)-1].rank >= p.rank {
-			last = &stream{source: src, class: class, at: p.from}
+			last = &stream{source: src, at: p.from}
 			streams = append(streams, last)
 		}
 		last.pieces = append(last.pieces, p)

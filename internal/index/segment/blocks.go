@@ -100,19 +100,46 @@ func (s *Segment) recordExtent(block uint32) (from, to uint64) {
 	return from, to
 }
 
-// parseRecord takes the bytes of a block's recordExtent. It skips the record's own checksum,
-// since the bytes of a file have just been checked by page.
-func (s *Segment) parseRecord(block uint32, stored []byte) record {
-	firstLine, rest := s.uvarint(stored[4:])
-	size, body := s.uvarint(rest)
+// header is the start of a record.
+type header struct {
+	firstLine uint32
+	size      int
+	// The definitions follow the header, and the body follows them.
+	definitionsAt, definitionBytes uint64
+}
+
+// mostHeaderBytes is a checksum and three numbers.
+const mostHeaderBytes = 4 + 3*binary.MaxVarintLen32
+
+// parseHeader takes the first bytes of a block's recordExtent, and that extent. It skips the record's own
+// checksum, since the bytes of a file have just been checked by page.
+func (s *Segment) parseHeader(block uint32, first []byte, from, to uint64) header {
+	firstLine, rest := s.uvarint(first[4:])
+	size, rest := s.uvarint(rest)
 	var definitions uint64
 	if !s.outdated {
-		definitions, body = s.uvarint(body)
+		definitions, rest = s.uvarint(rest)
 	}
-	if firstLine > math.MaxUint32 || definitions > uint64(len(body)) || size > uint64(len(body))*codec.MaxRatio {
+	at := from + uint64(len(first)-len(rest))
+	if firstLine > math.MaxUint32 || definitions > to-at || size > (to-at)*codec.MaxRatio {
 		s.fail("block %d has a bad header", block)
 	}
-	return record{uint32(firstLine), int(size), body[:definitions], body[definitions:]}
+	return header{uint32(firstLine), int(size), at, definitions}
+}
+
+func (s *Segment) header(block uint32) header {
+	from, to := s.recordExtent(block)
+	var space [mostHeaderBytes]byte
+	first := space[:min(mostHeaderBytes, to-from)]
+	s.fill(first, from, span(from, to))
+	return s.parseHeader(block, first, from, to)
+}
+
+// parseRecord takes all the bytes of a block's recordExtent.
+func (s *Segment) parseRecord(block uint32, stored []byte) record {
+	h := s.parseHeader(block, stored, 0, uint64(len(stored)))
+	rest := stored[h.definitionsAt:]
+	return record{h.firstLine, h.size, rest[:h.definitionBytes], rest[h.definitionBytes:]}
 }
 
 func (s *Segment) uvarint(data []byte) (uint64, []byte) {
@@ -124,27 +151,14 @@ func (s *Segment) uvarint(data []byte) (uint64, []byte) {
 }
 
 // FirstLine returns the number of a block's first line in its doc, counting from 1.
-func (s *Segment) FirstLine(block uint32) uint32 {
-	from, to := s.recordExtent(block)
-	var space [binary.MaxVarintLen32]byte
-	header := space[:min(uint64(len(space)), to-from-4)]
-	s.fill(header, from+4, span(from, to))
-	line, _ := s.uvarint(header)
-	return uint32(line)
-}
+func (s *Segment) FirstLine(block uint32) uint32 { return s.header(block).firstLine }
 
 // LongSize returns the size of a block that is one long line, and 0 for any other, of which it reads nothing.
 func (s *Segment) LongSize(block uint32) int {
 	if s.blockEntry(block)&hasFilter == 0 {
 		return 0
 	}
-	from, to := s.recordExtent(block)
-	var space [2 * binary.MaxVarintLen32]byte
-	header := space[:min(uint64(len(space)), to-from-4)]
-	s.fill(header, from+4, span(from, to))
-	_, rest := s.uvarint(header)
-	size, _ := s.uvarint(rest)
-	return int(size)
+	return s.header(block).size
 }
 
 // AppendBlock appends a block's lines, each with its newline if it has one.
@@ -156,11 +170,26 @@ func (s *Segment) AppendBlock(dst []byte, block uint32) []byte {
 // AppendDefining is AppendBlock that also appends the block's definitions to a list, unless that is nil.
 // Their offsets are in the result.
 func (s *Segment) AppendDefining(dst []byte, block uint32, definitions *[]Definition) []byte {
+	return s.appendBlock(dst, block, definitions, new(definitionCounts))
+}
+
+// appendBlock is AppendDefining for a text of which some definitions have been read already.
+func (s *Segment) appendBlock(dst []byte, block uint32, definitions *[]Definition, counts *definitionCounts) []byte {
 	from, to := s.recordExtent(block)
 	var r record
-	if s.file == nil {
+	switch {
+	case s.file == nil:
 		r = s.parseRecord(block, s.view(from, to-from))
-	} else {
+	case to-from > followingText:
+		h := s.header(block)
+		if definitions != nil {
+			s.readDefinitions(definitions, h, len(dst), counts)
+		}
+		bodyAt := h.definitionsAt + h.definitionBytes
+		dst, r.body = roomForBody(dst, h.size, int(to-bodyAt))
+		r.size = h.size
+		s.fill(r.body, bodyAt, span(bodyAt, to))
+	default:
 		dst = slices.Grow(dst, int(to-from))
 		stored := dst[len(dst):][:to-from]
 		_, ahead := s.extentAhead(block)
@@ -168,10 +197,12 @@ func (s *Segment) AppendDefining(dst []byte, block uint32, definitions *[]Defini
 		r = s.parseRecord(block, stored)
 	}
 	if definitions != nil {
-		*definitions = s.decodeDefinitions(*definitions, r, len(dst))
+		s.decodeDefinitions(&definitionDecoder{into: definitions, counts: counts, size: r.size, offset: len(dst)}, r.definitions, 0)
 	}
-	if s.file != nil {
-		dst, r.body = moveAside(dst, r)
+	if s.file != nil && to-from <= followingText {
+		stored := r.body
+		dst, r.body = roomForBody(dst, r.size, len(stored))
+		copy(r.body, stored)
 	}
 	if s.small() {
 		return append(dst, r.body...)
@@ -183,11 +214,11 @@ func (s *Segment) AppendDefining(dst []byte, block uint32, definitions *[]Defini
 	return dst
 }
 
-// moveAside takes a record in dst's spare capacity, and copies its body past the place where its text will go.
-func moveAside(dst []byte, r record) (grown, body []byte) {
-	room := r.size + codec.Slack
-	dst = slices.Grow(dst, room+len(r.body)+codec.Slack)
-	return dst, append(dst[len(dst) : len(dst)+room][room:], r.body...)
+// roomForBody returns a place for a record's body in dst's spare capacity, past where its text will go.
+func roomForBody(dst []byte, textSize, bodySize int) (grown, body []byte) {
+	room := textSize + codec.Slack
+	dst = slices.Grow(dst, room+bodySize+codec.Slack)
+	return dst, dst[len(dst):][:room+bodySize][room:]
 }
 
 // AppendText appends a doc's whole text. It may write anywhere in dst's spare capacity.
@@ -205,8 +236,9 @@ func (s *Segment) AppendDefiningText(dst []byte, doc uint32, definitions *[]Defi
 		s.prefetch(from, to)
 	}
 	dst = slices.Grow(dst, int(end-first)*blockSize)
+	var counts definitionCounts
 	for block := first; block < end; block++ {
-		dst = s.AppendDefining(dst, block, definitions)
+		dst = s.appendBlock(dst, block, definitions, &counts)
 	}
 	return dst
 }

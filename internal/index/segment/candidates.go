@@ -132,7 +132,9 @@ func (s *Segment) scanBlocks(q *Query, within Within) Iterator {
 			return Empty
 		}
 		if done == s.blocks {
-			return s.newBlockScan(c, first.Len(), first, done)
+			scan := s.newBlockScan(c, first.Len(), first, done)
+			scan.refinement = s.refinementOf(q, first.Len())
+			return scan
 		}
 	}
 	set, ok := s.bind(c)
@@ -223,7 +225,7 @@ func (b *blockScan) nextBlock(from, end uint32) (uint32, blockEntry) {
 			break
 		}
 		entry := b.segment.blockEntry(block)
-		if entry&hasFilter == 0 || b.admits(b.segment.filter(entry)) {
+		if (entry&hasFilter == 0 || b.admits(b.segment.filter(entry))) && (!b.segment.small() || b.holds(block)) {
 			return block, entry
 		}
 		from = block + 1
@@ -233,6 +235,11 @@ func (b *blockScan) nextBlock(from, end uint32) (uint32, blockEntry) {
 
 func (b *blockScan) admits(f filter) bool {
 	return b.clause.admits(f) && (b.refinement == nil || b.refinement.admits(f))
+}
+
+func (b *blockScan) holds(block uint32) bool {
+	slots := b.segment.slotsOf(block)
+	return b.clause.holds(slots) && (b.refinement == nil || b.refinement.holds(slots))
 }
 
 func (b *blockScan) evaluate(from uint32) {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/search/symbols"
 )
 
@@ -37,6 +38,9 @@ func (d *Doc) Define(grammars Grammars) {
 			continue
 		}
 		found := symbols.Find(g, d.Text, nil)
+		if len(found) == symbols.MaxDefinitions {
+			d.Flags |= Crowded
+		}
 		d.Definitions = slices.Grow(d.Definitions, len(found))
 		for _, definition := range found {
 			d.Definitions = append(d.Definitions, Definition{definition, g})
@@ -60,20 +64,55 @@ func appendDefinitions(dst []byte, definitions []Definition, offset int) []byte 
 	return dst
 }
 
-// decodeDefinitions appends a record's definitions, as if its text started at an offset.
-func (s *Segment) decodeDefinitions(dst []Definition, r record, offset int) []Definition {
-	var start uint64
-	for rest := r.definitions; len(rest) > 0; {
+// mostDefinitionBytes bounds the stored form of one definition.
+const mostDefinitionBytes = 3 * binary.MaxVarintLen64
+
+// definitionDecoder reads the definitions of one block.
+type definitionDecoder struct {
+	// into may be nil, to only count them.
+	into   *[]Definition
+	counts *definitionCounts
+	// The block has size bytes, which start at offset in the text. The last definition began at start in the block.
+	size, offset int
+	start        uint64
+}
+
+// decodeDefinitions decodes until at most spare bytes are left, and returns those. It drops the definitions that crowd a text.
+func (s *Segment) decodeDefinitions(d *definitionDecoder, stored []byte, spare int) (rest []byte) {
+	for len(stored) > spare {
 		var gap, length, tag uint64
-		gap, rest = s.uvarint(rest)
-		length, rest = s.uvarint(rest)
-		tag, rest = s.uvarint(rest)
-		start += gap
-		if max(gap, length, start+length) > uint64(r.size) {
-			s.fail("a definition lies outside its block")
+		gap, stored = s.uvarint(stored)
+		length, stored = s.uvarint(stored)
+		tag, stored = s.uvarint(stored)
+		d.start += gap
+		if max(gap, length, d.start+length) > uint64(d.size) || tag>>kindBits > MaxGrammar {
+			s.fail("a definition lies outside its block, or has no grammar")
 		}
-		name := symbols.Definition{Start: offset + int(start), End: offset + int(start+length), Kind: symbols.Kind(tag % (1 << kindBits))}
-		dst = append(dst, Definition{name, symbols.Grammar(tag >> kindBits)})
+		grammar := symbols.Grammar(tag >> kindBits)
+		if d.counts[grammar] >= symbols.MaxDefinitions {
+			continue
+		}
+		d.counts[grammar]++
+		if d.into != nil {
+			start := d.offset + int(d.start)
+			name := symbols.Definition{Start: start, End: start + int(length), Kind: symbols.Kind(tag % (1 << kindBits))}
+			*d.into = append(*d.into, Definition{name, grammar})
+		}
 	}
-	return dst
+	return stored
+}
+
+// readDefinitions decodes a block's definitions a page at a time, as if its text started at an offset.
+// A long line's may take more room than its text.
+func (s *Segment) readDefinitions(into *[]Definition, h header, offset int, counts *definitionCounts) {
+	decoder := definitionDecoder{into: into, counts: counts, size: h.size, offset: offset}
+	page := make([]byte, min(disk.PageSize, h.definitionBytes))
+	for at, end := h.definitionsAt, h.definitionsAt+h.definitionBytes; at < end; {
+		piece, spare := page[:min(uint64(len(page)), end-at)], 0
+		if at+uint64(len(piece)) < end {
+			spare = mostDefinitionBytes
+		}
+		s.fill(piece, at, span(at, end))
+		at += uint64(len(piece) - len(s.decodeDefinitions(&decoder, piece, spare)))
+	}
 }

@@ -19,7 +19,10 @@ import (
 //	checksums  4 bytes for each page of all the above
 //	footer
 const (
-	version    = 2
+	version = 3
+	// The versions from which segments have words and definitions, and from which signatures have 6-grams.
+	hasNames, signsSixgrams = 2, 3
+
 	magic      = "spurseg\n"
 	footerSize = 72
 
@@ -49,6 +52,8 @@ type footer struct {
 	bucketShift                            uint32
 	recordBytes, listBytes, directoryBytes uint64
 	rawBytes, textBytes                    uint64
+	// version is that of a segment that was opened. The writer's is always the latest.
+	version uint32
 	// outdated marks version 1, which has no words or definitions.
 	outdated bool
 }
@@ -93,7 +98,7 @@ func (s *Segment) parseFooter(raw []byte, size uint64) error {
 	if found < 1 || found > version {
 		return fmt.Errorf("%s is a segment of version %d, and this program reads versions 1 to %d", s.path.Name, found, version)
 	}
-	s.outdated = found < version
+	s.version, s.outdated = found, found < hasNames
 	raw = raw[len(magic)+4:]
 	counts, sizes := s.fields()
 	for _, count := range counts {

@@ -37,7 +37,7 @@ func TestStoredSegmentsStillRead(t *testing.T) {
 	docs := goldenDocs()
 	defineSome(docs)
 	for name, fresh := range map[string]*Segment{"small": build(t, docs), "indexed": write(t, docs)} {
-		path := "testdata/v2-" + name + ".segment"
+		path := "testdata/v3-" + name + ".segment"
 		if *update {
 			require.NoError(t, os.WriteFile(path, bytesOf(t, fresh), 0o644))
 		}
@@ -48,6 +48,21 @@ func TestStoredSegmentsStillRead(t *testing.T) {
 		require.Contains(t, offered(s, literal("KELVIN"), false), uint32(0))
 		require.False(t, s.Outdated())
 		require.Equal(t, bytesOf(t, fresh), bytesOf(t, s), "the writer's output changed")
+		s.Release()
+	}
+}
+
+// The signatures of version 2 have 5-grams in place of 6-grams.
+func TestSegmentsOfVersion2StillRead(t *testing.T) {
+	docs := goldenDocs()
+	defineSome(docs)
+	for _, name := range []string{"small", "indexed"} {
+		s, err := Open(disk.Local().Path("testdata/v2-" + name + ".segment"))
+		require.NoError(t, err)
+		require.False(t, s.Outdated())
+		requireDocs(t, s, docs)
+		requireCover(t, rand.New(rand.NewPCG(1, 0)), s, docs, 200)
+		require.Contains(t, offered(s, literal("KELVIN"), false), uint32(0))
 		s.Release()
 	}
 }

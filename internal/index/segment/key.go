@@ -21,13 +21,14 @@ func (k Key) Compare(other Key) int {
 	return bytes.Compare(k.ID[:], other.ID[:])
 }
 
-// Flags say how a doc's text was decoded.
+// Flags say how a doc's text was read.
 type Flags uint8
 
 // The flags.
 const (
-	Binary Flags = 1 << iota // the content is not text, and isn't stored
-	Lossy                    // invalid bytes were replaced
+	Binary  Flags = 1 << iota // the content is not text, and isn't stored
+	Lossy                     // invalid bytes were replaced
+	Crowded                   // some grammar found more definitions than are kept
 )
 
 // Info is all of a doc but its text.

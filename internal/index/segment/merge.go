@@ -97,7 +97,8 @@ func (w *Writer) copyDoc(ctx context.Context, source *listSource, next Source) e
 		}
 		r := from.parseRecord(block, record)
 		if from.small() {
-			source.definitions = from.decodeDefinitions(source.definitions[:0], r, 0)
+			source.definitions = source.definitions[:0]
+			from.decodeDefinitions(&definitionDecoder{into: &source.definitions, counts: new(definitionCounts), size: r.size}, r.definitions, 0)
 			w.addBlock(r.body, int(r.firstLine), source.definitions, 0)
 		} else {
 			w.startBlock(from.blockEntry(block)&hasFilter, r.size)

@@ -8,7 +8,7 @@ import (
 // These queries use the lists of words and definitions, which an Outdated segment lacks.
 
 func requiring(literal grams.Literal) *clause {
-	return &clause{op: planner.Literal, literal: literal, required: true}
+	return &clause{op: planner.Literal, literal: literal}
 }
 
 // HoldingWord finds the blocks that have a whole word of ASCII letters, digits and underscores.

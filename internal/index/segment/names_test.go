@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"regexp"
 	"slices"
@@ -82,4 +83,19 @@ func TestListsTellWordsFromSubstringsAndCasesApart(t *testing.T) {
 	require.Equal(t, []uint32{0, 1}, blocksOf(s, HoldingWord("getURL", true)))
 	require.Equal(t, []uint32{0, 1, 2, 3, 4}, blocksOf(s, HoldingWord("getURL", false)))
 	require.True(t, slices.Equal([]uint32{3}, blocksOf(s, HoldingWord("geturl", true))))
+}
+
+// Segments of version 2 store every definition, and have no flag.
+func TestALineWithTooManyStoredDefinitionsIsReadInPart(t *testing.T) {
+	doc := Doc{Text: bytes.Repeat([]byte("a,"), 2*symbols.MaxDefinitions)}
+	doc.RawSize, doc.Grammars = uint32(len(doc.Text)), GrammarsOf(symbols.C)|GrammarsOf(symbols.Go)
+	for start := 0; start < len(doc.Text); start += 2 {
+		doc.Definitions = append(doc.Definitions, Definition{symbols.Definition{Start: start, End: start + 1}, symbols.C})
+	}
+	s := write(t, []Doc{doc})
+	var read []Definition
+	require.True(t, bytes.Equal(doc.Text, s.AppendDefining(nil, 0, &read)))
+	require.True(t, slices.Equal(doc.Definitions[:symbols.MaxDefinitions], read))
+	require.Equal(t, []uint32{0}, s.MayBeCrowded())
+	require.Equal(t, GrammarsOf(symbols.C), s.CrowdedFor(0))
 }

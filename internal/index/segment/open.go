@@ -3,8 +3,10 @@ package segment
 import (
 	"bytes"
 	"errors"
+	"sync/atomic"
 
 	"github.com/spur-search/spur/internal/index/disk"
+	"github.com/spur-search/spur/internal/index/segment/grams"
 )
 
 // Open opens a segment file, and reads all but its lists and its text.
@@ -70,6 +72,7 @@ func (s *Segment) loadTables() error {
 	s.blockTable = tables[s.blocksAt-s.docsAt : s.tiersAt-s.docsAt]
 	s.tierTable = tables[s.tiersAt-s.docsAt:]
 	if s.small() {
+		s.blockSlots = make([]atomic.Pointer[grams.Set], s.blocks)
 		s.rows = s.load(s.listsAt, s.directoryAt)
 		return nil
 	}

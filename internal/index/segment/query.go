@@ -10,18 +10,13 @@ import (
 	"github.com/spur-search/spur/internal/search/planner"
 )
 
-// A literal looks up between minSlots and maxSlots lists, if it has that many,
-// and a conjunction intersects its maxLists rarest. Probing a list costs a
-// fiftieth of reading a block, so it pays to use several; more than 8 gained nothing.
-const minSlots, maxSlots, maxLists = 6, 12, 8
-
 // Query is a plan turned into grams. It suits every segment.
 type Query struct {
 	root      *clause
 	multiline bool
 	// byName means that it looks up only words or definitions. Their lists are short, and seldom rule each other out.
 	byName bool
-	// refinement, if set, gives a further condition. Only a query with many candidates is worth its planning.
+	// refinement, if set, gives a further condition. Only a query with some candidate is worth its planning.
 	refinement func() *clause
 }
 
@@ -30,12 +25,9 @@ func (q *Query) Refined(plan func() *planner.Plan) *Query {
 	return &Query{root: q.root, multiline: q.multiline, refinement: sync.OnceValue(func() *clause { return compile(plan()) })}
 }
 
-// fewBlocks are quicker to read than a refinement is to plan and look up.
-const fewBlocks = 8
-
 // refinementOf returns the further condition for a query that has up to so many candidate blocks, or nil.
 func (s *Segment) refinementOf(q *Query, candidates int) *clause {
-	if q.refinement == nil || candidates <= fewBlocks || s.small() || s.outdated {
+	if q.refinement == nil || candidates == 0 || s.outdated {
 		return nil
 	}
 	if c := q.refinement(); c.op != planner.All {
@@ -49,8 +41,6 @@ type clause struct {
 	op      planner.Op
 	literal grams.Literal
 	kids    []*clause
-	// required means that no other list may stand in for the literal's, however rare it is.
-	required bool
 	// unusual marks the literal planner.Unusual. A filter ignores that branch of an Or, since it also has the usual spelling.
 	unusual bool
 }
@@ -74,9 +64,7 @@ func compile(plan *planner.Plan) *clause {
 func compileLiteral(plan *planner.Plan) *clause {
 	switch plan.Kind {
 	case planner.Folded, planner.Spaced: // A space and a tab have the same code.
-		literal := grams.ForLiteral(plan.Literal)
-		literal.Slots = literal.Slots[:min(len(literal.Slots), max(minSlots, literal.Telling), maxSlots)]
-		return &clause{op: planner.Literal, literal: literal}
+		return requiring(grams.ForLiteral(plan.Literal))
 	case planner.Word, planner.AnyCaseWord:
 		return HoldingWord(plan.Literal, plan.Kind == planner.Word).root
 	}
@@ -94,6 +82,19 @@ func (c *clause) admits(filter filter) bool {
 		return !slices.ContainsFunc(c.kids, func(kid *clause) bool { return !kid.admits(filter) })
 	case planner.Or:
 		return slices.ContainsFunc(c.kids, func(kid *clause) bool { return !kid.unusual && kid.admits(filter) })
+	}
+	return c.op == planner.All
+}
+
+// holds says whether a block with these slots satisfies the clause.
+func (c *clause) holds(slots grams.Set) bool {
+	switch c.op {
+	case planner.Literal:
+		return !slices.ContainsFunc(c.literal.Slots, func(slot uint32) bool { return !slots.Has(slot) })
+	case planner.And:
+		return !slices.ContainsFunc(c.kids, func(kid *clause) bool { return !kid.holds(slots) })
+	case planner.Or:
+		return slices.ContainsFunc(c.kids, func(kid *clause) bool { return kid.holds(slots) })
 	}
 	return c.op == planner.All
 }
@@ -125,7 +126,7 @@ func (s *Segment) narrow(c *clause, w *postings.Window) {
 func (s *Segment) narrowLiteral(literal *grams.Literal, w *postings.Window) {
 	if s.small() {
 		if s.listBytes > 0 { // Without rows, there are only the blocks' filters to go on.
-			s.intersectRows(literal.Rows, w)
+			s.intersectRows(literal, w)
 		}
 		return
 	}
@@ -271,7 +272,6 @@ func (s *Segment) bind(c *clause) (allOf, bool) {
 	}
 	slices.SortFunc(places, rarestFirst)
 	places = slices.Compact(places)
-	places = places[:min(len(places), maxLists)]
 	sets := allOf(sc.sets.Make(len(places) + len(others)))[:0]
 	for _, place := range places {
 		sets = append(sets, s.newListSet(place))
@@ -305,14 +305,7 @@ func (s *Segment) gather(others allOf, c *clause) (_ allOf, ok bool) {
 		if s.small() {
 			return sc.appendSet(others, &rowSet{s, &c.literal}), true
 		}
-		before := len(sc.places)
 		sc.places, ok = s.findLists(sc.places, c.literal.Slots)
-		if ok && c.required {
-			for _, place := range sc.places[before:] {
-				others = sc.appendSet(others, s.newListSet(place))
-			}
-			sc.places = sc.places[:before]
-		}
 		return others, ok
 	case planner.And:
 		for _, kid := range c.kids {

@@ -38,7 +38,7 @@ func padded(texts [][]byte) [][]byte {
 
 func TestNoMatchIsRefinedAway(t *testing.T) {
 	seeded(t, 8, func(t *testing.T, r *rand.Rand) {
-		const patterns, examples = 400, 3 * fewBlocks
+		const patterns, examples = 400, 24
 		var cases []searchtest.Case
 		var texts [][]byte
 		for range patterns {
@@ -87,7 +87,7 @@ func TestRefinementsRuleOutNearMisses(t *testing.T) {
 		q, err := query.Parse(c.query)
 		require.NoError(t, err)
 		texts := [][]byte{[]byte(c.match)}
-		for range 2 * fewBlocks {
+		for range 16 {
 			texts = append(texts, bytes.Repeat([]byte(c.miss+"\n"), 2))
 		}
 		for _, texts := range [][][]byte{texts, padded(texts)} {

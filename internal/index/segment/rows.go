@@ -2,10 +2,12 @@ package segment
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment/grams"
 	"github.com/spur-search/spur/internal/index/segment/postings"
+	"github.com/spur-search/spur/internal/search/planner"
 )
 
 // A small segment has its blocks' signatures in place of lists. They are stored
@@ -29,12 +31,13 @@ func staysSmall(path disk.Path, text uint64, docs int) bool {
 	return size <= SmallText || path == disk.InMemory && size <= BufferedText
 }
 
-func (w *Writer) sign(block uint32, folded []byte, slots []uint32) {
+// sign takes the slots of the block's words and definitions from w.slots.
+func (w *Writer) sign(block uint32, folded []byte) {
 	if block%8 == 0 {
 		w.signatures = append(w.signatures, new(grams.Signatures))
 	}
-	w.signatures[block/8].Add(block%8, folded)
-	w.signatures[block/8].AddSlots(block%8, slots)
+	w.slots = grams.AppendTextSlots(w.slots, folded)
+	w.signatures[block/8].Add(block%8, w.slots)
 }
 
 // writeRows shrinks the signatures until they are no larger than the text. Each step ORs one half
@@ -59,8 +62,12 @@ func (w *Writer) writeRows() {
 	w.listBytes = uint64(size)
 }
 
-// intersectRows clears the blocks of w whose signatures lack one of rows.
-func (s *Segment) intersectRows(rows []uint32, w *postings.Window) {
+// intersectRows clears the blocks of w whose signatures lack one of a literal's rows.
+func (s *Segment) intersectRows(literal *grams.Literal, w *postings.Window) {
+	rows := literal.Rows
+	if s.version < signsSixgrams {
+		rows = rows[literal.SixgramRows:]
+	}
 	width := (uint64(s.blocks) + 7) / 8
 	if s.listBytes < width {
 		s.fail("the rows are too short")
@@ -74,3 +81,33 @@ func (s *Segment) intersectRows(rows []uint32, w *postings.Window) {
 		}
 	}
 }
+
+// slotsOf returns the slots under which lists would have a block of a small segment. Signatures admit a few more
+// blocks than lists do, and which those are depends on the rest of the segment. So the slots have the last word.
+// They take about three times the text's size, and are kept with the segment.
+func (s *Segment) slotsOf(block uint32) grams.Set {
+	if known := s.blockSlots[block].Load(); known != nil {
+		return *known
+	}
+	space := slotSpaces.Get().(*slotSpace)
+	space.definitions = space.definitions[:0]
+	space.text = s.AppendDefining(space.text[:0], block, &space.definitions)
+	space.folded = planner.Fold(space.folded[:0], space.text)
+	space.slots = appendNameSlots(space.slots[:0], space.text, space.definitions, 0)
+	space.slots = grams.AppendTextSlots(grams.AppendRefiningSlots(space.slots, space.text), space.folded)
+	set := grams.NewSet(space.slots)
+	if len(space.text) <= longBlock {
+		slotSpaces.Put(space)
+	}
+	s.blockSlots[block].Store(&set)
+	return set
+}
+
+// slotSpace is scratch space for slotsOf.
+type slotSpace struct {
+	text, folded []byte
+	definitions  []Definition
+	slots        []uint32
+}
+
+var slotSpaces = sync.Pool{New: func() any { return new(slotSpace) }}

@@ -5,7 +5,8 @@
 // 2 KB each and numbered through the segment. A block is the unit of both
 // compression and indexing, so a search reads only the blocks that may match.
 //
-// Candidates may admit too many blocks, never too few. A file's tables and directory are
+// Candidates may admit too many blocks, never too few. Whether they admit a block depends on
+// the query and on that block alone, and never on what else its segment holds. A file's tables and directory are
 // read as it is opened, and stay in memory. Lists and text are read as they are needed.
 // Package disk checks each read, and damage is an ErrDamaged: see Guard, inside which
 // all reading must happen.
@@ -18,6 +19,7 @@ import (
 	"sync/atomic"
 
 	"github.com/spur-search/spur/internal/index/disk"
+	"github.com/spur-search/spur/internal/index/segment/grams"
 )
 
 // Segment is an open segment. It starts with one reference.
@@ -43,6 +45,10 @@ type stored struct {
 
 	ids      idTable
 	idsBuilt sync.Once
+	// These keep what slotsOf, MayBeCrowded and CrowdedFor have found.
+	blockSlots   []atomic.Pointer[grams.Set]
+	mayBeCrowded atomic.Pointer[[]uint32]
+	crowdedFor   sync.Map
 
 	loaded     []*disk.Memory
 	references atomic.Int64

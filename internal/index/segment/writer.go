@@ -126,10 +126,7 @@ func (w *Writer) startBlock(filter blockEntry, textSize int) {
 func (w *Writer) addBlock(text []byte, firstLine int, definitions []Definition, offset int) {
 	w.folded = planner.Fold(w.folded[:0], text)
 	w.encoded = appendDefinitions(w.encoded[:0], definitions, offset)
-	w.slots = grams.AppendWordSlots(w.slots[:0], text)
-	for _, d := range definitions {
-		w.slots = grams.AppendDefinitionSlots(w.slots, text[d.Start-offset:d.End-offset])
-	}
+	w.slots = appendNameSlots(w.slots[:0], text, definitions, offset)
 	buffer := w.out.buffer
 	if len(text) > longBlock {
 		w.startBlock(hasFilter, len(text))
@@ -143,7 +140,7 @@ func (w *Writer) addBlock(text []byte, firstLine int, definitions []Definition, 
 	buffer = append(binary.AppendUvarint(buffer, uint64(len(w.encoded))), w.encoded...)
 	if w.indexer == nil {
 		buffer = append(buffer, text...)
-		w.sign(w.blocks-1, w.folded, w.slots)
+		w.sign(w.blocks-1, w.folded)
 	} else {
 		buffer = w.indexer.encoder.Append(buffer, text)
 		w.slots = grams.AppendRefiningSlots(w.slots, text)
@@ -152,6 +149,15 @@ func (w *Writer) addBlock(text []byte, firstLine int, definitions []Definition, 
 	le.PutUint32(buffer[start:], disk.Checksum(buffer[start+4:]))
 	w.out.buffer = buffer
 	w.out.spill()
+}
+
+// appendNameSlots appends the slots of a block's words and definitions. Its arguments are as for addBlock.
+func appendNameSlots(dst []uint32, text []byte, definitions []Definition, offset int) []uint32 {
+	dst = grams.AppendWordSlots(dst, text)
+	for _, d := range definitions {
+		dst = grams.AppendDefinitionSlots(dst, text[d.Start-offset:d.End-offset])
+	}
+	return dst
 }
 
 // Finish completes and opens the segment. It syncs the file, but not its folder.

@@ -8,6 +8,7 @@ package bench
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -16,6 +17,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -101,8 +103,12 @@ func ReadHead(ctx context.Context, repo string, add func(path string, content []
 	}
 	objects := bufio.NewReader(bytes.NewReader(output))
 	for _, path := range paths {
-		var size int
-		if _, err := fmt.Fscanln(objects, &size); err != nil {
+		line, err := objects.ReadString('\n')
+		if strings.HasSuffix(line, " missing\n") { // A partial clone leaves out its largest files.
+			continue
+		}
+		size, badSize := strconv.Atoi(strings.TrimSpace(line))
+		if err := cmp.Or(err, badSize); err != nil {
 			return fmt.Errorf("git cat-file for %q: %w", path, err)
 		}
 		content := make([]byte, size+1) // with git's newline

@@ -27,25 +27,32 @@ type Matcher struct {
 	// literal means that there is one needle, and its finds are the matches.
 	literal bool
 
-	// Most shards hold no candidate for most regexes, so programs are compiled on first use.
-	forward, backward direction
-	alphabet          *alphabet
+	*programs
+	forward, backward idleDFAs
 }
 
-// direction holds a program and its idle DFAs. A sync.Pool would cost more to set up than
-// most queries spend here, and would build a DFA again on each core that a query moves to.
-type direction struct {
-	once sync.Once
-	prog *program
-	idle [maxIdle]atomic.Pointer[dfa]
+// programs are compiled on first use, since most shards hold no candidate for most regexes.
+type programs struct {
+	forwardOnce, backwardOnce sync.Once
+	forwardProg, backwardProg *program
+	alphabet                  *alphabet
 }
+
+// idleDFAs holds those of one direction. A sync.Pool would cost more to set up than
+// most queries spend here, and would build a DFA again on each core that a query moves to.
+type idleDFAs [maxIdle]atomic.Pointer[dfa]
 
 // Compile prepares a pattern. It is cheap, as the DFAs are built while they are used.
 func Compile(p *query.Pattern) *Matcher {
 	if needle := literalNeedle(p.Regexp); needle != nil {
-		return &Matcher{pattern: p, needles: needle, literal: true}
+		return &Matcher{pattern: p, needles: needle, literal: true, programs: new(programs)}
 	}
-	return &Matcher{pattern: p, needles: requiredNeedles(planner.For(p))}
+	return &Matcher{pattern: p, needles: requiredNeedles(planner.For(p)), programs: new(programs)}
+}
+
+// Anew returns a Matcher for the same pattern that has built no DFA. So its steps depend only on the texts that it is given.
+func (m *Matcher) Anew() *Matcher {
+	return &Matcher{pattern: m.pattern, needles: m.needles, literal: m.literal, programs: m.programs}
 }
 
 // Match reports whether the pattern matches a run of whole lines of decoded text, or
@@ -96,31 +103,31 @@ func (m *Matcher) MatchPathSteps(path []byte) (matched bool, steps int) {
 }
 
 func (m *Matcher) takeForward() *dfa {
-	m.forward.once.Do(func() {
-		m.forward.prog = compileProgram(m.pattern.Regexp, false)
-		m.alphabet = newAlphabet(m.forward.prog.Prog, m.pattern.Multiline)
+	m.forwardOnce.Do(func() {
+		m.forwardProg = compileProgram(m.pattern.Regexp, false)
+		m.alphabet = newAlphabet(m.forwardProg.Prog, m.pattern.Multiline)
 	})
-	return m.forward.take(m.alphabet)
+	return m.forward.take(m.forwardProg, m.alphabet)
 }
 
 // takeBackward must follow takeForward, whose alphabet it shares.
 func (m *Matcher) takeBackward() *dfa {
-	m.backward.once.Do(func() { m.backward.prog = compileProgram(m.pattern.Regexp, true) })
-	return m.backward.take(m.alphabet)
+	m.backwardOnce.Do(func() { m.backwardProg = compileProgram(m.pattern.Regexp, true) })
+	return m.backward.take(m.backwardProg, m.alphabet)
 }
 
-func (dir *direction) take(alphabet *alphabet) *dfa {
-	for i := range dir.idle {
-		if d := dir.idle[i].Load(); d != nil && dir.idle[i].CompareAndSwap(d, nil) {
+func (idle *idleDFAs) take(prog *program, alphabet *alphabet) *dfa {
+	for i := range idle {
+		if d := idle[i].Load(); d != nil && idle[i].CompareAndSwap(d, nil) {
 			return d
 		}
 	}
-	return newDFA(dir.prog, alphabet)
+	return newDFA(prog, alphabet)
 }
 
-func (dir *direction) giveBack(d *dfa) {
-	for i := 0; d != nil && i < len(dir.idle); i++ {
-		if dir.idle[i].CompareAndSwap(nil, d) {
+func (idle *idleDFAs) giveBack(d *dfa) {
+	for i := 0; d != nil && i < len(idle); i++ {
+		if idle[i].CompareAndSwap(nil, d) {
 			return
 		}
 	}

@@ -4,6 +4,7 @@
 package planner
 
 import (
+	"bytes"
 	"slices"
 	"strconv"
 	"strings"
@@ -226,4 +227,17 @@ func countUpTo(p *Plan, limit int) int {
 		count += countUpTo(kid, limit-count)
 	}
 	return count
+}
+
+// HoldsIn reports whether a folded text satisfies a plan from For.
+func (p *Plan) HoldsIn(folded []byte) bool {
+	switch p.Op {
+	case Literal:
+		return bytes.Contains(folded, []byte(p.Literal))
+	case And:
+		return !slices.ContainsFunc(p.Kids, func(kid *Plan) bool { return !kid.HoldsIn(folded) })
+	case Or:
+		return slices.ContainsFunc(p.Kids, func(kid *Plan) bool { return kid.HoldsIn(folded) })
+	}
+	return p.Op == All
 }

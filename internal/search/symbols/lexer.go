@@ -36,6 +36,8 @@ type lexer struct {
 	classes *[256]byteClass
 	text    []byte
 	found   []Definition
+	// mostFound leaves room for the repeats that Find drops.
+	mostFound int
 
 	nesting      int // how deep the recursion is, through scopes and through code within strings
 	heredocs     heredocs
@@ -230,7 +232,9 @@ func (l *lexer) define(t token, kind Kind) {
 	if l.text[t.start] == '`' {
 		t.start, t.end = t.start+1, t.end-1
 	}
-	l.found = append(l.found, Definition{t.start, t.end, kind})
+	if len(l.found) < l.mostFound {
+		l.found = append(l.found, Definition{t.start, t.end, kind})
+	}
 }
 
 // defineNext moves to the next token, and records it if it is a name.

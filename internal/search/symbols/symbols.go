@@ -4,7 +4,7 @@
 // remaining tokens. So a file with syntax errors or unknown macros still yields most of its definitions.
 //
 // Replicas index for themselves, so the answer is a function of the grammar and the text alone, and a change of the
-// rules needs a new version of the stored index. Time is linear in the text. Memory, apart from the answer, is fixed.
+// rules needs a new version of the stored index. Time is linear in the text. Memory is bounded.
 package symbols
 
 import (
@@ -101,12 +101,16 @@ func GrammarOf(language string) Grammar {
 	return None
 }
 
-// Find appends the definitions in a decoded text to into, sorted by Start. No two of them overlap.
+// MaxDefinitions is the most that Find gives for one text. The largest real files, which describe a chip's
+// registers, have about 220,000. A file of one-letter constants could have 50 million, and fill a machine.
+const MaxDefinitions = 1 << 18
+
+// Find appends the first MaxDefinitions definitions in a decoded text to into, sorted by Start. No two of them overlap.
 func Find(g Grammar, text []byte, into []Definition) []Definition {
 	if g == None || g > Shell {
 		return into
 	}
-	l := lexer{grammar: g, classes: &byteClasses[g], text: text, found: into}
+	l := lexer{grammar: g, classes: &byteClasses[g], text: text, found: into, mostFound: len(into) + 2*MaxDefinitions}
 	l.begin()
 	switch g {
 	case C:
@@ -138,5 +142,5 @@ func Find(g Grammar, text []byte, into []Definition) []Definition {
 	added := l.found[len(into):]
 	slices.SortStableFunc(added, func(a, b Definition) int { return cmp.Compare(a.Start, b.Start) })
 	added = slices.CompactFunc(added, func(a, b Definition) bool { return a.Start == b.Start })
-	return l.found[:len(into)+len(added)]
+	return l.found[:len(into)+min(len(added), MaxDefinitions)]
 }

@@ -55,14 +55,20 @@ func TestABlockHasTheGramsOfItsSubstrings(t *testing.T) {
 		require.Equal(t, naiveSlots(text), slices.Sorted(slices.Values(e.Slots(text))), "seed %d", seed)
 		filter := AppendFilter([]byte("x"), text)[1:]
 		var signatures Signatures
-		signatures.Add(5, text)
+		slots := AppendTextSlots(nil, text)
+		signatures.Add(5, slots)
+		require.Equal(t, naiveSlots(text), slices.Sorted(slices.Values(distinct(slices.Clone(slots)))), "seed %d", seed)
+		set := NewSet(slots)
 		for range 20 {
 			piece := text[r.IntN(len(text)+1):]
 			piece, _, _ = bytes.Cut(piece[:min(len(piece), r.IntN(2*maxLiteral))], []byte("\n"))
 			lit := ForLiteral(string(piece))
 			require.False(t, slices.ContainsFunc(lit.Rows, func(row uint32) bool { return signatures[row] != 1<<5 }), "seed %d", seed)
 			require.True(t, lit.InFilter(uint64(len(filter)), func(i uint64) byte { return filter[i] }), "seed %d", seed)
-			require.Equal(t, naiveSlots(piece[:min(len(piece), maxLiteral)]), slices.Sorted(slices.Values(lit.Slots)), "seed %d", seed)
+			own := naiveSlots(piece[:min(len(piece), maxLiteral)])
+			require.Subset(t, own, lit.Slots, "seed %d", seed)
+			require.GreaterOrEqual(t, len(lit.Slots), min(len(own), minSlots), "seed %d", seed)
+			require.False(t, slices.ContainsFunc(own, func(slot uint32) bool { return !set.Has(slot) }), "seed %d", seed)
 		}
 	}
 }

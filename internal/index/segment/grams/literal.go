@@ -2,19 +2,22 @@ package grams
 
 import "slices"
 
-// maxLiteral is how much of a literal is used. More would only cost time.
-const maxLiteral = 128
+const (
+	// maxLiteral is how much of a literal is used. More would only cost time.
+	maxLiteral = 128
+	// A literal has between minSlots and maxSlots slots, if its text has that many. Probing
+	// a list costs a fiftieth of reading a block, so it pays to use several.
+	minSlots, maxSlots = 6, 10
+)
 
 // Literal is what any block that contains some string must have.
 type Literal struct {
 	// Slots are distinct, and those likely to say most come first: rare trigrams,
 	// 6-grams, frequent trigrams outside of those, and then the rest.
 	Slots []uint32
-	// Telling is how many of the slots come before "the rest".
-	Telling int
-
-	// Rows are bits of a signature. Those of 5-grams come first.
-	Rows []uint32
+	// Rows are the bits of a signature that those slots set. The first SixgramRows are those of 6-grams.
+	Rows        []uint32
+	SixgramRows int
 
 	fivegrams []uint32
 }
@@ -26,17 +29,15 @@ func ForLiteral(s string) Literal {
 	type gram struct{ slot, class uint32 }
 	var trigramSpace, sixSpace [maxLiteral]gram
 	trigrams, sixes := trigramSpace[:0], sixSpace[:0]
-	space := make([]uint32, 3*len(text))
-	lit := Literal{fivegrams: space[:0:len(text)], Slots: space[len(text):len(text)]}
-
-	lit.Rows = rowsOf(text)
+	space := make([]uint32, maxSlots+len(text))
+	slots, fivegrams := space[:0:maxSlots], space[maxSlots:maxSlots]
 
 	var history uint64
 	run := 0
 	for i, b := range text {
 		history = history<<6 | uint64(codes[b])
 		if i >= 4 {
-			lit.fivegrams = append(lit.fivegrams, fivegram(history))
+			fivegrams = append(fivegrams, fivegram(history))
 		}
 		trigram := uint32(history % Trigrams)
 		switch {
@@ -57,12 +58,17 @@ func ForLiteral(s string) Literal {
 		}
 	}
 	for class, from := range [...][]gram{rare: trigrams, six: sixes, outside: trigrams, inside: trigrams} {
-		lit.Telling = len(lit.Slots)
+		most := maxSlots
+		if class == inside {
+			most = minSlots
+		}
 		for _, g := range from {
-			if g.class == uint32(class) && !slices.Contains(lit.Slots, g.slot) {
-				lit.Slots = append(lit.Slots, g.slot)
+			if len(slots) < most && g.class == uint32(class) && !slices.Contains(slots, g.slot) {
+				slots = append(slots, g.slot)
 			}
 		}
 	}
+	lit := newLiteral(slots...)
+	lit.fivegrams = fivegrams
 	return lit
 }

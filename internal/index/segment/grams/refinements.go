@@ -65,10 +65,10 @@ func appendCased(dst []uint32, text []byte) []uint32 {
 		gram := uint64(four[0]) | uint64(four[1])<<8 | uint64(four[2])<<16 | uint64(four[3])<<24
 		switch {
 		case four[1]-'a' < 26 && i+5 <= len(text):
-			dst = append(dst, firstCased+spread(gram|uint64(text[i+4])<<32, casedSlots))
+			dst = appendSlot(dst, firstCased+spread(gram|uint64(text[i+4])<<32, casedSlots))
 		case isCapital(four[1]) && isCapital(four[2]) && isCapital(four[3]):
 			if slot := spread(gram, 2*casedSlots); slot < casedSlots {
-				dst = append(dst, firstCased+slot)
+				dst = appendSlot(dst, firstCased+slot)
 			}
 		}
 	}
@@ -134,7 +134,7 @@ func appendShapeGrams(dst []uint32, text []byte, kind planner.Kind) []uint32 {
 		}
 		first := gram >> (gramBits - 8)
 		if gram != previous && first != 0 && first != ' ' && bits.OnesCount64(gram&(isDigit*0x0101010101010101)) >= leastDigits {
-			dst = append(dst, firstShape+spread(gram|uint64(kind)<<gramBits, shapeSlots))
+			dst = appendSlot(dst, firstShape+spread(gram|uint64(kind)<<gramBits, shapeSlots))
 		}
 	}
 	return dst

@@ -50,7 +50,7 @@ func AppendWordSlots(dst []uint32, text []byte) []uint32 {
 			inWord = mask & 1
 		}
 		for _, word := range ended[:n] {
-			dst = append(dst, wordSlot(uint32(word>>32), uint32(word)))
+			dst = appendSlot(dst, wordSlot(uint32(word>>32), uint32(word)))
 		}
 	}
 	if inWord != 0 {
@@ -75,8 +75,7 @@ func wordSlot(hash, cases uint32) uint32 {
 
 // ForWord returns what a block must have to hold a word in exact case.
 func ForWord(word string) Literal {
-	slot := AppendWordSlots(nil, []byte(word))[0]
-	return Literal{Slots: []uint32{slot}, Rows: []uint32{slotRow(slot), familyRow(slot)}}
+	return newLiteral(AppendWordSlots(nil, []byte(word))[0])
 }
 
 // ForSpellings returns literals of which a block must have one to hold a word in any case.
@@ -122,7 +121,7 @@ func appendAnyCase(dst []uint32, name []byte) []uint32 {
 
 // AppendDefinitionSlots appends the slots of a definition.
 func AppendDefinitionSlots(dst []uint32, name []byte) []uint32 {
-	return append(appendAnyCase(dst, name), nameSlot(3<<8, name), anyDefinition)
+	return appendSlot(append(appendAnyCase(dst, name), nameSlot(3<<8, name)), anyDefinition)
 }
 
 // ForDefinition returns what a block must have to define a name, in exact case or in any.
@@ -131,16 +130,8 @@ func ForDefinition(name string, exactCase bool) Literal {
 	if exactCase {
 		slots = append(slots, nameSlot(3<<8, []byte(name)))
 	}
-	return forSlots(slots...)
+	return newLiteral(slots...)
 }
 
 // ForAnyDefinition returns what a block must have to define anything.
-func ForAnyDefinition() Literal { return forSlots(anyDefinition) }
-
-func forSlots(slots ...uint32) Literal {
-	lit := Literal{Slots: slots}
-	for _, slot := range slots {
-		lit.Rows = append(lit.Rows, slotRow(slot))
-	}
-	return lit
-}
+func ForAnyDefinition() Literal { return newLiteral(anyDefinition) }

@@ -1,0 +1,139 @@
+package scan
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/spur-search/spur/internal/base/cost"
+	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/search/rank"
+)
+
+// A charge decides refusals, reasons and each caller's share, so it must tell nothing of what the caller can't read.
+// But plans are chosen from sizes that include everything. So only this is charged, which is the same under every plan:
+//
+//   - The audit of each candidate: a file that has a live, readable location where the query may hold, going by
+//     the qualifiers and by all of its grams. Whether a block has those depends on that block alone.
+//     An audit reads in a fixed order, with DFAs that nothing else has used.
+//   - Each hit, and what it shows.
+//
+// A search audits a file when it reaches the file's due key, wherever it first met it. So a budget stops every plan at the same key.
+
+const (
+	noLimit = time.Duration(math.MaxInt64)
+	// blocksPerRead of a file come with one read from disk.
+	blocksPerRead = 8
+	// pathsPerBatch are listed at a time.
+	pathsPerBatch = 64
+)
+
+// candidateTier returns the best tier at which the index lets the file match. It is not ok if the file is no candidate.
+func (f *file) candidateTier() (tier uint8, ok bool) {
+	tier, ok = f.hitTier(false)
+	if ok && f.probe() {
+		return f.hitTier(false)
+	}
+	return tier, ok
+}
+
+// dueRank returns the rank of a candidate's due key, given its candidateTier. It leaves out the classes
+// of definitions, since their lists also hold what a private copy of the file defines in another language.
+func (f *file) dueRank(tier uint8) Rank {
+	if f.hasSymbol {
+		return RankOf(rank.Other, tier)
+	}
+	return f.rankFrom(rank.WordExactly, tier, false)
+}
+
+// audit settles a candidate's terms, until it can't match. It stops the request once that has been charged over a limit.
+func (f *file) audit(limit time.Duration) {
+	if f.auditQualifiers(limit) {
+		f.auditText()
+	}
+}
+
+// auditQualifiers is the first part of an audit. It reports whether to go on with the rest.
+func (f *file) auditQualifiers(limit time.Duration) bool {
+	f.chargeLimit = limit
+	return (!f.hasSymbol || f.auditSymbols()) && (!f.hasWeakPath || f.auditPaths())
+}
+
+// auditSymbols goes through the locations that the file is due for. The lists of definitions don't
+// make a candidate, so only if one of those passes does every plan come to the file in time.
+func (f *file) auditSymbols() bool {
+	dueTier := locations.Tiers
+	for {
+		best := f.best(false, 1)
+		if len(best) == 0 || best[0].Tier() > dueTier {
+			return false
+		}
+		at := best[0]
+		dueTier = at.Tier()
+		next := slices.IndexFunc(f.contentTerms, func(term int) bool {
+			return f.Terms[term].Kind == query.Symbol && f.symbolKnown(term, at) == query.Maybe
+		})
+		if next < 0 {
+			return true
+		}
+		f.auditing = f.chargesSymbol
+		f.verifySymbol(f.contentTerms[next], at)
+		f.auditing, f.buffered = false, noText
+	}
+}
+
+// auditPaths tests the candidate locations in order of path, until one passes.
+func (f *file) auditPaths() bool {
+	var last locations.Event
+	for {
+		f.audience, f.exact = reader, false
+		f.refs = f.spans.Page(f.view.ContentEpoch, f, last, pathsPerBatch, f.refs)
+		f.auditing, f.exact, f.path = true, true, nil
+		passes := slices.ContainsFunc(f.refs, func(at locations.Ref) bool {
+			f.countTest()
+			return f.err != nil || f.evalKnown(at, true) != query.No
+		})
+		f.auditing = false
+		if passes || len(f.refs) < pathsPerBatch {
+			return passes && f.err == nil
+		}
+		last = f.refs[len(f.refs)-1].Event()
+	}
+}
+
+func (f *file) auditText() {
+	before := f.blocksRead
+	ruledOut := false
+	for _, term := range f.contentTerms {
+		if f.Terms[term].Kind == query.Symbol || f.truth[term] != query.Maybe {
+			continue
+		}
+		if ruledOut && len(f.best(false, 1)) == 0 {
+			break
+		}
+		f.auditing = true
+		ruledOut = f.verify(term) != tri(f.Terms[term].Positive)
+		f.auditing = false
+	}
+	// Which reads the cache serves depends on what else is stored, so they go by a rule.
+	if blocks := f.blocksRead - before; blocks > 0 && f.run.FromDisk {
+		f.work.DiskReads += uint64(1 + blocks/blocksPerRead)
+	}
+}
+
+// expectedWork guesses from the index what auditText would be charged, if no term matched.
+func (f *file) expectedWork() time.Duration {
+	if len(f.contentTerms) == 0 || !f.locate() {
+		return cost.Candidate
+	}
+	blocks := 0
+	for _, term := range f.contentTerms {
+		if f.Terms[term].Kind != query.Symbol {
+			blocks += len(f.blocksIn(f.cursors.term(term)))
+		}
+	}
+	first, end := f.cursors.segment.Blocks(f.doc)
+	blockSize := f.cursors.segment.Info(f.doc).RawSize / max(1, end-first)
+	return cost.Candidate + time.Duration(blocks)*time.Duration(blockSize)*(cost.TextByte+cost.MatchStep)
+}
