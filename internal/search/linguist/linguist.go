@@ -59,7 +59,7 @@ func (f *File) Classify(path string) Class {
 	name := []byte(path)
 	return Class{
 		Language:  f.language(path),
-		Vendored:  vendorPaths().MatchPath(name),
+		Vendored:  f.vendored(name),
 		Generated: generatedName(path) || f.generatedText(path),
 		Test:      testPaths().MatchPath(name),
 	}
@@ -84,8 +84,7 @@ func anyOf(regexps []*regexp.Regexp, more ...string) string {
 }
 
 var (
-	vendorPaths = lazily(func() string { return anyOf(data.VendorMatchers) })
-	testPaths   = lazily(func() string {
+	testPaths = lazily(func() string {
 		return anyOf(data.TestMatchers, `(^|/)([Tt]ests?|__tests__|testdata|testsuite|spec)/`, `[._-](test|spec)\.\w+$`, `\wTests?\.\w+$`)
 	})
 	// maybeGeneratedName matches every path that one of enry's rules on names does. Those

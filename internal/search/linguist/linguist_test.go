@@ -189,3 +189,19 @@ func BenchmarkClassify(b *testing.B) {
 		})
 	}
 }
+
+func TestACommonNameAloneIsNotVendored(t *testing.T) {
+	require.Len(t, rulesWithSigns, len(copySigns), "each is still one of Linguist's rules")
+	for _, c := range []struct {
+		path, text string
+		vendored   bool
+	}{
+		{"src/store/effects.js", "export const load = () => {}\n", false},
+		{"public/effects.js", "// script.aculo.us effects.js v1.9.0\n", true},
+		{"src/index.d.ts", "export interface Options {}\n", false},
+		{"types/lodash.d.ts", "// Type definitions for Lo-Dash 4.14\n", true},
+		{"node_modules/a/index.d.ts", "export interface Options {}\n", true},
+	} {
+		require.Equal(t, c.vendored, NewFile([]byte(c.text)).Classify(c.path).Vendored, c.path)
+	}
+}

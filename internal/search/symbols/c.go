@@ -9,7 +9,8 @@ type cScope struct {
 	inClass bool
 	isLocal bool // It is a function's statement, where only types count.
 	// oldStyle is a function whose parameters may be declared between its ) and its {, as before ANSI C.
-	oldStyle token
+	oldStyle            token
+	foundBeforeOldStyle int
 	cDeclaration
 }
 
@@ -25,6 +26,7 @@ type cDeclaration struct {
 	tag      token // struct, class, union or enum
 	tagWords int   // the value of words there
 	isEnum   bool
+	hasBody  bool // the type was defined in it
 
 	isTypedef, isConst, isExtern, isStatic, isNamespace bool
 	afterColon                                          bool // among base classes or a constructor's initializers
@@ -78,7 +80,7 @@ func (s *cScope) readToken() {
 		}
 	case ';':
 		if s.function.kind == word && s.words > s.functionWords {
-			s.oldStyle = s.function
+			s.oldStyle, s.foundBeforeOldStyle = s.function, len(s.found)
 		}
 		s.endDeclarator(false)
 	case '{':
@@ -104,7 +106,7 @@ func (s *cScope) readWord() {
 		}
 		s.name, s.afterColon = token{}, false
 		if s.function.kind == word && s.words == s.functionWords && !s.looksLikeMacro(s.function) {
-			s.oldStyle = s.function
+			s.oldStyle, s.foundBeforeOldStyle = s.function, len(s.found)
 		}
 		s.function = token{}
 	case "namespace":
@@ -113,7 +115,7 @@ func (s *cScope) readWord() {
 		s.next()
 		name := s.token
 		if s.next() && s.kind == '=' {
-			s.define(name, Type)
+			s.define(name, Alias)
 		}
 		if s.kind != ';' {
 			s.skipStatement()
@@ -188,6 +190,13 @@ func (s *cScope) readParentheses() {
 		return
 	}
 	isPointer := s.peek() == '*'
+	if returner := s.nameThatReturnsPointer(); returner.kind == word && !s.isTypedef {
+		s.skipGroup()
+		s.skipArguments()
+		s.words++
+		s.function, s.functionWords, s.functionIsBare = returner, s.words, false
+		return
+	}
 	inner := s.skipGroup()
 	if s.peek() == '(' || isPointer && s.function.kind != word {
 		// The name is inside, as in "void (*handler)(int)" or "int (isalpha)(int c)".
@@ -216,6 +225,22 @@ func (s *cScope) readParentheses() {
 	s.function, s.functionWords = name, s.words
 }
 
+// nameThatReturnsPointer looks past a ( for the signal of "void (*signal(int number))(int)".
+func (s *cScope) nameThatReturnsPointer() token {
+	if s.peek() != '*' || s.function.kind == word && !s.looksLikeMacro(s.function) {
+		return token{}
+	}
+	start := s.pastBlanks(s.pastBlanks(s.end) + 1)
+	if s.at(start) == '\n' {
+		start = s.pastBlanks(start + 1)
+	}
+	name := token{start: start, end: s.wordEnd(start), kind: word}
+	if s.classes[s.at(start)] != letter || s.at(s.pastBlanks(name.end)) != '(' {
+		return token{}
+	}
+	return name
+}
+
 // functionIsMacroCall tells TEST(a, b) from a constructor or from a function with a name in capitals.
 func (s *cScope) functionIsMacroCall() bool {
 	return s.looksLikeMacro(s.function) && s.functionIsBare && !bytes.Equal(s.bytesOf(s.function), s.bytesOf(s.class))
@@ -237,8 +262,8 @@ func (s *cScope) readInitializer() {
 	s.endDeclarator(true)
 	s.skipExpression()
 	// What follows a comma could be another declarator, or the rest of a template's arguments.
-	if s.kind == ',' {
-		s.skipStatement()
+	for s.kind == ',' && !s.isAtAssignedName() {
+		s.skipExpression()
 	}
 }
 
@@ -252,7 +277,11 @@ func (s *cScope) endDeclarator(initialized bool) {
 		if s.function.kind == word && (name.kind != word || s.looksLikeMacro(name) && !s.looksLikeMacro(s.function)) {
 			name = s.function
 		}
-		s.define(name, Type)
+		kind := Alias
+		if s.hasBody {
+			kind = Type
+		}
+		s.define(name, kind)
 	case s.function.kind == word, s.isNamespace, s.isLocal, s.words < 2:
 	case s.tag.kind == word && s.words <= s.tagWords+1: // a forward declaration
 	case s.inClass:
@@ -261,13 +290,16 @@ func (s *cScope) endDeclarator(initialized bool) {
 		}
 	case s.isConst && initialized:
 		s.define(name, Constant)
-	case initialized || s.isStatic:
+	case initialized, s.isStatic, !s.isExtern && !s.afterColon && s.previous.kind != '>' && !s.looksLikeMacro(name):
 		s.define(name, Variable)
 	}
 }
 
 func (s *cScope) readBlock() {
 	switch {
+	case s.isNamespace, s.isExtern && s.previous.kind == literal:
+		s.enter(cScope{lexer: s.lexer})
+		s.reset()
 	case s.function.kind == word && s.afterColon && (s.previous.kind == word || s.previous.kind == '>'):
 		s.skipBlock() // a constructor's member{value}
 	case s.function.kind == word && !s.isTypedef:
@@ -277,12 +309,13 @@ func (s *cScope) readBlock() {
 		s.oldStyle = token{}
 		s.readFunctionBody()
 		s.reset()
-	case s.isNamespace, s.isExtern && s.previous.kind == literal:
-		s.enter(cScope{lexer: s.lexer})
-		s.reset()
 	case s.tag.kind == word:
 		s.readTypeBody()
 	case s.previous.kind == ';':
+		// What looked like variables were its parameters.
+		for s.oldStyle.kind == word && len(s.found) > s.foundBeforeOldStyle && s.found[len(s.found)-1].Kind == Variable {
+			s.found = s.found[:len(s.found)-1]
+		}
 		s.define(s.oldStyle, Function)
 		s.oldStyle = token{}
 		s.skipBlock()
@@ -298,9 +331,20 @@ func (s *cScope) readBlock() {
 // readFunctionBody finds the local types, and skips the rest.
 func (s *cScope) readFunctionBody() {
 	depth := s.depth - 1
-	for s.nesting < maxNesting && s.skipCode(depth, startsLocalType) {
-		s.enter(cScope{lexer: s.lexer, isLocal: true})
+	s.conditionals.unbalanced = false
+	for s.nesting < maxNesting && s.skipCode(depth, interruptsBody) {
+		if s.at(s.end) == '}' {
+			s.depth = depth + 1
+			s.next()
+		} else {
+			s.enter(cScope{lexer: s.lexer, isLocal: true})
+		}
 	}
+}
+
+// interruptsBody also stops at a } at the margin, if conditionals may have opened one block twice. That ends the function.
+func interruptsBody(l *lexer, i int) bool {
+	return l.conditionals.unbalanced && l.at(i) == '}' && l.at(i-1) == '\n' || startsLocalType(l, i)
 }
 
 func startsLocalType(l *lexer, i int) bool {
@@ -322,7 +366,7 @@ func (s *cScope) readTypeBody() {
 		s.enter(cScope{lexer: s.lexer, class: s.name, inClass: true})
 	}
 	// Declarators may follow, as in "typedef struct { ... } Name".
-	s.cDeclaration = cDeclaration{words: 1, isTypedef: s.isTypedef, isConst: s.isConst, isStatic: s.isStatic}
+	s.cDeclaration = cDeclaration{words: 1, hasBody: true, isTypedef: s.isTypedef, isConst: s.isConst, isStatic: s.isStatic}
 }
 
 func (s *cScope) enter(inner cScope) {

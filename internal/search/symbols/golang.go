@@ -58,6 +58,9 @@ func findGoSpecs(l *lexer, kind Kind) {
 }
 
 func findGoNames(l *lexer, kind Kind) {
+	if kind == Type && l.peekAssignment() {
+		kind = Alias
+	}
 	l.define(l.token, kind)
 	for l.peek() == ',' {
 		l.next()

@@ -24,6 +24,8 @@ type jsFrame struct {
 	nextBrace jsBracket
 	// signature is 1 more than the index in found of the last function here, until its body begins.
 	signature int
+	// declares is the kind of the names in the declaration that is being read at the top of a file, or 0.
+	declares Kind
 }
 
 // jsReader reads every token, since a file's functions often lie within one that wraps them.
@@ -84,7 +86,7 @@ func (r *jsReader) readToken() {
 			r.skipAngles()
 		}
 	case ';':
-		r.top().nextBrace = jsBlock
+		r.top().nextBrace, r.top().declares = jsBlock, 0
 	}
 }
 
@@ -121,7 +123,7 @@ func (r *jsReader) closeGroup() {
 	}
 	r.next()
 	if r.kind == '{' || r.kind == ':' {
-		r.define(group.method, Function)
+		r.define(group.method, Property)
 	}
 	if r.kind == arrow || r.kind == ':' {
 		r.defineArrow(group.assigned)
@@ -138,7 +140,7 @@ func (r *jsReader) readWord() {
 		return
 	case r.previous.kind == '.':
 		if r.peekAssignment() && !r.is("exports") {
-			r.readProperty(r.token, r.open == 0)
+			r.readProperty(r.token, r.kindOfAssigned())
 		}
 		return
 	}
@@ -172,15 +174,17 @@ func (r *jsReader) readWord() {
 	case "const", "let", "var":
 		if r.classes[r.peek()] == letter && !r.hasAt(r.pastBlanks(r.end), "enum ") && !r.follows("as") {
 			r.readVariable()
+		} else if r.follows("export") && (r.peek() == '{' || r.peek() == '[') {
+			r.readExportedPattern()
 		}
 	default:
 		if holds != jsBlock || !r.peekAssignment() {
 			return
 		}
 		if r.previous.kind == ',' { // a later name of a declaration, as in "const a = 1, B = 2"
-			r.readDeclarator(r.token, 0)
+			r.readDeclarator(r.token, r.top().declares)
 		} else {
-			r.readProperty(r.token, false)
+			r.readProperty(r.token, propertyKinds{Function, Variable})
 		}
 	}
 }
@@ -255,7 +259,7 @@ func (r *jsReader) readQuotedMember() {
 	case '(':
 		r.upcoming.method = name
 	case ':':
-		r.readProperty(name, r.open == 1)
+		r.readProperty(name, r.kindOfMember())
 	}
 }
 
@@ -273,7 +277,7 @@ func (r *jsReader) readMember(holds jsBracket) {
 	case (c == '(' || c == '<') && holds == jsClass:
 		r.defineFunction(name)
 	case (c == '(' || c == '<') && holds == jsInterface:
-		r.define(name, Function)
+		r.define(name, Property)
 	case c == '(':
 		r.upcoming.method = name
 	case c == '<':
@@ -283,7 +287,7 @@ func (r *jsReader) readMember(holds jsBracket) {
 			r.upcoming.method = name
 		}
 	case c == ':' && holds == jsObject:
-		r.readProperty(name, r.open == 1)
+		r.readProperty(name, r.kindOfMember())
 	case holds == jsClass && (c == ':' || c == '='):
 		r.readDeclarator(name, 0)
 	}
@@ -320,10 +324,12 @@ func (r *jsReader) readAlias() {
 	if r.kind != '=' {
 		return
 	}
-	r.define(name, Type)
-	if r.peek() == '{' {
-		r.top().nextBrace = jsInterface
+	if r.peek() != '{' {
+		r.define(name, Alias)
+		return
 	}
+	r.define(name, Type)
+	r.top().nextBrace = jsInterface
 }
 
 // expectsOperand reports whether a / after the current token of JavaScript begins a regex.

@@ -8,20 +8,62 @@ import "bytes"
 // and never if it is an import.
 type assignment struct {
 	name token
-	// The name's kind if the value is an arrow function, and if it is anything else. With 0, it defines nothing.
-	ifArrow, otherwise Kind
+	// The name's kind if the value is a function, an arrow function, and anything else. With 0, it defines nothing.
+	ifFunction, ifArrow, otherwise Kind
 }
 
-// readProperty reads what is assigned to an object's property or to a variable. Below the top of a file, an arrow
-// function there is usually a callback that is being passed, such as "onError: (e) => ...". That makes it only a
-// variable, so that a real function of the name can rank before it.
-func (r *jsReader) readProperty(name token, atTop bool) {
-	r.next()
-	a := assignment{name: name, ifArrow: Variable}
-	if atTop {
-		a.ifArrow = Function
+// propertyKinds are a property's kinds if it holds a function, and an arrow function. Below the top of a file, the
+// second is usually a callback that is being passed, such as "onError: (e) => ...". That makes it only a variable.
+type propertyKinds struct{ ifFunction, ifArrow Kind }
+
+func (r *jsReader) kindOfMember() propertyKinds {
+	if r.open == 1 {
+		return propertyKinds{Property, Property}
 	}
-	r.readValue(a)
+	return propertyKinds{Property, Variable}
+}
+
+// kindOfAssigned is for the name after a dot. Older code exports its functions so, and gives its classes their methods.
+func (r *jsReader) kindOfAssigned() propertyKinds {
+	before := r.text[:r.previous.start]
+	switch {
+	case bytes.HasSuffix(before, []byte("exports")), bytes.HasSuffix(before, []byte("prototype")):
+		return propertyKinds{Function, Function}
+	case r.open == 0:
+		return propertyKinds{Property, Property}
+	}
+	return propertyKinds{Property, Variable}
+}
+
+// readProperty reads what is assigned to an object's property or to a variable.
+func (r *jsReader) readProperty(name token, kinds propertyKinds) {
+	r.next()
+	r.readValue(assignment{name: name, ifFunction: kinds.ifFunction, ifArrow: kinds.ifArrow})
+}
+
+// readExportedPattern reads the names of "export const { a, b: c, d = 1 } = x".
+func (r *jsReader) readExportedPattern() {
+	for open := 0; r.next(); {
+		switch r.kind {
+		case '{', '[':
+			open++
+		case '}', ']':
+			open--
+		case '=':
+			r.skipExpression()
+			if r.kind == '}' {
+				open--
+			}
+		case word:
+			if r.peek() != ':' {
+				r.define(r.token, Constant)
+			}
+		}
+		if open <= 0 || r.kind == ';' {
+			r.next()
+			return
+		}
+	}
 }
 
 // readVariable reads a declaration. At the top of a file, it is a definition whatever its value.
@@ -33,6 +75,7 @@ func (r *jsReader) readVariable() {
 			otherwise = Constant
 		}
 	}
+	r.top().declares = otherwise
 	r.next()
 	r.readDeclarator(r.token, otherwise)
 }
@@ -47,7 +90,7 @@ func (r *jsReader) readDeclarator(name token, otherwise Kind) {
 		r.skipType()
 	}
 	if r.kind == '=' {
-		r.readValue(assignment{name, Function, otherwise})
+		r.readValue(assignment{name, Function, Function, otherwise})
 	} else {
 		r.define(name, otherwise)
 	}
@@ -88,7 +131,7 @@ func (r *jsReader) readValue(a assignment) {
 		r.upcoming = jsFrame{assigned: a}
 	case r.is("function") && r.isNamedAgain(a.name): // The function's own name is the definition.
 	case r.is("function"):
-		r.define(a.name, Function)
+		r.define(a.name, a.ifFunction)
 	case r.kind == word && r.hasAt(r.pastBlanks(r.end), "=>"):
 		r.next()
 		r.defineArrow(a)
@@ -103,7 +146,7 @@ func (r *jsReader) readValue(a assignment) {
 // defineArrow records an arrow function, at its => or at the colon of its return type. A callback counts only if it
 // has a block: those of one expression are too many and too slight.
 func (r *jsReader) defineArrow(a assignment) {
-	if a.ifArrow == Function || r.kind == arrow && r.peek() == '{' {
+	if a.ifArrow != Variable || r.kind == arrow && r.peek() == '{' {
 		r.define(a.name, a.ifArrow)
 	}
 }

@@ -23,7 +23,9 @@ func findKotlin(l *lexer) {
 		switch string(l.bytesOf(l.token)) {
 		case "fun":
 			l.define(kotlinName(l), Function)
-		case "class", "interface", "object", "typealias":
+		case "typealias":
+			l.defineNext(Alias)
+		case "class", "interface", "object":
 			if l.follows("enum") {
 				entriesDepth = l.depth + 1
 			}

@@ -58,12 +58,12 @@ const (
 	opener // may begin a comment, a literal or a directive
 )
 
-var byteClasses = func() (all [Shell + 1][256]byteClass) {
+var byteClasses = func() (all [Component + 1][256]byteClass) {
 	openers := [...]string{
 		C: "/#", CSharp: "/#", Go: "/`", Java: "/", Kotlin: "/`", Scala: "/`", Swift: "/`", JavaScript: "/`",
-		Python: "#", Ruby: "#/`%<?$=", PHP: "/#`<?", Rust: "/", Shell: "#`<\\(",
+		Python: "#", Ruby: "#/`%<?$=", PHP: "/#`<?", Rust: "/", Shell: "#`<\\(", Component: "/`",
 	}
-	letters := [...]string{C: "$", Java: "$", Scala: "$", JavaScript: "$", PHP: "$", Shell: "-:.+@/$"}
+	letters := [...]string{C: "$", Java: "$", Scala: "$", JavaScript: "$", PHP: "$", Shell: "-:.+@/$", Component: "$"}
 	for g := range all {
 		set := func(class byteClass, members string) {
 			for _, c := range []byte(members) {

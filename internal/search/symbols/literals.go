@@ -234,6 +234,9 @@ func (l *lexer) backquoteAt(i int) (kind byte, end int) {
 	case Go:
 		return literal, l.past(i+1, "`")
 	case JavaScript:
+		if l.isJSXText(i) {
+			return '`', i + 1
+		}
 		q.interpolation = "${"
 	case Ruby:
 		if l.is("def") || l.kind == '.' || l.kind == ':' && l.end == i { // the method of that name
@@ -257,6 +260,8 @@ func (l *lexer) slashAt(i int) (kind byte, end int) {
 		}
 	case l.at(i+1) == '/':
 		return comment, l.pastLineComment(i)
+	case l.at(i+1) == '*' && l.grammar == JavaScript && l.isJSXText(i):
+		return literal, l.past(i, "<") - 1
 	case l.at(i+1) == '*':
 		return comment, l.pastBlockComment(i)
 	case l.grammar == JavaScript && l.expectsOperand():

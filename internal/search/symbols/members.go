@@ -119,14 +119,7 @@ func (m *member) readParameters(l *lexer, in memberScope) {
 func (m *member) skipInitializer(l *lexer) {
 	m.name = token{}
 	l.skipExpression()
-	for l.kind == ',' {
-		name := l.pastBlanks(l.end)
-		for l.at(name) == '\n' {
-			name = l.pastBlanks(name + 1)
-		}
-		if l.at(l.pastBlanks(l.wordEnd(name))) == '=' {
-			return
-		}
+	for l.kind == ',' && !l.isAtAssignedName() {
 		l.skipExpression() // The comma was between type arguments.
 	}
 }

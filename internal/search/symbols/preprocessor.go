@@ -5,6 +5,8 @@ package symbols
 type conditionals struct {
 	depths [maxNesting]int
 	open   int
+	// unbalanced says that one has ended with more braces open than it began with.
+	unbalanced bool
 }
 
 // directiveAt reads a line of the preprocessor of C or C#, and records the macro that it defines.
@@ -40,6 +42,7 @@ func (l *lexer) directiveAt(hash int) (kind byte, end int) {
 			kind = branch
 		}
 	case "endif":
+		c.unbalanced = c.unbalanced || c.open > 0 && c.open <= maxNesting && l.depth > c.depths[c.open-1]
 		c.open = max(c.open-1, 0)
 	}
 	if l.grammar == CSharp {

@@ -1,10 +1,11 @@
 package symbols
 
 // findPython finds functions and classes at any depth. Outside functions, it takes an assignment to a name in
-// capitals for a constant, and one to another capitalized name at the margin for a type's alias.
+// capitals for a constant. Outside classes too, another capitalized name is a type's alias, and any other a variable.
 func findPython(l *lexer) {
 	brackets := 0
 	functionIndent := -1 // that of the outermost def around this line
+	classIndent := -1    // and of the outermost class
 	for l.next() {
 		switch l.kind {
 		case '(', '[', '{':
@@ -25,6 +26,9 @@ func findPython(l *lexer) {
 		if indent <= functionIndent {
 			functionIndent = -1
 		}
+		if indent <= classIndent {
+			classIndent = -1
+		}
 		if l.is("async") || l.is("cdef") && l.hasAt(l.end, " class ") {
 			l.next()
 		}
@@ -35,33 +39,44 @@ func findPython(l *lexer) {
 			}
 			l.defineNext(Function)
 		case l.is("class"):
+			if classIndent < 0 {
+				classIndent = indent
+			}
 			l.defineNext(Type)
 		case l.is("type") && isUpper(l.peek()):
-			l.defineNext(Type)
+			l.defineNext(Alias)
 		case l.is("cdef") || l.is("cpdef"):
 			findCythonFunction(l)
 		case l.peekAssignment() && l.hasAt(l.pastBlanks(l.pastBlanks(l.end)+1), "lambda") && functionIndent < 0:
 			l.define(l.token, Function)
-		case functionIndent < 0 && l.peek() == ',' && l.isAllCaps(l.token):
-			findPythonTargets(l)
-		case functionIndent >= 0, !l.peekAssignment() && l.peek() != ':':
-		case l.isAllCaps(l.token):
-			l.define(l.token, Constant)
-		case indent == 0 && l.isCapitalized(l.token):
-			l.define(l.token, Type)
+		case functionIndent < 0:
+			findPythonTargets(l, classIndent < 0)
 		}
 	}
 }
 
-// findPythonTargets reads "A, B = 1, 2".
-func findPythonTargets(l *lexer) {
-	before := len(l.found)
-	l.define(l.token, Constant)
-	for l.peek() == ',' && isUpper(l.at(l.pastBlanks(l.pastBlanks(l.end)+1))) {
-		l.next()
-		l.defineNext(Constant)
+// findPythonTargets reads "a = 1", "a: int" and "a, b = 1, 2".
+func findPythonTargets(l *lexer, isGlobal bool) {
+	if l.is("else") || l.is("try") || l.is("except") || l.is("finally") || l.is("lambda") {
+		return
 	}
-	if !l.peekAssignment() {
+	before := len(l.found)
+	for {
+		switch {
+		case l.isAllCaps(l.token):
+			l.define(l.token, Constant)
+		case isGlobal && l.isCapitalized(l.token):
+			l.define(l.token, Alias)
+		case isGlobal:
+			l.define(l.token, Variable)
+		}
+		if l.peek() != ',' || l.classes[l.at(l.pastBlanks(l.pastBlanks(l.end)+1))] != letter {
+			break
+		}
+		l.next()
+		l.next()
+	}
+	if !l.peekAssignment() && l.peek() != ':' {
 		l.found = l.found[:before]
 	}
 }

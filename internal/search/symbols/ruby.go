@@ -18,18 +18,18 @@ func findRuby(l *lexer) {
 				l.next()
 				l.next()
 			}
-			defineRubyMethod(l)
+			defineRubyMethod(l, Function)
 		case "class", "module":
 			findRubyClass(l)
 		case "attr_reader", "attr_writer", "attr_accessor":
-			for defineRubySymbol(l) && l.peek() == ',' {
+			for defineRubySymbol(l, Property) && l.peek() == ',' {
 				l.next()
 			}
 		case "alias_method", "define_method":
-			defineRubySymbol(l)
+			defineRubySymbol(l, Function)
 		case "alias":
-			if !defineRubySymbol(l) && l.kind == word && !l.startsLine {
-				defineRubyMethod(l)
+			if !defineRubySymbol(l, Function) && l.kind == word && !l.startsLine {
+				defineRubyMethod(l, Function)
 			}
 		case "__END__":
 			if l.startsLine {
@@ -44,15 +44,15 @@ func findRuby(l *lexer) {
 }
 
 // defineRubyMethod records the current word, with the ?, ! or = that ends it.
-func defineRubyMethod(l *lexer) {
+func defineRubyMethod(l *lexer, kind Kind) {
 	if l.kind == word && strings.IndexByte("?!=", l.at(l.end)) >= 0 {
 		l.end++
 	}
-	l.define(l.token, Function)
+	l.define(l.token, kind)
 }
 
 // defineRubySymbol records the :name that follows as a method, and reports whether one does.
-func defineRubySymbol(l *lexer) bool {
+func defineRubySymbol(l *lexer, kind Kind) bool {
 	l.next()
 	if l.kind == '(' {
 		l.next()
@@ -61,7 +61,7 @@ func defineRubySymbol(l *lexer) bool {
 		return false
 	}
 	l.next()
-	defineRubyMethod(l)
+	defineRubyMethod(l, kind)
 	return true
 }
 

@@ -9,8 +9,10 @@ func findRust(l *lexer) {
 		switch string(l.bytesOf(l.token)) {
 		case "fn":
 			defineRustName(l, Function)
-		case "struct", "trait", "type":
+		case "struct", "trait":
 			defineRustName(l, Type)
+		case "type":
+			defineRustName(l, Alias)
 		case "union":
 			if l.classes[l.peek()] == letter && isUpper(l.peek()) {
 				defineRustName(l, Type)

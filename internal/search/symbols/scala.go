@@ -18,8 +18,10 @@ func findScala(l *lexer) {
 		switch string(l.bytesOf(l.token)) {
 		case "def":
 			findScalaMethod(l)
-		case "class", "trait", "object", "type":
+		case "class", "trait", "object":
 			l.defineNext(Type)
+		case "type":
+			l.defineNext(Alias)
 		case "enum":
 			if isUpper(l.peek()) {
 				enumIndent = indent

@@ -4,9 +4,15 @@ package symbols
 func (l *lexer) skipBlock() { l.skipToDepth(l.depth - 1) }
 
 // skipToDepth moves to the } that leaves so many braces open.
-func (l *lexer) skipToDepth(depth int) { l.skipCode(depth, nil) }
+func (l *lexer) skipToDepth(depth int) {
+	if l.grammar == Java {
+		l.skipJavaCode(depth)
+	} else {
+		l.skipCode(depth, nil)
+	}
+}
 
-// skipCode is skipToDepth, but stops before a line whose first word stopsAt accepts, and reports whether it did.
+// skipCode is skipToDepth, but stops before the first word of a line or a block if stopsAt accepts it, and reports whether it did.
 //
 // Most code lies in the bodies of functions, so this looks only at braces and at what may hide them. It doesn't
 // serve languages with regex literals or heredocs.
@@ -17,6 +23,10 @@ func (l *lexer) skipCode(depth int, stopsAt func(l *lexer, i int) bool) (stopped
 		least = newline
 	}
 	i := l.end
+	if l.kind == '{' && stopsAt != nil && l.depth > depth {
+		i = l.pastBlanks(i)
+		stopped = stopsAt(l, i)
+	}
 	for l.depth > depth && !stopped {
 		for i < len(text) && classes[text[i]] < least {
 			i++
@@ -31,6 +41,10 @@ func (l *lexer) skipCode(depth int, stopsAt func(l *lexer, i int) bool) (stopped
 		case brace:
 			l.countBrace(text[i])
 			i++
+			if stopsAt != nil && text[i-1] == '{' {
+				i = l.pastBlanks(i)
+				stopped = stopsAt(l, i)
+			}
 		default:
 			_, i = l.openAt(i)
 		}
@@ -49,6 +63,10 @@ func (l *lexer) skipGroup() (last token) {
 			open++
 		case ')', ']':
 			open--
+		case '{':
+			if l.grammar == Java {
+				l.skipBlock()
+			}
 		case word:
 			if open == 1 {
 				last = l.token
@@ -104,6 +122,15 @@ func (l *lexer) skipExpression() {
 			l.skipBlock()
 		}
 	}
+}
+
+// isAtAssignedName reports whether a name and an = follow the current token, as they do a comma between two declarators.
+func (l *lexer) isAtAssignedName() bool {
+	name := l.pastBlanks(l.end)
+	for l.at(name) == '\n' || l.at(name) == '*' {
+		name = l.pastBlanks(name + 1)
+	}
+	return l.at(l.pastBlanks(l.wordEnd(name))) == '='
 }
 
 // skipStatement moves to the next semicolon, or to the } of the enclosing block.

@@ -22,7 +22,9 @@ func findSwift(l *lexer) {
 			if l.peek() != ':' {
 				l.defineNext(Function)
 			}
-		case "class", "struct", "enum", "protocol", "actor", "typealias", "associatedtype":
+		case "typealias", "associatedtype":
+			l.defineNext(Alias)
+		case "class", "struct", "enum", "protocol", "actor":
 			// A lowercase word would be the rest of "class func" or of "actor in".
 			if c := l.peek(); isUpper(c) || c == '_' || c == '`' || c >= 0x80 || isLower(c) && !l.is("class") && !l.is("actor") && !l.is("protocol") {
 				enumFollows = l.is("enum")

@@ -25,11 +25,16 @@ type Kind uint8
 // The kinds of definition.
 const (
 	Function Kind = 1 // also a method or a constructor
-	Type     Kind = 2 // also a class, an interface, a trait, an enumeration or an alias
+	Type     Kind = 2 // also a class, an interface, a trait or an enumeration
 	Macro    Kind = 3
 	Constant Kind = 4 // also a member of an enumeration
 	Variable Kind = 5 // a global one, or a JavaScript property that holds a callback
+	Alias    Kind = 6 // another name for a type
+	Property Kind = 7 // a function in a JavaScript object or interface, or one of Ruby's attributes
 )
+
+// IsMajor reports the kinds that a search for a name most likely means. The others often only pass one of those on.
+func (k Kind) IsMajor() bool { return k == Function || k == Type || k == Macro }
 
 func (k Kind) String() string {
 	switch k {
@@ -43,6 +48,10 @@ func (k Kind) String() string {
 		return "constant"
 	case Variable:
 		return "variable"
+	case Alias:
+		return "alias"
+	case Property:
+		return "property"
 	}
 	return "unknown"
 }
@@ -66,6 +75,7 @@ const (
 	PHP        Grammar = 11
 	Rust       Grammar = 12
 	Shell      Grammar = 13
+	Component  Grammar = 14 // the scripts of Vue and Svelte
 )
 
 // GrammarOf returns the grammar for a language as Linguist names it, or None.
@@ -87,6 +97,8 @@ func GrammarOf(language string) Grammar {
 		return Swift
 	case "JavaScript", "JSX", "TypeScript", "TSX":
 		return JavaScript
+	case "Vue", "Svelte":
+		return Component
 	case "Python", "Cython", "Starlark":
 		return Python
 	case "Ruby":
@@ -107,7 +119,7 @@ const MaxDefinitions = 1 << 18
 
 // Find appends the first MaxDefinitions definitions in a decoded text to into, sorted by Start. No two of them overlap.
 func Find(g Grammar, text []byte, into []Definition) []Definition {
-	if g == None || g > Shell {
+	if g == None || g > Component {
 		return into
 	}
 	l := lexer{grammar: g, classes: &byteClasses[g], text: text, found: into, mostFound: len(into) + 2*MaxDefinitions}
@@ -137,6 +149,9 @@ func Find(g Grammar, text []byte, into []Definition) []Definition {
 		findRust(&l)
 	case Shell:
 		findShell(&l)
+	case Component:
+		l.grammar = JavaScript
+		eachScript(&l, findJavaScript)
 	}
 	// A rule may settle on a name only after it has read later definitions, such as a macro among the parameters.
 	added := l.found[len(into):]

@@ -13,7 +13,7 @@ import (
 
 var examples = map[Grammar]string{
 	C: "c", CSharp: "csharp", Go: "go", Java: "java", Kotlin: "kotlin", Scala: "scala", Swift: "swift",
-	JavaScript: "javascript", Python: "python", Ruby: "ruby", PHP: "php", Rust: "rust", Shell: "shell",
+	JavaScript: "javascript", Python: "python", Ruby: "ruby", PHP: "php", Rust: "rust", Shell: "shell", Component: "component",
 }
 
 // An example marks each definition as «k:name», where k is the first letter of its kind.
@@ -81,8 +81,15 @@ func TestDialectsShareAGrammar(t *testing.T) {
 
 func checkInvariants(t *testing.T, g Grammar, text []byte) {
 	done := 0
-	for _, d := range Find(g, text, nil) {
-		if d.Start < done || d.End <= d.Start || d.End > len(text) || d.Kind < Function || d.Kind > Variable ||
+	found, owned := Find(g, text, nil), 0
+	for range OwnersOf(g, text, found) {
+		owned++
+	}
+	if owned != len(found) {
+		t.Fatalf("grammar %d gave owners for %d of %d definitions in %.300q", g, owned, len(found), text)
+	}
+	for _, d := range found {
+		if d.Start < done || d.End <= d.Start || d.End > len(text) || d.Kind < Function || d.Kind > Property ||
 			bytes.IndexByte(text[d.Start:d.End], '\n') >= 0 {
 			t.Fatalf("grammar %d found %v in %.300q", g, d, text)
 		}
@@ -105,6 +112,7 @@ var repetitions = []string{
 	"{", "}", "(", "[", "<", " ", "#", "# ", "\"", "'", "`", "/", "/[", "/*", "\\", "\\'", "a", "a ", "a,", "A,", "a.", "a(", "a=", "a=(", "@", "@a.",
 	"\"${", "`${", "\"#{", "\"\\(", "\"$(", "$\"{", "R\"", "r#\"", "%w(", "<<A ", "<<A\n", "<<<A\n", "?>", "((", "#if 0\n", "#if a\n{", "#else\n",
 	"class A{", "namespace a{", "struct a{", "f(){\nstruct a{", "enum A{", "fun a.", "case A,", "const a:", "int a=b,", "\n", ",\n", "\n ",
+	"<script>", "<script ", ">/*", ">a/*", "{public a(){", "(*a(", "impl ", "namespace a.", "export const {a=",
 }
 
 // A reader that took quadratic time would need minutes for each piece, and one that recursed without bound would crash.
@@ -134,7 +142,7 @@ func FuzzFind(f *testing.F) {
 }
 
 func BenchmarkFind(b *testing.B) {
-	for g := C; g <= Shell; g++ {
+	for g := C; g <= Component; g++ {
 		_, text := readExample(b, g)
 		b.Run(examples[g], func(b *testing.B) {
 			b.SetBytes(int64(len(text)))
