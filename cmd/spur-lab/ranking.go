@@ -15,7 +15,7 @@ import (
 
 func rankingCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "ranking", Short: "Judge definitions and the order of results by Universal Ctags"}
-	cmd.AddCommand(definitionsCommand(), namesCommand(), forksCommand())
+	cmd.AddCommand(definitionsCommand(), namesCommand(), typedCommand(), forksCommand())
 	return cmd
 }
 
@@ -92,6 +92,35 @@ func namesCommand() *cobra.Command {
 			c.Engines = append(c.Engines, ranking.Zoekt(strings.TrimRight(*peer, "/"), folder))
 		}
 		return c.Print(cmd.Context(), cmd.OutOrStdout(), j.random())
+	}
+	return cmd
+}
+
+func typedCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "typed FOLDER",
+		Short: "Search for qualified names, words and messages from FOLDER/OWNER/NAME, and print how often the target is in the first three",
+		Args:  cobra.ExactArgs(1),
+	}
+	var t target
+	var j judgeFlags
+	t.addFlags(cmd)
+	j.add(cmd)
+	queries := cmd.Flags().Int("queries", 1000, "how many queries to draw of each kind")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *queries < 1 || j.examples < 0 {
+			return errors.New("--queries must be at least 1, and --examples at least 0")
+		}
+		server, err := t.client(cmd)
+		if err != nil {
+			return err
+		}
+		_, files, err := j.read(cmd, args[0])
+		if err != nil {
+			return err
+		}
+		typed := ranking.Typed{Server: server, Files: files, Queries: *queries, Examples: j.examples}
+		return typed.Print(cmd.Context(), cmd.OutOrStdout(), j.random())
 	}
 	return cmd
 }

@@ -29,6 +29,8 @@ type File struct {
 	// Parser is the parser of Ctags that read it, or empty if none did.
 	Parser string
 	Tags   []Tag
+	// IsOwnSource marks a file that Ctags read, and that is no test, copy or generated code.
+	IsOwnSource bool
 }
 
 // Tag is a definition that Ctags reports.
@@ -38,6 +40,10 @@ type Tag struct {
 	// Required marks a function, method, type, class, macro or constant. Other tags, such as variables and
 	// fields, needn't be found, but aren't wrong.
 	Required bool
+	// Global marks a variable that is in no function or type.
+	Global bool
+	// Scope is the full name of what encloses it, and ScopeKind the kind of that.
+	Scope, ScopeKind string
 }
 
 // parsers names the parser of Ctags for each of Linguist's languages.
@@ -57,7 +63,8 @@ func Judge(ctx context.Context, ctags string, contents []bench.File) ([]*File, e
 	files := make([]*File, len(contents))
 	byParser := map[string][]*File{}
 	for i, content := range contents {
-		file := &File{File: content, Language: linguist.NewFile(content.Text).Classify(content.Path).Language}
+		class := linguist.NewFile(content.Text).Classify(content.Path)
+		file := &File{File: content, Language: class.Language}
 		file.Parser = parsers[file.Language]
 		if file.Parser == "C" && path.Ext(file.Path) == ".h" {
 			file.Parser = "C++" // as Ctags itself chooses
@@ -65,6 +72,7 @@ func Judge(ctx context.Context, ctags string, contents []bench.File) ([]*File, e
 		if file.Parser != "" {
 			byParser[file.Parser] = append(byParser[file.Parser], file)
 		}
+		file.IsOwnSource = file.Parser != "" && !class.Test && !class.Vendored && !class.Generated
 		files[i] = file
 	}
 
@@ -86,7 +94,7 @@ func runCtags(ctx context.Context, ctags, parent string, files []*File) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	args := []string{"--quiet", "--options=NONE", "--output-format=json", "--fields=NFnKst", "--extras=-{anonymous}{subparser}",
+	args := []string{"--quiet", "--options=NONE", "--output-format=json", "--fields=NFnKstp", "--extras=-{anonymous}{subparser}",
 		"--sort=no", "--language-force=" + files[0].Parser, "-f", "-"}
 	for i, file := range files {
 		args = append(args, strconv.Itoa(i))

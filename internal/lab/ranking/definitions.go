@@ -19,6 +19,9 @@ type Agreement struct {
 	Required, Reported int
 	// Missed are those that only Ctags has, and Extra those that only Spur has.
 	Missed, Extra []Disagreement
+	// Globals counts the global variables of Ctags, and MissedGlobals has those that Spur lacks.
+	Globals       int
+	MissedGlobals []Disagreement
 	// Judged is false for a language that Ctags doesn't know.
 	Judged bool
 	Took   time.Duration
@@ -89,6 +92,9 @@ func (a *Agreement) add(file *File, ours []Tag) {
 		} else {
 			optional = append(optional, tag)
 		}
+		if tag.Global && !tag.Required {
+			a.Globals++
+		}
 	}
 	a.Required += len(required)
 
@@ -100,6 +106,11 @@ func (a *Agreement) add(file *File, ours []Tag) {
 	}
 	for _, tag := range required {
 		a.Missed = append(a.Missed, Disagreement{file, tag})
+	}
+	for _, tag := range optional {
+		if tag.Global {
+			a.MissedGlobals = append(a.MissedGlobals, Disagreement{file, tag})
+		}
 	}
 	for _, tag := range ours {
 		a.Extra = append(a.Extra, Disagreement{file, tag})
@@ -124,7 +135,7 @@ func unpaired(tags, others []Tag, key func(Tag) Tag) (left []Tag) {
 // PrintAgreements writes a table, then a random sample of each language's disagreements.
 func PrintAgreements(out io.Writer, byLanguage map[string]*Agreement, random *rand.Rand, examples int) {
 	languages := slices.Sorted(maps.Keys(byLanguage))
-	fmt.Fprintln(out, "| Language | Files | MB | Ctags has | Spur found | Spur has | Ctags agrees | MB/s |\n|---|---|---|---|---|---|---|---|")
+	fmt.Fprintln(out, "| Language | Files | MB | Ctags has | Spur found | Spur has | Ctags agrees | Globals found | MB/s |\n|---|---|---|---|---|---|---|---|---|")
 	for _, language := range languages {
 		a := byLanguage[language]
 		found, agreed := "", ""
@@ -132,12 +143,15 @@ func PrintAgreements(out io.Writer, byLanguage map[string]*Agreement, random *ra
 			found, agreed = percentLeft(a.Required, len(a.Missed)), percentLeft(a.Reported, len(a.Extra))
 		}
 		megabytes := float64(a.Bytes) / 1e6
-		fmt.Fprintf(out, "| %s | %d | %.1f | %d | %s | %d | %s | %.0f |\n",
-			language, a.Files, megabytes, a.Required, found, a.Reported, agreed, megabytes/a.Took.Seconds())
+		fmt.Fprintf(out, "| %s | %d | %.1f | %d | %s | %d | %s | %s | %.0f |\n",
+			language, a.Files, megabytes, a.Required, found, a.Reported, agreed, percentLeft(a.Globals, len(a.MissedGlobals)), megabytes/a.Took.Seconds())
 	}
 	for _, language := range languages {
 		for _, d := range sample(random, byLanguage[language].Missed, examples) {
 			fmt.Fprintf(out, "%s, only Ctags: %s\n", language, d)
+		}
+		for _, d := range sample(random, byLanguage[language].MissedGlobals, examples) {
+			fmt.Fprintf(out, "%s, a global that only Ctags has: %s\n", language, d)
 		}
 		for _, d := range sample(random, byLanguage[language].Extra, examples) {
 			fmt.Fprintf(out, "%s, only Spur: %s\n", language, d)

@@ -3,6 +3,7 @@ package ranking
 import (
 	"bytes"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -14,7 +15,8 @@ type ctagsLine struct {
 	Kind    string `json:"kind"`
 	Typeref string `json:"typeref"`
 	// Scope names the tag that encloses this one.
-	Scope string `json:"scope"`
+	Scope     string `json:"scope"`
+	ScopeKind string `json:"scopeKind"`
 }
 
 var (
@@ -22,9 +24,13 @@ var (
 	allCaps    = regexp.MustCompile(`^_*[A-Z][A-Z0-9_]+$`)
 )
 
+// haveGlobals are the parsers that tell a global variable from a local one.
+var haveGlobals = []string{"C", "C++", "Go", "Python"}
+
 // tag says whether Ctags reported a definition with a name, and whether Spur must find it. source is the tag's line.
 func (c ctagsLine) tag(parser string, source []byte) (tag Tag, isDefinition bool) {
-	tag = Tag{Name: c.plainName(parser), Kind: c.Kind, Line: c.Line}
+	tag = Tag{Name: c.plainName(parser), Kind: c.Kind, Line: c.Line, Scope: c.Scope, ScopeKind: c.ScopeKind}
+	tag.Global = (c.Kind == "variable" || c.Kind == "var") && (c.Scope == "" || c.ScopeKind == "package") && slices.Contains(haveGlobals, parser)
 	isNamed := identifier.MatchString(tag.Name) || parser == "Kotlin" && tag.Name != c.Name // Backquotes may hold anything.
 	if !isNamed || tag.Name == "_" || c.isKnownMistake(parser, source) {
 		return tag, false

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
@@ -78,7 +79,8 @@ func TestJudgeKeepsOnlyDefinitions(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got := fmt.Sprint(files[0].Tags, files[1].Tags); got != "[{global variable 3 false} {defined function 4 true}] []" {
-		t.Error(got)
+	want := []Tag{{Name: "global", Kind: "variable", Line: 3, Global: true}, {Name: "defined", Kind: "function", Line: 4, Required: true}}
+	if !slices.Equal(files[0].Tags, want) || len(files[1].Tags) > 0 {
+		t.Error(files[0].Tags, files[1].Tags)
 	}
 }
