@@ -46,7 +46,7 @@ func splitNames(list string) ([]string, error) {
 	}
 	var names []string
 	lines := 0
-	for line := range strings.Lines(list) {
+	for line := range strings.Lines(strings.ReplaceAll(list, "\r", "\n")) {
 		cells, err := splitLine(trimName(line))
 		if err != nil {
 			return nil, err

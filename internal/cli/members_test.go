@@ -11,7 +11,7 @@ import (
 func TestMembersAsPeopleGiveThem(t *testing.T) {
 	both := []string{"ann", "bob"}
 	for _, args := range [][]string{
-		both, {"ann,bob"}, {"ann,", "bob"}, {"ann, bob"}, {"ann;bob"}, {"ann\tbob"}, {`"ann","bob"`},
+		both, {"ann,bob"}, {"ann,", "bob"}, {"ann, bob"}, {"ann;bob"}, {"ann\rbob"}, {"ann\tbob"}, {`"ann","bob"`},
 		{"\uFEFFann\r", "bob\r"}, {"\uFEFFann\r\n\r\nbob,\r\n"}, {"ann\u00a0", "\u200bbob"},
 	} {
 		users, err := members(args, "")

@@ -104,9 +104,26 @@ func (f *folder) listBelow(ctx context.Context, top string) (entries []entry, er
 	if ignored {
 		return nil, errIgnored
 	}
-	return f.walk(ctx, rules)
+	entries, err = f.walk(ctx, rules)
+	if err != nil {
+		return nil, err
+	}
+	return rules.keep(f.root, entries)
 }
 
+// visitFolder skips an ignored folder, and reads the rules of any other.
+func visitFolder(ctx context.Context, rules *ignorer, dir string) error {
+	ignored, err := rules.ignoresFolder(dir)
+	if err != nil {
+		return err
+	}
+	if ignored {
+		return fs.SkipDir
+	}
+	return cmp.Or(ctx.Err(), rules.enter(ctx, dir))
+}
+
+// walk returns the files of the folders that aren't ignored.
 func (f *folder) walk(ctx context.Context, rules *ignorer) ([]entry, error) {
 	var entries []entry
 	began := time.Now()
@@ -126,18 +143,9 @@ func (f *folder) walk(ctx context.Context, rules *ignorer) ([]entry, error) {
 			return fs.SkipDir
 		case relative == ".":
 			return rules.enter(ctx, f.root)
-		case d.Name() == ".git":
-			return nil
-		}
-		ignored, err := rules.ignores(path, d.IsDir())
-		switch {
-		case err != nil:
-			return err
-		case d.IsDir() && ignored:
-			return fs.SkipDir
 		case d.IsDir():
-			return cmp.Or(ctx.Err(), rules.enter(ctx, path))
-		case ignored || (!info.Mode().IsRegular() && d.Type() != fs.ModeSymlink):
+			return visitFolder(ctx, rules, path)
+		case d.Name() == ".git" || (!info.Mode().IsRegular() && d.Type() != fs.ModeSymlink):
 			return nil
 		}
 		e := entry{

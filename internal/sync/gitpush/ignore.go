@@ -2,6 +2,7 @@ package gitpush
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/internal/search/text"
 	"github.com/spur-search/spur/internal/sync/git"
@@ -46,7 +49,9 @@ func (ig *ignorer) enter(ctx context.Context, dir string) error {
 			return fmt.Errorf("reading %s: %w", path, err)
 		}
 	}
-	return writeRules(workTree(ig.scratch), map[string][]byte{ig.name(path): text.Decode(rules).Bytes})
+	// Git would take rules that end in a lone CR for one, which leaves out nothing.
+	lines := bytes.ReplaceAll(text.Decode(rules).Bytes, []byte("\r"), []byte("\n"))
+	return writeRules(workTree(ig.scratch), map[string][]byte{ig.name(path): lines})
 }
 
 // enterParents reads the rules of the folders from the top down to the one that holds dir. It reports whether they leave dir out.
@@ -62,7 +67,7 @@ func (ig *ignorer) enterParents(ctx context.Context, dir string) (ignored bool, 
 	if err := ig.enter(ctx, parent); err != nil {
 		return false, err
 	}
-	return ig.ignores(dir, true)
+	return ig.ignoresFolder(dir)
 }
 
 func (ig *ignorer) start(ctx context.Context) (err error) {
@@ -91,20 +96,48 @@ func (ig *ignorer) name(path string) string {
 	return "./" + filepath.ToSlash(relative)
 }
 
-func (ig *ignorer) ignores(path string, isDir bool) (bool, error) {
+func (ig *ignorer) ignoresFolder(dir string) (bool, error) {
 	if ig.check == nil {
 		return false, nil
 	}
-	name := ig.name(path)
-	if isDir {
-		// Git looks at the disk to tell whether a rule such as "build/" applies.
-		if err := os.MkdirAll(filepath.Join(workTree(ig.scratch), name), 0o700); err != nil {
-			return false, err
-		}
+	name := ig.name(dir)
+	// Git looks at the disk to tell whether a rule such as "build/" applies.
+	if err := os.MkdirAll(filepath.Join(workTree(ig.scratch), name), 0o700); err != nil {
+		return false, err
 	}
 	if _, err := io.WriteString(ig.questions, name+"\x00"); err != nil {
 		return false, err
 	}
+	return ig.nextAnswer()
+}
+
+// keep returns those of a folder's files that aren't ignored. It asks about all at once, which saves a round trip for each.
+func (ig *ignorer) keep(root string, entries []entry) ([]entry, error) {
+	if ig.check == nil {
+		return entries, nil
+	}
+	var writer errgroup.Group
+	writer.Go(func() error {
+		questions := bufio.NewWriterSize(ig.questions, pipeBuffer)
+		for _, e := range entries {
+			fmt.Fprintf(questions, "%s\x00", ig.name(filepath.Join(root, e.path))) // Flush reports a failure.
+		}
+		return questions.Flush()
+	})
+	var kept []entry
+	for _, e := range entries {
+		ignored, err := ig.nextAnswer()
+		if err != nil {
+			return nil, errors.Join(err, writer.Wait())
+		}
+		if !ignored {
+			kept = append(kept, e)
+		}
+	}
+	return kept, writer.Wait()
+}
+
+func (ig *ignorer) nextAnswer() (ignored bool, err error) {
 	var source, line, pattern, echo string
 	for _, part := range []*string{&source, &line, &pattern, &echo} {
 		value, err := field(ig.answers)

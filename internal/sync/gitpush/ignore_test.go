@@ -41,7 +41,7 @@ func TestAPlainFoldersGitignoreIsRead(t *testing.T) {
 	root := writeFiles(t, map[string]string{
 		".gitignore": "\uFEFF.env\r\nbuild/\r\n*.log\r\nout/*\r\n!out/keep\r\n",
 		".env":       "", "a/.env": "", "build/x": "", "a/build": "", "x.log": "", "out/drop": "", "out/keep": "", ":(odd)*": "",
-		"a/.gitignore": "!kept.log\n/only\n", "a/kept.log": "", "a/only": "", "only": "",
+		"a/.gitignore": "!kept.log\r/only\r", "a/kept.log": "", "a/only": "", "only": "",
 		"b/.gitignore": "\xff\xfek\x00e\x00y\x00\r\x00\n\x00", "b/key": "", "key": "",
 	})
 	require.NoError(t, os.Symlink("a", filepath.Join(root, "link")))
