@@ -64,6 +64,7 @@ Each entry is one design decision: the problem, the options and their numbers, a
 | [counts](counts.md) | How matches are counted or estimated, and how results link to the code host |
 | [monitoring](monitoring.md) | How the log and the alerts name the cause of a slow search |
 | [web-page](web-page.md) | How the page shows others' code with no build step |
+| [clients](clients.md) | What the page, the CLI and the MCP server do unasked: suggestions, sign-out, `.gitignore` and CSV |
 | **Testing** | |
 | [checker](checker.md) | How the promises are checked from outside |
 | [beside-zoekt](beside-zoekt.md) | Where the goals beside Zoekt are missed, and why |
