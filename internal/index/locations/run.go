@@ -26,7 +26,8 @@ type Run struct {
 	languages []string
 	pathIndex *segment.Segment // nil if there are few paths
 	stamp     uint64
-	outdated  bool
+	// earlierVersion is that of a run which an earlier release wrote, or 0.
+	earlierVersion int
 	// listsByBlob holds the reader lists of the blobs with many locations that searches have asked about, by their
 	// first event. It takes about two bytes for each of their events, and goes with the run.
 	listsByBlob sync.Map

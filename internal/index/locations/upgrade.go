@@ -8,19 +8,21 @@ import (
 	"github.com/spur-search/spur/internal/search/linguist"
 )
 
-const magicV1 = "SPURLOC\x01"
+// Version 2 has today's layout. It took some files for vendored by their names alone.
+const magicV1, magicV2 = "SPURLOC\x01", "SPURLOC\x02"
 
 // Outdated reports whether the run's classes come from an earlier release's rules.
 // Such a run is only fit for Reclassify.
-func (r *Run) Outdated() bool { return r.outdated }
+func (r *Run) Outdated() bool { return r.earlierVersion != 0 }
 
 // Reclassify makes a run with the same events, and the classes that classify gives them. It calls
-// that in the run's order, for each event but the tombstones. The result is stored as for Build.
+// that in the run's order, for each event whose class may have changed. The result is stored as for Build.
 func (r *Run) Reclassify(ctx context.Context, base disk.Path, classify func(*Event)) (*Run, error) {
 	room := capacity{r.Blobs(), len(r.groups), r.Len(), len(r.paths)}
 	return build(ctx, base, room, func(b *builder) error {
 		for e := range r.Events() {
-			if e.Word != 0 {
+			isTombstone := e.Word == 0
+			if !isTombstone && (r.earlierVersion == 1 || linguist.VendoredByText(e.Path)) {
 				classify(&e)
 			}
 			b.add(&e)
@@ -33,7 +35,7 @@ func (r *Run) Reclassify(ctx context.Context, base disk.Path, classify func(*Eve
 // Reclassify needs nothing that depends on tiers, so that isn't converted.
 func (r *Run) readAsV1() []section {
 	const summarySection, blobsSection, groupsSection, sectionsV1 = 0, 1, 3, 11
-	r.outdated = true
+	r.earlierVersion = 1
 	r.attributes = []linguist.Attributes{0}
 	sections := r.sections()[:sectionsV1]
 	sections[summarySection] = converted[summaryV1, summary]{rows[summary]{&r.summaries}, summaryV1.convert}

@@ -37,6 +37,31 @@ func earlierClassesWorld(t *testing.T) *world {
 	return w
 }
 
+// earlierDefinitionsWorld has files in which version 2 missed a definition or its kind, or that it took for vendored.
+// testdata/v2-definitions is the replica that its release saved after it.
+func earlierDefinitionsWorld(t *testing.T) *world {
+	w := newWorld(t, 1)
+	w.push(1, map[string]string{
+		"store/effects.js":  "export const { load } = actions\n",
+		"public/effects.js": "// script.aculo.us\n",
+		"app.py":            "app = make_app()\n",
+		"Cart.vue":          "<script>function total() {}</script>\n",
+		"alias.go":          "type Ledger = lib.Ledger\n",
+		"lib/books.go":      "type Ledger struct{}\n",
+	})
+	dir := t.TempDir()
+	require.NoError(t, os.CopyFS(dir, os.DirFS("testdata/v2-definitions")))
+	w.shards[0] = w.open(dir)
+	return w
+}
+
+func TestVersion2sFilesAreNoLongerVendoredByName(t *testing.T) {
+	w := earlierDefinitionsWorld(t)
+	require.False(t, slices.ContainsFunc(w.shards[0].current.stack, (*locations.Run).Outdated))
+	w.settle(w.shards[0])
+	require.Equal(t, []string{"1:public/effects.js"}, w.find("is:vendored", admin))
+}
+
 // checkThroughUpgrade searches a replica of version 1 before it has indexed its content again, after each step of that, and at the end.
 func (w *world) checkThroughUpgrade(queries ...string) {
 	s := w.shards[0]
