@@ -52,6 +52,7 @@ func sureSuggestion(b *tab, _ *harness.Cluster) {
 	b.expectCount(".typed .result", 30)
 	b.click(".from a")
 	b.expect("q.value", "Cart.nowhere")
+	b.expectSays("h1", "0 files") // Until it is answered, that search could take the next suggestion.
 
 	suggesting("parseError", "nowhere")
 	b.expectTexts(".suggestion a", "nowhere")
