@@ -543,7 +543,19 @@ components:
         candidates: {type: integer, format: int64}
         verified_bytes: {type: integer, format: int64}
         slowest_process: {type: string, description: The shard process that took longest over a round.}
-        slowest_ms: {type: number}
+        slowest_ms: {type: number, description: The time that it spent on the request.}
+        slowest_outside_ms: {type: number, description: The time that the request spent on the network and in queues.}
+        stages: {$ref: "#/components/schemas/Stages"}
+    Stages:
+      type: object
+      description: What a search waited for, in milliseconds.
+      properties:
+        queue_ms: {type: number, description: Its turn in the gateway.}
+        begin_ms: {type: number, description: Its snapshot and rights.}
+        sample_ms: {type: number, description: A sample of the shards.}
+        hits_ms: {type: number, description: All the shards.}
+        lines_ms: {type: number, description: The lines of the hits.}
+        names_ms: {type: number, description: The names and commits of their repositories.}
 
     ExportRequest:
       type: object

@@ -198,9 +198,25 @@ type Work struct {
 	ShardsAsked   int     `json:"shards_asked"`
 	Candidates    uint64  `json:"candidates"`
 	VerifiedBytes uint64  `json:"verified_bytes"`
-	// SlowestProcess is the shard process that took longest over a round, and SlowestMS how long.
-	SlowestProcess string  `json:"slowest_process"`
-	SlowestMS      float64 `json:"slowest_ms"`
+	// SlowestProcess is the shard process that took longest over a round. It spent SlowestMS
+	// on the request, which spent SlowestOutsideMS on the network and in queues.
+	SlowestProcess   string  `json:"slowest_process"`
+	SlowestMS        float64 `json:"slowest_ms"`
+	SlowestOutsideMS float64 `json:"slowest_outside_ms"`
+	Stages           Stages  `json:"stages"`
+}
+
+// Stages is what a search waited for.
+type Stages struct {
+	// QueueMS is for its turn in the gateway, and BeginMS for its snapshot and rights from the catalog.
+	QueueMS float64 `json:"queue_ms"`
+	BeginMS float64 `json:"begin_ms"`
+	// SampleMS is for a sample of the shards, HitsMS for all of them, and LinesMS for the lines of the hits.
+	SampleMS float64 `json:"sample_ms"`
+	HitsMS   float64 `json:"hits_ms"`
+	LinesMS  float64 `json:"lines_ms"`
+	// NamesMS is for the names and commits of their repositories.
+	NamesMS float64 `json:"names_ms"`
 }
 
 // ExportRequest is the body of POST /api/v1/export.

@@ -35,7 +35,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Over 1% of searches lack a shard.
-          description: If every shard is serving, they are too slow, or a gateway can't reach the relays.
+          description: If every shard is serving, they are too slow, or a gateway can't reach them.
       - alert: SpurShardsUnderReplicated
         expr: max(spur_shards - spur_shards_replicated) > 0
         for: 30m

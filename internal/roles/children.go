@@ -32,7 +32,7 @@ type shape struct {
 	Nodes    int `json:"nodes"`
 }
 
-// These bound the map, which every relay holds and the leader goes through for each entry.
+// These bound the map, which every gateway holds and the leader goes through for each entry.
 const (
 	maxShards   = 1 << 16
 	maxReplicas = 3
@@ -60,8 +60,8 @@ type family struct {
 	// flags are the supervisor's own.
 	flags *pflag.FlagSet
 	store storeFlags
-	// The addresses of the whole cluster's etcd members, catalogs and relays.
-	etcd, catalogs, relays addresses
+	// The addresses of the whole cluster's etcd members and catalogs.
+	etcd, catalogs addresses
 
 	children []supervisor.Child
 }
@@ -82,27 +82,16 @@ func (f *family) addCatalog(name string, at endpoint, s shape) {
 		at, args, f.store.args(), f.pass(passedToCatalogs))
 }
 
-func (f *family) addRelay(name string, at endpoint) {
-	f.add(supervisor.Child{Role: "relay", Name: name}, at, []string{"--catalogs", f.catalogs.String()}, f.store.args())
-}
-
 // addShard takes the number of shard processes that share this computer's cores.
 func (f *family) addShard(name, machine string, at endpoint, siblings int) {
 	args := []string{"--name", name, "--machine", machine, "--catalogs", f.catalogs.String()}
-	if len(f.relays) > 0 {
-		args = append(args, "--relays", f.relays.String())
-	}
 	args = append(args, "--cores", fmt.Sprint(float64(runtime.GOMAXPROCS(0))/float64(siblings)))
 	f.add(supervisor.Child{Role: "shard", Name: name, Dir: filepath.Join(f.dir, name)},
 		at, args, f.store.args(), f.pass(passedToShards))
 }
 
-// addGateway makes the gateway a relay too, unless there are others to use.
 func (f *family) addGateway(name string, at endpoint, http, tokenFile string) {
 	args := []string{"--http", http, "--admin-token-file", tokenFile, "--catalogs", f.catalogs.String()}
-	if len(f.relays) > 0 && !slices.Contains(f.relays, at.advertise) {
-		args = append(args, "--relays", f.relays.String())
-	}
 	f.add(supervisor.Child{Role: "gateway", Name: name, URL: urlOf(http, f.flags.Changed("tls-cert-file"))},
 		at, args, f.store.args(), f.pass(passedToGateways))
 }

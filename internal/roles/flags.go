@@ -24,7 +24,6 @@ const (
 	etcdPort     = 7071
 	etcdPeerPort = 7072
 	catalogPort  = 7073
-	relayPort    = 7074
 	gatewayPort  = 7075
 	// shardPort is the first shard process's. The others count up from it.
 	shardPort = 7100

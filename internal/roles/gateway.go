@@ -14,10 +14,10 @@ import (
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
 	"github.com/spur-search/spur/internal/cluster/fanout"
+	"github.com/spur-search/spur/internal/cluster/feeder"
 	"github.com/spur-search/spur/internal/cluster/gateway"
 	"github.com/spur-search/spur/internal/cluster/ingest"
 	"github.com/spur-search/spur/internal/cluster/pacing"
-	"github.com/spur-search/spur/internal/cluster/relay"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/mcpserver"
 	"github.com/spur-search/spur/internal/store/bundle"
@@ -27,7 +27,7 @@ import (
 )
 
 const (
-	// recentBundleBytes holds ten seconds of one gateway's bundles at 500 pushes a second. Relays read them within one.
+	// recentBundleBytes holds ten seconds of one gateway's bundles at 500 pushes a second. Feeders read them within one.
 	recentBundleBytes = 96 << 20
 	// treeCacheBytes holds the trees of about 10,000 usual repositories.
 	treeCacheBytes = 96 << 20
@@ -35,7 +35,7 @@ const (
 
 type gatewayFlags struct {
 	http, adminTokenFile string
-	catalogs, relays     addresses
+	catalogs             addresses
 	certFile, keyFile    string
 	jwt                  gateway.JWTConfig
 	stopNotice           time.Duration
@@ -47,14 +47,13 @@ func gatewayCommand() *cobra.Command {
 	var cmd *cobra.Command
 	cmd = role{
 		use: "gateway", short: "Serve the API and the web page", port: gatewayPort, store: true,
-		long: "A gateway keeps nothing on disk, so run as many as the load needs. Without --relays it is a relay too, on --listen.",
+		long: "A gateway keeps nothing on disk, so run as many as the load needs. It also feeds shard processes the log, on --listen.",
 		run:  func(ctx context.Context, p *process) error { return f.run(ctx, p, cmd.Root().Version) },
 	}.command()
 	flags := cmd.Flags()
 	flags.StringVar(&f.http, "http", hostPort(loopback, httpPort), "`address` for the API and the web page")
 	flags.StringVar(&f.adminTokenFile, "admin-token-file", "", "`file` with an admin token on each line; changes apply without a restart")
 	flags.Var(&f.catalogs, "catalogs", "the catalogs, separated by commas")
-	flags.Var(&f.relays, "relays", "dedicated relays, separated by commas, if there are any")
 	f.addPublic(cmd)
 	markRequired(cmd, "admin-token-file", "catalogs")
 	return cmd
@@ -102,10 +101,12 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	backend, stopBackend := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopBackend()
 	catalogs := catalogclient.New(p.Pool, f.catalogs)
-	shards, runShards := f.shards(p, catalogs)
 	store := pacing.NewTimed(p.Store, catalogs.Pace)
 	go store.Report(backend)
 	cfg.Trees = tree.NewStore(store, treeCacheBytes)
+	shards := fanout.NewRouter(p.Pool)
+	feed := feeder.New(feeder.Config{Address: p.Addr, Catalog: catalogs, Pool: p.Pool, Store: p.Store, Adopt: shards.Adopt})
+	feed.Register(p.Server)
 	recent := bundle.NewRecent(recentBundleBytes)
 	wire.RegisterBundlesServer(p.Server, recent)
 	wire.RegisterTreesServer(p.Server, cfg.Trees.Share(p.Addr, func(peer string) wire.TreesClient { return wire.NewTreesClient(p.Pool.Conn(peer)) }))
@@ -115,24 +116,11 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	server.Mount("/mcp", mcpserver.Handler(server, version))
 	server.Mount("/", web.Handler())
 
-	return p.serve(ctx, func(context.Context) error { return runShards(backend) }, func(ctx context.Context) error {
+	return p.serve(ctx, func(context.Context) error { return feed.Run(backend) }, func(ctx context.Context) error {
 		defer stopBackend()
 		go cfg.Admin.Watch(backend, p.Log)
 		return server.Serve(ctx, listener, secure, f.stopNotice)
 	})
-}
-
-// shards returns the way to the shards, and what must run for it to work.
-func (f *gatewayFlags) shards(p *process, catalogs *catalogclient.Client) (fanout.Shards, func(context.Context) error) {
-	if len(f.relays) > 0 {
-		return fanout.OverRelays(p.Pool, f.relays), func(ctx context.Context) error {
-			<-ctx.Done()
-			return nil
-		}
-	}
-	own := relay.New(relay.Config{Place: relay.InGateway, Catalog: catalogs, Pool: p.Pool, Store: p.Store})
-	own.Register(p.Server)
-	return own.Shards(), own.Run
 }
 
 func (f *gatewayFlags) tlsConfig() (*tls.Config, error) {

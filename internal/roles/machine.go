@@ -23,7 +23,7 @@ type machine struct {
 	superviseFlags
 	shape
 	host, bind, secretFile, tokenFile, http string
-	etcdHosts, catalogHosts, relayHosts     []string
+	etcdHosts, catalogHosts                 []string
 	ownEtcd                                 etcdFlags
 	gateway                                 bool
 	shardProcesses                          int
@@ -42,8 +42,6 @@ func machineCommand() *cobra.Command {
 	flags.StringVar(&m.bind, "bind", "", "the IP `address` to listen on, if not --host's")
 	flags.StringSliceVar(&m.etcdHosts, "etcd-hosts", nil, "the 1 or 3 `hosts` that run etcd, unless --etcd names an existing one")
 	flags.StringSliceVar(&m.catalogHosts, "catalog-hosts", nil, "the `hosts` that run a catalog")
-	flags.StringSliceVar(&m.relayHosts, "relay-hosts", nil, "")
-	_ = flags.MarkDeprecated("relay-hosts", "and is ignored: shard processes relay for each other") // The flag exists.
 	flags.IntVar(&m.shardProcesses, "shard-processes", 1, "number of shard processes on this machine")
 	flags.BoolVar(&m.gateway, "gateway", false, "run a gateway on this machine")
 	flags.StringVar(&m.http, "http", hostPort(loopback, httpPort), "the gateway's `address` for the web page and the API")
@@ -94,7 +92,7 @@ func (m *machine) run(ctx context.Context, cmd *cobra.Command) error {
 var hostPattern = regexp.MustCompile(`^(\w[\w.-]*|[0-9a-fA-F]*:[0-9a-fA-F]*:[0-9a-fA-F:.]*)$`)
 
 func (m *machine) validate() error {
-	for _, hosts := range [][]string{{m.host}, m.etcdHosts, m.catalogHosts, m.relayHosts} {
+	for _, hosts := range [][]string{{m.host}, m.etcdHosts, m.catalogHosts} {
 		for i, host := range hosts {
 			if !hostPattern.MatchString(host) || slices.Contains(hosts[:i], host) {
 				return fmt.Errorf("%q is listed twice, or isn't a host's name or IP address (with no port)", host)

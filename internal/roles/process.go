@@ -137,7 +137,7 @@ func (r role) start(ctx context.Context, f *roleFlags, log *slog.Logger) (err er
 	return r.run(ctx, p)
 }
 
-// fewThreads bounds the CPU that Go's scheduler spends on a wake-up. With 32, a relay's call costs 60% more.
+// fewThreads bounds the CPU that Go's scheduler spends on a wake-up. With 32, a call costs 60% more.
 const fewThreads = 4
 
 // tuneRuntime sets what the operator hasn't.

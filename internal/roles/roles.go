@@ -14,7 +14,6 @@ func Commands() []*cobra.Command {
 		recoverCommand(),
 		etcdCommand(),
 		catalogCommand(),
-		relayCommand(),
 		shardCommand(),
 		gatewayCommand(),
 	}

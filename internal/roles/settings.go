@@ -27,7 +27,6 @@ type settings struct {
 	shape
 	EtcdMembers int `json:"etcd_members"`
 	Catalogs    int `json:"catalogs"`
-	Relays      int `json:"relays"`
 	Gateways    int `json:"gateways"`
 	// Store is empty for the folder's own.
 	Store       string         `json:"store"`
@@ -46,7 +45,6 @@ func (s *settings) add(flags *pflag.FlagSet) {
 	flags.IntVar(&s.Replicas, "replicas", 2, "copies of each shard, at most --nodes, fixed at the first run")
 	flags.IntVar(&s.EtcdMembers, "etcd-members", 1, "number of etcd members, 1 or 3, fixed at the first run")
 	flags.IntVar(&s.Catalogs, "catalogs", 1, "number of catalogs")
-	flags.IntVar(&s.Relays, "relays", 0, "number of dedicated relays, which no cluster needs")
 	flags.IntVar(&s.Gateways, "gateways", 1, "number of gateways; the first has --listen")
 }
 
@@ -100,7 +98,6 @@ func (s *settings) inherit(last *settings, flags *pflag.FlagSet) error {
 	inherit(flags, "replicas", &s.Replicas, last.Replicas)
 	inherit(flags, "etcd-members", &s.EtcdMembers, last.EtcdMembers)
 	inherit(flags, "catalogs", &s.Catalogs, last.Catalogs)
-	inherit(flags, "relays", &s.Relays, last.Relays)
 	inherit(flags, "gateways", &s.Gateways, last.Gateways)
 	inherit(flags, "store", &s.Store, last.Store)
 	inherit(flags, "s3-endpoints", &s.S3Endpoints, last.S3Endpoints)
@@ -132,9 +129,9 @@ func (s *settings) validate() error {
 	switch {
 	case s.EtcdMembers != 1 && s.EtcdMembers != 3:
 		return errors.New("--etcd-members must be 1 or 3")
-	case s.Catalogs < 1 || s.Gateways < 1 || s.Relays < 0:
-		return errors.New("--catalogs and --gateways must be at least 1, and --relays at least 0")
-	case max(s.Nodes, s.Catalogs, s.Relays, s.Gateways) > maxProcesses:
+	case s.Catalogs < 1 || s.Gateways < 1:
+		return errors.New("--catalogs and --gateways must be at least 1")
+	case max(s.Nodes, s.Catalogs, s.Gateways) > maxProcesses:
 		return fmt.Errorf("one machine runs at most %d processes of a role", maxProcesses)
 	}
 	return s.shape.validate()

@@ -25,7 +25,7 @@ const spareThreads = 2
 const mostCores = 1024
 
 func shardCommand() *cobra.Command {
-	var catalogs, relays addresses
+	var catalogs addresses
 	var cacheMiB uint32
 	config := node.Config{Self: &wire.Node{}}
 	cmd := role{
@@ -47,7 +47,7 @@ func shardCommand() *cobra.Command {
 				runtime.GOMAXPROCS(int(math.Round(config.Cores)) + spareThreads)
 			}
 			config.Self.Address, config.Dir, config.Pool, config.Store = p.Addr, p.Data, p.Pool, p.Store
-			config.Catalog, config.Relays = catalogclient.New(p.Pool, catalogs), relays
+			config.Catalog = catalogclient.New(p.Pool, catalogs)
 			disk.LimitCache(int64(cacheMiB) << 20)
 			n := node.New(config)
 			n.Register(p.Server)
@@ -57,7 +57,6 @@ func shardCommand() *cobra.Command {
 	}.command()
 	flags := cmd.Flags()
 	addCatalogsFlag(cmd, &catalogs)
-	flags.Var(&relays, "relays", "addresses of dedicated relays or of gateways, in the same order everywhere (default: shard processes relay for each other)")
 	flags.StringVar(&config.Self.Name, "name", "", "a `name` that no other shard process has")
 	flags.StringVar(&config.Self.Machine, "machine", "", "`name` of its machine: two replicas of a shard never share one")
 	flags.Float64Var(&config.Cores, "cores", 0, "its share of the machine's cores, if other shard processes run there (default all)")

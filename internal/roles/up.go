@@ -127,16 +127,7 @@ func (u *up) plan(ports *ports) (*family, error) {
 		f.catalogs = append(f.catalogs, ports.address(name))
 		f.addCatalog(name, ports.endpoint(name), u.shape)
 	}
-	gateways, relays := numbered("gateway", u.Gateways), numbered("relay", u.Relays)
-	for _, name := range relays {
-		f.addRelay(name, ports.endpoint(name))
-	}
-	if len(relays) == 0 && u.Nodes <= fewNodes {
-		relays = gateways
-	}
-	for _, name := range relays {
-		f.relays = append(f.relays, ports.address(name))
-	}
+	gateways := numbered("gateway", u.Gateways)
 	for _, name := range numbered("shard", u.Nodes) {
 		f.addShard(name, name, ports.endpoint(name), u.Nodes)
 	}
@@ -187,6 +178,3 @@ func numbered(role string, n int) []string {
 	}
 	return names
 }
-
-// fewNodes shard processes use the gateways as their relays, which saves a push a hop. More relay for each other.
-const fewNodes = 32

@@ -25,17 +25,18 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// relay answers with Last bytes of the value First, and then with err.
-type relay struct {
-	wire.UnimplementedRelayServer
+// stub answers with Last bytes of the value First, and then with err.
+type stub struct {
+	wire.UnimplementedBundlesServer
+	wire.UnimplementedCatalogServer
 	err error
 }
 
-func (r relay) ReadSlices(_ context.Context, request *wire.SlicesRequest) (*wire.SlicesResponse, error) {
+func (r stub) ReadSlices(_ context.Context, request *wire.SlicesRequest) (*wire.SlicesResponse, error) {
 	return &wire.SlicesResponse{Slices: map[uint32][]byte{0: bytes.Repeat([]byte{byte(request.First)}, int(request.Last))}}, r.err
 }
 
-func (r relay) Follow(_ *wire.FollowRequest, stream grpc.ServerStreamingServer[wire.Updates]) error {
+func (r stub) Follow(_ *wire.FollowRequest, stream grpc.ServerStreamingServer[wire.Updates]) error {
 	if err := stream.Send(&wire.Updates{}); err != nil {
 		return err
 	}
@@ -55,7 +56,8 @@ type server interface {
 }
 
 func serve(t testing.TB, server server, answer error) (addr string) {
-	wire.RegisterRelayServer(server, relay{err: answer})
+	wire.RegisterBundlesServer(server, stub{err: answer})
+	wire.RegisterCatalogServer(server, stub{err: answer})
 	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -91,7 +93,7 @@ func (way transport) connect(t testing.TB, answer error) grpc.ClientConnInterfac
 }
 
 func call(t testing.TB, conn grpc.ClientConnInterface) error {
-	_, err := wire.NewRelayClient(conn).ReadSlices(t.Context(), &wire.SlicesRequest{})
+	_, err := wire.NewBundlesClient(conn).ReadSlices(t.Context(), &wire.SlicesRequest{})
 	return err
 }
 
@@ -156,7 +158,7 @@ func TestErrorsCrossIntact(t *testing.T) {
 		} {
 			conn := way.connect(t, answer)
 			check(call(t, conn))
-			stream, err := wire.NewRelayClient(conn).Follow(t.Context(), &wire.FollowRequest{})
+			stream, err := wire.NewCatalogClient(conn).Follow(t.Context(), &wire.FollowRequest{})
 			require.NoError(t, err)
 			_, err = stream.Recv()
 			require.NoError(t, err)
@@ -169,7 +171,7 @@ func TestErrorsCrossIntact(t *testing.T) {
 // Answers are compared only at the end, by when their pooled buffers have been used again.
 func TestMessagesOfAnySizeKeepTheirBytes(t *testing.T) {
 	onEach(t, func(t *testing.T, way transport) {
-		client := wire.NewRelayClient(way.connect(t, nil))
+		client := wire.NewBundlesClient(way.connect(t, nil))
 		sizes := []int{0, 1, 2000, 2000, 100_000, 100_000, 20 << 20}
 		var answers [][]byte
 		for i, size := range sizes {

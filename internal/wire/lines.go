@@ -10,7 +10,7 @@ import (
 	"github.com/spur-search/spur/api"
 )
 
-// File.lines is packed by hand, so that a relay passes it on whole and a gateway
+// File.lines is packed by hand, so that a gateway
 // allocates for each file and not for each line. It is any number of runs, so two
 // may be joined end to end. Every number is a uvarint.
 //

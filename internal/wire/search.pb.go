@@ -72,7 +72,7 @@ func (x CountRequest_By) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CountRequest_By.Descriptor instead.
 func (CountRequest_By) EnumDescriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{15, 0}
+	return file_search_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // View is a query, with who asks and when.
@@ -280,7 +280,7 @@ type Caller struct {
 	Admin bool                   `protobuf:"varint,1,opt,name=admin,proto3" json:"admin,omitempty"`
 	// The reader lists that hold the caller, as a Roaring bitmap.
 	Lists []byte `protobuf:"bytes,2,opt,name=lists,proto3" json:"lists,omitempty"`
-	// Identifies a long lists, which a relay leaves out until a process asks.
+	// Identifies a long lists, which a gateway leaves out until a process asks.
 	ListsHash     []byte `protobuf:"bytes,3,opt,name=lists_hash,json=listsHash,proto3" json:"lists_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -496,6 +496,68 @@ func (x *SearchRequest) GetResume() map[uint32][]byte {
 	return nil
 }
 
+// Scans is a process's answer to a SearchRequest. No two of its scans have a shard in common.
+type Scans struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Answered      []uint32               `protobuf:"varint,1,rep,packed,name=answered,proto3" json:"answered,omitempty"`
+	List          []*SearchResponse      `protobuf:"bytes,2,rep,name=list,proto3" json:"list,omitempty"`
+	Load          *Load                  `protobuf:"bytes,3,opt,name=load,proto3" json:"load,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Scans) Reset() {
+	*x = Scans{}
+	mi := &file_search_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Scans) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Scans) ProtoMessage() {}
+
+func (x *Scans) ProtoReflect() protoreflect.Message {
+	mi := &file_search_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Scans.ProtoReflect.Descriptor instead.
+func (*Scans) Descriptor() ([]byte, []int) {
+	return file_search_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Scans) GetAnswered() []uint32 {
+	if x != nil {
+		return x.Answered
+	}
+	return nil
+}
+
+func (x *Scans) GetList() []*SearchResponse {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+func (x *Scans) GetLoad() *Load {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+// SearchResponse is one scan of some shards.
 type SearchResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Answered []uint32               `protobuf:"varint,1,rep,packed,name=answered,proto3" json:"answered,omitempty"`
@@ -510,17 +572,14 @@ type SearchResponse struct {
 	Work      *Work             `protobuf:"bytes,6,opt,name=work,proto3" json:"work,omitempty"`
 	// A query.Obstacles: what may hide a match in readable files that the query doesn't rule out.
 	// Only a scan that counts oversized files, has no after and finds no hit looks for them.
-	Obstacles uint32 `protobuf:"varint,15,opt,name=obstacles,proto3" json:"obstacles,omitempty"`
-	// In a merged answer to a ranked request: the shards that a budget stopped short of covered, with the key that each did cover.
-	Stopped       map[uint32][]byte `protobuf:"bytes,20,rep,name=stopped,proto3" json:"stopped,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Load          *Load             `protobuf:"bytes,21,opt,name=load,proto3" json:"load,omitempty"`
+	Obstacles     uint32 `protobuf:"varint,15,opt,name=obstacles,proto3" json:"obstacles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_search_proto_msgTypes[4]
+	mi := &file_search_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +591,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[4]
+	mi := &file_search_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +604,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{4}
+	return file_search_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SearchResponse) GetAnswered() []uint32 {
@@ -597,20 +656,6 @@ func (x *SearchResponse) GetObstacles() uint32 {
 	return 0
 }
 
-func (x *SearchResponse) GetStopped() map[uint32][]byte {
-	if x != nil {
-		return x.Stopped
-	}
-	return nil
-}
-
-func (x *SearchResponse) GetLoad() *Load {
-	if x != nil {
-		return x.Load
-	}
-	return nil
-}
-
 type Hit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -621,7 +666,7 @@ type Hit struct {
 
 func (x *Hit) Reset() {
 	*x = Hit{}
-	mi := &file_search_proto_msgTypes[5]
+	mi := &file_search_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +678,7 @@ func (x *Hit) String() string {
 func (*Hit) ProtoMessage() {}
 
 func (x *Hit) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[5]
+	mi := &file_search_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +691,7 @@ func (x *Hit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hit.ProtoReflect.Descriptor instead.
 func (*Hit) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{5}
+	return file_search_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Hit) GetKey() []byte {
@@ -691,7 +736,7 @@ type Work struct {
 
 func (x *Work) Reset() {
 	*x = Work{}
-	mi := &file_search_proto_msgTypes[6]
+	mi := &file_search_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +748,7 @@ func (x *Work) String() string {
 func (*Work) ProtoMessage() {}
 
 func (x *Work) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[6]
+	mi := &file_search_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +761,7 @@ func (x *Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Work.ProtoReflect.Descriptor instead.
 func (*Work) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{6}
+	return file_search_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Work) GetCandidates() uint64 {
@@ -796,24 +841,22 @@ func (x *Work) GetBusyUs() uint64 {
 	return 0
 }
 
-// Load is what shard processes say of themselves. A merged one sums theirs.
+// Load is what a shard process says of itself.
 type Load struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Processes uint32                 `protobuf:"varint,1,opt,name=processes,proto3" json:"processes,omitempty"`
-	// The processes' cores, in proportion to the part of their replicas that was asked.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its cores, in proportion to the part of its replicas that was asked.
 	Cores float64 `protobuf:"fixed64,2,opt,name=cores,proto3" json:"cores,omitempty"`
-	// For each process, how many tasks wait for each of its threads.
+	// How many tasks wait for each of its threads.
 	Queued float64 `protobuf:"fixed64,3,opt,name=queued,proto3" json:"queued,omitempty"`
-	// The process that took longest, and how long.
-	SlowestProcess string `protobuf:"bytes,4,opt,name=slowest_process,json=slowestProcess,proto3" json:"slowest_process,omitempty"`
-	SlowestUs      uint64 `protobuf:"varint,5,opt,name=slowest_us,json=slowestUs,proto3" json:"slowest_us,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// How long it had the request.
+	HandlerUs     uint64 `protobuf:"varint,5,opt,name=handler_us,json=handlerUs,proto3" json:"handler_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_search_proto_msgTypes[7]
+	mi := &file_search_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +868,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[7]
+	mi := &file_search_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,14 +881,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *Load) GetProcesses() uint32 {
-	if x != nil {
-		return x.Processes
-	}
-	return 0
+	return file_search_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Load) GetCores() float64 {
@@ -862,16 +898,9 @@ func (x *Load) GetQueued() float64 {
 	return 0
 }
 
-func (x *Load) GetSlowestProcess() string {
+func (x *Load) GetHandlerUs() uint64 {
 	if x != nil {
-		return x.SlowestProcess
-	}
-	return ""
-}
-
-func (x *Load) GetSlowestUs() uint64 {
-	if x != nil {
-		return x.SlowestUs
+		return x.HandlerUs
 	}
 	return 0
 }
@@ -889,7 +918,7 @@ type Detail struct {
 
 func (x *Detail) Reset() {
 	*x = Detail{}
-	mi := &file_search_proto_msgTypes[8]
+	mi := &file_search_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +930,7 @@ func (x *Detail) String() string {
 func (*Detail) ProtoMessage() {}
 
 func (x *Detail) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[8]
+	mi := &file_search_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +943,7 @@ func (x *Detail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detail.ProtoReflect.Descriptor instead.
 func (*Detail) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{8}
+	return file_search_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Detail) GetMaxLines() uint32 {
@@ -958,7 +987,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_search_proto_msgTypes[9]
+	mi := &file_search_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +999,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[9]
+	mi := &file_search_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1012,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{9}
+	return file_search_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FetchRequest) GetView() *View {
@@ -1040,7 +1069,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_search_proto_msgTypes[10]
+	mi := &file_search_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1081,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[10]
+	mi := &file_search_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1094,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{10}
+	return file_search_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Want) GetShard() uint32 {
@@ -1158,7 +1187,7 @@ type Pending struct {
 
 func (x *Pending) Reset() {
 	*x = Pending{}
-	mi := &file_search_proto_msgTypes[11]
+	mi := &file_search_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1199,7 @@ func (x *Pending) String() string {
 func (*Pending) ProtoMessage() {}
 
 func (x *Pending) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[11]
+	mi := &file_search_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1212,7 @@ func (x *Pending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pending.ProtoReflect.Descriptor instead.
 func (*Pending) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{11}
+	return file_search_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Pending) GetLines() []byte {
@@ -1213,7 +1242,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_search_proto_msgTypes[12]
+	mi := &file_search_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1254,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[12]
+	mi := &file_search_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1267,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{12}
+	return file_search_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FetchResponse) GetAnswered() []uint32 {
@@ -1286,7 +1315,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_search_proto_msgTypes[13]
+	mi := &file_search_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1327,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[13]
+	mi := &file_search_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1340,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{13}
+	return file_search_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *File) GetBlob() []byte {
@@ -1376,7 +1405,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_search_proto_msgTypes[14]
+	mi := &file_search_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1417,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[14]
+	mi := &file_search_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1430,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{14}
+	return file_search_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Location) GetRepo() uint32 {
@@ -1441,6 +1470,8 @@ type CountRequest struct {
 	Rate float64 `protobuf:"fixed64,4,opt,name=rate,proto3" json:"rate,omitempty"`
 	// What each shard may be charged, on average. A process always has its allowance.
 	BudgetUs uint64 `protobuf:"varint,5,opt,name=budget_us,json=budgetUs,proto3" json:"budget_us,omitempty"`
+	// Stop after this long.
+	BudgetMs uint32 `protobuf:"varint,6,opt,name=budget_ms,json=budgetMs,proto3" json:"budget_ms,omitempty"`
 	// Groups beyond this average put a process out of budget.
 	GroupsPerShard uint32 `protobuf:"varint,7,opt,name=groups_per_shard,json=groupsPerShard,proto3" json:"groups_per_shard,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1449,7 +1480,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_search_proto_msgTypes[15]
+	mi := &file_search_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1492,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[15]
+	mi := &file_search_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1505,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{15}
+	return file_search_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CountRequest) GetView() *View {
@@ -1512,6 +1543,13 @@ func (x *CountRequest) GetBudgetUs() uint64 {
 	return 0
 }
 
+func (x *CountRequest) GetBudgetMs() uint32 {
+	if x != nil {
+		return x.BudgetMs
+	}
+	return 0
+}
+
 func (x *CountRequest) GetGroupsPerShard() uint32 {
 	if x != nil {
 		return x.GroupsPerShard
@@ -1537,7 +1575,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_search_proto_msgTypes[16]
+	mi := &file_search_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1587,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[16]
+	mi := &file_search_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1600,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{16}
+	return file_search_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CountResponse) GetAnswered() []uint32 {
@@ -1626,7 +1664,7 @@ type ShardCount struct {
 
 func (x *ShardCount) Reset() {
 	*x = ShardCount{}
-	mi := &file_search_proto_msgTypes[17]
+	mi := &file_search_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1676,7 @@ func (x *ShardCount) String() string {
 func (*ShardCount) ProtoMessage() {}
 
 func (x *ShardCount) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[17]
+	mi := &file_search_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1689,7 @@ func (x *ShardCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCount.ProtoReflect.Descriptor instead.
 func (*ShardCount) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{17}
+	return file_search_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardCount) GetShard() uint32 {
@@ -1689,7 +1727,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_search_proto_msgTypes[18]
+	mi := &file_search_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1739,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[18]
+	mi := &file_search_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1752,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{18}
+	return file_search_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Group) GetId() uint32 {
@@ -1764,7 +1802,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_search_proto_msgTypes[19]
+	mi := &file_search_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1814,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[19]
+	mi := &file_search_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1827,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{19}
+	return file_search_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LookupRequest) GetEpoch() uint64 {
@@ -1853,7 +1891,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_search_proto_msgTypes[20]
+	mi := &file_search_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +1903,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[20]
+	mi := &file_search_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +1916,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{20}
+	return file_search_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LookupResponse) GetAnswered() []uint32 {
@@ -1917,7 +1955,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_search_proto_msgTypes[21]
+	mi := &file_search_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +1967,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[21]
+	mi := &file_search_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +1980,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{21}
+	return file_search_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Found) GetBlob() []byte {
@@ -1995,7 +2033,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_search_proto_msgTypes[22]
+	mi := &file_search_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2045,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[22]
+	mi := &file_search_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2058,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{22}
+	return file_search_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DigestRequest) GetEpoch() uint64 {
@@ -2068,7 +2106,7 @@ type DigestResponse struct {
 
 func (x *DigestResponse) Reset() {
 	*x = DigestResponse{}
-	mi := &file_search_proto_msgTypes[23]
+	mi := &file_search_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2118,7 @@ func (x *DigestResponse) String() string {
 func (*DigestResponse) ProtoMessage() {}
 
 func (x *DigestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[23]
+	mi := &file_search_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2131,7 @@ func (x *DigestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestResponse.ProtoReflect.Descriptor instead.
 func (*DigestResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{23}
+	return file_search_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DigestResponse) GetAnswered() []uint32 {
@@ -2123,7 +2161,7 @@ type RepoDigest struct {
 
 func (x *RepoDigest) Reset() {
 	*x = RepoDigest{}
-	mi := &file_search_proto_msgTypes[24]
+	mi := &file_search_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2173,7 @@ func (x *RepoDigest) String() string {
 func (*RepoDigest) ProtoMessage() {}
 
 func (x *RepoDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[24]
+	mi := &file_search_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2186,7 @@ func (x *RepoDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepoDigest.ProtoReflect.Descriptor instead.
 func (*RepoDigest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{24}
+	return file_search_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RepoDigest) GetShard() uint32 {
@@ -2195,7 +2233,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_search_proto_msgTypes[25]
+	mi := &file_search_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2245,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[25]
+	mi := &file_search_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2258,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{25}
+	return file_search_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Cursor) GetCluster() string {
@@ -2283,7 +2321,7 @@ type ExportCursor struct {
 
 func (x *ExportCursor) Reset() {
 	*x = ExportCursor{}
-	mi := &file_search_proto_msgTypes[26]
+	mi := &file_search_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2333,7 @@ func (x *ExportCursor) String() string {
 func (*ExportCursor) ProtoMessage() {}
 
 func (x *ExportCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[26]
+	mi := &file_search_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2346,7 @@ func (x *ExportCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportCursor.ProtoReflect.Descriptor instead.
 func (*ExportCursor) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{26}
+	return file_search_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ExportCursor) GetSearch() *Cursor {
@@ -2362,7 +2400,7 @@ type ExportPlace struct {
 
 func (x *ExportPlace) Reset() {
 	*x = ExportPlace{}
-	mi := &file_search_proto_msgTypes[27]
+	mi := &file_search_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2374,7 +2412,7 @@ func (x *ExportPlace) String() string {
 func (*ExportPlace) ProtoMessage() {}
 
 func (x *ExportPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[27]
+	mi := &file_search_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2387,7 +2425,7 @@ func (x *ExportPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPlace.ProtoReflect.Descriptor instead.
 func (*ExportPlace) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{27}
+	return file_search_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExportPlace) GetAfter() []byte {
@@ -2468,7 +2506,12 @@ const file_search_proto_rawDesc = "" +
 	"\x06resume\x18\x15 \x03(\v2\x1f.spur.SearchRequest.ResumeEntryR\x06resume\x1a9\n" +
 	"\vResumeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xe1\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"m\n" +
+	"\x05Scans\x12\x1a\n" +
+	"\banswered\x18\x01 \x03(\rR\banswered\x12(\n" +
+	"\x04list\x18\x02 \x03(\v2\x14.spur.SearchResponseR\x04list\x12\x1e\n" +
+	"\x04load\x18\x03 \x01(\v2\n" +
+	".spur.LoadR\x04load\"\xc8\x02\n" +
 	"\x0eSearchResponse\x12\x1a\n" +
 	"\banswered\x18\x01 \x03(\rR\banswered\x12\x1d\n" +
 	"\x04hits\x18\x02 \x03(\v2\t.spur.HitR\x04hits\x12\x18\n" +
@@ -2477,16 +2520,10 @@ const file_search_proto_rawDesc = "" +
 	"\toversized\x18\x05 \x03(\v2#.spur.SearchResponse.OversizedEntryR\toversized\x12\x1e\n" +
 	"\x04work\x18\x06 \x01(\v2\n" +
 	".spur.WorkR\x04work\x12\x1c\n" +
-	"\tobstacles\x18\x0f \x01(\rR\tobstacles\x12;\n" +
-	"\astopped\x18\x14 \x03(\v2!.spur.SearchResponse.StoppedEntryR\astopped\x12\x1e\n" +
-	"\x04load\x18\x15 \x01(\v2\n" +
-	".spur.LoadR\x04load\x1a<\n" +
+	"\tobstacles\x18\x0f \x01(\rR\tobstacles\x1a<\n" +
 	"\x0eOversizedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a:\n" +
-	"\fStoppedEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"7\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"7\n" +
 	"\x03Hit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1e\n" +
 	"\x04file\x18\x02 \x01(\v2\n" +
@@ -2508,14 +2545,12 @@ const file_search_proto_rawDesc = "" +
 	"\fremaining_us\x18\x03 \x01(\x04R\vremainingUs\x12\x19\n" +
 	"\bindex_ns\x18\v \x01(\x04R\aindexNs\x12#\n" +
 	"\rcontent_bytes\x18\x04 \x01(\x04R\fcontentBytes\x12\x17\n" +
-	"\abusy_us\x18\x05 \x01(\x04R\x06busyUs\"\x9a\x01\n" +
-	"\x04Load\x12\x1c\n" +
-	"\tprocesses\x18\x01 \x01(\rR\tprocesses\x12\x14\n" +
+	"\abusy_us\x18\x05 \x01(\x04R\x06busyUs\"S\n" +
+	"\x04Load\x12\x14\n" +
 	"\x05cores\x18\x02 \x01(\x01R\x05cores\x12\x16\n" +
-	"\x06queued\x18\x03 \x01(\x01R\x06queued\x12'\n" +
-	"\x0fslowest_process\x18\x04 \x01(\tR\x0eslowestProcess\x12\x1d\n" +
+	"\x06queued\x18\x03 \x01(\x01R\x06queued\x12\x1d\n" +
 	"\n" +
-	"slowest_us\x18\x05 \x01(\x04R\tslowestUs\"\x80\x01\n" +
+	"handler_us\x18\x05 \x01(\x04R\thandlerUs\"\x80\x01\n" +
 	"\x06Detail\x12\x1b\n" +
 	"\tmax_lines\x18\x01 \x01(\rR\bmaxLines\x12#\n" +
 	"\rmax_locations\x18\x02 \x01(\rR\fmaxLocations\x12\x18\n" +
@@ -2570,14 +2605,15 @@ const file_search_proto_rawDesc = "" +
 	"\blanguage\x18\x03 \x01(\tR\blanguage\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x04 \x01(\x04R\n" +
-	"attributes\"\xfe\x01\n" +
+	"attributes\"\x9b\x02\n" +
 	"\fCountRequest\x12\x1e\n" +
 	"\x04view\x18\x01 \x01(\v2\n" +
 	".spur.ViewR\x04view\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12%\n" +
 	"\x02by\x18\x03 \x01(\x0e2\x15.spur.CountRequest.ByR\x02by\x12\x12\n" +
 	"\x04rate\x18\x04 \x01(\x01R\x04rate\x12\x1b\n" +
-	"\tbudget_us\x18\x05 \x01(\x04R\bbudgetUs\x12(\n" +
+	"\tbudget_us\x18\x05 \x01(\x04R\bbudgetUs\x12\x1b\n" +
+	"\tbudget_ms\x18\x06 \x01(\rR\bbudgetMs\x12(\n" +
 	"\x10groups_per_shard\x18\a \x01(\rR\x0egroupsPerShard\"4\n" +
 	"\x02By\x12\v\n" +
 	"\aNOTHING\x10\x00\x12\b\n" +
@@ -2662,9 +2698,9 @@ const file_search_proto_rawDesc = "" +
 	"\x06partly\x18\x02 \x01(\v2\n" +
 	".spur.WantR\x06partly\x12\x12\n" +
 	"\x04done\x18\x03 \x01(\bR\x04done\x12\x18\n" +
-	"\acounted\x18\x04 \x01(\bR\acounted2\x8b\x02\n" +
-	"\x06Shards\x123\n" +
-	"\x06Search\x12\x13.spur.SearchRequest\x1a\x14.spur.SearchResponse\x120\n" +
+	"\acounted\x18\x04 \x01(\bR\acounted2\x82\x02\n" +
+	"\x06Shards\x12*\n" +
+	"\x06Search\x12\x13.spur.SearchRequest\x1a\v.spur.Scans\x120\n" +
 	"\x05Fetch\x12\x12.spur.FetchRequest\x1a\x13.spur.FetchResponse\x120\n" +
 	"\x05Count\x12\x12.spur.CountRequest\x1a\x13.spur.CountResponse\x123\n" +
 	"\x06Lookup\x12\x13.spur.LookupRequest\x1a\x14.spur.LookupResponse\x123\n" +
@@ -2690,33 +2726,33 @@ var file_search_proto_goTypes = []any{
 	(*RepoSet)(nil),        // 2: spur.RepoSet
 	(*Caller)(nil),         // 3: spur.Caller
 	(*SearchRequest)(nil),  // 4: spur.SearchRequest
-	(*SearchResponse)(nil), // 5: spur.SearchResponse
-	(*Hit)(nil),            // 6: spur.Hit
-	(*Work)(nil),           // 7: spur.Work
-	(*Load)(nil),           // 8: spur.Load
-	(*Detail)(nil),         // 9: spur.Detail
-	(*FetchRequest)(nil),   // 10: spur.FetchRequest
-	(*Want)(nil),           // 11: spur.Want
-	(*Pending)(nil),        // 12: spur.Pending
-	(*FetchResponse)(nil),  // 13: spur.FetchResponse
-	(*File)(nil),           // 14: spur.File
-	(*Location)(nil),       // 15: spur.Location
-	(*CountRequest)(nil),   // 16: spur.CountRequest
-	(*CountResponse)(nil),  // 17: spur.CountResponse
-	(*ShardCount)(nil),     // 18: spur.ShardCount
-	(*Group)(nil),          // 19: spur.Group
-	(*LookupRequest)(nil),  // 20: spur.LookupRequest
-	(*LookupResponse)(nil), // 21: spur.LookupResponse
-	(*Found)(nil),          // 22: spur.Found
-	(*DigestRequest)(nil),  // 23: spur.DigestRequest
-	(*DigestResponse)(nil), // 24: spur.DigestResponse
-	(*RepoDigest)(nil),     // 25: spur.RepoDigest
-	(*Cursor)(nil),         // 26: spur.Cursor
-	(*ExportCursor)(nil),   // 27: spur.ExportCursor
-	(*ExportPlace)(nil),    // 28: spur.ExportPlace
-	nil,                    // 29: spur.SearchRequest.ResumeEntry
-	nil,                    // 30: spur.SearchResponse.OversizedEntry
-	nil,                    // 31: spur.SearchResponse.StoppedEntry
+	(*Scans)(nil),          // 5: spur.Scans
+	(*SearchResponse)(nil), // 6: spur.SearchResponse
+	(*Hit)(nil),            // 7: spur.Hit
+	(*Work)(nil),           // 8: spur.Work
+	(*Load)(nil),           // 9: spur.Load
+	(*Detail)(nil),         // 10: spur.Detail
+	(*FetchRequest)(nil),   // 11: spur.FetchRequest
+	(*Want)(nil),           // 12: spur.Want
+	(*Pending)(nil),        // 13: spur.Pending
+	(*FetchResponse)(nil),  // 14: spur.FetchResponse
+	(*File)(nil),           // 15: spur.File
+	(*Location)(nil),       // 16: spur.Location
+	(*CountRequest)(nil),   // 17: spur.CountRequest
+	(*CountResponse)(nil),  // 18: spur.CountResponse
+	(*ShardCount)(nil),     // 19: spur.ShardCount
+	(*Group)(nil),          // 20: spur.Group
+	(*LookupRequest)(nil),  // 21: spur.LookupRequest
+	(*LookupResponse)(nil), // 22: spur.LookupResponse
+	(*Found)(nil),          // 23: spur.Found
+	(*DigestRequest)(nil),  // 24: spur.DigestRequest
+	(*DigestResponse)(nil), // 25: spur.DigestResponse
+	(*RepoDigest)(nil),     // 26: spur.RepoDigest
+	(*Cursor)(nil),         // 27: spur.Cursor
+	(*ExportCursor)(nil),   // 28: spur.ExportCursor
+	(*ExportPlace)(nil),    // 29: spur.ExportPlace
+	nil,                    // 30: spur.SearchRequest.ResumeEntry
+	nil,                    // 31: spur.SearchResponse.OversizedEntry
 	nil,                    // 32: spur.CountResponse.OversizedEntry
 }
 var file_search_proto_depIdxs = []int32{
@@ -2724,46 +2760,46 @@ var file_search_proto_depIdxs = []int32{
 	3,  // 1: spur.View.ranker:type_name -> spur.Caller
 	2,  // 2: spur.View.damaged:type_name -> spur.RepoSet
 	1,  // 3: spur.SearchRequest.view:type_name -> spur.View
-	9,  // 4: spur.SearchRequest.detail:type_name -> spur.Detail
-	29, // 5: spur.SearchRequest.resume:type_name -> spur.SearchRequest.ResumeEntry
-	6,  // 6: spur.SearchResponse.hits:type_name -> spur.Hit
-	30, // 7: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
-	7,  // 8: spur.SearchResponse.work:type_name -> spur.Work
-	31, // 9: spur.SearchResponse.stopped:type_name -> spur.SearchResponse.StoppedEntry
-	8,  // 10: spur.SearchResponse.load:type_name -> spur.Load
-	14, // 11: spur.Hit.file:type_name -> spur.File
+	10, // 4: spur.SearchRequest.detail:type_name -> spur.Detail
+	30, // 5: spur.SearchRequest.resume:type_name -> spur.SearchRequest.ResumeEntry
+	6,  // 6: spur.Scans.list:type_name -> spur.SearchResponse
+	9,  // 7: spur.Scans.load:type_name -> spur.Load
+	7,  // 8: spur.SearchResponse.hits:type_name -> spur.Hit
+	31, // 9: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
+	8,  // 10: spur.SearchResponse.work:type_name -> spur.Work
+	15, // 11: spur.Hit.file:type_name -> spur.File
 	1,  // 12: spur.FetchRequest.view:type_name -> spur.View
-	11, // 13: spur.FetchRequest.wants:type_name -> spur.Want
-	9,  // 14: spur.FetchRequest.detail:type_name -> spur.Detail
-	15, // 15: spur.Want.after_location:type_name -> spur.Location
-	12, // 16: spur.Want.pending:type_name -> spur.Pending
-	14, // 17: spur.FetchResponse.files:type_name -> spur.File
-	7,  // 18: spur.FetchResponse.work:type_name -> spur.Work
-	15, // 19: spur.File.locations:type_name -> spur.Location
-	11, // 20: spur.File.rest:type_name -> spur.Want
+	12, // 13: spur.FetchRequest.wants:type_name -> spur.Want
+	10, // 14: spur.FetchRequest.detail:type_name -> spur.Detail
+	16, // 15: spur.Want.after_location:type_name -> spur.Location
+	13, // 16: spur.Want.pending:type_name -> spur.Pending
+	15, // 17: spur.FetchResponse.files:type_name -> spur.File
+	8,  // 18: spur.FetchResponse.work:type_name -> spur.Work
+	16, // 19: spur.File.locations:type_name -> spur.Location
+	12, // 20: spur.File.rest:type_name -> spur.Want
 	1,  // 21: spur.CountRequest.view:type_name -> spur.View
 	0,  // 22: spur.CountRequest.by:type_name -> spur.CountRequest.By
-	18, // 23: spur.CountResponse.counts:type_name -> spur.ShardCount
+	19, // 23: spur.CountResponse.counts:type_name -> spur.ShardCount
 	32, // 24: spur.CountResponse.oversized:type_name -> spur.CountResponse.OversizedEntry
-	7,  // 25: spur.CountResponse.work:type_name -> spur.Work
-	19, // 26: spur.ShardCount.groups:type_name -> spur.Group
-	11, // 27: spur.LookupRequest.wants:type_name -> spur.Want
-	22, // 28: spur.LookupResponse.found:type_name -> spur.Found
-	7,  // 29: spur.LookupResponse.work:type_name -> spur.Work
-	25, // 30: spur.DigestResponse.digests:type_name -> spur.RepoDigest
-	26, // 31: spur.ExportCursor.search:type_name -> spur.Cursor
-	28, // 32: spur.ExportCursor.places:type_name -> spur.ExportPlace
-	11, // 33: spur.ExportPlace.partly:type_name -> spur.Want
+	8,  // 25: spur.CountResponse.work:type_name -> spur.Work
+	20, // 26: spur.ShardCount.groups:type_name -> spur.Group
+	12, // 27: spur.LookupRequest.wants:type_name -> spur.Want
+	23, // 28: spur.LookupResponse.found:type_name -> spur.Found
+	8,  // 29: spur.LookupResponse.work:type_name -> spur.Work
+	26, // 30: spur.DigestResponse.digests:type_name -> spur.RepoDigest
+	27, // 31: spur.ExportCursor.search:type_name -> spur.Cursor
+	29, // 32: spur.ExportCursor.places:type_name -> spur.ExportPlace
+	12, // 33: spur.ExportPlace.partly:type_name -> spur.Want
 	4,  // 34: spur.Shards.Search:input_type -> spur.SearchRequest
-	10, // 35: spur.Shards.Fetch:input_type -> spur.FetchRequest
-	16, // 36: spur.Shards.Count:input_type -> spur.CountRequest
-	20, // 37: spur.Shards.Lookup:input_type -> spur.LookupRequest
-	23, // 38: spur.Shards.Digest:input_type -> spur.DigestRequest
-	5,  // 39: spur.Shards.Search:output_type -> spur.SearchResponse
-	13, // 40: spur.Shards.Fetch:output_type -> spur.FetchResponse
-	17, // 41: spur.Shards.Count:output_type -> spur.CountResponse
-	21, // 42: spur.Shards.Lookup:output_type -> spur.LookupResponse
-	24, // 43: spur.Shards.Digest:output_type -> spur.DigestResponse
+	11, // 35: spur.Shards.Fetch:input_type -> spur.FetchRequest
+	17, // 36: spur.Shards.Count:input_type -> spur.CountRequest
+	21, // 37: spur.Shards.Lookup:input_type -> spur.LookupRequest
+	24, // 38: spur.Shards.Digest:input_type -> spur.DigestRequest
+	5,  // 39: spur.Shards.Search:output_type -> spur.Scans
+	14, // 40: spur.Shards.Fetch:output_type -> spur.FetchResponse
+	18, // 41: spur.Shards.Count:output_type -> spur.CountResponse
+	22, // 42: spur.Shards.Lookup:output_type -> spur.LookupResponse
+	25, // 43: spur.Shards.Digest:output_type -> spur.DigestResponse
 	39, // [39:44] is the sub-list for method output_type
 	34, // [34:39] is the sub-list for method input_type
 	34, // [34:34] is the sub-list for extension type_name

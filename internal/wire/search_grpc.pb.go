@@ -32,10 +32,9 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Shards is served by shard processes and, over many of them, by relays. Each
-// response lists the shards that it speaks for. Any other shard is missing.
+// Shards is served by shard processes. Each response lists the shards that it speaks for. Any other shard is missing.
 type ShardsClient interface {
-	Search(ctx context.Context, in *SearchRequest, opts ...grpc.CallOption) (*SearchResponse, error)
+	Search(ctx context.Context, in *SearchRequest, opts ...grpc.CallOption) (*Scans, error)
 	Fetch(ctx context.Context, in *FetchRequest, opts ...grpc.CallOption) (*FetchResponse, error)
 	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error)
 	Lookup(ctx context.Context, in *LookupRequest, opts ...grpc.CallOption) (*LookupResponse, error)
@@ -50,9 +49,9 @@ func NewShardsClient(cc grpc.ClientConnInterface) ShardsClient {
 	return &shardsClient{cc}
 }
 
-func (c *shardsClient) Search(ctx context.Context, in *SearchRequest, opts ...grpc.CallOption) (*SearchResponse, error) {
+func (c *shardsClient) Search(ctx context.Context, in *SearchRequest, opts ...grpc.CallOption) (*Scans, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(SearchResponse)
+	out := new(Scans)
 	err := c.cc.Invoke(ctx, Shards_Search_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -104,10 +103,9 @@ func (c *shardsClient) Digest(ctx context.Context, in *DigestRequest, opts ...gr
 // All implementations must embed UnimplementedShardsServer
 // for forward compatibility.
 //
-// Shards is served by shard processes and, over many of them, by relays. Each
-// response lists the shards that it speaks for. Any other shard is missing.
+// Shards is served by shard processes. Each response lists the shards that it speaks for. Any other shard is missing.
 type ShardsServer interface {
-	Search(context.Context, *SearchRequest) (*SearchResponse, error)
+	Search(context.Context, *SearchRequest) (*Scans, error)
 	Fetch(context.Context, *FetchRequest) (*FetchResponse, error)
 	Count(context.Context, *CountRequest) (*CountResponse, error)
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
@@ -122,7 +120,7 @@ type ShardsServer interface {
 // pointer dereference when methods are called.
 type UnimplementedShardsServer struct{}
 
-func (UnimplementedShardsServer) Search(context.Context, *SearchRequest) (*SearchResponse, error) {
+func (UnimplementedShardsServer) Search(context.Context, *SearchRequest) (*Scans, error) {
 	return nil, status.Error(codes.Unimplemented, "method Search not implemented")
 }
 func (UnimplementedShardsServer) Fetch(context.Context, *FetchRequest) (*FetchResponse, error) {

@@ -14,13 +14,3 @@ func (w *Work) Add(other *Work) {
 	w.ContentBytes += other.GetContentBytes()
 	w.BusyUs += other.GetBusyUs()
 }
-
-// Add counts other's processes too. It may be nil.
-func (l *Load) Add(other *Load) {
-	l.Processes += other.GetProcesses()
-	l.Cores += other.GetCores()
-	l.Queued += other.GetQueued()
-	if other.GetSlowestUs() > l.SlowestUs {
-		l.SlowestProcess, l.SlowestUs = other.SlowestProcess, other.SlowestUs
-	}
-}

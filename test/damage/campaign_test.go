@@ -89,7 +89,6 @@ func begin(t *testing.T, seed uint64) *campaign {
 	c.Fleet = harness.NewFleet(t, harness.Shape{
 		Members: map[string]int{harness.Etcd: 1, harness.Catalog: 3, harness.Gateway: 1, harness.Shard: 2},
 		Shards:  shards, Replicas: 2, Supervised: true,
-		PeerRelays: seed%2 == 0, // Otherwise the gateway relays.
 		StoreFlags: []string{"--store", c.store},
 		Env:        []string{"SPUR_CHECKPOINT_EVERY=" + checkpointEvery.String(), "SPUR_SCRUB_EVERY=" + scrubEvery.String()},
 		Flags: map[string][]string{

@@ -5,6 +5,7 @@ package faults
 import (
 	"context"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -16,32 +17,29 @@ import (
 	"github.com/spur-search/spur/test/harness"
 )
 
-// relayedByPeers is a cluster with no relays of the operator's. From 34 shard processes on, it has four ranges.
-func relayedByPeers(nodes int) harness.Shape {
+// paired is a cluster with two replicas of each shard, and four on each process.
+func paired(nodes int) harness.Shape {
 	shape := minimal(nodes, 2)
-	shape.Shards, shape.PeerRelays = 2*nodes, true
+	shape.Shards = 2 * nodes
 	return shape
 }
 
-// awaitFeeders returns the shard processes that pass on the log and reports, once there are at most so many.
-func (tr *trial) awaitFeeders(most int) (feeders []*harness.Member) {
-	tr.Await(fmt.Sprint("at most ", most, " feeders"), func(ctx context.Context) error {
-		feeders = nil
-		for _, m := range tr.Members(harness.Shard) {
-			streams, err := m.Metric(ctx, "spur_relay_streams")
+// awaitEvenFeeding waits until each gateway feeds about its part of the shard processes.
+func (tr *trial) awaitEvenFeeding() {
+	gateways := tr.Members(harness.Gateway)
+	even := float64(len(tr.Members(harness.Shard))) / float64(len(gateways))
+	tr.Await("every gateway to feed its part", func(ctx context.Context) error {
+		for _, m := range gateways {
+			streams, err := m.Metric(ctx, "spur_feeder_streams")
 			if err != nil {
 				return err
 			}
-			if streams > 0 {
-				feeders = append(feeders, m)
+			if math.Abs(streams-even) > 2 {
+				return fmt.Errorf("%s feeds %v", m.Name, streams)
 			}
-		}
-		if len(feeders) == 0 || len(feeders) > most {
-			return fmt.Errorf("there are %d", len(feeders))
 		}
 		return nil
 	})
-	return feeders
 }
 
 // neverPartial searches without pause during some work.
@@ -52,7 +50,7 @@ func (tr *trial) neverPartial(work func()) {
 	go func() {
 		defer close(done)
 		for i := 0; wait.Sleep(ctx, brief/100); i++ {
-			// Each query takes other relays.
+			// Each query takes other replicas.
 			if page, err := tr.search(ctx, fmt.Sprint("in_no_file_", i)); ctx.Err() == nil && assert.NoError(tr, err) {
 				assert.Zero(tr, page.Shards.Missing)
 			}
@@ -61,20 +59,22 @@ func (tr *trial) neverPartial(work func()) {
 	work()
 }
 
-func TestAShardProcessThatRelaysIsKilledPausedAndCutOff(t *testing.T) {
-	const ranges = 4
-	tr := begin(t, 70, relayedByPeers(34))
+func TestAGatewayThatFeedsIsKilledPausedAndCutOff(t *testing.T) {
+	shape := paired(34)
+	shape.Members[harness.Gateway] = 3
+	tr := begin(t, 70, shape)
 	tr.neverPartial(func() {
 		for _, f := range faults {
-			tr.survives(f, tr.awaitFeeders(2 * ranges)[0], brief)
+			tr.awaitEvenFeeding()
+			tr.survives(f, tr.Members(harness.Gateway)[0], brief)
 		}
 	})
-	tr.awaitFeeders(2 * ranges)
+	tr.awaitEvenFeeding()
 	tr.end()
 }
 
 func TestARebootMovesNoData(t *testing.T) {
-	shape := relayedByPeers(3)
+	shape := paired(3)
 	// The log is kept for the default time, which a reboot is well within.
 	shape.Flags[harness.Catalog] = nil
 	tr := begin(t, 71, shape)
@@ -110,9 +110,9 @@ func (tr *trial) uploadsBesides(except *harness.Member) (shards float64) {
 }
 
 func TestAnAccessTableOnDiskIsUsedOnlyIfItIsWholeAndFromThisLog(t *testing.T) {
-	shape := relayedByPeers(6)
+	shape := paired(6)
 	shape.Flags[harness.Catalog] = nil
-	tr, other := begin(t, 72, shape), harness.NewFleet(t, relayedByPeers(2))
+	tr, other := begin(t, 72, shape), harness.NewFleet(t, paired(2))
 	saved := func(m *harness.Member) (table []byte) {
 		tr.Await("a saved table", func(context.Context) (err error) {
 			table, err = os.ReadFile(filepath.Join(m.Dir, "access"))

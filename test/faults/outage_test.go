@@ -115,21 +115,14 @@ func TestPushesLandWithNoShardUp(t *testing.T) {
 	tr.end()
 }
 
-// The late process follows the log and answers searches, but its relay can't fetch what it must index.
+// The late process follows the log and answers searches, but its gateway can't fetch what it must index.
 func TestASoleReplicaIndexesLate(t *testing.T) {
 	shape := minimal(3, 1)
-	shape.Members[harness.Relay] = 2
+	shape.Members[harness.Feeder] = 1
 	tr := begin(t, 33, shape)
-	starved, fed := tr.Members(harness.Relay)[0], tr.Members(harness.Relay)[1]
-	for i, m := range tr.Members(harness.Shard) {
-		m.Kill()
-		m.OnlyRelay = []*harness.Member{starved, fed, fed}[i]
-		m.Start()
-	}
-	tr.AwaitHealthy()
 	tr.push(spread("wide/r", "before", 200))
 	tr.finds("before", 200)
-	undo := tr.starve(starved)
+	undo := tr.starve(tr.Members(harness.Shard)[0])
 
 	// A repository with one file touches one shard, so a third of these are late: more than a report lists.
 	const small = 450
@@ -168,12 +161,30 @@ func TestASoleReplicaIndexesLate(t *testing.T) {
 	require.Positive(t, tr.end().Checked["lag report"])
 }
 
-// starve keeps a relay from both sources of new content, and leaves it the log and its searches.
-func (tr *trial) starve(relay *harness.Member) (undo func()) {
-	tr.BlockCalls(relay.Name, harness.StoreName)
+// starve leaves some shard processes the log and their searches, but nothing to index. They can call only the
+// fleet's Feeder, which is kept from both sources of new content. All others can call only the gateways.
+func (tr *trial) starve(starved ...*harness.Member) (undo func()) {
+	feeder := tr.Members(harness.Feeder)[0]
+	tr.BlockCalls(feeder.Name, harness.StoreName)
 	for _, gateway := range tr.Members(harness.Gateway) {
-		tr.BlockCalls(relay.Name, gateway.Name)
+		tr.BlockCalls(feeder.Name, gateway.Name)
+		for _, m := range starved {
+			tr.BlockCalls(m.Name, gateway.Name)
+		}
 	}
+	for _, m := range tr.Members(harness.Shard) {
+		if !slices.Contains(starved, m) {
+			tr.BlockCalls(m.Name, feeder.Name)
+		}
+	}
+	// Ticks go on arriving over a connection that is blocked, until its gateway misses the reports.
+	tr.Await("the starved processes to move", func(ctx context.Context) error {
+		streams, err := feeder.Metric(ctx, "spur_feeder_streams")
+		if err == nil && int(streams) != len(starved) {
+			err = fmt.Errorf("the feeder has %v streams", streams)
+		}
+		return err
+	})
 	return tr.Heal
 }
 

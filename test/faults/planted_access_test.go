@@ -151,7 +151,7 @@ func TestTheCheckerCatchesPlantedFaultsOfRankCountsAndTokens(t *testing.T) {
 }
 
 func TestTheCheckerCatchesPlantedLeaks(t *testing.T) {
-	tr, delayIndexing := beginWithARelay(t, 62)
+	tr, delayIndexing := beginStarvable(t, 62)
 	tr.catches(200, delayIndexing,
 		plant("snapshot from before a grant", judgesSnapshotsByToday(tr.admin), checker.RuleSnapshot),
 		plant("snapshot from before a removal", judgesSnapshotsByThen(tr.admin), checker.RuleAccess),
@@ -220,7 +220,7 @@ func TestTheCheckerCatchesAbandonedWritesThatLandLate(t *testing.T) {
 // A paused gateway's kernel takes the request and the close, and the caller goes on through the other.
 func TestWritesAbandonedAtAGatewayThatKeepsStalling(t *testing.T) {
 	shape := minimal(2, 1)
-	shape.Members[harness.Gateway], shape.Members[harness.Relay] = 2, 1
+	shape.Members[harness.Gateway] = 2
 	tr := begin(t, 64, shape)
 	stalling := tr.Members(harness.Gateway)[0]
 	for range 80 {

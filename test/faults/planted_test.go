@@ -175,20 +175,20 @@ func (tr *trial) catches(pushes int64, then func(), bugs ...*planting) {
 	tr.end()
 }
 
-// beginWithARelay also returns a function that keeps pushes from being indexed until their lag is due.
-func beginWithARelay(t *testing.T, seed uint64) (tr *trial, delayIndexing func()) {
+// beginStarvable also returns a function that keeps pushes from being indexed until their lag is due.
+func beginStarvable(t *testing.T, seed uint64) (tr *trial, delayIndexing func()) {
 	shape := minimal(2, 1)
-	shape.Members[harness.Relay] = 1
+	shape.Members[harness.Feeder] = 1
 	tr = begin(t, seed, shape)
 	return tr, func() {
-		undo := tr.starve(tr.Members(harness.Relay)[0])
+		undo := tr.starve(tr.Members(harness.Shard)...)
 		time.Sleep(13 * time.Second)
 		undo()
 	}
 }
 
 func TestTheCheckerCatchesPlantedBugs(t *testing.T) {
-	tr, delayIndexing := beginWithARelay(t, 60)
+	tr, delayIndexing := beginStarvable(t, 60)
 	tr.catches(200, delayIndexing,
 		plant("stale permission", forgetsRevocations, checker.RuleAccess),
 		plant("mixed commit", mixesCommits(), checker.RuleOneCommit),

@@ -59,20 +59,20 @@ func first(role string) func(*trial) *harness.Member {
 
 func TestEachRoleIsKilledPausedAndCutOff(t *testing.T) {
 	t.Parallel()
-	for seed, target := range []struct {
+	for _, target := range []struct {
+		seed uint64
 		name string
 		pick func(*trial) *harness.Member
 	}{
-		{"etcd leader", func(tr *trial) *harness.Member { return tr.Leader(harness.Etcd) }},
-		{"etcd follower", func(tr *trial) *harness.Member { return tr.Follower(harness.Etcd) }},
-		{"catalog leader", func(tr *trial) *harness.Member { return tr.Leader(harness.Catalog) }},
-		{"catalog follower", func(tr *trial) *harness.Member { return tr.Follower(harness.Catalog) }},
-		{"relay", first(harness.Relay)},
-		{"gateway", first(harness.Gateway)},
-		{"shard", first(harness.Shard)},
+		{0, "etcd leader", func(tr *trial) *harness.Member { return tr.Leader(harness.Etcd) }},
+		{1, "etcd follower", func(tr *trial) *harness.Member { return tr.Follower(harness.Etcd) }},
+		{2, "catalog leader", func(tr *trial) *harness.Member { return tr.Leader(harness.Catalog) }},
+		{3, "catalog follower", func(tr *trial) *harness.Member { return tr.Follower(harness.Catalog) }},
+		{5, "gateway", first(harness.Gateway)},
+		{6, "shard", first(harness.Shard)},
 	} {
 		t.Run(target.name, func(t *testing.T) {
-			tr := begin(t, uint64(seed), redundant())
+			tr := begin(t, target.seed, redundant())
 			for _, f := range faults {
 				tr.survives(f, target.pick(tr), brief)
 			}
@@ -85,7 +85,7 @@ func TestEachRoleIsKilledPausedAndCutOff(t *testing.T) {
 func TestOneOfEachRoleSleepsPastTheHorizons(t *testing.T) {
 	tr := begin(t, 10, redundant())
 	sleepers := []*harness.Member{tr.Leader(harness.Etcd), tr.Leader(harness.Catalog),
-		tr.Members(harness.Relay)[0], tr.Members(harness.Gateway)[0], tr.Members(harness.Shard)[0]}
+		tr.Members(harness.Gateway)[0], tr.Members(harness.Shard)[0]}
 	for _, m := range sleepers {
 		m.Pause()
 	}
@@ -120,7 +120,6 @@ func TestEverythingIsKilledAtOnce(t *testing.T) {
 // that keep breaking do. With one of everything, no twin can cover for a lost message.
 func TestConnectionsKeepBreaking(t *testing.T) {
 	shape := minimal(2, 1)
-	shape.Members[harness.Relay] = 1
 	shape.Shards = 100 // enough that lines are fetched in a round of their own
 	tr := begin(t, 13, shape)
 	tr.push(spread("steady/r", "steady", 200))
@@ -132,7 +131,7 @@ func TestConnectionsKeepBreaking(t *testing.T) {
 		}
 		return nil
 	})
-	for _, name := range []string{"shard1", "relay1", "gateway1", "catalog1", "etcd1", harness.StoreName} {
+	for _, name := range []string{"shard1", "gateway1", "catalog1", "etcd1", harness.StoreName} {
 		tr.note("break the connections of %s", name)
 		tr.Flake(name, 40)
 		time.Sleep(snapshotAge)

@@ -23,8 +23,8 @@ func TestRandomOverlappingFaults(t *testing.T) {
 	wide := rebuilding(minimal(4, 2))
 	wide.Shards = 100 // enough that a search probes a sample of them first
 	wide.Members[harness.Catalog], wide.Members[harness.Gateway] = 3, 2
-	peers := rebuilding(minimal(5, 2))
-	peers.PeerRelays, peers.Members[harness.Catalog], peers.Members[harness.Gateway] = true, 2, 2
+	five := rebuilding(minimal(5, 2))
+	five.Members[harness.Catalog], five.Members[harness.Gateway] = 2, 2
 	for name, c := range map[string]struct {
 		shape harness.Shape
 		harsh bool
@@ -34,7 +34,7 @@ func TestRandomOverlappingFaults(t *testing.T) {
 		"disks and store":    {rebuilding(redundant()), true},
 		"one replica, disks": {rebuilding(minimal(3, 1)), true},
 		"many shards":        {wide, true},
-		"peers relay":        {peers, true},
+		"five processes":     {five, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			tr, random := begin(t, *randomSeed, c.shape), oracle.NewGenerator(*randomSeed, 0)

@@ -25,12 +25,12 @@ var (
 // Shards follow the log and answer searches, but get nothing to index, while access goes on changing.
 func TestAccessChangesWhileShardsAreStarved(t *testing.T) {
 	shape := minimal(2, 1)
-	shape.Members[harness.Relay], shape.Members[harness.Catalog] = 1, 2
+	shape.Members[harness.Feeder], shape.Members[harness.Catalog] = 1, 2
 	tr := begin(t, *randomSeed, shape, func(config *checker.Config) { config.Starved = true })
 	random := oracle.NewGenerator(*randomSeed, 0)
 	for round := range *starvedRounds {
 		tr.note("starve the shards")
-		undo := tr.starve(tr.Members(harness.Relay)[0])
+		undo := tr.starve(tr.Members(harness.Shard)...)
 		// This widens the moment between a change's being logged and its being visible.
 		tr.Delay(tr.Members(harness.Shard)[0].Name, 50*time.Millisecond)
 		tr.push(spread(fmt.Sprint("late/r", round), "late", 50))

@@ -42,7 +42,7 @@ func TestMain(m *testing.M) {
 // redundant is a cluster that can lose any one process.
 func redundant() harness.Shape {
 	return harness.Shape{
-		Members: map[string]int{harness.Etcd: 3, harness.Catalog: 2, harness.Relay: 2, harness.Gateway: 2, harness.Shard: 3},
+		Members: map[string]int{harness.Etcd: 3, harness.Catalog: 2, harness.Gateway: 2, harness.Shard: 3},
 		Shards:  12, Replicas: 2,
 		Flags: map[string][]string{
 			harness.Catalog: {"--snapshot-age", snapshotAge.String(), "--object-age", objectAge.String(), "--checkpoint-every", "2s", "--rebuild-after", "1h"},

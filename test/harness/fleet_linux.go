@@ -22,7 +22,8 @@ import (
 const (
 	Etcd    = "etcd"
 	Catalog = "catalog"
-	Relay   = "relay"
+	// Feeder is a gateway that has no clients, so that it can be kept from what it feeds while pushes go on.
+	Feeder  = "feeder"
 	Gateway = "gateway"
 	Shard   = "shard"
 )
@@ -32,11 +33,9 @@ const StoreName = "store"
 
 // Shape describes a Fleet.
 type Shape struct {
-	// Members counts the processes of each role. With no relays, each gateway is one.
+	// Members counts the processes of each role.
 	Members          map[string]int
 	Shards, Replicas int
-	// PeerRelays has the shard processes relay for each other, as under `spur machine`.
-	PeerRelays bool
 	// Flags are added to each process of a role, and Env to all.
 	Flags map[string][]string
 	Env   []string
@@ -73,7 +72,7 @@ func NewFleet(t testing.TB, shape Shape) *Fleet {
 		f.shape.StoreFlags = []string{"--store", "s3://" + bucket, "--s3-endpoints", "http://" + f.network.front(t, StoreName, f.Store.addr)}
 		f.shape.Env = append(slices.Clone(shape.Env), "AWS_ACCESS_KEY_ID=test", "AWS_SECRET_ACCESS_KEY=test")
 	}
-	for _, role := range []string{Etcd, Catalog, Relay, Gateway, Shard} {
+	for _, role := range []string{Etcd, Catalog, Feeder, Gateway, Shard} {
 		for range shape.Members[role] {
 			f.Add(role)
 		}
@@ -98,7 +97,7 @@ func (f *Fleet) Add(role string) *Member {
 		m.Dir, m.peer = f.path(m.Name), f.network.front(f.t, m.Name, m.secondAddress)
 	case Catalog, Shard:
 		m.Dir = f.path(m.Name)
-	case Gateway:
+	case Gateway, Feeder:
 		m.Admin = &contract.Client{URL: "http://" + m.secondAddress, Token: f.AdminToken}
 	}
 	f.members = append(f.members, m)
@@ -123,14 +122,18 @@ func (f *Fleet) addresses(role string) string {
 }
 
 func (f *Fleet) arguments(m *Member) []string {
-	args := []string{m.Role, "--secret-file", f.path("secret"), "--listen", m.listen, "--advertise", m.advertise, "--metrics-listen", m.metrics}
+	command := m.Role
+	if m.Role == Feeder {
+		command = Gateway
+	}
+	args := []string{command, "--secret-file", f.path("secret"), "--listen", m.listen, "--advertise", m.advertise, "--metrics-listen", m.metrics}
 	if m.Dir != "" {
 		args = append(args, "--data", m.Dir)
 	}
 	if m.Role != Etcd {
 		args = append(args, f.shape.StoreFlags...)
 	}
-	catalogs, relays := f.addresses(Catalog), f.addresses(Relay)
+	catalogs := f.addresses(Catalog)
 	switch m.Role {
 	case Etcd:
 		members := f.list(Etcd, func(m *Member) string { return m.Name + "=" + m.peer })
@@ -138,20 +141,12 @@ func (f *Fleet) arguments(m *Member) []string {
 	case Catalog:
 		args = append(args, "--etcd", f.addresses(Etcd), "--shards", strconv.Itoa(f.shape.Shards),
 			"--replicas", strconv.Itoa(f.shape.Replicas), "--min-nodes", strconv.Itoa(f.shape.Members[Shard]))
-	case Relay:
-		args = append(args, "--catalogs", catalogs)
-	case Gateway:
+	case Gateway, Feeder:
 		args = append(args, "--http", m.secondAddress, "--admin-token-file", f.path("admin-token"), "--catalogs", catalogs)
-		if relays != "" {
-			args = append(args, "--relays", relays)
-		}
 	case Shard:
 		args = append(args, "--name", m.Name, "--machine", m.Name, "--catalogs", catalogs)
-		if !f.shape.PeerRelays {
-			args = append(args, "--relays", cmp.Or(m.OnlyRelay.address(), relays, f.addresses(Gateway)))
-		}
 	}
-	return append(args, f.shape.Flags[m.Role]...)
+	return append(args, f.shape.Flags[command]...)
 }
 
 // StartAll starts the members that aren't running.

@@ -21,8 +21,6 @@ type Member struct {
 	Name, Role string
 	Dir        string           // its disk, or ""
 	Admin      *contract.Client // of a gateway
-	// OnlyRelay is the one relay that a shard process is told of at its next start.
-	OnlyRelay *Member
 
 	fleet *Fleet
 	child *child // nil while it is meant to be down
@@ -30,13 +28,6 @@ type Member struct {
 	listen, metrics, secondAddress string
 	// The proxies in front of listen and secondAddress.
 	advertise, peer string
-}
-
-func (m *Member) address() string {
-	if m == nil {
-		return ""
-	}
-	return m.advertise
 }
 
 // Start runs the member on whatever its disk holds.

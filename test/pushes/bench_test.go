@@ -79,7 +79,7 @@ func measure(b *testing.B, c *harness.Cluster, name string, request func(i int) 
 	})
 }
 
-// gatewayCPU includes the relay that runs inside it.
+// gatewayCPU includes its feeding of the shard processes.
 func gatewayCPU(b *testing.B, c *harness.Cluster) time.Duration {
 	processes, err := local.Processes(c.Dir)
 	require.NoError(b, err)

@@ -17,7 +17,7 @@ import (
 func newFleet(t *testing.T, store string) *harness.Fleet {
 	return harness.NewFleet(t, harness.Shape{
 		Members: map[string]int{harness.Etcd: 1, harness.Catalog: 1, harness.Gateway: 1, harness.Shard: 2},
-		Shards:  4, Replicas: 2, PeerRelays: true, StoreFlags: []string{"--store", store},
+		Shards:  4, Replicas: 2, StoreFlags: []string{"--store", store},
 		Flags: map[string][]string{harness.Shard: {"--checkpoint-every", "1s"}},
 	})
 }

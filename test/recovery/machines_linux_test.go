@@ -43,7 +43,7 @@ func (s *site) spawn(hosts ...string) {
 	all := strings.Join(s.hosts, ",")
 	for _, host := range hosts {
 		s.machines[host] = s.Spawn(host, "machine", "--host", host, "--data", filepath.Join(s.Dir, host), "--store", s.store,
-			"--secret-file", filepath.Join(s.Dir, "secret"), "--etcd-hosts", all, "--catalog-hosts", all, "--relay-hosts", all,
+			"--secret-file", filepath.Join(s.Dir, "secret"), "--etcd-hosts", all, "--catalog-hosts", all,
 			"--shards", "3", "--replicas", "1", "--min-nodes", "1", "--restart-after", "200ms",
 			"--gateway", "--http", host+":7070", "--admin-token-file", filepath.Join(s.Dir, "admin-token"))
 	}
@@ -141,7 +141,7 @@ func TestProcessesThatOutliveARecoveryForgetWhatWasLost(t *testing.T) {
 	t.Parallel()
 	store := filepath.Join(t.TempDir(), "store")
 	fleet := harness.NewFleet(t, harness.Shape{
-		Members: map[string]int{harness.Etcd: 1, harness.Catalog: 1, harness.Relay: 1, harness.Gateway: 1, harness.Shard: 2},
+		Members: map[string]int{harness.Etcd: 1, harness.Catalog: 1, harness.Gateway: 1, harness.Shard: 2},
 		Shards:  4, Replicas: 2, StoreFlags: []string{"--store", store},
 	})
 	admin := fleet.Members(harness.Gateway)[0].Admin

@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"sync/atomic"
+	"strings"
 	"testing"
 	"time"
 
@@ -122,6 +123,8 @@ func TestPushThatIsLostBeforeAnyShardReadsItKeepsEveryShardServing(t *testing.T)
 	c := start(t, 1, 2)
 	w := c.fill()
 	w["o/lost"] = files("lost", 3)
+	// A smaller push would come with the log, and wait in the paused processes' sockets.
+	w["o/lost"][0].Content += strings.Repeat("padding\n", 100_000)
 	// Shards that are paused for less than three seconds still hold the push back.
 	for _, m := range c.Members(harness.Shard) {
 		m.Pause()

@@ -48,7 +48,7 @@ func (s *site) write(name string, lines ...string) {
 func (s *site) args(host string) []string {
 	all := strings.Join(s.hosts, ",")
 	return []string{"machine", "--host", host, "--data", filepath.Join(s.Dir, host), "--store", filepath.Join(s.Dir, "objects"),
-		"--secret-file", filepath.Join(s.Dir, "secret"), "--etcd-hosts", all, "--catalog-hosts", all, "--relay-hosts", all,
+		"--secret-file", filepath.Join(s.Dir, "secret"), "--etcd-hosts", all, "--catalog-hosts", all,
 		"--shards", "6", "--shard-processes", "2", "--min-nodes", "6",
 		"--gateway", "--http", host + ":7070", "--admin-token-file", filepath.Join(s.Dir, "admin-token")}
 }
@@ -133,7 +133,7 @@ func TestMachineExplainsMistakes(t *testing.T) {
 	s.write("secret", rpc.NewSecret())
 	s.write("short", "hunter2")
 	for want, args := range map[string][]string{
-		"with no port":              {"--relay-hosts", "host:7074"},
+		"with no port":              {"--catalog-hosts", "host:7073"},
 		"listed twice":              {"--catalog-hosts", s.hosts[0]},
 		"1 or 3 hosts":              {"--etcd-hosts", "fourth"},
 		"either --etcd-hosts":       {"--etcd", harness.FreeAddress(t)},

@@ -100,11 +100,11 @@ func TestUpIndexesPathsAndKeepsItsFolderPrivate(t *testing.T) {
 
 func TestARerunKeepsTheShapeAndMovesOnlyFromTakenPorts(t *testing.T) {
 	t.Parallel()
-	c := harness.Up(t, "--shards", "3", "--nodes", "2", "--gateways", "2", "--relays", "1")
+	c := harness.Up(t, "--shards", "3", "--nodes", "2", "--gateways", "2")
 	push(t, c.URL, c.AdminToken, "needle")
 	before := children(t, c.Dir)
 	require.NoError(t, c.Stop(syscall.SIGINT))
-	taken := []string{"etcd-0", "catalog-0", "relay-0", "shard-1"}
+	taken := []string{"etcd-0", "catalog-0", "gateway-1", "shard-1"}
 	for _, name := range taken {
 		if listener, err := net.Listen("tcp", before[name].Addr); err == nil {
 			defer listener.Close()

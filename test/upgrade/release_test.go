@@ -114,7 +114,7 @@ func TestReleasesRefuseEachOther(t *testing.T) {
 		return w.Spawn("stranger", "shard", "--name", "stranger", "--machine", "other",
 			"--data", filepath.Join(w.Dir, "data"), "--listen", harness.FreeAddress(t),
 			"--store", filepath.Join(c.Dir, "objects"), "--secret-file", filepath.Join(c.Dir, "cluster-secret"),
-			"--catalogs", c.Processes("catalog")[0].Addr, "--relays", c.Processes("gateway")[0].Addr)
+			"--catalogs", c.Processes("catalog")[0].Addr)
 	}
 	awaitRefusal := func(t *testing.T, c *harness.Cluster, stranger *harness.Spawned) {
 		harness.Eventually(t, "today's release to say why it refuses", func(context.Context) error {

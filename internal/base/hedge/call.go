@@ -22,8 +22,6 @@ type Policy struct {
 	Repeat bool
 	// Once asks each peer only once. When all have failed, the call ends with all their errors.
 	Once bool
-	// LaterDelay, if it is longer than Delay, takes its place for every attempt but the first.
-	LaterDelay time.Duration
 	// MayHedge, if set, is asked before an attempt joins one that is under way. After a no, it is soon asked again.
 	MayHedge func() bool
 	// Final, if set, reports whether an error is an answer that any peer would give.
@@ -128,7 +126,7 @@ func (r *race[T]) run(wait time.Duration) (last outcome[T]) {
 				}
 			}
 			// Attempts thin out as the wait grows, to spare peers that are overloaded.
-			next.Reset(max(r.Delay, r.LaterDelay, time.Since(began)/8))
+			next.Reset(max(r.Delay, time.Since(began)/8))
 		case <-r.ctx.Done():
 			if last.err == nil {
 				return outcome[T]{err: r.ctx.Err()}

@@ -50,6 +50,15 @@ func (c *Cache[K, V]) Add(key K, value V, bytes int) {
 	c.free -= bytes
 }
 
+// Take removes the value at key, and returns it.
+func (c *Cache[K, V]) Take(key K) (V, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	entry, ok := c.entries.Peek(key)
+	c.entries.Remove(key)
+	return entry.value, ok
+}
+
 // Get returns the value at key, and counts it as used.
 func (c *Cache[K, V]) Get(key K) (V, bool) {
 	c.mu.Lock()

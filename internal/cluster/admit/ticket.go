@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"math"
-	"sync/atomic"
 	"time"
 
 	"github.com/spur-search/spur/internal/base/cost"
@@ -59,8 +58,6 @@ type Ticket struct {
 	// step is the last that began. Its Work is zero once it has ended.
 	step   Need
 	memory int64
-	// waited is in nanoseconds.
-	waited atomic.Int64
 }
 
 // Enter waits until a caller's request may begin. If ctx ends first, the error is a
@@ -94,14 +91,8 @@ func (q *Queue) open(caller Caller) *account {
 
 // Reserve waits for more memory, or for the next step's work once the last is settled. It fails as Enter does.
 func (t *Ticket) Reserve(ctx context.Context, need Need) error {
-	began := time.Now()
-	err := t.q.wait(ctx, t, need)
-	t.waited.Add(int64(time.Since(began)))
-	return err
+	return t.q.wait(ctx, t, need)
 }
-
-// Waited returns how long the request has spent in the queue, over all its steps.
-func (t *Ticket) Waited() time.Duration { return time.Duration(t.waited.Load()) }
 
 // take meets a need. The caller holds the lock.
 func (t *Ticket) take(need Need, now time.Time) {

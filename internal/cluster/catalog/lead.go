@@ -36,7 +36,7 @@ const (
 // pace is the least average time between entries. Every shard process reads each
 // entry and reports back, so a large cluster takes fewer and fuller ones.
 func pace(nodes int) time.Duration {
-	return min(max(time.Duration(nodes)*100*time.Microsecond, 20*time.Millisecond), 100*time.Millisecond)
+	return min(max(time.Duration(nodes)*300*time.Microsecond, 20*time.Millisecond), 100*time.Millisecond)
 }
 
 // lead writes the log while this replica leads, and stands for election while it doesn't.

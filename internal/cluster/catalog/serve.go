@@ -223,13 +223,14 @@ func (s *Server) Pin(_ context.Context, req *wire.PinRequest) (*wire.Empty, erro
 }
 
 // Report implements wire.CatalogServer.
-func (s *Server) Report(_ context.Context, req *wire.Reports) (*wire.Empty, error) {
+func (s *Server) Report(_ context.Context, req *wire.Reports) (*wire.Feeders, error) {
 	r, err := s.replica()
 	if err != nil {
 		return nil, err
 	}
 	history := r.state.Meta().Cluster.History()
-	return s.tellLeader(func(l *leader.Leader) {
+	feeders := &wire.Feeders{}
+	_, err = s.tellLeader(func(l *leader.Leader) {
 		now := time.Now()
 		for _, report := range req.List {
 			if report.History != history {
@@ -237,7 +238,9 @@ func (s *Server) Report(_ context.Context, req *wire.Reports) (*wire.Empty, erro
 			}
 			l.Report(now, report)
 		}
+		feeders.Addresses = l.Feeders(now, req.Feeder)
 	})
+	return feeders, err
 }
 
 func (s *Server) tellLeader(f func(*leader.Leader)) (*wire.Empty, error) {

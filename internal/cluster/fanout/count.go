@@ -11,12 +11,13 @@ import (
 )
 
 // Count implements Shards.
-func (s *Spread) Count(ctx context.Context, req *wire.CountRequest) (*wire.CountResponse, error) {
+func (s *Spread) Count(ctx context.Context, req *wire.CountRequest) *wire.CountResponse {
+	views := newViews(req.View)
 	parts := scatter(ctx, s, s.plan(req.View), req.Shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.CountResponse, error) {
-		return withView(req.View, func(view *wire.View) (*wire.CountResponse, error) {
+		return withView(views, func(view *wire.View) (*wire.CountResponse, error) {
 			return peer.client.Count(ctx, &wire.CountRequest{
 				View: view, Shards: shards, By: req.By, Rate: req.Rate,
-				BudgetUs: req.BudgetUs, GroupsPerShard: req.GroupsPerShard,
+				BudgetUs: req.BudgetUs, BudgetMs: req.BudgetMs, GroupsPerShard: req.GroupsPerShard,
 			})
 		})
 	})
@@ -28,7 +29,7 @@ func (s *Spread) Count(ctx context.Context, req *wire.CountRequest) (*wire.Count
 		counts[i].Answered = part.fresh
 		counts[i].Counts = slices.DeleteFunc(part.resp.Counts, func(c *wire.ShardCount) bool { return !fresh.Contains(c.Shard) })
 	}
-	return MergeCounts(counts), nil
+	return MergeCounts(counts)
 }
 
 // MergeCounts adds up the responses for sets of shards that don't overlap.

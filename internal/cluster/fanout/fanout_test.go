@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
@@ -33,7 +34,7 @@ type fake struct {
 	calls   atomic.Int32
 }
 
-func (f *fake) Search(ctx context.Context, req *wire.SearchRequest, _ ...grpc.CallOption) (*wire.SearchResponse, error) {
+func (f *fake) Search(ctx context.Context, req *wire.SearchRequest, _ ...grpc.CallOption) (*wire.Scans, error) {
 	f.calls.Add(1)
 	if !wait.Sleep(ctx, f.takes) {
 		return nil, ctx.Err()
@@ -44,7 +45,7 @@ func (f *fake) Search(ctx context.Context, req *wire.SearchRequest, _ ...grpc.Ca
 			resp.Answered, resp.Hits = append(resp.Answered, shard), append(resp.Hits, &wire.Hit{Key: []byte{byte(shard)}})
 		}
 	}
-	return resp, f.err
+	return &wire.Scans{Answered: resp.Answered, List: []*wire.SearchResponse{resp}}, f.err
 }
 
 // Lookup answers pings, at once unless the peer is paused or stalled.
@@ -64,14 +65,22 @@ func bubble(t *testing.T, test func(*testing.T)) {
 	})
 }
 
-// over returns a Spread that asks these in order for every shard.
-func over(first *fake, spares ...*fake) (*Spread, *Route) {
-	route := &Route{Peers: []*Peer{NewNode("", first)}}
-	for _, f := range spares {
-		route.Spares = append(route.Spares, NewNode("", f))
-	}
-	return &Spread{Route: func(uint32) *Route { return route }, Hedge: delay, Declines: 2}, route
+// over returns a Spread with these as the replicas of every shard.
+func over(first *fake, twins ...*fake) (*Spread, *Route) {
+	route := routeTo(append([]*fake{first}, twins...)...)
+	return &Spread{Route: func(uint32) *Route { return route }, Hedge: delay}, route
 }
+
+func routeTo(replicas ...*fake) *Route {
+	route := &Route{}
+	for _, f := range replicas {
+		route.Peers = append(route.Peers, NewPeer("", "", f))
+	}
+	return route
+}
+
+// turn returns a view whose rotation is a number.
+func turn(number uint64) *wire.View { return &wire.View{User: number - xxhash.Sum64String("")} }
 
 type outcome struct {
 	answered []uint32
@@ -85,12 +94,15 @@ func search(t *testing.T, s Shards) outcome {
 	ctx, cancel := context.WithTimeout(t.Context(), 1600*time.Millisecond)
 	defer cancel()
 	began := time.Now()
-	resp, err := s.Search(ctx, &wire.SearchRequest{View: &wire.View{}, Shards: all, Limit: 10})
-	require.NoError(t, err)
+	resp := s.Search(ctx, &wire.SearchRequest{View: turn(0), Shards: all, Limit: 10})
 	var hits []uint32
-	for _, hit := range resp.Hits {
-		hits = append(hits, uint32(hit.Key[0]))
+	for _, scan := range resp.Scans {
+		for _, hit := range scan.Hits {
+			hits = append(hits, uint32(hit.Key[0]))
+		}
 	}
+	slices.Sort(hits)
+	hits = slices.Compact(hits)
 	require.ElementsMatch(t, resp.Answered, hits)
 	return outcome{hits, time.Since(began)}
 }
@@ -105,13 +117,14 @@ func TestFailover(t *testing.T) {
 		"a healthy peer is the only one asked":             {[]*fake{{}, {}}, outcome{all, 0}, []int32{1, 0}},
 		"a failure moves on at once":                       {[]*fake{{err: broken}, {}}, outcome{all, 0}, []int32{1, 1}},
 		"a twin makes up for one shard":                    {[]*fake{{lacks: []uint32{1}}, {}}, outcome{all, 0}, []int32{1, 1}},
-		"two peers lack a shard":                           {[]*fake{{lacks: []uint32{1}}, {lacks: []uint32{1}}, {}}, outcome{[]uint32{0, 2}, 0}, []int32{1, 1, 0}},
+		"both lack a shard":                                {[]*fake{{lacks: []uint32{1}}, {lacks: []uint32{1}}}, outcome{[]uint32{0, 2}, 0}, []int32{1, 1}},
+		"a third makes up for both":                        {[]*fake{{lacks: []uint32{1}}, {lacks: []uint32{1}}, {}}, outcome{all, 0}, []int32{1, 1, 1}},
 		"all fail":                                         {[]*fake{{err: broken}, {err: broken}}, outcome{}, []int32{1, 1}},
 		"a silent peer is hedged":                          {[]*fake{{takes: paused}, {}}, outcome{all, delay}, []int32{1, 1}},
 		"a hedged peer may still win":                      {[]*fake{{takes: 2 * delay}, {takes: paused}}, outcome{all, 2 * delay}, []int32{1, 1}},
 		"both answer for a shard":                          {[]*fake{{takes: 2 * delay}, {lacks: []uint32{1}}}, outcome{all, 2 * delay}, []int32{1, 1}},
 		"a slow peer that answers pings is awaited":        {[]*fake{{takes: time.Second}, {takes: paused}}, outcome{all, time.Second}, []int32{1, 1}},
-		"all are busy until the deadline":                  {[]*fake{{takes: 2 * time.Second}, {takes: 2 * time.Second}}, outcome{nil, 1500 * time.Millisecond}, []int32{1, 1}},
+		"all are busy until the deadline":                  {[]*fake{{takes: 2 * time.Second}, {takes: 2 * time.Second}}, outcome{nil, 1600 * time.Millisecond}, []int32{1, 1}},
 		"a peer stalls, pings and all, for under a second": {[]*fake{{takes: 900 * time.Millisecond, stalled: true}}, outcome{all, 900 * time.Millisecond}, []int32{1}},
 		"all ignore pings for a second":                    {[]*fake{{takes: paused}, {takes: paused}}, outcome{nil, 2*delay + time.Second + delay/2}, []int32{1, 1}},
 	} {
@@ -151,31 +164,90 @@ func TestHedgesStopWhenEveryPeerIsSlow(t *testing.T) {
 	})
 }
 
-func TestPausedRelayCarriesOnlyOneSideOfARange(t *testing.T) {
-	for relays := 2; relays <= 90; relays++ {
-		for shard := uint32(0); shard < 2000; shard += RangeSize {
-			require.NotEqual(t, DedicatedRelay(relays, shard, 0), DedicatedRelay(relays, shard, 1))
-		}
-	}
+// pairs is a cluster in which each shard has two processes of its own, which take a millisecond.
+type pairs struct {
+	Spread
+	twins  [][2]*fake
+	shards []uint32
 }
 
-func TestPausedRelayCostsOneSearchAHedge(t *testing.T) {
-	for stopped := range 4 {
-		bubble(t, func(t *testing.T) {
-			fakes := []*fake{{}, {}, {}, {}}
-			fakes[stopped].takes = paused
-			var peers []*Peer
-			for _, f := range fakes {
-				peers = append(peers, &Peer{client: f})
-			}
-			spread := overPeers(peers)
-			shards, began := []uint32{0, RangeSize, 2 * RangeSize, 3 * RangeSize}, time.Now()
-			for user := range uint64(20) {
-				resp, err := spread.Search(t.Context(), &wire.SearchRequest{View: &wire.View{User: user}, Shards: shards, Limit: 10})
-				require.NoError(t, err)
-				require.ElementsMatch(t, shards, resp.Answered)
-			}
-			require.Equal(t, relayHedgeFactor*nodeHedge, time.Since(began))
-		})
+func newPairs(shards uint32) *pairs {
+	p := &pairs{}
+	var routes []*Route
+	for shard := range shards {
+		twins := [2]*fake{{takes: time.Millisecond}, {takes: time.Millisecond}}
+		p.twins, p.shards, routes = append(p.twins, twins), append(p.shards, shard), append(routes, routeTo(twins[:]...))
 	}
+	p.Spread = Spread{Route: func(shard uint32) *Route { return routes[shard] }, Hedge: delay}
+	return p
+}
+
+// searchTimes returns how long so many searches took, one after another, and the shards that the last one lacked.
+func (p *pairs) searchTimes(t *testing.T, searches uint64) (took time.Duration, missing int) {
+	began := time.Now()
+	for number := range searches {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		missing = len(p.shards) - len(p.Search(ctx, &wire.SearchRequest{View: turn(number), Shards: p.shards}).Answered)
+		cancel()
+	}
+	return time.Since(began), missing
+}
+
+func TestAPausedProcessCostsOneSearchAHedge(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		p := newPairs(20)
+		p.twins[7][0].takes = paused
+		took, missing := p.searchTimes(t, 20)
+		require.Equal(t, []any{20*time.Millisecond + leastLate, 0}, []any{took, missing})
+		require.EqualValues(t, 1, p.twins[7][0].calls.Load())
+		require.Equal(t, []int32{10, 10}, []int32{p.twins[8][0].calls.Load(), p.twins[8][1].calls.Load()}, "healthy twins share evenly")
+	})
+}
+
+func TestASlowPairIsNotHedgedOutOfOthersBudgets(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		const searches = 1000
+		p := newPairs(20)
+		slow := p.twins[7]
+		slow[0].takes, slow[1].takes = 3*delay, 3*delay
+		p.searchTimes(t, searches)
+		require.LessOrEqual(t, int(slow[0].calls.Load()+slow[1].calls.Load()), searches+2*(searches/hedge.CallsPerHedge+savedHedges))
+	})
+}
+
+func TestAPairThatNeverAnswersCostsOnlyItsOwnShard(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		p := newPairs(20)
+		p.twins[7][0].takes, p.twins[7][1].takes = paused, paused
+		_, missing := p.searchTimes(t, 1)
+		require.Equal(t, 1, missing)
+	})
+}
+
+func TestAQueryThatIsSlowEverywhereIsNotHedged(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		p := newPairs(20)
+		for _, twins := range p.twins {
+			twins[0].takes = 50 * delay
+		}
+		p.searchTimes(t, 1)
+		for _, twins := range p.twins {
+			require.Zero(t, twins[1].calls.Load())
+		}
+	})
+}
+
+func TestTheQuickerTwinGetsMostCalls(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		p := newPairs(20)
+		p.twins[7][0].takes = 5 * time.Millisecond / 2
+		p.searchTimes(t, 1000)
+		require.InDelta(t, 1000/2*leastKept, p.twins[7][0].calls.Load(), 10)
+	})
+}
+
+func TestShardThatTwinsBothDigestCountsOnce(t *testing.T) {
+	resp := &wire.DigestResponse{Digests: []*wire.RepoDigest{{Shard: 1}, {Shard: 2}}}
+	merged := mergeDigests([]part[*wire.DigestResponse]{{resp: resp, fresh: []uint32{1}}, {resp: resp, fresh: []uint32{2}}})
+	require.Equal(t, resp.Digests, merged.Digests)
 }

@@ -3,6 +3,7 @@ package fanout
 import (
 	"context"
 	"log/slog"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -10,38 +11,41 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/spur-search/spur/internal/base/hedge"
 	"github.com/spur-search/spur/internal/wire"
 )
 
 const (
-	// A peer that leaves a ping unanswered for suspectAfter is asked last, and its calls are hedged.
-	suspectAfter = 200 * time.Millisecond
-	// A peer is given up once it has ignored a ping for minGiveUpAfter and for a quarter of the
-	// request's time. A shorter silence may only be a busy machine or a slow network.
-	minGiveUpAfter = time.Second
-	pingTimeout    = 5 * time.Second
-	// suspicion is how long a peer that failed or lost a race is asked last.
+	pingTimeout = 5 * time.Second
+	// suspicion is how long a peer that failed is asked last.
 	suspicion = time.Second
-	// mostAsked bounds the peers that one request tries for a shard.
-	mostAsked = 6
+	// paceMemory is about how many brief calls a peer's pace is the average of.
+	paceMemory = 16
+	// A peer whose pace is over slowerBy times its twin's gets less than its half of the calls. It keeps
+	// leastKept of its half, so that its pace stays known.
+	slowerBy, leastKept = 1.25, 1.0 / 8
 )
 
-// Peer is a relay or a shard process, with what is known of its health.
+// Peer is a shard process, with what is known of its health.
 type Peer struct {
-	address string
-	client  wire.ShardsClient
+	name, address string
+	client        wire.ShardsClient
 	// Down says that the catalog hasn't heard from it. It is still asked, last and briefly.
 	Down atomic.Bool
 	// These are readings of clock. muteSince is when it was sent a ping that it hasn't answered, or zero.
 	heard, suspectUntil, muteSince atomic.Int64
 	pinging                        atomic.Bool
+	// pace is how long its brief calls have lately taken, or zero before the first.
+	pace atomic.Int64
+	// hedges bounds the calls that it gets because its twin is late.
+	hedges hedge.Budget
 	// quietUntil keeps a failing peer to a line of the log now and then.
 	quietUntil atomic.Int64
 }
 
-// NewNode returns the Peer for a shard process.
-func NewNode(address string, client wire.ShardsClient) *Peer {
-	return &Peer{address: address, client: client}
+// NewPeer returns a Peer of which nothing is known yet.
+func NewPeer(name, address string, client wire.ShardsClient) *Peer {
+	return &Peer{name: name, address: address, client: client}
 }
 
 var started = time.Now()
@@ -52,7 +56,7 @@ func clock() time.Duration { return time.Since(started) }
 func (p *Peer) suspect() { p.suspectUntil.Store(int64(clock() + suspicion)) }
 
 var failures = promauto.NewCounter(prometheus.CounterOpts{
-	Name: "spur_fanout_failures_total", Help: "Calls to a relay or a shard process that failed or got no answer in time. The log names the peer and the cause.",
+	Name: "spur_fanout_failures_total", Help: "Calls to a shard process that failed or got no answer in time. The log names the peer and the cause.",
 })
 
 func (p *Peer) noteFailure(err error) {
@@ -69,7 +73,16 @@ func (p *Peer) hear() {
 	p.muteSince.Store(0)
 }
 
-// ping tells a peer that is gone from one that is busy with a long query, by asking it for nothing.
+// notePace takes the time of a brief call. One of two that race may be lost, which does no harm.
+func (p *Peer) notePace(took time.Duration) {
+	pace := p.pace.Load()
+	if pace == 0 {
+		pace = int64(took)
+	}
+	p.pace.Store(pace + (int64(took)-pace)/paceMemory)
+}
+
+// ping tells a peer that is gone or stalled from one that is busy with a long query, by asking it for nothing.
 func (p *Peer) ping() {
 	if p.pinging.Swap(true) {
 		return
@@ -79,9 +92,9 @@ func (p *Peer) ping() {
 		defer p.pinging.Store(false)
 		ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
 		defer cancel()
+		// A failure or a timeout counts as an answer: by then calls fail fast, or the map says that it is down.
 		_, _ = p.client.Lookup(ctx, &wire.LookupRequest{})
-		// After a failure or a timeout too: by then calls fail fast, or the map says that it is down.
-		p.muteSince.Store(0)
+		p.hear()
 	}()
 }
 
@@ -92,42 +105,41 @@ func (p *Peer) muteFor(now time.Duration) time.Duration {
 	return 0
 }
 
-const mostDoubt = 2
-
 // doubt ranks peers: the least is asked first.
 func (p *Peer) doubt(now time.Duration) int {
 	switch {
 	case p.Down.Load():
-		return mostDoubt
-	case int64(now) < p.suspectUntil.Load(), p.muteFor(now) > suspectAfter:
+		return 2
+	case int64(now) < p.suspectUntil.Load(), p.muteSince.Load() != 0:
 		return 1
 	}
 	return 0
 }
 
-// Route lists the peers that can answer for a shard.
+// Route lists the peers that can answer for a shard, by replica index.
 type Route struct {
-	// Peers share the load.
 	Peers []*Peer
-	// Spares are asked only when those fail.
-	Spares []*Peer
-	// Relayed says that they are relays, which hedge and fail over for themselves.
-	Relayed bool
 }
 
 // order returns the peers in the order in which to ask them.
 func (r *Route) order(rotation uint64, now time.Duration) []*Peer {
-	first := int(rotation % uint64(max(1, len(r.Peers))))
-	peers := make([]*Peer, 0, min(mostAsked, len(r.Peers)+len(r.Spares)))
-	for doubt := 0; len(peers) < cap(peers) && doubt <= mostDoubt; doubt++ {
-		for _, some := range [][]*Peer{r.Peers[first:], r.Peers[:first], r.Spares} {
-			for _, peer := range some {
-				// Its doubt may change between passes, and it must be listed even so.
-				if len(peers) < cap(peers) && peer.doubt(now) <= doubt && !slices.Contains(peers, peer) {
-					peers = append(peers, peer)
-				}
-			}
-		}
+	first := int(rotation % uint64(len(r.Peers)))
+	peers := slices.Concat(r.Peers[first:], r.Peers[:first])
+	if len(peers) > 1 && passesOn(peers[0], peers[1], rotation) {
+		peers[0], peers[1] = peers[1], peers[0]
 	}
+	slices.SortStableFunc(peers, func(a, b *Peer) int { return a.doubt(now) - b.doubt(now) })
 	return peers
+}
+
+// passesOn reports whether a slow peer leaves its turn to its twin. Machines differ severalfold in
+// speed, and a search waits for the slowest that it asks. The twin slows as it takes more, until they are level.
+func passesOn(peer, twin *Peer, rotation uint64) bool {
+	own, other := float64(peer.pace.Load()), float64(twin.pace.Load())
+	if other == 0 || own <= slowerBy*other {
+		return false
+	}
+	kept := max(leastKept, math.Pow(slowerBy*other/own, 3))
+	const goldenRatio = 0x9e3779b97f4a7c15 // Multiplying by it spreads neighbouring numbers evenly.
+	return float64(rotation*goldenRatio)/math.MaxUint64 >= kept
 }

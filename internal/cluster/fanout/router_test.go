@@ -11,8 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/spur-search/spur/internal/base/lru"
-	"github.com/spur-search/spur/internal/cluster/topology"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -25,18 +23,18 @@ type process struct {
 	answers, wholeLists atomic.Int32
 }
 
-func (p *process) Search(_ context.Context, req *wire.SearchRequest) (*wire.SearchResponse, error) {
+func (p *process) Search(_ context.Context, req *wire.SearchRequest) (*wire.Scans, error) {
 	if len(req.View.Reader.GetLists()) > 0 {
 		p.wholeLists.Add(1)
 	} else if req.View.Reader != nil && p.wholeLists.Load() == 0 {
 		return nil, ErrUnknownLists
 	}
 	p.answers.Add(1)
-	return &wire.SearchResponse{Answered: req.Shards}, nil
+	return &wire.Scans{Answered: req.Shards}, nil
 }
 
-// newTree starts processes of four shards each that relay for each other, and returns a gateway's way to them.
-func newTree(t *testing.T, count int) (gateway *Router, processes []*process, shards []uint32) {
+// newCluster starts processes of four shards each, and returns a gateway's way to them.
+func newCluster(t *testing.T, count int) (gateway *Router, processes []*process, shards []uint32) {
 	trust, err := rpc.NewTrust(rpc.NewSecret())
 	require.NoError(t, err)
 	pool := trust.NewPool()
@@ -44,41 +42,33 @@ func newTree(t *testing.T, count int) (gateway *Router, processes []*process, sh
 	t.Cleanup(serving.Wait)
 	t.Cleanup(pool.Close)
 	m := &wire.Map{Cluster: &wire.Cluster{Shards: uint32(2 * count), Replicas: 2}}
-	var routers []*Router
 	for i := range count {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
-		p, router := &process{server: trust.NewServer()}, NewRouter(pool)
-		router.Hedge = slowHedge // A busy machine mustn't add calls.
+		p := &process{server: trust.NewServer()}
 		wire.RegisterShardsServer(p.server, p)
-		RegisterRelayed(p.server, router)
 		serving.Go(func() { _ = p.server.Serve(listener) })
 		t.Cleanup(p.server.Stop)
-		processes, routers = append(processes, p), append(routers, router)
+		processes = append(processes, p)
 		m.Nodes = append(m.Nodes, &wire.Node{Name: fmt.Sprint(i), Machine: fmt.Sprint(i), Address: listener.Addr().String()})
 	}
 	for shard := range m.Cluster.Shards {
 		shards = append(shards, shard)
 		m.Placements = append(m.Placements, &wire.Placement{Shard: shard, Nodes: []string{fmt.Sprint(shard / 4), fmt.Sprint(int(shard/4) + count/2)}})
 	}
-	shape := topology.New(m)
-	for i, router := range routers {
-		router.Direct(shape.Briefing(fmt.Sprint(i)).Neighbours)
-	}
 	gateway = NewRouter(pool)
-	gateway.Hedge = slowHedge
-	gateway.ThroughMembers(shape, len(shards))
+	gateway.Adopt(m)
 	return gateway, processes, shards
 }
 
 func searchAll(t *testing.T, gateway *Router, shards []uint32, view *wire.View) {
-	resp, err := gateway.Search(t.Context(), &wire.SearchRequest{View: view, Shards: shards, Limit: 10})
-	require.NoError(t, err)
+	view.Background = true // A busy machine then adds no calls, and moves none.
+	resp := gateway.Search(t.Context(), &wire.SearchRequest{View: view, Shards: shards, Limit: 10})
 	require.Equal(t, shards, slices.Sorted(slices.Values(resp.Answered)))
 }
 
 func TestLongReaderListsReachEachProcessOnce(t *testing.T) {
-	gateway, processes, shards := newTree(t, 50)
+	gateway, processes, shards := newCluster(t, 50)
 	const searches = 40
 	for user := range uint64(searches) {
 		searchAll(t, gateway, shards, &wire.View{User: user, Reader: &wire.Caller{Lists: make([]byte, 200_000), ListsHash: []byte("hash")}})
@@ -91,21 +81,23 @@ func TestLongReaderListsReachEachProcessOnce(t *testing.T) {
 
 func TestALongSetOfDamagedRepositoriesIsSentOnlyIfAskedFor(t *testing.T) {
 	whole := &wire.View{Damaged: &wire.RepoSet{Repos: make([]byte, 200_000), Hash: []byte("hash")}}
-	peer := listCache{lru.New[string, []byte](CachedListBytes)}
 	sent := 0
 	for range 10 {
-		got, err := withView(whole, func(view *wire.View) (*wire.View, error) {
+		_, err := withView(newViews(whole), func(view *wire.View) (*wire.View, error) {
+			require.Equal(t, whole.Damaged.Hash, view.Damaged.Hash)
 			sent += len(view.Damaged.Repos)
-			return view, peer.complete(view)
+			if sent == 0 {
+				return nil, ErrUnknownLists
+			}
+			return view, nil
 		})
 		require.NoError(t, err)
-		require.Equal(t, whole.Damaged.Repos, got.Damaged.Repos)
 	}
 	require.Equal(t, len(whole.Damaged.Repos), sent)
 }
 
-func TestNoShardIsMissingWithHalfTheRelaysDead(t *testing.T) {
-	gateway, processes, shards := newTree(t, 50)
+func TestNoShardIsMissingWithHalfTheProcessesDead(t *testing.T) {
+	gateway, processes, shards := newCluster(t, 50)
 	for _, p := range processes[:25] {
 		p.server.Stop()
 	}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -14,18 +16,26 @@ import (
 )
 
 const (
-	// stragglerFactor is how many times the median call a call may take before it is hedged.
-	stragglerFactor = 3
-	// After longSilence times the hedge delay a peer is hedged even if the budget is spent.
-	longSilence = 10
-	// savedHedges is the capacity of the hedge budget. It is enough to hedge all the calls that are in
-	// flight when a peer falls silent.
-	savedHedges = 100
-	// A call to a relay is hedged after relayHedgeFactor times the usual delay, so that the relay's
-	// own hedge can act first.
-	relayHedgeFactor = 3
-	// relayDeclines is two: a second relay may reach a process that the first can't. A third is unlikely to.
-	relayDeclines = 2
+	// A brief call is late once it has taken briefFactor times its request's median call, and leastLate.
+	// Longer work varies more, and costs more to do twice.
+	briefFactor, longFactor = 2, 3
+	leastLate               = 3 * time.Millisecond
+	// Up to fewCalls, the median says too little to wait for it.
+	fewCalls = 3
+	// savedHedges is the capacity of each peer's budget. It is enough for the calls that are in flight when its twin stalls.
+	savedHedges = 10
+	// A peer that has answered nobody for pingAfter is pinged. If it then stays mute for muteHedge, its calls are hedged whatever the budget.
+	pingAfter, muteHedge = 100 * time.Millisecond, 200 * time.Millisecond
+	// A peer is given up once it has ignored a ping for minGiveUpAfter and for a quarter of the
+	// request's time. A shorter silence may only be a busy machine or a slow network.
+	minGiveUpAfter = time.Second
+)
+
+var (
+	callsMade = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "spur_fanout_calls_total", Help: "Calls to shard processes: the first for their shards, or hedges of calls that were late.",
+	}, []string{"kind"})
+	firstCalls, hedgedCalls = callsMade.WithLabelValues("first"), callsMade.WithLabelValues("hedge")
 )
 
 type response interface{ GetAnswered() []uint32 }
@@ -34,20 +44,24 @@ type response interface{ GetAnswered() []uint32 }
 type part[Resp any] struct {
 	resp  Resp
 	fresh []uint32
+	peer  *Peer
+	took  time.Duration
 }
 
 type plan struct {
+	// rotation picks among twins.
 	rotation uint64
-	hedge    time.Duration
+	// hedge is as in Spread.
+	hedge time.Duration
+	// brief says that each process has a few milliseconds of work at most.
+	brief bool
 }
 
 // group is the unanswered shards of one route.
 type group struct {
-	shards   []uint32
-	untried  []*Peer
-	calls    int // in flight
-	declines int
-	relayed  bool
+	shards  []uint32
+	untried []*Peer
+	calls   int // in flight
 	// refused lists the peers that weren't connected. Each gets one more try after all others, since it may have just restarted.
 	refused []*Peer
 }
@@ -61,78 +75,64 @@ type call[Resp any] struct {
 
 	resp Resp
 	err  error
+	took time.Duration
 }
 
 // scatterer is one request's progress. Only scatter's goroutine touches it.
 type scatterer[Resp response] struct {
 	plan
 	ctx     context.Context
-	spread  *Spread
 	ask     func(context.Context, *Peer, []uint32) (Resp, error)
 	results chan *call[Resp]
+	// review fires when it is time to look for late calls.
+	review *time.Timer
 
-	flying   []*call[Resp]
+	flying   map[*call[Resp]]struct{}
 	answered bitset.BitSet
 	parts    []part[Resp]
-	// median is how long the first half of the first calls took; zero until they have returned.
-	median     time.Duration
+	// lateAfter is how long a call may take before it is hedged. It is zero while that isn't known: a
+	// query that is slow everywhere is left alone, as under load hedging would double it.
+	lateAfter  time.Duration
 	firstCalls int
 	// muteLimit is how long a peer may ignore a ping and still be waited for.
 	muteLimit time.Duration
-	// declines is how many peers may answer without a shard before it is given up.
-	declines int
 }
 
 // scatter asks one peer for each shard, and another if that one fails, leaves the
-// shard out or is slow. It returns a little before ctx's deadline with what it has.
+// shard out or is late. It returns by ctx's deadline with what it has.
 func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards []uint32, ask func(context.Context, *Peer, []uint32) (Resp, error)) []part[Resp] {
-	ctx, cancel := Earlier(ctx)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	s := &scatterer[Resp]{plan: p, ctx: ctx, spread: spread, ask: ask, results: make(chan *call[Resp])}
-	s.muteLimit = pingTimeout
+	groups := groupByRoute(spread, p.rotation, shards)
+	s := &scatterer[Resp]{
+		plan: p, ctx: ctx, ask: ask, results: make(chan *call[Resp], len(groups)), review: time.NewTimer(p.hedge),
+		flying: make(map[*call[Resp]]struct{}, len(groups)), parts: make([]part[Resp], 0, len(groups)), muteLimit: pingTimeout,
+	}
+	defer s.review.Stop()
 	if deadline, ok := ctx.Deadline(); ok {
 		s.muteLimit = max(minGiveUpAfter, time.Until(deadline)/4)
 	}
-	groups := groupByRoute(spread, p.rotation, shards)
-	s.declines = spread.Declines
-	if len(groups) > 0 && groups[0].relayed {
-		s.hedge, s.declines = min(relayHedgeFactor*p.hedge, slowHedge), relayDeclines
-	}
 	s.launch(groups)
 	s.firstCalls = len(s.flying)
-	spread.hedges.Earn(s.firstCalls)
-	timer := time.NewTimer(s.hedge)
-	defer timer.Stop()
-	for s.waiting() {
+	firstCalls.Add(float64(s.firstCalls))
+	if s.firstCalls <= fewCalls {
+		s.lateAfter = s.hedge
+	}
+	for ctx.Err() == nil && s.waiting() {
 		select {
 		case c := <-s.results:
 			s.land(c)
-		case <-timer.C:
-			s.hedgeSlow()
-			timer.Reset(s.hedge / 2)
+		case <-s.review.C:
+			s.hedgeLate()
+			s.review.Reset(s.hedge / 2)
 		case <-ctx.Done():
-			s.noteUnanswered()
-			return s.parts
 		}
 	}
-	s.noteUnanswered()
-	for _, loser := range s.flying {
-		if loser.hedged {
-			loser.peer.suspect()
-		}
-	}
+	s.abandon()
 	return s.parts
 }
 
-// Earlier returns a context that leaves its caller time to answer before ctx's deadline.
-func Earlier(ctx context.Context) (context.Context, context.CancelFunc) {
-	deadline, ok := ctx.Deadline()
-	if !ok {
-		return context.WithCancel(ctx)
-	}
-	return context.WithTimeout(ctx, time.Until(deadline)*15/16)
-}
-
+// groupByRoute also adds to the budgets of the peers that may be asked.
 func groupByRoute(spread *Spread, rotation uint64, shards []uint32) (groups []*group) {
 	byRoute, now := map[*Route]*group{}, clock()
 	var last *Route
@@ -144,10 +144,13 @@ func groupByRoute(spread *Spread, rotation uint64, shards []uint32) (groups []*g
 		}
 		if route != last {
 			last, g = route, byRoute[route]
-			if g == nil {
-				g = &group{untried: route.order(rotation, now), relayed: route.Relayed}
-				byRoute[route] = g
-				groups = append(groups, g)
+		}
+		if g == nil {
+			g = &group{untried: route.order(rotation, now)}
+			byRoute[route] = g
+			groups = append(groups, g)
+			for _, peer := range route.Peers {
+				peer.hedges.Earn(1)
 			}
 		}
 		g.shards = append(g.shards, shard)
@@ -157,20 +160,21 @@ func groupByRoute(spread *Spread, rotation uint64, shards []uint32) (groups []*g
 
 // launch asks each group's next peer, with one call for all groups that share it.
 func (s *scatterer[Resp]) launch(groups []*group) {
-	from, now := len(s.flying), clock()
+	calls, now := make(map[*Peer]*call[Resp], len(groups)), clock()
 	for _, g := range groups {
-		if len(g.shards) == 0 || len(g.untried) == 0 || g.declines >= s.declines {
+		if len(g.shards) == 0 || len(g.untried) == 0 {
 			continue
 		}
 		peer := g.untried[0]
-		g.untried, g.calls = g.untried[1:], g.calls+1
-		if i := slices.IndexFunc(s.flying[from:], func(c *call[Resp]) bool { return c.peer == peer }); i >= 0 {
-			s.flying[from+i].groups = append(s.flying[from+i].groups, g)
-		} else {
-			s.flying = append(s.flying, &call[Resp]{peer: peer, groups: []*group{g}, began: now})
+		g.untried = g.untried[1:]
+		g.calls++
+		if calls[peer] == nil {
+			calls[peer] = &call[Resp]{peer: peer, began: now}
 		}
+		calls[peer].groups = append(calls[peer].groups, g)
 	}
-	for _, c := range s.flying[from:] {
+	for _, c := range calls {
+		s.flying[c] = struct{}{}
 		var shards []uint32
 		ctx := s.ctx
 		for _, g := range c.groups {
@@ -179,25 +183,34 @@ func (s *scatterer[Resp]) launch(groups []*group) {
 				ctx = mux.Insist(s.ctx)
 			}
 		}
-		go func() {
-			c.resp, c.err = s.ask(ctx, c.peer, shards)
-			if c.err == nil {
-				c.peer.hear()
-			}
-			select {
-			case s.results <- c:
-			case <-s.ctx.Done():
-			}
-		}()
+		go s.send(ctx, c, shards)
+	}
+}
+
+func (s *scatterer[Resp]) send(ctx context.Context, c *call[Resp], shards []uint32) {
+	c.resp, c.err = s.ask(ctx, c.peer, shards)
+	c.took = clock() - c.began
+	if c.err == nil {
+		c.peer.hear()
+	}
+	select {
+	case s.results <- c:
+	case <-s.ctx.Done():
 	}
 }
 
 // waiting reports whether some call is still worth waiting for.
 func (s *scatterer[Resp]) waiting() bool {
-	return slices.ContainsFunc(s.flying, func(c *call[Resp]) bool {
-		givenUp := c.hedged && s.gone(c.peer)
-		return !givenUp && c.needed()
-	})
+	for c := range s.flying {
+		if c.needed() && !s.givesUp(c, clock()) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *scatterer[Resp]) givesUp(c *call[Resp], now time.Duration) bool {
+	return c.hedged && now-c.began >= s.hedge && (c.peer.Down.Load() || c.peer.muteFor(now) > s.muteLimit)
 }
 
 // needed reports whether some of the call's shards are still unanswered.
@@ -207,38 +220,28 @@ func (c *call[Resp]) needed() bool {
 
 var errSilent = errors.New("no answer in time")
 
-// noteUnanswered records the peers that cost a request some shards, unless its caller has gone.
-func (s *scatterer[Resp]) noteUnanswered() {
-	for _, c := range s.flying {
-		if c.needed() && !errors.Is(s.ctx.Err(), context.Canceled) {
+// abandon records what the calls that are left say of their peers, unless the request's caller has gone.
+func (s *scatterer[Resp]) abandon() {
+	if errors.Is(s.ctx.Err(), context.Canceled) {
+		return
+	}
+	for c := range s.flying {
+		if c.needed() {
 			c.peer.noteFailure(errSilent)
 		}
+		if c.hedged && s.brief {
+			c.peer.notePace(clock() - c.began)
+		}
 	}
-}
-
-func (s *scatterer[Resp]) gone(peer *Peer) bool {
-	return peer.Down.Load() || peer.muteFor(clock()) > s.muteLimit
 }
 
 func (s *scatterer[Resp]) isAnswered(shard uint32) bool { return s.answered.Test(uint(shard)) }
 
 func (s *scatterer[Resp]) land(c *call[Resp]) {
-	s.flying = slices.DeleteFunc(s.flying, func(other *call[Resp]) bool { return other == c })
+	delete(s.flying, c)
 	switch {
 	case c.err == nil:
-		fresh := make([]uint32, 0, len(c.resp.GetAnswered()))
-		for _, shard := range c.resp.GetAnswered() {
-			if !s.isAnswered(shard) {
-				s.answered.Set(uint(shard))
-				fresh = append(fresh, shard)
-			}
-		}
-		if len(fresh) > 0 {
-			s.parts = append(s.parts, part[Resp]{c.resp, fresh})
-		}
-		if s.median == 0 && 2*len(s.parts) > s.firstCalls {
-			s.median = clock() - c.began
-		}
+		s.take(c)
 	case s.ctx.Err() == nil:
 		c.peer.suspect()
 		c.peer.noteFailure(c.err)
@@ -246,40 +249,78 @@ func (s *scatterer[Resp]) land(c *call[Resp]) {
 	var again []*group
 	for _, g := range c.groups {
 		g.shards = slices.DeleteFunc(g.shards, s.isAnswered)
-		if c.err == nil {
-			g.declines++
-		} else if status.Code(c.err) == codes.Unavailable && !slices.Contains(g.refused, c.peer) {
+		if status.Code(c.err) == codes.Unavailable && !slices.Contains(g.refused, c.peer) {
 			g.refused = append(g.refused, c.peer)
 			g.untried = append(g.untried, c.peer)
 		}
-		// If the call that failed was itself a hedge, the first is still slow.
+		// If the call that failed was itself a hedge, the first is still late.
 		g.calls--
-		if g.calls == 0 || c.err != nil {
+		if len(g.shards) > 0 && (g.calls == 0 || c.err != nil) {
 			again = append(again, g)
 		}
 	}
-	s.launch(again)
+	if len(again) > 0 {
+		s.launch(again)
+	}
 }
 
-// hedgeSlow hedges a call whose peer answers nobody, or that lags its fellows. A
-// query that is slow everywhere is left alone: under load, hedging would double it.
-func (s *scatterer[Resp]) hedgeSlow() {
-	var slow []*group
-	now := clock()
-	for _, c := range s.flying {
-		took, quiet := now-c.began, now-time.Duration(c.peer.heard.Load())
-		silent := quiet >= s.hedge
-		if silent && took >= s.hedge {
-			c.peer.ping()
-		}
-		if c.hedged || took < s.hedge || !silent && (s.median == 0 || took < stragglerFactor*s.median) {
-			continue
-		}
-		mute := c.peer.Down.Load() || c.peer.muteFor(now) > suspectAfter
-		if mute || s.spread.hedges.Spend(savedHedges) || quiet >= longSilence*s.hedge && took >= longSilence*s.hedge {
-			c.hedged = true
-			slow = append(slow, c.groups...)
+// take keeps a call's answer. The one that makes half of them sets the time by which the rest are late.
+func (s *scatterer[Resp]) take(c *call[Resp]) {
+	answered := c.resp.GetAnswered()
+	fresh := make([]uint32, 0, len(answered))
+	for _, shard := range answered {
+		if !s.isAnswered(shard) {
+			s.answered.Set(uint(shard))
+			fresh = append(fresh, shard)
 		}
 	}
-	s.launch(slow)
+	if len(fresh) == 0 {
+		return
+	}
+	s.parts = append(s.parts, part[Resp]{c.resp, fresh, c.peer, c.took})
+	if s.brief {
+		c.peer.notePace(c.took)
+	}
+	if s.firstCalls == 1 || len(s.parts) != (s.firstCalls+1)/2 {
+		return
+	}
+	s.lateAfter = max(s.hedge, longFactor*c.took)
+	if s.brief {
+		s.lateAfter = max(leastLate, briefFactor*c.took)
+	}
+	s.review.Reset(min(s.lateAfter-c.took, s.hedge))
+}
+
+// hedgeLate asks the twins of late peers, within the twins' budgets, and of mute ones in any case.
+func (s *scatterer[Resp]) hedgeLate() {
+	var late []*group
+	now := clock()
+	for c := range s.flying {
+		took, quiet := now-c.began, now-time.Duration(c.peer.heard.Load())
+		if min(took, quiet) >= pingAfter {
+			c.peer.ping()
+		}
+		if c.hedged || !c.needed() {
+			continue
+		}
+		mute := c.peer.Down.Load() || c.peer.muteFor(now) > muteHedge
+		overdue := s.lateAfter > 0 && took >= s.lateAfter
+		if !mute && (!overdue || !c.affordsHedge()) {
+			continue
+		}
+		c.hedged = true
+		late = append(late, c.groups...)
+		if quiet >= took {
+			c.peer.ping() // Other requests then avoid it until its stall is over.
+		}
+	}
+	before := len(s.flying)
+	s.launch(late)
+	hedgedCalls.Add(float64(len(s.flying) - before))
+}
+
+// affordsHedge spends a hedge of the budget of the twin that would get most of it. With no twin left, a hedge is only a ping.
+func (c *call[Resp]) affordsHedge() bool {
+	largest := slices.MaxFunc(c.groups, func(a, b *group) int { return len(a.shards) - len(b.shards) })
+	return len(largest.untried) == 0 || largest.untried[0].hedges.Spend(savedHedges)
 }

@@ -25,9 +25,10 @@ import (
 	"github.com/spur-search/spur/internal/cluster/catalog"
 	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
+	"github.com/spur-search/spur/internal/cluster/fanout"
+	"github.com/spur-search/spur/internal/cluster/feeder"
 	"github.com/spur-search/spur/internal/cluster/ingest"
 	"github.com/spur-search/spur/internal/cluster/node"
-	"github.com/spur-search/spur/internal/cluster/relay"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/bundle"
@@ -43,7 +44,7 @@ const (
 	patience = time.Minute
 )
 
-// cluster is a gateway in front of a real catalog, relay and shard process, all in this process.
+// cluster is a gateway in front of a real catalog and shard process, all in this process.
 type cluster struct {
 	*testing.T
 	cfg      Config
@@ -85,7 +86,7 @@ func startWithoutShards(t *testing.T, changes ...func(*Config)) *cluster {
 	trust, err := rpc.NewTrust(rpc.NewSecret())
 	require.NoError(t, err)
 	c := &cluster{T: t, trust: trust, registry: prometheus.NewRegistry()}
-	pool, store, catalogAt, relayAt := trust.NewPool(), memstore.New(), c.listen(), c.listen()
+	pool, store, catalogAt, feederAt := trust.NewPool(), memstore.New(), c.listen(), c.listen()
 	t.Cleanup(func() { pool.Close() })
 	catalogServer := catalog.New(catalog.Config{
 		Config: leader.Config{MinNodes: 1, SnapshotAge: time.Hour, ObjectAge: time.Hour, RebuildAfter: time.Hour},
@@ -93,19 +94,20 @@ func startWithoutShards(t *testing.T, changes ...func(*Config)) *cluster {
 	})
 	c.serve(catalogAt, catalogServer.Run, catalogServer.Register)
 	catalogs := catalogclient.New(pool, []string{catalogAt.Addr().String()})
-	own, recent := relay.New(relay.Config{Catalog: catalogs, Pool: pool, Store: store}), bundle.NewRecent(1<<24)
-	c.serve(relayAt, own.Run, func(server grpc.ServiceRegistrar) {
+	shards, recent := fanout.NewRouter(pool), bundle.NewRecent(1<<24)
+	own := feeder.New(feeder.Config{Address: feederAt.Addr().String(), Catalog: catalogs, Pool: pool, Store: store, Adopt: shards.Adopt})
+	c.serve(feederAt, own.Run, func(server grpc.ServiceRegistrar) {
 		own.Register(server)
 		wire.RegisterBundlesServer(server, recent)
 	})
 	queue := admit.New()
-	c.node = node.Config{Dir: t.TempDir(), Pool: pool, Store: store, Catalog: catalogs, Relays: []string{relayAt.Addr().String()}, CheckpointEvery: time.Hour}
+	c.node = node.Config{Dir: t.TempDir(), Pool: pool, Store: store, Catalog: catalogs, CheckpointEvery: time.Hour}
 
 	c.cfg = Config{
-		Catalog: catalogs, Searcher: searcher.New(searcher.Config{Catalog: catalogs, Shards: own.Shards(), Queue: queue}), Queue: queue, Trees: tree.NewStore(store, 1<<24),
+		Catalog: catalogs, Searcher: searcher.New(searcher.Config{Catalog: catalogs, Shards: shards, Queue: queue}), Queue: queue, Trees: tree.NewStore(store, 1<<24),
 		Admin: adminTokens(t, root), Log: slog.New(slog.NewTextHandler(&c.logs, nil)), Metrics: c.registry,
 	}
-	c.cfg.Ingester = ingest.New(ingest.Config{Catalog: catalogs, Blobs: c.cfg.Searcher, Store: store, Trees: c.cfg.Trees, Recent: recent, Holder: relayAt.Addr().String()})
+	c.cfg.Ingester = ingest.New(ingest.Config{Catalog: catalogs, Blobs: c.cfg.Searcher, Store: store, Trees: c.cfg.Trees, Recent: recent, Holder: feederAt.Addr().String()})
 	for _, change := range changes {
 		change(&c.cfg)
 	}

@@ -46,7 +46,7 @@ type Config struct {
 	Blobs   Blobs
 	Store   objstore.Store
 	Trees   *tree.Store
-	// Recent gets each bundle once it is stored. Holder is the address at which relays reach it.
+	// Recent gets each bundle once it is stored. Holder is the address at which feeders reach it.
 	Recent *bundle.Recent
 	Holder string
 }

@@ -17,7 +17,7 @@ import (
 // Count implements wire.ShardsServer. A count with a budget beyond the allowance is spread over the cores.
 func (n *Node) Count(ctx context.Context, req *wire.CountRequest) (*wire.CountResponse, error) {
 	job := jobFor(req.View)
-	job.Deadline = timeToAnswer(ctx)
+	job.Deadline = stopTime(ctx, time.Duration(req.BudgetMs)*time.Millisecond)
 	cores := 1
 	if req.BudgetUs > 0 {
 		cores = max(1, int(n.Cores+0.5))

@@ -12,7 +12,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/wait"
-	"github.com/spur-search/spur/internal/cluster/relay"
+	"github.com/spur-search/spur/internal/cluster/feeder"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
@@ -79,18 +79,20 @@ func (f *feed) run(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// follow reads one history's log through one relay after another, until ctx ends, each fails or the log has moved on too far.
+// follow reads one history's log through one feeder after another, until ctx ends, each fails or the log has moved on too far.
 func (n *Node) follow(ctx context.Context, history uint64, req *wire.FollowRequest, each func(update) error) error {
 	for {
 		var stop, err error
-		n.relays.stream(ctx, func(ctx context.Context, client relayClient) error {
-			err = rpc.Listen(ctx, relay.Silence, func(ctx context.Context) (grpc.ServerStreamingClient[wire.Updates], error) {
+		n.feeders.stream(ctx, func(ctx context.Context, client wire.FeederClient) error {
+			err = rpc.Listen(ctx, feeder.Silence, func(ctx context.Context) (grpc.ServerStreamingClient[wire.Tick], error) {
 				return client.Follow(ctx, &wire.FollowRequest{After: req.After, Shards: req.Shards})
-			}, func(updates *wire.Updates) error {
-				for _, u := range updates.List {
+			}, func(tick *wire.Tick) error {
+				ticksReceived.Inc()
+				n.keepSlices(tick.Slices)
+				for _, u := range tick.Updates {
 					shards, err := u.AcceptedShards()
 					if err != nil || u.Previous() != req.After || u.History != history {
-						return errors.Join(errors.New("the relay's updates are out of order, or of another history"), err)
+						return errors.Join(errors.New("the feeder's updates are out of order, or of another history"), err)
 					}
 					stop = each(update{u, shards})
 					if stop != nil {
@@ -100,8 +102,8 @@ func (n *Node) follow(ctx context.Context, history uint64, req *wire.FollowReque
 				}
 				return nil
 			})
-			relayAtFault := stop == nil && !isExpired(err)
-			if relayAtFault {
+			feederAtFault := stop == nil && !isExpired(err)
+			if feederAtFault {
 				return err
 			}
 			return nil

@@ -21,10 +21,10 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
+	"github.com/spur-search/spur/internal/base/lru"
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
-	"github.com/spur-search/spur/internal/cluster/relay"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -45,11 +45,9 @@ type Config struct {
 	// Self gives its name, machine and address.
 	Self *wire.Node
 	// Dir is its own disk.
-	Dir     string
-	Catalog *catalogclient.Client
-	Pool    *rpc.Pool
-	// Relays lists dedicated relays. With none, the shard processes relay for each other.
-	Relays          []string
+	Dir             string
+	Catalog         *catalogclient.Client
+	Pool            *rpc.Pool
 	Store           objstore.Store
 	CheckpointEvery time.Duration
 	// ScrubEvery is how long one pass over a replica's files takes, and one over its checkpoints.
@@ -64,10 +62,10 @@ type Node struct {
 	wire.UnimplementedReplicasServer
 	wire.UnimplementedTablesServer
 	Config
-	// relay serves others, and relays picks the one that serves this process.
-	relay   *relay.Relay
-	relays  *relays
-	readers *readerCache
+	feeders *feeders
+	// delivered holds the slices that came with the log, until they are staged.
+	delivered *lru.Cache[wire.SliceKey, []byte]
+	readers   *readerCache
 	// Small pushes have a lane of their own, so they never queue behind a large one.
 	smallLane, largeLane, merges, restores *semaphore.Weighted
 	// uploading admits one checkpoint at a time, so that a slow store isn't sent ever more.
@@ -94,21 +92,17 @@ func New(config Config) *Node {
 		smallLane: semaphore.NewWeighted(smallStages), largeLane: semaphore.NewWeighted(largeBytes),
 		merges: semaphore.NewWeighted(int64(max(2, cores))), restores: semaphore.NewWeighted(restores), uploading: semaphore.NewWeighted(1),
 	}
-	n.relay = relay.New(relay.Config{Place: relay.InShardProcess, Catalog: config.Catalog, Pool: config.Pool, Store: config.Store})
-	n.relays = newRelays(config.Self.Address, config.Relays, func(address string) relayClient {
-		conn := config.Pool.Conn(address)
-		return relayClient{wire.NewRelayClient(conn), wire.NewBriefingsClient(conn)}
-	})
+	n.feeders = newFeeders(func(address string) wire.FeederClient { return wire.NewFeederClient(config.Pool.Mux(address)) })
+	n.delivered = lru.New[wire.SliceKey, []byte](deliveredBytes)
 	n.hosted.Store(&map[uint32]*host{})
 	return n
 }
 
-// Register adds its services, and its relay's, to a server.
+// Register adds its services to a server.
 func (n *Node) Register(server grpc.ServiceRegistrar) {
 	wire.RegisterShardsServer(server, n)
 	wire.RegisterReplicasServer(server, n)
 	wire.RegisterTablesServer(server, n)
-	n.relay.Register(server)
 }
 
 // Run hosts replicas until ctx ends.
@@ -116,7 +110,7 @@ func (n *Node) Run(ctx context.Context) error {
 	var background sync.WaitGroup
 	defer background.Wait()
 	background.Go(func() { n.report(ctx) })
-	background.Go(func() { _ = n.relay.Run(ctx) }) // It ends only with ctx.
+	background.Go(func() { n.feeders.discover(ctx, n.Catalog.Report) })
 	for ok := true; ok; ok = wait.Sleep(ctx, retryPause) {
 		f, err := n.loadTable(ctx)
 		if err == nil {

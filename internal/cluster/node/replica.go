@@ -237,6 +237,13 @@ func (r *replica) retire(err error) {
 	}
 }
 
+// settled reports whether it has staged and applied all that it has received.
+func (r *replica) settled() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.unstaged) == 0 && r.applied.Load() == r.received.Load()
+}
+
 func (r *replica) report() *wire.ReplicaReport {
 	stats := r.engine.Stats()
 	r.mu.Lock()

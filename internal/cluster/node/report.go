@@ -11,28 +11,34 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/internal/base/release"
-	"github.com/spur-search/spur/internal/cluster/relay"
+	"github.com/spur-search/spur/internal/cluster/feeder"
+	"github.com/spur-search/spur/internal/cluster/topology"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
 )
 
-const (
-	// A report goes out on each change, at most every reportGap after a burst, and at least every reportEvery.
-	reportGap   = 25 * time.Millisecond
-	reportBurst = 12
-	reportEvery = 300 * time.Millisecond
+// A report goes out on each change, once a tick at most, and at least every reportEvery.
+const reportEvery = 300 * time.Millisecond
+
+var (
+	feedMessages = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "spur_shard_feed_messages_total", Help: "Ticks received, reports sent, and slices asked for because no tick brought them.",
+	}, []string{"kind"})
+	ticksReceived = feedMessages.WithLabelValues("tick")
+	reportsSent   = feedMessages.WithLabelValues("report")
+	slicesFetched = feedMessages.WithLabelValues("slice")
 )
 
 var uploadingReplicas = promauto.NewGauge(prometheus.GaugeOpts{
 	Name: "spur_shard_uploading_replicas", Help: "Replicas here that upload their shard's checkpoints.",
 })
 
-// report reports progress and hears assignments, through one relay after another.
+// report reports progress and hears assignments, through one feeder after another.
 func (n *Node) report(ctx context.Context) {
 	for ctx.Err() == nil {
-		n.relays.stream(ctx, func(ctx context.Context, client relayClient) error {
-			// However it ends, the cure is another relay.
-			return rpc.Listen(ctx, relay.Silence, func(ctx context.Context) (grpc.BidiStreamingClient[wire.NodeReport, wire.Briefing], error) {
+		n.feeders.stream(ctx, func(ctx context.Context, client wire.FeederClient) error {
+			// However it ends, the cure is another feeder.
+			return rpc.Listen(ctx, feeder.BriefingSilence, func(ctx context.Context) (grpc.BidiStreamingClient[wire.NodeReport, wire.Briefing], error) {
 				stream, err := client.Brief(ctx)
 				if err == nil {
 					go n.sendReports(ctx, stream.Send)
@@ -45,13 +51,13 @@ func (n *Node) report(ctx context.Context) {
 
 func (n *Node) accept(b *wire.Briefing) error {
 	otherHistory := b.Assignment != nil && b.Assignment.Cluster.History() != n.assignment.Load().GetCluster().History()
-	if b.MapEpoch <= n.briefing.Load().GetMapEpoch() && !otherHistory {
+	signOfLife := b.MapEpoch == 0
+	if signOfLife || b.MapEpoch < n.briefing.Load().GetMapEpoch() && !otherHistory {
 		return nil
 	}
 	n.briefing.Store(b)
-	n.relays.settle(b)
+	n.feeders.settle(b.Feeders)
 	if b.Assignment != nil {
-		n.relay.RouteBy(b.Neighbours)
 		n.assignment.Store(b.Assignment)
 		n.assigned.Fire()
 		uploadingReplicas.Set(float64(len(b.Assignment.Uploads)))
@@ -60,7 +66,10 @@ func (n *Node) accept(b *wire.Briefing) error {
 }
 
 func (n *Node) sendReports(ctx context.Context, send func(*wire.NodeReport) error) {
-	for limiter := rate.NewLimiter(rate.Every(reportGap), reportBurst); limiter.Wait(ctx) == nil; {
+	ticks := rate.NewLimiter(rate.Every(n.tick()), 2*topology.TickBurst)
+	for ticks.Wait(ctx) == nil {
+		ticks.SetLimit(rate.Every(n.tick()))
+		n.awaitSettled(ctx)
 		changed := n.progress.Next()
 		report := &wire.NodeReport{Node: n.Self, Version: release.Version()}
 		for _, h := range *n.hosted.Load() {
@@ -71,6 +80,7 @@ func (n *Node) sendReports(ctx context.Context, send func(*wire.NodeReport) erro
 				report.Unrestorable = append(report.Unrestorable, h.number)
 			}
 		}
+		reportsSent.Inc()
 		if send(report) != nil {
 			return
 		}
@@ -80,6 +90,22 @@ func (n *Node) sendReports(ctx context.Context, send func(*wire.NodeReport) erro
 		case <-ctx.Done():
 		}
 	}
+}
+
+func (n *Node) tick() time.Duration { return topology.Tick(int(n.briefing.Load().GetProcesses())) }
+
+// awaitSettled lets the work that a tick brought end, if it soon does, so that one report tells of all of it.
+func (n *Node) awaitSettled(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, n.tick()/4)
+	defer cancel()
+	_ = n.progress.Until(ctx, func() bool {
+		for _, h := range *n.hosted.Load() {
+			if r := h.open.Load(); r != nil && !r.settled() {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 func (n *Node) uploads(shard uint32) bool {

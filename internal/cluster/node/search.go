@@ -80,57 +80,61 @@ func jobFor(view *wire.View) sched.Job {
 	return sched.Job{Owner: view.User, Free: cost.Allowance}
 }
 
-// timeToAnswer returns when to stop, so as to answer before ctx's caller gives up and calls the shards missing.
-func timeToAnswer(ctx context.Context) time.Time {
-	deadline, ok := ctx.Deadline()
-	if !ok {
+// stopTime returns when to stop working on a request: after its budget, unless that is zero, and in time
+// to answer before its caller gives up and calls the shards missing. It is zero if there is no such time.
+func stopTime(ctx context.Context, budget time.Duration) time.Time {
+	if deadline, ok := ctx.Deadline(); ok {
+		left := time.Until(deadline)
+		left = max(left-fanout.WayBack, left/2) // A hedge arrives late.
+		if budget == 0 || left < budget {
+			return time.Now().Add(left)
+		}
+	}
+	if budget == 0 {
 		return time.Time{}
 	}
-	return time.Now().Add(time.Until(deadline) * 7 / 8)
+	return time.Now().Add(budget)
 }
 
 // Search implements wire.ShardsServer.
-func (n *Node) Search(ctx context.Context, req *wire.SearchRequest) (*wire.SearchResponse, error) {
+func (n *Node) Search(ctx context.Context, req *wire.SearchRequest) (*wire.Scans, error) {
 	began, queued := time.Now(), sched.Queued()
 	job := jobFor(req.View)
 	if req.FurtherUs > 0 {
 		job.Free = 0
 	}
-	if req.BudgetMs > 0 {
-		job.Deadline = began.Add(time.Duration(req.BudgetMs) * time.Millisecond)
-		if latest := timeToAnswer(ctx); !latest.IsZero() && latest.Before(job.Deadline) {
-			job.Deadline = latest // A hedge arrives late.
-		}
+	job.Deadline = stopTime(ctx, time.Duration(req.BudgetMs)*time.Millisecond)
+	scans, err := n.scanAll(ctx, divide(req, int(n.Cores+0.5)), job)
+	if err != nil {
+		return nil, err
 	}
-	resp, err := n.scanAll(ctx, req, job)
-	if err != nil || len(resp.Answered) == 0 {
-		return resp, err
+	resp := &wire.Scans{List: scans}
+	for _, scan := range scans {
+		resp.Answered = append(resp.Answered, scan.Answered...)
 	}
-	resp.Load = &wire.Load{
-		Processes: 1, Queued: queued, Cores: n.Cores * float64(len(resp.Answered)) / float64(max(1, len(*n.hosted.Load()))),
-		SlowestProcess: n.Self.GetName(), SlowestUs: uint64(time.Since(began).Microseconds()),
-	}
+	asked := float64(len(resp.Answered)) / float64(max(1, len(*n.hosted.Load())))
+	resp.Load = &wire.Load{Queued: queued, Cores: n.Cores * asked, HandlerUs: uint64(time.Since(began).Microseconds())}
 	return resp, nil
 }
 
 // scanAll runs a request's scans side by side.
-func (n *Node) scanAll(ctx context.Context, req *wire.SearchRequest, job sched.Job) (*wire.SearchResponse, error) {
-	scans := divide(req, int(n.Cores+0.5))
-	if len(scans) == 1 {
-		return n.scan(ctx, scans[0], job)
-	}
-	parts := make([]*wire.SearchResponse, len(scans))
-	group, ctx := errgroup.WithContext(ctx)
-	for i, part := range scans {
-		group.Go(func() (err error) {
-			parts[i], err = n.scan(ctx, part, job)
-			return err
+func (n *Node) scanAll(ctx context.Context, requests []*wire.SearchRequest, job sched.Job) ([]*wire.SearchResponse, error) {
+	scans := make([]*wire.SearchResponse, len(requests))
+	run := func(ctx context.Context, i int) (err error) {
+		req := requests[i]
+		scans[i], err = evaluate(ctx, n, req.View, req.Shards, job, func(engines []*shard.Shard, run scan.Run) (*wire.SearchResponse, error) {
+			return scan.Search(ctx, engines, req, run)
 		})
+		return err
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
+	if len(requests) == 1 {
+		return scans, run(ctx, 0)
 	}
-	return fanout.Merge(req, parts), nil
+	group, ctx := errgroup.WithContext(ctx)
+	for i := range requests {
+		group.Go(func() error { return run(ctx, i) })
+	}
+	return scans, group.Wait()
 }
 
 // divide returns a scan for each key that shards begin after. A search that is past its allowance is spread over the cores too.
@@ -160,28 +164,13 @@ func divide(req *wire.SearchRequest, cores int) (scans []*wire.SearchRequest) {
 	return scans
 }
 
-func (n *Node) scan(ctx context.Context, req *wire.SearchRequest, job sched.Job) (*wire.SearchResponse, error) {
-	resp, err := evaluate(ctx, n, req.View, req.Shards, job, func(engines []*shard.Shard, run scan.Run) (*wire.SearchResponse, error) {
-		return scan.Search(ctx, engines, req, run)
-	})
-	// A page takes all the other shards' hits, and resumes these alone. An export keeps its shards in step.
-	if err == nil && resp.OutOfBudget && !req.Unranked {
-		resp.Stopped = make(map[uint32][]byte, len(resp.Answered))
-		for _, shard := range resp.Answered {
-			resp.Stopped[shard] = resp.Covered
-		}
-		resp.Covered = nil
-	}
-	return resp, err
-}
-
 // Fetch implements wire.ShardsServer.
 func (n *Node) Fetch(ctx context.Context, req *wire.FetchRequest) (*wire.FetchResponse, error) {
 	job := jobFor(req.View)
 	if !req.View.Background {
-		job.Deadline = timeToAnswer(ctx)
+		job.Deadline = stopTime(ctx, 0)
 	}
-	return evaluate(ctx, n, req.View, shardsOf(req.Wants), job, func(engines []*shard.Shard, run scan.Run) (*wire.FetchResponse, error) {
+	return evaluate(ctx, n, req.View, wire.ShardsOf(req.Wants), job, func(engines []*shard.Shard, run scan.Run) (*wire.FetchResponse, error) {
 		return scan.Fetch(ctx, engines, req, run)
 	})
 }

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -45,9 +44,11 @@ func (r *replica) reach(ctx context.Context, epoch uint64) bool {
 		if since == nil {
 			since = new(time.Now())
 		}
-		ctx, cancel := fanout.Earlier(ctx)
-		defer cancel()
-		ctx, cancel = context.WithDeadline(ctx, since.Add(catchUpWait))
+		left := catchUpWait - time.Since(*since)
+		if left <= 0 {
+			return false
+		}
+		ctx, cancel := context.WithDeadline(ctx, stopTime(ctx, left))
 		defer cancel()
 		if r.moved.Until(ctx, func() bool { return r.applied.Load() >= epoch }) != nil {
 			return false
@@ -59,10 +60,13 @@ func (r *replica) reach(ctx context.Context, epoch uint64) bool {
 	return r.ctx.Err() == nil
 }
 
+// cachedListBytes holds the reader lists of 80 callers who read 100,000 repositories each, or of thousands of usual ones.
+const cachedListBytes = 16 << 20
+
 // readerCache holds the long sets of views by their hash.
 type readerCache = lru.Cache[string, *roaring.Bitmap]
 
-func newReaderCache() *readerCache { return lru.New[string, *roaring.Bitmap](fanout.CachedListBytes) }
+func newReaderCache() *readerCache { return lru.New[string, *roaring.Bitmap](cachedListBytes) }
 
 func (n *Node) reader(c *wire.Caller) (access.Reader, error) {
 	lists, err := n.decodeSet(c.GetLists(), c.GetListsHash())
@@ -89,15 +93,6 @@ func (n *Node) decodeSet(raw, hash []byte) (*roaring.Bitmap, error) {
 	return set, err
 }
 
-func shardsOf(wants []*wire.Want) []uint32 {
-	shards := make([]uint32, len(wants))
-	for i, want := range wants {
-		shards[i] = want.Shard
-	}
-	slices.Sort(shards)
-	return slices.Compact(shards)
-}
-
 // Lookup implements wire.ShardsServer.
 func (n *Node) Lookup(ctx context.Context, req *wire.LookupRequest) (*wire.LookupResponse, error) {
 	resp, wants := &wire.LookupResponse{}, map[uint32][]*wire.Want{}
@@ -111,7 +106,7 @@ func (n *Node) Lookup(ctx context.Context, req *wire.LookupRequest) (*wire.Looku
 		texts = &scan.TextReader{Yield: turn.Yield}
 		resp.Work = &texts.Work
 	}
-	for _, r := range n.ready(ctx, shardsOf(req.Wants), req.History, req.Epoch) {
+	for _, r := range n.ready(ctx, wire.ShardsOf(req.Wants), req.History, req.Epoch) {
 		found, err := r.engine.Lookup(ctx, fanout.NarrowLookup(req, wants[r.number]), texts)
 		r.retire(err)
 		if err == nil {

@@ -23,8 +23,10 @@ const (
 	// largeBytes bounds the large pushes' slices that a process stages at once. It holds two of the largest
 	// files, and indexing takes several times as much.
 	largeBytes = 208 << 20
-	// firstFetch is how long a relay gets for a small slice before another is tried. It doubles each time.
+	// firstFetch is how long a feeder gets for a small slice before another is tried. It doubles each time.
 	firstFetch = 2 * time.Second
+	// deliveredBytes holds a few of the largest ticks.
+	deliveredBytes = 16 << 20
 )
 
 // staging is one push on its way into one replica.
@@ -101,6 +103,7 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 		unread.pushes = append(unread.pushes, s.staging)
 	}
 	defer r.forget(unread)
+	failures := 0
 	staged := r.retry(ctx, "stage", func() error {
 		if len(unread.unsettled()) == 0 {
 			return nil
@@ -109,13 +112,14 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 			return err
 		}
 		defer lane.Release(weight)
-		slice, err := r.fetch(ctx, shares[0].ref, timeout)
+		slice, err := r.fetch(ctx, shares[0].ref, failures, timeout)
 		if !errors.Is(err, errUnreadable) {
 			r.forget(unread)
 		} else if r.meet(unread) {
 			scrub.Found(scrub.Bundle, shares[0].ref.Object, err)
 		}
 		if err != nil {
+			failures++
 			timeout = min(2*timeout, time.Minute)
 			return err
 		}
@@ -152,23 +156,30 @@ func (r *replica) finish(s *staging) {
 	r.feed.progress.Fire()
 }
 
-func (r *replica) fetch(ctx context.Context, ref *wire.BundleRef, timeout time.Duration) (*wire.Slice, error) {
-	attempt, cancel := context.WithTimeout(ctx, timeout)
+// keepSlices holds what a tick brought. One that is pushed out before it is staged is asked for again.
+func (n *Node) keepSlices(slices []*wire.StoredSlice) {
+	for _, slice := range slices {
+		n.delivered.Add(wire.SliceKey{Object: slice.Object, Shard: slice.Shard}, slice.Data, len(slice.Data))
+	}
+}
+
+// fetch returns this shard's slice of a bundle. Each attempt asks the next feeder.
+func (r *replica) fetch(ctx context.Context, ref *wire.BundleRef, attempt int, timeout time.Duration) (*wire.Slice, error) {
+	if data, ok := r.feed.delivered.Take(wire.SliceKey{Object: ref.Object, Shard: r.number}); ok {
+		return bundle.DecodeSlice(ref, data)
+	}
+	slicesFetched.Inc()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	address, _ := r.feed.relays.pick()
-	resp, err := r.feed.relays.dial(address).ReadSlices(attempt, &wire.SlicesRequest{Bundle: ref, First: r.number, Last: r.number, Loader: r.feed.relays.loader(ref)})
-	if err != nil {
-		if ctx.Err() == nil {
-			r.feed.relays.fail(address)
-		}
+	feeders := r.feed.feeders
+	resp, err := feeders.dial(feeders.pick(attempt)).ReadSlice(ctx, &wire.SliceRequest{Bundle: ref, Shard: r.number})
+	switch {
+	case err != nil:
 		return nil, fmt.Errorf("bundle %s: %w", ref.Object, err)
-	}
-	if resp.Damaged {
+	case resp.Damaged:
 		return nil, fmt.Errorf("bundle %s: %w", ref.Object, errUnreadable)
+	case len(resp.Data) == 0:
+		return &wire.Slice{}, nil
 	}
-	raw, ok := resp.Slices[r.number]
-	if !ok {
-		return &wire.Slice{}, nil // The bundle's table, which has a checksum, lists none for this shard.
-	}
-	return bundle.DecodeSlice(ref, raw)
+	return bundle.DecodeSlice(ref, resp.Data)
 }

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -22,8 +21,10 @@ import (
 
 const (
 	tableFile = "access"
-	// tableSilence is how long a feeder may send nothing of its table before a catalog is asked.
+	// tableSilence is how long another process may send nothing of its table before a catalog is asked.
 	tableSilence = 3 * time.Second
+	// tableWait is how long a process that has no table yet keeps others waiting for it.
+	tableWait = time.Minute
 )
 
 var tablesFetched = promauto.NewCounter(prometheus.CounterOpts{
@@ -31,10 +32,10 @@ var tablesFetched = promauto.NewCounter(prometheus.CounterOpts{
 })
 
 // loadTable returns a feed whose access table is proved, and at least as new as the log was when it was called.
-// The table comes from this process's disk, or else its feeder, or else a catalog: 1,000 copies are too many for the catalogs.
+// The table comes from this process's disk, or else another's, or else a catalog: 1,000 copies are too many for the catalogs.
 func (n *Node) loadTable(ctx context.Context) (*feed, error) {
 	path := filepath.Join(n.Dir, tableFile)
-	// The feeders are known from the first assignment on.
+	// The other process is known from the first assignment on.
 	if err := n.assigned.Until(ctx, func() bool { return n.assignment.Load() != nil }); err != nil {
 		return nil, err
 	}
@@ -51,17 +52,15 @@ func (n *Node) loadTable(ctx context.Context) (*feed, error) {
 		slog.Warn("can't use the access table on disk", "reason", err)
 	}
 	tablesFetched.Inc()
-	feeders := n.briefing.Load().Feeders
-	feeders = feeders[:min(len(feeders), 2)] // The others only stand in.
-	if len(n.Relays) == 0 && len(feeders) > 0 && !slices.Contains(feeders, n.Self.Address) {
-		table, err := n.copyTable(ctx, feeders[0])
+	if source := n.briefing.Load().TableSource; source != "" {
+		table, err := n.copyTable(ctx, source)
 		if err == nil {
 			f, err = n.prove(ctx, access.NewCache(path, table))
 		}
 		if err == nil {
 			return f, nil
 		}
-		slog.Warn("can't copy the feeder's access table", "feeder", feeders[0], "reason", err)
+		slog.Warn("can't copy another process's access table", "process", source, "reason", err)
 	}
 	table, err := n.Catalog.AccessTable(ctx)
 	if err != nil {
@@ -86,7 +85,7 @@ func (n *Node) copyTable(ctx context.Context, address string) (*access.Table, er
 
 // GetAccess implements wire.TablesServer. Until this process has its own table, it sends empty pages as signs of life.
 func (n *Node) GetAccess(_ *wire.GetAccessRequest, stream grpc.ServerStreamingServer[wire.AccessPage]) error {
-	for {
+	for began := time.Now(); time.Since(began) < tableWait; {
 		if table := n.table.Load(); table != nil {
 			return table.Copy(stream.Send)
 		}
@@ -95,6 +94,7 @@ func (n *Node) GetAccess(_ *wire.GetAccessRequest, stream grpc.ServerStreamingSe
 		}
 		wait.Sleep(stream.Context(), 2*changePause)
 	}
+	return rpc.Unavailable("this process has no access table yet")
 }
 
 // keepTable saves the table soon, then now and again, and once more when ctx ends.

@@ -21,7 +21,7 @@ const (
 	// mergers is two, so that small merges go on during a large one.
 	mergers    = 2
 	mergeEvery = time.Second
-	// saveEvery bounds what a restart must replay to about what its relay still holds.
+	// saveEvery bounds what a restart must replay to about what its feeder still holds.
 	saveEvery = 30 * time.Second
 	// exitSave is how long a process that is stopping spends on saving.
 	exitSave = 3 * time.Second

@@ -10,7 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/admit"
+	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -23,15 +25,15 @@ type barren struct {
 
 func (*barren) HoldPin(context.Context, *wire.PinRequest) error { return nil }
 
-func (b *barren) Search(_ context.Context, req *wire.SearchRequest) (*wire.SearchResponse, error) {
-	resp := &wire.SearchResponse{Answered: req.Shards, Work: &wire.Work{}}
+func (b *barren) Search(_ context.Context, req *wire.SearchRequest) *fanout.Found {
+	resp := &fanout.Found{Answered: req.Shards, Work: &wire.Work{}}
 	if req.Limit == trialHits {
 		for _, shard := range req.Shards {
 			b.asked[shard] = true
 		}
 		resp.Work.RemainingUs = uint64(b.eachShard.Microseconds()) * uint64(len(req.Shards))
 	}
-	return resp, nil
+	return resp
 }
 
 func TestAnExportIsRefusedOnlyIfAShareCouldNotFinishItInAnHour(t *testing.T) {
@@ -58,7 +60,7 @@ func TestAFetchThatTimesOutInOverloadIsNoMissingShard(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, queue := newWorld(4, 20), admit.New()
 		w.beforeFetch = func() {
-			for range 85 {
+			for range 95 {
 				time.Sleep(10 * time.Millisecond)
 				queue.Report(8, true)
 			}
@@ -68,4 +70,32 @@ func TestAFetchThatTimesOutInOverloadIsNoMissingShard(t *testing.T) {
 		_, err := New(Config{Catalog: w, Shards: w, Queue: queue}).Search(t.Context(), nil, request, &blobList{})
 		require.Equal(t, admit.ErrOverloaded, err)
 	})
+}
+
+// stalling is a world of one match a shard, half of whose shards answer nothing until a pause ends.
+type stalling struct {
+	*world
+	until time.Time
+}
+
+func (s *stalling) Count(ctx context.Context, req *wire.CountRequest) *wire.CountResponse {
+	resp := &wire.CountResponse{Answered: req.Shards}
+	if !wait.Sleep(ctx, time.Until(s.until)) {
+		resp.Answered = req.Shards[:len(req.Shards)/2]
+	}
+	for _, shard := range resp.Answered {
+		resp.Counts = append(resp.Counts, &wire.ShardCount{Shard: shard, Files: 1})
+	}
+	return resp
+}
+
+func TestACountWaitsForAPausedShardAsLongAsItsTimeoutAllows(t *testing.T) {
+	for _, shards := range []uint32{4, 2 * fewShards} {
+		synctest.Test(t, func(t *testing.T) {
+			w := &stalling{newWorld(shards, 0), time.Now().Add(9 * time.Second)}
+			counted, err := New(Config{Catalog: w, Shards: w, Queue: admit.New()}).Count(t.Context(), nil, &api.CountRequest{Query: "needle", TimeoutMS: 10_000})
+			require.NoError(t, err)
+			require.Equal(t, []any{int64(shards), true, 0}, []any{counted.Files, counted.Exact, counted.Shards.Missing})
+		})
+	}
 }

@@ -1,13 +1,13 @@
 package searcher
 
 import (
-	"cmp"
 	"context"
 	"time"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/cluster/admit"
+	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -22,6 +22,8 @@ const (
 	leastRate = 1.0 / (1 << 32)
 	// exactShare is the part of the timeout that an exact count may be expected to take.
 	exactShare = 0.5
+	// leastCount is how long shards may work on a first round, however short the timeout is.
+	leastCount = leastRound - fanout.WayBack
 	// mostGroups bounds the groups that a round brings from all shards together. Each takes about groupMemory.
 	mostGroups  = 1 << 19
 	groupMemory = 128
@@ -37,11 +39,8 @@ var groupings = map[string]wire.CountRequest_By{
 // Those choices rest on charged work, so that none tells of files that the caller can't read.
 type count struct {
 	*job
-	ctx      context.Context
-	ticket   *admit.Ticket
-	deadline time.Time
-	timeout  time.Duration
-	by       wire.CountRequest_By
+	*driver
+	by wire.CountRequest_By
 }
 
 // round is the answer of some shards, which looked at each location with the probability rate.
@@ -78,16 +77,13 @@ func (r round) rateFor(hits int, budget time.Duration) float64 {
 
 // Count answers a request whose defaults are filled in.
 func (s *Searcher) Count(ctx context.Context, who *wire.Credentials, req *api.CountRequest) (*api.CountResponse, error) {
-	timeout := time.Duration(req.TimeoutMS) * time.Millisecond
-	c := &count{ctx: ctx, deadline: time.Now().Add(timeout), timeout: timeout, by: groupings[req.By]}
-	queueCtx, cancel := c.queueContext()
-	defer cancel()
-	var err error
-	c.ticket, err = s.Queue.Enter(queueCtx, s.Queue.Caller(who), admit.Need{Work: cost.Request + cost.Allowance})
+	d, err := s.enter(ctx, who, time.Duration(req.TimeoutMS)*time.Millisecond, admit.Need{Work: cost.Request + cost.Allowance})
 	if err != nil {
 		return nil, err
 	}
-	defer c.ticket.Leave()
+	defer d.leave()
+	d.charged = cost.Request
+	c := &count{driver: d, by: groupings[req.By]}
 	c.job, err = s.start(ctx, &wire.BeginRequest{Credentials: who, Query: req.Query})
 	if err != nil {
 		return nil, err
@@ -97,10 +93,6 @@ func (s *Searcher) Count(ctx context.Context, who *wire.Credentials, req *api.Co
 		return nil, err
 	}
 	return c.answer(best, req.Limit)
-}
-
-func (c *count) queueContext() (context.Context, context.CancelFunc) {
-	return context.WithTimeout(c.ctx, time.Duration(float64(time.Until(c.deadline))*waitShare))
 }
 
 // share returns the work that the caller's share of the cores does in some time.
@@ -131,7 +123,7 @@ func (c *count) run() (round, error) {
 				break
 			}
 		}
-		better, failure := c.askAll(rate, best.sampleCost(rate), time.Until(c.deadline))
+		better, failure := c.askAll(rate, best.sampleCost(rate), c.timeToWork())
 		// A shard that is too slow for this round hasn't spoiled the last.
 		if failure != nil || better.OutOfBudget || len(better.Answered) < len(best.Answered) {
 			return best, c.ctx.Err()
@@ -147,7 +139,7 @@ func (c *count) firstRound() (round, error) {
 	if len(shards) > fewShards {
 		shards = c.sample()
 	}
-	trial, err := c.shrinkToFit(1, func(rate float64) (round, error) { return c.ask(shards, rate, 0, leastRound) })
+	trial, err := c.shrinkToFit(1, func(rate float64) (round, error) { return c.ask(shards, rate, 0, leastCount) })
 	if err != nil || len(shards) == len(c.shards) {
 		return trial, err
 	}
@@ -157,7 +149,7 @@ func (c *count) firstRound() (round, error) {
 		rate = trial.rateFor(c.wantedHits(), c.share(quickSample))
 	}
 	return c.shrinkToFit(rate, func(rate float64) (round, error) {
-		return c.askAll(rate, trial.sampleCost(rate), max(leastRound, time.Until(c.deadline)*2/3))
+		return c.askAll(rate, trial.sampleCost(rate), max(leastCount, c.timeToWork()*2/3))
 	})
 }
 
@@ -181,28 +173,21 @@ func (c *count) askAll(rate float64, expected, within time.Duration) (round, err
 	if c.by == wire.CountRequest_REPO || c.by == wire.CountRequest_OWNER {
 		need.Memory = min(int64(expected/cost.Group), mostGroups) * groupMemory
 	}
-	queueCtx, cancel := c.queueContext()
-	defer cancel()
-	if err := c.ticket.Reserve(queueCtx, need); err != nil {
+	if err := c.reserve(need); err != nil {
 		return round{}, err
 	}
 	// Shards differ, so each may take more than its part.
 	return c.ask(c.shards, rate, 4*max(c.affordable(), c.share(quickSample)), within)
 }
 
-// ask sends a round, and charges the caller for it. A budget of zero is each process's allowance.
+// ask sends a round, on which the shards work for at most so long. However short that is, a shard
+// has until the request's deadline to answer. A budget of zero is each process's allowance.
 func (c *count) ask(shards []uint32, rate float64, budget, within time.Duration) (round, error) {
-	ctx, cancel := context.WithTimeout(c.ctx, time.Duration(float64(within)*roundShare))
-	defer cancel()
-	parts, began := max(1, len(shards)), time.Now()
-	resp, err := c.Shards.Count(ctx, &wire.CountRequest{
+	parts := max(1, len(shards))
+	resp, _, err := roundTrip(c.driver, inHits, shards, c.Shards.Count, &wire.CountRequest{
 		View: c.begin.View, Shards: shards, By: c.by, Rate: rate, GroupsPerShard: uint32(mostGroups / parts),
-		BudgetUs: uint64(budget.Microseconds()) / uint64(parts),
+		BudgetUs: uint64(budget.Microseconds()) / uint64(parts), BudgetMs: milliseconds32(within),
 	})
-	c.ticket.Settle(cost.Request + cost.Charged(resp.GetWork()))
-	if c.tooBusy(unheard(shards, resp.GetAnswered()), began, within/2) {
-		return round{}, admit.ErrOverloaded
-	}
-	scale := float64(max(1, len(c.shards))) / float64(max(1, len(resp.GetAnswered())))
-	return round{resp, rate, scale}, cmp.Or(err, c.ctx.Err())
+	scale := float64(max(1, len(c.shards))) / float64(max(1, len(resp.Answered)))
+	return round{resp, rate, scale}, err
 }

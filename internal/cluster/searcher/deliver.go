@@ -1,9 +1,8 @@
 package searcher
 
 import (
-	"cmp"
-	"context"
 	"encoding/hex"
+	"errors"
 	"slices"
 	"time"
 
@@ -23,8 +22,8 @@ const (
 	pageMemory = 2 * pieceBytes
 	// pieceWork is about what a piece takes, at both ends.
 	pieceWork = pieceBytes * cost.AnswerByte
-	// pieceTimeout is how long a piece may wait in the queue, and then for its shard, once the answer has begun.
-	pieceTimeout = api.MaxTimeoutMS * time.Millisecond
+	// pieceTimeout is the time for each piece once the answer has begun: a search's longest, in the queue and again at its shard.
+	pieceTimeout = 2 * api.MaxTimeoutMS * time.Millisecond
 	// longestPage ends a page that is read very slowly, well before its snapshot expires.
 	longestPage = 2 * time.Minute
 )
@@ -85,7 +84,7 @@ func (p *page) deliver() error {
 			}
 			files = append(files, hit.File)
 		}
-		names, err := p.describe(p.ctx, files)
+		names, err := p.name(files)
 		if err != nil {
 			return err
 		}
@@ -102,6 +101,12 @@ func (p *page) deliver() error {
 		}
 	}
 	return p.ctx.Err()
+}
+
+// name is describe, timed as a stage of the page.
+func (p *page) name(files []*wire.File) (map[uint32]*wire.RepoName, error) {
+	defer p.stages.time(inNames)()
+	return p.describe(p.ctx, files)
 }
 
 // heldBytes is the size of the files that wait to be written.
@@ -162,22 +167,15 @@ func (p *page) fetch(wants []*wire.Want, room int) (*wire.FetchResponse, error) 
 		p.gaps.outOfBudget = true
 		return &wire.FetchResponse{OutOfBudget: true}, err
 	}
-	ctx, cancel, allowed := p.nextRound()
-	defer cancel()
-	began := time.Now()
-	resp, err := p.Shards.Fetch(ctx, &wire.FetchRequest{View: p.begin.View, Wants: wants, Detail: p.detail, MaxBytes: uint32(room)})
-	if err := cmp.Or(err, p.ctx.Err()); err != nil {
-		return nil, err
-	}
-	p.work.Add(resp.Work)
-	silent := unfetched(wants, resp)
+	req := &wire.FetchRequest{View: p.begin.View, Wants: wants, Detail: p.detail, MaxBytes: uint32(room)}
+	resp, missing, err := roundTrip(p.driver, inLines, wire.ShardsOf(wants), p.Shards.Fetch, req)
 	switch {
-	case !p.tooBusy(silent, began, allowed):
-		p.lose(silent)
-	case p.out.Size() == 0:
-		return nil, admit.ErrOverloaded
+	case errors.Is(err, admit.ErrOverloaded) && p.out.Size() > 0:
+		resp.OutOfBudget = true // It is too late to refuse.
+	case err != nil:
+		return nil, err
 	default:
-		resp.OutOfBudget = true
+		p.loseShards(roaring.Or(missing, withoutTheirFiles(wants, resp)))
 	}
 	p.gaps.outOfBudget = p.gaps.outOfBudget || resp.OutOfBudget
 	return resp, nil
@@ -197,10 +195,8 @@ func (p *page) prepareFetch() (inTime bool, err error) {
 	if time.Since(p.began) > longestPage {
 		return false, nil
 	}
-	queueCtx, cancel := context.WithTimeout(p.ctx, pieceTimeout)
-	defer cancel()
-	admitted := p.ticket.Reserve(queueCtx, admit.Need{Work: pieceWork, Background: true}) == nil
-	p.deadline = time.Now().Add(pieceTimeout)
+	p.renew(pieceTimeout)
+	admitted := p.reserve(admit.Need{Work: pieceWork, Background: true}) == nil
 	return admitted, p.ctx.Err()
 }
 
@@ -271,20 +267,23 @@ func (p *page) fetchRest(rest *wire.Want) (*wire.File, map[uint32]*wire.RepoName
 	if err != nil || len(resp.Files) == 0 {
 		return nil, nil, err
 	}
-	names, err := p.describe(p.ctx, resp.Files[:1])
+	names, err := p.name(resp.Files[:1])
 	p.settle()
 	return resp.Files[0], names, err
 }
 
-// unfetched returns the shards that failed a fetch. One that answers in time without a file that its twin found has failed too.
-func unfetched(wants []*wire.Want, resp *wire.FetchResponse) *roaring.Bitmap {
+// withoutTheirFiles returns the shards that answered in time without a file that their twins found. They have failed too.
+func withoutTheirFiles(wants []*wire.Want, resp *wire.FetchResponse) *roaring.Bitmap {
+	failed := roaring.New()
+	if resp.OutOfBudget {
+		return failed
+	}
 	got := make(map[string]bool, len(resp.Files))
 	for _, file := range resp.Files {
 		got[string(file.Blob)] = true
 	}
-	failed, answered := roaring.New(), roaring.BitmapOf(resp.Answered...)
 	for _, want := range wants {
-		if !answered.Contains(want.Shard) || !resp.OutOfBudget && !got[string(want.Blob)] {
+		if !got[string(want.Blob)] {
 			failed.Add(want.Shard)
 		}
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/search/query"
-	"github.com/spur-search/spur/internal/wire"
 )
 
 const (
@@ -58,25 +57,30 @@ func (j *job) sample() []uint32 {
 // trySample begins the search on a few shards. Placement by hash makes them a fair sample,
 // so they tell whether the page is affordable, and by which key it is full.
 func (p *page) trySample() error {
-	sample := p.sample()
-	quota := int(fanout.Quota(uint32(p.limit+1), len(sample), len(p.shards)))
-	outside := func(s *shardScan) bool { return !slices.Contains(sample, s.shard) }
-	for todo := slices.DeleteFunc(p.unfinished(), outside); len(todo) > 0 && !p.late(); {
-		req := p.request(todo)
+	var todo []*shardScan
+	for _, shard := range p.sample() {
+		if s := p.scanOf(shard); !s.done {
+			todo = append(todo, s)
+		}
+	}
+	quota := int(fanout.Quota(uint32(p.limit+1), sampleShards, len(p.shards)))
+	for len(todo) > 0 && !p.late() {
+		req := p.nextRequest(todo)
 		req.Limit, req.Inline = uint32(max(1, quota-len(p.hits))), 0
-		resp, err := p.round(todo, req)
+		found, err := p.round(inSample, req)
 		if err != nil {
 			return err
 		}
 		if len(p.hits) >= quota {
-			p.until = p.hits[quota-1].Key
+			p.cutOff = p.hits[quota-1].Key
 		}
+		asked, bound := len(todo), p.bound()
+		todo = slices.DeleteFunc(todo, func(s *shardScan) bool { return !s.stopped || !s.fallsShortOf(bound) })
 		// If only a few have stopped at the allowance, they hold some huge file, and say nothing of the other shards.
-		if p.further == 0 && 2*len(resp.Stopped) <= len(todo) {
+		if !p.pastAllowance() && 2*len(todo) <= asked {
 			return nil
 		}
-		progress := p.progress(resp)
-		todo = slices.DeleteFunc(todo, func(s *shardScan) bool { return resp.Stopped[s.shard] == nil })
+		progress := p.progress(found)
 		if len(todo) == 0 || progress.Likely() <= p.affordable() {
 			return p.goOn(progress, len(p.unfinished()))
 		}
@@ -88,21 +92,11 @@ func (p *page) trySample() error {
 }
 
 // progress sums up the search after a round.
-func (p *page) progress(resp *wire.SearchResponse) cost.Progress {
+func (p *page) progress(found *fanout.Found) cost.Progress {
 	return cost.Progress{
-		Spent: cost.Charged(&p.work), Remaining: time.Duration(resp.Work.GetRemainingUs()) * time.Microsecond,
+		Spent: cost.Charged(&p.work), Remaining: time.Duration(found.Work.GetRemainingUs()) * time.Microsecond,
 		Asked: p.asked(), Shards: len(p.scans), Hits: len(p.hits), Wanted: p.limit + 1,
 	}
-}
-
-// asked counts the shards that have been sent a round.
-func (p *page) asked() (shards int) {
-	for _, s := range p.scans {
-		if s.asked {
-			shards++
-		}
-	}
-	return shards
 }
 
 // affordable returns the most work that the page may take. A timeout under the
@@ -117,14 +111,11 @@ func (p *page) goOn(progress cost.Progress, shards int) error {
 	if tooBroad {
 		return errTooBroad(progress, cost.Limit(p.Queue.Cores(), len(p.scans), time.Second))
 	}
-	p.further = budget / time.Duration(max(1, shards))
+	p.further = max(1, budget/time.Duration(max(1, shards)))
 	if p.late() {
 		return nil
 	}
-	p.settle()
-	ctx, cancel := p.queueContext()
-	defer cancel()
-	return p.ticket.Reserve(ctx, p.needFor(budget))
+	return p.reserve(p.needFor(budget))
 }
 
 // needFor leaves a brief round in the foreground, where it doesn't wait behind its caller's exports and costly regexes.

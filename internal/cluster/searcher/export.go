@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/cluster/admit"
+	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -72,13 +74,11 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.E
 	if err != nil {
 		return nil, err
 	}
-	queueCtx, stop := context.WithTimeout(ctx, exportWait)
-	defer stop()
-	ticket, err := s.Queue.Enter(queueCtx, s.Queue.Caller(who), admit.Need{Memory: exportMemory})
+	memory, err := s.enter(ctx, who, 2*exportWait, admit.Need{Memory: exportMemory})
 	if err != nil {
 		return nil, err
 	}
-	defer ticket.Leave()
+	defer memory.leave()
 	ctx, cancel := context.WithDeadline(ctx, deadline.Add(exportGrace))
 	defer cancel()
 	j, err := s.start(ctx, &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: state.Search.Epoch})
@@ -183,8 +183,8 @@ func (e *export) rounds(ctx context.Context, shards []uint32, after []byte, plac
 		if err := e.checkDeadline(); err != nil {
 			return err
 		}
-		resp, err := e.search(ctx, expected, &wire.SearchRequest{
-			View: e.begin.View, Shards: shards, After: after, Unranked: true, CountOversized: !place.Counted,
+		resp, missing, err := e.search(ctx, expected, &wire.SearchRequest{
+			Shards: shards, After: after, Unranked: true, CountOversized: !place.Counted,
 			Limit: exportHits, Inline: exportHits, InlineBytes: exportRoundBytes, Detail: everything,
 			BudgetMs: uint32(budget.Milliseconds()), BudgetUs: uint64(work.Microseconds()),
 		})
@@ -192,7 +192,7 @@ func (e *export) rounds(ctx context.Context, shards []uint32, after []byte, plac
 			return err
 		}
 		expected = max(cost.Allowance, cost.Charged(resp.Work))
-		e.account(resp, unheard(shards, resp.Answered))
+		e.account(resp, missing)
 		place.Counted = true
 		select {
 		case out <- resp:
@@ -211,11 +211,31 @@ func (e *export) rounds(ctx context.Context, shards []uint32, after []byte, plac
 	}
 }
 
+// inStep joins a round's scans, down to the key that all have covered. So one key says how far a run of shards has got.
+func inStep(found *fanout.Found) *wire.SearchResponse {
+	joined := &wire.SearchResponse{Answered: found.Answered, Work: found.Work, Oversized: map[uint32]uint32{}}
+	for _, scan := range found.Scans {
+		joined.Hits = append(joined.Hits, scan.Hits...)
+		if len(scan.Covered) > 0 && (joined.Covered == nil || bytes.Compare(scan.Covered, joined.Covered) < 0) {
+			joined.Covered = scan.Covered
+		}
+		maps.Copy(joined.Oversized, scan.Oversized)
+		joined.Obstacles |= scan.Obstacles
+	}
+	if joined.Covered != nil {
+		joined.Hits = slices.DeleteFunc(joined.Hits, func(hit *wire.Hit) bool { return bytes.Compare(hit.Key, joined.Covered) > 0 })
+	}
+	joined.Hits = inOrder(joined.Hits)
+	return joined
+}
+
 // account notes a round's gaps.
 func (e *export) account(resp *wire.SearchResponse, silent *roaring.Bitmap) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.gaps.missing.Or(silent)
-	e.gaps.oversized += countOversized(resp)
+	for _, files := range resp.Oversized {
+		e.gaps.oversized += int(files)
+	}
 	e.gaps.obstacles |= query.Obstacles(resp.Obstacles)
 }

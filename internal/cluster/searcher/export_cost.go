@@ -1,10 +1,11 @@
 package searcher
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/cost"
@@ -22,9 +23,12 @@ const writtenByteWork = 4 * cost.TextByte
 // trialHits ends a trial. An export that finds so many at once is worth beginning, however long it is.
 const trialHits = 100
 
-// takeTurn waits in the gateway's queue for one round trip. No turn is held while the client reads.
-func (e *export) takeTurn(ctx context.Context, expected time.Duration) (*admit.Ticket, error) {
-	return e.Queue.Enter(ctx, e.Queue.Caller(e.caller), admit.Need{Work: expected, Background: true})
+// takeTurn waits in the gateway's queue for one step, which then has so long. No turn is held while the client reads.
+func (e *export) takeTurn(ctx context.Context, expected, timeout time.Duration) (*driver, error) {
+	const endless = 2 * limits.ExportAge // Only the export's own deadline ends the wait.
+	turn, err := e.enter(ctx, e.caller, endless, admit.Need{Work: expected, Background: true})
+	turn.renew(timeout)
+	return turn, err
 }
 
 // payToWrite takes a turn for each piece's worth of bytes. A shard sends a file's lines once, but they are written for each of its locations.
@@ -35,32 +39,25 @@ func (e *export) payToWrite(ctx context.Context, bytes int) error {
 		return nil
 	}
 	work := time.Duration(e.unpaid) * writtenByteWork
-	ticket, err := e.takeTurn(ctx, work)
+	turn, err := e.takeTurn(ctx, work, 0)
 	if err != nil {
 		return err
 	}
-	defer ticket.Leave()
-	ticket.Settle(work)
-	e.unpaid = 0
+	turn.charged, e.unpaid = work, 0
+	turn.leave()
 	return nil
 }
 
-// search sends a round in its turn, and charges the caller for it.
-func (e *export) search(ctx context.Context, expected time.Duration, req *wire.SearchRequest) (*wire.SearchResponse, error) {
-	ticket, err := e.takeTurn(ctx, expected)
+// search sends a round in its turn. It returns the shards' answers as one, and those that are missing.
+func (e *export) search(ctx context.Context, expected time.Duration, req *wire.SearchRequest) (*wire.SearchResponse, *roaring.Bitmap, error) {
+	turn, err := e.takeTurn(ctx, expected, 2*time.Duration(req.BudgetMs)*time.Millisecond+exportSlack)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	defer ticket.Leave()
-	round, cancel := context.WithTimeout(ctx, 2*time.Duration(req.BudgetMs)*time.Millisecond+exportSlack)
-	defer cancel()
-	resp, err := e.Shards.Search(round, req)
-	if err := cmp.Or(err, ctx.Err()); err != nil {
-		return nil, err
-	}
-	e.report(resp)
-	ticket.Settle(cost.Request + cost.Lookups(len(req.View.Query), len(req.Shards)) + cost.Charged(resp.Work))
-	return resp, nil
+	defer turn.leave()
+	turn.charged = cost.Request
+	found, missing, err := e.scan(turn, inHits, req)
+	return inStep(found), missing, err
 }
 
 // checkAffordable refuses an export that the caller's share couldn't finish within an export's greatest age.
@@ -70,8 +67,8 @@ func (e *export) checkAffordable(ctx context.Context) error {
 	}
 	var takes time.Duration
 	for _, trial := range exportTrials {
-		resp, err := e.search(ctx, trial, &wire.SearchRequest{
-			View: e.begin.View, Shards: e.sample(), Unranked: true, Limit: trialHits,
+		resp, _, err := e.search(ctx, trial, &wire.SearchRequest{
+			Shards: e.sample(), Unranked: true, Limit: trialHits,
 			BudgetUs: uint64(trial.Microseconds()), BudgetMs: uint32(exportRound.Milliseconds()),
 		})
 		if err != nil {

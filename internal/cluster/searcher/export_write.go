@@ -7,7 +7,6 @@ import (
 	"encoding/hex"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -132,18 +131,16 @@ func (e *export) writePieces(ctx context.Context, piece *wire.File) (whole bool,
 
 // fetch returns nil, and counts the shard as missing, if it doesn't answer.
 func (e *export) fetch(ctx context.Context, want *wire.Want) (*wire.File, error) {
-	ticket, err := e.takeTurn(ctx, pieceWork)
+	turn, err := e.takeTurn(ctx, pieceWork, 3*exportSlack)
 	if err != nil {
 		return nil, err
 	}
-	defer ticket.Leave()
-	round, cancel := context.WithTimeout(ctx, 3*exportSlack)
-	defer cancel()
-	resp, err := e.Shards.Fetch(round, &wire.FetchRequest{View: e.begin.View, Wants: []*wire.Want{want}, Detail: everything, MaxBytes: pieceBytes})
+	defer turn.leave()
+	req := &wire.FetchRequest{View: e.begin.View, Wants: []*wire.Want{want}, Detail: everything, MaxBytes: pieceBytes}
+	resp, _, err := roundTrip(turn, inLines, []uint32{want.Shard}, e.Shards.Fetch, req)
 	if err != nil {
 		return nil, err
 	}
-	ticket.Settle(cost.Call + cost.Charged(resp.Work))
 	if len(resp.Files) == 0 {
 		e.mu.Lock()
 		defer e.mu.Unlock()

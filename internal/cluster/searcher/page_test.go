@@ -24,6 +24,7 @@ type world struct {
 	Catalog
 	fanout.Shards
 	shards uint32
+	query  string
 	// keys is in order.
 	keys        [][]byte
 	down        map[uint32]bool
@@ -31,7 +32,7 @@ type world struct {
 }
 
 func newWorld(shards uint32, files int) *world {
-	w := &world{shards: shards, down: map[uint32]bool{}, beforeFetch: func() {}}
+	w := &world{shards: shards, query: "needle", down: map[uint32]bool{}, beforeFetch: func() {}}
 	for i := range files {
 		id := blob.ID(sha1.Sum(fmt.Append(nil, i)))
 		w.keys = append(w.keys, append([]byte{0, byte(i % 3)}, id[:]...))
@@ -50,21 +51,35 @@ func (w *world) Describe(context.Context, *wire.BeginResponse, []uint32) ([]*wir
 	return []*wire.RepoName{{Id: 1, Name: "o/a", Commit: "1"}}, nil
 }
 
-func (w *world) Search(_ context.Context, req *wire.SearchRequest) (*wire.SearchResponse, error) {
-	resp := &wire.SearchResponse{Answered: slices.DeleteFunc(slices.Clone(req.Shards), func(shard uint32) bool { return w.down[shard] })}
-	for _, key := range w.keys {
-		if slices.Contains(resp.Answered, w.shardOf(key)) && bytes.Compare(key, req.After) > 0 && (req.Until == nil || bytes.Compare(key, req.Until) <= 0) {
-			resp.Hits = append(resp.Hits, &wire.Hit{Key: key})
-			if len(resp.Hits) == int(req.Limit) {
-				resp.Covered = key
+// Search scans runs of four shards, as processes that hold them would.
+func (w *world) Search(_ context.Context, whole *wire.SearchRequest) *fanout.Found {
+	found := &fanout.Found{}
+	for shards := range slices.Chunk(whole.Shards, 4) {
+		req := fanout.Narrow(whole, shards)
+		scan := &wire.SearchResponse{Answered: slices.DeleteFunc(slices.Clone(shards), func(shard uint32) bool { return w.down[shard] })}
+		for _, key := range w.keys {
+			shard := w.shardOf(key)
+			if !slices.Contains(scan.Answered, shard) {
+				continue
+			}
+			after, resumed := req.Resume[shard]
+			if !resumed {
+				after = req.After
+			}
+			if bytes.Compare(key, after) > 0 && (req.Until == nil || bytes.Compare(key, req.Until) <= 0) {
+				scan.Hits = append(scan.Hits, &wire.Hit{Key: key})
+			}
+			if len(scan.Hits) == int(req.Limit) {
+				scan.Covered = key
 				break
 			}
 		}
+		found.Answered, found.Scans = append(found.Answered, scan.Answered...), append(found.Scans, scan)
 	}
-	return resp, nil
+	return found
 }
 
-func (w *world) Fetch(_ context.Context, req *wire.FetchRequest) (*wire.FetchResponse, error) {
+func (w *world) Fetch(_ context.Context, req *wire.FetchRequest) *wire.FetchResponse {
 	w.beforeFetch()
 	resp := &wire.FetchResponse{}
 	for _, want := range req.Wants {
@@ -73,12 +88,12 @@ func (w *world) Fetch(_ context.Context, req *wire.FetchRequest) (*wire.FetchRes
 			resp.Files = append(resp.Files, &wire.File{Blob: want.Blob, Locations: []*wire.Location{{Repo: 1, Path: []byte("f")}}})
 		}
 	}
-	return resp, nil
+	return resp
 }
 
 func (w *world) page(t *testing.T, limit int, cursor string) (resp *api.SearchResponse, blobs []string) {
 	var out blobList
-	resp, err := New(Config{Catalog: w, Shards: w, Queue: admit.New()}).Search(t.Context(), nil, &api.SearchRequest{Query: "needle", Limit: limit, TimeoutMS: 1000, Cursor: cursor}, &out)
+	resp, err := New(Config{Catalog: w, Shards: w, Queue: admit.New()}).Search(t.Context(), nil, &api.SearchRequest{Query: w.query, Limit: limit, TimeoutMS: 1000, Cursor: cursor}, &out)
 	require.NoError(t, err)
 	resp.Results = out.results
 	for _, result := range resp.Results {
@@ -109,8 +124,11 @@ func (w *world) reachable() (blobs []string) {
 
 func TestPagesHaveNoRepeatAndNoGap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for _, shards := range []uint32{1, fewShards, fewShards + 1, 500} {
+		for i, shards := range []uint32{1, fewShards, fewShards + 1, 500, fewShards + 1, 500} {
 			w := newWorld(shards, 600)
+			if i >= 4 {
+				w.query = "/need+le/" // It begins on a sample.
+			}
 			resp, got := w.page(t, 50, "")
 			for resp.Cursor != "" {
 				require.Equal(t, []any{50, []string{api.ReasonLimit}}, []any{len(resp.Results), resp.PartialReasons})

@@ -14,6 +14,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/cost"
+	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/search/advice"
@@ -27,6 +29,8 @@ const (
 	catalogTimeout = 2 * time.Second
 	lookupTimeout  = 3 * time.Second
 	digestTimeout  = 5 * time.Minute
+	// overloadedAt is the goroutines waiting for each thread from which more requests only make all slower.
+	overloadedAt = 2
 )
 
 // Catalog is what a search needs of a catalogclient.Client.
@@ -58,7 +62,7 @@ func New(config Config) *Searcher {
 	return &Searcher{Config: config, slowLog: rate.NewLimiter(slowLinesPerSecond, slowLinesPerSecond)}
 }
 
-// job is what a search and an export have in common.
+// job is a query at its snapshot, with the gaps that its answer has so far.
 type job struct {
 	*Searcher
 	caller *wire.Credentials
@@ -105,19 +109,32 @@ func allShards(cluster *wire.Cluster) []uint32 {
 	return shards
 }
 
-// unheard returns the shards that were asked and did not answer.
-func unheard(asked, answered []uint32) *roaring.Bitmap {
-	silent := roaring.BitmapOf(asked...)
-	silent.AndNot(roaring.BitmapOf(answered...))
-	return silent
-}
-
 // lose counts shards as missing, and asks them no more.
 func (j *job) lose(shards *roaring.Bitmap) {
 	if !shards.IsEmpty() {
 		j.gaps.missing.Or(shards)
 		j.shards = slices.DeleteFunc(slices.Clone(j.shards), shards.Contains)
 	}
+}
+
+// scan makes a round trip of a search or an export.
+func (j *job) scan(d *driver, in stage, req *wire.SearchRequest) (*fanout.Found, *roaring.Bitmap, error) {
+	req.View = j.begin.View
+	found, missing, err := roundTrip(d, in, req.Shards, j.Shards.Search, req)
+	d.charged += time.Duration(found.Processes)*cost.Call + cost.Lookups(len(req.View.Query), len(req.Shards))
+	j.report(found)
+	return found, missing, err
+}
+
+// report tells the gateway's queue what the shards said of their cores. The gateway's own threads count too.
+func (j *job) report(found *fanout.Found) {
+	if found.Cores == 0 || len(found.Answered) == 0 {
+		return
+	}
+	cluster := j.begin.Cluster
+	cores := found.Cores / float64(len(found.Answered)) * float64(cluster.Shards*cluster.Replicas)
+	queued := max(found.Queued/float64(found.Processes), sched.Queued())
+	j.Queue.Report(cores, queued >= overloadedAt)
 }
 
 func (j *job) want(id []byte) *wire.Want {
@@ -136,7 +153,7 @@ func (s *Searcher) Lookup(ctx context.Context, cluster *wire.Cluster, epoch uint
 		req.Wants = append(req.Wants, &wire.Want{Shard: shard, Blob: id[:]})
 		asked = append(asked, shard)
 	}
-	resp, _ := s.Shards.Lookup(ctx, req) // A failure is a shard that didn't answer.
+	resp := s.Shards.Lookup(ctx, req)
 	found = make(map[blob.ID]*wire.Found, len(resp.GetFound()))
 	for _, f := range resp.GetFound() {
 		found[blob.ID(f.Blob)] = f
@@ -148,5 +165,5 @@ func (s *Searcher) Lookup(ctx context.Context, cluster *wire.Cluster, epoch uint
 func (s *Searcher) Digest(ctx context.Context, cluster *wire.Cluster, epoch uint64, first, last uint32) (*wire.DigestResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, digestTimeout)
 	defer cancel()
-	return s.Shards.Digest(ctx, &wire.DigestRequest{History: cluster.History(), Epoch: epoch, Shards: allShards(cluster), First: first, Last: last})
+	return s.Shards.Digest(ctx, &wire.DigestRequest{History: cluster.History(), Epoch: epoch, Shards: allShards(cluster), First: first, Last: last}), nil
 }

@@ -25,25 +25,33 @@ const (
 // SlowQueries returns the slowest recent searches, slowest first. It is for the admin alone.
 func (s *Searcher) SlowQueries() []api.SlowQuery { return s.slow.list(time.Now()) }
 
-func (s *Searcher) noteIfSlow(p *page, who *wire.Credentials) {
+// observe adds a page to the metrics, and if it was slow to the list and the log.
+func (s *Searcher) observe(p *page, who *wire.Credentials) {
 	took, caller, work := time.Since(p.began), string(s.Queue.Caller(who)), p.workDone()
+	p.stages.observe(took)
 	s.slow.note(api.SlowQuery{Query: p.source, TookMS: milliseconds(took), Caller: caller, Work: work}, p.began)
 	if took >= slowSearch && s.slowLog.Allow() {
 		// A query may hold a secret, so it stays out of the log.
-		slog.Info("slow search", "caller", caller, "ms", milliseconds(took), "queued_ms", milliseconds(p.ticket.Waited()), "work_ms", work.TotalMS,
-			"verified_bytes", work.VerifiedBytes, "slowest_process", work.SlowestProcess, "slowest_ms", work.SlowestMS)
+		stages := work.Stages
+		slog.Info("slow search", "caller", caller, "ms", milliseconds(took), "queued_ms", stages.QueueMS, "begin_ms", stages.BeginMS,
+			"sample_ms", stages.SampleMS, "hits_ms", stages.HitsMS, "lines_ms", stages.LinesMS, "names_ms", stages.NamesMS,
+			"work_ms", work.TotalMS, "verified_bytes", work.VerifiedBytes,
+			"slowest_process", work.SlowestProcess, "slowest_ms", work.SlowestMS, "slowest_outside_ms", work.SlowestOutsideMS)
 	}
 }
 
 func (p *page) workDone() api.Work {
+	uncharged := cost.Total(&p.work) - cost.Charged(&p.work)
 	return api.Work{
-		ChargedMS:      milliseconds(p.charge()),
-		TotalMS:        milliseconds(p.overhead() + cost.Lookups(len(p.source), 0) + cost.Total(&p.work)),
-		ShardsAsked:    p.asked(),
-		Candidates:     p.work.Candidates,
-		VerifiedBytes:  p.work.VerifiedBytes,
-		SlowestProcess: p.load.SlowestProcess,
-		SlowestMS:      float64(p.load.SlowestUs) / 1000,
+		ChargedMS:        milliseconds(p.charged),
+		TotalMS:          milliseconds(p.charged + uncharged),
+		ShardsAsked:      p.asked(),
+		Candidates:       p.work.Candidates,
+		VerifiedBytes:    p.work.VerifiedBytes,
+		SlowestProcess:   p.slowest.Process,
+		SlowestMS:        milliseconds(p.slowest.Inside),
+		SlowestOutsideMS: milliseconds(p.slowest.Took - p.slowest.Inside),
+		Stages:           p.stages.public(),
 	}
 }
 

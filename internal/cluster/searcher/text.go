@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// textTimeout is how long each piece of a text may wait in the gateway's queue, and then for its shard.
-	textTimeout = 15 * time.Second
+	// textTimeout is the time for each piece of a text, in the gateway's queue and at its shard.
+	textTimeout = 30 * time.Second
 	// firstPieceOfRange holds the 500 lines that an agent usually reads.
 	firstPieceOfRange = 64 << 10
 )
@@ -35,14 +35,11 @@ type Text struct {
 // ReadText passes each the text a piece at a time, and at least once. The last piece has More unset.
 // The caller has checked that who may read it.
 func (s *Searcher) ReadText(ctx context.Context, who *wire.Credentials, text Text, each func(*wire.Found) error) error {
-	queueCtx, cancel := context.WithTimeout(ctx, textTimeout)
-	defer cancel()
-	caller := s.Queue.Caller(who)
-	ticket, err := s.Queue.Enter(queueCtx, caller, admit.Need{Work: cost.Request, Memory: pageMemory})
+	d, err := s.enter(ctx, who, textTimeout, admit.Need{Work: cost.Request, Memory: pageMemory})
 	if err != nil {
 		return err
 	}
-	defer ticket.Leave()
+	defer d.leave()
 
 	cutter := &textCutter{FileRange: text.FileRange, line: max(1, text.StartLine)}
 	size := uint32(pieceBytes)
@@ -54,19 +51,25 @@ func (s *Searcher) ReadText(ctx context.Context, who *wire.Credentials, text Tex
 			Shard: text.Blob.Shard(text.Cluster.Shards), Blob: text.Blob[:],
 			AfterLine: uint32(cutter.line - 1), Offset: uint32(cutter.offset), LastLine: uint32(min(text.EndLine, math.MaxInt32)),
 		}
-		piece, work, err := s.readPiece(ctx, &wire.LookupRequest{
+		resp, _, err := roundTrip(d, inLines, []uint32{want.Shard}, s.Shards.Lookup, &wire.LookupRequest{
 			History: text.Cluster.History(), Epoch: text.Epoch,
-			Wants: []*wire.Want{want}, Text: true, MaxBytes: size, User: caller.ID(), Background: background,
+			Wants: []*wire.Want{want}, Text: true, MaxBytes: size, User: s.Queue.Caller(who).ID(), Background: background,
 		})
 		if err != nil {
 			return err
 		}
-		ticket.Settle(cost.Call + cost.Charged(work) + time.Duration(len(piece.Text))*sentByteWork)
+		if len(resp.Found) == 0 {
+			return ErrShardMissing
+		}
+		piece := resp.Found[0]
+		d.charged += time.Duration(len(piece.Text)) * sentByteWork
+		d.settle()
 		cutter.cut(piece)
 		if err := each(piece); err != nil || !piece.More {
 			return err
 		}
-		if err := reserve(ctx, ticket, pieceBytes*(cost.TextByte+sentByteWork), textTimeout); err != nil {
+		d.renew(textTimeout)
+		if err := d.reserve(admit.Need{Work: pieceBytes * (cost.TextByte + sentByteWork), Background: true}); err != nil {
 			return err
 		}
 	}
@@ -74,23 +77,6 @@ func (s *Searcher) ReadText(ctx context.Context, who *wire.Credentials, text Tex
 
 // sentByteWork is for sending a byte of text over two hops.
 const sentByteWork = 2 * cost.TextByte
-
-// reserve waits for the turn of some background work.
-func reserve(ctx context.Context, ticket *admit.Ticket, work, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	return ticket.Reserve(ctx, admit.Need{Work: work, Background: true})
-}
-
-func (s *Searcher) readPiece(ctx context.Context, req *wire.LookupRequest) (*wire.Found, *wire.Work, error) {
-	ctx, cancel := context.WithTimeout(ctx, textTimeout)
-	defer cancel()
-	resp, _ := s.Shards.Lookup(ctx, req) // A failure is a shard that didn't answer.
-	if len(resp.GetFound()) == 0 {
-		return nil, nil, ErrShardMissing
-	}
-	return resp.Found[0], resp.Work, nil
-}
 
 // textCutter holds a text to a range, and knows where its next piece starts.
 type textCutter struct {

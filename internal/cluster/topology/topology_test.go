@@ -25,41 +25,49 @@ func dealt(processes int) *wire.Map {
 	return m
 }
 
-func TestShapeOfAThousandMachines(t *testing.T) {
+func TestGatewaysFeedEvenlyAndTwinsApart(t *testing.T) {
 	m := dealt(1000)
-	shape, followers := New(m), map[string]int{}
-	require.Equal(t, 22, shape.Ranges())
-	for i := range shape.Ranges() {
-		require.InDelta(t, 2*23, len(shape.Members(i)), 2)
-	}
-	for _, node := range m.Nodes {
-		b := shape.Briefing(node.Name)
-		followers[b.Feeders[0]]++
-		require.Less(t, b.SizeVT(), m.SizeVT()/3)
-	}
-	require.Len(t, followers, 44)
-	for _, count := range followers {
-		require.InDelta(t, 23, count, 1)
-	}
-	for _, p := range m.Placements {
-		require.NotEqual(t, shape.Briefing(p.Nodes[0]).Feeders[0], shape.Briefing(p.Nodes[1]).Feeders[0])
-	}
-}
-
-func TestSmallClusterHasOneRange(t *testing.T) {
-	require.Equal(t, []int{1, 1, 4}, []int{New(dealt(2)).Ranges(), New(dealt(32)).Ranges(), New(dealt(34)).Ranges()})
-}
-
-func TestAProcessThatIsDownStopsFeedingAndKeepsItsUploads(t *testing.T) {
-	m := dealt(1000)
-	before := New(m).Briefing("0")
-	for _, node := range m.Nodes {
-		node.Down = node.Name == "0" || node.Address == before.Feeders[0]
-	}
 	shape := New(m)
-	require.NotContains(t, shape.Briefing("1").Feeders, before.Feeders[0])
-	require.Equal(t, before.Assignment.Shards, shape.Briefing("0").Assignment.Uploads)
-	require.Empty(t, shape.Briefing("500").Assignment.Uploads)
+	for count := 2; count <= 20; count++ {
+		var gateways []string
+		for i := range count {
+			gateways = append(gateways, fmt.Sprint("gateway", i))
+		}
+		followers := map[string]int{}
+		for _, node := range m.Nodes {
+			b := shape.Briefing(node.Name, gateways)
+			require.ElementsMatch(t, gateways, b.Feeders)
+			followers[b.Feeders[0]]++
+		}
+		for _, gateway := range gateways {
+			require.InDelta(t, 1000/count, followers[gateway], 2)
+		}
+		for _, p := range m.Placements {
+			require.NotEqual(t, shape.Briefing(p.Nodes[0], gateways).Feeders[0], shape.Briefing(p.Nodes[1], gateways).Feeders[0])
+		}
+	}
+}
+
+func TestFewProcessesCopyTheAccessTableFromACatalog(t *testing.T) {
+	m := dealt(1000)
+	m.Nodes[0].Down = true
+	shape, sources := New(m), map[string]int{}
+	for _, node := range m.Nodes[1:] {
+		sources[shape.Briefing(node.Name, nil).TableSource]++
+	}
+	require.Equal(t, 32, sources[""])
+	require.NotContains(t, sources, m.Nodes[0].Address)
+	for source := range sources {
+		require.Empty(t, shape.Briefing(source, nil).GetTableSource(), "a source waits for nobody")
+	}
+}
+
+func TestAProcessThatIsDownKeepsItsUploads(t *testing.T) {
+	m := dealt(1000)
+	m.Nodes[0].Down = true
+	shape := New(m)
+	require.Equal(t, []uint32{0, 1, 2, 3}, shape.Briefing("0", nil).Assignment.Uploads)
+	require.Empty(t, shape.Briefing("500", nil).Assignment.Uploads)
 }
 
 func TestSidesKeepARunTogether(t *testing.T) {
@@ -67,22 +75,4 @@ func TestSidesKeepARunTogether(t *testing.T) {
 	slices.Reverse(m.Placements[2].Nodes)
 	replicas := Replicas(m)
 	require.Equal(t, replicas[1], replicas[2])
-}
-
-// A gateway and a relay may have maps from before and after the cluster grew.
-func TestMembersKnowTheRangesOfAnotherMap(t *testing.T) {
-	small, large := dealt(1000), dealt(1000)
-	for i := range 300 {
-		large.Nodes = append(large.Nodes, &wire.Node{Name: fmt.Sprint("new", i)})
-	}
-	for _, pair := range [][2]*Topology{{New(small), New(large)}, {New(large), New(small)}} {
-		gateway, relay := pair[0], pair[1]
-		for i, r := range gateway.ranges {
-			for _, member := range gateway.Members(i) {
-				known := relay.Briefing(member.Name).Neighbours.Placements
-				require.LessOrEqual(t, known[0].Shard, r.part[0].Shard)
-				require.GreaterOrEqual(t, known[len(known)-1].Shard, r.part[len(r.part)-1].Shard)
-			}
-		}
-	}
 }

@@ -125,17 +125,18 @@ func CutOffs(earlier []Answer, literalsToo bool) map[string][]byte {
 func (r Replica) search(ctx context.Context, req *wire.SearchRequest, answer *Answer) ([]*wire.Hit, error) {
 	var work wire.Work
 	for {
-		resp, err := r.Shard.Search(ctx, req)
+		scans, err := r.Shard.Search(ctx, req)
 		if err != nil {
 			return nil, err
 		}
-		if len(resp.Answered) == 0 {
+		if len(scans.Answered) == 0 {
 			return nil, errors.New("the shard was missing")
 		}
+		resp := scans.List[0]
 		answer.Rounds++
 		work.Add(resp.Work)
 		answer.VerifiedBytes = work.VerifiedBytes
-		reached, stopped := resp.Stopped[0]
+		reached, stopped := resp.Covered, resp.OutOfBudget
 		if !stopped || len(resp.Hits) > 0 || len(r.Truth[req.View.Query]) > 0 {
 			answer.Whole = !stopped && len(resp.Covered) == 0 && len(req.Until) == 0
 			return resp.Hits, nil

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// leastHedge and hedgeMedians say when a relay asks a straggler's twin.
+	// leastHedge and hedgeMedians say when a gateway asks a straggler's twin.
 	leastHedge, hedgeMedians = 25 * time.Millisecond, 3
 	// window is the step in which waits are shown over time.
 	window = 15 * time.Second

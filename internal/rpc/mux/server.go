@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -16,6 +18,8 @@ import (
 
 // maxCalls bounds the goroutines of one link. Services shed load, with a better error, before it is reached.
 const maxCalls = 4096
+
+var served = promauto.NewCounter(prometheus.CounterOpts{Name: "spur_calls_served_total", Help: "Calls from other Spur processes, apart from streams."})
 
 var errBusy = status.Error(codes.ResourceExhausted, "too many calls are running")
 
@@ -97,6 +101,7 @@ func within(timeout time.Duration) (context.Context, context.CancelFunc) {
 }
 
 func (c *caller) answer(ctx context.Context, id uint32, name, request []byte) outgoing {
+	served.Inc()
 	m, ok := c.methods[string(name)]
 	if !ok {
 		return failure(id, status.Errorf(codes.Unimplemented, "there is no method %q", name))

@@ -82,7 +82,7 @@ func readExactly(ctx context.Context, source Source, ref *wire.BundleRef, offset
 	return data, err
 }
 
-// cut checks each slice now, so that a relay never caches or passes on a damaged one.
+// cut checks each slice now, so that a feeder never caches or passes on a damaged one.
 func cut(body []byte, rows []row, salt frame.Salt) (map[uint32][]byte, error) {
 	slices := make(map[uint32][]byte, len(rows))
 	for _, row := range rows {

@@ -9,7 +9,7 @@ import (
 )
 
 // Recent keeps the bundles that a gateway wrote last, and serves them to
-// relays, because a small object store can't take a read from each of them.
+// feeders, because a small object store can't take a read from each of them.
 // It is safe for concurrent use.
 type Recent struct {
 	wire.UnimplementedBundlesServer

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// idleConnections is how many stay open to each host, enough for a relay's busiest moment.
+	// idleConnections is how many stay open to each host, enough for a gateway's busiest moment.
 	idleConnections = 32
 	idleTimeout     = time.Minute
 	dialTimeout     = 2 * time.Second

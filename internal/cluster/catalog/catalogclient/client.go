@@ -151,8 +151,8 @@ func (c *Client) Status(ctx context.Context, req *wire.Empty) (*wire.ClusterStat
 	return lead(ctx, c, wire.CatalogClient.Status, req)
 }
 
-// Report passes the progress of shard processes to the leader.
-func (c *Client) Report(ctx context.Context, req *wire.Reports) (*wire.Empty, error) {
+// Report passes the progress of shard processes to the leader, and returns the feeders that it knows.
+func (c *Client) Report(ctx context.Context, req *wire.Reports) (*wire.Feeders, error) {
 	return lead(ctx, c, wire.CatalogClient.Report, req)
 }
 

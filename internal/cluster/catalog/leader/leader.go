@@ -42,6 +42,7 @@ type Leader struct {
 	// These start afresh with each term.
 	since                 time.Time
 	roster                roster
+	feeders               map[string]time.Time // by address: when it last called
 	pins                  map[pin]time.Time
 	unlogged              []uint64             // the snapshots that exports have pinned since the last entry
 	ready                 map[uint64]time.Time // by push: when one replica of each shard had staged it
@@ -87,6 +88,7 @@ func (l *Leader) markBefore(now time.Time, age time.Duration) mark {
 // TakeOffice begins a term.
 func (l *Leader) TakeOffice(now time.Time) {
 	l.since, l.roster = now, roster{nodes: map[string]*node{}}
+	l.feeders = map[string]time.Time{}
 	l.pins, l.ready = map[pin]time.Time{}, map[uint64]time.Time{}
 	l.unlogged = nil
 	// Any of them may have reached its deadline since, and be waiting to be resumed.

@@ -13,7 +13,7 @@ import (
 const (
 	// quietAfter is four missed reports. Nothing waits for a quiet replica whose twin is heard.
 	quietAfter = time.Second
-	// downAfter leaves time to change relay twice. Nothing waits for a process that is down.
+	// downAfter leaves time to change feeder twice. Nothing waits for a process that is down.
 	downAfter = 3 * time.Second
 	// stalledAfter is how far a replica may trail the log and still hold pushes back.
 	stalledAfter = 8 * time.Second

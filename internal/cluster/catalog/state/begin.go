@@ -13,7 +13,7 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// longSet is the size from which a set costs a relay more to send than to name.
+// longSet is the size from which a set costs a gateway more to send than to name.
 const longSet = 1024
 
 // snapshot returns the epoch that a request asks for, or the visible one for 0.

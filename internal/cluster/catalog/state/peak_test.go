@@ -51,7 +51,7 @@ func (l distantLog) Append(ctx context.Context, after log.Position, payload, anc
 	return l.Log.Append(ctx, after, payload, anchor)
 }
 
-// traffic plays gateways and relays against one catalog, over gRPC.
+// traffic plays gateways against one catalog, over gRPC.
 type traffic struct {
 	state.Population
 	b      *testing.B

@@ -1,9 +1,8 @@
-package relay
+package feeder
 
 import (
 	"context"
 	"fmt"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -20,10 +19,8 @@ const (
 	// cachedSlices covers the seconds by which a range's processes differ in a bulk load.
 	cachedSlices = 128 << 20
 	// holderHedgeDelay is how long a gateway gets before the store is asked as well. Much
-	// less, and every relay turns to the store just when a busy gateway is writing to it most.
+	// less, and every feeder turns to the store just when a busy gateway is writing to it most.
 	holderHedgeDelay = time.Second
-	// loaderHedgeDelay is longer, since a loader must first read the whole bundle.
-	loaderHedgeDelay = 4 * time.Second
 	readTimeout      = time.Minute
 	// entryOverhead is about what a cached slice costs besides its bytes.
 	entryOverhead = 64
@@ -31,8 +28,7 @@ const (
 
 type slicesOfRange = map[uint32][]byte
 
-// sliceCache holds the slices that this relay's processes need, by bundle and range of
-// shards. It also holds whole bundles, if this relay is their loader (see topology.Loader).
+// sliceCache holds the slices that this feeder's processes need, by bundle and span of shards.
 type sliceCache struct {
 	cache  *lru.Cache[string, slicesOfRange]
 	flight singleflight.Group
@@ -42,51 +38,31 @@ func newSliceCache() *sliceCache {
 	return &sliceCache{cache: lru.New[string, slicesOfRange](cachedSlices)}
 }
 
-// ReadSlices implements wire.RelayServer.
-func (r *Relay) ReadSlices(ctx context.Context, req *wire.SlicesRequest) (*wire.SlicesResponse, error) {
-	resp := &wire.SlicesResponse{Slices: slicesOfRange{}}
-	add := func(slices slicesOfRange, err error) error {
-		for shard, slice := range slices {
-			if req.First <= shard && shard <= req.Last {
-				resp.Slices[shard] = slice
-			}
-		}
-		return err
+// ReadSlice implements wire.FeederServer.
+func (r *Feeder) ReadSlice(ctx context.Context, req *wire.SliceRequest) (*wire.SliceResponse, error) {
+	span, err := r.readSpan(ctx, req.Bundle, req.Shard)
+	if objstore.IsDamage(err) {
+		span, err = r.readAlone(ctx, req)
 	}
-	if req.AsLoader {
-		return resp, add(r.slices.once(ctx, req.Bundle.Object, func(ctx context.Context) (slicesOfRange, error) {
-			return bundle.ReadSlices(ctx, r.config.Store, req.Bundle, 0, math.MaxUint32)
-		}))
+	if objstore.IsDamage(err) {
+		return &wire.SliceResponse{Damaged: true}, nil
 	}
-	loader := req.Loader
-	if l := r.layout.Load(); l != nil && r.config.Place == InShardProcess {
-		loader = l.Loader(req.Bundle.Object)
-	}
-	for next := uint64(req.First); next <= uint64(req.Last); {
-		first, last := r.demand.span(uint32(next))
-		next = uint64(last) + 1
-		err := add(r.slices.once(ctx, fmt.Sprint(req.Bundle.Object, " ", first, last), func(ctx context.Context) (slicesOfRange, error) {
-			return r.load(ctx, &wire.SlicesRequest{Bundle: req.Bundle, First: first, Last: last, AsLoader: true}, loader)
-		}))
-		if objstore.IsDamage(err) {
-			return r.readAlone(ctx, req)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return resp, nil
+	return &wire.SliceResponse{Data: span[req.Shard]}, err
 }
 
-// readAlone reads only the slices asked for out of a damaged bundle, since the damage may be to others.
-func (r *Relay) readAlone(ctx context.Context, req *wire.SlicesRequest) (*wire.SlicesResponse, error) {
+// readSpan returns a bundle's slices for the followed shards around one shard.
+func (r *Feeder) readSpan(ctx context.Context, ref *wire.BundleRef, shard uint32) (slicesOfRange, error) {
+	first, last := r.demand.span(shard)
+	return r.slices.once(ctx, fmt.Sprint(ref.Object, " ", first, last), func(ctx context.Context) (slicesOfRange, error) {
+		return r.load(ctx, &wire.SlicesRequest{Bundle: ref, First: first, Last: last})
+	})
+}
+
+// readAlone reads only the slice asked for out of a damaged bundle, since the damage may be to others.
+func (r *Feeder) readAlone(ctx context.Context, req *wire.SliceRequest) (slicesOfRange, error) {
 	// With no size given, a small bundle that was cut short isn't asked for whole.
 	ref := &wire.BundleRef{Object: req.Bundle.Object, HeaderLength: req.Bundle.HeaderLength, Salt: req.Bundle.Salt}
-	slices, err := bundle.ReadSlices(ctx, r.config.Store, ref, req.First, req.Last)
-	if objstore.IsDamage(err) {
-		return &wire.SlicesResponse{Damaged: true}, nil
-	}
-	return &wire.SlicesResponse{Slices: slices}, err
+	return bundle.ReadSlices(ctx, r.config.Store, ref, req.Shard, req.Shard)
 }
 
 type source func(context.Context) (slicesOfRange, error)
@@ -120,19 +96,12 @@ func (c *sliceCache) once(ctx context.Context, key string, read source) (slicesO
 	}
 }
 
-// load asks the gateway that wrote a bundle, then its loader, then the store. The
-// next is asked as soon as one fails, or as well if it is slow.
-func (r *Relay) load(ctx context.Context, req *wire.SlicesRequest, loader string) (slicesOfRange, error) {
+// load asks the gateway that wrote a bundle, and the store if that fails or is slow.
+func (r *Feeder) load(ctx context.Context, req *wire.SlicesRequest) (slicesOfRange, error) {
 	var sources []source
 	if holder := req.Bundle.Holder; holder != "" {
 		sources = append(sources, func(ctx context.Context) (slicesOfRange, error) {
 			resp, err := wire.NewBundlesClient(r.config.Pool.Mux(holder)).ReadSlices(ctx, req)
-			return resp.GetSlices(), err
-		})
-	}
-	if loader != "" {
-		sources = append(sources, func(ctx context.Context) (slicesOfRange, error) {
-			resp, err := wire.NewRelayClient(r.config.Pool.Mux(loader)).ReadSlices(ctx, req)
 			return resp.GetSlices(), err
 		})
 	}
@@ -141,7 +110,7 @@ func (r *Relay) load(ctx context.Context, req *wire.SlicesRequest, loader string
 	})
 	policy := hedge.Policy{
 		Peers: len(sources), Favourite: new(atomic.Int32), Once: true,
-		Delay: holderHedgeDelay, LaterDelay: loaderHedgeDelay, Limit: readTimeout,
+		Delay: holderHedgeDelay, Limit: readTimeout,
 	}
 	return hedge.Call(ctx, policy, func(ctx context.Context, i int) (slicesOfRange, error) {
 		slices, err := sources[i](ctx)

@@ -1,4 +1,4 @@
-package relay
+package feeder
 
 import (
 	"context"
@@ -12,7 +12,7 @@ import (
 
 var (
 	failures = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "spur_relay_failures_total", Help: "A relay's failed calls to follow the log, fetch the map, forward reports or read slices. Each is tried again, or elsewhere.",
+		Name: "spur_feeder_failures_total", Help: "A gateway's failed calls to follow the log, fetch the map, forward reports or read slices. Each is tried again, or elsewhere.",
 	}, []string{"task"})
 	// failureLog keeps an outage to a line a second.
 	failureLog = rate.Sometimes{Interval: time.Second}
@@ -22,6 +22,6 @@ var (
 func noteFailure(ctx context.Context, task string, err error) {
 	if err != nil && ctx.Err() == nil {
 		failures.WithLabelValues(task).Inc()
-		failureLog.Do(func() { slog.Warn("a relay's call failed", "task", task, "error", err) })
+		failureLog.Do(func() { slog.Warn("a feeder's call failed", "task", task, "error", err) })
 	}
 }

@@ -1,4 +1,4 @@
-package relay
+package feeder
 
 import (
 	"context"
@@ -7,16 +7,14 @@ import (
 	"sort"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
-	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// keptUpdates is most of a minute at peak. A process further behind reads through to a catalog.
+// keptUpdates is about half a minute at peak. A process further behind reads through to a catalog.
 const keptUpdates = 512
 
 // feed holds the newest updates.
@@ -50,8 +48,7 @@ func decode(list []*wire.Update) ([]*update, error) {
 }
 
 // filter leaves out the accepted pushes that touch none of these shards.
-func filter(updates []*update, shards *roaring.Bitmap) *wire.Updates {
-	filtered := &wire.Updates{}
+func filter(updates []*update, shards *roaring.Bitmap) (filtered []*wire.Update) {
 	for _, u := range updates {
 		own := &wire.Update{
 			History: u.History, Epoch: u.Epoch, Skipped: u.Skipped, Hash: u.Hash, Parent: u.Parent, Visible: u.Visible, SnapshotHorizon: u.SnapshotHorizon,
@@ -62,13 +59,13 @@ func filter(updates []*update, shards *roaring.Bitmap) *wire.Updates {
 				own.Accepted = append(own.Accepted, push)
 			}
 		}
-		filtered.List = append(filtered.List, own)
+		filtered = append(filtered, own)
 	}
 	return filtered
 }
 
 // followLog follows from the newest entry, and does so again if it ever falls off the log's end.
-func (r *Relay) followLog(ctx context.Context) {
+func (r *Feeder) followLog(ctx context.Context) {
 	for f := &r.feed; ctx.Err() == nil; wait.Sleep(ctx, signOfLife/10) {
 		begin, err := r.config.Catalog.Begin(ctx, &wire.BeginRequest{})
 		if err != nil {
@@ -120,51 +117,4 @@ func (f *feed) after(epoch uint64) ([]*update, bool) {
 		return nil, false
 	}
 	return slices.Clip(f.updates[next:]), true
-}
-
-var errCaughtUp = errors.New("the follower has reached the kept updates")
-
-// Follow implements wire.RelayServer.
-func (r *Relay) Follow(req *wire.FollowRequest, stream grpc.ServerStreamingServer[wire.Updates]) error {
-	defer r.demand.open(req.Shards)()
-	ctx, shards, after := stream.Context(), roaring.BitmapOf(req.Shards...), req.After
-	send := func(updates []*update) error {
-		if len(updates) > 0 {
-			after = updates[len(updates)-1].Epoch
-		}
-		return stream.Send(filter(updates, shards))
-	}
-	readThrough := func(list []*wire.Update) error {
-		updates, err := decode(list)
-		if err == nil {
-			err = send(updates)
-		}
-		if _, kept := r.feed.after(after); kept && err == nil {
-			return errCaughtUp
-		}
-		return err
-	}
-	for {
-		var err error
-		grew := r.feed.grew.Next()
-		switch updates, kept := r.feed.after(after); {
-		case !kept:
-			err = r.config.Catalog.Follow(ctx, after, readThrough)
-		case len(updates) > 0:
-			err = send(updates)
-		default:
-			select {
-			case <-grew:
-			case <-ctx.Done():
-				err = ctx.Err()
-			case <-time.After(signOfLife):
-				if r.feed.heard.recent() {
-					err = send(nil)
-				}
-			}
-		}
-		if err != nil && !errors.Is(err, errCaughtUp) {
-			return err
-		}
-	}
 }

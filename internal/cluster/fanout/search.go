@@ -1,0 +1,106 @@
+package fanout
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/spur-search/spur/internal/wire"
+)
+
+var (
+	callSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "spur_shard_call_seconds", Help: "The time of a search's call to one shard process: inside its handler, and outside, on the network and in queues.",
+		Buckets: prometheus.ExponentialBuckets(0.000125, math.Sqrt2, 28),
+	}, []string{"where"})
+	insideSeconds, outsideSeconds = callSeconds.WithLabelValues("inside"), callSeconds.WithLabelValues("outside")
+)
+
+// Found is the answer to a round of a search.
+type Found struct {
+	Answered []uint32
+	// Scans each say how far some of those shards were searched. Twins may both have scanned a shard.
+	Scans []*wire.SearchResponse
+	Work  *wire.Work
+	// Processes counts those that answered. Cores and Queued sum up their wire.Loads.
+	Processes     int
+	Cores, Queued float64
+	// Slowest is the call that took longest.
+	Slowest Wait
+}
+
+// Wait is the time that a call to a process took, and how much of that was inside its handler.
+type Wait struct {
+	Process      string
+	Took, Inside time.Duration
+}
+
+// GetAnswered and GetWork are what Found has in common with the other answers.
+func (f *Found) GetAnswered() []uint32 { return f.Answered }
+
+// GetWork returns the work of all the scans.
+func (f *Found) GetWork() *wire.Work { return f.Work }
+
+// Search implements Shards.
+func (s *Spread) Search(ctx context.Context, req *wire.SearchRequest) *Found {
+	p, views := s.plan(req.View), newViews(req.View)
+	p.brief = p.brief && req.FurtherUs == 0
+	parts := scatter(ctx, s, p, req.Shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.Scans, error) {
+		return withView(views, func(view *wire.View) (*wire.Scans, error) {
+			part := Narrow(req, shards)
+			part.View = view
+			return peer.client.Search(ctx, part)
+		})
+	})
+	found := &Found{Work: &wire.Work{}, Processes: len(parts), Answered: make([]uint32, 0, len(req.Shards))}
+	for _, part := range parts {
+		found.Answered = append(found.Answered, part.fresh...)
+		found.Scans = append(found.Scans, part.resp.List...)
+		for _, scan := range part.resp.List {
+			found.Work.Add(scan.Work)
+		}
+		load := part.resp.Load
+		found.Cores += load.GetCores()
+		found.Queued += load.GetQueued()
+
+		inside := time.Duration(load.GetHandlerUs()) * time.Microsecond
+		insideSeconds.Observe(inside.Seconds())
+		outsideSeconds.Observe((part.took - inside).Seconds())
+		if part.took >= found.Slowest.Took {
+			found.Slowest = Wait{Process: part.peer.name, Took: part.took, Inside: inside}
+		}
+	}
+	return found
+}
+
+// Quota returns an upper bound on how many of the first limit hits come from a part of the shards.
+// Blobs are placed by hash, so that number is binomial.
+func Quota(limit uint32, part, all int) uint32 {
+	share := float64(part) / float64(all)
+	mean := float64(limit) * share
+	return min(limit, uint32(mean+3*math.Sqrt(mean*(1-share))+3))
+}
+
+// Narrow returns a request's part for some of its shards.
+func Narrow(req *wire.SearchRequest, shards []uint32) *wire.SearchRequest {
+	part := &wire.SearchRequest{
+		View: req.View, Shards: shards, Limit: Quota(req.Limit, len(shards), len(req.Shards)),
+		After: req.After, Until: req.Until, Unranked: req.Unranked,
+		BudgetUs: req.BudgetUs, FurtherUs: req.FurtherUs, BudgetMs: req.BudgetMs,
+		Inline: req.Inline, InlineBytes: shareOf(req.InlineBytes, len(shards), len(req.Shards)),
+		Detail: req.Detail, CountOversized: req.CountOversized,
+	}
+	if len(req.Resume) == 0 {
+		return part
+	}
+	part.Resume = map[uint32][]byte{}
+	for _, shard := range shards {
+		if key, ok := req.Resume[shard]; ok {
+			part.Resume[shard] = key
+		}
+	}
+	return part
+}

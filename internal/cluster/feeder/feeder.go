@@ -1,0 +1,95 @@
+// Package feeder is the part of a gateway that stands between shard processes and the rest of the cluster,
+// so that catalogs and the object store have tens of clients and not thousands. It passes the log and
+// slices to the processes that ask, and their progress back, in ticks.
+//
+// A feeder holds only caches, and any can feed any process: package topology says which should. One
+// that loses touch with the catalogs falls silent, and its processes move to another.
+package feeder
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
+	"github.com/spur-search/spur/internal/cluster/topology"
+	"github.com/spur-search/spur/internal/rpc"
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// Silence is how long a shard process waits for a sign of life with the log before it changes feeder.
+	Silence = 800 * time.Millisecond
+	// signOfLife is longer than the log's heartbeat, which normally serves as one.
+	signOfLife = 300 * time.Millisecond
+	// BriefingSilence and briefingLife are the same for briefings, which matter only while a process follows no log.
+	BriefingSilence, briefingLife = 2500 * time.Millisecond, time.Second
+	// outOfTouch outlasts an election among catalogs, which another feeder couldn't help with.
+	outOfTouch = 2 * time.Second
+)
+
+// Config connects a feeder.
+type Config struct {
+	// Address is how shard processes reach it.
+	Address string
+	Catalog *catalogclient.Client
+	Pool    *rpc.Pool
+	Store   objstore.Store
+	// Adopt is given each new map, one at a time.
+	Adopt func(*wire.Map)
+}
+
+// Feeder is safe for concurrent use.
+type Feeder struct {
+	wire.UnimplementedFeederServer
+	config Config
+	demand demand
+
+	feed    feed
+	reports reports
+	slices  *sliceCache
+	// topology is nil until the first map has come, and fellows until the leader has first answered.
+	topology atomic.Pointer[topology.Topology]
+	fellows  atomic.Pointer[[]string]
+	// rebriefed fires when either has changed.
+	rebriefed wait.Signal
+}
+
+// New returns a feeder, which serves once Run has reached a catalog.
+func New(config Config) *Feeder {
+	r := &Feeder{config: config, slices: newSliceCache()}
+	r.reports.latest = map[string]*wire.NodeReport{}
+	r.demand.followed = map[uint32]int{}
+	return r
+}
+
+// Register adds the feeder's service to a server.
+func (r *Feeder) Register(server grpc.ServiceRegistrar) { wire.RegisterFeederServer(server, r) }
+
+// Run follows the catalogs until ctx ends.
+func (r *Feeder) Run(ctx context.Context) error {
+	var loops sync.WaitGroup
+	loops.Go(func() { r.followLog(ctx) })
+	loops.Go(func() { r.followMap(ctx) })
+	loops.Go(func() { r.forwardReports(ctx) })
+	loops.Wait()
+	return nil
+}
+
+// tick returns the cluster's topology.Tick.
+func (r *Feeder) tick() time.Duration { return topology.Tick(r.topology.Load().Processes()) }
+
+// touch records when something last worked.
+type touch struct{ at atomic.Pointer[time.Time] }
+
+func (t *touch) mark() { t.at.Store(new(time.Now())) }
+
+func (t *touch) within(d time.Duration) bool {
+	at := t.at.Load()
+	return at != nil && time.Since(*at) < d
+}

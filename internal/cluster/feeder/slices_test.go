@@ -1,0 +1,115 @@
+package feeder
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/cluster/topology"
+	"github.com/spur-search/spur/internal/store/bundle"
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/store/objstore/memstore"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+type countingStore struct {
+	objstore.Store
+	gets atomic.Int32
+}
+
+func (s *countingStore) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	s.gets.Add(1)
+	return s.Store.Get(ctx, name, offset, length)
+}
+
+// ticks is a stream that hands over what is sent.
+type ticks struct {
+	grpc.ServerStream
+	ctx  context.Context
+	sent chan *wire.Tick
+}
+
+func (s ticks) Context() context.Context { return s.ctx }
+
+func (s ticks) Send(tick *wire.Tick) error {
+	s.sent <- tick
+	return nil
+}
+
+func TestTicksBringEachProcessItsEntriesAndSlicesFromOneRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const shards, entries = 8, 100
+		store, builder, paths := &countingStore{Store: memstore.New()}, bundle.NewBuilder(shards), map[uint32]string{}
+		for i := 0; len(paths) < shards; i++ {
+			path := []byte{byte(i)}
+			if id := blob.Oversized(path); paths[id.Shard(shards)] == "" {
+				paths[id.Shard(shards)] = string(path)
+				builder.AddOp(&wire.Op{Blob: id[:], Path: path})
+			}
+		}
+		data, ref := builder.Encode()
+		var err error
+		ref.Object, err = store.Put(t.Context(), "c", "bundle", 1, data)
+		require.NoError(t, err)
+
+		r := New(Config{Store: store})
+		var streams []ticks
+		for shard := range uint32(shards) {
+			stream := ticks{ctx: t.Context(), sent: make(chan *wire.Tick, entries)}
+			streams = append(streams, stream)
+			go func() { _ = r.Follow(&wire.FollowRequest{Shards: []uint32{shard}}, stream) }()
+		}
+		synctest.Wait()
+		// The push touches the even shards. It is followed by an entry each millisecond.
+		push := &wire.Push{Bundles: []*wire.BundleRef{ref}, Shards: wire.EncodeBitmap(roaring.BitmapOf(0, 2, 4, 6))}
+		require.NoError(t, r.feed.add([]*wire.Update{{Epoch: 1, Accepted: []*wire.Push{push}}}))
+		synctest.Wait()
+		for shard, stream := range streams {
+			require.Len(t, stream.sent, 1, "a lone push goes at once")
+			tick := <-stream.sent
+			require.Equal(t, []int{1 - shard%2, 1 - shard%2}, []int{len(tick.Updates[0].Accepted), len(tick.Slices)})
+			for _, stored := range tick.Slices {
+				slice, err := bundle.DecodeSlice(ref, stored.Data)
+				require.NoError(t, err)
+				require.Equal(t, paths[uint32(shard)], string(slice.Ops[0].Path))
+			}
+		}
+		require.EqualValues(t, 1, store.gets.Load())
+
+		for epoch := uint64(2); epoch <= entries; epoch++ {
+			require.NoError(t, r.feed.add([]*wire.Update{{Epoch: epoch}}))
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(r.tick())
+		synctest.Wait()
+		sent, updates := streams[0].sent, 1
+		require.LessOrEqual(t, len(sent), topology.TickBurst+int(entries*time.Millisecond/r.tick()))
+		for len(sent) > 0 {
+			updates += len((<-sent).Updates)
+		}
+		require.Equal(t, entries, updates)
+	})
+}
+
+func TestAFeederReadsTheSlicesThatItsProcessesFollow(t *testing.T) {
+	d := demand{followed: map[uint32]int{}}
+	span := func(shard uint32) []uint32 {
+		first, last := d.span(shard)
+		return []uint32{first, last}
+	}
+	done := d.open([]uint32{68, 69, 70, 71})
+	require.Equal(t, []uint32{68, 71}, span(70))
+	require.Equal(t, []uint32{5, 5}, span(5))
+	d.open([]uint32{76, 77, 120, 255, 256})
+	require.Equal(t, []uint32{68, 77}, span(70), "a small gap is read, and a large one isn't")
+	require.Equal(t, []uint32{255, 255}, span(255))
+	done()
+	require.Equal(t, []uint32{76, 77}, span(76))
+}

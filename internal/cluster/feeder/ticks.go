@@ -1,0 +1,149 @@
+package feeder
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+
+	"github.com/spur-search/spur/internal/cluster/topology"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// A tick brings the slices of bundles whose largest is under smallSlice, up to tickBytes of them. A process
+	// asks for any other when it has the memory.
+	smallSlice, tickBytes = 512 << 10, 2 << 20
+	// slicesWait is how long a tick waits for its slices. A gateway that is slow to give them then delays only its own pushes.
+	slicesWait = 50 * time.Millisecond
+)
+
+var errCaughtUp = errors.New("the follower has reached the kept updates")
+
+// follower is one stream of the log.
+type follower struct {
+	*Feeder
+	stream grpc.ServerStreamingServer[wire.Tick]
+	shards *roaring.Bitmap
+	// after is the last epoch that was sent.
+	after uint64
+}
+
+// Follow implements wire.FeederServer.
+func (r *Feeder) Follow(req *wire.FollowRequest, stream grpc.ServerStreamingServer[wire.Tick]) error {
+	defer r.demand.open(req.Shards)()
+	f := &follower{Feeder: r, stream: stream, shards: roaring.BitmapOf(req.Shards...), after: req.After}
+	ticks := rate.NewLimiter(rate.Every(r.tick()), topology.TickBurst)
+	for {
+		if err := ticks.Wait(stream.Context()); err != nil {
+			return err
+		}
+		if err := f.next(stream.Context()); err != nil {
+			return err
+		}
+		ticks.SetLimit(rate.Every(r.tick()))
+	}
+}
+
+// next waits until there is something to send, and sends it.
+func (f *follower) next(ctx context.Context) error {
+	for {
+		grew := f.feed.grew.Next()
+		updates, kept := f.feed.after(f.after)
+		if !kept {
+			return f.readThrough(ctx)
+		}
+		if len(updates) > 0 {
+			return f.send(updates, f.gatherSlices(ctx, updates))
+		}
+		select {
+		case <-grew:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(signOfLife):
+			if f.feed.heard.within(outOfTouch) {
+				return f.send(nil, nil)
+			}
+		}
+	}
+}
+
+// readThrough passes on a catalog's stream, until the follower has reached the updates that are kept here.
+func (f *follower) readThrough(ctx context.Context) error {
+	err := f.config.Catalog.Follow(ctx, f.after, func(list []*wire.Update) error {
+		updates, err := decode(list)
+		if err != nil {
+			return err
+		}
+		if err := f.send(updates, nil); err != nil {
+			return err
+		}
+		if _, kept := f.feed.after(f.after); kept {
+			return errCaughtUp
+		}
+		return nil
+	})
+	if errors.Is(err, errCaughtUp) {
+		return nil
+	}
+	return err
+}
+
+func (f *follower) send(updates []*update, slices []*wire.StoredSlice) error {
+	if len(updates) > 0 {
+		f.after = updates[len(updates)-1].Epoch
+	}
+	return f.stream.Send(&wire.Tick{Updates: filter(updates, f.shards), Slices: slices})
+}
+
+// gatherSlices returns the small slices that the follower needs for some updates, or those that are soon to be had.
+func (f *follower) gatherSlices(ctx context.Context, updates []*update) (slices []*wire.StoredSlice) {
+	ctx, cancel := context.WithTimeout(ctx, slicesWait)
+	defer cancel()
+	var reads sync.WaitGroup
+	var mu sync.Mutex
+	room := tickBytes
+	for _, want := range smallSlicesOf(updates, f.shards) {
+		reads.Go(func() {
+			span, _ := f.readSpan(ctx, want.ref, want.shard) // The process asks for it, and hears of the failure then.
+			data, found := span[want.shard]
+			mu.Lock()
+			defer mu.Unlock()
+			if found && len(data) <= room {
+				room -= len(data)
+				slices = append(slices, &wire.StoredSlice{Object: want.ref.Object, Shard: want.shard, Data: data})
+			}
+		})
+	}
+	reads.Wait()
+	return slices
+}
+
+type wantedSlice struct {
+	ref   *wire.BundleRef
+	shard uint32
+}
+
+// smallSlicesOf lists the small slices that some updates' pushes have for some shards, each once.
+func smallSlicesOf(updates []*update, shards *roaring.Bitmap) (wanted []wantedSlice) {
+	listed := map[wire.SliceKey]bool{}
+	for _, u := range updates {
+		for i, push := range u.Accepted {
+			if len(push.Bundles) != 1 || push.Bundles[0].LargestSlice > smallSlice || !u.shards[i].Intersects(shards) {
+				continue
+			}
+			ref := push.Bundles[0]
+			for shard := range roaring.Values(roaring.And(u.shards[i], shards)) {
+				if key := (wire.SliceKey{Object: ref.Object, Shard: shard}); !listed[key] {
+					listed[key] = true
+					wanted = append(wanted, wantedSlice{ref, shard})
+				}
+			}
+		}
+	}
+	return wanted
+}

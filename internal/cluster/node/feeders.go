@@ -1,0 +1,149 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// avoidFor is how long a feeder that failed is passed over.
+	avoidFor = 5 * time.Second
+	// changePause keeps a process from spinning while no feeder is up.
+	changePause = 30 * time.Millisecond
+	// discoverEvery spaces the questions to the leader while no known feeder works.
+	discoverEvery = 500 * time.Millisecond
+)
+
+var (
+	feederChanges = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "spur_shard_feeder_failures_total", Help: "Streams of the log or of reports that failed or fell silent, and moved to another gateway.",
+	})
+	changeLog = rate.Sometimes{Interval: avoidFor}
+)
+
+// feeders picks the gateway for the log, slices and reports: the first in order that hasn't failed lately.
+type feeders struct {
+	dial func(address string) wire.FeederClient
+
+	mu     sync.Mutex
+	order  []string
+	failed map[string]time.Time
+	// changed fires when the pick may have.
+	changed wait.Signal
+}
+
+func newFeeders(dial func(string) wire.FeederClient) *feeders {
+	return &feeders{dial: dial, failed: map[string]time.Time{}}
+}
+
+// settle takes the order of a briefing.
+func (f *feeders) settle(order []string) {
+	defer f.changed.Fire()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.order = order
+	maps.DeleteFunc(f.failed, func(_ string, at time.Time) bool { return time.Since(at) > avoidFor })
+}
+
+// discover asks the leader for the gateways whenever no known one works, until ctx ends.
+func (f *feeders) discover(ctx context.Context, ask func(context.Context, *wire.Reports) (*wire.Feeders, error)) {
+	for pause := changePause; ctx.Err() == nil; pause = min(2*pause, discoverEvery) {
+		if f.changed.Until(ctx, f.noneWorks) != nil {
+			return
+		}
+		listed, _ := ask(ctx, &wire.Reports{}) // After a failure it asks again.
+		known := f.preferred()
+		unknown := slices.DeleteFunc(listed.GetAddresses(), func(address string) bool { return slices.Contains(known, address) })
+		if len(unknown) > 0 {
+			rand.Shuffle(len(unknown), func(i, j int) { unknown[i], unknown[j] = unknown[j], unknown[i] })
+			f.settle(append(unknown, known...))
+		}
+		wait.Sleep(ctx, pause)
+	}
+}
+
+func (f *feeders) noneWorks() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return !slices.ContainsFunc(f.order, func(address string) bool { return time.Since(f.failed[address]) >= avoidFor })
+}
+
+// preferred returns the feeders in order, with those that have failed lately at the end, the latest last.
+func (f *feeders) preferred() []string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	forgiven := time.Now().Add(-avoidFor)
+	lastFailure := func(address string) time.Time {
+		if at := f.failed[address]; at.After(forgiven) {
+			return at
+		}
+		return forgiven
+	}
+	return slices.SortedStableFunc(slices.Values(f.order), func(a, b string) int { return lastFailure(a).Compare(lastFailure(b)) })
+}
+
+// pick returns the feeder for so many attempts after the first, or "" if none is known.
+func (f *feeders) pick(attempt int) string {
+	order := f.preferred()
+	if len(order) == 0 {
+		return ""
+	}
+	return order[attempt%len(order)]
+}
+
+func (f *feeders) fail(address string) {
+	defer f.changed.Fire()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.failed[address] = time.Now()
+}
+
+// stream runs listen on a feeder, and avoids that feeder if listen fails. It ends listen's context
+// when another is to be preferred, so that all of a process's streams use one, and return to its own in time.
+func (f *feeders) stream(ctx context.Context, listen func(context.Context, wire.FeederClient) error) {
+	if f.changed.Until(ctx, func() bool { return f.pick(0) != "" }) != nil {
+		return
+	}
+	address := f.pick(0)
+	preferred, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		f.awaitBetter(preferred, address)
+	}()
+	if err := listen(preferred, f.dial(address)); err != nil && preferred.Err() == nil {
+		feederChanges.Inc()
+		changeLog.Do(func() {
+			slog.Warn("a gateway failed or fell silent, so another is tried", "gateway", address, "error", err)
+		})
+		f.fail(address)
+		wait.Sleep(ctx, changePause)
+	}
+}
+
+// awaitBetter returns when ctx ends, or another feeder is to be preferred.
+func (f *feeders) awaitBetter(ctx context.Context, address string) {
+	for ctx.Err() == nil {
+		changed := f.changed.Next()
+		if f.pick(0) != address {
+			return
+		}
+		select {
+		case <-changed:
+		case <-time.After(jitter(3 * avoidFor)):
+		case <-ctx.Done():
+		}
+	}
+}

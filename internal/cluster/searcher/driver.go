@@ -1,0 +1,121 @@
+package searcher
+
+import (
+	"context"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/spur-search/spur/internal/base/cost"
+	"github.com/spur-search/spur/internal/cluster/admit"
+	"github.com/spur-search/spur/internal/cluster/fanout"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// leastRound is the time that a round trip gets however short the timeout is. So a healthy
+	// shard isn't called missing, and the clock doesn't stop a search that is within its allowance.
+	leastRound = 3 * fanout.WayBack
+	// wrapUp is kept for the answers' way back, for fetching lines and for naming repositories.
+	// A short timeout keeps a third of itself.
+	wrapUp = 2 * fanout.WayBack
+)
+
+// driver takes a request through its round trips to the shards. It waits for each step's turn in the
+// queue, gives each round its time, charges the caller, and tells a missing shard from a busy one.
+// Pages, counts, exports and file views differ only in what they ask. It belongs to one goroutine.
+type driver struct {
+	ctx    context.Context
+	queue  *admit.Queue
+	ticket *admit.Ticket
+	// deadline is timeout after the request began, or after its last renew.
+	deadline time.Time
+	timeout  time.Duration
+
+	// charged is what the request has cost its caller, and settled the part that the queue knows of.
+	charged, settled time.Duration
+	work             wire.Work
+	stages           stages
+}
+
+// enter waits for a request's first step, for up to half of its timeout. The request must then leave.
+func (s *Searcher) enter(ctx context.Context, who *wire.Credentials, timeout time.Duration, need admit.Need) (*driver, error) {
+	d := &driver{ctx: ctx, queue: s.Queue}
+	d.renew(timeout)
+	defer d.stages.time(inQueue)()
+	queueCtx, cancel := d.queueContext()
+	defer cancel()
+	var err error
+	d.ticket, err = s.Queue.Enter(queueCtx, s.Queue.Caller(who), need)
+	return d, err
+}
+
+// renew gives the request a new deadline, for a step that isn't bound by the first.
+func (d *driver) renew(timeout time.Duration) {
+	d.deadline, d.timeout = time.Now().Add(timeout), timeout
+}
+
+// queueContext bounds a wait in the queue, so that the work has at least as long.
+func (d *driver) queueContext() (context.Context, context.CancelFunc) {
+	return context.WithTimeout(d.ctx, time.Until(d.deadline)/2)
+}
+
+// reserve ends the step in progress, and waits for the next.
+func (d *driver) reserve(need admit.Need) error {
+	d.settle()
+	defer d.stages.time(inQueue)()
+	ctx, cancel := d.queueContext()
+	defer cancel()
+	return d.ticket.Reserve(ctx, need)
+}
+
+// settle ends the step in progress, so that it holds no place while the client reads.
+func (d *driver) settle() {
+	d.ticket.Settle(d.charged - d.settled)
+	d.settled = d.charged
+}
+
+func (d *driver) leave() {
+	d.settle()
+	d.ticket.Leave()
+}
+
+// timeToWork returns how long shards may go on with long work. It is negative once that time is up.
+func (d *driver) timeToWork() time.Duration {
+	return time.Until(d.deadline) - min(wrapUp, d.timeout/3)
+}
+
+// milliseconds32 gives a time to work its form in a request, where zero is no limit.
+func milliseconds32(d time.Duration) uint32 { return uint32(max(1, d.Milliseconds()+1)) }
+
+// answer is what the shards' answers have in common.
+type answer interface {
+	GetAnswered() []uint32
+	GetWork() *wire.Work
+}
+
+// roundTrip sends a request to some shards, and charges for their work. It returns those that are missing.
+// If they were waited for to the end during overload they are only busy, and it returns admit.ErrOverloaded.
+func roundTrip[Req any, A answer](d *driver, in stage, asked []uint32, send func(context.Context, Req) A, req Req) (A, *roaring.Bitmap, error) {
+	defer d.stages.time(in)()
+	ctx, cancel := context.WithTimeout(d.ctx, max(d.timeToWork()+fanout.WayBack, leastRound))
+	defer cancel()
+	resp := send(ctx, req)
+	d.work.Add(resp.GetWork())
+	d.charged += cost.Call + cost.Charged(resp.GetWork())
+	if err := d.ctx.Err(); err != nil {
+		return resp, nil, err
+	}
+	missing := unheard(asked, resp.GetAnswered())
+	if !missing.IsEmpty() && ctx.Err() != nil && d.queue.Overloaded() {
+		return resp, nil, admit.ErrOverloaded
+	}
+	return resp, missing, nil
+}
+
+// unheard returns the shards that were asked and did not answer.
+func unheard(asked, answered []uint32) *roaring.Bitmap {
+	silent := roaring.BitmapOf(asked...)
+	silent.AndNot(roaring.BitmapOf(answered...))
+	return silent
+}
