@@ -32,6 +32,7 @@ func rootCommand() *cobra.Command {
 		recheckCommand(),
 		reportCommand(),
 		plotCommand(),
+		stagesCommand(),
 		scenarioCommand(),
 	)
 	return root

@@ -26,6 +26,8 @@ type Process struct {
 	Name string `json:"name"`
 	Role string `json:"role"`
 	PID  int    `json:"pid"`
+	// Metrics is the address of its /metrics.
+	Metrics string `json:"metrics"`
 }
 
 // Processes lists the processes of the cluster whose data folder is dir.
