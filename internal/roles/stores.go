@@ -142,7 +142,7 @@ func (f *etcdFlags) open(p *process) (log.Log, error) {
 	case f.plain:
 		return log.NewEtcd(rpc.NewPool(nil), f.addrs), nil
 	case !ownTLS:
-		return log.NewEtcd(p.Pool, f.addrs), nil
+		return log.NewWitnessedEtcd(p.Pool, f.addrs), nil
 	}
 	config, err := f.tlsConfig()
 	if err != nil {

@@ -13,15 +13,22 @@ import (
 // headTimeout outlasts an election in etcd.
 const headTimeout = 2 * time.Second
 
-// barrier makes reads linearizable without a lease. One read of the log's head is under way at a
-// time, and all who arrive meanwhile share the next, so etcd's load doesn't grow
-// with the number of searches.
+// barrier makes reads linearizable without a lease.
 type barrier struct {
+	// head reads the log's true head, and seen the newest entry that any replica has been given.
+	head, seen sharedRead
+
+	mu sync.Mutex
+	// Every entry that is not yet applied was written after this.
+	current time.Time
+}
+
+// sharedRead has one read under way at a time, and all who arrive meanwhile share the next.
+// So etcd's load doesn't grow with the number of searches.
+type sharedRead struct {
 	mu      sync.Mutex
 	next    *headRead
 	running bool
-	// Every entry that is not yet applied was written after this.
-	current time.Time
 }
 
 type headRead struct {
@@ -33,7 +40,7 @@ type headRead struct {
 
 // sync returns once the state holds every entry written before the call.
 func (r *replica) sync(ctx context.Context) error {
-	read, err := r.readHead(ctx)
+	read, err := r.share(ctx, &r.barrier.head, r.Log.Head)
 	if err != nil {
 		return err
 	}
@@ -49,9 +56,19 @@ func (r *replica) sync(ctx context.Context) error {
 	return nil
 }
 
-// readHead returns a read of the head that began after the call.
-func (r *replica) readHead(ctx context.Context) (*headRead, error) {
-	b := &r.barrier
+// readSeen returns an epoch that covers all that any replica had shown or answered before the call.
+func (r *replica) readSeen(ctx context.Context) (uint64, error) {
+	read, err := r.share(ctx, &r.barrier.seen, r.Log.Seen)
+	if err != nil {
+		return 0, err
+	}
+	return read.head.Epoch, nil
+}
+
+type readPosition func(context.Context) (log.Position, error)
+
+// share returns a read that began after the call.
+func (r *replica) share(ctx context.Context, b *sharedRead, fetch readPosition) (*headRead, error) {
 	b.mu.Lock()
 	if b.next == nil {
 		b.next = &headRead{done: make(chan struct{})}
@@ -59,7 +76,7 @@ func (r *replica) readHead(ctx context.Context) (*headRead, error) {
 	read := b.next
 	if !b.running {
 		b.running = true
-		go r.readHeads()
+		go r.serveShared(b, fetch)
 	}
 	b.mu.Unlock()
 	select {
@@ -73,8 +90,8 @@ func (r *replica) readHead(ctx context.Context) (*headRead, error) {
 	return read, nil
 }
 
-func (r *replica) readHeads() {
-	for b := &r.barrier; ; {
+func (r *replica) serveShared(b *sharedRead, fetch readPosition) {
+	for {
 		b.mu.Lock()
 		read := b.next
 		b.next, b.running = nil, read != nil
@@ -85,7 +102,7 @@ func (r *replica) readHeads() {
 		ctx, cancel := context.WithTimeout(r.ctx, headTimeout)
 		applied := r.state.Position()
 		read.began = time.Now()
-		read.head, read.err = r.Log.Head(ctx)
+		read.head, read.err = fetch(ctx)
 		cancel()
 		if read.err == nil && read.head.Epoch <= applied.Epoch && read.head != applied {
 			read.err = fmt.Errorf("its head is %d, and this catalog has read %d: %w", read.head.Epoch, applied.Epoch, log.ErrForked)

@@ -233,6 +233,11 @@ func (l link) Head(ctx context.Context) (log.Position, error) {
 	return through(ctx, l, func() (log.Position, error) { return l.Log.Head(ctx) })
 }
 
+func (l link) Seen(ctx context.Context) (log.Position, error) {
+	l.heads.Add(1)
+	return through(ctx, l, func() (log.Position, error) { return l.Log.Seen(ctx) })
+}
+
 func (l link) Append(ctx context.Context, after log.Position, payload, anchor []byte) (log.Entry, error) {
 	return through(ctx, l, func() (log.Entry, error) {
 		entry, err := l.Log.Append(ctx, after, payload, anchor)

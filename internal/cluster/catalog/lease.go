@@ -41,12 +41,16 @@ func (r *replica) dropLease() {
 	r.lease.Store(&lease{epoch: last.epoch, visible: last.visible})
 }
 
-// catchUp returns once the state holds every entry written before the call.
+// catchUp returns once the state holds every entry that any replica had shown or answered before the call.
 func (r *replica) catchUp(ctx context.Context) error {
 	if l := r.lease.Load(); l.held() {
 		return r.reach(ctx, l.epoch)
 	}
-	return r.sync(ctx)
+	seen, err := r.readSeen(ctx)
+	if err != nil {
+		return err
+	}
+	return r.reach(ctx, seen)
 }
 
 // catchUpToBegin doesn't wait while the leader applies its own newest entry, which at
@@ -56,9 +60,9 @@ func (r *replica) catchUpToBegin(ctx context.Context) (visible uint64, err error
 	if l := r.lease.Load(); l.held() {
 		return l.visible, nil
 	}
-	read, err := r.readHead(ctx)
+	seen, err := r.readSeen(ctx)
 	if err == nil {
-		err = r.until(ctx, func() bool { return max(r.state.Meta().Epoch, r.lease.Load().epoch) >= read.head.Epoch })
+		err = r.until(ctx, func() bool { return max(r.state.Meta().Epoch, r.lease.Load().epoch) >= seen })
 	}
 	return r.lease.Load().visible, err
 }

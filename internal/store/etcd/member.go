@@ -25,6 +25,8 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/spur-search/spur/internal/rpc"
+	"github.com/spur-search/spur/internal/store/log"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 const (
@@ -154,6 +156,11 @@ func (m *member) servePeers() (stop func(), err error) {
 // serveClients serves gRPC alone. Beside HTTP, as embed has it, each call would
 // go through net/http's slower HTTP/2.
 func (m *member) serveClients(ctx context.Context, server *etcdserver.EtcdServer) error {
+	// A member is ready once it has applied its own first write.
+	witness, err := log.NewWitness(ctx, server, m.Name, len(m.Members))
+	if err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", m.Listen)
 	if err != nil {
 		return err
@@ -163,6 +170,7 @@ func (m *member) serveClients(ctx context.Context, server *etcdserver.EtcdServer
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 10 * time.Second, Timeout: 10 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}))
 	defer clients.Stop()
+	wire.RegisterWitnessServer(clients, witness)
 	failed := make(chan error, 1)
 	go func() { failed <- clients.Serve(listener) }()
 	m.Log.Info("serving", "listen", listener.Addr().String())

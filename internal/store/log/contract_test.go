@@ -44,6 +44,10 @@ func TestContract(t *testing.T) {
 			pool, addr := startEtcd(t)
 			return log.NewEtcd(pool, []string{addr})
 		},
+		"witnessed": func(t *testing.T) log.Log {
+			pool, addr := startEtcd(t)
+			return log.NewWitnessedEtcd(pool, []string{addr})
+		},
 	}
 	rules := map[string]func(*testing.T, log.Log){
 		"append": testAppend, "limits": testLimits, "racing writers": testRacingWriters, "trim": testTrim, "fork": testFork,
@@ -114,6 +118,9 @@ func follow(ctx context.Context, l log.Log, after log.Position, n int) (entries 
 }
 
 func requireState(t *testing.T, l log.Log, head log.Position, anchor string) {
+	seen, err := l.Seen(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, head, seen)
 	t.Helper()
 	gotHead, err := l.Head(t.Context())
 	require.NoError(t, err)

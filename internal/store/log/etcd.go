@@ -19,6 +19,8 @@ import (
 type Etcd struct {
 	addrs   []string
 	members []*grpc.ClientConn
+	// witnessed says that they are witnesses too.
+	witnessed bool
 	// preferred is the member that last answered first.
 	preferred atomic.Int32
 	// seen is a recent head's epoch. It tells Follow that its watch is late.
@@ -120,6 +122,9 @@ func (l *Etcd) write(ctx context.Context, after Position, entry Entry, anchor []
 		if len(stored) == 0 || !bytes.Equal(stored[0].Value, value) {
 			return Entry{}, ErrConflict
 		}
+	}
+	if _, err := l.witness(ctx, entry.Position); err != nil {
+		return Entry{}, err
 	}
 	l.seen.Store(entry.Epoch)
 	return entry, nil

@@ -2,12 +2,15 @@ package log
 
 import (
 	"context"
+	"errors"
 	"math"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc"
+
+	"github.com/spur-search/spur/internal/base/wait"
 )
 
 const (
@@ -31,11 +34,13 @@ func (l *Etcd) Follow(ctx context.Context, after Position, each func(Entry) erro
 		if err != nil {
 			continue // The read has already waited callLimit.
 		}
-		head, err := f.deliverPage(page)
+		head, err := f.deliverPage(ctx, page)
 		if err == nil && f.at == head {
 			err = f.watch(ctx, page.Header.GetRevision())
 		}
-		if err != nil {
+		if errors.Is(err, errUnwitnessed) {
+			wait.Sleep(ctx, retryPause)
+		} else if err != nil {
 			return err
 		}
 	}
@@ -46,6 +51,8 @@ type follower struct {
 	log  *Etcd
 	at   Position
 	each func(Entry) error
+	// witnessed is an epoch that a majority is known to have been told of.
+	witnessed uint64
 }
 
 func (f *follower) readPage(ctx context.Context) (*pb.TxnResponse, error) {
@@ -57,7 +64,7 @@ func (f *follower) readPage(ctx context.Context) (*pb.TxnResponse, error) {
 }
 
 // deliverPage passes on a page's entries, and returns the head that was read with them.
-func (f *follower) deliverPage(page *pb.TxnResponse) (Position, error) {
+func (f *follower) deliverPage(ctx context.Context, page *pb.TxnResponse) (Position, error) {
 	head, err := decodeHead(page.Responses[0].GetResponseRange().GetKvs())
 	if err != nil {
 		return head, err
@@ -78,20 +85,27 @@ func (f *follower) deliverPage(page *pb.TxnResponse) (Position, error) {
 		if err := CheckNext(f.at, head, next); err != nil {
 			return head, err
 		}
-		if err := f.deliver(entry); err != nil {
+		if err := f.deliver(ctx, entry); err != nil {
 			return head, err
 		}
 	}
 	return head, nil
 }
 
-func (f *follower) deliver(entry Entry) error {
+func (f *follower) deliver(ctx context.Context, entry Entry) error {
+	if entry.Epoch > f.witnessed {
+		through, err := f.log.witness(ctx, entry.Position)
+		if err != nil {
+			return err
+		}
+		f.witnessed = through
+	}
 	f.at = entry.Position
 	return f.each(entry)
 }
 
 // watch passes on the entries written after a revision for as long as they come
-// promptly and continue the chain. Its only errors are each's.
+// promptly and continue the chain. Its only errors are deliver's.
 func (f *follower) watch(ctx context.Context, revision int64) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -107,7 +121,7 @@ func (f *follower) watch(ctx context.Context, revision int64) error {
 			if !ok {
 				return nil
 			}
-			if err := f.deliver(entry); err != nil {
+			if err := f.deliver(ctx, entry); err != nil {
 				return err
 			}
 			heard, due = time.Now(), 0

@@ -47,6 +47,9 @@ type Entry struct {
 type Log interface {
 	// Head is linearizable: it covers every Append that returned before it began.
 	Head(ctx context.Context) (Position, error)
+	// Seen covers every entry that an Append or a Follow of any client had handed out before it began.
+	// It may be behind Head, but never behind those. It can answer while appends and Head stall.
+	Seen(ctx context.Context) (Position, error)
 	// Append adds an entry if the head is still after. A non-nil anchor replaces
 	// the stored one in the same transaction. Finding that very entry already
 	// there is success, so a call may be repeated. After any error but

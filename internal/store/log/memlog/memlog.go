@@ -127,3 +127,6 @@ func (l *Log) Trim(ctx context.Context, through uint64) error {
 func (l *Log) Members(context.Context) []log.Member {
 	return []log.Member{{Address: "memory:1", Answers: true, HasLeader: true, Leads: true}}
 }
+
+// Seen returns the newest position.
+func (l *Log) Seen(ctx context.Context) (log.Position, error) { return l.Head(ctx) }

@@ -1,0 +1,155 @@
+package log
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/rpc"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// Reading the head needs etcd's leader, and a round that waits behind a follower's fsync. With one
+// member down and another's disk slow, that takes seconds. But a reader needn't know of an entry
+// that nobody has been given yet.
+//
+// So each member of Spur's own etcd is also a witness, which keeps one position in memory. Before a
+// client hands out an entry, it tells a majority. The newest position of any majority therefore
+// covers every entry that was handed out. That needs no leader, no disk and no clock.
+//
+// A member that restarts begins with its own head, once that covers all that was committed before.
+
+// witnessLimit bounds the calls that pile up for a paused member.
+const witnessLimit = time.Second
+
+var errUnwitnessed = errors.New("no majority of etcd's members answers; are they all up, and all listed?")
+
+// Witness is the members' side.
+type Witness struct {
+	wire.UnimplementedWitnessServer
+	name    string
+	members int
+
+	mu     sync.Mutex
+	newest Position
+}
+
+// Ranger reads a member's own keys.
+type Ranger interface {
+	Range(context.Context, *pb.RangeRequest) (*pb.RangeResponse, error)
+}
+
+// NewWitness takes one of so many members, which must have applied a write that it made since it started.
+func NewWitness(ctx context.Context, member Ranger, name string, members int) (*Witness, error) {
+	found, err := member.Range(ctx, &pb.RangeRequest{Key: headKey, Serializable: true})
+	if err != nil {
+		return nil, err
+	}
+	head, _ := decodeHead(found.Kvs) // Its readers will find that it is damaged, and stop.
+	return &Witness{name: name, members: members, newest: head}, nil
+}
+
+// Tell implements wire.WitnessServer.
+func (w *Witness) Tell(_ context.Context, told *wire.LogPosition) (*wire.Testimony, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if told.Epoch > w.newest.Epoch {
+		w.newest = positionOf(told)
+	}
+	return &wire.Testimony{Newest: w.newest.message(), Member: w.name, Members: uint32(w.members)}, nil
+}
+
+func (p Position) message() *wire.LogPosition {
+	return &wire.LogPosition{Epoch: p.Epoch, Hash: p.Hash[:]}
+}
+
+func positionOf(message *wire.LogPosition) Position {
+	p := Position{Epoch: message.GetEpoch()}
+	copy(p.Hash[:], message.GetHash())
+	return p
+}
+
+// NewWitnessedEtcd is NewEtcd for members that are witnesses. All clients of a log must be of one kind.
+func NewWitnessedEtcd(pool *rpc.Pool, addrs []string) *Etcd {
+	l := NewEtcd(pool, addrs)
+	l.witnessed = true
+	return l
+}
+
+// Seen returns a position that covers every entry that any client has handed out.
+func (l *Etcd) Seen(ctx context.Context) (Position, error) {
+	if !l.witnessed {
+		return l.Head(ctx)
+	}
+	for {
+		_, newest, err := l.tell(ctx, Position{})
+		if err == nil {
+			l.seen.Store(newest.Epoch)
+			return newest, nil
+		}
+		if !wait.Sleep(ctx, retryPause) {
+			return Position{}, err
+		}
+	}
+}
+
+// witness must succeed before an entry is handed out. It returns an epoch up to which it needn't be called again.
+//
+// After a failure, the caller must get the entry from etcd again: the members that answer by
+// then may hold another history.
+func (l *Etcd) witness(ctx context.Context, p Position) (through uint64, err error) {
+	if !l.witnessed {
+		return p.Epoch, nil
+	}
+	oldest, _, err := l.tell(ctx, p)
+	return oldest.Epoch, err
+}
+
+// tell calls each member once, and returns the range of the first majority's positions.
+func (l *Etcd) tell(ctx context.Context, p Position) (oldest, newest Position, err error) {
+	type answer struct {
+		*wire.Testimony
+		err error
+	}
+	answers := make(chan answer, len(l.members))
+	for _, member := range l.members {
+		go func() {
+			// The last call is left to end by itself, which costs less than cancelling it.
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), witnessLimit)
+			defer cancel()
+			testimony, err := wire.NewWitnessClient(member).Tell(ctx, p.message())
+			answers <- answer{testimony, err}
+		}()
+	}
+	heard := map[string]bool{}
+	var failure error
+	for range l.members {
+		var next answer
+		select {
+		case next = <-answers:
+		case <-ctx.Done():
+			return oldest, newest, ctx.Err()
+		}
+		if next.err != nil {
+			failure = cmp.Or(failure, next.err)
+			continue
+		}
+		at := positionOf(next.Newest)
+		if len(heard) == 0 || at.Epoch < oldest.Epoch {
+			oldest = at
+		}
+		if at.Epoch > newest.Epoch {
+			newest = at
+		}
+		heard[next.Member] = true
+		if len(heard) > int(next.Members)/2 {
+			return oldest, newest, nil
+		}
+	}
+	return oldest, newest, errors.Join(errUnwitnessed, failure)
+}
