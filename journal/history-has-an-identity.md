@@ -1,0 +1,74 @@
+# History has an identity
+
+## The problem
+
+[Recovery](recovery.md) relied on one rule: a new generation's epochs are larger than any that were lost, so every comparison of bare epochs stays true.
+That holds within one store. A restore starts from the backup's epoch. After a backup, two recoveries and a restore, the new epochs are near 2³³ and the lost
+ones near 2³⁴. Shard processes that were left running took the new map for an old one, believed that they had applied every epoch asked for, and answered
+from the lost history under the restored names. A user read a secret that was never theirs.
+
+Seven more faults of 8a4a678 had the same root: a number, or silence, was taken for proof. Recovery had tests for each step, and none for sequences.
+
+## What proves a history
+
+These were reasoned, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Take a generation's first epoch from the wall clock | It is still a larger number, and a second recovery would have to wait days or outrun the clock. Versions hold the epoch in 48 bits |
+| Each request carries the hash of its epoch | Exact, also for a fork with no recovery. But each process must keep the hashes of all epochs that can be asked for, and has none of those from before its start |
+| Each request names the leader that wrote its epoch | As exact, and small. But a process whose feed lags would drop out at each change of leader |
+| **A random id for each recovery, and the chain of hashes** | Chosen |
+
+The id rides in `Cluster`, which every map, answer and archived object already had. Requests, updates, reports and commands carry 8 bytes of it, and the check on
+a search's path is one comparison for each shard. Whoever passes the log on needs to know nothing of it.
+
+The id says which history a process means, and the hashes say that its disk is of that history. The access table had checked hashes only as it loaded from
+disk, and a copy from another process had none. A replica answered between opening and its first update. Now neither is used until it has joined the chain.
+
+A lost history gets no further update, so nothing would tell its process. After 2 s of silence it asks a catalog. Until then it is only missing.
+
+**Left open:** old copies of both etcd and the store, put back with no recovery, keep the id. Shard processes that outlive that are wrong for those 2 s.
+
+**A wrong guess.** The jump was first made random, to keep lineages apart. `TestTwoRecoveriesFromOneCopyShareNoEpoch` showed what that gives up: the old
+term, milliseconds since the last entry, already keeps them apart for certain. It just doesn't put them in order. It stayed.
+
+## Silence is no proof
+
+| Was | Now | Costs |
+|---|---|---|
+| A catalog served after 2 s without the store, so an old copy of etcd showed revoked code | It waits for the listing, or for an entry by another catalog, which must have had one | A restart of all catalogs during an outage of the store stops searches too |
+| A backup took 4 s of a still archive for a stopped cluster | It needs a closed archive, or three new objects by one leader. Otherwise it copies what there is, and fails | A second more for each backup |
+
+Two objects had seemed enough. But a leader that is catching up stores objects that end before its head, so those now have a kind of their own.
+
+A note on the catalog's disk can't stand in for the store, since an old copy of the folder has the note too.
+
+## What a loss takes back
+
+A recovery can't know what the lost entries did, so it assumes the worst of each kind that it can act on.
+
+- **Tokens** all end. One counter in `Meta` does that, with no pass over the rows.
+- **Pending pushes** are all published. A publication is visible before any disk has synced it, so after a crash searches went back to the older commit for 4 s.
+  Syncing before each publication would put an fsync in every push's path, and does nothing for a recovery from the store. The price is that a large pending push keeps its shards missing until it is indexed.
+
+## Every good copy
+
+After a crash every replica is a few heartbeats ahead of the archive, so all are set aside, and one bad bit in a checkpoint then cost a segment that two disks had.
+
+Rewinding a replica would be best, since it keeps every location back to the horizon. But it can't prove that it passed through the recovered entry: it keeps only its last hash.
+What needs no such proof is what names itself. A file is vouched for by the checkpoint's checksum, and content by its blob id.
+
+The first version borrowed content only in a salvage, after the leader had called the shard lost. Its test failed: the twin with an empty disk salvaged first, and gave
+up both repositories. Now a replica mends the checkpoint before it reports that it can't be restored, and the leader gives nothing up until all have reported.
+
+The catalog's two checkpoints shared most of their objects, and no replica has the same files. Each now shares only with the one that it replaces, so a file is uploaded and
+stored twice. A recovery stores two, and a new cluster's first is backed by the whole log.
+
+## The campaign
+
+The checker assumes that no answered write is lost, and a recovery may lose some. Teaching it which were lost would have made it as lenient as the system.
+So the campaign holds the checker's writes from the moment that a step has its copy, and makes the writes that are to be lost under other names. Searches go on throughout.
+The checker learns only that snapshots and tokens end.
+
+CAMPAIGN
