@@ -1,6 +1,7 @@
 package roles
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"runtime"
@@ -12,6 +13,7 @@ type ports struct {
 	// last holds the ports of the last run, and taken those of this one.
 	last, taken map[string]int
 	sockets     []int
+	claims      []net.Listener
 	// err is the first failure, after which addresses are meaningless.
 	err error
 }
@@ -19,15 +21,43 @@ type ports struct {
 // address returns the name's port of the last run if that is free, and otherwise a new one.
 func (p *ports) address(name string) string {
 	if _, ok := p.taken[name]; !ok && p.err == nil {
-		port := p.last[name]
-		if !free(hostPort(loopback, port)) {
-			port = 0
-		}
-		if p.taken[name], p.err = p.reserve(port); p.err != nil {
+		p.taken[name], p.err = p.take(p.last[name])
+		if p.err != nil {
 			p.err = fmt.Errorf("find a port for %s: %w", name, p.err)
 		}
 	}
 	return hostPort(loopback, p.taken[name])
+}
+
+// take reserves the wanted port, or another if that is 0 or someone else's.
+func (p *ports) take(wanted int) (int, error) {
+	if wanted != 0 && free(hostPort(loopback, wanted)) && p.claim(wanted) == nil {
+		return p.reserve(wanted)
+	}
+	for {
+		port, err := p.reserve(0)
+		if err != nil {
+			return 0, err
+		}
+		err = p.claim(port)
+		if !errors.Is(err, syscall.EADDRINUSE) {
+			return port, err
+		}
+	}
+}
+
+// claim tells other clusters that a port is this one's. On Linux a port that is only reserved looks
+// free, so two that remember it and start together would both take it. An abstract socket's name is
+// one process's at a time, among those that share the ports, and goes with that process.
+func (p *ports) claim(port int) error {
+	if runtime.GOOS != "linux" {
+		return nil
+	}
+	claim, err := net.Listen("unix", fmt.Sprint("@spur-port-", port))
+	if err == nil {
+		p.claims = append(p.claims, claim)
+	}
+	return err
 }
 
 func (p *ports) moved(name string) bool { return p.last[name] != 0 && p.last[name] != p.taken[name] }
@@ -69,7 +99,10 @@ func (p *ports) release() {
 	for _, socket := range p.sockets {
 		_ = syscall.Close(socket)
 	}
-	p.sockets = nil
+	for _, claim := range p.claims {
+		_ = claim.Close()
+	}
+	p.sockets, p.claims = nil, nil
 }
 
 // tryListen returns the address that a listener would get.
