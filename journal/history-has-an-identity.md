@@ -71,4 +71,17 @@ The checker assumes that no answered write is lost, and a recovery may lose some
 So the campaign holds the checker's writes from the moment that a step has its copy, and makes the writes that are to be lost under other names. Searches go on throughout.
 The checker learns only that snapshots and tokens end.
 
-CAMPAIGN
+| Binary | Seeds | Steps | Failed |
+|---|---|---|---|
+| 8a4a678 | 1 to 4, one round | 24 | Seeds 1, 3 and 4, with 219, 1,863 and 169 violations. Among them were code shown to those who had lost access, and lost pushes |
+| 7234857 | 1 to 4, one round; 10 to 13, three rounds | 96 | None |
+
+A seed fixes the steps and not their timing, so a failure may take several runs to repeat.
+
+## `spur up` stopped answering, once in about 100 recoveries
+
+That report had no log. Twenty clusters side by side on four cores then crashed or stopped, lost disks, and were recovered or restored: 444 times with 8a4a678, and 453 with
+the fixes above. One failed, with 8a4a678, and recovery had no part in it. The gateway couldn't listen on its remembered port, and `spur up` gave up.
+
+Reading the code showed how. `spur up` reserves a port with a socket that doesn't listen, which another `spur up` sees as free and can bind too. A cluster that has been stopped for some seconds
+may find its port given to another, and both then believe it theirs. Each now also holds an abstract socket named after the port. Whether that was the reported case isn't known.
