@@ -22,20 +22,21 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// machine is the shards of 8 processes, on a simulated clock.
+// machine is the shards of some processes, on a simulated clock.
 type machine struct {
 	bench
 	shards []*Shard
+	repos  int
 	clock  time.Time
 	random *rand.Rand
 }
 
 const (
 	machineShards, processShards = 32, 4
-	machineRepos                 = 100_000
+	reposPerShard                = 3125
 	ticksPerSecond               = 3
 	// Most of what a cluster of 2,000 shards is asked for comes from the repositories of other machines.
-	clusterRepos = machineRepos * 2000 / machineShards
+	clusterRepos = reposPerShard * 2000
 )
 
 // BenchmarkSmallShards gives the fixed cost of a search, as one machine of a large cluster pays it.
@@ -43,7 +44,7 @@ const (
 // gets 130 searches and a shard 3 small pushes, and the figures are for each minute of that.
 func BenchmarkSmallShards(b *testing.B) {
 	const minutes, searchesPerTick, distinctTicks = 3, 344, 30
-	m := openMachine(b)
+	m := openMachine(b, machineShards)
 	requests := m.requests(b, distinctTicks*searchesPerTick)
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
@@ -73,11 +74,11 @@ func threadTime(f func()) time.Duration {
 	return time.Duration(after.Nano() - before.Nano())
 }
 
-func openMachine(b *testing.B) *machine {
-	m := &machine{bench: bench{table: access.NewTable()}, clock: time.Now(), random: rand.New(rand.NewPCG(4, 4))}
-	m.generate(b, machineRepos)
+func openMachine(b *testing.B, shards int) *machine {
+	m := &machine{bench: bench{table: access.NewTable()}, repos: shards * reposPerShard, clock: time.Now(), random: rand.New(rand.NewPCG(4, 4))}
+	m.generate(b, m.repos)
 	dir := benchFolder(b)
-	for i := range machineShards {
+	for i := range shards {
 		s, err := Open(filepath.Join(dir, fmt.Sprint(i)), m.table)
 		require.NoError(b, err)
 		b.Cleanup(func() { require.NoError(b, s.Close()) })
@@ -91,8 +92,8 @@ func openMachine(b *testing.B) *machine {
 }
 
 func (m *machine) load(b *testing.B) {
-	const atOnce = 5000
-	for first := 0; first < machineRepos; first += atOnce {
+	const atOnce = 2500
+	for first := 0; first < m.repos; first += atOnce {
 		pushes := make([][machineShards]benchPush, atOnce)
 		var group errgroup.Group
 		for i := range pushes {
@@ -100,7 +101,7 @@ func (m *machine) load(b *testing.B) {
 				for f := range m.corpus.Repo(first + i).Files() {
 					content := m.corpus.Append(nil, f.Blob)
 					id, _ := blob.Hash(content)
-					pushes[i][id.Shard(machineShards)].add(f.Path, content)
+					pushes[i][id.Shard(uint32(len(m.shards)))].add(f.Path, content)
 				}
 				return nil
 			})
@@ -165,10 +166,10 @@ func (m *machine) pushToAll(b *testing.B, first, count int, slice func(repo, sha
 // tick pushes a file to every shard. Each second's first tick also merges, as a node does.
 func (m *machine) tick(b *testing.B, n int) {
 	m.clock = m.clock.Add(time.Second / ticksPerSecond)
-	f := m.corpus.Repo(machineRepos + m.random.IntN(1<<20)).File(0)
+	f := m.corpus.Repo(m.repos + m.random.IntN(1<<20)).File(0)
 	var p benchPush
 	p.add(f.Path, m.corpus.Append(nil, f.Blob))
-	m.pushToAll(b, m.random.IntN(machineRepos), 1, func(int, int) benchPush { return p })
+	m.pushToAll(b, m.random.IntN(m.repos), 1, func(int, int) benchPush { return p })
 	if n%ticksPerSecond == 0 {
 		for _, s := range m.shards {
 			require.NoError(b, maintainNow(b.Context(), s))
@@ -182,7 +183,7 @@ func (m *machine) requests(b *testing.B, count int) (list []*wire.SearchRequest)
 	require.NoError(b, err)
 	for range count {
 		source := sampler.Ordinary(m.random, queries.FromRepo(m.corpus, m.corpus.Repo(m.random.IntN(clusterRepos)))).String()
-		repo := corpus.Zipf(m.random.Uint64(), machineRepos)
+		repo := corpus.Zipf(m.random.Uint64(), m.repos)
 		switch choice := m.random.IntN(100); {
 		case choice < 15:
 			source += fmt.Sprint(" org:", m.table.Owner(m.table.Word(uint32(repo+1), m.epoch)))
@@ -204,7 +205,7 @@ func (m *machine) search(ctx context.Context, b *testing.B, requests []*wire.Sea
 	run := member(m.private[:20]...)
 	for i, req := range requests {
 		req.View.ContentEpoch, req.View.AccessEpoch = m.epoch, m.epoch
-		resp, err := scan.Search(ctx, m.shards[i*processShards%machineShards:][:processShards], req, run)
+		resp, err := scan.Search(ctx, m.shards[i*processShards%len(m.shards):][:processShards], req, run)
 		if err != nil || len(resp.Answered) != processShards {
 			b.Fatal(req, resp, err)
 		}
