@@ -19,6 +19,7 @@ import (
 	"github.com/spur-search/spur/internal/base/headroom"
 	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/rpc"
+	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/store/objstore"
 )
 
@@ -142,6 +143,7 @@ const fewThreads = 4
 
 // tuneRuntime sets what the operator hasn't.
 func (r role) tuneRuntime() {
+	linguist.ShelveTokens()
 	if os.Getenv("GOGC") == "" {
 		headroom.Keep()
 	}

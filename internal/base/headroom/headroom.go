@@ -2,7 +2,7 @@
 // Go's default lets the heap double, which collects a small, busy heap many times
 // a second and gives a large one far too much room.
 //
-// Room beyond Go's goes only to a busy process, and is at most a second's garbage.
+// Room beyond Go's goes only to a busy process, and is at most half a minute's garbage.
 // So the processes of a machine take it in proportion to its cores, however many they are.
 package headroom
 
@@ -16,6 +16,9 @@ import (
 const (
 	// maxBytes of garbage between collections is about a thousand searches' worth.
 	maxBytes = 128 << 20
+	// apart is the time between collections that the room aims for. A search waits for the slowest of hundreds
+	// of processes, so it meets a collection unless each of them seldom has one.
+	apart = 30 * time.Second
 	// minPercent is cheap, because a large heap here is mostly bytes and numbers, which hold no pointers to follow.
 	minPercent = 25
 	// runtimeFloor is the live heap that the runtime assumes when it is smaller.
@@ -43,5 +46,5 @@ func pace(last reading) {
 
 func percent(live, perSecond uint64) int {
 	live = max(live, runtimeFloor)
-	return int(max(minPercent, 100*min(max(live, perSecond), maxBytes)/live))
+	return int(max(minPercent, 100*min(max(live, perSecond*uint64(apart.Seconds())), maxBytes)/live))
 }

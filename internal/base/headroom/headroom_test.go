@@ -28,7 +28,7 @@ func TestPaceFollowsTheLiveHeap(t *testing.T) {
 func TestOnlyABusyProcessGetsMoreRoomThanGoGives(t *testing.T) {
 	const mb = 1 << 20
 	for _, c := range []struct{ live, perSecond, room uint64 }{
-		{20, 0, 20}, {20, 50, 50}, {32, 1000, 128}, {256, 0, 128}, {256, 1000, 128}, {800, 1000, 200},
+		{20, 0, 20}, {20, 2, 60}, {32, 10, 128}, {32, 1000, 128}, {256, 0, 128}, {256, 1000, 128}, {800, 1000, 200},
 	} {
 		require.EqualValues(t, c.room, c.live*uint64(percent(c.live*mb, c.perSecond*mb))/100, "%+v", c)
 	}

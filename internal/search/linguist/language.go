@@ -64,7 +64,7 @@ func (f *File) chooseLanguage(kind nameKind) string {
 		func() []string { return enry.GetLanguagesByXML("", text, candidates) },
 		func() []string { return heuristics()[kind.last].Match(text) },
 		func() []string { return mainAmong(kind.extension, candidates) },
-		func() []string { return enry.GetLanguagesByClassifier("", text, candidates) },
+		func() []string { return byTokens(text, candidates) },
 	} {
 		if found := evidence(); len(found) > 0 {
 			candidates = found
