@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/disk"
@@ -17,6 +18,9 @@ const (
 	// minIndexedPaths: testing fewer paths than this one by one costs about as much as a lookup.
 	minIndexedPaths = 16
 	blobsPerBucket  = 2
+	// Rough times for a Pacer: to add an event, and to visit a row in a pass over a table.
+	perEvent = 200 * time.Nanosecond
+	perRow   = 10 * time.Nanosecond
 )
 
 // Build makes a run from events of one epoch. Of several for one location, the last wins.
@@ -28,12 +32,12 @@ func Build(ctx context.Context, base disk.Path, events []Event) (*Run, error) {
 		order[i] = i
 		room.pathBytes += len(events[i].Path)
 	}
-	slices.SortFunc(order, func(i, j int) int {
+	slices.SortFunc(order, sched.Paced(sched.NewPacer(ctx), func(i, j int) int {
 		if c := compareLocations(&events[i], &events[j]); c != 0 {
 			return c
 		}
 		return j - i
-	})
+	}))
 	order = slices.CompactFunc(order, func(i, j int) bool { return compareLocations(&events[i], &events[j]) == 0 })
 	return build(ctx, base, room, func(b *builder) error {
 		for _, i := range order {
@@ -53,13 +57,14 @@ type builder struct {
 	// There are 27 values of Attributes for each of Linguist's 800 languages, so 16 bits are enough.
 	attributeIDs map[linguist.Attributes]uint16
 	scratch      []*disk.Memory
+	pacer        *sched.Pacer
 }
 
 func build(ctx context.Context, base disk.Path, room capacity, fill func(*builder) error) (*Run, error) {
 	if room.events > math.MaxUint32/(int(kinds)+1) {
 		return nil, errors.New("too many locations for one shard")
 	}
-	b := &builder{languageIDs: map[string]uint16{"": 0}, attributeIDs: map[linguist.Attributes]uint16{0: 0}}
+	b := &builder{pacer: sched.NewPacer(ctx), languageIDs: map[string]uint16{"": 0}, attributeIDs: map[linguist.Attributes]uint16{0: 0}}
 	defer b.free()
 	b.names = []byte("\n")
 	b.attributes = []linguist.Attributes{0}
@@ -73,13 +78,13 @@ func build(ctx context.Context, base disk.Path, room capacity, fill func(*builde
 	b.blobs = append(b.blobs, blobRow{firstEvent: uint32(len(b.events))})
 	b.startGroup(groupKey{})
 	for _, step := range []func(){b.fillFanout, b.fillRanked, b.fillKeys} {
-		if err := sched.Pause(ctx); err != nil {
+		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
 		step()
 	}
 	b.summaries = []summary{b.summary}
-	return b.finish(base)
+	return b.finish(ctx, base)
 }
 
 // scratch returns an empty table with room for n rows, which lasts until free.
@@ -98,6 +103,7 @@ func (b *builder) free() {
 
 // add takes the events in the run's order.
 func (b *builder) add(e *Event) {
+	b.pacer.Did(perEvent)
 	newBlob := len(b.blobs) == 0 || b.blobs[len(b.blobs)-1].id != e.Blob
 	if newBlob {
 		b.blobs = append(b.blobs, blobRow{id: e.Blob, firstEvent: uint32(len(b.events))})
@@ -168,6 +174,7 @@ func (b *builder) fillFanout() {
 	buckets := b.Blobs()/blobsPerBucket + 1
 	b.fanout = scratch[uint32](b, buckets+1)
 	for i := range b.Blobs() {
+		b.pacer.Did(perRow)
 		for uint64(len(b.fanout)) <= bucket(&b.blobs[i].id, buckets) {
 			b.fanout = append(b.fanout, uint32(i))
 		}
@@ -186,6 +193,7 @@ func (b *builder) fillRanked() {
 	b.ranked = scratch[uint32](b, int(starts[Tiers]))[:starts[Tiers]]
 	next := *starts
 	for n := range uint32(len(b.events)) {
+		b.pacer.Did(perRow)
 		if e := (Ref{&b.Run, n}); e.Word() != 0 {
 			tier := e.Tier()
 			b.ranked[next[tier]] = n
@@ -207,10 +215,10 @@ func (b *builder) rankedPaths(yield func([]byte) bool) {
 	b.chunks = append(b.chunks, b.Positions())
 }
 
-func (b *builder) finish(base disk.Path) (r *Run, err error) {
+func (b *builder) finish(ctx context.Context, base disk.Path) (r *Run, err error) {
 	var index *segment.Segment
 	if min(len(b.groups), len(b.ranked)) > minIndexedPaths {
-		if index, err = paths.Build(base.WithExt(pathsExt), b.rankedPaths); err != nil {
+		if index, err = paths.Build(ctx, base.WithExt(pathsExt), b.rankedPaths); err != nil {
 			return nil, err
 		}
 	}

@@ -71,17 +71,19 @@ func (e Ref) key(kind Kind) (id uint32, has bool) {
 
 func (b *builder) fillKeys() {
 	n := len(b.ranked)
-	pairs := scratch[uint64](b, n)
+	unsorted, spare := scratch[uint64](b, n), scratch[uint64](b, n)
 	b.keys = scratch[keyRow](b, n*(int(IsVendored)+1)+int(kinds))
 	b.postings = scratch[uint32](b, n*int(kinds))
 	// One pass over the groups serves all kinds that list a flag.
 	flags := scratch[Flags](b, n)
 	for position := range b.Positions() {
+		b.pacer.Did(perRow)
 		flags = append(flags, b.At(position).Flags())
 	}
 	for kind := range kinds {
-		pairs = pairs[:0]
+		pairs := unsorted
 		for position := range b.Positions() {
+			b.pacer.Did(perRow)
 			if flagOf[kind] != 0 && flags[position]&flagOf[kind] == 0 {
 				continue
 			}
@@ -89,8 +91,9 @@ func (b *builder) fillKeys() {
 				pairs = append(pairs, uint64(id)<<32|uint64(position))
 			}
 		}
-		slices.Sort(pairs)
+		pairs = sortPairs(pairs, spare, b.pacer)
 		for i, pair := range pairs {
+			b.pacer.Did(perRow)
 			if i == 0 || pair>>32 != pairs[i-1]>>32 {
 				b.keys = append(b.keys, keyRow{uint32(kind), uint32(pair >> 32), uint32(len(b.postings))})
 			}

@@ -4,12 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/disk"
 )
-
-// checkEvery is about 10 ms of merging.
-const checkEvery = 1 << 16
 
 // Merge makes one run of consecutive ones, without the events that no epoch from horizon
 // on can see. If no older run lies under them, tombstones up to horizon go too.
@@ -27,8 +23,9 @@ func Merge(ctx context.Context, base disk.Path, runs Stack, horizon uint64, olde
 	return build(ctx, base, room, func(b *builder) error {
 		var last Event
 		for n, m := 0, newMerger(whole); len(m) > 0; n++ {
-			if n%checkEvery == 0 && sched.Pause(ctx) != nil {
-				return ctx.Err()
+			b.pacer.Did(perRow)
+			if err := ctx.Err(); err != nil {
+				return err
 			}
 			e := &m[0].event
 			hidden := n > 0 && (last.Epoch == e.Epoch || last.Epoch <= horizon) && compareLocations(&last, e) == 0

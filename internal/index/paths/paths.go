@@ -7,6 +7,7 @@ package paths
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"iter"
 	"unicode/utf8"
@@ -25,7 +26,7 @@ const fewChunks = 32
 
 // Build indexes paths: doc n of the result holds paths n*PerChunk and on. It writes
 // to a new file, or to memory if file is disk.InMemory.
-func Build(file disk.Path, all iter.Seq[[]byte]) (*segment.Segment, error) {
+func Build(ctx context.Context, file disk.Path, all iter.Seq[[]byte]) (*segment.Segment, error) {
 	var held []segment.Doc
 	var w *segment.Writer
 	for doc := range chunks(all) {
@@ -35,7 +36,7 @@ func Build(file disk.Path, all iter.Seq[[]byte]) (*segment.Segment, error) {
 		}
 		var err error
 		if w == nil {
-			if w, err = segment.Create(file); err != nil {
+			if w, err = segment.Create(ctx, file); err != nil {
 				return nil, err
 			}
 			defer w.Abort()
@@ -50,12 +51,12 @@ func Build(file disk.Path, all iter.Seq[[]byte]) (*segment.Segment, error) {
 	if w != nil {
 		return w.Finish()
 	}
-	return buildFew(file, held)
+	return buildFew(ctx, file, held)
 }
 
 // buildFew gives each chunk a filter instead of postings, which is many times quicker.
-func buildFew(file disk.Path, docs []segment.Doc) (*segment.Segment, error) {
-	index, err := segment.Build(docs)
+func buildFew(ctx context.Context, file disk.Path, docs []segment.Doc) (*segment.Segment, error) {
+	index, err := segment.Build(ctx, docs)
 	if err != nil || file == disk.InMemory {
 		return index, err
 	}

@@ -209,7 +209,7 @@ func generateSegment(b *testing.B, path disk.Path) {
 				docs[j].ID, _ = blob.Hash(fmt.Append(nil, i, j))
 			}
 			sortDocs(docs)
-			built[i], err = Build(docs)
+			built[i], err = Build(b.Context(), docs)
 			return err
 		})
 	}

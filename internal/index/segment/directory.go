@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"encoding/binary"
 	"runtime"
+	"time"
 
+	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/segment/grams"
 	"github.com/spur-search/spur/internal/index/segment/postings"
 )
@@ -25,7 +27,8 @@ type listPlace struct {
 }
 
 // appendDirectory encodes the directory and then its buckets, and describes them in f.
-func appendDirectory(dst []byte, lists []listPlace, f *footer) []byte {
+func appendDirectory(dst []byte, lists []listPlace, f *footer, pacer *sched.Pacer) []byte {
+	const perBucket = 100 * time.Nanosecond
 	shift := uint32(minBucketShift)
 	for shift < maxBucketShift && (grams.Slots>>shift)*listsPerBucket > 2*len(lists) {
 		shift++
@@ -41,6 +44,7 @@ func appendDirectory(dst []byte, lists []listPlace, f *footer) []byte {
 			dst = binary.AppendUvarint(append(dst, byte(lists[0].slot-bucket<<shift)), uint64(lists[0].count))
 		}
 		buckets = le.AppendUint32(buckets, uint32(len(dst)-start))
+		pacer.Did(perBucket)
 	}
 	f.directoryBytes = uint64(len(dst) - start)
 	return append(dst, buckets...)

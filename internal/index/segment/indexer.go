@@ -30,7 +30,9 @@ type indexer struct {
 	sorted []uint32
 	starts [binSlots + 2]uint32
 
-	places []listPlace // a Writer's scratch space, kept with the rest
+	// A Writer's scratch space, kept with the rest.
+	places    []listPlace
+	directory []byte
 }
 
 var indexers = sync.Pool{New: func() any {
@@ -67,12 +69,9 @@ func (x *indexer) post(posting uint32, slots []uint32) {
 	}
 }
 
-// list returns a slot's blocks in increasing order. Ask for every slot of a bin in turn.
+// list returns a slot's blocks in increasing order. Its bin must be the one last sorted.
 func (x *indexer) list(slot uint32) []uint32 {
 	i := slot % binSlots
-	if i == 0 {
-		x.sort(x.bins[slot/binSlots])
-	}
 	return x.sorted[x.starts[i]:x.starts[i+1]]
 }
 

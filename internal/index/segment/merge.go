@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/disk"
@@ -27,8 +28,8 @@ const dropped = math.MaxUint32
 // docs that order doesn't name are dropped. The caller keeps its references.
 //
 // Blocks are copied still compressed and postings are renumbered, a list at a
-// time; only small inputs are indexed afresh. It takes about 25 bytes of memory
-// for each block and 40 for each doc.
+// time; only small inputs are indexed afresh, and not if the result is small too. It takes about
+// 25 bytes of memory for each block and 40 for each doc.
 func Merge(ctx context.Context, path disk.Path, inputs []*Segment, order []Source) (merged *Segment, err error) {
 	small, text, size := true, uint64(0), 0
 	sources := make([]*listSource, len(inputs))
@@ -37,9 +38,9 @@ func Merge(ctx context.Context, path disk.Path, inputs []*Segment, order []Sourc
 			return nil, fmt.Errorf("%s must be indexed again before it is merged", s.path.Name)
 		}
 		small, text, size = small && s.small(), text+s.textBytes, size+int(s.Size())
-		sources[i] = &listSource{from: s.forScan(), renumber: slices.Repeat([]uint32{dropped}, int(s.blocks))}
+		sources[i] = &listSource{from: s.forScan(), renumber: slices.Repeat([]uint32{dropped}, int(s.blocks)), signatures: newColumnReader(s)}
 	}
-	w, err := newWriter(path, small && staysSmall(path, text, len(order)), size)
+	w, err := newWriter(ctx, path, small && staysSmall(path, text, len(order)), size)
 	if err != nil {
 		return nil, err
 	}
@@ -50,17 +51,22 @@ func Merge(ctx context.Context, path disk.Path, inputs []*Segment, order []Sourc
 			if next.Segment < 0 || next.Segment >= len(inputs) || next.Doc >= inputs[next.Segment].docs {
 				return fmt.Errorf("no doc %d in input %d of a merge", next.Doc, next.Segment)
 			}
-			if err := w.copyDoc(ctx, sources[next.Segment], next); err != nil {
+			if err := w.copyDoc(sources[next.Segment], next); err != nil {
 				return err
 			}
 		}
-		sources = slices.DeleteFunc(sources, func(source *listSource) bool { return source.from.small() })
-		for _, source := range sources {
+		indexed := slices.DeleteFunc(slices.Clone(sources), func(source *listSource) bool { return source.from.small() })
+		for _, source := range indexed {
 			source.advance()
 		}
-		merged, err = w.finish(ctx, sources)
+		merged, err = w.finish(indexed)
 		return err
 	})
+	if err == nil && merged.small() {
+		for _, source := range sources {
+			source.passOnSlots(merged)
+		}
+	}
 	return merged, err
 }
 
@@ -73,10 +79,9 @@ func (w *Writer) reserve(inputs []*Segment) {
 	w.docTable, w.blockTable = make([]byte, 0, docs*docSize), make([]byte, 0, blocks*8)
 }
 
-func (w *Writer) copyDoc(ctx context.Context, source *listSource, next Source) error {
-	if err := sched.Pause(ctx); err != nil {
-		return err
-	}
+func (w *Writer) copyDoc(source *listSource, next Source) error {
+	const perDoc, perSignature = 200 * time.Nanosecond, 2 * time.Microsecond
+	w.pacer.Did(perDoc)
 	from := source.from
 	info := from.Info(next.Doc)
 	info.Tier = next.Tier
@@ -96,13 +101,17 @@ func (w *Writer) copyDoc(ctx context.Context, source *listSource, next Source) e
 			from.fail("bad checksum for block %d", block)
 		}
 		r := from.parseRecord(block, record)
-		if from.small() {
+		if from.small() && (w.indexer != nil || source.signatures == nil) {
 			source.definitions = source.definitions[:0]
 			from.decodeDefinitions(&definitionDecoder{into: &source.definitions, counts: new(definitionCounts), size: r.size}, r.definitions, 0)
 			w.addBlock(r.body, int(r.firstLine), source.definitions, 0)
-		} else {
-			w.startBlock(from.blockEntry(block)&hasFilter, r.size)
-			w.out.write(stored)
+			continue
+		}
+		w.startBlock(from.blockEntry(block)&hasFilter, r.size)
+		w.write(stored)
+		if from.small() {
+			w.signer.copy(w.blocks-1, source.signatures, block)
+			w.pacer.Did(perSignature)
 		}
 	}
 	return w.check()
@@ -116,7 +125,37 @@ type listSource struct {
 	bucketReader
 	nextBucket uint32
 
-	definitions []Definition // scratch space
+	signatures  *columnReader // nil unless they can be copied
+	definitions []Definition  // scratch space
+}
+
+// passOnSlots gives a small segment the slots that searches have worked out for this input's blocks.
+func (l *listSource) passOnSlots(merged *Segment) {
+	for block := range l.from.blockSlots {
+		if number := l.renumber[block]; number != dropped {
+			merged.blockSlots[number].Store(l.from.blockSlots[block].Load())
+		}
+	}
+}
+
+// firstSlot returns the lowest slot for which a source has a list left, or grams.Slots.
+func firstSlot(sources []*listSource) uint32 {
+	first := uint32(grams.Slots)
+	for _, source := range sources {
+		first = min(first, source.slot)
+	}
+	return first
+}
+
+// takeLists appends the blocks that the sources have for a slot, and returns the slot that comes next.
+func takeLists(dst []uint32, sources []*listSource, slot uint32, pacer *sched.Pacer) (blocks []uint32, next uint32) {
+	for _, source := range sources {
+		if source.slot == slot {
+			pacer.Did(perList + time.Duration(source.count)*perPosting)
+			dst = source.take(dst)
+		}
+	}
+	return dst, firstSlot(sources)
 }
 
 func (l *listSource) advance() {

@@ -115,7 +115,7 @@ func holds(plan *planner.Plan, folded []byte) bool {
 }
 
 func build(t testing.TB, docs []Doc) *Segment {
-	s, err := Build(docs)
+	s, err := Build(t.Context(), docs)
 	require.NoError(t, err)
 	return s
 }
@@ -145,7 +145,7 @@ func write(t testing.TB, docs []Doc) *Segment {
 }
 
 func writeTo(t testing.TB, path disk.Path, docs []Doc) *Segment {
-	w, err := Create(path)
+	w, err := Create(t.Context(), path)
 	require.NoError(t, err)
 	for _, doc := range docs {
 		require.NoError(t, w.Add(doc))

@@ -5,7 +5,7 @@ import (
 )
 
 // flushSize is how much of a segment file is gathered for each write.
-const flushSize = 256 * disk.PageSize
+const flushSize = 64 * disk.PageSize
 
 // output receives a segment's bytes, and ends them with the checksums and the footer.
 // It remembers the first error, and drops what is written after it.
@@ -31,15 +31,6 @@ func newOutput(path disk.Path, sizeHint int) (*output, error) {
 }
 
 func (o *output) size() uint64 { return o.flushed + uint64(len(o.buffer)) }
-
-func (o *output) write(data []byte) {
-	for len(data) > 0 {
-		n := min(len(data), flushSize/8)
-		o.buffer = append(o.buffer, data[:n]...)
-		data = data[n:]
-		o.spill()
-	}
-}
 
 // spill writes the buffer's whole pages to the file, if there are enough of them.
 func (o *output) spill() {

@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/spur-search/spur/internal/index/disk"
@@ -29,37 +28,6 @@ const (
 func staysSmall(path disk.Path, text uint64, docs int) bool {
 	size := max(text, uint64(docs)*signatureSize)
 	return size <= SmallText || path == disk.InMemory && size <= BufferedText
-}
-
-// sign takes the slots of the block's words and definitions from w.slots.
-func (w *Writer) sign(block uint32, folded []byte) {
-	if block%8 == 0 {
-		w.signatures = append(w.signatures, new(grams.Signatures))
-	}
-	w.slots = grams.AppendTextSlots(w.slots, folded)
-	w.signatures[block/8].Add(block%8, w.slots)
-}
-
-// writeRows shrinks the signatures until they are no larger than the text. Each step ORs one half
-// of a signature into the other.
-func (w *Writer) writeRows() {
-	const band = 64 // rows at a time, so that both sides of the transposition stay in the cache
-	width, count := len(w.signatures), grams.Rows
-	for count > band && uint64(count*width) > w.textBytes {
-		count /= 2
-	}
-	start, size := len(w.out.buffer), width*count
-	w.out.buffer = slices.Grow(w.out.buffer, size)[:start+size]
-	rows := w.out.buffer[start:]
-	clear(rows)
-	for first := 0; first < grams.Rows; first += band {
-		for column, signatures := range w.signatures {
-			for i, bits := range signatures[first : first+band] {
-				rows[(first&(count-1)+i)*width+column] |= bits
-			}
-		}
-	}
-	w.listBytes = uint64(size)
 }
 
 // intersectRows clears the blocks of w whose signatures lack one of a literal's rows.

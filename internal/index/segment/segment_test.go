@@ -98,7 +98,7 @@ func TestMergeRefusesABadOrderAndLeavesNoFile(t *testing.T) {
 func TestAnExistingFileIsNeverReplaced(t *testing.T) {
 	docs := randomDocs(rand.New(rand.NewPCG(1, 0)), 5, 1000)
 	s := write(t, docs)
-	_, err := Create(s.path)
+	_, err := Create(t.Context(), s.path)
 	require.ErrorIs(t, err, fs.ErrExist)
 	require.ErrorIs(t, build(t, nil).WriteFile(s.path), fs.ErrExist)
 	requireDocs(t, s, docs)

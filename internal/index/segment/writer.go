@@ -2,10 +2,14 @@ package segment
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
+	"time"
 
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/disk"
@@ -17,26 +21,45 @@ import (
 var errTooLarge = errors.New("too much for one segment")
 
 // Writer builds a segment. It holds about twice the text in memory until Finish,
-// so a large segment is made by merging.
+// so a large segment is made by merging. It pauses for the scheduler as it goes, and fails once its context ends.
 type Writer struct {
-	out *output
+	out   *output
+	pacer *sched.Pacer
 	footer
 	last                            Info
 	docTable, blockTable, tierTable []byte
-	indexer                         *indexer            // nil for a small segment
-	signatures                      []*grams.Signatures // only for a small segment
-	// Scratch space for one block.
+	indexer                         *indexer // nil for a small segment
+	signer                          signer   // only for a small segment
+	*blockSpace
+}
+
+// blockSpace is scratch space for one block.
+type blockSpace struct {
 	folded, encoded []byte
 	slots           []uint32
 }
 
+// keptBlockSpace leaves the space that a very long line took to the collector.
+const keptBlockSpace = 64 << 10
+
+var blockSpaces = sync.Pool{New: func() any { return new(blockSpace) }}
+
+// Rough times for a Pacer: to index or sign a byte of text, to copy one, and to write a list, a bin and a posting.
+const (
+	perIndexedByte = 20 * time.Nanosecond
+	perCopiedByte  = time.Nanosecond
+	perList        = 100 * time.Nanosecond
+	perBin         = 2 * time.Microsecond
+	perPosting     = 8 * time.Nanosecond
+)
+
 // Build makes a segment in memory. The docs' keys must increase.
-func Build(docs []Doc) (*Segment, error) {
+func Build(ctx context.Context, docs []Doc) (*Segment, error) {
 	size := 0
 	for _, doc := range docs {
 		size += len(doc.Text)
 	}
-	w, err := newWriter(disk.InMemory, staysSmall(disk.InMemory, uint64(size), len(docs)), sizeHint(size, len(docs)))
+	w, err := newWriter(ctx, disk.InMemory, staysSmall(disk.InMemory, uint64(size), len(docs)), sizeHint(size, len(docs)))
 	if err != nil {
 		return nil, err
 	}
@@ -59,14 +82,16 @@ func sizeHint(text, docs int) int {
 }
 
 // Create starts a segment in a file that must not exist yet, or in memory if path is disk.InMemory.
-func Create(path disk.Path) (*Writer, error) { return newWriter(path, false, flushSize) }
+func Create(ctx context.Context, path disk.Path) (*Writer, error) {
+	return newWriter(ctx, path, false, flushSize)
+}
 
-func newWriter(path disk.Path, small bool, sizeHint int) (*Writer, error) {
+func newWriter(ctx context.Context, path disk.Path, small bool, sizeHint int) (*Writer, error) {
 	out, err := newOutput(path, sizeHint)
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{out: out}
+	w := &Writer{out: out, pacer: sched.NewPacer(ctx), blockSpace: blockSpaces.Get().(*blockSpace)}
 	if !small {
 		w.indexer = indexers.Get().(*indexer)
 	}
@@ -97,7 +122,7 @@ func (w *Writer) check() error {
 	if w.docs > maxDocs || w.blocks > maxBlocks || w.out.size() > maxOffset || w.indexer != nil && len(w.indexer.blocks) > maxIndexed {
 		return errTooLarge
 	}
-	return w.out.err
+	return cmp.Or(w.out.err, w.pacer.Err())
 }
 
 func (w *Writer) startDoc(info Info) error {
@@ -140,7 +165,8 @@ func (w *Writer) addBlock(text []byte, firstLine int, definitions []Definition, 
 	buffer = append(binary.AppendUvarint(buffer, uint64(len(w.encoded))), w.encoded...)
 	if w.indexer == nil {
 		buffer = append(buffer, text...)
-		w.sign(w.blocks-1, w.folded)
+		w.slots = grams.AppendTextSlots(w.slots, w.folded)
+		w.signer.add(w.blocks-1, w.slots)
 	} else {
 		buffer = w.indexer.encoder.Append(buffer, text)
 		w.slots = grams.AppendRefiningSlots(w.slots, text)
@@ -149,6 +175,7 @@ func (w *Writer) addBlock(text []byte, firstLine int, definitions []Definition, 
 	le.PutUint32(buffer[start:], disk.Checksum(buffer[start+4:]))
 	w.out.buffer = buffer
 	w.out.spill()
+	w.pacer.Did(time.Duration(len(text)) * perIndexedByte)
 }
 
 // appendNameSlots appends the slots of a block's words and definitions. Its arguments are as for addBlock.
@@ -164,12 +191,17 @@ func appendNameSlots(dst []uint32, text []byte, definitions []Definition, offset
 // If it fails, the file is removed.
 func (w *Writer) Finish() (*Segment, error) {
 	defer w.Abort()
-	return w.finish(context.Background(), nil)
+	return w.finish(nil)
 }
 
 // Abort removes the file. After Finish it does nothing.
 func (w *Writer) Abort() {
 	w.out.discard()
+	w.signer.release()
+	if w.blockSpace != nil && cap(w.folded) <= keptBlockSpace {
+		blockSpaces.Put(w.blockSpace)
+	}
+	w.blockSpace = nil
 	if w.indexer != nil {
 		w.indexer.release()
 		w.indexer = nil
@@ -177,18 +209,20 @@ func (w *Writer) Abort() {
 }
 
 // finish writes all that follows the records, taking postings from the indexer and from sources.
-func (w *Writer) finish(ctx context.Context, sources []*listSource) (*Segment, error) {
+func (w *Writer) finish(sources []*listSource) (*Segment, error) {
 	if err := w.check(); err != nil {
 		return nil, err
 	}
 	w.recordBytes = w.out.size()
-	w.out.write(w.docTable)
-	w.out.write(w.blockTable)
-	w.out.write(w.tierTable)
+	w.write(w.docTable)
+	w.write(w.blockTable)
+	w.write(w.tierTable)
 	w.docTable, w.blockTable = nil, nil
 	if w.indexer == nil {
-		w.writeRows()
-	} else if err := w.writeLists(ctx, sources); err != nil {
+		start := w.out.size()
+		w.out.buffer = w.signer.appendRows(w.out.buffer, w.textBytes, w.pacer)
+		w.listBytes = w.out.size() - start
+	} else if err := w.writeLists(sources); err != nil {
 		return nil, err
 	}
 	if err := w.out.close(&w.footer); err != nil {
@@ -197,42 +231,58 @@ func (w *Writer) finish(ctx context.Context, sources []*listSource) (*Segment, e
 	return w.out.open()
 }
 
-func (w *Writer) writeLists(ctx context.Context, sources []*listSource) error {
-	const slotsPerCheck = 256 // Even in a full shard, some tens of milliseconds.
+// write copies bytes to the output.
+func (w *Writer) write(data []byte) {
+	for piece := range slices.Chunk(data, flushSize/8) {
+		w.out.buffer = append(w.out.buffer, piece...)
+		w.out.spill()
+		w.pacer.Did(time.Duration(len(piece)) * perCopiedByte)
+	}
+}
+
+func (w *Writer) writeLists(sources []*listSource) error {
 	start := w.out.size()
 	sorter := postings.NewSorter(w.blocks)
 	places := w.indexer.places[:0]
 	var blocks []uint32
-	for slot := uint32(0); slot < grams.Slots; slot++ {
-		if slot%slotsPerCheck == 0 {
-			if err := errors.Join(sched.Pause(ctx), w.out.err); err != nil {
-				return err
-			}
-		}
-		if slot%binSlots == 0 && len(sources) == 0 && len(w.indexer.bins[slot/binSlots]) == 0 {
-			slot += binSlots - 1
+	nextMerged := firstSlot(sources)
+	for bin := range uint32(binCount) {
+		first, end := bin*binSlots, (bin+1)*binSlots
+		if nextMerged >= end && len(w.indexer.bins[bin]) == 0 {
 			continue
 		}
-		fresh := w.indexer.list(slot)
-		blocks = blocks[:0]
-		for _, source := range sources {
-			if source.slot == slot {
-				blocks = source.take(blocks)
+		if err := w.check(); err != nil {
+			return err
+		}
+		w.indexer.sort(w.indexer.bins[bin])
+		w.pacer.Did(perBin)
+		for slot := first; slot < end; slot++ {
+			fresh := w.indexer.list(slot)
+			if len(fresh) == 0 && slot != nextMerged {
+				continue
 			}
+			blocks = blocks[:0]
+			if slot == nextMerged {
+				blocks, nextMerged = takeLists(blocks, sources, slot, w.pacer)
+			}
+			count := len(fresh) + len(blocks)
+			if count == 0 {
+				continue
+			}
+			places = append(places, listPlace{slot, uint32(count), w.out.size() - start})
+			if len(blocks) == 0 {
+				w.out.buffer = postings.Append(w.out.buffer, fresh, w.blocks)
+			} else {
+				blocks = append(blocks, fresh...)
+				w.out.buffer = sorter.Append(w.out.buffer, blocks)
+			}
+			w.out.spill()
+			w.pacer.Did(perList + time.Duration(count)*perPosting)
 		}
-		if len(fresh)+len(blocks) == 0 {
-			continue
-		}
-		places = append(places, listPlace{slot, uint32(len(fresh) + len(blocks)), w.out.size() - start})
-		if len(blocks) == 0 {
-			w.out.buffer = postings.Append(w.out.buffer, fresh, w.blocks)
-		} else {
-			w.out.buffer = sorter.Append(w.out.buffer, append(blocks, fresh...))
-		}
-		w.out.spill()
 	}
 	w.indexer.places = places
 	w.listBytes = w.out.size() - start
-	w.out.buffer = appendDirectory(w.out.buffer, places, &w.footer)
+	w.indexer.directory = appendDirectory(w.indexer.directory[:0], places, &w.footer, w.pacer)
+	w.write(w.indexer.directory)
 	return nil
 }

@@ -196,18 +196,12 @@ func (c *change) seal() error {
 	return nil
 }
 
-// mergeNewest keeps the newest runs few, whatever Maintain is busy with, in a few milliseconds at most.
+// mergeNewest keeps the newest runs few. Searches may be waiting for the step, so it leaves all but the
+// smallest merges to Maintain. If that is busy or behind, it takes a few milliseconds at most.
 func (c *change) mergeNewest() error {
-	// Every search looks in every run, so runs this small aren't worth keeping apart.
-	const tiny = 128
-	from, events := len(c.runs)-1, c.runs[len(c.runs)-1].Len()
-	for ; from > 0; from-- {
-		older := c.runs[from-1]
-		needsFile := older.onDisk || c.now().Sub(older.made) >= maxInMemory
-		if older.claimed || needsFile || older.Len() > max(tiny, fanIn*events) || events+older.Len() > maxLooseEvents {
-			break
-		}
-		events += older.Len()
+	from := newestToMerge(c.runs, c.now(), maxLooseEvents)
+	if len(c.runs)-from <= maxWaitingRuns {
+		from = newestToMerge(c.runs, c.now(), tinyRun)
 	}
 	if from == len(c.runs)-1 {
 		return nil

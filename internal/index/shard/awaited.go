@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/wire"
@@ -12,31 +13,29 @@ import (
 // classifyAwaited ends the staging of a batch. An op can't be classified without its content,
 // which may arrive later, in another slice or with an earlier push. Of the batch with the op and
 // the batch with the content, the one that gets here last classifies it. So Apply, which blocks
-// the whole replica, never has to read a text.
-func (s *Shard) classifyAwaited(ctx context.Context, p *stagedPush, unclassified []locations.Event, ops []*wire.Op) error {
+// the whole replica, never has to read a text. It returns the pushes whose events it may have classified.
+func (s *Shard) classifyAwaited(ctx context.Context, p *stagedPush, unclassified []locations.Event, ops []*wire.Op) (helped []*stagedPush, err error) {
 	waiting := s.await(p, unclassified, ops)
 	if len(waiting) == 0 {
-		return nil
+		return nil, nil
 	}
 	snap, err := s.snapshot() // After await, so it has the content of each batch that missed these events.
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer snap.Release()
 	for push, blobs := range waiting {
 		for _, id := range blobs {
-			if err := ctx.Err(); err != nil {
-				return err
+			if err := sched.Pause(ctx); err != nil {
+				return nil, err
 			}
 			if err := s.classifyWaiting(ctx, push, newClassifier(snap.version, id)); err != nil {
-				return err
+				return nil, err
 			}
 		}
-		if err := s.keep(ctx, push, nil, nil); err != nil {
-			return err
-		}
+		helped = append(helped, push)
 	}
-	return nil
+	return helped, nil
 }
 
 // await notes the blobs that p's events lack, and returns those of ops that each push has lacked.

@@ -45,6 +45,9 @@ func (s *Shard) nextJob() job {
 	if from := chooseSuffix(runWeights, quiet); from < len(runs) {
 		return s.runMerge(runs[from:], quiet >= minWait)
 	}
+	if from := newestToMerge(runs, s.now(), maxLooseEvents); from < len(runs)-1 {
+		return s.runMerge(runs[from:], false)
+	}
 	if buffered := s.chooseUnindexed(s.unindexedLimit()); len(buffered) > 0 {
 		return s.contentMerge(buffered, quiet >= idleAfter)
 	}
@@ -279,7 +282,7 @@ func (s *Shard) docsToKeep(ctx context.Context, snap snapshot, inputs []content)
 	if len(unplaced) > 0 {
 		kept = append(kept, s.markDropped(inputs, unplaced)...)
 	}
-	slices.SortFunc(kept, func(a, b keptDoc) int { return a.key.Compare(b.key) })
+	slices.SortFunc(kept, sched.Paced(sched.NewPacer(ctx), func(a, b keptDoc) int { return a.key.Compare(b.key) }))
 	return joinCopies(kept), nil
 }
 

@@ -64,6 +64,11 @@ const (
 	// A run is small beside its content, but costs a search as much as a segment. So its waste counts more.
 	runGain = 4
 
+	// Every search looks in every run, so runs of up to tinyRun events aren't worth keeping apart. Merging so many takes 0.2 ms.
+	tinyRun = 64
+	// maxWaitingRuns in memory may wait for Maintain to merge them.
+	maxWaitingRuns = 4
+
 	// maxBuffered segments in memory cost a search some 20 µs.
 	maxBuffered = 12
 	// A search may have to probe every promoted doc. The first freePromotions take 0.1 ms, and are
@@ -258,6 +263,25 @@ func (s *Shard) freeRuns() ([]run, []weight) {
 		weights[i].isRun = true
 	}
 	return free, weights
+}
+
+// newestToMerge returns the first of the newest runs that are worth merging in memory, and have at most so many events.
+// That is the last run if no other is. The caller holds write.
+func newestToMerge(runs []run, now time.Time, maxEvents int) int {
+	if len(runs) == 0 {
+		return 0
+	}
+	from := len(runs) - 1
+	events := runs[from].Len()
+	for ; from > 0; from-- {
+		older := runs[from-1]
+		needsFile := older.onDisk || now.Sub(older.made) >= maxInMemory
+		if older.claimed || needsFile || older.Len() > max(tinyRun, fanIn*events) || events+older.Len() > maxEvents {
+			break
+		}
+		events += older.Len()
+	}
+	return from
 }
 
 func expired(runs []run, horizon uint64) (events int) {

@@ -2,12 +2,13 @@ package shard
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/sched"
@@ -32,6 +33,9 @@ const (
 	maxLooseEvents = 2048
 )
 
+// largeBatches bounds the memory of the large batches that a process has begun. More at once would be no quicker.
+var largeBatches = sync.OnceValue(func() *semaphore.Weighted { return semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))) })
+
 // stagedPush is a push's part in this shard, until it is published. Its content is
 // already in the version, where no search finds it for want of a location.
 type stagedPush struct {
@@ -41,8 +45,10 @@ type stagedPush struct {
 	// awaited holds each blob that has been in unclassified. Under Shard.write.
 	awaited map[blob.ID]bool
 
-	mu   sync.Mutex
-	over bool // published or discarded
+	// packing is held while its events are made into runs, and mu only briefly.
+	packing sync.Mutex
+	mu      sync.Mutex
+	over    bool // published or discarded
 	// Events have no epoch yet, and the Word that the repository had at first.
 	word         access.Word
 	owner        uint32
@@ -71,14 +77,18 @@ func (s *Shard) Stage(ctx context.Context, push *wire.Push, ops []*wire.Op, blob
 		if p == nil {
 			return nil
 		}
+		if len(push.Bundles) <= 1 && len(batches) == 1 && batches[0].bytes <= smallSlice {
+			return s.stageBatch(ctx, p, batches[0])
+		}
 		group, groupCtx := errgroup.WithContext(ctx)
 		for _, b := range batches {
-			stage := func() error { return locations.Guard(func() error { return s.stageBatch(groupCtx, p, b) }) }
-			if len(push.Bundles) <= 1 && len(batches) == 1 && b.bytes <= smallSlice {
-				group.Go(stage)
-			} else {
-				group.Go(func() error { return sched.Process.Whole(groupCtx, sched.Staging, stage) })
-			}
+			group.Go(func() error {
+				if err := largeBatches().Acquire(groupCtx, 1); err != nil {
+					return err
+				}
+				defer largeBatches().Release(1)
+				return locations.Guard(func() error { return s.stageBatch(groupCtx, p, b) })
+			})
 		}
 		return group.Wait()
 	})
@@ -145,15 +155,40 @@ func (s *Shard) wordAt(repo uint32, epoch uint64) (access.Word, uint32) {
 }
 
 func (s *Shard) stageBatch(ctx context.Context, p *stagedPush, b *batch) error {
-	snap, err := s.snapshot() // After pin, so what it holds stays.
+	var helped []*stagedPush
+	err := sched.Process.Sliced(ctx, sched.Staging, func(ctx context.Context) error {
+		unclassified, err := s.indexBatch(ctx, p, b)
+		if err != nil {
+			return err
+		}
+		helped, err = s.classifyAwaited(ctx, p, unclassified, b.ops)
+		if err != nil {
+			return err
+		}
+		return s.mergeBuffered(ctx)
+	})
 	if err != nil {
 		return err
+	}
+	for _, other := range helped {
+		if err := s.packEvents(ctx, other, other == p); err != nil {
+			return err
+		}
+	}
+	return s.packEvents(ctx, p, true)
+}
+
+// indexBatch adds a batch's new content to the shard, and its events to the push. It returns those that lack their content.
+func (s *Shard) indexBatch(ctx context.Context, p *stagedPush, b *batch) (unclassified []locations.Event, err error) {
+	snap, err := s.snapshot() // After pin, so what it holds stays.
+	if err != nil {
+		return nil, err
 	}
 	defer snap.Release()
 
 	var docs []segment.Doc
-	var events, unclassified []locations.Event
-	for ops := b.ops; len(ops) > 0 && ctx.Err() == nil; {
+	var events []locations.Event
+	for ops := b.ops; len(ops) > 0; {
 		id := blob.ID(ops[0].Blob)
 		file := newClassifier(snap.version, id)
 		raw, sent := b.content[id]
@@ -162,6 +197,9 @@ func (s *Shard) stageBatch(ctx context.Context, p *stagedPush, b *batch) error {
 			file.setText(decode(id, raw))
 		}
 		for ; len(ops) > 0 && blob.ID(ops[0].Blob) == id; ops = ops[1:] {
+			if err := sched.Pause(ctx); err != nil {
+				return nil, err
+			}
 			e := p.event(ops[0])
 			if e.Word != 0 && !file.classify(&e) {
 				unclassified = append(unclassified, e)
@@ -169,22 +207,20 @@ func (s *Shard) stageBatch(ctx context.Context, p *stagedPush, b *batch) error {
 			}
 			events = append(events, e)
 		}
+		if err := sched.Pause(ctx); err != nil {
+			return nil, err
+		}
 		if isNew {
 			docs = append(docs, file.indexed(file.grammars))
 		} else if doc, needed := file.newCopy(); needed {
 			docs = append(docs, doc)
 		}
 	}
-	if err := errors.Join(ctx.Err(), s.addContent(ctx, docs)); err != nil {
-		return err
+	if err := s.addContent(ctx, docs); err != nil {
+		return nil, err
 	}
-	if err := s.keep(ctx, p, events, unclassified); err != nil {
-		return err
-	}
-	if err := s.classifyAwaited(ctx, p, unclassified, b.ops); err != nil {
-		return err
-	}
-	return s.mergeBuffered(ctx)
+	p.keep(events, unclassified)
+	return unclassified, nil
 }
 
 func decode(id blob.ID, raw []byte) segment.Doc {
@@ -242,53 +278,19 @@ func (s *Shard) addContent(ctx context.Context, docs []segment.Doc) error {
 
 func buildSegment(ctx context.Context, file disk.Path, docs []segment.Doc) (*segment.Segment, error) {
 	if file == disk.InMemory {
-		return segment.Build(docs)
+		return segment.Build(ctx, docs)
 	}
-	w, err := segment.Create(file)
+	w, err := segment.Create(ctx, file)
 	if err != nil {
 		return nil, err
 	}
 	for _, doc := range docs {
-		if err := errors.Join(w.Add(doc), sched.Pause(ctx)); err != nil {
+		if err := w.Add(doc); err != nil {
 			w.Abort()
 			return nil, err
 		}
 	}
 	return w.Finish()
-}
-
-// keep adds events to a staged push. Many become runs now, so that publishing only stamps them.
-func (s *Shard) keep(ctx context.Context, p *stagedPush, events, unclassified []locations.Event) error {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.over {
-		return nil
-	}
-	p.loose = append(p.loose, events...)
-	for _, e := range unclassified {
-		p.unclassified[e.Blob] = append(p.unclassified[e.Blob], e)
-	}
-	if len(p.loose) < maxLooseEvents {
-		return nil
-	}
-	built, err := s.buildRun(ctx, p.loose)
-	if err != nil {
-		return err
-	}
-	p.loose = nil
-	p.runs = append(p.runs, built)
-
-	from := tieredSuffix(len(p.runs), func(i int) int64 { return p.runs[i].Size() })
-	if from == len(p.runs) {
-		return nil
-	}
-	merged, err := s.mergeRuns(ctx, p.runs[from:], 0, false, false)
-	if err != nil {
-		return err
-	}
-	letGo(p.runs[from:])
-	p.runs = append(p.runs[:from], merged)
-	return nil
 }
 
 func (s *Shard) buildRun(ctx context.Context, events []locations.Event) (run, error) {

@@ -1,0 +1,94 @@
+package shard
+
+import (
+	"context"
+	"slices"
+
+	"github.com/spur-search/spur/internal/base/sched"
+	"github.com/spur-search/spur/internal/index/locations"
+)
+
+// keep adds events to a staged push.
+func (p *stagedPush) keep(events, unclassified []locations.Event) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.over {
+		return
+	}
+	p.loose = append(p.loose, events...)
+	for _, e := range unclassified {
+		p.unclassified[e.Blob] = append(p.unclassified[e.Blob], e)
+	}
+}
+
+// manyLoose returns the push's loose events if they are enough for a run. They stay in the push.
+func (p *stagedPush) manyLoose() []locations.Event {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.loose) < maxLooseEvents {
+		return nil
+	}
+	return slices.Clip(p.loose)
+}
+
+// packEvents makes a run of a push's loose events if they are many, so that publishing only stamps it.
+// The caller has no turn from the scheduler, since it may wait here for a job that needs one.
+//
+// Only a push's own staging may ask for its runs to be merged. At any other time Apply may be stamping them.
+func (s *Shard) packEvents(ctx context.Context, p *stagedPush, mergeToo bool) error {
+	if p.manyLoose() == nil {
+		return nil
+	}
+	p.packing.Lock()
+	defer p.packing.Unlock()
+	events := p.manyLoose()
+	if events == nil {
+		return nil
+	}
+	return sched.Process.Sliced(ctx, sched.Staging, func(ctx context.Context) error {
+		built, err := s.buildRun(ctx, events)
+		if err != nil {
+			return err
+		}
+		p.replace(len(events), 0, built)
+		if !mergeToo {
+			return nil
+		}
+		return s.mergeStagedRuns(ctx, p)
+	})
+}
+
+// mergeStagedRuns keeps a push's runs few. The caller holds packing.
+func (s *Shard) mergeStagedRuns(ctx context.Context, p *stagedPush) error {
+	p.mu.Lock()
+	from := tieredSuffix(len(p.runs), func(i int) int64 { return p.runs[i].Size() })
+	inputs := slices.Clone(p.runs[from:])
+	for _, r := range inputs {
+		r.Retain()
+		defer r.Release()
+	}
+	p.mu.Unlock()
+	if len(inputs) == 0 {
+		return nil
+	}
+	merged, err := s.mergeRuns(ctx, inputs, 0, false, false)
+	if err != nil {
+		return err
+	}
+	p.replace(0, len(inputs), merged)
+	return nil
+}
+
+// replace puts a run in the place of the push's first so many loose events, and its last so many runs. The caller holds packing.
+func (p *stagedPush) replace(events, runs int, with run) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.over {
+		with.letGo()
+		return
+	}
+	p.loose = slices.Clone(p.loose[events:])
+	kept := len(p.runs) - runs
+	letGo(p.runs[kept:])
+	p.runs = append(p.runs[:kept], with)
+}
