@@ -171,7 +171,8 @@ type pairs struct {
 	shards []uint32
 }
 
-func newPairs(shards uint32) *pairs {
+func newPairs() *pairs {
+	const shards uint32 = 20
 	p := &pairs{}
 	var routes []*Route
 	for shard := range shards {
@@ -195,7 +196,7 @@ func (p *pairs) searchTimes(t *testing.T, searches uint64) (took time.Duration, 
 
 func TestAPausedProcessCostsOneSearchAHedge(t *testing.T) {
 	bubble(t, func(t *testing.T) {
-		p := newPairs(20)
+		p := newPairs()
 		p.twins[7][0].takes = paused
 		took, missing := p.searchTimes(t, 20)
 		require.Equal(t, []any{20*time.Millisecond + leastLate, 0}, []any{took, missing})
@@ -207,7 +208,7 @@ func TestAPausedProcessCostsOneSearchAHedge(t *testing.T) {
 func TestASlowPairIsNotHedgedOutOfOthersBudgets(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		const searches = 1000
-		p := newPairs(20)
+		p := newPairs()
 		slow := p.twins[7]
 		slow[0].takes, slow[1].takes = 3*delay, 3*delay
 		p.searchTimes(t, searches)
@@ -217,7 +218,7 @@ func TestASlowPairIsNotHedgedOutOfOthersBudgets(t *testing.T) {
 
 func TestAPairThatNeverAnswersCostsOnlyItsOwnShard(t *testing.T) {
 	bubble(t, func(t *testing.T) {
-		p := newPairs(20)
+		p := newPairs()
 		p.twins[7][0].takes, p.twins[7][1].takes = paused, paused
 		_, missing := p.searchTimes(t, 1)
 		require.Equal(t, 1, missing)
@@ -226,7 +227,7 @@ func TestAPairThatNeverAnswersCostsOnlyItsOwnShard(t *testing.T) {
 
 func TestAQueryThatIsSlowEverywhereIsNotHedged(t *testing.T) {
 	bubble(t, func(t *testing.T) {
-		p := newPairs(20)
+		p := newPairs()
 		for _, twins := range p.twins {
 			twins[0].takes = 50 * delay
 		}
@@ -239,7 +240,7 @@ func TestAQueryThatIsSlowEverywhereIsNotHedged(t *testing.T) {
 
 func TestTheQuickerTwinGetsMostCalls(t *testing.T) {
 	bubble(t, func(t *testing.T) {
-		p := newPairs(20)
+		p := newPairs()
 		p.twins[7][0].takes = 5 * time.Millisecond / 2
 		p.searchTimes(t, 1000)
 		require.InDelta(t, 1000/2*leastKept, p.twins[7][0].calls.Load(), 10)

@@ -139,7 +139,8 @@ func passesOn(peer, twin *Peer, rotation uint64) bool {
 	if other == 0 || own <= slowerBy*other {
 		return false
 	}
-	kept := max(leastKept, math.Pow(slowerBy*other/own, 3))
+	ratio := slowerBy * other / own
+	kept := max(leastKept, ratio*ratio*ratio)
 	const goldenRatio = 0x9e3779b97f4a7c15 // Multiplying by it spreads neighbouring numbers evenly.
 	return float64(rotation*goldenRatio)/math.MaxUint64 >= kept
 }

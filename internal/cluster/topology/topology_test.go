@@ -10,9 +10,9 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// dealt returns a map of 2,000 shards in runs, on one process a machine.
-func dealt(processes int) *wire.Map {
-	const shards = 2000
+// dealt returns a map of 2,000 shards in runs, on 1,000 machines.
+func dealt() *wire.Map {
+	const shards, processes = 2000, 1000
 	m := &wire.Map{Cluster: &wire.Cluster{Shards: shards, Replicas: 2}}
 	for i := range processes {
 		name := fmt.Sprint(i)
@@ -26,7 +26,7 @@ func dealt(processes int) *wire.Map {
 }
 
 func TestGatewaysFeedEvenlyAndTwinsApart(t *testing.T) {
-	m := dealt(1000)
+	m := dealt()
 	shape := New(m)
 	for count := 2; count <= 20; count++ {
 		var gateways []string
@@ -49,7 +49,7 @@ func TestGatewaysFeedEvenlyAndTwinsApart(t *testing.T) {
 }
 
 func TestFewProcessesCopyTheAccessTableFromACatalog(t *testing.T) {
-	m := dealt(1000)
+	m := dealt()
 	m.Nodes[0].Down = true
 	shape, sources := New(m), map[string]int{}
 	for _, node := range m.Nodes[1:] {
@@ -63,7 +63,7 @@ func TestFewProcessesCopyTheAccessTableFromACatalog(t *testing.T) {
 }
 
 func TestAProcessThatIsDownKeepsItsUploads(t *testing.T) {
-	m := dealt(1000)
+	m := dealt()
 	m.Nodes[0].Down = true
 	shape := New(m)
 	require.Equal(t, []uint32{0, 1, 2, 3}, shape.Briefing("0", nil).Assignment.Uploads)
@@ -71,7 +71,7 @@ func TestAProcessThatIsDownKeepsItsUploads(t *testing.T) {
 }
 
 func TestSidesKeepARunTogether(t *testing.T) {
-	m := dealt(1000)
+	m := dealt()
 	slices.Reverse(m.Placements[2].Nodes)
 	replicas := Replicas(m)
 	require.Equal(t, replicas[1], replicas[2])
