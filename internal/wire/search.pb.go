@@ -353,7 +353,7 @@ type SearchRequest struct {
 	BudgetUs uint64 `protobuf:"varint,7,opt,name=budget_us,json=budgetUs,proto3" json:"budget_us,omitempty"`
 	// Stop after this long, with what there is.
 	BudgetMs uint32 `protobuf:"varint,8,opt,name=budget_ms,json=budgetMs,proto3" json:"budget_ms,omitempty"`
-	// If there are at most this many hits, fill in their files, which saves a Fetch.
+	// Fill in the files of this many of the first hits, which saves a Fetch.
 	Inline uint32 `protobuf:"varint,9,opt,name=inline,proto3" json:"inline,omitempty"`
 	// Fill in only whole files, and only up to this weight in all (see Line.Weight). Zero is no limit.
 	InlineBytes    uint32  `protobuf:"varint,30,opt,name=inline_bytes,json=inlineBytes,proto3" json:"inline_bytes,omitempty"`

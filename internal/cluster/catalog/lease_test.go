@@ -147,7 +147,7 @@ func TestLosingTheLeaderCostsASearchOneHedge(t *testing.T) {
 			waited += time.Since(began)
 			time.Sleep(50 * time.Millisecond)
 		}
-		require.Equal(t, catalogclient.ReadHedge, waited)
+		require.Equal(t, catalogclient.SearchHedge, waited)
 		require.True(t, c.begin(admin, 0).FromLeader)
 	})
 }

@@ -71,7 +71,8 @@ func (d *delivery) size() int { return d.out.Size() + d.repoBytes }
 // A shard that dies meanwhile takes its hits with it, and others are found in their place.
 func (p *page) deliver() error {
 	for p.given < min(len(p.hits), p.limit) && p.size() < api.MaxPageBytes {
-		if p.hits[p.given].File == nil {
+		// A usual page is fetched whole first, so that one call names all its repositories.
+		if p.hits[p.given].File == nil || !p.fetched && len(p.lacking()) > 0 {
 			if err := p.fetchHits(); err != nil {
 				return err
 			}
@@ -117,23 +118,37 @@ func (p *page) heldBytes() (bytes int) {
 	return bytes
 }
 
-// fetchHits gets a piece of the next hit, and of as many later ones as there is room for.
-func (p *page) fetchHits() error {
+// room returns the bytes that the next fetch may bring, and for how many hits from the next one on.
+func (p *page) room() (bytes, hits int) {
 	// Each file's piece may run over by a line, with its context.
 	const fewestAtOnce = 8
-	room := pieceBytes - p.heldBytes()
-	atOnce := max(fewestAtOnce, room/(match.MaxLine*(1+2*int(p.detail.Context))))
-	if room <= 0 {
-		room, atOnce = pieceBytes, 1
+	bytes = pieceBytes - p.heldBytes()
+	if bytes <= 0 {
+		return pieceBytes, 1
 	}
-	var wants []*wire.Want
-	lacking := map[string]*wire.Hit{}
+	return bytes, max(fewestAtOnce, bytes/(match.MaxLine*(1+2*int(p.detail.Context))))
+}
+
+// lacking returns the hits without a file that there is room to fetch.
+func (p *page) lacking() (hits []*wire.Hit) {
+	_, atOnce := p.room()
 	for _, hit := range p.hits[p.given:min(len(p.hits), p.limit, p.given+atOnce)] {
 		if hit.File == nil {
-			wants = append(wants, p.want(hit.Blob()))
-			lacking[string(hit.Blob())] = hit
+			hits = append(hits, hit)
 		}
 	}
+	return hits
+}
+
+// fetchHits gets a piece of each hit that is lacking one.
+func (p *page) fetchHits() error {
+	var wants []*wire.Want
+	lacking := map[string]*wire.Hit{}
+	for _, hit := range p.lacking() {
+		wants = append(wants, p.want(hit.Blob()))
+		lacking[string(hit.Blob())] = hit
+	}
+	room, _ := p.room()
 	resp, err := p.fetch(wants, room)
 	if err != nil {
 		return err

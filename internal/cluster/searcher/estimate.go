@@ -2,7 +2,6 @@ package searcher
 
 import (
 	"fmt"
-	"regexp/syntax"
 	"slices"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/fanout"
-	"github.com/spur-search/spur/internal/search/query"
 )
 
 const (
@@ -23,25 +21,6 @@ const (
 
 	narrowing = "Add a longer literal that every match must contain, or narrow it with repo:, org:, path: or lang:."
 )
-
-// looksUpLiteral reports whether a query's content terms are a few literals, one of which every hit must hold.
-// That is nearly always cheap, so it skips the sample's round. It has the same allowance and limit as any other.
-func looksUpLiteral(q *query.Query) bool {
-	const fewTerms, shortestIndexed = 4, 3
-	literals := 0
-	for _, term := range q.Terms {
-		if !readsContent(term) {
-			continue
-		}
-		if re := term.Pattern.Regexp; re.Op != syntax.OpLiteral || len(re.Rune) < shortestIndexed {
-			return false
-		}
-		literals++
-	}
-	return literals <= fewTerms && q.Requires(func(i int) bool { return readsContent(q.Terms[i]) })
-}
-
-func readsContent(term query.Term) bool { return term.Pattern != nil && term.Kind != query.Path }
 
 // sample returns shards that are spread over the cluster, from a place that varies.
 func (j *job) sample() []uint32 {
@@ -66,7 +45,7 @@ func (p *page) trySample() error {
 	quota := int(fanout.Quota(uint32(p.limit+1), sampleShards, len(p.shards)))
 	for len(todo) > 0 && !p.late() {
 		req := p.nextRequest(todo)
-		req.Limit, req.Inline = uint32(max(1, quota-len(p.hits))), 0
+		req.Limit = uint32(max(1, quota-len(p.hits)))
 		found, err := p.round(inSample, req)
 		if err != nil {
 			return err

@@ -86,7 +86,7 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 
 // fill gathers hits, and delivers them.
 func (p *page) fill() error {
-	if len(p.shards) > fewShards && !looksUpLiteral(p.query) {
+	if len(p.shards) > fewShards && !looksSelective(p.query) {
 		if err := p.trySample(); err != nil {
 			return err
 		}

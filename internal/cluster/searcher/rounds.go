@@ -13,7 +13,7 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// A process with at most fewHits sends their lines too, which saves a fetch.
+// A process sends the lines of its first fewHits with them. Few have more on the page, so few are asked again.
 const fewHits = 2
 
 // findHits asks the shards until the page's hits are known, or the time is up.

@@ -61,11 +61,6 @@ func (s *search) serve() error {
 	if s.err != nil {
 		return s.err
 	}
-	if len(s.resp.Hits) > int(s.req.Inline) {
-		for _, hit := range s.resp.Hits {
-			hit.File = nil
-		}
-	}
 	s.deadline = time.Time{} // The count must be whole.
 	if s.req.CountOversized && len(s.contentTerms) > 0 {
 		s.resp.Oversized = s.countOversized()

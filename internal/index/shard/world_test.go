@@ -288,10 +288,10 @@ func (w *world) check(req *wire.SearchRequest, run scan.Run) {
 		if len(req.After) == 0 && len(resp.Hits) == 0 {
 			require.Equal(t, q.obstacles(run), query.Obstacles(resp.Obstacles), "obstacles of %v", req)
 		}
-		for _, hit := range resp.Hits {
+		for i, hit := range resp.Hits {
 			require.Less(t, got, len(want), "an extra hit %x for %v", hit.Key, req)
 			require.Equal(t, want[got].key, hit.Key, "hit %d of %v", got, req)
-			require.Equal(t, len(resp.Hits) <= int(req.Inline), hit.File != nil)
+			require.Equal(t, i < int(req.Inline), hit.File != nil)
 			w.checkFile(req, run, hit, want[got])
 			got++
 		}

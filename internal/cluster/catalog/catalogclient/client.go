@@ -24,8 +24,10 @@ import (
 )
 
 const (
-	// ReadHedge is well above a healthy read, and a small part of a search's second.
-	ReadHedge = 60 * time.Millisecond
+	// SearchHedge is for the reads that a search waits for. It is several times a healthy one. Within a
+	// budget of savedHedges, they go to a second replica then, and in any case after readHedge.
+	SearchHedge, savedHedges = 10 * time.Millisecond, 20
+	readHedge                = 60 * time.Millisecond
 	// leaderHedge is longer, as a write waits for the log and for shards.
 	leaderHedge = 400 * time.Millisecond
 	// retryPause spaces the attempts on a replica that fails at once.
@@ -42,10 +44,11 @@ const (
 // that need it. Its errors are *api.Error. It is safe for concurrent use.
 type Client struct {
 	replicas []wire.CatalogClient
-	// The replicas that last served a read, and a call for the leader.
-	reader, leader atomic.Int32
-	seeks          *rate.Limiter
-	names          *names
+	// The replicas that last served a Begin, any other read, and a call for the leader.
+	beginner, reader, leader atomic.Int32
+	hedges                   hedge.Budget
+	seeks                    *rate.Limiter
+	names                    *names
 	// damaged is the last long set of damaged repositories that a Begin returned.
 	damaged atomic.Pointer[wire.RepoSet]
 }
@@ -62,6 +65,7 @@ func New(pool *rpc.Pool, addrs []string) *Client {
 // NewFromStubs returns a client for these replicas. Its reads begin at replicas[first].
 func NewFromStubs(replicas []wire.CatalogClient, first int) *Client {
 	c := &Client{replicas: replicas, seeks: rate.NewLimiter(rate.Every(SeekEvery), 1), names: newNames()}
+	c.beginner.Store(int32(first))
 	c.reader.Store(int32(first))
 	return c
 }
@@ -69,7 +73,15 @@ func NewFromStubs(replicas []wire.CatalogClient, first int) *Client {
 type method[Req, Resp any] func(wire.CatalogClient, context.Context, Req, ...grpc.CallOption) (Resp, error)
 
 func read[Req, Resp any](ctx context.Context, c *Client, m method[Req, Resp], req Req) (Resp, error) {
-	return call(ctx, c, &c.reader, ReadHedge, callTimeout, m, req)
+	return call(ctx, c, &c.reader, readHedge, callTimeout, m, req)
+}
+
+// readForSearch hedges sooner than read does.
+func readForSearch[Req, Resp any](ctx context.Context, c *Client, favourite *atomic.Int32, m method[Req, Resp], req Req) (Resp, error) {
+	began := time.Now()
+	c.hedges.Earn(1)
+	mayHedge := func() bool { return time.Since(began) >= readHedge || c.hedges.Spend(savedHedges) }
+	return try(ctx, c, hedge.Policy{Favourite: favourite, Delay: SearchHedge, MayHedge: mayHedge, Limit: callTimeout}, m, req)
 }
 
 func lead[Req, Resp any](ctx context.Context, c *Client, m method[Req, Resp], req Req) (Resp, error) {
@@ -78,7 +90,11 @@ func lead[Req, Resp any](ctx context.Context, c *Client, m method[Req, Resp], re
 
 // call asks the favourite replica, then the next whenever one fails or is slow. Every call is idempotent.
 func call[Req, Resp any](ctx context.Context, c *Client, favourite *atomic.Int32, delay, limit time.Duration, m method[Req, Resp], req Req) (Resp, error) {
-	policy := hedge.Policy{Peers: len(c.replicas), Favourite: favourite, Delay: delay, Pause: retryPause, Limit: limit, Final: rpc.IsFinal}
+	return try(ctx, c, hedge.Policy{Favourite: favourite, Delay: delay, Limit: limit}, m, req)
+}
+
+func try[Req, Resp any](ctx context.Context, c *Client, policy hedge.Policy, m method[Req, Resp], req Req) (Resp, error) {
+	policy.Peers, policy.Pause, policy.Final = len(c.replicas), retryPause, rpc.IsFinal
 	resp, err := hedge.Call(ctx, policy, func(ctx context.Context, i int) (Resp, error) { return m(c.replicas[i], ctx, req) })
 	if !rpc.IsFinal(err) {
 		return resp, rpc.Unavailable("no catalog answered: %v", err)
@@ -86,16 +102,19 @@ func call[Req, Resp any](ctx context.Context, c *Client, favourite *atomic.Int32
 	return resp, err
 }
 
-// seekLeader moves reads to the leader, which can answer under its lease without asking etcd. It
-// finds the leader with an empty Pin, which only the leader answers. That runs in the background,
+// seekLeader moves Begin to the leader, which can answer under its lease without asking etcd. So that it has
+// the CPU for that, other reads move to a follower. It finds the leader with an empty Pin, which only the leader answers. That runs in the background,
 // so that no search waits for a dead leader.
 func (c *Client) seekLeader(ctx context.Context) {
 	if len(c.replicas) == 1 || !c.seeks.Allow() {
 		return
 	}
 	go func() {
-		if _, err := call(context.WithoutCancel(ctx), c, &c.leader, ReadHedge, SeekEvery/4, wire.CatalogClient.Pin, &wire.PinRequest{}); err == nil {
-			c.reader.Store(c.leader.Load())
+		if _, err := call(context.WithoutCancel(ctx), c, &c.leader, readHedge, SeekEvery/4, wire.CatalogClient.Pin, &wire.PinRequest{}); err == nil {
+			leader := c.leader.Load()
+			follower := (int(leader) + 1 + rand.IntN(len(c.replicas)-1)) % len(c.replicas)
+			c.beginner.Store(leader)
+			c.reader.CompareAndSwap(leader, int32(follower))
 		}
 	}()
 }

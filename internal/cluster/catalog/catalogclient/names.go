@@ -89,7 +89,7 @@ func (c *Client) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.Begin
 	req = &wire.BeginRequest{
 		Credentials: req.Credentials, Query: req.Query, Snapshot: req.Snapshot, Known: c.names.known(), KnownDamaged: damaged.GetHash(),
 	}
-	begin, err := read(ctx, c, wire.CatalogClient.Begin, req)
+	begin, err := readForSearch(ctx, c, &c.beginner, wire.CatalogClient.Begin, req)
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +101,7 @@ func (c *Client) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.Begin
 	default:
 		c.damaged.Store(set)
 	}
-	if !begin.FromLeader {
+	if !begin.FromLeader || c.reader.Load() == c.beginner.Load() {
 		c.seekLeader(ctx)
 	}
 	return begin, nil
@@ -119,7 +119,7 @@ func (c *Client) Describe(ctx context.Context, begin *wire.BeginResponse, ids []
 	if len(rest) == 0 {
 		return found, nil
 	}
-	resp, err := read(ctx, c, wire.CatalogClient.Describe, &wire.DescribeRequest{
+	resp, err := readForSearch(ctx, c, &c.reader, wire.CatalogClient.Describe, &wire.DescribeRequest{
 		ContentEpoch: view.ContentEpoch, AccessEpoch: view.AccessEpoch, Admin: view.Reader.GetAdmin(), User: begin.User, Repos: rest,
 	})
 	if err != nil {
