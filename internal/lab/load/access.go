@@ -17,6 +17,8 @@ import (
 type accessChange struct {
 	// key names what the change writes, or is "" if it doesn't suit the repository.
 	key func(p *Player, repo *corpus.Repo) string
+	// meetsEmbargoes says that it is answered without waiting for an embargo that another change has begun.
+	meetsEmbargoes bool
 	// set grants access to the guest, or with guest "" puts back what the corpus has.
 	set func(ctx context.Context, server *client.Client, repo *corpus.Repo, guest string) error
 }
@@ -35,6 +37,7 @@ var accessChanges = []accessChange{
 		},
 	},
 	{ // A member joins the owner's team.
+		meetsEmbargoes: true,
 		key: func(p *Player, repo *corpus.Repo) string {
 			if flips(repo) || !p.part.owns(int(xxhash.Sum64String(repo.Owner.Name)>>33)) {
 				return ""
@@ -101,7 +104,7 @@ func (p *Player) grantAndRevoke(ctx context.Context, random *rand.Rand, due time
 		p.finish(ClassSettings, due, err)
 		certain = certain && err == nil && attempts == 1
 		right := step.right
-		if right == Granted && time.Since(began) >= limits.GrantWaitTime {
+		if right == Granted && (change.meetsEmbargoes || time.Since(began) >= limits.GrantWaitTime) {
 			right = Pending
 		}
 		if certain {
