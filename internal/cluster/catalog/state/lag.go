@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spur-search/spur/internal/search/query"
@@ -16,9 +18,53 @@ const (
 	maxBehind    = 100
 )
 
+// lagMemo holds what every first page and every push would otherwise work out again. Without
+// it, the leader's work for each would grow just when shards fall behind.
+type lagMemo struct {
+	waiting atomic.Pointer[waitingList]
+	// names maps a repoAt to its name.
+	names sync.Map
+}
+
+type waitingList struct {
+	epoch uint64
+	repos []waitingRepo
+}
+
+type waitingRepo struct {
+	id    uint32
+	since time.Time
+}
+
+type repoAt struct {
+	id    uint32
+	epoch uint64
+}
+
 // waiting yields each repository that has a push that a snapshot lacks, once, with the time at
 // which the oldest such push was accepted.
 func (v *View) waiting(epoch uint64) iter.Seq2[uint32, time.Time] {
+	if epoch != v.meta.Visible {
+		return v.findWaiting(epoch)
+	}
+	list := v.memo.waiting.Load()
+	if list == nil || list.epoch != epoch {
+		list = &waitingList{epoch: epoch}
+		for id, since := range v.findWaiting(epoch) {
+			list.repos = append(list.repos, waitingRepo{id, since})
+		}
+		v.memo.waiting.Store(list)
+	}
+	return func(yield func(uint32, time.Time) bool) {
+		for _, repo := range list.repos {
+			if !yield(repo.id, repo.since) {
+				return
+			}
+		}
+	}
+}
+
+func (v *View) findWaiting(epoch uint64) iter.Seq2[uint32, time.Time] {
 	return func(yield func(uint32, time.Time) bool) {
 		yielded := map[uint32]bool{} // of those that also have a pending push
 		for _, push := range v.backlog.publishedAfter(epoch) {
@@ -58,13 +104,25 @@ func (s *scope) lag(at time.Time) *wire.Lag {
 		}
 	}
 	for _, b := range worst.cut() {
-		repo := s.Repo(b.repo, s.access)
-		if repo == nil {
-			repo = s.Repo(b.repo, now)
-		}
-		lag.Behind = append(lag.Behind, &wire.Behind{Repo: repo.GetName(), Seconds: b.age.Seconds()})
+		lag.Behind = append(lag.Behind, &wire.Behind{Repo: s.nameOfLate(repoAt{b.repo, s.access}), Seconds: b.age.Seconds()})
 	}
 	return lag
+}
+
+// nameOfLate returns a repository's name at an epoch, or its present one if it is newer.
+func (v *View) nameOfLate(at repoAt) string {
+	known, found := v.memo.names.Load(at)
+	if found {
+		return known.(string)
+	}
+	repo := v.Repo(at.id, at.epoch)
+	if repo == nil {
+		repo = v.Repo(at.id, now)
+	}
+	if v.err == nil {
+		v.memo.names.Store(at, repo.GetName())
+	}
+	return repo.GetName()
 }
 
 type behind struct {

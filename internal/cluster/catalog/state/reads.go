@@ -72,6 +72,11 @@ func (v *View) Searchable(req *wire.AwaitPushRequest) (bool, error) {
 	if v.needsFullPush(req.Repo) {
 		return false, api.Errorf(api.CodeBaseMismatch, "Send a full push.", "the repository has lost data")
 	}
+	// Each waiter asks again after every entry, so this reads no row while the push is pending.
+	pending := v.backlog.byRepo[req.Repo]
+	if len(pending) > 0 && pending[0].Commit.Number <= req.PushNumber {
+		return false, nil
+	}
 	if v.Repo(req.Repo, v.meta.Visible).GetIndexed().GetNumber() >= req.PushNumber && !v.Damaged(req.Repo, v.meta.Visible) {
 		return true, nil
 	}

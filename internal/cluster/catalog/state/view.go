@@ -40,6 +40,7 @@ type change struct {
 type edition struct {
 	moment
 	rows *pebble.Snapshot
+	memo lagMemo
 	// users counts its readers, and one more while it is the newest.
 	users atomic.Int32
 }
@@ -81,6 +82,8 @@ type View struct {
 	// These two may be ahead of it.
 	table *access.Table
 	lists *listCache
+	// memo is shared by the readers of an edition. A txn has none.
+	memo *lagMemo
 }
 
 // Meta returns the position and counters. The caller must not change them.
@@ -105,7 +108,7 @@ func (s *State) Read(f func(*View) error) error {
 	}
 	e := s.acquire()
 	defer e.release()
-	v := &View{moment: e.moment, rows: rows{from: e.rows}, table: s.table, lists: s.lists}
+	v := &View{moment: e.moment, rows: rows{from: e.rows}, table: s.table, lists: s.lists, memo: &e.memo}
 	err := f(v)
 	if v.err != nil {
 		s.damaged.Store(true)
