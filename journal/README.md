@@ -11,6 +11,7 @@ Each entry is one design decision: the problem, the options and their numbers, a
 | [abandoned-writes](abandoned-writes.md) | How a write that was given up on is kept from undoing a later one |
 | [catalog-proves-itself](catalog-proves-itself.md) | How the catalog knows that its database has no hole |
 | [begin-read](begin-read.md) | Whether a search begins with a read of etcd or a lease |
+| [witnesses](witnesses.md) | How a search begins while etcd can neither write nor elect |
 | [etcd-rejoin](etcd-rejoin.md) | How an etcd member returns when its disk can't be trusted |
 | [recovery](recovery.md) | How a cluster outlives etcd, knows that a store is its own, and is backed up |
 | [history-has-an-identity](history-has-an-identity.md) | How a process proves its history, why silence proves nothing, and how recoveries are tested at random |
@@ -26,6 +27,7 @@ Each entry is one design decision: the problem, the options and their numbers, a
 | [larger-than-memory](larger-than-memory.md) | How a full-size shard reads little from disk: its cache, mapping, capped segments and cut-offs |
 | [checked-reads](checked-reads.md) | How a shard checks every byte that it uses, and what that costs |
 | [upkeep](upkeep.md) | How uploads, collection and checkpoints follow pushes, and what a simulated year found |
+| [pacing-upkeep](pacing-upkeep.md) | How checkpoints and deletes yield to pushes, and why the log has no bound |
 | [shard-merges](shard-merges.md) | When a shard indexes and merges |
 | [small-shards](small-shards.md) | What a search costs in a small shard |
 | [one-measure-of-cost](one-measure-of-cost.md) | How work is counted, shared among callers and refused |

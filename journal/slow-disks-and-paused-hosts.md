@@ -56,7 +56,7 @@ have weakened that promise. Instead a follower that has applied the command answ
 
 The refusals were the gateway's: searches that waited for the catalog held their places, so one busy address looked like a flood. They now give the place back.
 
-**One member down and another slow is still an outage.** No quorum is well then.
+**One member down and another slow was still an outage.** No quorum is well then.
 
 | | Searches that failed | Acknowledgement p99 |
 |---|---|---|
@@ -66,4 +66,4 @@ The refusals were the gateway's: searches that waited for the catalog held their
 
 We guessed that etcd's flushes were using up the disk, and that sparing them would do. The cause is that an fsync outlasts the election timeout, so
 the two members elect each other without end. A timeout of 3 s stops that, but then a lost leader stalls searches for over 3 s, where it now costs under one, and
-that fault is far commoner. The default stays. Detecting a dead leader apart from Raft, and forcing the election, would allow both. It isn't built.
+that fault is far commoner. The default stays. Detecting a dead leader apart from Raft, and forcing the election, would allow both. It isn't built. Searches later got past this fault [by another way](witnesses.md).
