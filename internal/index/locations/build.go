@@ -222,6 +222,7 @@ func (b *builder) finish(ctx context.Context, base disk.Path) (r *Run, err error
 			return nil, err
 		}
 	}
+	b.pacer.Did(time.Duration(len(b.events)) * perRow)
 	if r, err = b.store(base.WithExt(Ext)); err == nil {
 		r.pathIndex = index
 		return r, nil

@@ -22,8 +22,8 @@ const (
 // indexer compresses new blocks and gathers their postings, in about twice their size.
 type indexer struct {
 	encoder   *codec.Encoder
-	extractor *grams.Extractor
-	blocks    []uint32 // the segment's number for each block added
+	extractor *grams.Extractor // nil until it is needed
+	blocks    []uint32         // the segment's number for each block added
 	bins      [binCount][]uint32
 
 	// The bin last sorted: its slot i has the blocks from starts[i] to starts[i+1].
@@ -36,7 +36,7 @@ type indexer struct {
 }
 
 var indexers = sync.Pool{New: func() any {
-	return &indexer{encoder: codec.NewEncoder(), extractor: grams.NewExtractor()}
+	return &indexer{encoder: codec.NewEncoder()}
 }}
 
 func (x *indexer) release() {
@@ -53,13 +53,22 @@ func (x *indexer) release() {
 // add posts a block, which must be later than the last, under the grams of its folded text
 // and some other slots. It overwrites those.
 func (x *indexer) add(block uint32, folded []byte, others []uint32) {
-	posting := uint32(len(x.blocks)) * binSlots
-	x.blocks = append(x.blocks, block)
-	x.post(posting, x.extractor.Slots(folded))
-	x.post(posting, x.extractor.Distinct(others))
+	if x.extractor == nil {
+		x.extractor = grams.NewExtractor()
+	}
+	x.addDistinct(block, x.extractor.Slots(folded))
+	x.post(x.extractor.Distinct(others))
 }
 
-func (x *indexer) post(posting uint32, slots []uint32) {
+// addDistinct posts a block, which must be later than the last, under slots that don't repeat.
+func (x *indexer) addDistinct(block uint32, slots []uint32) {
+	x.blocks = append(x.blocks, block)
+	x.post(slots)
+}
+
+// post lists the last block under some slots.
+func (x *indexer) post(slots []uint32) {
+	posting := uint32(len(x.blocks)-1) * binSlots
 	for _, slot := range slots {
 		bin := &x.bins[slot/binSlots]
 		if len(*bin) == cap(*bin) && len(x.blocks) <= keptBlocks {

@@ -55,18 +55,13 @@ func Merge(ctx context.Context, path disk.Path, inputs []*Segment, order []Sourc
 				return err
 			}
 		}
-		indexed := slices.DeleteFunc(slices.Clone(sources), func(source *listSource) bool { return source.from.small() })
-		for _, source := range indexed {
+		sources = slices.DeleteFunc(sources, func(source *listSource) bool { return source.from.small() })
+		for _, source := range sources {
 			source.advance()
 		}
-		merged, err = w.finish(indexed)
+		merged, err = w.finish(sources)
 		return err
 	})
-	if err == nil && merged.small() {
-		for _, source := range sources {
-			source.passOnSlots(merged)
-		}
-	}
 	return merged, err
 }
 
@@ -104,13 +99,14 @@ func (w *Writer) copyDoc(source *listSource, next Source) error {
 		if from.small() && (w.indexer != nil || source.signatures == nil) {
 			source.definitions = source.definitions[:0]
 			from.decodeDefinitions(&definitionDecoder{into: &source.definitions, counts: new(definitionCounts), size: r.size}, r.definitions, 0)
-			w.addBlock(r.body, int(r.firstLine), source.definitions, 0)
+			w.addBlock(r.body, int(r.firstLine), source.definitions, 0, from.blockSlots[block].Load())
 			continue
 		}
 		w.startBlock(from.blockEntry(block)&hasFilter, r.size)
 		w.write(stored)
 		if from.small() {
 			w.signer.copy(w.blocks-1, source.signatures, block)
+			w.keptSlots = append(w.keptSlots, from.blockSlots[block].Load())
 			w.pacer.Did(perSignature)
 		}
 	}
@@ -127,15 +123,6 @@ type listSource struct {
 
 	signatures  *columnReader // nil unless they can be copied
 	definitions []Definition  // scratch space
-}
-
-// passOnSlots gives a small segment the slots that searches have worked out for this input's blocks.
-func (l *listSource) passOnSlots(merged *Segment) {
-	for block := range l.from.blockSlots {
-		if number := l.renumber[block]; number != dropped {
-			merged.blockSlots[number].Store(l.from.blockSlots[block].Load())
-		}
-	}
 }
 
 // firstSlot returns the lowest slot for which a source has a list left, or grams.Slots.

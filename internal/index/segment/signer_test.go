@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/index/disk"
+	"github.com/spur-search/spur/internal/search/symbols"
 )
 
 // wordyDocs returns docs in order, of up to so many lines of random words.
@@ -51,4 +53,29 @@ func TestCopiedSignaturesAreThoseOfTheText(t *testing.T) {
 	built, err := Build(t.Context(), kept)
 	require.NoError(t, err)
 	require.Equal(t, built.data, merged.data)
+}
+
+func TestKeptSlotsGiveTheIndexOfTheText(t *testing.T) {
+	docs := wordyDocs(80, 400)
+	docs[3].Text = append(bytes.Repeat([]byte("one long line, 2026-01-02 "), 400), docs[3].Text...)
+	docs[4].Text = []byte("package p\n\nfunc ParseHTTPHeader() {}\n")
+	docs[4].Define(GrammarsOf(symbols.GrammarOf("Go")))
+	order := make([]Source, len(docs))
+	for i := range order {
+		order[i].Doc = uint32(i)
+	}
+	var digests []string
+	for _, keepSlots := range []bool{false, true} {
+		s, err := buildInMemory(t.Context(), docs, keepSlots)
+		require.NoError(t, err)
+		s, err = Merge(t.Context(), disk.InMemory, []*Segment{s}, order)
+		require.NoError(t, err)
+		require.Equal(t, keepSlots, s.blockSlots[s.blocks-1].Load() != nil)
+		s, err = Merge(t.Context(), disk.Local().Path(t.TempDir()).Join("segment"), []*Segment{s}, order)
+		require.NoError(t, err)
+		require.True(t, s.Indexed())
+		digests = append(digests, s.Checksums().Digest())
+		s.Release()
+	}
+	require.Equal(t, digests[0], digests[1])
 }

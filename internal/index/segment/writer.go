@@ -30,6 +30,9 @@ type Writer struct {
 	docTable, blockTable, tierTable []byte
 	indexer                         *indexer // nil for a small segment
 	signer                          signer   // only for a small segment
+	// keptSlots has the slots of each of a small segment's blocks, or nil. With keepSlots, only a long one has nil.
+	keptSlots []*grams.Set
+	keepSlots bool
 	*blockSpace
 }
 
@@ -44,17 +47,27 @@ const keptBlockSpace = 64 << 10
 
 var blockSpaces = sync.Pool{New: func() any { return new(blockSpace) }}
 
-// Rough times for a Pacer: to index or sign a byte of text, to copy one, and to write a list, a bin and a posting.
+// Rough times, for a Pacer.
 const (
-	perIndexedByte = 20 * time.Nanosecond
+	perIndexedByte = 40 * time.Nanosecond
 	perCopiedByte  = time.Nanosecond
+	perPosting     = 8 * time.Nanosecond
 	perList        = 100 * time.Nanosecond
 	perBin         = 2 * time.Microsecond
-	perPosting     = 8 * time.Nanosecond
+	// perOutput is for starting or closing one, which clears a buffer or calls the kernel.
+	perOutput = 100 * time.Microsecond
 )
 
 // Build makes a segment in memory. The docs' keys must increase.
-func Build(ctx context.Context, docs []Doc) (*Segment, error) {
+func Build(ctx context.Context, docs []Doc) (*Segment, error) { return buildInMemory(ctx, docs, false) }
+
+// BuildSearched is Build for text that will be searched often while it waits for an index. It keeps each block's
+// slots, in three times the text's memory. Then neither a search nor the merge that indexes it has to find them.
+func BuildSearched(ctx context.Context, docs []Doc) (*Segment, error) {
+	return buildInMemory(ctx, docs, true)
+}
+
+func buildInMemory(ctx context.Context, docs []Doc, keepSlots bool) (*Segment, error) {
 	size := 0
 	for _, doc := range docs {
 		size += len(doc.Text)
@@ -64,6 +77,7 @@ func Build(ctx context.Context, docs []Doc) (*Segment, error) {
 		return nil, err
 	}
 	defer w.Abort()
+	w.keepSlots = keepSlots
 	for _, doc := range docs {
 		if err := w.Add(doc); err != nil {
 			return nil, err
@@ -92,6 +106,7 @@ func newWriter(ctx context.Context, path disk.Path, small bool, sizeHint int) (*
 		return nil, err
 	}
 	w := &Writer{out: out, pacer: sched.NewPacer(ctx), blockSpace: blockSpaces.Get().(*blockSpace)}
+	w.pacer.Did(perOutput)
 	if !small {
 		w.indexer = indexers.Get().(*indexer)
 	}
@@ -110,7 +125,7 @@ func (w *Writer) Add(doc Doc) error {
 		for own < len(rest) && rest[own].Start < offset+len(block) {
 			own++
 		}
-		w.addBlock(block, line, rest[:own], offset)
+		w.addBlock(block, line, rest[:own], offset, nil)
 		rest = rest[own:]
 		offset += len(block)
 		line += bytes.Count(block, []byte{'\n'})
@@ -147,11 +162,10 @@ func (w *Writer) startBlock(filter blockEntry, textSize int) {
 	w.textBytes += uint64(textSize)
 }
 
-// addBlock takes a block that starts at an offset of the text that its definitions refer to.
-func (w *Writer) addBlock(text []byte, firstLine int, definitions []Definition, offset int) {
+// addBlock takes a block that starts at an offset of the text that its definitions refer to. Its slots may be nil.
+func (w *Writer) addBlock(text []byte, firstLine int, definitions []Definition, offset int, slots *grams.Set) {
 	w.folded = planner.Fold(w.folded[:0], text)
 	w.encoded = appendDefinitions(w.encoded[:0], definitions, offset)
-	w.slots = appendNameSlots(w.slots[:0], text, definitions, offset)
 	buffer := w.out.buffer
 	if len(text) > longBlock {
 		w.startBlock(hasFilter, len(text))
@@ -165,16 +179,30 @@ func (w *Writer) addBlock(text []byte, firstLine int, definitions []Definition, 
 	buffer = append(binary.AppendUvarint(buffer, uint64(len(w.encoded))), w.encoded...)
 	if w.indexer == nil {
 		buffer = append(buffer, text...)
-		w.slots = grams.AppendTextSlots(w.slots, w.folded)
-		w.signer.add(w.blocks-1, w.slots)
 	} else {
 		buffer = w.indexer.encoder.Append(buffer, text)
-		w.slots = grams.AppendRefiningSlots(w.slots, text)
-		w.indexer.add(w.blocks-1, w.folded, w.slots)
 	}
 	le.PutUint32(buffer[start:], disk.Checksum(buffer[start+4:]))
 	w.out.buffer = buffer
 	w.out.spill()
+
+	block := w.blocks - 1
+	switch {
+	case w.indexer != nil && slots != nil:
+		w.slots = slots.AppendTo(w.slots[:0])
+		w.indexer.addDistinct(block, w.slots)
+	case w.indexer != nil:
+		w.slots = grams.AppendRefiningSlots(appendNameSlots(w.slots[:0], text, definitions, offset), text)
+		w.indexer.add(block, w.folded, w.slots)
+	default:
+		w.slots = grams.AppendTextSlots(appendNameSlots(w.slots[:0], text, definitions, offset), w.folded)
+		w.signer.add(block, w.slots)
+		if w.keepSlots && len(text) <= longBlock {
+			w.slots = grams.AppendRefiningSlots(w.slots, text)
+			slots = new(grams.NewSet(w.slots))
+		}
+		w.keptSlots = append(w.keptSlots, slots)
+	}
 	w.pacer.Did(time.Duration(len(text)) * perIndexedByte)
 }
 
@@ -228,7 +256,15 @@ func (w *Writer) finish(sources []*listSource) (*Segment, error) {
 	if err := w.out.close(&w.footer); err != nil {
 		return nil, err
 	}
-	return w.out.open()
+	w.pacer.Did(perOutput)
+	s, err := w.out.open()
+	if err != nil {
+		return nil, err
+	}
+	for block, slots := range w.keptSlots {
+		s.blockSlots[block].Store(slots)
+	}
+	return s, nil
 }
 
 // write copies bytes to the output.

@@ -71,6 +71,8 @@ const (
 
 	// maxBuffered segments in memory cost a search some 20 µs.
 	maxBuffered = 12
+	// Fewer than that wait this long for a merge, which copies a few hundred KB.
+	bufferedWait = 400 * time.Millisecond
 	// A search may have to probe every promoted doc. The first freePromotions take 0.1 ms, and are
 	// ignored. Each further one counts as this many docs of waste, so a busy shard is merged when 1
 	// doc in 256 is in the wrong partition.
@@ -199,16 +201,36 @@ func (s *Shard) freeContents() ([]content, []weight) {
 	return free, weights
 }
 
-// unindexedLimit is how much text may wait for an index. A load indexes more cheaply in large
-// pieces, but what waits takes heap, and is copied to keep the segments few. The caller holds write.
-func (s *Shard) unindexedLimit() int64 {
+// searchedLately reports whether searches are likely to see what waits in memory. The caller holds write.
+func (s *Shard) searchedLately() bool {
 	if s.searched.Swap(false) {
 		s.lastSearch = s.now()
 	}
+	return s.now().Sub(s.lastSearch) < maxInMemory
+}
+
+// isWorthKeepingSlots reports whether a new segment of so much text should be made by segment.BuildSearched.
+// It isn't while merges are behind, so the memory that this takes stays within a few times searchedText.
+func (s *Shard) isWorthKeepingSlots(text int) bool {
+	s.write.Lock()
+	defer s.write.Unlock()
+	waiting := int64(text)
+	for _, c := range s.current.contents {
+		if !c.Indexed() {
+			waiting += c.TextBytes()
+		}
+	}
+	return s.searchedLately() && waiting <= 2*searchedText
+}
+
+// unindexedLimit is how much text may wait for an index. A load indexes more cheaply in large
+// pieces, but what waits takes heap, and is copied to keep the segments few. The caller holds write.
+func (s *Shard) unindexedLimit() int64 {
+	isSearched := s.searchedLately()
 	switch {
 	case s.now().Sub(s.changed) >= idleAfter:
 		return segment.SmallText
-	case s.now().Sub(s.lastSearch) < maxInMemory:
+	case isSearched:
 		return searchedText
 	default:
 		return segment.BufferedText
@@ -229,13 +251,32 @@ func (s *Shard) chooseUnindexed(limit int64) []content {
 	switch n := len(waiting); {
 	case n > maxBuffered:
 		return waiting[min(tieredSuffix(n, func(i int) int64 { return waiting[i].Size() }), n-fanIn):]
-	case n < 2 || s.now().Sub(waiting[1].made) < minWait/2:
+	case n < 2 || s.now().Sub(waiting[1].made) < bufferedWait:
 	case waiting[0].TextBytes() <= max(smallPart/4, fanIn*textBytes(waiting[1:])):
 		return waiting
 	case n > 2:
 		return waiting[1:]
 	}
 	return nil
+}
+
+// withNextMerge adds, to segments that are about to get an index, the indexed ones that the result
+// would at once be merged with. That saves writing their lists and reading them again. The caller holds write.
+func (s *Shard) withNextMerge(unindexed []content, quiet time.Duration) []content {
+	text := textBytes(unindexed)
+	if text <= s.unindexedLimit() {
+		return unindexed
+	}
+	var indexed []content
+	var weights []weight
+	free, freeWeights := s.freeContents()
+	for i, c := range free {
+		if c.Indexed() && c.Size() <= largePart { // The text mustn't wait long for its index.
+			indexed, weights = append(indexed, c), append(weights, freeWeights[i])
+		}
+	}
+	from := chooseSuffix(append(weights, weight{size: text, onDisk: true}), quiet)
+	return slices.Concat(indexed[min(from, len(indexed)):], unindexed)
 }
 
 func textBytes(contents []content) (n int64) {

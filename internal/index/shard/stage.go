@@ -259,7 +259,13 @@ func (s *Shard) addContent(ctx context.Context, docs []segment.Doc) error {
 		size += len(doc.Text)
 	}
 	at := s.newPlace(size > segment.BufferedText/2)
-	seg, err := buildSegment(ctx, at.target(segmentExt), docs)
+	var seg *segment.Segment
+	var err error
+	if !at.onDisk && s.isWorthKeepingSlots(size) {
+		seg, err = segment.BuildSearched(ctx, docs)
+	} else {
+		seg, err = buildSegment(ctx, at.target(segmentExt), docs)
+	}
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,9 @@
 package grams
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 // AppendTextSlots appends the slots that Extractor.Slots finds in a folded text, with repeats. It is slower, but needs no large table.
 func AppendTextSlots(dst []uint32, text []byte) []uint32 {
@@ -65,6 +68,17 @@ func NewSet(slots []uint32) Set {
 		set[set.place(slot)] = slot + 1
 	}
 	return set
+}
+
+// AppendTo appends the set's slots, in no order.
+func (set Set) AppendTo(dst []uint32) []uint32 {
+	n := len(dst)
+	dst = slices.Grow(dst, len(set))[:n+len(set)]
+	for _, entry := range set { // Which places are empty can't be predicted, so it counts instead of branching.
+		dst[n] = entry - 1
+		n += int(-entry >> 31)
+	}
+	return dst[:n]
 }
 
 // Has reports whether a slot is in the set.
