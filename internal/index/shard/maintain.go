@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -41,34 +42,69 @@ func (s *Shard) nextJob() job {
 	if !s.unsettled.Load() {
 		return nil
 	}
-	runs, runWeights := s.freeRuns()
-	if from := chooseSuffix(runWeights, quiet); from < len(runs) {
-		return s.runMerge(runs[from:], quiet >= minWait)
+	for _, choose := range []func(time.Duration) job{s.nextRunMerge, s.nextIndexing, s.nextAudit, s.nextContentMerge} {
+		if next := choose(quiet); next != nil {
+			return next
+		}
+	}
+	return nil
+}
+
+// mergeSuffix starts the merge that chooseSuffix calls for. If that can't start, it tries again without its first part.
+func mergeSuffix(weights []weight, quiet time.Duration, start func(from int) job) job {
+	from := chooseSuffix(weights, quiet)
+	for from < len(weights) {
+		if merge := start(from); merge != nil {
+			return merge
+		}
+		from++
+		from += chooseSuffix(weights[from:], quiet)
+	}
+	return nil
+}
+
+func (s *Shard) nextRunMerge(quiet time.Duration) job {
+	runs, weights := s.freeRuns()
+	merge := mergeSuffix(weights, quiet, func(from int) job { return s.runMerge(runs[from:], quiet >= minWait) })
+	if merge != nil {
+		return merge
 	}
 	if from := newestToMerge(runs, s.now(), maxLooseEvents); from < len(runs)-1 {
 		return s.runMerge(runs[from:], false)
 	}
+	return nil
+}
+
+func (s *Shard) nextIndexing(quiet time.Duration) job {
 	if buffered := s.chooseUnindexed(s.unindexedLimit()); len(buffered) > 0 {
-		return s.contentMerge(buffered, quiet >= idleAfter)
+		return s.contentMerge(s.withNextMerge(buffered, quiet), quiet >= idleAfter)
 	}
 	if old, ok := s.nextOutdated(); ok {
 		return s.contentMerge([]content{old}, true)
 	}
-	if s.auditDue {
-		s.auditDue = false
-		return s.audit
-	}
-	contents, weights := s.freeContents()
-	from := chooseSuffix(weights, quiet)
-	switch {
-	case from == len(contents):
+	return nil
+}
+
+func (s *Shard) nextAudit(time.Duration) job {
+	if !s.auditDue {
 		return nil
-	case len(runs) == len(s.current.runs) && sweepRunsFirst(runWeights, weights[from:]):
-		return s.runMerge(runs, quiet >= minWait)
-	case len(runs) < len(s.current.runs) && weights[from].size > largePart:
-		return nil // The merge of runs that is under way may show more to be dead.
 	}
-	return s.contentMerge(contents[from:], quiet >= minWait)
+	s.auditDue = false
+	return s.audit
+}
+
+func (s *Shard) nextContentMerge(quiet time.Duration) job {
+	runs, runWeights := s.freeRuns()
+	contents, weights := s.freeContents()
+	return mergeSuffix(weights, quiet, func(from int) job {
+		switch {
+		case len(runs) == len(s.current.runs) && sweepRunsFirst(runWeights, weights[from:]):
+			return s.runMerge(runs, quiet >= minWait)
+		case len(runs) < len(s.current.runs) && weights[from].size > largePart:
+			return nil // The merge of runs that is under way may show more to be dead.
+		}
+		return s.contentMerge(contents[from:], quiet >= minWait)
+	})
 }
 
 // mergeBuffered bounds the segments in memory while Maintain is busy or behind.
@@ -85,8 +121,13 @@ func (s *Shard) mergeBuffered(ctx context.Context) error {
 	return merge(ctx)
 }
 
-// claim reserves parts for a job, which gets the current snapshot. The caller holds write.
-func (s *Shard) claim(parts []*part, work func(context.Context, snapshot) error) job {
+// claim reserves parts and memory for a job, which gets the current snapshot. It returns nil if
+// the memory can't be had now. The caller holds write.
+func (s *Shard) claim(parts []*part, memory int64, work func(context.Context, snapshot) error) job {
+	release, ok := s.budget.admit(memory)
+	if !ok {
+		return nil
+	}
 	mark := func(claimed bool) {
 		for _, p := range parts {
 			p.claimed = claimed
@@ -95,6 +136,7 @@ func (s *Shard) claim(parts []*part, work func(context.Context, snapshot) error)
 	mark(true)
 	snap, err := s.snapshot()
 	return func(ctx context.Context) error {
+		defer release()
 		if err != nil {
 			return err
 		}
@@ -110,7 +152,7 @@ func (s *Shard) claim(parts []*part, work func(context.Context, snapshot) error)
 }
 
 func (s *Shard) runMerge(inputs []run, quiet bool) job {
-	return s.claim(partsOf(inputs), func(ctx context.Context, snap snapshot) error {
+	return s.claim(partsOf(inputs), runMergeMemory(inputs), func(ctx context.Context, snap snapshot) error {
 		merged, err := s.mergeRuns(ctx, inputs, snap.Horizon, inputs[0] == snap.runs[0], quiet)
 		if err != nil {
 			return err
@@ -211,7 +253,7 @@ func (s *Shard) contentMerge(inputs []content, quiet bool) job {
 		parts[i], segments[i] = c.part, c.Segment
 	}
 	large := textBytes(inputs) > s.unindexedLimit()
-	return s.claim(parts, func(ctx context.Context, snap snapshot) error {
+	return s.claim(parts, contentMergeMemory(inputs), func(ctx context.Context, snap snapshot) error {
 		kept, err := s.docsToKeep(ctx, snap, inputs)
 		if err != nil {
 			return err
@@ -231,6 +273,10 @@ func (s *Shard) contentMerge(inputs []content, quiet bool) job {
 			}
 			merged = []content{at.content(seg)}
 			defer merged[0].letGo()
+			if err := sched.Pause(ctx); err != nil {
+				return err
+			}
+			seg.Find(blob.ID{}) // The first call builds a table, which a search or Apply would otherwise wait for.
 			merged[0], err = merged[0].labelled(ctx, snap.stack)
 			if err != nil {
 				return err

@@ -45,7 +45,7 @@ func open(dir disk.Path, table *access.Table, loss *Loss) (*Shard, error) {
 		return nil, err
 	}
 	s := &Shard{
-		dir: dir, table: table, now: time.Now, changed: time.Now(), current: newVersion(nil, nil),
+		dir: dir, table: table, budget: processBudget, now: time.Now, changed: time.Now(), current: newVersion(nil, nil),
 		pending: map[uint64]*wire.Push{}, staged: map[uint64]*stagedPush{}, pins: map[blob.ID]int{}, lastSave: &manifestFile{},
 	}
 	s.closing, s.cancel = context.WithCancel(context.Background())

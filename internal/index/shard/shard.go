@@ -68,9 +68,10 @@ type progress struct {
 
 // Shard is one replica. Its methods are safe for concurrent use, but Apply has one caller.
 type Shard struct {
-	dir   disk.Path
-	table *access.Table
-	now   func() time.Time // only schedules merges
+	dir    disk.Path
+	table  *access.Table
+	budget *mergeBudget
+	now    func() time.Time // only schedules merges
 
 	// Locks are taken in this order.
 	saving sync.Mutex
