@@ -130,7 +130,7 @@ func (f *file) expectedWork() time.Duration {
 	blocks := 0
 	for _, term := range f.contentTerms {
 		if f.Terms[term].Kind != query.Symbol {
-			blocks += len(f.blocksIn(f.cursors.term(term)))
+			blocks += len(f.cursors.term(term).Blocks(f.doc))
 		}
 	}
 	first, end := f.cursors.segment.Blocks(f.doc)

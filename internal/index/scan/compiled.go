@@ -107,7 +107,7 @@ func (p *pattern) preparePath(source *query.Pattern) {
 	p.extensions = extensionsOf(source)
 	if _, isLiteral := source.Literal(); p.extensions == nil && (!isLiteral || p.unplanned) {
 		p.weakPath = planner.For(source)
-		p.inPaths = segment.Compile(p.weakPath, false)
+		p.inPaths = segment.Compile(p.weakPath, false).Rough()
 	}
 }
 
@@ -116,10 +116,10 @@ func compilePattern(source *query.Pattern) pattern {
 	refinement := sync.OnceValue(func() *planner.Plan { return planner.Refine(source) })
 	p := pattern{
 		unplanned: plan.Op == planner.All && refinement().Op == planner.All,
-		inPaths:   segment.Compile(plan, false).Refined(refinement),
+		inContent: segment.Compile(plan, false).Refined(refinement),
 		matcher:   sync.OnceValue(func() *match.Matcher { return match.Compile(source) }),
 	}
-	p.inContent = p.inPaths
+	p.inPaths = p.inContent.Rough()
 	if source.Multiline {
 		p.inContent = segment.Compile(plan, true).Refined(refinement)
 	}

@@ -62,7 +62,8 @@ func (c *counter) serve(resp *wire.CountResponse) error {
 		}
 	}
 	if c.stoppedEarly() {
-		resp.Counts, resp.OutOfBudget, c.err = nil, true, nil
+		resp.Counts, resp.OutOfBudget = nil, true
+		c.resume()
 	} else if c.err == nil && len(c.contentTerms) > 0 {
 		c.noteUnsearched(resp)
 	}
@@ -130,7 +131,7 @@ func (c *counter) countPicks() {
 			if started {
 				c.finishBlob()
 			}
-			c.file.start(at.Blob(), nil, 0)
+			c.file.start(at.Blob(), found{})
 			c.startBlob()
 			started = true
 		}

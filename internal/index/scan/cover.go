@@ -25,6 +25,9 @@ type selection struct {
 // segment's estimate is its rarest list, most of which the other lists rule out.
 const locationWeight = 16
 
+// pathWeight is that of a location that is found by a term in its path. Most fail a test of the path, which is far cheaper than a probe.
+const pathWeight = 2
+
 // fewLocations are quicker to try one by one than it is to ask every segment and run about a term.
 const fewLocations = 4
 
@@ -37,16 +40,11 @@ func (c cover) cost() int { return c.content.count + locationWeight*c.locations.
 type coverer struct {
 	*request
 	shard     *shardView
-	cursors   []*cursors           // by segment
 	positions [][]segment.Iterator // by run and term
 }
 
 func (r *request) newCoverer(s *shardView) *coverer {
-	c := &coverer{r, s, make([]*cursors, len(s.Contents)), make([][]segment.Iterator, len(s.Stack))}
-	for i, in := range s.Contents {
-		c.cursors[i] = r.newCursors(in.Segment)
-		c.cursors[i].within = in.Labels.within(r.labels)
-	}
+	c := &coverer{r, s, make([][]segment.Iterator, len(s.Stack))}
 	all := make([]segment.Iterator, len(s.Stack)*len(r.Terms))
 	for i := range s.Stack {
 		c.positions[i] = all[i*len(r.Terms):][:len(r.Terms)]
@@ -70,7 +68,7 @@ func (c *coverer) cover(e *query.Expr) cover {
 	case e.Op == query.Not || c.patterns[e.Term].unplanned: // Every blob has a doc.
 		return cover{content: c.content(e, func(i int) int { return int(c.shard.Contents[i].Len()) })}
 	}
-	leaf := cover{content: c.content(e, func(i int) int { return c.cursors[i].term(e.Term).Estimate() })}
+	leaf := cover{content: c.content(e, func(i int) int { return c.passCursors(i).term(e.Term).Estimate() })}
 	if c.Terms[e.Term].Kind == query.Text {
 		leaf.locations = c.locations(e)
 	}
@@ -118,7 +116,7 @@ func (c *coverer) coverAnd(e *query.Expr) cover {
 		return best
 	}
 	best.locations = both(best.locations, qualifiers)
-	if scoped := (cover{locations: qualifiers}); scoped.cost() < best.cost() {
+	if scoped := (cover{locations: qualifiers}); scoped.cost() < best.content.count+pathWeight*best.locations.count {
 		return scoped
 	}
 	return best
@@ -180,7 +178,7 @@ func selectionOf(e *query.Expr, parts int, count func(part int) int) selection {
 }
 
 func (c *coverer) content(e *query.Expr, count func(segment int) int) selection {
-	return selectionOf(e, len(c.cursors), count)
+	return selectionOf(e, len(c.shard.Contents), count)
 }
 
 func (c *coverer) locations(e *query.Expr) selection {
@@ -214,8 +212,8 @@ func (c *coverer) sources(cover cover) (all []source) {
 	if e := cover.content.expr; e != nil {
 		docs := func(lists *cursors) segment.Iterator { return lists.docs(e) }
 		for i := range c.shard.Contents {
-			if c.cursors[i].mayYield(e) {
-				all = append(all, c.newContentSource(&c.shard.Contents[i], c.cursors[i], docs))
+			if c.passCursors(i).mayYield(e) {
+				all = append(all, c.newContentSource(i, docs))
 			}
 		}
 	}

@@ -38,7 +38,7 @@ func Fetch[R Replica](ctx context.Context, shards []R, req *wire.FetchRequest, r
 				resp.Files = append(resp.Files, &wire.File{Blob: want.Blob, Rest: want})
 				continue
 			}
-			r.file.start(id, nil, 0)
+			r.file.start(id, found{})
 			if !r.spend(costOfSeek) || len(r.file.best(false, 1)) == 0 {
 				continue
 			}

@@ -57,12 +57,6 @@ const (
 	ranker                 // the caller at the content epoch
 )
 
-// start turns to a blob. If the blob comes from a scan of a segment, from is the scan's cursors.
-func (f *file) start(id blob.ID, from *cursors, doc uint32) {
-	f.turnTo(id, from, doc)
-	f.spans = f.reading.Stack.Find(id, f.spans)
-}
-
 // best returns the reader's first limit locations that satisfy the query, or if not exact,
 // that may. They last until the next call.
 func (f *file) best(exact bool, limit int) []locations.Ref {
@@ -209,7 +203,7 @@ func (f *file) probe() bool {
 	}
 	f.probed = true
 	for _, term := range f.contentTerms {
-		if f.truth[term] == query.Maybe && f.Terms[term].Kind != query.Symbol && len(f.termBlocks(term)) == 0 {
+		if f.truth[term] == query.Maybe && f.Terms[term].Kind != query.Symbol && !f.cursors.term(term).Has(f.doc) {
 			f.truth[term], f.ruledOut = query.No, true
 		}
 	}

@@ -17,6 +17,8 @@ import (
 const (
 	costOfTest = int(cost.Test)
 	costOfSeek = int(cost.Seek)
+	// costOfStep is that of moving on to a candidate that the lists have given.
+	costOfStep = 2 * costOfTest
 	// clockEvery is the work, in nanoseconds, between looks at the clock.
 	clockEvery  = 25_000
 	sliceOfWork = 150 * time.Microsecond
@@ -45,6 +47,12 @@ func (m *meter) charged() time.Duration { return cost.Charged(m.work) }
 // stoppedEarly reports whether the budget or the deadline has ended the work.
 func (r *request) stoppedEarly() bool {
 	return errors.Is(r.err, errBudget) || errors.Is(r.err, errLate)
+}
+
+// resume lets a request that has stoppedEarly do a little more.
+func (r *request) resume() {
+	r.err = nil
+	r.scratch.Resume()
 }
 
 // spend counts nanoseconds of work that isn't charged, and reports whether to go on.

@@ -31,7 +31,9 @@ func planNames(r *rank.Ranking) *namePlans {
 			stems = append(stems, string(paths.Stem([]byte(strings.ReplaceAll(name, "\n", " ")))))
 		}
 	}
-	plans.files = [...]*segment.Query{planAny(stems, rank.NamedExactly, segment.Defining), planAny(stems, rank.Named, segment.Defining)}
+	if len(stems) > 0 {
+		plans.files = [...]*segment.Query{planAny(stems, rank.NamedExactly, segment.Defining).Rough(), planAny(stems, rank.Named, segment.Defining).Rough()}
+	}
 	return plans
 }
 

@@ -36,7 +36,7 @@ func (s *scan) addShard() {
 	}
 	c.keepToScope(cover)
 	p := &shardScan{scan: s, cover: cover, private: s.mayReadPrivate()}
-	p.open, p.cost = p.gatherFew(c.sources(cover), s.passes[0])
+	p.open, p.cost = p.gatherFew(c.sources(cover), s.passes[0], true)
 	if len(p.open) == 0 {
 		return
 	}
@@ -48,11 +48,13 @@ func (s *scan) addShard() {
 }
 
 // gatherFew returns the sources that have too many candidates to gather, and the cost of those.
-func (p *shardScan) gatherFew(sources []source, class rank.Class) (rest []source, cost int) {
+func (p *shardScan) gatherFew(sources []source, class rank.Class, isCover bool) (rest []source, cost int) {
+	// A cut-off ends the scan before most of a cover matters, or most of the class that it is in.
+	isCutOff := !p.unranked && p.to != beyond && (isCover || p.to.rank.class() == class)
 	rest = sources[:0]
 	for _, src := range sources {
 		own := costOf(src)
-		if own > 0 && (p.canWait(src, rest) || !p.gather(src, class, p.private)) {
+		if own > 0 && (isCutOff && own > p.few || p.canWait(src, rest) || !p.gather(src, class, p.private)) {
 			rest = append(rest, src)
 			cost += own
 		}
@@ -94,7 +96,7 @@ func (p *shardScan) addPass(class rank.Class) (last bool) {
 	const margin = 2
 	sources, cost, last := p.open, p.cost, true
 	if class != rank.Other {
-		own, ownCost := p.gatherFew(p.sourcesOf(class), class)
+		own, ownCost := p.gatherFew(p.sourcesOf(class), class, false)
 		if ownCost <= margin*p.cost {
 			sources, cost, last = own, ownCost, false
 		}
@@ -123,8 +125,7 @@ func (p *shardScan) sourcesOf(class rank.Class) (sources []source) {
 	if !p.inOpenContent {
 		docs := func(c *cursors) segment.Iterator { return p.inClass(class, c, true) }
 		for i := range p.reading.Contents {
-			in := &p.reading.Contents[i]
-			sources = append(sources, p.newContentSource(in, p.newPassCursors(in), docs))
+			sources = append(sources, p.newContentSource(i, docs))
 		}
 		return sources
 	}
@@ -140,7 +141,7 @@ func (p *shardScan) sourcesOf(class rank.Class) (sources []source) {
 	}
 	for _, src := range p.open {
 		if content, ok := src.(*contentSource); ok {
-			sources = append(sources, p.newContentSource(content.Content, p.newPassCursors(content.Content), docs))
+			sources = append(sources, p.newContentSource(content.index, docs))
 		}
 	}
 	return sources

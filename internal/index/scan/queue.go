@@ -15,8 +15,7 @@ type entry struct {
 	stream *stream
 	// expand adds entries at this key or later.
 	expand func()
-	// found, if set, is what the index has said of the blob already.
-	found *found
+	found  found
 	// bounds are set if bounded is. The key has their lowest rank.
 	bounds  bounds
 	bounded bool
@@ -82,7 +81,7 @@ func (s *scan) addStreams(src source, class rank.Class, private bool) {
 
 // addPromoted queues the candidates among some promoted docs.
 func (s *scan) addPromoted(src *contentSource, docs locations.List, bound Rank) {
-	candidates := src.docs(s.newCursors(src.Segment))
+	candidates := src.docs(s.probeCursors(src.index))
 	for _, doc := range docs {
 		if !s.spend(costOfSeek) {
 			return
@@ -104,16 +103,14 @@ func (s *scan) gather(src source, class rank.Class, private bool) bool {
 			return false
 		}
 		if all.candidate {
-			s.file.turnTo(src.id(all.at), all.pass.cursors(), all.at)
-			s.gathered = s.appendEntry(s.gathered, entry{key: key{id: s.file.id}, found: s.file.keepFound()})
+			s.gathered = s.appendEntry(s.gathered, entry{key: key{id: src.id(all.at)}, found: all.found()})
 		}
 	}
-	// They are in the order of their docs, so the lists of the classes are read forwards.
 	for _, e := range s.gathered {
-		s.file.resume(e.key.id, e.found)
+		s.file.start(e.key.id, e.found)
 		least := s.entry(key{RankOf(class, 0), e.key.id})
 		if b, ok := s.boundsFrom(least.rank); ok {
-			s.enqueue(entry{key: key{b.lowest, e.key.id}, found: s.file.keepFound(), bounds: b, bounded: true})
+			s.enqueue(entry{key: key{b.lowest, e.key.id}, found: s.file.found, bounds: b, bounded: true})
 		}
 	}
 	return true
@@ -140,7 +137,7 @@ func (r *request) whole(src source, private bool) stream {
 // candidates so far were so dense that there are probably too many.
 func (s *scan) seemsMany(all *stream, steps int) bool {
 	const sample = 8
-	if steps < sample {
+	if steps < min(sample, s.few) {
 		return false
 	}
 	first, end := all.pieces[0].from, all.pieces[len(all.pieces)-1].to

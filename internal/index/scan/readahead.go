@@ -35,10 +35,9 @@ func (s *scan) readAhead(st *stream, verified bool) {
 	}
 	for ; st.lead < min(maxAhead, st.seen) && st.scout.advance(); st.lead++ {
 		for _, term := range s.lineTerms {
-			if c := st.scout.pass.cursors().term(term); c.Has(st.scout.at) {
-				for _, block := range c.blocks()[:min(blocksAhead, len(c.blocks()))] {
-					src.Prefetch(block)
-				}
+			blocks := st.scout.pass.cursors().term(term).Blocks(st.scout.at)
+			for _, block := range blocks[:min(blocksAhead, len(blocks))] {
+				src.Prefetch(block)
 			}
 		}
 	}

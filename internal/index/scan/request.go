@@ -93,22 +93,20 @@ type buffers struct {
 	collector         match.Collector
 
 	// What these give out lasts until the request ends.
-	scratch     segment.Scratch
-	cursorSets  arena.Arena[cursors]
-	cursorArena arena.Arena[cursor]
-	keptFound   arena.Arena[found]
-	keptAnswers arena.Arena[answer]
-	keptBlocks  arena.Arena[uint32]
-	entries     arena.Arena[entry]
+	scratch           segment.Scratch
+	cursorSets        arena.Arena[cursors]
+	cursorArena       arena.Arena[cursor]
+	cursorSetPointers arena.Arena[*cursors]
+	contentSources    arena.Arena[contentSource]
+	entries           arena.Arena[entry]
 }
 
 func (b *buffers) resetArenas() {
 	b.scratch.Reset()
 	b.cursorSets.Reset()
 	b.cursorArena.Reset()
-	b.keptFound.Reset()
-	b.keptAnswers.Reset()
-	b.keptBlocks.Reset()
+	b.cursorSetPointers.Reset()
+	b.contentSources.Reset()
 	b.entries.Reset()
 }
 
@@ -117,16 +115,9 @@ var bufferPool = sync.Pool{New: func() any { return new(buffers) }}
 // shardView is one shard as a request sees it.
 type shardView struct {
 	Snapshot
-	// probes holds cursors for docs that come from elsewhere than a scan of their segment.
-	// Such docs come in order of id, so each tier of a segment has its own.
-	probes map[probeKey]*cursors
-	// scope is what keepToScope found, or nil.
-	scope map[*segment.Segment][]segment.DocSet
-}
-
-type probeKey struct {
-	content int
-	tier    uint8
+	// These are by content. forPasses and forProbes are filled in as they are needed, and scope is what keepToScope found, or nil.
+	forPasses, forProbes []*cursors
+	scope                [][]segment.DocSet
 }
 
 // serve runs work over the shards that can answer for a view, and returns those that did.
@@ -143,7 +134,7 @@ func serve[R Replica](ctx context.Context, shards []R, view *wire.View, run Run,
 	if run.Disk == nil {
 		r.run.Disk = new(disk.Meter)
 	}
-	r.scratch.Meter = r.run.Disk
+	r.scratch.Meter, r.scratch.Spend = r.run.Disk, r.spend
 	r.classes = c.ranking.Classes
 	if view.ByTierOnly {
 		r.classes = r.classes[len(r.classes)-1:]
@@ -161,7 +152,8 @@ func serve[R Replica](ctx context.Context, shards []R, view *wire.View, run Run,
 			continue
 		}
 		if snap.Answers(view.ContentEpoch, view.AccessEpoch) {
-			r.shards = append(r.shards, &shardView{Snapshot: snap})
+			forPasses, forProbes := r.cursorSetPointers.Make(len(snap.Contents)), r.cursorSetPointers.Make(len(snap.Contents))
+			r.shards = append(r.shards, &shardView{Snapshot: snap, forPasses: forPasses, forProbes: forProbes})
 		} else {
 			snap.Release()
 		}

@@ -24,8 +24,11 @@ type scan struct {
 
 // newScan returns a scan that is likely to stop after so many hits.
 func (r *request) newScan(w window, hits int) scan {
-	// Most of so few would be read for the page anyway.
+	// Most of so few would be read for the page anyway. The shards share a first page, and a late one would take a pass for each partition.
 	s := scan{request: r, window: w, passes: r.classes, few: 16 + 2*min(hits, 100)}
+	if w.from == (key{}) {
+		s.few = max(3, s.few/max(1, len(r.shards)))
+	}
 	if w.unranked {
 		s.passes = s.passes[len(s.passes)-1:]
 	}
@@ -90,10 +93,9 @@ func (s *scan) advanceFirst() {
 // turnTo starts the request's file on an entry's blob.
 func (s *scan) turnTo(e entry) {
 	if e.stream != nil {
-		s.file.start(e.key.id, e.stream.pass.cursors(), e.stream.at)
-	} else {
-		s.file.resume(e.key.id, e.found)
+		e.found = e.stream.found()
 	}
+	s.file.start(e.key.id, e.found)
 }
 
 // eachByID starts the request's file on a superset of the candidates, in order of id, and calls visit for each.

@@ -54,7 +54,10 @@ func TestAScanFollowsWhatTheCallerCanReadWhereMostIsPrivate(t *testing.T) {
 	member := scan.Run{Reader: access.Reader{Lists: roaring.BitmapOf(2)}}
 	// walked is the work in the index for every hit, beside so many files of others.
 	walked := func(others int, run scan.Run, hits int) uint64 {
-		resp, err := scan.Search(t.Context(), []scan.Replica{newShard(t, "alpha", others, 20, 20)}, &wire.SearchRequest{View: view("alpha"), Limit: 30}, run)
+		shards, req := []scan.Replica{newShard(t, "alpha", others, 20, 20)}, &wire.SearchRequest{View: view("alpha"), Limit: 30}
+		_, err := scan.Search(t.Context(), shards, req, run) // The first also finds the slots of small segments' blocks, for all.
+		require.NoError(t, err)
+		resp, err := scan.Search(t.Context(), shards, req, run)
 		require.NoError(t, err)
 		require.Len(t, resp.Hits, hits)
 		return resp.Work.IndexNs
@@ -95,4 +98,16 @@ func TestOthersPrivateFilesAreNotCharged(t *testing.T) {
 	for _, source := range append(sources, `"of 0"`, `content:"of 0"`, "/of 0$/") {
 		require.Equal(t, charge(alone, member, source), charge(beside, member, source), source)
 	}
+}
+
+func TestLookingUpAbsentTermsCountsAsWorkAndIsNotCharged(t *testing.T) {
+	s, terms := newShard(t, "alpha", 8000), make([]string, 250)
+	for i := range terms {
+		terms[i] = fmt.Sprint("content:absent", i)
+	}
+	req := &wire.SearchRequest{View: view(strings.Join(terms, " OR "))}
+	resp, err := scan.Search(t.Context(), []scan.Replica{s}, req, scan.Run{Reader: access.Reader{Admin: true}})
+	require.NoError(t, err)
+	require.Zero(t, cost.Charged(resp.Work))
+	require.Greater(t, resp.Work.IndexNs, uint64(len(terms))*uint64(cost.Test))
 }

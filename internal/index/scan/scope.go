@@ -41,7 +41,7 @@ var keptScopes = lru.New[scopeKey, segment.DocSet](keptScopeBytes)
 // keepToScope finds the docs of the query's repo: or org:, if that is cheaper than to rule out a
 // cover's candidates one by one. Passes then intersect them with the posting lists.
 func (c *coverer) keepToScope(cover cover) {
-	if c.Root.Op != query.And || len(c.contentTerms) == 0 {
+	if c.shard.scope != nil || c.Root.Op != query.And || len(c.contentTerms) == 0 {
 		return
 	}
 	// Even if the cover goes by location, the passes of the classes go by content.
@@ -52,16 +52,13 @@ func (c *coverer) keepToScope(cover cover) {
 	if kid < 0 || c.locations(c.Root.Kids[kid]).count > min(findsPerCandidate*cover.cost(), largestScope) {
 		return
 	}
-	scope := make(map[*segment.Segment][]segment.DocSet, len(c.shard.Contents))
-	for _, in := range c.shard.Contents {
-		scope[in.Segment] = c.docsIn(c.Root.Kids[kid], in.Segment)
+	scope := make([][]segment.DocSet, len(c.shard.Contents))
+	for i, in := range c.shard.Contents {
+		scope[i] = c.docsIn(c.Root.Kids[kid], in.Segment)
 	}
-	if c.err != nil {
-		return
-	}
-	c.shard.scope = scope
-	for i := range c.shard.Contents {
-		c.cursors[i] = c.newPassCursors(&c.shard.Contents[i])
+	if c.err == nil {
+		c.shard.scope = scope
+		clear(c.shard.forPasses)
 	}
 }
 

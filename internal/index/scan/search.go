@@ -81,11 +81,11 @@ func (s *search) reportStop(at key) {
 	}
 	remaining := s.charged() // There is no time to find out.
 	if errors.Is(s.err, errBudget) {
-		s.err = nil
+		s.resume()
 		remaining = s.remaining(reached)
 	}
 	if s.stoppedEarly() {
-		s.err = nil
+		s.resume()
 	}
 	s.resp.OutOfBudget, s.resp.Covered = true, lastKeyBefore(reached)
 	s.work.RemainingUs = uint64(remaining.Microseconds())
@@ -130,18 +130,18 @@ func (s *search) consider(e entry) bool {
 		return false
 	}
 	if b.lowest > at {
-		s.enqueue(entry{key: key{b.lowest, id}, found: e.found, bounds: b, bounded: true})
+		s.enqueue(entry{key: key{b.lowest, id}, found: s.file.found, bounds: b, bounded: true})
 		return false
 	}
 	s.settled = e.key
 	own, ok = s.judge(at, b)
 	if !ok {
-		s.enqueue(entry{key: key{b.due, id}, found: e.found, bounds: bounds{lowest: b.due, due: b.due}, bounded: true})
+		s.enqueue(entry{key: key{b.due, id}, found: s.file.found, bounds: bounds{lowest: b.due, due: b.due}, bounded: true})
 		return false
 	}
 	s.remember(id, at, own)
 	if own > at && own != ranks {
-		s.enqueue(entry{key: key{own, id}, found: e.found})
+		s.enqueue(entry{key: key{own, id}, found: s.file.found})
 	}
 	return own == at
 }

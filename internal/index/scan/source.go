@@ -31,9 +31,9 @@ type partition struct {
 
 // pass moves forward through a source.
 type pass interface {
-	// next returns the first candidate from n on. After some work in vain it may
-	// return just the place that it has reached.
-	next(n uint32) (at uint32, candidate bool)
+	// next returns the first candidate from n on. After some work in vain it may return just
+	// the place that it has reached. It needn't look from end on, which is the same in each call.
+	next(n, end uint32) (at uint32, candidate bool)
 	// after returns where to go on from a candidate.
 	after(n uint32) uint32
 	// cursors returns the pass's place in the postings, if it is over a segment.
@@ -42,15 +42,21 @@ type pass interface {
 
 // contentSource is the docs of a segment that some of its lists yield.
 type contentSource struct {
-	*request
 	*Content
+	// index is its place among the shard's contents.
+	index int
 	// docs combines the lists. It returns nil for all docs.
 	docs  func(*cursors) segment.Iterator
-	spare *contentPass // unused so far
+	first contentPass
+	// opened means that first is in use.
+	opened bool
 }
 
-func (r *request) newContentSource(in *Content, unused *cursors, docs func(*cursors) segment.Iterator) *contentSource {
-	return &contentSource{request: r, Content: in, docs: docs, spare: &contentPass{unused, docs(unused)}}
+// newContentSource takes one of the contents of the shard being read.
+func (r *request) newContentSource(index int, docs func(*cursors) segment.Iterator) *contentSource {
+	own, s := r.passCursors(index), r.contentSources.New()
+	*s = contentSource{Content: &r.reading.Contents[index], index: index, docs: docs, first: contentPass{own, docs(own)}}
+	return s
 }
 
 func (s *contentSource) partitions(private bool) iter.Seq[partition] {
@@ -69,19 +75,18 @@ func (s *contentSource) id(doc uint32) blob.ID                { return s.Key(doc
 
 // estimate must precede open.
 func (s *contentSource) estimate() int {
-	if s.spare.docs == nil {
+	if s.first.docs == nil {
 		return int(s.Len())
 	}
-	return s.spare.docs.Estimate()
+	return s.first.docs.Estimate()
 }
 
 func (s *contentSource) open() pass {
-	if p := s.spare; p != nil {
-		s.spare = nil
-		return p
+	if s.opened {
+		return &contentPass{s.first.own, s.docs(s.first.own)}
 	}
-	own := s.newPassCursors(s.Content)
-	return &contentPass{own, s.docs(own)}
+	s.opened = true
+	return &s.first
 }
 
 type contentPass struct {
@@ -89,10 +94,11 @@ type contentPass struct {
 	docs segment.Iterator // nil for all
 }
 
-func (p *contentPass) next(doc uint32) (uint32, bool) {
+func (p *contentPass) next(doc, end uint32) (uint32, bool) {
 	if p.docs == nil {
 		return doc, true
 	}
+	p.own.end = end
 	return p.docs.Seek(doc), true
 }
 
@@ -178,12 +184,12 @@ type locationPass struct {
 
 // next tests paths only. Whether a location is live, readable and in the right
 // repository is left to file, which doesn't have to test many locations to tell.
-func (p *locationPass) next(position uint32) (uint32, bool) {
+func (p *locationPass) next(position, end uint32) (uint32, bool) {
 	const testsPerCall = clockEvery / costOfTest / 4
 	s := p.source
 	for range testsPerCall {
 		position = p.positions.Seek(position)
-		if position == segment.End {
+		if position >= end {
 			break
 		}
 		at := s.At(position)

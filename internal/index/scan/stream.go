@@ -29,6 +29,8 @@ func (s *stream) ended() bool { return s.current == len(s.pieces) }
 
 func (s *stream) key() key { return key{s.pieces[s.current].rank, s.source.id(s.at)} }
 
+func (s *stream) found() found { return found{s.pass.cursors(), s.at} }
+
 // advance moves to the next candidate or resting place, and reports whether there is one.
 func (s *stream) advance() bool {
 	if s.pass == nil {
@@ -37,9 +39,9 @@ func (s *stream) advance() bool {
 		s.at = s.pass.after(s.at)
 	}
 	for s.enterPiece() {
-		found, candidate := s.pass.next(s.at)
-		s.at, s.candidate = found, candidate
-		if s.enterPiece() && s.at == found {
+		next, candidate := s.pass.next(s.at, s.pieces[len(s.pieces)-1].to)
+		s.at, s.candidate = next, candidate
+		if s.enterPiece() && s.at == next {
 			return true
 		}
 	}

@@ -57,7 +57,7 @@ func textLeft(s *Segment, q *Query, keep func(block []byte) bool) (left amountOf
 	candidates := s.Candidates(q)
 	for doc := candidates.Seek(0); doc != End; doc = candidates.Seek(doc + 1) {
 		before := left.blocks
-		for _, block := range candidates.Blocks() {
+		for _, block := range candidates.Blocks(doc) {
 			text = s.AppendBlock(text[:0], block)
 			if keep(text) {
 				left.blocks++

@@ -255,7 +255,7 @@ type searcher struct {
 func (r *searcher) run(s *Segment, q search, files int) {
 	c := s.Candidates(Compile(q.plan, false))
 	for doc := c.Seek(0); doc != End; doc = c.Seek(doc + 1) {
-		for _, block := range c.Blocks() {
+		for _, block := range c.Blocks(doc) {
 			r.buffer = s.AppendBlock(r.buffer[:0], block)
 			if q.matcher.Match(r.buffer) {
 				r.hits, files = r.hits+1, files-1

@@ -1,253 +1,352 @@
 package segment
 
 import (
-	"github.com/spur-search/spur/internal/index/segment/postings"
+	"slices"
+
 	"github.com/spur-search/spur/internal/search/planner"
 )
 
-// firstSpan is how many blocks are evaluated after a jump. The span grows while
-// a caller reads on in order, so both a probe of one doc and a full scan are cheap.
-const firstSpan = 64
+// Lists are intersected a stretch of blocks at a time, as a reader comes to it. These sizes count the blocks of the rarest part.
+const (
+	// A set of up to fewBlocks is evaluated whole, at once. Most that a search meets turn out empty, and need no scan.
+	fewBlocks = 128
+	// A stretch after a jump has about firstStretch. They grow while a reader goes on in order, up to longestStretch.
+	firstStretch, longestStretch = 48, 4096
+	// Asking about one doc costs as much as blocksPerProbe of a stretch.
+	blocksPerProbe = 32
+	// What has been evaluated is forgotten past either of these.
+	mostStretches, mostKept = 1024, 64 << 10
+)
 
-// A segment of up to fewWindows, or 64 MB of text, is first searched for any candidate at
-// all. Most that a search meets have none, and setting up a scan would cost more than finding that out.
-const fewWindows = 8
-
-// Candidates is an Iterator over the docs that may match a query.
+// Candidates is an Iterator over the docs that may match a query. It may be asked about docs
+// in any order, and remembers what it has found, so all of a request's passes can share one.
 type Candidates struct {
-	Iterator
 	segment *Segment
-	lines   *blockScan // nil if every block of a candidate is one too
-	doc     uint32
-	blocks  []uint32
-	// fewBlocks spares blocks an allocation, for most docs.
-	fewBlocks [16]uint32
+	// estimate is zero only if there is none.
+	estimate int
+
+	// For a query of one line, set has the candidate blocks, less those that query rules out by what they hold themselves.
+	set   blockSet
+	query *Query
+	// known is in order, and holds kept blocks in all.
+	known []stretch
+	kept  int
+	// probes counts the docs that were asked about alone.
+	probes int
+
+	// Otherwise docs must be among all or any of kids. With none, every doc is a candidate.
+	kids []*Candidates
+	any  bool
+
+	// There is no candidate in [from, next). If found, next is one.
+	from, next uint32
+	found      bool
+	// blocks are those of blocksOf - 1.
+	blocks   []uint32
+	blocksOf uint32
 }
 
-// noCandidates is shared, since none of its methods changes it.
-var noCandidates = &Candidates{Iterator: Empty, doc: End}
+// stretch has a set's blocks in [from, to).
+type stretch struct {
+	from, to uint32
+	blocks   []uint32
+}
+
+// NoCandidates is shared, since none of its methods changes it.
+var NoCandidates = new(Candidates)
 
 // Candidates starts a search. A plan of All yields every doc, even one with no text.
-func (s *Segment) Candidates(q *Query) *Candidates { return s.CandidatesWithin(q, nil) }
+func (s *Segment) Candidates(q *Query) *Candidates {
+	if s.scratch == nil {
+		return s.Using(new(Scratch)).Candidates(q)
+	}
+	return s.CandidatesWithin(q, nil)
+}
 
 // CandidatesWithin is Candidates for a caller that has no use for docs outside some sets. It may still yield them.
+// The segment must be a view from Using.
 func (s *Segment) CandidatesWithin(q *Query, within Within) *Candidates {
-	if s.scratch == nil {
-		s = s.Using(new(Scratch))
+	defer s.scratch.spend()
+	if !q.multiline {
+		return s.inOneBlock(q, within)
 	}
-	if q.multiline {
-		docs := s.docsWith(q.root, within)
-		if refinement := s.refinementOf(q, docs.Estimate()); refinement != nil {
-			docs = And(docs, s.docsWith(refinement, within))
+	docs := s.inWholeDoc(q.root, within)
+	if docs == NoCandidates {
+		return docs
+	}
+	kids := []*Candidates{docs}
+	if refinement := s.refinementOf(q); refinement != nil {
+		kids = append(kids, s.inWholeDoc(refinement, within))
+	}
+	return s.combined(planner.And, kids)
+}
+
+// inWholeDoc finds the docs that satisfy a clause with their blocks taken together.
+func (s *Segment) inWholeDoc(c *clause, within Within) *Candidates {
+	if len(c.kids) == 0 {
+		return s.inOneBlock(&Query{root: c}, within)
+	}
+	kids := make([]*Candidates, len(c.kids))
+	for i, kid := range c.kids {
+		kids[i] = s.inWholeDoc(kid, within)
+	}
+	return s.combined(c.op, kids)
+}
+
+func (s *Segment) combined(op planner.Op, kids []*Candidates) *Candidates {
+	slices.SortStableFunc(kids, func(a, b *Candidates) int { return a.estimate - b.estimate })
+	estimate := kids[0].estimate
+	if op == planner.Or {
+		for _, kid := range kids[1:] {
+			estimate += kid.estimate
 		}
-		return &Candidates{Iterator: docs, segment: s, doc: End}
 	}
-	docs := s.scanBlocks(q, within)
-	if docs.Estimate() == 0 {
-		return noCandidates
+	if estimate == 0 {
+		return NoCandidates
 	}
-	c := s.scratch.candidates.New()
-	c.Iterator, c.segment, c.doc = docs, s, End
-	c.lines, _ = docs.(*blockScan)
-	c.blocks = c.fewBlocks[:0]
+	c := s.newCandidates(estimate)
+	c.kids, c.any = kids, op == planner.Or
 	return c
 }
 
-// Seek moves to the first candidate at or after doc and returns it, or End.
-// Its argument must never decrease.
-func (c *Candidates) Seek(doc uint32) uint32 {
-	if found := c.Iterator.Seek(doc); found != c.doc {
-		c.doc, c.blocks = found, c.blocks[:0]
-	}
-	return c.doc
+func (s *Segment) newCandidates(estimate int) *Candidates {
+	c := s.scratch.candidates.New()
+	c.segment, c.estimate = s, min(estimate, int(s.docs))
+	return c
 }
 
-// Has says whether doc is a candidate, and if so moves to it. Unlike Seek it doesn't
-// look beyond doc. The two may be mixed, if their arguments never decrease.
-func (c *Candidates) Has(doc uint32) bool {
-	found := Has(c.Iterator, doc)
-	if found && doc != c.doc {
-		c.doc, c.blocks = doc, c.blocks[:0]
+// inOneBlock finds the docs that satisfy a query within one block.
+func (s *Segment) inOneBlock(q *Query, within Within) *Candidates {
+	if q.root.op == planner.All && s.refinementOf(q) == nil {
+		return s.newCandidates(int(s.docs))
+	}
+	sc := s.scratch
+	begun := sc.beginConjunction()
+	defer sc.endConjunction(begun)
+	if s.blocks == 0 || !s.gather(q.root) || !s.gatherWithin(within) {
+		return NoCandidates
+	}
+	set := s.intersection(begun)
+	if set.most() <= fewBlocks {
+		return s.allAtOnce(q, set)
+	}
+	if refinement := s.refinementOf(q); refinement != nil {
+		if !s.gather(refinement) {
+			return NoCandidates
+		}
+		set = s.intersection(begun)
+	}
+	c := s.newCandidates(set.most())
+	c.set, c.query = set, q
+	return c
+}
+
+// allAtOnce evaluates a set whole. The query's refinement is planned only if some block is left for it.
+func (s *Segment) allAtOnce(q *Query, set blockSet) *Candidates {
+	sc := s.scratch
+	blocks := set.appendRange(sc.takeBlocks(), 0, s.blocks)
+	defer sc.giveBlocks(blocks)
+	if len(blocks) == 0 {
+		return NoCandidates
+	}
+	if refinement := s.refinementOf(q); refinement != nil {
+		further := s.bind(refinement)
+		if further == nil {
+			return NoCandidates
+		}
+		blocks = further.keep(blocks)
+		if len(blocks) == 0 {
+			return NoCandidates
+		}
+	}
+	c := s.newCandidates(len(blocks))
+	c.set, c.query, c.known = set, q, sc.stretches.Make(1)
+	c.known[0] = stretch{0, s.blocks, sc.blocks.Clone(blocks)}
+	return c
+}
+
+// Estimate implements Iterator.
+func (c *Candidates) Estimate() int { return c.estimate }
+
+// Seek implements Iterator.
+func (c *Candidates) Seek(doc uint32) uint32 { return c.SeekBefore(doc, End) }
+
+// SeekBefore returns the first candidate in [doc, end), or End. It also returns End if Scratch.Spend has said to stop.
+func (c *Candidates) SeekBefore(doc, end uint32) uint32 { return c.find(doc, end, true) }
+
+// Has says whether doc is a candidate. Unlike Seek it doesn't look beyond doc.
+func (c *Candidates) Has(doc uint32) bool { return c.find(doc, doc+1, false) == doc }
+
+// find is SeekBefore, for a reader that is likely to go on from there or not.
+func (c *Candidates) find(doc, end uint32, goesOn bool) uint32 {
+	if c.estimate == 0 {
+		return End
+	}
+	end = min(end, c.segment.docs)
+	if doc < c.from || doc > c.next {
+		c.from, c.next, c.found = doc, doc, false
+	}
+	if !c.found && c.next < end {
+		found := c.search(c.next, end, goesOn)
+		if c.segment.scratch.stopped {
+			return End
+		}
+		c.next, c.found = min(found, end), found < end
+	}
+	if c.next >= end {
+		return End
+	}
+	return c.next
+}
+
+func (c *Candidates) search(doc, end uint32, goesOn bool) uint32 {
+	if c.set == nil {
+		return c.searchKids(doc, end, goesOn)
+	}
+	s := c.segment
+	block := c.nextBlock(s.firstBlock(doc), s.firstBlock(end), goesOn)
+	if block == End {
+		return End
+	}
+	found := s.blockEntry(block).doc()
+	if found < doc || found >= end {
+		s.fail("block %d is in doc %d", block, found)
 	}
 	return found
 }
 
-// Blocks returns the current doc's blocks that may hold a matching line, in order:
-// all of them if the query is multiline. The slice is valid until the next Seek or Has.
-func (c *Candidates) Blocks() []uint32 {
-	if len(c.blocks) > 0 || c.doc == End {
+func (c *Candidates) searchKids(doc, end uint32, goesOn bool) uint32 {
+	if c.any {
+		for _, kid := range c.kids {
+			end = min(end, kid.find(doc, end, goesOn))
+		}
+		return end
+	}
+	for agreed, i := 0, 0; agreed < len(c.kids) && doc != End; i = (i + 1) % len(c.kids) {
+		found := c.kids[i].find(doc, end, goesOn)
+		if found != doc {
+			doc, agreed = found, 0
+		}
+		agreed++
+	}
+	return doc
+}
+
+// Blocks returns a doc's blocks that may hold a matching line, in order: if the query is multiline,
+// all of a candidate's. The slice is valid until a call for another doc.
+func (c *Candidates) Blocks(doc uint32) []uint32 {
+	const usual = 8
+	if c.estimate == 0 {
+		return nil
+	}
+	if c.blocksOf == doc+1 {
 		return c.blocks
 	}
-	block, end := c.segment.Blocks(c.doc)
-	for ; block < end; block++ {
-		if c.lines != nil {
-			block, _ = c.lines.nextBlock(block, end)
-			if block == End {
-				break
-			}
+	if c.blocks == nil {
+		c.blocks = c.segment.scratch.blocks.Make(usual)
+	}
+	c.blocks, c.blocksOf = c.blocks[:0], 0
+	if c.set == nil && !c.Has(doc) {
+		return nil
+	}
+	for block, end := c.segment.Blocks(doc); block < end; block++ {
+		if c.set != nil {
+			block = c.nextBlock(block, end, false)
+		}
+		if block == End {
+			break
 		}
 		c.blocks = append(c.blocks, block)
+	}
+	if !c.segment.scratch.stopped {
+		c.blocksOf = doc + 1
 	}
 	return c.blocks
 }
 
-// docsWith yields the docs that satisfy a clause with their blocks taken together.
-func (s *Segment) docsWith(c *clause, within Within) Iterator {
-	if len(c.kids) == 0 {
-		return s.scanBlocks(&Query{root: c}, within)
+// nextBlock returns the first candidate block in [from, end), or End.
+func (c *Candidates) nextBlock(from, end uint32, goesOn bool) uint32 {
+	s := c.segment
+	if end > s.blocks {
+		s.fail("no block %d", end)
 	}
-	kids := make([]Iterator, len(c.kids))
-	for i, kid := range c.kids {
-		kids[i] = s.docsWith(kid, within)
-	}
-	if c.op == planner.And {
-		return And(kids...)
-	}
-	return Or(kids...)
-}
-
-// scanBlocks yields the docs that satisfy a query within one block.
-func (s *Segment) scanBlocks(q *Query, within Within) Iterator {
-	c := q.root
-	if c.op == planner.All && s.refinementOf(q, int(s.blocks)) == nil {
-		return below(s.docs)
-	}
-	if within.isEmpty() {
-		return Empty
-	}
-	wanted := within.bind()
-	first := &s.scratch.first
-	first.Clear()
-	var done uint32
-	if s.blocks <= fewWindows*postings.WindowSize && (s.small() || !q.byName) {
-		for first.Empty() && done < s.blocks {
-			done = first.Fill(done, s.blocks)
-			s.narrow(c, first)
-			wanted.intersect(first)
-			if refinement := s.refinementOf(q, first.Len()); refinement != nil {
-				s.narrow(refinement, first)
+	for from < end && !s.scratch.stopped {
+		in := c.stretchAt(from, end, goesOn)
+		first, _ := slices.BinarySearch(in.blocks, from)
+		for _, block := range in.blocks[first:] {
+			if block >= end {
+				return End
+			}
+			if s.admits(c.query, block) {
+				return block
 			}
 		}
-		if first.Empty() {
-			return Empty
-		}
-		if done == s.blocks {
-			scan := s.newBlockScan(c, first.Len(), first, done)
-			scan.refinement = s.refinementOf(q, first.Len())
-			return scan
-		}
+		from = in.to
 	}
-	set, ok := s.bind(c)
-	if !ok {
-		return Empty
-	}
-	set = set.with(wanted)
-	refinement := s.refinementOf(q, set.most())
-	if refinement != nil {
-		further, ok := s.bind(refinement)
-		if !ok {
-			return Empty
-		}
-		set = set.with(further)
-	}
-	scan := s.newBlockScan(c, set.most(), first, done)
-	scan.refinement, scan.set = refinement, set
-	return scan
+	return End
 }
 
-// newBlockScan starts with a window that has all the candidates before done.
-func (s *Segment) newBlockScan(c *clause, most int, window *postings.Window, done uint32) *blockScan {
-	scan := s.scratch.scans.New()
-	scan.segment, scan.clause, scan.most = s, c, most
-	scan.done, scan.span = done, firstSpan
-	scan.window.Copy(window)
-	return scan
-}
-
-// blockScan evaluates postings a window at a time, and then the filters of the blocks that are left.
-type blockScan struct {
-	segment *Segment
-	clause  *clause
-	// refinement is nil if the scan uses none.
-	refinement *clause
-	set        allOf
-	most       int    // bounds the candidate blocks
-	past       uint64 // one more than the last doc found
-	done       uint32 // the window's end; no block before it is evaluated again
-	span       uint32
-	window     postings.Window
-}
-
-func (b *blockScan) Estimate() int { return min(b.most, int(b.segment.docs)) }
-
-func (b *blockScan) Seek(doc uint32) uint32 {
-	if uint64(doc) < b.past {
-		return uint32(b.past - 1)
+// stretchAt returns the stretch that has a block, for a reader that has no use for those from end on.
+func (c *Candidates) stretchAt(block, end uint32, goesOn bool) stretch {
+	index, _ := slices.BinarySearchFunc(c.known, block, func(known stretch, block uint32) int { return int(known.to) - 1 - int(block) })
+	if index < len(c.known) && c.known[index].from <= block {
+		return c.known[index]
 	}
-	s, found := b.segment, uint32(End)
-	if doc < s.docs {
-		if block, entry := b.nextBlock(s.firstBlock(doc), s.blocks); block != End {
-			found = entry.doc()
-			if found < doc || found >= s.docs {
-				s.fail("block %d is in doc %d", block, found)
-			}
-		}
+	if len(c.known) >= mostStretches || c.kept >= mostKept {
+		c.known, c.kept, index = c.known[:0], 0, 0
 	}
-	b.past = uint64(found) + 1
+	s, sc := c.segment, c.segment.scratch
+	to := uint32(min(uint64(block)+c.lengthAfter(c.known[:index], block), uint64(s.blocks)))
+	if !goesOn {
+		c.probes++
+	}
+	if goesOn || c.probes*blocksPerProbe < c.set.most() {
+		to = min(to, end)
+	}
+	if index < len(c.known) {
+		to = min(to, c.known[index].from)
+	}
+	blocks := c.set.appendRange(sc.takeBlocks(), block, to)
+	found := stretch{block, to, sc.blocks.Clone(blocks)}
+	sc.giveBlocks(blocks)
+	if len(c.known) == cap(c.known) {
+		c.known = append(sc.stretches.Make(2*len(c.known) + 4)[:0], c.known...)
+	}
+	c.known, c.kept = slices.Insert(c.known, index, found), c.kept+len(blocks)
+	sc.spend()
 	return found
 }
 
-func (b *blockScan) Has(doc uint32) bool {
-	if uint64(doc) >= b.past && doc < b.segment.docs {
-		if block, _ := b.nextBlock(b.segment.Blocks(doc)); block != End {
-			b.past = uint64(doc) + 1
+// lengthAfter returns how many blocks to evaluate from one on, given the stretches before it.
+func (c *Candidates) lengthAfter(before []stretch, block uint32) uint64 {
+	const growth = 4
+	lengthFor := func(rarest uint64) uint64 { return rarest*uint64(c.segment.blocks)/uint64(c.set.most()) + 1 }
+	if len(before) > 0 {
+		last := before[len(before)-1]
+		if length := last.to - last.from; block-last.to < length {
+			return max(lengthFor(firstStretch), min(growth*uint64(length), lengthFor(longestStretch)))
 		}
 	}
-	return b.past == uint64(doc)+1
+	return lengthFor(firstStretch)
 }
 
-// nextBlock returns the first candidate block from from up to end, or End.
-func (b *blockScan) nextBlock(from, end uint32) (uint32, blockEntry) {
-	for from < end {
-		if from >= b.done {
-			from = b.set.skip(from)
-			if from >= end {
-				break
-			}
-			b.evaluate(from)
+// admits says whether a block that the lists or rows have given is a candidate.
+func (s *Segment) admits(q *Query, block uint32) bool {
+	entry := s.blockEntry(block)
+	if entry&hasFilter != 0 {
+		filter := s.filter(entry)
+		s.scratch.work += costOfRead
+		if !q.root.admits(filter) {
+			return false
 		}
-		block, ok := b.window.Next(from)
-		if !ok {
-			from = b.done
-			continue
+		if refinement := s.refinementOf(q); refinement != nil && !refinement.admits(filter) {
+			return false
 		}
-		if block >= end {
-			break
-		}
-		entry := b.segment.blockEntry(block)
-		if (entry&hasFilter == 0 || b.admits(b.segment.filter(entry))) && (!b.segment.small() || b.holds(block)) {
-			return block, entry
-		}
-		from = block + 1
 	}
-	return End, 0
-}
-
-func (b *blockScan) admits(f filter) bool {
-	return b.clause.admits(f) && (b.refinement == nil || b.refinement.admits(f))
-}
-
-func (b *blockScan) holds(block uint32) bool {
-	slots := b.segment.slotsOf(block)
-	return b.clause.holds(slots) && (b.refinement == nil || b.refinement.holds(slots))
-}
-
-func (b *blockScan) evaluate(from uint32) {
-	if from-b.done < b.span {
-		b.span = min(2*b.span, postings.WindowSize)
-	} else {
-		b.span = firstSpan
+	if !s.small() || q.rough {
+		return true
 	}
-	b.done = b.window.Fill(from, min(from+b.span, b.segment.blocks))
-	b.set.intersect(&b.window)
+	s.scratch.work += costOfLookup
+	slots, refinement := s.slotsOf(block), s.refinementOf(q)
+	return q.root.holds(slots) && (refinement == nil || refinement.holds(slots))
 }

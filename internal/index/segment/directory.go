@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"cmp"
 	"encoding/binary"
 	"runtime"
 	"time"
@@ -57,17 +56,30 @@ type bucketReader struct {
 	rest      []byte
 }
 
-func (s *Segment) readBucket(bucket uint32) (r bucketReader) {
-	bounds := s.buckets[bucket*4:]
-	from, to := le.Uint32(bounds), le.Uint32(bounds[4:])
+func (s *Segment) bucketEntry(bucket uint32) []byte {
+	bounds := le.Uint64(s.buckets[bucket*4:])
+	from, to := uint32(bounds), uint32(bounds>>32)
 	if from > to || uint64(to) > s.directoryBytes {
 		s.fail("bucket %d is out of range", bucket)
 	}
-	if from != to {
+	return s.directory[from:to]
+}
+
+func (s *Segment) readBucket(bucket uint32) (r bucketReader) {
+	if entry := s.bucketEntry(bucket); len(entry) > 0 {
 		r.firstSlot = bucket << s.bucketShift
-		r.at, r.rest = s.uvarint(s.directory[from:to])
+		r.at, r.rest = s.uvarint(entry)
 	}
 	return r
+}
+
+// listCount reads the length of a list from a bucket's entry.
+func (s *Segment) listCount(entry []byte) (_ uint32, rest []byte) {
+	count, rest := s.uvarint(entry)
+	if count == 0 || count > uint64(s.blocks) {
+		s.fail("a list of %d blocks", count)
+	}
+	return uint32(count), rest
 }
 
 // next moves to the bucket's next list, and says whether there is one.
@@ -78,26 +90,51 @@ func (r *bucketReader) next(s *Segment) bool {
 	if r.count > 0 {
 		r.at += uint64(postings.Size(r.count, s.blocks))
 	}
-	count, rest := s.uvarint(r.rest[1:])
-	if count == 0 || count > uint64(s.blocks) {
-		s.fail("a list of %d blocks", count)
-	}
-	r.slot, r.count, r.rest = r.firstSlot+uint32(r.rest[0]), uint32(count), rest
+	r.slot = r.firstSlot + uint32(r.rest[0])
+	r.count, r.rest = s.listCount(r.rest[1:])
 	return true
 }
 
-func (s *Segment) findList(slot uint32) (listPlace, bool) {
+// offsetOf returns where a slot's list is, within the lists.
+func (s *Segment) offsetOf(slot uint32) uint64 {
 	for r := s.readBucket(slot >> s.bucketShift); r.next(s); {
-		if r.slot >= slot {
-			return r.listPlace, r.slot == slot
+		if r.slot == slot {
+			return r.at
 		}
 	}
-	return listPlace{}, false
+	s.fail("slot %d has no list", slot)
+	return 0
 }
 
-// findLists appends the places of slots' lists, and reports whether all have one. A lookup is two misses of
-// the processor's cache, one after the other, so it first touches all the entries to make their misses overlap.
-func (s *Segment) findLists(places []listPlace, slots []uint32) ([]listPlace, bool) {
+// listed is a slot that has a list. Most that are looked up are never opened, and need no offset.
+type listed struct{ slot, count uint32 }
+
+// order puts the rarest first.
+func (l listed) order() uint64 { return uint64(l.count)<<32 | uint64(l.slot) }
+
+// countOf returns the length of a slot's list, which is 0 if it has none.
+func (s *Segment) countOf(slot uint32) uint32 {
+	entry, wanted := s.bucketEntry(slot>>s.bucketShift), byte(slot&(1<<s.bucketShift-1))
+	// Each number is followed by a slot, and ends with a byte below 0x80.
+	for i := 0; i+1 < len(entry); i++ {
+		if entry[i] >= 0x80 {
+			continue
+		}
+		i++
+		if entry[i] > wanted {
+			break
+		}
+		if entry[i] == wanted {
+			count, _ := s.listCount(entry[i+1:])
+			return count
+		}
+	}
+	return 0
+}
+
+// findLists puts slots on the scratch's stack, and reports whether all have a list. A lookup is two misses of the
+// processor's cache, one after the other, so it first touches all the entries to make their misses overlap.
+func (s *Segment) findLists(slots []uint32) bool {
 	var touched byte
 	for _, slot := range slots {
 		if from := le.Uint32(s.buckets[slot>>s.bucketShift*4:]); int(from) < len(s.directory) {
@@ -105,22 +142,16 @@ func (s *Segment) findLists(places []listPlace, slots []uint32) ([]listPlace, bo
 		}
 	}
 	runtime.KeepAlive(touched)
+	sc := s.scratch
+	sc.work += costOfLookup * len(slots)
 	for _, slot := range slots {
-		place, ok := s.findList(slot)
-		if !ok {
-			return places, false
+		count := s.countOf(slot)
+		if count == 0 {
+			return false
 		}
-		places = append(places, place)
+		sc.listed = append(sc.listed, listed{slot, count})
 	}
-	return places, true
-}
-
-func rarestFirst(a, b listPlace) int {
-	return cmp.Or(cmp.Compare(a.count, b.count), cmp.Compare(a.slot, b.slot))
-}
-
-func (s *Segment) openList(list *postings.List, place listPlace) {
-	list.Open((*listReader)(s), s.listsAt+place.at, place.count, s.blocks)
+	return true
 }
 
 // listData returns a whole list and its slack, from a view made by forScan.

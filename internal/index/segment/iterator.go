@@ -46,6 +46,9 @@ func Has(it Iterator, doc uint32) bool {
 	return it.Seek(doc) == doc
 }
 
+// A kid that is farCommoner than the rarest is only asked about the docs of that. Its next one could take long to find.
+const farCommoner = 16
+
 type and struct {
 	kids []Iterator // rarest first
 	past uint32     // one more than the last answer
@@ -58,6 +61,12 @@ func (a *and) Seek(doc uint32) uint32 {
 		return a.past - 1
 	}
 	for i := 0; i < len(a.kids); i++ {
+		if kid, ok := a.kids[i].(prober); ok && a.kids[i].Estimate() > farCommoner*a.Estimate() {
+			if !kid.Has(doc) {
+				doc, i = doc+1, -1
+			}
+			continue
+		}
 		found := a.kids[i].Seek(doc)
 		if found == End {
 			a.past, a.kids = 0, nothing

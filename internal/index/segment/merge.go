@@ -55,12 +55,18 @@ func Merge(ctx context.Context, path disk.Path, inputs []*Segment, order []Sourc
 				return err
 			}
 		}
-		sources = slices.DeleteFunc(sources, func(source *listSource) bool { return source.from.small() })
-		for _, source := range sources {
+		indexed := slices.DeleteFunc(slices.Clone(sources), func(source *listSource) bool { return source.from.small() })
+		for _, source := range indexed {
 			source.advance()
 		}
-		merged, err = w.finish(sources)
-		return err
+		merged, err = w.finish(indexed)
+		if err != nil {
+			return err
+		}
+		for _, source := range sources {
+			merged.inheritSlots(source)
+		}
+		return nil
 	})
 	return merged, err
 }

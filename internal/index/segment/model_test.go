@@ -196,6 +196,9 @@ func requireCover(t *testing.T, r *rand.Rand, s *Segment, docs []Doc, plans int)
 		plan, multiline, stride := randomPlan(r, docs, r.IntN(3)), r.IntN(4) == 0, 1<<r.IntN(3)<<r.IntN(5)
 		c := s.Candidates(Compile(plan, multiline))
 		for doc := uint32(0); doc < s.Len(); doc += 1 + uint32(r.IntN(stride)) {
+			if r.IntN(8) == 0 {
+				c.SeekBefore(r.Uint32N(s.Len()), r.Uint32N(s.Len())) // Another pass shares it.
+			}
 			var offered []uint32
 			var found bool
 			for range 1 + r.IntN(2) {
@@ -206,7 +209,7 @@ func requireCover(t *testing.T, r *rand.Rand, s *Segment, docs []Doc, plans int)
 				}
 			}
 			if found {
-				offered = c.Blocks()
+				offered = c.Blocks(doc)
 				require.Positive(t, c.Estimate())
 			}
 			whole := multiline && holds(plan, foldedDocs[doc])

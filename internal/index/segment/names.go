@@ -14,18 +14,18 @@ func requiring(literal grams.Literal) *clause {
 // HoldingWord finds the blocks that have a whole word of ASCII letters, digits and underscores.
 func HoldingWord(word string, exactCase bool) *Query {
 	if exactCase {
-		return &Query{root: requiring(grams.ForWord(word)), byName: true}
+		return &Query{root: requiring(grams.ForWord(word))}
 	}
 	root := &clause{op: planner.Or}
 	for _, spelling := range grams.ForSpellings(word) {
 		root.kids = append(root.kids, requiring(spelling))
 	}
-	return &Query{root: root, byName: true}
+	return &Query{root: root}
 }
 
 // Defining finds the blocks that define a name, by any grammar.
 func Defining(name string, exactCase bool) *Query {
-	return &Query{root: requiring(grams.ForDefinition(name, exactCase)), byName: true}
+	return &Query{root: requiring(grams.ForDefinition(name, exactCase))}
 }
 
 // DefiningAny finds the blocks that have a definition.
@@ -41,10 +41,9 @@ func combine(op planner.Op, queries []*Query) *Query {
 	if len(queries) == 1 {
 		return queries[0]
 	}
-	all := &Query{root: &clause{op: op}, byName: true}
+	all := &Query{root: &clause{op: op}}
 	for _, q := range queries {
 		all.root.kids = append(all.root.kids, q.root)
-		all.byName = all.byName && q.byName
 	}
 	return all
 }

@@ -16,7 +16,7 @@ import (
 func blocksOf(s *Segment, q *Query) (blocks []uint32) {
 	c := s.Candidates(q)
 	for doc := c.Seek(0); doc != End; doc = c.Seek(doc + 1) {
-		blocks = append(blocks, c.Blocks()...)
+		blocks = append(blocks, c.Blocks(doc)...)
 	}
 	return blocks
 }

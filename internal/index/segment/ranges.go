@@ -1,38 +1,38 @@
 package segment
 
 import (
-	"slices"
 	"sort"
-
-	"github.com/spur-search/spur/internal/index/segment/postings"
 )
 
 // DocSet is some of one segment's docs, in a form that a search can intersect with posting lists.
 // It is immutable, and takes 8 bytes a doc. Docs with no text are left out.
 type DocSet struct {
-	ranges []postings.Range // of blocks, in order
+	ranges []blockRange // in order, and none is empty
 	blocks int
 }
+
+// blockRange is the blocks in [first, end).
+type blockRange struct{ first, end uint32 }
 
 // Holds reports whether a set has a doc, or would leave it out.
 func (s *Segment) Holds(set DocSet, doc uint32) bool {
 	first, end := s.Blocks(doc)
-	i := sort.Search(len(set.ranges), func(i int) bool { return set.ranges[i].First >= first })
-	return first == end || i < len(set.ranges) && set.ranges[i].First == first
+	i := sort.Search(len(set.ranges), func(i int) bool { return set.ranges[i].first >= first })
+	return first == end || i < len(set.ranges) && set.ranges[i].first == first
 }
 
 // Adding returns a set with more docs, which must be in order and new to it.
 func (s *Segment) Adding(set DocSet, docs []uint32) DocSet {
 	rest := set.ranges
-	set.ranges = make([]postings.Range, 0, len(rest)+len(docs))
+	set.ranges = make([]blockRange, 0, len(rest)+len(docs))
 	for _, doc := range docs {
 		first, end := s.Blocks(doc)
-		for len(rest) > 0 && rest[0].First < first {
+		for len(rest) > 0 && rest[0].first < first {
 			set.ranges = append(set.ranges, rest[0])
 			rest = rest[1:]
 		}
 		if first < end {
-			set.ranges = append(set.ranges, postings.Range{First: first, End: end})
+			set.ranges = append(set.ranges, blockRange{first, end})
 			set.blocks += int(end - first)
 		}
 	}
@@ -43,38 +43,58 @@ func (s *Segment) Adding(set DocSet, docs []uint32) DocSet {
 // Within says which docs a search may keep to: those that are, for each element, in one of its sets.
 type Within [][]DocSet
 
-func (within Within) bind() allOf {
-	all := make(allOf, 0, len(within))
+// gatherWithin is gather for those sets.
+func (s *Segment) gatherWithin(within Within) bool {
 	for _, sets := range within {
-		if len(sets) == 1 {
-			all = append(all, &rangeSet{sets[0]})
-			continue
+		some := s.gatherUnion(len(sets), func(i int) blockSet {
+			if sets[i].blocks == 0 {
+				return nil
+			}
+			set := s.scratch.rangeSets.New()
+			set.DocSet = sets[i]
+			return set
+		})
+		if !some {
+			return false
 		}
-		union := new(anyOf)
-		for _, set := range sets {
-			union.parts = append(union.parts, allOf{&rangeSet{set}})
-			union.count += set.blocks
-		}
-		all = append(all, union)
 	}
-	return all
+	return true
 }
 
-func (within Within) isEmpty() bool {
-	return slices.ContainsFunc(within, func(sets []DocSet) bool { return len(sets) == 0 })
-}
-
-// rangeSet is what is left of a DocSet's blocks.
+// rangeSet is a DocSet's blocks.
 type rangeSet struct{ DocSet }
 
 func (r *rangeSet) most() int { return r.blocks }
 
-func (r *rangeSet) intersect(w *postings.Window) { r.ranges = w.IntersectRanges(r.ranges) }
-
-func (r *rangeSet) skip(from uint32) uint32 {
-	r.ranges = postings.SkipRanges(r.ranges, from)
-	if len(r.ranges) == 0 {
-		return End
+func (r *rangeSet) appendRange(dst []uint32, from, to uint32) []uint32 {
+	for _, own := range skipRanges(r.ranges, from) {
+		if own.first >= to {
+			break
+		}
+		for block := max(own.first, from); block < min(own.end, to); block++ {
+			dst = append(dst, block)
+		}
 	}
-	return max(from, r.ranges[0].First)
+	return dst
+}
+
+func (r *rangeSet) keep(blocks []uint32) []uint32 {
+	ranges, kept := r.ranges, blocks[:0]
+	for _, block := range blocks {
+		ranges = skipRanges(ranges, block)
+		if len(ranges) > 0 && ranges[0].first <= block {
+			kept = append(kept, block)
+		}
+	}
+	return kept
+}
+
+// skipRanges drops the ranges that lie before a block. It is quickest if they are few.
+func skipRanges(ranges []blockRange, block uint32) []blockRange {
+	step := 1
+	for step <= len(ranges) && ranges[step-1].end <= block {
+		ranges = ranges[step:]
+		step *= 2
+	}
+	return ranges[sort.Search(min(step-1, len(ranges)), func(i int) bool { return ranges[i].end > block }):]
 }

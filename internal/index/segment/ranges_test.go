@@ -28,7 +28,7 @@ func TestCandidatesKeepToSetsOfDocs(t *testing.T) {
 			}
 			sets[i] = s.Adding(s.Adding(DocSet{}, steps[0]), steps[1])
 		}
-		c := s.CandidatesWithin(Compile(literal("needle"), r.IntN(2) == 0), Within{sets[:1], sets[1:]})
+		c := s.Using(new(Scratch)).CandidatesWithin(Compile(literal("needle"), r.IntN(2) == 0), Within{sets[:1], sets[1:]})
 		for doc := range s.Len() {
 			hasText := len(texts[doc]) > 0
 			require.Equal(t, members[0][doc] || !hasText, s.Holds(sets[0], doc))

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/spur-search/spur/internal/index/segment/postings"
 	"github.com/spur-search/spur/internal/search/planner"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/search/searchtest"
@@ -30,7 +29,7 @@ func docsOf(texts [][]byte) []Doc {
 
 // padded adds blocks that match nothing, until the segment's lists are read as a large one's are.
 func padded(texts [][]byte) [][]byte {
-	for range fewWindows * postings.WindowSize {
+	for range 32_000 {
 		texts = append(texts, []byte("\x01"))
 	}
 	return texts

@@ -31,7 +31,7 @@ func staysSmall(path disk.Path, text uint64, docs int) bool {
 }
 
 // intersectRows clears the blocks of w whose signatures lack one of a literal's rows.
-func (s *Segment) intersectRows(literal *grams.Literal, w *postings.Window) {
+func (s *Segment) intersectRows(literal *grams.Literal, w *postings.Bitmap) {
 	rows := literal.Rows
 	if s.version < signsSixgrams {
 		rows = rows[literal.SixgramRows:]
@@ -43,7 +43,8 @@ func (s *Segment) intersectRows(literal *grams.Literal, w *postings.Window) {
 	last := s.listBytes/width - 1
 	for _, row := range rows {
 		start := (uint64(row) & last) * width
-		w.IntersectBitmap(s.rows[start : start+width+postings.Slack])
+		s.scratch.work += costOfLookup
+		w.IntersectBytes(s.rows[start : start+width+postings.Slack])
 		if w.Empty() {
 			return
 		}
@@ -64,6 +65,8 @@ func (s *Segment) slotsOf(block uint32) grams.Set {
 	space.slots = appendNameSlots(space.slots[:0], space.text, space.definitions, 0)
 	space.slots = grams.AppendTextSlots(grams.AppendRefiningSlots(space.slots, space.text), space.folded)
 	set := grams.NewSet(space.slots)
+	s.scratch.work += costOfSlots * len(space.text)
+	s.scratch.spend()
 	if len(space.text) <= longBlock {
 		slotSpaces.Put(space)
 	}
@@ -79,3 +82,15 @@ type slotSpace struct {
 }
 
 var slotSpaces = sync.Pool{New: func() any { return new(slotSpace) }}
+
+// inheritSlots gives a merged segment the slots that have been found for an input's blocks.
+func (s *Segment) inheritSlots(source *listSource) {
+	if !s.small() {
+		return
+	}
+	for block, renumbered := range source.renumber {
+		if renumbered != dropped {
+			s.blockSlots[renumbered].Store(source.from.blockSlots[block].Load())
+		}
+	}
+}

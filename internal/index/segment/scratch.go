@@ -6,37 +6,61 @@ import (
 	"github.com/spur-search/spur/internal/index/segment/postings"
 )
 
-// Scratch is the memory for one request's Candidates. A page sets up dozens of them, at
-// 1 to 10 KB each. It belongs to one goroutine, and the zero Scratch is ready for use.
+// Scratch is the memory for one request's Candidates. It belongs to one goroutine, and the zero Scratch is ready for use.
 type Scratch struct {
 	// Meter, if set, counts the request's reading.
 	Meter *disk.Meter
+	// Spend, if set, is told of the nanoseconds of work in the index as that goes on, and says whether to continue.
+	// Once it hasn't, Candidates find nothing until Resume.
+	Spend   func(ns int) bool
+	work    int // that Spend hasn't been told of
+	stopped bool
 
-	views      arena.Arena[Segment]
-	candidates arena.Arena[Candidates]
-	scans      arena.Arena[blockScan]
-	unions     arena.Arena[anyOf]
-	parts      arena.Arena[allOf]
-	sets       arena.Arena[blockSet]
-	listSets   arena.Arena[listSet]
-	lists      arena.Arena[postings.List]
-	// places is a stack, with the lists of each conjunction that is being bound.
-	places []listPlace
-	// first is where scanBlocks looks for any candidate at all.
-	first postings.Window
+	views         arena.Arena[Segment]
+	candidates    arena.Arena[Candidates]
+	stretches     arena.Arena[stretch]
+	blocks        arena.Arena[uint32]
+	sets          arena.Arena[blockSet]
+	unions        arena.Arena[anyOf]
+	intersections arena.Arena[allOf]
+	listSets      arena.Arena[listSet]
+	rowSets       arena.Arena[rowSet]
+	rangeSets     arena.Arena[rangeSet]
+	lists         arena.Arena[postings.List]
+	// listed and others are stacks, with the parts of each conjunction that is being bound.
+	listed []listed
+	others []blockSet
+
+	buffers     postings.Buffers
+	bitmap      postings.Bitmap
+	spareBlocks [][]uint32
 }
 
 // Reset ends a request. Its views of segments, and their Candidates, must not be used afterwards.
 func (sc *Scratch) Reset() {
-	sc.Meter, sc.places = nil, sc.places[:0]
+	sc.Meter, sc.Spend, sc.work, sc.stopped = nil, nil, 0, false
+	clear(sc.others[:cap(sc.others)])
 	sc.views.Reset()
 	sc.candidates.Reset()
-	sc.scans.Reset()
-	sc.unions.Reset()
-	sc.parts.Reset()
+	sc.stretches.Reset()
+	sc.blocks.Reset()
 	sc.sets.Reset()
+	sc.unions.Reset()
+	sc.intersections.Reset()
 	sc.listSets.Reset()
+	sc.rowSets.Reset()
+	sc.rangeSets.Reset()
 	sc.lists.Reset()
+}
+
+// Resume lets Candidates go on after Spend has stopped them.
+func (sc *Scratch) Resume() { sc.stopped = false }
+
+func (sc *Scratch) spend() {
+	if sc.Spend != nil && sc.work > 0 {
+		sc.stopped = !sc.Spend(sc.work)
+	}
+	sc.work = 0
 }
 
 // Using returns a view of the segment for the request that has sc. The view has no reference of its own.
@@ -46,11 +70,15 @@ func (s *Segment) Using(sc *Scratch) *Segment {
 	return view
 }
 
-// appendSet is append, with room for a usual conjunction from the arena.
-func (sc *Scratch) appendSet(sets allOf, set blockSet) allOf {
-	const usual = 4
-	if sets == nil {
-		sets = sc.sets.Make(usual)[:0]
+// takeBlocks returns an empty buffer, which should be given back.
+func (sc *Scratch) takeBlocks() []uint32 {
+	last := len(sc.spareBlocks) - 1
+	if last < 0 {
+		return nil
 	}
-	return append(sets, set)
+	blocks := sc.spareBlocks[last]
+	sc.spareBlocks = sc.spareBlocks[:last]
+	return blocks[:0]
 }
+
+func (sc *Scratch) giveBlocks(blocks []uint32) { sc.spareBlocks = append(sc.spareBlocks, blocks) }

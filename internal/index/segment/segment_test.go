@@ -13,7 +13,6 @@ import (
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/index/disk"
-	"github.com/spur-search/spur/internal/index/segment/postings"
 	"github.com/spur-search/spur/internal/search/planner"
 )
 
@@ -154,7 +153,7 @@ func TestSeekKeyAndFindAgreeWithAScan(t *testing.T) {
 func offered(s *Segment, plan *planner.Plan, multiline bool) (blocks []uint32) {
 	c := s.Candidates(Compile(plan, multiline))
 	for doc := c.Seek(0); doc != End; doc = c.Seek(doc + 1) {
-		blocks = append(blocks, c.Blocks()...)
+		blocks = append(blocks, c.Blocks(doc)...)
 	}
 	return blocks
 }
@@ -194,24 +193,26 @@ func TestSixgramsTellFrequentTrigramsApart(t *testing.T) {
 	require.Equal(t, []uint32{1}, offered(s, literal(phrase), false))
 }
 
-func TestCandidatesBeyondOneWindow(t *testing.T) {
+func TestCandidatesBeyondOneStretch(t *testing.T) {
+	const manyDocs = BufferedText / signatureSize
 	seeded(t, 4, func(t *testing.T, r *rand.Rand) {
-		docs := randomDocs(r, 2*postings.WindowSize, 50)
+		docs := randomDocs(r, 2*manyDocs, 50)
 		requireCover(t, r, write(t, docs), docs, 60)
 
-		docs = docs[:postings.WindowSize-100]
+		docs = docs[:manyDocs-100]
 		docs[0].Text = randomText(r, 2<<20)
 		small := build(t, docs)
-		require.True(t, !small.Indexed() && small.blocks > postings.WindowSize)
+		require.True(t, !small.Indexed() && small.blocks > manyDocs)
 		requireCover(t, r, small, docs, 20)
 	})
 }
 
 func TestHasLooksNoFurtherThanItsDoc(t *testing.T) {
-	s := write(t, randomDocs(rand.New(rand.NewPCG(1, 0)), (fewWindows+2)*postings.WindowSize, 50))
+	s := write(t, randomDocs(rand.New(rand.NewPCG(1, 0)), 40_000, 50))
 	c := s.Candidates(Compile(literal("func func func return return"), false))
 	require.False(t, c.Has(0))
-	require.Less(t, c.lines.done, s.blocks/10)
+	_, end := s.Blocks(0)
+	require.Equal(t, end, c.known[len(c.known)-1].to)
 }
 
 func TestShortDocsMakeSmallSegments(t *testing.T) {
@@ -226,7 +227,7 @@ func TestAllOffersDocsWithNoText(t *testing.T) {
 	s := build(t, []Doc{{Info: Info{Flags: Binary, RawSize: 9}}})
 	c := s.Candidates(Compile(&planner.Plan{Op: planner.All}, false))
 	require.Zero(t, c.Seek(0))
-	require.Empty(t, c.Blocks())
+	require.Empty(t, c.Blocks(0))
 }
 
 func TestCandidatesAllocateNothingEach(t *testing.T) {
@@ -235,6 +236,6 @@ func TestCandidatesAllocateNothingEach(t *testing.T) {
 	buffer, doc := make([]byte, 0, 1<<20), uint32(0)
 	require.Zero(t, testing.AllocsPerRun(500, func() {
 		doc = c.Seek(doc) + 1
-		s.AppendBlock(buffer, c.Blocks()[0])
+		s.AppendBlock(buffer, c.Blocks(doc - 1)[0])
 	}))
 }

@@ -7,11 +7,11 @@ import (
 
 // AppendValues decodes a whole list. data must hold its Size and Slack.
 func AppendValues(dst []uint32, data []byte, count, universe uint32) []uint32 {
-	if dense(count, universe) {
-		return appendOnes(dst, data, 0, uint(universe))
+	if Dense(count, universe) {
+		return appendOnes(dst, data, 0, uint(universe), 0)
 	}
 	s, start := shapeOf(count, universe), len(dst)
-	dst = appendOnes(dst, data, s.highs, s.end)
+	dst = appendOnes(dst, data, s.highs, s.end, 0)
 	at, width := s.lows, s.width&31
 	mask := uint32(1)<<width - 1
 	values := dst[start:]
@@ -22,11 +22,11 @@ func AppendValues(dst []uint32, data []byte, count, universe uint32) []uint32 {
 	return dst
 }
 
-// appendOnes appends the positions, counted from start, of the 1 bits before end.
-func appendOnes(dst []uint32, data []byte, start, end uint) []uint32 {
+// appendOnes appends the positions of the 1 bits in [start, end). That of start is first.
+func appendOnes(dst []uint32, data []byte, start, end uint, first uint32) []uint32 {
 	for at := start; at < end; at += span {
 		word := load(data, at) & (1<<(min(end-at, span)&63) - 1)
-		for base := uint32(at - start); word != 0; word &= word - 1 {
+		for base := first + uint32(at-start); word != 0; word &= word - 1 {
 			dst = append(dst, base+uint32(bits.TrailingZeros64(word)))
 		}
 	}
@@ -51,7 +51,7 @@ func NewSorter(universe uint32) *Sorter {
 // Append is like the function Append for distinct values in any order. It overwrites them.
 func (s *Sorter) Append(dst []byte, values []uint32) []byte {
 	switch {
-	case dense(uint32(len(values)), s.universe): // A bitmap takes them in any order.
+	case Dense(uint32(len(values)), s.universe): // A bitmap takes them in any order.
 	case len(values) <= insertionLimit:
 		slices.Sort(values)
 	default:

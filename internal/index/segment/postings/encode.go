@@ -1,4 +1,4 @@
-// Package postings encodes sorted sets of block numbers and intersects them in place.
+// Package postings encodes sorted sets of block numbers and intersects them.
 //
 // A list has no header. Its form and its size follow from two numbers that the
 // caller stores: how many values it has, and the universe that they are below.
@@ -34,7 +34,8 @@ type shape struct {
 	lows, highs, end uint
 }
 
-func dense(count, universe uint32) bool { return uint64(count)*denseGap >= uint64(universe) }
+// Dense reports whether a list of count values is a bitmap.
+func Dense(count, universe uint32) bool { return uint64(count)*denseGap >= uint64(universe) }
 
 func shapeOf(count, universe uint32) shape {
 	width := uint(bits.Len32(universe) - bits.Len32(count))
@@ -49,7 +50,7 @@ func shapeOf(count, universe uint32) shape {
 
 // Size returns the bytes that a list of count values takes. Count must not be zero.
 func Size(count, universe uint32) int {
-	if dense(count, universe) {
+	if Dense(count, universe) {
 		return (int(universe) + 7) / 8
 	}
 	return int(shapeOf(count, universe).end+7) / 8
@@ -62,7 +63,7 @@ func Append(dst []byte, values []uint32, universe uint32) []byte {
 	dst = slices.Grow(dst, size+Slack)
 	out := dst[len(dst) : len(dst)+size+Slack]
 	clear(out)
-	if dense(count, universe) {
+	if Dense(count, universe) {
 		for _, v := range values {
 			out[v>>3] |= 1 << (v & 7)
 		}

@@ -2,19 +2,27 @@ package postings
 
 import (
 	"encoding/binary"
-	"math"
 	"math/bits"
+	"slices"
 )
 
 const (
-	// none is the cursor's value after the last one.
-	none = math.MaxUint
 	// span is how many bits one unaligned load is sure to give.
 	span     = 56
 	spanMask = 1<<span - 1
+	// A list of up to wholeBytes is read at once, since a read costs as much as copying them.
+	wholeBytes = 384
+	// Values share a read if they are at most nearUnits of an Elias-Fano list's skips apart, or nearBits of a bitmap.
+	nearUnits, nearBits = 3, 4096
 )
 
-// List reads an encoded list, forwards only. It must not be copied once it is open.
+// Source is where lists are stored. A List reads only the pieces that it needs.
+type Source interface {
+	// Fill copies the bytes at an offset to dst. They are part of the list in [start, end).
+	Fill(dst []byte, at, start, end uint64)
+}
+
+// List reads any part of an encoded list, and keeps no place in it.
 type List struct {
 	source Source
 	start  uint64 // in the source
@@ -22,148 +30,234 @@ type List struct {
 	count  uint
 	bitmap bool
 	shape
-
-	// The cursor of an Elias-Fano list.
-	value uint // the last value read
-	index uint // how many values have been read
-	at    uint // the first unread bit, counted from highs
-
-	skipBits, highBits, lowBits piece
-	buffer                      [bufferSize]byte
 }
 
-// Open starts reading the list at an offset of source. l may have been used before.
-func (l *List) Open(source Source, start uint64, count, universe uint32) {
-	l.source, l.start, l.size = source, start, uint(Size(count, universe))
-	l.count, l.bitmap = uint(count), dense(count, universe)
-	if l.bitmap {
-		return
-	}
-	l.shape, l.index, l.at = shapeOf(count, universe), 0, 0
-	if l.size+Slack <= bufferSize { // One read serves all three parts.
-		whole := piece{data: l.buffer[:]}
-		l.fill(&whole, 0)
-		l.skipBits, l.highBits, l.lowBits = whole, whole, whole
-	} else {
-		l.skipBits = piece{data: l.buffer[:skipsBuffer]}
-		l.highBits = piece{data: l.buffer[skipsBuffer:][:highsBuffer]}
-		l.lowBits = piece{data: l.buffer[skipsBuffer+highsBuffer:][:lowsBuffer]}
-	}
-	l.advance(0)
+// Buffers is scratch space for reading lists. It belongs to one goroutine.
+type Buffers struct {
+	whole, skips, highs, lows piece
+	// isWhole means that whole has all of the list being read.
+	isWhole bool
 }
 
-// Close lets go of the source, so that a spare List keeps nothing in memory.
-func (l *List) Close() { l.source = nil }
+// piece is the bytes of a list from a bit position on, with Slack.
+type piece struct {
+	data       []byte
+	first, end uint
+}
 
-// load returns at least span bits from bit position at. Past the end they are
-// all ones, which exhausts a damaged list.
+// load returns at least span bits from a position of the list.
+func (p *piece) load(at uint) uint64 { return load(p.data, at-p.first) }
+
+// load returns at least span bits from bit position at. Past the end they are all zeros.
 func load(data []byte, at uint) uint64 {
 	i := at >> 3
 	if i+8 > uint(len(data)) {
-		return math.MaxUint64
+		return 0
 	}
 	return binary.LittleEndian.Uint64(data[i:i+8]) >> (at & 7)
 }
 
-// Intersect clears the bits of w that are not in the list. Each call's window
-// must lie after the last one's.
-func (l *List) Intersect(w *Window) {
+// Open returns the list at an offset of source. It reads nothing.
+func Open(source Source, start uint64, count, universe uint32) List {
+	l := List{source: source, start: start, count: uint(count), bitmap: Dense(count, universe)}
 	if l.bitmap {
-		l.intersectBitmap(w)
-		return
+		l.size = (uint(universe) + 7) / 8
+	} else {
+		l.shape = shapeOf(count, universe)
+		l.size = (l.end + 7) / 8
 	}
-	todo := w.live
-	w.live = 0
-	for todo != 0 {
-		k := uint(bits.TrailingZeros64(todo)) & 63
-		word, base := w.words[k], uint(w.base)+k*64
-		if first := base + uint(bits.TrailingZeros64(word)); l.value < first {
-			l.seek(first)
-		}
-		var found uint64
-		for end := base + uint(bits.Len64(word)); l.value < end; l.advance(l.value + 1) {
-			found |= 1 << (l.value & 63)
-		}
-		w.set(k, word&found)
-		// The words before the cursor's can have no value of this list.
-		todo &= todo - 1
-		todo &= math.MaxUint64 << ((l.value - uint(w.base)) / 64)
+	return l
+}
+
+// begin starts an operation.
+func (l *List) begin(b *Buffers) {
+	b.isWhole = false
+	if l.size <= wholeBytes {
+		l.read(b, &b.whole, 0, l.size*8)
+		b.isWhole = true
 	}
 }
 
-// Skip returns a value from from on, before which the list has none. From must lie after the last window.
-func (l *List) Skip(from uint32) uint32 {
+// read returns a piece that has the bits in [from, to). That is p, unless the whole list has been read.
+func (l *List) read(b *Buffers, p *piece, from, to uint) *piece {
+	if b.isWhole {
+		return &b.whole
+	}
+	end := min((to+7)/8, l.size)
+	first := min(from/8, end)
+	size := int(end - first)
+	p.data = slices.Grow(p.data[:0], size+Slack)[:size+Slack]
+	p.first, p.end = first*8, end*8
+	if size > 0 {
+		l.source.Fill(p.data[:size], l.start+uint64(first), l.start, l.start+uint64(l.size))
+	}
+	return p
+}
+
+// unitOf returns the unit of skipBuckets buckets that a value is in.
+func (l *List) unitOf(value uint32) uint { return uint(value) >> (l.width & 31) / skipBuckets }
+
+// place is the start of a bucket, or a value in it. There are index values before it.
+type place struct{ bucket, index uint }
+
+// readUnits reads the highs of the units from first up to end, and returns where those begin and end.
+func (l *List) readUnits(b *Buffers, first, end uint) (highs *piece, from, to place) {
+	skips := l.lows / 32
+	from, to = place{first * skipBuckets, 0}, place{end * skipBuckets, l.count}
+	if first > 0 || end <= skips {
+		entries := l.read(b, &b.skips, (max(first, 1)-1)*32, min(end, skips)*32)
+		if end <= skips {
+			to.index = min(to.index, uint(uint32(entries.load((end-1)*32))))
+		}
+		if first > 0 {
+			from.index = min(to.index, uint(uint32(entries.load((first-1)*32))))
+		}
+	}
+	if from.index == to.index {
+		return nil, from, to
+	}
+	return l.read(b, &b.highs, l.highs+from.bucket+from.index, l.highs+to.bucket+to.index), from, to
+}
+
+// skipTo moves a place to the start of a bucket, if that is a later one. Each 0 bit of the highs ends a bucket.
+func (l *List) skipTo(highs *piece, at place, bucket uint) place {
+	for at.bucket < bucket {
+		zeros := ^highs.load(l.highs+at.bucket+at.index) & spanMask
+		count, wanted := uint(bits.OnesCount64(zeros)), bucket-at.bucket
+		if count >= wanted {
+			return place{bucket, at.index + selectBit(zeros, wanted-1) + 1 - wanted}
+		}
+		at = place{at.bucket + count, at.index + span - count}
+	}
+	return at
+}
+
+// AppendRange appends the values in [from, to), which must be below the universe and not empty.
+func (l *List) AppendRange(b *Buffers, dst []uint32, from, to uint32) []uint32 {
+	l.begin(b)
 	if l.bitmap {
-		return from
+		bitmap := l.read(b, &b.highs, uint(from), uint(to))
+		return appendOnes(dst, bitmap.data, uint(from)-bitmap.first, uint(to)-bitmap.first, from)
 	}
-	if l.value < uint(from) {
-		l.seek(uint(from))
+	highs, first, end := l.readUnits(b, l.unitOf(from), l.unitOf(to-1)+1)
+	if highs == nil {
+		return dst
 	}
-	return uint32(min(l.value, math.MaxUint32))
+	width := l.width & 31
+	first = l.skipTo(highs, first, uint(from)>>width)
+	last := l.skipTo(highs, first, uint(to-1)>>width+1)
+	if first.index >= last.index || last.index > end.index {
+		return dst
+	}
+	lows := l.read(b, &b.lows, l.lows+first.index*width, l.lows+last.index*width)
+	start := len(dst)
+	dst = appendOnes(dst, highs.data, l.highs+first.bucket+first.index-highs.first, l.highs+last.bucket+last.index-highs.first, uint32(first.bucket))
+	values, kept := dst[start:], 0
+	at, mask := l.lows+first.index*width-lows.first, uint32(1)<<width-1
+	for i, position := range values {
+		value := (position-uint32(i))<<width | uint32(load(lows.data, at))&mask
+		at += width
+		if value >= from && value < to { // So even garbage comes out in order.
+			values[kept], from = value, value+1
+			kept++
+		}
+	}
+	return dst[:start+kept]
 }
 
-// intersectBitmap reads the part of the bitmap that lies under w's values.
-func (l *List) intersectBitmap(w *Window) {
-	if w.Empty() {
-		return
+// Keep drops the values that aren't in the list, in place. They must be increasing, and below the universe.
+func (l *List) Keep(b *Buffers, values []uint32) []uint32 {
+	l.begin(b)
+	near := uint64(nearBits)
+	if !l.bitmap {
+		near = nearUnits * skipBuckets << l.width
 	}
-	first, end := uint(bits.TrailingZeros64(w.live)), uint(bits.Len64(w.live))
-	l.fill(&piece{data: l.buffer[first*8 : end*8]}, uint(w.base)+first*64)
-	w.intersectWords(l.buffer[:], 0)
-}
-
-// seek moves to the first value at or above target, passing whole buckets unread.
-func (l *List) seek(target uint) {
-	bucket := target >> (l.width & 63)
-	at, passed := l.at, l.at-l.index // each 0 bit ends a bucket
-	if j := bucket / skipBuckets; j*skipBuckets > passed {
-		passed = j * skipBuckets
-		skip := (j - 1) * 32
-		if !l.skipBits.has(skip) {
-			l.fill(&l.skipBits, skip)
+	kept := values[:0]
+	for len(values) > 0 {
+		together := 1
+		for together < len(values) && uint64(values[together]-values[together-1]) <= near {
+			together++
 		}
-		at = passed + uint(uint32(l.skipBits.load(skip)))
-	}
-	for passed < bucket && l.highs+at < l.end {
-		if !l.highBits.has(l.highs + at) {
-			l.fill(&l.highBits, l.highs+at)
-		}
-		zeros := ^l.highBits.load(l.highs+at) & spanMask
-		if n := uint(bits.OnesCount64(zeros)); passed+n < bucket {
-			at, passed = at+span, passed+n
+		if l.bitmap {
+			kept = l.appendInBitmap(b, kept, values[:together])
 		} else {
-			at, passed = at+selectBit(zeros, bucket-passed-1)+1, bucket
+			kept = l.appendListed(b, kept, values[:together])
 		}
+		values = values[together:]
 	}
-	l.at, l.index = at, at-passed
-	l.advance(target)
+	return kept
 }
 
-// advance reads values until one is at or above target.
-func (l *List) advance(target uint) {
-	at, index, width := l.at, l.index, l.width&63
-	for index < l.count {
-		if !l.highBits.has(l.highs + at) {
-			l.fill(&l.highBits, l.highs+at)
-		}
-		ones := l.highBits.load(l.highs+at) & spanMask
-		if ones == 0 {
-			at += span
-			continue
-		}
-		at += uint(bits.TrailingZeros64(ones))
-		low := l.lows + index*width
-		if !l.lowBits.has(low) {
-			l.fill(&l.lowBits, low)
-		}
-		value := (at-index)<<width | uint(l.lowBits.load(low))&(1<<width-1)
-		at, index = at+1, index+1
-		if value >= target {
-			l.value, l.at, l.index = value, at, index
-			return
+// appendInBitmap appends the values that are in the list. dst must have room for them all.
+func (l *List) appendInBitmap(b *Buffers, dst, values []uint32) []uint32 {
+	bitmap := l.read(b, &b.highs, uint(values[0]), uint(values[len(values)-1])+1)
+	kept := len(dst)
+	dst = dst[:kept+len(values)]
+	for _, value := range values {
+		dst[kept] = value
+		kept += int(bitmap.data[(uint(value)-bitmap.first)/8] >> (value & 7) & 1)
+	}
+	return dst[:kept]
+}
+
+// appendListed is appendInBitmap for an Elias-Fano list.
+func (l *List) appendListed(b *Buffers, dst, values []uint32) []uint32 {
+	highs, at, end := l.readUnits(b, l.unitOf(values[0]), l.unitOf(values[len(values)-1])+1)
+	if highs == nil {
+		return dst
+	}
+	width, lows := l.width&31, &piece{}
+	ones, perLoad := fieldOnes[width], span/width
+	for i, value := range values {
+		at = l.skipTo(highs, at, uint(value)>>width)
+		// The lows of the value's bucket are compared with its own, as many at once as a load gives.
+		wanted := uint64(value&(1<<width-1)) * ones
+		for index := at.index; index < end.index; index += perLoad {
+			inBucket := uint(bits.TrailingZeros64(^highs.load(l.highs + at.bucket + index)))
+			if inBucket == 0 {
+				break
+			}
+			low, fields := l.lows+index*width, min(inBucket, perLoad)
+			if low < lows.first || low+fields*width > lows.end {
+				lows = l.readLows(b, index, end.index, len(values)-i)
+			}
+			differences := lows.load(low) ^ wanted
+			if (differences-ones)&^differences&(ones<<(width-1))&(1<<(fields*width&63)-1) != 0 {
+				dst = append(dst, value)
+				break
+			}
+			if inBucket <= perLoad {
+				break
+			}
 		}
 	}
-	l.value = none
+	return dst
+}
+
+// readLows reads those from an index on. It reads up to end, unless that is much for so few values to look for.
+func (l *List) readLows(b *Buffers, index, end uint, values int) *piece {
+	from, to := l.lows+index*l.width, l.lows+end*l.width
+	if to-from > uint(values)*nearBits/4 {
+		to = from + 4*span
+	}
+	return l.read(b, &b.lows, from, to)
+}
+
+// fieldOnes has, for each width, a 1 at the low end of each field that one load gives.
+var fieldOnes = func() (table [32]uint64) {
+	for width := 1; width < len(table); width++ {
+		for at := 0; at+width <= span; at += width {
+			table[width] |= 1 << at
+		}
+	}
+	return table
+}()
+
+// Intersect clears the bits of a Bitmap that aren't in the list, which must be Dense.
+func (l *List) Intersect(b *Buffers, m *Bitmap) {
+	b.isWhole = false
+	bitmap := l.read(b, &b.highs, uint(m.first), uint(m.first)+uint(len(m.words))*64)
+	m.intersect(bitmap.data)
 }
 
 // selectBit returns the position of word's 1 bit that has rank others below it.

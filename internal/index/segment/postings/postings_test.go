@@ -33,13 +33,6 @@ type stored []byte
 
 func (s stored) Fill(dst []byte, at, _, _ uint64) { copy(dst, slices.Clip(s)[at:][:len(dst)]) }
 
-func valuesOf(w *Window) (values []uint32) {
-	for v, ok := w.Next(0); ok; v, ok = w.Next(v + 1) {
-		values = append(values, v)
-	}
-	return values
-}
-
 func TestALayoutByteByByte(t *testing.T) {
 	// 3 values below 100 have 5 low bits each: 3, 8 and 13. Buckets 0 to 3 hold 1, 2, 0 and 0.
 	require.Equal(t, []byte{0b000_00011, 0b1_01101_01, 0b000110}, Append(nil, []uint32{3, 40, 45}, 100))
@@ -65,42 +58,44 @@ func TestListsDecodeToWhatWasEncoded(t *testing.T) {
 	}
 }
 
-func TestWindowsAgreeWithSets(t *testing.T) {
+func TestListsAgreeWithSets(t *testing.T) {
+	var buffers Buffers
 	for seed := range uint64(600) {
 		r := rand.New(rand.NewPCG(seed, 0))
-		universe, jump := 1+r.Uint32N(1<<r.IntN(18)), uint32(1)<<r.IntN(15)
+		universe := 1 + r.Uint32N(1<<r.IntN(21))
 		var sets [2][]uint32
 		var lists [2]List
 		for i := range sets {
 			sets[i] = randomList(r, universe)
-			lists[i].Open(stored(Append([]byte("x"), sets[i], universe)), 1, uint32(len(sets[i])), universe)
+			lists[i] = Open(stored(Append([]byte("x"), sets[i], universe)), 1, uint32(len(sets[i])), universe)
 		}
-		var first, both Window
-		for from := r.Uint32N(jump); from < universe; {
-			end := first.Fill(from, min(from+1+r.Uint32N(2*WindowSize>>r.IntN(8)), universe))
-			lists[0].Intersect(&first)
-			both.Copy(&first)
-			lists[1].Intersect(&both)
-			first.Subtract(&both)
-
-			var want [2][]uint32 // only in the first, and in both
+		for range 30 {
+			from := r.Uint32N(universe)
+			to := min(from+1+r.Uint32N(1<<r.IntN(21)), universe)
 			start, _ := slices.BinarySearch(sets[0], from)
-			stop, _ := slices.BinarySearch(sets[0], end)
-			for _, v := range sets[0][start:stop] {
-				if _, found := slices.BinarySearch(sets[1], v); found {
-					want[1] = append(want[1], v)
-				} else {
-					want[0] = append(want[0], v)
-				}
+			stop, _ := slices.BinarySearch(sets[0], to)
+			first := lists[0].AppendRange(&buffers, nil, from, to)
+			require.True(t, slices.Equal(sets[0][start:stop], first), "seed %d", seed)
+			require.True(t, slices.Equal(sets[0][start:stop], lists[0].Keep(&buffers, slices.Clone(first))), "seed %d", seed)
+
+			both := slices.DeleteFunc(slices.Clone(first), func(v uint32) bool {
+				_, found := slices.BinarySearch(sets[1], v)
+				return !found
+			})
+			require.True(t, slices.Equal(both, lists[1].Keep(&buffers, first)), "seed %d", seed)
+			if lists[0].bitmap && lists[1].bitmap {
+				var bitmap Bitmap
+				bitmap.Fill(from, to)
+				lists[0].Intersect(&buffers, &bitmap)
+				lists[1].Intersect(&buffers, &bitmap)
+				require.True(t, slices.Equal(both, bitmap.AppendTo(nil)), "seed %d", seed)
+				require.Equal(t, len(both) == 0, bitmap.Empty(), "seed %d", seed)
 			}
-			require.Equal(t, want, [2][]uint32{valuesOf(&first), valuesOf(&both)}, "seed %d", seed)
-			require.Equal(t, want[1] == nil, both.Empty(), "seed %d", seed)
-			from = end + r.Uint32N(jump)
 		}
 	}
 }
 
-func TestGarbageStaysWithinTheWindow(t *testing.T) {
+func TestGarbageStaysInOrderAndWithinItsRange(t *testing.T) {
 	for seed := range uint64(1000) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		universe := 1 + r.Uint32N(1<<r.IntN(16))
@@ -110,14 +105,16 @@ func TestGarbageStaysWithinTheWindow(t *testing.T) {
 			data[i] = byte(r.Uint32()) & mask
 		}
 		AppendValues(nil, data, count, universe)
-		var list List
-		list.Open(stored(data[:len(data)-Slack]), 0, count, universe)
-		var w Window
+		list := Open(stored(data[:len(data)-Slack]), 0, count, universe)
+		var buffers Buffers
 		for from := uint32(0); from < universe; {
-			end := w.Fill(from, universe)
-			list.Intersect(&w)
-			require.False(t, slices.ContainsFunc(valuesOf(&w), func(v uint32) bool { return v < from || v >= end }), "seed %d", seed)
+			end := min(from+1+r.Uint32N(1<<r.IntN(14)), universe)
+			values := list.AppendRange(&buffers, nil, from, end)
+			require.False(t, slices.ContainsFunc(values, func(v uint32) bool { return v < from || v >= end }), "seed %d", seed)
+			require.True(t, slices.IsSorted(values), "seed %d", seed)
 			from = end + r.Uint32N(1<<r.IntN(14))
 		}
+		asked := randomList(r, universe)
+		require.True(t, slices.IsSorted(list.Keep(&buffers, asked)), "seed %d", seed)
 	}
 }

@@ -1,0 +1,281 @@
+package segment
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/spur-search/spur/internal/index/segment/grams"
+	"github.com/spur-search/spur/internal/index/segment/postings"
+	"github.com/spur-search/spur/internal/search/planner"
+)
+
+// What reading the index takes, in nanoseconds, for Scratch.Spend.
+const (
+	costOfLookup = 50  // of a slot in the directory, or a row
+	costOfRead   = 300 // of a part of a list
+	costOfDecode = 3   // for each value of a list
+	costOfProbe  = 15  // for each value looked for in a list
+	costOfSlots  = 15  // for each byte of a block whose slots are found
+)
+
+// blockSet is a part of a query, bound to one segment's postings. It is read in any order, into sorted arrays.
+type blockSet interface {
+	// most bounds the number of blocks in the set.
+	most() int
+	// appendRange appends its blocks in [from, to), which isn't empty.
+	appendRange(dst []uint32, from, to uint32) []uint32
+	// keep drops the blocks that aren't in the set, in place. There must be some.
+	keep(blocks []uint32) []uint32
+}
+
+// listSet is one slot's blocks. Its list is opened on first use, since rarer ones often rule out everything.
+type listSet struct {
+	segment *Segment
+	listed
+	list *postings.List
+}
+
+func (l *listSet) most() int { return int(l.count) }
+
+func (l *listSet) open() *postings.List {
+	s := l.segment
+	s.scratch.work += costOfRead
+	if l.list == nil {
+		l.list = s.scratch.lists.New()
+		*l.list = postings.Open((*listReader)(s), s.listsAt+s.offsetOf(l.slot), l.count, s.blocks)
+	}
+	return l.list
+}
+
+func (l *listSet) appendRange(dst []uint32, from, to uint32) []uint32 {
+	sc, before := l.segment.scratch, len(dst)
+	dst = l.open().AppendRange(&sc.buffers, dst, from, to)
+	sc.work += costOfDecode * (len(dst) - before)
+	return dst
+}
+
+func (l *listSet) keep(blocks []uint32) []uint32 {
+	sc := l.segment.scratch
+	sc.work += costOfProbe * len(blocks)
+	return l.open().Keep(&sc.buffers, blocks)
+}
+
+// rowSet is the blocks of a small segment whose signatures admit a literal. Such a segment is read whole, and once.
+type rowSet struct{ blocks []uint32 }
+
+func (r *rowSet) most() int { return len(r.blocks) }
+
+func (r *rowSet) appendRange(dst []uint32, from, to uint32) []uint32 {
+	first, _ := slices.BinarySearch(r.blocks, from)
+	end, _ := slices.BinarySearch(r.blocks, to)
+	return append(dst, r.blocks[first:end]...)
+}
+
+func (r *rowSet) keep(blocks []uint32) []uint32 {
+	return slices.DeleteFunc(blocks, func(block uint32) bool {
+		_, found := slices.BinarySearch(r.blocks, block)
+		return !found
+	})
+}
+
+// allOf is an intersection, rarest first. With no parts it is every block.
+type allOf struct {
+	segment *Segment
+	parts   []blockSet
+}
+
+func (a *allOf) most() int {
+	if len(a.parts) == 0 {
+		return int(a.segment.blocks)
+	}
+	return a.parts[0].most()
+}
+
+// appendRange decodes the rarest part, and looks for its blocks in the others. If even that is a bitmap, all bitmaps are intersected first.
+func (a *allOf) appendRange(dst []uint32, from, to uint32) []uint32 {
+	start, sc := len(dst), a.segment.scratch
+	if len(a.parts) > 0 && a.asBitmap(a.parts[0]) == nil {
+		dst = a.parts[0].appendRange(dst, from, to)
+		return dst[:start+len(keepAll(a.parts[1:], dst[start:]))]
+	}
+	sc.bitmap.Fill(from, to)
+	for _, part := range a.parts {
+		if list := a.asBitmap(part); list != nil && !sc.bitmap.Empty() {
+			list.open().Intersect(&sc.buffers, &sc.bitmap)
+			sc.work += int(to-from) / 64
+		}
+	}
+	dst = sc.bitmap.AppendTo(dst)
+	sc.work += costOfDecode * (len(dst) - start)
+	for _, part := range a.parts {
+		if len(dst) > start && a.asBitmap(part) == nil {
+			dst = dst[:start+len(part.keep(dst[start:]))]
+		}
+	}
+	return dst
+}
+
+func (a *allOf) asBitmap(part blockSet) *listSet {
+	if list, ok := part.(*listSet); ok && postings.Dense(list.count, a.segment.blocks) {
+		return list
+	}
+	return nil
+}
+
+func (a *allOf) keep(blocks []uint32) []uint32 { return keepAll(a.parts, blocks) }
+
+func keepAll(sets []blockSet, blocks []uint32) []uint32 {
+	for i := 0; i < len(sets) && len(blocks) > 0; i++ {
+		blocks = sets[i].keep(blocks)
+	}
+	return blocks
+}
+
+// anyOf is a union.
+type anyOf struct {
+	scratch *Scratch
+	parts   []blockSet
+	count   int // the sum of the parts' bounds
+}
+
+func (a *anyOf) most() int { return a.count }
+
+func (a *anyOf) appendRange(dst []uint32, from, to uint32) []uint32 {
+	start := len(dst)
+	for _, part := range a.parts {
+		middle := len(dst)
+		dst = part.appendRange(dst, from, to)
+		dst = dst[:start+a.scratch.unite(dst[start:], middle-start)]
+	}
+	return dst
+}
+
+func (a *anyOf) keep(blocks []uint32) []uint32 {
+	found := a.scratch.takeBlocks()
+	for i := 0; i < len(a.parts) && len(found) < len(blocks); i++ {
+		middle := len(found)
+		found = append(found, blocks...)
+		found = found[:middle+len(a.parts[i].keep(found[middle:]))]
+		found = found[:a.scratch.unite(found, middle)]
+	}
+	blocks = blocks[:copy(blocks, found)]
+	a.scratch.giveBlocks(found)
+	return blocks
+}
+
+// unite merges two sorted halves in place, and returns how many distinct values they have.
+func (sc *Scratch) unite(values []uint32, middle int) int {
+	if middle == 0 || middle == len(values) {
+		return len(values)
+	}
+	sc.work += costOfDecode * len(values)
+	copied := append(sc.takeBlocks(), values[:middle]...)
+	a, b, count := copied, values[middle:], 0
+	for ; len(a) > 0 && len(b) > 0; count++ {
+		x, y := a[0], b[0]
+		values[count] = min(x, y)
+		if x <= y {
+			a = a[1:]
+		}
+		if y <= x {
+			b = b[1:]
+		}
+	}
+	count += copy(values[count:], a)
+	count += copy(values[count:], b)
+	sc.giveBlocks(copied)
+	return count
+}
+
+// conjunction is where the parts of one begin on the scratch's stacks. Lists are kept apart, so that most are never given a listSet.
+type conjunction struct{ lists, others int }
+
+func (sc *Scratch) beginConjunction() conjunction { return conjunction{len(sc.listed), len(sc.others)} }
+
+func (sc *Scratch) endConjunction(c conjunction) {
+	sc.listed, sc.others = sc.listed[:c.lists], sc.others[:c.others]
+}
+
+// bind finds a clause's lists. It returns nil if no block can satisfy it, and then has usually taken no memory.
+func (s *Segment) bind(c *clause) blockSet {
+	begun := s.scratch.beginConjunction()
+	defer s.scratch.endConjunction(begun)
+	if !s.gather(c) {
+		return nil
+	}
+	return s.intersection(begun)
+}
+
+// intersection returns the set of the parts that have been gathered for a conjunction.
+func (s *Segment) intersection(c conjunction) blockSet {
+	sc := s.scratch
+	lists, others := sc.listed[c.lists:], sc.others[c.others:]
+	slices.SortFunc(lists, func(a, b listed) int { return cmp.Compare(a.order(), b.order()) })
+	lists = slices.Compact(lists)
+	sc.listed = sc.listed[:c.lists+len(lists)]
+	parts := sc.sets.Make(len(lists) + len(others))
+	for i, sets := 0, sc.listSets.Make(len(lists)); i < len(lists); i++ {
+		sets[i].segment, sets[i].listed = s, lists[i]
+		parts[i] = &sets[i]
+	}
+	copy(parts[len(lists):], others)
+	if len(parts) == 1 {
+		return parts[0]
+	}
+	if len(others) > 0 {
+		slices.SortStableFunc(parts, func(a, b blockSet) int { return cmp.Compare(a.most(), b.most()) })
+	}
+	all := sc.intersections.New()
+	all.segment, all.parts = s, parts
+	return all
+}
+
+// gather puts a clause's parts on the scratch's stacks, and reports whether any block may satisfy it.
+func (s *Segment) gather(c *clause) bool {
+	switch c.op {
+	case planner.Literal:
+		if s.small() {
+			return s.gatherRows(&c.literal)
+		}
+		return s.findLists(c.literal.Slots)
+	case planner.And:
+		return !slices.ContainsFunc(c.kids, func(kid *clause) bool { return !s.gather(kid) })
+	case planner.Or:
+		return s.gatherUnion(len(c.kids), func(i int) blockSet { return s.bind(c.kids[i]) })
+	}
+	return c.op == planner.All
+}
+
+func (s *Segment) gatherRows(literal *grams.Literal) bool {
+	sc := s.scratch
+	sc.bitmap.Fill(0, s.blocks)
+	if s.listBytes > 0 { // Without rows, there are only the blocks' filters to go on.
+		s.intersectRows(literal, &sc.bitmap)
+	}
+	if sc.bitmap.Empty() {
+		return false
+	}
+	blocks := sc.bitmap.AppendTo(sc.takeBlocks())
+	set := sc.rowSets.New()
+	set.blocks = sc.blocks.Clone(blocks)
+	sc.giveBlocks(blocks)
+	sc.others = append(sc.others, set)
+	return true
+}
+
+// gatherUnion is gather for so many alternatives, each of which may be nil.
+func (s *Segment) gatherUnion(alternatives int, bind func(int) blockSet) bool {
+	sc, start, count := s.scratch, len(s.scratch.others), 0
+	for i := range alternatives {
+		if set := bind(i); set != nil {
+			sc.others = append(sc.others, set)
+			count += set.most()
+		}
+	}
+	if parts := sc.others[start:]; len(parts) > 1 { // Most words have one spelling.
+		union := sc.unions.New()
+		union.scratch, union.parts, union.count = sc, sc.sets.Clone(parts), count
+		sc.others = append(sc.others[:start], union)
+	}
+	return len(sc.others) > start
+}
