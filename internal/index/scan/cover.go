@@ -41,10 +41,12 @@ type coverer struct {
 	*request
 	shard     *shardView
 	positions [][]segment.Iterator // by run and term
+	// private means that the caller may read something private.
+	private bool
 }
 
 func (r *request) newCoverer(s *shardView) *coverer {
-	c := &coverer{r, s, make([][]segment.Iterator, len(s.Stack))}
+	c := &coverer{r, s, make([][]segment.Iterator, len(s.Stack)), r.mayReadPrivate()}
 	all := make([]segment.Iterator, len(s.Stack)*len(r.Terms))
 	for i := range s.Stack {
 		c.positions[i] = all[i*len(r.Terms):][:len(r.Terms)]
@@ -178,8 +180,15 @@ func selectionOf(e *query.Expr, parts int, count func(part int) int) selection {
 }
 
 func (c *coverer) content(e *query.Expr, count func(segment int) int) selection {
-	return selectionOf(e, len(c.shard.Contents), count)
+	return selectionOf(e, len(c.shard.Contents), func(i int) int {
+		if c.skipsContent(i) {
+			return 0
+		}
+		return count(i)
+	})
 }
+
+func (c *coverer) skipsContent(i int) bool { return !c.private && c.shard.Contents[i].isAllPrivate() }
 
 func (c *coverer) locations(e *query.Expr) selection {
 	return selectionOf(e, len(c.positions), func(run int) int { return c.countLocations(e, run) })
@@ -188,6 +197,9 @@ func (c *coverer) locations(e *query.Expr) selection {
 func (c *coverer) countLocations(e *query.Expr, run int) int {
 	r := c.shard.Stack[run]
 	count := int(r.Positions())
+	if !c.private && (privatePositions{r}).Estimate() == count {
+		return 0
+	}
 	switch e.Op {
 	case query.Leaf:
 		if c.positions[run][e.Term] == nil {
@@ -212,7 +224,7 @@ func (c *coverer) sources(cover cover) (all []source) {
 	if e := cover.content.expr; e != nil {
 		docs := func(lists *cursors) segment.Iterator { return lists.docs(e) }
 		for i := range c.shard.Contents {
-			if c.passCursors(i).mayYield(e) {
+			if !c.skipsContent(i) && c.passCursors(i).mayYield(e) {
 				all = append(all, c.newContentSource(i, docs))
 			}
 		}

@@ -66,3 +66,9 @@ func (c *Content) Promote(gained Promotions, doc uint32, tiers locations.TierSet
 		gained[private] = append(gained[private], doc)
 	}
 }
+
+// isAllPrivate reports whether a scan of public locations has nothing to find in the segment.
+func (c *Content) isAllPrivate() bool {
+	tiers := c.Tiers()
+	return len(c.Promoted) == 0 && (len(tiers) == 0 || c.bound(tiers[0].Number, false) == locations.Tiers)
+}

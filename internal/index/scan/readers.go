@@ -110,11 +110,9 @@ func (p privatePositions) Seek(position uint32) uint32 {
 }
 
 func (p privatePositions) Estimate() (count int) {
-	for tier := range locations.Tiers {
-		first, end := p.run.InTier(tier)
-		if locations.Private.Has(tier) {
-			count += int(end - first)
-		}
+	for tiers := locations.Private; tiers != 0; tiers &= tiers - 1 {
+		first, end := p.run.InTier(tiers.Best())
+		count += int(end - first)
 	}
 	return count
 }

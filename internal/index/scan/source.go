@@ -61,7 +61,7 @@ func (r *request) newContentSource(index int, docs func(*cursors) segment.Iterat
 
 func (s *contentSource) partitions(private bool) iter.Seq[partition] {
 	return func(yield func(partition) bool) {
-		for t := range s.Tiers() {
+		for _, t := range s.Tiers() {
 			tier := s.bound(t.Number, private)
 			if tier < locations.Tiers && !yield(partition{t.First, t.End, tier}) {
 				return

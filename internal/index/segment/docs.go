@@ -2,9 +2,9 @@ package segment
 
 import (
 	"encoding/binary"
-	"iter"
 	"math"
 	"math/bits"
+	"slices"
 	"sort"
 
 	"github.com/spur-search/spur/internal/base/blob"
@@ -57,17 +57,8 @@ func (s *Segment) firstBlock(doc uint32) uint32 {
 	return le.Uint32(s.docRow(doc)[docFirstBlock:])
 }
 
-// Tiers yields each tier in use, in order.
-func (s *Segment) Tiers() iter.Seq[Tier] {
-	return func(yield func(Tier) bool) {
-		for i := range s.tiers {
-			first, end := s.tier(i)
-			if !yield(Tier{s.docRow(first)[0], first, end}) {
-				return
-			}
-		}
-	}
-}
+// Tiers returns each tier in use, in order. The caller must not change them.
+func (s *Segment) Tiers() []Tier { return s.tierList }
 
 // Tier is the docs in [First, End), whose keys have this Number.
 type Tier struct {
@@ -75,25 +66,27 @@ type Tier struct {
 	First, End uint32
 }
 
-// tier returns the range of docs in the i-th tier in use.
-func (s *Segment) tier(i uint32) (first, end uint32) {
-	start := func(i uint32) uint32 {
-		if i == s.tiers {
-			return s.docs
+// readTiers takes the table of their first docs.
+func (s *Segment) readTiers(table []byte) {
+	s.tierList = make([]Tier, s.tiers)
+	end := s.docs
+	for i := range slices.Backward(s.tierList) {
+		first := le.Uint32(table[i*4:])
+		if first >= end {
+			s.fail("tier %d has no docs", i)
 		}
-		return le.Uint32(s.tierTable[uint64(i)*4:])
+		s.tierList[i], end = Tier{s.docRow(first)[0], first, end}, first
 	}
-	return start(i), start(i + 1)
 }
 
 // SeekKey returns the first doc whose key is not less than key, or Len.
 func (s *Segment) SeekKey(key Key) uint32 {
-	for i := range s.tiers {
-		first, end := s.tier(i)
-		if tier := s.docRow(first)[0]; tier == key.Tier {
-			return s.SeekID(first, end, key.ID)
-		} else if tier > key.Tier {
-			return first
+	for _, tier := range s.tierList {
+		if tier.Number == key.Tier {
+			return s.SeekID(tier.First, tier.End, key.ID)
+		}
+		if tier.Number > key.Tier {
+			return tier.First
 		}
 	}
 	return s.docs

@@ -70,7 +70,7 @@ func (s *Segment) loadTables() error {
 	tables := s.load(s.docsAt, s.listsAt)
 	s.docTable = tables[:s.blocksAt-s.docsAt]
 	s.blockTable = tables[s.blocksAt-s.docsAt : s.tiersAt-s.docsAt]
-	s.tierTable = tables[s.tiersAt-s.docsAt:]
+	s.readTiers(tables[s.tiersAt-s.docsAt:])
 	if s.small() {
 		s.blockSlots = make([]atomic.Pointer[grams.Set], s.blocks)
 		s.rows = s.load(s.listsAt, s.directoryAt)

@@ -41,7 +41,8 @@ type stored struct {
 	file *disk.File
 
 	// The parts that are always in memory. rows is a small segment's.
-	docTable, blockTable, tierTable, rows, directory, buckets []byte
+	docTable, blockTable, rows, directory, buckets []byte
+	tierList                                       []Tier
 
 	ids      idTable
 	idsBuilt sync.Once
