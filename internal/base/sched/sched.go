@@ -1,67 +1,96 @@
-// Package sched is a shard process's one queue. It shares the cores among all work that isn't
-// brief: searches past their allowance, exports, file views, staging, merges and scrubs.
+// Package sched gives a shard process's brief requests priority over all its other work.
 //
-// Go has no priorities, and looks at the network only every 10 ms while all its threads are
-// busy. So such work takes turns, a slice at a time, the least-served owner first. It gets
-// every core, except that it keeps to half of them while someone else is searching.
+// A request is in front until it has used its allowance, and then never waits here. All else (longer
+// searches, heavy callers' steps, exports and upkeep) takes turns on the cores that the front leaves
+// free, and gives a core up at its next Yield. So that nothing starves, it is owed a small part of the time.
 package sched
 
 import (
 	"cmp"
-	"context"
 	"runtime"
-	"runtime/metrics"
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/spur-search/spur/internal/base/wait"
 )
 
 const (
-	// slice is how much a job does before it must compete again.
+	// slice is how long a turn keeps a core that only other turns want.
 	slice = time.Millisecond
-	// For this long after one owner's search begins, other owners keep to half of the cores.
-	contention = time.Second
-	// lowWeight makes an export's work count this many times a search's in its owner's virtual time.
-	lowWeight = 4
-	// newcomerLead is how far ahead of the others a new owner starts. A search that needs only a
-	// little more than its allowance then finishes at once, however many long ones are waiting.
+	// Turns that wait are owed a fifth of each core in each period. Staging the peak's pushes takes less.
+	// The period is several allowances long, so a burst of a few searches never has to make room.
+	period, owedPerPeriod = 20 * time.Millisecond, 4 * time.Millisecond
+	// A turn that hasn't yielded for stuckAfter is waiting for the disk, or can't pause. Others needn't wait for it.
+	stuckAfter = 2 * time.Millisecond
+	// newcomerLead is how far ahead of the others in its lane a new owner starts. A search that needs
+	// only a little more than its allowance then finishes at once, however many long ones are waiting.
 	newcomerLead = 100 * time.Millisecond
+	// frontMemory is how long after a front request another is expected.
+	frontMemory = time.Second
 )
+
+// Lane is a kind of work that takes turns.
+type Lane int
+
+// The lanes. The exported ones are upkeep, which no request waits for.
+const (
+	pastAllowance Lane = iota
+	behind
+	Staging
+	Merging
+	Scrubbing
+	laneCount
+)
+
+// laneWeights divides the time among the lanes that want it, however many jobs each has.
+var laneWeights = [laneCount]time.Duration{pastAllowance: 16, Staging: 16, behind: 4, Merging: 4, Scrubbing: 1}
 
 // Process is this process's scheduler. There is one, as there is one set of cores.
 var Process = New(runtime.GOMAXPROCS(0))
 
 // Scheduler is safe for concurrent use.
 type Scheduler struct {
+	// stepAside lets requests that have arrived meanwhile begin.
+	stepAside func()
+
 	mu    sync.Mutex
 	cores int
-	// running counts the turns that have a core: for requests, and for upkeep.
-	running map[bool]int
-	waiting []*Turn
-	owners  map[uint64]*owner
-	// virtualNow is the highest virtual time at which an owner was served.
+	// front counts the requests in front, and frontSeen is when the last began.
+	front     int
+	frontSeen time.Time
+	// running holds the turns that have a core.
+	running, waiting []*Turn
+	lanes            [laneCount]lane
+	// virtualNow is the highest virtual time at which a lane was served.
 	virtualNow time.Duration
-	// searchers is the last two owners whose searches began.
-	searchers [2]visit
+	// spare is the time that turns have had on free cores in this period. owed is what they lacked in
+	// the last, and they run beside the front until they have had it.
+	spare, owed time.Duration
+	periodEnds  time.Time
+	// reviewing says that review will be called.
+	reviewing bool
 }
 
-// owner is kept while it has turns in the queue. As in fair queuing, its virtual time grows by the
-// work that they do, and the owner with the least goes first.
+// As in fair queuing, the virtual time of a lane or an owner grows by the time that its turns take, and the least goes first.
+type lane struct {
+	running     int
+	virtualTime time.Duration
+	// owners holds those that have turns. virtualNow is the highest virtual time at which one was served.
+	owners     map[uint64]*owner
+	virtualNow time.Duration
+}
+
 type owner struct {
 	turns       int
 	virtualTime time.Duration
 }
 
-type visit struct {
-	owner uint64
-	at    time.Time
-}
-
 // New returns a scheduler for so many cores.
 func New(cores int) *Scheduler {
-	return &Scheduler{cores: cores, running: map[bool]int{}, owners: map[uint64]*owner{}}
+	s := &Scheduler{cores: cores, stepAside: stepAside}
+	for i := range s.lanes {
+		s.lanes[i].owners = map[uint64]*owner{}
+	}
+	return s
 }
 
 // SetCores changes the number of cores.
@@ -71,186 +100,121 @@ func (s *Scheduler) SetCores(cores int) {
 	s.cores = cores
 }
 
-// Job describes some work.
-type Job struct {
-	// Owner is a wire.View's User.
-	Owner uint64
-	// Free is the work that it may do before it joins the queue. With some, it counts as a search that others make room for.
-	Free time.Duration
-	// Low puts it behind the searches.
-	Low bool
-	// Deadline, if set, ends its waits, so that it can answer with what it has.
-	Deadline time.Time
-	upkeep   bool
+// The caller of each method below holds the lock.
+
+// join gives a turn its owner. Neither that nor the lane has saved anything up by being idle.
+func (s *Scheduler) join(t *Turn) {
+	lane := &s.lanes[t.lane]
+	if len(lane.owners) == 0 {
+		lane.virtualTime = max(lane.virtualTime, s.virtualNow)
+	}
+	t.owner = cmp.Or(lane.owners[t.job.Owner], &owner{virtualTime: lane.virtualNow - newcomerLead})
+	t.owner.turns++
+	lane.owners[t.job.Owner] = t.owner
 }
 
-// Turn is one job's dealings with the scheduler. It belongs to one goroutine.
-type Turn struct {
-	Job
-	s   *Scheduler
-	ctx context.Context
-	// rested means that it gave up its core within a slice.
-	rested bool
-
-	// The scheduler's lock guards these. served is the job's work as of its last slice.
-	served  time.Duration
-	owner   *owner
-	hasCore bool
-	granted chan struct{}
-}
-
-// Begin starts a job, which must call Yield as it goes, and End. It doesn't wait.
-func (s *Scheduler) Begin(ctx context.Context, job Job) *Turn {
-	if job.Free > 0 && !job.Low && !job.upkeep {
-		s.noteSearch(job.Owner)
-	}
-	return &Turn{Job: job, s: s, ctx: ctx}
-}
-
-func (s *Scheduler) noteSearch(owner uint64) {
-	now := time.Now()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.searchers[0].owner != owner {
-		s.searchers[1] = s.searchers[0]
-	}
-	s.searchers[0] = visit{owner, now}
-}
-
-// Yield is told all the work that the job has done. If that ends its slice, it waits for another. It returns ctx's error.
-func (t *Turn) Yield(worked time.Duration) error {
-	if worked < t.Free || t.owner != nil && !t.rested && worked < t.served+slice {
-		return t.ctx.Err()
-	}
-	t.rested = false
-	if t.requeue(worked) {
-		return t.ctx.Err()
-	}
-	var expired <-chan time.Time
-	if !t.Deadline.IsZero() {
-		expired = time.After(time.Until(t.Deadline))
-	}
-	select {
-	case <-t.granted:
-	case <-expired:
-	case <-t.ctx.Done():
-	}
-	return t.ctx.Err()
-}
-
-// Rest gives up the job's core for a while, but not past its deadline. Its next Yield waits for another.
-func (t *Turn) Rest(d time.Duration) {
-	if t.owner != nil {
-		t.s.mu.Lock()
-		t.leave()
-		t.s.dispatch()
-		t.s.mu.Unlock()
-		t.rested = true
-	}
-	if !t.Deadline.IsZero() {
-		d = min(d, time.Until(t.Deadline))
-	}
-	wait.Sleep(t.ctx, d)
-}
-
-// requeue ends the turn's slice, and reports whether it got the next at once.
-func (t *Turn) requeue(worked time.Duration) bool {
-	s := t.s
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if t.owner == nil {
-		t.owner = cmp.Or(s.owners[t.Owner], &owner{virtualTime: s.virtualNow - newcomerLead})
-		t.owner.turns++
-		s.owners[t.Owner] = t.owner
-		t.granted, t.served = make(chan struct{}, 1), worked
-	}
-	used := worked - t.served
-	if t.Low {
-		used *= lowWeight
-	}
-	t.owner.virtualTime += used
-	t.served = worked
-	t.leave()
-	s.waiting = append(s.waiting, t)
-	s.dispatch()
-	return t.hasCore
-}
-
-// leave gives up a core, or a place in the queue. The caller holds the lock.
-func (t *Turn) leave() {
-	select {
-	case <-t.granted:
-	default:
-	}
-	if t.hasCore {
-		t.hasCore = false
-		t.s.running[t.upkeep]--
+// account notes time that a turn has had a core.
+func (s *Scheduler) account(t *Turn, took time.Duration) {
+	t.served += took
+	t.owner.virtualTime += took
+	s.lanes[t.lane].virtualTime += took / laneWeights[t.lane]
+	if s.owed > 0 {
+		s.owed -= took
 	} else {
-		t.s.waiting = slices.DeleteFunc(t.s.waiting, func(other *Turn) bool { return other == t })
+		s.spare += took
 	}
 }
 
-// End ends the job.
-func (t *Turn) End() {
-	if t.owner == nil {
-		return
+// freeCores returns how many more turns may run. It is negative if some must give way.
+func (s *Scheduler) freeCores(now time.Time) int {
+	free := s.cores
+	if s.owed <= 0 {
+		free -= s.front
 	}
-	s := t.s
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	t.leave()
-	t.owner.turns--
-	if t.owner.turns == 0 {
-		delete(s.owners, t.Owner)
+	for _, t := range s.running {
+		if now.Sub(t.seen) < stuckAfter {
+			free--
+		}
 	}
-	s.dispatch()
+	return free
 }
 
-func (t *Turn) before(other *Turn) bool {
-	if t.owner == other.owner && t.Low != other.Low {
-		return other.Low
+func (s *Scheduler) goesBefore(t, other *Turn) bool {
+	if t.lane != other.lane {
+		return s.lanes[t.lane].virtualTime < s.lanes[other.lane].virtualTime
 	}
 	return cmp.Or(t.owner.virtualTime-other.owner.virtualTime, t.served-other.served) < 0
 }
 
-// hasRoom reports whether a turn may have a core. Requests and upkeep can always have one each,
-// so that a search never waits for a batch of indexing, and indexing never stops.
-func (s *Scheduler) hasRoom(t *Turn, now time.Time) bool {
-	other := s.searchers[0]
-	if other.owner == t.Owner {
-		other = s.searchers[1]
+// next returns the place of the turn to run next, or -1. A lane gets only one more core for its turns being stuck.
+func (s *Scheduler) next() int {
+	best := -1
+	for i, t := range s.waiting {
+		if s.lanes[t.lane].running <= s.cores && (best < 0 || s.goesBefore(t, s.waiting[best])) {
+			best = i
+		}
 	}
-	cores := s.cores
-	if now.Sub(other.at) < contention {
-		cores /= 2
-	}
-	return s.running[t.upkeep] == 0 || s.running[false]+s.running[true] < cores
+	return best
 }
 
-func (s *Scheduler) dispatch() {
-	for now := time.Now(); ; {
-		best := -1
-		for i, t := range s.waiting {
-			if (best < 0 || t.before(s.waiting[best])) && s.hasRoom(t, now) {
-				best = i
-			}
-		}
+// dispatch gives the free cores to those who wait.
+func (s *Scheduler) dispatch(now time.Time) {
+	for range s.freeCores(now) {
+		best := s.next()
 		if best < 0 {
-			return
+			break
 		}
-		t := s.waiting[best]
+		s.grant(s.waiting[best], now)
 		s.waiting = slices.Delete(s.waiting, best, best+1)
-		s.virtualNow = max(s.virtualNow, t.owner.virtualTime)
-		s.running[t.upkeep]++
-		t.hasCore = true
-		t.granted <- struct{}{}
+	}
+	if len(s.waiting) > 0 && !s.reviewing {
+		s.reviewing, s.spare, s.periodEnds = true, 0, now.Add(period)
+		time.AfterFunc(stuckAfter, s.review)
 	}
 }
 
-// Queued returns how many of this process's goroutines are waiting for each of its threads.
-// Jobs that wait for a turn aren't among them, so it tells whether brief work is piling up.
-func Queued() float64 {
-	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/gomaxprocs:threads"}}
-	metrics.Read(samples)
-	return float64(samples[0].Value.Uint64()) / float64(samples[1].Value.Uint64())
+func (s *Scheduler) grant(t *Turn, now time.Time) {
+	lane := &s.lanes[t.lane]
+	s.virtualNow = max(s.virtualNow, lane.virtualTime)
+	lane.virtualNow = max(lane.virtualNow, t.owner.virtualTime)
+	lane.running++
+	s.running = append(s.running, t)
+	t.hasCore, t.seen, t.sliceEnds = true, now, t.served+slice
+	t.granted <- struct{}{}
+}
+
+// release takes back a turn's core, or its place in the queue.
+func (s *Scheduler) release(t *Turn) {
+	select {
+	case <-t.granted:
+	default:
+	}
+	isTurn := func(other *Turn) bool { return other == t }
+	if !t.hasCore {
+		s.waiting = slices.DeleteFunc(s.waiting, isTurn)
+		return
+	}
+	t.hasCore = false
+	s.lanes[t.lane].running--
+	s.running = slices.DeleteFunc(s.running, isTurn)
+}
+
+// review runs every so often while turns wait, since cores become free, or owed, by time alone. It takes the lock.
+func (s *Scheduler) review() {
+	now := time.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.waiting) == 0 && s.owed <= 0 {
+		s.reviewing = false
+		return
+	}
+	if !now.Before(s.periodEnds) {
+		s.owed = 0
+		if len(s.waiting) > 0 {
+			s.owed = time.Duration(s.cores)*owedPerPeriod - s.spare
+		}
+		s.spare, s.periodEnds = 0, now.Add(period)
+	}
+	s.dispatch(now)
+	time.AfterFunc(stuckAfter, s.review)
 }

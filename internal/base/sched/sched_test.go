@@ -3,6 +3,7 @@ package sched
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,69 +11,155 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// compete runs jobs without pause for half a second of the test's clock, and returns the slices that each owner got.
-func compete(t *testing.T, s *Scheduler, jobs ...Job) map[uint64]int {
-	ctx, cancel := context.WithTimeout(t.Context(), 500*slice)
-	defer cancel()
-	var mu sync.Mutex
-	var all sync.WaitGroup
-	got := map[uint64]int{}
-	for _, job := range jobs {
-		all.Go(func() {
-			turn := s.Begin(ctx, job)
-			defer turn.End()
-			for worked := time.Duration(0); turn.Yield(worked) == nil; worked += slice {
-				time.Sleep(slice)
-				mu.Lock()
-				got[job.Owner]++
-				mu.Unlock()
+// step is the work between two calls of Yield. The tests' work is sleeping, by the test's clock.
+const step = 200 * time.Microsecond
+
+var search = Job{Owner: 99, Allowance: time.Hour}
+
+func newForTest(cores int) *Scheduler {
+	s := New(cores)
+	s.stepAside = func() {}
+	return s
+}
+
+// worker works until ctx ends, and calls step for each piece.
+type worker func(ctx context.Context, s *Scheduler, step func())
+
+func request(job Job) worker {
+	return func(ctx context.Context, s *Scheduler, work func()) {
+		turn := s.Begin(ctx, job)
+		defer turn.End()
+		for worked := time.Duration(0); turn.Yield(worked) == nil; worked += step {
+			work()
+		}
+	}
+}
+
+func upkeep(kind Lane) worker {
+	return func(ctx context.Context, s *Scheduler, work func()) {
+		_ = s.Sliced(ctx, kind, func(ctx context.Context) error {
+			for Pause(ctx) == nil {
+				work()
 			}
+			return nil
+		})
+	}
+}
+
+// compete runs workers for so long, and returns the cores that each got.
+func compete(t *testing.T, s *Scheduler, lasting time.Duration, workers ...worker) []float64 {
+	ctx, cancel := context.WithTimeout(t.Context(), lasting)
+	defer cancel()
+	var all sync.WaitGroup
+	got := make([]float64, len(workers))
+	for i, run := range workers {
+		all.Go(func() {
+			run(ctx, s, func() {
+				time.Sleep(step)
+				got[i] += step.Seconds() / lasting.Seconds()
+			})
 		})
 	}
 	all.Wait()
 	return got
 }
 
-func TestOwnersShareCoresEqually(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		got := compete(t, New(1), Job{Owner: 1}, Job{Owner: 1}, Job{Owner: 1}, Job{Owner: 2}, Job{Owner: 3, Low: true})
-		require.InEpsilon(t, got[1], got[2], 0.05)
-		require.InEpsilon(t, got[2], lowWeight*got[3], 0.1)
-	})
+func TestHowCoresAreDivided(t *testing.T) {
+	long := func(owner uint64) worker { return request(Job{Owner: owner, Allowance: slice}) }
+	heavy := func(owner uint64) worker { return request(Job{Owner: owner, Behind: true}) }
+	for name, test := range map[string]struct {
+		cores   int
+		workers []worker
+		want    []float64
+	}{
+		"one caller has every core":     {3, []worker{heavy(1), heavy(1), heavy(1)}, []float64{1, 1, 1}},
+		"owners get the same":           {1, []worker{long(1), long(1), long(2)}, []float64{0.25, 0.25, 0.5}},
+		"heavy callers get less":        {1, []worker{long(1), heavy(2), heavy(3)}, []float64{0.8, 0.1, 0.1}},
+		"a flood doesn't slow staging":  {1, []worker{upkeep(Staging), heavy(1), heavy(2), heavy(3), heavy(4)}, []float64{0.8, 0.05, 0.05, 0.05, 0.05}},
+		"the front takes only its core": {2, []worker{request(search), heavy(1), heavy(2)}, []float64{1, 0.5, 0.5}},
+		"a full front starves nothing":  {1, []worker{request(search), upkeep(Staging), upkeep(Merging)}, []float64{1, 0.16, 0.04}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			got := compete(t, newForTest(test.cores), 4*time.Second, test.workers...)
+			require.InEpsilonSlice(t, test.want, got, 0.1, "%s: %v", name, got)
+		})
+	}
 }
 
-func TestLongWorkLeavesHalfTheCoresToAnotherSearcher(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, job := New(4), Job{Owner: 1}
-		require.InEpsilon(t, 4*500, compete(t, s, job, job, job, job)[1], 0.02)
-		s.Begin(t.Context(), Job{Owner: 2, Free: slice}).End()
-		require.InEpsilon(t, 2*500, compete(t, s, job, job, job, job)[1], 0.02)
-	})
+func TestAllOtherWorkGivesWayToABriefRequestWithinAStep(t *testing.T) {
+	for _, other := range []worker{upkeep(Staging), upkeep(Merging), request(Job{Behind: true}), request(Job{Allowance: step})} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newForTest(1)
+			var steps atomic.Int32
+			go other(t.Context(), s, func() {
+				time.Sleep(step)
+				steps.Add(1)
+			})
+			for range 100 {
+				time.Sleep(3*time.Millisecond + step/2)
+				before := steps.Load()
+				turn := s.Begin(t.Context(), search)
+				time.Sleep(4 * time.Millisecond)
+				require.LessOrEqual(t, steps.Load()-before, int32(1))
+				require.Zero(t, turn.End())
+			}
+			require.Greater(t, steps.Load(), int32(100*3*time.Millisecond/step*9/10))
+			t.Cleanup(func() { time.Sleep(period) })
+		})
+	}
 }
 
-func TestABriefJobGoesBeforeLongOnes(t *testing.T) {
+func TestASearchJustPastItsAllowanceGoesBeforeLongOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := New(1)
+		s := newForTest(1)
 		var long sync.WaitGroup
 		defer long.Wait()
-		long.Go(func() { compete(t, s, Job{Owner: 1}, Job{Owner: 2}, Job{Owner: 3}) })
-		time.Sleep(400 * slice)
-		got := compete(t, s, Job{Owner: 4})
-		require.Greater(t, got[4], 490)
+		long.Go(func() { compete(t, s, time.Second, request(Job{Owner: 1}), request(Job{Owner: 2})) })
+		time.Sleep(800 * time.Millisecond)
+		require.Greater(t, compete(t, s, 50*time.Millisecond, request(Job{Owner: 3}))[0], 0.95)
+	})
+}
+
+func TestNobodyWaitsLongForAJobThatCannotPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newForTest(1)
+		var begun atomic.Int32
+		var jobs sync.WaitGroup
+		defer jobs.Wait()
+		for range 5 {
+			jobs.Go(func() {
+				_ = s.Whole(t.Context(), Staging, func() error {
+					begun.Add(1)
+					time.Sleep(time.Second)
+					return nil
+				})
+			})
+		}
+		synctest.Wait()
+		require.Greater(t, compete(t, s, 100*time.Millisecond, request(Job{Owner: 1}))[0], 0.9)
+		require.EqualValues(t, 2, begun.Load(), "such jobs don't all start at once")
 	})
 }
 
 func TestAJobThatRestsLeavesItsCoreToOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := New(1)
-		turn := s.Begin(t.Context(), Job{Owner: 1, Low: true})
+		s := newForTest(1)
+		turn := s.Begin(t.Context(), Job{Owner: 1, Behind: true})
 		defer turn.End()
-		require.NoError(t, turn.Yield(0))
 		var resting sync.WaitGroup
 		resting.Go(func() { turn.Rest(time.Second) })
-		require.InEpsilon(t, 500, compete(t, s, Job{Owner: 2})[2], 0.02)
+		require.InEpsilon(t, 1, compete(t, s, 10*time.Millisecond, request(Job{Owner: 2}))[0], 0.03)
 		resting.Wait()
 		require.NoError(t, turn.Yield(0))
-		require.Empty(t, compete(t, s, Job{Owner: 2}), "it has the core again")
+		require.Zero(t, compete(t, s, slice, request(Job{Owner: 2}))[0], "it has the core again")
+	})
+}
+
+func TestAWaitEndsAtTheDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newForTest(1)
+		defer s.Begin(t.Context(), search).End()
+		turn := s.Begin(t.Context(), Job{Behind: true, Deadline: time.Now().Add(period / 2)})
+		require.Equal(t, period/2, turn.End())
 	})
 }

@@ -23,7 +23,7 @@ func (n *Node) Count(ctx context.Context, req *wire.CountRequest) (*wire.CountRe
 		cores = max(1, int(n.Cores+0.5))
 	}
 	parts := slices.Collect(slices.Chunk(req.Shards, max(1, (len(req.Shards)+cores-1)/cores)))
-	job.Free /= time.Duration(max(1, len(parts)))
+	job.Allowance /= time.Duration(max(1, len(parts)))
 	counts := make([]*wire.CountResponse, len(parts))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, shards := range parts {

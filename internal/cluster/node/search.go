@@ -75,9 +75,9 @@ func sparingTheDisk(turn *sched.Turn, meter *disk.Meter) func(time.Duration) err
 // jobFor describes a view's work to the scheduler.
 func jobFor(view *wire.View) sched.Job {
 	if view.Background {
-		return sched.Job{Owner: view.User, Low: true}
+		return sched.Job{Owner: view.User, Behind: true}
 	}
-	return sched.Job{Owner: view.User, Free: cost.Allowance}
+	return sched.Job{Owner: view.User, Allowance: cost.Allowance}
 }
 
 // stopTime returns when to stop working on a request: after its budget, unless that is zero, and in time
@@ -101,7 +101,7 @@ func (n *Node) Search(ctx context.Context, req *wire.SearchRequest) (*wire.Scans
 	began, queued := time.Now(), sched.Queued()
 	job := jobFor(req.View)
 	if req.FurtherUs > 0 {
-		job.Free = 0
+		job.Allowance = 0
 	}
 	job.Deadline = stopTime(ctx, time.Duration(req.BudgetMs)*time.Millisecond)
 	scans, err := n.scanAll(ctx, divide(req, int(n.Cores+0.5)), job)

@@ -1,0 +1,166 @@
+package sched
+
+import (
+	"context"
+	"time"
+
+	"github.com/spur-search/spur/internal/base/wait"
+)
+
+// Job describes a request's work.
+type Job struct {
+	// Owner is a wire.View's User.
+	Owner uint64
+	// Allowance is the work that it may do in front.
+	Allowance time.Duration
+	// Behind marks an export's or a heavy caller's. It has no allowance.
+	Behind bool
+	// Deadline, if set, ends its waits, so that it can answer with what it has.
+	Deadline time.Time
+}
+
+// Turn is one job's dealings with the scheduler. It belongs to one goroutine.
+type Turn struct {
+	s       *Scheduler
+	ctx     context.Context
+	job     Job
+	lane    Lane
+	inFront bool
+	// resumed is when it last went back to work.
+	resumed time.Time
+	waited  time.Duration
+
+	// The scheduler's lock guards these. served is the time that it has had, and its slice ends when that is sliceEnds.
+	served, sliceEnds time.Duration
+	// seen is when it got its core, or last yielded.
+	seen    time.Time
+	owner   *owner
+	hasCore bool
+	granted chan struct{}
+}
+
+// Begin starts a job, which must call Yield as it goes, and End. Without an allowance, it waits for a core first.
+func (s *Scheduler) Begin(ctx context.Context, job Job) *Turn {
+	t := &Turn{s: s, ctx: ctx, job: job, lane: pastAllowance}
+	if job.Behind {
+		t.lane = behind
+	}
+	if job.Behind || job.Allowance == 0 {
+		t.awaitCore()
+		return t
+	}
+	t.inFront = true
+	now := time.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.front++
+	s.frontSeen = now
+	return t
+}
+
+// Yield is told all the work that the job has done, every 150 µs or so. It waits if the job must give up its core, and returns ctx's error.
+func (t *Turn) Yield(worked time.Duration) error {
+	if t.inFront && worked < t.job.Allowance {
+		return t.ctx.Err()
+	}
+	if !t.keepsCore() {
+		t.awaitCore()
+	}
+	return t.ctx.Err()
+}
+
+// keepsCore accounts for the work since the turn resumed, and reports whether it may go on.
+func (t *Turn) keepsCore() bool {
+	s, now := t.s, time.Now()
+	s.mu.Lock()
+	if !t.hasCore {
+		s.mu.Unlock()
+		return false
+	}
+	s.account(t, now.Sub(t.resumed))
+	// Stepping aside gives way to every process on the machine, so it is done only when it may help, and not in time that is owed.
+	frontExpected := s.owed <= 0 && now.Sub(s.frontSeen) < frontMemory
+	s.mu.Unlock()
+	if frontExpected {
+		s.stepAside()
+	}
+	t.resumed = time.Now()
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t.seen = t.resumed
+	return s.freeCores(t.resumed) >= 0 && (t.served < t.sliceEnds || len(s.waiting) == 0)
+}
+
+// awaitCore goes to the queue, and returns with a core, at the deadline, or when ctx ends.
+func (t *Turn) awaitCore() {
+	s, began := t.s, time.Now()
+	s.mu.Lock()
+	t.leave()
+	if t.owner == nil {
+		t.granted = make(chan struct{}, 1)
+		s.join(t)
+	}
+	s.waiting = append(s.waiting, t)
+	s.dispatch(began)
+	hasCore := t.hasCore
+	s.mu.Unlock()
+	if !hasCore {
+		var expired <-chan time.Time
+		if !t.job.Deadline.IsZero() {
+			expired = time.After(time.Until(t.job.Deadline))
+		}
+		select {
+		case <-t.granted:
+		case <-expired:
+		case <-t.ctx.Done():
+		}
+	}
+	t.resumed = time.Now()
+	t.waited += t.resumed.Sub(began)
+}
+
+// leave gives up the turn's place in front, on a core or in the queue. The caller holds the lock.
+func (t *Turn) leave() {
+	if t.inFront {
+		t.inFront = false
+		t.s.front--
+	} else if t.owner != nil {
+		t.s.release(t)
+	}
+}
+
+// stop accounts for the last of the turn's work, and gives its place to another. The caller holds the lock.
+func (t *Turn) stop() {
+	now := time.Now()
+	if t.hasCore {
+		t.s.account(t, now.Sub(t.resumed))
+	}
+	t.leave()
+	t.s.dispatch(now)
+}
+
+// Rest gives up the job's core for a while, but not past its deadline. Its next Yield waits for another.
+func (t *Turn) Rest(d time.Duration) {
+	t.s.mu.Lock()
+	t.stop()
+	t.s.mu.Unlock()
+	if !t.job.Deadline.IsZero() {
+		d = min(d, time.Until(t.job.Deadline))
+	}
+	wait.Sleep(t.ctx, d)
+}
+
+// End ends the job, and returns how long it waited for a core in all.
+func (t *Turn) End() (waited time.Duration) {
+	t.s.mu.Lock()
+	defer t.s.mu.Unlock()
+	t.stop()
+	if t.owner != nil {
+		t.owner.turns--
+		if t.owner.turns == 0 {
+			delete(t.s.lanes[t.lane].owners, t.job.Owner)
+		}
+	}
+	return t.waited
+}
