@@ -86,7 +86,7 @@ type owner struct {
 
 // New returns a scheduler for so many cores.
 func New(cores int) *Scheduler {
-	s := &Scheduler{cores: cores, stepAside: stepAside}
+	s := &Scheduler{cores: cores, stepAside: yieldThread}
 	for i := range s.lanes {
 		s.lanes[i].owners = map[uint64]*owner{}
 	}
