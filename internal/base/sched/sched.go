@@ -146,11 +146,13 @@ func (s *Scheduler) goesBefore(t, other *Turn) bool {
 	return cmp.Or(t.owner.virtualTime-other.owner.virtualTime, t.served-other.served) < 0
 }
 
-// next returns the place of the turn to run next, or -1. A lane gets only one more core for its turns being stuck.
+// next returns the place of the turn to run next, or -1. Where a lane's turns are stuck, only one
+// more may begin. Those that have begun may go on, since they may hold what the others wait for.
 func (s *Scheduler) next() int {
 	best := -1
 	for i, t := range s.waiting {
-		if s.lanes[t.lane].running <= s.cores && (best < 0 || s.goesBefore(t, s.waiting[best])) {
+		mayRun := t.served > 0 || s.lanes[t.lane].running <= s.cores
+		if mayRun && (best < 0 || s.goesBefore(t, s.waiting[best])) {
 			best = i
 		}
 	}
