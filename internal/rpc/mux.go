@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"time"
@@ -59,16 +60,29 @@ type diverter struct {
 }
 
 func (d diverter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	conn, info, err := d.TransportCredentials.ServerHandshake(raw)
+	under := &socket{Conn: raw, way: raw}
+	conn, info, err := d.TransportCredentials.ServerHandshake(under)
 	if err != nil || info.(credentials.TLSInfo).State.NegotiatedProtocol != muxProtocol {
 		return conn, info, err
 	}
 	if err := raw.SetDeadline(time.Time{}); err != nil {
 		return nil, nil, err
 	}
+	if under.way, err = quietly(raw); err != nil {
+		return nil, nil, err
+	}
 	go d.server.mux.Serve(d.server.ctx, abrupt{conn, raw})
 	return nil, nil, credentials.ErrConnDispatched
 }
+
+// socket lies under TLS, so that the way to read and write can be chosen after the handshake.
+type socket struct {
+	net.Conn
+	way io.ReadWriter
+}
+
+func (s *socket) Read(p []byte) (int, error)  { return s.way.Read(p) }
+func (s *socket) Write(p []byte) (int, error) { return s.way.Write(p) }
 
 // abrupt closes the socket without TLS's goodbye, which would wait on a paused peer.
 type abrupt struct {
@@ -88,15 +102,25 @@ func (c muxConn) Invoke(ctx context.Context, method string, request, response an
 
 // Mux is Conn for the calls that every search makes. The peer must be a Server.
 func (p *Pool) Mux(addr string) grpc.ClientConnInterface {
-	dial := func(ctx context.Context) (io.ReadWriteCloser, error) {
-		dialer := tls.Dialer{Config: cmp.Or(p.config.Clone(), &tls.Config{})}
-		dialer.Config.NextProtos = []string{muxProtocol}
-		conn, err := dialer.DialContext(ctx, "tcp", addr)
-		if err != nil {
-			return nil, err
-		}
-		return abrupt{conn, conn.(*tls.Conn).NetConn()}, nil
-	}
+	dial := func(ctx context.Context) (io.ReadWriteCloser, error) { return p.dialMux(ctx, addr) }
 	conn, _ := p.muxes.LoadOrStore(addr, muxConn{p.Conn(addr), mux.NewClient(p.ctx, dial)})
 	return conn.(muxConn)
+}
+
+func (p *Pool) dialMux(ctx context.Context, addr string) (io.ReadWriteCloser, error) {
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	config := cmp.Or(p.config.Clone(), &tls.Config{})
+	config.NextProtos = []string{muxProtocol}
+	way, err := quietly(raw)
+	conn := tls.Client(&socket{Conn: raw, way: way}, config)
+	if err == nil {
+		err = conn.HandshakeContext(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(err, raw.Close())
+	}
+	return abrupt{conn, raw}, nil
 }
