@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
@@ -31,4 +32,19 @@ func TestALargeMergeWaitsForMemoryWhileSmallOnesGoOn(t *testing.T) {
 	require.Equal(t, []int{1, 1}, []int{s.Stats().Segments, s.Stats().Runs})
 	_, ok = s.budget.admit(total)
 	require.True(t, ok, "the merges gave their memory back")
+}
+
+func TestAMergeThatIsCancelledBeforeItStartsHoldsNothing(t *testing.T) {
+	w := newWorld(t, 1)
+	s := w.shards[0]
+	s.budget = newMergeBudget(0, 1)
+	w.push(1, numbered(400, "filler\n"))
+	w.push(2, numbered(400, "other\n"))
+	w.clock.Add(int64(maxInMemory))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := s.Maintain(ctx)
+	require.ErrorIs(t, err, context.Canceled)
+	w.settle(s)
+	require.Equal(t, []int{1, 1}, []int{s.Stats().Segments, s.Stats().Runs})
 }

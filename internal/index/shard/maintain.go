@@ -20,12 +20,15 @@ import (
 // if it worked, and about every second otherwise. Several calls may run at once.
 func (s *Shard) Maintain(ctx context.Context) (worked bool, err error) {
 	err = s.call(ctx, func(ctx context.Context) error {
-		job := s.nextJob()
-		worked = job != nil
-		if worked {
-			return sched.Process.Sliced(ctx, sched.Merging, job)
-		}
-		return nil
+		// The job is chosen only once it can start, since it holds parts and memory until it has run.
+		return sched.Process.Sliced(ctx, sched.Merging, func(ctx context.Context) error {
+			job := s.nextJob()
+			worked = job != nil
+			if worked {
+				return job(ctx)
+			}
+			return nil
+		})
 	})
 	return worked, err
 }
