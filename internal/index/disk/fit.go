@@ -27,7 +27,10 @@ const (
 	// processes on a machine see the same free memory. So when it runs short the largest cache shrinks
 	// first, and busy processes end up with caches of the same size.
 	cachePerSpare = 16
-	fitEvery      = 200 * time.Millisecond
+	// A look at the memory reads several files, and takes up to a millisecond. So while much is spare, the next
+	// waits for as long as a program that takes fastestGrowth bytes a second would need to reach the reserve.
+	soonestFit, latestFit = 200 * time.Millisecond, 2 * time.Second
+	fastestGrowth         = 2 << 30
 )
 
 // cacheLimit is zero unless LimitCache has set it.
@@ -54,11 +57,17 @@ func fittedCache(memory headroom.Memory, limit int64) *Cache {
 // KeepCacheFitted sizes the process's cache as memory is taken and freed, until ctx ends.
 func KeepCacheFitted(ctx context.Context) {
 	c := Local().Cache
-	for wait.Sleep(ctx, fitEvery) {
+	pause := soonestFit
+	for wait.Sleep(ctx, pause) {
 		if c.Size() > leastCache/2 {
-			fitCache(c, 0)
+			pause = nextFit(fitCache(c, 0))
 		}
 	}
+}
+
+func nextFit(memory headroom.Memory) time.Duration {
+	seconds := float64(memory.Spare-reserveOf(memory)) / fastestGrowth
+	return min(max(soonestFit, time.Duration(seconds*float64(time.Second))), latestFit)
 }
 
 func measured(c *Cache) *Cache {
@@ -68,16 +77,19 @@ func measured(c *Cache) *Cache {
 	return c
 }
 
-// fitCache sizes a cache for the memory that will be spare once so many more bytes are taken.
-func fitCache(c *Cache, taking int64) {
-	if memory, known := headroom.ReadMemory(); known {
+// fitCache sizes a cache for the memory that will be spare once so many more bytes are taken, and returns that.
+func fitCache(c *Cache, taking int64) headroom.Memory {
+	memory, known := headroom.ReadMemory()
+	if known {
 		memory.Spare -= taking
 		c.Resize(fittingSize(c.Size(), memory))
 	}
+	return memory
 }
+
+func reserveOf(memory headroom.Memory) int64 { return max(leastReserve, memory.Limit/reserveShare) }
 
 // fittingSize returns the size at which a cache would be cachePerSpare times what is left.
 func fittingSize(now int64, memory headroom.Memory) int64 {
-	reserve := max(leastReserve, memory.Limit/reserveShare)
-	return max(leastCache, (now+memory.Spare-reserve)/(cachePerSpare+1)*cachePerSpare)
+	return max(leastCache, (now+memory.Spare-reserveOf(memory))/(cachePerSpare+1)*cachePerSpare)
 }
