@@ -5,9 +5,11 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/spur-search/spur/internal/base/sched"
+	"github.com/spur-search/spur/internal/index/arena"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/paths"
 	"github.com/spur-search/spur/internal/index/segment"
@@ -57,6 +59,7 @@ type builder struct {
 	// There are 27 values of Attributes for each of Linguist's 800 languages, so 16 bits are enough.
 	attributeIDs map[linguist.Attributes]uint16
 	scratch      []*disk.Memory
+	small        *arena.Arena[uint64] // holds the tables that aren't in scratch
 	pacer        *sched.Pacer
 }
 
@@ -64,7 +67,8 @@ func build(ctx context.Context, base disk.Path, room capacity, fill func(*builde
 	if room.events > math.MaxUint32/(int(kinds)+1) {
 		return nil, errors.New("too many locations for one shard")
 	}
-	b := &builder{pacer: sched.NewPacer(ctx), languageIDs: map[string]uint16{"": 0}, attributeIDs: map[linguist.Attributes]uint16{0: 0}}
+	b := &builder{small: arenas.Get().(*arena.Arena[uint64]), pacer: sched.NewPacer(ctx), languageIDs: map[string]uint16{"": 0}, attributeIDs: map[linguist.Attributes]uint16{0: 0}}
+	defer arenas.Put(b.small)
 	defer b.free()
 	b.names = []byte("\n")
 	b.attributes = []linguist.Attributes{0}
@@ -87,9 +91,19 @@ func build(ctx context.Context, base disk.Path, room capacity, fill func(*builde
 	return b.finish(ctx, base)
 }
 
+// Most runs have a few events, and are built many times a second. Their tables come from an arena.
+const smallTable = 64 << 10
+
+var arenas = sync.Pool{New: func() any { return new(arena.Arena[uint64]) }}
+
 // scratch returns an empty table with room for n rows, which lasts until free.
 func scratch[T any](b *builder, n int) []T {
-	memory := disk.Allocate(n * sizeOf[T]())
+	size := n * sizeOf[T]()
+	if size <= smallTable {
+		words := b.small.Make((size + align - 1) / align)
+		return asRows[T](rows[uint64]{&words}.bytes()[:size])[:0]
+	}
+	memory := disk.Allocate(size)
 	b.scratch = append(b.scratch, memory)
 	return asRows[T](memory.Bytes)[:0]
 }
@@ -99,6 +113,7 @@ func (b *builder) free() {
 		memory.Free()
 	}
 	b.scratch = nil
+	b.small.Reset()
 }
 
 // add takes the events in the run's order.

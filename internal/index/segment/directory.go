@@ -1,12 +1,8 @@
 package segment
 
 import (
-	"encoding/binary"
 	"runtime"
-	"time"
 
-	"github.com/spur-search/spur/internal/base/sched"
-	"github.com/spur-search/spur/internal/index/segment/grams"
 	"github.com/spur-search/spur/internal/index/segment/postings"
 )
 
@@ -23,30 +19,6 @@ const (
 type listPlace struct {
 	slot, count uint32
 	at          uint64 // within the lists
-}
-
-// appendDirectory encodes the directory and then its buckets, and describes them in f.
-func appendDirectory(dst []byte, lists []listPlace, f *footer, pacer *sched.Pacer) []byte {
-	const perBucket = 100 * time.Nanosecond
-	shift := uint32(minBucketShift)
-	for shift < maxBucketShift && (grams.Slots>>shift)*listsPerBucket > 2*len(lists) {
-		shift++
-	}
-	f.bucketShift = shift
-	start := len(dst)
-	buckets := le.AppendUint32(make([]byte, 0, 4*f.bucketCount()+4), 0)
-	for bucket := range f.bucketCount() {
-		for first := true; len(lists) > 0 && lists[0].slot>>shift == bucket; first, lists = false, lists[1:] {
-			if first {
-				dst = binary.AppendUvarint(dst, lists[0].at)
-			}
-			dst = binary.AppendUvarint(append(dst, byte(lists[0].slot-bucket<<shift)), uint64(lists[0].count))
-		}
-		buckets = le.AppendUint32(buckets, uint32(len(dst)-start))
-		pacer.Did(perBucket)
-	}
-	f.directoryBytes = uint64(len(dst) - start)
-	return append(dst, buckets...)
 }
 
 // bucketReader walks the lists of one bucket.

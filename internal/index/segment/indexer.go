@@ -30,9 +30,7 @@ type indexer struct {
 	sorted []uint32
 	starts [binSlots + 2]uint32
 
-	// A Writer's scratch space, kept with the rest.
-	places    []listPlace
-	directory []byte
+	directory directoryWriter // a Writer's, kept with the rest
 }
 
 var indexers = sync.Pool{New: func() any {
@@ -44,6 +42,7 @@ func (x *indexer) release() {
 		return
 	}
 	x.blocks = x.blocks[:0]
+	x.directory.reset()
 	for i, bin := range x.bins {
 		x.bins[i] = bin[:0]
 	}

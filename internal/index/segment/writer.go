@@ -279,7 +279,6 @@ func (w *Writer) write(data []byte) {
 func (w *Writer) writeLists(sources []*listSource) error {
 	start := w.out.size()
 	sorter := postings.NewSorter(w.blocks)
-	places := w.indexer.places[:0]
 	var blocks []uint32
 	nextMerged := firstSlot(sources)
 	for bin := range uint32(binCount) {
@@ -305,7 +304,7 @@ func (w *Writer) writeLists(sources []*listSource) error {
 			if count == 0 {
 				continue
 			}
-			places = append(places, listPlace{slot, uint32(count), w.out.size() - start})
+			w.indexer.directory.add(slot, count)
 			if len(blocks) == 0 {
 				w.out.buffer = postings.Append(w.out.buffer, fresh, w.blocks)
 			} else {
@@ -316,9 +315,9 @@ func (w *Writer) writeLists(sources []*listSource) error {
 			w.pacer.Did(perList + time.Duration(count)*perPosting)
 		}
 	}
-	w.indexer.places = places
 	w.listBytes = w.out.size() - start
-	w.indexer.directory = appendDirectory(w.indexer.directory[:0], places, &w.footer, w.pacer)
-	w.write(w.indexer.directory)
+	entries, buckets := w.indexer.directory.finish(&w.footer, w.pacer)
+	w.write(entries)
+	w.write(buckets)
 	return nil
 }
