@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/spur-search/spur/internal/lab/load"
 	"github.com/spur-search/spur/internal/lab/scenario"
 )
 
@@ -21,4 +22,31 @@ func refusalsCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "refusals", Short: "Count the ordinary queries that are refused or cut short"}
 	count := cmd.Flags().Int("count", 300_000, "how many queries to send")
 	return onStage(cmd, "", func(ctx context.Context, stage *scenario.Stage) error { return stage.Refusals(ctx, *count) })
+}
+
+func crowdCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "crowd", Short: "Flood as 200 users, and then from 2,000 addresses, while light users search",
+		Long: "Flood as 200 users, and then from 2,000 addresses, while light users search.\nThe gateways must have this machine among their --trusted-proxies.",
+	}
+	traffic := load.Traffic{EvenUsers: true}
+	cmd.Flags().DurationVar(&traffic.Duration, "phase", 20*time.Second, "the length of each phase")
+	cmd.Flags().Float64Var(&traffic.Searches, "searches", 200, "the light users' searches a second")
+	return onStage(cmd, "", func(ctx context.Context, stage *scenario.Stage) error { return stage.Crowd(ctx, traffic) })
+}
+
+func burstCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "burst", Short: "Double the searches for a while, and then triple the pushes"}
+	traffic := load.Peak
+	rateFlags(cmd, &traffic)
+	cmd.Flags().DurationVar(&traffic.Duration, "phase", 30*time.Second, "the length of each burst")
+	return onStage(cmd, "", func(ctx context.Context, stage *scenario.Stage) error { return stage.Bursts(ctx, traffic) })
+}
+
+func minifiedCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "minified", Short: "Push a 26 MB script with a long line to 200 paths while other traffic runs"}
+	traffic := load.Peak
+	rateFlags(cmd, &traffic)
+	cmd.Flags().DurationVar(&traffic.Duration, "phase", 20*time.Second, "the length of each phase")
+	return onStage(cmd, "", func(ctx context.Context, stage *scenario.Stage) error { return stage.Minified(ctx, traffic) })
 }

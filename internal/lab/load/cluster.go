@@ -128,7 +128,7 @@ func (c *Cluster) attempt(ctx context.Context, g *gateway, token string, patienc
 			}
 		}()
 	}
-	server, err := client.New(client.Config{Server: g.url, Token: token, Transport: c.transport, RetryFor: -1})
+	server, err := client.New(client.Config{Server: g.url, Token: token, Transport: proxy{c.transport}, RetryFor: -1})
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/http"
 	"strings"
 	"time"
 
@@ -16,11 +17,49 @@ import (
 	"github.com/spur-search/spur/internal/search/text"
 )
 
-// flood is one connection of a user who sends the costliest requests without pause, and ignores Retry-After.
-// Each connection keeps to one kind, so that the slow kinds don't come to hold them all.
-func (p *Player) flood(ctx context.Context, random *rand.Rand, connection int) {
-	const user = "flooder" // No ordinary search is theirs, so limits on them spare the rest.
+// Flooders says whose a flood's connections are. No ordinary search is theirs, so limits on them spare the rest.
+type Flooders int
+
+const (
+	// OneUser has a token for each connection.
+	OneUser Flooders = iota
+	// ManyUsers have a connection each.
+	ManyUsers
+	// ManyAddresses have no token. The gateway must trust this machine as a proxy to tell them apart.
+	ManyAddresses
+)
+
+// asFlooder returns the token and the context for one connection's requests.
+func (p *Player) asFlooder(ctx context.Context, who Flooders, connection int) (context.Context, string, error) {
+	user := "flooder"
+	switch who {
+	case ManyAddresses:
+		return context.WithValue(ctx, addressKey{}, fmt.Sprintf("198.18.%d.%d", connection/256, connection%256)), "", nil
+	case ManyUsers:
+		user += fmt.Sprint(connection)
+	case OneUser:
+	}
 	token, err := p.Token(ctx, user)
+	return ctx, token, err
+}
+
+type addressKey struct{}
+
+// proxy forwards a request for the address that its context names, if any.
+type proxy struct{ http.RoundTripper }
+
+func (p proxy) RoundTrip(req *http.Request) (*http.Response, error) {
+	if address, ok := req.Context().Value(addressKey{}).(string); ok {
+		req = req.Clone(req.Context())
+		req.Header.Set("X-Forwarded-For", address)
+	}
+	return p.RoundTripper.RoundTrip(req)
+}
+
+// flood is one connection of a caller who sends the costliest requests without pause, and ignores Retry-After.
+// Each connection keeps to one kind, so that the slow kinds don't come to hold them all.
+func (p *Player) flood(ctx context.Context, random *rand.Rand, who Flooders, connection int) {
+	ctx, token, err := p.asFlooder(ctx, who, connection)
 	search := func(s Search) {
 		s.Token, s.Readable, s.Class = token, Stranger, ClassFlood
 		p.search(context.WithoutCancel(ctx), s, time.Now())

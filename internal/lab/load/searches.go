@@ -41,6 +41,9 @@ func (p *Player) As(user int, s Search) Search {
 func (p *Player) nextSearch(random *rand.Rand) Search {
 	c := p.Corpus
 	user := corpus.Zipf(random.Uint64(), c.Users())
+	if p.evenUsers {
+		user = random.IntN(c.Users())
+	}
 	repo, source := c.Repo(corpus.Zipf(random.Uint64(), c.Repos)), queries.FromCorpus(c)
 	var s Search
 	switch choice := random.IntN(100); {

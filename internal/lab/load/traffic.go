@@ -38,8 +38,29 @@ type Traffic struct {
 	WeakShare float64
 	// Flood is on how many connections one user sends costly requests of every kind without pause. Only part 0 does.
 	Flood int
+	// Flooders says whose those connections are, if not one user's.
+	Flooders Flooders
+	// EvenUsers has every user search as often as any other, so that all are light.
+	EvenUsers bool
+	// Burst multiplies the rates for a part of the time.
+	Burst Burst
 	// Saturate is how many clients send ordinary searches without pause, to find what a cluster can do.
 	Saturate int
+}
+
+// Burst is a time of more traffic, counted from the start.
+type Burst struct {
+	From, Until time.Duration
+	// Searches and Pushes are how many more there are for each usual one.
+	Searches, Pushes float64
+}
+
+// factor returns what a rate is multiplied by at some time, if the burst adds so many for each.
+func (b Burst) factor(at time.Duration, more float64) float64 {
+	if at < b.From || at >= b.Until {
+		return 1
+	}
+	return 1 + more
 }
 
 // Peak is a large code host's busiest hour.
@@ -55,6 +76,8 @@ type Player struct {
 	sampler  *queries.Sampler
 	popular  []queries.Query
 	tokens   []string // by user
+	// evenUsers is that of the traffic being played.
+	evenUsers bool
 
 	mu        sync.Mutex
 	busy      map[string]bool // what is being written
@@ -105,12 +128,13 @@ type event func(ctx context.Context, random *rand.Rand, due time.Time)
 // Play plays until the traffic's time is up or ctx ends, and then waits for the
 // requests in flight. It has one caller at a time.
 func (p *Player) Play(ctx context.Context, t Traffic) Run {
+	p.evenUsers = t.EvenUsers
 	start := time.Now().Add(leadTime)
 	ctx, cancel := context.WithDeadline(ctx, start.Add(t.Duration))
 	defer cancel()
 	searches := func(at time.Duration) float64 {
 		if t.RampTo == 0 {
-			return t.Searches
+			return t.Searches * t.Burst.factor(at, t.Burst.Searches)
 		}
 		return t.Searches + (t.RampTo-t.Searches)*at.Seconds()/t.Duration.Seconds()
 	}
@@ -121,11 +145,11 @@ func (p *Player) Play(ctx context.Context, t Traffic) Run {
 	}
 	play(ClassOrdinary, p.ordinarySearch, searches)
 	play(queries.RegexWeak, p.weakSearch, func(at time.Duration) float64 { return t.WeakShare * searches(at) })
-	play(ClassPush, p.push, func(time.Duration) float64 { return t.Pushes })
+	play(ClassPush, p.push, func(at time.Duration) float64 { return t.Pushes * t.Burst.factor(at, t.Burst.Pushes) })
 	play(ClassSettings, p.grantAndRevoke, func(time.Duration) float64 { return t.AccessChanges / 2 })
 	for i := 0; i < t.Flood && p.part.index == 0; i++ {
 		random := fork(p.random)
-		all.Go(func() { p.flood(ctx, random, i) })
+		all.Go(func() { p.flood(ctx, random, t.Flooders, i) })
 	}
 	for range t.Saturate {
 		random := fork(p.random)
