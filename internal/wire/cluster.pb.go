@@ -824,6 +824,8 @@ type GetRepoResponse struct {
 	// The bytes of all accepted pushes that are not yet published, less the largest
 	// one's, so that a single force-push holds back no other push.
 	PendingBytes uint64 `protobuf:"varint,6,opt,name=pending_bytes,json=pendingBytes,proto3" json:"pending_bytes,omitempty"`
+	// How many repositories have such a push.
+	PendingRepos uint32 `protobuf:"varint,80,opt,name=pending_repos,json=pendingRepos,proto3" json:"pending_repos,omitempty"`
 	// It has lost data, and is withheld at epoch.
 	Damaged bool `protobuf:"varint,20,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// It has lost data, and no accepted push will make up for that.
@@ -900,6 +902,13 @@ func (x *GetRepoResponse) GetLagSeconds() float64 {
 func (x *GetRepoResponse) GetPendingBytes() uint64 {
 	if x != nil {
 		return x.PendingBytes
+	}
+	return 0
+}
+
+func (x *GetRepoResponse) GetPendingRepos() uint32 {
+	if x != nil {
+		return x.PendingRepos
 	}
 	return 0
 }
@@ -3325,7 +3334,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0eGetRepoRequest\x123\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
-	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"\x8c\x02\n" +
+	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"\xb1\x02\n" +
 	"\x0fGetRepoResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04repo\x18\x02 \x01(\v2\n" +
@@ -3334,7 +3343,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04head\x18\x04 \x01(\x04R\x04head\x12\x1f\n" +
 	"\vlag_seconds\x18\x05 \x01(\x01R\n" +
 	"lagSeconds\x12#\n" +
-	"\rpending_bytes\x18\x06 \x01(\x04R\fpendingBytes\x12\x18\n" +
+	"\rpending_bytes\x18\x06 \x01(\x04R\fpendingBytes\x12#\n" +
+	"\rpending_repos\x18P \x01(\rR\fpendingRepos\x12\x18\n" +
 	"\adamaged\x18\x14 \x01(\bR\adamaged\x12&\n" +
 	"\x0fneeds_full_push\x18\x15 \x01(\bR\rneedsFullPush\"Z\n" +
 	"\x10ListReposRequest\x12\x1a\n" +

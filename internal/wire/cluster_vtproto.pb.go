@@ -820,6 +820,13 @@ func (m *GetRepoResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PendingRepos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingRepos))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.NeedsFullPush {
 		i--
 		if m.NeedsFullPush {
@@ -3471,6 +3478,9 @@ func (m *GetRepoResponse) SizeVT() (n int) {
 	}
 	if m.NeedsFullPush {
 		n += 3
+	}
+	if m.PendingRepos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PendingRepos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6544,6 +6554,25 @@ func (m *GetRepoResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsFullPush = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingRepos", wireType)
+			}
+			m.PendingRepos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PendingRepos |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -44,6 +44,12 @@ const (
 	backlogPerShard = 16 << 20
 	minBacklog      = 1 << 30
 	backlogPoll     = 500 * time.Millisecond
+
+	// calmBacklog is the repositories that have a push pending when the peak's pushes take a second to index.
+	// Each one beyond it delays every push by what a push is of that second, up to longestDelay.
+	calmBacklog  = 500
+	delayPerRepo = time.Second / calmBacklog
+	longestDelay = 5 * time.Second
 )
 
 func busy(format string, args ...any) error {
@@ -58,6 +64,16 @@ func acquire(ctx context.Context, budget *semaphore.Weighted, n int64, kind stri
 		return busy("this gateway is busy with other %s", kind)
 	}
 	return nil
+}
+
+// pace slows a push while shards are behind with earlier ones, so that a burst delays acknowledgements rather than
+// piling up. It refuses nothing, since an acknowledgement needs no shard to be up.
+func (p *push) pace(ctx context.Context) error {
+	excess := int(p.before.PendingRepos) - calmBacklog
+	if excess > 0 && !p.repeat {
+		wait.Sleep(ctx, min(longestDelay, time.Duration(excess)*delayPerRepo))
+	}
+	return ctx.Err()
 }
 
 // admit waits until a large push may go on. It must then end with holdOnly(0).

@@ -46,6 +46,7 @@ type cluster struct {
 	// What a test may change.
 	putError     error
 	shardsDown   bool
+	pendingRepos uint32
 	pendingBytes uint64
 }
 
@@ -85,6 +86,7 @@ func (c *cluster) GetRepo(_ context.Context, req *wire.GetRepoRequest) (*wire.Ge
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := &wire.GetRepoResponse{Cluster: &wire.Cluster{Id: "c", Shards: testShards}, Epoch: c.epoch, Head: c.epoch, PendingBytes: c.pendingBytes}
+	now.PendingRepos = c.pendingRepos
 	if repo := c.repos[req.GetName()]; repo != nil {
 		now.Repo = &wire.Repo{Id: repo.id, Acknowledged: repo.last}
 	}

@@ -118,6 +118,18 @@ func TestBacklogHoldsBackOnlyLargePushes(t *testing.T) {
 	})
 }
 
+func TestManyPendingPushesSlowEvenASmallOneAndRefuseNone(t *testing.T) {
+	for pending, delay := range map[uint32]time.Duration{calmBacklog: 0, 2 * calmBacklog: time.Second, 1_000_000: longestDelay} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t)
+			c.pendingRepos = pending
+			began := time.Now()
+			c.must(full("c1"), inline("a", "1"))
+			require.Equal(t, delay, time.Since(began))
+		})
+	}
+}
+
 func TestLargePushesShareABudgetOfMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)

@@ -90,6 +90,9 @@ func (p *push) run(ctx context.Context, lines *lineReader) (*wire.Result, error)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go p.pin(ctx)
+	if err := p.pace(ctx); err != nil {
+		return nil, err
+	}
 	p.out = p.in.newOutput(ctx, p.before)
 	defer p.out.close()
 
