@@ -95,6 +95,8 @@ type View struct {
 	User uint64 `protobuf:"fixed64,7,opt,name=user,proto3" json:"user,omitempty"`
 	// Runs behind interactive searches.
 	Background bool `protobuf:"varint,8,opt,name=background,proto3" json:"background,omitempty"`
+	// The caller is heavy, so even a brief request runs there.
+	Behind bool `protobuf:"varint,80,opt,name=behind,proto3" json:"behind,omitempty"`
 	// Repositories that count as unreadable at E, whatever their readers are. Sorted.
 	Withheld []uint32 `protobuf:"varint,9,rep,packed,name=withheld,proto3" json:"withheld,omitempty"`
 	// More of them: those that have lost data. They may be many, and are the same for all callers.
@@ -189,6 +191,13 @@ func (x *View) GetUser() uint64 {
 func (x *View) GetBackground() bool {
 	if x != nil {
 		return x.Background
+	}
+	return false
+}
+
+func (x *View) GetBehind() bool {
+	if x != nil {
+		return x.Behind
 	}
 	return false
 }
@@ -846,8 +855,9 @@ type Load struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its cores, in proportion to the part of its replicas that was asked.
 	Cores float64 `protobuf:"fixed64,2,opt,name=cores,proto3" json:"cores,omitempty"`
-	// How many tasks wait for each of its threads.
-	Queued float64 `protobuf:"fixed64,3,opt,name=queued,proto3" json:"queued,omitempty"`
+	// How long a request has lately waited before the process began on it, and how long work that runs behind has waited for a core.
+	FrontWaitUs  uint64 `protobuf:"varint,80,opt,name=front_wait_us,json=frontWaitUs,proto3" json:"front_wait_us,omitempty"`
+	BehindWaitUs uint64 `protobuf:"varint,81,opt,name=behind_wait_us,json=behindWaitUs,proto3" json:"behind_wait_us,omitempty"`
 	// How long it had the request.
 	HandlerUs     uint64 `protobuf:"varint,5,opt,name=handler_us,json=handlerUs,proto3" json:"handler_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -891,9 +901,16 @@ func (x *Load) GetCores() float64 {
 	return 0
 }
 
-func (x *Load) GetQueued() float64 {
+func (x *Load) GetFrontWaitUs() uint64 {
 	if x != nil {
-		return x.Queued
+		return x.FrontWaitUs
+	}
+	return 0
+}
+
+func (x *Load) GetBehindWaitUs() uint64 {
+	if x != nil {
+		return x.BehindWaitUs
 	}
 	return 0
 }
@@ -2460,7 +2477,7 @@ var File_search_proto protoreflect.FileDescriptor
 
 const file_search_proto_rawDesc = "" +
 	"\n" +
-	"\fsearch.proto\x12\x04spur\"\xfb\x02\n" +
+	"\fsearch.proto\x12\x04spur\"\x93\x03\n" +
 	"\x04View\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12#\n" +
 	"\rcontent_epoch\x18\x02 \x01(\x04R\fcontentEpoch\x12!\n" +
@@ -2471,7 +2488,8 @@ const file_search_proto_rawDesc = "" +
 	"\x04user\x18\a \x01(\x06R\x04user\x12\x1e\n" +
 	"\n" +
 	"background\x18\b \x01(\bR\n" +
-	"background\x12\x1a\n" +
+	"background\x12\x16\n" +
+	"\x06behind\x18P \x01(\bR\x06behind\x12\x1a\n" +
 	"\bwithheld\x18\t \x03(\rR\bwithheld\x12'\n" +
 	"\adamaged\x18\n" +
 	" \x01(\v2\r.spur.RepoSetR\adamaged\x12 \n" +
@@ -2545,10 +2563,11 @@ const file_search_proto_rawDesc = "" +
 	"\fremaining_us\x18\x03 \x01(\x04R\vremainingUs\x12\x19\n" +
 	"\bindex_ns\x18\v \x01(\x04R\aindexNs\x12#\n" +
 	"\rcontent_bytes\x18\x04 \x01(\x04R\fcontentBytes\x12\x17\n" +
-	"\abusy_us\x18\x05 \x01(\x04R\x06busyUs\"S\n" +
+	"\abusy_us\x18\x05 \x01(\x04R\x06busyUs\"\x85\x01\n" +
 	"\x04Load\x12\x14\n" +
-	"\x05cores\x18\x02 \x01(\x01R\x05cores\x12\x16\n" +
-	"\x06queued\x18\x03 \x01(\x01R\x06queued\x12\x1d\n" +
+	"\x05cores\x18\x02 \x01(\x01R\x05cores\x12\"\n" +
+	"\rfront_wait_us\x18P \x01(\x04R\vfrontWaitUs\x12$\n" +
+	"\x0ebehind_wait_us\x18Q \x01(\x04R\fbehindWaitUs\x12\x1d\n" +
 	"\n" +
 	"handler_us\x18\x05 \x01(\x04R\thandlerUs\"\x80\x01\n" +
 	"\x06Detail\x12\x1b\n" +

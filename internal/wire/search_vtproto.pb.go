@@ -50,6 +50,18 @@ func (m *View) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Behind {
+		i--
+		if m.Behind {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.History != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.History))
@@ -795,16 +807,24 @@ func (m *Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BehindWaitUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BehindWaitUs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.FrontWaitUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FrontWaitUs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.HandlerUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HandlerUs))
 		i--
 		dAtA[i] = 0x28
-	}
-	if m.Queued != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.Queued))))
-		i--
-		dAtA[i] = 0x19
 	}
 	if m.Cores != 0 {
 		i -= 8
@@ -2384,6 +2404,9 @@ func (m *View) SizeVT() (n int) {
 	if m.History != 0 {
 		n += 10
 	}
+	if m.Behind {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2635,11 +2658,14 @@ func (m *Load) SizeVT() (n int) {
 	if m.Cores != 0 {
 		n += 9
 	}
-	if m.Queued != 0 {
-		n += 9
-	}
 	if m.HandlerUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HandlerUs))
+	}
+	if m.FrontWaitUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FrontWaitUs))
+	}
+	if m.BehindWaitUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BehindWaitUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3642,6 +3668,26 @@ func (m *View) UnmarshalVT(dAtA []byte) error {
 			}
 			m.History = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Behind", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Behind = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5444,17 +5490,6 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Cores = float64(math.Float64frombits(v))
-		case 3:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Queued", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.Queued = float64(math.Float64frombits(v))
 		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HandlerUs", wireType)
@@ -5470,6 +5505,44 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HandlerUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FrontWaitUs", wireType)
+			}
+			m.FrontWaitUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FrontWaitUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BehindWaitUs", wireType)
+			}
+			m.BehindWaitUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BehindWaitUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

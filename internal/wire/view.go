@@ -22,3 +22,13 @@ func (v *View) WithSets(reader, ranker *Caller, damaged *RepoSet) *View {
 	other.Reader, other.Ranker, other.Damaged = reader, ranker, damaged
 	return other
 }
+
+// WithBehind returns v, or a view that shares every other field with it. Calls that are in flight may still read v.
+func (v *View) WithBehind(behind bool) *View {
+	if v.Behind == behind {
+		return v
+	}
+	other := v.WithSets(v.Reader, v.Ranker, v.Damaged)
+	other.Behind = behind
+	return other
+}

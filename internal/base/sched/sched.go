@@ -100,6 +100,18 @@ func (s *Scheduler) SetCores(cores int) {
 	s.cores = cores
 }
 
+// BehindWait returns how long the job that has waited longest behind has been waiting for a core.
+func (s *Scheduler) BehindWait() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, t := range s.waiting {
+		if t.lane == behind {
+			return time.Since(t.seen)
+		}
+	}
+	return 0
+}
+
 // The caller of each method below holds the lock.
 
 // join gives a turn its owner. Neither that nor the lane has saved anything up by being idle.

@@ -101,7 +101,7 @@ func TestAllOtherWorkGivesWayToABriefRequestWithinAStep(t *testing.T) {
 				turn := s.Begin(t.Context(), search)
 				time.Sleep(4 * time.Millisecond)
 				require.LessOrEqual(t, steps.Load()-before, int32(1))
-				require.Zero(t, turn.End())
+				turn.End()
 			}
 			require.Greater(t, steps.Load(), int32(100*3*time.Millisecond/step*9/10))
 			t.Cleanup(func() { time.Sleep(period) })
@@ -159,7 +159,11 @@ func TestAWaitEndsAtTheDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newForTest(1)
 		defer s.Begin(t.Context(), search).End()
-		turn := s.Begin(t.Context(), Job{Behind: true, Deadline: time.Now().Add(period / 2)})
-		require.Equal(t, period/2, turn.End())
+		deadline := time.Now().Add(period / 2)
+		turn := s.Begin(t.Context(), Job{Behind: true, Deadline: deadline})
+		require.Equal(t, deadline, time.Now())
+		require.Equal(t, period/2, s.BehindWait())
+		turn.End()
+		require.Zero(t, s.BehindWait())
 	})
 }

@@ -28,11 +28,10 @@ type Turn struct {
 	inFront bool
 	// resumed is when it last went back to work.
 	resumed time.Time
-	waited  time.Duration
 
 	// The scheduler's lock guards these. served is the time that it has had, and its slice ends when that is sliceEnds.
 	served, sliceEnds time.Duration
-	// seen is when it got its core, or last yielded.
+	// seen is when it joined the queue, got its core, or last yielded.
 	seen    time.Time
 	owner   *owner
 	hasCore bool
@@ -101,6 +100,7 @@ func (t *Turn) awaitCore() {
 		t.granted = make(chan struct{}, 1)
 		s.join(t)
 	}
+	t.seen = began
 	s.waiting = append(s.waiting, t)
 	s.dispatch(began)
 	hasCore := t.hasCore
@@ -117,7 +117,6 @@ func (t *Turn) awaitCore() {
 		}
 	}
 	t.resumed = time.Now()
-	t.waited += t.resumed.Sub(began)
 }
 
 // leave gives up the turn's place in front, on a core or in the queue. The caller holds the lock.
@@ -151,8 +150,8 @@ func (t *Turn) Rest(d time.Duration) {
 	wait.Sleep(t.ctx, d)
 }
 
-// End ends the job, and returns how long it waited for a core in all.
-func (t *Turn) End() (waited time.Duration) {
+// End ends the job.
+func (t *Turn) End() {
 	t.s.mu.Lock()
 	defer t.s.mu.Unlock()
 	t.stop()
@@ -162,5 +161,4 @@ func (t *Turn) End() (waited time.Duration) {
 			delete(t.s.lanes[t.lane].owners, t.job.Owner)
 		}
 	}
-	return t.waited
 }

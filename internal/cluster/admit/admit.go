@@ -1,8 +1,8 @@
-// Package admit is a gateway's one queue. Every request that takes much work or memory waits
-// here until there is room for it, and the caller who has used least goes first.
+// Package admit is a gateway's queue for searches, counts, exports and file views. Each step of
+// those waits here until there is room for it, and the caller who has used least goes first.
 //
-// A caller may use the whole cluster while nobody else wants it. Under contention, one who is over
-// their share waits until they are back under it. Waiting here costs nothing, whereas
+// A caller may use the whole cluster while nobody else wants it. A heavy caller's steps are marked, so that
+// shards do them on spare cores, and only a few are in flight. Waiting here costs nothing, whereas
 // work that waits on the shards uses up its time and is thrown away.
 package admit
 
@@ -14,19 +14,18 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/base/cost"
 )
 
 const (
 	// Memory is what the requests of one gateway may hold together. Its heap may be twice that.
 	Memory = 384 << 20
-	// backlog is how far ahead the cluster's cores may be booked with background work.
+	// backlog is how far ahead the cluster's cores may be booked with long steps.
 	backlog = time.Second
-	// contention is how long after a light caller's request the heavy ones keep to their shares.
+	// contention is how long after a light caller's request the heavy ones keep to their window.
 	contention = time.Second
 	// mostWaiting bounds the queue. It is about what arrives at three times a large gateway's capacity, in a search's patience.
 	mostWaiting = 8192
-	// recheck is how often those who wait are looked at, as usage fades by itself.
+	// recheck is how often those who wait are looked at, as limits rise by themselves.
 	recheck = 5 * time.Millisecond
 )
 
@@ -34,9 +33,9 @@ const (
 type Need struct {
 	// Work is in the time of one core. It is reserved until Settle. Zero asks for memory alone.
 	Work time.Duration
-	// Background says that the shards will do the work behind ordinary searches.
+	// Background says that the step is long, and that the shards will do it after ordinary searches.
 	Background bool
-	// Memory is in bytes. It is held until Leave or Release.
+	// Memory is in bytes. It is held until Leave.
 	Memory int64
 }
 
@@ -47,37 +46,27 @@ type Queue struct {
 	mu sync.Mutex
 	// cores is the cluster's, as last reported.
 	cores float64
-	limit concurrencyLimit
-	held  holdings
-	// usage is everyone's.
-	usage usage
+	// frontLimit and behindLimit bound the steps in flight.
+	frontLimit, behindLimit, tolerance limit
+	held                               holdings
 	// accounts holds the callers who have something in flight, or did lately. lines is those who are waiting.
 	accounts map[Caller]*account
-	lines    []*account
+	lines    [kindCount][]*account
 	waiting  int
 	swept    time.Time
-	// light is the last two callers who came with little recent usage.
-	light [2]visit
-	timer *time.Timer
+	// lightSeen is when a light caller last searched.
+	lightSeen time.Time
+	timer     *time.Timer
 	// charged is all the work that was settled.
 	charged time.Duration
 }
 
-// holdings is what is in flight, for one caller or for all.
-type holdings struct {
-	foreground int
-	background time.Duration
-	memory     int64
-}
-
-type visit struct {
-	caller Caller
-	at     time.Time
-}
-
 // New returns an empty queue. Until shards report, it takes this machine for the cluster.
 func New() *Queue {
-	return &Queue{names: newNames(), cores: float64(runtime.GOMAXPROCS(0)), limit: concurrencyLimit{count: maxInFlight}, accounts: map[Caller]*account{}}
+	return &Queue{
+		names: newNames(), cores: float64(runtime.GOMAXPROCS(0)), accounts: map[Caller]*account{},
+		frontLimit: newInFlightLimit(), behindLimit: newInFlightLimit(), tolerance: newTolerance(),
+	}
 }
 
 // Cores returns the number of cores that serve the cluster's shards.
@@ -101,99 +90,124 @@ func (q *Queue) State() State {
 	return State{Waiting: q.waiting, Memory: q.held.memory, Charged: q.charged}
 }
 
-// Report takes what shards said with an answer: the cluster's cores, and whether work is waiting
-// for them. Only that lowers the concurrency limit. A slow round trip doesn't, as the fault may be this gateway's own.
-func (q *Queue) Report(cores float64, overloaded bool) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.cores = cores
-	q.limit.report(overloaded, time.Now())
+// Load is what shard processes said with an answer.
+type Load struct {
+	// Cores is the cluster's.
+	Cores float64
+	// FrontWaits and BehindWaits say that such work waits long for a core in most of the processes.
+	FrontWaits, BehindWaits bool
 }
 
-// Overloaded reports whether work has lately been waiting for the cluster's cores most of the time.
+// Report takes a load. Only that lowers the limits. A slow round trip doesn't, as the fault may be this gateway's own.
+func (q *Queue) Report(load Load) {
+	now := time.Now()
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.cores = load.Cores
+	q.frontLimit.report(load.FrontWaits, now)
+	q.tolerance.report(load.FrontWaits, now)
+	q.behindLimit.report(load.BehindWaits, now)
+}
+
+// Overloaded reports whether brief requests have lately been waiting for the cluster's cores most of the time.
 func (q *Queue) Overloaded() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.limit.at(time.Now()) <= maxInFlight/2
+	return q.frontLimit.at(time.Now()) <= maxInFlight/2
 }
 
-// fits reports whether a caller's need can be met now. Of memory, background work and the concurrency limit,
-// a caller may hold as much as is left free. So there is always some for the next.
-func (q *Queue) fits(a *account, need Need, now time.Time) bool {
+func (q *Queue) policy(now time.Time) policy {
+	return policy{cores: q.cores, tolerance: q.tolerance.at(now)}
+}
+
+// judge gives a caller's need its kind.
+func (q *Queue) judge(a *account, need Need, now time.Time) step {
+	if need.Work == 0 {
+		return step{Need: need, kind: memoryOnly}
+	}
+	policy := q.policy(now)
+	s := step{Need: need, kind: front, heavy: policy.isHeavy(a.open(now), a.used(now))}
+	if !s.heavy {
+		a.lastInFront = now
+	}
 	switch {
-	case need.Memory > 0 && a.held.memory+need.Memory > Memory-q.held.memory:
-		return false
-	case need.Work == 0:
-		return true
-	// Background work needs a free place too, though it holds none. So in overload it waits its caller's turn.
-	case a.held.foreground >= q.limit.at(now)-q.held.foreground:
-		return false
 	case need.Background:
-		free := time.Duration(q.cores*float64(backlog)) - q.held.background
-		// A long step counts for as long as it runs.
-		used := max(a.background.cores(now), float64(a.held.background)/float64(usageWindow))
-		return a.held.background <= free && !q.overShare(a, used, now)
-	default:
-		return !q.overShare(a, a.foreground.cores(now), now)
+		s.kind = long
+	case s.heavy:
+		s.kind = behind
+	case policy.isLight(a.used(now)):
+		q.lightSeen = now
 	}
+	return s
 }
 
-// overShare reports whether a caller who uses so many cores must make room for others. What
-// those use comes out of the share, so that a flood doesn't take the last cores of a busy cluster.
-func (q *Queue) overShare(a *account, used float64, now time.Time) bool {
-	other := q.light[0]
-	if other.caller == a.caller {
-		other = q.light[1]
+// places is how many steps may be in flight, at one moment.
+type places struct {
+	front, behind int
+	// window replaces behind while light callers search.
+	window int
+}
+
+func (q *Queue) places(now time.Time) places {
+	p := places{front: int(q.frontLimit.at(now)), behind: int(q.behindLimit.at(now))}
+	p.window = p.behind
+	if now.Sub(q.lightSeen) < contention {
+		p.window = min(p.behind, q.policy(now).window())
 	}
-	if now.Sub(other.at) >= contention {
+	return p
+}
+
+// fits reports whether a caller's step can begin now. Of memory, long work and places,
+// a caller may hold as much as is left free. So there is always some for the next.
+func (q *Queue) fits(a *account, s step, p places) bool {
+	hasPlace := func(k kind, places int) bool { return a.held.steps[k] < places-q.held.steps[k] }
+	switch {
+	case s.Memory > 0 && a.held.memory+s.Memory > Memory-q.held.memory:
 		return false
+	case s.kind == memoryOnly:
+		return true
+	// Other steps need a free place in front too, though they hold none. So in overload they wait their caller's turn.
+	case !hasPlace(front, p.front):
+		return false
+	case s.kind == long && a.held.longWork > time.Duration(q.cores*float64(backlog))-q.held.longWork:
+		return false
+	case !s.heavy:
+		return true
+	// The first requests of a caller's own flood looked light, so only those that came later count.
+	case q.lightSeen.After(a.lastInFront):
+		return hasPlace(s.kind, p.window)
+	default:
+		return hasPlace(s.kind, p.behind)
 	}
-	return used > q.leastShare() && q.usage.cores(now) > q.share()
-}
-
-// share is in charged cores. An ordinary search is charged about half of what it takes, since work in the index isn't.
-func (q *Queue) share() float64 { return cost.Share(q.cores) / 2 }
-
-// leastShare is the cores that are left of a share however much others use.
-func (q *Queue) leastShare() float64 { return q.share() / 4 }
-
-// noteVisit remembers a light caller. Heavy ones don't hold each other back, or cores would lie idle.
-func (q *Queue) noteVisit(a *account, now time.Time) {
-	if a.cores(now) > q.leastShare()/2 || len(a.waiting) > 0 {
-		return
-	}
-	if q.light[0].caller != a.caller {
-		q.light[1] = q.light[0]
-	}
-	q.light[0] = visit{a.caller, now}
 }
 
 // dispatch admits all who fit, the caller with the least usage first.
 func (q *Queue) dispatch() {
 	now := time.Now()
-	for len(q.lines) > 0 {
+	for q.waiting > 0 {
 		next := q.next(now)
 		if next == nil {
 			q.dispatchLater()
 			return
 		}
 		q.dequeue(next)
-		next.ticket.take(next.need, now)
+		next.ticket.take(next.step, now)
 		close(next.admitted)
 	}
 }
 
-// next returns the waiter to admit, or nil. In overload thousands wait, so it looks at none until there is room.
+// next returns the waiter to admit, or nil. In overload thousands wait, so it looks at none until there is room, and then at the first of each line.
 func (q *Queue) next(now time.Time) (next *waiter) {
-	if q.held.foreground >= q.limit.at(now) {
+	places := q.places(now)
+	if q.held.steps[front] >= places.front {
 		return nil
 	}
-	for _, a := range q.lines {
-		if next != nil && a.cores(now) >= next.ticket.account.cores(now) {
-			continue
-		}
-		if i := slices.IndexFunc(a.waiting, func(w *waiter) bool { return q.fits(a, w.need, now) }); i >= 0 {
-			next = a.waiting[i]
+	for k, accounts := range q.lines {
+		for _, a := range accounts {
+			first := a.waiting[k][0]
+			if (next == nil || a.rank < next.ticket.account.rank) && q.fits(a, first.step, places) {
+				next = first
+			}
 		}
 	}
 	return next
@@ -211,40 +225,41 @@ func (q *Queue) dispatchLater() {
 	})
 }
 
-// waiter is a need that didn't fit.
+// waiter is a step that didn't fit.
 type waiter struct {
 	ticket   *Ticket
-	need     Need
+	step     step
 	admitted chan struct{}
 }
 
 // enqueue puts a request that has begun before its caller's new ones, so that its work isn't lost.
 func (q *Queue) enqueue(w *waiter) {
-	a := w.ticket.account
-	if len(a.waiting) == 0 {
-		q.lines = append(q.lines, a)
+	a, k := w.ticket.account, w.step.kind
+	line := a.waiting[k]
+	if len(line) == 0 {
+		q.lines[k] = append(q.lines[k], a)
 	}
-	place := len(a.waiting)
+	place := len(line)
 	if w.ticket.begun {
-		for place > 0 && !a.waiting[place-1].ticket.begun {
+		for place > 0 && !line[place-1].ticket.begun {
 			place--
 		}
 	}
-	a.waiting = slices.Insert(a.waiting, place, w)
+	a.waiting[k] = slices.Insert(line, place, w)
 	q.waiting++
 }
 
 // dequeue reports whether w was still waiting.
 func (q *Queue) dequeue(w *waiter) bool {
-	a := w.ticket.account
-	i := slices.Index(a.waiting, w)
+	a, k := w.ticket.account, w.step.kind
+	i := slices.Index(a.waiting[k], w)
 	if i < 0 {
 		return false
 	}
-	a.waiting = slices.Delete(a.waiting, i, i+1)
+	a.waiting[k] = slices.Delete(a.waiting[k], i, i+1)
 	q.waiting--
-	if len(a.waiting) == 0 {
-		q.lines = slices.DeleteFunc(q.lines, func(other *account) bool { return other == a })
+	if len(a.waiting[k]) == 0 {
+		q.lines[k] = slices.DeleteFunc(q.lines[k], func(other *account) bool { return other == a })
 	}
 	return true
 }
@@ -253,20 +268,18 @@ func (q *Queue) dequeue(w *waiter) bool {
 func (q *Queue) wait(ctx context.Context, t *Ticket, need Need) error {
 	now := time.Now()
 	q.mu.Lock()
-	if need.Work > 0 && !need.Background {
-		q.noteVisit(t.account, now)
-	}
-	// A request that fits while others wait goes through dispatch, which may put those first.
-	if len(q.lines) == 0 && q.fits(t.account, need, now) {
-		t.take(need, now)
+	s := q.judge(t.account, need, now)
+	// A step that fits while others of its kind wait goes through dispatch, which may put those first.
+	if len(q.lines[s.kind]) == 0 && q.fits(t.account, s, q.places(now)) {
+		t.take(s, now)
 		q.mu.Unlock()
 		return nil
 	}
-	if !t.begun && len(t.account.waiting) >= mostWaiting-q.waiting {
+	if !t.begun && t.account.waiters() >= mostWaiting-q.waiting {
 		defer q.mu.Unlock()
 		return t.account.refusal()
 	}
-	w := &waiter{t, need, make(chan struct{})}
+	w := &waiter{t, s, make(chan struct{})}
 	q.enqueue(w)
 	q.dispatch()
 	q.mu.Unlock()

@@ -27,7 +27,7 @@ func enter(t *testing.T, q *Queue, caller Caller, need Need) *Ticket {
 
 func withEightCores() *Queue {
 	q := New()
-	q.Report(8, false)
+	q.Report(Load{Cores: 8})
 	return q
 }
 
@@ -35,7 +35,7 @@ func withEightCores() *Queue {
 func report(q *Queue, overloaded bool, lasting time.Duration) {
 	for range lasting / (10 * time.Millisecond) {
 		time.Sleep(10 * time.Millisecond)
-		q.Report(q.Cores(), overloaded)
+		q.Report(Load{Cores: q.Cores(), FrontWaits: overloaded})
 	}
 }
 
@@ -83,13 +83,133 @@ func TestLimitRecoversWithoutReports(t *testing.T) {
 	})
 }
 
-func TestWhatOthersUseComesOutOfAShare(t *testing.T) {
-	for others, want := range map[int]float64{0: 3, 1: 2, 20: 1, 100: 0.5} {
+func TestALoneCallerGetsAllCores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := withEightCores()
+		use(t, q, "heavy", 8, 0)
+		require.InEpsilon(t, 8, use(t, q, "heavy", 8, 0), 0.2)
+	})
+}
+
+// isBehind reports whether a caller's next search would be.
+func isBehind(t *testing.T, q *Queue, caller Caller) bool {
+	ticket := enter(t, q, caller, brief)
+	defer ticket.Leave()
+	return ticket.Behind()
+}
+
+func TestACallerOverTheirShareGoesBehindAndDoesNotWait(t *testing.T) {
+	for cores, behind := range map[float64]bool{1.5: false, 3: true, 8: true} {
 		synctest.Test(t, func(t *testing.T) {
 			q := withEightCores()
-			use(t, q, "heavy", 3, others)
-			require.InEpsilon(t, want, use(t, q, "heavy", 3, others), 0.2, "beside %d others", others)
+			for range 5 {
+				require.InEpsilon(t, cores, use(t, q, "caller", cores, 20), 0.01)
+			}
+			require.Equal(t, behind, isBehind(t, q, "caller"), "at %v cores", cores)
+			require.False(t, isBehind(t, q, "0"))
+			time.Sleep(2 * usageMemory)
+			require.False(t, isBehind(t, q, "caller"))
 		})
+	}
+}
+
+// flood enters until a caller must wait, and returns how many of its steps are in front and behind.
+func flood(t *testing.T, q *Queue, caller Caller) (inFront, behind int) {
+	for range 200 {
+		ticket, err := try(t, q, caller, brief)
+		switch {
+		case err != nil:
+			return inFront, behind
+		case ticket.Behind():
+			behind++
+		default:
+			inFront++
+		}
+	}
+	return inFront, behind
+}
+
+func TestAFloodIsHeldBackOnlyWhileALightCallerSearches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := withEightCores()
+		inFront, behind := flood(t, q, "heavy")
+		require.Equal(t, []int{manyOpen, 200 - manyOpen}, []int{inFront, behind})
+		time.Sleep(time.Millisecond)
+		require.False(t, isBehind(t, q, "light"))
+		_, err := try(t, q, "heavy", brief)
+		require.Equal(t, errShareUsed, err)
+	})
+}
+
+func TestAFloodOfManyCallersSharesOneWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := withEightCores()
+		crowd := func(i int) Caller { return Caller(fmt.Sprint(i)) }
+		for i := range 2000 {
+			enter(t, q, crowd(i), Need{Work: 30 * time.Millisecond}).Leave()
+		}
+		require.False(t, isBehind(t, q, crowd(0)), "that is far under a share")
+		overload(q)
+		var places []*Ticket
+		for i := range 100 {
+			require.False(t, isBehind(t, q, Caller(fmt.Sprint("light", i))))
+			ticket, err := try(t, q, crowd(i), brief)
+			if err == nil {
+				require.True(t, ticket.Behind())
+				places = append(places, ticket)
+			}
+		}
+		require.Len(t, places, leastWindow)
+
+		time.Sleep(3 * time.Second)
+		require.False(t, isBehind(t, q, crowd(1999)), "the overload is over")
+	})
+}
+
+func TestHeavyCallersWaitHereWhenTheirWorkWaitsInTheShards(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := withEightCores()
+		for range 100 {
+			q.Report(Load{Cores: 8, BehindWaits: true})
+			time.Sleep(10 * time.Millisecond)
+		}
+		_, behind := flood(t, q, "heavy")
+		require.Equal(t, minInFlight/2, behind)
+		require.False(t, q.Overloaded())
+	})
+}
+
+func TestThePolicyAtEverySize(t *testing.T) {
+	// The clusters hold 1 GB, 60 GB and 20 TB. search is what an ordinary one is charged there.
+	for _, c := range []struct {
+		cores  float64
+		search time.Duration
+		share  float64
+		window int
+	}{
+		{8, 2 * time.Millisecond, 2, 8},
+		{32, 5 * time.Millisecond, 8, 32},
+		{4000, 400 * time.Millisecond, 62.5, 64},
+	} {
+		calm, overloaded := policy{c.cores, 1}, policy{c.cores, newTolerance().least}
+		perSecond := func(searches float64) float64 { return searches * c.search.Seconds() }
+		for name, test := range map[string]struct {
+			open                   int
+			used                   float64
+			whenCalm, whenOverload bool
+		}{
+			"a person":            {1, perSecond(1), false, false},
+			"an agent":            {8, perSecond(20), false, true},
+			"just within a share": {1, 0.99 * c.share, false, true},
+			"just over a share":   {1, 1.01 * c.share, true, true},
+			"a flood that begins": {200, 0, true, true},
+		} {
+			require.Equal(t, test.whenCalm, calm.isHeavy(test.open, test.used), "%s on %v cores", name, c.cores)
+			require.Equal(t, test.whenOverload, overloaded.isHeavy(test.open, test.used), "%s on %v overloaded cores", name, c.cores)
+		}
+		require.True(t, calm.isLight(perSecond(1)))
+		require.False(t, calm.isLight(c.share/2))
+		require.Equal(t, c.window, calm.window())
 	}
 }
 
@@ -116,14 +236,18 @@ func TestAPileOfOpenRequestsIsNoFlood(t *testing.T) {
 func TestACostlyRegexHoldsUpOnlyItsCallersOtherCostlyWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, costly := withEightCores(), Need{Work: 2 * time.Second, Background: true}
-		enter(t, q, "heavy", costly)
+		first := enter(t, q, "heavy", costly)
+		for range 2 {
+			enter(t, q, "heavy", costly)
+		}
 		enter(t, q, "light", brief).Leave()
 		for range 15 {
-			enter(t, q, "heavy", brief)
+			enter(t, q, "heavy", brief).Leave()
 		}
 		_, err := try(t, q, "heavy", costly)
 		require.Equal(t, errShareUsed, err)
-		time.Sleep(contention)
+		enter(t, q, "light", costly).Leave()
+		first.Leave()
 		enter(t, q, "heavy", costly)
 	})
 }
@@ -145,7 +269,8 @@ func TestOneCallerCannotHoldAllMemory(t *testing.T) {
 
 func TestInOverloadTheLeastServedGoesFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := withEightCores()
+		// So little work leaves every caller in front.
+		q, brief := withEightCores(), Need{Work: time.Microsecond}
 		overload(q)
 		var last *Ticket
 		for range minInFlight / 2 {

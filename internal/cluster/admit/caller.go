@@ -39,6 +39,11 @@ func (q *Queue) Caller(who *wire.Credentials) Caller {
 	return Caller("token:" + hex.EncodeToString(who.TokenHash[:min(8, len(who.TokenHash))]))
 }
 
+// Knows reports whether Caller can say whose a request is. Otherwise it must not queue yet, or each of a user's tokens would have a share.
+func (q *Queue) Knows(who *wire.Credentials) bool {
+	return len(who.GetTokenHash()) == 0 || q.names.Contains(string(who.TokenHash))
+}
+
 // Learn notes the user that the catalog found for a request's token, if it had one.
 func (q *Queue) Learn(who *wire.Credentials, user string) {
 	if hash := who.GetTokenHash(); len(hash) > 0 {

@@ -3,50 +3,36 @@ package admit
 import (
 	"context"
 	"maps"
-	"math"
 	"time"
 
 	"github.com/spur-search/spur/internal/base/cost"
 )
 
-// usageWindow is the time over which a caller's usage is averaged. It is also the burst that a caller may have.
-const usageWindow = 250 * time.Millisecond
+// kind says which limit a step counts against.
+type kind int
 
-// usage is work as of a time, with what is older counting for ever less.
-type usage struct {
-	work float64
-	asOf time.Time
+const (
+	memoryOnly kind = iota
+	front
+	// behind is a brief step of a heavy caller.
+	behind
+	// long steps have their own places, so that a costly regex doesn't hold up its caller's ordinary searches.
+	long
+	kindCount
+)
+
+// step is a need, as the queue has judged it on arrival.
+type step struct {
+	Need
+	kind  kind
+	heavy bool
 }
 
-// cores returns how many cores the work has lately kept busy.
-func (u *usage) cores(now time.Time) float64 {
-	if now.After(u.asOf) {
-		u.work *= math.Exp(-float64(now.Sub(u.asOf)) / float64(usageWindow))
-		u.asOf = now
-	}
-	return u.work / float64(usageWindow)
-}
-
-// add takes a negative amount too, to give back what was reserved and not used. It returns what it added.
-func (u *usage) add(work time.Duration, now time.Time) time.Duration {
-	before := u.cores(now) * float64(usageWindow)
-	u.work = max(0, before+float64(work))
-	return time.Duration(u.work - before)
-}
-
-// account is one caller's. The queue's lock guards it.
-type account struct {
-	caller  Caller
-	tickets int
-	left    time.Time
-	held    holdings
-	waiting []*waiter
-	// Each has a share of its own, so that a costly regex doesn't hold up the caller's ordinary searches.
-	foreground, background usage
-}
-
-func (a *account) cores(now time.Time) float64 {
-	return a.foreground.cores(now) + a.background.cores(now)
+// holdings is what is in flight, for one caller or for all.
+type holdings struct {
+	steps    [kindCount]int
+	longWork time.Duration
+	memory   int64
 }
 
 // Ticket is what one request holds. A request that works in steps, as an export does, calls
@@ -56,7 +42,7 @@ type Ticket struct {
 	account *account
 	begun   bool
 	// step is the last that began. Its Work is zero once it has ended.
-	step   Need
+	step   step
 	memory int64
 }
 
@@ -75,17 +61,18 @@ func (q *Queue) open(caller Caller) *account {
 	now := time.Now()
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	const forgotten = 20 * usageWindow
+	const forgotten = 5 * usageMemory
 	if now.Sub(q.swept) > forgotten {
 		q.swept = now
 		maps.DeleteFunc(q.accounts, func(_ Caller, a *account) bool { return a.tickets == 0 && now.Sub(a.left) > forgotten })
 	}
 	a := q.accounts[caller]
 	if a == nil {
-		a = &account{caller: caller}
+		a = newAccount()
 		q.accounts[caller] = a
 	}
 	a.tickets++
+	a.arrivals.add(1, now)
 	return a
 }
 
@@ -94,25 +81,20 @@ func (t *Ticket) Reserve(ctx context.Context, need Need) error {
 	return t.q.wait(ctx, t, need)
 }
 
-// take meets a need. The caller holds the lock.
-func (t *Ticket) take(need Need, now time.Time) {
-	t.begun = true
-	t.holdMemory(need.Memory)
-	if need.Work > 0 {
-		// A long step books no more than the caller's share of the backlog, which leaves room for others.
-		need.Work = min(need.Work, time.Duration(cost.Share(t.q.cores)*float64(backlog)))
-		t.step = need
-		t.holdStep(1)
-		t.charge(need.Work, now)
-	}
-}
+// Behind reports whether the last step is a heavy caller's, which shards do only on spare cores.
+func (t *Ticket) Behind() bool { return t.step.heavy }
 
-func (t *Ticket) charge(work time.Duration, now time.Time) {
-	own := &t.account.foreground
-	if t.step.Background {
-		own = &t.account.background
+// take begins a step. The caller holds the lock.
+func (t *Ticket) take(s step, now time.Time) {
+	t.begun = true
+	t.holdMemory(s.Memory)
+	if s.Work > 0 {
+		// A long step books no more than the caller's share of the backlog, which leaves room for others.
+		s.Work = min(s.Work, time.Duration(cost.Share(t.q.cores)*float64(backlog)))
+		t.step = s
+		t.holdStep(1)
+		t.account.charge(s.Work, now)
 	}
-	t.q.usage.add(own.add(work, now), now)
 }
 
 func (t *Ticket) holdMemory(bytes int64) {
@@ -124,10 +106,9 @@ func (t *Ticket) holdMemory(bytes int64) {
 // holdStep adds the ticket's step to what is in flight, or with a sign of -1 takes it out.
 func (t *Ticket) holdStep(sign int) {
 	for _, held := range []*holdings{&t.account.held, &t.q.held} {
-		if t.step.Background {
-			held.background += time.Duration(sign) * t.step.Work
-		} else {
-			held.foreground += sign
+		held.steps[t.step.kind] += sign
+		if t.step.kind == long {
+			held.longWork += time.Duration(sign) * t.step.Work
 		}
 	}
 }
@@ -138,7 +119,7 @@ func (t *Ticket) Settle(used time.Duration) {
 	t.q.mu.Lock()
 	defer t.q.mu.Unlock()
 	t.q.charged += used
-	t.charge(used-t.step.Work, time.Now())
+	t.account.charge(used-t.step.Work, time.Now())
 	t.endStep()
 	t.q.dispatch()
 }
@@ -148,14 +129,6 @@ func (t *Ticket) endStep() {
 		t.holdStep(-1)
 		t.step.Work = 0
 	}
-}
-
-// Release gives back some of the ticket's memory.
-func (t *Ticket) Release(bytes int64) {
-	t.q.mu.Lock()
-	defer t.q.mu.Unlock()
-	t.holdMemory(-min(bytes, t.memory))
-	t.q.dispatch()
 }
 
 // Leave ends the request. A step that wasn't settled costs what was reserved. Call it once.

@@ -51,7 +51,7 @@ func (s *Spread) plan(view *wire.View) plan {
 	if view.Background {
 		return plan{rotation: rotation, hedge: slowHedge}
 	}
-	return plan{rotation: rotation, hedge: s.Hedge, brief: true}
+	return plan{rotation: rotation, hedge: s.Hedge, brief: !view.Behind}
 }
 
 // Fetch implements Shards. A file may come twice.

@@ -25,9 +25,9 @@ type Found struct {
 	// Scans each say how far some of those shards were searched. Twins may both have scanned a shard.
 	Scans []*wire.SearchResponse
 	Work  *wire.Work
-	// Processes counts those that answered. Cores and Queued sum up their wire.Loads.
-	Processes     int
-	Cores, Queued float64
+	// Processes counts those that answered, and Loads holds what they said of their cores.
+	Processes int
+	Loads     []*wire.Load
 	// Slowest is the call that took longest.
 	Slowest Wait
 }
@@ -56,6 +56,7 @@ func (s *Spread) Search(ctx context.Context, req *wire.SearchRequest) *Found {
 		})
 	})
 	found := &Found{Work: &wire.Work{}, Processes: len(parts), Answered: make([]uint32, 0, len(req.Shards))}
+	found.Loads = make([]*wire.Load, 0, len(parts))
 	for _, part := range parts {
 		found.Answered = append(found.Answered, part.fresh...)
 		found.Scans = append(found.Scans, part.resp.List...)
@@ -63,8 +64,7 @@ func (s *Spread) Search(ctx context.Context, req *wire.SearchRequest) *Found {
 			found.Work.Add(scan.Work)
 		}
 		load := part.resp.Load
-		found.Cores += load.GetCores()
-		found.Queued += load.GetQueued()
+		found.Loads = append(found.Loads, load)
 
 		inside := time.Duration(load.GetHandlerUs()) * time.Microsecond
 		insideSeconds.Observe(inside.Seconds())

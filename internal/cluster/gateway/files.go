@@ -42,6 +42,13 @@ type view struct {
 // admitView waits for the caller's turn to read a tree. The request is charged at once, so that
 // waiting for the catalog or the store holds none of the cores.
 func (s *Server) admitView(c *call) (*admit.Ticket, error) {
+	if !s.cfg.Queue.Knows(c.caller) {
+		session, err := s.whoIs(c, c.caller)
+		if err != nil {
+			return nil, err
+		}
+		s.cfg.Queue.Learn(c.caller, session.User)
+	}
 	queueCtx, cancel := context.WithTimeout(c.r.Context(), viewTimeout)
 	defer cancel()
 	ticket, err := s.cfg.Queue.Enter(queueCtx, s.cfg.Queue.Caller(c.caller), admit.Need{Work: cost.Request, Memory: viewMemory})

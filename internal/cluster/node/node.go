@@ -80,6 +80,7 @@ type Node struct {
 	briefing   atomic.Pointer[wire.Briefing]
 	// progress fires when a replica has something new to report.
 	progress wait.Signal
+	probe    sched.Probe
 }
 
 // New returns a node that answers for no shard until Run has loaded it.
@@ -107,6 +108,11 @@ func (n *Node) Register(server grpc.ServiceRegistrar) {
 
 // Run hosts replicas until ctx ends.
 func (n *Node) Run(ctx context.Context) error {
+	stopProbe, err := n.probe.Start()
+	if err != nil {
+		return err
+	}
+	defer stopProbe()
 	var background sync.WaitGroup
 	defer background.Wait()
 	background.Go(func() { n.report(ctx) })

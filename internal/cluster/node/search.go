@@ -74,10 +74,7 @@ func sparingTheDisk(turn *sched.Turn, meter *disk.Meter) func(time.Duration) err
 
 // jobFor describes a view's work to the scheduler.
 func jobFor(view *wire.View) sched.Job {
-	if view.Background {
-		return sched.Job{Owner: view.User, Behind: true}
-	}
-	return sched.Job{Owner: view.User, Allowance: cost.Allowance}
+	return sched.Job{Owner: view.User, Allowance: cost.Allowance, Behind: view.Background || view.Behind}
 }
 
 // stopTime returns when to stop working on a request: after its budget, unless that is zero, and in time
@@ -98,7 +95,7 @@ func stopTime(ctx context.Context, budget time.Duration) time.Time {
 
 // Search implements wire.ShardsServer.
 func (n *Node) Search(ctx context.Context, req *wire.SearchRequest) (*wire.Scans, error) {
-	began, queued := time.Now(), sched.Queued()
+	began := time.Now()
 	job := jobFor(req.View)
 	if req.FurtherUs > 0 {
 		job.Allowance = 0
@@ -113,7 +110,10 @@ func (n *Node) Search(ctx context.Context, req *wire.SearchRequest) (*wire.Scans
 		resp.Answered = append(resp.Answered, scan.Answered...)
 	}
 	asked := float64(len(resp.Answered)) / float64(max(1, len(*n.hosted.Load())))
-	resp.Load = &wire.Load{Queued: queued, Cores: n.Cores * asked, HandlerUs: uint64(time.Since(began).Microseconds())}
+	resp.Load = &wire.Load{
+		Cores: n.Cores * asked, HandlerUs: uint64(time.Since(began).Microseconds()),
+		FrontWaitUs: uint64(n.probe.Wait().Microseconds()), BehindWaitUs: uint64(sched.Process.BehindWait().Microseconds()),
+	}
 	return resp, nil
 }
 

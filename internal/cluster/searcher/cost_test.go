@@ -3,6 +3,7 @@ package searcher
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/fanout"
@@ -40,7 +42,7 @@ func TestAnExportIsRefusedOnlyIfAShareCouldNotFinishItInAnHour(t *testing.T) {
 	// One caller has 62.5 cores for 2,000 shards, so an hour allows each shard 112 s.
 	for eachShard, refused := range map[time.Duration]bool{100 * time.Second: false, 125 * time.Second: true} {
 		shards, queue := &barren{newWorld(2000, 0), eachShard, map[uint32]bool{}}, admit.New()
-		queue.Report(4000, false)
+		queue.Report(admit.Load{Cores: 4000})
 		searcher := New(Config{Catalog: shards, Shards: shards, Queue: queue})
 		done, err := searcher.Export(t.Context(), nil, &api.ExportRequest{Query: `/\w{9}\d{9}/`}, nil)
 		require.Len(t, shards.asked, sampleShards)
@@ -62,7 +64,7 @@ func TestAFetchThatTimesOutInOverloadIsNoMissingShard(t *testing.T) {
 		w.beforeFetch = func() {
 			for range 95 {
 				time.Sleep(10 * time.Millisecond)
-				queue.Report(8, true)
+				queue.Report(admit.Load{Cores: 8, FrontWaits: true})
 			}
 			w.down[0] = true
 		}
@@ -98,4 +100,74 @@ func TestACountWaitsForAPausedShardAsLongAsItsTimeoutAllows(t *testing.T) {
 			require.Equal(t, []any{int64(shards), true, 0}, []any{counted.Files, counted.Exact, counted.Shards.Missing})
 		})
 	}
+}
+
+// costlyFiles is a world of files that all match, and each take over an allowance to read.
+type costlyFiles struct {
+	*world
+	perShard int
+	// spent is all the work that was done.
+	spent time.Duration
+}
+
+func (c *costlyFiles) Count(_ context.Context, req *wire.CountRequest) *wire.CountResponse {
+	const perFile = cost.Allowance * 5 / 4
+	files := uint64(req.Rate * float64(c.perShard*len(req.Shards)))
+	budget := max(cost.Allowance, time.Duration(req.BudgetUs)*time.Microsecond*time.Duration(len(req.Shards)))
+	needed := time.Duration(files) * perFile
+	c.spent += min(needed, budget)
+	resp := &wire.CountResponse{Answered: req.Shards, OutOfBudget: needed > budget, Work: &wire.Work{VerifiedBytes: uint64(min(needed, budget))}}
+	if !resp.OutOfBudget {
+		resp.Work.Candidates, resp.ExactUs = files, uint64(float64(needed.Microseconds())/req.Rate)
+		resp.Counts = []*wire.ShardCount{{Shard: req.Shards[0], Files: files}}
+	}
+	return resp
+}
+
+func TestACountOfCostlyFilesTriesNoExactCountInVain(t *testing.T) {
+	for _, shards := range []uint32{4, 2 * fewShards} {
+		w, queue := &costlyFiles{world: newWorld(shards, 0), perShard: 10_000}, admit.New()
+		queue.Report(admit.Load{Cores: 8})
+		counted, err := New(Config{Catalog: w, Shards: w, Queue: queue}).Count(t.Context(), nil, &api.CountRequest{Query: "needle", TimeoutMS: 10_000})
+		require.NoError(t, err)
+		require.InEpsilon(t, 10_000*int(shards), counted.Files, 0.1)
+		require.Less(t, w.spent, cost.Limit(8, int(shards), 5*time.Second), "on %d shards", shards)
+	}
+}
+
+// tokens is a world whose every token is one user's.
+type tokens struct {
+	*world
+	hold   chan struct{}
+	behind atomic.Int32
+}
+
+func (w *tokens) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.BeginResponse, error) {
+	begun, err := w.world.Begin(ctx, req)
+	begun.User = "flooder"
+	return begun, err
+}
+
+func (w *tokens) Search(_ context.Context, req *wire.SearchRequest) *fanout.Found {
+	if req.View.Behind {
+		w.behind.Add(1)
+	}
+	<-w.hold
+	return &fanout.Found{Work: &wire.Work{}}
+}
+
+func TestNewTokensOfOneUserAreOneCallerFromTheirFirstRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &tokens{world: newWorld(4, 0), hold: make(chan struct{})}
+		defer close(w.hold)
+		searcher := New(Config{Catalog: w, Shards: w, Queue: admit.New()})
+		for i := range byte(100) {
+			go func() {
+				request := &api.SearchRequest{Query: "needle", Limit: 20, TimeoutMS: 1000}
+				_, _ = searcher.Search(t.Context(), &wire.Credentials{TokenHash: []byte{i}}, request, &blobList{})
+			}()
+			synctest.Wait()
+		}
+		require.Greater(t, w.behind.Load(), int32(80))
+	})
 }

@@ -20,6 +20,8 @@ const (
 	// A sample that doesn't fit its budget is made smaller by rateStep. At leastRate, it has a few of the largest cluster's locations.
 	rateStep  = 16
 	leastRate = 1.0 / (1 << 32)
+	// A sample that has read under fewestFiles says too little of what the whole would cost. It grows by growthStep.
+	fewestFiles, growthStep = 8, 4
 	// exactShare is the part of the timeout that an exact count may be expected to take.
 	exactShare = 0.5
 	// leastCount is how long shards may work on a first round, however short the timeout is.
@@ -77,17 +79,13 @@ func (r round) rateFor(hits int, budget time.Duration) float64 {
 
 // Count answers a request whose defaults are filled in.
 func (s *Searcher) Count(ctx context.Context, who *wire.Credentials, req *api.CountRequest) (*api.CountResponse, error) {
-	d, err := s.enter(ctx, who, time.Duration(req.TimeoutMS)*time.Millisecond, admit.Need{Work: cost.Request + cost.Allowance})
-	if err != nil {
-		return nil, err
-	}
+	d := s.newDriver(ctx, time.Duration(req.TimeoutMS)*time.Millisecond)
 	defer d.leave()
-	d.charged = cost.Request
-	c := &count{driver: d, by: groupings[req.By]}
-	c.job, err = s.start(ctx, &wire.BeginRequest{Credentials: who, Query: req.Query})
+	j, err := s.enterAndStart(d, &wire.BeginRequest{Credentials: who, Query: req.Query}, admit.Need{Work: cost.Request + cost.Allowance})
 	if err != nil {
 		return nil, err
 	}
+	c := &count{job: j, driver: d, by: groupings[req.By]}
 	best, err := c.run()
 	if err != nil {
 		return nil, err
@@ -140,6 +138,9 @@ func (c *count) firstRound() (round, error) {
 		shards = c.sample()
 	}
 	trial, err := c.shrinkToFit(1, func(rate float64) (round, error) { return c.ask(shards, rate, 0, leastCount) })
+	if err == nil {
+		trial, err = c.growUntilTelling(shards, trial)
+	}
 	if err != nil || len(shards) == len(c.shards) {
 		return trial, err
 	}
@@ -151,6 +152,23 @@ func (c *count) firstRound() (round, error) {
 	return c.shrinkToFit(rate, func(rate float64) (round, error) {
 		return c.askAll(rate, trial.sampleCost(rate), max(leastCount, c.timeToWork()*2/3))
 	})
+}
+
+// growUntilTelling enlarges a trial that fitted its allowance only by reading next to nothing, as happens where one file
+// takes about as much. It would make an exact count look free.
+func (c *count) growUntilTelling(shards []uint32, trial round) (round, error) {
+	for trial.rate < 1 && trial.Work.GetCandidates() < fewestFiles && c.timeToWork() > c.timeout/2 {
+		expected := growthStep * max(cost.Allowance, cost.Charged(trial.Work))
+		if c.reserve(c.needFor(expected)) != nil {
+			break
+		}
+		larger, err := c.ask(shards, min(1, growthStep*trial.rate), 4*c.affordable(), c.timeToWork()/4)
+		if err != nil || larger.OutOfBudget || len(larger.Answered) < len(trial.Answered) {
+			break
+		}
+		trial = larger
+	}
+	return trial, c.ctx.Err()
 }
 
 // shrinkToFit asks for ever smaller samples, until one is within its budget.
@@ -185,7 +203,7 @@ func (c *count) askAll(rate float64, expected, within time.Duration) (round, err
 func (c *count) ask(shards []uint32, rate float64, budget, within time.Duration) (round, error) {
 	parts := max(1, len(shards))
 	resp, _, err := roundTrip(c.driver, inHits, shards, c.Shards.Count, &wire.CountRequest{
-		View: c.begin.View, Shards: shards, By: c.by, Rate: rate, GroupsPerShard: uint32(mostGroups / parts),
+		View: c.mark(c.begin.View), Shards: shards, By: c.by, Rate: rate, GroupsPerShard: uint32(mostGroups / parts),
 		BudgetUs: uint64(budget.Microseconds()) / uint64(parts), BudgetMs: milliseconds32(within),
 	})
 	scale := float64(max(1, len(c.shards))) / float64(max(1, len(resp.Answered)))

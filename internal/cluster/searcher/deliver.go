@@ -182,7 +182,7 @@ func (p *page) fetch(wants []*wire.Want, room int) (*wire.FetchResponse, error) 
 		p.gaps.outOfBudget = true
 		return &wire.FetchResponse{OutOfBudget: true}, err
 	}
-	req := &wire.FetchRequest{View: p.begin.View, Wants: wants, Detail: p.detail, MaxBytes: uint32(room)}
+	req := &wire.FetchRequest{View: p.mark(p.begin.View), Wants: wants, Detail: p.detail, MaxBytes: uint32(room)}
 	resp, missing, err := roundTrip(p.driver, inLines, wire.ShardsOf(wants), p.Shards.Fetch, req)
 	switch {
 	case errors.Is(err, admit.ErrOverloaded) && p.out.Size() > 0:

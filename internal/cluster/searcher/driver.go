@@ -38,17 +38,42 @@ type driver struct {
 	stages           stages
 }
 
-// enter waits for a request's first step, for up to half of its timeout. The request must then leave.
-func (s *Searcher) enter(ctx context.Context, who *wire.Credentials, timeout time.Duration, need admit.Need) (*driver, error) {
+// newDriver starts a request's clock. The request must leave.
+func (s *Searcher) newDriver(ctx context.Context, timeout time.Duration) *driver {
 	d := &driver{ctx: ctx, queue: s.Queue}
 	d.renew(timeout)
-	defer d.stages.time(inQueue)()
-	queueCtx, cancel := d.queueContext()
-	defer cancel()
-	var err error
-	d.ticket, err = s.Queue.Enter(queueCtx, s.Queue.Caller(who), need)
-	return d, err
+	return d
 }
+
+// enter waits for the request's first step, for up to half of the time that is left.
+func (d *driver) enter(who *wire.Credentials, need admit.Need) (err error) {
+	defer d.stages.time(inQueue)()
+	ctx, cancel := d.queueContext()
+	defer cancel()
+	d.ticket, err = d.queue.Enter(ctx, d.queue.Caller(who), need)
+	return err
+}
+
+// enterAndStart waits for the request's first step, and reads its snapshot. A request waits first, so that one which is
+// refused has cost nothing. But that read is what names a new token's user, so a token's first request makes it first.
+func (s *Searcher) enterAndStart(d *driver, req *wire.BeginRequest, need admit.Need) (*job, error) {
+	if s.Queue.Knows(req.Credentials) {
+		if err := d.enter(req.Credentials, need); err != nil {
+			return nil, err
+		}
+	}
+	d.charged = cost.Request
+	stop := d.stages.time(inBegin)
+	j, err := s.start(d.ctx, req)
+	stop()
+	if err != nil || d.ticket != nil {
+		return j, err
+	}
+	return j, d.enter(req.Credentials, need)
+}
+
+// mark returns the view to send in the step in progress.
+func (d *driver) mark(view *wire.View) *wire.View { return view.WithBehind(d.ticket.Behind()) }
 
 // renew gives the request a new deadline, for a step that isn't bound by the first.
 func (d *driver) renew(timeout time.Duration) {
@@ -76,6 +101,9 @@ func (d *driver) settle() {
 }
 
 func (d *driver) leave() {
+	if d.ticket == nil {
+		return
+	}
 	d.settle()
 	d.ticket.Leave()
 }
@@ -95,7 +123,7 @@ type answer interface {
 }
 
 // roundTrip sends a request to some shards, and charges for their work. It returns those that are missing.
-// If they were waited for to the end during overload they are only busy, and it returns admit.ErrOverloaded.
+// If they were waited for to the end during overload, or with work that runs behind, they are only busy, and it returns admit.ErrOverloaded.
 func roundTrip[Req any, A answer](d *driver, in stage, asked []uint32, send func(context.Context, Req) A, req Req) (A, *roaring.Bitmap, error) {
 	defer d.stages.time(in)()
 	ctx, cancel := context.WithTimeout(d.ctx, max(d.timeToWork()+fanout.WayBack, leastRound))
@@ -107,7 +135,7 @@ func roundTrip[Req any, A answer](d *driver, in stage, asked []uint32, send func
 		return resp, nil, err
 	}
 	missing := unheard(asked, resp.GetAnswered())
-	if !missing.IsEmpty() && ctx.Err() != nil && d.queue.Overloaded() {
+	if !missing.IsEmpty() && ctx.Err() != nil && (d.ticket.Behind() || d.queue.Overloaded()) {
 		return resp, nil, admit.ErrOverloaded
 	}
 	return resp, missing, nil

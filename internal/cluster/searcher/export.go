@@ -74,14 +74,11 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.E
 	if err != nil {
 		return nil, err
 	}
-	memory, err := s.enter(ctx, who, 2*exportWait, admit.Need{Memory: exportMemory})
-	if err != nil {
-		return nil, err
-	}
-	defer memory.leave()
 	ctx, cancel := context.WithDeadline(ctx, deadline.Add(exportGrace))
 	defer cancel()
-	j, err := s.start(ctx, &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: state.Search.Epoch})
+	memory := s.newDriver(ctx, 2*exportWait)
+	defer memory.leave()
+	j, err := s.enterAndStart(memory, &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: state.Search.Epoch}, admit.Need{Memory: exportMemory})
 	if err != nil {
 		return nil, err
 	}

@@ -26,7 +26,8 @@ const trialHits = 100
 // takeTurn waits in the gateway's queue for one step, which then has so long. No turn is held while the client reads.
 func (e *export) takeTurn(ctx context.Context, expected, timeout time.Duration) (*driver, error) {
 	const endless = 2 * limits.ExportAge // Only the export's own deadline ends the wait.
-	turn, err := e.enter(ctx, e.caller, endless, admit.Need{Work: expected, Background: true})
+	turn := e.newDriver(ctx, endless)
+	err := turn.enter(e.caller, admit.Need{Work: expected, Background: true})
 	turn.renew(timeout)
 	return turn, err
 }

@@ -52,15 +52,12 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 	lines := req.Limit * (req.MaxLocations + req.MaxLines*(1+2*req.Context))
 	work := cost.Request + cost.Lookups(len(req.Query), 0) + time.Duration(req.Limit)*workPerFile
 	need := admit.Need{Work: work, Memory: min(pageMemory, int64(lines)*memoryPerLine)}
-	if p.driver, err = s.enter(ctx, who, time.Duration(req.TimeoutMS)*time.Millisecond, need); err != nil {
-		return nil, err
-	}
+	p.driver = s.newDriver(ctx, time.Duration(req.TimeoutMS)*time.Millisecond)
 	defer p.leave()
-	defer s.observe(p, who)
-	p.charged = cost.Request
-	stop := p.stages.time(inBegin)
-	p.job, err = s.start(ctx, &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: cursor.Epoch})
-	stop()
+	p.job, err = s.enterAndStart(p.driver, &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: cursor.Epoch}, need)
+	if p.ticket != nil {
+		defer s.observe(p, who)
+	}
 	if err != nil {
 		return nil, err
 	}

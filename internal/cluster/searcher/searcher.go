@@ -15,7 +15,6 @@ import (
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/cost"
-	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/search/advice"
@@ -29,8 +28,8 @@ const (
 	catalogTimeout = 2 * time.Second
 	lookupTimeout  = 3 * time.Second
 	digestTimeout  = 5 * time.Minute
-	// overloadedAt is the goroutines waiting for each thread from which more requests only make all slower.
-	overloadedAt = 2
+	// longWait is the wait for a shard's core from which more requests only make all slower. It is a few allowances.
+	longWait = 10 * time.Millisecond
 )
 
 // Catalog is what a search needs of a catalogclient.Client.
@@ -119,22 +118,34 @@ func (j *job) lose(shards *roaring.Bitmap) {
 
 // scan makes a round trip of a search or an export.
 func (j *job) scan(d *driver, in stage, req *wire.SearchRequest) (*fanout.Found, *roaring.Bitmap, error) {
-	req.View = j.begin.View
+	req.View = d.mark(j.begin.View)
 	found, missing, err := roundTrip(d, in, req.Shards, j.Shards.Search, req)
 	d.charged += time.Duration(found.Processes)*cost.Call + cost.Lookups(len(req.View.Query), len(req.Shards))
 	j.report(found)
 	return found, missing, err
 }
 
-// report tells the gateway's queue what the shards said of their cores. The gateway's own threads count too.
+// report tells the gateway's queue what the shards said of their cores. A few slow processes aren't an overloaded cluster.
 func (j *job) report(found *fanout.Found) {
-	if found.Cores == 0 || len(found.Answered) == 0 {
+	var cores float64
+	var frontWaits, behindWaits int
+	for _, load := range found.Loads {
+		cores += load.GetCores()
+		if load.GetFrontWaitUs() >= uint64(longWait.Microseconds()) {
+			frontWaits++
+		}
+		if load.GetFrontWaitUs()+load.GetBehindWaitUs() >= uint64(longWait.Microseconds()) {
+			behindWaits++
+		}
+	}
+	if cores == 0 || len(found.Answered) == 0 {
 		return
 	}
 	cluster := j.begin.Cluster
-	cores := found.Cores / float64(len(found.Answered)) * float64(cluster.Shards*cluster.Replicas)
-	queued := max(found.Queued/float64(found.Processes), sched.Queued())
-	j.Queue.Report(cores, queued >= overloadedAt)
+	j.Queue.Report(admit.Load{
+		Cores:      cores / float64(len(found.Answered)) * float64(cluster.Shards*cluster.Replicas),
+		FrontWaits: 2*frontWaits >= len(found.Loads), BehindWaits: 2*behindWaits >= len(found.Loads),
+	})
 }
 
 func (j *job) want(id []byte) *wire.Want {

@@ -35,11 +35,11 @@ type Text struct {
 // ReadText passes each the text a piece at a time, and at least once. The last piece has More unset.
 // The caller has checked that who may read it.
 func (s *Searcher) ReadText(ctx context.Context, who *wire.Credentials, text Text, each func(*wire.Found) error) error {
-	d, err := s.enter(ctx, who, textTimeout, admit.Need{Work: cost.Request, Memory: pageMemory})
-	if err != nil {
+	d := s.newDriver(ctx, textTimeout)
+	defer d.leave()
+	if err := d.enter(who, admit.Need{Work: cost.Request, Memory: pageMemory}); err != nil {
 		return err
 	}
-	defer d.leave()
 
 	cutter := &textCutter{FileRange: text.FileRange, line: max(1, text.StartLine)}
 	size := uint32(pieceBytes)
@@ -53,7 +53,7 @@ func (s *Searcher) ReadText(ctx context.Context, who *wire.Credentials, text Tex
 		}
 		resp, _, err := roundTrip(d, inLines, []uint32{want.Shard}, s.Shards.Lookup, &wire.LookupRequest{
 			History: text.Cluster.History(), Epoch: text.Epoch,
-			Wants: []*wire.Want{want}, Text: true, MaxBytes: size, User: s.Queue.Caller(who).ID(), Background: background,
+			Wants: []*wire.Want{want}, Text: true, MaxBytes: size, User: s.Queue.Caller(who).ID(), Background: background || d.ticket.Behind(),
 		})
 		if err != nil {
 			return err
