@@ -140,7 +140,7 @@ func (r *Run) WithPath(q *segment.Query, scratch *segment.Scratch) segment.Itera
 }
 
 // All returns every position.
-func (r *Run) All() segment.Iterator { return &intervals{bounds: []uint32{0, r.Positions()}} }
+func (r *Run) All() segment.Iterator { return segment.Below(r.Positions()) }
 
 // List is increasing numbers. A pointer to one is a segment.Iterator, which uses it up.
 type List []uint32

@@ -64,8 +64,9 @@ func (s *scan) postpone(until Rank, expand func()) {
 
 // addStreams queues a source whose blobs are in a class or a later one.
 func (s *scan) addStreams(src source, class rank.Class, private bool) {
-	for _, st := range s.cut(src, class, private) {
-		s.enqueue(entry{key: st.key(), stream: st})
+	streams := s.cut(src, class, private)
+	for i := range streams {
+		s.enqueue(entry{key: streams[i].key(), stream: &streams[i]})
 	}
 	content, ok := src.(*contentSource)
 	if !ok || s.unranked && private { // That walks every partition, in no order of tiers.
@@ -117,19 +118,19 @@ func (s *scan) gather(src source, class rank.Class, private bool) bool {
 }
 
 // whole returns a stream over all of a source, in no order of keys. It lasts until the next call.
-func (r *request) whole(src source, private bool) stream {
+func (s *scan) whole(src source, private bool) stream {
 	if content, ok := src.(*contentSource); ok && len(content.Promoted) > 0 {
 		private = true // A doc in a private partition may have become public.
 	}
-	pieces := r.pieces[:0]
-	for in := range src.partitions(private) {
+	pieces := s.pieces[:0]
+	for _, in := range s.partitionsOf(src, private) {
 		if last := len(pieces) - 1; last >= 0 && pieces[last].to == in.first {
 			pieces[last].to = in.end
 		} else {
 			pieces = append(pieces, piece{from: in.first, to: in.end})
 		}
 	}
-	r.pieces = pieces
+	s.pieces = pieces
 	return stream{source: src, pieces: pieces}
 }
 

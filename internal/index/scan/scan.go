@@ -20,6 +20,7 @@ type scan struct {
 	// few is how many candidates of one source are gathered.
 	few      int
 	gathered []entry // scratch space
+	space    *streamSpace
 }
 
 // newScan returns a scan that is likely to stop after so many hits.
@@ -38,6 +39,8 @@ func (r *request) newScan(w window, hits int) scan {
 // each calls visit once for each key at which there is a candidate, until that says to stop or the request has an
 // error. It returns the key at which it stopped, or the window's end.
 func (s *scan) each(shards []*shardView, visit func(entry) (stop bool)) key {
+	s.space = streamSpaces.Get().(*streamSpace)
+	defer s.space.release()
 	for _, shard := range shards {
 		s.reading = shard
 		if s.from.before(s.to) && s.spend(costOfSeek) {

@@ -1,8 +1,6 @@
 package scan
 
 import (
-	"iter"
-
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/segment"
@@ -11,9 +9,9 @@ import (
 
 // source is the candidates in a segment or a run. Either is a list of blobs, divided into partitions.
 type source interface {
-	// partitions yields them in the list's order. Unless private is set, their tiers are
+	// appendPartitions appends them in the list's order. Unless private is set, their tiers are
 	// bounds for public locations only, and those that have none are left out.
-	partitions(private bool) iter.Seq[partition]
+	appendPartitions(dst []partition, private bool) []partition
 	// seek returns a partition's first blob whose id is not less than id, or its end.
 	seek(in partition, id blob.ID) uint32
 	id(n uint32) blob.ID
@@ -59,15 +57,13 @@ func (r *request) newContentSource(index int, docs func(*cursors) segment.Iterat
 	return s
 }
 
-func (s *contentSource) partitions(private bool) iter.Seq[partition] {
-	return func(yield func(partition) bool) {
-		for _, t := range s.Tiers() {
-			tier := s.bound(t.Number, private)
-			if tier < locations.Tiers && !yield(partition{t.First, t.End, tier}) {
-				return
-			}
+func (s *contentSource) appendPartitions(dst []partition, private bool) []partition {
+	for _, t := range s.Tiers() {
+		if tier := s.bound(t.Number, private); tier < locations.Tiers {
+			dst = append(dst, partition{t.First, t.End, tier})
 		}
 	}
+	return dst
 }
 
 func (s *contentSource) seek(in partition, id blob.ID) uint32 { return s.SeekID(in.first, in.end, id) }
@@ -82,7 +78,7 @@ func (s *contentSource) estimate() int {
 }
 
 func (s *contentSource) open() pass {
-	if s.opened {
+	if _, keepsNoPlace := s.first.docs.(*cursor); s.opened && !keepsNoPlace {
 		return &contentPass{s.first.own, s.docs(s.first.own)}
 	}
 	s.opened = true
@@ -148,15 +144,14 @@ func (r *request) locationsWhere(e *query.Expr, in *locations.Run, unused []segm
 	})
 }
 
-func (s *locationSource) partitions(private bool) iter.Seq[partition] {
-	return func(yield func(partition) bool) {
-		for tier := range locations.Tiers {
-			first, end := s.InTier(tier)
-			if first < end && (private || !locations.Private.Has(tier)) && !yield(partition{first, end, tier}) {
-				return
-			}
+func (s *locationSource) appendPartitions(dst []partition, private bool) []partition {
+	for tier := range locations.Tiers {
+		first, end := s.InTier(tier)
+		if first < end && (private || !locations.Private.Has(tier)) {
+			dst = append(dst, partition{first, end, tier})
 		}
 	}
+	return dst
 }
 
 func (s *locationSource) seek(in partition, id blob.ID) uint32 {

@@ -1,6 +1,9 @@
 package scan
 
 import (
+	"sync"
+
+	"github.com/spur-search/spur/internal/index/arena"
 	"github.com/spur-search/spur/internal/search/rank"
 )
 
@@ -64,29 +67,60 @@ func (s *stream) enterPiece() bool {
 // A later page must also look at the partitions before the one that it starts in, since their
 // blobs may rank worse than their bounds. But it reads only the range of ids that it covers, so it
 // costs about as much as a first page.
-func (w *window) cut(src source, class rank.Class, private bool) (streams []*stream) {
-	var last *stream
+func (s *scan) cut(src source, class rank.Class, private bool) []stream {
+	pieces := s.space.piecesOfSource[:0]
 	add := func(p piece) {
-		if p.rank == w.to.rank {
-			p.to = min(p.to, src.seek(p.partition, w.to.id))
+		if p.rank == s.to.rank {
+			p.to = min(p.to, src.seek(p.partition, s.to.id))
 		}
-		if p.rank > w.to.rank || p.from >= p.to {
-			return
+		if p.rank <= s.to.rank && p.from < p.to {
+			pieces = append(pieces, p)
 		}
-		if last == nil || last.pieces[len(last.pieces)-1].rank >= p.rank {
-			last = &stream{source: src, at: p.from}
-			streams = append(streams, last)
-		}
-		last.pieces = append(last.pieces, p)
 	}
-	for whole := range src.partitions(private) {
-		if bound := RankOf(class, whole.tier); !w.unranked && bound > w.from.rank {
+	for _, whole := range s.partitionsOf(src, private) {
+		if bound := RankOf(class, whole.tier); !s.unranked && bound > s.from.rank {
 			add(piece{whole, whole.first, whole.end, bound})
 			continue
 		}
-		split := src.seek(whole, w.from.id)
-		add(piece{whole, whole.first, split, w.from.rank + 1})
-		add(piece{whole, split, whole.end, w.from.rank})
+		split := src.seek(whole, s.from.id)
+		add(piece{whole, whole.first, split, s.from.rank + 1})
+		add(piece{whole, split, whole.end, s.from.rank})
 	}
-	return streams
+	s.space.piecesOfSource = pieces
+	streams := s.space.streamsOfSource[:0]
+	for rest := s.space.pieces.Clone(pieces); len(rest) > 0; {
+		rising := 1
+		for rising < len(rest) && rest[rising].rank > rest[rising-1].rank {
+			rising++
+		}
+		streams = append(streams, stream{source: src, pieces: rest[:rising], at: rest[0].from})
+		rest = rest[rising:]
+	}
+	s.space.streamsOfSource = streams
+	return s.space.streams.Clone(streams)
+}
+
+// partitionsOf returns a source's, which last until the next call.
+func (s *scan) partitionsOf(src source, private bool) []partition {
+	s.space.partitions = src.appendPartitions(s.space.partitions[:0], private)
+	return s.space.partitions
+}
+
+// streamSpace is the memory of one scan's streams, which is used again for another's.
+type streamSpace struct {
+	streams arena.Arena[stream]
+	pieces  arena.Arena[piece]
+	// These are scratch space for one source.
+	partitions      []partition
+	piecesOfSource  []piece
+	streamsOfSource []stream
+}
+
+var streamSpaces = sync.Pool{New: func() any { return new(streamSpace) }}
+
+func (space *streamSpace) release() {
+	space.streams.Reset()
+	space.pieces.Reset()
+	clear(space.streamsOfSource[:cap(space.streamsOfSource)])
+	streamSpaces.Put(space)
 }

@@ -116,17 +116,17 @@ func (o *or) Has(doc uint32) bool {
 	return slices.ContainsFunc(o.kids, func(kid Iterator) bool { return Has(kid, doc) })
 }
 
-// below yields every number under itself.
-type below uint32
+// Below yields every number under itself.
+type Below uint32
 
 // Empty yields nothing, and may be shared.
-const Empty = below(0)
+const Empty = Below(0)
 
 var nothing = []Iterator{Empty}
 
-func (b below) Estimate() int { return int(b) }
+func (b Below) Estimate() int { return int(b) }
 
-func (b below) Seek(doc uint32) uint32 {
+func (b Below) Seek(doc uint32) uint32 {
 	if doc < uint32(b) {
 		return doc
 	}

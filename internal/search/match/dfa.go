@@ -212,18 +212,34 @@ func (d *dfa) skip(row uint32, text []byte) (uint32, int) {
 	return row, len(text)
 }
 
+// skipBack is skip, from the text's end.
+func (d *dfa) skipBack(row uint32, text []byte) (uint32, int) {
+	table, columns := d.table, &d.alphabet.byByte
+	for i := len(text) - 1; i >= 0; i-- {
+		entry := table[row+uint32(columns[text[i]])]
+		if int32(entry) <= 0 {
+			return row, len(text) - 1 - i
+		}
+		row = entry
+	}
+	return row, len(text)
+}
+
 // matchStart returns the start of the longest match in text[from:] that ends at end.
 // There must be one.
 func (d *dfa) matchStart(text []byte, from, end int, work *meter) int {
 	behind, _ := d.alphabet.first(text[end:])
 	row, start := d.start(behind), end
 	for at := end; ; {
+		var skipped int
+		row, skipped = d.skipBack(row, text[max(from, at-yieldEvery):at])
+		at -= skipped
 		column, width := d.alphabet.last(text[:at])
 		entry := d.step(row, column, work)
 		if entry&entryMatch != 0 {
 			start = at
 		}
-		if !work.charge(2) || entry&entryDead != 0 || at <= from {
+		if !work.charge(skipped+2) || entry&entryDead != 0 || at <= from {
 			return start
 		}
 		row, at = entry&entryRow, at-width

@@ -128,7 +128,13 @@ func (s *scan) matchEnd(anyMatch bool, work *meter) int {
 
 // lineAround returns the line that holds offset at, without its newline. It starts at from or later.
 func lineAround(text []byte, from, at int) (start, end int) {
-	start = from + bytes.LastIndexByte(text[from:at], '\n') + 1
+	// Only the search forwards uses vectors, so that passes over the most of a long line.
+	const firstStep, longestStep = 64, 1024
+	before := at
+	for step := firstStep; before-from > step && bytes.IndexByte(text[before-step:before], '\n') < 0; step = min(2*step, longestStep) {
+		before -= step
+	}
+	start = from + bytes.LastIndexByte(text[from:before], '\n') + 1
 	if length := bytes.IndexByte(text[at:], '\n'); length >= 0 {
 		return start, at + length
 	}
