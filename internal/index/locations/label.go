@@ -2,6 +2,7 @@ package locations
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/spur-search/spur/internal/search/planner"
 )
@@ -49,11 +50,35 @@ func (r *Run) WithExtension(label Label) List { return r.With(byExtension, uint3
 func (spans Spans) AppendLabels(dst []Label) []Label {
 	for _, s := range spans {
 		for e := (Ref{s.run, s.first}); e.n < s.end; e.n = e.groupEnd() {
-			dst = append(dst, LanguageLabel(e.Language()))
-			if label, ok := ExtensionLabel(e.Path()); ok {
-				dst = append(dst, label)
-			}
+			dst = e.appendLabels(dst)
 		}
 	}
 	return dst
+}
+
+func (e Ref) appendLabels(dst []Label) []Label {
+	dst = append(dst, LanguageLabel(e.Language()))
+	if label, ok := ExtensionLabel(e.Path()); ok {
+		dst = append(dst, label)
+	}
+	return dst
+}
+
+// labelSet has a bit for each label.
+type labelSet [AnyExtension/64 + 1]uint64
+
+// HasLabel reports whether a position with a property has one of some labels. The first call for a property reads all its positions.
+func (r *Run) HasLabel(property Kind, labels []Label) bool {
+	set := r.labelsByKind[property].Load()
+	if set == nil {
+		set = new(labelSet)
+		var space [2]Label
+		for _, position := range r.With(property, 0) {
+			for _, label := range r.At(position).appendLabels(space[:0]) {
+				set[label/64] |= 1 << (label % 64)
+			}
+		}
+		r.labelsByKind[property].Store(set)
+	}
+	return slices.ContainsFunc(labels, func(label Label) bool { return set[label/64]>>(label%64)&1 != 0 })
 }

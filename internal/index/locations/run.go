@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
-	"sort"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -31,6 +31,8 @@ type Run struct {
 	// listsByBlob holds the reader lists of the blobs with many locations that searches have asked about, by their
 	// first event. It takes about two bytes for each of their events, and goes with the run.
 	listsByBlob sync.Map
+	// labelsByKind holds what HasLabel has found.
+	labelsByKind [kinds]atomic.Pointer[labelSet]
 
 	data      []byte
 	memory    *disk.Memory    // holds data, if that was read from a file
@@ -212,8 +214,8 @@ func gallop(sorted []uint32, v uint32) int {
 		low += step
 		step *= 2
 	}
-	near := sorted[low:min(low+step-1, len(sorted))]
-	return low + sort.Search(len(near), func(i int) bool { return near[i] >= v })
+	within, _ := slices.BinarySearch(sorted[low:min(low+step-1, len(sorted))], v)
+	return low + within
 }
 
 // Ref is one event of a run.
