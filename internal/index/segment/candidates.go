@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"runtime"
 	"slices"
 
 	"github.com/spur-search/spur/internal/search/planner"
@@ -31,6 +32,9 @@ type Candidates struct {
 	// known is in order, and holds kept blocks in all.
 	known []stretch
 	kept  int
+	// last is the stretch that was last read, and lastIndex the place reached in its blocks.
+	last      stretch
+	lastIndex int
 	// probes counts the docs that were asked about alone.
 	probes int
 
@@ -162,6 +166,7 @@ func (s *Segment) allAtOnce(q *Query, set blockSet) *Candidates {
 	c := s.newCandidates(len(blocks))
 	c.set, c.query, c.known = set, q, sc.stretches.Make(1)
 	c.known[0] = stretch{0, s.blocks, sc.blocks.Clone(blocks)}
+	s.touchEntries(blocks)
 	return c
 }
 
@@ -272,8 +277,8 @@ func (c *Candidates) nextBlock(from, end uint32, goesOn bool) uint32 {
 	}
 	for from < end && !s.scratch.stopped {
 		in := c.stretchAt(from, end, goesOn)
-		first, _ := slices.BinarySearch(in.blocks, from)
-		for _, block := range in.blocks[first:] {
+		c.lastIndex = indexNear(in.blocks, c.lastIndex, from)
+		for _, block := range in.blocks[c.lastIndex:] {
 			if block >= end {
 				return End
 			}
@@ -286,12 +291,37 @@ func (c *Candidates) nextBlock(from, end uint32, goesOn bool) uint32 {
 	return End
 }
 
+// indexNear returns the index of the first of some blocks that is at least from. That is usually at an index or just after it.
+func indexNear(blocks []uint32, index int, from uint32) int {
+	const near = 8
+	if index == 0 || blocks[index-1] < from {
+		for end := min(index+near, len(blocks)); index < end; index++ {
+			if blocks[index] >= from {
+				return index
+			}
+		}
+	}
+	index, _ = slices.BinarySearch(blocks, from)
+	return index
+}
+
 // stretchAt returns the stretch that has a block, for a reader that has no use for those from end on.
-func (c *Candidates) stretchAt(block, end uint32, goesOn bool) stretch {
+func (c *Candidates) stretchAt(block, end uint32, goesOn bool) *stretch {
+	if c.last.from <= block && block < c.last.to {
+		return &c.last
+	}
 	index, _ := slices.BinarySearchFunc(c.known, block, func(known stretch, block uint32) int { return int(known.to) - 1 - int(block) })
 	if index < len(c.known) && c.known[index].from <= block {
-		return c.known[index]
+		c.last = c.known[index]
+	} else {
+		c.last = c.evaluate(index, block, end, goesOn)
 	}
+	c.lastIndex = 0
+	return &c.last
+}
+
+// evaluate is stretchAt for a block that no stretch has. The new one goes at an index of known.
+func (c *Candidates) evaluate(index int, block, end uint32, goesOn bool) stretch {
 	if len(c.known) >= mostStretches || c.kept >= mostKept {
 		c.known, c.kept, index = c.known[:0], 0, 0
 	}
@@ -309,6 +339,7 @@ func (c *Candidates) stretchAt(block, end uint32, goesOn bool) stretch {
 	blocks := c.set.appendRange(sc.takeBlocks(), block, to)
 	found := stretch{block, to, sc.blocks.Clone(blocks)}
 	sc.giveBlocks(blocks)
+	s.touchEntries(found.blocks)
 	if len(c.known) == cap(c.known) {
 		c.known = append(sc.stretches.Make(2*len(c.known) + 4)[:0], c.known...)
 	}
@@ -328,6 +359,16 @@ func (c *Candidates) lengthAfter(before []stretch, block uint32) uint64 {
 		}
 	}
 	return lengthFor(firstStretch)
+}
+
+// touchEntries reads those of some blocks, so that the misses of the processor's cache overlap. A reader would wait for each in turn.
+func (s *Segment) touchEntries(blocks []uint32) {
+	const most = 256
+	var touched byte
+	for _, block := range blocks[:min(len(blocks), most)] {
+		touched |= s.blockTable[uint64(block)*8]
+	}
+	runtime.KeepAlive(touched)
 }
 
 // admits says whether a block that the lists or rows have given is a candidate.

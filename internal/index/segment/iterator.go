@@ -124,8 +124,10 @@ const Empty = Below(0)
 
 var nothing = []Iterator{Empty}
 
+// Estimate implements Iterator.
 func (b Below) Estimate() int { return int(b) }
 
+// Seek implements Iterator.
 func (b Below) Seek(doc uint32) uint32 {
 	if doc < uint32(b) {
 		return doc

@@ -208,21 +208,36 @@ func (l *List) appendListed(b *Buffers, dst, values []uint32) []uint32 {
 	}
 	width, lows := l.width&31, &piece{}
 	ones, perLoad := fieldOnes[width], span/width
+	tops, lowMask := ones<<((width-1)&31), uint32(1)<<width-1
+	// zeros holds the inverted highs from a bit on, before which there are so many buckets.
+	data, firstBit := highs.data, l.highs-highs.first
+	bit, buckets := firstBit+at.bucket+at.index, at.bucket
+	zeros := ^load(data, bit) & spanMask
+	count := uint(bits.OnesCount64(zeros))
 	for i, value := range values {
-		at = l.skipTo(highs, at, uint(value)>>width)
+		bucket := uint(value >> width)
+		for buckets+count < bucket {
+			bit, buckets = bit+span, buckets+count
+			zeros = ^load(data, bit) & spanMask
+			count = uint(bits.OnesCount64(zeros))
+		}
+		start := bit
+		if bucket > buckets {
+			start += selectBit(zeros, bucket-buckets-1) + 1
+		}
 		// The lows of the value's bucket are compared with its own, as many at once as a load gives.
-		wanted := uint64(value&(1<<width-1)) * ones
-		for index := at.index; index < end.index; index += perLoad {
-			inBucket := uint(bits.TrailingZeros64(^highs.load(l.highs + at.bucket + index)))
-			if inBucket == 0 {
-				break
-			}
-			low, fields := l.lows+index*width, min(inBucket, perLoad)
-			if low < lows.first || low+fields*width > lows.end {
+		wanted := uint64(value&lowMask) * ones
+		for index := start - firstBit - bucket; index < end.index; index, start = index+perLoad, start+perLoad {
+			inBucket := uint(bits.TrailingZeros64(^load(data, start)))
+			low, lowBits := l.lows+index*width, min(inBucket, perLoad)*width
+			if low+lowBits > lows.end || low < lows.first {
+				if inBucket == 0 {
+					break
+				}
 				lows = l.readLows(b, index, end.index, len(values)-i)
 			}
 			differences := lows.load(low) ^ wanted
-			if (differences-ones)&^differences&(ones<<(width-1))&(1<<(fields*width&63)-1) != 0 {
+			if (differences-ones)&^differences&tops&(1<<(lowBits&63)-1) != 0 {
 				dst = append(dst, value)
 				break
 			}
