@@ -12,20 +12,25 @@ import (
 // A message from a log has values where its source has %d, {name} or " + n + ".
 
 const (
+	logStamp = `(?:\d+[/:-]\d[\d/:.,TZ+-]{3,}|TRACE|DEBUG|INFO|WARN|WARNING|ERROR|FATAL|(?:\w+\.)+\w+(?:Exception|Error))`
 	// leastFixed letters must remain of a message without its values, or the suggestion would find anything.
 	leastFixed = 8
+	// sentenceWords are more plain words than a line of code or a few keywords usually have.
+	sentenceWords = 4
 	// A guess at the value tries at most maxGuesses words, each with the guessContext words on either side.
 	maxGuesses, guessContext = 8, 4
 )
 
 var (
-	// logPrefix is a time, a level and a thread or a logger, as a logging library puts them before a message.
-	logPrefix = regexp.MustCompile(`^(?:(?:\[[^\]]*\]:?|\d[\d/:.,TZ+-]{5,}|TRACE|DEBUG|INFO|WARN|WARNING|ERROR|FATAL|(?:\w+\.)+\w+(?:Exception|Error):|-) +)+`)
+	// logPrefix is what a logging library puts before a message: a time, a level or an exception, with threads and loggers in brackets.
+	logPrefix = regexp.MustCompile(`^(?:\[?` + logStamp + `\]?:? +)(?:(?:\[[^\]]*\]:?|` + logStamp + `:?|-) +)*`)
 	// plainValue is what no message has as its own text: a quoted string, a URL, a path, an id, an address or a number.
 	plainValue = regexp.MustCompile(`\B(?:"[^"]*"|'[^']*'|` + "`[^`]*`" + `)\B|\w+://[^\s,;)]+|(?:\B|\b[A-Z]:)[~.]*[/\\][\w./\\-]*\w|` +
-		`\b(?:0x[0-9a-fA-F]+|[0-9a-f]{8}(?:-[0-9a-f]{4,12}){4}|[0-9a-f]{12,})\b|(?:\B-|\b)\d+(?:[.:,]\d+)*(?:[a-zA-Zµ]{1,3})?\b`)
-	twoTerms  = regexp.MustCompile(`^\S+ (?:and|or|not|and not) \S+$`)
-	codeMarks = regexp.MustCompile(`[;{}]$|[=!]=|:=| = |&&|\|\||\w\(\w*[,)]|%[sdvqw]\b|\{\w*\}`)
+		`\b(?:0x[0-9a-fA-F]+|[0-9a-f]{8}(?:-[0-9a-f]{4,12}){4}|[0-9a-f]{12,}|[a-z]+(?:[_-][a-z]+)*[_-][a-z]*\d[\w-]*)\b|(?:\B-|\b)\d+(?:[.:,]\d+)*(?:[a-zA-Zµ]{1,3})?\b`)
+	twoTerms = regexp.MustCompile(`^\S+ (?:and|or|not|and not) \S+$`)
+	// codeMarks show code, or a message's source. A message may have weakCodeMarks too.
+	codeMarks     = regexp.MustCompile(`[;{}]$|:=|&&|\|\||%[sdvqw]\b|\{\w*\}`)
+	weakCodeMarks = regexp.MustCompile(`[=!]=| = |\w\(\w*[,)]`)
 
 	// messageWords make a sentence of some words, and are never a message's value.
 	messageWords = strings.Fields(`a an the is are was were be been has have had do does did not no cannot can can't could couldn't doesn't don't isn't
@@ -76,8 +81,9 @@ func readsAsMessage(text string) bool {
 		isSentence = isSentence || isMessageWord(word) || strings.HasSuffix(word, ":")
 	}
 	hasValue := plainValue.MatchString(text)
-	isSentence = isSentence || hasValue && plain > 2 || text != "" && unicode.IsUpper([]rune(text)[0]) && (hasValue || plain > 3)
-	return isSentence && plain >= 2 && 2*plain >= len(words) && !codeMarks.MatchString(text)
+	isSentence = isSentence || hasValue && plain > 2 || text != "" && unicode.IsUpper([]rune(text)[0]) && (hasValue || plain >= sentenceWords)
+	isCode := codeMarks.MatchString(text) || plain < sentenceWords && weakCodeMarks.MatchString(text)
+	return isSentence && plain >= 2 && 2*plain >= len(words) && !isCode
 }
 
 // coreOf returns a word without the punctuation around it.
@@ -132,7 +138,11 @@ func withGaps(fixed []string, gap string) string {
 	}
 	end := ""
 	if last := len(parts) - 1; parts[last] == "" {
-		parts, end = parts[:last], `\W`
+		parts = parts[:last]
+		// Of several values, the last may be the source's own text.
+		if last == 1 {
+			end = `\W`
+		}
 	}
 	if parts[0] == "" {
 		return `\S` + strings.Join(parts[1:], gap) + end
