@@ -66,7 +66,7 @@ func printStatus(w io.Writer, s *api.Status) error {
 		table.row("damaged", fmt.Sprintf("%s in all: %s", humanize.Comma(s.DamagedRepos), api.DescribeDamaged(s.Damaged)))
 	}
 	if s.Reindexing {
-		table.row("upgrade", "indexing definitions, "+humanize.Bytes(uint64(s.ReindexBytes))+" to go; symbol: works once that is done")
+		table.row("upgrade", "indexing definitions, "+humanize.Bytes(uint64(s.ReindexBytes))+" to go; results are fully ranked once that is done")
 	}
 	if s.Repairing > 0 {
 		table.row("store", "writing new checkpoints for "+english.Plural(s.Repairing, "damaged copy", "damaged copies"))

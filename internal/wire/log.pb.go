@@ -53,6 +53,8 @@ type Batch struct {
 	LostShards []uint32 `protobuf:"varint,25,rep,packed,name=lost_shards,json=lostShards,proto3" json:"lost_shards,omitempty"`
 	// The replicas have indexed the definitions and words of all that format 1 stored.
 	Reindexed bool `protobuf:"varint,40,opt,name=reindexed,proto3" json:"reindexed,omitempty"`
+	// They have also indexed again all that format 2 stored, or the cluster is new.
+	HasKinds bool `protobuf:"varint,90,opt,name=has_kinds,json=hasKinds,proto3" json:"has_kinds,omitempty"`
 	// If set, the log floor goes no further than this.
 	FloorLimit *uint64 `protobuf:"varint,50,opt,name=floor_limit,json=floorLimit,proto3,oneof" json:"floor_limit,omitempty"`
 	// The snapshots whose pins exports have renewed since the last entry, so that a later leader knows of them.
@@ -206,6 +208,13 @@ func (x *Batch) GetLostShards() []uint32 {
 func (x *Batch) GetReindexed() bool {
 	if x != nil {
 		return x.Reindexed
+	}
+	return false
+}
+
+func (x *Batch) GetHasKinds() bool {
+	if x != nil {
+		return x.HasKinds
 	}
 	return false
 }
@@ -3509,8 +3518,10 @@ type Meta struct {
 	Closed bool `protobuf:"varint,25,opt,name=closed,proto3" json:"closed,omitempty"`
 	// The newest entry that marked a repository as damaged.
 	LastLoss uint64 `protobuf:"varint,30,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
-	// The epoch from which searches rank by class and know symbol:, or zero until there is one.
+	// The epoch from which searches know symbol:, or zero until there is one.
 	ClassesFrom uint64 `protobuf:"varint,40,opt,name=classes_from,json=classesFrom,proto3" json:"classes_from,omitempty"`
+	// The epoch from which they rank by class, likewise.
+	KindsFrom uint64 `protobuf:"varint,90,opt,name=kinds_from,json=kindsFrom,proto3" json:"kinds_from,omitempty"`
 	// The repositories up to this id have the steps of popularity of format 2.
 	PopularityThrough uint32 `protobuf:"varint,41,opt,name=popularity_through,json=popularityThrough,proto3" json:"popularity_through,omitempty"`
 	// The bundles of pushes that were settled up to here are kept only for shards whose checkpoints are older.
@@ -3705,6 +3716,13 @@ func (x *Meta) GetLastLoss() uint64 {
 func (x *Meta) GetClassesFrom() uint64 {
 	if x != nil {
 		return x.ClassesFrom
+	}
+	return 0
+}
+
+func (x *Meta) GetKindsFrom() uint64 {
+	if x != nil {
+		return x.KindsFrom
 	}
 	return 0
 }
@@ -4212,7 +4230,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\x04spur\"\xb1\x05\n" +
+	"\tlog.proto\x12\x04spur\"\xce\x05\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x17\n" +
@@ -4238,7 +4256,8 @@ const file_log_proto_rawDesc = "" +
 	"lostPushes\x12\x1f\n" +
 	"\vlost_shards\x18\x19 \x03(\rR\n" +
 	"lostShards\x12\x1c\n" +
-	"\treindexed\x18( \x01(\bR\treindexed\x12$\n" +
+	"\treindexed\x18( \x01(\bR\treindexed\x12\x1b\n" +
+	"\thas_kinds\x18Z \x01(\bR\bhasKinds\x12$\n" +
 	"\vfloor_limit\x182 \x01(\x04H\x00R\n" +
 	"floorLimit\x88\x01\x01\x12\x1f\n" +
 	"\vexport_pins\x18< \x03(\x04R\n" +
@@ -4524,7 +4543,7 @@ const file_log_proto_rawDesc = "" +
 	"\vaccepted_ms\x18\x05 \x01(\x03R\n" +
 	"acceptedMs\x12'\n" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
-	"\breplaces\x18\x14 \x01(\bR\breplaces\"\xfa\x06\n" +
+	"\breplaces\x18\x14 \x01(\bR\breplaces\"\x99\a\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -4550,7 +4569,9 @@ const file_log_proto_rawDesc = "" +
 	"\x10generation_start\x18\x18 \x01(\x04R\x0fgenerationStart\x12\x16\n" +
 	"\x06closed\x18\x19 \x01(\bR\x06closed\x12\x1b\n" +
 	"\tlast_loss\x18\x1e \x01(\x04R\blastLoss\x12!\n" +
-	"\fclasses_from\x18( \x01(\x04R\vclassesFrom\x12-\n" +
+	"\fclasses_from\x18( \x01(\x04R\vclassesFrom\x12\x1d\n" +
+	"\n" +
+	"kinds_from\x18Z \x01(\x04R\tkindsFrom\x12-\n" +
 	"\x12popularity_through\x18) \x01(\rR\x11popularityThrough\x12%\n" +
 	"\x0ebundle_horizon\x182 \x01(\x04R\rbundleHorizon\x12-\n" +
 	"\x12membership_horizon\x18< \x01(\x04R\x11membershipHorizon\x12\x1f\n" +

@@ -49,6 +49,18 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasKinds {
+		i--
+		if m.HasKinds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.ExportPins) > 0 {
 		var pksize2 int
 		for _, num := range m.ExportPins {
@@ -3258,6 +3270,13 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KindsFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KindsFrom))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.TokensFrom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokensFrom))
 		i--
@@ -4011,6 +4030,9 @@ func (m *Batch) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.HasKinds {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5361,6 +5383,9 @@ func (m *Meta) SizeVT() (n int) {
 	if m.TokensFrom != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TokensFrom))
 	}
+	if m.KindsFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KindsFrom))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6231,6 +6256,26 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExportPins", wireType)
 			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasKinds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasKinds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14149,6 +14194,25 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TokensFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KindsFrom", wireType)
+			}
+			m.KindsFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KindsFrom |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

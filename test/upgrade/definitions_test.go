@@ -28,6 +28,26 @@ func TestEarlierReleasesFilesGainDefinitions(t *testing.T) {
 	}
 }
 
+// Its definitions are searched meanwhile, so symbol: is never refused.
+func TestTheLastReleasesFilesAreIndexedAgain(t *testing.T) {
+	t.Parallel()
+	c := open(t, "testdata/v2.zip", nil)
+	harness.Eventually(t, "the upgrade to end", func(ctx context.Context) error {
+		status, err := c.Admin.Status(ctx)
+		require.NoError(t, err)
+		_, err = c.Admin.Search(ctx, bySymbol)
+		require.NoError(t, err)
+		if status.Reindexing {
+			return errors.New("it goes on")
+		}
+		return nil
+	})
+	awaitDefinition(t, c)
+	page, err := c.Admin.Search(t.Context(), contract.Search{Query: "needle shared", TimeoutMS: 10_000})
+	require.NoError(t, err)
+	require.True(t, page.Results[0].Lines[0].Definition, "the joined name")
+}
+
 // The shard process is kept from starting, so that the upgrade can't end before it has been seen and killed.
 // Package shard cuts the power at each step of the indexing itself.
 func TestSymbolIsRefusedUntilAnInterruptedUpgradeEnds(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/search/rank"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -63,7 +64,7 @@ func parseCursor(req *api.SearchRequest) (*wire.Cursor, error) {
 	if !unseal(req.Cursor, cursor) || cursor.Epoch == 0 {
 		return nil, errCursor("is malformed")
 	}
-	if len(cursor.After) == wire.KeyLen-1 {
+	if cursor.Classes != uint32(rank.Classes) {
 		return nil, api.Errorf(api.CodeSnapshotExpired, "Search again from the first page.", "the cursor is from an earlier release, which ranked results differently")
 	}
 	if len(cursor.After) != wire.KeyLen {
@@ -96,7 +97,7 @@ func (j *job) cursor(after []byte) (string, error) { return formatCursor(j.posit
 func (j *job) position(after []byte) *wire.Cursor {
 	return &wire.Cursor{
 		Cluster: j.begin.Cluster.Id, Epoch: j.begin.View.ContentEpoch, QueryHash: xxhash.Sum64String(j.begin.View.Query),
-		After: after, Missing: wire.EncodeBitmap(j.gaps.missing), OutOfBudget: j.gaps.outOfBudget,
+		After: after, Missing: wire.EncodeBitmap(j.gaps.missing), OutOfBudget: j.gaps.outOfBudget, Classes: uint32(rank.Classes),
 	}
 }
 

@@ -22,7 +22,9 @@ func TestACutOrMistypedCursorIsRefused(t *testing.T) {
 		return err
 	}
 	require.NoError(t, parse(cursor))
-	earlier, err := j.cursor(make([]byte, 21))
+	position := j.position(make([]byte, wire.KeyLen))
+	position.Classes = 0
+	earlier, err := formatCursor(position)
 	require.NoError(t, err)
 	require.True(t, api.HasCode(parse(earlier), api.CodeSnapshotExpired), "an earlier release's keys are in another order")
 	for i := 1; i < len(cursor); i++ {

@@ -6,8 +6,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/search/advice"
 	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/search/rank"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -18,8 +20,23 @@ const reposToRecall = 1000
 // and not just this page, found nothing. All that it uses must come from the query, or
 // from what the caller can read.
 func (j *job) advise(ctx context.Context, empty bool) advice.Advice {
+	return j.adviseWith(ctx, empty, false)
+}
+
+// advisePage is advise for a page, whose first hit shows whether any file has the query's words in a row.
+func (p *page) advisePage(ctx context.Context, isFirst bool) advice.Advice {
+	if !isFirst {
+		given := p.advise(ctx, false)
+		given.Sure = false
+		return given
+	}
+	lacksPhrase := len(p.hits) > 0 && !p.begin.View.ByTierOnly && scan.ClassOf(p.hits[0].Key) > rank.Phrase
+	return p.adviseWith(ctx, p.results == 0, lacksPhrase)
+}
+
+func (j *job) adviseWith(ctx context.Context, empty, lacksPhrase bool) advice.Advice {
 	given := advice.For(j.query, advice.Facts{
-		Empty: empty, Obstacles: j.gaps.obstacles, Absent: j.begin.Absent,
+		Empty: empty, LacksPhrase: lacksPhrase, Obstacles: j.gaps.obstacles, Absent: j.begin.Absent,
 		Readable: func(names []query.Term) []bool { return j.readable(ctx, names) },
 		Called:   func(name string) []string { return j.called(ctx, name) },
 	})

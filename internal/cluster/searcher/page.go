@@ -73,8 +73,8 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 	if err != nil {
 		return nil, err
 	}
-	advice := p.advise(ctx, p.results == 0 && req.Cursor == "")
-	resp.Hint, resp.Suggestion, resp.SuggestionSure = advice.Hint, advice.Suggestion, advice.Sure && req.Cursor == ""
+	advice := p.advisePage(ctx, req.Cursor == "")
+	resp.Hint, resp.Suggestion, resp.SuggestionSure = advice.Hint, advice.Suggestion, advice.Sure
 	if who.GetAdmin() {
 		resp.Stats.Work = new(p.workDone())
 	}

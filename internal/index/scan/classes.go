@@ -15,7 +15,7 @@ import (
 // anyClass lets Test accept locations of every class.
 const anyClass = rank.Classes
 
-// bestIn is best for the reader's locations of one class. For rank.Other, that takes in the classes of words.
+// bestIn is best for the reader's locations of one class. For rank.Other, that takes in the classes of words and the phrase.
 func (f *file) bestIn(class rank.Class, limit int) []locations.Ref {
 	f.class = class
 	found := f.best(true, limit)
@@ -47,21 +47,41 @@ func (f *file) hitTier(exact bool) (tier uint8, ok bool) {
 // looks only at the classes from first on. tier is what hitTier gave.
 func (f *file) rankFrom(first rank.Class, tier uint8, exact bool) Rank {
 	for _, class := range f.classes {
-		switch {
-		case class < first:
-		case class == rank.Other:
-		case class >= rank.WordExactly:
+		if class < first {
+			continue
+		}
+		switch class.Basis() {
+		case rank.ByPhrase:
+			if f.hasPhrase(exact) {
+				return RankOf(class, tier)
+			}
+		case rank.ByWords:
 			if f.hasWords(class, exact) {
 				return RankOf(class, tier)
 			}
-		case class <= rank.Defines && f.spans.HasMany() && !f.mayDefine(class):
-		default:
+		case rank.ByPath:
 			if own, ok := f.bestTier(class, ranker, exact); ok {
+				return RankOf(class, own)
+			}
+		case rank.ByDefinition:
+			// Most files define none of the names, which one list tells for a whole run of classes.
+			widest := f.ranking.WidestFor(class)
+			if _, ok := f.definingTier(widest, false); !ok {
+				first = widest + 1
+			} else if own, ok := f.definingTier(class, exact); ok {
 				return RankOf(class, own)
 			}
 		}
 	}
 	return RankOf(rank.Other, tier)
+}
+
+// definingTier is bestTier for a class of definitions.
+func (f *file) definingTier(class rank.Class, exact bool) (tier uint8, ok bool) {
+	if f.spans.HasMany() && !f.mayDefine(class) {
+		return 0, false
+	}
+	return f.bestTier(class, ranker, exact)
 }
 
 // ranked returns the first limit locations that the caller can read and that match: by class, and then as best does.
@@ -71,8 +91,8 @@ func (f *file) ranked(limit int) []locations.Ref {
 	}
 	f.byClass = f.byClass[:0]
 	for _, class := range f.classes {
-		isWords := class == rank.WordExactly || class == rank.Word
-		if len(f.byClass) == limit || isWords || class <= rank.Defines && f.spans.HasMany() && !f.mayDefine(class) {
+		basis := class.Basis()
+		if len(f.byClass) == limit || basis == rank.ByWords || basis == rank.ByPhrase || basis == rank.ByDefinition && f.spans.HasMany() && !f.mayDefine(class) {
 			continue
 		}
 		f.byClass = append(f.byClass, f.bestIn(class, limit-len(f.byClass))...)
@@ -80,22 +100,22 @@ func (f *file) ranked(limit int) []locations.Ref {
 	return f.byClass
 }
 
-// mayBeIn reports whether the index lets a location be in a class that isn't one of words.
+// mayBeIn reports whether the index lets a location be in a class that depends on it.
 func (f *file) mayBeIn(class rank.Class, at locations.Ref) bool {
-	switch class.AnyCase() {
-	case rank.Defines:
+	switch class.Basis() {
+	case rank.ByDefinition:
 		return f.readBy(segment.GrammarsOf(grammarAt(at))) && f.copyMayDefine(class)
-	case rank.Named:
+	case rank.ByPath:
 		return f.classOfPath(at) <= class
 	}
 	return true
 }
 
-// classAt reads content if need be. It gives rank.Other for the classes of words, which don't depend on the location.
+// classAt reads content if need be. It gives rank.Other for the classes that don't depend on the location.
 func (f *file) classAt(at locations.Ref) rank.Class {
-	class := f.bestDefinition(grammarAt(at)).class
-	if class == rank.Other {
-		class = f.classOfPath(at)
+	class := min(f.bestDefinition(grammarAt(at)), f.classOfOwned(at))
+	if class > rank.MeantNamed {
+		class = min(class, f.classOfPath(at))
 	}
 	if !slices.Contains(f.classes, class) {
 		return rank.Other
@@ -104,7 +124,7 @@ func (f *file) classAt(at locations.Ref) rank.Class {
 }
 
 func (r *request) classOfPath(at locations.Ref) rank.Class {
-	class := rank.Other
+	class := r.ranking.Joined.OfPath(at.Path())
 	for _, term := range r.lineTerms {
 		class = min(class, r.ranking.Terms[term].OfPath(at.Path()))
 	}
@@ -122,7 +142,7 @@ func (f *file) mayDefine(class rank.Class) bool {
 }
 
 func (f *file) copyMayDefine(class rank.Class) bool {
-	return slices.ContainsFunc(f.definingTerms, func(term int) bool { return len(f.nameBlocks(term, class)) > 0 })
+	return slices.ContainsFunc(f.termsOf[class], func(term int) bool { return len(f.nameBlocks(term, class)) > 0 })
 }
 
 // hasWords reports whether the file is in a class of words, or if not exact, whether it may be.

@@ -36,9 +36,14 @@ type compiled struct {
 
 	ranking   *rank.Ranking
 	namePlans func() *namePlans
-	// definingTerms are those that have names of definitions.
-	definingTerms []int
-	hasSymbol     bool
+	// termsOf has, for each class, the terms that have names for it. The wholePassage counts as one.
+	termsOf [rank.Other][]int
+	// qualifiedTerms are the positive symbol: terms with a qualified name.
+	qualifiedTerms []int
+	phraseMatcher  func() *match.Matcher
+	// spansLines means that some term that gives lines is Multiline.
+	spansLines bool
+	hasSymbol  bool
 	// chargesSymbol means that there is one symbol: term, which isn't looked up by name. Every plan reads the same blocks for that.
 	chargesSymbol bool
 	hasWeakPath   bool
@@ -68,7 +73,15 @@ func compile(source string) (*compiled, error) {
 	}
 	c := &compiled{Query: q, patterns: make([]pattern, len(q.Terms)), dialects: make([][]string, len(q.Terms)), obstacles: q.Obstacles()}
 	c.ranking = rank.For(q)
-	c.namePlans = sync.OnceValue(func() *namePlans { return planNames(c.ranking) })
+	c.namePlans = sync.OnceValue(func() *namePlans { return planNames(c) })
+	c.phraseMatcher = sync.OnceValue(func() *match.Matcher { return match.Compile(c.ranking.Phrase) })
+	for term := range c.wholePassage() + 1 {
+		for class := range rank.Other {
+			if len(c.namesOf(term).For(class)) > 0 {
+				c.termsOf[class] = append(c.termsOf[class], term)
+			}
+		}
+	}
 	for i, term := range q.Terms {
 		if term.Pattern != nil {
 			c.patterns[i] = compilePattern(term.Pattern)
@@ -78,13 +91,12 @@ func compile(source string) (*compiled, error) {
 			c.hasWeakPath = c.hasWeakPath || c.patterns[i].weakPath != nil
 		}
 		if term.Kind == query.Symbol {
-			c.patterns[i].inContent = planSymbol(term.Pattern, c.patterns[i].inContent)
-			_, byName := symbolName(term.Pattern)
-			c.chargesSymbol = !byName && !c.hasSymbol
+			c.patterns[i].inContent = planSymbol(term, c.patterns[i].inContent)
+			c.chargesSymbol = symbolNames(term) == nil && !c.hasSymbol
 			c.patterns[i].unplanned, c.hasSymbol = false, true
 		}
-		if len(c.ranking.Terms[i].Defined) > 0 {
-			c.definingTerms = append(c.definingTerms, i)
+		if term.Qualified != nil && term.Positive {
+			c.qualifiedTerms = append(c.qualifiedTerms, i)
 		}
 		if term.Kind == query.Language {
 			c.dialects[i] = linguist.WithDialects(term.Name)
@@ -93,6 +105,7 @@ func compile(source string) (*compiled, error) {
 			c.contentTerms = append(c.contentTerms, i)
 			if term.Positive {
 				c.lineTerms = append(c.lineTerms, i)
+				c.spansLines = c.spansLines || term.Pattern.Multiline
 			}
 		}
 		c.readsRepo = c.readsRepo || readsRepo(term.Kind)

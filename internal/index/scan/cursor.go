@@ -61,7 +61,7 @@ func (c *cursors) term(term int) *cursor {
 // named returns the cursor on a term's names in the lists of a class. The term must have such names.
 func (c *cursors) named(term int, class rank.Class) *cursor {
 	if c.names == nil {
-		c.names = c.request.cursorArena.Make(len(c.terms) * int(rank.Other))
+		c.names = c.request.cursorArena.Make((c.request.wholePassage() + 1) * int(rank.Other))
 	}
 	return c.open(&c.names[term*int(rank.Other)+int(class)], c.request.namePlans().content[term][class])
 }

@@ -11,22 +11,25 @@ import (
 )
 
 // A definition is wanted if a positive symbol: term matches its name, or if it has one of
-// a term's names and lies within a match of that term. It then has a class, which for a
+// a term's names and lies within a match of that term, or if it has the joined name. It then has a class, which for a
 // symbol: term's regex may be rank.Other.
 
 // unwanted is the class of every other definition.
 const unwanted = rank.Classes
 
-// bestDefinition is the first wanted definition of the best class, as one grammar reads a blob.
+// bestDefinition is the best class of a blob's definitions, as one grammar reads it.
 type bestDefinition struct {
 	known bool
-	// class is rank.Other if there is none of a class of definitions, and then line may be 0.
 	class rank.Class
-	line  uint32
 }
 
 // symbolTruth says which grammars have been asked about a symbol: term, and by which it holds.
-type symbolTruth struct{ asked, holds segment.Grammars }
+// For a qualified term, that is only its name. owned and ownedLines have the rest.
+type symbolTruth struct {
+	asked, holds segment.Grammars
+	owned        []ownedDefinition
+	ownedLines   []uint32
+}
 
 func grammarAt(at locations.Ref) symbols.Grammar { return symbols.GrammarOf(at.Language()) }
 
@@ -36,7 +39,7 @@ func (f *file) symbolKnown(term int, at locations.Ref) query.Tri {
 	if !f.symbols[term].asked.Covers(grammar) {
 		return query.Maybe
 	}
-	return tri(f.symbols[term].holds&grammar != 0)
+	return tri(f.symbols[term].holds&grammar != 0 && (f.Terms[term].Qualified == nil || f.hasOwned(term, at)))
 }
 
 // verifySymbol settles a symbol: term for a location's language.
@@ -48,6 +51,9 @@ func (f *file) verifySymbol(term int, at locations.Ref) query.Tri {
 	holds := f.readBy(segment.GrammarsOf(grammar)) && slices.ContainsFunc(f.termBlocks(term), func(block uint32) bool {
 		return f.blockDefines(term, grammar, block)
 	})
+	if holds && f.Terms[term].Qualified != nil {
+		f.findOwned(term, grammar)
+	}
 	if f.err != nil {
 		return query.Maybe
 	}
@@ -55,7 +61,7 @@ func (f *file) verifySymbol(term int, at locations.Ref) query.Tri {
 	if holds {
 		f.symbols[term].holds |= segment.GrammarsOf(grammar)
 	}
-	return tri(holds)
+	return f.symbolKnown(term, at)
 }
 
 // blockDefines reports whether a block has a definition that a symbol: term matches. An audit pays for the block only
@@ -81,61 +87,48 @@ func (f *file) symbolMatches(term int, d segment.Definition) bool {
 	return matched && err == nil
 }
 
-// bestDefinition looks only for those of a class of definitions.
-func (f *file) bestDefinition(grammar symbols.Grammar) bestDefinition {
+// bestDefinition returns rank.Other if the file has none of a class of definitions. It leaves out the qualified terms.
+func (f *file) bestDefinition(grammar symbols.Grammar) rank.Class {
 	best := &f.definitionOf[grammar]
 	if best.known {
-		return *best
+		return best.class
 	}
 	*best = bestDefinition{known: true, class: rank.Other}
-	if !f.readBy(segment.GrammarsOf(grammar)) {
-		return *best
+	if len(f.qualifiedTerms) == len(f.lineTerms) || !f.readBy(segment.GrammarsOf(grammar)) {
+		return best.class
 	}
 	for _, class := range f.classes {
-		if class > rank.Defines {
-			break
+		if class.Basis() != rank.ByDefinition {
+			continue
 		}
-		var blocks []uint32
-		for _, term := range f.definingTerms {
-			blocks = append(blocks, f.nameBlocks(term, class)...)
+		// A block that was read for a better class may have shown this one already.
+		if best.class > class {
+			best.class = min(best.class, f.bestInBlocksOf(class, grammar))
 		}
-		if line := f.firstDefinition(grammar, class, blocks); line != 0 {
-			best.class, best.line = class, line
+		if best.class <= class {
 			break
 		}
 	}
-	return *best
+	return best.class
 }
 
-// definitionToShow returns the line that a result must show, or 0.
-func (f *file) definitionToShow(grammar symbols.Grammar) uint32 {
-	line := f.bestDefinition(grammar).line
-	if line != 0 || !f.readBy(segment.GrammarsOf(grammar)) {
-		return line
-	}
+// bestInBlocksOf reads the blocks that the lists of a class admit, until one has a definition of it.
+func (f *file) bestInBlocksOf(class rank.Class, grammar symbols.Grammar) rank.Class {
 	var blocks []uint32
-	for _, term := range f.lineTerms {
-		if f.Terms[term].Kind == query.Symbol {
-			blocks = append(blocks, f.termBlocks(term)...)
-		}
+	for _, term := range f.termsOf[class] {
+		blocks = append(blocks, f.nameBlocks(term, class)...)
 	}
-	return f.firstDefinition(grammar, rank.Other, blocks)
-}
-
-// firstDefinition returns the line of the first definition in some blocks that is in a class or a better one, or 0.
-func (f *file) firstDefinition(grammar symbols.Grammar, class rank.Class, blocks []uint32) uint32 {
 	slices.Sort(blocks)
+	best := rank.Other
 	for _, block := range slices.Compact(blocks) {
-		if !f.readToVerify(block) {
+		if best <= class || !f.readToVerify(block) {
 			break
 		}
-		for i, own := range f.classifyDefinitions(grammar, true) {
-			if own <= class {
-				return f.cursors.segment.FirstLine(block) + linesIn(f.text[:f.definitions[i].Start])
-			}
+		for _, own := range f.classifyDefinitions(grammar, true) {
+			best = min(best, own)
 		}
 	}
-	return 0
+	return best
 }
 
 // classifyDefinitions returns the class of each definition in the text buffer. Unless byName is set,
@@ -146,18 +139,32 @@ func (f *file) classifyDefinitions(grammar symbols.Grammar, byName bool) []rank.
 		f.definitionClasses = append(f.definitionClasses, unwanted)
 	}
 	for _, term := range f.lineTerms {
-		if f.Terms[term].Kind == query.Symbol {
+		switch {
+		case f.Terms[term].Qualified != nil:
+			f.wantOwned(term, grammar)
+		case f.Terms[term].Kind == query.Symbol:
 			f.classifyBySymbol(term, grammar)
-		} else if byName && len(f.ranking.Terms[term].Defined) > 0 {
+		case byName && len(f.ranking.Terms[term].Defined) > 0:
 			f.classifyByMatches(term, grammar)
 		}
+	}
+	if byName && len(f.ranking.Joined.Defined) > 0 {
+		f.classifyByJoinedName(grammar)
 	}
 	return f.definitionClasses
 }
 
+func (f *file) classifyByJoinedName(grammar symbols.Grammar) {
+	for i, d := range f.definitions {
+		if class := f.classOfDefinition(f.wholePassage(), i); d.Grammar == grammar && class != rank.Other {
+			f.definitionClasses[i] = class
+		}
+	}
+}
+
 func (f *file) classOfDefinition(term, i int) rank.Class {
 	d := f.definitions[i]
-	return f.ranking.Terms[term].OfDefinition(f.text[d.Start:d.End])
+	return f.namesOf(term).OfDefinition(f.text[d.Start:d.End], d.Kind)
 }
 
 func (f *file) classifyBySymbol(term int, grammar symbols.Grammar) {

@@ -92,6 +92,7 @@ func (f *file) describe(want *wire.Want, detail *wire.Detail) *wire.File {
 		if f.hasSymbol {
 			for _, at := range f.best(true, 1) {
 				grammar = grammarAt(at)
+				f.chooseOwnedLines(at)
 			}
 		}
 	} else {
@@ -104,6 +105,7 @@ func (f *file) describe(want *wire.Want, detail *wire.Detail) *wire.File {
 			return nil
 		}
 		grammar = grammarAt(found[0])
+		f.chooseOwnedLines(found[0])
 		out.MoreLocations = len(found) > limit && !want.GetSkipLocations()
 		f.addBestLocations(out, found[:min(limit, len(found))], int(want.GetLocationsGiven()))
 	}

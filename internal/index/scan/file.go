@@ -28,6 +28,8 @@ type file struct {
 	symbols []symbolTruth
 	// definitionOf is by grammar.
 	definitionOf [segment.MaxGrammar + 1]bestDefinition
+	// phrase says whether the content has the ranking's.
+	phrase query.Tri
 
 	found
 	// probed means that probe has asked the index, and ruledOut that it ruled some term out.
@@ -182,7 +184,7 @@ func (f *file) Narrow(remainder locations.Remainder) segment.Iterator {
 		kids = append(kids, it)
 		size = min(size, it.Estimate())
 	}
-	if f.class.AnyCase() == rank.Named {
+	if f.class.Basis() == rank.ByPath {
 		kids = append(kids, f.named(f.class, remainder.Run))
 	}
 	who := f.run.Ranker
@@ -252,6 +254,14 @@ func (f *file) read(block uint32) {
 		f.text = f.cursors.segment.AppendDefining(f.text[:0], block, f.emptyDefinitions())
 	}
 	f.buffered = block
+}
+
+// firstLineRead returns the number of the text buffer's first line.
+func (f *file) firstLineRead() uint32 {
+	if f.buffered == wholeText {
+		return 1
+	}
+	return f.cursors.segment.FirstLine(f.buffered)
 }
 
 // emptyDefinitions returns the buffer for the definitions of the text to be read, or nil if none are wanted.

@@ -26,6 +26,7 @@ func (f *file) start(id blob.ID, at found) {
 func (f *file) forgetContent() {
 	f.probed, f.ruledOut, f.buffered = false, false, noText
 	clear(f.misses)
+	f.phrase = query.Maybe
 	clear(f.symbols)
 	clear(f.definitionOf[:])
 	for _, term := range f.contentTerms {
@@ -43,8 +44,8 @@ func (f *file) termBlocks(term int) []uint32 {
 func (f *file) nameBlocks(term int, class rank.Class) []uint32 {
 	f.shared = f.shared[:0]
 	named := f.cursors.named(term, class).Blocks(f.doc)
-	if len(named) == 0 {
-		return nil
+	if len(named) == 0 || term == f.wholePassage() {
+		return named
 	}
 	blocks := f.termBlocks(term)
 	for _, block := range named {

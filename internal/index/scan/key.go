@@ -113,3 +113,6 @@ func (w *window) entry(bound key) key {
 	}
 	return bound
 }
+
+// ClassOf returns the class in a hit's key.
+func ClassOf(key []byte) rank.Class { return Rank(binary.BigEndian.Uint16(key)).class() }

@@ -8,6 +8,7 @@ import (
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/search/match"
 	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/search/rank"
 	"github.com/spur-search/spur/internal/search/symbols"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -49,8 +50,8 @@ func (f *file) addLines(out *wire.File, want *wire.Want, detail *wire.Detail, gr
 			}
 		}
 	}
-	if !detail.GetUnranked() && grammar != symbols.None {
-		f.showDefinition(grammar, whole)
+	if f.err == nil && !detail.GetUnranked() && !f.view.ByTierOnly {
+		f.keepBestLines(int(detail.GetMaxLines()), want.GetLinesGiven() > 0, whole, grammar)
 	}
 	if f.err == nil {
 		f.packLines(out, want, detail, f.collector.Finish(), whole)
@@ -104,29 +105,6 @@ func (f *file) everyMatcher() []*match.Matcher {
 	return f.matchers
 }
 
-// showDefinition puts the best definition in place of the last line, if it was left out.
-func (f *file) showDefinition(grammar symbols.Grammar, whole bool) {
-	result := f.collector.Finish()
-	if !result.More || result.Place != nil || len(result.Lines) == 0 {
-		return
-	}
-	line := f.definitionToShow(grammar)
-	if f.err != nil || line <= result.Lines[len(result.Lines)-1].Number {
-		return
-	}
-	block, firstLine := uint32(wholeText), uint32(1)
-	if !whole {
-		block = f.blockAt(line)
-		firstLine = f.cursors.segment.FirstLine(block)
-	}
-	f.read(block)
-	f.chargeShown()
-	err := f.collector.Displace(f.chunk(firstLine, grammar, true), line)
-	if f.err == nil {
-		f.err = err
-	}
-}
-
 // chooseBlocks sets the matchers that may find lines, and the blocks where they or symbol: terms may.
 // It reports whether they need the whole text instead.
 func (f *file) chooseBlocks(grammar symbols.Grammar) (whole bool) {
@@ -155,7 +133,8 @@ func (f *file) chunk(firstLine uint32, grammar symbols.Grammar, byName bool) mat
 	if grammar != symbols.None {
 		for i, class := range f.classifyDefinitions(grammar, byName) {
 			if class != unwanted {
-				f.names = append(f.names, match.Name{Start: f.definitions[i].Start, End: f.definitions[i].End})
+				// No one term matches all of the joined name.
+				f.names = append(f.names, match.Name{Start: f.definitions[i].Start, End: f.definitions[i].End, OnlyMarks: class < rank.Phrase})
 			}
 		}
 	}

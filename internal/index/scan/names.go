@@ -5,61 +5,84 @@ import (
 
 	"github.com/spur-search/spur/internal/index/paths"
 	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/search/planner"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/search/rank"
 )
 
 // namePlans find a query's names in the lists of the classes. Most shards have no candidate, and need none.
 type namePlans struct {
-	// content has, by term and class, a plan for definitions or words, or nil.
+	// content has, by term and class, a plan for definitions, words or the phrase, or nil.
 	content [][rank.Other]*segment.Query
-	// files are for the index of paths, in exact case and in any.
-	files [2]*segment.Query
+	// files are by class, for the index of paths.
+	files [rank.Other]*segment.Query
 }
 
-func planNames(r *rank.Ranking) *namePlans {
-	plans := &namePlans{content: make([][rank.Other]*segment.Query, len(r.Terms))}
-	var stems []string
-	for term, names := range r.Terms {
-		for _, class := range []rank.Class{rank.DefinesExactly, rank.Defines} {
-			plans.content[term][class] = planAny(names.Defined, class, segment.Defining)
+func planNames(c *compiled) *namePlans {
+	plans := &namePlans{content: make([][rank.Other]*segment.Query, c.wholePassage()+1)}
+	for class := range rank.Other {
+		var stems []string
+		for _, term := range c.termsOf[class] {
+			names := c.namesOf(term)
+			switch class.Basis() {
+			case rank.ByDefinition:
+				// A qualified name is Meant by any kind.
+				major := class.Major() && (class != rank.Meant || term == c.wholePassage())
+				plans.content[term][class] = planDefinitions(names.Defined, class.ExactCase(), major)
+			case rank.ByWords:
+				plans.content[term][class] = planAny(names.Words, class.ExactCase(), segment.HoldingWord)
+			case rank.ByPath:
+				for _, name := range names.Files {
+					stems = append(stems, string(paths.Stem([]byte(strings.ReplaceAll(name, "\n", " ")))))
+				}
+			}
 		}
-		for _, class := range []rank.Class{rank.WordExactly, rank.Word} {
-			plans.content[term][class] = planAny(names.Words, class, segment.HoldingWord)
-		}
-		for _, name := range names.Files {
-			stems = append(stems, string(paths.Stem([]byte(strings.ReplaceAll(name, "\n", " ")))))
+		if len(stems) > 0 {
+			plans.files[class] = planDefinitions(stems, class.ExactCase(), false).Rough()
 		}
 	}
-	if len(stems) > 0 {
-		plans.files = [...]*segment.Query{planAny(stems, rank.NamedExactly, segment.Defining).Rough(), planAny(stems, rank.Named, segment.Defining).Rough()}
+	if c.ranking.Phrase != nil {
+		plans.content[c.wholePassage()][rank.Phrase] = segment.Compile(planner.For(c.ranking.Phrase), false)
 	}
 	return plans
 }
 
-func planAny(names []string, class rank.Class, plan func(name string, exactCase bool) *segment.Query) *segment.Query {
+func planDefinitions(names []string, exactCase, major bool) *segment.Query {
+	if major {
+		return planAny(names, exactCase, segment.DefiningMajor)
+	}
+	return planAny(names, exactCase, segment.Defining)
+}
+
+func planAny(names []string, exactCase bool, plan func(name string, exactCase bool) *segment.Query) *segment.Query {
 	if len(names) == 0 {
 		return nil
 	}
 	each := make([]*segment.Query, len(names))
 	for i, name := range names {
-		each[i] = plan(name, class.ExactCase())
+		each[i] = plan(name, exactCase)
 	}
 	return segment.Either(each...)
 }
 
 // planSymbol narrows a symbol: term's plan to the blocks that have a definition which may match.
-func planSymbol(p *query.Pattern, inText *segment.Query) *segment.Query {
-	name, ok := symbolName(p)
-	if !ok {
+func planSymbol(term query.Term, inText *segment.Query) *segment.Query {
+	names := symbolNames(term)
+	if names == nil {
 		return segment.Both(segment.DefiningAny(), inText)
 	}
-	return segment.Defining(name, !p.IgnoresCase())
+	return planDefinitions(names, !term.Pattern.IgnoresCase(), false)
 }
 
-// symbolName returns the name by which a symbol: term can be looked up, if there is one.
+// symbolNames returns those by which a symbol: term can be looked up, if it can.
 // The lists have a name as it was written, and one that isn't ASCII may match in other Unicode forms.
-func symbolName(p *query.Pattern) (name string, ok bool) {
-	name, ok = p.Literal()
-	return name, ok && !strings.ContainsFunc(name, func(r rune) bool { return r > 0x7f })
+func symbolNames(term query.Term) []string {
+	name, isLiteral := term.Pattern.Literal()
+	switch {
+	case !isLiteral || strings.ContainsFunc(name, func(r rune) bool { return r > 0x7f }):
+		return nil
+	case term.Qualified != nil:
+		return []string{term.Qualified.Name, name}
+	}
+	return []string{name}
 }

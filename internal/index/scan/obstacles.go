@@ -20,7 +20,7 @@ var obstacleLists = []struct {
 }
 
 // findObstacles says what may have kept the scan from a hit. One location in any of the request's
-// shards proves an obstacle, and runs list those locations, so it reads no content and seldom more than a few rows.
+// shards proves most obstacles, and runs list those locations, so it reads no content and seldom more than a few rows.
 func (r *request) findObstacles() (found query.Obstacles) {
 	for _, list := range obstacleLists {
 		if r.obstacles&list.obstacle == 0 {
@@ -34,7 +34,12 @@ func (r *request) findObstacles() (found query.Obstacles) {
 			}
 		}
 	}
-	return found
+	byShare := found&query.BinarySources | r.obstacles&query.NoDefinitions
+	if byShare == 0 {
+		return found
+	}
+	counted := r.takeCensus()
+	return found&^byShare | counted.likely()&byShare
 }
 
 // hasInScope reports whether the shard being read has a live location in scope with a property.
@@ -60,16 +65,21 @@ func (r *request) narrowToScope(in *locations.Run, list locations.List) segment.
 	if len(list) <= fewToTest {
 		return &list
 	}
-	allowed := iterate(r.Root, func(term int) segment.Iterator {
+	allowed := r.inQualifiers(in)
+	if allowed == nil {
+		return &list
+	}
+	return segment.And(&list, allowed)
+}
+
+// inQualifiers yields a superset of a run's positions that the qualifiers allow, or is nil for all.
+func (r *request) inQualifiers(in *locations.Run) segment.Iterator {
+	return iterate(r.Root, func(term int) segment.Iterator {
 		if readsContent(r.Terms[term].Kind) {
 			return nil
 		}
 		return r.positions(term, in)
 	})
-	if allowed == nil {
-		return &list
-	}
-	return segment.And(&list, allowed)
 }
 
 // inScope reports whether the caller can read a location, and the qualifiers don't rule it out.

@@ -82,12 +82,28 @@ func costOf(src source) int {
 
 func (p *shardScan) postponeClasses(classes []rank.Class) {
 	p.postpone(RankOf(classes[0], 0), func() {
-		if last := p.addPass(classes[0]); last {
+		if widest, ok := p.gatherDefinitions(classes[0]); ok {
+			p.postponeClasses(classes[slices.Index(classes, widest)+1:])
+		} else if last := p.addPass(classes[0]); last {
 			p.waiting--
 		} else {
 			p.postponeClasses(classes[1:])
 		}
 	})
+}
+
+// gatherDefinitions deals with a whole run of classes in one pass, if few files define the names in any way.
+func (p *shardScan) gatherDefinitions(class rank.Class) (widest rank.Class, ok bool) {
+	if class != rank.Meant && class != rank.DefinesExactly {
+		return 0, false
+	}
+	widest = p.ranking.WidestFor(class)
+	for _, src := range p.sourcesOf(widest) {
+		if src.estimate() > 0 && !p.gather(src, class, p.private) {
+			return 0, false
+		}
+	}
+	return widest, true
 }
 
 // addPass queues the candidates of a class, and reports whether that took in all later ones too.
@@ -115,7 +131,7 @@ func (p *shardScan) addPass(class rank.Class) (last bool) {
 
 // sourcesOf returns sources that hold all of a class that wasn't gathered.
 func (p *shardScan) sourcesOf(class rank.Class) (sources []source) {
-	if class.AnyCase() == rank.Named {
+	if class.Basis() == rank.ByPath {
 		for _, r := range p.reading.Stack {
 			positions := func() segment.Iterator { return p.named(class, r) }
 			sources = append(sources, p.newLocationSource(r, positions, func(at locations.Ref) bool { return p.classOfPath(at) <= class }))
@@ -131,7 +147,7 @@ func (p *shardScan) sourcesOf(class rank.Class) (sources []source) {
 	}
 	docs := func(c *cursors) segment.Iterator {
 		own := p.inClass(class, c, false)
-		if own.Estimate() == 0 {
+		if own.Estimate() == 0 || class == rank.Phrase { // The phrase holds every term.
 			return own
 		}
 		if covered := c.docs(p.cover.content.expr); covered != nil {
@@ -147,21 +163,24 @@ func (p *shardScan) sourcesOf(class rank.Class) (sources []source) {
 	return sources
 }
 
-// inClass yields the docs that the lists of definitions or words admit to a class. With
+// inClass yields the docs that the lists of definitions, words or the phrase admit to a class. With
 // matching, they must also be candidates for the term that has the name.
 func (r *request) inClass(class rank.Class, c *cursors, matching bool) segment.Iterator {
 	withName := func(term int) segment.Iterator {
 		named := c.named(term, class)
-		if matching && named.Estimate() > 0 {
+		if matching && term != r.wholePassage() && named.Estimate() > 0 {
 			return segment.And(named, c.term(term))
 		}
 		return named
 	}
-	if class.AnyCase() == rank.Word {
+	switch class.Basis() {
+	case rank.ByWords:
 		return iterate(r.ranking.Words, withName)
+	case rank.ByPhrase:
+		return withName(r.wholePassage())
 	}
 	var each []segment.Iterator
-	for _, term := range r.definingTerms {
+	for _, term := range r.termsOf[class] {
 		each = append(each, withName(term))
 	}
 	return segment.Or(each...)
@@ -169,7 +188,7 @@ func (r *request) inClass(class rank.Class, c *cursors, matching bool) segment.I
 
 // named yields a superset of a run's positions whose file names put them in a class.
 func (r *request) named(class rank.Class, in *locations.Run) segment.Iterator {
-	return in.WithPath(r.namePlans().files[class-rank.NamedExactly], &r.scratch)
+	return in.WithPath(r.namePlans().files[class], &r.scratch)
 }
 
 // docs yields a superset of the docs where an expression holds, or is nil for all.

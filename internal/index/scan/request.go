@@ -90,6 +90,9 @@ type buffers struct {
 	refs, byClass     []locations.Ref
 	pieces            []piece
 	matchers          []*match.Matcher
+	bestLines         rank.BestLines
+	lineScores        []rank.LineScore
+	lineNumbers       []uint32
 	collector         match.Collector
 
 	// What these give out lasts until the request ends.
@@ -126,9 +129,6 @@ func serve[R Replica](ctx context.Context, shards []R, view *wire.View, run Run,
 	if err != nil {
 		return nil, err
 	}
-	if view.ByTierOnly && c.hasSymbol {
-		return nil, errors.New("symbol: has no meaning at an epoch from before definitions were indexed")
-	}
 	r := &request{compiled: c, buffers: bufferPool.Get().(*buffers), ctx: ctx, run: run, view: view}
 	r.meter = meter{work: new(wire.Work), deadline: run.Deadline, sliceBegan: time.Now()}
 	if run.Disk == nil {
@@ -139,7 +139,7 @@ func serve[R Replica](ctx context.Context, shards []R, view *wire.View, run Run,
 	if view.ByTierOnly {
 		r.classes = r.classes[len(r.classes)-1:]
 	}
-	r.wantsDefinitions = !view.ByTierOnly && (c.hasSymbol || len(c.definingTerms) > 0)
+	r.wantsDefinitions = c.hasSymbol || !view.ByTierOnly && len(c.ranking.Widest) > 0
 	r.file = newFile(r)
 	r.inText = r.yieldInText
 	if view.Ranker == nil {
@@ -151,7 +151,8 @@ func serve[R Replica](ctx context.Context, shards []R, view *wire.View, run Run,
 		if err != nil {
 			continue
 		}
-		if snap.Answers(view.ContentEpoch, view.AccessEpoch) {
+		lacksDefinitions := c.hasSymbol && slices.ContainsFunc(snap.Contents, func(in Content) bool { return in.LacksNames() })
+		if snap.Answers(view.ContentEpoch, view.AccessEpoch) && !lacksDefinitions {
 			forPasses, forProbes := r.cursorSetPointers.Make(len(snap.Contents)), r.cursorSetPointers.Make(len(snap.Contents))
 			r.shards = append(r.shards, &shardView{Snapshot: snap, forPasses: forPasses, forProbes: forProbes})
 		} else {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/search/rank"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -134,6 +135,14 @@ func (s *search) consider(e entry) bool {
 		return false
 	}
 	s.settled = e.key
+	if at.class() == rank.Phrase && !s.file.hasPhrase(true) {
+		// The page may well be full before its other classes, so nothing more of it is read now.
+		b, ok = s.boundsFrom(RankOf(rank.Phrase+1, 0))
+		if ok {
+			s.enqueue(entry{key: key{b.lowest, id}, found: e.found, bounds: b, bounded: true})
+		}
+		return false
+	}
 	own, ok = s.judge(at, b)
 	if !ok {
 		s.enqueue(entry{key: key{b.due, id}, found: s.file.found, bounds: bounds{lowest: b.due, due: b.due}, bounded: true})

@@ -22,6 +22,8 @@ const (
 	version = 3
 	// The versions from which segments have words and definitions, and from which signatures have 6-grams.
 	hasNames, signsSixgrams = 2, 3
+	// hasKinds is the version from which definitions are today's.
+	hasKinds = 3
 
 	magic      = "spurseg\n"
 	footerSize = 72

@@ -59,7 +59,7 @@ func TestSegmentsOfVersion2StillRead(t *testing.T) {
 	for _, name := range []string{"small", "indexed"} {
 		s, err := Open(disk.Local().Path("testdata/v2-" + name + ".segment"))
 		require.NoError(t, err)
-		require.False(t, s.Outdated())
+		require.True(t, s.Outdated() && !s.LacksNames())
 		requireDocs(t, s, docs)
 		requireCover(t, rand.New(rand.NewPCG(1, 0)), s, docs, 200)
 		require.Contains(t, offered(s, literal("KELVIN"), false), uint32(0))

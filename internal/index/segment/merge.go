@@ -34,7 +34,7 @@ func Merge(ctx context.Context, path disk.Path, inputs []*Segment, order []Sourc
 	small, text, size := true, uint64(0), 0
 	sources := make([]*listSource, len(inputs))
 	for i, s := range inputs {
-		if s.outdated {
+		if s.Outdated() {
 			return nil, fmt.Errorf("%s must be indexed again before it is merged", s.path.Name)
 		}
 		small, text, size = small && s.small(), text+s.textBytes, size+int(s.Size())

@@ -5,7 +5,7 @@ import (
 	"github.com/spur-search/spur/internal/search/planner"
 )
 
-// These queries use the lists of words and definitions, which an Outdated segment lacks.
+// These queries use the lists of words and definitions, unless a segment LacksNames.
 
 func requiring(literal grams.Literal) *clause {
 	return &clause{op: planner.Literal, literal: literal}
@@ -26,6 +26,11 @@ func HoldingWord(word string, exactCase bool) *Query {
 // Defining finds the blocks that define a name, by any grammar.
 func Defining(name string, exactCase bool) *Query {
 	return &Query{root: requiring(grams.ForDefinition(name, exactCase))}
+}
+
+// DefiningMajor is Defining for the major kinds. An Outdated segment lacks its lists.
+func DefiningMajor(name string, exactCase bool) *Query {
+	return &Query{root: requiring(grams.ForMajorDefinition(name, exactCase))}
 }
 
 // DefiningAny finds the blocks that have a definition.

@@ -84,9 +84,13 @@ func (s *Segment) TextBytes() int64 { return int64(s.textBytes) }
 // Indexed reports whether the segment has postings and compressed text, or is still small.
 func (s *Segment) Indexed() bool { return !s.small() }
 
-// Outdated reports whether an earlier release wrote the segment. Its text can be read and searched,
+// Outdated reports whether an earlier release wrote the segment, which found fewer definitions and didn't list the major ones.
+// It must be indexed again before it is merged, or ranked by class.
+func (s *Segment) Outdated() bool { return s.version < hasKinds }
+
+// LacksNames reports a segment of version 1. Its text can be read and searched,
 // but it has no words or definitions, and can't be merged.
-func (s *Segment) Outdated() bool { return s.outdated }
+func (s *Segment) LacksNames() bool { return s.outdated }
 
 // Checksums describes the segment's file, or the one that WriteFile would make.
 func (s *Segment) Checksums() *disk.Checksums { return s.checksums }

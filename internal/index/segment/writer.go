@@ -210,7 +210,7 @@ func (w *Writer) addBlock(text []byte, firstLine int, definitions []Definition, 
 func appendNameSlots(dst []uint32, text []byte, definitions []Definition, offset int) []uint32 {
 	dst = grams.AppendWordSlots(dst, text)
 	for _, d := range definitions {
-		dst = grams.AppendDefinitionSlots(dst, text[d.Start-offset:d.End-offset])
+		dst = grams.AppendDefinitionSlots(dst, text[d.Start-offset:d.End-offset], d.Kind.IsMajor())
 	}
 	return dst
 }

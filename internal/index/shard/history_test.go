@@ -85,7 +85,8 @@ func (h *history) content() string {
 	var b strings.Builder
 	for range pick(h.Rand, 1, 1, 2, 3, 5, 8, 300) {
 		word := h.inSomeCase(pick(h.Rand, vocabulary[:1+h.IntN(len(vocabulary))]...))
-		use := pick(h.Rand, "%s", "%s", "%s", "%s", "pre%s", "%s_post", "func %s() {} //", "def %s(): #")
+		use := pick(h.Rand, "%s", "%s", "%s", "%s", "pre%s", "%s_post", "func %s() {} //", "def %s(): #",
+			"%s beta", "func %sBeta() {} //", "const %s_beta = 1 //", "const %s = 1 //", "func (Gamma) %s() {} //")
 		fmt.Fprintf(&b, use+" rare%d%s", word, h.IntN(3000), pick(h.Rand, "\n", "\n", "\r\n", " \xff\n"))
 	}
 	h.pool = append(h.pool, b.String())
@@ -98,7 +99,7 @@ func (h *history) inSomeCase(word string) string {
 
 func (h *history) path() string {
 	return pick(h.Rand, "", "src/", "vendor/", "docs/", "d\xe9/", fmt.Sprintf("pkg%d/", h.IntN(40))) +
-		h.inSomeCase(pick(h.Rand, vocabulary...)) + pick(h.Rand, ".go", "_test.go", ".py", ".md", ".min.js", ".GO", ".j\u017f", ".go/x")
+		h.inSomeCase(pick(h.Rand, vocabulary...)) + pick(h.Rand, "", "", "", "", "-beta") + pick(h.Rand, ".go", "_test.go", ".py", ".md", ".min.js", ".GO", ".j\u017f", ".go/x")
 }
 
 func (h *history) newWord() uint32 {
@@ -236,7 +237,8 @@ func (h *history) query(depth int) string {
 	}
 	word := h.inSomeCase(pick(h.Rand, vocabulary[:1+h.IntN(len(vocabulary))]...))
 	if h.IntN(3) == 0 {
-		return pick(h.Rand, word, word, word+" case:yes", word+".go", `"func `+word+`("`, `/def\s+`+word+`/`, "symbol:"+word, "sym:/^(alp|bet)/")
+		return pick(h.Rand, word, word, word+" case:yes", word+".go", `"func `+word+`("`, `/def\s+`+word+`/`, "symbol:"+word, "sym:/^(alp|bet)/",
+			word+" beta", word+" beta", word+" Beta case:yes", "symbol:"+pick(h.Rand, "Gamma.", "gamma::", "src.", "src.alpha.")+word)
 	}
 	return pick(h.Rand, word, word, word, "content:"+word, fmt.Sprint("rare", h.IntN(300)), `/\w+ rare\d5$/`, `/\d\n`+word+`/`,
 		"/"+word+"|omega/", "path:"+word, "path:*.go", "path:/^pkg1/", fmt.Sprint("repo:o/", h.Uint32N(h.lastRepo+2)), fmt.Sprint("org:", h.IntN(4)),
@@ -271,7 +273,7 @@ func (h *history) ask() {
 		run.Ranker = h.caller()
 	}
 	req.View = view(h.query(pick(h.Rand, 0, 1, 2, 2)), e, a)
-	req.View.ByTierOnly = h.IntN(10) == 0 && !strings.Contains(req.View.Query, "sym")
+	req.View.ByTierOnly = h.IntN(10) == 0
 	h.check(req, run)
 }
 

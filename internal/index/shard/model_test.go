@@ -9,6 +9,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/search/query"
@@ -84,9 +85,8 @@ type modelHit struct {
 	key    []byte
 	places []*modelPlace // best first
 	lines  []uint32
-	// defining are those of lines that have a definition. mustShow, unless 0, is shown whatever the limit.
-	defining []uint32
-	mustShow uint32
+	// defining are those of lines that have a definition. best has them all, best first, if they are ranked.
+	defining, best []uint32
 }
 
 // modelQuery evaluates one view.
@@ -100,6 +100,7 @@ type modelQuery struct {
 	ranking     *rank.Ranking
 	wanted      map[definitionsKey][]modelDefinition
 	wordClasses map[blob.ID]rank.Class
+	phrase      *regexp.Regexp
 }
 
 func (m *model) ask(view *wire.View) *modelQuery {
@@ -107,7 +108,10 @@ func (m *model) ask(view *wire.View) *modelQuery {
 	if err != nil {
 		panic(err)
 	}
-	mq := &modelQuery{m, q, view, map[int]*regexp.Regexp{}, map[blob.ID]map[int][]uint32{}, rank.For(q), map[definitionsKey][]modelDefinition{}, map[blob.ID]rank.Class{}}
+	mq := &modelQuery{m, q, view, map[int]*regexp.Regexp{}, map[blob.ID]map[int][]uint32{}, rank.For(q), map[definitionsKey][]modelDefinition{}, map[blob.ID]rank.Class{}, nil}
+	if mq.ranking.Phrase != nil {
+		mq.phrase = regexp.MustCompile(mq.ranking.Phrase.Regexp.String())
+	}
 	for i, term := range q.Terms {
 		if term.Pattern != nil {
 			mq.regexps[i] = regexp.MustCompile(term.Pattern.Regexp.String())
@@ -228,6 +232,9 @@ func (q *modelQuery) hits(run scan.Run, unranked bool) []modelHit {
 		}
 		slices.Sort(hit.lines)
 		hit.lines = slices.Compact(hit.lines)
+		if !unranked && !q.view.ByTierOnly {
+			hit.best = q.bestFirst(id, hit)
+		}
 		hits = append(hits, hit)
 	}
 	slices.SortFunc(hits, func(a, b modelHit) int { return bytes.Compare(a.key, b.key) })
@@ -259,14 +266,36 @@ func (q *modelQuery) inScope(run scan.Run, p *modelPlace) bool {
 func (q *modelQuery) obstacles(run scan.Run) (found query.Obstacles) {
 	for _, p := range q.live(q.view.ContentEpoch) {
 		content := q.contents[p.id]
-		if content.Binary && linguist.SuggestsText(p.path, p.class.Language) && q.inScope(run, p) {
-			found |= query.BinarySources
-		}
 		if content.Lossy && q.inScope(run, p) {
 			found |= query.LossyFiles
 		}
 	}
-	return found & q.Obstacles()
+	return (found | q.obstaclesByShare(run)) & q.Obstacles()
+}
+
+// obstaclesByShare are those that need a chosen scope, of which they are a good part.
+func (q *modelQuery) obstaclesByShare(run scan.Run) (found query.Obstacles) {
+	if !q.Requires(func(term int) bool { return q.Terms[term].Kind.NamesRepos() || q.Terms[term].Kind == query.Path }) {
+		return 0
+	}
+	var files, binary, sources, undefined int
+	for _, p := range q.live(q.view.ContentEpoch) {
+		if !q.inScope(run, p) {
+			continue
+		}
+		role := roleOf(p.class)
+		files++
+		binary += oneIf(q.contents[p.id].Binary && linguist.SuggestsText(p.path, p.class.Language) && role <= locations.Document)
+		sources += oneIf(role == locations.Source)
+		undefined += oneIf(role == locations.Source && grammarsOf(p.class.Language) == 0)
+	}
+	if binary > 0 && 20*binary >= files {
+		found |= query.BinarySources
+	}
+	if undefined > 0 && 4*undefined >= sources {
+		found |= query.NoDefinitions
+	}
+	return found
 }
 
 func readsContent(kind query.Kind) bool {

@@ -62,7 +62,21 @@ func TestVersion2sFilesAreNoLongerVendoredByName(t *testing.T) {
 	require.Equal(t, []string{"1:public/effects.js"}, w.find("is:vendored", admin))
 }
 
-// checkThroughUpgrade searches a replica of version 1 before it has indexed its content again, after each step of that, and at the end.
+func TestVersion2sFilesGainDefinitionsAndKinds(t *testing.T) {
+	w := earlierDefinitionsWorld(t)
+	meanwhile := w.now("symbol:Ledger")
+	meanwhile.ByTierOnly = true
+	w.check(all(meanwhile), admin)
+	w.checkThroughUpgrade("ledger", "app")
+	for name, want := range map[string][]string{
+		"load": {"1:store/effects.js"}, "app": {"1:app.py"}, "total": {"1:Cart.vue"}, "Ledger": {"1:lib/books.go", "1:alias.go"},
+	} {
+		require.ElementsMatch(t, want, w.find("symbol:"+name, admin))
+		w.check(all(w.now("symbol:"+name)), admin)
+	}
+}
+
+// checkThroughUpgrade searches a replica of an earlier version before it has indexed its content again, after each step of that, and at the end.
 func (w *world) checkThroughUpgrade(queries ...string) {
 	s := w.shards[0]
 	check := func(byTierOnly bool) {

@@ -336,11 +336,9 @@ func (w *world) checkFile(req *wire.SearchRequest, run scan.Run, hit *wire.Hit, 
 			}
 			ask.AfterLocation = at
 		}
+		shown := want.shown(int(detail.MaxLines))
 		for i, line := range got {
-			number := want.lines[i]
-			if i == len(got)-1 {
-				number = max(number, want.mustShow)
-			}
+			number := shown[i]
 			require.EqualValues(t, number, line.Number, req)
 			require.Equal(t, slices.Contains(want.defining, number), line.Definition, "line %d of %v", number, req)
 			around := lines[max(0, line.Number-1-int(detail.Context)):min(len(lines), line.Number+int(detail.Context))]

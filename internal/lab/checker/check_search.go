@@ -269,7 +269,7 @@ func (w *walk) content(result contract.Result, a *contract.Page) (cut bool) {
 	if a.Has(contract.ReasonBudget) && !w.Export || tooLarge {
 		shown = min(shown, len(result.Lines))
 	}
-	if err := oracle.CompareLines(result.Lines, oracle.Shown(want, result.Lines, shown)); err != nil {
+	if err := oracle.CompareLines(result.Lines, w.matcher.Shown(text, result.Lines, shown)); err != nil {
 		w.broke(RuleMatch, "%s %s: %v", best.Repo, best.Path, err)
 	}
 	language := oracle.Language(best.Path)

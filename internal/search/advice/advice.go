@@ -93,7 +93,7 @@ func For(q *query.Query, facts Facts) Advice {
 		return advice
 	}
 	advice = advise(q.Source, q, nil, facts)
-	if facts.Empty {
+	if facts.Empty && advice.Suggestion == "" {
 		advice.Hint = strings.TrimSpace(advice.Hint + " " + strings.Join(obstacleHints(q, facts.Obstacles), " "))
 	}
 	return advice

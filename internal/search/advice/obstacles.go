@@ -18,6 +18,9 @@ var obstacleAdvice = []struct {
 
 // obstacleHints tells of the obstacles that a search found. It suggests no query, since none would find what was wanted.
 func obstacleHints(q *query.Query, found query.Obstacles) (hints []string) {
+	if found&query.NoDefinitions != 0 {
+		hints = append(hints, "Many files in scope are in a language whose definitions Spur doesn't know, so symbol: finds nothing in them. The name by itself does.")
+	}
 	for _, o := range obstacleAdvice {
 		if found&o.obstacle != 0 {
 			hints = append(hints, o.hint+"; "+listing(q, o.lists)+" lists them.")

@@ -30,7 +30,11 @@ type Chunk struct {
 }
 
 // Name is a range of a chunk's text, within one line.
-type Name struct{ Start, End int }
+type Name struct {
+	Start, End int
+	// OnlyMarks leaves it out of the ranges. It must then begin with a match.
+	OnlyMarks bool
+}
 
 // Options says which of a file's matching lines to collect.
 type Options struct {
@@ -63,6 +67,9 @@ type Collector struct {
 	work     meter
 	result   Result
 	weight   int
+	// isNarrowed says that of the lines to come, only those in only are wanted.
+	isNarrowed bool
+	only       []uint32
 
 	// scans are those that have a match still to report in the current chunk.
 	scans []scan
@@ -80,6 +87,7 @@ type span struct{ start, end int }
 func (c *Collector) Start(matchers []*Matcher, options Options) {
 	c.matchers, c.options, c.result = matchers, options, Result{Lines: c.result.Lines[:0]}
 	c.work, c.weight = meter{yield: options.Yield}, 0
+	c.isNarrowed, c.only = false, nil
 	c.text, c.ranges = c.text[:0], c.ranges[:0]
 }
 
@@ -103,6 +111,12 @@ func (c *Collector) Add(chunk Chunk) (full bool, err error) {
 		number += uint32(bytes.Count(chunk.Text[counted:line.start], newline))
 		counted = line.start
 		wanted := number > c.options.AfterLine
+		if c.isNarrowed && len(c.only) == 0 {
+			break
+		}
+		if c.isNarrowed {
+			wanted = number == c.only[0]
+		}
 		if wanted && len(c.result.Lines) == int(c.options.MaxLines) {
 			c.result.More = true
 			break
@@ -118,6 +132,9 @@ func (c *Collector) Add(chunk Chunk) (full bool, err error) {
 			c.addLine(chunk.Text[window.start:window.end], number, window.start-line.start, defines)
 			c.result.Lines[len(c.result.Lines)-1].Truncated = window.end < line.end
 		}
+		if wanted && c.isNarrowed {
+			c.only = c.only[1:]
+		}
 	}
 	for len(c.scans) > 0 {
 		c.dropScan(0)
@@ -125,13 +142,26 @@ func (c *Collector) Add(chunk Chunk) (full bool, err error) {
 	return c.result.More, c.work.err
 }
 
-// Displace puts a later matching line, which lies in a chunk, in place of the last of a full result.
-func (c *Collector) Displace(chunk Chunk, line uint32) error {
-	c.result = Result{Lines: c.result.Lines[:len(c.result.Lines)-1]}
-	c.options.AfterLine, c.options.MaxBytes, c.options.Place = line-1, 0, nil
-	_, err := c.Add(chunk)
-	c.result.More = true
-	return err
+// Narrow keeps only some of the file's matching lines, which are in order and not all of them.
+// It returns those that have yet to be collected, by further calls of Add.
+func (c *Collector) Narrow(lines []uint32) (rest []uint32) {
+	if held := c.result.Lines; len(held) > 0 {
+		c.options.AfterLine = held[len(held)-1].Number
+	}
+	c.result = Result{Lines: slices.DeleteFunc(c.result.Lines, func(line wire.Line) bool {
+		_, isKept := slices.BinarySearch(lines, line.Number)
+		if !isKept {
+			c.weight -= line.Weight()
+		}
+		return !isKept
+	})}
+	c.options.Place = nil
+	if slices.ContainsFunc(c.matchers, func(m *Matcher) bool { return m.pattern.Multiline }) {
+		c.options.MaxBytes = 0 // A Place would go on with every line.
+	}
+	first, _ := slices.BinarySearch(lines, c.options.AfterLine+1)
+	c.isNarrowed, c.only = true, lines[first:]
+	return c.only
 }
 
 func (c *Collector) beginScans(chunk Chunk) {
@@ -232,7 +262,7 @@ func (c *Collector) takeSpans(line, window span) {
 // takeDefined is takeSpans for the names of definitions. It reports whether the line has any.
 func (c *Collector) takeDefined(line, window span) (defines bool) {
 	for ; len(c.defined) > 0 && c.defined[0].Start < line.end; c.defined = c.defined[1:] {
-		if name := c.defined[0]; name.Start < window.end {
+		if name := c.defined[0]; name.Start < window.end && !name.OnlyMarks {
 			c.spans = append(c.spans, span{name.Start - window.start, min(name.End, window.end) - window.start})
 		}
 		defines = true
@@ -264,4 +294,8 @@ func (c *Collector) addLine(text []byte, number uint32, offset int, defines bool
 }
 
 // Finish returns what has been found in the file.
-func (c *Collector) Finish() Result { return c.result }
+func (c *Collector) Finish() Result {
+	result := c.result
+	result.More = result.More || c.isNarrowed
+	return result
+}

@@ -177,13 +177,15 @@ func TestRangesStopAtTheWindow(t *testing.T) {
 	require.Equal(t, [][]byte{text.Text[:MaxLine]}, lines[1].Before)
 }
 
-func TestDefinedNamesMarkTheirLinesAndCanDisplaceTheLast(t *testing.T) {
-	chunk := Chunk{Text: []byte("name\nother\nname\nname\nfunc name\nname\n"), FirstLine: 1, Defined: []Name{{5, 10}, {26, 30}}}
+func TestDefinedNamesMarkTheirLinesAndLinesCanBeChosen(t *testing.T) {
+	chunk := Chunk{Text: []byte("name\nother\nname\nname\nfunc name\nname\n"), FirstLine: 1, Defined: []Name{{Start: 5, End: 10}, {Start: 26, End: 30}}}
 	var c Collector
 	c.Start(compile(t, `name`), Options{MaxLines: 3})
 	_, err := c.Add(chunk)
 	require.NoError(t, err)
-	require.NoError(t, c.Displace(chunk, 5))
+	require.Equal(t, []uint32{5}, c.Narrow([]uint32{1, 2, 5}))
+	_, err = c.Add(chunk)
+	require.NoError(t, err)
 	require.Equal(t, Result{More: true, Lines: []wire.Line{
 		{Number: 1, Text: []byte("name"), Ranges: []uint32{0, 4}},
 		{Number: 2, Text: []byte("other"), Ranges: []uint32{0, 5}, Definition: true},

@@ -20,6 +20,8 @@ const (
 	Notebooks
 	// CROnlyFiles are one long line.
 	CROnlyFiles
+	// NoDefinitions are sources in a language in which symbol: finds nothing.
+	NoDefinitions
 )
 
 // Obstacles returns those that could keep this query from a match.
@@ -27,6 +29,9 @@ func (q *Query) Obstacles() (all Obstacles) {
 	for _, t := range q.Terms {
 		if t.Positive && t.Kind.ReadsContent() {
 			all |= BinarySources | obstaclesOf(t.Pattern.Regexp)
+			if t.Kind == Symbol {
+				all |= NoDefinitions
+			}
 			if t.Pattern.Multiline {
 				all |= Notebooks | CROnlyFiles
 			}

@@ -194,7 +194,7 @@ func (p *parser) group(open Token) (*Expr, error) {
 func (p *parser) leaf(t Token) (*Expr, error) {
 	var result *Expr
 	for _, choice := range Choices(t) {
-		if len(p.terms) == MaxTerms {
+		if len(p.terms) >= MaxTerms {
 			return nil, tooManyTerms(p.src, t.At)
 		}
 		term, err := p.term(choice)
@@ -205,6 +205,16 @@ func (p *parser) leaf(t Token) (*Expr, error) {
 		term.At = t.At
 		result = join(Or, result, &Expr{Op: Leaf, Term: len(p.terms)})
 		p.terms = append(p.terms, term)
+		if term.Qualified == nil {
+			continue
+		}
+		owner, err := ownerTerm(term.Qualified, p.exactCase)
+		if err != nil {
+			return nil, p.badRegex(t, err)
+		}
+		owner.At = t.At
+		result = join(And, result, &Expr{Op: Leaf, Term: len(p.terms)})
+		p.terms = append(p.terms, owner)
 	}
 	if t.Negated {
 		return &Expr{Op: Not, Kids: []*Expr{result}}, nil

@@ -95,14 +95,15 @@ func TestQualifiers(t *testing.T) {
 func TestQualifiedSymbols(t *testing.T) {
 	for src, want := range map[string]*QualifiedName{
 		`symbol:total`: nil, `symbol:.hidden`: nil, `symbol:/a.b/`: nil, `symbol:git-sync`: nil,
-		`symbol:Cart.total`:          {"total", "Cart", []string{}},
-		`sym:shop::Cart::~Cart`:      {"Cart", "Cart", []string{"shop"}},
-		`symbol:Shop::Cart#empty?`:   {"empty?", "Cart", []string{"Shop"}},
-		`symbol:\App\Shop\Cart`:      {"Cart", "Shop", []string{"App"}},
-		`symbol:net/http.Header.Get`: {"Get", "Header", []string{"net", "http"}},
+		`symbol:Cart.total`:          {"total", "Cart", ""},
+		`sym:shop::Cart::~Cart`:      {"Cart", "Cart", "shop"},
+		`symbol:Shop::Cart#empty?`:   {"empty?", "Cart", "Shop"},
+		`symbol:\App\Shop\Cart`:      {"Cart", "Shop", "App"},
+		`symbol:net/http.Header.Get`: {"Get", "Header", "http"},
 	} {
 		require.Equal(t, want, mustParse(t, src).Terms[0].Qualified, src)
 	}
+	requireParses(t, [][2]string{{`a -symbol:b.c symbol:d.e`, `"a" AND NOT symbol:"b.c" AND symbol:"d.e"`}})
 }
 
 func TestPhrase(t *testing.T) {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"regexp"
 	"regexp/syntax"
 	"strings"
 )
@@ -9,8 +10,8 @@ import (
 type QualifiedName struct {
 	// Name is total, and Owner is Cart: its type, receiver, module or package.
 	Name, Owner string
-	// Earlier are the parts before those, which only rank.
-	Earlier []string
+	// Earlier is the part before those, if there is one. It only ranks, and any before it do nothing.
+	Earlier string
 }
 
 // nameSeparators are those of every language, as one. Slashes join the parts of Go's packages.
@@ -23,10 +24,26 @@ func SplitName(text string) *QualifiedName {
 	}
 	parts := strings.Split(strings.TrimPrefix(nameSeparators.Replace(text), "."), ".")
 	last := len(parts) - 1
-	if last == 0 || parts[last] == "" || parts[last-1] == "" {
+	if last == 0 || strings.Trim(parts[last], "~") == "" || parts[last-1] == "" {
 		return nil
 	}
-	return &QualifiedName{Name: strings.TrimPrefix(parts[last], "~"), Owner: parts[last-1], Earlier: parts[:last-1]}
+	name := &QualifiedName{Name: strings.TrimPrefix(parts[last], "~"), Owner: parts[last-1]}
+	if last > 1 {
+		name.Earlier = parts[last-2]
+	}
+	return name
+}
+
+// ownerTerm holds wherever a qualified name does, since its owner is in the file's text or in its path. It
+// lets the index narrow a common name such as toString. A Rust crate's folder has hyphens for its underscores.
+func ownerTerm(name *QualifiedName, exactCase bool) (Term, error) {
+	term := Term{Kind: Text, Pattern: literalPattern(name.Owner, exactCase), Implied: true}
+	if !strings.Contains(name.Owner, "_") {
+		return term, nil
+	}
+	var err error
+	term.Pattern, err = regexPattern(strings.ReplaceAll(regexp.QuoteMeta(name.Owner), "_", "[_-]"), exactCase)
+	return term, err
 }
 
 // symbolTerm takes the pattern of a symbol: term's value. A name is one line, and a literal must be all of it.

@@ -73,6 +73,8 @@ type Term struct {
 	Name string
 	// Qualified is set for a Symbol whose literal has several parts.
 	Qualified *QualifiedName
+	// Implied marks a term that wasn't typed, and that changes nothing about what the query matches.
+	Implied bool
 	// Positive is true if the term is under no NOT. Only such terms contribute lines.
 	Positive bool
 
@@ -194,12 +196,14 @@ func (q *Query) format(e *Expr, top bool) string {
 	case Not:
 		return "NOT " + q.format(e.Kids[0], false)
 	}
-	parts := make([]string, len(e.Kids))
-	for i, kid := range e.Kids {
-		parts[i] = q.format(kid, false)
+	var parts []string
+	for _, kid := range e.Kids {
+		if kid.Op != Leaf || !q.Terms[kid.Term].Implied {
+			parts = append(parts, q.format(kid, false))
+		}
 	}
 	joined := strings.Join(parts, map[Op]string{And: " AND ", Or: " OR "}[e.Op])
-	if top {
+	if top || len(parts) == 1 {
 		return joined
 	}
 	return "(" + joined + ")"

@@ -50,6 +50,7 @@ func namesOf(q *query.Query) []Names {
 	for i, term := range q.Terms {
 		for _, phrase := range phrases[i] {
 			all[i].add(term, phrase, skipped)
+			all[i].onlyExact = !term.Pattern.IgnoresCase()
 		}
 	}
 	return all
@@ -59,6 +60,9 @@ func (n *Names) add(term query.Term, phrase string, skipped map[string]bool) {
 	_, isLiteral := term.Pattern.Literal()
 	if term.Kind == query.Symbol && isLiteral {
 		n.Defined = []string{phrase}
+		if term.Qualified != nil {
+			n.Defined, n.hasEarlier = append(n.Defined, term.Qualified.Name), term.Qualified.Earlier != ""
+		}
 		return
 	}
 	found := identifiers(phrase, skipped)

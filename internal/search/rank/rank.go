@@ -9,33 +9,8 @@ import (
 	"slices"
 
 	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/search/symbols"
 )
-
-// Class is the major part of a file's rank. Lower is better.
-type Class uint8
-
-// The classes. Each in exact case is followed by the same in any case.
-const (
-	// DefinesExactly is a file with a definition of one of the names, within a match of its term.
-	DefinesExactly Class = iota
-	Defines
-	// NamedExactly is a file that is called by one of the names, with or without extensions.
-	NamedExactly
-	Named
-	// WordExactly is a file whose matches hold the names as whole words.
-	WordExactly
-	Word
-	// Other is any other match.
-	Other
-	// Classes counts them.
-	Classes
-)
-
-// ExactCase reports whether a class before Other asks for the case that was typed.
-func (c Class) ExactCase() bool { return c%2 == 0 }
-
-// AnyCase returns the class that is like c, in any case. c must not be Other.
-func (c Class) AnyCase() Class { return c | 1 }
 
 // Ranking is what a query's classes depend on.
 type Ranking struct {
@@ -46,6 +21,13 @@ type Ranking struct {
 	// Words is the query's expression with only the terms that have Names.Words, or nil.
 	// It must hold for a file to be in WordExactly or Word.
 	Words *query.Expr
+	// Phrase is set for several bare words. A file that has it has each term of InPhrase.
+	Phrase   *query.Pattern
+	InPhrase []int
+	// Joined has the names that those words make.
+	Joined Names
+	// Widest has the last of each run of Classes that go by definitions. Its lists hold the whole run.
+	Widest []Class
 }
 
 // Names are what one term looks for, as it was typed.
@@ -53,28 +35,62 @@ type Names struct {
 	Defined, Files []string
 	// Words are ASCII. One is enough: there are several only where a regex has alternatives.
 	Words []string
+
+	// isJoined marks Ranking.Joined, and hasEarlier a qualified name with a part before its owner.
+	isJoined, hasEarlier bool
+	// onlyExact says that the names count in no other case.
+	onlyExact bool
+}
+
+// For returns the names that can put a file in a class.
+func (n *Names) For(class Class) []string {
+	isMeant := class < Phrase
+	switch {
+	case n.hasEarlier && (class == Meant || class == MeantMinor):
+		return n.Defined
+	case isMeant != n.isJoined:
+		return nil
+	}
+	switch class.Basis() {
+	case ByDefinition:
+		return n.Defined
+	case ByPath:
+		return n.Files
+	case ByWords:
+		return n.Words
+	}
+	return nil
 }
 
 // For returns a query's ranking.
 func For(q *query.Query) *Ranking {
 	r := &Ranking{Terms: namesOf(q)}
 	r.Words = r.withWords(q.Root)
-	var present [Classes]bool
-	for i, names := range r.Terms {
-		for class, list := range [...][]string{DefinesExactly: names.Defined, NamedExactly: names.Files, WordExactly: names.Words} {
-			if len(list) > 0 {
-				present[class] = true
-				present[class+1] = present[class+1] || q.Terms[i].Pattern.IgnoresCase()
-			}
-		}
-	}
+	r.addPhrase(q)
 	for class := range Other {
-		if present[class] {
+		// Names in exact case alone make no class for another case.
+		hasNames := func(n Names) bool {
+			return len(n.For(class)) > 0 && (!n.onlyExact || class.ExactCase() || class < Phrase)
+		}
+		if slices.ContainsFunc(r.Terms, hasNames) || hasNames(r.Joined) || class == Phrase && r.Phrase != nil {
 			r.Classes = append(r.Classes, class)
 		}
 	}
 	r.Classes = append(r.Classes, Other)
+	for i, class := range r.Classes {
+		if class.Basis() == ByDefinition && (class == MeantMinor || r.Classes[i+1].Basis() != ByDefinition) {
+			r.Widest = append(r.Widest, class)
+		}
+	}
 	return r
+}
+
+// WidestFor returns the last of the run that a class of definitions is in.
+func (r *Ranking) WidestFor(class Class) Class {
+	if class <= r.Widest[0] {
+		return r.Widest[0]
+	}
+	return r.Widest[1]
 }
 
 func (r *Ranking) withWords(e *query.Expr) *query.Expr {
@@ -96,22 +112,31 @@ func (r *Ranking) withWords(e *query.Expr) *query.Expr {
 	return &query.Expr{Op: e.Op, Kids: kids}
 }
 
-// classOf returns exact if text is one of names, the class after it if it is one in another case, and else Other.
-func classOf(text []byte, names []string, exact Class) Class {
+// classOf returns exact if text is one of names, its like in any case if it is one in another case, and else Other.
+func (n *Names) classOf(text []byte, names []string, exact Class) Class {
 	class := Other
 	for _, name := range names {
 		if string(text) == name {
 			return exact
 		}
-		if bytes.EqualFold(text, []byte(name)) {
+		if !n.onlyExact && bytes.EqualFold(text, []byte(name)) {
 			class = exact.AnyCase()
 		}
 	}
 	return class
 }
 
-// OfDefinition returns the class that a definition of a name gives, if a match covers it.
-func (n *Names) OfDefinition(name []byte) Class { return classOf(name, n.Defined, DefinesExactly) }
+// OfDefinition returns the class that a definition of a name gives. For a term that isn't symbol:, a match must cover it.
+func (n *Names) OfDefinition(name []byte, kind symbols.Kind) Class {
+	class := DefinesExactly
+	if n.isJoined {
+		class = Meant
+	}
+	if !kind.IsMajor() {
+		class++
+	}
+	return n.classOf(name, n.Defined, class)
+}
 
 // OfPath returns the class that a file's path gives.
 func (n *Names) OfPath(path []byte) Class {
@@ -119,10 +144,14 @@ func (n *Names) OfPath(path []byte) Class {
 		return Other
 	}
 	base := path[bytes.LastIndexByte(path, '/')+1:]
-	class := classOf(base, n.Files, NamedExactly)
+	exact := NamedExactly
+	if n.isJoined {
+		exact = MeantNamed
+	}
+	class := n.classOf(base, n.Files, exact)
 	for end := 1; end < len(base); end++ {
 		if base[end] == '.' {
-			class = min(class, classOf(base[:end], n.Files, NamedExactly))
+			class = min(class, n.classOf(base[:end], n.Files, exact))
 		}
 	}
 	return class
@@ -131,6 +160,9 @@ func (n *Names) OfPath(path []byte) Class {
 // OfMatch returns the class that the whole words within a match give.
 func (n *Names) OfMatch(text []byte, start, end int) Class {
 	class := Other
+	if len(n.Words) == 0 {
+		return class
+	}
 	for at := start; at < end && class != WordExactly; at++ {
 		first := at
 		for at < end && isWordByte(text[at]) {
@@ -138,7 +170,7 @@ func (n *Names) OfMatch(text []byte, start, end int) Class {
 		}
 		whole := (first == 0 || !isWordByte(text[first-1])) && (at == len(text) || !isWordByte(text[at]))
 		if first < at && whole {
-			class = min(class, classOf(text[first:at], n.Words, WordExactly))
+			class = min(class, n.classOf(text[first:at], n.Words, WordExactly))
 		}
 	}
 	return class

@@ -112,6 +112,7 @@ func (l *Leader) Decide(now time.Time, v *state.View) (batch *wire.Batch, urgent
 	}
 	batch.LostPushes, batch.LostShards = s.losses(v)
 	batch.Reindexed = s.reindexed()
+	batch.HasKinds = batch.Reindexed || meta.Epoch == 0
 	batch.Nodes, batch.Placements = fit(batch.Nodes), fit(batch.Placements)
 	batch.ForgetNodes = batch.ForgetNodes[:min(len(batch.ForgetNodes), maxForget)]
 	urgent = len(batch.Publish)+len(batch.Nodes)+len(batch.Placements)+len(batch.ForgetNodes)+len(batch.LostPushes)+len(batch.LostShards) > 0 ||

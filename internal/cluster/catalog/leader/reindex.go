@@ -5,7 +5,7 @@ import "slices"
 // reindexed reports whether searches can begin to rank by class: every shard is served,
 // and no replica that is up still has content that an earlier release indexed.
 func (s *survey) reindexed() bool {
-	if s.meta.ClassesFrom != 0 || len(s.roster.placed) == 0 {
+	if s.meta.KindsFrom != 0 || len(s.roster.placed) == 0 {
 		return false
 	}
 	for number, nodes := range s.roster.placed {

@@ -6,17 +6,18 @@ import (
 	"github.com/spur-search/spur/internal/search/query"
 )
 
-// Searches rank by class from Meta.ClassesFrom on. That needs the lists of definitions and words, which
-// the replicas of a cluster that began in format 1 must first build. One logged epoch makes the change,
-// so that the order is still a function of the snapshot.
+// Searches know symbol: from Meta.ClassesFrom on, and rank by class from Meta.KindsFrom on. The first needs lists that
+// segments of version 1 lack, and the second those that version 2 lacks too, so the replicas of an older cluster must
+// first build them. One logged epoch makes each change, so that the order is still a function of the snapshot.
 
-// beginClasses sets that epoch, once the leader has seen the replicas ready.
+// beginClasses sets those epochs, once the leader has seen the replicas ready.
 func (t *txn) beginClasses() {
-	if t.meta.ClassesFrom != 0 {
-		return
-	}
-	if t.refinePopularity() && (t.meta.Epoch == 1 || t.batch.Reindexed) {
+	if t.meta.ClassesFrom == 0 && t.refinePopularity() && (t.meta.Epoch == 1 || t.batch.Reindexed) {
 		t.meta.ClassesFrom = t.meta.Epoch
+		t.meta.LastChange = t.meta.Epoch
+	}
+	if t.meta.KindsFrom == 0 && t.meta.ClassesFrom != 0 && t.batch.HasKinds {
+		t.meta.KindsFrom = t.meta.Epoch
 		t.meta.LastChange = t.meta.Epoch
 	}
 }
@@ -42,10 +43,10 @@ func (t *txn) refinePopularity() (done bool) {
 	return false
 }
 
-// ranksByTierOnly reports whether a search at an epoch is from before classes. If so, it can't use symbol:.
+// ranksByTierOnly reports whether a search at an epoch is from before classes. One from before definitions can't use symbol:.
 func (v *View) ranksByTierOnly(epoch uint64, q *query.Query) (bool, error) {
 	if v.meta.ClassesFrom != 0 && epoch >= v.meta.ClassesFrom {
-		return false, nil
+		return v.meta.KindsFrom == 0 || epoch < v.meta.KindsFrom, nil
 	}
 	for _, term := range q.Terms {
 		if term.Kind == query.Symbol {

@@ -119,18 +119,41 @@ func appendAnyCase(dst []uint32, name []byte) []uint32 {
 	return append(dst, nameSlot(1<<8, folded), nameSlot(2<<8, folded))
 }
 
+// majorSlot is shared by a name's spellings too.
+func majorSlot(name []byte) uint32 {
+	var space [64]byte
+	return nameSlot(4<<8, planner.Fold(space[:0], name))
+}
+
 // AppendDefinitionSlots appends the slots of a definition.
-func AppendDefinitionSlots(dst []uint32, name []byte) []uint32 {
-	return appendSlot(append(appendAnyCase(dst, name), nameSlot(3<<8, name)), anyDefinition)
+func AppendDefinitionSlots(dst []uint32, name []byte, major bool) []uint32 {
+	dst = append(appendAnyCase(dst, name), nameSlot(3<<8, name))
+	if major {
+		dst = append(dst, majorSlot(name))
+	}
+	return appendSlot(dst, anyDefinition)
 }
 
 // ForDefinition returns what a block must have to define a name, in exact case or in any.
 func ForDefinition(name string, exactCase bool) Literal {
+	return newLiteral(slotsToDefine(name, exactCase)...)
+}
+
+// ForMajorDefinition is ForDefinition for the major kinds. Beyond ASCII, spellings have no hash in common, so it is no narrower.
+func ForMajorDefinition(name string, exactCase bool) Literal {
+	slots := slotsToDefine(name, exactCase)
+	if slots[0] != wideDefinition {
+		slots = append(slots, majorSlot([]byte(name)))
+	}
+	return newLiteral(slots...)
+}
+
+func slotsToDefine(name string, exactCase bool) []uint32 {
 	slots := appendAnyCase(nil, []byte(name))
 	if exactCase {
 		slots = append(slots, nameSlot(3<<8, []byte(name)))
 	}
-	return newLiteral(slots...)
+	return slots
 }
 
 // ForAnyDefinition returns what a block must have to define anything.

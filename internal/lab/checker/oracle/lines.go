@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -46,18 +47,68 @@ func union(ranges [][2]int) (joined [][2]int) {
 	return joined
 }
 
-// Shown returns which of all matching lines an answer must hold under max_lines: the first, except that
-// a definition may displace the last. It takes the answer's word for which line is one.
-func Shown(all, got []contract.Line, maxLines int) []contract.Line {
-	shown := slices.Clone(all[:min(len(all), maxLines)])
-	last := len(shown) - 1
-	if last < 0 || len(got) != len(shown) || !got[last].Definition {
-		return shown
+// Shown returns which of a text's matching lines an answer must hold under max_lines: the best, and of equal ones the earliest.
+// It takes the answer's word for which lines are definitions. Whole words are judged for a query of one plain word. For any
+// other query the answer may choose among different lines with as many terms.
+func (m *Matcher) Shown(text *Text, got []contract.Line, maxLines int) []contract.Line {
+	all := m.Lines(text)
+	if len(all) <= maxLines {
+		return all
 	}
-	if i := slices.IndexFunc(all, func(line contract.Line) bool { return line.Number == got[last].Number }); i > last {
-		shown[last] = all[i]
+	isDefinition, isShown := map[int]bool{}, map[string]int{}
+	for _, line := range got {
+		isDefinition[line.Number] = line.Definition
+		if !line.Definition && line.Number >= 1 && line.Number <= len(text.Lines) {
+			isShown[text.Lines[line.Number-1]]++
+		}
 	}
-	return shown
+	spansLines := slices.ContainsFunc(m.positive, func(term *compiled) bool { return term.wholeText })
+	scores := map[int][]int{}
+	for _, line := range all {
+		switch {
+		case isDefinition[line.Number]:
+			scores[line.Number] = []int{1}
+		case spansLines:
+			scores[line.Number] = []int{0}
+		case m.isOnePlainWord():
+			scores[line.Number] = []int{0, wordScore(line.Text, m.positive[0])}
+		default:
+			// The earliest of the lines with a text that was chosen stand for that choice.
+			scores[line.Number] = []int{0, m.termsIn(line.Text), min(isShown[line.Text], 1)}
+			isShown[line.Text] = max(isShown[line.Text]-1, 0)
+		}
+	}
+	best := slices.SortedStableFunc(slices.Values(all), func(a, b contract.Line) int { return slices.Compare(scores[b.Number], scores[a.Number]) })
+	return slices.SortedFunc(slices.Values(best[:maxLines]), func(a, b contract.Line) int { return a.Number - b.Number })
+}
+
+var plainWord = regexp.MustCompile(`\w+`)
+
+func (m *Matcher) isOnePlainWord() bool {
+	first := m.positive[0]
+	return len(m.positive) == 1 && !first.Regex && first.Op != OpSymbol && plainWord.FindString(first.Value) == first.Value
+}
+
+// wordScore is 2 for a line that has a term as a whole word in its case, 1 in another that it matches, and else 0.
+func wordScore(line string, term *compiled) (score int) {
+	for _, word := range plainWord.FindAllString(line, -1) {
+		switch {
+		case word == term.Value:
+			return 2
+		case term.pattern.FindString(word) == word:
+			score = 1
+		}
+	}
+	return score
+}
+
+func (m *Matcher) termsIn(line string) (count int) {
+	for _, term := range m.positive {
+		if term.Op != OpSymbol && term.pattern.MatchString(line) {
+			count++
+		}
+	}
+	return count
 }
 
 // CompareLines returns the first way in which got isn't a right rendering of want, or nil.

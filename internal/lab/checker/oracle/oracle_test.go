@@ -106,9 +106,24 @@ func TestGeneratedQueriesTellFilesApart(t *testing.T) {
 	require.Greater(t, telling, queries/2)
 }
 
-func TestOnlyADefinitionDisplacesTheLastLine(t *testing.T) {
-	all := []contract.Line{{Number: 1}, {Number: 2}, {Number: 5}}
-	require.Equal(t, []contract.Line{all[0], all[2]}, Shown(all, []contract.Line{{Number: 1}, {Number: 5, Definition: true}}, 2))
-	require.Equal(t, all[:2], Shown(all, []contract.Line{{Number: 1}, {Number: 5}}, 2))
-	require.Equal(t, all[:2], Shown(all, []contract.Line{{Number: 1}, {Number: 4, Definition: true}}, 2), "that line doesn't match")
+func TestTheBestLinesMustBeShown(t *testing.T) {
+	text := Decode("amount\nMOUNT\nmount\nmount point\nmount\nvar mount int\n")
+	word, words := Term(OpText, "mount"), And(Term(OpText, "mount"), Term(OpText, "point"))
+	for _, c := range []struct {
+		query Node
+		got   []contract.Line
+		want  []int
+	}{
+		{word, []contract.Line{{Number: 1}, {Number: 2}}, []int{3, 4}},
+		{word, []contract.Line{{Number: 3}, {Number: 6, Definition: true}}, []int{3, 6}},
+		{word, []contract.Line{{Number: 3}, {Number: 9, Definition: true}}, []int{3, 4}},
+		{words, []contract.Line{{Number: 1}, {Number: 2}}, []int{1, 4}},
+		{words, []contract.Line{{Number: 4}, {Number: 5}}, []int{3, 4}},
+	} {
+		var shown []int
+		for _, line := range mustCompile(t, Query{Root: c.query}).Shown(text, c.got, 2) {
+			shown = append(shown, line.Number)
+		}
+		require.Equal(t, c.want, shown, c.got)
+	}
 }

@@ -1,0 +1,172 @@
+package api_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+)
+
+func TestWhatPeopleMeant(t *testing.T) {
+	inWorlds(t, map[string]func(*world){
+		"words find their joined name, then the phrase": wordsAndPhrase,
+		"a type goes before its aliases":                majorKindsFirst,
+		"qualified names":                               qualifiedNames,
+		"pasted frames lead to their functions":         framesLeadToFunctions,
+		"the best lines are shown":                      bestLinesAreShown,
+		"the best lines are the same in pieces":         bestLinesInPieces,
+		"a message whose words are all there":           messageAmongItsWords,
+		"only a likely cause is blamed":                 onlyLikelyCauses,
+	})
+}
+
+func wordsAndPhrase(w *world) {
+	w.push("r", files{
+		"vendor/a.go":  "type SkipList struct{}\n",
+		"b.go":         "const skip_list = 1\n",
+		"skip-list.md": "Nothing.\n",
+		"c.go":         "// A Skip List is sorted.\n",
+		"d.go":         "func skip() {}\nfunc list() {}\n",
+		"e.go":         "// list, skip\n",
+	})
+	want := []string{"r/vendor/a.go", "r/b.go", "r/skip-list.md", "r/c.go", "r/d.go", "r/e.go"}
+	for _, limit := range []int{1, 50} {
+		require.Equal(w, want, w.inOrder("skip list repo:@/r", limit))
+	}
+	line := w.search("skip list repo:@/r").Results[1].Lines[0]
+	require.True(w, line.Definition)
+	require.Equal(w, [][2]int{{6, 10}, {11, 15}}, line.Ranges)
+}
+
+func majorKindsFirst(w *world) {
+	w.push("r", files{
+		"a.js":         "const Ledger = lib.Ledger\nconst api = { post: () => 1 }\n",
+		"test/book.js": "class Ledger {}\nexport function post() {}\n",
+	})
+	for _, query := range []string{"Ledger", "ledger", "symbol:Ledger", "post"} {
+		require.Equal(w, []string{"r/test/book.js", "r/a.js"}, w.inOrder(query+" repo:@/r", 1), query)
+	}
+}
+
+func qualifiedNames(w *world) {
+	const module = "def total():\n    pass\n"
+	w.push("r", files{
+		"shop/cart.go":  "package shop\nfunc (c *Cart) Total() {}\nfunc (t Till) Total(c Cart) {}\nfunc Total() {}\n",
+		"a/Cart.java":   "package old.shop;\nclass Cart {\n  int total() { return 0; }\n}\n",
+		"z/Cart.java":   "package big.store;\nclass Cart {\n  int total() { return 1; }\n}\n",
+		"py/cart.py":    module,
+		"py/till.py":    module,
+		"py/cart/in.py": "class Till:\n    def total(self): pass\n",
+		"log.sh":        "log::info() { :; }\n",
+	})
+	all := []string{"r/shop/cart.go:2", "r/a/Cart.java:3", "r/z/Cart.java:3", "r/py/cart.py:1"}
+	for _, name := range []string{"Cart.total", "Cart::total", "Cart#total", "absent.Cart.total"} {
+		w.finds("repo:@/r symbol:"+name, all...)
+	}
+	w.finds("repo:@/r symbol:Cart.Total case:yes", "r/shop/cart.go:2")
+	w.finds("repo:@/r symbol:shop.Total", "r/shop/cart.go:4")
+	w.finds("repo:@/r symbol:total -symbol:Cart.total lang:python", "r/py/till.py:1", "r/py/cart/in.py:2")
+	w.finds("repo:@/r symbol:log::info", "r/log.sh:1")
+	require.Equal(w, "r/z/Cart.java", w.inOrder("repo:@/r symbol:store.Cart.total", 1)[0])
+	require.Equal(w, "r/py/cart.py", w.inOrder("repo:@/r symbol:cart.total", 1)[0])
+}
+
+func framesLeadToFunctions(w *world) {
+	w.push("r", files{
+		"Cart.java":    "package com.shop;\nclass Cart {\n  class Item { int price() { return 0; } }\n}\n",
+		"Cart.php":     "<?php namespace App\\Shop;\nclass Basket {\n  function clear() {}\n}\n",
+		"app/cart.py":  "class Cart:\n    def empty(self): pass\n",
+		"shop/till.go": "package shop\nfunc (t *Till) Open() {}\n",
+		"src/cart.ts":  "export class Cart {\n  async load() {}\n}\nexport function save() {}\n",
+		"Cart.cs":      "namespace Store;\nclass Cart { void Add() {} }\n",
+		"cart.rb":      "class Cart\n  def full?\n  end\nend\n",
+		"cart.cc":      "namespace shop {\nint Cart::count() { return 0; }\n}\n",
+	})
+	for pasted, want := range map[string]string{
+		`com.shop.Cart`:   "r/Cart.java:2",
+		`App\Shop\Basket`: "r/Cart.php:2",
+		`Till.Open`:       "r/shop/till.go:2",
+		`at com.shop.Cart$Item.price(Cart.java:3)`:                     "r/Cart.java:3",
+		`#0 /app/run.php(12): App\Shop\Basket->clear()`:                "r/Cart.php:3",
+		`File "/srv/app/cart.py", line 2, in empty`:                    "r/app/cart.py:2",
+		`example.com/a/shop.(*Till).Open(0xc000012345)`:                "r/shop/till.go:2",
+		`at async Cart.load (/srv/dist/cart.js:2:9)`:                   "r/src/cart.ts:2",
+		`at save (/srv/dist/cart.js:4:1)`:                              "r/src/cart.ts:4",
+		`at Store.Cart.Add() in /src/Cart.cs:line 2`:                   "r/Cart.cs:2",
+		"/srv/cart.rb:2:in `full?'":                                    "r/cart.rb:2",
+		`#3  0x000055d0 in shop::Cart::count (this=0x7f) at cart.cc:2`: "r/cart.cc:2",
+	} {
+		w.finds(w.advice(pasted+" repo:@/r").Suggestion, want)
+	}
+}
+
+func (w *world) lineNumbers(search contract.Search) (numbers []int) {
+	w.Helper()
+	for _, line := range w.page(search).Results[0].Lines {
+		numbers = append(numbers, line.Number)
+	}
+	return numbers
+}
+
+func bestLinesAreShown(w *world) {
+	filler := strings.Repeat("// the amount\n", 400)
+	w.push("r", files{"a.go": filler + "// MOUNT\n" + filler + "// mount\n" + filler + "// point, mount\n" + filler + "// mount point\n" + filler + "func mount() {}\n"})
+	for _, c := range []struct {
+		query string
+		want  []int
+	}{
+		{"mount", []int{2005}},
+		{"mount", []int{802, 2005}},
+		{"mount", []int{1, 401, 802, 1203, 1604, 2005}},
+		{"mount point", []int{1604, 2005}},
+		{"mount point", []int{1203, 1604, 2005}},
+	} {
+		require.Equal(w, c.want, w.lineNumbers(contract.Search{Query: c.query + " repo:@/r", MaxLines: len(c.want)}), c.query)
+	}
+}
+
+// bestLinesInPieces shows 3 MB of lines, which come from the shard in several pieces.
+func bestLinesInPieces(w *world) {
+	const each = 3000
+	padding := strings.Repeat("x", 1000)
+	var text strings.Builder
+	var want []int
+	for i := range each {
+		fmt.Fprintf(&text, "amount %s\nmount %[1]s\n", padding)
+		want = append(want, 2*i+2)
+	}
+	w.push("r", files{"a.txt": text.String()})
+	search := contract.Search{Query: "mount repo:@/r", MaxLines: each}
+	require.Equal(w, want, w.lineNumbers(search))
+	require.True(w, w.page(search).Has(contract.ReasonLines))
+}
+
+func messageAmongItsWords(w *world) {
+	w.push("r", files{
+		"a.go":  "log.Printf(\"unknown user %s in the group\", name)\n",
+		"words": "alice in the unknown user group\n",
+	})
+	page := w.search("unknown user alice in the group repo:@/r")
+	require.Len(w, page.Results, 1)
+	var answer advice
+	require.NoError(w, json.Unmarshal(w.lastLine("search", "unknown user alice in the group repo:@/r"), &answer))
+	w.finds(answer.Suggestion, "r/a.go:1")
+	require.Empty(w, w.search("in the unknown user group repo:@/r").Hint, "a file has that phrase")
+}
+
+func onlyLikelyCauses(w *world) {
+	tree := numbered(400, "word")
+	tree["wide.cs"] = "n\x00e\x00"
+	w.push("large", tree)
+	require.Empty(w, w.hintOfEmpty("absent repo:@/large"))
+	require.Empty(w, w.hintOfEmpty("absent"))
+	require.Empty(w, w.hintOfEmpty("symbol:absent repo:@/large"))
+	require.Contains(w, w.hintOfEmpty("absent repo:@/large path:*.cs"), "is:binary-source")
+
+	w.push("lua", files{"a.lua": "function total() end\n"})
+	require.Contains(w, w.hintOfEmpty("symbol:total repo:@/lua"), "definitions")
+}
