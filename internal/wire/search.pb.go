@@ -101,7 +101,7 @@ type View struct {
 	Withheld []uint32 `protobuf:"varint,9,rep,packed,name=withheld,proto3" json:"withheld,omitempty"`
 	// More of them: those that have lost data. They may be many, and are the same for all callers.
 	Damaged *RepoSet `protobuf:"bytes,10,opt,name=damaged,proto3" json:"damaged,omitempty"`
-	// E is from before the replicas had definitions and words, so every file is in the last class.
+	// E is from before the replicas had today's lists of definitions, so every file is in the last class.
 	ByTierOnly bool `protobuf:"varint,40,opt,name=by_tier_only,json=byTierOnly,proto3" json:"by_tier_only,omitempty"`
 	// The Cluster.History that the epochs and ids belong to. A replica of another doesn't answer.
 	History       uint64 `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
@@ -2242,8 +2242,10 @@ type Cursor struct {
 	QueryHash uint64                 `protobuf:"fixed64,3,opt,name=query_hash,json=queryHash,proto3" json:"query_hash,omitempty"`
 	After     []byte                 `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
 	// The gaps of earlier pages. missing is a Roaring bitmap of shards.
-	Missing       []byte `protobuf:"bytes,5,opt,name=missing,proto3" json:"missing,omitempty"`
-	OutOfBudget   bool   `protobuf:"varint,6,opt,name=out_of_budget,json=outOfBudget,proto3" json:"out_of_budget,omitempty"`
+	Missing     []byte `protobuf:"bytes,5,opt,name=missing,proto3" json:"missing,omitempty"`
+	OutOfBudget bool   `protobuf:"varint,6,opt,name=out_of_budget,json=outOfBudget,proto3" json:"out_of_budget,omitempty"`
+	// How many classes its release ranked by. A key means nothing among others.
+	Classes       uint32 `protobuf:"varint,90,opt,name=classes,proto3" json:"classes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2318,6 +2320,13 @@ func (x *Cursor) GetOutOfBudget() bool {
 		return x.OutOfBudget
 	}
 	return false
+}
+
+func (x *Cursor) GetClasses() uint32 {
+	if x != nil {
+		return x.Classes
+	}
+	return 0
 }
 
 // ExportCursor is where an export goes on. Like Cursor, it carries no rights.
@@ -2697,7 +2706,7 @@ const file_search_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x14\n" +
 	"\x05files\x18\x03 \x01(\x04R\x05files\x12\x10\n" +
-	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\xab\x01\n" +
+	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\xc5\x01\n" +
 	"\x06Cursor\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -2705,7 +2714,8 @@ const file_search_proto_rawDesc = "" +
 	"query_hash\x18\x03 \x01(\x06R\tqueryHash\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\fR\x05after\x12\x18\n" +
 	"\amissing\x18\x05 \x01(\fR\amissing\x12\"\n" +
-	"\rout_of_budget\x18\x06 \x01(\bR\voutOfBudget\"\xa9\x01\n" +
+	"\rout_of_budget\x18\x06 \x01(\bR\voutOfBudget\x12\x18\n" +
+	"\aclasses\x18Z \x01(\rR\aclasses\"\xa9\x01\n" +
 	"\fExportCursor\x12$\n" +
 	"\x06search\x18\x01 \x01(\v2\f.spur.CursorR\x06search\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12)\n" +

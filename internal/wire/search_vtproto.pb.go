@@ -2160,6 +2160,13 @@ func (m *Cursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Classes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Classes))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.OutOfBudget {
 		i--
 		if m.OutOfBudget {
@@ -3191,6 +3198,9 @@ func (m *Cursor) SizeVT() (n int) {
 	}
 	if m.OutOfBudget {
 		n += 2
+	}
+	if m.Classes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Classes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9052,6 +9062,25 @@ func (m *Cursor) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OutOfBudget = bool(v != 0)
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Classes", wireType)
+			}
+			m.Classes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Classes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
