@@ -40,8 +40,8 @@ On a virtual clock, with a store that serves one write at a time, 200 eager shar
 | The store takes, MiB/s | Uploads get | Small writes over 1 s |
 |---|---|---|
 | 15 | 10 | none |
-| 60 | 40 | none |
-| 300 | 285 | none |
+| 60 | 38 | none |
+| 300 | 275 | none |
 
 **What failed.** A store that is slow by nature would hold upkeep at the least rate for ever, so what counts as slow rises while that lasts. At first it fell again after every calm
 second. It then hovered just above the store's own delay, and uploads got 2.2 MiB/s of 100. It now falls only while writes take under half of it.
