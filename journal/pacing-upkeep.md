@@ -46,6 +46,9 @@ On a virtual clock, with a store that serves one write at a time, 200 eager shar
 **What failed.** A store that is slow by nature would hold upkeep at the least rate for ever, so what counts as slow rises while that lasts. At first it fell again after every calm
 second. It then hovered just above the store's own delay, and uploads got 2.2 MiB/s of 100. It now falls only while writes take under half of it.
 
+One machine shows the fault too: `spur up --shards 24 --nodes 4 --replicas 1 --checkpoint-every 10s --object-age 15s --snapshot-age 20s` on `.ci/with-garage`, with 7,000 repositories and 60 pushes a second.
+It was too busy for its timings to be kept. **The cost showed there as well:** the log floor, which had followed within a few turns, didn't move in 17. It needs two checkpoints of every shard, and each may wait 12 turns.
+
 ## Fewer objects
 
 Deletes couldn't keep up because a busy gateway made up to 50 objects a second. The interval between its groups is now twice the time of a write, from 40 to 150 ms. On Garage that is

@@ -30,6 +30,14 @@ Two details keep it safe:
 
 Each catalog still reads the true head a few times a second, which finds a rewound log.
 
+## Repeating it
+
+Start `spur up --etcd-members 3 --catalogs 3 --restart-after 1h`, kill one member, and run `spur-lab load` while another has a slow disk:
+
+    strace -f -o /dev/null -p PID -e trace=fsync,fdatasync -e inject=fsync,fdatasync:delay_enter=450ms
+
+Most searches failed before 86dad67, and none with it. The machine was too busy for its timings to be kept. `TestSearchesGoOnWhileEtcdCanElectNoLeader` is the fault's limit.
+
 ## What it doesn't do
 
 Writes still take seconds while no quorum is well. An existing etcd has no witnesses, so there every read asks for the head, as before.
