@@ -32,6 +32,7 @@ Each entry is one design decision: the problem, the options and their numbers, a
 | [small-shards](small-shards.md) | What a search costs in a small shard |
 | [one-measure-of-cost](one-measure-of-cost.md) | How work is counted, shared among callers and refused |
 | [heavy-pages](heavy-pages.md) | How weak regexes were held back before that, and where it fell short |
+| [quiet-shards](quiet-shards.md) | Upkeep in short steps, and few collections, in a busy shard process |
 | [indexing-behind-searches](indexing-behind-searches.md) | How bulk indexing yields to searches |
 | **Queries** | |
 | [query-syntax](query-syntax.md) | How syntax is told from pasted code |

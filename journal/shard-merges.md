@@ -20,7 +20,7 @@ So I chose 4 MB, and guessed that searching it would cost 40 µs. On 16 machines
 all shard CPU: those filters are never in cache when a process has many shards. Now the limit is 4 MB only in a shard that
 nobody is searching. For the others it went to 256 KB (f0e4048), and then to 1 MB once the filters were bit-sliced
 (ba818ec), because each extra segment costs every search. With that and later flushes, a shard under three pushes a second
-has 6.3 segments and runs on average, down from 7.4.
+has 6.3 segments and runs on average, down from 7.4. [Quiet shards](quiet-shards.md) tries those limits again, at the peak.
 
 ## Merge work follows the bytes pushed
 
