@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,16 +32,17 @@ func wipe(t *testing.T, fleet *harness.Fleet, roles ...string) {
 	}
 }
 
-// requireNeverSees searches until an answer is complete. No answer on the way may have a result.
+// requireNeverSees searches until every shard has answered in full. No answer on the way may have a result.
+// A damaged repository stays withheld until its next full push, so that reason is no cause to wait.
 func requireNeverSees(t *testing.T, client *contract.Client, query string) {
 	t.Helper()
-	harness.Eventually(t, "a complete answer", func(ctx context.Context) error {
+	harness.Eventually(t, "every shard to answer", func(ctx context.Context) error {
 		page, err := client.Search(ctx, contract.Search{Query: query, TimeoutMS: 10_000})
 		if err != nil {
 			return err
 		}
 		require.Empty(t, page.Results)
-		if page.Partial {
+		if slices.ContainsFunc(page.Reasons, func(reason string) bool { return reason != contract.ReasonDamaged }) {
 			return fmt.Errorf("it has %+v", page.Coverage)
 		}
 		return nil
