@@ -75,6 +75,12 @@ The checker learns only that snapshots and tokens end.
 |---|---|---|---|
 | 8a4a678 | 1 to 4, one round | 24 | Seeds 1, 3 and 4, with 219, 1,863 and 169 violations. Among them were code shown to those who had lost access, and lost pushes |
 | 7234857 | 1 to 4, one round; 10 to 13, three rounds | 96 | None |
+| feecc62 | 100 to 105, six rounds | About 200 | Seed 102, by the test's fault: it waited for damaged repositories to heal while it held their pushes |
+| eb7bf5d | 100 to 107, six rounds | 288 | None |
+
+An earlier run of seeds 100 to 105 is left out. Its binary was rebuilt under it with a newer segment format, and two clusters stopped on the mix. Give a long run `SPUR_TEST_BINARY`.
+
+Seed 102 also showed what one bit can still cost. It hit a run of locations in the backup that had no other good copy, and so every repository on that shard needed a full push.
 
 A seed fixes the steps and not their timing, so a failure may take several runs to repeat.
 
