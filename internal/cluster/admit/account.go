@@ -43,10 +43,14 @@ type account struct {
 	rank float64
 	// lastInFront is when it last asked for a step and wasn't heavy.
 	lastInFront time.Time
+	// These are as in standing.
+	wasHeavy, heldBack bool
+	// stranger says that the caller has no token.
+	stranger bool
 }
 
-func newAccount() *account {
-	return &account{work: fading{memory: usageMemory}, arrivals: fading{memory: burstMemory}, rank: math.Inf(-1)}
+func newAccount(caller Caller) *account {
+	return &account{work: fading{memory: usageMemory}, arrivals: fading{memory: burstMemory}, rank: math.Inf(-1), stranger: caller.isAddress()}
 }
 
 // used returns how many cores the caller has lately kept busy.
@@ -58,6 +62,13 @@ func (a *account) charge(work time.Duration, now time.Time) {
 	a.rank = math.Log(a.work.sum) + float64(now.UnixNano())/float64(usageMemory)
 }
 
+// noteWait takes whether a step must wait.
+func (a *account) noteWait(s step, waits bool) {
+	if s.heavy {
+		a.heldBack = waits
+	}
+}
+
 func (a *account) waiters() (count int) {
 	for _, line := range a.waiting {
 		count += len(line)
@@ -65,7 +76,12 @@ func (a *account) waiters() (count int) {
 	return count
 }
 
-// open counts the requests that came at once, or are waiting. Those that have piled up one by one behind a stalled catalog are no flood.
-func (a *account) open(now time.Time) int {
-	return min(a.tickets, int(a.arrivals.at(now))+a.waiters())
+// standing doesn't take requests that piled up one by one, as behind a stalled catalog, to have come at once.
+func (a *account) standing(strangers int, now time.Time) standing {
+	s := standing{open: a.tickets, used: a.used(now), wasHeavy: a.wasHeavy, heldBack: a.heldBack}
+	s.atOnce = min(a.tickets, int(a.arrivals.at(now))+a.waiters())
+	if a.stranger {
+		s.strangers = strangers
+	}
+	return s
 }

@@ -54,6 +54,8 @@ type Queue struct {
 	lines    [kindCount][]*account
 	waiting  int
 	swept    time.Time
+	// strangers counts the callers without a token who have a request open.
+	strangers int
 	// lightSeen is when a light caller last searched.
 	lightSeen time.Time
 	timer     *time.Timer
@@ -105,7 +107,8 @@ func (q *Queue) Report(load Load) {
 	defer q.mu.Unlock()
 	q.cores = load.Cores
 	q.frontLimit.report(load.FrontWaits, now)
-	q.tolerance.report(load.FrontWaits, now)
+	// With few steps in front, it isn't they that fill the cores.
+	q.tolerance.report(load.FrontWaits && q.held.steps[front] >= minInFlight/2, now)
 	q.behindLimit.report(load.BehindWaits, now)
 }
 
@@ -126,7 +129,8 @@ func (q *Queue) judge(a *account, need Need, now time.Time) step {
 		return step{Need: need, kind: memoryOnly}
 	}
 	policy := q.policy(now)
-	s := step{Need: need, kind: front, heavy: policy.isHeavy(a.open(now), a.used(now))}
+	s := step{Need: need, kind: front, heavy: policy.isHeavy(a.standing(q.strangers, now))}
+	a.wasHeavy = s.heavy
 	if !s.heavy {
 		a.lastInFront = now
 	}
@@ -272,6 +276,7 @@ func (q *Queue) wait(ctx context.Context, t *Ticket, need Need) error {
 	// A step that fits while others of its kind wait goes through dispatch, which may put those first.
 	if len(q.lines[s.kind]) == 0 && q.fits(t.account, s, q.places(now)) {
 		t.take(s, now)
+		t.account.noteWait(s, false)
 		q.mu.Unlock()
 		return nil
 	}
@@ -282,6 +287,7 @@ func (q *Queue) wait(ctx context.Context, t *Ticket, need Need) error {
 	w := &waiter{t, s, make(chan struct{})}
 	q.enqueue(w)
 	q.dispatch()
+	t.account.noteWait(s, slices.Contains(t.account.waiting[s.kind], w))
 	q.mu.Unlock()
 
 	select {

@@ -149,6 +149,9 @@ func TestAFloodOfManyCallersSharesOneWindow(t *testing.T) {
 			enter(t, q, crowd(i), Need{Work: 30 * time.Millisecond}).Leave()
 		}
 		require.False(t, isBehind(t, q, crowd(0)), "that is far under a share")
+		for i := range minInFlight / 2 {
+			enter(t, q, crowd(1000+i), brief)
+		}
 		overload(q)
 		var places []*Ticket
 		for i := range 100 {
@@ -161,8 +164,27 @@ func TestAFloodOfManyCallersSharesOneWindow(t *testing.T) {
 		}
 		require.Len(t, places, leastWindow)
 
+		for _, ticket := range places {
+			ticket.Leave()
+		}
 		time.Sleep(3 * time.Second)
-		require.False(t, isBehind(t, q, crowd(1999)), "the overload is over")
+		require.False(t, isBehind(t, q, crowd(99)), "the overload is over")
+	})
+}
+
+func TestACrowdOfAddressesGoesBehindUsersAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := withEightCores()
+		var crowd []*Ticket
+		for i := range manyStrangers + leastWindow {
+			crowd = append(crowd, enter(t, q, Caller(fmt.Sprint(addressPrefix, i)), brief))
+			require.Equal(t, i >= manyStrangers, crowd[i].Behind())
+		}
+		for _, ticket := range crowd[1:] {
+			require.False(t, isBehind(t, q, Caller(fmt.Sprintf("user:%p", ticket))))
+			ticket.Leave()
+		}
+		require.False(t, isBehind(t, q, addressPrefix+"1"))
 	})
 }
 
@@ -194,18 +216,23 @@ func TestThePolicyAtEverySize(t *testing.T) {
 		calm, overloaded := policy{c.cores, 1}, policy{c.cores, newTolerance().least}
 		perSecond := func(searches float64) float64 { return searches * c.search.Seconds() }
 		for name, test := range map[string]struct {
-			open                   int
-			used                   float64
-			whenCalm, whenOverload bool
+			standing
+			whenCalm, whenOverloaded bool
 		}{
-			"a person":            {1, perSecond(1), false, false},
-			"an agent":            {8, perSecond(20), false, true},
-			"just within a share": {1, 0.99 * c.share, false, true},
-			"just over a share":   {1, 1.01 * c.share, true, true},
-			"a flood that begins": {200, 0, true, true},
+			"a person":                {standing{open: 1, atOnce: 1, used: perSecond(1)}, false, false},
+			"an agent":                {standing{open: 8, atOnce: 8, used: perSecond(20)}, false, true},
+			"just within a share":     {standing{open: 1, used: 0.99 * c.share}, false, true},
+			"just over a share":       {standing{open: 1, used: 1.01 * c.share}, true, true},
+			"a flood that begins":     {standing{open: 200, atOnce: 200}, true, true},
+			"a flood that goes on":    {standing{open: 200, wasHeavy: true}, true, true},
+			"a flood that has ended":  {standing{open: 1, wasHeavy: true}, false, false},
+			"a pile behind a stall":   {standing{open: 200, atOnce: 10}, false, false},
+			"one of a crowd of users": {standing{open: 1, wasHeavy: true, heldBack: true}, true, true},
+			"one of 20 strangers":     {standing{open: 1, strangers: 20}, false, false},
+			"one of 2,000 strangers":  {standing{open: 1, strangers: 2000}, true, true},
 		} {
-			require.Equal(t, test.whenCalm, calm.isHeavy(test.open, test.used), "%s on %v cores", name, c.cores)
-			require.Equal(t, test.whenOverload, overloaded.isHeavy(test.open, test.used), "%s on %v overloaded cores", name, c.cores)
+			require.Equal(t, test.whenCalm, calm.isHeavy(test.standing), "%s on %v cores", name, c.cores)
+			require.Equal(t, test.whenOverloaded, overloaded.isHeavy(test.standing), "%s on %v overloaded cores", name, c.cores)
 		}
 		require.True(t, calm.isLight(perSecond(1)))
 		require.False(t, calm.isLight(c.share/2))

@@ -2,6 +2,7 @@ package admit
 
 import (
 	"encoding/hex"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -11,6 +12,10 @@ import (
 
 // Caller names whoever work belongs to: "admin", "user:NAME" or "address:IP". It carries no rights.
 type Caller string
+
+const addressPrefix = "address:"
+
+func (c Caller) isAddress() bool { return strings.HasPrefix(string(c), addressPrefix) }
 
 // ID is the caller as shards know it, in wire.View.User.
 func (c Caller) ID() uint64 { return xxhash.Sum64String(string(c)) }
@@ -31,7 +36,7 @@ func (q *Queue) Caller(who *wire.Credentials) Caller {
 	case who.GetUser() != "":
 		return Caller("user:" + who.User)
 	case len(who.GetTokenHash()) == 0:
-		return Caller("address:" + who.GetAddress())
+		return Caller(addressPrefix + who.GetAddress())
 	}
 	if user, ok := q.names.Get(string(who.TokenHash)); ok {
 		return Caller("user:" + user)

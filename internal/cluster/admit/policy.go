@@ -9,9 +9,13 @@ import (
 const (
 	// manyOpen is more requests than a person or an agent sends at once. They count because a flood has cost nothing yet when it arrives.
 	manyOpen = 16
+	// Addresses are easy to come by, so over manyStrangers at once count as one flood. It is more than the peak has in flight.
+	manyStrangers = 64
 	// Beside light callers, the window has a step for each of the cluster's cores, within these bounds. A step asks many
 	// processes at once, so a few fill the spare cores. Each also takes the gateway's own cores, which know no priority.
 	leastWindow, mostWindow = 8, 64
+	// shortPause is longer than a flood's connection takes to send its next request.
+	shortPause = 250 * time.Millisecond
 	// lightPause is the time between the searches of a caller who is never heavy.
 	lightPause = 500 * time.Millisecond
 )
@@ -33,9 +37,24 @@ func (p policy) lightUse() float64 {
 	return search / lightPause.Seconds()
 }
 
-// isHeavy reports whether a caller who has so many requests open, and lately used so many cores, goes behind the others.
-func (p policy) isHeavy(open int, used float64) bool {
-	return open > manyOpen || used > max(p.lightUse(), p.tolerance*p.share())
+// standing is what the queue knows of a caller.
+type standing struct {
+	// open counts its requests, and atOnce those of them that came together or are waiting.
+	open, atOnce int
+	// used is the cores that it has lately kept busy.
+	used float64
+	// wasHeavy is of its last step. heldBack says that this waited for the window too, and that the caller hasn't paused since.
+	wasHeavy, heldBack bool
+	// strangers counts the addresses that have a request open, if it is one of them.
+	strangers int
+}
+
+// isHeavy reports whether a caller goes behind the others. Being held back lowers its use, so one who presses on stays there.
+func (p policy) isHeavy(s standing) bool {
+	floods := s.atOnce > manyOpen || s.strangers > manyStrangers
+	overShare := s.used > max(p.lightUse(), p.tolerance*p.share())
+	pressesOn := s.heldBack || s.wasHeavy && s.open > manyOpen
+	return floods || overShare || pressesOn
 }
 
 // isLight reports whether heavy callers must make room for one who isn't heavy. They don't for another busy one, or cores would lie idle.

@@ -68,8 +68,14 @@ func (q *Queue) open(caller Caller) *account {
 	}
 	a := q.accounts[caller]
 	if a == nil {
-		a = newAccount()
+		a = newAccount(caller)
 		q.accounts[caller] = a
+	}
+	if a.tickets == 0 && a.stranger {
+		q.strangers++
+	}
+	if a.tickets == 0 && now.Sub(a.left) > shortPause {
+		a.heldBack = false
 	}
 	a.tickets++
 	a.arrivals.add(1, now)
@@ -83,6 +89,9 @@ func (t *Ticket) Reserve(ctx context.Context, need Need) error {
 
 // Behind reports whether the last step is a heavy caller's, which shards do only on spare cores.
 func (t *Ticket) Behind() bool { return t.step.heavy }
+
+// MayWait reports whether the shards make the last step wait for other work.
+func (t *Ticket) MayWait() bool { return t.step.kind != front }
 
 // take begins a step. The caller holds the lock.
 func (t *Ticket) take(s step, now time.Time) {
@@ -139,5 +148,8 @@ func (t *Ticket) Leave() {
 	t.holdMemory(-t.memory)
 	t.account.tickets--
 	t.account.left = time.Now()
+	if t.account.tickets == 0 && t.account.stranger {
+		t.q.strangers--
+	}
 	t.q.dispatch()
 }

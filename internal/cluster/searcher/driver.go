@@ -135,7 +135,7 @@ func roundTrip[Req any, A answer](d *driver, in stage, asked []uint32, send func
 		return resp, nil, err
 	}
 	missing := unheard(asked, resp.GetAnswered())
-	if !missing.IsEmpty() && ctx.Err() != nil && (d.ticket.Behind() || d.queue.Overloaded()) {
+	if !missing.IsEmpty() && ctx.Err() != nil && (d.ticket.MayWait() || d.queue.Overloaded()) {
 		return resp, nil, admit.ErrOverloaded
 	}
 	return resp, missing, nil
