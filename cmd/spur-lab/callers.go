@@ -26,13 +26,17 @@ func refusalsCommand() *cobra.Command {
 
 func crowdCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "crowd", Short: "Flood as 200 users, and then from 2,000 addresses, while light users search",
-		Long: "Flood as 200 users, and then from 2,000 addresses, while light users search.\nThe gateways must have this machine among their --trusted-proxies.",
+		Use: "crowd", Short: "Flood as many users, and then from many addresses, while light users search",
+		Long: "Flood as many users, and then from many addresses, while light users search.\nThe gateways must have this machine among their --trusted-proxies.",
 	}
 	traffic := load.Traffic{EvenUsers: true}
 	cmd.Flags().DurationVar(&traffic.Duration, "phase", 20*time.Second, "the length of each phase")
 	cmd.Flags().Float64Var(&traffic.Searches, "searches", 200, "the light users' searches a second")
-	return onStage(cmd, "", func(ctx context.Context, stage *scenario.Stage) error { return stage.Crowd(ctx, traffic) })
+	users := cmd.Flags().Int("users", 200, "how many users flood")
+	addresses := cmd.Flags().Int("addresses", 2000, "how many addresses flood")
+	return onStage(cmd, "", func(ctx context.Context, stage *scenario.Stage) error {
+		return stage.Crowd(ctx, traffic, *users, *addresses)
+	})
 }
 
 func burstCommand() *cobra.Command {

@@ -80,10 +80,19 @@ func TestScaleFailuresInMiniature(t *testing.T) {
 	l.onCluster(smallCorpus + " --monorepo-files 6000 --monorepo-file-bytes 200")
 	require.Contains(t, l.onCluster("scenario weak --seed 1 --phase 1s --capacity 60 --repeats 2"), "good answers in overload")
 	require.Contains(t, l.onCluster("scenario shares --seed 1 --phase 500ms"), "of each other")
+	require.Contains(t, l.onCluster("scenario crowd --seed 1 --phase 500ms --searches 20 --users 7 --addresses 70"), "from 70 addresses")
 	require.Contains(t, l.onCluster("scenario refusals --seed 1 --count 500"), "of 500 ordinary queries")
 	require.Contains(t, l.onCluster("scenario shared --seed 1 --repeats 2 --kill"), "exported 75 locations")
 	require.Contains(t, l.onCluster("scenario empty --seed 1 --locations 6000 --repeats 2"), "exported 5998 locations")
 	require.Contains(t, l.onCluster("scenario force-push --seed 1 --before 1s --searches 20 --pushes 10 --access-changes 0 --repeats 2 --kill"), "none mixed them")
+}
+
+func TestBurstsInMiniature(t *testing.T) {
+	l, _ := newLab(t, "--shards", "4", "--nodes", "2")
+	l.onCluster(smallCorpus)
+	const traffic = " --seed 1 --phase 500ms --searches 10 --pushes 4 --access-changes 0"
+	require.Contains(t, l.onCluster("scenario burst"+traffic), "that burst got")
+	require.Contains(t, l.onCluster("scenario minified"+traffic), "a search for its last function takes")
 }
 
 func TestBenchChecksAnswersAgainstAScan(t *testing.T) {

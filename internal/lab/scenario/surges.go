@@ -3,19 +3,17 @@ package scenario
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spur-search/spur/internal/lab/load"
 )
 
-const (
-	crowdUsers, crowdAddresses = 200, 2000
-	// recovery is how long after a burst the waits may still be longer.
-	recovery = 5 * time.Second
-)
+// recovery is how long after a burst the waits may still be longer.
+const recovery = 5 * time.Second
 
 // Crowd checks that floods from many callers, each of whom is far under a share, don't get light users refused.
-func (s *Stage) Crowd(ctx context.Context, traffic load.Traffic) error {
+func (s *Stage) Crowd(ctx context.Context, traffic load.Traffic, users, addresses int) error {
 	calm := s.Play(ctx, traffic)
 	wrong := calm.Err()
 	flood := func(name string, who load.Flooders, callers int) {
@@ -25,8 +23,8 @@ func (s *Stage) Crowd(ctx context.Context, traffic load.Traffic) error {
 		s.noteRefusals(run)
 		wrong = errors.Join(wrong, run.Err())
 	}
-	flood("in a flood from 200 users", load.ManyUsers, crowdUsers)
-	flood("in a flood from 2,000 addresses", load.ManyAddresses, crowdAddresses)
+	flood(fmt.Sprintf("in a flood from %d users", users), load.ManyUsers, users)
+	flood(fmt.Sprintf("in a flood from %d addresses", addresses), load.ManyAddresses, addresses)
 	return errors.Join(wrong, ctx.Err())
 }
 
