@@ -147,4 +147,5 @@ With 200 pushes/s, merges took 44% more CPU and staging 48% more, for the new li
 ## What is still wrong
 
 - The charge wasn't blind to private code. [It is now](charges-blind-to-private-code.md).
+- Shares didn't stop a flood. [Priority replaced waiting for them](priority-for-brief-requests.md).
 - Merges are admitted by number, and not by memory.
