@@ -7,8 +7,10 @@ import (
 
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/search/rank"
+	"github.com/spur-search/spur/internal/search/symbols"
 )
 
 // A charge decides refusals, reasons and each caller's share, so it must tell nothing of what the caller can't read.
@@ -38,13 +40,32 @@ func (f *file) candidateTier() (tier uint8, ok bool) {
 	return tier, ok
 }
 
-// dueRank returns the rank of a candidate's due key, given its candidateTier. It leaves out the classes
-// of definitions, since their lists also hold what a private copy of the file defines in another language.
-func (f *file) dueRank(tier uint8) Rank {
-	if f.hasSymbol {
+// dueRank returns the rank of a candidate's due key, given its candidateTier and the best rank that the index lets it have.
+// Few of the files that may have a phrase do, so they aren't read whole for it.
+func (f *file) dueRank(tier uint8, best Rank) Rank {
+	switch {
+	case f.hasSymbol:
 		return RankOf(rank.Other, tier)
+	case best.class() == rank.Phrase:
+		return f.rankFrom(rank.Phrase+1, tier, false)
 	}
-	return f.rankFrom(rank.WordExactly, tier, false)
+	return best
+}
+
+// grammarMayDefine narrows copyMayDefine to what the lists would say if the copy had been read by one grammar alone.
+// The others may be those of private locations. Few copies have several.
+func (f *file) grammarMayDefine(class rank.Class, grammar symbols.Grammar) bool {
+	if f.cursors.segment.Info(f.doc).Grammars == segment.GrammarsOf(grammar) {
+		return true
+	}
+	for _, term := range f.termsOf[class] {
+		for _, block := range f.nameBlocks(term, class) {
+			if f.readToVerify(block) && f.namePlans().content[term][class].FindsIn(f.text, f.definitions, grammar) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // audit settles a candidate's terms, until it can't match. It stops the request once that has been charged over a limit.
@@ -56,7 +77,7 @@ func (f *file) audit(limit time.Duration) {
 
 // auditQualifiers is the first part of an audit. It reports whether to go on with the rest.
 func (f *file) auditQualifiers(limit time.Duration) bool {
-	f.chargeLimit = limit
+	f.chargeLimit, f.buffered = limit, noText
 	return (!f.hasSymbol || f.auditSymbols()) && (!f.hasWeakPath || f.auditPaths())
 }
 

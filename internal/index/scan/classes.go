@@ -104,7 +104,7 @@ func (f *file) ranked(limit int) []locations.Ref {
 func (f *file) mayBeIn(class rank.Class, at locations.Ref) bool {
 	switch class.Basis() {
 	case rank.ByDefinition:
-		return f.readBy(segment.GrammarsOf(grammarAt(at))) && f.copyMayDefine(class)
+		return f.readBy(segment.GrammarsOf(grammarAt(at))) && f.copyMayDefine(class) && (f.exact || f.grammarMayDefine(class, grammarAt(at)))
 	case rank.ByPath:
 		return f.classOfPath(at) <= class
 	}

@@ -40,18 +40,18 @@ func (c cover) cost() int { return c.content.count + locationWeight*c.locations.
 type coverer struct {
 	*request
 	shard     *shardView
-	positions [][]segment.Iterator // by run and term
+	positions []segment.Iterator // see positionsIn
 	// private means that the caller may read something private.
 	private bool
 }
 
 func (r *request) newCoverer(s *shardView) *coverer {
-	c := &coverer{r, s, make([][]segment.Iterator, len(s.Stack)), r.mayReadPrivate()}
-	all := make([]segment.Iterator, len(s.Stack)*len(r.Terms))
-	for i := range s.Stack {
-		c.positions[i] = all[i*len(r.Terms):][:len(r.Terms)]
-	}
-	return c
+	return &coverer{r, s, r.iterators.Make(len(s.Stack) * len(r.Terms)), r.mayReadPrivate()}
+}
+
+// positionsIn returns a run's iterators by term, which are nil until they are opened.
+func (c *coverer) positionsIn(run int) []segment.Iterator {
+	return c.positions[run*len(c.Terms):][:len(c.Terms)]
 }
 
 func (c *coverer) cover(e *query.Expr) cover {
@@ -191,7 +191,7 @@ func (c *coverer) content(e *query.Expr, count func(segment int) int) selection 
 func (c *coverer) skipsContent(i int) bool { return !c.private && c.shard.Contents[i].isAllPrivate() }
 
 func (c *coverer) locations(e *query.Expr) selection {
-	return selectionOf(e, len(c.positions), func(run int) int { return c.countLocations(e, run) })
+	return selectionOf(e, len(c.shard.Stack), func(run int) int { return c.countLocations(e, run) })
 }
 
 func (c *coverer) countLocations(e *query.Expr, run int) int {
@@ -202,10 +202,10 @@ func (c *coverer) countLocations(e *query.Expr, run int) int {
 	}
 	switch e.Op {
 	case query.Leaf:
-		if c.positions[run][e.Term] == nil {
-			c.positions[run][e.Term] = c.request.positions(e.Term, r)
+		if c.positionsIn(run)[e.Term] == nil {
+			c.positionsIn(run)[e.Term] = c.request.positions(e.Term, r)
 		}
-		count = c.positions[run][e.Term].Estimate()
+		count = c.positionsIn(run)[e.Term].Estimate()
 	case query.And:
 		for _, kid := range e.Kids {
 			count = min(count, c.countLocations(kid, run))
@@ -220,7 +220,8 @@ func (c *coverer) countLocations(e *query.Expr, run int) int {
 }
 
 // sources lists where a cover's candidates are: segments, and then runs.
-func (c *coverer) sources(cover cover) (all []source) {
+func (c *coverer) sources(cover cover) []source {
+	all := c.sourceLists.Make(len(c.shard.Contents) + len(c.shard.Stack))[:0]
 	if e := cover.content.expr; e != nil {
 		docs := func(lists *cursors) segment.Iterator { return lists.docs(e) }
 		for i := range c.shard.Contents {
@@ -232,7 +233,7 @@ func (c *coverer) sources(cover cover) (all []source) {
 	if e := cover.locations.expr; e != nil {
 		for i, run := range c.shard.Stack {
 			if c.countLocations(e, i) > 0 {
-				all = append(all, c.locationsWhere(e, run, c.positions[i]))
+				all = append(all, c.locationsWhere(e, run, c.positionsIn(i)))
 			}
 		}
 	}

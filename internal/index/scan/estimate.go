@@ -34,7 +34,7 @@ func (s *search) remaining(reached key) time.Duration {
 		}
 		due := key{id: f.id}
 		if !s.unranked {
-			due.rank = f.dueRank(tier)
+			due.rank = f.dueRank(tier, f.rankFrom(0, tier, false))
 		}
 		before := s.charged()
 		mayMatch := f.auditQualifiers(limit)

@@ -128,10 +128,10 @@ func (r *request) withPath(term int, in *locations.Run) segment.Iterator {
 	if p.extensions == nil {
 		return in.WithPath(p.inPaths, &r.scratch)
 	}
-	var lists []segment.Iterator
+	lists := r.iterators.Make(len(p.extensions))[:0]
 	for _, label := range p.extensions {
 		if list := in.WithExtension(label); len(list) > 0 {
-			lists = append(lists, &list)
+			lists = append(lists, r.iteratorOf(list))
 		}
 	}
 	byExtension := segment.Or(lists...)
@@ -142,4 +142,9 @@ func (r *request) withPath(term int, in *locations.Run) segment.Iterator {
 		}
 	}
 	return byExtension
+}
+
+// mayHaveLabels reports whether a run's positions with a property have the languages and extensions that the query needs.
+func (r *request) mayHaveLabels(in *locations.Run, property locations.Kind) bool {
+	return !slices.ContainsFunc(r.labels, func(choices []locations.Label) bool { return !in.HasLabel(property, choices) })
 }

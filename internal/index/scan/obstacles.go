@@ -46,7 +46,7 @@ func (r *request) findObstacles() (found query.Obstacles) {
 func (r *request) hasInScope(kind locations.Kind) bool {
 	for i, in := range r.reading.Stack {
 		list := in.With(kind, 0)
-		if len(list) == 0 {
+		if len(list) == 0 || len(list) > fewToTest && !r.mayHaveLabels(in, kind) {
 			continue
 		}
 		positions := r.narrowToScope(in, list)

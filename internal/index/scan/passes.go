@@ -35,7 +35,8 @@ func (s *scan) addShard() {
 		return
 	}
 	c.keepToScope(cover)
-	p := &shardScan{scan: s, cover: cover, private: s.mayReadPrivate()}
+	p := s.shardScans.New()
+	*p = shardScan{scan: s, cover: cover, private: c.private}
 	p.open, p.cost = p.gatherFew(c.sources(cover), s.passes[0], true)
 	if len(p.open) == 0 {
 		return
@@ -130,11 +131,13 @@ func (p *shardScan) addPass(class rank.Class) (last bool) {
 }
 
 // sourcesOf returns sources that hold all of a class that wasn't gathered.
-func (p *shardScan) sourcesOf(class rank.Class) (sources []source) {
+func (p *shardScan) sourcesOf(class rank.Class) []source {
+	sources := p.sourceLists.Make(max(len(p.reading.Stack), len(p.reading.Contents)))[:0]
 	if class.Basis() == rank.ByPath {
+		admits := func(at locations.Ref) bool { return p.classOfPath(at) <= class }
 		for _, r := range p.reading.Stack {
 			positions := func() segment.Iterator { return p.named(class, r) }
-			sources = append(sources, p.newLocationSource(r, positions, func(at locations.Ref) bool { return p.classOfPath(at) <= class }))
+			sources = append(sources, p.newLocationSource(r, positions, admits))
 		}
 		return sources
 	}
@@ -179,7 +182,7 @@ func (r *request) inClass(class rank.Class, c *cursors, matching bool) segment.I
 	case rank.ByPhrase:
 		return withName(r.wholePassage())
 	}
-	var each []segment.Iterator
+	each := r.iterators.Make(len(r.termsOf[class]))[:0]
 	for _, term := range r.termsOf[class] {
 		each = append(each, withName(term))
 	}

@@ -101,6 +101,12 @@ type buffers struct {
 	cursorArena       arena.Arena[cursor]
 	cursorSetPointers arena.Arena[*cursors]
 	contentSources    arena.Arena[contentSource]
+	shardViews        arena.Arena[shardView]
+	lists             arena.Arena[locations.List]
+	iterators         arena.Arena[segment.Iterator]
+	locationSources   arena.Arena[locationSource]
+	shardScans        arena.Arena[shardScan]
+	sourceLists       arena.Arena[source]
 	entries           arena.Arena[entry]
 }
 
@@ -110,6 +116,12 @@ func (b *buffers) resetArenas() {
 	b.cursorArena.Reset()
 	b.cursorSetPointers.Reset()
 	b.contentSources.Reset()
+	b.shardViews.Reset()
+	b.lists.Reset()
+	b.iterators.Reset()
+	b.locationSources.Reset()
+	b.shardScans.Reset()
+	b.sourceLists.Reset()
 	b.entries.Reset()
 }
 
@@ -146,6 +158,7 @@ func serve[R Replica](ctx context.Context, shards []R, view *wire.View, run Run,
 		r.run.Ranker = run.Reader
 	}
 	defer r.close()
+	r.shards = make([]*shardView, 0, len(shards))
 	for _, s := range shards {
 		snap, err := s.Snapshot(view)
 		if err != nil {
@@ -154,7 +167,9 @@ func serve[R Replica](ctx context.Context, shards []R, view *wire.View, run Run,
 		lacksDefinitions := c.hasSymbol && slices.ContainsFunc(snap.Contents, func(in Content) bool { return in.LacksNames() })
 		if snap.Answers(view.ContentEpoch, view.AccessEpoch) && !lacksDefinitions {
 			forPasses, forProbes := r.cursorSetPointers.Make(len(snap.Contents)), r.cursorSetPointers.Make(len(snap.Contents))
-			r.shards = append(r.shards, &shardView{Snapshot: snap, forPasses: forPasses, forProbes: forProbes})
+			own := r.shardViews.New()
+			*own = shardView{Snapshot: snap, forPasses: forPasses, forProbes: forProbes}
+			r.shards = append(r.shards, own)
 		} else {
 			snap.Release()
 		}
@@ -256,29 +271,36 @@ var propertyOf = [...]locations.Kind{
 
 // positions returns a superset of a run's positions for which holdsAt is true.
 func (r *request) positions(term int, in *locations.Run) segment.Iterator {
-	var list locations.List
 	switch t := &r.Terms[term]; t.Kind {
 	case query.Text, query.Path:
 		return r.withPath(term, in)
 	case query.Repo:
-		list = in.With(locations.ByRepo, r.name(term))
+		return r.iteratorOf(in.With(locations.ByRepo, r.name(term)))
 	case query.Org:
-		list = in.With(locations.ByOwner, r.name(term))
+		return r.iteratorOf(in.With(locations.ByOwner, r.name(term)))
 	case query.Language:
-		return withLanguages(in, r.dialects[term])
+		return r.withLanguages(in, r.dialects[term])
 	case query.Content, query.Symbol:
 		return segment.Empty
 	default:
-		list = in.With(propertyOf[t.Kind], 0)
+		return r.iteratorOf(in.With(propertyOf[t.Kind], 0))
 	}
-	return &list
 }
 
-func withLanguages(in *locations.Run, names []string) segment.Iterator {
-	var lists []segment.Iterator
+func (r *request) iteratorOf(list locations.List) segment.Iterator {
+	if len(list) == 0 {
+		return segment.Empty
+	}
+	own := r.lists.New()
+	*own = list
+	return own
+}
+
+func (r *request) withLanguages(in *locations.Run, names []string) segment.Iterator {
+	lists := r.iterators.Make(len(names))[:0]
 	for _, name := range names {
 		if list := in.WithLanguage(name); len(list) > 0 {
-			lists = append(lists, &list)
+			lists = append(lists, r.iteratorOf(list))
 		}
 	}
 	return segment.Or(lists...)

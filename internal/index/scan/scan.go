@@ -127,11 +127,8 @@ func (s *scan) boundsFrom(least Rank) (b bounds, ok bool) {
 		return bounds{lowest: least}, ok
 	}
 	best := f.rankFrom(0, tier, false)
-	b = bounds{lowest: best, due: best}
-	if best.class() < rank.WordExactly || f.hasSymbol {
-		b.due = f.dueRank(tier)
-		b.mayBeEarlier = best < b.due
-	}
+	b = bounds{lowest: best, due: f.dueRank(tier, best)}
+	b.mayBeEarlier = best < b.due
 	// This spares a late page the reading of files that earlier pages held.
 	first := least.class()
 	if f.spans.Tiers().Worst() < least.tier() {

@@ -112,7 +112,9 @@ type locationSource struct {
 }
 
 func (r *request) newLocationSource(in *locations.Run, positions func() segment.Iterator, admits func(locations.Ref) bool) *locationSource {
-	return &locationSource{request: r, Run: in, positions: positions, spare: positions(), admits: admits}
+	s := r.locationSources.New()
+	*s = locationSource{request: r, Run: in, positions: positions, spare: positions(), admits: admits}
+	return s
 }
 
 // locationsWhere returns the locations where an expression may hold, with Text terms read as tests of the path.

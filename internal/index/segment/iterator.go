@@ -24,12 +24,18 @@ func And(kids ...Iterator) Iterator {
 		return kids[0]
 	}
 	slices.SortStableFunc(kids, func(a, b Iterator) int { return cmp.Compare(a.Estimate(), b.Estimate()) })
+	if kids[0].Estimate() == 0 {
+		return Empty
+	}
 	return &and{kids: kids}
 }
 
 // Or yields the docs that any of kids yields. It keeps the slice.
 func Or(kids ...Iterator) Iterator {
-	if len(kids) == 1 {
+	switch len(kids) {
+	case 0:
+		return Empty
+	case 1:
 		return kids[0]
 	}
 	return &or{kids: kids, at: make([]uint32, len(kids))}

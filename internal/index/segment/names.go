@@ -1,8 +1,11 @@
 package segment
 
 import (
+	"slices"
+
 	"github.com/spur-search/spur/internal/index/segment/grams"
 	"github.com/spur-search/spur/internal/search/planner"
+	"github.com/spur-search/spur/internal/search/symbols"
 )
 
 // These queries use the lists of words and definitions, unless a segment LacksNames.
@@ -31,6 +34,12 @@ func Defining(name string, exactCase bool) *Query {
 // DefiningMajor is Defining for the major kinds. An Outdated segment lacks its lists.
 func DefiningMajor(name string, exactCase bool) *Query {
 	return &Query{root: requiring(grams.ForMajorDefinition(name, exactCase))}
+}
+
+// FindsIn reports whether a query for definitions would find a block if only one grammar had read it.
+func (q *Query) FindsIn(block []byte, definitions []Definition, grammar symbols.Grammar) bool {
+	own := slices.DeleteFunc(slices.Clone(definitions), func(d Definition) bool { return d.Grammar != grammar })
+	return q.root.holds(grams.NewSet(appendDefinitionSlots(nil, block, own, 0)))
 }
 
 // DefiningAny finds the blocks that have a definition.

@@ -208,7 +208,10 @@ func (w *Writer) addBlock(text []byte, firstLine int, definitions []Definition, 
 
 // appendNameSlots appends the slots of a block's words and definitions. Its arguments are as for addBlock.
 func appendNameSlots(dst []uint32, text []byte, definitions []Definition, offset int) []uint32 {
-	dst = grams.AppendWordSlots(dst, text)
+	return appendDefinitionSlots(grams.AppendWordSlots(dst, text), text, definitions, offset)
+}
+
+func appendDefinitionSlots(dst []uint32, text []byte, definitions []Definition, offset int) []uint32 {
 	for _, d := range definitions {
 		dst = grams.AppendDefinitionSlots(dst, text[d.Start-offset:d.End-offset], d.Kind.IsMajor())
 	}
