@@ -27,7 +27,8 @@ var (
 	// plainValue is what no message has as its own text: a quoted string, a URL, a path, an id, an address or a number.
 	plainValue = regexp.MustCompile(`\B(?:"[^"]*"|'[^']*'|` + "`[^`]*`" + `)\B|\w+://[^\s,;)]+|(?:\B|\b[A-Z]:)[~.]*[/\\][\w./\\-]*\w|` +
 		`\b(?:0x[0-9a-fA-F]+|[0-9a-f]{8}(?:-[0-9a-f]{4,12}){4}|[0-9a-f]{12,}|[a-z]+(?:[_-][a-z]+)*[_-][a-z]*\d[\w-]*)\b|(?:\B-|\b)\d+(?:[.:,]\d+)*(?:[a-zA-Zµ]{1,3})?\b`)
-	twoTerms = regexp.MustCompile(`^\S+ (?:and|or|not|and not) \S+$`)
+	lineBreaks = regexp.MustCompile(`\s*\n\s*`)
+	twoTerms   = regexp.MustCompile(`^\S+ (?:and|or|not|and not) \S+$`)
 	// codeMarks show code, or a message's source. A message may have weakCodeMarks too.
 	codeMarks     = regexp.MustCompile(`[;{}]$|:=|&&|\|\||%[sdvqw]\b|\{\w*\}`)
 	weakCodeMarks = regexp.MustCompile(`[=!]=| = |\w\(\w*[,)]`)
@@ -43,7 +44,7 @@ func pastedMessage(text string, lacksPhrase bool) *finding {
 	if strings.Count(text, " ") < 2 || !lacksPhrase && !strings.ContainsAny(text, "0123456789\"'`/") {
 		return nil
 	}
-	message := strings.Join(strings.Fields(logPrefix.ReplaceAllString(text, "")), " ")
+	message := lineBreaks.ReplaceAllString(logPrefix.ReplaceAllString(text, ""), " ")
 	if !readsAsMessage(message) {
 		return nil
 	}
@@ -106,7 +107,7 @@ func withoutValues(message string) string {
 
 // withAnyWordAsValue returns a regex with a choice for each word that may be the value.
 func withAnyWordAsValue(message string) string {
-	words := strings.Fields(message)
+	words := strings.Split(message, " ")
 	var choices []string
 	// Values tend to come last.
 	for i, word := range slices.Backward(words) {

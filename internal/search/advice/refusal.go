@@ -106,9 +106,10 @@ func (p refusal) danglingOperator(t query.Token) edit {
 	return edit{before.At, before.End, ""}
 }
 
-// missingValue closes the gap in "lang: go". Where no value follows, the qualifier is taken for text.
+// missingValue closes the gap in "lang: go". Where no value follows, or a sentence comes before, the qualifier is taken for text.
 func (p refusal) missingValue(t query.Token) edit {
-	if next := p.neighbour(t, 1); t.Form == query.Bare && next.IsText() {
+	isInSentence := p.neighbour(t, -1).IsWord() && p.neighbour(t, -2).IsWord() && readsAsMessage(p.src[:t.At])
+	if next := p.neighbour(t, 1); t.Form == query.Bare && next.IsText() && !isInSentence {
 		return edit{t.End, next.At, ""}
 	}
 	return edit{t.At, t.End, query.Quote(p.src[t.At:t.End])}
