@@ -21,6 +21,8 @@ type lineChoice struct {
 	grammar symbols.Grammar
 	// after is the last line that has been scored.
 	after uint32
+	// terms are those that may match in the text being scored, longest first.
+	terms []int
 }
 
 // keepBestLines replaces the lines that have been collected with the best of the file, if it has over maxLines.
@@ -31,7 +33,8 @@ func (f *file) keepBestLines(maxLines int, resumed, whole bool, grammar symbols.
 	if maxLines == 0 || !first.More && !resumed || whole && isCut {
 		return
 	}
-	c := lineChoice{file: f, grammar: grammar}
+	var terms [8]int
+	c := lineChoice{file: f, grammar: grammar, terms: terms[:0]}
 	knowsFirst := !isCut && (f.spansLines || !slices.ContainsFunc(first.Lines, isPartOfLine))
 	if knowsFirst {
 		f.bestLines.Start(maxLines)
@@ -52,24 +55,45 @@ func (f *file) keepBestLines(maxLines int, resumed, whole bool, grammar symbols.
 
 // isPartOfLine reports a collected line whose text doesn't tell its score.
 func isPartOfLine(line wire.Line) bool {
-	return line.Offset > 0 || line.Truncated || len(line.Text) == 0
+	return line.Offset > 0 || line.Truncated
 }
 
 func (c *lineChoice) offerCollected(lines []wire.Line) {
-	for _, line := range lines {
-		var score [1]rank.LineScore
-		switch {
-		case c.spansLines:
-		case len(c.lineTerms) == 1 && !c.hasSymbol:
-			score[0] = c.scoreOfRanges(c.lineTerms[0], line)
-		default:
-			c.scoreTerms(line.Text, score[:])
+	scores := c.emptyScores(len(lines))
+	switch {
+	case c.spansLines:
+	case len(c.lineTerms) == 1 && !c.hasSymbol:
+		for i, line := range lines {
+			scores[i] = c.scoreOfRanges(c.lineTerms[0], line)
 		}
+	default:
+		c.linesText = c.linesText[:0]
+		for _, line := range lines {
+			c.linesText = append(append(c.linesText, line.Text...), '\n')
+		}
+		c.chooseTerms(func(int) bool { return true })
+		c.scoreTerms(c.linesText, scores, 0)
+	}
+	for i, line := range lines {
 		if line.Definition {
-			score[0][rank.LineDefines] = 1
+			scores[i][rank.LineDefines] = 1
 		}
-		c.bestLines.Offer(line.Number, score[0])
-		c.after = line.Number
+		c.offer(line.Number, scores[i])
+	}
+}
+
+func (c *lineChoice) emptyScores(lines int) []rank.LineScore {
+	c.lineScores = append(c.lineScores[:0], make([]rank.LineScore, lines)...)
+	return c.lineScores
+}
+
+// chooseTerms sets c.terms.
+func (c *lineChoice) chooseTerms(mayMatch func(term int) bool) {
+	c.terms = c.terms[:0]
+	for _, term := range c.longestFirst {
+		if c.truth[term] != query.No && mayMatch(term) {
+			c.terms = append(c.terms, term)
+		}
 	}
 }
 
@@ -183,8 +207,19 @@ func (c *lineChoice) offerBuffer(firstLine uint32) {
 		}
 		return
 	}
-	c.lineScores = append(c.lineScores[:0], make([]rank.LineScore, linesIn(c.text)+1)...)
-	c.scoreTerms(c.text, c.lineScores)
+	c.chooseTerms(func(term int) bool {
+		_, isCandidate := slices.BinarySearch(c.termBlocks(term), c.buffered)
+		return isCandidate
+	})
+	// A line that defines nothing needs as many terms as the worst that is kept. One with the phrase has them all.
+	need := 0
+	if worst, _ := c.bestLines.Worst(); len(defined) == 0 && !c.spansLines {
+		need = int(worst[rank.LineTerms])
+		if c.ranking.Phrase != nil {
+			need = min(need, len(c.ranking.InPhrase))
+		}
+	}
+	c.scoreTerms(c.text, c.emptyScores(int(linesIn(c.text))+1), need)
 	at := lineCounter{text: c.text}
 	for _, name := range defined {
 		c.lineScores[at.lineOf(name.Start)][rank.LineDefines] = 1
@@ -207,26 +242,33 @@ func (c *lineChoice) offer(number uint32, score rank.LineScore) {
 	}
 }
 
-// scoreTerms adds the terms and the phrase to the scores of a text's lines.
-func (c *lineChoice) scoreTerms(text []byte, scores []rank.LineScore) {
-	for _, term := range c.lineTerms {
-		if c.truth[term] == query.No || c.Terms[term].Kind == query.Symbol {
-			continue
+// scoreTerms adds the terms and the phrase to the scores of a text's lines. Long terms are rare, and go first. The
+// scores of lines with fewer terms than need may come out too low.
+func (c *lineChoice) scoreTerms(text []byte, scores []rank.LineScore, need int) {
+	left, most := len(c.terms), 0
+	for _, term := range c.terms {
+		if most+left < need {
+			clear(scores)
+			return
 		}
 		line, class := -1, rank.Other
-		c.eachMatchByLine(c.matcher(term), text, func(own, start, end int) {
-			if own != line && line >= 0 {
+		finishLine := func() {
+			if line >= 0 {
 				scores[line].AddTerm(class)
-				class = rank.Other
+				most = max(most, int(scores[line][rank.LineTerms]))
 			}
-			line = own
-			if class != rank.WordExactly {
+		}
+		c.eachMatchByLine(c.matcher(term), text, func(own, start, end int) {
+			if own != line {
+				finishLine()
+				line, class = own, rank.Other
+			}
+			if class != rank.WordExactly && int(scores[own][rank.LineTerms])+left >= need {
 				class = min(class, c.ranking.Terms[term].OfMatch(text, start, end))
 			}
 		})
-		if line >= 0 {
-			scores[line].AddTerm(class)
-		}
+		finishLine()
+		left--
 	}
 	mayHavePhrase := func(score rank.LineScore) bool { return int(score[rank.LineTerms]) >= len(c.ranking.InPhrase) }
 	if c.ranking.Phrase != nil && slices.ContainsFunc(scores, mayHavePhrase) {
@@ -240,7 +282,7 @@ func (c *lineChoice) eachMatchByLine(m *match.Matcher, text []byte, visit func(l
 	// An error is also in c.err.
 	steps, _ := m.Each(text, c.inText, func(start, end int) bool {
 		visit(at.lineOf(start), start, end)
-		return c.spend(costOfTest)
+		return true
 	})
 	c.countSteps(steps)
 }

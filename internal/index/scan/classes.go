@@ -37,15 +37,20 @@ func (f *file) bestTier(class rank.Class, who audience, exact bool) (tier uint8,
 // hitTier is bestTier for any class. It is not ok if the caller can no longer read any location that matches.
 func (f *file) hitTier(exact bool) (tier uint8, ok bool) {
 	tier, ok = f.bestTier(anyClass, reader, exact)
-	if !ok || f.view.AccessEpoch == f.view.ContentEpoch {
-		return tier, ok
+	if ok && f.view.AccessEpoch != f.view.ContentEpoch {
+		tier, ok = f.bestTier(anyClass, ranker, exact)
 	}
-	return f.bestTier(anyClass, ranker, exact)
+	if ok {
+		f.hit = f.refs[0]
+	}
+	return tier, ok
 }
 
 // rankFrom returns the file's rank if exact, and otherwise a lower bound on it that reads no content. It
 // looks only at the classes from first on. tier is what hitTier gave.
 func (f *file) rankFrom(first rank.Class, tier uint8, exact bool) Rank {
+	// defined is the widest class of the last run of definitions that the index allows.
+	defined := rank.Other
 	for _, class := range f.classes {
 		if class < first {
 			continue
@@ -60,15 +65,19 @@ func (f *file) rankFrom(first rank.Class, tier uint8, exact bool) Rank {
 				return RankOf(class, tier)
 			}
 		case rank.ByPath:
-			if own, ok := f.bestTier(class, ranker, exact); ok {
+			if own, ok := f.tierIn(class, tier, exact); ok {
 				return RankOf(class, own)
 			}
 		case rank.ByDefinition:
 			// Most files define none of the names, which one list tells for a whole run of classes.
-			widest := f.ranking.WidestFor(class)
-			if _, ok := f.definingTier(widest, false); !ok {
-				first = widest + 1
-			} else if own, ok := f.definingTier(class, exact); ok {
+			if widest := f.ranking.WidestFor(class); widest != defined {
+				if _, ok := f.tierIn(widest, tier, false); !ok {
+					first = widest + 1
+					continue
+				}
+				defined = widest
+			}
+			if own, ok := f.tierIn(class, tier, exact); ok {
 				return RankOf(class, own)
 			}
 		}
@@ -76,9 +85,12 @@ func (f *file) rankFrom(first rank.Class, tier uint8, exact bool) Rank {
 	return RankOf(rank.Other, tier)
 }
 
-// definingTier is bestTier for a class of definitions.
-func (f *file) definingTier(class rank.Class, exact bool) (tier uint8, ok bool) {
-	if f.spans.HasMany() && !f.mayDefine(class) {
+// tierIn is bestTier for the ranker, after hitTier gave a tier. Most files have one path, and so one class.
+func (f *file) tierIn(class rank.Class, hitTier uint8, exact bool) (tier uint8, ok bool) {
+	switch {
+	case f.spans.OnePath():
+		return hitTier, f.mayBeIn(class, f.hit) && (!exact || f.classAt(f.hit) == class) && f.err == nil
+	case class.Basis() == rank.ByDefinition && f.spans.HasMany() && !f.mayDefine(class):
 		return 0, false
 	}
 	return f.bestTier(class, ranker, exact)

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"slices"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -41,6 +42,8 @@ type compiled struct {
 	// qualifiedTerms are the positive symbol: terms with a qualified name.
 	qualifiedTerms []int
 	phraseMatcher  func() *match.Matcher
+	// longestFirst has the lineTerms that have a matcher of lines.
+	longestFirst []int
 	// spansLines means that some term that gives lines is Multiline.
 	spansLines bool
 	hasSymbol  bool
@@ -110,6 +113,10 @@ func compile(source string) (*compiled, error) {
 		}
 		c.readsRepo = c.readsRepo || readsRepo(term.Kind)
 	}
+	c.longestFirst = slices.DeleteFunc(slices.Clone(c.lineTerms), func(term int) bool { return q.Terms[term].Kind == query.Symbol })
+	slices.SortStableFunc(c.longestFirst, func(a, b int) int {
+		return len(q.Terms[b].Pattern.String()) - len(q.Terms[a].Pattern.String())
+	})
 	c.labels = c.labelsFor(q.Root)
 	compiledQueries.Add(source, c)
 	return c, nil

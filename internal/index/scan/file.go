@@ -28,6 +28,8 @@ type file struct {
 	symbols []symbolTruth
 	// definitionOf is by grammar.
 	definitionOf [segment.MaxGrammar + 1]bestDefinition
+	// hit is the location that hitTier last found.
+	hit locations.Ref
 	// phrase says whether the content has the ranking's.
 	phrase query.Tri
 

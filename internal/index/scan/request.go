@@ -92,6 +92,7 @@ type buffers struct {
 	matchers          []*match.Matcher
 	bestLines         rank.BestLines
 	lineScores        []rank.LineScore
+	linesText         []byte
 	lineNumbers       []uint32
 	collector         match.Collector
 

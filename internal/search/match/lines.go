@@ -167,6 +167,9 @@ func (c *Collector) Narrow(lines []uint32) (rest []uint32) {
 func (c *Collector) beginScans(chunk Chunk) {
 	c.defined = chunk.Defined
 	skipped := 0
+	if c.isNarrowed && len(c.only) > 0 {
+		c.options.AfterLine = c.only[0] - 1
+	}
 	if c.options.AfterLine >= chunk.FirstLine {
 		skipped = lineOffset(chunk, c.options.AfterLine+1)
 	}
