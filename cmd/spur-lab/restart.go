@@ -34,10 +34,31 @@ func rollingRestartCommand() *cobra.Command {
 
 func coldStartCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "cold-start", Short: "Kill every process at once, and time the way back to complete answers"}
+	traffic := load.Peak
+	rateFlags(cmd, &traffic)
+	cmd.Flags().DurationVar(&traffic.Duration, "duration", 20*time.Second, "how long to play, from when the gateways are ready")
 	return onStage(cmd, "", func(ctx context.Context, stage *scenario.Stage) error {
 		if stage.Data == "" {
 			return errNeedsData
 		}
-		return stage.ColdStart(ctx)
+		return stage.ColdStart(ctx, traffic)
+	})
+}
+
+func outagesCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "outages",
+		Short: "Pause, slow and kill processes in turn while traffic runs",
+		Long:  "Pause, slow and kill processes in turn while traffic runs.\nStart the cluster with several gateways and catalogs, and give every gateway as --server.",
+	}
+	traffic := load.Peak
+	rateFlags(cmd, &traffic)
+	cmd.Flags().Float64Var(&traffic.WeakShare, "weak", 0, "add this share of weak regexes from many users, such as 0.05")
+	phase := cmd.Flags().Duration("phase", 20*time.Second, "how long each fault lasts, and the calm before it")
+	return onStage(cmd, "", func(ctx context.Context, stage *scenario.Stage) error {
+		if stage.Data == "" {
+			return errNeedsData
+		}
+		return stage.Outages(ctx, traffic, *phase)
 	})
 }

@@ -18,7 +18,7 @@ func scenarioCommand() *cobra.Command {
 		Long:  "Stage the failures that only appear at scale, on a cluster with a generated corpus.\nThe corpus's size sets theirs. Run one at a time, with no other load.",
 	}
 	cmd.AddCommand(weakCommand(), sharesCommand(), refusalsCommand(), sharedCommand(), emptyCommand(), forcePushCommand(), largeCommand())
-	cmd.AddCommand(crowdCommand(), burstCommand(), minifiedCommand(), rollingRestartCommand(), coldStartCommand())
+	cmd.AddCommand(crowdCommand(), burstCommand(), minifiedCommand(), rollingRestartCommand(), coldStartCommand(), outagesCommand())
 	return cmd
 }
 

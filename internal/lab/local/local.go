@@ -26,8 +26,10 @@ type Process struct {
 	Name string `json:"name"`
 	Role string `json:"role"`
 	PID  int    `json:"pid"`
-	// Metrics is the address of its /metrics.
+	// Addr is where other processes call it, Metrics where its /metrics are, and URL a gateway's API.
+	Addr    string `json:"addr"`
 	Metrics string `json:"metrics"`
+	URL     string `json:"url"`
 }
 
 // Processes lists the processes of the cluster whose data folder is dir.
@@ -73,6 +75,9 @@ func (p Process) Kill() error { return p.signal(syscall.SIGKILL) }
 // Pause freezes the process, which to the others is like a machine that has gone silent.
 func (p Process) Pause() error { return p.signal(syscall.SIGSTOP) }
 
+// Resume undoes Pause.
+func (p Process) Resume() error { return p.signal(syscall.SIGCONT) }
+
 func (p Process) signal(signal syscall.Signal) error {
 	if p.PID <= 0 { // To kill(2), that means many processes.
 		return fmt.Errorf("%s isn't running", p.Name)
@@ -109,7 +114,7 @@ func Start(ctx context.Context, binary, dir string, args ...string) (*Cluster, e
 		close(c.exited)
 		cancel()
 	}()
-	ready := func() (struct{}, error) { return struct{}{}, c.ready(ctx) }
+	ready := func() (struct{}, error) { return struct{}{}, Ready(ctx, c.URL) }
 	if _, err := backoff.Retry(ctx, ready, backoff.WithBackOff(backoff.NewConstantBackOff(100*time.Millisecond))); err != nil {
 		c.Stop()
 		return nil, fmt.Errorf("%s up didn't get ready: %w\n%s", binary, err, &output)
@@ -117,8 +122,9 @@ func Start(ctx context.Context, binary, dir string, args ...string) (*Cluster, e
 	return c, nil
 }
 
-func (c *Cluster) ready(ctx context.Context) error {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, c.URL+"/readyz", nil)
+// Ready returns nil if a gateway says that it is.
+func Ready(ctx context.Context, url string) error {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/readyz", nil)
 	if err != nil {
 		return err
 	}

@@ -46,12 +46,7 @@ func (s *Stage) RollingRestart(ctx context.Context, traffic load.Traffic, down t
 		return err
 	}
 	took, uploaded := time.Since(began), s.newCheckpointBytes(parts)
-	partial := 0
-	for _, sample := range run.Samples {
-		if sample.Missing > 0 {
-			partial++
-		}
-	}
+	partial := countMissing(run.Samples)
 	ordinary := load.Summarize(run.Samples, load.ClassOrdinary)
 	s.note("%d processes rebooted in %.0f s; p99 %s ms, %d refused or cut short", len(processes), took.Seconds(), load.Number(ordinary.MS(0.99)), ordinary.Bad)
 	s.goal(partial == 0, "%d of %d answers missed a shard (goal none)", partial, ordinary.Count())
@@ -81,8 +76,8 @@ func (s *Stage) rebootInTurn(ctx context.Context, processes []local.Process, dow
 	return nil
 }
 
-// ColdStart ends every process at once, and times the way back to complete answers.
-func (s *Stage) ColdStart(ctx context.Context) error {
+// ColdStart ends every process at once, times the way back until the gateways are ready, and plays some traffic from then on.
+func (s *Stage) ColdStart(ctx context.Context, traffic load.Traffic) error {
 	if _, err := s.awaitReplicated(ctx); err != nil {
 		return err
 	}
@@ -90,29 +85,33 @@ func (s *Stage) ColdStart(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, end := range []func(local.Process) error{local.Process.Pause, local.Process.Kill} {
-		for _, process := range processes {
-			err = errors.Join(err, end(process))
-		}
-	}
-	if err != nil {
+	if err := errors.Join(signalAll(processes, local.Process.Pause), signalAll(processes, local.Process.Kill)); err != nil {
 		return err
 	}
 	began := time.Now()
-	for ctx.Err() == nil {
-		answer, err := s.Search(ctx, "", api.SearchRequest{Query: commonWord})
-		if err == nil && answer.Shards.Missing == 0 {
-			break
+	for _, process := range processes {
+		for process.URL != "" && local.Ready(ctx, process.URL) != nil && ctx.Err() == nil {
+			wait.Sleep(ctx, pollEvery)
 		}
-		wait.Sleep(ctx, pollEvery)
 	}
 	took := time.Since(began)
-	if _, err := s.awaitReplicated(ctx); err != nil {
-		return err
+	s.goal(took <= coldStartGoal, "%d processes were ready %.1f s after they were killed (goal %.0f)", len(processes), took.Seconds(), coldStartGoal.Seconds())
+	run := s.Play(ctx, traffic)
+	ordinary, partial := load.Summarize(run.Samples, load.ClassOrdinary), countMissing(run.Samples)
+	s.goal(ordinary.Bad+partial == 0, "in the next %v: p99 %s ms, %d of %d searches refused or cut short, %d missed a shard (goal none)",
+		traffic.Duration, load.Number(ordinary.MS(0.99)), ordinary.Bad, ordinary.Count(), partial)
+	_, err = s.awaitReplicated(ctx)
+	return errors.Join(run.Err(), err)
+}
+
+// countMissing counts the answers that lacked a shard.
+func countMissing(samples []load.Sample) (answers int) {
+	for _, sample := range samples {
+		if sample.Missing > 0 {
+			answers++
+		}
 	}
-	s.goal(took <= coldStartGoal, "%d processes answered for every shard %.1f s after they were killed (goal %.0f)", len(processes), took.Seconds(), coldStartGoal.Seconds())
-	s.note("every replica served after %.1f s", time.Since(began).Seconds())
-	return nil
+	return answers
 }
 
 // awaitReplicated returns the status once every replica serves.
