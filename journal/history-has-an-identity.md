@@ -11,12 +11,12 @@ Seven more faults of 8a4a678 had the same root: a number, or silence, was taken 
 
 ## What proves a history
 
-These were reasoned, and only the last was built.
+These were reasoned, and the last was built.
 
 | Option | Why not |
 |---|---|
 | Take a generation's first epoch from the wall clock | It is still a larger number, and a second recovery would have to wait days or outrun the clock. Versions hold the epoch in 48 bits |
-| Each request carries the hash of its epoch | Exact, also for a fork with no recovery. But each process must keep the hashes of all epochs that can be asked for, and has none of those from before its start |
+| Each request carries the hash of its epoch | Exact, also for a fork with no recovery. But each process must keep the hashes of all epochs that can be asked for, and has none of those from before its start. [Added later](#a-rollback-keeps-the-id) |
 | Each request names the leader that wrote its epoch | As exact, and small. But a process whose feed lags would drop out at each change of leader |
 | **A random id for each recovery, and the chain of hashes** | Chosen |
 
@@ -28,10 +28,30 @@ disk, and a copy from another process had none. A replica answered between openi
 
 A lost history gets no further update, so nothing would tell its process. After 2 s of silence it asks a catalog. Until then it is only missing.
 
-**Left open:** old copies of both etcd and the store, put back with no recovery, keep the id. Shard processes that outlive that are wrong for those 2 s.
-
 **A wrong guess.** The jump was first made random, to keep lineages apart. `TestTwoRecoveriesFromOneCopyShareNoEpoch` showed what that gives up: the old
 term, milliseconds since the last entry, already keeps them apart for certain. It just doesn't put them in order. It stayed.
+
+## A rollback keeps the id
+
+Old copies of both etcd and the store, put back with no recovery, keep the id, and the log gives its lost epochs anew. Shard processes that ran on answered from
+the lost entries for 2 s, or for as long as they were cut off. `TestProcessesThatOutliveARollbackNeverAnswerFromWhatWasLost` showed a lost push's text under the older commit's name.
+
+So each request also carries the hash of its epoch, and a process answers only if its access table has that hash there. That is 10 bytes and one look into a slice.
+The table keeps 8 bytes for each entry back to the snapshot horizon. The objection above was a process that has just started, and these were reasoned for it:
+
+| Option | Why not |
+|---|---|
+| Trust epochs from before its start | The rollback may be to one of them |
+| Refuse them | The visible epoch trails the head, so a healthy restart would leave shards missing, and a rolling one would end every export |
+| Keep the hashes in the table's file and copies | A new record for entries that change nothing, and a file of an earlier release has none |
+| Name the newest visible epoch, whatever is read | Fewer hashes, but two epochs in each lookup, and an export's is old too |
+| **The catalog sends them with the head's hash** | Chosen. The process proves that its table reaches that head, which vouches for the rest. At most 2 MiB, or 87 minutes at the fastest pace |
+
+The same fault had three more forms. A checkpoint or a push that was made from lost entries could be committed, so those commands now name an entry too.
+A gateway forgot names when the leader changed, but a machine that is rolled back with its memory keeps its leader, so `Begin` now lists changes only from an entry that the log has.
+And a replica behind its table could follow the new entries while the table vouched for the old.
+
+**Left open:** a cursor or a snapshot names no hash. One from before the rollback reads the live log at that epoch, under today's rights.
 
 ## Silence is no proof
 

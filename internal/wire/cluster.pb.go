@@ -178,8 +178,10 @@ func (x *Credentials) GetAddress() string {
 }
 
 type BeginRequest struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Credentials *Credentials           `protobuf:"bytes,1,opt,name=credentials,proto3" json:"credentials,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hash of the entry at known. No changes are listed from an entry that the log doesn't have.
+	KnownHash   uint64       `protobuf:"fixed64,90,opt,name=known_hash,json=knownHash,proto3" json:"known_hash,omitempty"`
+	Credentials *Credentials `protobuf:"bytes,1,opt,name=credentials,proto3" json:"credentials,omitempty"`
 	// May be empty, to learn only who the caller is and what is visible.
 	Query string `protobuf:"bytes,2,opt,name=query,proto3" json:"query,omitempty"`
 	// For a later page: its content epoch.
@@ -220,6 +222,13 @@ func (x *BeginRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use BeginRequest.ProtoReflect.Descriptor instead.
 func (*BeginRequest) Descriptor() ([]byte, []int) {
 	return file_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BeginRequest) GetKnownHash() uint64 {
+	if x != nil {
+		return x.KnownHash
+	}
+	return 0
 }
 
 func (x *BeginRequest) GetCredentials() *Credentials {
@@ -269,8 +278,9 @@ type BeginResponse struct {
 	Lag    *Lag     `protobuf:"bytes,6,opt,name=lag,proto3" json:"lag,omitempty"`
 	// The readable repositories that repo: terms name.
 	Named []*RepoName `protobuf:"bytes,7,rep,name=named,proto3" json:"named,omitempty"`
-	// The newest epoch.
-	Head uint64 `protobuf:"varint,8,opt,name=head,proto3" json:"head,omitempty"`
+	// The newest epoch, and its entry's hash.
+	Head     uint64 `protobuf:"varint,8,opt,name=head,proto3" json:"head,omitempty"`
+	HeadHash uint64 `protobuf:"fixed64,90,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"`
 	// Who wrote that entry, and whether it is the catalog that answers.
 	Leader     string `protobuf:"bytes,9,opt,name=leader,proto3" json:"leader,omitempty"`
 	FromLeader bool   `protobuf:"varint,10,opt,name=from_leader,json=fromLeader,proto3" json:"from_leader,omitempty"`
@@ -369,6 +379,13 @@ func (x *BeginResponse) GetNamed() []*RepoName {
 func (x *BeginResponse) GetHead() uint64 {
 	if x != nil {
 		return x.Head
+	}
+	return 0
+}
+
+func (x *BeginResponse) GetHeadHash() uint64 {
+	if x != nil {
+		return x.HeadHash
 	}
 	return 0
 }
@@ -616,6 +633,7 @@ type DescribeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ContentEpoch  uint64                 `protobuf:"varint,1,opt,name=content_epoch,json=contentEpoch,proto3" json:"content_epoch,omitempty"`
 	AccessEpoch   uint64                 `protobuf:"varint,2,opt,name=access_epoch,json=accessEpoch,proto3" json:"access_epoch,omitempty"`
+	AccessHash    uint64                 `protobuf:"fixed64,90,opt,name=access_hash,json=accessHash,proto3" json:"access_hash,omitempty"`
 	Admin         bool                   `protobuf:"varint,3,opt,name=admin,proto3" json:"admin,omitempty"`
 	User          string                 `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
 	Repos         []uint32               `protobuf:"varint,5,rep,packed,name=repos,proto3" json:"repos,omitempty"`
@@ -663,6 +681,13 @@ func (x *DescribeRequest) GetContentEpoch() uint64 {
 func (x *DescribeRequest) GetAccessEpoch() uint64 {
 	if x != nil {
 		return x.AccessEpoch
+	}
+	return 0
+}
+
+func (x *DescribeRequest) GetAccessHash() uint64 {
+	if x != nil {
+		return x.AccessHash
 	}
 	return 0
 }
@@ -819,7 +844,10 @@ type GetRepoResponse struct {
 	Repo  *Repo  `protobuf:"bytes,2,opt,name=repo,proto3" json:"repo,omitempty"`
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The newest epoch. Objects written after this read are named with it.
-	Head       uint64  `protobuf:"varint,4,opt,name=head,proto3" json:"head,omitempty"`
+	Head uint64 `protobuf:"varint,4,opt,name=head,proto3" json:"head,omitempty"`
+	// The hashes of the entries at epoch and at head.
+	Hash       uint64  `protobuf:"fixed64,90,opt,name=hash,proto3" json:"hash,omitempty"`
+	HeadHash   uint64  `protobuf:"fixed64,91,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"`
 	LagSeconds float64 `protobuf:"fixed64,5,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
 	// The bytes of all accepted pushes that are not yet published, less the largest
 	// one's, so that a single force-push holds back no other push.
@@ -888,6 +916,20 @@ func (x *GetRepoResponse) GetEpoch() uint64 {
 func (x *GetRepoResponse) GetHead() uint64 {
 	if x != nil {
 		return x.Head
+	}
+	return 0
+}
+
+func (x *GetRepoResponse) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *GetRepoResponse) GetHeadHash() uint64 {
+	if x != nil {
+		return x.HeadHash
 	}
 	return 0
 }
@@ -1803,6 +1845,7 @@ type GetCheckpointsRequest struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Pushes that the replica can't read.
 	Unreadable    []*LostPush `protobuf:"bytes,2,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
+	WithHashes    bool        `protobuf:"varint,90,opt,name=with_hashes,json=withHashes,proto3" json:"with_hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1851,6 +1894,13 @@ func (x *GetCheckpointsRequest) GetUnreadable() []*LostPush {
 	return nil
 }
 
+func (x *GetCheckpointsRequest) GetWithHashes() bool {
+	if x != nil {
+		return x.WithHashes
+	}
+	return false
+}
+
 type GetCheckpointsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	List  []*Checkpoint          `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
@@ -1865,6 +1915,8 @@ type GetCheckpointsResponse struct {
 	LastLoss uint64 `protobuf:"varint,22,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
 	// As in Update, for the entry at head.
 	HeadHash uint64 `protobuf:"fixed64,23,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"`
+	// If with_hashes: those of the entries from the snapshot horizon to head, oldest first.
+	Hashes []uint64 `protobuf:"fixed64,90,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
 	// The Cluster.History of the log.
 	History       uint64 `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1948,6 +2000,13 @@ func (x *GetCheckpointsResponse) GetHeadHash() uint64 {
 		return x.HeadHash
 	}
 	return 0
+}
+
+func (x *GetCheckpointsResponse) GetHashes() []uint64 {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
 }
 
 func (x *GetCheckpointsResponse) GetHistory() uint64 {
@@ -3281,13 +3340,15 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
 	"token_hash\x18\x03 \x01(\fR\ttokenHash\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddress\"\xb0\x01\n" +
-	"\fBeginRequest\x123\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\"\xcf\x01\n" +
+	"\fBeginRequest\x12\x1d\n" +
+	"\n" +
+	"known_hash\x18Z \x01(\x06R\tknownHash\x123\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x14\n" +
 	"\x05query\x18\x02 \x01(\tR\x05query\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x14\n" +
 	"\x05known\x18\x04 \x01(\x04R\x05known\x12#\n" +
-	"\rknown_damaged\x18\x05 \x01(\fR\fknownDamaged\"\xbe\x03\n" +
+	"\rknown_damaged\x18\x05 \x01(\fR\fknownDamaged\"\xdb\x03\n" +
 	"\rBeginResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04view\x18\x02 \x01(\v2\n" +
@@ -3297,7 +3358,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06shards\x18\x05 \x03(\rR\x06shards\x12\x1b\n" +
 	"\x03lag\x18\x06 \x01(\v2\t.spur.LagR\x03lag\x12$\n" +
 	"\x05named\x18\a \x03(\v2\x0e.spur.RepoNameR\x05named\x12\x12\n" +
-	"\x04head\x18\b \x01(\x04R\x04head\x12\x16\n" +
+	"\x04head\x18\b \x01(\x04R\x04head\x12\x1b\n" +
+	"\thead_hash\x18Z \x01(\x06R\bheadHash\x12\x16\n" +
 	"\x06leader\x18\t \x01(\tR\x06leader\x12\x1f\n" +
 	"\vfrom_leader\x18\n" +
 	" \x01(\bR\n" +
@@ -3320,10 +3382,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06commit\x18\x03 \x01(\tR\x06commit\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x04R\x05since\x12\x12\n" +
 	"\x04word\x18\x05 \x01(\aR\x04word\x12\x17\n" +
-	"\aweb_url\x18\x1e \x01(\tR\x06webUrl\"\x99\x01\n" +
+	"\aweb_url\x18\x1e \x01(\tR\x06webUrl\"\xba\x01\n" +
 	"\x0fDescribeRequest\x12#\n" +
 	"\rcontent_epoch\x18\x01 \x01(\x04R\fcontentEpoch\x12!\n" +
-	"\faccess_epoch\x18\x02 \x01(\x04R\vaccessEpoch\x12\x14\n" +
+	"\faccess_epoch\x18\x02 \x01(\x04R\vaccessEpoch\x12\x1f\n" +
+	"\vaccess_hash\x18Z \x01(\x06R\n" +
+	"accessHash\x12\x14\n" +
 	"\x05admin\x18\x03 \x01(\bR\x05admin\x12\x12\n" +
 	"\x04user\x18\x04 \x01(\tR\x04user\x12\x14\n" +
 	"\x05repos\x18\x05 \x03(\rR\x05repos\"d\n" +
@@ -3334,13 +3398,15 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0eGetRepoRequest\x123\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
-	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"\xb1\x02\n" +
+	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"\xe2\x02\n" +
 	"\x0fGetRepoResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04repo\x18\x02 \x01(\v2\n" +
 	".spur.RepoR\x04repo\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04head\x18\x04 \x01(\x04R\x04head\x12\x1f\n" +
+	"\x04head\x18\x04 \x01(\x04R\x04head\x12\x12\n" +
+	"\x04hash\x18Z \x01(\x06R\x04hash\x12\x1b\n" +
+	"\thead_hash\x18[ \x01(\x06R\bheadHash\x12\x1f\n" +
 	"\vlag_seconds\x18\x05 \x01(\x01R\n" +
 	"lagSeconds\x12#\n" +
 	"\rpending_bytes\x18\x06 \x01(\x04R\fpendingBytes\x12#\n" +
@@ -3404,12 +3470,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12#\n" +
 	"\rin_background\x18\x02 \x01(\bR\finBackground\"\x1e\n" +
 	"\bScrubber\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"]\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"~\n" +
 	"\x15GetCheckpointsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12.\n" +
 	"\n" +
 	"unreadable\x18\x02 \x03(\v2\x0e.spur.LostPushR\n" +
-	"unreadable\"\x87\x02\n" +
+	"unreadable\x12\x1f\n" +
+	"\vwith_hashes\x18Z \x01(\bR\n" +
+	"withHashes\"\x9f\x02\n" +
 	"\x16GetCheckpointsResponse\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.spur.CheckpointR\x04list\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x1b\n" +
@@ -3417,7 +3485,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\arenewal\x18\x14 \x01(\v2\r.spur.RenewalR\arenewal\x12\x19\n" +
 	"\bgiven_up\x18\x15 \x03(\x04R\agivenUp\x12\x1b\n" +
 	"\tlast_loss\x18\x16 \x01(\x04R\blastLoss\x12\x1b\n" +
-	"\thead_hash\x18\x17 \x01(\x06R\bheadHash\x12\x18\n" +
+	"\thead_hash\x18\x17 \x01(\x06R\bheadHash\x12\x16\n" +
+	"\x06hashes\x18Z \x03(\x06R\x06hashes\x12\x18\n" +
 	"\ahistory\x18F \x01(\x06R\ahistory\"\x12\n" +
 	"\x10GetAccessRequest\"\xbe\x01\n" +
 	"\n" +

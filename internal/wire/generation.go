@@ -17,3 +17,19 @@ func (u *Update) Previous() uint64 { return u.Epoch - 1 - u.Skipped }
 func (u *Update) Follows(before *Update) bool {
 	return u.History == before.History && u.Previous() == before.Epoch && u.Parent == before.Hash
 }
+
+// Point names one entry of one log, and so all entries up to it. A shard answers only for a point of its own chain.
+type Point struct {
+	Cluster     *Cluster
+	Epoch, Hash uint64
+}
+
+// Point returns the point of the access epoch.
+func (b *BeginResponse) Point() Point {
+	return Point{Cluster: b.Cluster, Epoch: b.View.GetAccessEpoch(), Hash: b.View.GetAccessHash()}
+}
+
+// Point returns the point at which the repository's indexed commit was read.
+func (r *GetRepoResponse) Point() Point {
+	return Point{Cluster: r.Cluster, Epoch: r.Epoch, Hash: r.Hash}
+}

@@ -554,7 +554,10 @@ type Command struct {
 	// If set: the hash of the token that the command is made with. It is refused unless that token allows it now.
 	ByToken []byte `protobuf:"bytes,60,opt,name=by_token,json=byToken,proto3" json:"by_token,omitempty"`
 	// If set: the Cluster.History that it was made from. Any other refuses it.
-	History       uint64 `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
+	History uint64 `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
+	// If set: the epoch and hash of the entry that it was made from. A log without that entry refuses it.
+	MadeAt        uint64 `protobuf:"varint,90,opt,name=made_at,json=madeAt,proto3" json:"made_at,omitempty"`
+	MadeAtHash    uint64 `protobuf:"fixed64,91,opt,name=made_at_hash,json=madeAtHash,proto3" json:"made_at_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -753,6 +756,20 @@ func (x *Command) GetByToken() []byte {
 func (x *Command) GetHistory() uint64 {
 	if x != nil {
 		return x.History
+	}
+	return 0
+}
+
+func (x *Command) GetMadeAt() uint64 {
+	if x != nil {
+		return x.MadeAt
+	}
+	return 0
+}
+
+func (x *Command) GetMadeAtHash() uint64 {
+	if x != nil {
+		return x.MadeAtHash
 	}
 	return 0
 }
@@ -4289,7 +4306,7 @@ const file_log_proto_rawDesc = "" +
 	"\breplicas\x18\x03 \x01(\rR\breplicas\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x06R\n" +
-	"generation\"\x9f\a\n" +
+	"generation\"\xda\a\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
 	"\bset_repo\x18\x02 \x01(\v2\r.spur.SetRepoH\x00R\asetRepo\x123\n" +
@@ -4313,7 +4330,10 @@ const file_log_proto_rawDesc = "" +
 	"\x0funchanged_since\x18  \x01(\x04R\x0eunchangedSince\x126\n" +
 	"\fprecondition\x18! \x01(\v2\x12.spur.PreconditionR\fprecondition\x12\x19\n" +
 	"\bby_token\x18< \x01(\fR\abyToken\x12\x18\n" +
-	"\ahistory\x18F \x01(\x06R\ahistoryB\x06\n" +
+	"\ahistory\x18F \x01(\x06R\ahistory\x12\x17\n" +
+	"\amade_at\x18Z \x01(\x04R\x06madeAt\x12 \n" +
+	"\fmade_at_hash\x18[ \x01(\x06R\n" +
+	"madeAtHashB\x06\n" +
 	"\x04kind\"Z\n" +
 	"\fPrecondition\x12\x16\n" +
 	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x1a\n" +

@@ -28,8 +28,9 @@ type ListFilesRequest struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Repo  uint32                 `protobuf:"varint,2,opt,name=repo,proto3" json:"repo,omitempty"`
 	Epoch uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// As in View.
+	// As in View, for the entry at epoch.
 	History       uint64 `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
+	Hash          uint64 `protobuf:"fixed64,90,opt,name=hash,proto3" json:"hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,16 +93,24 @@ func (x *ListFilesRequest) GetHistory() uint64 {
 	return 0
 }
 
+func (x *ListFilesRequest) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
 var File_repair_proto protoreflect.FileDescriptor
 
 const file_repair_proto_rawDesc = "" +
 	"\n" +
-	"\frepair.proto\x12\x04spur\x1a\tlog.proto\"l\n" +
+	"\frepair.proto\x12\x04spur\x1a\tlog.proto\"\x80\x01\n" +
 	"\x10ListFilesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\ahistory\x18F \x01(\x06R\ahistory2>\n" +
+	"\ahistory\x18F \x01(\x06R\ahistory\x12\x12\n" +
+	"\x04hash\x18Z \x01(\x06R\x04hash2>\n" +
 	"\bReplicas\x122\n" +
 	"\tListFiles\x12\x16.spur.ListFilesRequest\x1a\v.spur.Slice0\x01B+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
 

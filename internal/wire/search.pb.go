@@ -104,7 +104,9 @@ type View struct {
 	// E is from before the replicas had today's lists of definitions, so every file is in the last class.
 	ByTierOnly bool `protobuf:"varint,40,opt,name=by_tier_only,json=byTierOnly,proto3" json:"by_tier_only,omitempty"`
 	// The Cluster.History that the epochs and ids belong to. A replica of another doesn't answer.
-	History       uint64 `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
+	History uint64 `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
+	// The hash of the log's entry at A. A log that is rolled back keeps its history, and gives its epochs anew.
+	AccessHash    uint64 `protobuf:"fixed64,90,opt,name=access_hash,json=accessHash,proto3" json:"access_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +228,13 @@ func (x *View) GetByTierOnly() bool {
 func (x *View) GetHistory() uint64 {
 	if x != nil {
 		return x.History
+	}
+	return 0
+}
+
+func (x *View) GetAccessHash() uint64 {
+	if x != nil {
+		return x.AccessHash
 	}
 	return 0
 }
@@ -1811,8 +1820,9 @@ type LookupRequest struct {
 	// With text: whose work it is, and whether it goes behind searches, as in a View.
 	User       uint64 `protobuf:"varint,31,opt,name=user,proto3" json:"user,omitempty"`
 	Background bool   `protobuf:"varint,32,opt,name=background,proto3" json:"background,omitempty"`
-	// As in View.
+	// As in View, for the entry at epoch.
 	History       uint64 `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
+	Hash          uint64 `protobuf:"fixed64,90,opt,name=hash,proto3" json:"hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1892,6 +1902,13 @@ func (x *LookupRequest) GetBackground() bool {
 func (x *LookupRequest) GetHistory() uint64 {
 	if x != nil {
 		return x.History
+	}
+	return 0
+}
+
+func (x *LookupRequest) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
 	}
 	return 0
 }
@@ -2042,8 +2059,9 @@ type DigestRequest struct {
 	Shards []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	First  uint32                 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
 	Last   uint32                 `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
-	// As in View.
+	// As in View, for the entry at epoch.
 	History       uint64 `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
+	Hash          uint64 `protobuf:"fixed64,90,opt,name=hash,proto3" json:"hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2109,6 +2127,13 @@ func (x *DigestRequest) GetLast() uint32 {
 func (x *DigestRequest) GetHistory() uint64 {
 	if x != nil {
 		return x.History
+	}
+	return 0
+}
+
+func (x *DigestRequest) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
 	}
 	return 0
 }
@@ -2486,7 +2511,7 @@ var File_search_proto protoreflect.FileDescriptor
 
 const file_search_proto_rawDesc = "" +
 	"\n" +
-	"\fsearch.proto\x12\x04spur\"\x93\x03\n" +
+	"\fsearch.proto\x12\x04spur\"\xb4\x03\n" +
 	"\x04View\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12#\n" +
 	"\rcontent_epoch\x18\x02 \x01(\x04R\fcontentEpoch\x12!\n" +
@@ -2504,7 +2529,9 @@ const file_search_proto_rawDesc = "" +
 	" \x01(\v2\r.spur.RepoSetR\adamaged\x12 \n" +
 	"\fby_tier_only\x18( \x01(\bR\n" +
 	"byTierOnly\x12\x18\n" +
-	"\ahistory\x18F \x01(\x06R\ahistory\"3\n" +
+	"\ahistory\x18F \x01(\x06R\ahistory\x12\x1f\n" +
+	"\vaccess_hash\x18Z \x01(\x06R\n" +
+	"accessHash\"3\n" +
 	"\aRepoSet\x12\x14\n" +
 	"\x05repos\x18\x01 \x01(\fR\x05repos\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"S\n" +
@@ -2669,7 +2696,7 @@ const file_search_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1a\n" +
 	"\blanguage\x18\x02 \x01(\tR\blanguage\x12\x12\n" +
 	"\x04repo\x18\x03 \x01(\rR\x04repo\x12\x14\n" +
-	"\x05files\x18\x04 \x01(\x04R\x05files\"\xc6\x01\n" +
+	"\x05files\x18\x04 \x01(\x04R\x05files\"\xda\x01\n" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
 	"\x05wants\x18\x02 \x03(\v2\n" +
@@ -2680,7 +2707,8 @@ const file_search_proto_rawDesc = "" +
 	"\n" +
 	"background\x18  \x01(\bR\n" +
 	"background\x12\x18\n" +
-	"\ahistory\x18F \x01(\x06R\ahistory\"o\n" +
+	"\ahistory\x18F \x01(\x06R\ahistory\x12\x12\n" +
+	"\x04hash\x18Z \x01(\x06R\x04hash\"o\n" +
 	"\x0eLookupResponse\x12\x1a\n" +
 	"\banswered\x18\x01 \x03(\rR\banswered\x12!\n" +
 	"\x05found\x18\x02 \x03(\v2\v.spur.FoundR\x05found\x12\x1e\n" +
@@ -2691,13 +2719,14 @@ const file_search_proto_rawDesc = "" +
 	"\x04text\x18\x02 \x01(\fR\x04text\x12\x16\n" +
 	"\x06binary\x18\x03 \x01(\bR\x06binary\x12\x12\n" +
 	"\x04more\x18\x1e \x01(\bR\x04more\x12\x14\n" +
-	"\x05lossy\x18\x04 \x01(\bR\x05lossy\"\x81\x01\n" +
+	"\x05lossy\x18\x04 \x01(\bR\x05lossy\"\x95\x01\n" +
 	"\rDigestRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\rR\x05first\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\rR\x04last\x12\x18\n" +
-	"\ahistory\x18F \x01(\x06R\ahistory\"X\n" +
+	"\ahistory\x18F \x01(\x06R\ahistory\x12\x12\n" +
+	"\x04hash\x18Z \x01(\x06R\x04hash\"X\n" +
 	"\x0eDigestResponse\x12\x1a\n" +
 	"\banswered\x18\x01 \x03(\rR\banswered\x12*\n" +
 	"\adigests\x18\x02 \x03(\v2\x10.spur.RepoDigestR\adigests\"^\n" +

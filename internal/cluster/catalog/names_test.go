@@ -59,7 +59,8 @@ func TestRememberedNamesAgreeWithTheCatalog(t *testing.T) {
 					later := c.begin(&wire.Credentials{User: user()}, searches[0].View.ContentEpoch)
 					for _, begin := range []*wire.BeginResponse{searches[len(searches)-1], later, searches[0]} {
 						want, err := c.members[0].server.Load().Describe(t.Context(), &wire.DescribeRequest{
-							ContentEpoch: begin.View.ContentEpoch, AccessEpoch: begin.View.AccessEpoch, Admin: begin.View.Reader.Admin, User: begin.User, Repos: ids,
+							ContentEpoch: begin.View.ContentEpoch, AccessEpoch: begin.View.AccessEpoch, AccessHash: begin.View.AccessHash,
+							Admin: begin.View.Reader.Admin, User: begin.User, Repos: ids,
 						})
 						require.NoError(t, err)
 						require.ElementsMatch(t, labels(want.Repos), c.describe(begin, ids...), "step %d", step)

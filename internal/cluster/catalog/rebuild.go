@@ -133,8 +133,10 @@ func (j *rebuild) attempt() (*wire.Commit, error) {
 	var meta *wire.Meta
 	var layout *wire.Map
 	var damaged bool
+	var at wire.Point
 	if err := j.read(func(v *state.View) error {
 		meta, layout = v.Meta(), v.Map()
+		at = wire.Point{Cluster: meta.Cluster, Epoch: meta.Visible, Hash: v.Hash(meta.Visible)}
 		repo, visible, damaged = v.Repo(j.repo, meta.Epoch), v.Repo(j.repo, meta.Visible), v.Damaged(j.repo, meta.Visible)
 		return nil
 	}); err != nil {
@@ -157,7 +159,7 @@ func (j *rebuild) attempt() (*wire.Commit, error) {
 		return nil, errors.New("its last push isn't searchable yet")
 	}
 	j.pin(ctx, &wire.PinRequest{Snapshot: meta.Visible, Objects: meta.Epoch})
-	files, err := j.listFiles(ctx, layout, state.ShardsOf(repo), meta.Visible)
+	files, err := j.listFiles(ctx, layout, state.ShardsOf(repo), at)
 	if err != nil {
 		return nil, err
 	}
@@ -195,14 +197,14 @@ func (j *rebuild) isBad(ctx context.Context, trees *tree.Store, commit *wire.Com
 }
 
 // listFiles fails unless every one of these shards answers.
-func (j *rebuild) listFiles(ctx context.Context, layout *wire.Map, shards *roaring.Bitmap, epoch uint64) (*tree.Changes, error) {
+func (j *rebuild) listFiles(ctx context.Context, layout *wire.Map, shards *roaring.Bitmap, at wire.Point) (*tree.Changes, error) {
 	var mu sync.Mutex
 	files := &tree.Changes{}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(shardsAtOnce)
 	for shard := range roaring.Values(shards) {
 		group.Go(func() error {
-			ops, err := j.listShard(ctx, layout, &wire.ListFilesRequest{Shard: shard, Repo: j.repo, Epoch: epoch, History: layout.Cluster.History()})
+			ops, err := j.listShard(ctx, layout, &wire.ListFilesRequest{Shard: shard, Repo: j.repo, History: at.Cluster.History(), Epoch: at.Epoch, Hash: at.Hash})
 			mu.Lock()
 			defer mu.Unlock()
 			for _, op := range ops {

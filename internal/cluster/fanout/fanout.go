@@ -77,7 +77,7 @@ func (s *Spread) Fetch(ctx context.Context, req *wire.FetchRequest) *wire.FetchR
 // NarrowLookup returns a request's part for some of its wants.
 func NarrowLookup(req *wire.LookupRequest, wants []*wire.Want) *wire.LookupRequest {
 	return &wire.LookupRequest{
-		History: req.History, Epoch: req.Epoch, Wants: wants, Text: req.Text, MaxBytes: req.MaxBytes, User: req.User, Background: req.Background,
+		History: req.History, Epoch: req.Epoch, Hash: req.Hash, Wants: wants, Text: req.Text, MaxBytes: req.MaxBytes, User: req.User, Background: req.Background,
 	}
 }
 
@@ -100,7 +100,7 @@ func (s *Spread) Lookup(ctx context.Context, req *wire.LookupRequest) *wire.Look
 func (s *Spread) Digest(ctx context.Context, req *wire.DigestRequest) *wire.DigestResponse {
 	p := plan{rotation: req.Epoch, hedge: slowHedge}
 	return mergeDigests(scatter(ctx, s, p, req.Shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.DigestResponse, error) {
-		return peer.client.Digest(ctx, &wire.DigestRequest{History: req.History, Epoch: req.Epoch, Shards: shards, First: req.First, Last: req.Last})
+		return peer.client.Digest(ctx, &wire.DigestRequest{History: req.History, Epoch: req.Epoch, Hash: req.Hash, Shards: shards, First: req.First, Last: req.Last})
 	}))
 }
 

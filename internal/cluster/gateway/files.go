@@ -119,7 +119,7 @@ func (s *Server) locateText(c *call) (v *view, text searcher.Text, err error) {
 		return nil, text, api.Errorf(api.CodeInvalidRequest, "Give the file's path in the repository.", "no path is given")
 	}
 	p := c.params()
-	text = searcher.Text{Cluster: v.Cluster, Epoch: v.Epoch}
+	text = searcher.Text{Point: v.Point()}
 	text.StartLine, text.EndLine = p.number("start_line"), p.number("end_line")
 	if err := cmp.Or(p.err, text.Check()); err != nil {
 		return nil, text, err

@@ -112,6 +112,6 @@ func (s *Server) serving(ctx context.Context, begun *wire.BeginResponse) uint32 
 		return 0
 	}
 	// No repository has id 0, so this costs a shard nothing.
-	digest, _ := s.cfg.Searcher.Digest(ctx, begun.Cluster, begun.View.GetContentEpoch(), 0, 0)
+	digest, _ := s.cfg.Searcher.Digest(ctx, begun.Point(), 0, 0)
 	return min(status.Serving, uint32(len(digest.GetAnswered())))
 }

@@ -79,7 +79,7 @@ func (c *cluster) Put(ctx context.Context, id, kind string, begun uint64, data [
 
 func (c *cluster) Begin(ctx context.Context, _ *wire.BeginRequest) (*wire.BeginResponse, error) {
 	now, err := c.GetRepo(ctx, nil)
-	return &wire.BeginResponse{Cluster: now.Cluster, View: &wire.View{ContentEpoch: now.Epoch}}, err
+	return &wire.BeginResponse{Cluster: now.Cluster, View: &wire.View{ContentEpoch: now.Epoch, AccessEpoch: now.Epoch}}, err
 }
 
 func (c *cluster) GetRepo(_ context.Context, req *wire.GetRepoRequest) (*wire.GetRepoResponse, error) {
@@ -122,7 +122,7 @@ func (c *cluster) live() map[blob.ID]*wire.Found {
 	return live
 }
 
-func (c *cluster) Lookup(context.Context, *wire.Cluster, uint64, []blob.ID, bool) (map[blob.ID]*wire.Found, bool) {
+func (c *cluster) Lookup(context.Context, wire.Point, []blob.ID, bool) (map[blob.ID]*wire.Found, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.shardsDown {

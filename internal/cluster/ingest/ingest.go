@@ -37,7 +37,7 @@ type Catalog interface {
 
 // Blobs says which blobs are searchable at an epoch. A searcher.Searcher is one.
 type Blobs interface {
-	Lookup(ctx context.Context, cluster *wire.Cluster, epoch uint64, ids []blob.ID, text bool) (found map[blob.ID]*wire.Found, complete bool)
+	Lookup(ctx context.Context, at wire.Point, ids []blob.ID, text bool) (found map[blob.ID]*wire.Found, complete bool)
 }
 
 // Config is what an Ingester works with.

@@ -60,7 +60,7 @@ func (in *Ingester) newPush(sender Sender, header *api.PushHeader, before *wire.
 	p := &push{
 		in: in, sender: sender, header: header, before: before, last: last, repeat: header.Commit == last.GetId(),
 		old:        newOldTree(in.cfg.Trees.Open(last.GetTree()), header.Full, header.Files),
-		references: in.newReferences(sender.Owners, before.Cluster, before.Epoch),
+		references: in.newReferences(sender.Owners, before.Point()),
 	}
 	if err := limits.CheckSource(header.Source); err != nil {
 		return nil, err
@@ -136,7 +136,7 @@ func (p *push) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, err
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	cmd.UnchangedSince, cmd.ByToken = p.before.Head, p.sender.TokenHash
-	cmd.History = p.before.Cluster.History()
+	cmd.History, cmd.MadeAt, cmd.MadeAtHash = p.before.Cluster.History(), p.before.Head, p.before.HeadHash
 	result, err := p.in.cfg.Catalog.Submit(ctx, cmd)
 	if result.GetOvertaken() {
 		return nil, api.Errorf(api.CodeBaseMismatch, "Read the repository again, and push again.", "%s changed while this push was uploading", p.header.Repo)

@@ -14,9 +14,8 @@ const lookupBatch = 16 << 10
 
 // references checks that each blob that a push only names has content somewhere.
 type references struct {
-	blobs   Blobs
-	cluster *wire.Cluster
-	epoch   uint64
+	blobs Blobs
+	at    wire.Point
 	// Without mayLookUp, every blob that the push doesn't itself hold is missing. See Owners.
 	mayLookUp bool
 
@@ -24,12 +23,12 @@ type references struct {
 	known   map[blob.ID]struct{}
 	queue   []blob.ID
 	missing []string
-	// reuseEpoch is epoch once the push depends on what a shard had then.
+	// reuseEpoch is at's once the push depends on what a shard had then.
 	reuseEpoch uint64
 }
 
-func (in *Ingester) newReferences(owners Owners, cluster *wire.Cluster, epoch uint64) *references {
-	return &references{blobs: in.cfg.Blobs, mayLookUp: owners == nil, cluster: cluster, epoch: epoch, known: map[blob.ID]struct{}{}}
+func (in *Ingester) newReferences(owners Owners, at wire.Point) *references {
+	return &references{blobs: in.cfg.Blobs, mayLookUp: owners == nil, at: at, known: map[blob.ID]struct{}{}}
 }
 
 // have notes a blob whose content is in a bundle, or at a path that this push
@@ -56,14 +55,14 @@ func (r *references) lookUp(ctx context.Context) {
 	}
 	var found map[blob.ID]*wire.Found
 	if r.mayLookUp {
-		found, _ = r.blobs.Lookup(ctx, r.cluster, r.epoch, r.queue, false)
+		found, _ = r.blobs.Lookup(ctx, r.at, r.queue, false)
 	}
 	for _, id := range r.queue {
 		if _, ok := found[id]; !ok {
 			r.missing = append(r.missing, id.String())
 		}
 	}
-	r.queue, r.reuseEpoch = nil, r.epoch
+	r.queue, r.reuseEpoch = nil, r.at.Epoch
 }
 
 // refusal returns nil unless a blob was found missing.
@@ -85,7 +84,7 @@ func (in *Ingester) Missing(ctx context.Context, owners Owners, ids []blob.ID) (
 	if err != nil {
 		return nil, err
 	}
-	r := in.newReferences(owners, now.Cluster, now.View.GetContentEpoch())
+	r := in.newReferences(owners, now.Point())
 	for _, id := range ids {
 		r.need(ctx, id)
 	}

@@ -124,6 +124,9 @@ func (f *feed) serve(ctx context.Context, r *replica) error {
 	near := func() bool { return r.received.Load()+nearEnough >= f.table.Epoch() }
 	if !near() {
 		err := f.follow(ctx, f.history, &wire.FollowRequest{After: r.received.Load(), Shards: []uint32{r.number}}, func(u update) error {
+			if contradicts(u.Update, f.table) {
+				return errUnfitTable
+			}
 			r.receive(u)
 			if near() {
 				return errNear

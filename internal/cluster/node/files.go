@@ -12,7 +12,7 @@ const filesAtOnce = 900
 
 // ListFiles implements wire.ReplicasServer.
 func (n *Node) ListFiles(req *wire.ListFilesRequest, stream grpc.ServerStreamingServer[wire.Slice]) error {
-	ready := n.ready(stream.Context(), []uint32{req.Shard}, req.History, req.Epoch)
+	ready := n.ready(stream.Context(), []uint32{req.Shard}, req.History, req.Epoch, req.Hash)
 	if len(ready) == 0 || ready[0].mayMislead(req.Epoch) {
 		return api.Errorf(api.CodeUnavailable, "Ask another replica.", "shard %d isn't serving here", req.Shard)
 	}

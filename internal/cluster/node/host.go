@@ -117,6 +117,7 @@ func (h *host) checkpoints(ctx context.Context, unreadable ...*wire.LostPush) (*
 // submit runs a command, unless the log has become another history's.
 func (h *host) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, error) {
 	cmd.History = h.feed.history
+	cmd.MadeAt, cmd.MadeAtHash = h.feed.table.Position()
 	return h.feed.Catalog.Submit(ctx, cmd)
 }
 

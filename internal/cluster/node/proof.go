@@ -15,6 +15,9 @@ import (
 // A catalog names the history, and gives the hash of its newest entry. The access table and each
 // replica must then join that history's chain of hashes. From there on the process takes only updates,
 // assignments and requests that name the same history, and names it in its reports and commands.
+//
+// A log that is rolled back with no recovery keeps its name. So a request also has the hash of the entry that
+// it is about, and a command that of the table's last. Each is refused by a chain that lacks that entry.
 
 const (
 	// doubtAfter is how long the log may stand still before a catalog is asked whether it is still this
@@ -33,7 +36,7 @@ var (
 // prove brings a table to the log's head, which shows that it is of the log's history.
 func (n *Node) prove(ctx context.Context, cache *access.Cache) (*feed, error) {
 	epoch, hash := cache.Table().Position()
-	log, err := n.Catalog.GetCheckpoints(ctx, &wire.GetCheckpointsRequest{})
+	log, err := n.Catalog.GetCheckpoints(ctx, &wire.GetCheckpointsRequest{WithHashes: true})
 	if err != nil {
 		return nil, err
 	}
@@ -42,6 +45,7 @@ func (n *Node) prove(ctx context.Context, cache *access.Cache) (*feed, error) {
 	}
 	f := newFeed(n, cache, log.History)
 	if epoch == log.Head {
+		f.table.LearnHashes(log.Hashes)
 		return f, nil
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -61,6 +65,7 @@ func (n *Node) prove(ctx context.Context, cache *access.Cache) (*feed, error) {
 	})
 	switch {
 	case errors.Is(err, errAtHead):
+		f.table.LearnHashes(log.Hashes)
 		return f, nil
 	case isExpired(err):
 		return nil, errUnfitTable
@@ -78,11 +83,18 @@ func cannotLeadTo(log *wire.GetCheckpointsResponse, epoch, hash uint64) bool {
 // extendTable applies an update unless the table is past it. It fails if the two are of different chains.
 func extendTable(cache *access.Cache, u *wire.Update) error {
 	epoch, hash := cache.Table().Position()
-	if u.Epoch > epoch && (u.Previous() != epoch || u.Parent != hash) {
+	if u.Epoch > epoch && (u.Previous() != epoch || u.Parent != hash) || contradicts(u, cache.Table()) {
 		return errUnfitTable
 	}
 	cache.Apply(u)
 	return nil
+}
+
+// contradicts reports whether the table has another entry at an update's epoch. A replica that took
+// that update would answer for the table's chain from another.
+func contradicts(u *wire.Update, table *access.Table) bool {
+	hash, kept := table.Hash(u.Epoch)
+	return kept && hash != u.Hash
 }
 
 // watchHistory returns once the log is known to have left the table's history. No update says so,

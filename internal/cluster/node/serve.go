@@ -21,12 +21,12 @@ const (
 	closeBehind = 8
 )
 
-// ready returns those of these shards' replicas that have applied an epoch of a history.
-func (n *Node) ready(ctx context.Context, shards []uint32, history, epoch uint64) []*replica {
+// ready returns those of these shards' replicas that have applied the entry with this epoch and hash.
+func (n *Node) ready(ctx context.Context, shards []uint32, history, epoch, hash uint64) []*replica {
 	hosted, replicas := *n.hosted.Load(), make([]*replica, 0, len(shards))
 	for _, number := range shards {
 		if h := hosted[number]; h != nil && h.feed.history == history {
-			if r := h.provedReplica(); r != nil && r.reach(ctx, epoch) {
+			if r := h.provedReplica(); r != nil && r.reach(ctx, epoch) && h.feed.table.Has(epoch, hash) {
 				replicas = append(replicas, r)
 			}
 		}
@@ -106,7 +106,7 @@ func (n *Node) Lookup(ctx context.Context, req *wire.LookupRequest) (*wire.Looku
 		texts = &scan.TextReader{Yield: turn.Yield}
 		resp.Work = &texts.Work
 	}
-	for _, r := range n.ready(ctx, wire.ShardsOf(req.Wants), req.History, req.Epoch) {
+	for _, r := range n.ready(ctx, wire.ShardsOf(req.Wants), req.History, req.Epoch, req.Hash) {
 		found, err := r.engine.Lookup(ctx, fanout.NarrowLookup(req, wants[r.number]), texts)
 		r.retire(err)
 		if err == nil {
@@ -119,7 +119,7 @@ func (n *Node) Lookup(ctx context.Context, req *wire.LookupRequest) (*wire.Looku
 // Digest implements wire.ShardsServer.
 func (n *Node) Digest(ctx context.Context, req *wire.DigestRequest) (*wire.DigestResponse, error) {
 	resp := &wire.DigestResponse{}
-	for _, r := range n.ready(ctx, req.Shards, req.History, req.Epoch) {
+	for _, r := range n.ready(ctx, req.Shards, req.History, req.Epoch, req.Hash) {
 		digests, err := r.engine.Digest(req)
 		r.retire(err)
 		if err == nil {

@@ -154,13 +154,13 @@ func (j *job) want(id []byte) *wire.Want {
 
 // Lookup returns those of the blobs that have a live location at an epoch, and
 // whether every shard concerned answered.
-func (s *Searcher) Lookup(ctx context.Context, cluster *wire.Cluster, epoch uint64, ids []blob.ID, text bool) (found map[blob.ID]*wire.Found, complete bool) {
+func (s *Searcher) Lookup(ctx context.Context, at wire.Point, ids []blob.ID, text bool) (found map[blob.ID]*wire.Found, complete bool) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	req := &wire.LookupRequest{History: cluster.History(), Epoch: epoch, Text: text}
+	req := &wire.LookupRequest{History: at.Cluster.History(), Epoch: at.Epoch, Hash: at.Hash, Text: text}
 	var asked []uint32
 	for _, id := range ids {
-		shard := id.Shard(cluster.Shards)
+		shard := id.Shard(at.Cluster.Shards)
 		req.Wants = append(req.Wants, &wire.Want{Shard: shard, Blob: id[:]})
 		asked = append(asked, shard)
 	}
@@ -173,8 +173,8 @@ func (s *Searcher) Lookup(ctx context.Context, cluster *wire.Cluster, epoch uint
 }
 
 // Digest asks every shard what it holds of the repositories with ids in [first, last].
-func (s *Searcher) Digest(ctx context.Context, cluster *wire.Cluster, epoch uint64, first, last uint32) (*wire.DigestResponse, error) {
+func (s *Searcher) Digest(ctx context.Context, at wire.Point, first, last uint32) (*wire.DigestResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, digestTimeout)
 	defer cancel()
-	return s.Shards.Digest(ctx, &wire.DigestRequest{History: cluster.History(), Epoch: epoch, Shards: allShards(cluster), First: first, Last: last}), nil
+	return s.Shards.Digest(ctx, &wire.DigestRequest{History: at.Cluster.History(), Epoch: at.Epoch, Hash: at.Hash, Shards: allShards(at.Cluster), First: first, Last: last}), nil
 }

@@ -26,9 +26,8 @@ var ErrShardMissing = errors.New("the shard is missing")
 
 // Text names a part of a blob's text at an epoch.
 type Text struct {
-	Cluster *wire.Cluster
-	Epoch   uint64
-	Blob    blob.ID
+	wire.Point
+	Blob blob.ID
 	api.FileRange
 }
 
@@ -52,7 +51,7 @@ func (s *Searcher) ReadText(ctx context.Context, who *wire.Credentials, text Tex
 			AfterLine: uint32(cutter.line - 1), Offset: uint32(cutter.offset), LastLine: uint32(min(text.EndLine, math.MaxInt32)),
 		}
 		resp, _, err := roundTrip(d, inLines, []uint32{want.Shard}, s.Shards.Lookup, &wire.LookupRequest{
-			History: text.Cluster.History(), Epoch: text.Epoch,
+			History: text.Cluster.History(), Epoch: text.Epoch, Hash: text.Hash,
 			Wants: []*wire.Want{want}, Text: true, MaxBytes: size, User: s.Queue.Caller(who).ID(), Background: background || d.ticket.Behind(),
 		})
 		if err != nil {

@@ -43,7 +43,7 @@ type Catalog interface {
 
 // Shards is the part of searcher.Searcher that Run uses.
 type Shards interface {
-	Digest(ctx context.Context, cluster *wire.Cluster, epoch uint64, first, last uint32) (*wire.DigestResponse, error)
+	Digest(ctx context.Context, at wire.Point, first, last uint32) (*wire.DigestResponse, error)
 }
 
 // total is what one side holds of one repository.
@@ -59,8 +59,7 @@ type run struct {
 	catalog Catalog
 	shards  Shards
 	trees   *tree.Store
-	cluster *wire.Cluster
-	epoch   uint64
+	at      wire.Point
 
 	missing roaring.Bitmap
 	report  api.VerifyReport
@@ -76,8 +75,8 @@ func Run(ctx context.Context, catalog Catalog, shards Shards, trees *tree.Store)
 	if err != nil {
 		return nil, err
 	}
-	r := &run{catalog: catalog, shards: shards, trees: trees, cluster: begun.Cluster, epoch: begun.View.GetContentEpoch()}
-	if err := catalog.HoldPin(ctx, &wire.PinRequest{Snapshot: r.epoch, Objects: r.epoch}); err != nil {
+	r := &run{catalog: catalog, shards: shards, trees: trees, at: begun.Point()}
+	if err := catalog.HoldPin(ctx, &wire.PinRequest{Snapshot: r.at.Epoch, Objects: r.at.Epoch}); err != nil {
 		return nil, err
 	}
 	for after := uint32(0); after < math.MaxUint32 && len(r.report.Mismatches)+len(r.report.BadTrees) < maxMismatches; {
@@ -85,8 +84,8 @@ func Run(ctx context.Context, catalog Catalog, shards Shards, trees *tree.Store)
 			return nil, err
 		}
 	}
-	r.report.Snapshot = searcher.FormatSnapshot(r.cluster, r.epoch)
-	r.report.Shards = api.Shards{Total: int(r.cluster.GetShards()), Missing: int(r.missing.GetCardinality())}
+	r.report.Snapshot = searcher.FormatSnapshot(r.at.Cluster, r.at.Epoch)
+	r.report.Shards = api.Shards{Total: int(r.at.Cluster.GetShards()), Missing: int(r.missing.GetCardinality())}
 	return &r.report, nil
 }
 
@@ -94,7 +93,7 @@ func Run(ctx context.Context, catalog Catalog, shards Shards, trees *tree.Store)
 func (r *run) page(ctx context.Context, after uint32) (last uint32, err error) {
 	step, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	list, err := r.catalog.ListRepos(step, &wire.ListReposRequest{Snapshot: r.epoch, After: after, Limit: pageRepos})
+	list, err := r.catalog.ListRepos(step, &wire.ListReposRequest{Snapshot: r.at.Epoch, After: after, Limit: pageRepos})
 	if err != nil {
 		return 0, err
 	}
@@ -102,11 +101,11 @@ func (r *run) page(ctx context.Context, after uint32) (last uint32, err error) {
 	if len(list.Repos) > 0 {
 		last = list.Repos[len(list.Repos)-1].Id
 	}
-	digest, err := r.shards.Digest(step, r.cluster, r.epoch, after+1, last)
+	digest, err := r.shards.Digest(step, r.at, after+1, last)
 	if err != nil {
 		return 0, err
 	}
-	silent := roaring.Flip(roaring.BitmapOf(digest.Answered...), 0, uint64(r.cluster.GetShards()))
+	silent := roaring.Flip(roaring.BitmapOf(digest.Answered...), 0, uint64(r.at.Cluster.GetShards()))
 	r.missing.Or(silent)
 	stored, err := r.sumTrees(ctx, list.Repos, silent)
 	if err != nil {
@@ -130,7 +129,7 @@ func (r *run) sumTrees(ctx context.Context, repos []*wire.Repo, silent *roaring.
 				if err != nil {
 					return api.Errorf(api.CodeUnavailable, "Check the object store, and verify again.", "the tree of %s can't be read: %v", repo.Name, err)
 				}
-				if !silent.Contains(file.Blob.Shard(r.cluster.GetShards())) {
+				if !silent.Contains(file.Blob.Shard(r.at.Cluster.GetShards())) {
 					totals[i].total = total{totals[i].files + 1, totals[i].sum + blob.LocationHash(file.Blob, file.Path)}
 				}
 			}

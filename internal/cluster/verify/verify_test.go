@@ -55,7 +55,7 @@ func newCluster(t *testing.T) *cluster {
 }
 
 func (c *cluster) Begin(context.Context, *wire.BeginRequest) (*wire.BeginResponse, error) {
-	return &wire.BeginResponse{Cluster: &wire.Cluster{Id: "c", Shards: testShards}, View: &wire.View{ContentEpoch: testEpoch}}, nil
+	return &wire.BeginResponse{Cluster: &wire.Cluster{Id: "c", Shards: testShards}, View: &wire.View{ContentEpoch: testEpoch, AccessEpoch: testEpoch}}, nil
 }
 
 func (c *cluster) HoldPin(_ context.Context, pin *wire.PinRequest) error {
@@ -71,10 +71,10 @@ func (c *cluster) ListRepos(_ context.Context, req *wire.ListReposRequest) (*wir
 	return &wire.ListReposResponse{Repos: rest[:min(len(rest), int(req.Limit))]}, nil
 }
 
-func (c *cluster) Digest(_ context.Context, _ *wire.Cluster, epoch uint64, first, last uint32) (*wire.DigestResponse, error) {
+func (c *cluster) Digest(_ context.Context, at wire.Point, first, last uint32) (*wire.DigestResponse, error) {
 	answer := &wire.DigestResponse{Answered: c.answering}
 	for _, l := range c.locations {
-		if shard := l.Blob.Shard(testShards); epoch == c.pinned && first <= l.repo && l.repo <= last && slices.Contains(c.answering, shard) {
+		if shard := l.Blob.Shard(testShards); at.Epoch == c.pinned && first <= l.repo && l.repo <= last && slices.Contains(c.answering, shard) {
 			answer.Digests = append(answer.Digests, &wire.RepoDigest{Shard: shard, Repo: l.repo, Files: 1, Sum: blob.LocationHash(l.Blob, l.Path)})
 		}
 	}

@@ -71,7 +71,7 @@ func OpenCache(path string) (*Cache, error) {
 	if c.last == nil || c.last.Epoch != c.table.Epoch() {
 		return nil, errBadCache
 	}
-	c.table.hash = c.last.Hash // Pages of earlier releases have none.
+	c.table.hashes = []uint64{c.last.Hash} // Pages of earlier releases have none.
 	return c, nil
 }
 

@@ -14,7 +14,7 @@ var ErrOvertaken = errors.New("the access table has moved on too far")
 // one page at a time, and Apply may go on meanwhile.
 func (t *Table) Copy(send func(*wire.AccessPage) error) error {
 	t.mu.RLock()
-	first, history := &wire.AccessPage{Epoch: t.Epoch(), Hash: t.hash, Horizon: t.Horizon()}, t.history
+	first, history := &wire.AccessPage{Epoch: t.Epoch(), Hash: t.hashes[len(t.hashes)-1], Horizon: t.Horizon()}, t.history
 	t.mu.RUnlock()
 	err := send(first)
 	for i := 0; i < len(t.words.all()) && err == nil; i++ {
@@ -58,7 +58,7 @@ func (t *Table) wordsAt(page int, epoch uint64) ([]uint32, error) {
 // Load adds a page to a new table that nothing reads yet.
 func (t *Table) Load(p *wire.AccessPage) {
 	if p.Epoch != 0 {
-		t.hash = p.Hash
+		t.hashes = []uint64{p.Hash}
 		t.epoch.Store(p.Epoch)
 		t.horizon.Store(p.Horizon)
 	}

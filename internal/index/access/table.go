@@ -21,7 +21,7 @@ type Table struct {
 	mu      sync.RWMutex
 	history []change            // oldest first
 	byRepo  map[uint32][]change // the same changes
-	hash    uint64              // of the entry at epoch
+	hashes  []uint64            // of the entries up to epoch, oldest first, and never empty
 }
 
 // change records that a repository had the Word before until epoch.
@@ -32,7 +32,7 @@ type change struct {
 }
 
 // NewTable returns an empty table at epoch 0.
-func NewTable() *Table { return &Table{byRepo: map[uint32][]change{}} }
+func NewTable() *Table { return &Table{byRepo: map[uint32][]change{}, hashes: []uint64{0}} }
 
 // Epoch returns the last epoch applied.
 func (t *Table) Epoch() uint64 { return t.epoch.Load() }
@@ -41,7 +41,7 @@ func (t *Table) Epoch() uint64 { return t.epoch.Load() }
 func (t *Table) Position() (epoch, hash uint64) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return t.Epoch(), t.hash
+	return t.Epoch(), t.hashes[len(t.hashes)-1]
 }
 
 // Apply takes the access changes and the snapshot horizon of an update. Updates
@@ -63,7 +63,7 @@ func (t *Table) Apply(u *wire.Update) {
 		t.words.set(c.Repo, c.Word)
 	}
 	t.forget(u.SnapshotHorizon)
-	t.hash = u.Hash
+	t.addHash(u)
 	t.epoch.Store(u.Epoch)
 }
 

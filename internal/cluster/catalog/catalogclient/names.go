@@ -21,8 +21,9 @@ type names struct {
 	mu sync.Mutex
 	// leader wrote the log up to epoch. Under another the log may be another, so all is forgotten.
 	leader string
-	epoch  uint64
-	byID   *simplelru.LRU[uint32, *wire.RepoName]
+	// hash is that of the entry at epoch. A leader that is rolled back with its memory keeps its name.
+	epoch, hash uint64
+	byID        *simplelru.LRU[uint32, *wire.RepoName]
 }
 
 func newNames() *names {
@@ -30,10 +31,10 @@ func newNames() *names {
 	return &names{byID: byID}
 }
 
-func (n *names) known() uint64 {
+func (n *names) known() (epoch, hash uint64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.epoch
+	return n.epoch, n.hash
 }
 
 // advance takes the answer to a Begin that asked for the changes after known.
@@ -41,7 +42,7 @@ func (n *names) advance(known uint64, begin *wire.BeginResponse) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	switch {
-	case begin.Leader == n.leader && begin.Head <= n.epoch:
+	case begin.Leader == n.leader && begin.Head <= n.epoch && begin.ListsChanges:
 		return
 	case begin.Leader != n.leader || known > n.epoch || !begin.ListsChanges:
 		n.byID.Purge()
@@ -49,7 +50,7 @@ func (n *names) advance(known uint64, begin *wire.BeginResponse) {
 	for _, id := range begin.Changed {
 		n.byID.Remove(id)
 	}
-	n.leader, n.epoch = begin.Leader, begin.Head
+	n.leader, n.epoch, n.hash = begin.Leader, begin.Head, begin.HeadHash
 }
 
 // recall returns what it knows of these repositories that a search's caller may read, and the other ids.
@@ -87,8 +88,9 @@ func (n *names) remember(resp *wire.DescribeResponse) {
 func (c *Client) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.BeginResponse, error) {
 	damaged := c.damaged.Load()
 	req = &wire.BeginRequest{
-		Credentials: req.Credentials, Query: req.Query, Snapshot: req.Snapshot, Known: c.names.known(), KnownDamaged: damaged.GetHash(),
+		Credentials: req.Credentials, Query: req.Query, Snapshot: req.Snapshot, KnownDamaged: damaged.GetHash(),
 	}
+	req.Known, req.KnownHash = c.names.known()
 	begin, err := readForSearch(ctx, c, &c.beginner, wire.CatalogClient.Begin, req)
 	if err != nil {
 		return nil, err
@@ -120,7 +122,8 @@ func (c *Client) Describe(ctx context.Context, begin *wire.BeginResponse, ids []
 		return found, nil
 	}
 	resp, err := readForSearch(ctx, c, &c.reader, wire.CatalogClient.Describe, &wire.DescribeRequest{
-		ContentEpoch: view.ContentEpoch, AccessEpoch: view.AccessEpoch, Admin: view.Reader.GetAdmin(), User: begin.User, Repos: rest,
+		ContentEpoch: view.ContentEpoch, AccessEpoch: view.AccessEpoch, AccessHash: view.AccessHash,
+		Admin: view.Reader.GetAdmin(), User: begin.User, Repos: rest,
 	})
 	if err != nil {
 		return nil, err

@@ -20,6 +20,7 @@ func TestAnswerThatPredatesAListedChangeIsNotRemembered(t *testing.T) {
 func TestNamesAreForgottenWhenChangesCannotBeListed(t *testing.T) {
 	for name, begin := range map[string]*wire.BeginResponse{
 		"idle too long":  {Leader: "l", Head: 9},
+		"rolled back":    {Leader: "l", Head: 4},
 		"another leader": {Leader: "other", Head: 5, ListsChanges: true},
 	} {
 		n := newNames()

@@ -22,9 +22,13 @@ func (v *View) snapshot(epoch uint64) (uint64, error) {
 		return v.meta.Visible, nil
 	}
 	if epoch < max(v.meta.SnapshotHorizon, v.meta.GenerationStart) || epoch > v.meta.Visible {
-		return 0, api.Errorf(api.CodeSnapshotExpired, "Search again from the first page.", "that snapshot is no longer kept")
+		return 0, errSnapshotExpired()
 	}
 	return epoch, nil
+}
+
+func errSnapshotExpired() error {
+	return api.Errorf(api.CodeSnapshotExpired, "Search again from the first page.", "that snapshot is no longer kept")
 }
 
 // Begin fixes a search's epochs, rights and scope. q is req.Query parsed, or nil if that is empty.
@@ -41,9 +45,12 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 		return nil, err
 	}
 	view := &wire.View{Query: req.Query, ContentEpoch: content, AccessEpoch: v.meta.Visible, User: xxhash.Sum64String(who.user)}
-	view.History = v.meta.Cluster.History()
+	view.History, view.AccessHash = v.meta.Cluster.History(), v.Hash(v.meta.Visible)
 	resp := &wire.BeginResponse{Cluster: v.meta.Cluster, View: view, User: who.user, PushOwners: who.pushOwners, Head: v.meta.Epoch, Leader: v.meta.Leader}
-	resp.Changed, resp.ListsChanges = v.changedAfter(req.Known)
+	resp.HeadHash = shortHash(v.meta)
+	if v.table.Has(req.Known, req.KnownHash) {
+		resp.Changed, resp.ListsChanges = v.changedAfter(req.Known)
+	}
 	if q == nil {
 		return resp, nil
 	}
@@ -88,6 +95,9 @@ func hashIfLong(set []byte) []byte {
 func (v *View) Describe(req *wire.DescribeRequest) (*wire.DescribeResponse, error) {
 	if _, err := v.snapshot(req.ContentEpoch); err != nil {
 		return nil, err
+	}
+	if !v.table.Has(req.AccessEpoch, req.AccessHash) {
+		return nil, errSnapshotExpired()
 	}
 	s := v.newScope(caller{admin: req.Admin, user: req.User}, req.ContentEpoch, req.AccessEpoch)
 	resp := &wire.DescribeResponse{Head: v.meta.Epoch, Leader: v.meta.Leader}

@@ -62,9 +62,40 @@ func shortHash(meta *wire.Meta) uint64 {
 	return binary.BigEndian.Uint64(position.Hash[:])
 }
 
-// checkHistory refuses a command whose ids and epochs are another history's.
+// loadHashes returns the hashes of the entries from the snapshot horizon on. Each update has that
+// of the one before, which may be gone itself.
+func (r *rows) loadHashes(meta *wire.Meta) (hashes []uint64) {
+	from := max(meta.SnapshotHorizon, meta.GenerationStart)
+	for _, value := range r.between(in(tableUpdate).epoch(from+1), in(tableUpdate).end()) {
+		update := &wire.Update{}
+		r.decode(value, update)
+		hashes = append(hashes, update.Parent)
+	}
+	return append(hashes, shortHash(meta))
+}
+
+// Hash returns the hash of the entry at an epoch that is still kept as a snapshot. No shard answers for any other.
+func (v *View) Hash(epoch uint64) uint64 {
+	hash, _ := v.table.Hash(epoch)
+	return hash
+}
+
+// passedThrough reports whether the log is known to have had an entry before this one. It
+// reads the rows and not the table, since every replica must judge alike.
+func (t *txn) passedThrough(epoch, hash uint64) bool {
+	if epoch == t.before.Epoch {
+		return hash == t.update.Parent
+	}
+	next := &wire.Update{}
+	return t.get(in(tableUpdate).epoch(epoch+1), next) && next.Parent == hash
+}
+
+// checkHistory refuses a command whose ids and epochs are another history's, or are of entries that a rollback has lost.
 func (t *txn) checkHistory(cmd *wire.Command) *api.Error {
-	if cmd.History == 0 || cmd.History == t.meta.Cluster.History() {
+	sameHistory := cmd.History == 0 || cmd.History == t.meta.Cluster.History()
+	// Nothing can be said of an entry that the log no longer reaches. Each kind of command has its own limit of age.
+	sameChain := cmd.MadeAt == 0 || cmd.MadeAt < t.meta.LogFloor || t.passedThrough(cmd.MadeAt, cmd.MadeAtHash)
+	if sameHistory && sameChain {
 		return nil
 	}
 	return api.Errorf(api.CodeUnavailable, "Send it again.", "the cluster was recovered while the request was on its way")

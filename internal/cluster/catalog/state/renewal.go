@@ -29,12 +29,18 @@ func (v *View) Renewing() (count uint32) {
 	return count
 }
 
+// maxHashesSent is 2 MiB, and reaches back 87 minutes at the log's fastest pace.
+const maxHashesSent = 1 << 18
+
 // GetCheckpoints tells a replica what it can restore from, and what it may go on without.
 func (v *View) GetCheckpoints(req *wire.GetCheckpointsRequest) *wire.GetCheckpointsResponse {
 	kept := v.Checkpoints(&req.Shard)
 	resp := &wire.GetCheckpointsResponse{
 		List: kept, Renewal: v.Renewal(&req.Shard), LogFloor: v.floorOf(kept), LastLoss: v.meta.LastLoss,
 		Head: v.meta.Epoch, HeadHash: shortHash(v.meta), History: v.meta.Cluster.History(),
+	}
+	if req.WithHashes {
+		resp.Hashes = v.table.Hashes(v.meta.Epoch, maxHashesSent)
 	}
 	for _, push := range req.Unreadable {
 		if v.GivenUp(push) {

@@ -201,6 +201,7 @@ func (t *txn) setWord(repo *wire.Repo, word access.Word) {
 
 func (s *State) loadAccess(r *rows, meta *wire.Meta) {
 	s.table.Load(&wire.AccessPage{Epoch: meta.Epoch, Hash: shortHash(meta), Horizon: meta.SnapshotHorizon})
+	s.table.LearnHashes(r.loadHashes(meta))
 	// These loops are most of a restart, so they reuse their messages.
 	words, owners := &wire.AccessPage{Words: []uint32{0}}, &wire.AccessPage{Owners: []uint32{0}}
 	for k, value := range r.under(in(tableWord)) {

@@ -1,0 +1,81 @@
+package recovery_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/test/harness"
+)
+
+func TestProcessesThatOutliveARollbackNeverAnswerFromWhatWasLost(t *testing.T) {
+	t.Parallel()
+	store, oldStore := filepath.Join(t.TempDir(), "store"), filepath.Join(t.TempDir(), "store")
+	fleet := newFleet(t, store)
+	admin, catalog := fleet.Members(harness.Gateway)[0].Admin, fleet.Members(harness.Catalog)[0]
+	shards, logKeepers := fleet.Members(harness.Shard), fleet.Members(harness.Etcd, harness.Catalog)
+	visible := func(ctx context.Context) (float64, error) {
+		return catalog.Metric(ctx, `spur_catalog_epoch{mark="visible"}`)
+	}
+	push(t, admin, "o/a", "kept")
+
+	// The store is copied first, while nothing writes to it, so that it is no later than etcd.
+	writers := fleet.Members(harness.Catalog, harness.Shard)
+	each(writers, (*harness.Member).Pause)
+	require.NoError(t, os.CopyFS(oldStore, os.DirFS(store)))
+	each(writers, (*harness.Member).Resume)
+	oldDisks := map[*harness.Member]string{}
+	for _, m := range slices.Backward(logKeepers) {
+		oldDisks[m] = m.Backup()
+	}
+	push(t, admin, "o/a", "secret")
+	for i := range 20 {
+		push(t, admin, "o/b", fmt.Sprint("secret", i))
+	}
+	lost, err := visible(t.Context())
+	require.NoError(t, err)
+
+	// From here on they can be searched, but can't hear of the log.
+	each(logKeepers, (*harness.Member).Kill)
+	for _, m := range shards {
+		for _, other := range fleet.Members(harness.Catalog, harness.Gateway) {
+			fleet.BlockCalls(m.Name, other.Name)
+		}
+	}
+	for m, old := range oldDisks {
+		harness.ReplaceDir(t, m.Dir, old)
+	}
+	harness.ReplaceDir(t, store, oldStore)
+	each(logKeepers, (*harness.Member).Start)
+	harness.Eventually(t, "the log to give the lost epochs anew", func(ctx context.Context) error {
+		page, err := admin.Search(ctx, contract.Search{Query: "secret"})
+		if err != nil {
+			return err
+		}
+		require.Empty(t, page.Results)
+		now, err := visible(ctx)
+		if err == nil && now <= lost {
+			err = fmt.Errorf("epoch %v of %v is visible", now, lost)
+		}
+		return err
+	})
+
+	fleet.Heal()
+	requireNeverSees(t, admin, "secret")
+	push(t, admin, "o/b", "later")
+	requireSees(t, admin, "o/a@kept", "o/b@later")
+	fleet.AwaitHealthy()
+	verify(t, admin)
+}
+
+func each(members []*harness.Member, do func(*harness.Member)) {
+	for _, m := range members {
+		do(m)
+	}
+}
