@@ -56,8 +56,8 @@ type stretch struct {
 	blocks   []uint32
 }
 
-// NoCandidates is shared, since none of its methods changes it.
-var NoCandidates = new(Candidates)
+// noCandidates is shared, since none of its methods changes it.
+var noCandidates = new(Candidates)
 
 // Candidates starts a search. A plan of All yields every doc, even one with no text.
 func (s *Segment) Candidates(q *Query) *Candidates {
@@ -75,7 +75,7 @@ func (s *Segment) CandidatesWithin(q *Query, within Within) *Candidates {
 		return s.inOneBlock(q, within)
 	}
 	docs := s.inWholeDoc(q.root, within)
-	if docs == NoCandidates {
+	if docs == noCandidates {
 		return docs
 	}
 	kids := []*Candidates{docs}
@@ -106,7 +106,7 @@ func (s *Segment) combined(op planner.Op, kids []*Candidates) *Candidates {
 		}
 	}
 	if estimate == 0 {
-		return NoCandidates
+		return noCandidates
 	}
 	c := s.newCandidates(estimate)
 	c.kids, c.any = kids, op == planner.Or
@@ -128,7 +128,7 @@ func (s *Segment) inOneBlock(q *Query, within Within) *Candidates {
 	begun := sc.beginConjunction()
 	defer sc.endConjunction(begun)
 	if s.blocks == 0 || !s.gather(q.root) || !s.gatherWithin(within) {
-		return NoCandidates
+		return noCandidates
 	}
 	set := s.intersection(begun)
 	if set.most() <= fewBlocks {
@@ -136,7 +136,7 @@ func (s *Segment) inOneBlock(q *Query, within Within) *Candidates {
 	}
 	if refinement := s.refinementOf(q); refinement != nil {
 		if !s.gather(refinement) {
-			return NoCandidates
+			return noCandidates
 		}
 		set = s.intersection(begun)
 	}
@@ -151,16 +151,16 @@ func (s *Segment) allAtOnce(q *Query, set blockSet) *Candidates {
 	blocks := set.appendRange(sc.takeBlocks(), 0, s.blocks)
 	defer sc.giveBlocks(blocks)
 	if len(blocks) == 0 {
-		return NoCandidates
+		return noCandidates
 	}
 	if refinement := s.refinementOf(q); refinement != nil {
 		further := s.bind(refinement)
 		if further == nil {
-			return NoCandidates
+			return noCandidates
 		}
 		blocks = further.keep(blocks)
 		if len(blocks) == 0 {
-			return NoCandidates
+			return noCandidates
 		}
 	}
 	c := s.newCandidates(len(blocks))
