@@ -130,13 +130,19 @@ func (p *shardScan) addPass(class rank.Class) (last bool) {
 	return last
 }
 
+// costOfName is that of comparing a file's name with one term's.
+const costOfName = 2 * costOfTest
+
 // sourcesOf returns sources that hold all of a class that wasn't gathered.
 func (p *shardScan) sourcesOf(class rank.Class) []source {
 	sources := p.sourceLists.Make(max(len(p.reading.Stack), len(p.reading.Contents)))[:0]
 	if class.Basis() == rank.ByPath {
-		admits := func(at locations.Ref) bool { return p.classOfPath(at) <= class }
+		admits := func(at locations.Ref) bool {
+			p.pathSteps += costOfName * (1 + len(p.lineTerms))
+			return p.classOfPath(at) <= class
+		}
 		for _, r := range p.reading.Stack {
-			positions := func() segment.Iterator { return p.named(class, r) }
+			positions := func() segment.Iterator { return p.namedInScope(class, r) }
 			sources = append(sources, p.newLocationSource(r, positions, admits))
 		}
 		return sources
@@ -197,4 +203,16 @@ func (r *request) named(class rank.Class, in *locations.Run) segment.Iterator {
 // docs yields a superset of the docs where an expression holds, or is nil for all.
 func (c *cursors) docs(e *query.Expr) segment.Iterator {
 	return iterate(e, func(term int) segment.Iterator { return c.term(term) })
+}
+
+// namedInScope is named, less most of the positions that the qualifiers rule out.
+func (r *request) namedInScope(class rank.Class, in *locations.Run) segment.Iterator {
+	named := r.named(class, in)
+	if named.Estimate() <= fewToTest {
+		return named
+	}
+	if allowed := r.inQualifiers(in); allowed != nil {
+		return segment.And(named, allowed)
+	}
+	return named
 }
