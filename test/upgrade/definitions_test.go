@@ -22,7 +22,7 @@ func TestEarlierReleasesFilesGainDefinitions(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := open(t, "testdata/v1.zip", lost)
-			awaitDefinition(t, c)
+			awaitUpgrade(t, c)
 			check(t, c)
 		})
 	}
@@ -30,22 +30,24 @@ func TestEarlierReleasesFilesGainDefinitions(t *testing.T) {
 
 // Its definitions are searched meanwhile, so symbol: is never refused.
 func TestTheLastReleasesFilesAreIndexedAgain(t *testing.T) {
-	t.Parallel()
-	c := open(t, "testdata/v2.zip", nil)
-	harness.Eventually(t, "the upgrade to end", func(ctx context.Context) error {
-		status, err := c.Admin.Status(ctx)
-		require.NoError(t, err)
-		_, err = c.Admin.Search(ctx, bySymbol)
-		require.NoError(t, err)
-		if status.Reindexing {
-			return errors.New("it goes on")
-		}
-		return nil
-	})
-	awaitDefinition(t, c)
-	page, err := c.Admin.Search(t.Context(), contract.Search{Query: "needle shared", TimeoutMS: 10_000})
-	require.NoError(t, err)
-	require.True(t, page.Results[0].Lines[0].Definition, "the joined name")
+	for name, lost := range map[string][]string{"whole": nil, "only etcd and objects": caches} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := open(t, "testdata/v2-waiting.zip", lost)
+			harness.Eventually(t, "the upgrade to end", func(ctx context.Context) error {
+				_, err := c.Admin.Search(ctx, bySymbol)
+				require.NoError(t, err)
+				return upgraded(ctx, c)
+			})
+			awaitUpgrade(t, c)
+			requireGlobal(t, c)
+		})
+	}
+}
+
+// requireGlobal looks for a kind of definition that no release before segments of version 3 found.
+func requireGlobal(t *testing.T, c *harness.Cluster) {
+	require.Equal(t, []string{"acme/closed@b1 app.py:1:settings = load()"}, find(t, c.Admin, "symbol:settings"))
 }
 
 // The shard process is kept from starting, so that the upgrade can't end before it has been seen and killed.
@@ -84,12 +86,13 @@ func TestSymbolIsRefusedUntilAnInterruptedUpgradeEnds(t *testing.T) {
 	c.Start()
 	c.Crash()
 	c.Start()
-	awaitDefinition(t, c)
+	awaitUpgrade(t, c)
 	check(t, c)
 }
 
-// awaitDefinition searches until symbol: works. Till then it must be refused, or say that shards are missing.
-func awaitDefinition(t *testing.T, c *harness.Cluster) {
+// awaitUpgrade searches until symbol: works. Till then it must be refused, or say that shards are missing.
+// It then waits for today's ranking.
+func awaitUpgrade(t *testing.T, c *harness.Cluster) {
 	harness.Eventually(t, "symbol: to work", func(ctx context.Context) error {
 		page, err := c.Admin.Search(ctx, bySymbol)
 		switch {
@@ -104,7 +107,17 @@ func awaitDefinition(t *testing.T, c *harness.Cluster) {
 		require.True(t, page.Results[0].Lines[0].Definition)
 		return nil
 	})
-	status, err := c.Admin.Status(t.Context())
+	harness.Eventually(t, "the upgrade to end", func(ctx context.Context) error { return upgraded(ctx, c) })
+	page, err := c.Admin.Search(t.Context(), contract.Search{Query: "needle shared", TimeoutMS: 10_000})
 	require.NoError(t, err)
-	require.False(t, status.Reindexing)
+	require.NotEmpty(t, page.Results)
+	require.True(t, page.Results[0].Lines[0].Definition, "the joined name")
+}
+
+func upgraded(ctx context.Context, c *harness.Cluster) error {
+	status, err := c.Admin.Status(ctx)
+	if err == nil && status.Reindexing {
+		return errors.New("replicas are still indexing")
+	}
+	return err
 }

@@ -43,9 +43,45 @@ func TestEarlierReleasesBucketOpens(t *testing.T) {
 		c = fill(t, "--store", server.NewBucket(), "--s3-endpoints", server.Endpoints)
 	})
 	wipe(t, c, caches)
+	killRepeatedly(c)
 	c.Start()
-	awaitDefinition(t, c)
+	awaitUpgrade(t, c)
+	requireGlobal(t, c)
 	check(t, c)
+}
+
+// The backup is restored by either release, and opened by today's.
+func TestEarlierReleasesBackupIsRestored(t *testing.T) {
+	succeed := func(args ...string) {
+		out := harness.Run(t, "", args...)
+		require.Zero(t, out.ExitCode, out.Stderr)
+	}
+	backup := filepath.Join(t.TempDir(), "backup")
+	restore := func() *harness.Cluster {
+		c := harness.NewCluster(t)
+		succeed("recover", "--data", c.Dir, "--from", backup, "--accept-loss")
+		return c
+	}
+	var byEarlier *harness.Cluster
+	earlier(t, func() {
+		if !strings.Contains(harness.Run(t, "", "--help").Stdout, "backup") {
+			t.Skip("that release makes no backups")
+		}
+		c := harness.Up(t, "--shards", "2", "--nodes", "1")
+		push(t, c, "acme/open", "", "a1", contract.File{Path: "lib/shared.go", Content: shared})
+		require.NoError(t, c.Stop(syscall.SIGTERM))
+		succeed("backup", "--data", c.Dir, "--to", backup)
+		byEarlier = restore()
+		byEarlier.Start()
+		require.NoError(t, byEarlier.Stop(syscall.SIGTERM))
+	})
+	for _, c := range []*harness.Cluster{byEarlier, restore()} {
+		c.Start()
+		awaitUpgrade(t, c)
+		push(t, c, "acme/open", "a1", "a2", contract.File{Path: "new.txt", Content: "needle\n"})
+		want := []string{"acme/open@a2 lib/shared.go:3:func NeedleShared() {}", "acme/open@a2 new.txt:1:needle"}
+		require.Equal(t, want, find(t, c.Admin, "needle"))
+	}
 }
 
 func TestEarlierReleasesSyncGoesOn(t *testing.T) {
@@ -77,12 +113,12 @@ func TestEarlierReleasesSyncGoesOn(t *testing.T) {
 
 // The earlier release is given time to do harm, with horizons so short that it would soon collect.
 func TestEarlierReleaseLeavesUpgradedDataAlone(t *testing.T) {
-	for _, path := range []string{"testdata/v1-waiting.zip", "testdata/v2.zip"} {
+	for _, path := range released {
 		for name, lost := range map[string][]string{"whole": nil, "only etcd and objects": caches} {
 			t.Run(filepath.Base(path)+"/"+name, func(t *testing.T) {
 				earlier(t, func() {})
 				c := open(t, path, nil)
-				awaitDefinition(t, c)
+				awaitUpgrade(t, c)
 				require.NoError(t, c.Stop(syscall.SIGTERM))
 				wipe(t, c, lost)
 				objects := harness.Files(filepath.Join(c.Dir, "objects"))
@@ -95,12 +131,17 @@ func TestEarlierReleaseLeavesUpgradedDataAlone(t *testing.T) {
 				require.Equal(t, objects, harness.Files(filepath.Join(c.Dir, "objects")))
 				log, err := os.ReadFile(filepath.Join(c.Dir, "logs", "catalog-0.log"))
 				require.NoError(t, err)
-				require.Regexp(t, "has format 2: upgrade this catalog|the log no longer holds the next entry", string(log))
+				require.Regexp(t, `has format \d+: upgrade this catalog|the log no longer holds the next entry`, string(log))
 
-				// It does discard the catalog's database, which is a cache. check must see only what today's release does.
+				if lost != nil {
+					// Today's release may discard the caches that the earlier one began to build.
+					c.Start()
+					c.Crash()
+				}
+				// 3d6f28c does discard the catalog's database, which is a cache. check must see only what today's release does.
 				wipe(t, c, []string{"logs"})
 				c.Start()
-				awaitDefinition(t, c)
+				awaitUpgrade(t, c)
 				check(t, c)
 			})
 		}
@@ -109,12 +150,13 @@ func TestEarlierReleaseLeavesUpgradedDataAlone(t *testing.T) {
 
 func TestReleasesRefuseEachOther(t *testing.T) {
 	const refusal = "stop every process, upgrade them all"
-	join := func(t *testing.T, c *harness.Cluster) *harness.Spawned {
+	join := func(t *testing.T, c *harness.Cluster, more ...string) *harness.Spawned {
 		w := harness.NewWorkshop(t)
-		return w.Spawn("stranger", "shard", "--name", "stranger", "--machine", "other",
+		args := []string{"shard", "--name", "stranger", "--machine", "other",
 			"--data", filepath.Join(w.Dir, "data"), "--listen", harness.FreeAddress(t),
 			"--store", filepath.Join(c.Dir, "objects"), "--secret-file", filepath.Join(c.Dir, "cluster-secret"),
-			"--catalogs", c.Processes("catalog")[0].Addr)
+			"--catalogs", c.Processes("catalog")[0].Addr}
+		return w.Spawn("stranger", append(args, more...)...)
 	}
 	awaitRefusal := func(t *testing.T, c *harness.Cluster, stranger *harness.Spawned) {
 		harness.Eventually(t, "today's release to say why it refuses", func(context.Context) error {
@@ -136,7 +178,7 @@ func TestReleasesRefuseEachOther(t *testing.T) {
 		earlier(t, func() {})
 		c := harness.Up(t, "--nodes", "1")
 		var stranger *harness.Spawned
-		earlier(t, func() { stranger = join(t, c) })
+		earlier(t, func() { stranger = join(t, c, "--relays", c.Processes("gateway")[0].Addr) })
 		awaitRefusal(t, c, stranger)
 	})
 	t.Run("today's process in an earlier cluster", func(t *testing.T) {

@@ -25,6 +25,9 @@ var write = flag.String("write", "", "`file` in which TestWrite stores a data fo
 // caches are the folders that a cluster can rebuild.
 var caches = []string{"catalog-0", "shard-0"}
 
+// released are the folders that each release's own binary left, with pushes waiting. The second ran with `--relays 1`.
+var released = []string{"testdata/v1-waiting.zip", "testdata/v2-waiting.zip"}
+
 const shared = "package lib\n\nfunc NeedleShared() {}\n"
 
 func push(t *testing.T, c *harness.Cluster, repo, base, commit string, files ...contract.File) {
@@ -45,7 +48,7 @@ func fill(t *testing.T, flags ...string) *harness.Cluster {
 		contract.File{Path: "changes.txt", Content: "needle before\n"},
 		contract.File{Path: "goes.txt", Content: "needle removed\n"},
 		contract.File{Path: "large.txt", Content: strings.Repeat("enough text to be given postings\n", 20_000) + "needle at the end\n"})
-	push(t, c, "acme/closed", "", "b1", contract.File{Path: "vendor/shared.go", Content: shared})
+	push(t, c, "acme/closed", "", "b1", contract.File{Path: "vendor/shared.go", Content: shared}, contract.File{Path: "app.py", Content: "settings = load()\n"})
 	push(t, c, "acme/deleted", "", "c1", contract.File{Path: "shared.go", Content: shared})
 	time.Sleep(20 * time.Second) // Merges, checkpoints and collection each run at least twice.
 	require.NoError(t, c.Stop(syscall.SIGTERM))

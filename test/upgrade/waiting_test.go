@@ -85,34 +85,42 @@ func checkWaiting(t *testing.T, c *harness.Cluster) {
 
 // The kills come later and later, from before etcd is up until after the migration.
 func TestUpgradeSurvivesKills(t *testing.T) {
-	for name, lost := range map[string][]string{"whole": nil, "only etcd and objects": caches} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := unpack(t, "testdata/v1-waiting.zip", lost)
-			for life := 100 * time.Millisecond; life < 3*time.Second; life += life / 4 {
-				c.Launch()
-				time.Sleep(life)
-				c.Crash()
-			}
-			c.Start()
-			awaitDefinition(t, c)
-			check(t, c)
-		})
+	for _, path := range released {
+		for name, lost := range map[string][]string{"whole": nil, "only etcd and objects": caches} {
+			t.Run(filepath.Base(path)+"/"+name, func(t *testing.T) {
+				t.Parallel()
+				c := unpack(t, path, lost)
+				killRepeatedly(c)
+				c.Start()
+				awaitUpgrade(t, c)
+				check(t, c)
+			})
+		}
 	}
 }
 
-// The log then has entries of both formats, and the shards' checkpoints are still of version 1.
+func killRepeatedly(c *harness.Cluster) {
+	for life := 100 * time.Millisecond; life < 3*time.Second; life += life / 4 {
+		c.Launch()
+		time.Sleep(life)
+		c.Crash()
+	}
+}
+
+// The log then has entries of both formats, and the shards' checkpoints are still the earlier release's.
 func TestCachesWipedJustAfterTheUpgradeAreRebuilt(t *testing.T) {
-	for name, lost := range map[string][]string{"replica": {"shard-0"}, "catalog": {"catalog-0"}, "both": caches} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := open(t, "testdata/v1-waiting.zip", nil)
-			awaitDefinition(t, c)
-			c.Crash()
-			wipe(t, c, lost)
-			c.Start()
-			awaitDefinition(t, c)
-			check(t, c)
-		})
+	for _, path := range released {
+		for name, lost := range map[string][]string{"replica": {"shard-0"}, "catalog": {"catalog-0"}, "both": caches} {
+			t.Run(filepath.Base(path)+"/"+name, func(t *testing.T) {
+				t.Parallel()
+				c := open(t, path, nil)
+				awaitUpgrade(t, c)
+				c.Crash()
+				wipe(t, c, lost)
+				c.Start()
+				awaitUpgrade(t, c)
+				check(t, c)
+			})
+		}
 	}
 }
