@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -172,9 +173,32 @@ func TestCountsOfCostlyFiles(t *testing.T) {
 		require.Equal(t, before, after)
 		require.False(t, outsider.as(w.admin).count(request).Exact, "the same files do cost their reader the exact count")
 	})
+	t.Run("the shortest timeout hides nothing", func(t *testing.T) {
+		outsider.T = t
+		hurriedCountsAreHonest(outsider, before)
+	})
 	t.Run("an estimate holds though one file has most copies", func(t *testing.T) {
 		w.T = t
 		estimatesHold(t, w)
+	})
+}
+
+// A stalled machine can make shards miss a timeout of 1 ms. Each answer says so, or is the whole one, and one must be whole.
+func hurriedCountsAreHonest(w *world, whole *api.CountResponse) {
+	harness.Eventually(w, "a count that every shard answers", func(context.Context) error {
+		counted, err := w.tryCount(api.CountRequest{Query: "org:@ " + slowRegex, By: api.ByLanguage, TimeoutMS: 1})
+		if api.HasCode(err, api.CodeRateLimited) {
+			return err
+		}
+		require.NoError(w, err)
+		if counted.Shards.Missing > 0 {
+			require.True(w, counted.Partial)
+			require.Contains(w, counted.PartialReasons, api.ReasonShardsMissing)
+			return fmt.Errorf("%d shards are missing", counted.Shards.Missing)
+		}
+		counted.Snapshot, counted.Stats = whole.Snapshot, whole.Stats
+		require.Equal(w, whole, counted)
+		return nil
 	})
 }
 

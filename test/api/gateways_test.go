@@ -3,7 +3,6 @@ package api_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"syscall"
 	"testing"
@@ -58,25 +57,19 @@ func TestGatewaysAgree(t *testing.T) {
 	})
 }
 
-// rankedBlobs returns the order of the first walk, in small pages, that lacks no shard.
+// rankedBlobs returns the order of a walk in small pages, none of which may lack a shard.
 func rankedBlobs(t *testing.T, caller *contract.Client) (blobs []string) {
-	harness.Eventually(t, "a whole walk", func(ctx context.Context) error {
-		blobs = nil
-		search := contract.Search{Query: "ranked", Limit: 7, TimeoutMS: 10_000}
-		for more := true; more; more = search.Cursor != "" {
-			page, err := caller.Search(ctx, search)
-			if err != nil {
-				return err
-			}
-			if page.Shards.Missing > 0 {
-				return fmt.Errorf("%d shards are missing", page.Shards.Missing)
-			}
-			for _, result := range page.Results {
-				blobs = append(blobs, result.Blob)
-			}
-			search.Cursor = page.Cursor
+	search := contract.Search{Query: "ranked", Limit: 7, TimeoutMS: 10_000}
+	for {
+		page, err := caller.Search(t.Context(), search)
+		require.NoError(t, err)
+		require.Zero(t, page.Shards.Missing)
+		for _, result := range page.Results {
+			blobs = append(blobs, result.Blob)
 		}
-		return nil
-	})
-	return blobs
+		if page.Cursor == "" {
+			return blobs
+		}
+		search.Cursor = page.Cursor
+	}
 }

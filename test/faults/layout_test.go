@@ -73,6 +73,16 @@ func TestAGatewayThatFeedsIsKilledPausedAndCutOff(t *testing.T) {
 	tr.end()
 }
 
+func TestNoFaultOfOneShardProcessMakesAnAnswerPartial(t *testing.T) {
+	tr := begin(t, 73, paired(6))
+	tr.neverPartial(func() {
+		for _, f := range faults {
+			tr.survives(f, tr.Members(harness.Shard)[0], brief)
+		}
+	})
+	tr.end()
+}
+
 func TestARebootMovesNoData(t *testing.T) {
 	shape := paired(3)
 	// The log is kept for the default time, which a reboot is well within.

@@ -25,7 +25,7 @@ func (c *campaign) recovering(endsTokens bool, steps func()) {
 	steps()
 	c.StartAll()
 	c.Await("new tokens", end)
-	requireNeverSees(c.T, c.admin, "lost_secret")
+	requireNeverSees(c.T, c.admin, "lost_secret", c.mayLoseData)
 }
 
 // stopLog kills etcd and the catalogs. Of the others, most are left running.

@@ -33,8 +33,8 @@ func wipe(t *testing.T, fleet *harness.Fleet, roles ...string) {
 }
 
 // requireNeverSees searches until every shard has answered in full. No answer on the way may have a result.
-// A damaged repository stays withheld until its next full push, so that reason is no cause to wait.
-func requireNeverSees(t *testing.T, client *contract.Client, query string) {
+// A damaged repository stays withheld until its next full push, so where data may be lost, that reason is no cause to wait.
+func requireNeverSees(t *testing.T, client *contract.Client, query string, mayLoseData bool) {
 	t.Helper()
 	harness.Eventually(t, "every shard to answer", func(ctx context.Context) error {
 		page, err := client.Search(ctx, contract.Search{Query: query, TimeoutMS: 10_000})
@@ -42,6 +42,10 @@ func requireNeverSees(t *testing.T, client *contract.Client, query string) {
 			return err
 		}
 		require.Empty(t, page.Results)
+		require.True(t, mayLoseData || !page.Has(contract.ReasonDamaged), "damaged: %v", page.Damaged)
+		for _, repo := range page.Damaged {
+			require.NotRegexp(t, "^lost/", repo, "a repository of the history that was lost")
+		}
 		if slices.ContainsFunc(page.Reasons, func(reason string) bool { return reason != contract.ReasonDamaged }) {
 			return fmt.Errorf("it has %+v", page.Coverage)
 		}
@@ -72,7 +76,7 @@ func TestProcessesThatOutliveARestoreToLowerEpochsForgetWhatWasLost(t *testing.T
 	succeed(t, "recover", "--data", t.TempDir(), "--from", backup, "--store", store, "--accept-loss")
 	harness.ReplaceDir(t, fleet.Members(harness.Catalog)[0].Dir, lateDisk)
 	fleet.StartAll()
-	requireNeverSees(t, admin, "secret")
+	requireNeverSees(t, admin, "secret", false)
 	requireSees(t, admin, "o/a@kept")
 	push(t, admin, "o/b", "later")
 

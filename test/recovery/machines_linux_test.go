@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -111,10 +112,16 @@ func TestAMachineWaitsForItsStoreToBeMounted(t *testing.T) {
 	// Only the store can show that the folder isn't an old copy.
 	s.spawn(s.hosts...)
 	s.awaitLog(s.hosts[0], "catalog", "can't compare the log with the object store")
+	harness.Eventually(t, "the gateway to refuse a search", func(ctx context.Context) error {
+		_, err := s.admin.Search(ctx, contract.Search{Query: "needle"})
+		require.Error(t, err)
+		if contract.StatusOf(err) == http.StatusServiceUnavailable {
+			return nil
+		}
+		return err
+	})
 	_, err := s.admin.Push(t.Context(), commitOf("o/a", "refused"))
-	require.Error(t, err)
-	_, err = s.admin.Search(t.Context(), contract.Search{Query: "needle"})
-	require.Error(t, err)
+	require.Equal(t, http.StatusServiceUnavailable, contract.StatusOf(err), err)
 	require.NoDirExists(t, s.store)
 	require.NoError(t, os.Rename(s.store+".unmounted", s.store))
 	requireSees(t, s.admin, "o/a@one")

@@ -10,8 +10,8 @@ import (
 	"net/http/httptest"
 	"os"
 	"slices"
-	"sync/atomic"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 

@@ -37,7 +37,6 @@ func signOutElsewhere(b *tab, c *harness.Cluster) {
 	other := b.sibling()
 	other.open("/")
 	other.click("#account button")
-	other.expectTexts("#account a", "Sign in")
 	other.expectLeft()
 	b.expectLeft()
 
@@ -53,6 +52,8 @@ func signOutElsewhere(b *tab, c *harness.Cluster) {
 func (b *tab) expectLeft() {
 	b.t.Helper()
 	b.expectCount(".home", 1)
+	b.expectCount(".result", 0)
+	b.expectTexts("#account a", "Sign in")
 	b.expectTexts(".notice strong", "You are signed out")
 	b.expect("q.value + location.search + document.title", "Spur")
 }

@@ -30,7 +30,10 @@ func repoNumber(i int) api.PushHeader {
 }
 
 func TestPeakTrafficMakesFewWrites(t *testing.T) {
-	for putTime, groups := range map[time.Duration]int{3 * time.Millisecond: 65, 70 * time.Millisecond: 30} {
+	for putTime, most := range map[time.Duration]struct {
+		groups int
+		wait   time.Duration
+	}{3 * time.Millisecond: {65, 40 * time.Millisecond}, 70 * time.Millisecond: {30, 140 * time.Millisecond}} {
 		synctest.Test(t, func(t *testing.T) {
 			c := newCluster(t)
 			c.putTime = putTime
@@ -39,12 +42,12 @@ func TestPeakTrafficMakesFewWrites(t *testing.T) {
 				pushes.Go(func() {
 					began := time.Now()
 					assert.Equal(t, "ok", c.push(repoNumber(i), inline("own", fmt.Sprint(i)), inline("LICENSE", "shared")))
-					assert.LessOrEqual(t, time.Since(began), putTime+groupInterval(putTime))
+					assert.LessOrEqual(t, time.Since(began), putTime+most.wait)
 				})
 				time.Sleep(2 * time.Millisecond)
 			}
 			pushes.Wait()
-			require.Less(t, len(c.Names()), 2*groups, "writes in two seconds")
+			require.Less(t, len(c.Names()), 2*most.groups, "writes in two seconds")
 			require.Equal(t, c.objects("bundle"), c.objects("tree"))
 		})
 	}

@@ -27,7 +27,7 @@ func dealt() *wire.Map {
 
 func TestGatewaysFeedEvenlyAndTwinsApart(t *testing.T) {
 	m := dealt()
-	shape := New(m)
+	shape, mapSize := New(m), m.SizeVT()
 	for count := 2; count <= 20; count++ {
 		var gateways []string
 		for i := range count {
@@ -37,6 +37,7 @@ func TestGatewaysFeedEvenlyAndTwinsApart(t *testing.T) {
 		for _, node := range m.Nodes {
 			b := shape.Briefing(node.Name, gateways)
 			require.ElementsMatch(t, gateways, b.Feeders)
+			require.Less(t, b.SizeVT(), mapSize/3)
 			followers[b.Feeders[0]]++
 		}
 		for _, gateway := range gateways {
