@@ -67,7 +67,7 @@ func TestProcessesThatOutliveARollbackNeverAnswerFromWhatWasLost(t *testing.T) {
 	})
 
 	fleet.Heal()
-	requireNeverSees(t, admin, "secret")
+	requireNeverSees(t, admin, "secret", false)
 	push(t, admin, "o/b", "later")
 	requireSees(t, admin, "o/a@kept", "o/b@later")
 	fleet.AwaitHealthy()
