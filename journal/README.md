@@ -24,6 +24,7 @@ Each entry is one design decision: the problem, the options and their numbers, a
 | [ranked-scan](ranked-scan.md) | How a page stops early and keeps one order |
 | [ranking](ranking.md) | How the defining file comes first, and what a page pays for that |
 | [definitions](definitions.md) | How definitions are found with nothing to install |
+| [lists-in-batches](lists-in-batches.md) | How a request intersects posting lists, and how many it uses |
 | [larger-than-memory](larger-than-memory.md) | How a full-size shard reads little from disk: its cache, mapping, capped segments and cut-offs |
 | [checked-reads](checked-reads.md) | How a shard checks every byte that it uses, and what that costs |
 | [upkeep](upkeep.md) | How uploads, collection and checkpoints follow pushes, and what a simulated year found |
