@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -119,6 +120,21 @@ func TestJudgeCatchesEachKindOfWrongPage(t *testing.T) {
 	j, first := truth.judge(q), right().Results[0]
 	require.NoError(t, j.exported(&api.ExportFile{Repo: "o/r", Path: "a", Blob: first.Blob, Lines: first.Lines}))
 	require.ErrorContains(t, j.exportDone(&api.ExportDone{Done: true, Files: 1}), "left out")
+}
+
+func TestJudgeLetsOnlyABetterLineDisplaceAnEarlierOne(t *testing.T) {
+	texts := []string{"needles", "NEEDLE", "needle", "needle", "needless"}
+	content := strings.Join(texts, "\n")
+	q := queries.Query{Pattern: "needle"}
+	truth := scan(t, writeFiles(t, map[string]string{"o/r/a": content}), q)
+	for _, c := range []struct {
+		number              int
+		definition, allowed bool
+	}{{2, false, true}, {3, false, true}, {4, false, false}, {5, false, false}, {5, true, true}} {
+		shown := api.Line{Number: c.number, Text: texts[c.number-1], Ranges: [][2]int{{0, 6}}, Definition: c.definition}
+		err := truth.judge(q).lines(load.BlobID([]byte(content)), []api.Line{shown}, 1)
+		require.Equal(t, c.allowed, err == nil, "%+v: %v", c, err)
+	}
 }
 
 func TestZoektStreamIsReadAsOneMessage(t *testing.T) {

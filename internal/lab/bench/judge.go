@@ -15,6 +15,7 @@ const maxLineBytes = 1024
 // judge checks the files of one answer, which may come in pages.
 type judge struct {
 	truth  *Truth
+	query  queries.Query
 	regexp *regexp.Regexp
 	want   map[*text][]line
 	seen   map[place]bool
@@ -22,7 +23,7 @@ type judge struct {
 }
 
 func (t *Truth) judge(q queries.Query) *judge {
-	return &judge{truth: t, regexp: q.Regexp(), want: t.matches[q], seen: map[place]bool{}, texts: map[*text]bool{}}
+	return &judge{truth: t, query: q, regexp: q.Regexp(), want: t.matches[q], seen: map[place]bool{}, texts: map[*text]bool{}}
 }
 
 // locate checks that a matching blob is at a place, and that the answer hasn't said so before.
@@ -40,27 +41,57 @@ func (j *judge) locate(blob string, at place) error {
 	return nil
 }
 
-// lines checks that got is the first maxLines matching lines of a blob that has been located.
+// lines checks that got is maxLines matching lines, in order, of a blob that has been located. None may take the place of an earlier one without cause.
 func (j *judge) lines(blob string, got []api.Line, maxLines int) error {
 	t := j.truth.byBlob[blob]
-	want := j.want[t][:min(len(j.want[t]), maxLines)]
-	if len(got) != len(want) {
-		return fmt.Errorf("%q has %d lines, not %d", t.places[0], len(got), len(want))
+	rest := j.want[t]
+	if len(got) != min(len(rest), maxLines) {
+		return fmt.Errorf("%q has %d lines, not %d", t.places[0], len(got), min(len(rest), maxLines))
 	}
-	// A later matching line may displace the last, if it is a definition. The scan takes the answer's word for that.
-	if last := len(got) - 1; last >= 0 && got[last].Definition {
-		later := j.want[t][last:]
-		if i := slices.IndexFunc(later, func(l line) bool { return l.number == got[last].Number }); i > 0 {
-			want = append(slices.Clone(want[:last]), later[i])
-		}
-	}
-	for i, w := range want {
+	var skipped []line
+	for _, shown := range got {
+		i := slices.IndexFunc(rest, func(l line) bool { return l.number == shown.Number })
 		// Decoders differ on how many U+FFFD stand for a run of invalid bytes.
-		if got[i].Number != w.number || !t.lossy && !j.sameLine(got[i], w.text) {
-			return fmt.Errorf("%q has line %d %.200q %v, not line %d %.200q", t.places[0], got[i].Number, got[i].Text, got[i].Ranges, w.number, w.text)
+		if i < 0 || !t.lossy && !j.sameLine(shown, rest[i].text) {
+			return fmt.Errorf("%q has line %d %.200q %v, which isn't a further matching line", t.places[0], shown.Number, shown.Text, shown.Ranges)
 		}
+		skipped = append(skipped, rest[:i]...)
+		for _, earlier := range skipped {
+			// The scan takes the answer's word for which lines are definitions.
+			if !shown.Definition && !j.mayDisplace(rest[i], earlier) {
+				return fmt.Errorf("%q has line %d %.200q, not line %d %.200q", t.places[0], shown.Number, shown.Text, earlier.number, earlier.text)
+			}
+		}
+		rest = rest[i+1:]
 	}
 	return nil
+}
+
+var word = regexp.MustCompile(`\w+`)
+
+// mayDisplace reports whether a later line can be the better one. The order is known for a plain word. For any other pattern, it must match a whole word.
+func (j *judge) mayDisplace(later, earlier line) bool {
+	if !j.query.Regex && word.FindString(j.query.Pattern) == j.query.Pattern {
+		return j.wordScore(later.text) > j.wordScore(earlier.text)
+	}
+	return j.wordScore(later.text) > 0
+}
+
+// wordScore is 2 if a line has the pattern as a whole word in its case, 1 if a match covers another whole word, and else 0.
+func (j *judge) wordScore(text []byte) (score int) {
+	words := word.FindAllIndex(text, -1)
+	for _, match := range j.regexp.FindAllIndex(text, -1) {
+		for _, w := range words {
+			switch {
+			case w[0] < match[0] || w[1] > match[1]:
+			case string(text[w[0]:w[1]]) == j.query.Pattern:
+				return 2
+			default:
+				score = 1
+			}
+		}
+	}
+	return score
 }
 
 func (j *judge) sameLine(got api.Line, want []byte) bool {
