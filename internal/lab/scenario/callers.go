@@ -18,7 +18,7 @@ import (
 
 // caller is a user who searches without pause, on some connections.
 type caller struct {
-	name        string
+	token       string
 	connections int
 	// next returns a search, or false to stop.
 	next func(*rand.Rand) (load.Search, bool)
@@ -26,17 +26,13 @@ type caller struct {
 
 // run searches until ctx ends, and checks every answer.
 func (c caller) run(ctx context.Context, s *Stage) (run load.Run, err error) {
-	token, err := s.Token(ctx, c.name)
-	if err != nil {
-		return run, err
-	}
 	var mu sync.Mutex
 	var connections sync.WaitGroup
 	for i := range c.connections {
 		random := rand.New(rand.NewPCG(uint64(c.connections), uint64(i)))
 		connections.Go(func() {
 			for search, ok := c.next(random); ok && ctx.Err() == nil; search, ok = c.next(random) {
-				search.Token, search.Readable = token, load.Stranger
+				search.Token, search.Readable = c.token, load.Stranger
 				sample, err := s.Ask(context.WithoutCancel(ctx), search, time.Now())
 				mu.Lock()
 				run.Samples = append(run.Samples, sample)
@@ -65,10 +61,22 @@ func (s *Stage) mix(weakShare float64) func(*rand.Rand) (load.Search, bool) {
 
 // Shares checks that a caller who is alone gets all of the cluster's cores, and that callers who want more than there is get equal parts.
 func (s *Stage) Shares(ctx context.Context, phase time.Duration, cores int) error {
+	// All sign in first, so that no caller's flood keeps another from starting.
+	connections := []int{32, 64, 128, 256}
+	const loneConnections = 16
+	tokens := map[int]string{}
+	for _, count := range append([]int{loneConnections}, connections...) {
+		token, err := s.Token(ctx, fmt.Sprint("with", count))
+		if err != nil {
+			return err
+		}
+		tokens[count] = token
+	}
+
 	alone, cancel := context.WithTimeout(ctx, phase)
 	defer cancel()
 	began, before := time.Now(), s.cpu()
-	run, err := caller{"alone", 16, s.mix(0.05)}.run(alone, s)
+	run, err := caller{tokens[loneConnections], loneConnections, s.mix(0.05)}.run(alone, s)
 	if err != nil {
 		return err
 	}
@@ -78,12 +86,11 @@ func (s *Stage) Shares(ctx context.Context, phase time.Duration, cores int) erro
 
 	together, cancel := context.WithTimeout(ctx, phase)
 	defer cancel()
-	connections := []int{32, 64, 128, 256}
 	rates, errs := make([]float64, len(connections)), make([]error, len(connections))
 	var callers sync.WaitGroup
 	for i, count := range connections {
 		callers.Go(func() {
-			run, err := caller{fmt.Sprint("with", count), count, s.mix(0)}.run(together, s)
+			run, err := caller{tokens[count], count, s.mix(0)}.run(together, s)
 			rates[i], errs[i] = good(run)/phase.Seconds(), err
 		})
 	}
@@ -112,7 +119,11 @@ func (s *Stage) cpu() (total time.Duration) {
 func (s *Stage) Refusals(ctx context.Context, count int) error {
 	var sent atomic.Int64
 	ordinary := s.mix(0)
-	run, err := caller{"ordinary", 4, func(random *rand.Rand) (load.Search, bool) {
+	token, err := s.Token(ctx, "ordinary")
+	if err != nil {
+		return err
+	}
+	run, err := caller{token, 4, func(random *rand.Rand) (load.Search, bool) {
 		search, _ := ordinary(random)
 		switch random.IntN(100) {
 		case 0:
