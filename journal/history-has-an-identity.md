@@ -85,6 +85,12 @@ up both repositories. Now a replica mends the checkpoint before it reports that 
 The catalog's two checkpoints shared most of their objects, and no replica has the same files. Each now shares only with the one that it replaces, so a file is uploaded and
 stored twice. A recovery stores two, and a new cluster's first is backed by the whole log.
 
+## A backup tells the cluster of damage
+
+A backup that met a bad object failed until the scrub came to it. A call to a catalog would be prompter, but a backup has only the store, and no secret or address.
+So it leaves a note there, beside its receipts, which also waits for a cluster that is stopped. The note is only a hint: the catalog reads each thing as the scrub would,
+so a stale or false one costs some reads. The price is one listing of the archive every 15 s. Keys that can't write get an error that says what to do.
+
 ## The campaign
 
 The checker assumes that no answered write is lost, and a recovery may lose some. Teaching it which were lost would have made it as lenient as the system.

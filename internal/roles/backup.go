@@ -127,7 +127,7 @@ func (b *backingUp) run(ctx context.Context, cmd *cobra.Command) (err error) {
 		return fmt.Errorf("%w\nName the store with --store, or the cluster's folder with --data", err)
 	}
 	if err != nil && !errors.Is(err, recovery.ErrUnproved) {
-		return err
+		return recovery.ReportDamage(ctx, config.From, err)
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), "The backup has %s as of %s.\nCopied %d objects (%.1f MB), of which %d replace damaged ones. Removed %d.\n",
 		repositories(int(result.Repos)), result.AsOf.UTC().Format(time.DateTime+" MST"), result.Copied, float64(result.CopiedBytes)/1e6, result.Replaced, result.Removed)

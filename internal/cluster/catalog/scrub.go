@@ -66,8 +66,11 @@ func (r *replica) tendStore() {
 		var jobs sync.WaitGroup
 		jobs.Go(func() { r.collectGarbage(ctx) })
 		jobs.Go(func() { r.collectStrays(ctx) })
+		jobs.Go(func() { r.watchSuspects(ctx) })
 		objects := &objectScrub{replica: r}
-		for _, pass := range []func(context.Context) error{objects.pass, r.scrubCheckpoints, r.scrubArchive} {
+		checkpoints := func(ctx context.Context) error { return r.scrubCheckpoints(ctx, nil, r.ScrubEvery) }
+		logArchive := func(ctx context.Context) error { return r.scrubArchive(ctx, r.ScrubEvery) }
+		for _, pass := range []func(context.Context) error{objects.pass, checkpoints, logArchive} {
 			if r.ScrubEvery > 0 {
 				jobs.Go(func() { scrub.Passes(ctx, r.ScrubEvery, func() { noteFailure(ctx, "scrub", pass(ctx)) }) })
 			}
@@ -97,21 +100,26 @@ func (r *replica) claim() (holder *wire.Scrubber, err error) {
 	return callLeader(r.ctx, r, wire.CatalogClient.ClaimScrub, own)
 }
 
-func (r *replica) scrubCheckpoints(ctx context.Context) error {
+// scrubCheckpoints reads a shard's checkpoints, or with nil the catalog's, spread over some time.
+func (r *replica) scrubCheckpoints(ctx context.Context, shard *uint32, over time.Duration) error {
 	kept := func() (list []*wire.Checkpoint, err error) {
 		err = r.read(func(v *state.View) error {
-			list = v.Checkpoints(nil)
+			list = v.Checkpoints(shard)
 			return nil
 		})
 		return list, err
 	}
-	return checkpoint.Scrub(ctx, r.Store, r.state.Meta().Cluster.GetId(), r.ScrubEvery, kept, func(id string) error {
-		return r.askForCheckpoints(ctx, &wire.RenewCheckpoints{BadFiles: []string{id}})
+	return checkpoint.Scrub(ctx, r.Store, r.state.Meta().Cluster.GetId(), over, kept, func(id string) error {
+		why := &wire.RenewCheckpoints{BadFiles: []string{id}}
+		if shard != nil {
+			why.Shards = []uint32{*shard}
+		}
+		return r.askForCheckpoints(ctx, why)
 	})
 }
 
 // scrubArchive reads the part of the log's archive that a restore from either checkpoint needs.
-func (r *replica) scrubArchive(ctx context.Context) error {
+func (r *replica) scrubArchive(ctx context.Context, over time.Duration) error {
 	listing, err := archive.List(ctx, r.Store)
 	if err != nil {
 		return err
@@ -125,7 +133,7 @@ func (r *replica) scrubArchive(ctx context.Context) error {
 		return is
 	}
 	listing = listing.Where(needed)
-	pacer := scrub.NewPacer(uint64(len(listing)), r.ScrubEvery)
+	pacer := scrub.NewPacer(uint64(len(listing)), over)
 	for _, o := range listing {
 		if !needed(o) {
 			continue

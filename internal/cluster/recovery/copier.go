@@ -48,6 +48,8 @@ type copier struct {
 	verifying bool
 	// lacked holds what the source has lacked for any state so far.
 	lacked map[string]error
+	// shardOf holds the shard of each checkpoint, by its name in lacking.
+	shardOf map[string]uint32
 
 	mu sync.Mutex
 	// lacking holds what it lacks in this pass, and why.
@@ -55,7 +57,7 @@ type copier struct {
 }
 
 func newCopier(config BackupConfig) *copier {
-	return &copier{BackupConfig: config, verifying: config.Verify, lacked: map[string]error{}}
+	return &copier{BackupConfig: config, verifying: config.Verify, lacked: map[string]error{}, shardOf: map[string]uint32{}}
 }
 
 func (c *copier) result() *BackupResult {
@@ -117,8 +119,8 @@ func (c *copier) copyAll(ctx context.Context, h *history) (own *wire.Checkpoint,
 func (c *copier) judgeLacking() error {
 	for _, what := range slices.Sorted(maps.Keys(c.lacking)) {
 		if c.lacked[what] != nil {
-			return fmt.Errorf("the store lacks %d things that the cluster needs, so the backup stays as it was. "+
-				"A running cluster repairs its store; try again once `spur status` shows that it has. One is %w", len(c.lacking), c.lacking[what])
+			cause := fmt.Errorf("the store lacks %d things that the cluster needs, so the backup stays as it was. One is %w", len(c.lacking), c.lacking[what])
+			return &damageError{error: cause, cluster: c.cluster, suspects: c.suspects()}
 		}
 	}
 	maps.Copy(c.lacked, c.lacking)
@@ -154,9 +156,9 @@ func (c *copier) pass(ctx context.Context, v *state.View) (own *wire.Checkpoint,
 	}
 	for shard := range v.Meta().Cluster.Shards {
 		if kept := v.Checkpoints(&shard); len(kept) > 0 {
-			copies.Go(func() error {
-				return c.note(fmt.Sprintf("checkpoint %s of shard %d", kept[0].Id, shard), c.copyCheckpoints(ctx, kept))
-			})
+			what := fmt.Sprintf("checkpoint %s of shard %d", kept[0].Id, shard)
+			c.shardOf[what] = shard
+			copies.Go(func() error { return c.note(what, c.copyCheckpoints(ctx, kept)) })
 		}
 	}
 	pending := pendingRuns(v)

@@ -72,7 +72,7 @@ func (s *source) foldForBackup(ctx context.Context) (*history, error) {
 		return nil, err
 	}
 	if h == nil {
-		return nil, errors.New("no checkpoint of the catalog in the store is whole")
+		return nil, s.catalogDamage(errors.New("no checkpoint of the catalog in the store is whole"))
 	}
 	if err := h.Read(s.checkFolded); err != nil {
 		h.close()
@@ -92,7 +92,7 @@ func (s *source) checkFolded(v *state.View) error {
 	// The newest object has no overlap yet, so only the one before it must be reached.
 	older := s.listing.Where(func(o archive.Object) bool { return o.Last < newest.Last })
 	if reached < older.Newest().Last || reached < newest.Last && newest.Kind.Final() {
-		return fmt.Errorf("the store's copy of the log can't be followed past epoch %d; a running cluster mends that with its next checkpoint", reached)
+		return s.catalogDamage(fmt.Errorf("the store's copy of the log can't be followed past epoch %d", reached))
 	}
 	return nil
 }
