@@ -1076,19 +1076,21 @@ func (x *Refusal) GetHint() string {
 
 // SetRepo changes the fields that are present. PUT sets them all, and create.
 type SetRepo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Create        bool                   `protobuf:"varint,2,opt,name=create,proto3" json:"create,omitempty"`
-	Public        *bool                  `protobuf:"varint,3,opt,name=public,proto3,oneof" json:"public,omitempty"`
-	Readers       *Readers               `protobuf:"bytes,4,opt,name=readers,proto3" json:"readers,omitempty"`
-	Stars         *uint32                `protobuf:"varint,5,opt,name=stars,proto3,oneof" json:"stars,omitempty"`
-	Fork          *bool                  `protobuf:"varint,6,opt,name=fork,proto3,oneof" json:"fork,omitempty"`
-	Archived      *bool                  `protobuf:"varint,7,opt,name=archived,proto3,oneof" json:"archived,omitempty"`
-	NewName       *string                `protobuf:"bytes,8,opt,name=new_name,json=newName,proto3,oneof" json:"new_name,omitempty"`
-	Source        *string                `protobuf:"bytes,9,opt,name=source,proto3,oneof" json:"source,omitempty"`
-	WebUrl        *string                `protobuf:"bytes,30,opt,name=web_url,json=webUrl,proto3,oneof" json:"web_url,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Create   bool                   `protobuf:"varint,2,opt,name=create,proto3" json:"create,omitempty"`
+	Public   *bool                  `protobuf:"varint,3,opt,name=public,proto3,oneof" json:"public,omitempty"`
+	Readers  *Readers               `protobuf:"bytes,4,opt,name=readers,proto3" json:"readers,omitempty"`
+	Stars    *uint32                `protobuf:"varint,5,opt,name=stars,proto3,oneof" json:"stars,omitempty"`
+	Fork     *bool                  `protobuf:"varint,6,opt,name=fork,proto3,oneof" json:"fork,omitempty"`
+	Archived *bool                  `protobuf:"varint,7,opt,name=archived,proto3,oneof" json:"archived,omitempty"`
+	NewName  *string                `protobuf:"bytes,8,opt,name=new_name,json=newName,proto3,oneof" json:"new_name,omitempty"`
+	Source   *string                `protobuf:"bytes,9,opt,name=source,proto3,oneof" json:"source,omitempty"`
+	WebUrl   *string                `protobuf:"bytes,30,opt,name=web_url,json=webUrl,proto3,oneof" json:"web_url,omitempty"`
+	// Drops the links if source replaces another, as a push does.
+	UnlinkOldSource bool `protobuf:"varint,90,opt,name=unlink_old_source,json=unlinkOldSource,proto3" json:"unlink_old_source,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SetRepo) Reset() {
@@ -1189,6 +1191,13 @@ func (x *SetRepo) GetWebUrl() string {
 		return *x.WebUrl
 	}
 	return ""
+}
+
+func (x *SetRepo) GetUnlinkOldSource() bool {
+	if x != nil {
+		return x.UnlinkOldSource
+	}
+	return false
 }
 
 // Readers lists principals: "user:NAME" or "team:NAME".
@@ -4350,7 +4359,7 @@ const file_log_proto_rawDesc = "" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
-	"\x04hint\x18\x03 \x01(\tR\x04hint\"\xfa\x02\n" +
+	"\x04hint\x18\x03 \x01(\tR\x04hint\"\xa6\x03\n" +
 	"\aSetRepo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06create\x18\x02 \x01(\bR\x06create\x12\x1b\n" +
@@ -4361,7 +4370,8 @@ const file_log_proto_rawDesc = "" +
 	"\barchived\x18\a \x01(\bH\x03R\barchived\x88\x01\x01\x12\x1e\n" +
 	"\bnew_name\x18\b \x01(\tH\x04R\anewName\x88\x01\x01\x12\x1b\n" +
 	"\x06source\x18\t \x01(\tH\x05R\x06source\x88\x01\x01\x12\x1c\n" +
-	"\aweb_url\x18\x1e \x01(\tH\x06R\x06webUrl\x88\x01\x01B\t\n" +
+	"\aweb_url\x18\x1e \x01(\tH\x06R\x06webUrl\x88\x01\x01\x12*\n" +
+	"\x11unlink_old_source\x18Z \x01(\bR\x0funlinkOldSourceB\t\n" +
 	"\a_publicB\b\n" +
 	"\x06_starsB\a\n" +
 	"\x05_forkB\v\n" +

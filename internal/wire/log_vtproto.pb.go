@@ -1126,6 +1126,18 @@ func (m *SetRepo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnlinkOldSource {
+		i--
+		if m.UnlinkOldSource {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.WebUrl != nil {
 		i -= len(*m.WebUrl)
 		copy(dAtA[i:], *m.WebUrl)
@@ -4475,6 +4487,9 @@ func (m *SetRepo) SizeVT() (n int) {
 	if m.WebUrl != nil {
 		l = len(*m.WebUrl)
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnlinkOldSource {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8491,6 +8506,26 @@ func (m *SetRepo) UnmarshalVT(dAtA []byte) error {
 			s := string(dAtA[iNdEx:postIndex])
 			m.WebUrl = &s
 			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlinkOldSource", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnlinkOldSource = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -17,14 +17,15 @@ import (
 
 func TestTokens(t *testing.T) {
 	inWorlds(t, map[string]func(*world){
-		"a push token pushes to its owners alone":   pushTokenKeepsToItsOwners,
-		"a push token reads no code":                pushTokenReadsNothing,
-		"a push token changes no setting":           pushTokenChangesNoSetting,
-		"a push token sees no readers":              pushTokenSeesNoReaders,
-		"a push token can't use others' content":    pushTokenBorrowsNoContent,
-		"tokens are listed, and revoked by id":      tokensAreListed,
-		"teams are listed":                          teamsAreListed,
-		"a push token's owners must be well formed": badOwners,
+		"a push token pushes to its owners alone":       pushTokenKeepsToItsOwners,
+		"a push token reads no code":                    pushTokenReadsNothing,
+		"a push token changes no setting":               pushTokenChangesNoSetting,
+		"a push token sees no readers":                  pushTokenSeesNoReaders,
+		"a push token leaves no links to an old source": pushTokenLeavesNoLinksToAnOldSource,
+		"a push token can't use others' content":        pushTokenBorrowsNoContent,
+		"tokens are listed, and revoked by id":          tokensAreListed,
+		"teams are listed":                              teamsAreListed,
+		"a push token's owners must be well formed":     badOwners,
 	})
 }
 
@@ -103,6 +104,39 @@ func pushTokenChangesNoSetting(w *world) {
 	require.NoError(w, send("PATCH", "repos/@/r", `{"source": "s"}`, nil))
 	w.finds("@word", "r/f:1")
 	w.as(w.admin.As("")).finds("@word")
+}
+
+func pushTokenLeavesNoLinksToAnOldSource(w *world) {
+	const links = "https://example.com/old/{path}#L{line}"
+	pusher := w.pusher()
+	send := func(caller *contract.Client, method, path, body string) string {
+		answer, err := caller.Do(w.Context(), method, w.expand("/api/v1/"+path), strings.NewReader(w.expand(body)), nil)
+		require.NoError(w, err)
+		return string(answer)
+	}
+	push := func(commit, source string) func() {
+		return func() {
+			header := `{"repo": "@/r", "full": true, "files": 1, "take_over": true, "commit": "` + commit + `", "source": "` + source + `"}`
+			send(pusher, http.MethodPost, "push?wait=true", header+"\n"+`{"path": "f", "content": "@word"}`)
+		}
+	}
+	push("1", "")()
+	for _, step := range []struct {
+		what  string
+		do    func()
+		keeps bool
+	}{
+		{"a first source", push("2", "a"), true},
+		{"the same source", push("3", "a"), true},
+		{"another source", push("4", "b"), false},
+		{"another source with the same commit", push("4", "c"), false},
+		{"a patch of the source", func() { send(pusher, http.MethodPatch, "repos/@/r", `{"source": "d"}`) }, false},
+		{"the admin's patch of the source", func() { send(w.admin, http.MethodPatch, "repos/@/r", `{"source": "e"}`) }, true},
+	} {
+		send(w.admin, http.MethodPatch, "repos/@/r", `{"web_url": "`+links+`"}`)
+		step.do()
+		require.Equal(w, step.keeps, strings.Contains(send(w.admin, http.MethodGet, "search?q=@word", ""), links), step.what)
+	}
 }
 
 func pushTokenSeesNoReaders(w *world) {

@@ -1,10 +1,13 @@
 package cli_test
 
 import (
+	"encoding/json"
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/pushtest"
 )
 
@@ -24,4 +27,14 @@ func TestLinksFollowTheOrigin(t *testing.T) {
 
 	u.must("repo", "set", "o/r", "--web-url=https://github.example.com/new/r/blob/{commit}/{path}#L{line}")
 	require.Contains(t, linkWith("https://mirror.example.com/new/r.git"), "github.example.com/new/r/blob/", "an admin's choice stays")
+
+	// A sync records the host's id, and a push with --repo takes that off again.
+	text, err := u.Admin.JSON(t.Context(), http.MethodGet, "/api/v1/repos/o/r", nil)
+	require.NoError(t, err)
+	var repo api.Repo
+	require.NoError(t, json.Unmarshal(text, &repo))
+	_, err = u.Admin.JSON(t.Context(), http.MethodPatch, "/api/v1/repos/o/r", api.RepoPatch{Source: new(repo.Source + " (id 7)")})
+	require.NoError(t, err)
+	clone.Commit(files{"b.go": "more\n"})
+	require.Contains(t, linkWith("https://mirror.example.com/new/r.git"), "github.example.com/new/r/blob/", "it is still the same source")
 }

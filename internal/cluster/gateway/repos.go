@@ -142,6 +142,7 @@ func (s *Server) setRepo(c *call, create bool, patch api.RepoPatch) (err error) 
 	set := &wire.SetRepo{
 		Name: c.r.PathValue("name"), Create: create, NewName: patch.Name,
 		Public: patch.Public, Fork: patch.Fork, Archived: patch.Archived, Source: patch.Source,
+		UnlinkOldSource: c.pushOwners != nil, // Such a token can't mend the links itself.
 	}
 	if err := cmp.Or(limits.CheckRepoName(set.Name), c.pushOwners.Check(set.Name), limits.CheckSource(set.GetSource())); err != nil {
 		return err

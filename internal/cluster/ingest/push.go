@@ -150,7 +150,8 @@ func (p *push) recordSource(ctx context.Context) error {
 	if source == "" || source == p.before.Repo.Source {
 		return nil
 	}
-	_, err := p.submit(ctx, &wire.Command{Kind: &wire.Command_SetRepo{SetRepo: &wire.SetRepo{Name: p.header.Repo, Source: &source}}})
+	set := &wire.SetRepo{Name: p.header.Repo, Source: &source, UnlinkOldSource: true}
+	_, err := p.submit(ctx, &wire.Command{Kind: &wire.Command_SetRepo{SetRepo: set}})
 	return err
 }
 

@@ -139,13 +139,18 @@ func (p *pusher) recordWebURL(ctx context.Context) error {
 	if p.before != nil {
 		had = p.before.WebURL
 	}
-	if had != "" {
-		sameSource := ParseOrigin(p.before.Source).Place == p.source.Origin.Place
-		if p.before.Source == "" || sameSource && !isGuess(had) {
-			return nil
-		}
+	links := had
+	if had == "" || p.before.Source != "" && (isGuess(had) || ParseOrigin(p.before.Source).Place != p.source.Origin.Place) {
+		links = p.source.webURL(ctx)
 	}
-	links := p.source.webURL(ctx)
+	// The server drops the links when a push takes the repository over, even if only the source's details have changed.
+	if had != "" && p.source.TakeOver {
+		repo, err := Lookup(ctx, p.client, p.source.Name)
+		if repo == nil {
+			return err
+		}
+		had = repo.WebURL
+	}
 	if links == had {
 		return nil
 	}

@@ -191,6 +191,9 @@ func (s *Server) push(_ *http.Request, body *json.Decoder) (any, *api.Error) {
 		if next.Source != "" && !header.TakeOver {
 			return nil, &api.Error{Code: api.CodeOtherSource, Message: "other source"}
 		}
+		if next.Source != "" {
+			next.WebURL = ""
+		}
 		next.Source = header.Source
 	}
 	if header.Base != nil && *header.Base != next.AcknowledgedCommit {

@@ -174,6 +174,7 @@ func (t *txn) accept(c *wire.Accept, result *wire.Result) *api.Error {
 	}
 	if t.since(2) {
 		repo.Pushed = t.meta.Epoch
+		unlinkOldSource(repo, c.Source)
 		if last == nil && repo.Version == 0 || c.Source != "" && c.Source != repo.Source {
 			repo.Source, repo.Version = c.Source, t.version()
 		}
@@ -198,9 +199,21 @@ func (t *txn) accept(c *wire.Accept, result *wire.Result) *api.Error {
 	return nil
 }
 
+// replacesSource reports whether a push from a source would take the repository from another. repo may be nil.
+func replacesSource(repo *wire.Repo, source string) bool {
+	return source != "" && repo.GetSource() != "" && source != repo.Source
+}
+
+// unlinkOldSource drops the links of a repository that is about to take another source, since they lead to the old one's files.
+func unlinkOldSource(repo *wire.Repo, source string) {
+	if replacesSource(repo, source) {
+		repo.WebUrl = ""
+	}
+}
+
 // CheckSource refuses a push from one source to a repository that comes from another. repo may be nil.
 func CheckSource(repo *wire.Repo, source string, takeOver bool) *api.Error {
-	if source == "" || repo.GetSource() == "" || source == repo.Source || takeOver {
+	if !replacesSource(repo, source) || takeOver {
 		return nil
 	}
 	return api.Errorf(api.CodeOtherSource, "Push to another name, or set take_over to replace that repository and give this one its readers.",

@@ -111,6 +111,9 @@ func (t *txn) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire
 	assign(&repo.Stars, c.Stars)
 	assign(&repo.Fork, c.Fork)
 	assign(&repo.Archived, c.Archived)
+	if c.UnlinkOldSource {
+		unlinkOldSource(repo, c.GetSource())
+	}
 	assign(&repo.Source, c.Source)
 	assign(&repo.WebUrl, c.WebUrl)
 	t.setWord(repo, t.wordOf(repo))
