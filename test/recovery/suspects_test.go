@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,6 +34,29 @@ func TestDamageThatABackupMeetsIsRepairedBeforeTheScrubComes(t *testing.T) {
 		}
 		return err
 	})
+	awaitBackup(t, run)
+	verify(t, c.Admin)
+}
+
+func TestCheckpointsThatABackupFindsDamagedAreTakenAnew(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, slices.Concat(small, churning)...)
+	store := filepath.Join(c.Dir, "objects")
+	run := []string{"backup", "--data", c.Dir, "--to", filepath.Join(t.TempDir(), "backup")}
+	push(t, c.Admin, "o/a", "one")
+	// From then on only the shards' checkpoints hold the push.
+	awaitCollected(t, glob(t, store, "??", "*.bundle.*")[0])
+	require.NoError(t, c.Stop(syscall.SIGTERM))
+	for _, part := range glob(t, store, "??", "*.part1.*") {
+		flip(t, part)
+	}
+	require.Contains(t, fail(t, run...), "The cluster has been told")
+	c.Start("--scrub-every", "10000h", "--checkpoint-every", "1s")
+	awaitBackup(t, run)
+}
+
+func awaitBackup(t *testing.T, run []string) {
+	t.Helper()
 	harness.Eventually(t, "a backup to succeed", func(context.Context) error {
 		output := harness.Run(t, "", run...)
 		if output.ExitCode != 0 {
@@ -39,5 +64,4 @@ func TestDamageThatABackupMeetsIsRepairedBeforeTheScrubComes(t *testing.T) {
 		}
 		return nil
 	})
-	verify(t, c.Admin)
 }
