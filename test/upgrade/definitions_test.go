@@ -45,6 +45,14 @@ func TestTheLastReleasesFilesAreIndexedAgain(t *testing.T) {
 	}
 }
 
+// This fails if the slots of definitions change and the segments' version doesn't.
+func TestStoredDefinitionsOfVersion3AreFound(t *testing.T) {
+	t.Parallel()
+	c := open(t, "testdata/v3.zip", nil)
+	awaitUpgrade(t, c)
+	requireGlobal(t, c)
+}
+
 // requireGlobal looks for a kind of definition that no release before segments of version 3 found.
 func requireGlobal(t *testing.T, c *harness.Cluster) {
 	require.Equal(t, []string{"acme/closed@b1 app.py:1:settings = load()"}, find(t, c.Admin, "symbol:settings"))
