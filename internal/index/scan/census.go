@@ -1,6 +1,9 @@
 package scan
 
 import (
+	"encoding/binary"
+	"math/bits"
+
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/search/query"
@@ -11,8 +14,8 @@ import (
 // likely cause of an empty answer only if the query chose its files, and a good part of those are such.
 const (
 	binaryOneIn, undefinedOneIn = 20, 4
-	// mostCounted locations tell those shares well enough.
-	mostCounted = 2000
+	// mostCounted locations, or half as many, tell those shares well enough. Every empty answer with a path: pays for them.
+	mostCounted = 300
 )
 
 // census counts the live locations in a query's scope.
@@ -47,29 +50,72 @@ func (c *census) add(at locations.Ref) {
 	}
 }
 
+func (c *census) include(other census) {
+	c.files += other.files
+	c.binarySources += other.binarySources
+	c.sources += other.sources
+	c.undefined += other.undefined
+}
+
+// sampledCensus counts the locations whose blobs' ids begin with the fewest zero bits that leave at most mostCounted.
+// So the sample doesn't depend on the order of the locations, which private pushes have a part in.
+type sampledCensus struct {
+	byZeros      [idBits + 1]census
+	zeros, files int
+}
+
+// idBits are all that a sample looks at.
+const idBits = 32
+
+func leadingZeros(at locations.Ref) int {
+	id := at.Blob()
+	return bits.LeadingZeros32(binary.BigEndian.Uint32(id[:]))
+}
+
+func (s *sampledCensus) add(at locations.Ref) {
+	s.byZeros[leadingZeros(at)].add(at)
+	s.files++
+	for s.files > mostCounted {
+		s.files -= s.byZeros[s.zeros].files
+		s.zeros++
+	}
+}
+
 // takeCensus counts nothing unless the query needs a repo:, an org: or a path:.
 func (r *request) takeCensus() (c census) {
 	choosesFiles := func(term int) bool { return r.Terms[term].Kind.NamesRepos() || r.Terms[term].Kind == query.Path }
 	if !r.Requires(choosesFiles) {
 		return c
 	}
+	var sample sampledCensus
 	for _, shard := range r.shards {
 		r.reading = shard
-		for i, in := range shard.Stack {
-			positions := r.inQualifiers(in)
-			if positions == nil {
-				continue
-			}
-			for position := positions.Seek(0); position != segment.End && c.files < mostCounted; position = positions.Seek(position + 1) {
-				at := in.At(position)
-				if !r.spend(costOfTest) {
-					return c
-				}
-				if r.inScope(at) && at.LiveUnder(shard.Stack[i+1:], r.view.ContentEpoch) {
-					c.add(at)
-				}
-			}
+		for run := range shard.Stack {
+			r.sampleRun(run, &sample)
 		}
 	}
+	for _, part := range sample.byZeros[sample.zeros:] {
+		c.include(part)
+	}
 	return c
+}
+
+// sampleRun adds one of the runs of the shard being read. Each of its tiers is in order of id.
+func (r *request) sampleRun(run int, sample *sampledCensus) {
+	in, newer := r.reading.Stack[run], r.reading.Stack[run+1:]
+	positions := r.inQualifiers(in)
+	if positions == nil {
+		return
+	}
+	for position := positions.Seek(0); position != segment.End && r.spend(costOfTest); position = positions.Seek(position) {
+		at := in.At(position)
+		if leadingZeros(at) < sample.zeros {
+			_, position = in.InTier(at.Tier())
+			continue
+		}
+		if r.inScope(at) && at.LiveUnder(newer, r.view.ContentEpoch) {
+			sample.add(at)
+		}
+		position++
+	}
 }

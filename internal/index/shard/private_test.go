@@ -13,6 +13,7 @@ import (
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/search/linguist"
+	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/search/symbols"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -164,5 +165,22 @@ func TestOnlyReadableFilesWithTooManyDefinitionsAreReported(t *testing.T) {
 		require.Zero(t, reported("symbol:Last lang:python", admin))
 		require.Zero(t, reported("symbol:Last", scan.Run{}))
 		w.settle(w.shards[0])
+	}
+}
+
+// Private pushes have a part in when runs are merged, and so in the order in which a scope's locations are met.
+func TestAHintDoesNotDependOnHowLocationsLieInRuns(t *testing.T) {
+	defined, undefined := map[string]string{}, map[string]string{}
+	for i := range 2100 {
+		defined[fmt.Sprintf("src/%d.go", i)] = fmt.Sprintln("// alpha", i)
+		undefined[fmt.Sprintf("src/%d.hs", i)] = fmt.Sprintln("-- alpha", i)
+	}
+	for _, pushes := range [][]map[string]string{{defined, undefined}, {undefined, defined}} {
+		w := newWorld(t, 1)
+		for _, files := range pushes {
+			w.push(1, files)
+		}
+		resp := w.search(&wire.SearchRequest{View: w.now("symbol:absent repo:o/1"), CountOversized: true}, scan.Run{})
+		require.NotZero(t, query.Obstacles(resp.Obstacles)&query.NoDefinitions)
 	}
 }
