@@ -40,6 +40,7 @@ The first three were reasoned about, and not built.
 - **The index of paths mixes private and public ones,** so a path regex is audited wherever the path itself holds its plan's literals. It has no refinement.
 - **A budget stops a scan only at a readable file.** The clock may stop it anywhere, so the cursor then keeps one byte of the id.
 - **The rest is estimated from the first 256 candidates by id.** A count goes in order of id too.
+- **A hint samples a large scope by id,** and not in the order of the runs.
 - **Disk reads are charged by a rule,** in a process whose files have outgrown its cache.
 
 ## How we know

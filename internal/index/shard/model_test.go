@@ -278,18 +278,19 @@ func (q *modelQuery) obstaclesByShare(run scan.Run) (found query.Obstacles) {
 	if !q.Requires(func(term int) bool { return q.Terms[term].Kind.NamesRepos() || q.Terms[term].Kind == query.Path }) {
 		return 0
 	}
-	var files, binary, sources, undefined int
-	for _, p := range q.live(q.view.ContentEpoch) {
-		if !q.inScope(run, p) {
-			continue
-		}
+	var files, binaries, sources, undefined int
+	sample := slices.DeleteFunc(q.live(q.view.ContentEpoch), func(p *modelPlace) bool { return !q.inScope(run, p) })
+	for below := uint32(1 << 31); len(sample) > 300; below /= 2 {
+		sample = slices.DeleteFunc(sample, func(p *modelPlace) bool { return binary.BigEndian.Uint32(p.id[:]) >= below })
+	}
+	for _, p := range sample {
 		role := roleOf(p.class)
 		files++
-		binary += oneIf(q.contents[p.id].Binary && linguist.SuggestsText(p.path, p.class.Language) && role <= locations.Document)
+		binaries += oneIf(q.contents[p.id].Binary && linguist.SuggestsText(p.path, p.class.Language) && role <= locations.Document)
 		sources += oneIf(role == locations.Source)
 		undefined += oneIf(role == locations.Source && grammarsOf(p.class.Language) == 0)
 	}
-	if binary > 0 && 20*binary >= files {
+	if binaries > 0 && 20*binaries >= files {
 		found |= query.BinarySources
 	}
 	if undefined > 0 && 4*undefined >= sources {
