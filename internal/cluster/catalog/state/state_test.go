@@ -207,3 +207,15 @@ func TestASessionEndsWithItsTokenOrWhenThereAreTooMany(t *testing.T) {
 		}
 	})
 }
+
+// The admin token has no row and never expires, so only the session's own time can end it.
+func TestTheAdminsSessionExpires(t *testing.T) {
+	h := newHistory(t)
+	ends := dawn.Add(time.Hour)
+	session := &wire.AddToken{Hash: []byte("session"), Parent: []byte("admin"), ExpiresMs: ends.UnixMilli()}
+	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_AddToken{AddToken: session}})
+	_, err := h.search(&wire.Credentials{TokenHash: session.Hash}, "needle", ends.Add(-time.Second))
+	require.NoError(t, err)
+	_, err = h.search(&wire.Credentials{TokenHash: session.Hash}, "needle", ends)
+	require.True(t, api.HasCode(err, api.CodeUnauthenticated), err)
+}
