@@ -21,8 +21,8 @@ const (
 	period, owedPerPeriod = 20 * time.Millisecond, 4 * time.Millisecond
 	// A turn that hasn't yielded for stuckAfter is waiting for the disk, or can't pause. Others needn't wait for it.
 	stuckAfter = 2 * time.Millisecond
-	// newcomerLead is how far ahead of the others in its lane a new owner starts. A search that needs
-	// only a little more than its allowance then finishes at once, however many long ones are waiting.
+	// newcomerLead is how far ahead of the others a new owner starts. A search that needs only a little more than its allowance
+	// then finishes at once, however many long ones are waiting. A heavy caller gets none, or whoever was served first would be new each time.
 	newcomerLead = 100 * time.Millisecond
 	// frontMemory is how long after a front request another is expected.
 	frontMemory = time.Second
@@ -100,12 +100,12 @@ func (s *Scheduler) SetCores(cores int) {
 	s.cores = cores
 }
 
-// BehindWait returns how long the job that has waited longest behind has been waiting for a core.
+// BehindWait returns how long the request that has waited longest has been waiting for a core.
 func (s *Scheduler) BehindWait() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, t := range s.waiting {
-		if t.lane == behind {
+		if t.lane == behind || t.lane == pastAllowance {
 			return time.Since(t.seen)
 		}
 	}
@@ -120,7 +120,11 @@ func (s *Scheduler) join(t *Turn) {
 	if len(lane.owners) == 0 {
 		lane.virtualTime = max(lane.virtualTime, s.virtualNow)
 	}
-	t.owner = cmp.Or(lane.owners[t.job.Owner], &owner{virtualTime: lane.virtualNow - newcomerLead})
+	start := lane.virtualNow
+	if t.lane == pastAllowance {
+		start -= newcomerLead
+	}
+	t.owner = cmp.Or(lane.owners[t.job.Owner], &owner{virtualTime: start})
 	t.owner.turns++
 	lane.owners[t.job.Owner] = t.owner
 }

@@ -120,6 +120,22 @@ func TestASearchJustPastItsAllowanceGoesBeforeLongOnes(t *testing.T) {
 	})
 }
 
+func TestAHeavyCallerGainsNothingByComingAnew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		brief := func(ctx context.Context, s *Scheduler, work func()) {
+			for ctx.Err() == nil {
+				turn := s.Begin(ctx, Job{Owner: 1, Behind: true})
+				for range slice / step {
+					work()
+				}
+				turn.End()
+			}
+		}
+		got := compete(t, newForTest(1), time.Second, brief, brief, request(Job{Owner: 2, Behind: true}))
+		require.InEpsilon(t, 0.5, got[2], 0.1)
+	})
+}
+
 func TestNobodyWaitsLongForAJobThatCannotPause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newForTest(1)

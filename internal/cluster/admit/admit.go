@@ -54,11 +54,14 @@ type Queue struct {
 	lines    [kindCount][]*account
 	waiting  int
 	swept    time.Time
-	// strangers counts the callers without a token who have a request open.
-	strangers int
-	// lightSeen is when a light caller last searched.
-	lightSeen time.Time
-	timer     *time.Timer
+	// callers counts those who have a request open, and strangers those of them without a token.
+	callers, strangers int
+	// lightSeen is when a light caller last searched, and lightSteps counts such steps.
+	lightSeen  time.Time
+	lightSteps fading
+	// usualFront is how many steps in front those have lately found in flight.
+	usualFront float64
+	timer      *time.Timer
 	// charged is all the work that was settled.
 	charged time.Duration
 }
@@ -67,7 +70,7 @@ type Queue struct {
 func New() *Queue {
 	return &Queue{
 		names: newNames(), cores: float64(runtime.GOMAXPROCS(0)), accounts: map[Caller]*account{},
-		frontLimit: newInFlightLimit(), behindLimit: newInFlightLimit(), tolerance: newTolerance(),
+		frontLimit: newInFlightLimit(), behindLimit: newInFlightLimit(), tolerance: newTolerance(), lightSteps: fading{memory: contention},
 	}
 }
 
@@ -107,16 +110,19 @@ func (q *Queue) Report(load Load) {
 	defer q.mu.Unlock()
 	q.cores = load.Cores
 	q.frontLimit.report(load.FrontWaits, now)
-	// With few steps in front, it isn't they that fill the cores.
-	q.tolerance.report(load.FrontWaits && q.held.steps[front] >= minInFlight/2, now)
+	// A few heavy callers can fill the cores too, and that is no reason to think others heavy.
+	frontIsFull := load.FrontWaits && q.held.steps[front] >= minInFlight/2
+	crowded := load.BehindWaits && q.callers > manyCallers
+	q.tolerance.report(frontIsFull || crowded, now)
 	q.behindLimit.report(load.BehindWaits, now)
 }
 
-// Overloaded reports whether brief requests have lately been waiting for the cluster's cores most of the time.
+// Overloaded reports whether work has lately been waiting for the cluster's cores most of the time, other than a few heavy callers'.
 func (q *Queue) Overloaded() bool {
+	now := time.Now()
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.frontLimit.at(time.Now()) <= maxInFlight/2
+	return q.frontLimit.at(now) <= maxInFlight/2 || q.tolerance.at(now) <= 0.5
 }
 
 func (q *Queue) policy(now time.Time) policy {
@@ -140,9 +146,16 @@ func (q *Queue) judge(a *account, need Need, now time.Time) step {
 	case s.heavy:
 		s.kind = behind
 	case policy.isLight(a.used(now)):
-		q.lightSeen = now
+		q.noteLight(now)
 	}
 	return s
+}
+
+func (q *Queue) noteLight(now time.Time) {
+	const averagedOver = 64
+	q.lightSeen = now
+	q.lightSteps.add(1, now)
+	q.usualFront += (float64(q.held.steps[front]) - q.usualFront) / averagedOver
 }
 
 // places is how many steps may be in flight, at one moment.
@@ -156,7 +169,11 @@ func (q *Queue) places(now time.Time) places {
 	p := places{front: int(q.frontLimit.at(now)), behind: int(q.behindLimit.at(now))}
 	p.window = p.behind
 	if now.Sub(q.lightSeen) < contention {
-		p.window = min(p.behind, q.policy(now).window())
+		p.window = min(p.behind, q.policy(now).window(q.usualFront))
+	}
+	// These are more than the start of one flood, so the next must not get in before another light caller comes.
+	if q.lightSteps.at(now) > 2*manyOpen {
+		p.behind = p.window
 	}
 	return p
 }

@@ -141,6 +141,15 @@ func TestAFloodIsHeldBackOnlyWhileALightCallerSearches(t *testing.T) {
 	})
 }
 
+func TestAFloodThatArrivesAllAtOnceKeepsToTheWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := withEightCores()
+		use(t, q, "busy", 0.1, 2)
+		_, behind := flood(t, q, "heavy")
+		require.LessOrEqual(t, behind, leastWindow/2)
+	})
+}
+
 func TestAFloodOfManyCallersSharesOneWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withEightCores()
@@ -152,6 +161,9 @@ func TestAFloodOfManyCallersSharesOneWindow(t *testing.T) {
 		for i := range minInFlight / 2 {
 			enter(t, q, crowd(1000+i), brief)
 		}
+		for i := range 200 {
+			enter(t, q, crowd(i), brief).Leave()
+		}
 		overload(q)
 		var places []*Ticket
 		for i := range 100 {
@@ -162,7 +174,7 @@ func TestAFloodOfManyCallersSharesOneWindow(t *testing.T) {
 				places = append(places, ticket)
 			}
 		}
-		require.Len(t, places, leastWindow)
+		require.Len(t, places, leastWindow/4, "the front is full")
 
 		for _, ticket := range places {
 			ticket.Leave()
@@ -176,9 +188,9 @@ func TestACrowdOfAddressesGoesBehindUsersAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withEightCores()
 		var crowd []*Ticket
-		for i := range manyStrangers + leastWindow {
+		for i := range manyCallers + 1 {
 			crowd = append(crowd, enter(t, q, Caller(fmt.Sprint(addressPrefix, i)), brief))
-			require.Equal(t, i >= manyStrangers, crowd[i].Behind())
+			require.Equal(t, i >= manyCallers, crowd[i].Behind())
 		}
 		for _, ticket := range crowd[1:] {
 			require.False(t, isBehind(t, q, Caller(fmt.Sprintf("user:%p", ticket))))
@@ -236,7 +248,7 @@ func TestThePolicyAtEverySize(t *testing.T) {
 		}
 		require.True(t, calm.isLight(perSecond(1)))
 		require.False(t, calm.isLight(c.share/2))
-		require.Equal(t, c.window, calm.window())
+		require.Equal(t, []int{c.window, c.window - 2, c.window / 4}, []int{calm.window(0), calm.window(2), calm.window(1000)})
 	}
 }
 

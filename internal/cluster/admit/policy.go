@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"math"
 	"time"
 
 	"github.com/spur-search/spur/internal/base/cost"
@@ -9,9 +10,9 @@ import (
 const (
 	// manyOpen is more requests than a person or an agent sends at once. They count because a flood has cost nothing yet when it arrives.
 	manyOpen = 16
-	// Addresses are easy to come by, so over manyStrangers at once count as one flood. It is more than the peak has in flight.
-	manyStrangers = 64
-	// Beside light callers, the window has a step for each of the cluster's cores, within these bounds. A step asks many
+	// manyCallers with a request open is more than a gateway has at the peak. Addresses are easy to come by, so as many of those count as one flood.
+	manyCallers = 64
+	// Beside light callers, the window has a step for each of the cluster's cores, within these bounds, less those in front. A step asks many
 	// processes at once, so a few fill the spare cores. Each also takes the gateway's own cores, which know no priority.
 	leastWindow, mostWindow = 8, 64
 	// shortPause is longer than a flood's connection takes to send its next request.
@@ -51,7 +52,7 @@ type standing struct {
 
 // isHeavy reports whether a caller goes behind the others. Being held back lowers its use, so one who presses on stays there.
 func (p policy) isHeavy(s standing) bool {
-	floods := s.atOnce > manyOpen || s.strangers > manyStrangers
+	floods := s.atOnce > manyOpen || s.strangers > manyCallers
 	overShare := s.used > max(p.lightUse(), p.tolerance*p.share())
 	pressesOn := s.heldBack || s.wasHeavy && s.open > manyOpen
 	return floods || overShare || pressesOn
@@ -60,5 +61,8 @@ func (p policy) isHeavy(s standing) bool {
 // isLight reports whether heavy callers must make room for one who isn't heavy. They don't for another busy one, or cores would lie idle.
 func (p policy) isLight(used float64) bool { return used <= p.share()/8 }
 
-// window returns the steps that all heavy callers together may have in flight while light callers search.
-func (p policy) window() int { return int(min(mostWindow, max(leastWindow, p.cores))) }
+// window returns the steps that all heavy callers together may have in flight while light callers search, and usually have so many in front.
+func (p policy) window(inFront float64) int {
+	whole := min(mostWindow, max(leastWindow, p.cores))
+	return int(max(whole/4, math.Round(whole-inFront)))
+}

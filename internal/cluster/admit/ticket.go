@@ -71,15 +71,21 @@ func (q *Queue) open(caller Caller) *account {
 		a = newAccount(caller)
 		q.accounts[caller] = a
 	}
-	if a.tickets == 0 && a.stranger {
-		q.strangers++
-	}
-	if a.tickets == 0 && now.Sub(a.left) > shortPause {
-		a.heldBack = false
+	if a.tickets == 0 {
+		q.countCaller(a, 1)
+		a.heldBack = a.heldBack && now.Sub(a.left) <= shortPause
 	}
 	a.tickets++
 	a.arrivals.add(1, now)
 	return a
+}
+
+// countCaller adds one to the callers who have a request open, or with a sign of -1 takes it out.
+func (q *Queue) countCaller(a *account, sign int) {
+	q.callers += sign
+	if a.stranger {
+		q.strangers += sign
+	}
 }
 
 // Reserve waits for more memory, or for the next step's work once the last is settled. It fails as Enter does.
@@ -148,8 +154,8 @@ func (t *Ticket) Leave() {
 	t.holdMemory(-t.memory)
 	t.account.tickets--
 	t.account.left = time.Now()
-	if t.account.tickets == 0 && t.account.stranger {
-		t.q.strangers--
+	if t.account.tickets == 0 {
+		t.q.countCaller(t.account, -1)
 	}
 	t.q.dispatch()
 }
