@@ -54,8 +54,8 @@ type Queue struct {
 	lines    [kindCount][]*account
 	waiting  int
 	swept    time.Time
-	// callers counts those who have a request open, and strangers those of them without a token.
-	callers, strangers int
+	// users and strangers count the callers who have a request open, with a token and without.
+	users, strangers int
 	// lightSeen is when a light caller last searched, and lightSteps counts such steps.
 	lightSeen  time.Time
 	lightSteps fading
@@ -110,9 +110,9 @@ func (q *Queue) Report(load Load) {
 	defer q.mu.Unlock()
 	q.cores = load.Cores
 	q.frontLimit.report(load.FrontWaits, now)
-	// A few heavy callers can fill the cores too, and that is no reason to think others heavy.
+	// A few heavy callers or a crowd of strangers can fill the cores too, and that is no reason to think others heavy.
 	frontIsFull := load.FrontWaits && q.held.steps[front] >= minInFlight/2
-	crowded := load.BehindWaits && q.callers > manyCallers
+	crowded := load.BehindWaits && q.users > manyCallers
 	q.tolerance.report(frontIsFull || crowded, now)
 	q.behindLimit.report(load.BehindWaits, now)
 }
@@ -122,7 +122,7 @@ func (q *Queue) Overloaded() bool {
 	now := time.Now()
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.frontLimit.at(now) <= maxInFlight/2 || q.tolerance.at(now) <= 0.5
+	return q.frontLimit.at(now) <= maxInFlight/2 || q.policy(now).isOverloaded()
 }
 
 func (q *Queue) policy(now time.Time) policy {

@@ -161,9 +161,6 @@ func TestAFloodOfManyCallersSharesOneWindow(t *testing.T) {
 		for i := range minInFlight / 2 {
 			enter(t, q, crowd(1000+i), brief)
 		}
-		for i := range 200 {
-			enter(t, q, crowd(i), brief).Leave()
-		}
 		overload(q)
 		var places []*Ticket
 		for i := range 100 {
@@ -174,7 +171,7 @@ func TestAFloodOfManyCallersSharesOneWindow(t *testing.T) {
 				places = append(places, ticket)
 			}
 		}
-		require.Len(t, places, leastWindow/4, "the front is full")
+		require.Len(t, places, leastWindow)
 
 		for _, ticket := range places {
 			ticket.Leave()
@@ -182,6 +179,23 @@ func TestAFloodOfManyCallersSharesOneWindow(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		require.False(t, isBehind(t, q, crowd(99)), "the overload is over")
 	})
+}
+
+func TestOnlyACrowdOfUsersMakesABusyUserHeavy(t *testing.T) {
+	for prefix, behind := range map[string]bool{"user:": true, addressPrefix: false} {
+		synctest.Test(t, func(t *testing.T) {
+			q := withEightCores()
+			for i := range 200 {
+				enter(t, q, Caller(fmt.Sprint(prefix, i)), Need{Memory: 1})
+			}
+			enter(t, q, "busy", Need{Work: 100 * time.Millisecond}).Leave()
+			for range 100 {
+				q.Report(Load{Cores: 8, BehindWaits: true})
+				time.Sleep(10 * time.Millisecond)
+			}
+			require.Equal(t, behind, isBehind(t, q, "busy"), prefix)
+		})
+	}
 }
 
 func TestACrowdOfAddressesGoesBehindUsersAtOnce(t *testing.T) {
@@ -246,6 +260,7 @@ func TestThePolicyAtEverySize(t *testing.T) {
 			require.Equal(t, test.whenCalm, calm.isHeavy(test.standing), "%s on %v cores", name, c.cores)
 			require.Equal(t, test.whenOverloaded, overloaded.isHeavy(test.standing), "%s on %v overloaded cores", name, c.cores)
 		}
+		require.Equal(t, c.window, overloaded.window(1000))
 		require.True(t, calm.isLight(perSecond(1)))
 		require.False(t, calm.isLight(c.share/2))
 		require.Equal(t, []int{c.window, c.window - 2, c.window / 4}, []int{calm.window(0), calm.window(2), calm.window(1000)})
@@ -267,7 +282,8 @@ func TestAPileOfOpenRequestsIsNoFlood(t *testing.T) {
 			ticket.Leave()
 		}
 		for range 100 {
-			enter(t, q, "caller", brief)
+			time.Sleep(time.Second / 400)
+			require.False(t, enter(t, q, "caller", brief).Behind())
 		}
 	})
 }

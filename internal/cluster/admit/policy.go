@@ -25,9 +25,11 @@ const (
 type policy struct {
 	// cores is the cluster's.
 	cores float64
-	// tolerance is the part of a share that a caller may use in front. It is 1 unless the front has been overloaded.
+	// tolerance is the part of a share that a caller may use in front. It is 1 unless the cluster has been overloaded.
 	tolerance float64
 }
+
+func (p policy) isOverloaded() bool { return p.tolerance <= 0.5 }
 
 // share is in charged cores. An ordinary search is charged about half of what it takes, since work in the index isn't.
 func (p policy) share() float64 { return cost.Share(p.cores) / 2 }
@@ -64,5 +66,8 @@ func (p policy) isLight(used float64) bool { return used <= p.share()/8 }
 // window returns the steps that all heavy callers together may have in flight while light callers search, and usually have so many in front.
 func (p policy) window(inFront float64) int {
 	whole := min(mostWindow, max(leastWindow, p.cores))
+	if p.isOverloaded() {
+		return int(whole) // Busy honest callers are then heavy too, and need it all.
+	}
 	return int(max(whole/4, math.Round(whole-inFront)))
 }

@@ -82,9 +82,10 @@ func (q *Queue) open(caller Caller) *account {
 
 // countCaller adds one to the callers who have a request open, or with a sign of -1 takes it out.
 func (q *Queue) countCaller(a *account, sign int) {
-	q.callers += sign
 	if a.stranger {
 		q.strangers += sign
+	} else {
+		q.users += sign
 	}
 }
 
