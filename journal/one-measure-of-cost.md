@@ -85,7 +85,7 @@ busy but honest caller stayed held for 10 s after one stall. All of it is gone.
 | Background work ignores the limit | It needs room under it to start | A flood's exports ran on while others' searches were refused |
 | An export pays for the bytes that shards send | And for those that it writes | A file's lines are written for each location. That was 41% of the gateway's CPU in a flood |
 
-Three runs of each in turn on the idle VM, with phases of 5 s. [The manual](../docs/performance/scale-failures.md#weak-regexes-and-overload) has each run.
+Three runs of each in turn on the idle VM, with phases of 5 s.
 
 | | 3d6f28c | 6e3175d |
 |---|---|---|

@@ -43,3 +43,45 @@ a read that blocks the only thread stops every search. That case wasn't measured
 Up to 7 answers of 2,770 were called wrong in these runs, with and without priority. We didn't keep them. The load of that commit called an answer wrong if an embargo withheld
 a repository from a new member of its team, which happens when shards lag this far. No later run had one.
 
+## Who is heavy
+
+Each column is `spur-lab scenario` on 8 cores, set up as in [the manual](../docs/performance/scale-failures.md), with phases of 3 to 5 s. Each has the changes before it, and other work landed between them.
+
+| | 9dd48c6, 2 or 3 runs | 472f014, 1 or 2 | 3440c17, 3 | 4075282, 3 |
+|---|---|---|---|---|
+| Heavy means | 16 at once, or over a share that shrinks in overload | and stays so while it presses on; 64 addresses at once | and the share shrinks in a crowd of 64 callers | of 64 users |
+| The window | 8 | 8 | 8 less those in front | 8 again in overload |
+| p99 in one user's flood | 4.8x, 9.9x | | 1.4x, 1.9x, 4.2x | 1.3x, 1.6x, 1.8x |
+| Good answers a second at 3x | 2,454, 2,671 | | 1,865 to 2,027 | 2,097 to 2,295 |
+| Refused at saturation | none | | 3.6% to 4.6% | 2.9% to 3.8% |
+| Four callers, most over fewest | 2.2x to 2.8x | 1.9x, 2.2x | 1.14x to 1.20x | 1.15x to 1.21x |
+| 200 users: light users' p50, ms | 64, 69 | 74 | 16 to 24 | 14 to 19 |
+| 2,000 addresses: their searches refused | 64%, 89% | none | 0.6% to 15% | 0 to 4.4% |
+
+- **The window's size decides a flood's p99.** After the first 1.5 s, the p99 of each half second was 31 to 123 ms with a window of 8, 22 to 68 with 4, and 18 to 57 with 2. The calm one is about 20.
+  Heavy steps also run in the gateway, which has no priority: writing exports was 27% of its CPU. So the window gives up a place for each search that is usually in front.
+- **Least served first favours a crowd.** 2,000 new addresses have used less than any real user, and one that is refused is never charged. So addresses are counted together.
+- **Being held back lowers a caller's use,** so a flood swung between front and behind. It now stays until it pauses. The price is the refusals at saturation, where we think that the busiest user's requests come to hold most of the clients.
+- **A narrow window from the first request would refuse searches behind a slow gateway,** where 200 are in flight and the shards are idle. So it holds only while light callers really search.
+- We blamed the unfairness among four callers on that swing, and were wrong. In the shard a new owner started 100 ms ahead, and whoever was served first ran out of requests and was new again.
+
+## Why a prototype lost 40%
+
+A prototype polled the network at every yield, and gave each heavy caller 4 steps. Four heavy callers together got 40% fewer answers. We put each back into 3440c17, for one run of 3 s.
+
+| | Answers a second |
+|---|---|
+| Neither, in three runs of 5 s | 2,248 to 2,269 |
+| 4 steps each | 1,938 |
+| A yield and a poll every 150 µs, always | 1,402 |
+
+So the poll alone costs 38%. With spare threads, each probably wakes two of them.
+
+## What is still wrong
+
+- We wanted less code. The queue and the scheduler were about 890 lines, and are about 1,290. The policy's five sentences lean on a table of four ways to be heavy.
+- Floods from many callers miss their goals by far. It takes most of a second for the share to shrink to what each of 200 users takes.
+- The gateway has no priority of its own, and a gateway that lacks cores lowers no limit.
+- A request in front that times out on a process which answers pings counts that shard as missing, unless the cluster is overloaded. Otherwise one process with a stuck disk would get every search refused.
+- A count's trial could shrink until it read no file, which made an exact count look free. It now grows until it has read eight. That is tested on a model of the shards, and wasn't timed on real ones.
+- On 8 cores, a force-push of 2 M files takes 63 s to be searchable, and raises the p99 3.8 times.
