@@ -38,7 +38,7 @@ var (
 		// PHP: #0 /app/run.php(12): Shop\Cart->total()
 		regexp.MustCompile(`^#\d+ .+\(\d+\): ([^\s(]+)\(.*\)$`),
 		// Ruby 3.4: app/cart.rb:12:in 'Shop::Cart#total'
-		regexp.MustCompile(`^(?:from )?\S+\.rb:\d+:in '(?:.* in )?(\S+[#.]\S+)'$`),
+		regexp.MustCompile(`^(?:from )?\S+:\d+:in '(?:.* in )?(\S+[#.]\S+)'$`),
 		// Rust: 3: shop::cart::Cart::total
 		regexp.MustCompile(`^\d+: (?:0x[0-9a-f]+ - )?(\S+::\S+)$`),
 		// Go: example.com/shop.(*Cart).Total(0xc0, {0x1, 0x2})
@@ -48,7 +48,7 @@ var (
 	// fileFrames give a file, and a function's bare name.
 	fileFrames = []*regexp.Regexp{
 		regexp.MustCompile(`^File "([^"]+)", line \d+, in (\w+)$`),
-		regexp.MustCompile("^(?:from )?(\\S+\\.rb):\\d+:in [`'](?:.* in )?(\\w+[?!=]?)'$"),
+		regexp.MustCompile("^(?:from )?(\\S+):\\d+:in [`'](?:.* in )?(\\w+[?!=]?)'$"),
 	}
 	// scriptFrame is a frame of JavaScript whose function has no class.
 	scriptFrame = regexp.MustCompile(`^at (?:async )?(?:(?:Object|Function|Module|exports)\.)*(` + namePart + `)(?: \[as \S+\])? \((.+):\d+:\d+\)$`)
