@@ -74,6 +74,23 @@ func TestProcessesThatOutliveARollbackNeverAnswerFromWhatWasLost(t *testing.T) {
 	verify(t, admin)
 }
 
+func TestRestartedProcessesAnswerForEpochsFromBeforeTheirStart(t *testing.T) {
+	t.Parallel()
+	fleet := newFleet(t, filepath.Join(t.TempDir(), "store"))
+	admin := fleet.Members(harness.Gateway)[0].Admin
+	push(t, admin, "o/a", "first")
+	page, err := admin.Search(t.Context(), contract.Search{Query: "first"})
+	require.NoError(t, err)
+	push(t, admin, "o/a", "second")
+
+	each(fleet.Members(harness.Shard, harness.Catalog), (*harness.Member).Stop)
+	fleet.StartAll()
+	requireSees(t, admin, "o/a@second")
+	text, err := admin.File(t.Context(), "o/a", "f0.txt", page.Snapshot)
+	require.NoError(t, err)
+	require.Contains(t, text, "needle first")
+}
+
 func each(members []*harness.Member, do func(*harness.Member)) {
 	for _, m := range members {
 		do(m)
