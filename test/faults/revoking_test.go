@@ -23,8 +23,8 @@ const (
 	revokeEvery = 150 * time.Millisecond
 	// openStock lets revocations go on through a fault that stops pushes from being indexed.
 	openStock = 30
-	// attemptLimit moves a write on from a gateway that is stuck, while the fault lasts.
-	attemptLimit = 700 * time.Millisecond
+	// firstAttempt moves a write on from a gateway that is stuck, while the fault lasts. Each further attempt gets twice as long.
+	firstAttempt = 700 * time.Millisecond
 )
 
 // revoker closes one public repository after another, and at once asks every gateway for it.
@@ -69,8 +69,6 @@ func (r *revoker) keepOpening(ctx context.Context, gateway *harness.Member, open
 }
 
 func openRepo(ctx context.Context, admin *contract.Client, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, brief)
-	defer cancel()
 	if err := admin.PutRepo(ctx, name, contract.Settings{Public: true}); err != nil {
 		return err
 	}
@@ -90,7 +88,7 @@ func (r *revoker) keepClosing(ctx context.Context, open <-chan string) {
 		case <-ctx.Done():
 			return
 		}
-		for closeRepo(ctx, oracle.Pick(random, gateways...).Admin, name) != nil {
+		for limit := firstAttempt; closeRepo(ctx, oracle.Pick(random, gateways...).Admin, name, limit) != nil; limit = min(2*limit, long) {
 			if !wait.Sleep(ctx, revokeEvery) {
 				return
 			}
@@ -103,8 +101,8 @@ func (r *revoker) keepClosing(ctx context.Context, open <-chan string) {
 	}
 }
 
-func closeRepo(ctx context.Context, admin *contract.Client, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, attemptLimit)
+func closeRepo(ctx context.Context, admin *contract.Client, name string, limit time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	return admin.PutRepo(ctx, name, contract.Settings{})
 }
