@@ -253,3 +253,20 @@ func TestLagIsDueWhileADeletionIsUnderWay(t *testing.T) {
 		"silent":   breaks(RuleLag, func(s *story) { during(s) }),
 	})
 }
+
+// The first push may have been published unseen, and then only the second lags.
+func TestLagOfAHeldBackRepositoryMayBeThatOfALaterPush(t *testing.T) {
+	heldBack := func(s *story) *contract.Page {
+		s.events[1].Write.Ack.Searchable = false
+		s.now += 5 * time.Second
+		s.pushC2()
+		s.write(write{Kind: writePatch, Change: change{Readers: &[]string{"user:bob"}}}).Receipt.Pending = true
+		s.now += 11 * time.Second
+		return s.finds("bob")
+	}
+	judgeAll(t, map[string]tale{
+		"the second push's age": allowed(func(s *story) { lagging(heldBack(s), 11) }),
+		"less than that":        breaks(RuleLagExact, func(s *story) { lagging(heldBack(s), 3) }),
+		"silent":                breaks(RuleLag, func(s *story) { heldBack(s) }),
+	})
+}

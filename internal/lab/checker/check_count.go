@@ -20,7 +20,7 @@ func (w *walk) count(p page) {
 	for _, repo := range w.alive(w.whole) {
 		visible[repo] = w.visible(w.User, repo, p.Count.Snapshot, w.first)
 	}
-	w.lag(p.Count.Lag, visible)
+	w.lag(&p.Count.Coverage, visible)
 	listed, sum := map[*repository]bool{}, 0
 	for _, group := range p.Count.Groups {
 		sum += group.Files

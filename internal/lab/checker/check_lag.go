@@ -35,7 +35,8 @@ func (j judge) overdue(c *commit) time.Duration {
 }
 
 // lag checks a page's report against the commits at which each repository may be.
-func (w *walk) lag(lag contract.Lag, fitting map[*repository][]*commit) {
+func (w *walk) lag(answer *contract.Coverage, fitting map[*repository][]*commit) {
+	lag := answer.Lag
 	for repo, commits := range fitting {
 		// The newest commit is the one that asks least of the report.
 		newest := commits[len(commits)-1]
@@ -45,6 +46,9 @@ func (w *walk) lag(lag contract.Lag, fitting map[*repository][]*commit) {
 			due, heldBack = true, true
 		}
 		due = due && w.admits(repo) == certain
+		if commits[0] == repo.heldBack {
+			overdue = min(overdue, w.overdueIfHeldBack(repo, answer.Snapshot))
+		}
 		// A result proves its repository readable and in scope, even if a deletion was under way.
 		if shown := w.commitOfResults(repo); shown != nil {
 			overdue = w.overdue(shown)
@@ -69,6 +73,17 @@ func (w *walk) lag(lag contract.Lag, fitting map[*repository][]*commit) {
 			w.isBehind(behind, fitting)
 		}
 	}
+}
+
+// overdueIfHeldBack is overdue for a repository that is held back. The answer shows nothing of its
+// commit, so that may be any that still lacks a push.
+func (w *walk) overdueIfHeldBack(repo *repository, snapshot string) time.Duration {
+	for _, c := range slices.Backward(w.indexed(repo, snapshot, w.first)) {
+		if len(c.successors(w.call.End)) > 0 {
+			return w.overdue(c)
+		}
+	}
+	return 0
 }
 
 // commitOfResults returns the commit at which a single page has results from a repository, or nil.

@@ -75,7 +75,7 @@ func (j judge) search(s *search) error {
 	fitting := w.completeness()
 	for i, p := range w.pages {
 		w.turnTo(p, i)
-		w.lag(p.Answer.Lag, fitting)
+		w.lag(&p.Answer.Coverage, fitting)
 	}
 	return nil
 }
