@@ -14,6 +14,7 @@ import (
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/search/symbols"
 	"github.com/spur-search/spur/internal/store/tree"
 )
 
@@ -33,7 +34,7 @@ func TestDocsStateTheLimitsOfTheCode(t *testing.T) {
 		api.MaxLimit, api.MaxLines, api.MaxLocations, api.MaxContext, api.MaxTimeoutMS,
 		api.MaxPageBytes, api.MaxPageBytes, int64(api.MaxExportMS * time.Millisecond), int64(limits.ExportAge), limits.FolderEntries,
 
-		blob.MaxSize, tree.MaxPath, limits.LineBytes, limits.PushFiles, limits.PushBytes, limits.PushPathBytes, limits.ZstdWindowBytes, api.MaxBlobList,
+		blob.MaxSize, symbols.MaxDefinitions, tree.MaxPath, limits.LineBytes, limits.PushFiles, limits.PushBytes, limits.PushPathBytes, limits.ZstdWindowBytes, api.MaxBlobList,
 		limits.Pushes, int64(limits.PushTime), int64(limits.PushQueueTime), int64(limits.PushWaitTime),
 
 		limits.RepoNameBytes, limits.NameBytes, limits.SourceBytes, limits.Readers, limits.TeamMembers, limits.CommandBytes,
