@@ -119,6 +119,15 @@ func (m *Member) healthy(ctx context.Context) error {
 }
 
 func (m *Member) seesAllReplicas(ctx context.Context) error {
+	// Until a process has reported, the status tells of its last life.
+	for _, node := range m.fleet.Members(Shard) {
+		if node.child == nil {
+			continue
+		}
+		if reports, err := node.Metric(ctx, `spur_shard_feed_messages_total{kind="report"}`); reports == 0 {
+			return errors.Join(fmt.Errorf("%s hasn't reported", node.Name), err)
+		}
+	}
 	status, err := m.Admin.Status(ctx)
 	if err != nil {
 		return err

@@ -58,12 +58,17 @@ func (f *feeders) settle(order []string) {
 }
 
 // discover asks the leader for the gateways whenever no known one works, until ctx ends.
-func (f *feeders) discover(ctx context.Context, ask func(context.Context, *wire.Reports) (*wire.Feeders, error)) {
+// Until the leader has answered once, the question carries started, which voids the reports of this process's last life.
+func (f *feeders) discover(ctx context.Context, started *wire.NodeReport, ask func(context.Context, *wire.Reports) (*wire.Feeders, error)) {
+	question := &wire.Reports{List: []*wire.NodeReport{started}}
 	for pause := changePause; ctx.Err() == nil; pause = min(2*pause, discoverEvery) {
 		if f.changed.Until(ctx, f.noneWorks) != nil {
 			return
 		}
-		listed, _ := ask(ctx, &wire.Reports{}) // After a failure it asks again.
+		listed, err := ask(ctx, question) // After a failure it asks again.
+		if err == nil {
+			question = &wire.Reports{}
+		}
 		known := f.preferred()
 		unknown := slices.DeleteFunc(listed.GetAddresses(), func(address string) bool { return slices.Contains(known, address) })
 		if len(unknown) > 0 {

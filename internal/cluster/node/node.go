@@ -116,7 +116,7 @@ func (n *Node) Run(ctx context.Context) error {
 	var background sync.WaitGroup
 	defer background.Wait()
 	background.Go(func() { n.report(ctx) })
-	background.Go(func() { n.feeders.discover(ctx, n.Catalog.Report) })
+	background.Go(func() { n.feeders.discover(ctx, n.emptyReport(), n.Catalog.Report) })
 	for ok := true; ok; ok = wait.Sleep(ctx, retryPause) {
 		f, err := n.loadTable(ctx)
 		if err == nil {

@@ -71,7 +71,7 @@ func (n *Node) sendReports(ctx context.Context, send func(*wire.NodeReport) erro
 		ticks.SetLimit(rate.Every(n.tick()))
 		n.awaitSettled(ctx)
 		changed := n.progress.Next()
-		report := &wire.NodeReport{Node: n.Self, Version: release.Version()}
+		report := n.emptyReport()
 		for _, h := range *n.hosted.Load() {
 			report.History = h.feed.history
 			if r := h.provedReplica(); r != nil {
@@ -90,6 +90,10 @@ func (n *Node) sendReports(ctx context.Context, send func(*wire.NodeReport) erro
 		case <-ctx.Done():
 		}
 	}
+}
+
+func (n *Node) emptyReport() *wire.NodeReport {
+	return &wire.NodeReport{Node: n.Self, Version: release.Version()}
 }
 
 func (n *Node) tick() time.Duration { return topology.Tick(int(n.briefing.Load().GetProcesses())) }
