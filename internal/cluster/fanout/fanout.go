@@ -30,6 +30,8 @@ type Spread struct {
 	Route func(shard uint32) *Route
 	// Hedge is how long a call may take before it is late, if no other calls show how long it should take.
 	Hedge time.Duration
+
+	departures departures
 }
 
 // WayBack is how long before a call's deadline a shard process stops working, so that its answer arrives in time.

@@ -59,6 +59,7 @@ type plan struct {
 
 // group is the unanswered shards of one route.
 type group struct {
+	route   *Route
 	shards  []uint32
 	untried []*Peer
 	calls   int // in flight
@@ -103,16 +104,23 @@ type scatterer[Resp response] struct {
 func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards []uint32, ask func(context.Context, *Peer, []uint32) (Resp, error)) []part[Resp] {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	groups := groupByRoute(spread, p.rotation, shards)
+	groups := groupByRoute(spread, shards)
+	var wait time.Duration
+	if p.brief && len(groups) >= wideRoutes {
+		wait, p.rotation = spread.departures.next(len(groups))
+	}
+	for _, g := range groups {
+		g.untried = g.route.order(p.rotation, clock())
+	}
 	s := &scatterer[Resp]{
-		plan: p, ctx: ctx, ask: ask, results: make(chan *call[Resp], len(groups)), review: time.NewTimer(p.hedge),
+		plan: p, ctx: ctx, ask: ask, results: make(chan *call[Resp], len(groups)), review: time.NewTimer(wait + p.hedge),
 		flying: make(map[*call[Resp]]struct{}, len(groups)), parts: make([]part[Resp], 0, len(groups)), muteLimit: pingTimeout,
 	}
 	defer s.review.Stop()
 	if deadline, ok := ctx.Deadline(); ok {
 		s.muteLimit = max(minGiveUpAfter, time.Until(deadline)/4)
 	}
-	s.launch(groups)
+	s.launch(groups, wait)
 	s.firstCalls = len(s.flying)
 	firstCalls.Add(float64(s.firstCalls))
 	if s.firstCalls <= fewCalls {
@@ -133,8 +141,8 @@ func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards 
 }
 
 // groupByRoute also adds to the budgets of the peers that may be asked.
-func groupByRoute(spread *Spread, rotation uint64, shards []uint32) (groups []*group) {
-	byRoute, now := map[*Route]*group{}, clock()
+func groupByRoute(spread *Spread, shards []uint32) (groups []*group) {
+	byRoute := map[*Route]*group{}
 	var last *Route
 	var g *group
 	for _, shard := range shards {
@@ -146,7 +154,7 @@ func groupByRoute(spread *Spread, rotation uint64, shards []uint32) (groups []*g
 			last, g = route, byRoute[route]
 		}
 		if g == nil {
-			g = &group{untried: route.order(rotation, now)}
+			g = &group{route: route}
 			byRoute[route] = g
 			groups = append(groups, g)
 			for _, peer := range route.Peers {
@@ -158,9 +166,13 @@ func groupByRoute(spread *Spread, rotation uint64, shards []uint32) (groups []*g
 	return groups
 }
 
-// launch asks each group's next peer, with one call for all groups that share it.
-func (s *scatterer[Resp]) launch(groups []*group) {
-	calls, now := make(map[*Peer]*call[Resp], len(groups)), clock()
+// launch asks each group's next peer, with one call for all groups that share it. The calls leave after a wait.
+func (s *scatterer[Resp]) launch(groups []*group, wait time.Duration) {
+	calls, now := make(map[*Peer]*call[Resp], len(groups)), clock()+wait
+	leaving := s.ctx
+	if wait > 0 {
+		leaving = mux.LeavingAt(s.ctx, time.Now().Add(wait))
+	}
 	for _, g := range groups {
 		if len(g.shards) == 0 || len(g.untried) == 0 {
 			continue
@@ -176,7 +188,7 @@ func (s *scatterer[Resp]) launch(groups []*group) {
 	for _, c := range calls {
 		s.flying[c] = struct{}{}
 		var shards []uint32
-		ctx := s.ctx
+		ctx := leaving
 		for _, g := range c.groups {
 			shards = append(shards, g.shards...)
 			if slices.Contains(g.refused, c.peer) {
@@ -189,7 +201,7 @@ func (s *scatterer[Resp]) launch(groups []*group) {
 
 func (s *scatterer[Resp]) send(ctx context.Context, c *call[Resp], shards []uint32) {
 	c.resp, c.err = s.ask(ctx, c.peer, shards)
-	c.took = clock() - c.began
+	c.took = max(0, clock()-c.began) // It may have left early, with a call that didn't wait.
 	if c.err == nil {
 		c.peer.hear()
 	}
@@ -260,7 +272,7 @@ func (s *scatterer[Resp]) land(c *call[Resp]) {
 		}
 	}
 	if len(again) > 0 {
-		s.launch(again)
+		s.launch(again, 0)
 	}
 }
 
@@ -315,7 +327,7 @@ func (s *scatterer[Resp]) hedgeLate() {
 		}
 	}
 	before := len(s.flying)
-	s.launch(late)
+	s.launch(late, 0)
 	hedgedCalls.Add(float64(len(s.flying) - before))
 }
 

@@ -66,6 +66,13 @@ type insistKey struct{}
 // fail because the last dial was refused. It is for a caller with nobody else to ask.
 func Insist(ctx context.Context) context.Context { return context.WithValue(ctx, insistKey{}, true) }
 
+type departureKey struct{}
+
+// LeavingAt returns a context whose calls wait until some time, so that those for one peer share a packet, as do their answers.
+func LeavingAt(ctx context.Context, departure time.Time) context.Context {
+	return context.WithValue(ctx, departureKey{}, departure)
+}
+
 // Invoke makes a call, for a generated client. Its errors are gRPC statuses.
 func (c *Client) Invoke(ctx context.Context, method string, request, response any) error {
 	encoded, err := encode(requestPrefix+len(method), request.(message))
@@ -103,7 +110,11 @@ func (c *Client) send(ctx context.Context, request *buffer, id *uint32, replied 
 	case c.link != nil:
 		c.lastID = max(1, c.lastID+1)
 		*id, c.waiting[c.lastID] = c.lastID, replied
-		c.link.post(outgoing{kind: kindRequest, id: *id, buffer: request})
+		if departure, ok := ctx.Value(departureKey{}).(time.Time); ok {
+			c.link.hold(outgoing{kind: kindHeldRequest, id: *id, buffer: request}, time.Until(departure))
+		} else {
+			c.link.post(outgoing{kind: kindRequest, id: *id, buffer: request})
+		}
 		return true
 	case !c.refusedAt.IsZero() && time.Since(c.refusedAt) > firstPause && ctx.Value(insistKey{}) != nil:
 		c.failure, c.refusedAt = nil, time.Time{}

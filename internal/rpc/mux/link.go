@@ -40,6 +40,8 @@ const (
 	kindFailure
 	// kindCancel is empty, and says that no more of this call will come or is wanted.
 	kindCancel
+	// kindHeldRequest is a kindRequest that waited to travel with others. Their answers should travel together too.
+	kindHeldRequest
 )
 
 // Each end sends something at least every other beat, and closes the link after silentBeats in
@@ -76,6 +78,8 @@ type link struct {
 	queue []outgoing
 	// flushing says that some goroutine has the duty to empty the queue.
 	flushing bool
+	// holding says that a timer will call release.
+	holding bool
 }
 
 func newLink(conn io.ReadWriteCloser) *link {
@@ -95,6 +99,27 @@ func (l *link) close(cause error) {
 func (l *link) post(m outgoing) {
 	if l.enqueue(m) {
 		l.workers.spawn(l.flush)
+	}
+}
+
+// hold queues a message to go after some time, or with the first that doesn't wait.
+func (l *link) hold(m outgoing, wait time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.queue = append(l.queue, m)
+	if !l.holding {
+		l.holding = true
+		time.AfterFunc(wait, l.release)
+	}
+}
+
+func (l *link) release() {
+	l.mu.Lock()
+	flush := !l.flushing && len(l.queue) > 0
+	l.holding, l.flushing = false, l.flushing || flush
+	l.mu.Unlock()
+	if flush {
+		l.flush()
 	}
 }
 

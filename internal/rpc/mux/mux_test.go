@@ -121,6 +121,48 @@ func within1s(t *testing.T) context.Context {
 	return ctx
 }
 
+func TestHeldCallsLeaveTogetherOrWithOneThatDoesNotWait(t *testing.T) {
+	withPeer(t, func(t *testing.T, p *peer) {
+		require.NoError(t, p.ping(t.Context()))
+		var arrived atomic.Int32
+		p.work = func(context.Context) error { arrived.Add(1); return nil }
+		held := func(wait time.Duration) <-chan error {
+			ctx := LeavingAt(t.Context(), time.Now().Add(wait))
+			defer synctest.Wait()
+			return later(func() error { return p.ping(ctx) })
+		}
+
+		start := time.Now()
+		first, second := held(10*time.Millisecond), held(10*time.Millisecond)
+		require.Zero(t, arrived.Load())
+		require.NoError(t, errors.Join(<-first, <-second))
+		require.Equal(t, 10*time.Millisecond, time.Since(start))
+
+		start = time.Now()
+		third := held(10 * time.Millisecond)
+		require.NoError(t, errors.Join(p.ping(t.Context()), <-third))
+		require.Zero(t, time.Since(start))
+	})
+}
+
+func TestAnAnswerWaitsOnlyBrieflyForASlowFellow(t *testing.T) {
+	withPeer(t, func(t *testing.T, p *peer) {
+		require.NoError(t, p.ping(t.Context()))
+		p.work = func(ctx context.Context) error {
+			if _, slow := ctx.Deadline(); slow {
+				time.Sleep(500 * time.Millisecond)
+			}
+			return nil
+		}
+		departure := time.Now().Add(10 * time.Millisecond)
+		slow := later(func() error { return p.ping(LeavingAt(within1s(t), departure)) })
+		synctest.Wait()
+		require.NoError(t, p.ping(LeavingAt(t.Context(), departure)))
+		require.Equal(t, partyWait, time.Since(departure))
+		require.NoError(t, <-slow)
+	})
+}
+
 func TestEachCallGetsItsOwnAnswerAmongAbandonedOnes(t *testing.T) {
 	withPeer(t, func(t *testing.T, p *peer) {
 		p.perByte = time.Nanosecond

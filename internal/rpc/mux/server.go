@@ -16,8 +16,12 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// maxCalls bounds the goroutines of one link. Services shed load, with a better error, before it is reached.
-const maxCalls = 4096
+const (
+	// maxCalls bounds the goroutines of one link. Services shed load, with a better error, before it is reached.
+	maxCalls = 4096
+	// partyWait is how long an answer waits for those of the requests that its own came with. A usual search takes a fifth of it.
+	partyWait = 2 * time.Millisecond
+)
 
 var served = promauto.NewCounter(prometheus.CounterOpts{Name: "spur_calls_served_total", Help: "Calls from other Spur processes, apart from streams."})
 
@@ -66,6 +70,13 @@ type caller struct {
 	// mu comes before the link's lock.
 	mu      sync.Mutex
 	running map[uint32]context.CancelFunc
+	// party is the latest held requests that came together.
+	party *party
+}
+
+type party struct {
+	arrived time.Time
+	running int
 }
 
 func (c *caller) receive(k kind, id uint32, body []byte) {
@@ -78,7 +89,7 @@ func (c *caller) receive(k kind, id uint32, body []byte) {
 		} else if _, begun := c.link.withdraw(id); begun {
 			c.link.post(outgoing{kind: kindCancel, id: id})
 		}
-	case k != kindRequest || len(body) < requestPrefix || len(body) < requestPrefix+int(body[requestPrefix-1]):
+	case k != kindRequest && k != kindHeldRequest || len(body) < requestPrefix || len(body) < requestPrefix+int(body[requestPrefix-1]):
 		c.link.close(errors.New("a request is malformed"))
 	case len(c.running) >= maxCalls:
 		c.link.post(failure(id, errBusy))
@@ -86,11 +97,24 @@ func (c *caller) receive(k kind, id uint32, body []byte) {
 		ctx, cancel := within(time.Duration(binary.BigEndian.Uint64(body)))
 		c.running[id] = cancel
 		nameEnd := requestPrefix + int(body[requestPrefix-1])
+		fellows := c.join(k)
 		c.link.workers.spawn(func() {
 			defer cancel()
-			c.finish(ctx, c.answer(ctx, id, body[requestPrefix:nameEnd], body[nameEnd:]))
+			c.finish(ctx, c.answer(ctx, id, body[requestPrefix:nameEnd], body[nameEnd:]), fellows)
 		})
 	}
+}
+
+// join counts a request among those that it came with. The caller holds mu.
+func (c *caller) join(k kind) *party {
+	if k != kindHeldRequest {
+		return &party{running: 1}
+	}
+	if c.party == nil || time.Since(c.party.arrived) > partyWait {
+		c.party = &party{arrived: time.Now()}
+	}
+	c.party.running++
+	return c.party
 }
 
 func within(timeout time.Duration) (context.Context, context.CancelFunc) {
@@ -118,10 +142,18 @@ func (c *caller) answer(ctx context.Context, id uint32, name, request []byte) ou
 }
 
 // finish writes the answer on this goroutine, which has nothing else to do, and so wakes no other.
-func (c *caller) finish(ctx context.Context, answer outgoing) {
+func (c *caller) finish(ctx context.Context, answer outgoing, fellows *party) {
 	c.mu.Lock()
 	delete(c.running, answer.id)
-	flush := !errors.Is(ctx.Err(), context.Canceled) && c.link.enqueue(answer)
+	fellows.running--
+	flush := false
+	switch {
+	case errors.Is(ctx.Err(), context.Canceled):
+	case fellows.running > 0:
+		c.link.hold(answer, partyWait)
+	default:
+		flush = c.link.enqueue(answer)
+	}
 	c.mu.Unlock()
 	if flush {
 		c.link.flush()

@@ -1,0 +1,26 @@
+package fanout
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestALoneRequestLeavesAtOnceAndThoseSoonAfterItTogether(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		const routes = 100
+		gap := routes * gapPerRoute
+		var d departures
+		next := func(after time.Duration) []any {
+			time.Sleep(after)
+			wait, rotation := d.next(routes)
+			return []any{wait, int(rotation)}
+		}
+		require.Equal(t, []any{time.Duration(0), 1}, next(0))
+		require.Equal(t, []any{gap * 2 / 3, 2}, next(gap/3))
+		require.Equal(t, []any{gap / 3, 2}, next(gap/3), "it shares the time and the twins")
+		require.Equal(t, []any{gap * 2 / 3, 3}, next(gap*2/3))
+		require.Equal(t, []any{time.Duration(0), 4}, next(2*gap))
+	})
+}
