@@ -100,6 +100,8 @@ type record struct {
 
 	mu    sync.Mutex
 	state state
+	// heard counts the webhooks that have brought news since the record was loaded.
+	heard int
 }
 
 // newRecord returns a record that isn't on disk until it changes.
@@ -141,6 +143,41 @@ func (r *record) get() state {
 func (r *record) update(change func(*state)) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	return r.updateLocked(change)
+}
+
+// hear saves what a webhook says about the record's target.
+func (r *record) hear(e event, t target) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	before := r.state.Host
+	err := r.updateLocked(func(s *state) { e.note(t, &s.Host) })
+	// A deletion or a creation is news even if an earlier one is still being checked.
+	if r.state.Host != before || e.deleted || e.retired || e.created {
+		r.heard++
+	}
+	return err
+}
+
+// newsHeard returns a count that grows whenever a webhook brings news.
+func (r *record) newsHeard() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.heard
+}
+
+// settle marks news as dealt with, unless more has come since newsHeard returned heard.
+// What was fetched before a webhook can't disprove it, so that is left to the webhook's own job.
+func (r *record) settle(heard int, change func(*hostNews)) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.heard != heard {
+		return nil
+	}
+	return r.updateLocked(func(s *state) { change(&s.Host) })
+}
+
+func (r *record) updateLocked(change func(*state)) error {
 	before := r.state
 	change(&r.state)
 	if r.state == before {

@@ -18,6 +18,8 @@ type step struct {
 	*Mirror
 	target
 	id gitpush.Identity
+	// heard is the record's count of news from before the repository was read.
+	heard int
 }
 
 func (m *Mirror) sync(ctx context.Context, t target) error {
@@ -30,7 +32,7 @@ func (m *Mirror) sync(ctx context.Context, t target) error {
 }
 
 func (m *Mirror) syncContent(ctx context.Context, t target) error {
-	s := step{Mirror: m, target: t, id: t.identity()}
+	s := step{Mirror: m, target: t, id: t.identity(), heard: t.record.newsHeard()}
 	if len(s.id.Aliases) > 0 {
 		found, err := s.id.Locate(ctx, m.config.Client)
 		if err != nil {
@@ -133,13 +135,16 @@ func (s *step) obeyDeletion(ctx context.Context, answers bool) (withdrawn bool, 
 	if !known.Host.Deleted && !known.Host.Retired {
 		return false, nil
 	}
+	if s.isOutdated() {
+		return true, nil
+	}
 	head, _ := s.clone().Head(ctx) // A clone that was never fetched has none.
 	if !known.Host.Deleted {
 		// A retired repository stays out of the index until it is restored, or changes.
 		if !answers || head == known.Commit {
 			return true, nil
 		}
-		return false, s.record.update(func(state *state) { state.Host.Retired = false })
+		return false, s.record.settle(s.heard, func(news *hostNews) { news.Retired = false })
 	}
 	if answers && !known.Host.Retired {
 		// An old event can be delivered again. Or another repository has the path by now.
@@ -148,21 +153,24 @@ func (s *step) obeyDeletion(ctx context.Context, answers bool) (withdrawn bool, 
 			return false, err
 		}
 		if alive {
-			return false, s.record.update(func(state *state) { state.Host.Deleted = false })
+			return false, s.record.settle(s.heard, func(news *hostNews) { news.Deleted = false })
 		}
 	}
 	if err := s.deleteWithdrawn(ctx); err != nil {
 		return false, err
 	}
-	err = s.record.update(func(state *state) {
-		state.Name, state.Commit, state.Pushed = s.id.Name, head, false
-		state.Host = hostNews{Private: state.Host.Private, Retired: state.Host.Retired}
-	})
+	err = errors.Join(
+		s.record.update(func(state *state) { state.Name, state.Commit, state.Pushed = s.id.Name, head, false }),
+		s.record.settle(s.heard, func(news *hostNews) { *news = hostNews{Private: news.Private, Retired: news.Retired} }),
+	)
 	if !answers {
 		err = errors.Join(err, os.RemoveAll(s.clone().Dir))
 	}
-	return known.Host.Retired || !answers, err
+	return known.Host.Retired || !answers || s.isOutdated(), err
 }
+
+// isOutdated reports that a webhook has brought news since the step began. That webhook's job follows, and fetches again.
+func (s *step) isOutdated() bool { return s.record.newsHeard() != s.heard }
 
 func (s *step) deleteWithdrawn(ctx context.Context) error {
 	repo, err := gitpush.Lookup(ctx, s.config.Client, s.id.Name)
@@ -201,7 +209,7 @@ func (s *step) obeyReplacement(ctx context.Context, path string) error {
 			return err
 		}
 		if same && !news.Replaced {
-			return s.record.update(func(state *state) { state.Host.Created = false })
+			return s.record.settle(s.heard, func(news *hostNews) { news.Created = false })
 		}
 		// It turns private, since the host's word on it is no longer followed, and a poll may have come before the webhook.
 		origin := gitpush.ParseOrigin(repo.Source)
@@ -211,7 +219,7 @@ func (s *step) obeyReplacement(ctx context.Context, path string) error {
 			return err
 		}
 	}
-	return s.record.update(func(state *state) { state.Host.Replaced, state.Host.Created, state.Host.MovedTo = false, false, "" })
+	return s.record.settle(s.heard, func(news *hostNews) { news.Replaced, news.Created, news.MovedTo = false, false, "" })
 }
 
 // stillHas reports whether a commit is in the history of the target, whose latest is at path.

@@ -108,7 +108,7 @@ func (m *Mirror) react(ctx context.Context, e event) (concerned int, err error) 
 			meant = false // It is about another repository, which has or had this one's path.
 		}
 		if meant {
-			err = errors.Join(err, t.record.update(func(s *state) { e.note(t, &s.Host) }))
+			err = errors.Join(err, t.record.hear(e, t))
 			// The job may have to wait for a long fetch. If this fails, the job tries again, and logs why.
 			_ = m.makePrivate(ctx, t.record, t.identity())
 		}

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -14,6 +15,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/sync/mirror"
@@ -125,4 +127,67 @@ func TestDeletionWebhooks(t *testing.T) {
 			require.Nil(t, w.spur.Files("o/r"))
 		})
 	}
+}
+
+// afterNextAnswer calls then once the host has made its next list of refs, and before the mirror gets that.
+func (w *world) afterNextAnswer(then func()) {
+	then = sync.OnceFunc(then)
+	w.answerWith(func(rw http.ResponseWriter, r *http.Request) {
+		listsRefs := peekFor(r, "ls-refs")
+		answer := httptest.NewRecorder()
+		w.backend.ServeHTTP(answer, r)
+		if listsRefs {
+			then()
+		}
+		maps.Copy(rw.Header(), answer.Header())
+		rw.WriteHeader(answer.Code)
+		_, _ = answer.Body.WriteTo(rw)
+	})
+}
+
+func (w *world) postGitLab(m *mirror.Mirror, eventName string) {
+	body := fmt.Sprintf(`{"event_name": %q, "path_with_namespace": "o/r"}`, eventName)
+	post(m, body, "X-Gitlab-Instance", w.url, "X-Gitlab-Token", secret)
+}
+
+func TestAFetchDoesNotDisproveAWebhookThatCameAfterIt(t *testing.T) {
+	for name, startFetch := range map[string]func(*world, *mirror.Mirror){
+		"a deletion during a pass": func(_ *world, m *mirror.Mirror) {
+			_ = m.Once() // What it leaves on the server is checked.
+		},
+		"a deletion while an old one is checked": func(w *world, m *mirror.Mirror) {
+			w.postGitLab(m, "project_destroy")
+			m.AwaitJobs()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			repo := w.repo("o/r", files{"a": "1"})
+			w.list("o/r")
+			m := w.open()
+			require.NoError(t, m.Once())
+			w.afterNextAnswer(func() {
+				assert.NoError(t, os.RemoveAll(repo.Path))
+				w.postGitLab(m, "project_destroy")
+			})
+			startFetch(w, m)
+			require.Nil(t, w.spur.Files("o/r"), w.log())
+		})
+	}
+	t.Run("another repository takes the path", func(t *testing.T) {
+		w := newWorld(t)
+		repo := w.repo("o/r", files{"a": "1"})
+		other := w.repo("o/other", files{"a": "for other readers"})
+		w.list("o/r")
+		m := w.open()
+		require.NoError(t, m.Once())
+		w.afterNextAnswer(func() {
+			assert.NoError(t, os.RemoveAll(repo.Path))
+			assert.NoError(t, os.Rename(other.Path, repo.Path))
+			w.postGitLab(m, "project_create")
+		})
+		err := m.Once()
+		require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"), w.log())
+		require.Error(t, err)
+	})
 }
