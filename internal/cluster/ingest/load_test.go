@@ -226,6 +226,7 @@ func TestATrickledPushIsRefusedAndLetsTheHorizonsGo(t *testing.T) {
 		received.Close()
 		require.Equal(t, api.CodeTooLarge, outcome(err))
 		require.Empty(t, c.accepts)
+		synctest.Wait() // The pin is taken by a goroutine of its own.
 		require.Len(t, c.pins, 1)
 		for _, held := range c.pins {
 			require.Error(t, held.Err())
