@@ -16,8 +16,8 @@ const (
 	PinRenewal = time.Second
 	// pinLife outlasts an election.
 	pinLife = 8 * PinRenewal
-	// horizonEvery keeps each step's chores to a few milliseconds at peak.
-	horizonEvery = 250 * time.Millisecond
+	// horizonPause runs from when one step has been applied to the next, so slow steps leave time for other entries.
+	horizonPause = 200 * time.Millisecond
 	// catchUpTime covers how far a replica's disk may be behind when it stops, and its start.
 	catchUpTime = time.Minute
 	// longestStep bounds how far a horizon moves in one entry, in the log's time. It spreads out the
@@ -55,10 +55,10 @@ func (l *Leader) noteExports(now time.Time, snapshots []uint64) {
 func (l *Leader) MoveHorizons(now time.Time, batch *wire.Batch) {
 	batch.ExportPins, l.unlogged = l.unlogged, nil
 	// Other pins live only in the leader's memory, so a new one first waits for their renewal.
-	if now.Sub(l.since) < 2*PinRenewal || now.Sub(l.lastHorizon) < horizonEvery {
+	if now.Sub(l.since) < 2*PinRenewal || now.Sub(l.lastHorizon) < horizonPause {
 		return
 	}
-	l.lastHorizon = now
+	l.lastHorizon, l.stepping = now, true
 	batch.SnapshotHorizon = min(l.markBefore(now, l.config.SnapshotAge).visible, l.furthestStep())
 	batch.ObjectHorizon = l.markBefore(now, l.config.ObjectAge).head
 	// A process that returns before its replicas are rebuilt elsewhere can then catch up from the log.

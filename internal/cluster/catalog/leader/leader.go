@@ -47,6 +47,8 @@ type Leader struct {
 	unlogged              []uint64             // the snapshots that exports have pinned since the last entry
 	ready                 map[uint64]time.Time // by push: when one replica of each shard had staged it
 	lastHorizon, lastPlan time.Time
+	// stepping says that the entry being written moves the horizons.
+	stepping bool
 }
 
 // mark records how far the log had come by some time, on this process's
@@ -69,6 +71,9 @@ func (l *Leader) Observe(now time.Time, meta *wire.Meta) {
 		l.marks = append(l.marks, mark{now, meta.Epoch, meta.Visible})
 	}
 	l.snapshotHorizon = meta.SnapshotHorizon
+	if l.stepping {
+		l.lastHorizon, l.stepping = now, false
+	}
 	l.noteExports(now, meta.ExportPins)
 	keep := max(l.oldestExport(), l.config.ObjectAge, stalledAfter)
 	for len(l.marks) > 1 && now.Sub(l.marks[1].at) > keep {

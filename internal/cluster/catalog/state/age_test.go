@@ -109,7 +109,7 @@ func TestAHorizonThatWasHeldBackCatchesUpInSteps(t *testing.T) {
 	for wanted := h.Meta().Epoch; h.Meta().SnapshotHorizon < wanted; reached = append(reached, h.Meta().SnapshotHorizon) {
 		h.write(&wire.Batch{SnapshotHorizon: wanted})
 	}
-	require.Equal(t, []uint64{10, 19, 25}, reached)
+	require.Equal(t, []uint64{4, 7, 10, 13, 16, 19, 22, 25}, reached)
 }
 
 func TestLagListsTheFurthestBehindOnceEach(t *testing.T) {

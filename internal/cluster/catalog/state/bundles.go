@@ -85,7 +85,7 @@ func (t *txn) reviewFiled() {
 		shard := readID(k)
 		filed := in(tableFiled).id(shard)
 		for row, value := range t.between(filed, filed.epoch(t.floors[shard]+1)) {
-			if rows == maxStep {
+			if rows == t.maxStep() {
 				return
 			}
 			rows++

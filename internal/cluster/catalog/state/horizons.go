@@ -76,9 +76,14 @@ func (t *txn) moveMembershipHorizon() {
 	}
 }
 
-// maxStep is how many rows a horizon passes in one entry: about two seconds of peak
-// traffic, in some tens of milliseconds. One that was held back catches up in many steps.
-const maxStep = 8192
+// maxStep is how many rows a horizon passes in one entry: about half a second of peak traffic.
+// Searches wait for the entry, so a horizon that was held back catches up in many short steps.
+func (t *txn) maxStep() int {
+	if t.since(3) {
+		return 2048
+	}
+	return 8192
+}
 
 // reach returns how far a horizon may move towards an epoch, given a table whose keys begin with epochs.
 // It passes whole entries, and at least one.
@@ -89,7 +94,7 @@ func (t *txn) reach(table byte, from, wanted uint64) uint64 {
 	rows := 0
 	for k := range t.between(in(table).epoch(from+1), in(table).epoch(wanted+1)) {
 		rows++
-		if rows == maxStep {
+		if rows == t.maxStep() {
 			return binary.BigEndian.Uint64(k[1:])
 		}
 	}
