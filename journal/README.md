@@ -47,8 +47,9 @@ Each entry is one design decision: the problem, the options and their numbers, a
 | [linguist](linguist.md) | How files are classified |
 | [classes](classes.md) | Where attributes live, what `lang:` finds, and how an empty answer knows of files that aren't text |
 | **A search across the cluster** | |
-| [fan-out](fan-out.md) | How one search reaches 2,000 shards |
-| [layout](layout.md) | Who relays for whom, how repairs keep that shape, and why restarts move nothing |
+| [direct-calls](direct-calls.md) | How a search and the log reach every shard process, and what the peak on 190 machines showed |
+| [fan-out](fan-out.md) | How hedges and relays began |
+| [layout](layout.md) | Who relayed for whom in 8a4a678, how repairs keep a shape, and why restarts move nothing |
 | [placement-and-publishing](placement-and-publishing.md) | Who the leader waits for, where replicas go, and how objects are collected |
 | [fanout-transport](fanout-transport.md) | What carries calls to shards |
 | [search-fixed-cost](search-fixed-cost.md) | What a search costs outside the index |
@@ -59,7 +60,7 @@ Each entry is one design decision: the problem, the options and their numbers, a
 | [trees](trees.md) | How a repository's files are stored and compared |
 | [s3-client](s3-client.md) | How a small S3 store is used safely, and the hedge that lost data |
 | [cluster-of-3d6f28c](cluster-of-3d6f28c.md) | What the first release did on 2,000 shards |
-| [a-cluster-of-220](a-cluster-of-220.md) | Why this one hasn't been run on 1,000 machines yet |
+| [a-cluster-of-220](a-cluster-of-220.md) | How 8a4a678 failed to carry the peak |
 | [slow-disks-and-paused-hosts](slow-disks-and-paused-hosts.md) | How a sick store host or etcd disk is got past, and when it can't be |
 | [repair](repair.md) | How the store is repaired, who decides that data is lost, and how a push heals |
 | **Clients** | |

@@ -1,6 +1,6 @@
 # Fanning out to 2,000 shards
 
-The probe, the lanes and the window described here are replaced by [one measure of cost](one-measure-of-cost.md).
+The probe, the lanes and the window described here are replaced by [one measure of cost](one-measure-of-cost.md), and the relays by [direct calls](direct-calls.md).
 
 ## The problem
 

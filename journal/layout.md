@@ -1,5 +1,7 @@
 # Who relays for whom
 
+The relays described here are replaced by [direct calls](direct-calls.md).
+
 ## The problem
 
 3d6f28c left the choice of relays to the operator, and both choices were wrong at 1,000 machines. With a relay on each machine, as
