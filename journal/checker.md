@@ -96,11 +96,17 @@ No wrong answer and no lost push. The longest run was `go test ./test/faults -ru
 ## On real machines
 
 Release 3d6f28c took 112 faults on twelve machines, one at a time, with wrong clocks, full disks and a machine destroyed for good among them. No promise was broken in 154,000 pages.
-[The run at 48d1130](../docs/performance/faults.md) made faults overlap, and damaged files. Its three rehearsals at ec04767 (seeds 1811 to 1813) broke no promise either, and taught two things:
+At 48d1130, thirteen machines with 40 tiny shards took 219 overlapping faults in 8.5 minutes: kills, pauses, 19 power cuts, partitions, slow disks and links, empty and old disks,
+and damaged files. No promise was broken in 26,300 pages and 5,200 pushes. Searches stopped for 10.6 s when all three of the catalog's machines restarted.
+Its three rehearsals at ec04767 (seeds 1811 to 1813) broke no promise either, and taught two things:
 
 - **Short random faults seldom hold a push for 10 s,** so they hardly test a grant that gives up waiting. Blocking the shard machines' calls to gateways and the store for 25 s gave 11 such grants, all answered rightly.
 - **The manual's `sync` after Garage's layout is needed.** Our set-up had skipped it. When all hosts lost power six minutes later, none could read its layout, and the store was down for 2.5 minutes, until
   we applied the layout again by hand. Nothing was lost. With the `sync`, the same power cut healed by itself.
+
+[The run at f0a1ac4](../docs/performance/faults.md) had 190 shard machines at the peak. Its first partition took every 19th machine by name, to avoid twins, and got five whole pairs:
+a machine's one twin was 95 places on. The answers counted 25 missing shards, and the machines' folders showed just those 25. A second run then cut off ten from one half of the list.
+It still gave 7 partial answers of about 0.9 s each, all begun within 1.5 s of the cut's completion, though every shard had a live replica. Their cause wasn't found.
 
 ## Wrong guesses
 
