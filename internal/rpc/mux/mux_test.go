@@ -124,6 +124,7 @@ func within1s(t *testing.T) context.Context {
 func TestHeldCallsLeaveTogetherOrWithOneThatDoesNotWait(t *testing.T) {
 	withPeer(t, func(t *testing.T, p *peer) {
 		require.NoError(t, p.ping(t.Context()))
+		synctest.Wait() // A write that is still under way would take a held call along.
 		var arrived atomic.Int32
 		p.work = func(context.Context) error { arrived.Add(1); return nil }
 		held := func(wait time.Duration) <-chan error {
@@ -138,6 +139,7 @@ func TestHeldCallsLeaveTogetherOrWithOneThatDoesNotWait(t *testing.T) {
 		require.NoError(t, errors.Join(<-first, <-second))
 		require.Equal(t, 10*time.Millisecond, time.Since(start))
 
+		synctest.Wait()
 		start = time.Now()
 		third := held(10 * time.Millisecond)
 		require.NoError(t, errors.Join(p.ping(t.Context()), <-third))
@@ -148,6 +150,7 @@ func TestHeldCallsLeaveTogetherOrWithOneThatDoesNotWait(t *testing.T) {
 func TestAnAnswerWaitsOnlyBrieflyForASlowFellow(t *testing.T) {
 	withPeer(t, func(t *testing.T, p *peer) {
 		require.NoError(t, p.ping(t.Context()))
+		synctest.Wait() // A write that is still under way would take a held call along.
 		p.work = func(ctx context.Context) error {
 			if _, slow := ctx.Deadline(); slow {
 				time.Sleep(500 * time.Millisecond)

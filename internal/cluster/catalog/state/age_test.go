@@ -112,6 +112,27 @@ func TestAHorizonThatWasHeldBackCatchesUpInSteps(t *testing.T) {
 	require.Equal(t, []uint64{4, 7, 10, 13, 16, 19, 22, 25}, reached)
 }
 
+func TestAnEntryOfFormat2TakesTheLongerStepThatItTookWhenWritten(t *testing.T) {
+	h := openAt(t, t.TempDir())
+	write := func(batch *wire.Batch) {
+		batch.Format, batch.TimeMs, batch.Visible = 2, dawn.UnixMilli(), h.Meta().Epoch+1
+		for i, cmd := range batch.Commands {
+			cmd.Id = fmt.Append(nil, batch.Visible, i)
+		}
+		h.apply(h.Position().Next(encoded(batch)))
+	}
+	write(&wire.Batch{Cluster: &wire.Cluster{Id: "example"}})
+	for entry := range 12 {
+		var commands []*wire.Command
+		for _, user := range people(entry*1000, (entry+1)*1000) {
+			commands = append(commands, addToken(user, user))
+		}
+		write(&wire.Batch{Commands: commands})
+	}
+	write(&wire.Batch{SnapshotHorizon: h.Meta().Epoch})
+	require.Equal(t, uint64(10), h.Meta().SnapshotHorizon)
+}
+
 func TestLagListsTheFurthestBehindOnceEach(t *testing.T) {
 	h := newHistory(t)
 	names := people(0, 5*maxBehind)
