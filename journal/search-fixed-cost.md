@@ -62,7 +62,7 @@ avoids it ([linguist.md](linguist.md)).
 ## Winning back what ranking cost
 
 With [ranking](ranking.md) and [checked reads](checked-reads.md), a page on generated text took 0.77 ms in the shard, against 3d6f28c's 0.52. We aimed to
-get that back, and **didn't**: it takes 0.76 (0.73 to 0.78), against 0.52 (0.47 to 0.55), [on an idle machine](../docs/performance/zoekt.md#against-earlier-versions).
+get that back, and **didn't**: it takes 0.76 (0.73 to 0.78), against 0.52 (0.47 to 0.55), on an idle machine.
 The rate went from 0.80 of the release's to 0.83, which is within the spread of the runs.
 
 To see small steps, we ran two builds at once on the same 8 cores of a shared machine, each under `spur-lab bench rate` with the fixed
