@@ -44,7 +44,8 @@ On a virtual clock, with a store that serves one write at a time, 200 eager shar
 | 300 | 275 | none |
 
 **What failed.** A store that is slow by nature would hold upkeep at the least rate for ever, so what counts as slow rises while that lasts. At first it fell again after every calm
-second. It then hovered just above the store's own delay, and uploads got 2.2 MiB/s of 100. It now falls only while writes take under half of it.
+second. It then hovered just above the store's own delay, and uploads got 2.2 MiB/s of 100. It now falls only while writes take under half of it. It also rises at up to three times the least rate.
+Rising only at the least rate left it too close to that delay: the simulated store got a median of 8 MiB/s in 72 runs, and gets 24 (14.5 at worst, in 48) now.
 
 One machine shows the fault too: `spur up --shards 24 --nodes 4 --replicas 1 --checkpoint-every 10s --object-age 15s --snapshot-age 20s` on `.ci/with-garage`, with 7,000 repositories and 60 pushes a second.
 It was too busy for its timings to be kept. **The cost showed there as well:** the log floor, which had followed within a few turns, didn't move in 17. It needs two checkpoints of every shard, and each may wait 12 turns.

@@ -26,7 +26,9 @@ const (
 	// A congested period cuts the rate by cut. After any other it may grow by growth and
 	// by growthBytes, which takes it from leastRate to usualRate in half a minute.
 	cut, growth, growthBytes = 0.6, 1.02, 512 << 10
-	// Slowness that lasts at leastRate isn't upkeep's doing. What counts as slow then rises by
+	// lowRate is above leastRate so that what counts as slow ends clear of the store's own delay.
+	lowRate = 3 * leastRate
+	// Slowness that lasts at lowRate or less isn't upkeep's doing. What counts as slow then rises by
 	// tolerance each period, and so doubles in six minutes. It falls again while writes take under half of it.
 	tolerance = 1.002
 )
@@ -87,8 +89,8 @@ func (g *Governor) Pace(now time.Time, req *wire.PaceRequest) *wire.PaceResponse
 func (g *Governor) review(now time.Time) {
 	congested := g.slowWrites*slowShare > g.writes
 	switch {
-	case congested && g.rate == leastRate:
-		g.slow = time.Duration(float64(g.slow) * tolerance)
+	case congested && g.rate <= lowRate:
+		g.rate, g.slow = max(leastRate, g.rate*cut), time.Duration(float64(g.slow)*tolerance)
 	case congested:
 		g.rate = max(leastRate, g.rate*cut)
 	case g.heldBack || g.rate < usualRate:

@@ -94,5 +94,6 @@ func TestUploadsTakeWhatAStoreCanSpare(t *testing.T) {
 
 func TestAStoreThatIsAlwaysSlowStillGetsItsUploads(t *testing.T) {
 	rate, _ := simulate(t, &queueStore{bytesPerSecond: 100 << 20, delay: 700 * time.Millisecond}, 30*time.Minute)
+	t.Logf("uploads of %.1f MiB/s", rate/(1<<20))
 	require.Greater(t, rate, 4.0*leastRate)
 }
