@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	mathrand "math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -137,21 +139,30 @@ func testList(t *testing.T, store objstore.Store, cluster string) {
 		require.Equal(t, 1, listed[name], name)
 	}
 
-	// A deleted object can't be read from then on, though it may linger in a listing.
+	// An object that Put returned can't be read once it is deleted, though it may linger in a listing.
 	for _, name := range stored {
 		_, err := store.Get(t.Context(), name, 0, -1)
 		require.ErrorIs(t, err, objstore.ErrNotFound, name)
 	}
-	harness.Eventually(t, "deleted objects to leave the listing", func(ctx context.Context) error {
-		return store.List(ctx, func(name string) error {
-			if listed[name] == 0 {
+	// It leaves with no second Delete. A Put's other copies may need one, as the collector's next sweep gives them.
+	harness.Eventually(t, "the listing to be empty", func(ctx context.Context) error {
+		var left []string
+		err := store.List(ctx, func(name string) error {
+			if !strings.HasPrefix(name, cluster) {
 				return nil
 			}
-			_, err := store.Get(ctx, name, 0, -1)
-			require.ErrorIs(t, err, objstore.ErrNotFound)
-			t.Log(name, "lingers")
-			return err
+			left = append(left, name)
+			if !slices.Contains(stored, name) {
+				return store.Delete(ctx, name)
+			}
+			_, err := store.Get(t.Context(), name, 0, -1)
+			require.ErrorIs(t, err, objstore.ErrNotFound, name)
+			return nil
 		})
+		if err == nil && len(left) > 0 {
+			return fmt.Errorf("still listed: %v", left)
+		}
+		return err
 	})
 }
 

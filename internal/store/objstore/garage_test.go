@@ -150,3 +150,63 @@ func racePuts(ctx context.Context, clients []*minio.Client, names ...string) (st
 	first := <-answers
 	return first.name, first.err
 }
+
+// BenchmarkDeletingCutOffPuts shows why Delete promises nothing for a name that no Put returned. It
+// cancels every other PUT, deletes whatever is listed meanwhile, and counts what can then be read.
+//
+//	.ci/with-garage go test ./internal/store/objstore -run - -bench DeletingCutOff -benchtime 2000x
+func BenchmarkDeletingCutOffPuts(b *testing.B) {
+	if os.Getenv("SPUR_TEST_GARAGE_PID") == "" {
+		b.Skip("run under .ci/with-garage")
+	}
+	store, clients := openRealS3(b), stockClients(b)
+	cluster := strconv.FormatUint(rand.Uint64(), 36)
+	var answered sync.Map
+	var calls errgroup.Group
+	calls.SetLimit(32)
+	for i := range b.N {
+		calls.Go(func() error {
+			patience := time.Minute
+			if i%2 == 0 {
+				patience = rand.N(60 * time.Millisecond)
+			}
+			ctx, cancel := context.WithTimeout(b.Context(), patience)
+			defer cancel()
+			name := objstore.NewName(cluster, "test", 1)
+			_, err := clients[i%len(clients)].PutObject(ctx, os.Getenv("SPUR_TEST_S3_BUCKET"), name, strings.NewReader("x"), 1,
+				minio.PutObjectOptions{DisableContentSha256: true})
+			if err == nil {
+				answered.Store(name, true)
+			}
+			return nil
+		})
+	}
+	require.NoError(b, calls.Wait())
+
+	var deleted []string
+	require.NoError(b, store.List(b.Context(), func(name string) error {
+		if strings.HasPrefix(name, cluster) {
+			deleted = append(deleted, name)
+			calls.Go(func() error { return store.Delete(b.Context(), name) })
+		}
+		return nil
+	}))
+	require.NoError(b, calls.Wait())
+
+	counts := map[string]float64{"answered-readable": 0, "cut-off-readable": 0}
+	for _, name := range deleted {
+		kind := "cut-off"
+		if _, ok := answered.Load(name); ok {
+			kind = "answered"
+		}
+		counts[kind+"-deleted"]++
+		_, err := store.Get(b.Context(), name, 0, -1)
+		if !errors.Is(err, objstore.ErrNotFound) {
+			require.NoError(b, err)
+			counts[kind+"-readable"]++
+		}
+	}
+	for unit, count := range counts {
+		b.ReportMetric(count, unit)
+	}
+}
