@@ -161,6 +161,7 @@ func (r *replica) tryAppend(ctx context.Context, after log.Position, batch *wire
 	if err != nil {
 		return err
 	}
+	appendSeconds.Observe(time.Since(began).Seconds())
 	r.lease.Store(&lease{epoch: entry.Epoch, visible: batch.Visible, from: began})
 	r.applied.Fire()
 	return r.apply(entry)

@@ -19,6 +19,16 @@ var (
 		Name: "spur_catalog_apply_seconds", Help: "Time to fold in one entry.",
 		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 12),
 	})
+	appendSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name: "spur_catalog_append_seconds", Help: "On the leader, time for etcd to take one entry.",
+		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 12),
+	})
+	beginSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "spur_catalog_begin_seconds", Help: "Time to begin a search: the wait until this catalog is known to be current, and the read.",
+		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 14),
+	}, []string{"part"})
+	beginWaitSeconds, beginReadSeconds = beginSeconds.WithLabelValues("wait"), beginSeconds.WithLabelValues("read")
+
 	upkeepFailures = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "spur_catalog_upkeep_failures_total", Help: "Failed checkpoints, collections, repacks, scrubs, rebuilds of trees and copies of the log.",
 	}, []string{"task"}) // Prometheus keeps the label "job" for itself.

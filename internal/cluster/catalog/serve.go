@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/api"
@@ -54,10 +55,14 @@ func (s *Server) Begin(ctx context.Context, req *wire.BeginRequest) (_ *wire.Beg
 	var visible uint64
 	var name string
 	resp, err := readAfter(s, func(r *replica) (err error) {
+		defer prometheus.NewTimer(beginWaitSeconds).ObserveDuration()
 		name = r.name
 		visible, err = r.catchUpToBegin(ctx)
 		return err
-	}, func(v *state.View) (*wire.BeginResponse, error) { return v.Showing(visible).Begin(req, q, time.Now()) })
+	}, func(v *state.View) (*wire.BeginResponse, error) {
+		defer prometheus.NewTimer(beginReadSeconds).ObserveDuration()
+		return v.Showing(visible).Begin(req, q, time.Now())
+	})
 	if err == nil {
 		resp.FromLeader = resp.Leader == name
 	}

@@ -72,6 +72,11 @@ func writeWaits(table io.Writer, processes []process) {
 	for _, where := range []string{"inside", "outside"} {
 		row("a call: "+where+" its handler", "spur_shard_call_seconds", where)
 	}
+	for _, part := range []string{"wait", "read"} {
+		row("a catalog: a begin's "+part, "spur_catalog_begin_seconds", part)
+	}
+	row("a catalog: appending an entry", "spur_catalog_append_seconds", "")
+	row("a catalog: applying an entry", "spur_catalog_apply_seconds", "")
 	var first, hedges float64
 	for _, p := range processes {
 		first += p.rate("spur_fanout_calls_total", "first")
