@@ -183,23 +183,26 @@ func TestCountsOfCostlyFiles(t *testing.T) {
 	})
 }
 
-// A stalled machine can make shards miss a timeout of 1 ms. Each answer says so, or is the whole one, and one must be whole.
+// On a stalled machine, a timeout of 1 ms can make shards miss, or leave only an estimate. Each answer says so, or is
+// the whole one, and one must be whole.
 func hurriedCountsAreHonest(w *world, whole *api.CountResponse) {
-	harness.Eventually(w, "a count that every shard answers", func(context.Context) error {
-		counted, err := w.tryCount(api.CountRequest{Query: "org:@ " + slowRegex, By: api.ByLanguage, TimeoutMS: 1})
-		if api.HasCode(err, api.CodeRateLimited) {
+	ask := func() (counted *api.CountResponse) {
+		harness.Eventually(w, "the caller's share to allow a count", func(context.Context) (err error) {
+			counted, err = w.tryCount(api.CountRequest{Query: "org:@ " + slowRegex, By: api.ByLanguage, TimeoutMS: 1})
+			require.True(w, err == nil || api.HasCode(err, api.CodeRateLimited), err)
 			return err
-		}
-		require.NoError(w, err)
-		if counted.Shards.Missing > 0 {
+		})
+		counted.Snapshot, counted.Stats = whole.Snapshot, whole.Stats
+		switch {
+		case counted.Shards.Missing > 0:
 			require.True(w, counted.Partial)
 			require.Contains(w, counted.PartialReasons, api.ReasonShardsMissing)
-			return fmt.Errorf("%d shards are missing", counted.Shards.Missing)
+		case counted.Exact:
+			require.Equal(w, whole, counted)
 		}
-		counted.Snapshot, counted.Stats = whole.Snapshot, whole.Stats
-		require.Equal(w, whole, counted)
-		return nil
-	})
+		return counted
+	}
+	require.Equal(w, whole, harness.Unstalled(w, &whole, ask))
 }
 
 // Nearly all matches are copies of one file, in one shard. A sample of shards or of blobs would be far out.

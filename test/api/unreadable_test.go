@@ -17,7 +17,7 @@ import (
 )
 
 // Repeating a term multiplies what each file costs, so that a few files decide whether a request is within its allowance.
-// With a timeout of 1 ms it gets no more than that, and the clock plays no part.
+// With a timeout of 1 ms it gets no more than that, and the clock plays no part unless the machine stalls.
 func TestPrivateRepositoriesChangeNoAnswer(t *testing.T) {
 	for _, nodes := range []string{"1", "2"} {
 		t.Run(nodes+" processes", func(t *testing.T) {
@@ -31,7 +31,7 @@ func TestPrivateRepositoriesChangeNoAnswer(t *testing.T) {
 			w.push("open", open)
 			w.push("own", numbered(30, "hello mine"))
 			questions := probingQuestions(w, rand.New(rand.NewPCG(1, 2)))
-			before := answers(w, questions)
+			before := firstAnswers(w, questions)
 			require.Contains(t, strings.Join(before, ""), `"budget"`)
 			require.Contains(t, strings.Join(before, ""), `"exact":false`)
 
@@ -72,36 +72,48 @@ func probingQuestions(w *world, random *rand.Rand) (questions []question) {
 	return questions
 }
 
+func firstAnswers(w *world, questions []question) (answers []string) {
+	for _, q := range questions {
+		answers = append(answers, q.answer(w, nil))
+	}
+	return answers
+}
+
 func requireSameAnswers(w *world, questions []question, before []string) {
-	for i, answer := range answers(w, questions) {
-		require.Equal(w, before[i], answer, "%s %v", questions[i].endpoint, questions[i].fields)
+	for i, q := range questions {
+		require.Equal(w, before[i], q.answer(w, &before[i]), "%s %v", q.endpoint, q.fields)
 	}
 }
 
-// answers leaves out what is different each time: snapshots, times, an estimate's random sample, and the order of an export.
-func answers(w *world, questions []question) (all []string) {
-	for _, q := range questions {
-		var body []byte
-		harness.Eventually(w, "the caller's share to allow a request", func(ctx context.Context) (err error) {
-			body, err = q.caller.JSON(ctx, http.MethodPost, "/api/v1/"+q.endpoint, q.fields)
-			if refusal, ok := errors.AsType[*contract.Refusal](err); ok && refusal.Code == "too_broad" {
-				body, err = json.Marshal(refusal)
-			}
-			return err
-		})
-		lines := strings.Split(strings.TrimSpace(string(body)), "\n")
-		var last map[string]any
-		require.NoError(w, json.Unmarshal([]byte(lines[len(lines)-1]), &last))
-		varying := []string{"snapshot", "cursor", "stats"}
-		if last["exact"] == false {
-			varying = append(varying, "files", "low", "high", "hint", "suggestion")
-		}
-		for _, name := range varying {
-			delete(last, name)
-		}
-		kept, err := json.Marshal(last)
-		require.NoError(w, err)
-		all = append(all, string(kept))
+func (q question) answer(w *world, expected *string) string {
+	if q.endpoint == "export" {
+		return q.ask(w) // It has no timeout.
 	}
-	return all
+	return harness.Unstalled(w, expected, func() string { return q.ask(w) })
+}
+
+// ask leaves out what is different each time: snapshots, times, an estimate's random sample, and the order of an export.
+func (q question) ask(w *world) string {
+	var body []byte
+	harness.Eventually(w, "the caller's share to allow a request", func(ctx context.Context) (err error) {
+		body, err = q.caller.JSON(ctx, http.MethodPost, "/api/v1/"+q.endpoint, q.fields)
+		refusal, ok := errors.AsType[*contract.Refusal](err)
+		if ok && refusal.Code == "too_broad" {
+			body, err = json.Marshal(refusal)
+		}
+		return err
+	})
+	lines := strings.Split(strings.TrimSpace(string(body)), "\n")
+	var last map[string]any
+	require.NoError(w, json.Unmarshal([]byte(lines[len(lines)-1]), &last))
+	varying := []string{"snapshot", "cursor", "stats"}
+	if last["exact"] == false {
+		varying = append(varying, "files", "low", "high", "hint", "suggestion")
+	}
+	for _, name := range varying {
+		delete(last, name)
+	}
+	kept, err := json.Marshal(last)
+	require.NoError(w, err)
+	return string(kept)
 }

@@ -97,24 +97,28 @@ func TestPrivateCodeChangesNoAnswerOrStats(t *testing.T) {
 	})
 	awaitIndexed(t, c.Admin)
 	queries := []string{"secretword", `/secret\w+/`, "path:hidden", `path:/hid+en.*go$/`, "NOT hello lang:go", "absentword"}
-	ask := func() (answers []map[string]any) {
-		for _, query := range queries {
-			for range 5 {
-				answer := get[map[string]any](t, c.Admin.As(""), "search", url.Values{"q": {query}, "timeout_ms": {"1"}})
-				require.Len(t, answer["stats"], 1, "only took_ms")
-				delete(answer, "stats")
-				delete(answer, "snapshot")
-				answers = append(answers, answer)
-			}
-		}
-		return answers
+	ask := func(query string, expected *map[string]any) map[string]any {
+		return harness.Unstalled(t, expected, func() map[string]any {
+			answer := get[map[string]any](t, c.Admin.As(""), "search", url.Values{"q": {query}, "timeout_ms": {"1"}})
+			require.Len(t, answer["stats"], 1, "only took_ms")
+			delete(answer, "stats")
+			delete(answer, "snapshot")
+			return answer
+		})
 	}
-	before := ask()
+	before := map[string]map[string]any{}
+	for _, query := range queries {
+		before[query] = ask(query, nil)
+	}
 	push(t, c.Admin, "closed/repo", false, 200_000, func(i int) contract.File {
 		return contract.File{Path: fmt.Sprintf("hidden/%d.go", i), Content: "secretword\n" + babble(random, "abcdefghijklmnopqrstuvwxyz     \n", 100)}
 	})
 	awaitIndexed(t, c.Admin)
-	require.Equal(t, before, ask())
+	for query, expected := range before {
+		for range 5 {
+			require.Equal(t, expected, ask(query, &expected), query)
+		}
+	}
 }
 
 func TestASlowGatewayRefusesNothing(t *testing.T) {

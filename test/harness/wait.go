@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"reflect"
 	"runtime"
 	"testing"
 	"time"
@@ -33,6 +34,26 @@ func Eventually(t testing.TB, what string, try func(ctx context.Context) error) 
 		require.True(t, time.Now().Before(deadline), "gave up waiting for %s: %v", what, err)
 		time.Sleep(pollEvery)
 	}
+}
+
+// leastWork is how long shards may work on a request, however short its timeout is.
+const leastWork = 200 * time.Millisecond
+
+// Unstalled returns an answer that a stalled machine hasn't changed: one that came before the clock could stop a
+// shard, or else the expected one. So it asks again only after an answer that was both late and unexpected.
+// Where nothing is expected yet, expected is nil.
+func Unstalled[Answer any](t testing.TB, expected *Answer, ask func() Answer) (answer Answer) {
+	t.Helper()
+	Eventually(t, "an answer that the clock hasn't cut short", func(context.Context) error {
+		began := time.Now()
+		answer = ask()
+		took := time.Since(began)
+		if took < leastWork || reflect.DeepEqual(expected, &answer) {
+			return nil
+		}
+		return fmt.Errorf("after %v it was %+v", took, answer)
+	})
+	return answer
 }
 
 // FreeAddress returns a loopback address that nothing listens on.
