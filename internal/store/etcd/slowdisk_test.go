@@ -3,7 +3,6 @@ package etcd
 import (
 	"context"
 	"log/slog"
-	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,19 +12,13 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/spur-search/spur/internal/rpc"
+	"github.com/spur-search/spur/test/harness"
 )
-
-func freeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
-}
 
 func TestTheLeadMovesToTheOnlyQuickDisk(t *testing.T) {
 	trust, err := rpc.NewTrust(rpc.NewSecret())
 	require.NoError(t, err)
-	members := map[string]string{"a": freeAddress(t), "b": freeAddress(t), "c": freeAddress(t)}
+	members := map[string]string{"a": harness.FreeAddress(t), "b": harness.FreeAddress(t), "c": harness.FreeAddress(t)}
 	listens := map[string]string{}
 	var quick atomic.Value
 	quick.Store("")
@@ -33,7 +26,7 @@ func TestTheLeadMovesToTheOnlyQuickDisk(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	for name := range members {
-		listens[name] = freeAddress(t)
+		listens[name] = harness.FreeAddress(t)
 		config := Config{
 			Name: name, Dir: t.TempDir(), Members: members, Listen: listens[name], PeerListen: members[name], Trust: trust,
 			// No election but those that the members ask for falls within the test.
