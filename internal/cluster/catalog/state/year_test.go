@@ -56,14 +56,13 @@ type year struct {
 	slowestEntry, folding time.Duration
 }
 
-func newYear(t testing.TB, p state.Population, machines int) *year {
+func newYear(t testing.TB, p state.Population, machines int, config leader.Config) *year {
 	dir := filepath.Join(t.TempDir(), "db")
 	s, err := state.Open(vfs.Default, dir)
 	require.NoError(t, err)
 	random := rand.NewChaCha8([32]byte{})
 	y := &year{Population: p, t: t, state: s, now: time.Unix(1e9, 0), random: random, rng: rand.New(random), objects: map[string]bool{}}
 	y.files = map[uint32][]uint32{}
-	config := yearConfig
 	config.MinNodes = machines
 	y.leader = leader.New(config)
 	y.elect()
@@ -289,29 +288,33 @@ func (y *year) repack() {
 	y.writeAll(commands)
 }
 
-// checkpoint gives each shard a new manifest, and one in four a new segment.
 func (y *year) checkpoint() {
 	var commands []*wire.Command
-	file := func(name string) *wire.CheckpointFile {
-		return &wire.CheckpointFile{Name: name, Parts: []string{y.newObject("part1")}}
-	}
 	y.read(func(v *state.View) {
 		for shard := range uint32(state.PopulationShards) {
-			var parent *wire.Checkpoint
-			if kept := v.Checkpoints(&shard); len(kept) > 0 {
-				parent = kept[0]
-			}
-			c := &wire.Checkpoint{Id: y.newName(""), Parent: parent.GetId(), Epoch: v.Meta().Epoch}
-			if parent == nil || y.rng.IntN(4) == 0 {
-				c.Files = append(c.Files, file("segment"), file("manifest"))
-			} else {
-				c.Files = append(c.Files, parent.Files[0], file("manifest"))
-			}
-			commit := &wire.CommitCheckpoint{Shard: &shard, Checkpoint: c.Since(parent)}
-			commands = append(commands, &wire.Command{Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: commit}})
+			commands = append(commands, y.nextCheckpoint(v, shard))
 		}
 	})
 	y.writeAll(commands)
+}
+
+// nextCheckpoint gives a shard a new manifest, and one time in four a new segment.
+func (y *year) nextCheckpoint(v *state.View, shard uint32) *wire.Command {
+	file := func(name string) *wire.CheckpointFile {
+		return &wire.CheckpointFile{Name: name, Parts: []string{y.newObject("part1")}}
+	}
+	var parent *wire.Checkpoint
+	if kept := v.Checkpoints(&shard); len(kept) > 0 {
+		parent = kept[0]
+	}
+	c := &wire.Checkpoint{Id: y.newName(""), Parent: parent.GetId(), Epoch: v.Meta().Epoch}
+	if parent == nil || y.rng.IntN(4) == 0 {
+		c.Files = append(c.Files, file("segment"), file("manifest"))
+	} else {
+		c.Files = append(c.Files, parent.Files[0], file("manifest"))
+	}
+	commit := &wire.CommitCheckpoint{Shard: &shard, Checkpoint: c.Since(parent)}
+	return &wire.Command{Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: commit}}
 }
 
 // collect never lists the store, so an object that the list of garbage misses stays for good.
@@ -375,7 +378,7 @@ func (y *year) run(periods, days, pushes int) (censuses []map[string]float64) {
 
 // BenchmarkYear prints a census for each fifth of a year: see docs/performance/age.md.
 func BenchmarkYear(b *testing.B) {
-	censuses := newYear(b, state.Population(*repos), 1000).run(5, 73, *pushesADay)
+	censuses := newYear(b, state.Population(*repos), 1000, yearConfig).run(5, 73, *pushesADay)
 	for _, name := range slices.Sorted(maps.Keys(censuses[len(censuses)-1])) {
 		line := name
 		for _, census := range censuses {
@@ -386,7 +389,7 @@ func BenchmarkYear(b *testing.B) {
 }
 
 func TestNothingGrowsWithAge(t *testing.T) {
-	censuses := newYear(t, 200, 100).run(2, 8, 1000)
+	censuses := newYear(t, 200, 100, yearConfig).run(2, 8, 1000)
 	young, old := censuses[0], censuses[1]
 	// Ids of repositories and owners aren't reused, and each leader leaves one row.
 	grows := []string{"last repo id", "last owner id", "table Y"}
