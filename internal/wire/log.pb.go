@@ -3428,7 +3428,9 @@ type PushRow struct {
 	// Zero while it is pending. If its repository was deleted first, the epoch of that.
 	PublishedEpoch uint64 `protobuf:"varint,6,opt,name=published_epoch,json=publishedEpoch,proto3" json:"published_epoch,omitempty"`
 	// As in Accept.
-	Replaces      bool `protobuf:"varint,20,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Replaces bool `protobuf:"varint,20,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// The runs that its tree shares with the commit before have one hold for both.
+	SharesHolds   bool `protobuf:"varint,21,opt,name=shares_holds,json=sharesHolds,proto3" json:"shares_holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3508,6 +3510,13 @@ func (x *PushRow) GetPublishedEpoch() uint64 {
 func (x *PushRow) GetReplaces() bool {
 	if x != nil {
 		return x.Replaces
+	}
+	return false
+}
+
+func (x *PushRow) GetSharesHolds() bool {
+	if x != nil {
+		return x.SharesHolds
 	}
 	return false
 }
@@ -4562,7 +4571,7 @@ const file_log_proto_rawDesc = "" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12)\n" +
 	"\abundles\x18\x03 \x03(\v2\x0f.spur.BundleRefR\abundles\x12\x16\n" +
 	"\x06shards\x18\x04 \x01(\fR\x06shards\x12\x14\n" +
-	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\"\xfd\x01\n" +
+	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\"\xa0\x02\n" +
 	"\aPushRow\x12\x1e\n" +
 	"\x04push\x18\x01 \x01(\v2\n" +
 	".spur.PushR\x04push\x12$\n" +
@@ -4573,7 +4582,8 @@ const file_log_proto_rawDesc = "" +
 	"\vaccepted_ms\x18\x05 \x01(\x03R\n" +
 	"acceptedMs\x12'\n" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
-	"\breplaces\x18\x14 \x01(\bR\breplaces\"\x99\a\n" +
+	"\breplaces\x18\x14 \x01(\bR\breplaces\x12!\n" +
+	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\"\x99\a\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +

@@ -3212,6 +3212,18 @@ func (m *PushRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SharesHolds {
+		i--
+		if m.SharesHolds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Replaces {
 		i--
 		if m.Replaces {
@@ -5319,6 +5331,9 @@ func (m *PushRow) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PublishedEpoch))
 	}
 	if m.Replaces {
+		n += 3
+	}
+	if m.SharesHolds {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -13616,6 +13631,26 @@ func (m *PushRow) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Replaces = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharesHolds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SharesHolds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

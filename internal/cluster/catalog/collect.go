@@ -26,8 +26,8 @@ const (
 	// deletesPerCheck is the size of a batch of deletes. The safety checks before each batch take
 	// three seconds, so batches must be large.
 	deletesPerCheck = 30_000
-	// forgottenAtOnce keeps a command to about 50 KB.
-	forgottenAtOnce = 1000
+	// forgottenAtOnce keeps a command to about a millisecond.
+	forgottenAtOnce = 250
 	// namesPerSweep paces listings of the whole store. For every namesPerSweep objects that a listing
 	// finds, the next one waits another ObjectAge/sweepsPerAge. By default that averages 110 names a
 	// second, so ten million objects are listed once a day.

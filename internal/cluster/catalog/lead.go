@@ -54,10 +54,13 @@ func (r *replica) lead() {
 		case <-r.queue.wake:
 		case <-time.After(tick):
 		}
-		if nodes, wrote := r.write(); wrote {
+		nodes, wrote := r.write()
+		switch wrote {
+		case fullEntry: // The rest follows at once, in entries that are as short.
+		case partEntry:
 			limiter.SetLimit(rate.Every(pace(nodes)))
 			_ = limiter.Wait(r.ctx) // It fails only when the loop ends.
-		} else {
+		case noEntry:
 			wait.Sleep(r.ctx, pace(nodes)/20) // Lets reports gather, as each decision reads them all.
 		}
 	}
@@ -82,8 +85,19 @@ func (r *replica) campaign() {
 	r.append(after, batch, nil)
 }
 
+// written says what write did.
+type written int
+
+const (
+	noEntry written = iota
+	partEntry
+	// fullEntry had as many commands or pushes to publish as it may.
+	fullEntry
+)
+
 // write appends an entry if there is a reason to.
-func (r *replica) write() (nodes int, wrote bool) {
+func (r *replica) write() (nodes int, wrote written) {
+	limit := commandLimit(r.lastAppend)
 	var batch *wire.Batch
 	var after log.Position
 	var anchor []byte
@@ -100,12 +114,13 @@ func (r *replica) write() (nodes int, wrote bool) {
 			return nil
 		}
 		batch = decided
+		batch.Publish = batch.Publish[:min(len(batch.Publish), limit)]
 		r.leader.MoveHorizons(now, batch)
 		// Objects are released at this horizon, and a recovery may go back to where the archive ends.
 		batch.SnapshotHorizon = min(batch.SnapshotHorizon, r.archiver.secured.Load())
 		batch.Closed = closed
 		if !closed {
-			batch.Commands = r.queue.take()
+			batch.Commands = r.queue.take(limit)
 		}
 		var err error
 		anchor, err = anchorAfter(v, batch.Commands)
@@ -113,11 +128,14 @@ func (r *replica) write() (nodes int, wrote bool) {
 	})
 	r.mu.Unlock()
 	if err != nil || batch == nil {
-		return nodes, false
+		return nodes, noEntry
 	}
 	r.append(after, batch, anchor)
 	r.queue.poke() // A push that touches no shard is ready to publish at once.
-	return nodes, true
+	if max(len(batch.Commands), len(batch.Publish)) == limit {
+		return nodes, fullEntry
+	}
+	return nodes, partEntry
 }
 
 // anchorAfter returns the new anchor if these commands commit a checkpoint of the
@@ -161,7 +179,8 @@ func (r *replica) tryAppend(ctx context.Context, after log.Position, batch *wire
 	if err != nil {
 		return err
 	}
-	appendSeconds.Observe(time.Since(began).Seconds())
+	r.lastAppend = time.Since(began)
+	appendSeconds.Observe(r.lastAppend.Seconds())
 	r.lease.Store(&lease{epoch: entry.Epoch, visible: batch.Visible, from: began})
 	r.applied.Fire()
 	return r.apply(entry)

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/rpc"
@@ -13,8 +14,12 @@ import (
 const (
 	// maxCommandBytes leaves room in an entry for the leader's decisions, such as a first placement.
 	maxCommandBytes = log.MaxPayload * 5 / 8
-	// maxCommands keeps an entry's apply, which a follower's reads wait for, to tens of milliseconds.
-	maxCommands = 1000
+	// Searches wait for the entry being applied, so it takes only a few milliseconds' worth of
+	// commands and of pushes to publish. If appends are slow it takes one for each timePerCommand
+	// of the last, up to maxCommands, so that a slow etcd still carries ten times the peak.
+	usualCommands  = 64
+	maxCommands    = 1000
+	timePerCommand = 200 * time.Microsecond
 	// maxQueued is several seconds of writing at full speed.
 	maxQueued = 32 * maxCommands
 )
@@ -74,8 +79,13 @@ func (q *queue) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, er
 	}
 }
 
+// commandLimit returns how many commands an entry may have, given how long etcd took over the last.
+func commandLimit(lastAppend time.Duration) int {
+	return min(max(usualCommands, int(lastAppend/timePerCommand)), maxCommands)
+}
+
 // take returns the commands for the next entry. One whose caller has left is dropped.
-func (q *queue) take() (commands []*wire.Command) {
+func (q *queue) take(limit int) (commands []*wire.Command) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for size := 0; len(q.waiting) > 0; q.waiting = q.waiting[1:] {
@@ -84,7 +94,7 @@ func (q *queue) take() (commands []*wire.Command) {
 			continue
 		}
 		size += t.cmd.SizeVT()
-		if size > maxCommandBytes || len(commands) == maxCommands {
+		if size > maxCommandBytes || len(commands) == limit {
 			q.poke()
 			break
 		}

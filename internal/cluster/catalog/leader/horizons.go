@@ -16,8 +16,6 @@ const (
 	PinRenewal = time.Second
 	// pinLife outlasts an election.
 	pinLife = 8 * PinRenewal
-	// horizonPause runs from when one step has been applied to the next, so slow steps leave time for other entries.
-	horizonPause = 200 * time.Millisecond
 	// catchUpTime covers how far a replica's disk may be behind when it stops, and its start.
 	catchUpTime = time.Minute
 	// longestStep bounds how far a horizon moves in one entry, in the log's time. It spreads out the
@@ -51,14 +49,13 @@ func (l *Leader) noteExports(now time.Time, snapshots []uint64) {
 	})
 }
 
-// MoveHorizons adds the horizons to an entry that is about to be written, if they are due to move, and exports' new pins.
+// MoveHorizons adds the horizons to an entry that is about to be written, and exports' new pins.
 func (l *Leader) MoveHorizons(now time.Time, batch *wire.Batch) {
 	batch.ExportPins, l.unlogged = l.unlogged, nil
 	// Other pins live only in the leader's memory, so a new one first waits for their renewal.
-	if now.Sub(l.since) < 2*PinRenewal || now.Sub(l.lastHorizon) < horizonPause {
+	if now.Sub(l.since) < 2*PinRenewal {
 		return
 	}
-	l.lastHorizon, l.stepping = now, true
 	batch.SnapshotHorizon = min(l.markBefore(now, l.config.SnapshotAge).visible, l.furthestStep())
 	batch.ObjectHorizon = l.markBefore(now, l.config.ObjectAge).head
 	// A process that returns before its replicas are rebuilt elsewhere can then catch up from the log.

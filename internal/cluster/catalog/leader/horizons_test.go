@@ -67,23 +67,6 @@ func TestNoExportHoldsTheHorizonForEverAndItCatchesUpInSteps(t *testing.T) {
 	require.InDelta(t, 6*60, l.meta.Visible-l.meta.SnapshotHorizon, 1)
 }
 
-func TestASlowStepOfTheHorizonsIsFollowedByEntriesWithNone(t *testing.T) {
-	l := newTicking()
-	l.pass(10*time.Minute, nil)
-	stepsAfter := func(d time.Duration) bool {
-		l.now = l.now.Add(d)
-		batch := new(wire.Batch)
-		l.MoveHorizons(l.now, batch)
-		return batch.SnapshotHorizon != 0
-	}
-	require.True(t, stepsAfter(time.Second))
-	l.now = l.now.Add(3 * time.Second)
-	l.Observe(l.now, &l.meta)
-	require.False(t, stepsAfter(horizonPause/2))
-	l.Observe(l.now, &l.meta)
-	require.True(t, stepsAfter(horizonPause/2))
-}
-
 func TestAnExportsPinOutlastsChangesOfLeaderAndIsNotProlongedByThem(t *testing.T) {
 	l := newTicking()
 	l.pass(10*time.Minute, nil)

@@ -40,15 +40,13 @@ type Leader struct {
 	exports map[uint64]time.Time
 
 	// These start afresh with each term.
-	since                 time.Time
-	roster                roster
-	feeders               map[string]time.Time // by address: when it last called
-	pins                  map[pin]time.Time
-	unlogged              []uint64             // the snapshots that exports have pinned since the last entry
-	ready                 map[uint64]time.Time // by push: when one replica of each shard had staged it
-	lastHorizon, lastPlan time.Time
-	// stepping says that the entry being written moves the horizons.
-	stepping bool
+	since    time.Time
+	roster   roster
+	feeders  map[string]time.Time // by address: when it last called
+	pins     map[pin]time.Time
+	unlogged []uint64             // the snapshots that exports have pinned since the last entry
+	ready    map[uint64]time.Time // by push: when one replica of each shard had staged it
+	lastPlan time.Time
 }
 
 // mark records how far the log had come by some time, on this process's
@@ -71,9 +69,6 @@ func (l *Leader) Observe(now time.Time, meta *wire.Meta) {
 		l.marks = append(l.marks, mark{now, meta.Epoch, meta.Visible})
 	}
 	l.snapshotHorizon = meta.SnapshotHorizon
-	if l.stepping {
-		l.lastHorizon, l.stepping = now, false
-	}
 	l.noteExports(now, meta.ExportPins)
 	keep := max(l.oldestExport(), l.config.ObjectAge, stalledAfter)
 	for len(l.marks) > 1 && now.Sub(l.marks[1].at) > keep {
@@ -121,7 +116,7 @@ func (l *Leader) Decide(now time.Time, v *state.View) (batch *wire.Batch, urgent
 	batch.Nodes, batch.Placements = fit(batch.Nodes), fit(batch.Placements)
 	batch.ForgetNodes = batch.ForgetNodes[:min(len(batch.ForgetNodes), maxForget)]
 	urgent = len(batch.Publish)+len(batch.Nodes)+len(batch.Placements)+len(batch.ForgetNodes)+len(batch.LostPushes)+len(batch.LostShards) > 0 ||
-		batch.Reindexed || batch.Visible > meta.Visible && meta.LastChange > meta.Visible
+		batch.Reindexed || v.CatchingUp() || batch.Visible > meta.Visible && meta.LastChange > meta.Visible
 	return batch, urgent
 }
 

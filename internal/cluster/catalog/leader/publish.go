@@ -14,11 +14,10 @@ const (
 	twinGrace = 500 * time.Millisecond
 	// applyGrace is how long an epoch waits for a shard that none has brought there.
 	applyGrace = 4 * time.Second
-	// maxPublish keeps an entry small enough to apply in a few tens of milliseconds.
-	maxPublish = 2000
 )
 
-// publishable returns the pushes to publish now, in the order of their acceptance.
+// publishable returns the pushes to publish now, in the order of their acceptance. The
+// caller may leave any number of the last for a later entry.
 func (s *survey) publishable(pending map[uint32][]*state.Pending) (seqs []uint64) {
 	if len(s.roster.placed) == 0 {
 		return nil
@@ -44,7 +43,7 @@ func (s *survey) publishable(pending map[uint32][]*state.Pending) (seqs []uint64
 	}
 	s.ready = ready
 	slices.Sort(seqs)
-	return seqs[:min(len(seqs), maxPublish)]
+	return seqs
 }
 
 // staged reports whether some, and whether all, of the in-sync replicas of each

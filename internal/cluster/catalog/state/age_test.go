@@ -97,7 +97,7 @@ func TestReaderListsTakeFreedIDs(t *testing.T) {
 
 func TestAHorizonThatWasHeldBackCatchesUpInSteps(t *testing.T) {
 	h := newHistory(t)
-	const entries, perEntry = 24, 1000
+	const entries, perEntry = 24, 100
 	for entry := range entries {
 		var commands []*wire.Command
 		for _, user := range people(entry*perEntry, (entry+1)*perEntry) {
@@ -108,8 +108,11 @@ func TestAHorizonThatWasHeldBackCatchesUpInSteps(t *testing.T) {
 	var reached []uint64
 	for wanted := h.Meta().Epoch; h.Meta().SnapshotHorizon < wanted; reached = append(reached, h.Meta().SnapshotHorizon) {
 		h.write(&wire.Batch{SnapshotHorizon: wanted})
+		h.view(func(v *View) { require.True(t, v.CatchingUp()) })
 	}
 	require.Equal(t, []uint64{4, 7, 10, 13, 16, 19, 22, 25}, reached)
+	h.passHorizons()
+	h.view(func(v *View) { require.False(t, v.CatchingUp()) })
 }
 
 func TestAnEntryOfFormat2TakesTheLongerStepThatItTookWhenWritten(t *testing.T) {

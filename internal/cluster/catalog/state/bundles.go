@@ -85,7 +85,8 @@ func (t *txn) reviewFiled() {
 		shard := readID(k)
 		filed := in(tableFiled).id(shard)
 		for row, value := range t.between(filed, filed.epoch(t.floors[shard]+1)) {
-			if rows == t.maxStep() {
+			if rows == t.maxStep(tableFiled) {
+				t.catchingUp = true
 				return
 			}
 			rows++

@@ -15,7 +15,13 @@ func garbageKey(object string) key {
 
 // noteIfGarbage is called when one of an object's holds has ended.
 func (t *txn) noteIfGarbage(object string) {
-	if t.since(2) && !t.held(object) {
+	if !t.held(object) {
+		t.noteGarbage(object)
+	}
+}
+
+func (t *txn) noteGarbage(object string) {
+	if t.since(2) {
 		t.set(garbageKey(object), nil)
 	}
 }

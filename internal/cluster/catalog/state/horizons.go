@@ -5,22 +5,6 @@ import (
 	"slices"
 )
 
-// A chore is work on one key that waits for a horizon. Nothing is deleted in any other way.
-const (
-	choreDelete       = iota + 1
-	choreBury         // drop a versioned row, if it is still deleted
-	choreUnlist       // end one use of a reader list
-	choreRelease      // end one hold on an object
-	choreForgetDamage // drop a repository's damage, if it is still healed
-	choreSet          // write an empty row
-)
-
-// later queues a chore for when the horizon of that table reaches this epoch.
-func (t *txn) later(table, chore byte, k key) {
-	t.chores++
-	t.set(in(table).epoch(t.meta.Epoch).id(t.chores), key{chore}.raw(k))
-}
-
 // moveHorizons takes the leader's horizons as far as is safe, and does what falls due.
 func (t *txn) moveHorizons() {
 	m := t.meta
@@ -76,13 +60,25 @@ func (t *txn) moveMembershipHorizon() {
 	}
 }
 
-// maxStep is how many rows a horizon passes in one entry: about half a second of peak traffic.
-// Searches wait for the entry, so a horizon that was held back catches up in many short steps.
-func (t *txn) maxStep() int {
-	if t.since(3) {
-		return 2048
+// Searches wait for the entry being applied, so the horizons move a little in every entry. Each
+// passes as much as the entry itself has added, which keeps up with any traffic, and these
+// many more, which clears a backlog at about twice the rate of the peak.
+const (
+	extraChores = 256
+	extraPushes = 64
+	// stepOfFormat2 is the limit for every table in an entry of format 2.
+	stepOfFormat2 = 8192
+)
+
+// maxStep returns about how many chores, pushes or updates of a table this entry may pass.
+func (t *txn) maxStep(table byte) int {
+	switch {
+	case !t.since(3):
+		return stepOfFormat2
+	case slices.Contains(choreTables, table):
+		return int(t.chores) + extraChores
 	}
-	return 8192
+	return len(t.update.Published) + extraPushes
 }
 
 // reach returns how far a horizon may move towards an epoch, given a table whose keys begin with epochs.
@@ -91,37 +87,27 @@ func (t *txn) reach(table byte, from, wanted uint64) uint64 {
 	if !t.since(2) || wanted <= from {
 		return wanted
 	}
-	rows := 0
-	for k := range t.between(in(table).epoch(from+1), in(table).epoch(wanted+1)) {
-		rows++
-		if rows == t.maxStep() {
+	left := t.maxStep(table)
+	for k, row := range t.between(in(table).epoch(from+1), in(table).epoch(wanted+1)) {
+		left -= t.workIn(table, row)
+		if left <= 0 {
+			t.catchingUp = true
 			return binary.BigEndian.Uint64(k[1:])
 		}
 	}
 	return wanted
 }
 
-// doChores does the chores of the epochs in (after, through].
-func (t *txn) doChores(table byte, after, through uint64) {
-	for k, value := range t.between(in(table).epoch(after+1), in(table).epoch(through+1)) {
-		t.delete(k)
-		target := key(slices.Clone(value[1:]))
-		switch value[0] {
-		case choreDelete:
-			t.delete(target)
-		case choreBury:
-			if row, _ := t.bytes(target); len(row) == stampLen && binary.BigEndian.Uint64(row) <= through {
-				t.delete(target)
-				t.forgetOwner(target)
-			}
-		case choreUnlist:
-			t.unlist(target)
-		case choreRelease:
-			t.release(target)
-		case choreSet:
-			t.set(target, nil)
-		case choreForgetDamage:
-			t.forgetDamage(target, through)
-		}
+// CatchingUp reports whether the last entry left a horizon short of where it could have gone.
+func (v *View) CatchingUp() bool { return v.catchingUp }
+
+// workIn returns how much of a step a row takes.
+func (r *rows) workIn(table byte, row []byte) (work int) {
+	if !slices.Contains(choreTables, table) {
+		return 1
 	}
+	for range r.choresIn(row) {
+		work++
+	}
+	return work
 }

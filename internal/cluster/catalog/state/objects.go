@@ -51,15 +51,19 @@ func (t *txn) release(k key) {
 	}
 	t.delete(k)
 	object, run, _ := bytes.Cut(k[1:], []byte{0})
-	t.noteIfGarbage(string(object))
-	if hold.ObjectSize > 0 {
-		t.markSparse(string(object), hold.ObjectSize, t.Repo(readID(run), now) == nil)
+	switch {
+	case len(run) == 0: // Only a tree object has several rows.
+		t.noteGarbage(string(object))
+	case hold.ObjectSize == 0:
+		t.noteIfGarbage(string(object))
+	default:
+		t.reviewTreeObject(string(object), hold.ObjectSize, readID(run))
 	}
 }
 
-// markSparse notes a tree object that is worth rewriting: one that is mostly
-// dead, or that holds the paths of a deleted repository.
-func (t *txn) markSparse(object string, size uint64, urgent bool) {
+// reviewTreeObject is called when a repository has let go of a run. It notes an object that is
+// garbage, or that is worth rewriting: one that is mostly dead, or has the paths of a deleted repository.
+func (t *txn) reviewTreeObject(object string, size uint64, repo uint32) {
 	var live uint64
 	for _, value := range t.under(holdsOn(object)) {
 		hold := &wire.Hold{}
@@ -70,9 +74,11 @@ func (t *txn) markSparse(object string, size uint64, urgent bool) {
 		}
 	}
 	k := in(tableSparse).raw([]byte(object))
-	if live == 0 {
+	switch {
+	case live == 0:
+		t.noteIfGarbage(object)
 		t.delete(k)
-	} else if urgent || 2*live < size {
+	case 2*live < size || len(t.at(repoKey(repo), now)) == 0:
 		t.set(k, nil)
 	}
 }
@@ -92,6 +98,22 @@ func (v *View) Sparse(after string) (object string, repos []uint32) {
 
 func (v *View) treeUsable(tree []*wire.Run) bool {
 	return !slices.ContainsFunc(tree, func(run *wire.Run) bool { return v.Collectable(run.Object) })
+}
+
+// runsNotIn returns the runs of a tree that another lacks.
+func runsNotIn(other, tree []*wire.Run) []*wire.Run {
+	return slices.DeleteFunc(slices.Clone(tree), func(run *wire.Run) bool {
+		return slices.ContainsFunc(other, func(o *wire.Run) bool { return o.Object == run.Object && o.Offset == run.Offset })
+	})
+}
+
+// unshared returns the runs of a tree that have a hold apart from another's. One tree
+// is the push's, and the other that of the commit before it.
+func unshared(push *wire.PushRow, other, tree []*wire.Run) []*wire.Run {
+	if push.SharesHolds {
+		return runsNotIn(other, tree)
+	}
+	return tree
 }
 
 func (t *txn) holdTree(repo uint32, tree []*wire.Run) {

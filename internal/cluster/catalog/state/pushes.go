@@ -161,7 +161,7 @@ func (t *txn) accept(c *wire.Accept, result *wire.Result) *api.Error {
 				"%s changed while this push was uploading", c.Name)
 		}
 	}
-	if err := cmp.Or(CheckSource(repo, c.Source, c.TakeOver), t.checkDependencies(c), t.checkRoom()); err != nil {
+	if err := cmp.Or(CheckSource(repo, c.Source, c.TakeOver), t.checkDependencies(c, last), t.checkRoom()); err != nil {
 		return err
 	}
 	touched, err := wire.DecodeBitmap(c.Shards)
@@ -188,9 +188,10 @@ func (t *txn) accept(c *wire.Accept, result *wire.Result) *api.Error {
 	push := &wire.Push{Seq: t.meta.LastPush, Repo: repo.Id, Bundles: c.Bundles, Shards: c.Shards, Bytes: c.Bytes}
 	t.acceptWhileDamaged(push, c.Replaces)
 	row := &wire.PushRow{Push: push, Commit: c.Commit, ReuseEpoch: c.ReuseEpoch, Replaces: c.Replaces, AcceptedEpoch: t.meta.Epoch, AcceptedMs: t.batch.TimeMs}
+	row.SharesHolds = t.since(3)
 	t.put(pushKey(push.Seq), row)
 	t.pushes.add(&t.rows, row, t.when)
-	t.holdTree(repo.Id, c.Commit.Tree)
+	t.holdTree(repo.Id, unshared(row, last.GetTree(), c.Commit.Tree))
 	for _, bundle := range push.Bundles {
 		t.hold(bundleHold(bundle), &wire.Hold{Salt: bundle.Salt})
 	}
@@ -220,9 +221,9 @@ func CheckSource(repo *wire.Repo, source string, takeOver bool) *api.Error {
 		"%s comes from %q, not from %q", repo.Name, repo.Source, source)
 }
 
-// checkDependencies refuses a push that depends on something that may have been collected.
-func (t *txn) checkDependencies(c *wire.Accept) *api.Error {
-	ok := (c.ReuseEpoch == 0 || c.ReuseEpoch >= t.meta.SnapshotHorizon) && t.treeUsable(c.Commit.Tree)
+// checkDependencies refuses a push that depends on something that may have been collected. The last commit's runs are held.
+func (t *txn) checkDependencies(c *wire.Accept, last *wire.Commit) *api.Error {
+	ok := (c.ReuseEpoch == 0 || c.ReuseEpoch >= t.meta.SnapshotHorizon) && t.treeUsable(runsNotIn(last.GetTree(), c.Commit.Tree))
 	for _, bundle := range c.Bundles {
 		ok = ok && !t.Collectable(bundle.Object)
 	}
@@ -245,7 +246,7 @@ func (t *txn) publish(seq uint64) {
 	if push.Replaces && !t.clearFor(push.Push) {
 		return // The leader will publish it in the next entry.
 	}
-	t.releaseTree(repo.Id, repo.Indexed.GetTree())
+	t.releaseTree(repo.Id, unshared(push.PushRow, push.Commit.Tree, repo.Indexed.GetTree()))
 	repo.Indexed = push.Commit
 	t.putRepo(repo)
 	t.settle(push)
@@ -253,9 +254,11 @@ func (t *txn) publish(seq uint64) {
 	t.update.Published = append(t.update.Published, seq)
 }
 
-func (t *txn) dropPending(repo uint32) {
-	for _, push := range t.pushes.byRepo[repo] {
-		t.releaseTree(repo, push.Commit.Tree)
+func (t *txn) dropPending(repo *wire.Repo) {
+	before := repo.Indexed.GetTree()
+	for _, push := range t.pushes.byRepo[repo.Id] {
+		t.releaseTree(repo.Id, unshared(push.PushRow, before, push.Commit.Tree))
+		before = push.Commit.Tree
 		t.settle(push)
 		if t.since(3) {
 			t.keepForLag(push) // Searches show the repository until its deletion is visible.

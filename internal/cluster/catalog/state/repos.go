@@ -136,7 +136,7 @@ func (t *txn) deleteRepo(name string, required *wire.Precondition) *api.Error {
 	if err := checkPrecondition(required, name, true, repo.Version); err != nil {
 		return err
 	}
-	t.dropPending(repo.Id)
+	t.dropPending(repo)
 	t.endDamage(repo.Id)
 	t.releaseTree(repo.Id, repo.Indexed.GetTree())
 	t.setWord(repo, 0)

@@ -99,6 +99,8 @@ type message interface {
 type rows struct {
 	from pebble.Reader
 	err  error
+	// known is nil except in a txn.
+	known map[string]knownRow
 }
 
 func (r *rows) check(err error) {
@@ -107,8 +109,20 @@ func (r *rows) check(err error) {
 	}
 }
 
-// bytes returns a row's value, and whether it exists.
+// bytes returns a row's value, which the caller must not change, and whether it exists.
 func (r *rows) bytes(k key) ([]byte, bool) {
+	if r.known == nil {
+		return r.read(k)
+	}
+	row, found := r.known[string(k)]
+	if !found {
+		row.value, row.exists = r.read(k)
+		r.known[string(k)] = row
+	}
+	return row.value, row.exists
+}
+
+func (r *rows) read(k key) ([]byte, bool) {
 	value, closer, err := r.from.Get(k)
 	if err != nil {
 		if !errors.Is(err, pebble.ErrNotFound) {

@@ -2,7 +2,6 @@ package state
 
 import (
 	"encoding/binary"
-	"math/bits"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -20,10 +19,11 @@ func encodeShards(shards *roaring.Bitmap) []byte {
 	if shards.IsEmpty() {
 		return nil
 	}
-	gaps, dense := []byte{asGaps}, make([]byte, 2+shards.Maximum()/8)
-	dense[0] = asBits
+	list := shards.ToArray()
+	gaps, dense := make([]byte, 1, 1+2*len(list)), make([]byte, 2+shards.Maximum()/8)
+	gaps[0], dense[0] = asGaps, asBits
 	var last uint32
-	for shard := range roaring.Values(shards) {
+	for _, shard := range list {
 		gaps, last = binary.AppendUvarint(gaps, uint64(shard-last)), shard
 		dense[1+shard/8] |= 1 << (shard % 8)
 	}
@@ -34,22 +34,22 @@ func encodeShards(shards *roaring.Bitmap) []byte {
 }
 
 func decodeShards(raw []byte) *roaring.Bitmap {
-	var shards []uint32
-	switch {
-	case len(raw) == 0:
-	case raw[0] == asBits:
+	if len(raw) == 0 {
+		return roaring.New()
+	}
+	if raw[0] == asBits {
+		words := make([]uint64, (len(raw)+7)/8)
 		for i, b := range raw[1:] {
-			for ; b != 0; b &= b - 1 {
-				shards = append(shards, uint32(8*i+bits.TrailingZeros8(b)))
-			}
+			words[i/8] |= uint64(b) << (i % 8 * 8)
 		}
-	default:
-		var shard uint32
-		for gap, n := binary.Uvarint(raw[1:]); n > 0; gap, n = binary.Uvarint(raw[1:]) {
-			shard += uint32(gap)
-			shards = append(shards, shard)
-			raw = raw[n:]
-		}
+		return roaring.FromDense(words, false)
+	}
+	shards := make([]uint32, 0, len(raw))
+	var shard uint32
+	for gap, n := binary.Uvarint(raw[1:]); n > 0; gap, n = binary.Uvarint(raw[1:]) {
+		shard += uint32(gap)
+		shards = append(shards, shard)
+		raw = raw[n:]
 	}
 	return roaring.BitmapOf(shards...)
 }

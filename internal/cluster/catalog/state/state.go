@@ -175,8 +175,7 @@ func (s *State) Apply(entry log.Entry, date func(stamp time.Time) time.Time) (ma
 		s.damaged.Store(true)
 		return nil, errors.Join(ErrDamaged, t.err)
 	}
-	// No sync: a lost tail is replayed from the log.
-	if err := t.writes.Commit(pebble.NoSync); err != nil {
+	if err := t.commit(s.db); err != nil {
 		s.damaged.Store(true)
 		return nil, errors.Join(ErrDamaged, err)
 	}

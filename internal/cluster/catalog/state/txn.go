@@ -22,7 +22,9 @@ type txn struct {
 	when      time.Time
 	update    *wire.Update
 	listEdits map[string][]listEdit
-	chores    uint32
+	// chores counts the entry's chores. queued holds those that are yet to be stored, by table.
+	chores uint32
+	queued map[byte][]byte
 	// serial counts the commands before the one that is running.
 	serial int
 	// before is the position and counters that the entry found.
@@ -36,12 +38,14 @@ func (t *txn) since(format uint32) bool { return t.batch.Format >= format }
 func (s *State) begin(entry log.Entry, batch *wire.Batch, at time.Time) *txn {
 	m := s.newest.Load().moment
 	before := m.meta
+	m.catchingUp = false
 	m.meta = proto.CloneOf(m.meta)
 	m.meta.Format, m.meta.Epoch, m.meta.Hash, m.meta.Leader = batch.Format, entry.Epoch, entry.Hash[:], batch.Leader
 	m.meta.ExportPins = batch.ExportPins
 	writes := s.db.NewIndexedBatch()
 	return &txn{
-		View:   View{moment: m, rows: rows{from: writes}},
+		View:   View{moment: m, rows: rows{from: writes, known: make(map[string]knownRow, usualRows)}},
+		queued: map[byte][]byte{},
 		before: before,
 		pushes: &s.pushes, floors: s.floors, writes: writes, batch: batch, when: at, listEdits: map[string][]listEdit{},
 		update: &wire.Update{
@@ -75,7 +79,9 @@ func (t *txn) run() map[string]*wire.Result {
 	}
 	t.place()
 	t.meta.Visible = max(t.meta.Visible, min(t.batch.Visible, t.meta.Epoch))
+	t.storeChores()
 	t.moveHorizons()
+	t.storeChores()
 
 	t.update.Visible, t.update.SnapshotHorizon, t.update.MapEpoch = t.meta.Visible, t.meta.SnapshotHorizon, t.meta.MapEpoch
 	if len(t.update.Access)+len(t.update.Published) > 0 {
@@ -144,16 +150,6 @@ func (t *txn) command(cmd *wire.Command, result *wire.Result) *api.Error {
 		return api.Errorf(api.CodeInvalidRequest, "Upgrade the catalogs first.", "unknown command")
 	}
 	return nil
-}
-
-func (t *txn) set(k key, value []byte) { t.check(t.writes.Set(k, value, nil)) }
-func (t *txn) delete(k key)            { t.check(t.writes.Delete(k, nil)) }
-func (t *txn) put(k key, m message)    { t.set(k, t.encode(m)) }
-
-func (t *txn) encode(m message) []byte {
-	value, err := m.MarshalVT()
-	t.check(err)
-	return value
 }
 
 // setVersion writes a versioned row. An empty value deletes it.

@@ -25,6 +25,15 @@ func (h *history) rowsOf(table byte) (rows int) {
 	return rows
 }
 
+func (h *history) choresOf(table byte) (chores int) {
+	h.view(func(v *View) {
+		for _, row := range v.under(in(table)) {
+			chores += v.workIn(table, row)
+		}
+	})
+	return chores
+}
+
 func (h *history) newObject(kind string) string {
 	return objstore.NewName("example", kind, h.Meta().Epoch)
 }
@@ -67,7 +76,7 @@ func TestACheckpointCostsOnlyWhatHasChanged(t *testing.T) {
 	h.commit(0, segment, h.newFile("manifest-0", 1))
 	for i := range 5 {
 		require.Less(t, h.commit(0, segment, h.newFile(fmt.Sprint("manifest-", i+1), 1)), 300)
-		require.Less(t, h.rowsOf(tableAtHorizon), 5, "only the manifest is released")
+		require.Less(t, h.choresOf(tableAtHorizon), 5, "only the manifest is released")
 		h.passHorizons()
 		require.False(t, slices.ContainsFunc(segment.Parts, h.collectable))
 	}

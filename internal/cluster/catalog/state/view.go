@@ -29,6 +29,7 @@ type moment struct {
 	// changes lists each repository row written after the epoch changesAfter, in order.
 	changes      []change
 	changesAfter uint64
+	catchingUp   bool
 }
 
 type change struct {

@@ -1,0 +1,104 @@
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+	"iter"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// A chore is work on one key that waits for a horizon. Nothing is deleted in any other way.
+// It is stored as its kind, and then the key.
+const (
+	choreDelete       = iota + 1
+	choreBury         // drop a versioned row, if it is still deleted
+	choreUnlist       // end one use of a reader list
+	choreRelease      // end one hold on an object
+	choreForgetDamage // drop a repository's damage, if it is still healed
+	choreSet          // write an empty row
+	// choreList begins a row of several chores, each after its length. An entry's chores
+	// share a row, since a row for each took as long to write and delete as the chores did.
+	choreList
+)
+
+// choreTables are the tables of chores, one for each horizon.
+var choreTables = []byte{tableAtHorizon, tableAtMembershipHorizon, tableAtFloor}
+
+var errBadChores = errors.New("a row of chores is cut off")
+
+// later queues a chore for when the horizon of that table reaches this epoch.
+func (t *txn) later(table, kind byte, k key) {
+	t.chores++
+	chore := key{kind}.raw(k)
+	if t.since(3) {
+		t.queued[table] = protowire.AppendBytes(t.queued[table], chore)
+	} else {
+		t.set(t.choresKey(table), chore)
+	}
+}
+
+func (t *txn) choresKey(table byte) key { return in(table).epoch(t.meta.Epoch).id(t.chores) }
+
+// storeChores writes the chores that were queued since it was last called.
+func (t *txn) storeChores() {
+	for _, table := range choreTables {
+		if len(t.queued[table]) > 0 {
+			t.set(t.choresKey(table), key{choreList}.raw(t.queued[table]))
+		}
+	}
+	clear(t.queued)
+}
+
+// choresIn yields the chores of a row.
+func (r *rows) choresIn(row []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		if row[0] != choreList {
+			yield(row)
+			return
+		}
+		for rest := row[1:]; len(rest) > 0; {
+			chore, size := protowire.ConsumeBytes(rest)
+			if len(chore) == 0 {
+				r.check(errBadChores)
+				return
+			}
+			if !yield(chore) {
+				return
+			}
+			rest = rest[size:]
+		}
+	}
+}
+
+// doChores does the chores of the epochs in (after, through].
+func (t *txn) doChores(table byte, after, through uint64) {
+	for k, row := range t.between(in(table).epoch(after+1), in(table).epoch(through+1)) {
+		t.delete(k)
+		for chore := range t.choresIn(row) {
+			t.doChore(chore[0], slices.Clone(chore[1:]), through)
+		}
+	}
+}
+
+func (t *txn) doChore(kind byte, target key, horizon uint64) {
+	switch kind {
+	case choreDelete:
+		t.delete(target)
+	case choreBury:
+		row, _ := t.bytes(target)
+		if len(row) == stampLen && binary.BigEndian.Uint64(row) <= horizon {
+			t.delete(target)
+			t.forgetOwner(target)
+		}
+	case choreUnlist:
+		t.unlist(target)
+	case choreRelease:
+		t.release(target)
+	case choreSet:
+		t.set(target, nil)
+	case choreForgetDamage:
+		t.forgetDamage(target, horizon)
+	}
+}
