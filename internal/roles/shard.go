@@ -60,7 +60,7 @@ func shardCommand() *cobra.Command {
 	flags.StringVar(&config.Self.Name, "name", "", "a `name` that no other shard process has")
 	flags.StringVar(&config.Self.Machine, "machine", "", "`name` of its machine: two replicas of a shard never share one")
 	flags.Float64Var(&config.Cores, "cores", 0, "its share of the machine's cores, if other shard processes run there (default all)")
-	flags.DurationVar(&config.CheckpointEvery, "checkpoint-every", defaultCheckpointEvery, "least time between the checkpoints of a shard; one that is large, or was merged since its last, waits up to 12 times as long")
+	flags.DurationVar(&config.CheckpointEvery, "checkpoint-every", defaultCheckpointEvery, "least time between the checkpoints of a shard; one that is large, or was merged since its last, waits up to 6 times as long")
 	flags.DurationVar(&config.ScrubEvery, "scrub-every", defaultScrubEvery, scrubEveryHelp)
 	addCacheFlag(flags, &cacheMiB)
 	markRequired(cmd, "name", "machine")

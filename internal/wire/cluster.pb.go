@@ -3011,7 +3011,9 @@ type PaceRequest struct {
 	// What it wants to write, if anything.
 	Bytes uint64 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// This is a new job, which would rather come back than queue.
-	Begins        bool `protobuf:"varint,3,opt,name=begins,proto3" json:"begins,omitempty"`
+	Begins bool `protobuf:"varint,3,opt,name=begins,proto3" json:"begins,omitempty"`
+	// How long ago that job was first refused.
+	WaitedMs      uint64 `protobuf:"varint,4,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3065,6 +3067,13 @@ func (x *PaceRequest) GetBegins() bool {
 		return x.Begins
 	}
 	return false
+}
+
+func (x *PaceRequest) GetWaitedMs() uint64 {
+	if x != nil {
+		return x.WaitedMs
+	}
+	return 0
 }
 
 type PaceResponse struct {
@@ -3578,11 +3587,12 @@ const file_cluster_proto_rawDesc = "" +
 	"reindexing\x18( \x01(\bR\n" +
 	"reindexing\x12%\n" +
 	"\x0eoutdated_bytes\x18) \x01(\x04R\routdatedBytes\x12%\n" +
-	"\x0eleader_version\x18< \x01(\tR\rleaderVersion\"X\n" +
+	"\x0eleader_version\x18< \x01(\tR\rleaderVersion\"u\n" +
 	"\vPaceRequest\x12\x1b\n" +
 	"\twrites_ms\x18\x01 \x03(\rR\bwritesMs\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +
-	"\x06begins\x18\x03 \x01(\bR\x06begins\"A\n" +
+	"\x06begins\x18\x03 \x01(\bR\x06begins\x12\x1b\n" +
+	"\twaited_ms\x18\x04 \x01(\x04R\bwaitedMs\"A\n" +
 	"\fPaceResponse\x12\x18\n" +
 	"\arefused\x18\x01 \x01(\bR\arefused\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\x04R\x06waitMs\"l\n" +

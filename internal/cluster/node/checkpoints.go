@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ import (
 // renewPause spaces a replica's attempts at a checkpoint that was asked for.
 const renewPause = time.Second
 
+var errUnpaid = errors.New("the checkpoint would upload far more than was pushed since the last")
+
 // occasion is why a checkpoint is taken.
 type occasion int
 
@@ -27,8 +30,8 @@ const (
 	asRepair
 )
 
-// checkpoint uploads the replica, unless the newest checkpoint is as new, it hasn't got past
-// a bad bundle that its checkpoint would then need, or an upload in turn wouldn't pay yet.
+// checkpoint uploads the replica, unless the newest checkpoint is as new, or it
+// hasn't got past a bad bundle that its checkpoint would then need.
 func (r *replica) checkpoint(why occasion) error {
 	if !r.proved.Load() {
 		return nil
@@ -58,9 +61,12 @@ func (r *replica) checkpoint(why occasion) error {
 	parent = checkpoint.Without(parent, kept.Renewal.GetBadFiles())
 	fresh := freshBytes(saved, parent)
 	if why == inTurn && !r.lastUpload.allowsNext(time.Now(), fresh, saved.Pushed) {
-		return nil
+		return errUnpaid
 	}
 	store, err := r.storeFor(ctx, why, fresh)
+	if why == inTurn && errors.Is(err, pacing.ErrBusy) && r.lastUpload.refused.IsZero() {
+		r.lastUpload.refused = time.Now()
+	}
 	if err != nil {
 		return err
 	}
@@ -92,7 +98,7 @@ func (r *replica) storeFor(ctx context.Context, why occasion, fresh int64) (objs
 	case why == asRepair:
 		return pacing.NewPaced(r.feed.Store, r.feed.Catalog.Pace), nil
 	}
-	return pacing.Begin(ctx, r.feed.Store, r.feed.Catalog.Pace, fresh)
+	return pacing.Begin(ctx, r.feed.Store, r.feed.Catalog.Pace, fresh, r.lastUpload.waited(time.Now()))
 }
 
 // upload stores a saved state, and fills in and submits commit. The caller has pinned begun.

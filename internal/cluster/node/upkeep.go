@@ -38,7 +38,7 @@ const (
 	freeBytes        = 1 << 20
 	// It waits for half to all of mostWaitedTurns at most, so that the log is trimmed and deleted
 	// content leaves the store. All shards merge at about the same time, and this spreads their uploads.
-	mostWaitedTurns = 12
+	mostWaitedTurns = 6
 )
 
 var upkeepFailures = promauto.NewCounterVec(prometheus.CounterOpts{
@@ -99,11 +99,11 @@ func (r *replica) keep() {
 	}
 }
 
-// attemptCheckpoint reports whether it was told to come back later.
+// attemptCheckpoint reports whether to come back soon, because the store is busy or the checkpoint doesn't pay yet.
 func (r *replica) attemptCheckpoint(why occasion) (busy bool) {
 	r.attempt("checkpoint", func() error {
 		err := r.checkpoint(why)
-		busy = errors.Is(err, pacing.ErrBusy)
+		busy = errors.Is(err, pacing.ErrBusy) || errors.Is(err, errUnpaid)
 		if busy {
 			return nil
 		}
@@ -125,6 +125,8 @@ type uploadMark struct {
 	pushed int64
 	// waitUntil is when the next one no longer has to pay.
 	waitUntil time.Time
+	// refused is when the next one first found the store busy, if it has.
+	refused time.Time
 }
 
 func newUploadMark(now time.Time, pushed int64, turn time.Duration) uploadMark {
@@ -135,6 +137,14 @@ func newUploadMark(now time.Time, pushed int64, turn time.Duration) uploadMark {
 // allowsNext reports whether it is time for a checkpoint that would upload fresh bytes.
 func (m uploadMark) allowsNext(now time.Time, fresh, pushed int64) bool {
 	return float64(fresh) <= freeBytes+uploadsPerPushed*float64(pushed-m.pushed) || now.After(m.waitUntil)
+}
+
+// waited returns how long the next checkpoint has waited for the store.
+func (m uploadMark) waited(now time.Time) time.Duration {
+	if m.refused.IsZero() {
+		return 0
+	}
+	return now.Sub(m.refused)
 }
 
 // uploadWatch counts the turns for which a shard's newest checkpoint has stayed the same.

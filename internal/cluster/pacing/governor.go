@@ -40,6 +40,7 @@ type Governor struct {
 	slow time.Duration
 	// busyUntil is when all that was granted has had its time.
 	busyUntil time.Time
+	seniority seniority
 
 	// These describe the period that began at reviewed.
 	reviewed           time.Time
@@ -79,7 +80,7 @@ func (g *Governor) Pace(now time.Time, req *wire.PaceRequest) *wire.PaceResponse
 	}
 	wait := max(0, g.busyUntil.Sub(now))
 	g.heldBack = g.heldBack || wait > 0
-	if req.Begins && wait > 0 {
+	if req.Begins && !g.seniority.admits(now, time.Duration(req.WaitedMs)*time.Millisecond, wait == 0) {
 		return &wire.PaceResponse{Refused: true}
 	}
 	g.busyUntil = now.Add(wait + time.Duration(float64(req.Bytes)/g.rate*float64(time.Second)))

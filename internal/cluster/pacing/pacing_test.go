@@ -2,6 +2,7 @@ package pacing
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -49,7 +50,7 @@ func simulate(t *testing.T, store *queueStore, during time.Duration) (uploadRate
 		for shard := range 200 {
 			all.Go(func() {
 				for wait.Sleep(ctx, 5*time.Second+time.Duration(shard)*25*time.Millisecond) {
-					paced, err := Begin(ctx, store, ask, 10*int64(len(part)))
+					paced, err := Begin(ctx, store, ask, 10*int64(len(part)), 0)
 					for i := 0; i < 10 && err == nil; i++ {
 						_, err = paced.Put(ctx, "c", "part", 1, part)
 						uploaded.Add(int64(len(part)))
@@ -96,4 +97,39 @@ func TestAStoreThatIsAlwaysSlowStillGetsItsUploads(t *testing.T) {
 	rate, _ := simulate(t, &queueStore{bytesPerSecond: 100 << 20, delay: 700 * time.Millisecond}, 30*time.Minute)
 	t.Logf("uploads of %.1f MiB/s", rate/(1<<20))
 	require.Greater(t, rate, 4.0*leastRate)
+}
+
+// Shards want five times what the store can take, and each that is refused comes back after about 30 s.
+func TestNoShardWaitsMuchLongerThanTheOthers(t *testing.T) {
+	const shards, checkpointBytes = 2000, 20 << 20
+	random, began := rand.New(rand.NewPCG(1, 1)), time.Unix(1e9, 0)
+	governor := new(Governor)
+	waitsSince := make([]int, shards)
+	var longest, total, uploads int
+	const tenths = 4 * 3600 * 10
+	due := map[int][]int{}
+	for shard := range shards {
+		first := random.IntN(3000)
+		waitsSince[shard], due[first] = first, append(due[first], shard)
+	}
+	for tenth := range tenths {
+		now := began.Add(time.Duration(tenth) * 100 * time.Millisecond)
+		for _, shard := range due[tenth] {
+			governor.rate = usualRate
+			waited := tenth - waitsSince[shard]
+			longest = max(longest, waited)
+			answer := governor.Pace(now, &wire.PaceRequest{Bytes: checkpointBytes, Begins: true, WaitedMs: uint64(100 * waited)})
+			next := tenth + 225 + random.IntN(150)
+			if !answer.Refused {
+				total, uploads = total+waited, uploads+1
+				next = tenth + 3000
+				waitsSince[shard] = next
+			}
+			due[next] = append(due[next], shard)
+		}
+		delete(due, tenth)
+	}
+	t.Logf("%d uploads, which waited %d s on average and %d s at most", uploads, total/uploads/10, longest/10)
+	require.Less(t, longest, 2*total/uploads)
+	require.Greater(t, uploads, tenths/10*usualRate/checkpointBytes*3/4, "the store isn't left idle")
 }

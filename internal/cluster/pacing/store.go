@@ -100,13 +100,14 @@ func NewPaced(store objstore.Store, ask Ask) *Paced {
 	return &Paced{Timed: NewTimed(store, ask), turn: semaphore.NewWeighted(1)}
 }
 
-// Begin is NewPaced for a job of about so many bytes that can wait. It returns ErrBusy if there is a queue.
-func Begin(ctx context.Context, store objstore.Store, ask Ask, bytes int64) (*Paced, error) {
+// Begin is NewPaced for a job of about so many bytes that can wait, and was first refused so long ago.
+// It returns ErrBusy if there is a queue, or another job has waited much longer.
+func Begin(ctx context.Context, store objstore.Store, ask Ask, bytes int64, waited time.Duration) (*Paced, error) {
 	// About as much as a job can send in a period. More would keep others waiting for nothing.
 	const mostAtFirst = 8 * grantBytes
 	p := NewPaced(store, ask)
 	p.granted = min(bytes, mostAtFirst)
-	answer, err := ask(ctx, &wire.PaceRequest{Bytes: uint64(p.granted), Begins: true})
+	answer, err := ask(ctx, &wire.PaceRequest{Bytes: uint64(p.granted), Begins: true, WaitedMs: uint64(waited.Milliseconds())})
 	if answer.GetRefused() {
 		return nil, ErrBusy
 	}
