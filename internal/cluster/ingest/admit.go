@@ -69,6 +69,7 @@ func acquire(ctx context.Context, budget *semaphore.Weighted, n int64, kind stri
 // pace slows a push while shards are behind with earlier ones, so that a burst delays acknowledgements rather than
 // piling up. It refuses nothing, since an acknowledgement needs no shard to be up.
 func (p *push) pace(ctx context.Context) error {
+	defer observe(inBacklog, time.Now())
 	excess := int(p.before.PendingRepos) - calmBacklog
 	if excess > 0 && !p.repeat {
 		wait.Sleep(ctx, min(longestDelay, time.Duration(excess)*delayPerRepo))

@@ -11,6 +11,9 @@ const (
 	// gateway to 25 groups a second, and to 7 if the store is as slow as Garage. Each is two objects to write and delete.
 	leastInterval = 40 * time.Millisecond
 	mostInterval  = 150 * time.Millisecond
+	// A group of under fullMembers waits twice as long on a slow store. So the same pushes make
+	// about as many objects through many gateways as through a few.
+	fullMembers = 16
 	// groupBytes closes a group early. By then a write's cost is in its bytes.
 	groupBytes = 8 << 20
 	// groupWrites bounds the groups being stored. A slow store then gets larger groups, not more requests.
@@ -82,10 +85,10 @@ func (g *grouper) add(p *part) *group {
 	joined := g.open
 	joined.parts, joined.bytes = append(joined.parts, p), joined.bytes+p.size()
 
-	wait := g.closed.Add(groupInterval(g.lastWrite)).Sub(now)
+	wait := g.closed.Add(groupInterval(g.lastWrite, len(joined.parts))).Sub(now)
 	if wait <= 0 || len(joined.parts) >= g.peak || joined.bytes >= groupBytes {
 		g.close(joined)
-	} else if len(joined.parts) == 1 {
+	} else if len(joined.parts) == 1 || len(joined.parts) == fullMembers {
 		time.AfterFunc(wait, func() {
 			g.mu.Lock()
 			defer g.mu.Unlock()
@@ -95,8 +98,12 @@ func (g *grouper) add(p *part) *group {
 	return joined
 }
 
-func groupInterval(write time.Duration) time.Duration {
-	return min(max(2*write, leastInterval), mostInterval)
+func groupInterval(write time.Duration, members int) time.Duration {
+	interval := min(2*write, mostInterval)
+	if members < fullMembers {
+		interval *= 2
+	}
+	return max(interval, leastInterval)
 }
 
 // close queues a group for storing. It takes more members while it waits, until it is full. The caller holds mu.

@@ -130,6 +130,7 @@ func (in *Ingester) land(ctx context.Context, sender Sender, body io.Reader, enc
 }
 
 func (in *Ingester) getRepo(ctx context.Context, name string) (*wire.GetRepoResponse, error) {
+	defer observe(inRepo, time.Now())
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	return in.cfg.Catalog.GetRepo(ctx, &wire.GetRepoRequest{Credentials: admin, Name: name})

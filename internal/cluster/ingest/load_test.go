@@ -53,6 +53,25 @@ func TestPeakTrafficMakesFewWrites(t *testing.T) {
 	}
 }
 
+func TestOneOfManyGatewaysMakesFewWritesToASlowStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.putTime = 100 * time.Millisecond
+		var pushes sync.WaitGroup
+		for i := range 450 { // An eleventh of the peak, for ten seconds.
+			pushes.Go(func() {
+				began := time.Now()
+				assert.Equal(t, "ok", c.push(repoNumber(i), inline("own", fmt.Sprint(i))))
+				assert.LessOrEqual(t, time.Since(began), c.putTime+2*mostInterval)
+			})
+			time.Sleep(22 * time.Millisecond)
+		}
+		pushes.Wait()
+		t.Log(len(c.Names()))
+		require.Less(t, 11*len(c.Names())/10, 100, "the cluster's writes a second")
+	})
+}
+
 func TestClientsThatWaitForTheirAnswerAreNotHeldBack(t *testing.T) {
 	for _, clients := range []int{1, 8} {
 		synctest.Test(t, func(t *testing.T) {

@@ -170,6 +170,7 @@ func (o *output) flush() error {
 
 // finish returns once everything is stored, and names it all in accept.
 func (o *output) finish(accept *wire.Accept) (err error) {
+	defer observe(inStore, time.Now())
 	o.grouped = o.open.size() > 0
 	if o.grouped {
 		if err := o.in.groups.join(o.ctx, o.seal()); err != nil {
@@ -197,6 +198,7 @@ func (o *output) finish(accept *wire.Accept) (err error) {
 
 // store writes the parts' bundles as one object and their runs as another, side by side.
 func (in *Ingester) store(ctx context.Context, parts []*part) error {
+	defer observe(inWrite, time.Now())
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout(parts))
 	defer cancel()
 	// The name's epoch must be one that every part's push read before the object was begun.

@@ -125,6 +125,7 @@ func (p *push) run(ctx context.Context, lines *lineReader) (*wire.Result, error)
 // submit sends a command unless the client has gone. The repository was read before this
 // check, so the command can't land on top of anything that the client did after leaving.
 func (p *push) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, error) {
+	defer observe(inAccept, time.Now())
 	if err := caller.Check(ctx); err != nil {
 		return nil, err
 	}
@@ -168,6 +169,7 @@ func (p *push) pin(ctx context.Context) {
 // resolve reads the body, gives every operation and new run to p.out, and
 // returns the new commit with the runs that it keeps of the old one.
 func (p *push) resolve(ctx context.Context, lines *lineReader) (*wire.Commit, error) {
+	defer observe(inResolve, time.Now())
 	first, err := lines.next()
 	if err != nil {
 		return nil, err

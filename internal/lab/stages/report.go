@@ -77,6 +77,9 @@ func writeWaits(table io.Writer, processes []process) {
 	}
 	row("a catalog: appending an entry", "spur_catalog_append_seconds", "")
 	row("a catalog: applying an entry", "spur_catalog_apply_seconds", "")
+	for _, stage := range []string{"repo", "backlog", "resolve", "store", "write", "accept"} {
+		row("a push: "+stage, "spur_push_stage_seconds", stage)
+	}
 	var first, hedges float64
 	for _, p := range processes {
 		first += p.rate("spur_fanout_calls_total", "first")

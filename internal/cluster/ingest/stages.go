@@ -1,0 +1,26 @@
+package ingest
+
+import (
+	"math"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	stageSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "spur_push_stage_seconds", Help: "The time that a push spent in each stage before it was acknowledged.",
+		Buckets: prometheus.ExponentialBuckets(0.001, math.Sqrt2, 28),
+	}, []string{"stage"})
+	// inRepo reads the repository from the catalog, and inBacklog waits while shards are behind.
+	inRepo, inBacklog = stageSeconds.WithLabelValues("repo"), stageSeconds.WithLabelValues("backlog")
+	// inResolve reads the body and compares it with the stored tree.
+	inResolve = stageSeconds.WithLabelValues("resolve")
+	// inStore waits for the push's group, and for that to be written. inWrite is the writing alone, once for each group.
+	inStore, inWrite = stageSeconds.WithLabelValues("store"), stageSeconds.WithLabelValues("write")
+	inAccept         = stageSeconds.WithLabelValues("accept")
+)
+
+// observe ends a stage.
+func observe(stage prometheus.Observer, began time.Time) { stage.Observe(time.Since(began).Seconds()) }
