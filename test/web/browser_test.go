@@ -95,18 +95,50 @@ func (b *tab) navigate(url string) {
 	b.expect("document.readyState", "complete")
 }
 
-// click looks for the element again if the page redraws it before it can be clicked.
+// reload asks the page too, for the same reason.
+func (b *tab) reload() {
+	b.t.Helper()
+	b.eval("window.beforeReload = true")
+	_, err := chromedp.Call(b.ctx, page.Reload, page.ReloadParams{})
+	require.NoError(b.t, err)
+	b.expect("!window.beforeReload && document.readyState", "complete")
+}
+
+// aim is a function that brings a selector's element into view, and returns its centre. It keeps the next click
+// from any other element. window.missed stays true until this one has had it.
+const aim = `((selector) => {
+	const element = document.querySelector(selector);
+	element.scrollIntoViewIfNeeded();
+	const box = element.getClientRects()[0];
+	window.aiming?.abort();
+	window.aiming = new AbortController();
+	window.missed = true;
+	addEventListener("click", (event) => {
+		aiming.abort();
+		window.missed = !event.target.closest(selector);
+		if (!missed) return;
+		event.preventDefault();
+		event.stopImmediatePropagation();
+	}, { capture: true, signal: aiming.signal });
+	return [box.x + box.width / 2, box.y + box.height / 2];
+})`
+
+// click uses the mouse. It aims again if the page has redrawn or moved the element before the button came up.
 func (b *tab) click(selector string) {
 	b.t.Helper()
-	ctx, cancel := context.WithTimeout(b.ctx, harness.Patience)
-	defer cancel()
-	for {
-		err := chromedp.Do(ctx, chromedp.Click(chromedp.CSS(selector)))
-		if err == nil || !strings.Contains(err.Error(), "Could not find node with given id") {
-			require.NoError(b.t, err, selector)
-			return
+	harness.Eventually(b.t, "a click on "+selector, func(context.Context) error {
+		centre, err := chromedp.Run(b.ctx, chromedp.Evaluate[[2]float64](fmt.Sprintf("%s(%q)", aim, selector)))
+		if err != nil {
+			return err
 		}
-	}
+		b.do(chromedp.MouseClickXY(centre[0], centre[1]))
+		// This fails if the click has led to another document.
+		missed, _ := chromedp.Run(b.ctx, chromedp.Evaluate[bool]("window.missed === true"))
+		if missed {
+			return errors.New("it didn't reach the element")
+		}
+		return nil
+	})
 }
 
 func (b *tab) press(keys string) { b.t.Helper(); b.do(chromedp.KeyEvent(keys)) }
@@ -121,7 +153,8 @@ func (b *tab) shortcut(key string) {
 
 func (b *tab) typeInto(selector, keys string) {
 	b.t.Helper()
-	b.do(chromedp.SendKeys(chromedp.CSS(selector), keys))
+	b.expect(fmt.Sprintf(`((field) => (field.focus(), field === document.activeElement))(document.querySelector(%q))`, selector), "true")
+	b.press(keys)
 }
 
 func (b *tab) eval(script string) string {

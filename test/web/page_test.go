@@ -128,7 +128,7 @@ func searchAndFilter(b *tab, _ *harness.Cluster) {
 	b.click(`.filters a[title="lang:Python"]`)
 	b.expectTexts(".result h2 .path", "tools/greet.py")
 	b.expect("q.value", "( greeting OR absent( ) lang:Python")
-	b.do(chromedp.Reload())
+	b.reload()
 	b.expectTexts(".result h2 .path", "tools/greet.py")
 	b.eval("history.back()")
 	b.expectCount(".result", 2)

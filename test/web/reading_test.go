@@ -40,11 +40,11 @@ func placeIsKept(b *tab, _ *harness.Cluster) {
 	b.eval(`document.querySelector(".result:nth-child(35)").scrollIntoView()`)
 	const offset = `Math.round(document.querySelector(".result:nth-child(35)")?.getBoundingClientRect().top / 4)`
 	place := b.eval(offset)
-	b.do(chromedp.Reload())
+	b.reload()
 	b.expect(offset, place)
 
 	broken.Store(true)
-	b.do(chromedp.Reload())
+	b.reload()
 	b.expectCount(".notice.error", 1)
 	broken.Store(false)
 	b.click(".notice.error button")
@@ -131,7 +131,7 @@ func choosingLines(b *tab, c *harness.Cluster) {
 	b.open("/file?repo=acme/secret&path=key.txt#L1-L2")
 	b.click(".notice a")
 	b.expectCount("#token", 1)
-	b.do(chromedp.Reload())
+	b.reload()
 	b.typeInto("#token", c.AdminToken+"\r")
 	b.expectTexts(".selected code", "classified")
 	b.expect("location.hash", "#L1-L2")
@@ -211,7 +211,7 @@ func longNames(b *tab, c *harness.Cluster) {
 	b.screenshot("phone-long-file")
 	b.click(".crumbs a")
 	b.expectTexts(".tree a", "src")
-	b.do(chromedp.Reload())
+	b.reload()
 	b.expect("q.value", "repo:"+longName+" ")
 }
 
@@ -241,9 +241,8 @@ func reloadReturnsToLines(b *tab, _ *harness.Cluster) {
 		row := fmt.Sprintf(`document.querySelector('[data-line="%s"]')`, line)
 		b.eval(row + ".scrollIntoView()")
 		place := b.eval("Math.round(" + row + ".getBoundingClientRect().top)")
-		b.eval("window.earlier = true")
-		b.do(chromedp.Reload())
-		b.expect("!window.earlier && Math.round("+row+"?.getBoundingClientRect().top)", place)
+		b.reload()
+		b.expect("Math.round("+row+"?.getBoundingClientRect().top)", place)
 	}
 	b.do(chromedp.EmulateViewport(1280, 300))
 	b.open(search("echo"))
@@ -284,7 +283,7 @@ func oldLinkMarksNothing(b *tab, c *harness.Cluster) {
 	b.screenshot("old-link")
 	b.click(`[data-line="302"] .number`)
 	b.expectCount(".notice", 0)
-	b.do(chromedp.Reload())
+	b.reload()
 	b.expectTexts(".selected code", "drifting")
 	b.expect(`new URLSearchParams(location.search).get("commit")`, "second")
 }

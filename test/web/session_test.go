@@ -5,7 +5,6 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
@@ -111,7 +110,7 @@ func tokenEnds(b *tab, c *harness.Cluster) {
 
 	b.open("/signin")
 	revoke(signInAndSearch(b, c))
-	b.do(chromedp.Reload())
+	b.reload()
 	b.expectSignedOut()
 }
 
@@ -171,7 +170,7 @@ func sessionUnknown(b *tab, c *harness.Cluster) {
 	})
 	signInAndSearch(b, c)
 	broken.Store(true)
-	b.do(chromedp.Reload())
+	b.reload()
 	b.expectTexts(".notice.error strong", "Spur is unavailable")
 	b.expectCount("#account a", 0)
 	broken.Store(false)

@@ -62,7 +62,7 @@ func totalsComeBack(b *tab, _ *harness.Cluster) {
 	b.expectCount(".result", 45)
 	refusals.Store(2)
 	b.eval(`document.querySelector("h1").remove()`)
-	b.do(chromedp.Reload())
+	b.reload()
 	b.expectSays("h1", total)
 }
 
