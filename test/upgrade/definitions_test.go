@@ -22,7 +22,7 @@ func TestEarlierReleasesFilesGainDefinitions(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := open(t, "testdata/v1.zip", lost)
-			awaitUpgrade(t, c)
+			awaitUpgradeOf(t, c, "testdata/v1.zip")
 			check(t, c)
 		})
 	}
@@ -30,18 +30,22 @@ func TestEarlierReleasesFilesGainDefinitions(t *testing.T) {
 
 // Its definitions are searched meanwhile, so symbol: is never refused.
 func TestTheLastReleasesFilesAreIndexedAgain(t *testing.T) {
-	for name, lost := range map[string][]string{"whole": nil, "only etcd and objects": caches} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := open(t, "testdata/v2-waiting.zip", lost)
-			harness.Eventually(t, "the upgrade to end", func(ctx context.Context) error {
-				_, err := c.Admin.Search(ctx, bySymbol)
-				require.NoError(t, err)
-				return upgraded(ctx, c)
+	for path, hasGlobal := range map[string]bool{"testdata/v2.zip": false, "testdata/v2-waiting.zip": true} {
+		for name, lost := range map[string][]string{"whole": nil, "only etcd and objects": caches} {
+			t.Run(filepath.Base(path)+"/"+name, func(t *testing.T) {
+				t.Parallel()
+				c := open(t, path, lost)
+				harness.Eventually(t, "the upgrade to end", func(ctx context.Context) error {
+					_, err := c.Admin.Search(ctx, bySymbol)
+					require.NoError(t, err)
+					return upgraded(t, c)
+				})
+				awaitUpgrade(t, c)
+				if hasGlobal {
+					requireGlobal(t, c)
+				}
 			})
-			awaitUpgrade(t, c)
-			requireGlobal(t, c)
-		})
+		}
 	}
 }
 
@@ -94,13 +98,12 @@ func TestSymbolIsRefusedUntilAnInterruptedUpgradeEnds(t *testing.T) {
 	c.Start()
 	c.Crash()
 	c.Start()
-	awaitUpgrade(t, c)
+	awaitUpgradeOf(t, c, "testdata/v1.zip")
 	check(t, c)
 }
 
-// awaitUpgrade searches until symbol: works. Till then it must be refused, or say that shards are missing.
-// It then waits for today's ranking.
-func awaitUpgrade(t *testing.T, c *harness.Cluster) {
+// awaitDefinition searches until symbol: works. Till then it must be refused, or say that shards are missing.
+func awaitDefinition(t *testing.T, c *harness.Cluster) {
 	harness.Eventually(t, "symbol: to work", func(ctx context.Context) error {
 		page, err := c.Admin.Search(ctx, bySymbol)
 		switch {
@@ -115,17 +118,32 @@ func awaitUpgrade(t *testing.T, c *harness.Cluster) {
 		require.True(t, page.Results[0].Lines[0].Definition)
 		return nil
 	})
-	harness.Eventually(t, "the upgrade to end", func(ctx context.Context) error { return upgraded(ctx, c) })
+}
+
+// awaitUpgradeOf is awaitUpgrade for a stored folder. One of version 1 gains symbol: and today's ranking at one instant.
+func awaitUpgradeOf(t *testing.T, c *harness.Cluster, path string) {
+	if strings.HasPrefix(filepath.Base(path), "v1") {
+		awaitDefinition(t, c)
+		require.NoError(t, upgraded(t, c))
+	}
+	awaitUpgrade(t, c)
+}
+
+// awaitUpgrade waits for symbol:, and then for today's ranking.
+func awaitUpgrade(t *testing.T, c *harness.Cluster) {
+	awaitDefinition(t, c)
+	harness.Eventually(t, "the upgrade to end", func(context.Context) error { return upgraded(t, c) })
 	page, err := c.Admin.Search(t.Context(), contract.Search{Query: "needle shared", TimeoutMS: 10_000})
 	require.NoError(t, err)
 	require.NotEmpty(t, page.Results)
 	require.True(t, page.Results[0].Lines[0].Definition, "the joined name")
 }
 
-func upgraded(ctx context.Context, c *harness.Cluster) error {
-	status, err := c.Admin.Status(ctx)
-	if err == nil && status.Reindexing {
+func upgraded(t *testing.T, c *harness.Cluster) error {
+	status, err := c.Admin.Status(t.Context())
+	require.NoError(t, err)
+	if status.Reindexing {
 		return errors.New("replicas are still indexing")
 	}
-	return err
+	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"flag"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/internal/sync/pushtest"
 	"github.com/spur-search/spur/test/harness"
@@ -85,14 +87,14 @@ func TestEarlierReleasesBackupIsRestored(t *testing.T) {
 }
 
 func TestEarlierReleasesSyncGoesOn(t *testing.T) {
-	root, state := t.TempDir(), t.TempDir()
+	root, data := t.TempDir(), t.TempDir()
 	kept := pushtest.Init(t, filepath.Join(root, "kept"))
 	kept.Commit(pushtest.Files{"a.txt": "synced 1\n"})
 	leaves := pushtest.Init(t, filepath.Join(root, "leaves"))
 	leaves.Commit(pushtest.Files{"b.txt": "synced 1\n"})
 	var c *harness.Cluster
 	sync := func() {
-		out := harness.Run(t, c.AdminToken, "sync", "--once", "--public", "--server", c.URL, "--data", state, root)
+		out := harness.Run(t, c.AdminToken, "sync", "--once", "--public", "--server", c.URL, "--data", data, root)
 		require.Zero(t, out.ExitCode, out.Stderr)
 	}
 	var before []string
@@ -118,7 +120,7 @@ func TestEarlierReleaseLeavesUpgradedDataAlone(t *testing.T) {
 			t.Run(filepath.Base(path)+"/"+name, func(t *testing.T) {
 				earlier(t, func() {})
 				c := open(t, path, nil)
-				awaitUpgrade(t, c)
+				awaitUpgradeOf(t, c, path)
 				require.NoError(t, c.Stop(syscall.SIGTERM))
 				wipe(t, c, lost)
 				objects := harness.Files(filepath.Join(c.Dir, "objects"))
@@ -131,7 +133,7 @@ func TestEarlierReleaseLeavesUpgradedDataAlone(t *testing.T) {
 				require.Equal(t, objects, harness.Files(filepath.Join(c.Dir, "objects")))
 				log, err := os.ReadFile(filepath.Join(c.Dir, "logs", "catalog-0.log"))
 				require.NoError(t, err)
-				require.Regexp(t, `has format \d+: upgrade this catalog|the log no longer holds the next entry`, string(log))
+				require.Regexp(t, fmt.Sprintf("has format %d: upgrade this catalog|the log no longer holds the next entry", state.Format), string(log))
 
 				if lost != nil {
 					// Today's release may discard the caches that the earlier one began to build.

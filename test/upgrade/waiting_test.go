@@ -92,7 +92,7 @@ func TestUpgradeSurvivesKills(t *testing.T) {
 				c := unpack(t, path, lost)
 				killRepeatedly(c)
 				c.Start()
-				awaitUpgrade(t, c)
+				awaitUpgradeOf(t, c, path)
 				check(t, c)
 			})
 		}
@@ -114,11 +114,11 @@ func TestCachesWipedJustAfterTheUpgradeAreRebuilt(t *testing.T) {
 			t.Run(filepath.Base(path)+"/"+name, func(t *testing.T) {
 				t.Parallel()
 				c := open(t, path, nil)
-				awaitUpgrade(t, c)
+				awaitUpgradeOf(t, c, path)
 				c.Crash()
 				wipe(t, c, lost)
 				c.Start()
-				awaitUpgrade(t, c)
+				awaitUpgradeOf(t, c, path)
 				check(t, c)
 			})
 		}

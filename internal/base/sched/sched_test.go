@@ -97,8 +97,9 @@ func TestAllOtherWorkGivesWayToABriefRequestWithinAStep(t *testing.T) {
 			})
 			for range 100 {
 				time.Sleep(3*time.Millisecond + step/2)
-				before := steps.Load()
+				before, arrived := steps.Load(), time.Now()
 				turn := s.Begin(t.Context(), search)
+				require.Zero(t, time.Since(arrived), "a brief request doesn't wait")
 				time.Sleep(4 * time.Millisecond)
 				require.LessOrEqual(t, steps.Load()-before, int32(1))
 				turn.End()

@@ -173,11 +173,9 @@ func TestAFloodOfManyCallersSharesOneWindow(t *testing.T) {
 		}
 		require.Len(t, places, leastWindow)
 
-		for _, ticket := range places {
-			ticket.Leave()
-		}
 		time.Sleep(3 * time.Second)
-		require.False(t, isBehind(t, q, crowd(99)), "the overload is over")
+		require.False(t, isBehind(t, q, crowd(1999)), "the overload is over, though the window is still full")
+		require.False(t, isBehind(t, q, crowd(99)), "and so it is for one who was held back")
 	})
 }
 

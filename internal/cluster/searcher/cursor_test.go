@@ -22,11 +22,13 @@ func TestACutOrMistypedCursorIsRefused(t *testing.T) {
 		return err
 	}
 	require.NoError(t, parse(cursor))
-	position := j.position(make([]byte, wire.KeyLen))
-	position.Classes = 0
-	earlier, err := formatCursor(position)
-	require.NoError(t, err)
-	require.True(t, api.HasCode(parse(earlier), api.CodeSnapshotExpired), "an earlier release's keys are in another order")
+	for _, keyLen := range []int{21, wire.KeyLen} { // The first release's keys were shorter.
+		position := j.position(make([]byte, keyLen))
+		position.Classes = 0
+		earlier, err := formatCursor(position)
+		require.NoError(t, err)
+		require.True(t, api.HasCode(parse(earlier), api.CodeSnapshotExpired), "an earlier release's keys are in another order")
+	}
 	for i := 1; i < len(cursor); i++ {
 		require.True(t, api.HasCode(parse(cursor[:i]), api.CodeInvalidRequest), "cut at %d", i)
 		other := "A"
