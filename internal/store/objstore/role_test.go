@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -76,10 +75,18 @@ func TestOldKeysServeWhileRenewalsFail(t *testing.T) {
 		}
 	})
 	put(t, store, "c", []byte("content"))
-	for !strings.Contains(last.Load().Header.Get("Authorization"), "Credential=key4/") {
-		require.Contains(t, last.Load().Header.Get("Authorization"), "Credential=key1/")
+	renew := func() {
 		objstore.MakeRenewalDue(store)
 		put(t, store, "c", []byte("content"))
 		objstore.AwaitRenewal(store)
 	}
+	for range 2 {
+		renew()
+		require.Contains(t, last.Load().Header.Get("Authorization"), "Credential=key1/")
+	}
+	// The call that starts a renewal is signed with the old keys or the new, whichever it finds.
+	renew()
+	require.Regexp(t, "Credential=key[14]/", last.Load().Header.Get("Authorization"))
+	put(t, store, "c", []byte("content"))
+	require.Contains(t, last.Load().Header.Get("Authorization"), "Credential=key4/")
 }
