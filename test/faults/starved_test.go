@@ -33,17 +33,24 @@ func TestAccessChangesWhileShardsAreStarved(t *testing.T) {
 		undo := tr.starve(tr.Members(harness.Shard)...)
 		// This widens the moment between a change's being logged and its being visible.
 		tr.Delay(tr.Members(harness.Shard)[0].Name, 50*time.Millisecond)
-		tr.push(spread(fmt.Sprint("late/r", round), "late", 50))
+		late := spread(fmt.Sprint("late/r", round), "late", 50)
+		tr.push(late)
 		// The first round has no other fault, so that its clients get through all of their steps.
 		if round > 0 {
 			tr.stumble(random, *starvedLag)
 		}
 		tr.Await("the pushes to lag", func(ctx context.Context) error {
-			repo, err := tr.admin.Repo(ctx, fmt.Sprint("late/r", round), "")
-			if err == nil && repo.LagSeconds < starvedLag.Seconds() {
-				err = fmt.Errorf("they lag by %.0f s", repo.LagSeconds)
+			repo, err := tr.admin.Repo(ctx, late.Repo, "")
+			if err != nil || repo.LagSeconds >= starvedLag.Seconds() {
+				return err
 			}
-			return err
+			// While a fault keeps the shards or their only feeder away, they count as missing, and no push waits for them.
+			if round > 0 && repo.Indexed == late.Commit {
+				tr.note("the push didn't wait, so make another")
+				late.Repo += "-again"
+				tr.push(late)
+			}
+			return fmt.Errorf("they lag by %.0f s", repo.LagSeconds)
 		})
 		tr.note("undo")
 		undo()
