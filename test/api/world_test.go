@@ -120,9 +120,7 @@ func (w *world) next(repo string, changes ...contract.File) contract.Push {
 // send pushes, and returns the commit once it is searchable.
 func (w *world) send(push contract.Push) string {
 	w.Helper()
-	ack, err := w.admin.Push(w.Context(), push)
-	require.NoError(w, err)
-	require.Equal(w, &contract.Ack{Repo: push.Repo, Commit: push.Commit, Searchable: true}, ack)
+	harness.PushSearchable(w, w.admin, push)
 	w.heads[strings.TrimPrefix(push.Repo, w.owner+"/")] = push.Commit
 	return push.Commit
 }

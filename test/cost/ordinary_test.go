@@ -21,9 +21,7 @@ import (
 func upWith(t *testing.T, files []contract.File) *client.Client {
 	c := harness.Up(t, "--shards", "2", "--nodes", "1", "--replicas", "1")
 	require.NoError(t, c.Admin.PutRepo(t.Context(), "o/r", contract.Settings{Public: true}))
-	ack, err := c.Admin.Push(t.Context(), contract.Push{Repo: "o/r", Commit: "1", Full: true, Wait: true, Files: files})
-	require.NoError(t, err)
-	require.True(t, ack.Searchable)
+	harness.PushSearchable(t, c.Admin, contract.Push{Repo: "o/r", Commit: "1", Full: true, Files: files})
 	admin, err := client.New(client.Config{Server: c.URL, Token: c.AdminToken})
 	require.NoError(t, err)
 	return admin

@@ -152,3 +152,25 @@ func AwaitSettled(t testing.TB, admin *contract.Client) (status *contract.Status
 	})
 	return status
 }
+
+// PushSearchable pushes, and returns once the commit is searchable. The gateway waits a minute for that,
+// in which a busy machine may not index a large push.
+func PushSearchable(t testing.TB, admin *contract.Client, push contract.Push) {
+	t.Helper()
+	push.Wait = true
+	began := time.Now()
+	ack, err := admin.Push(t.Context(), push)
+	require.NoError(t, err)
+	require.Equal(t, []string{push.Repo, push.Commit}, []string{ack.Repo, ack.Commit})
+	if ack.Searchable {
+		return
+	}
+	require.Greater(t, time.Since(began), 59*time.Second, "the gateway gave up waiting early")
+	Eventually(t, push.Repo+" to be indexed", func(ctx context.Context) error {
+		repo, err := admin.Repo(ctx, push.Repo, "")
+		if err == nil && repo.Indexed != push.Commit {
+			return fmt.Errorf("it is %+v", *repo)
+		}
+		return err
+	})
+}

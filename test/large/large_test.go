@@ -17,9 +17,7 @@ func push(t *testing.T, admin *contract.Client, files ...contract.File) {
 	t.Helper()
 	const repo = "o/a"
 	require.NoError(t, admin.PutRepo(t.Context(), repo, contract.Settings{Public: true}))
-	ack, err := admin.Push(t.Context(), contract.Push{Repo: repo, Commit: "1", Full: true, Wait: true, Files: files})
-	require.NoError(t, err)
-	require.True(t, ack.Searchable)
+	harness.PushSearchable(t, admin, contract.Push{Repo: repo, Commit: "1", Full: true, Files: files})
 }
 
 // The requests are fewer and the files smaller than the scenario's, and so is the growth that is allowed.
