@@ -3,6 +3,7 @@ package scan
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/segment"
@@ -81,10 +82,24 @@ func (s *sampledCensus) add(at locations.Ref) {
 	}
 }
 
-// takeCensus counts nothing unless the query needs a repo:, an org: or a path:.
+// choosesFiles reports whether e needs a repo:, an org: or a path: that is under no NOT, so that lists give its scope.
+func (r *request) choosesFiles(e *query.Expr) bool {
+	switch e.Op {
+	case query.Leaf:
+		kind := r.Terms[e.Term].Kind
+		return kind.NamesRepos() || kind == query.Path
+	case query.And:
+		return slices.ContainsFunc(e.Kids, r.choosesFiles)
+	case query.Or:
+		return !slices.ContainsFunc(e.Kids, func(kid *query.Expr) bool { return !r.choosesFiles(kid) })
+	default:
+		return false
+	}
+}
+
+// takeCensus counts nothing unless the query chooses its files.
 func (r *request) takeCensus() (c census) {
-	choosesFiles := func(term int) bool { return r.Terms[term].Kind.NamesRepos() || r.Terms[term].Kind == query.Path }
-	if !r.Requires(choosesFiles) {
+	if !r.choosesFiles(r.Root) {
 		return c
 	}
 	var sample sampledCensus
@@ -104,9 +119,6 @@ func (r *request) takeCensus() (c census) {
 func (r *request) sampleRun(run int, sample *sampledCensus) {
 	in, newer := r.reading.Stack[run], r.reading.Stack[run+1:]
 	positions := r.inQualifiers(in)
-	if positions == nil {
-		return
-	}
 	for position := positions.Seek(0); position != segment.End && r.spend(costOfTest); position = positions.Seek(position) {
 		at := in.At(position)
 		if leadingZeros(at) < sample.zeros {

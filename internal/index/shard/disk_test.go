@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -209,10 +210,12 @@ func TestEachReadThatFailsOrLiesIsNoticedAndLeavesNoTrace(t *testing.T) {
 	h.lastRepo = 2
 	require.NoError(t, s.Close())
 
-	for name, harm := range map[string]func([]byte) error{
+	harms := map[string]func([]byte) error{
 		"fails": func([]byte) error { return syscall.EIO },
 		"lies":  func(data []byte) error { data[h.IntN(len(data))] ^= 1 << h.IntN(8); return nil },
-	} {
+	}
+	for _, name := range slices.Sorted(maps.Keys(harms)) {
+		harm := harms[name]
 		for bad := 1; ; bad++ {
 			fs, reads := start.Crash(h.Rand, 0), 0
 			fs.AfterRead = func(data []byte) error {

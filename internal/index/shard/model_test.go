@@ -273,9 +273,18 @@ func (q *modelQuery) obstacles(run scan.Run) (found query.Obstacles) {
 	return (found | q.obstaclesByShare(run)) & q.Obstacles()
 }
 
+// choosesFiles reports whether a term is a repo:, an org: or a path: that is under no NOT.
+func (q *modelQuery) choosesFiles(term int) bool {
+	var isPlainlyIn func(e *query.Expr) bool
+	isPlainlyIn = func(e *query.Expr) bool {
+		return e.Op == query.Leaf && e.Term == term || e.Op != query.Not && slices.ContainsFunc(e.Kids, isPlainlyIn)
+	}
+	return isPlainlyIn(q.Root) && (q.Terms[term].Kind.NamesRepos() || q.Terms[term].Kind == query.Path)
+}
+
 // obstaclesByShare are those that need a chosen scope, of which they are a good part.
 func (q *modelQuery) obstaclesByShare(run scan.Run) (found query.Obstacles) {
-	if !q.Requires(func(term int) bool { return q.Terms[term].Kind.NamesRepos() || q.Terms[term].Kind == query.Path }) {
+	if !q.Requires(q.choosesFiles) {
 		return 0
 	}
 	var files, binaries, sources, undefined int

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/scan"
+	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -40,5 +41,19 @@ func BenchmarkEmptySearch(b *testing.B) {
 				}
 			})
 		}
+	}
+}
+
+func TestAScopeThatOnlyTwoNOTsChooseBlamesNoBinaryFile(t *testing.T) {
+	w := newWorld(t, 1)
+	w.push(1, map[string]string{"a.go": "a\x00binary"})
+	for source, want := range map[string]query.Obstacles{
+		"alpha path:*.go":                     query.BinarySources,
+		"alpha NOT ( NOT path:*.go )":         0,
+		"alpha lang:go NOT ( NOT path:*.go )": 0,
+	} {
+		req := all(w.now(source))
+		w.check(req, admin)
+		require.EqualValues(t, want, w.search(req, admin).Obstacles, source)
 	}
 }

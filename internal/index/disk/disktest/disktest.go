@@ -32,8 +32,12 @@ func (f *FS) Disk(cachePages int64) *disk.Disk {
 
 // Crash returns what a power cut could leave now: all that was synced, and about keptPercent of
 // the names and blocks that weren't. f goes on unchanged.
+//
+// Which are kept depends on a map's order too, and so does the number of draws. The caller's source
+// gives only one, so that the rest of its test is the same each time.
 func (f *FS) Crash(random *rand.Rand, keptPercent int) *FS {
-	return &FS{mem: f.mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: random})}
+	own := rand.New(rand.NewPCG(random.Uint64(), 0))
+	return &FS{mem: f.mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: own})}
 }
 
 func (f *FS) change(step func() error) error {
