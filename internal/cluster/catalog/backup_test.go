@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -18,14 +19,21 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// checkpointShard commits a checkpoint of shard 0 that is one new object, and returns its name.
-func (c *cluster) checkpointShard(parent string) string {
-	begin, data := c.begin(admin, 0), []byte("after "+parent)
-	name, err := c.store.Put(c.t.Context(), begin.Cluster.Id, checkpoint.Kind, begin.Head, data)
+// storeFile uploads a file for a checkpoint, as one object.
+func (c *cluster) storeFile(name, text string) *wire.CheckpointFile {
+	begin := c.begin(admin, 0)
+	part, err := c.store.Put(c.t.Context(), begin.Cluster.Id, checkpoint.Kind, begin.Head, []byte(text))
 	require.NoError(c.t, err)
-	sum := sha256.Sum256(data)
-	file := &wire.CheckpointFile{Name: "file", Size: uint64(len(data)), Checksum: sum[:], Parts: []string{name}}
-	commit := &wire.CommitCheckpoint{Shard: new(uint32(0)), Checkpoint: &wire.Checkpoint{Id: name, Parent: parent, Epoch: begin.Head, Files: []*wire.CheckpointFile{file}}}
+	sum := sha256.Sum256([]byte(text))
+	return &wire.CheckpointFile{Name: name, Size: uint64(len(text)), Checksum: sum[:], Parts: []string{part}}
+}
+
+// checkpointShard commits a checkpoint of shard 0 that is one new object and any kept files, and returns that object's name.
+func (c *cluster) checkpointShard(parent string, kept ...*wire.CheckpointFile) string {
+	begin, file := c.begin(admin, 0), c.storeFile("file", "after "+parent)
+	name := file.ID()
+	files := append([]*wire.CheckpointFile{file}, kept...)
+	commit := &wire.CommitCheckpoint{Shard: new(uint32(0)), Checkpoint: &wire.Checkpoint{Id: name, Parent: parent, Epoch: begin.Head, Files: files}}
 	c.submit(&wire.Command{Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: commit}})
 	return name
 }
@@ -74,6 +82,29 @@ func TestABackupThatTheCollectorOvertakesMovesOn(t *testing.T) {
 		require.NoError(t, err)
 		require.Contains(t, backup.Names(), last)
 		requireWhole(t, backup)
+	})
+}
+
+// A busy shard takes checkpoints faster than a large backup makes its passes, and each lists the files that haven't changed.
+func TestABackupGivesUpOnALostFileThatEveryNewCheckpointKeeps(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		lost := c.storeFile("segment", "old text")
+		newest, passes := c.checkpointShard("", lost), 0
+		busy := hookedStore{c.store, func(name string) error {
+			if name != lost.ID() {
+				return nil
+			}
+			passes++
+			if passes > 2 {
+				return errors.New("the backup goes on and on")
+			}
+			newest = c.checkpointShard(newest, lost)
+			return objstore.ErrNotFound
+		}}
+		_, err := recovery.Backup(t.Context(), recovery.BackupConfig{From: busy, To: memstore.New(), Work: t.TempDir()})
+		require.ErrorContains(t, err, "the store lacks")
+		require.ErrorContains(t, recovery.ReportDamage(t.Context(), c.store, err), "The cluster has been told")
 	})
 }
 

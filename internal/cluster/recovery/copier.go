@@ -48,6 +48,8 @@ type copier struct {
 	verifying bool
 	// lacked holds what the source has lacked for any state so far.
 	lacked map[string]error
+	// lackedFiles holds the ids of the checkpoints' files among that.
+	lackedFiles map[string]bool
 	// shardOf holds the shard of each checkpoint, by its name in lacking.
 	shardOf map[string]uint32
 
@@ -57,7 +59,7 @@ type copier struct {
 }
 
 func newCopier(config BackupConfig) *copier {
-	return &copier{BackupConfig: config, verifying: config.Verify, lacked: map[string]error{}, shardOf: map[string]uint32{}}
+	return &copier{BackupConfig: config, verifying: config.Verify, lacked: map[string]error{}, lackedFiles: map[string]bool{}, shardOf: map[string]uint32{}}
 }
 
 func (c *copier) result() *BackupResult {
@@ -115,15 +117,22 @@ func (c *copier) copyAll(ctx context.Context, h *history) (own *wire.Checkpoint,
 }
 
 // judgeLacking gives up on a missing object once two successive states have both needed it.
-// Garbage collection can't explain such an absence.
+// Garbage collection can't explain such an absence. A busy shard has another checkpoint
+// in each state, so there it is the files that are compared.
 func (c *copier) judgeLacking() error {
 	for _, what := range slices.Sorted(maps.Keys(c.lacking)) {
-		if c.lacked[what] != nil {
+		lackedBefore := slices.ContainsFunc(badFiles(c.lacking[what]), func(id string) bool { return c.lackedFiles[id] })
+		if lackedBefore || c.lacked[what] != nil {
 			cause := fmt.Errorf("the store lacks %d things that the cluster needs, so the backup stays as it was. One is %w", len(c.lacking), c.lacking[what])
 			return &damageError{error: cause, cluster: c.cluster, suspects: c.suspects()}
 		}
 	}
 	maps.Copy(c.lacked, c.lacking)
+	for _, err := range c.lacking {
+		for _, id := range badFiles(err) {
+			c.lackedFiles[id] = true
+		}
+	}
 	return errMoveOn
 }
 
@@ -286,6 +295,26 @@ func (c *copier) put(ctx context.Context, name string, data []byte) error {
 	return c.To.PutAs(ctx, name, data)
 }
 
+// checkpointDamage says that none of a folder's checkpoints is whole.
+type checkpointDamage struct {
+	cause error
+	// files holds the ids of those that the newest lacks.
+	files []string
+}
+
+func (d *checkpointDamage) Error() string { return d.cause.Error() }
+
+func (d *checkpointDamage) Unwrap() error { return d.cause }
+
+// badFiles returns the files that an error of copyCheckpoints blames, and none for any other error.
+func badFiles(err error) []string {
+	damage, ok := errors.AsType[*checkpointDamage](err)
+	if !ok {
+		return nil
+	}
+	return damage.files
+}
+
 // copyCheckpoints copies all that is good of one folder's checkpoints. One of them whole is enough.
 func (c *copier) copyCheckpoints(ctx context.Context, kept []*wire.Checkpoint) error {
 	outcomes := map[string]error{}
@@ -309,7 +338,13 @@ func (c *copier) copyCheckpoints(ctx context.Context, kept []*wire.Checkpoint) e
 	if whole {
 		return nil
 	}
-	return damage
+	var files []string
+	for _, file := range kept[0].Files {
+		if outcomes[file.ID()] != nil {
+			files = append(files, file.ID())
+		}
+	}
+	return &checkpointDamage{cause: damage, files: files}
 }
 
 // copyFile relies on EachPart: a file whose last part is in the target was checked whole.
