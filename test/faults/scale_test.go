@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -62,11 +63,19 @@ func TestWeakRegexes(t *testing.T) {
 	})
 
 	greedy := tr.signIn("greedy")
-	page, err := greedy.Search(t.Context(), contract.Search{Query: weak})
-	refusal, ok := errors.AsType[*contract.Refusal](err)
-	require.True(t, ok, "350 MB of candidates give %v, %+v", err, page)
-	require.Equal(t, "too_broad", refusal.Code)
-	require.Contains(t, refusal.Hint, "repo:")
+	tr.Await("the cluster to have the time to judge a query", func(ctx context.Context) error {
+		began := time.Now()
+		page, err := greedy.Search(ctx, contract.Search{Query: weak})
+		// A machine that is busy with other tests can use up half of the default timeout, and Spur then says to try again.
+		if contract.StatusOf(err) == http.StatusTooManyRequests && time.Since(began) >= time.Second/2 {
+			return err
+		}
+		refusal, ok := errors.AsType[*contract.Refusal](err)
+		require.True(t, ok, "350 MB of candidates give %v, %+v", err, page)
+		require.Equal(t, "too_broad", refusal.Code)
+		require.Contains(t, refusal.Hint, "repo:")
+		return nil
+	})
 	// What the hint offers works.
 	tr.finds(weak+" repo:bulk/r3", 1)
 
