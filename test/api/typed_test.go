@@ -14,6 +14,7 @@ import (
 func TestWhatPeopleMeant(t *testing.T) {
 	inWorlds(t, map[string]func(*world){
 		"words find their joined name, then the phrase": wordsAndPhrase,
+		"a sentence's plain words are no names":         wordsOfASentence,
 		"a type goes before its aliases":                majorKindsFirst,
 		"qualified names":                               qualifiedNames,
 		"pasted frames lead to their functions":         framesLeadToFunctions,
@@ -40,6 +41,18 @@ func wordsAndPhrase(w *world) {
 	line := w.search("skip list repo:@/r").Results[1].Lines[0]
 	require.True(w, line.Definition)
 	require.Equal(w, [][2]int{{6, 10}, {11, 15}}, line.Ranges)
+}
+
+func wordsOfASentence(w *world) {
+	const definitions = "func open() {}\nfunc file() {}\nfunc could() {}\n"
+	w.push("r", files{
+		"test/a.go": definitions + "// Could not open the file\n",
+		"test/b.go": "// the file, could not\nfunc open() {}\nfunc read_all() {}\n",
+		"c.go":      "// the file, could not: open, read_all\n",
+	})
+	require.Equal(w, []int{4}, w.lineNumbers(contract.Search{Query: "Could not open the file repo:@/r", MaxLines: 1}))
+	require.Equal(w, []string{"r/test/a.go", "r/c.go", "r/test/b.go"}, w.inOrder("could not open the file repo:@/r", 1))
+	require.Equal(w, []string{"r/test/b.go", "r/c.go"}, w.inOrder("could not read_all the file repo:@/r", 1))
 }
 
 func majorKindsFirst(w *world) {

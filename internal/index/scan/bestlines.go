@@ -15,15 +15,34 @@ import (
 // index says which later blocks may hold a better line than the worst so far, and only those are read.
 // Where a pattern spans lines, only definitions count.
 
-// lineChoice is the state of that for one file.
+// lineBuffers are the part of a request's buffers that serves this.
+type lineBuffers struct {
+	bestLines   rank.BestLines
+	lineNumbers []uint32
+	// scoredTerms are those that may match in the text being scored, longest first.
+	scoredTerms []int
+	lineScores  []rank.LineScore
+	linesText   []byte
+
+	sieve          match.Sieve
+	matchersToSift []*match.Matcher
+	sifted         []match.Line
+
+	// bestScores are the blockBounds, by block of the file.
+	bestScores []rank.LineScore
+}
+
+// lineChoice is the state of the choice for one file.
 type lineChoice struct {
 	*file
 	grammar symbols.Grammar
 	// after is the last line that has been scored.
 	after uint32
-	// terms are those that may match in the text being scored, longest first.
-	terms []int
+	blockBounds
 }
+
+// siftedPerNanosecond is the bytes that a sieve takes for one term.
+const siftedPerNanosecond = 8
 
 // keepBestLines replaces the lines that have been collected with the best of the file, if it has over maxLines.
 // resumed says that earlier pieces have given some. Each piece chooses again, and so chooses the same.
@@ -33,8 +52,7 @@ func (f *file) keepBestLines(maxLines int, resumed, whole bool, grammar symbols.
 	if maxLines == 0 || !first.More && !resumed || whole && isCut {
 		return
 	}
-	var terms [8]int
-	c := lineChoice{file: f, grammar: grammar, terms: terms[:0]}
+	c := lineChoice{file: f, grammar: grammar}
 	knowsFirst := !isCut && (f.spansLines || !slices.ContainsFunc(first.Lines, isPartOfLine))
 	if knowsFirst {
 		f.bestLines.Start(maxLines)
@@ -72,7 +90,7 @@ func (c *lineChoice) offerCollected(lines []wire.Line) {
 			c.linesText = append(append(c.linesText, line.Text...), '\n')
 		}
 		c.chooseTerms(func(int) bool { return true })
-		c.scoreTerms(c.linesText, scores, 0)
+		c.scoreTerms(c.linesText, scores, 0, c.ranking.Phrase != nil && c.phrase != query.No)
 	}
 	for i, line := range lines {
 		if line.Definition {
@@ -87,12 +105,12 @@ func (c *lineChoice) emptyScores(lines int) []rank.LineScore {
 	return c.lineScores
 }
 
-// chooseTerms sets c.terms.
+// chooseTerms sets c.scoredTerms.
 func (c *lineChoice) chooseTerms(mayMatch func(term int) bool) {
-	c.terms = c.terms[:0]
+	c.scoredTerms = c.scoredTerms[:0]
 	for _, term := range c.longestFirst {
 		if c.truth[term] != query.No && mayMatch(term) {
-			c.terms = append(c.terms, term)
+			c.scoredTerms = append(c.scoredTerms, term)
 		}
 	}
 }
@@ -110,116 +128,50 @@ func (c *lineChoice) scoreOfRanges(term int, line wire.Line) (score rank.LineSco
 // offerLater scores the lines after c.after, in the blocks that may have a better one.
 func (c *lineChoice) offerLater(whole bool) {
 	if whole {
-		c.offerBuffer(1)
+		c.offerDefinitions()
 		return
 	}
+	c.startBounds()
 	from, _ := slices.BinarySearch(c.blocks, c.blockAt(c.after+1))
+	if !c.spend(costOfTest * len(c.blocks[from:])) {
+		return
+	}
 	for _, block := range c.blocks[from:] {
-		if !c.spend(costOfTest) {
-			return
-		}
 		if c.mayImprove(block) && c.readToVerify(block) {
-			c.offerBuffer(c.firstLineRead())
+			c.offerBlock(block)
 		}
 	}
 }
 
-// mayImprove compares the best score that the index allows a block with the worst that is kept. It asks only the lists that it must.
-func (c *lineChoice) mayImprove(block uint32) bool {
-	worst, full := c.bestLines.Worst()
-	if !full {
-		return true
-	}
-	for part, held := range worst {
-		if most := c.mostIn(block, part); most != held {
-			return most > held
-		}
-	}
-	return false
-}
-
-// mostIn bounds one part of the scores of a block's lines.
-func (c *lineChoice) mostIn(block uint32, part int) (most uint16) {
-	count := func(blocks []uint32) {
-		if _, has := slices.BinarySearch(blocks, block); has {
-			most++
-		}
-	}
-	switch {
-	case part == rank.LineDefines:
-		c.eachDefiningList(count)
-		return min(most, 1)
-	case c.spansLines:
-	case part == rank.LineHasPhrase:
-		if c.ranking.Phrase != nil && c.phrase != query.No {
-			count(c.phraseBlocks())
-		}
-	default:
-		for _, term := range c.lineTerms {
-			switch {
-			case c.truth[term] == query.No || c.Terms[term].Kind == query.Symbol:
-			case part == rank.LineTerms:
-				count(c.termBlocks(term))
-			case len(c.ranking.Terms[term].Words) == 0:
-			case part == rank.LineWords:
-				c.countWordBlocks(term, &most, count)
-			default:
-				count(c.cursors.named(term, rank.WordExactly).Blocks(c.doc))
-			}
-		}
-	}
-	return most
-}
-
-// countWordBlocks tries the list of the exact case first, since that of any case is several lists.
-func (c *lineChoice) countWordBlocks(term int, counted *uint16, count func([]uint32)) {
-	before := *counted
-	count(c.cursors.named(term, rank.WordExactly).Blocks(c.doc))
-	if *counted == before {
-		count(c.cursors.named(term, rank.Word).Blocks(c.doc))
+// offerDefinitions offers those in the text buffer. Its other lines are no better than the first.
+func (c *lineChoice) offerDefinitions() {
+	firstLine, at := c.firstLineRead(), lineCounter{text: c.text}
+	for _, name := range c.chunk(firstLine, c.grammar, true).Defined {
+		c.offer(firstLine+uint32(at.lineOf(name.Start)), rank.LineScore{rank.LineDefines: 1})
 	}
 }
 
-// eachDefiningList visits lists of blocks that together hold every wanted definition.
-func (c *lineChoice) eachDefiningList(visit func(blocks []uint32)) {
-	if c.grammar == symbols.None {
-		return
-	}
-	for _, class := range c.ranking.Widest {
-		for _, term := range c.termsOf[class] {
-			visit(c.cursors.named(term, class).Blocks(c.doc))
-		}
-	}
-	for _, term := range c.lineTerms {
-		if c.Terms[term].Kind == query.Symbol {
-			visit(c.termBlocks(term))
-		}
-	}
-}
-
-// offerBuffer scores the matching lines in the text buffer.
-func (c *lineChoice) offerBuffer(firstLine uint32) {
-	defined := c.chunk(firstLine, c.grammar, true).Defined
-	if c.buffered == wholeText { // Its other lines are no better than the first.
-		at := lineCounter{text: c.text}
-		for _, name := range defined {
-			c.offer(firstLine+uint32(at.lineOf(name.Start)), rank.LineScore{rank.LineDefines: 1})
-		}
-		return
+// offerBlock scores the matching lines of the block in the text buffer.
+func (c *lineChoice) offerBlock(block uint32) {
+	firstLine := c.firstLineRead()
+	var defined []match.Name
+	if c.mostIn(block, rank.LineDefines) > 0 {
+		defined = c.chunk(firstLine, c.grammar, true).Defined
 	}
 	c.chooseTerms(func(term int) bool {
-		_, isCandidate := slices.BinarySearch(c.termBlocks(term), c.buffered)
+		_, isCandidate := slices.BinarySearch(c.termBlocks(term), block)
 		return isCandidate
 	})
-	// A line that defines nothing needs as many terms as the worst that is kept. One with the phrase has them all.
+	hasPhrase := c.mostIn(block, rank.LineHasPhrase) > 0
 	need := 0
-	if worst, _ := c.bestLines.Worst(); len(defined) == 0 && !c.spansLines {
-		need = int(worst[rank.LineTerms])
-		if c.ranking.Phrase != nil {
-			need = min(need, len(c.ranking.InPhrase))
-		}
+	if len(defined) == 0 && !c.spansLines {
+		need = c.termsToImprove(hasPhrase)
 	}
-	c.scoreTerms(c.text, c.emptyScores(int(linesIn(c.text))+1), need)
+	if need > 1 && len(c.text) <= match.MaxSifted {
+		c.offerSifted(firstLine, need, hasPhrase)
+		return
+	}
+	c.scoreTerms(c.text, c.emptyScores(int(linesIn(c.text))+1), need, hasPhrase)
 	at := lineCounter{text: c.text}
 	for _, name := range defined {
 		c.lineScores[at.lineOf(name.Start)][rank.LineDefines] = 1
@@ -235,6 +187,43 @@ func (c *lineChoice) offerBuffer(firstLine uint32) {
 	}
 }
 
+// termsToImprove returns how many a line that defines nothing needs, to be better than the worst that is kept.
+func (c *lineChoice) termsToImprove(mayHavePhrase bool) int {
+	worst, full := c.bestLines.Worst()
+	if !full {
+		return 0
+	}
+	need := int(worst[rank.LineTerms])
+	if worst[rank.LineExactWords] == worst[rank.LineTerms] {
+		need++
+	}
+	if mayHavePhrase {
+		return min(need, len(c.ranking.InPhrase))
+	}
+	return need
+}
+
+// offerSifted scores only those of the text buffer's lines that may have so many terms.
+func (c *lineChoice) offerSifted(firstLine uint32, need int, mayHavePhrase bool) {
+	c.matchersToSift = c.matchersToSift[:0]
+	for _, term := range c.scoredTerms {
+		c.matchersToSift = append(c.matchersToSift, c.matcher(term))
+	}
+	c.sifted = c.sieve.AppendLines(c.sifted[:0], c.text, c.matchersToSift, need)
+	clear(c.matchersToSift)
+	if !c.spend(len(c.text)*len(c.scoredTerms)/siftedPerNanosecond) || len(c.sifted) == 0 {
+		return
+	}
+	c.linesText = c.linesText[:0]
+	for _, line := range c.sifted {
+		c.linesText = append(append(c.linesText, c.text[line.Start:line.End]...), '\n')
+	}
+	c.scoreTerms(c.linesText, c.emptyScores(len(c.sifted)), need, mayHavePhrase)
+	for i, line := range c.sifted {
+		c.offer(firstLine+uint32(line.Index), c.lineScores[i])
+	}
+}
+
 func (c *lineChoice) offer(number uint32, score rank.LineScore) {
 	if number > c.after {
 		c.bestLines.Offer(number, score)
@@ -244,9 +233,9 @@ func (c *lineChoice) offer(number uint32, score rank.LineScore) {
 
 // scoreTerms adds the terms and the phrase to the scores of a text's lines. Long terms are rare, and go first. The
 // scores of lines with fewer terms than need may come out too low.
-func (c *lineChoice) scoreTerms(text []byte, scores []rank.LineScore, need int) {
-	left, most := len(c.terms), 0
-	for _, term := range c.terms {
+func (c *lineChoice) scoreTerms(text []byte, scores []rank.LineScore, need int, mayHavePhrase bool) {
+	left, most := len(c.scoredTerms), 0
+	for _, term := range c.scoredTerms {
 		if most+left < need {
 			clear(scores)
 			return
@@ -270,8 +259,8 @@ func (c *lineChoice) scoreTerms(text []byte, scores []rank.LineScore, need int) 
 		finishLine()
 		left--
 	}
-	mayHavePhrase := func(score rank.LineScore) bool { return int(score[rank.LineTerms]) >= len(c.ranking.InPhrase) }
-	if c.ranking.Phrase != nil && slices.ContainsFunc(scores, mayHavePhrase) {
+	hasItsTerms := func(score rank.LineScore) bool { return int(score[rank.LineTerms]) >= len(c.ranking.InPhrase) }
+	if mayHavePhrase && slices.ContainsFunc(scores, hasItsTerms) {
 		c.eachMatchByLine(c.phraseMatcher(), text, func(line, _, _ int) { scores[line][rank.LineHasPhrase] = 1 })
 	}
 }

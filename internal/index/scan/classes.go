@@ -135,13 +135,7 @@ func (f *file) classAt(at locations.Ref) rank.Class {
 	return class
 }
 
-func (r *request) classOfPath(at locations.Ref) rank.Class {
-	class := r.ranking.Joined.OfPath(at.Path())
-	for _, term := range r.lineTerms {
-		class = min(class, r.ranking.Terms[term].OfPath(at.Path()))
-	}
-	return class
-}
+func (r *request) classOfPath(at locations.Ref) rank.Class { return r.ranking.OfPath(at.Path()) }
 
 // mayDefine spares a walk through many locations. It reports whether the index lets any copy of the blob be in a class of definitions.
 func (f *file) mayDefine(class rank.Class) bool {

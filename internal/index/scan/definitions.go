@@ -156,7 +156,11 @@ func (f *file) classifyDefinitions(grammar symbols.Grammar, byName bool) []rank.
 
 func (f *file) classifyByJoinedName(grammar symbols.Grammar) {
 	for i, d := range f.definitions {
-		if class := f.classOfDefinition(f.wholePassage(), i); d.Grammar == grammar && class != rank.Other {
+		if d.Grammar != grammar {
+			continue
+		}
+		class := f.ranking.Joined.OfDefinition(f.text[d.Start:d.End], d.Kind)
+		if class != rank.Other {
 			f.definitionClasses[i] = class
 		}
 	}

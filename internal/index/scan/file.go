@@ -251,9 +251,9 @@ func (f *file) read(block uint32) {
 	switch {
 	case f.readLarge(block):
 	case block == wholeText:
-		f.text = f.cursors.segment.AppendDefiningText(f.text[:0], f.doc, f.emptyDefinitions())
+		f.readWhole()
 	default:
-		f.text = f.cursors.segment.AppendDefining(f.text[:0], block, f.emptyDefinitions())
+		f.readBlock(block)
 	}
 	f.buffered = block
 }
@@ -264,15 +264,6 @@ func (f *file) firstLineRead() uint32 {
 		return 1
 	}
 	return f.cursors.segment.FirstLine(f.buffered)
-}
-
-// emptyDefinitions returns the buffer for the definitions of the text to be read, or nil if none are wanted.
-func (r *request) emptyDefinitions() *[]segment.Definition {
-	r.definitions = r.definitions[:0]
-	if !r.wantsDefinitions {
-		return nil
-	}
-	return &r.definitions
 }
 
 // readToVerify is read for a block that decides whether or how the file matches. It reports whether to go on.

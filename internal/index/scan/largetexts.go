@@ -168,7 +168,7 @@ func (f *file) readLarge(block uint32) bool {
 			f.spend(int(largePoll))
 			continue
 		}
-		f.large, f.ownText, f.ownDefinitions = t, f.text, f.definitions
+		f.large = t
 		if isNew {
 			f.spend(size)
 			t.fill(seg, f.doc, block)
@@ -180,8 +180,7 @@ func (f *file) readLarge(block uint32) bool {
 		}
 		return true
 	}
-	f.text = append(f.text[:0], '\n')
-	f.emptyDefinitions()
+	f.text, f.definitions = []byte("\n"), nil
 	return true
 }
 
@@ -189,6 +188,6 @@ func (f *file) readLarge(block uint32) bool {
 func (r *request) returnLarge() {
 	if r.large != nil {
 		largeTexts.release(r.large)
-		r.large, r.text, r.definitions = nil, r.ownText, r.ownDefinitions
+		r.large, r.text, r.definitions = nil, nil, nil
 	}
 }

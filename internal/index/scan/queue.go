@@ -108,11 +108,12 @@ func (s *scan) gather(src source, class rank.Class, private bool) bool {
 		}
 	}
 	for _, e := range s.gathered {
+		if _, isPlaced := s.placed[e.key.id]; isPlaced {
+			continue
+		}
 		s.file.start(e.key.id, e.found)
 		least := s.entry(key{RankOf(class, 0), e.key.id})
-		if b, ok := s.boundsFrom(least.rank); ok {
-			s.enqueue(entry{key: key{b.lowest, e.key.id}, found: s.file.found, bounds: b, bounded: true})
-		}
+		s.place(s.boundsFrom(least.rank))
 	}
 	return true
 }

@@ -64,10 +64,10 @@ type request struct {
 	err    error
 	inText func() error // yieldInText, bound once
 
-	// large is the shared text that stands in the text buffer's place, if any. The request's own buffers are put aside meanwhile.
-	large          *largeText
-	ownText        []byte
-	ownDefinitions []segment.Definition
+	// text is the text buffer, and definitions are those in it. They are lent by the request's decodedTexts, or by large if that is set.
+	text        []byte
+	definitions []segment.Definition
+	large       *largeText
 	// room is the bytes of files that the response may still take.
 	room int
 
@@ -81,20 +81,16 @@ type request struct {
 
 // buffers are reused from one request to the next.
 type buffers struct {
-	text, pathLine, foldedPath []byte
-	// definitions are those in text.
-	definitions       []segment.Definition
-	definitionClasses []rank.Class
-	names             []match.Name
-	blocks, shared    []uint32
-	refs, byClass     []locations.Ref
-	pieces            []piece
-	matchers          []*match.Matcher
-	bestLines         rank.BestLines
-	lineScores        []rank.LineScore
-	linesText         []byte
-	lineNumbers       []uint32
-	collector         match.Collector
+	decoded              decodedTexts
+	pathLine, foldedPath []byte
+	definitionClasses    []rank.Class
+	names                []match.Name
+	blocks, shared       []uint32
+	refs, byClass        []locations.Ref
+	pieces               []piece
+	matchers             []*match.Matcher
+	collector            match.Collector
+	lineBuffers
 
 	// What these give out lasts until the request ends.
 	scratch           segment.Scratch
@@ -201,10 +197,11 @@ func (r *request) close() {
 		s.Release()
 	}
 	r.returnLarge()
-	if cap(r.text) <= maxKeptBytes && cap(r.names) <= maxKeptNames {
+	if r.decoded.bytesHeld() <= maxKeptBytes && cap(r.names) <= maxKeptNames {
 		clear(r.refs[:cap(r.refs)])
 		clear(r.byClass[:cap(r.byClass)])
 		clear(r.matchers)
+		r.decoded.forget()
 		r.resetArenas()
 		bufferPool.Put(r.buffers)
 	}

@@ -3,6 +3,7 @@ package scan
 import (
 	"container/heap"
 
+	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/search/rank"
 )
 
@@ -16,6 +17,9 @@ type scan struct {
 	passes []rank.Class
 	// waiting counts the shards that have a pass still to begin.
 	waiting int
+	// placed has the rank at which each blob was queued with its bounds, or ranks if it is no candidate.
+	// That spares later passes, which meet most blobs again.
+	placed map[blob.ID]Rank
 
 	// few is how many candidates of one source are gathered.
 	few      int
@@ -108,6 +112,22 @@ func (r *request) eachByID(shards []*shardView, visit func() (stop bool)) {
 		s.turnTo(e)
 		return visit()
 	})
+}
+
+// place queues the file at the lowest rank of its bounds, or if it has none, drops it.
+func (s *scan) place(b bounds, ok bool) {
+	at := ranks
+	if ok {
+		at = b.lowest
+		s.enqueue(entry{key: key{at, s.file.id}, found: s.file.found, bounds: b, bounded: true})
+	}
+	if s.waiting == 0 {
+		return
+	}
+	if s.placed == nil {
+		s.placed = map[blob.ID]Rank{}
+	}
+	s.placed[s.file.id] = at
 }
 
 // bounds are what the index says of a candidate's rank.

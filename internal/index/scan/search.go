@@ -115,7 +115,7 @@ func (s *search) budgetIsUsed() bool { return s.budget != 0 && s.charged() >= s.
 func (s *search) consider(e entry) bool {
 	id, at := e.key.id, e.key.rank
 	own, known := s.known[id]
-	if known && own != at {
+	if known && own != at || !known && !e.bounded && s.placed[id] > at {
 		return false // It is done with, or is in the queue at its key.
 	}
 	s.turnTo(e)
@@ -127,20 +127,14 @@ func (s *search) consider(e entry) bool {
 	if !e.bounded {
 		b, ok = s.boundsFrom(at)
 	}
-	if !ok {
-		return false
-	}
-	if b.lowest > at {
-		s.enqueue(entry{key: key{b.lowest, id}, found: s.file.found, bounds: b, bounded: true})
+	if !ok || b.lowest > at {
+		s.place(b, ok)
 		return false
 	}
 	s.settled = e.key
 	if at.class() == rank.Phrase && !s.file.hasPhrase(true) {
 		// The page may well be full before its other classes, so nothing more of it is read now.
-		b, ok = s.boundsFrom(RankOf(rank.Phrase+1, 0))
-		if ok {
-			s.enqueue(entry{key: key{b.lowest, id}, found: e.found, bounds: b, bounded: true})
-		}
+		s.place(s.boundsFrom(RankOf(rank.Phrase+1, 0)))
 		return false
 	}
 	own, ok = s.judge(at, b)

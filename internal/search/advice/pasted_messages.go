@@ -15,8 +15,6 @@ const (
 	logStamp = `(?:\d+[/:-]\d[\d/:.,TZ+-]{3,}|TRACE|DEBUG|INFO|WARN|WARNING|ERROR|FATAL|(?:\w+\.)+\w+(?:Exception|Error))`
 	// leastFixed letters must remain of a message without its values, or the suggestion would find anything.
 	leastFixed = 8
-	// sentenceWords are more plain words than a line of code or a few keywords usually have.
-	sentenceWords = 4
 	// A guess at the value tries at most maxGuesses words, each with the guessContext words on either side.
 	maxGuesses, guessContext = 8, 4
 )
@@ -32,11 +30,6 @@ var (
 	// codeMarks show code, or a message's source. A message may have weakCodeMarks too.
 	codeMarks     = regexp.MustCompile(`[;{}]$|:=|&&|\|\||%[sdvqw]\b|\{\w*\}`)
 	weakCodeMarks = regexp.MustCompile(`[=!]=| = |\w\(\w*[,)]`)
-
-	// messageWords make a sentence of some words, and are never a message's value.
-	messageWords = strings.Fields(`a an the is are was were be been has have had do does did not no cannot can can't could couldn't doesn't don't isn't
-		must should will would to of for in on at by with from into as and or but if when while than that this it too already only
-		error failed failure unable invalid unknown unexpected unsupported missing expected got found exists`)
 )
 
 // pastedMessage finds a message with values in it. lacksPhrase says that no result has it as it stands.
@@ -76,24 +69,15 @@ func readsAsMessage(text string) bool {
 	words := strings.Fields(plainValue.ReplaceAllString(text, ""))
 	plain, isSentence := 0, false
 	for _, word := range words {
-		if core := coreOf(word); core != "" && !strings.ContainsFunc(core, func(r rune) bool { return !unicode.IsLetter(r) && r != '\'' }) {
+		if core := query.CoreOf(word); core != "" && !strings.ContainsFunc(core, func(r rune) bool { return !unicode.IsLetter(r) && r != '\'' }) {
 			plain++
 		}
-		isSentence = isSentence || isMessageWord(word) || strings.HasSuffix(word, ":")
+		isSentence = isSentence || query.IsSentenceWord(word) || strings.HasSuffix(word, ":")
 	}
 	hasValue := plainValue.MatchString(text)
-	isSentence = isSentence || hasValue && plain > 2 || text != "" && unicode.IsUpper([]rune(text)[0]) && (hasValue || plain >= sentenceWords)
-	isCode := codeMarks.MatchString(text) || plain < sentenceWords && weakCodeMarks.MatchString(text)
+	isSentence = isSentence || hasValue && plain > 2 || text != "" && unicode.IsUpper([]rune(text)[0]) && (hasValue || plain >= query.SentenceLength)
+	isCode := codeMarks.MatchString(text) || plain < query.SentenceLength && weakCodeMarks.MatchString(text)
 	return isSentence && plain >= 2 && 2*plain >= len(words) && !isCode
-}
-
-// coreOf returns a word without the punctuation around it.
-func coreOf(word string) string {
-	return strings.TrimFunc(word, func(r rune) bool { return !query.IsWordRune(r) })
-}
-
-func isMessageWord(word string) bool {
-	return slices.Contains(messageWords, strings.ToLower(coreOf(word)))
 }
 
 // withoutValues returns a regex with a gap for each plain value, or "" if there is none, or too little else.
@@ -111,10 +95,10 @@ func withAnyWordAsValue(message string) string {
 	var choices []string
 	// Values tend to come last.
 	for i, word := range slices.Backward(words) {
-		core := coreOf(word)
+		core := query.CoreOf(word)
 		// In name=value, the value is what follows the sign.
 		value := core[strings.LastIndexAny(core, "=:([<")+1:]
-		if value == "" || isMessageWord(value) || len(choices) == maxGuesses {
+		if value == "" || query.IsSentenceWord(value) || len(choices) == maxGuesses {
 			continue
 		}
 		at := strings.LastIndex(word, value)

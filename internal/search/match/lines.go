@@ -75,7 +75,9 @@ type Collector struct {
 	scans []scan
 	// defined are the names still to report in it.
 	defined []Name
-	spans   []span
+	// inLine are those of one wanted line.
+	inLine []Name
+	spans  []span
 	// The text and the ranges of the lines so far lie end to end.
 	text   []byte
 	ranges []uint32
@@ -97,6 +99,39 @@ func (c *Collector) Add(chunk Chunk) (full bool, err error) {
 	if c.result.More {
 		return true, nil
 	}
+	if c.isNarrowed && !c.spansLines() {
+		c.addOnlyLines(chunk)
+	} else {
+		c.addLines(chunk)
+	}
+	return c.result.More, c.work.err
+}
+
+func (c *Collector) spansLines() bool {
+	return slices.ContainsFunc(c.matchers, func(m *Matcher) bool { return m.pattern.Multiline })
+}
+
+// addOnlyLines searches each wanted line alone, and so passes over the matches between them.
+func (c *Collector) addOnlyLines(chunk Chunk) {
+	start, startLine, defined := 0, chunk.FirstLine, chunk.Defined
+	for _, number := range c.only {
+		start += lineOffset(Chunk{Text: chunk.Text[start:], FirstLine: startLine}, number)
+		startLine = number
+		if start == len(chunk.Text) || c.result.More || c.work.err != nil {
+			return
+		}
+		end := start + lineOffset(Chunk{Text: chunk.Text[start:]}, 1)
+		c.inLine = c.inLine[:0]
+		for ; len(defined) > 0 && defined[0].Start < end; defined = defined[1:] {
+			if name := defined[0]; name.Start >= start {
+				c.inLine = append(c.inLine, Name{name.Start - start, name.End - start, name.OnlyMarks})
+			}
+		}
+		c.addLines(Chunk{Text: chunk.Text[start:end], FirstLine: number, Defined: c.inLine})
+	}
+}
+
+func (c *Collector) addLines(chunk Chunk) {
 	// Line number starts at offset counted.
 	number, counted := chunk.FirstLine, 0
 	if len(c.options.Place) >= placeHead {
@@ -139,7 +174,6 @@ func (c *Collector) Add(chunk Chunk) (full bool, err error) {
 	for len(c.scans) > 0 {
 		c.dropScan(0)
 	}
-	return c.result.More, c.work.err
 }
 
 // Narrow keeps only some of the file's matching lines, which are in order and not all of them.
@@ -156,7 +190,7 @@ func (c *Collector) Narrow(lines []uint32) (rest []uint32) {
 		return !isKept
 	})}
 	c.options.Place = nil
-	if slices.ContainsFunc(c.matchers, func(m *Matcher) bool { return m.pattern.Multiline }) {
+	if c.spansLines() {
 		c.options.MaxBytes = 0 // A Place would go on with every line.
 	}
 	first, _ := slices.BinarySearch(lines, c.options.AfterLine+1)
@@ -193,7 +227,11 @@ func (c *Collector) beginScans(chunk Chunk) {
 func lineOffset(chunk Chunk, line uint32) int {
 	rest := chunk.Text
 	for number := chunk.FirstLine; number < line && len(rest) > 0; number++ {
-		_, rest, _ = bytes.Cut(rest, newline)
+		end := bytes.IndexByte(rest, '\n')
+		if end < 0 {
+			return len(chunk.Text)
+		}
+		rest = rest[end+1:]
 	}
 	return len(chunk.Text) - len(rest)
 }

@@ -35,3 +35,16 @@ func (p *probe) nextPortable(text []byte, from, to int) int {
 	}
 	return to
 }
+
+// wordBits positions share a word of marks.
+const wordBits = 64
+
+// markPortable gives marks, which isn't empty, a bit for each position: whether it has a bucket.
+// The text must reach the last position plus the largest offset.
+func (p *probe) markPortable(text []byte, marks []uint64) {
+	clear(marks)
+	end := len(marks) * wordBits
+	for at := p.nextPortable(text, 0, end); at < end; at = p.nextPortable(text, at+1, end) {
+		marks[at/wordBits] |= 1 << (at % wordBits)
+	}
+}

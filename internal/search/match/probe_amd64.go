@@ -18,3 +18,16 @@ func (p *probe) next(text []byte, from, to int) int {
 //
 //go:noescape
 func probeAVX2(p *probe, text *byte, n int) int
+
+// mark is markPortable, 32 positions at a time.
+func (p *probe) mark(text []byte, marks []uint64) {
+	if !cpu.X86.HasAVX2 {
+		p.markPortable(text, marks)
+		return
+	}
+	_ = text[len(marks)*wordBits-1+max(p.offsets[0], p.offsets[1], p.offsets[2])] // the assembly checks no bounds
+	markAVX2(p, &text[0], &marks[0], len(marks))
+}
+
+//go:noescape
+func markAVX2(p *probe, text *byte, marks *uint64, words int)

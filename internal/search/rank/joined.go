@@ -2,6 +2,7 @@ package rank
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/spur-search/spur/internal/search/query"
@@ -10,7 +11,12 @@ import (
 // mostJoined words make a name. More are a sentence.
 const mostJoined = 6
 
-var joinable = regexp.MustCompile(`^\w+$`)
+var (
+	joinable = regexp.MustCompile(`^\w+$`)
+	// proseWord is written as a sentence's words are, and unlike most names. Only the first has a capital.
+	proseWord      = regexp.MustCompile(`^[a-z']+[.,:;!?]*$`)
+	firstProseWord = regexp.MustCompile(`^[A-Z][a-z']*[.,:;!?]*$`)
+)
 
 // addPhrase takes a query of several bare words for a phrase, and for a name: skip list for SkipList, skip_list and skip-list.
 func (r *Ranking) addPhrase(q *query.Query) {
@@ -28,10 +34,23 @@ func (r *Ranking) addPhrase(q *query.Query) {
 			r.InPhrase = append(r.InPhrase, i)
 		}
 	}
+	if len(words) >= query.SentenceLength && slices.ContainsFunc(words, query.IsSentenceWord) {
+		r.dropProse(q, words[0])
+	}
 	joined := strings.Join(words, "")
 	if len(words) > mostJoined || !joinable.MatchString(joined) || text != strings.Join(words, " ") {
 		return
 	}
 	defined := []string{joined, strings.Join(words, "_")}
 	r.Joined = Names{Defined: defined, Files: append(defined, strings.Join(words, "-")), isJoined: true, onlyExact: q.ExactCase}
+}
+
+// dropProse leaves a sentence's plain words to count only as whole words. Nobody who pastes "could not open the file" wants what defines open.
+func (r *Ranking) dropProse(q *query.Query, firstWord string) {
+	for _, term := range r.InPhrase {
+		word, _ := q.Terms[term].Pattern.Literal()
+		if proseWord.MatchString(word) || word == firstWord && firstProseWord.MatchString(word) {
+			r.Terms[term].Defined, r.Terms[term].Files = nil, nil
+		}
+	}
 }

@@ -7,6 +7,7 @@ package rank
 import (
 	"bytes"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/search/symbols"
@@ -116,6 +117,9 @@ func (r *Ranking) withWords(e *query.Expr) *query.Expr {
 func (n *Names) classOf(text []byte, names []string, exact Class) Class {
 	class := Other
 	for _, name := range names {
+		if !mayBeginAlike(text, name) {
+			continue
+		}
 		if string(text) == name {
 			return exact
 		}
@@ -124,6 +128,12 @@ func (n *Names) classOf(text []byte, names []string, exact Class) Class {
 		}
 	}
 	return class
+}
+
+// mayBeginAlike rules out most texts that aren't a name in any case, without a call.
+func mayBeginAlike(text []byte, name string) bool {
+	const caseBit = 'a' - 'A'
+	return len(text) == 0 || name == "" || text[0]|name[0] >= utf8.RuneSelf || text[0]|caseBit == name[0]|caseBit
 }
 
 // OfDefinition returns the class that a definition of a name gives. For a term that isn't symbol:, a match must cover it.
@@ -139,11 +149,19 @@ func (n *Names) OfDefinition(name []byte, kind symbols.Kind) Class {
 }
 
 // OfPath returns the class that a file's path gives.
-func (n *Names) OfPath(path []byte) Class {
-	if len(n.Files) == 0 {
+func (r *Ranking) OfPath(path []byte) Class {
+	base := path[bytes.LastIndexByte(path, '/')+1:]
+	class := r.Joined.ofFileName(base)
+	for i := range r.Terms {
+		class = min(class, r.Terms[i].ofFileName(base))
+	}
+	return class
+}
+
+func (n *Names) ofFileName(base []byte) Class {
+	if !slices.ContainsFunc(n.Files, func(name string) bool { return mayBeginAlike(base, name) }) {
 		return Other
 	}
-	base := path[bytes.LastIndexByte(path, '/')+1:]
 	exact := NamedExactly
 	if n.isJoined {
 		exact = MeantNamed

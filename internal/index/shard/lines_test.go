@@ -1,0 +1,41 @@
+package shard
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/spur-search/spur/internal/index/scan"
+)
+
+// Random histories have few files of many blocks, which is where the index and the sieve decide what is scored.
+func TestTheBestLinesOfLongFilesAgreeWithTheModel(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	words := strings.Fields("open Open opened the then file files not note x y z w \u212Aey key")
+	files := map[string]string{}
+	for n := range 6 {
+		var text strings.Builder
+		for range 1500 {
+			if random.IntN(400) == 0 {
+				fmt.Fprintf(&text, "func %s() {}\n", words[random.IntN(len(words))])
+			}
+			text.WriteString("//")
+			for range random.IntN(2 + n) {
+				text.WriteString(" " + words[random.IntN(len(words))])
+			}
+			text.WriteString(" ..........\n")
+		}
+		files[fmt.Sprint(n, ".go")] = text.String()
+	}
+	w := newWorld(t, 1)
+	w.push(1, files)
+	w.settle(w.shards[0])
+	for _, source := range []string{"open file", "not open the file", "Open key note", "/fi.e/ then /^.. x/", "opened OR note OR absent", "Open the case:yes"} {
+		for _, maxLines := range []uint32{1, 3, 10, 200} {
+			req := all(w.now(source))
+			req.Detail.MaxLines = maxLines
+			w.check(req, scan.Run{})
+		}
+	}
+}
