@@ -97,6 +97,8 @@ type SearchResponse struct {
 	Suggestion string `json:"suggestion,omitempty"`
 	// SuggestionSure says that a client should run the Suggestion too, and show its results apart from these.
 	SuggestionSure bool `json:"suggestion_sure,omitzero"`
+	// SuggestionFallback is a looser query, to run in place of a sure Suggestion that finds nothing.
+	SuggestionFallback string `json:"suggestion_fallback,omitempty"`
 	// Cursor is empty on the last page.
 	Cursor   string `json:"cursor"`
 	Snapshot string `json:"snapshot"`

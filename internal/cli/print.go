@@ -66,16 +66,16 @@ func (p *printer) paint(color, text string) string {
 }
 
 // withSuggestion prints the results of a page's suggestion and then its own, each under a label.
-func (p *printer) withSuggestion(page, followed *api.SearchResponse) error {
-	p.label("Results of the suggested query " + asArgument(page.Suggestion))
-	if err := p.files(followed.Results); err != nil {
+func (p *printer) withSuggestion(page *api.SearchResponse, followed *present.Followed) error {
+	p.label("Results of the suggested query " + asArgument(followed.Query))
+	if err := p.files(followed.Page.Results); err != nil {
 		return err
 	}
-	covered := present.OfPage(followed).Gaps()
+	covered := present.OfPage(followed.Page).Gaps()
 	for _, note := range covered.Notes(words) {
 		p.label(note)
 	}
-	if followed.Cursor != "" {
+	if followed.Page.Cursor != "" {
 		p.label("More files match it")
 	}
 	fmt.Fprintln(p)

@@ -67,9 +67,9 @@ func (t tools) search(ctx context.Context, _ *mcp.CallToolRequest, in searchInpu
 	if followed == nil {
 		return answer(own.text(maxAnswer))
 	}
-	suggested := listing{page: followed, namesOnly: in.NamesOnly}.text(maxFollowed)
+	suggested := listing{page: followed.Page, namesOnly: in.NamesOnly}.text(maxFollowed)
 	return answer(fmt.Sprintf("SUGGESTED query, which was run for you: %s\n%s\nAS TYPED\n%s",
-		terminal.Safe(page.Suggestion), suggested, own.text(maxAnswer-len(suggested))))
+		terminal.Safe(followed.Query), suggested, own.text(maxAnswer-len(suggested))))
 }
 
 // fittingPage asks again for fewer files until their names fit. Leaving some out would make the cursor skip them.

@@ -10,16 +10,30 @@ import (
 // followedFiles are enough to hold the one that was meant, and few enough to leave the query's own results in sight.
 const followedFiles = 5
 
-// Follow runs the sure suggestion of a first page, and returns its best files. It follows no further one.
-// It returns nil if there is none, or if it finds nothing or fails: the page's own hint still offers it.
-func Follow(ctx context.Context, c *client.Client, asked api.SearchRequest, page *api.SearchResponse) *api.SearchResponse {
-	if !page.SuggestionSure || page.Suggestion == "" || asked.Cursor != "" {
+// Followed is a suggested query with its best files.
+type Followed struct {
+	Query string
+	Page  *api.SearchResponse
+}
+
+// Follow runs the sure suggestion of a first page, and its fallback if that finds nothing. It follows no further one.
+// It returns nil if there is none, or if they find nothing or fail: the page's own hint still offers the suggestion.
+func Follow(ctx context.Context, c *client.Client, asked api.SearchRequest, page *api.SearchResponse) *Followed {
+	if !page.SuggestionSure || asked.Cursor != "" {
 		return nil
 	}
-	asked.Query, asked.Limit = page.Suggestion, min(asked.Limit, followedFiles)
-	followed, err := c.Search(ctx, asked)
-	if err != nil || len(followed.Results) == 0 {
-		return nil
+	for _, query := range []string{page.Suggestion, page.SuggestionFallback} {
+		if query == "" {
+			return nil
+		}
+		asked.Query, asked.Limit = query, min(asked.Limit, followedFiles)
+		answer, err := c.Search(ctx, asked)
+		if err != nil {
+			return nil
+		}
+		if len(answer.Results) > 0 {
+			return &Followed{query, answer}
+		}
 	}
-	return followed
+	return nil
 }

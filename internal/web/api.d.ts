@@ -36,6 +36,7 @@ declare namespace API {
   interface SearchResponse extends Coverage {
     results: Result[];
     suggestion_sure?: boolean;
+    suggestion_fallback?: string;
     web_urls?: Record<string, string>;
     cursor: string;
     snapshot: string;

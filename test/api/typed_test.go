@@ -15,6 +15,8 @@ func TestWhatPeopleMeant(t *testing.T) {
 	inWorlds(t, map[string]func(*world){
 		"words find their joined name, then the phrase": wordsAndPhrase,
 		"a sentence's plain words are no names":         wordsOfASentence,
+		"a declaration's phrase ends with its name":     declarationsEndWithTheirNames,
+		"real logs and places lead to their source":     pastesLeadToTheirSource,
 		"a type goes before its aliases":                majorKindsFirst,
 		"qualified names":                               qualifiedNames,
 		"pasted frames lead to their functions":         framesLeadToFunctions,
@@ -53,6 +55,47 @@ func wordsOfASentence(w *world) {
 	require.Equal(w, []int{4}, w.lineNumbers(contract.Search{Query: "Could not open the file repo:@/r", MaxLines: 1}))
 	require.Equal(w, []string{"r/test/a.go", "r/c.go", "r/test/b.go"}, w.inOrder("could not open the file repo:@/r", 1))
 	require.Equal(w, []string{"r/test/b.go", "r/c.go"}, w.inOrder("could not read_all the file repo:@/r", 1))
+}
+
+func declarationsEndWithTheirNames(w *world) {
+	w.push("r", files{"a.go": "func NewHeadReader() {}\n", "test/b.go": "func NewHead() {}\n"})
+	require.Equal(w, []string{"r/test/b.go", "r/a.go"}, w.inOrder("func NewHead repo:@/r", 1))
+}
+
+func pastesLeadToTheirSource(w *world) {
+	tree := files{
+		"shop/cart.go": "package shop\ntype Cart struct{}\nfunc (c *Cart) Add(n int) {}\n",
+		"log.go":       "log.Error(\"Checkout has failed\")\nlog.Errorf(\"Could not allocate %d pages\", n)\nfmt.Errorf(\"failed to load the basket: %w\", err)\n",
+	}
+	w.push("r", tree)
+	w.push("out-of-scope", tree)
+	for _, c := range []struct {
+		pasted, want string
+		fallsBack    bool
+	}{
+		{`*shop.Cart`, "r/shop/cart.go:2", false},
+		{`new Cart()`, "r/shop/cart.go:2", false},
+		{`Cart.Add(count, 2)`, "r/shop/cart.go:3", false},
+		{`cart.go:12:3`, "r/shop/cart.go", false},
+		{`build/src/shop/cart.go:12`, "r/shop/cart.go", true},
+		{`level=error ts=12:00:01 msg="Checkout has failed" user=ann`, "r/log.go:1", false},
+		{`{"level":"error","msg":"Could not allocate 12 pages"}`, "r/log.go:2", true},
+		{`Error: failed to load the basket: open /var/b.db: no such file or directory`, "r/log.go:3", true},
+	} {
+		var answer struct {
+			Suggestion string `json:"suggestion"`
+			Sure       bool   `json:"suggestion_sure"`
+			Fallback   string `json:"suggestion_fallback"`
+		}
+		require.NoError(w, json.Unmarshal(w.lastLine("search", c.pasted+" repo:@/r"), &answer))
+		require.True(w, answer.Sure, c.pasted)
+		if c.fallsBack {
+			w.finds(answer.Suggestion)
+			w.finds(answer.Fallback, c.want)
+		} else {
+			w.finds(answer.Suggestion, c.want)
+		}
+	}
 }
 
 func majorKindsFirst(w *world) {

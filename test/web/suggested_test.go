@@ -27,6 +27,9 @@ func sureSuggestion(b *tab, _ *harness.Cluster) {
 			return err
 		}
 		page.Hint, page.Suggestion, page.SuggestionSure = "This looks like a qualified name.", *suggestion, true
+		if *suggestion == "loose" {
+			page.SuggestionFallback = "symbol:greeting"
+		}
 		return replaceJSON(response, page)
 	})
 	suggesting := func(query, suggestion string) {
@@ -53,6 +56,10 @@ func sureSuggestion(b *tab, _ *harness.Cluster) {
 	b.click(".from a")
 	b.expect("q.value", "Cart.nowhere")
 	b.expectSays("h1", "0 files") // Until it is answered, that search could take the next suggestion.
+
+	suggesting("parseError", "loose")
+	b.expectTexts(".suggested > h2 code", "symbol:greeting")
+	b.expectTexts(".suggested h2 .path", "tools/greet.py")
 
 	suggesting("parseError", "nowhere")
 	b.expectTexts(".suggestion a", "nowhere")

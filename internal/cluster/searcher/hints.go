@@ -27,7 +27,7 @@ func (j *job) advise(ctx context.Context, empty bool) advice.Advice {
 func (p *page) advisePage(ctx context.Context, isFirst bool) advice.Advice {
 	if !isFirst {
 		given := p.advise(ctx, false)
-		given.Sure = false
+		given.Sure, given.Fallback = false, ""
 		return given
 	}
 	lacksPhrase := len(p.hits) > 0 && !p.begin.View.ByTierOnly && scan.ClassOf(p.hits[0].Key) > rank.Phrase

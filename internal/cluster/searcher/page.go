@@ -75,6 +75,7 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 	}
 	advice := p.advisePage(ctx, req.Cursor == "")
 	resp.Hint, resp.Suggestion, resp.SuggestionSure = advice.Hint, advice.Suggestion, advice.Sure
+	resp.SuggestionFallback = advice.Fallback
 	if who.GetAdmin() {
 		resp.Stats.Work = new(p.workDone())
 	}

@@ -22,6 +22,8 @@ type Advice struct {
 	Suggestion string
 	// Sure says that the suggestion is worth running unasked.
 	Sure bool
+	// Fallback is a looser query, for when a sure suggestion finds nothing. It parses, or is empty.
+	Fallback string
 }
 
 // Facts is what a search has learned that bears on advice.
@@ -69,9 +71,13 @@ type finding struct {
 	confidence
 	hint  string
 	edits []edit
+	// fallback stands in for a pasted text, if what the edit makes of that finds nothing.
+	fallback string
 }
 
-func found(c confidence, hint string, edits ...edit) *finding { return &finding{c, hint, edits} }
+func found(c confidence, hint string, edits ...edit) *finding {
+	return &finding{confidence: c, hint: hint, edits: edits}
+}
 
 // tokenRules each look at one token. The first that finds a mistake in it decides.
 var tokenRules = []func(r *review, i int) *finding{
@@ -99,7 +105,7 @@ func For(q *query.Query, facts Facts) Advice {
 	return advice
 }
 
-// forPasted recognizes a query whose whole text is a name, a stack frame or a message. The
+// forPasted recognizes a query whose whole text is a name, a stack frame, a place in a file or a message. The
 // rules for single tokens would only take its parts for mistakes. Its scope stays as it is.
 func forPasted(q *query.Query, facts Facts) (Advice, bool) {
 	passage, ok := q.Passage()
@@ -107,19 +113,34 @@ func forPasted(q *query.Query, facts Facts) (Advice, bool) {
 	if !ok || len(facts.Absent) > 0 {
 		return Advice{}, false
 	}
-	text := q.Source[passage.At:passage.End]
-	f := pastedName(text)
-	if f == nil && len(passage.Words()) > 1 {
-		f = pastedMessage(text, facts.Empty || facts.LacksPhrase)
-	}
+	f := r.pasted(passage)
 	if f == nil || r.hasPlainerMistake() {
 		return Advice{}, false
 	}
-	suggestion := apply(q.Source, []edit{{passage.At, passage.End, f.edits[0].text}})
-	if _, err := query.Parse(suggestion); err != nil {
-		return Advice{}, false
+	inItsPlace := func(text string) string {
+		whole := apply(q.Source, []edit{{passage.At, passage.End, text}})
+		if _, err := query.Parse(whole); err != nil || text == "" {
+			return ""
+		}
+		return whole
 	}
-	return Advice{Hint: f.hint, Suggestion: suggestion, Sure: f.confidence == certain}, true
+	advice := Advice{Hint: f.hint, Suggestion: inItsPlace(f.edits[0].text), Sure: f.confidence == certain, Fallback: inItsPlace(f.fallback)}
+	return advice, advice.Suggestion != ""
+}
+
+func (r *review) pasted(passage query.Passage) *finding {
+	text, isNowhere := r.Source[passage.At:passage.End], r.Empty || r.LacksPhrase
+	f := pastedName(text, isNowhere)
+	if f == nil && r.Empty {
+		f = pastedPlace(text)
+	}
+	if f == nil && isNowhere {
+		f = pastedRecord(text)
+	}
+	if f == nil && len(passage.Words()) > 1 {
+		f = pastedMessage(text, isNowhere)
+	}
+	return f
 }
 
 // hasPlainerMistake reports a command, another tool's qualifier, or a scope that can't hold anything.

@@ -101,6 +101,9 @@ func TestAdviceOnQueriesAsPeopleTypeThem(t *testing.T) {
 		case advice.Suggestion != "":
 			fmt.Fprintf(&got, "\ttry: %s\n", advice.Suggestion)
 		}
+		if advice.Fallback != "" {
+			fmt.Fprintf(&got, "\tor else: %s\n", advice.Fallback)
+		}
 	}
 	if *update {
 		require.NoError(t, os.WriteFile("testdata/advice.txt", []byte(got.String()), 0o644))
@@ -166,6 +169,10 @@ func FuzzSuggestionsParse(f *testing.F) {
 			require.NotEmpty(t, advice.Hint)
 			require.NotEqual(t, src, advice.Suggestion)
 			mustParse(t, advice.Suggestion)
+		}
+		if advice.Fallback != "" {
+			require.True(t, advice.Sure)
+			mustParse(t, advice.Fallback)
 		}
 	})
 }

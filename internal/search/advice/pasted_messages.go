@@ -3,6 +3,7 @@ package advice
 import (
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 
@@ -17,6 +18,8 @@ const (
 	leastFixed = 8
 	// A guess at the value tries at most maxGuesses words, each with the guessContext words on either side.
 	maxGuesses, guessContext = 8, 4
+	// Fewer words or letters in a row are in too many files to stand for a message.
+	leastClauseWords, leastClauseLetters = 3, 12
 )
 
 var (
@@ -25,8 +28,11 @@ var (
 	// plainValue is what no message has as its own text: a quoted string, a URL, a path, an id, an address or a number.
 	plainValue = regexp.MustCompile(`\B(?:"[^"]*"|'[^']*'|` + "`[^`]*`" + `)\B|\w+://[^\s,;)]+|(?:\B|\b[A-Z]:)[~.]*[/\\][\w./\\-]*\w|` +
 		`\b(?:0x[0-9a-fA-F]+|[0-9a-f]{8}(?:-[0-9a-f]{4,12}){4}|[0-9a-f]{12,}|[a-z]+(?:[_-][a-z]+)*[_-][a-z]*\d[\w-]*)\b|(?:\B-|\b)\d+(?:[.:,]\d+)*(?:[a-zA-Zµ]{1,3})?\b`)
-	lineBreaks = regexp.MustCompile(`\s*\n\s*`)
-	twoTerms   = regexp.MustCompile(`^\S+ (?:and|or|not|and not) \S+$`)
+	// clauseBreak is punctuation, or a word that is written as a name and so may be a value.
+	clauseBreak  = regexp.MustCompile(`[:;.!?](?:\s|$)| - |[()\[\]]|\S*(?:\w[_.=]\w|[a-z][A-Z])\S*`)
+	messageField = regexp.MustCompile(`(?:\b(?:msg|message)=|"(?:msg|message)": ?)("(?:[^"\\]|\\.)*")`)
+	lineBreaks   = regexp.MustCompile(`\s*\n\s*`)
+	twoTerms     = regexp.MustCompile(`^\S+ (?:and|or|not|and not) \S+$`)
 	// codeMarks show code, or a message's source. A message may have weakCodeMarks too.
 	codeMarks     = regexp.MustCompile(`[;{}]$|:=|&&|\|\||%[sdvqw]\b|\{\w*\}`)
 	weakCodeMarks = regexp.MustCompile(`[=!]=| = |\w\(\w*[,)]`)
@@ -58,7 +64,42 @@ func pastedMessage(text string, lacksPhrase bool) *finding {
 	if !lacksPhrase {
 		return found(sure, hint, edit{text: suggestion})
 	}
-	return found(certain, hint, edit{text: suggestion})
+	f := found(certain, hint, edit{text: suggestion})
+	if clause := firstClause(message); clause != "" && clause != message {
+		f.fallback = query.Quote(clause)
+	}
+	return f
+}
+
+// pastedRecord finds a line of a log that has fields, in JSON or as key=value. Only its message is in the source.
+func pastedRecord(text string) *finding {
+	match := messageField.FindStringSubmatch(text)
+	if match == nil || match[0] == text {
+		return nil
+	}
+	message, err := strconv.Unquote(match[1])
+	if err != nil || countLetters(message) < leastFixed || strings.ContainsFunc(message, unicode.IsControl) {
+		return nil
+	}
+	f := found(certain, "That looks like a line of a log, whose source has only its message.", edit{text: query.Quote(message)})
+	if withValues := pastedMessage(message, true); withValues != nil {
+		f.fallback = withValues.edits[0].text
+	}
+	return f
+}
+
+// firstClause returns the first words in a row that are enough to search for, or "". A message is often
+// put together from several, each with its own place in the source, and the outermost says most about that.
+func firstClause(message string) string {
+	for _, fixed := range plainValue.Split(message, -1) {
+		for _, clause := range clauseBreak.Split(fixed, -1) {
+			clause = strings.TrimSpace(clause)
+			if len(strings.Fields(clause)) >= leastClauseWords && countLetters(clause) >= leastClauseLetters {
+				return clause
+			}
+		}
+	}
+	return ""
 }
 
 // readsAsMessage tells a sentence from code, and from a few keywords.

@@ -22,6 +22,10 @@ var (
 	// calledName has no arguments, or only the dots that a manual prints.
 	calledName = regexp.MustCompile(`^(` + fullName + `)(\((?:\.\.\.)?\))?$`)
 
+	// usePrefix and callArguments are what code has around a name that it uses: *shop.Cart, new Cart(), Cart.add(item, 2).
+	usePrefix     = regexp.MustCompile(`^(?:(?:new|await) |[*&](\w+(?:\.|::)[A-Z]))`)
+	callArguments = regexp.MustCompile(`^([\w.:]*[A-Z]\w*(?:\.|::)\w+)\([^()|]*\);?$`)
+
 	// regexEscape tells \bword from PHP's \Name.
 	regexEscape = regexp.MustCompile(`\\[a-z]|\\[A-Z]$`)
 
@@ -76,8 +80,8 @@ var (
 	receivers = []string{"this", "self", "cls", "$this", "super"}
 )
 
-// pastedName finds a stack frame, a qualified name or name().
-func pastedName(text string) *finding {
+// pastedName finds a stack frame, a qualified name or name(). isNowhere says that no result has the text as it stands.
+func pastedName(text string, isNowhere bool) *finding {
 	if !strings.ContainsAny(text, `.:#\(>`) {
 		return nil
 	}
@@ -86,8 +90,12 @@ func pastedName(text string) *finding {
 			return f
 		}
 	}
-	match := calledName.FindStringSubmatch(text)
-	if match == nil || regexEscape.MatchString(text) {
+	bare := text
+	if isNowhere {
+		bare = callArguments.ReplaceAllString(usePrefix.ReplaceAllString(text, "$1"), "$1()")
+	}
+	match := calledName.FindStringSubmatch(bare)
+	if match == nil || regexEscape.MatchString(bare) {
 		return nil
 	}
 	name, isCall := match[1], match[2] != ""

@@ -103,12 +103,38 @@ func pastedPath(r *review, i int) *finding {
 	if !t.IsWord() {
 		return nil
 	}
-	path := relativeStart.ReplaceAllString(lineNumber.ReplaceAllString(t.Value, "$1"), "")
-	// A name with a number after it may as well be a host and a port.
-	ending := path[strings.LastIndex(path, ".")+1:]
-	isHost := !strings.Contains(t.Value, "/") && (len(query.LanguagesOfExtension(ending)) == 0 || slices.Contains([]string{"com", "org", "io"}, ending))
-	if path == t.Value || isHost || !pastedFile.MatchString(path) {
+	path := printedPath(t.Value)
+	if path == "" {
 		return nil
 	}
-	return found(guess, "A file's path has no ./ before it and no line number after it.", edit{t.At, t.End, "path:" + path})
+	return found(guess, printedPathHint, edit{t.At, t.End, "path:" + path})
+}
+
+const printedPathHint = "A file's path has no ./ before it and no line number after it."
+
+// pastedPlace is pastedPath for a query that has nothing else, and a line number.
+func pastedPlace(text string) *finding {
+	path := printedPath(text)
+	if path == "" || !lineNumber.MatchString(text) {
+		return nil
+	}
+	byName := "path:**/" + sourcePath(path)
+	if strings.HasPrefix(path, "/") || !strings.Contains(path, "/") {
+		return found(certain, printedPathHint, edit{text: byName})
+	}
+	f := found(certain, printedPathHint, edit{text: "path:" + path})
+	f.fallback = byName // It may have been printed from outside the repository.
+	return f
+}
+
+// printedPath returns a file's path without what was printed around it, or "" if there was nothing or it is none.
+func printedPath(text string) string {
+	path := relativeStart.ReplaceAllString(lineNumber.ReplaceAllString(text, "$1"), "")
+	// A name with a number after it may as well be a host and a port.
+	ending := path[strings.LastIndex(path, ".")+1:]
+	isHost := !strings.Contains(text, "/") && (len(query.LanguagesOfExtension(ending)) == 0 || slices.Contains([]string{"com", "org", "io"}, ending))
+	if path == text || isHost || !pastedFile.MatchString(path) {
+		return ""
+	}
+	return path
 }

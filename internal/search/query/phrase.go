@@ -1,6 +1,8 @@
 package query
 
 import (
+	"regexp"
+	"regexp/syntax"
 	"slices"
 	"strings"
 )
@@ -80,6 +82,13 @@ func (q *Query) Phrase() (phrase *Pattern, words []string) {
 		return nil, nil
 	}
 	return literalPattern(unescape(oneLine.Replace(q.Source[p.At:p.End])), q.ExactCase), words
+}
+
+// EndingAWord returns a pattern for the places where a literal is followed by no letter, digit or underscore.
+func (p *Pattern) EndingAWord() *Pattern {
+	boundary := &syntax.Regexp{Op: syntax.OpWordBoundary}
+	re := &syntax.Regexp{Op: syntax.OpConcat, Sub: []*syntax.Regexp{p.Regexp, boundary}}
+	return &Pattern{Regexp: re, form: Slashed, source: literalEscaper.Replace(regexp.QuoteMeta(p.source)) + `\b`}
 }
 
 var oneLine = strings.NewReplacer("\r\n", " ", "\n", " ", "\t", " ")

@@ -41,6 +41,11 @@ func (r *Ranking) addPhrase(q *query.Query) {
 	if len(words) > mostJoined || !joinable.MatchString(joined) || text != strings.Join(words, " ") {
 		return
 	}
+	// Whoever types func NewHead doesn't mean func NewHeadReader.
+	isDeclaration := !slices.ContainsFunc(words[:len(words)-1], func(word string) bool { return !keywords[word] })
+	if isDeclaration {
+		r.Phrase = phrase.EndingAWord()
+	}
 	defined := []string{joined, strings.Join(words, "_")}
 	r.Joined = Names{Defined: defined, Files: append(defined, strings.Join(words, "-")), isJoined: true, onlyExact: q.ExactCase}
 }

@@ -10,17 +10,32 @@ import { resultCard } from "./result.js";
 const limit = 3;
 
 /**
- * Resolves to nothing if there is no sure suggestion, or if it finds nothing or fails. The hint then offers it as a link.
+ * Resolves to nothing if there is no sure suggestion, or if it fails, or it and its fallback find nothing. The hint then offers it as a link.
  * @param {API.SearchRequest} asked
  * @param {API.SearchResponse} first the answer to that
  * @param {import("./session.js").Session} session
  * @param {AbortSignal} signal
  */
-export async function suggestedResults(asked, { suggestion, suggestion_sure: sure, hint }, session, signal) {
-  if (!sure || !suggestion) return undefined;
-  const request = { ...asked, query: suggestion, limit };
-  const page = await search(request, signal).catch(() => undefined);
-  if (!page?.results.length) return undefined;
+export async function suggestedResults(asked, first, session, signal) {
+  if (!first.suggestion_sure) return undefined;
+  for (const query of [first.suggestion, first.suggestion_fallback]) {
+    if (!query) return undefined;
+    const request = { ...asked, query, limit };
+    const page = await search(request, signal).catch(() => undefined);
+    if (!page) return undefined;
+    if (page.results.length) return suggestedBox(request, page, first.hint, session);
+  }
+  return undefined;
+}
+
+/**
+ * @param {API.SearchRequest} request
+ * @param {API.SearchResponse} page the answer to that
+ * @param {string | undefined} hint
+ * @param {import("./session.js").Session} session
+ */
+function suggestedBox(request, page, hint, session) {
+  const suggestion = request.query;
   const exporting = exporter(suggestion, session);
   const origin = { request, snapshot: page.snapshot, webURLs: page.web_urls, exporting };
   const href = suggestionURL(suggestion);
