@@ -37,6 +37,8 @@ type settings struct {
 
 	// resumed says that the folder had settings before this run.
 	resumed bool
+	// lastNodes is that run's Nodes.
+	lastNodes int
 }
 
 func (s *settings) add(flags *pflag.FlagSet) {
@@ -81,7 +83,7 @@ func (s *settings) settle(dir string, flags *pflag.FlagSet) error {
 		s.Replicas = min(s.Replicas, s.Nodes)
 		return s.validate()
 	}
-	s.resumed = true
+	s.resumed, s.lastNodes = true, last.Nodes
 	if err := s.inherit(last, flags); err != nil {
 		return fmt.Errorf("%s holds a cluster with %w; leave that flag out, or give another --data", dir, err)
 	}

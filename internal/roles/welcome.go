@@ -9,7 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cli/local"
 	"github.com/spur-search/spur/internal/roles/supervisor"
 	"github.com/spur-search/spur/internal/sync/gitpush"
@@ -55,7 +57,14 @@ func (u *up) welcome(ctx context.Context, start *startup) error {
 	if err != nil {
 		return err
 	}
+	admin, err := client.New(client.Config{Server: cluster.URL, Token: token})
+	if err != nil {
+		return err
+	}
 	defer u.announce(cluster)()
+	if u.resumed {
+		go u.followNodes(ctx, admin)
+	}
 	if err := u.awaitReady(ctx, cluster.URL, start); err != nil {
 		return err
 	}
@@ -68,11 +77,21 @@ func (u *up) welcome(ctx context.Context, start *startup) error {
 		<-ctx.Done()
 		return nil
 	}
-	admin, err := client.New(client.Config{Server: cluster.URL, Token: token})
-	if err != nil {
-		return err
-	}
 	return gitpush.Follow(ctx, gitpush.FollowConfig{Client: admin, Paths: u.paths, Progress: u.cmd.ErrOrStderr(), Log: u.log, Indexed: printLink})
+}
+
+// followNodes drains the shard processes that a lower --nodes has dropped, and ends the draining of those that a higher
+// one brings back. Otherwise the catalog would wait for the dropped ones until --rebuild-after, with their shards missing.
+func (u *up) followNodes(ctx context.Context, admin *client.Client) {
+	changed := numbered("shard", max(u.Nodes, u.lastNodes))[min(u.Nodes, u.lastNodes):]
+	for _, name := range changed {
+		for wait.Sleep(ctx, readyPoll) {
+			err := admin.Drain(ctx, api.DrainRequest{Machine: name, Draining: u.Nodes < u.lastNodes})
+			if err == nil || api.HasCode(err, api.CodeNotFound) {
+				break
+			}
+		}
+	}
 }
 
 // announce lets the command line find the cluster, which runs without that too.

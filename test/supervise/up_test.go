@@ -19,6 +19,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/internal/roles/supervisor"
 	"github.com/spur-search/spur/test/harness"
 )
@@ -118,6 +119,28 @@ func TestARerunKeepsTheShapeAndMovesOnlyFromTakenPorts(t *testing.T) {
 		require.Equal(t, slices.Contains(taken, name), child.Addr != before[name].Addr, name)
 	}
 	awaitFound(t, after["gateway-1"].URL, c.AdminToken, "needle")
+}
+
+func TestARerunWithFewerOrMoreNodesMovesTheShardsAtOnce(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--shards", "8", "--nodes", "4", "--replicas", "1")
+	push(t, c.URL, c.AdminToken, "needle")
+	for _, nodes := range []int{1, 2} {
+		require.NoError(t, c.Stop(syscall.SIGTERM))
+		c.Start("--nodes", fmt.Sprint(nodes), "--rebuild-after", "1h")
+		awaitFound(t, c.URL, c.AdminToken, "needle")
+		harness.Eventually(t, "each process to serve its share", func(ctx context.Context) error {
+			status, err := c.Admin.Status(ctx)
+			if err != nil {
+				return err
+			}
+			idle := func(m contract.Machine) bool { return m.Up && m.Serving == 0 }
+			if slices.ContainsFunc(status.Machines, idle) || len(status.Machines) < nodes {
+				return fmt.Errorf("they are %+v", status.Machines)
+			}
+			return nil
+		})
+	}
 }
 
 func TestChildrenEndWithAKilledSupervisor(t *testing.T) {
