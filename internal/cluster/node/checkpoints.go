@@ -31,8 +31,8 @@ const (
 )
 
 // checkpoint uploads the replica, unless the newest checkpoint is as new, or it
-// hasn't got past a bad bundle that its checkpoint would then need.
-func (r *replica) checkpoint(why occasion) error {
+// hasn't got past a bad bundle that its checkpoint would then need. waited is as for pacing.Begin.
+func (r *replica) checkpoint(why occasion, waited time.Duration) error {
 	if !r.proved.Load() {
 		return nil
 	}
@@ -63,10 +63,7 @@ func (r *replica) checkpoint(why occasion) error {
 	if why == inTurn && !r.lastUpload.allowsNext(time.Now(), fresh, saved.Pushed) {
 		return errUnpaid
 	}
-	store, err := r.storeFor(ctx, why, fresh)
-	if why == inTurn && errors.Is(err, pacing.ErrBusy) && r.lastUpload.refused.IsZero() {
-		r.lastUpload.refused = time.Now()
-	}
+	store, err := r.storeFor(ctx, why, fresh, waited)
 	if err != nil {
 		return err
 	}
@@ -91,14 +88,14 @@ func freshBytes(saved *shard.Saved, parent *wire.Checkpoint) (bytes int64) {
 }
 
 // storeFor returns the way to the store for a checkpoint, or pacing.ErrBusy. A repair is never refused.
-func (r *replica) storeFor(ctx context.Context, why occasion, fresh int64) (objstore.Store, error) {
+func (r *replica) storeFor(ctx context.Context, why occasion, fresh int64, waited time.Duration) (objstore.Store, error) {
 	switch {
 	case fresh <= freeBytes:
 		return r.feed.Store, nil
 	case why == asRepair:
 		return pacing.NewPaced(r.feed.Store, r.feed.Catalog.Pace), nil
 	}
-	return pacing.Begin(ctx, r.feed.Store, r.feed.Catalog.Pace, fresh, r.lastUpload.waited(time.Now()))
+	return pacing.Begin(ctx, r.feed.Store, r.feed.Catalog.Pace, fresh, waited)
 }
 
 // upload stores a saved state, and fills in and submits commit. The caller has pinned begun.
@@ -135,7 +132,7 @@ func (r *replica) renewCheckpoints() {
 			if why == nil || !why.ByAnyReplica && !why.Lost && !r.feed.uploads(r.number) {
 				continue
 			}
-			r.attempt("checkpoint", func() error { return r.checkpoint(asRepair) })
+			r.attempt("checkpoint", func() error { return r.checkpoint(asRepair, 0) })
 		}
 		r.askToRenew()
 		wait.Sleep(r.ctx, jitter(renewPause))

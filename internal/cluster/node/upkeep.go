@@ -75,7 +75,7 @@ func (r *replica) keep() {
 	every := r.checkpointEvery()
 	nextTurn := time.Now().Add(every/2 + rand.N(every))
 	var watch uploadWatch
-	postponed := false
+	var delay postponement
 	for applied := r.applied.Load(); wait.Sleep(r.ctx, jitter(min(saveEvery, r.feed.CheckpointEvery/2))); applied = r.applied.Load() {
 		now := time.Now()
 		if r.applied.Load() == applied {
@@ -86,30 +86,58 @@ func (r *replica) keep() {
 		if turnHasCome {
 			nextTurn = now.Add(r.checkpointEvery())
 		}
-		if r.feed.uploads(r.number) {
-			if postponed || turnHasCome {
-				postponed = r.attemptCheckpoint(inTurn)
-			}
-		} else if turnHasCome && r.uploaderIsStuck(&watch) {
-			busy := r.attemptCheckpoint(forTwin)
-			if busy {
-				watch = uploadWatch{} // The uploader may only be waiting too.
-			}
+		if !turnHasCome && !delay.retry {
+			continue
+		}
+		switch {
+		case r.feed.uploads(r.number):
+			r.attemptCheckpoint(inTurn, &delay)
+		case r.uploaderIsStuck(&watch):
+			// An uploader that is only waiting for the store has waited longer, and goes first.
+			r.attemptCheckpoint(forTwin, &delay)
+		default:
+			delay = postponement{}
 		}
 	}
 }
 
-// attemptCheckpoint reports whether to come back soon, because the store is busy or the checkpoint doesn't pay yet.
-func (r *replica) attemptCheckpoint(why occasion) (busy bool) {
+// postponement is what a replica remembers of a checkpoint that has to wait.
+type postponement struct {
+	// retry says that it is to be tried again soon, and not only at the next turn.
+	retry bool
+	// refused is when it first found the store busy, if it has.
+	refused time.Time
+}
+
+// waited returns how long the checkpoint has waited for the store.
+func (p *postponement) waited(now time.Time) time.Duration {
+	if p.refused.IsZero() {
+		return 0
+	}
+	return now.Sub(p.refused)
+}
+
+// note takes the outcome of an attempt.
+func (p *postponement) note(now time.Time, err error) {
+	busy := errors.Is(err, pacing.ErrBusy)
+	p.retry = busy || errors.Is(err, errUnpaid)
+	switch {
+	case !p.retry:
+		p.refused = time.Time{}
+	case busy && p.refused.IsZero():
+		p.refused = now
+	}
+}
+
+func (r *replica) attemptCheckpoint(why occasion, delay *postponement) {
 	r.attempt("checkpoint", func() error {
-		err := r.checkpoint(why)
-		busy = errors.Is(err, pacing.ErrBusy) || errors.Is(err, errUnpaid)
-		if busy {
+		err := r.checkpoint(why, delay.waited(time.Now()))
+		delay.note(time.Now(), err)
+		if delay.retry {
 			return nil
 		}
 		return err
 	})
-	return busy
 }
 
 // checkpointEvery is longer for a large shard. Most of its small merges are then
@@ -125,8 +153,6 @@ type uploadMark struct {
 	pushed int64
 	// waitUntil is when the next one no longer has to pay.
 	waitUntil time.Time
-	// refused is when the next one first found the store busy, if it has.
-	refused time.Time
 }
 
 func newUploadMark(now time.Time, pushed int64, turn time.Duration) uploadMark {
@@ -137,14 +163,6 @@ func newUploadMark(now time.Time, pushed int64, turn time.Duration) uploadMark {
 // allowsNext reports whether it is time for a checkpoint that would upload fresh bytes.
 func (m uploadMark) allowsNext(now time.Time, fresh, pushed int64) bool {
 	return float64(fresh) <= freeBytes+uploadsPerPushed*float64(pushed-m.pushed) || now.After(m.waitUntil)
-}
-
-// waited returns how long the next checkpoint has waited for the store.
-func (m uploadMark) waited(now time.Time) time.Duration {
-	if m.refused.IsZero() {
-		return 0
-	}
-	return now.Sub(m.refused)
 }
 
 // uploadWatch counts the turns for which a shard's newest checkpoint has stayed the same.

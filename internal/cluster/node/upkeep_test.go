@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/cluster/pacing"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -28,4 +29,16 @@ func TestAMergedShardIsUploadedOnceThatPaysOrItHasWaitedLongEnough(t *testing.T)
 	require.False(t, mark.allowsNext(nextTurn, 40*mib, 105*mib), "all, because of a merge")
 	require.True(t, mark.allowsNext(nextTurn, 60*mib, 145*mib))
 	require.True(t, mark.allowsNext(nextTurn.Add(mostWaitedTurns*time.Minute), 40*mib, 100*mib))
+}
+
+func TestACheckpointKeepsItsPlaceInTheQueueUntilItHasBegun(t *testing.T) {
+	began := time.Now()
+	var delay postponement
+	for minutes, outcome := range []error{errUnpaid, pacing.ErrBusy, errUnpaid, pacing.ErrBusy} {
+		delay.note(began.Add(time.Duration(minutes)*time.Minute), outcome)
+		require.True(t, delay.retry)
+	}
+	require.Equal(t, 3*time.Minute, delay.waited(began.Add(4*time.Minute)))
+	delay.note(began.Add(4*time.Minute), nil)
+	require.Zero(t, delay)
 }
