@@ -129,8 +129,8 @@ type replica struct {
 	barrier barrier
 	lease   atomic.Pointer[lease]
 	queue   queue
-	// lastAppend is how long etcd took over this replica's last entry. Only lead uses it.
-	lastAppend time.Duration
+	// How long this replica's last decision and append took. Only lead uses them.
+	lastDecision, lastAppend time.Duration
 	// applied fires after each entry, and each new lease.
 	applied wait.Signal
 

@@ -29,6 +29,10 @@ const (
 	// burst lets a lone push through its three entries without pacing.
 	burst = 6
 
+	// A decision reads every report and pending push. One that leads to no entry is followed by
+	// a rest of restPerDecision times as long, up to a tick, so that a backlog can't take the leader's CPU.
+	restPerDecision = 9
+
 	appendTimeout = 3 * time.Second
 	nameSeparator = "#"
 )
@@ -61,7 +65,7 @@ func (r *replica) lead() {
 			limiter.SetLimit(rate.Every(pace(nodes)))
 			_ = limiter.Wait(r.ctx) // It fails only when the loop ends.
 		case noEntry:
-			wait.Sleep(r.ctx, pace(nodes)/20) // Lets reports gather, as each decision reads them all.
+			wait.Sleep(r.ctx, min(max(pace(nodes)/20, restPerDecision*r.lastDecision), tick))
 		}
 	}
 }
@@ -97,7 +101,7 @@ const (
 
 // write appends an entry if there is a reason to.
 func (r *replica) write() (nodes int, wrote written) {
-	limit := commandLimit(r.lastAppend)
+	limit := commandLimit(r.lastDecision + r.lastAppend)
 	var batch *wire.Batch
 	var after log.Position
 	var anchor []byte
@@ -109,6 +113,7 @@ func (r *replica) write() (nodes int, wrote written) {
 			return nil
 		}
 		decided, urgent := r.leader.Decide(now, v)
+		r.lastDecision = time.Since(now)
 		closed := r.awaitsArchive()
 		if !urgent && (closed || r.queue.empty()) && now.Sub(r.lastEntry) < heartbeat-tick {
 			return nil

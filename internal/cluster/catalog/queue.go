@@ -79,9 +79,9 @@ func (q *queue) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, er
 	}
 }
 
-// commandLimit returns how many commands an entry may have, given how long etcd took over the last.
-func commandLimit(lastAppend time.Duration) int {
-	return min(max(usualCommands, int(lastAppend/timePerCommand)), maxCommands)
+// commandLimit returns how many commands an entry may have, given how long it took to decide and append the last.
+func commandLimit(overhead time.Duration) int {
+	return min(max(usualCommands, int(overhead/timePerCommand)), maxCommands)
 }
 
 // take returns the commands for the next entry. One whose caller has left is dropped.

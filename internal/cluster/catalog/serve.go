@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/search/query"
@@ -122,18 +123,32 @@ func (s *Server) AwaitPush(ctx context.Context, req *wire.AwaitPushRequest) (*wi
 	if err != nil {
 		return nil, err
 	}
-	var searchable bool
-	var failure error
-	if err := r.until(ctx, func() bool {
-		failure = r.read(func(v *state.View) (err error) {
+	began := time.Now()
+	for {
+		var searchable bool
+		var epoch uint64
+		err := r.read(func(v *state.View) (err error) {
+			epoch = v.Meta().Epoch
 			searchable, err = v.Searchable(req)
 			return err
 		})
-		return searchable || failure != nil
-	}); err != nil {
-		return nil, err
+		if searchable || err != nil {
+			return &wire.Empty{}, err
+		}
+		if !wait.Sleep(ctx, awaitPause(time.Since(began))) {
+			return nil, ctx.Err()
+		}
+		if err := r.reach(ctx, epoch+1); err != nil {
+			return nil, err
+		}
 	}
-	return &wire.Empty{}, failure
+}
+
+// awaitPause is the rest between looks at a push that has waited so long. When shards fall
+// behind there are thousands, and each would otherwise look again after every entry.
+func awaitPause(waited time.Duration) time.Duration {
+	const usualWait, longestPause = 2 * time.Second, time.Second
+	return min(max(0, waited-usualWait)/10, longestPause)
 }
 
 // GetAccess implements wire.CatalogServer.

@@ -39,6 +39,9 @@ type Leader struct {
 	// exports holds, by snapshot, when the log last told of an export's pin.
 	exports map[uint64]time.Time
 
+	// synced is by shard, and as of the last decision.
+	synced []inSync
+
 	// These start afresh with each term.
 	since    time.Time
 	roster   roster
@@ -102,6 +105,7 @@ func (l *Leader) Decide(now time.Time, v *state.View) (batch *wire.Batch, urgent
 	meta := v.Meta()
 	l.roster.follow(v.Map())
 	s := &survey{Leader: l, now: now, meta: meta, stalled: l.markBefore(now, stalledAfter).head}
+	s.findInSync()
 	batch = &wire.Batch{Publish: s.publishable(v.Pending()), Visible: s.visible(), Nodes: s.nodeChanges()}
 	if len(batch.Nodes) == 0 && (now.Sub(l.lastPlan) >= planEvery || len(v.Map().Placements) == 0) {
 		l.lastPlan = now

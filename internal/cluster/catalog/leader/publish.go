@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
-	"github.com/spur-search/spur/internal/wire"
 )
 
 const (
@@ -50,9 +49,8 @@ func (s *survey) publishable(pending map[uint32][]*state.Pending) (seqs []uint64
 // shard have staged a push. A shard that has none is missing anyway, and holds nothing back.
 func (s *survey) staged(push *state.Pending) (some, all bool) {
 	all = true
-	var buffer [4]*wire.ReplicaReport
 	for _, shard := range push.Shards {
-		replicas, _ := s.inSync(shard, buffer[:0])
+		replicas := s.synced[shard].reports
 		done := 0
 		for _, replica := range replicas {
 			if _, waiting := slices.BinarySearch(replica.GetUnstaged(), push.Push.Seq); !waiting && replica.GetReceived() >= push.AcceptedEpoch {
@@ -70,9 +68,8 @@ func (s *survey) staged(push *state.Pending) (some, all bool) {
 // visible returns the newest epoch at which searches won't have to wait for the log.
 func (s *survey) visible() uint64 {
 	everyReplica, everyShard := s.meta.Epoch, s.meta.Epoch
-	var buffer [4]*wire.ReplicaReport
-	for shard := range s.roster.placed {
-		replicas, standing := s.inSync(uint32(shard), buffer[:0])
+	for _, shard := range s.synced {
+		replicas, standing := shard.reports, shard.standing
 		var best uint64
 		for _, replica := range replicas {
 			best = max(best, replica.GetApplied())

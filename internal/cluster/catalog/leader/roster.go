@@ -114,20 +114,30 @@ func (s *survey) standing(n *node, shard uint32) standing {
 	return current
 }
 
-// inSync returns the reports of a shard's replicas in the best standing, and that
-// standing. The report of an unheard replica is nil.
-func (s *survey) inSync(shard uint32, into []*wire.ReplicaReport) ([]*wire.ReplicaReport, standing) {
-	best := absent
-	for _, n := range s.roster.placed[shard] {
-		standing := s.standing(n, shard)
-		if standing > best {
-			best, into = standing, into[:0]
-		}
-		if standing == best && best != absent {
-			into = append(into, n.replicas[shard])
-		}
+// inSync holds the reports of a shard's replicas in the best standing. The report of an unheard replica is nil.
+type inSync struct {
+	reports  []*wire.ReplicaReport
+	standing standing
+}
+
+// findInSync fills s.synced, in the memory that the last decision used.
+func (s *survey) findInSync() {
+	if len(s.synced) != len(s.roster.placed) {
+		s.synced = make([]inSync, len(s.roster.placed))
 	}
-	return into, best
+	for shard, nodes := range s.roster.placed {
+		best := inSync{reports: s.synced[shard].reports[:0]}
+		for _, n := range nodes {
+			standing := s.standing(n, uint32(shard))
+			if standing > best.standing {
+				best = inSync{best.reports[:0], standing}
+			}
+			if standing == best.standing && standing != absent {
+				best.reports = append(best.reports, n.replicas[uint32(shard)])
+			}
+		}
+		s.synced[shard] = best
+	}
 }
 
 // nodeChanges returns the nodes whose entries in the map are out of date.
