@@ -137,10 +137,15 @@ func PositionOf(meta *wire.Meta) log.Position {
 }
 
 func (s *State) listener() *pebble.EventListener {
-	return &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
-		slog.Error("catalog database damaged", "file", info.Path, "error", info.Details.Error())
-		s.damaged.Store(true)
-	}}
+	return &pebble.EventListener{
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			slog.Error("catalog database damaged", "file", info.Path, "error", info.Details.Error())
+			s.damaged.Store(true)
+		},
+		WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
+			slog.Warn("the catalog's entries are waiting for its disk", "reason", info.Reason)
+		},
+	}
 }
 
 // Access returns the access table, which the caller must not change.

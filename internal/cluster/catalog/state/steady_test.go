@@ -97,6 +97,18 @@ func (s *steady) groupedPushes(count int) (commands []*wire.Command) {
 	return commands
 }
 
+// forcePush rewrites 2 million files of 8 KB.
+func (s *steady) forcePush() *wire.Command {
+	const bundles = 16_000_000_000 / (24 << 20)
+	everyShard := roaring.New()
+	everyShard.AddRange(0, state.PopulationShards)
+	accept := &wire.Accept{Name: "big/monorepo", Commit: state.RandomCommit(s.random, s.newObject("tree"), 0), Shards: wire.EncodeBitmap(everyShard)}
+	for len(accept.Bundles) < bundles {
+		accept.Bundles = append(accept.Bundles, &wire.BundleRef{Object: s.newObject("bundle")})
+	}
+	return &wire.Command{Kind: &wire.Command_Accept{Accept: accept}}
+}
+
 // upkeep gives each shard a checkpoint every 30 s, and collects once a second.
 func (s *steady) upkeep() (commands []*wire.Command) {
 	s.read(func(v *state.View) {
@@ -153,4 +165,7 @@ func BenchmarkSteady(b *testing.B) {
 	report("steady", s.play(time.Minute, 0))
 	report("pinned", s.play(time.Minute, s.state.Meta().SnapshotHorizon))
 	report("catching up", s.play(time.Minute, 0))
+	accepting := s.write(entryEvery, s.forcePush())
+	b.Logf("accepting a force-push: %v", accepting)
+	report("after a force-push", s.play(70*time.Second, 0))
 }
