@@ -11,9 +11,11 @@ const (
 	// gateway to 25 groups a second, and to 7 if the store is as slow as Garage. Each is two objects to write and delete.
 	leastInterval = 40 * time.Millisecond
 	mostInterval  = 150 * time.Millisecond
-	// A group of under fullMembers waits twice as long on a slow store. So the same pushes make
-	// about as many objects through many gateways as through a few.
-	fullMembers = 16
+	// Groups of under fullMembers are smallInterval apart on average, after the first smallBurst. So
+	// the peak makes about as many objects through many gateways as through a few, on any store.
+	fullMembers   = 16
+	smallInterval = 250 * time.Millisecond
+	smallBurst    = 16
 	// groupBytes closes a group early. By then a write's cost is in its bytes.
 	groupBytes = 8 << 20
 	// groupWrites bounds the groups being stored. A slow store then gets larger groups, not more requests.
@@ -40,6 +42,8 @@ type grouper struct {
 	// closed is when the last group was, and lastWrite how long the last one took to store.
 	closed    time.Time
 	lastWrite time.Duration
+	// nextSmall is when a small group may next be stored. It lies in the past while they are few.
+	nextSmall time.Time
 	// active counts pushes between join and leave. peak is its recent maximum, last reached at peakAt.
 	active, peak int
 	peakAt       time.Time
@@ -85,7 +89,10 @@ func (g *grouper) add(p *part) *group {
 	joined := g.open
 	joined.parts, joined.bytes = append(joined.parts, p), joined.bytes+p.size()
 
-	wait := g.closed.Add(groupInterval(g.lastWrite, len(joined.parts))).Sub(now)
+	wait := g.closed.Add(groupInterval(g.lastWrite)).Sub(now)
+	if len(joined.parts) < fullMembers {
+		wait = max(wait, g.nextSmall.Sub(now))
+	}
 	if wait <= 0 || len(joined.parts) >= g.peak || joined.bytes >= groupBytes {
 		g.close(joined)
 	} else if len(joined.parts) == 1 || len(joined.parts) == fullMembers {
@@ -98,12 +105,14 @@ func (g *grouper) add(p *part) *group {
 	return joined
 }
 
-func groupInterval(write time.Duration, members int) time.Duration {
-	interval := min(2*write, mostInterval)
-	if members < fullMembers {
-		interval *= 2
-	}
-	return max(interval, leastInterval)
+func groupInterval(write time.Duration) time.Duration {
+	return min(max(2*write, leastInterval), mostInterval)
+}
+
+// countSmall notes a small group for which others might have come. The caller holds mu.
+func (g *grouper) countSmall(now time.Time) {
+	wait := min(max(g.nextSmall.Sub(now), -smallBurst*smallInterval), 0)
+	g.nextSmall = now.Add(wait + smallInterval)
 }
 
 // close queues a group for storing. It takes more members while it waits, until it is full. The caller holds mu.
@@ -127,6 +136,9 @@ func (g *grouper) write() {
 	g.due, g.writing, g.closed = g.due[1:], g.writing+1, time.Now()
 	if g.open == next {
 		g.open = nil
+	}
+	if len(next.parts) < min(fullMembers, g.peak) {
+		g.countSmall(g.closed)
 	}
 	go func() {
 		began := time.Now()

@@ -53,23 +53,26 @@ func TestPeakTrafficMakesFewWrites(t *testing.T) {
 	}
 }
 
-func TestOneOfManyGatewaysMakesFewWritesToASlowStore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t)
-		c.putTime = 100 * time.Millisecond
-		var pushes sync.WaitGroup
-		for i := range 450 { // An eleventh of the peak, for ten seconds.
-			pushes.Go(func() {
-				began := time.Now()
-				assert.Equal(t, "ok", c.push(repoNumber(i), inline("own", fmt.Sprint(i))))
-				assert.LessOrEqual(t, time.Since(began), c.putTime+2*mostInterval)
-			})
-			time.Sleep(22 * time.Millisecond)
-		}
-		pushes.Wait()
-		t.Log(len(c.Names()))
-		require.Less(t, 11*len(c.Names())/10, 100, "the cluster's writes a second")
-	})
+func TestOneOfManyGatewaysMakesFewWrites(t *testing.T) {
+	for _, putTime := range []time.Duration{30 * time.Millisecond, 100 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			const seconds = 60
+			c := newCluster(t)
+			c.putTime = putTime
+			var pushes sync.WaitGroup
+			for i := range seconds * 500 / 11 {
+				pushes.Go(func() {
+					began := time.Now()
+					assert.Equal(t, "ok", c.push(repoNumber(i), inline("own", fmt.Sprint(i))))
+					assert.LessOrEqual(t, time.Since(began), putTime+smallInterval)
+				})
+				time.Sleep(22 * time.Millisecond)
+			}
+			pushes.Wait()
+			t.Log(11 * len(c.Names()) / seconds)
+			require.Less(t, 11*len(c.Names())/seconds, 120, "the writes a second of eleven such gateways")
+		})
+	}
 }
 
 func TestClientsThatWaitForTheirAnswerAreNotHeldBack(t *testing.T) {

@@ -1,0 +1,84 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/store/bundle"
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/store/tree"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// countedStore counts the objects that are put.
+type countedStore struct {
+	objstore.Store
+	puts atomic.Int64
+}
+
+func (s *countedStore) Put(ctx context.Context, cluster, kind string, begun uint64, data []byte) (string, error) {
+	s.puts.Add(1)
+	return s.Store.Put(ctx, cluster, kind, begun, data)
+}
+
+// pacedCatalog accepts any push, as late as a catalog that writes an entry every 60 ms.
+type pacedCatalog struct{ *cluster }
+
+func (pacedCatalog) Submit(context.Context, *wire.Command) (*wire.Result, error) {
+	time.Sleep(10*time.Millisecond + rand.N(60*time.Millisecond))
+	return &wire.Result{}, nil
+}
+
+// BenchmarkGateways sends 500 small pushes a second, for 20 s, through several gateways to a real store.
+//
+//	.ci/with-garage go test ./internal/cluster/ingest -run - -bench Gateways -benchtime 1x
+func BenchmarkGateways(b *testing.B) {
+	const perSecond, seconds = 500, 20
+	endpoints := os.Getenv("SPUR_TEST_S3_ENDPOINTS")
+	if endpoints == "" {
+		b.Skip("run under .ci/with-garage")
+	}
+	s3, err := objstore.OpenS3(objstore.S3Config{
+		Endpoints: strings.Split(endpoints, ","), Bucket: os.Getenv("SPUR_TEST_S3_BUCKET"), Region: "us-east-1",
+		AccessKey: os.Getenv("SPUR_TEST_S3_ACCESS_KEY"), SecretKey: os.Getenv("SPUR_TEST_S3_SECRET_KEY"),
+	})
+	require.NoError(b, err)
+	for _, count := range []int{5, 11} {
+		b.Run(fmt.Sprint(count), func(b *testing.B) {
+			store := &countedStore{Store: s3}
+			gateways := make([]*cluster, count)
+			for i := range gateways {
+				c := newCluster(b)
+				c.Ingester = New(Config{Catalog: pacedCatalog{c}, Blobs: c, Store: store, Trees: tree.NewStore(store, 1<<24), Recent: bundle.NewRecent(1 << 24)})
+				gateways[i] = c
+			}
+			waits, began := make([]time.Duration, perSecond*seconds), time.Now()
+			var pushes sync.WaitGroup
+			for i := range waits {
+				due := began.Add(time.Duration(i) * time.Second / perSecond)
+				time.Sleep(time.Until(due))
+				pushes.Go(func() {
+					content := strings.Repeat(objstore.NewName("bench", "file", 1), 100)
+					assert.Equal(b, "ok", gateways[rand.N(count)].push(repoNumber(i), inline("own", content)))
+					waits[i] = time.Since(due)
+				})
+			}
+			pushes.Wait()
+			slices.Sort(waits)
+			b.ReportMetric(float64(store.puts.Load())/seconds, "objects/s")
+			b.ReportMetric(float64(waits[len(waits)/2].Milliseconds()), "p50-ms")
+			b.ReportMetric(float64(waits[len(waits)*99/100].Milliseconds()), "p99-ms")
+		})
+	}
+}
