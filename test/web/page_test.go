@@ -77,6 +77,7 @@ func TestPage(t *testing.T) {
 		"totals come back":                 totalsComeBack,
 		"lines are counted":                linesAreCounted,
 		"a sure suggestion":                sureSuggestion,
+		"a message shows its own line":     messageShowsItsLine,
 		"a broad query waits":              broadQueryWaits,
 		"the box follows the repository":   boxFollowsRepository,
 		"other choices stay":               otherChoicesStay,

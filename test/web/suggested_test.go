@@ -3,11 +3,13 @@ package web_test
 import (
 	"encoding/json"
 	"net/http"
+	"strings"
 	"sync/atomic"
 
 	"github.com/chromedp/chromedp"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
 )
 
@@ -84,4 +86,12 @@ func broadQueryWaits(b *tab, _ *harness.Cluster) {
 	b.click("footer button")
 	b.expectCount(".result", 45)
 	b.expect("timeouts", "3000,10000,10000")
+}
+
+func messageShowsItsLine(b *tab, c *harness.Cluster) {
+	text := strings.Repeat("a turnip\n", 20) + "throw(\"turnip cannot be peeled\")\n"
+	push(b.t, c, "garden/shed", "first", contract.Settings{Public: true}, contract.File{Path: "a.txt", Content: text})
+	b.open(search("turnip cannot be peeled"))
+	b.expectSays(".typed .result", "turnip cannot be peeled")
+	b.expect(`document.querySelector(".typed .stop").hash`, "#L21")
 }

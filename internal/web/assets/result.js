@@ -6,8 +6,8 @@ import { fileURL, hostURL, navigate, retryView, shortBlob, toBytes, treeURL } fr
 import { refusalNotice } from "./notices.js";
 import { editQuery, qualifier } from "./query.js";
 
-// A result starts with this many lines, so that several files fit on a screen.
-const firstLines = 3;
+// A result starts with this many lines, so that several files fit on a screen. The server chooses the best, so no more are asked for.
+export const firstLines = 3;
 // The most that a click asks for. Beyond them there are the file view and export.
 const mostLines = 500;
 const mostLocations = 500;
@@ -47,10 +47,16 @@ export function resultCard(result, origin) {
 }
 
 /**
- * The line at which a result opens: its definition, or else its first.
+ * The line at which a result opens: its definition, or else the first with the most different matches.
  * @param {API.Line[]} lines
  */
-const bestLine = (lines) => lines.find((line) => line.definition) ?? lines.at(0);
+const bestLine = (lines) => lines.find((line) => line.definition) ?? lines.toSorted((a, b) => differentMatches(b) - differentMatches(a)).at(0);
+
+/** @param {API.Line} line */
+function differentMatches({ text, ranges }) {
+  const bytes = new TextEncoder().encode(text);
+  return new Set(ranges.map(([start, end]) => new TextDecoder().decode(bytes.subarray(start, end)).toLowerCase())).size;
+}
 
 /**
  * @param {API.Location} location
@@ -114,10 +120,10 @@ function pathLink({ path }, href) {
 }
 
 /**
- * The first matching lines, and a way to the rest.
+ * The matching lines, and a way to the rest.
  * @param {API.Result} result
  * @param {Origin} origin
- * @param {number} shown
+ * @param {number} shown how many were asked for
  * @returns {HTMLElement[]}
  */
 function linesOf(result, origin, shown) {
@@ -126,21 +132,19 @@ function linesOf(result, origin, shown) {
     const line = result.lines.find((line) => line.number === number);
     return line ? matchURL(place, line) : `${fileURL(place)}#L${number}`;
   };
-  const code = codeBlock(rowsOf(result.lines, shown), result.language, linkTo);
-  const hidden = result.lines.length - shown;
-  if (hidden <= 0 && !result.more_lines) return [code];
+  const code = codeBlock(rowsOf(result.lines), result.language, linkTo);
+  if (!result.more_lines) return [code];
   if (shown === mostLines) return [code, h("a", { class: "more", href: matchURL(place, result.lines.at(-1)) }, "Open the file for the rest")];
 
-  const label = result.more_lines ? "Show more matching lines" : `Show ${count(hidden, "more matching line")}`;
   /** @param {HTMLButtonElement} more */
   const open = async (more) => {
-    const whole = result.more_lines ? await withMoreLines(result, origin) : result;
+    const whole = await withMoreLines(result, origin);
     if (!whole) return more.replaceWith(changedNote());
     more.closest("article")?.classList.add("opened");
     code.remove();
     more.replaceWith(...linesOf(whole, origin, mostLines));
   };
-  const more = moreButton(label, open);
+  const more = moreButton("Show more matching lines", open);
   openers.set(more, () => open(more));
   return [code, more];
 }
@@ -181,18 +185,14 @@ async function withMoreLines(result, { request }) {
 }
 
 /**
- * The first lines with their context, each row once, though contexts overlap.
+ * The lines with their context, each row once, though contexts overlap.
  * @param {API.Line[]} lines
- * @param {number} shown
  */
-function rowsOf(lines, shown) {
+function rowsOf(lines) {
   const matching = new Map(lines.map(({ number, text, ranges, offset, truncated }) => [number, { number, text, ranges, truncated, cut: offset > 0 }]));
   /** @type {Map<number, import("./code.js").Row>} */
   const rows = new Map();
-  const best = bestLine(lines);
-  // A definition displaces the last of the first lines.
-  const chosen = best && lines.indexOf(best) >= shown ? [...lines.slice(0, shown - 1), best] : lines.slice(0, shown);
-  for (const { number, text, before = [], after = [] } of chosen) {
+  for (const { number, text, before = [], after = [] } of lines) {
     [...before, text, ...after].forEach((text, i) => {
       const at = number - before.length + i;
       rows.set(at, matching.get(at) ?? { number: at, text, truncated: new TextEncoder().encode(text).length >= fullContextBytes });

@@ -7,7 +7,7 @@ import { filterPanel } from "./filters.js";
 import { retryView, searchURL } from "./links.js";
 import { coverageNotices, gapsOf, refusalNotice, signInLink } from "./notices.js";
 import { editOf, editQuery } from "./query.js";
-import { reopen, resultCard } from "./result.js";
+import { firstLines, reopen, resultCard } from "./result.js";
 import { suggestedResults } from "./suggested.js";
 import { fetchTotals, headline } from "./totals.js";
 
@@ -23,7 +23,7 @@ export async function searchView({ params, session, signal, position }) {
   const query = await queryOf(params, signal);
   if (!query) return { title: "", content: h("div", { class: "home" }, ...[...byId("help").children].map((help) => help.cloneNode(true))) };
 
-  const request = { query, limit: 30, max_lines: 10, max_locations: 10, context: 1, timeout_ms: timeoutMS };
+  const request = { query, limit: 30, max_lines: firstLines, max_locations: 10, context: 1, timeout_ms: timeoutMS };
   const [answer, described] = await Promise.allSettled([firstPage(request, signal), editQuery(query, {}, signal)]);
   // A search is worth showing without its chips.
   const { filters: active = [], facets = {} } = described.status === "fulfilled" ? described.value : {};
