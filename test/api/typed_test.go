@@ -30,17 +30,18 @@ func TestWhatPeopleMeant(t *testing.T) {
 func wordsAndPhrase(w *world) {
 	w.push("r", files{
 		"vendor/a.go":  "type SkipList struct{}\n",
+		"test/a.py":    "class _SkipList: pass\n",
 		"b.go":         "const skip_list = 1\n",
 		"skip-list.md": "Nothing.\n",
 		"c.go":         "// A Skip List is sorted.\n",
 		"d.go":         "func skip() {}\nfunc list() {}\n",
 		"e.go":         "// list, skip\n",
 	})
-	want := []string{"r/vendor/a.go", "r/b.go", "r/skip-list.md", "r/c.go", "r/d.go", "r/e.go"}
+	want := []string{"r/test/a.py", "r/vendor/a.go", "r/b.go", "r/skip-list.md", "r/c.go", "r/d.go", "r/e.go"}
 	for _, limit := range []int{1, 50} {
 		require.Equal(w, want, w.inOrder("skip list repo:@/r", limit))
 	}
-	line := w.search("skip list repo:@/r").Results[1].Lines[0]
+	line := w.search("skip list repo:@/r").Results[2].Lines[0]
 	require.True(w, line.Definition)
 	require.Equal(w, [][2]int{{6, 10}, {11, 15}}, line.Ranges)
 }

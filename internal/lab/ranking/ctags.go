@@ -134,9 +134,19 @@ func runCtags(ctx context.Context, ctags, parent string, files []*File) error {
 		if reported.Kind == "enumerator" && array.Name != "" && reported.File == array.File && strings.HasSuffix(reported.Scope, array.Name) {
 			continue
 		}
-		if tag, isDefinition := reported.tag(file.Parser, source); isDefinition {
+		tag, isDefinition := reported.tag(file.Parser, source)
+		if isDefinition && !file.isTaggedAgain(tag, source) {
 			file.Tags = append(file.Tags, tag)
 		}
 	}
 	return nil
+}
+
+// isTaggedAgain reports the second of the two tags that Ctags gives JavaScript's "a.name = function name() {}".
+func (f *File) isTaggedAgain(tag Tag, source []byte) bool {
+	if f.Parser != "JavaScript" || len(f.Tags) == 0 {
+		return false
+	}
+	last := f.Tags[len(f.Tags)-1]
+	return last.Name == tag.Name && last.Line == tag.Line && last.Required && bytes.Contains(source, []byte("function "+tag.Name))
 }

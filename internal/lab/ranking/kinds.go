@@ -21,6 +21,7 @@ type ctagsLine struct {
 
 var (
 	identifier = regexp.MustCompile(`^[\pL_$][\pL\pN_$:.+@-]*[?!=]?$`)
+	classWord  = regexp.MustCompile(`\b(?:class|function)\b`)
 	allCaps    = regexp.MustCompile(`^_*[A-Z][A-Z0-9_]+$`)
 )
 
@@ -34,6 +35,9 @@ func (c ctagsLine) tag(parser string, source []byte) (tag Tag, isDefinition bool
 	isNamed := identifier.MatchString(tag.Name) || parser == "Kotlin" && tag.Name != c.Name // Backquotes may hold anything.
 	if !isNamed || tag.Name == "_" || c.isKnownMistake(parser, source) {
 		return tag, false
+	}
+	if parser == "JavaScript" && c.Kind == "class" && !c.makesClass(source) {
+		return tag, true
 	}
 	switch c.Kind {
 	case "function", "func", "method", "singletonMethod", "generator", "getter", "setter", "macro", "define",
@@ -59,6 +63,11 @@ func (c ctagsLine) tag(parser string, source []byte) (tag Tag, isDefinition bool
 		return tag, false
 	}
 	return tag, true
+}
+
+// makesClass is false for a use such as Name.prototype.method, and for an object, which Ctags calls a class before version 6.
+func (c ctagsLine) makesClass(source []byte) bool {
+	return classWord.Match(source) && !bytes.Contains(source, []byte(c.Name+".prototype"))
 }
 
 // plainName is the name as Spur delimits it.
@@ -88,6 +97,8 @@ func (c ctagsLine) isKnownMistake(parser string, source []byte) bool {
 	switch parser {
 	case "C", "C++": // a macro's call before a block, such as TEST(a, b) { ... }
 		return c.Kind == "function" && c.Typeref == "" && allCaps.MatchString(c.Name)
+	case "Sh": // list=(), before Ctags 6
+		return strings.HasSuffix(c.Name, "=")
 	case "C#": // using Name = Imported.Name;
 		return c.Kind == "typedef"
 	case "Ruby": // local = Class.new

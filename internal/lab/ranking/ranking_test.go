@@ -75,6 +75,8 @@ func TestJudgeKeepsOnlyDefinitions(t *testing.T) {
 	files, err := Judge(t.Context(), ctags, []bench.File{
 		{Path: "a.cc", Text: []byte("#include <x>\nint prototype();\nint global;\nint defined() { return 0; }\nTEST(a, b) { }\n")},
 		{Path: "notes.txt", Text: []byte("int prose() {}\n")},
+		{Path: "a.sh", Text: []byte("list=()\n")},
+		{Path: "a.js", Text: []byte("var options = {\n  output: { name: 1 },\n};\n")},
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -82,5 +84,8 @@ func TestJudgeKeepsOnlyDefinitions(t *testing.T) {
 	want := []Tag{{Name: "global", Kind: "variable", Line: 3, Global: true}, {Name: "defined", Kind: "function", Line: 4, Required: true}}
 	if !slices.Equal(files[0].Tags, want) || len(files[1].Tags) > 0 {
 		t.Error(files[0].Tags, files[1].Tags)
+	}
+	if len(files[2].Tags) > 0 || slices.ContainsFunc(files[3].Tags, func(tag Tag) bool { return tag.Required }) {
+		t.Error("an array or an object is required:", files[2].Tags, files[3].Tags)
 	}
 }

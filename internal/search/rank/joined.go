@@ -47,7 +47,8 @@ func (r *Ranking) addPhrase(q *query.Query) {
 		r.Phrase = phrase.EndingAWord()
 	}
 	defined := []string{joined, strings.Join(words, "_")}
-	r.Joined = Names{Defined: defined, Files: append(defined, strings.Join(words, "-")), isJoined: true, onlyExact: q.ExactCase}
+	private := "_" + joined
+	r.Joined = Names{Defined: append(defined, private), Files: append(slices.Clip(defined), strings.Join(words, "-")), isJoined: true, onlyExact: q.ExactCase}
 }
 
 // dropProse leaves a sentence's plain words to count only as whole words. Nobody who pastes "could not open the file" wants what defines open.

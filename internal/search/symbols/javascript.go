@@ -237,7 +237,8 @@ func (r *jsReader) startsMember(holds jsBracket) bool {
 		case "new", "await", "typeof":
 			return false
 		}
-		return holds != jsObject && r.startsLine
+		isDecorator := r.at(r.previous.start-1) == '@'
+		return holds != jsObject && (r.startsLine || isDecorator)
 	case ';', '}', ')':
 		return holds != jsObject
 	case literal, ']', '>':
@@ -252,7 +253,7 @@ func (r *jsReader) readQuotedMember() {
 		return
 	}
 	quote, name := r.text[r.start], token{start: r.start + 1, end: r.end - 1, kind: word}
-	if quote != '"' && quote != '\'' || name.start >= name.end || r.classes[r.text[name.start]] != letter || r.wordEnd(name.start) != name.end {
+	if quote != '"' && quote != '\'' || name.start >= name.end || r.classes[r.text[name.start]] != letter || !r.isWordsToEnd(name) {
 		return
 	}
 	switch r.peek() {
@@ -261,6 +262,15 @@ func (r *jsReader) readQuotedMember() {
 	case ':':
 		r.readProperty(name, r.kindOfMember())
 	}
+}
+
+// isWordsToEnd reports whether a name is words that are joined as in "no-shadow" and "Program:exit".
+func (r *jsReader) isWordsToEnd(name token) bool {
+	end := r.wordEnd(name.start)
+	for (r.at(end) == '-' || r.at(end) == ':') && r.isWordAt(end+1) {
+		end = r.wordEnd(end + 1)
+	}
+	return end == name.end
 }
 
 func (r *jsReader) readMember(holds jsBracket) {

@@ -235,7 +235,7 @@ func (l *lexer) backquoteAt(i int) (kind byte, end int) {
 		return literal, l.past(i+1, "`")
 	case JavaScript:
 		if l.isJSXText(i) {
-			return '`', i + 1
+			return '`', l.pastBackquotes(i)
 		}
 		q.interpolation = "${"
 	case Ruby:

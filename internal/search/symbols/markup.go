@@ -50,14 +50,28 @@ func (l *lexer) isJSXText(i int) bool {
 	if !endsTag || bytes.Count(l.text[before:i], []byte("{")) != bytes.Count(l.text[before:i], []byte("}")) {
 		return false
 	}
-	after := i + 1
+	after := l.pastBackquotes(i)
 	// A glob may go on with more stars, as src/**/*.js does.
 	isGlob := l.text[i] == '/' && l.isWordAt(i-1)
+	// All the prose after a /* is passed over, so a backquote in it needs no answer of its own.
+	allowed := ""
 	if l.text[i] == '/' {
-		after++
+		after, allowed = i+2, "`"
 	}
-	for after-i < longestText && after < len(l.text) && (strings.IndexByte(codeMarks, l.text[after]) < 0 || isGlob && l.text[after] == '*') {
+	if isGlob {
+		allowed = "`*"
+	}
+	for after-i < longestText && after < len(l.text) && (strings.IndexByte(codeMarks, l.text[after]) < 0 || strings.IndexByte(allowed, l.text[after]) >= 0) {
 		after++
 	}
 	return l.hasAt(after, "</")
+}
+
+// pastBackquotes returns the end of the one at i, or of the three that fence code in Markdown.
+func (l *lexer) pastBackquotes(i int) int {
+	const fence = "```"
+	if l.hasAt(i, fence) {
+		return i + len(fence)
+	}
+	return i + 1
 }

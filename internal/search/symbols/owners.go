@@ -197,7 +197,8 @@ func (w *ownerWalk) head(isType bool) {
 func (w *ownerWalk) readDefinition() {
 	kind, scopes := w.definitions[w.done].Kind, w.scopes
 	if receiver := w.takeReceiver(); receiver != nil {
-		scopes = append(slices.Clip(scopes), owner{name: receiver, isType: true})
+		// In C#, that is an interface which the method implements, and its class still owns it.
+		scopes = append(slices.Clip(scopes), owner{name: receiver, isType: w.grammar != CSharp})
 	}
 	isEnum := w.follows("enum") || w.grammar == C && string(w.bytesOf(w.earlier[0])) == "enum"
 	w.give(scopes)

@@ -36,7 +36,7 @@ func TestOwners(t *testing.T) {
 			Java, "package a.shop;\nclass Cart<T> { int total() { new Task() { public void run() {} }; } enum Kind { BIG } void add() {} }",
 			"shop,a,/.Cart Cart.total Cart.run Cart.Kind Kind.BIG Cart.add",
 		},
-		{CSharp, "namespace A.Shop;\nrecord Item(int N);\nclass Cart : Base { void Add() {} }", "Shop,A,/.Item Shop,A,/.Cart Cart.Add"},
+		{CSharp, "namespace A.Shop;\nrecord Item(int N);\nclass Cart : Base { void Add() {} void IList.Clear() {} }", "Shop,A,/.Item Shop,A,/.Cart Cart.Add IList,Cart.Clear"},
 		{
 			C, "using namespace std;\nnamespace a::shop {\nclass API Cart {\n#define N 1\n enum Kind { BIG }; int size() { } };\n" +
 				"std::vector<int> Box<T, U>::items() {}\nCart::~Cart() {}\nvoid run() {}\n}\nint main() {}",
