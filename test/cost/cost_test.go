@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -19,7 +20,8 @@ import (
 )
 
 func TestCallersOnOneCluster(t *testing.T) {
-	c := up(t, 8, "--shards", "16")
+	// A shard process that counts on more cores than there are can't keep any free for a cheap search.
+	c := up(t, min(8, runtime.NumCPU()), "--shards", "16")
 	repos := pushBulk(t, c.Admin)
 	user, stranger := signIn(t, c.Admin, "user"), c.Admin.As("")
 	const cheapRegex = `/opening\(\n {7}closing/ repo:bulk/r7 path:/^0$/`
