@@ -37,7 +37,11 @@ func Load(ctx context.Context, cluster *load.Cluster, repos []Repo, forks, concu
 		}
 		for fork := 0; fork < forks && err == nil; fork++ {
 			name := fmt.Sprintf("fork%d-%s", fork, repos[i].Name)
-			err = importRepo(ctx, cluster, name, api.RepoSettings{Public: fork%2 == 0, Fork: true}, references)
+			settings := api.RepoSettings{Public: fork%2 == 0, Fork: true}
+			err = importRepo(ctx, cluster, name, settings, references)
+			if api.HasCode(err, api.CodeMissingBlobs) { // The shard was too busy to say in time that it has them.
+				err = importRepo(ctx, cluster, name, settings, contents)
+			}
 		}
 		if err != nil {
 			return fmt.Errorf("loading %s: %w", repos[i].Name, err)
