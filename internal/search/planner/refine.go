@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// maxGaps is how many of a regex's \s+ and \s* are planned for each width. Each triples the lookups.
-	maxGaps = 2
+	// maxGaps is how many of a regex's \s+ and \s* are planned for each width. Each triples
+	// the cases, so they are taken two neighbours at a time.
+	maxGaps = 5
 	// maxRefinement bounds the literals that one view adds.
 	maxRefinement = 64
 )
@@ -76,16 +77,46 @@ func (a analyzer) analyzeGaps(re *syntax.Regexp) facts {
 		}
 		return a.alternate(branches...)
 	}
-	branches, gaps := []facts{empty}, 0
-	for i, sub := range re.Sub {
-		var choices []facts
-		if inside := i > 0 && i < len(re.Sub)-1; inside && gaps < maxGaps {
-			choices = a.widths(sub)
+	gaps := a.gapsIn(re.Sub)
+	if len(gaps) == 0 {
+		return a.analyze(re)
+	}
+	windows := make([]*Plan, max(1, len(gaps)-1))
+	for i := range windows {
+		end := min(i+2, len(gaps))
+		windows[i] = a.planGaps(re.Sub, gaps, i, end)
+		// Two gaps together say more, unless their cases are too many to keep.
+		if end-i == 2 && countUpTo(windows[i], maxRefinement+1) > maxRefinement {
+			windows[i] = join(And, a.planGaps(re.Sub, gaps, i, i+1), a.planGaps(re.Sub, gaps, i+1, end))
 		}
-		if choices == nil {
-			choices = []facts{a.analyze(sub)}
-		} else {
-			gaps++
+	}
+	return facts{prefix: openEdge, suffix: openEdge, inner: join(And, windows...)}
+}
+
+// gapsIn returns the indexes of the first gaps that have some other part on both sides.
+func (a analyzer) gapsIn(parts []*syntax.Regexp) (gaps []int) {
+	for i := 1; i < len(parts)-1 && len(gaps) < maxGaps; i++ {
+		if a.widths(parts[i]) != nil {
+			gaps = append(gaps, i)
+		}
+	}
+	return gaps
+}
+
+// planGaps plans gaps[first:end] for each width, with the parts around them as far as the next gaps.
+func (a analyzer) planGaps(parts []*syntax.Regexp, gaps []int, first, end int) *Plan {
+	from, to := 0, len(parts)
+	if first > 0 {
+		from = gaps[first-1] + 1
+	}
+	if end < len(gaps) {
+		to = gaps[end]
+	}
+	branches := []facts{empty}
+	for i := from; i < to; i++ {
+		choices := []facts{a.analyze(parts[i])}
+		if slices.Contains(gaps, i) {
+			choices = a.widths(parts[i])
 		}
 		var longer []facts
 		for _, branch := range branches {
@@ -95,7 +126,7 @@ func (a analyzer) analyzeGaps(re *syntax.Regexp) facts {
 		}
 		branches = longer
 	}
-	return a.alternate(branches...)
+	return a.plan(a.alternate(branches...))
 }
 
 var (

@@ -45,6 +45,30 @@ func TestRefinements(t *testing.T) {
 	}
 }
 
+func TestGapsAfterTheSecondArePlannedForEveryWidth(t *testing.T) {
+	plan := refinementOf(t, `/for\s*\(\s*;\s*;\s*\)/`)
+	lines := []string{"for"}
+	for _, next := range []string{"(", ";", ";", ")"} {
+		var longer []string
+		for _, line := range lines {
+			for _, gap := range []string{"", " ", "\t ", "   "} {
+				longer = append(longer, line+gap+next)
+			}
+		}
+		lines = longer
+	}
+	for _, line := range lines {
+		require.True(t, holdsRefined(plan, []byte(line)), line)
+	}
+	require.False(t, holdsRefined(plan, []byte("for (; i < n; i++)")))
+}
+
+func TestGapsWithTooManyCasesTogetherArePlannedApart(t *testing.T) {
+	plan := refinementOf(t, `/(api[_-]?key|secret|token)\s*[:=]\s*["']\w+/`)
+	require.True(t, holdsRefined(plan, []byte(`token  =  "x"`)))
+	require.False(t, holdsRefined(plan, []byte(`next(token, "x")`)))
+}
+
 var (
 	wordPattern = regexp.MustCompile(`\w+`)
 	digits      = map[Kind]*regexp.Regexp{Shape: regexp.MustCompile(`[0-9a-fA-F]`), Outline: regexp.MustCompile(`[0-9a-fA-F]+`)}
