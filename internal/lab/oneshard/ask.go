@@ -28,6 +28,9 @@ const (
 	timeout    = api.DefaultTimeoutMS * time.Millisecond
 )
 
+// pageLimit is the most work that the cluster does for one page.
+var pageLimit = cost.Limit(clusterCores, clusterShards, timeout)
+
 // Answer is what became of a query.
 type Answer struct {
 	Query
@@ -125,14 +128,10 @@ func CutOffs(earlier []Answer, literalsToo bool) map[string][]byte {
 func (r Replica) search(ctx context.Context, req *wire.SearchRequest, answer *Answer) ([]*wire.Hit, error) {
 	var work wire.Work
 	for {
-		scans, err := r.Shard.Search(ctx, req)
+		resp, err := r.scan(ctx, req)
 		if err != nil {
 			return nil, err
 		}
-		if len(scans.Answered) == 0 {
-			return nil, errors.New("the shard was missing")
-		}
-		resp := scans.List[0]
 		answer.Rounds++
 		work.Add(resp.Work)
 		answer.VerifiedBytes = work.VerifiedBytes
@@ -145,7 +144,7 @@ func (r Replica) search(ctx context.Context, req *wire.SearchRequest, answer *An
 			Spent: cost.Charged(&work) * clusterShards, Remaining: time.Duration(resp.Work.GetRemainingUs()) * time.Microsecond * clusterShards,
 			Asked: clusterShards, Shards: clusterShards, Wanted: api.DefaultLimit + 1,
 		}
-		budget, tooBroad := progress.Decide(cost.Limit(clusterCores, clusterShards, timeout))
+		budget, tooBroad := progress.Decide(pageLimit)
 		if tooBroad {
 			return nil, errors.New("too broad")
 		}

@@ -2,20 +2,27 @@ package oneshard
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
 
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/lab/load"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 // AskEach sends queries one at a time, and prints what became of each. Metrics is the URL of the shard process's metrics.
+//
+// It counts refusals in two ways. The first supposes that all shards are copies of this one, so that
+// none has a hit within its allowance unless this one does. The second takes this one as a sample of them.
 func (r Replica) AskEach(ctx context.Context, metrics string, list []string, w io.Writer) error {
 	before, err := scrape(ctx, metrics)
 	if err != nil {
 		return err
 	}
-	failed := 0
+	var failed []string
 	fmt.Fprintln(w, "ms\tverified KB\thits\tfailure\tquery")
 	for i, text := range list {
 		answer, began := Answer{Query: Query{Text: text}}, time.Now()
@@ -25,7 +32,7 @@ func (r Replica) AskEach(ctx context.Context, metrics string, list []string, w i
 		}
 		if err != nil {
 			answer.Failure = err.Error()
-			failed++
+			failed = append(failed, text)
 		}
 		fmt.Fprintf(w, "%.3f\t%d\t%d\t%s\t%s\n", load.Milliseconds(time.Since(began)-aside), answer.VerifiedBytes>>10, len(answer.Blobs), answer.Failure, text)
 	}
@@ -34,6 +41,60 @@ func (r Replica) AskEach(ctx context.Context, metrics string, list []string, w i
 		return err
 	}
 	const cpu = "process_cpu_seconds_total"
-	_, err = fmt.Fprintf(w, "%d of %d failed; %.3f ms of CPU each\n", failed, len(list), 1e3*(after[cpu]-before[cpu])/float64(len(list)))
+	fmt.Fprintf(w, "%d of %d failed if every shard is a copy of this one; %.3f ms of CPU each\n", len(failed), len(list), 1e3*(after[cpu]-before[cpu])/float64(len(list)))
+
+	refused := 0
+	for _, text := range failed {
+		progress, err := r.askAsSample(ctx, text)
+		if err != nil {
+			return err
+		}
+		verdict := "answered"
+		if progress.Likely() > pageLimit {
+			verdict = "refused"
+			refused++
+		}
+		fmt.Fprintf(w, "%s: %d hits for %.2f s of work, so %.1f s more for a page\t%s\n", verdict, progress.Hits, progress.Spent.Seconds(), progress.Likely().Seconds(), text)
+	}
+	_, err = fmt.Fprintf(w, "%d of %d failed if this shard is a sample of them\n", refused, len(list))
 	return err
+}
+
+// askAsSample has the shard do the work that a gateway would spread over its sample, until
+// the page is known to be within the limit or beyond it, or the shard has no more candidates.
+func (r Replica) askAsSample(ctx context.Context, text string) (cost.Progress, error) {
+	progress := cost.Progress{Asked: 1, Shards: clusterShards, Wanted: api.DefaultLimit + 1}
+	begin, err := r.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: &wire.Credentials{}, Query: text})
+	if err != nil {
+		return progress, err
+	}
+	req := &wire.SearchRequest{View: begin.View, Shards: []uint32{0}, Detail: &wire.Detail{}}
+	for budget := cost.Allowance; ; {
+		req.Limit, req.FurtherUs = uint32(progress.Wanted-progress.Hits), uint64(budget.Microseconds())
+		resp, err := r.scan(ctx, req)
+		if err != nil {
+			return progress, err
+		}
+		progress.Hits += len(resp.Hits)
+		progress.Spent += cost.Charged(resp.Work)
+		progress.Remaining = time.Duration(resp.Work.GetRemainingUs()) * time.Microsecond
+		var tooBroad bool
+		budget, tooBroad = progress.Decide(pageLimit)
+		if tooBroad || !resp.OutOfBudget {
+			return progress, nil
+		}
+		req.After = resp.Covered
+	}
+}
+
+// scan sends one round.
+func (r Replica) scan(ctx context.Context, req *wire.SearchRequest) (*wire.SearchResponse, error) {
+	scans, err := r.Shard.Search(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	if len(scans.Answered) == 0 {
+		return nil, errors.New("the shard was missing")
+	}
+	return scans.List[0], nil
 }
