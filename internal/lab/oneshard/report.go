@@ -60,6 +60,7 @@ func printWaits(w io.Writer, label string, answers []Answer) {
 
 // Print writes the waits over time, the warm-up included, and then the figures of the measured part.
 func (r *Result) Print(w io.Writer) {
+	fmt.Fprintf(w, "the replica first answered after %.1f s\n", r.Awaited.Seconds())
 	fmt.Fprintf(w, "%-14s %7s %7s %8s %8s %8s %12s\n", "", "queries", "failed", "p50 ms", "p99", "p99.9", "verified KB")
 	byTime, byClass, failures := map[time.Duration][]Answer{}, map[string][]Answer{}, map[string]int{}
 	for _, answer := range r.Answers {

@@ -34,6 +34,8 @@ type Result struct {
 	// Answers are in the order in which they were due. Measured leaves out the warm-up.
 	Answers, Measured []Answer
 	Pushes            int
+	// Awaited is how long the replica took to answer at all.
+	Awaited time.Duration
 	// before and after are the shard's metrics at the ends of the measured part.
 	before, after map[string]float64
 }
@@ -45,9 +47,29 @@ func (r Run) Queries() ([]Query, error) {
 
 func (r Run) warmUpQueries() int { return int(r.WarmUpRate * r.WarmUp.Seconds()) }
 
-// Play sends queries at random times, beside the shard's share of pushes.
+// awaitReplica returns once the replica answers, so that a run can be waiting for one that starts cold.
+func (r Run) awaitReplica(ctx context.Context) error {
+	const patience, pause = 5 * time.Minute, 100 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for {
+		_, err := r.ask(ctx, 0, &Answer{Query: Query{Text: "qzxjqzxj"}})
+		if err == nil {
+			return nil
+		}
+		if !wait.Sleep(ctx, pause) {
+			return fmt.Errorf("waiting for the replica: %w", err)
+		}
+	}
+}
+
+// Play waits for the replica, and then sends queries at random times, beside the shard's share of pushes.
 func (r Run) Play(ctx context.Context, list []Query) (result *Result, err error) {
-	result = &Result{Answers: make([]Answer, len(list))}
+	called := time.Now()
+	if err := r.awaitReplica(ctx); err != nil {
+		return nil, err
+	}
+	result = &Result{Answers: make([]Answer, len(list)), Awaited: time.Since(called)}
 	pushing, stopPushing := context.WithCancel(ctx)
 	defer stopPushing()
 	pushed := make(chan error, 1)
