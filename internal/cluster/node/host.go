@@ -89,6 +89,9 @@ func (h *host) runReplica(kept *wire.GetCheckpointsResponse) error {
 	if at := engine.Position(); h.feed.foreign(at, h.cluster, h.number) {
 		return fmt.Errorf("%w: it is shard %d of cluster %s at epoch %d", errForeign, at.Shard, at.Cluster, at.Epoch)
 	}
+	if err := engine.Warm(h.ctx); err != nil {
+		return err
+	}
 	r := newReplica(h, engine)
 	r.lastLoss.Store(kept.LastLoss)
 	if kept.Renewal != nil {

@@ -77,7 +77,7 @@ func newReplica(h *host, engine *shard.Shard) *replica {
 
 // run returns why the replica was retired.
 func (r *replica) run() error {
-	for _, task := range []func(){r.applySteps, r.keep, r.renewCheckpoints, r.clearObstacles, r.scrubDisk, r.scrubCheckpoints} {
+	for _, task := range []func(){r.applySteps, r.keep, r.noteCached, r.renewCheckpoints, r.clearObstacles, r.scrubDisk, r.scrubCheckpoints} {
 		r.tasks.Go(task)
 	}
 	for range mergers {

@@ -23,6 +23,8 @@ const (
 	mergeEvery = time.Second
 	// saveEvery bounds what a restart must replay to about what its feeder still holds.
 	saveEvery = 30 * time.Second
+	// noteEvery is about the time in which searches at the peak read a cache's worth of pages.
+	noteEvery = 5 * time.Minute
 	// exitSave is how long a process that is stopping spends on saving.
 	exitSave = 3 * time.Second
 	// A shard waits one CheckpointEvery (a turn) between checkpoints for each bytesPerTurn that it
@@ -206,7 +208,15 @@ func (r *replica) save(ctx context.Context) error {
 func (r *replica) saveOnExit() {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.ctx), exitSave)
 	defer cancel()
-	_ = r.save(ctx) // It only spares the next start some replay.
+	_ = r.save(ctx) // These only spare the next start some replay, and some reads.
+	_ = r.engine.NoteCached(ctx)
+}
+
+// noteCached lets the next process warm its cache even if this one crashes.
+func (r *replica) noteCached() {
+	for wait.Sleep(r.ctx, jitter(noteEvery)) {
+		r.attempt("save", func() error { return r.engine.NoteCached(r.ctx) })
+	}
 }
 
 // checkFloor retires a replica that is stuck so far back that its slices may be gone.

@@ -76,6 +76,13 @@ func (c *Cache) Size() int64 {
 	return int64(c.made) * PageSize
 }
 
+// full reports whether a new page would take another's place.
+func (c *Cache) full() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.made >= c.limit && c.free.len == 0
+}
+
 // Resize limits the cache to about so many bytes, and at most what it was made for. It gives the rest back at once.
 func (c *Cache) Resize(size int64) {
 	slabs := max(1, size/(slabFrames*PageSize))

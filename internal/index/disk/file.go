@@ -152,11 +152,16 @@ func (f *File) load(dst []byte, at int64, likely Span, meter *Meter) (int, error
 		}
 	}
 	for page := first; page < end; page++ {
-		if !f.isCached(page) {
-			f.frames[page].Store(f.cache.put(f.key(page), pages[page*PageSize-start:]))
-		}
+		f.keep(page, pages[page*PageSize-start:])
 	}
 	return copy(dst, pages[at-start:]), nil
+}
+
+// keep caches a page, given the checked bytes from its start.
+func (f *File) keep(page int64, data []byte) {
+	if !f.isCached(page) {
+		f.frames[page].Store(f.cache.put(f.key(page), data))
+	}
 }
 
 // requestedFrom returns the run of requested pages that starts at one, up to a limit. Reading more would wait for the disk again.

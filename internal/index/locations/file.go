@@ -99,6 +99,14 @@ func (r *Run) Files(base disk.Path) []disk.Stored {
 	return files
 }
 
+// PathsFile returns the file that the index of paths is read from, or nil if there is none.
+func (r *Run) PathsFile() *disk.File {
+	if r.pathIndex == nil {
+		return nil
+	}
+	return r.pathIndex.File()
+}
+
 // Retain adds a reference. A new run has one.
 func (r *Run) Retain() { r.refs.Add(1) }
 

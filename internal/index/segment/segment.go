@@ -95,6 +95,9 @@ func (s *Segment) LacksNames() bool { return s.outdated }
 // Checksums describes the segment's file, or the one that WriteFile would make.
 func (s *Segment) Checksums() *disk.Checksums { return s.checksums }
 
+// File returns the file that the segment is read from, or nil if it is in memory.
+func (s *Segment) File() *disk.File { return s.file }
+
 // forScan returns a view for one goroutine that reads roughly in order, past the cache.
 func (s *Segment) forScan() *Segment {
 	if s.file == nil {
