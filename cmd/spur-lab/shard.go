@@ -96,7 +96,7 @@ func shardRunCommand() *cobra.Command {
 	catalogAddress := flags.String("catalog", "", "a catalog's `address`")
 	shardAddress := flags.String("shard", "", "the shard process's `address`")
 	flags.BoolVar(&steps.check, "check", true, "check the answers afterwards, by reading all the content again")
-	flags.StringVar(&steps.truthFile, "truth", "", "a `file` that keeps the right answers, for later runs on the same content")
+	flags.StringVar(&steps.truthFile, "truth", "", "a `file` that keeps the right answers, for later runs on the same content; without it or --check, they aren't worked out")
 	flags.StringVar(&steps.out, "out", "", "write each query and its answer to this JSON `file`")
 	flags.StringVar(&steps.earlier, "cut-offs", "", "the --out `file` of a run with the same seed, to send regexes the rank cut-off that a sample of shards would give")
 	flags.BoolVar(&steps.cutLiterals, "cut-off-literals", false, "send literals one too")
@@ -162,8 +162,10 @@ func (s shardSteps) play(cmd *cobra.Command, run oneshard.Run, judge oneshard.Ju
 		return fmt.Errorf("there are no answers in %s", s.earlier)
 	}
 	run.CutOffs = oneshard.CutOffs(earlier, s.cutLiterals)
-	if err := judge.Survey(cmd.Context(), run.Texts, list, run.Truth); err != nil {
-		return err
+	if s.check || s.truthFile != "" {
+		if err := judge.Survey(cmd.Context(), run.Texts, list, run.Truth); err != nil {
+			return err
+		}
 	}
 	if err := writeJSON(s.truthFile, run.Truth); err != nil {
 		return err
