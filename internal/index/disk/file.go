@@ -202,6 +202,9 @@ func (f *File) readPages(dst []byte, at int64) error {
 	return nil
 }
 
+// MayMiss reports whether the file's cache is too small for all that is read through it.
+func (f *File) MayMiss() bool { return f.cache.Outgrown() }
+
 // Has reports whether a span of the body is cached, or has been asked for.
 func (f *File) Has(span Span) bool {
 	return f.checkRange(span.From, span.To-span.From) == nil && f.allRequested(span.From/PageSize, PagesIn(span.To))

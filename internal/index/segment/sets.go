@@ -18,6 +18,9 @@ const (
 	costOfSlots  = 15  // for each byte of a block whose slots are found
 )
 
+// valuesPerMiss of a list are decoded and probed for in the time that one read from disk takes.
+const valuesPerMiss = 2000
+
 // blockSet is a part of a query, bound to one segment's postings. It is read in any order, into sorted arrays.
 type blockSet interface {
 	// most bounds the number of blocks in the set.
@@ -32,8 +35,20 @@ type blockSet interface {
 type listSet struct {
 	segment *Segment
 	listed
+	// at is the list's offset in the file, or zero until it is needed.
+	at   uint64
 	list *postings.List
 }
+
+func (l *listSet) offset() uint64 {
+	if l.at == 0 {
+		l.at = l.segment.listsAt + l.segment.offsetOf(l.slot)
+	}
+	return l.at
+}
+
+// isCached goes by the list's start.
+func (l *listSet) isCached() bool { return l.segment.file.Has(span(l.offset(), l.offset()+1)) }
 
 func (l *listSet) most() int { return int(l.count) }
 
@@ -42,7 +57,7 @@ func (l *listSet) open() *postings.List {
 	s.scratch.work += costOfRead
 	if l.list == nil {
 		l.list = s.scratch.lists.New()
-		*l.list = postings.Open((*listReader)(s), s.listsAt+s.offsetOf(l.slot), l.count, s.blocks)
+		*l.list = postings.Open((*listReader)(s), l.offset(), l.count, s.blocks)
 	}
 	return l.list
 }
@@ -78,25 +93,64 @@ func (r *rowSet) keep(blocks []uint32) []uint32 {
 	})
 }
 
-// allOf is an intersection, rarest first. With no parts it is every block.
+// allOf is an intersection. With no parts it is every block.
+//
+// Its parts are tried rarest first, except that lists which would be read from disk wait for the others. Most
+// terms are absent from a segment, and the lists that are cached can often show that, although they are the longer ones.
 type allOf struct {
 	segment *Segment
 	parts   []blockSet
+	rarest  int // the least of the parts' bounds
+	// The order of parts[undecided:putOff] may still change. Those after them were found not to be cached.
+	undecided, putOff int
 }
 
-func (a *allOf) most() int {
-	if len(a.parts) == 0 {
-		return int(a.segment.blocks)
+func (a *allOf) most() int { return a.rarest }
+
+// part returns the one to try i-th, after all before it. Asking the cache about a list is only cheap if it is then opened.
+func (a *allOf) part(i int) blockSet {
+	for i >= a.undecided && a.undecided < a.putOff {
+		next := a.parts[a.undecided]
+		if !needsDisk(next) {
+			a.undecided++
+			continue
+		}
+		a.parts = append(slices.Delete(a.parts, a.undecided, a.undecided+1), next)
+		a.putOff--
 	}
-	return a.parts[0].most()
+	return a.parts[i]
 }
 
-// appendRange decodes the rarest part, and looks for its blocks in the others. If even that is a bitmap, all bitmaps are intersected first.
+// first returns the part to decode: the rarest, or a cached one that isn't much longer.
+func (a *allOf) first() blockSet {
+	if a.undecided > 0 || a.putOff == 0 {
+		return a.parts[0]
+	}
+	a.undecided = 1
+	for i, part := range a.parts {
+		if part.most() > a.rarest+valuesPerMiss {
+			break
+		}
+		if !needsDisk(part) {
+			copy(a.parts[1:], a.parts[:i])
+			a.parts[0] = part
+			break
+		}
+	}
+	return a.parts[0]
+}
+
+func needsDisk(part blockSet) bool {
+	list, ok := part.(*listSet)
+	return ok && !list.isCached()
+}
+
+// appendRange decodes the first part, and looks for its blocks in the others. If even that is a bitmap, all bitmaps are intersected first.
 func (a *allOf) appendRange(dst []uint32, from, to uint32) []uint32 {
 	start, sc := len(dst), a.segment.scratch
-	if len(a.parts) > 0 && a.asBitmap(a.parts[0]) == nil {
-		dst = a.parts[0].appendRange(dst, from, to)
-		return dst[:start+len(keepAll(a.parts[1:], dst[start:]))]
+	if len(a.parts) > 0 && a.asBitmap(a.first()) == nil {
+		dst = a.first().appendRange(dst, from, to)
+		return dst[:start+len(a.keepFrom(1, dst[start:]))]
 	}
 	sc.bitmap.Fill(from, to)
 	for _, part := range a.parts {
@@ -122,11 +176,12 @@ func (a *allOf) asBitmap(part blockSet) *listSet {
 	return nil
 }
 
-func (a *allOf) keep(blocks []uint32) []uint32 { return keepAll(a.parts, blocks) }
+func (a *allOf) keep(blocks []uint32) []uint32 { return a.keepFrom(0, blocks) }
 
-func keepAll(sets []blockSet, blocks []uint32) []uint32 {
-	for i := 0; i < len(sets) && len(blocks) > 0; i++ {
-		blocks = sets[i].keep(blocks)
+// keepFrom is keep for blocks that are in the parts before one.
+func (a *allOf) keepFrom(first int, blocks []uint32) []uint32 {
+	for i := first; i < len(a.parts) && len(blocks) > 0; i++ {
+		blocks = a.part(i).keep(blocks)
 	}
 	return blocks
 }
@@ -226,7 +281,13 @@ func (s *Segment) intersection(c conjunction) blockSet {
 		slices.SortStableFunc(parts, func(a, b blockSet) int { return cmp.Compare(a.most(), b.most()) })
 	}
 	all := sc.intersections.New()
-	all.segment, all.parts = s, parts
+	all.segment, all.parts, all.rarest = s, parts, int(s.blocks)
+	if len(parts) > 0 {
+		all.rarest = parts[0].most()
+	}
+	if s.file != nil && s.file.MayMiss() {
+		all.putOff = len(parts)
+	}
 	return all
 }
 
