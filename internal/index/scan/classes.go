@@ -135,7 +135,13 @@ func (f *file) classAt(at locations.Ref) rank.Class {
 	return class
 }
 
-func (r *request) classOfPath(at locations.Ref) rank.Class { return r.ranking.OfPath(at.Path()) }
+// classOfPath remembers its last answer, since each class of names asks about the same location.
+func (f *file) classOfPath(at locations.Ref) rank.Class {
+	if at != f.lastNamed {
+		f.lastNamed, f.lastNamedClass = at, f.ranking.OfPath(at.Path())
+	}
+	return f.lastNamedClass
+}
 
 // mayDefine spares a walk through many locations. It reports whether the index lets any copy of the blob be in a class of definitions.
 func (f *file) mayDefine(class rank.Class) bool {

@@ -30,6 +30,9 @@ type file struct {
 	definitionOf [segment.MaxGrammar + 1]bestDefinition
 	// hit is the location that hitTier last found.
 	hit locations.Ref
+	// lastNamed is the location that classOfPath last gave a class.
+	lastNamed      locations.Ref
+	lastNamedClass rank.Class
 	// phrase says whether the content has the ranking's.
 	phrase query.Tri
 

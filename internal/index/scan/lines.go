@@ -118,13 +118,24 @@ func (f *file) chooseBlocks(grammar symbols.Grammar) (whole bool) {
 			whole = whole || f.Terms[term].Pattern.Multiline
 			f.matchers = append(f.matchers, f.patterns[term].matcher())
 		}
-		f.blocks = append(f.blocks, f.termBlocks(term)...)
-	}
-	if len(f.lineTerms) > 1 {
-		slices.Sort(f.blocks)
-		f.blocks = slices.Compact(f.blocks)
+		f.blocks, f.shared = appendUnion(f.shared[:0], f.blocks, f.termBlocks(term)), f.blocks
 	}
 	return whole
+}
+
+// appendUnion merges two lists that rise.
+func appendUnion(dst, a, b []uint32) []uint32 {
+	for len(a) > 0 && len(b) > 0 {
+		least := min(a[0], b[0])
+		dst = append(dst, least)
+		if a[0] == least {
+			a = a[1:]
+		}
+		if b[0] == least {
+			b = b[1:]
+		}
+	}
+	return append(append(dst, a...), b...)
 }
 
 // chunk returns the text buffer, with the names of its wanted definitions.

@@ -139,7 +139,7 @@ func (p *shardScan) sourcesOf(class rank.Class) []source {
 	if class.Basis() == rank.ByPath {
 		admits := func(at locations.Ref) bool {
 			p.pathSteps += costOfName * (1 + len(p.lineTerms))
-			return p.classOfPath(at) <= class
+			return p.ranking.OfPath(at.Path()) <= class
 		}
 		for _, r := range p.reading.Stack {
 			positions := func() segment.Iterator { return p.namedInScope(class, r) }

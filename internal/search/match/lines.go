@@ -225,8 +225,16 @@ func (c *Collector) beginScans(chunk Chunk) {
 
 // lineOffset returns where a line starts in a chunk, or the chunk's length if it ends sooner.
 func lineOffset(chunk Chunk, line uint32) int {
-	rest := chunk.Text
-	for number := chunk.FirstLine; number < line && len(rest) > 0; number++ {
+	const stride = 256 // Counting a few lines at once is quicker than finding each.
+	rest, number := chunk.Text, chunk.FirstLine
+	for len(rest) > stride && number+1 < line {
+		further := number + uint32(bytes.Count(rest[:stride], newline))
+		if further >= line {
+			break
+		}
+		rest, number = rest[stride:], further
+	}
+	for ; number < line && len(rest) > 0; number++ {
 		end := bytes.IndexByte(rest, '\n')
 		if end < 0 {
 			return len(chunk.Text)
