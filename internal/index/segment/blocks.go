@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/spur-search/spur/internal/base/pages"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment/codec"
 )
@@ -217,7 +218,7 @@ func (s *Segment) appendBlock(dst []byte, block uint32, definitions *[]Definitio
 // roomForBody returns a place for a record's body in dst's spare capacity, past where its text will go.
 func roomForBody(dst []byte, textSize, bodySize int) (grown, body []byte) {
 	room := textSize + codec.Slack
-	dst = slices.Grow(dst, room+bodySize+codec.Slack)
+	dst = pages.Grow(dst, room+bodySize+codec.Slack)
 	return dst, dst[len(dst):][:room+bodySize][room:]
 }
 

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/spur-search/spur/internal/base/pages"
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment/grams"
@@ -164,9 +165,9 @@ func (w *Writer) startBlock(filter blockEntry, textSize int) {
 
 // addBlock takes a block that starts at an offset of the text that its definitions refer to. Its slots may be nil.
 func (w *Writer) addBlock(text []byte, firstLine int, definitions []Definition, offset int, slots *grams.Set) {
-	w.folded = planner.Fold(w.folded[:0], text)
+	w.folded = planner.Fold(pages.Grow(w.folded[:0], len(text)), text)
 	w.encoded = appendDefinitions(w.encoded[:0], definitions, offset)
-	buffer := w.out.buffer
+	buffer := pages.Grow(w.out.buffer, len(text))
 	if len(text) > longBlock {
 		w.startBlock(hasFilter, len(text))
 		buffer = grams.AppendFilter(le.AppendUint32(buffer, uint32(grams.FilterSize(len(w.folded)))), w.folded)

@@ -12,6 +12,8 @@ import (
 	"math"
 	"math/bits"
 	"sync"
+
+	"github.com/spur-search/spur/internal/base/pages"
 )
 
 //go:embed dictionary.bin
@@ -99,7 +101,7 @@ func (e *Encoder) reset(text []byte) {
 	if e.window == nil {
 		e.window = append(e.window, dictionary...)
 	}
-	e.window = append(e.window[:DictionarySize], text...)
+	e.window = append(pages.Grow(e.window[:DictionarySize], len(text)), text...)
 	e.indexed = DictionarySize
 	clear(e.short[:])
 	clear(e.long[:])
