@@ -26,6 +26,8 @@ const (
 	newcomerLead = 100 * time.Millisecond
 	// frontMemory is how long after a front request another is expected.
 	frontMemory = time.Second
+	// mostToGive bounds what a lane saves up, or owes, of the time that it may lose by stepping aside. It is a few of the kernel's slices.
+	mostToGive = 20 * time.Millisecond
 )
 
 // Lane is a kind of work that takes turns.
@@ -35,14 +37,21 @@ type Lane int
 const (
 	pastAllowance Lane = iota
 	behind
+	// Staging is for small pushes, and Bulk for large ones.
 	Staging
+	Bulk
 	Merging
 	Scrubbing
 	laneCount
 )
 
 // laneWeights divides the time among the lanes that want it, however many jobs each has.
-var laneWeights = [laneCount]time.Duration{pastAllowance: 16, Staging: 16, behind: 4, Merging: 4, Scrubbing: 1}
+// The slowest searches are those past their allowance, so they get three quarters beside a large push and its merges.
+var laneWeights = [laneCount]time.Duration{pastAllowance: 64, Staging: 32, Bulk: 12, behind: 8, Merging: 6, Scrubbing: 1}
+
+// giveRatios is how much time a lane may lose by stepping aside, for the time that it works. A program that shares
+// the cores keeps one for milliseconds each time, and would otherwise leave a turn a twentieth of it.
+var giveRatios = [laneCount]time.Duration{pastAllowance: 8, Staging: 1, Bulk: 2, behind: 8, Merging: 4, Scrubbing: 8}
 
 // Process is this process's scheduler. There is one, as there is one set of cores.
 var Process = New(runtime.GOMAXPROCS(0))
@@ -74,6 +83,8 @@ type Scheduler struct {
 type lane struct {
 	running     int
 	virtualTime time.Duration
+	// timeToGive is what its turns may still lose by stepping aside.
+	timeToGive time.Duration
 	// owners holds those that have turns. virtualNow is the highest virtual time at which one was served.
 	owners     map[uint64]*owner
 	virtualNow time.Duration
@@ -133,12 +144,19 @@ func (s *Scheduler) join(t *Turn) {
 func (s *Scheduler) account(t *Turn, took time.Duration) {
 	t.served += took
 	t.owner.virtualTime += took
-	s.lanes[t.lane].virtualTime += took / laneWeights[t.lane]
+	lane := &s.lanes[t.lane]
+	lane.virtualTime += took / laneWeights[t.lane]
+	lane.timeToGive = min(mostToGive, lane.timeToGive+took*giveRatios[t.lane])
 	if s.owed > 0 {
 		s.owed -= took
 	} else {
 		s.spare += took
 	}
+}
+
+// shouldStepAside reports whether that may help a request in front, and the turn can afford it. It gives way to every program on the machine.
+func (s *Scheduler) shouldStepAside(t *Turn, now time.Time) bool {
+	return s.owed <= 0 && now.Sub(s.frontSeen) < frontMemory && s.lanes[t.lane].timeToGive > 0
 }
 
 // freeCores returns how many more turns may run. It is negative if some must give way.

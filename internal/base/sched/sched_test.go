@@ -72,12 +72,13 @@ func TestHowCoresAreDivided(t *testing.T) {
 		workers []worker
 		want    []float64
 	}{
-		"one caller has every core":     {3, []worker{heavy(1), heavy(1), heavy(1)}, []float64{1, 1, 1}},
-		"owners get the same":           {1, []worker{long(1), long(1), long(2)}, []float64{0.25, 0.25, 0.5}},
-		"heavy callers get less":        {1, []worker{long(1), heavy(2), heavy(3)}, []float64{0.8, 0.1, 0.1}},
-		"a flood doesn't slow staging":  {1, []worker{upkeep(Staging), heavy(1), heavy(2), heavy(3), heavy(4)}, []float64{0.8, 0.05, 0.05, 0.05, 0.05}},
-		"the front takes only its core": {2, []worker{request(search), heavy(1), heavy(2)}, []float64{1, 0.5, 0.5}},
-		"a full front starves nothing":  {1, []worker{request(search), upkeep(Staging), upkeep(Merging)}, []float64{1, 0.16, 0.04}},
+		"one caller has every core":          {3, []worker{heavy(1), heavy(1), heavy(1)}, []float64{1, 1, 1}},
+		"owners get the same":                {1, []worker{long(1), long(1), long(2)}, []float64{0.25, 0.25, 0.5}},
+		"heavy callers get less":             {1, []worker{long(1), heavy(2), heavy(3)}, []float64{8.0 / 9, 1.0 / 18, 1.0 / 18}},
+		"a flood doesn't slow staging":       {1, []worker{upkeep(Staging), heavy(1), heavy(2), heavy(3), heavy(4)}, []float64{0.8, 0.05, 0.05, 0.05, 0.05}},
+		"the front takes only its core":      {2, []worker{request(search), heavy(1), heavy(2)}, []float64{1, 0.5, 0.5}},
+		"a large push slows a search little": {1, []worker{long(1), upkeep(Bulk), upkeep(Merging)}, []float64{0.78, 0.146, 0.073}},
+		"a full front starves nothing":       {1, []worker{request(search), upkeep(Staging), upkeep(Merging)}, []float64{1, 0.168, 0.032}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			got := compete(t, newForTest(test.cores), 4*time.Second, test.workers...)
@@ -108,6 +109,15 @@ func TestAllOtherWorkGivesWayToABriefRequestWithinAStep(t *testing.T) {
 			t.Cleanup(func() { time.Sleep(period) })
 		})
 	}
+}
+
+func TestStagingKeepsUpBesideAProgramThatHoldsEveryCoreItIsGiven(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(1)
+		s.stepAside = func() { time.Sleep(3 * time.Millisecond) }
+		s.Begin(t.Context(), search).End()
+		require.InDelta(t, 0.5, compete(t, s, frontMemory, upkeep(Staging))[0], 0.05)
+	})
 }
 
 func TestASearchJustPastItsAllowanceGoesBeforeLongOnes(t *testing.T) {

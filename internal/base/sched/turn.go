@@ -77,18 +77,18 @@ func (t *Turn) keepsCore() bool {
 		return false
 	}
 	s.account(t, now.Sub(t.resumed))
-	// Stepping aside gives way to every process on the machine, so it is done only when it may help, and not in time that is owed.
-	frontExpected := s.owed <= 0 && now.Sub(s.frontSeen) < frontMemory
-	s.mu.Unlock()
-	if frontExpected {
+	if s.shouldStepAside(t, now) {
+		s.mu.Unlock()
 		s.stepAside()
+		back := time.Now()
+		s.mu.Lock()
+		lane := &s.lanes[t.lane]
+		lane.timeToGive = max(-mostToGive, lane.timeToGive-back.Sub(now))
+		now = back
 	}
-	t.resumed = time.Now()
-
-	s.mu.Lock()
 	defer s.mu.Unlock()
-	t.seen = t.resumed
-	return s.freeCores(t.resumed) >= 0 && (t.served < t.sliceEnds || len(s.waiting) == 0)
+	t.seen, t.resumed = now, now
+	return s.freeCores(now) >= 0 && (t.served < t.sliceEnds || len(s.waiting) == 0)
 }
 
 // awaitCore goes to the queue, and returns with a core, at the deadline, or when ctx ends.

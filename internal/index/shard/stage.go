@@ -78,7 +78,7 @@ func (s *Shard) Stage(ctx context.Context, push *wire.Push, ops []*wire.Op, blob
 			return nil
 		}
 		if len(push.Bundles) <= 1 && len(batches) == 1 && batches[0].bytes <= smallSlice {
-			return s.stageBatch(ctx, p, batches[0])
+			return s.stageBatch(ctx, sched.Staging, p, batches[0])
 		}
 		group, groupCtx := errgroup.WithContext(ctx)
 		for _, b := range batches {
@@ -87,7 +87,7 @@ func (s *Shard) Stage(ctx context.Context, push *wire.Push, ops []*wire.Op, blob
 					return err
 				}
 				defer largeBatches().Release(1)
-				return locations.Guard(func() error { return s.stageBatch(groupCtx, p, b) })
+				return locations.Guard(func() error { return s.stageBatch(groupCtx, sched.Bulk, p, b) })
 			})
 		}
 		return group.Wait()
@@ -154,9 +154,9 @@ func (s *Shard) wordAt(repo uint32, epoch uint64) (access.Word, uint32) {
 	return w, s.table.Owner(w)
 }
 
-func (s *Shard) stageBatch(ctx context.Context, p *stagedPush, b *batch) error {
+func (s *Shard) stageBatch(ctx context.Context, lane sched.Lane, p *stagedPush, b *batch) error {
 	var helped []*stagedPush
-	err := sched.Process.Sliced(ctx, sched.Staging, func(ctx context.Context) error {
+	err := sched.Process.Sliced(ctx, lane, func(ctx context.Context) error {
 		unclassified, err := s.indexBatch(ctx, p, b)
 		if err != nil {
 			return err

@@ -45,7 +45,7 @@ func (s *Shard) packEvents(ctx context.Context, p *stagedPush, mergeToo bool) er
 	if events == nil {
 		return nil
 	}
-	return sched.Process.Sliced(ctx, sched.Staging, func(ctx context.Context) error {
+	return sched.Process.Sliced(ctx, sched.Bulk, func(ctx context.Context) error {
 		built, err := s.buildRun(ctx, events)
 		if err != nil {
 			return err
