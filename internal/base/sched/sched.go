@@ -45,6 +45,8 @@ const (
 	laneCount
 )
 
+func (l Lane) isUpkeep() bool { return l >= Staging }
+
 // laneWeights divides the time among the lanes that want it, however many jobs each has.
 // The slowest searches are those past their allowance, so they get three quarters beside a large push and its merges.
 var laneWeights = [laneCount]time.Duration{pastAllowance: 64, Staging: 32, Bulk: 12, behind: 8, Merging: 6, Scrubbing: 1}
@@ -176,6 +178,9 @@ func (s *Scheduler) freeCores(now time.Time) int {
 func (s *Scheduler) goesBefore(t, other *Turn) bool {
 	if t.lane != other.lane {
 		return s.lanes[t.lane].virtualTime < s.lanes[other.lane].virtualTime
+	}
+	if t.lane.isUpkeep() {
+		return t.due().Before(other.due())
 	}
 	return cmp.Or(t.owner.virtualTime-other.owner.virtualTime, t.served-other.served) < 0
 }

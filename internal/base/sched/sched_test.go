@@ -120,6 +120,33 @@ func TestStagingKeepsUpBesideAProgramThatHoldsEveryCoreItIsGiven(t *testing.T) {
 	})
 }
 
+func TestALongJobOfUpkeepEndsThoughShortOnesFillTheCore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newForTest(1)
+		stage := func(steps int) {
+			_ = s.Sliced(t.Context(), Staging, func(ctx context.Context) error {
+				for range steps {
+					time.Sleep(step)
+					_ = Pause(ctx) // The test waits for every job.
+				}
+				return nil
+			})
+		}
+		var jobs sync.WaitGroup
+		defer jobs.Wait()
+		var ended atomic.Bool
+		jobs.Go(func() {
+			stage(500)
+			ended.Store(true)
+		})
+		for range 500 {
+			time.Sleep(5 * step)
+			jobs.Go(func() { stage(5) })
+		}
+		require.True(t, ended.Load())
+	})
+}
+
 func TestASearchJustPastItsAllowanceGoesBeforeLongOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newForTest(1)

@@ -28,6 +28,8 @@ type Turn struct {
 	inFront bool
 	// resumed is when it last went back to work.
 	resumed time.Time
+	// began is set for upkeep.
+	began time.Time
 
 	// The scheduler's lock guards these. served is the time that it has had, and its slice ends when that is sliceEnds.
 	served, sliceEnds time.Duration

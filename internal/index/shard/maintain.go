@@ -111,7 +111,14 @@ func (s *Shard) nextContentMerge(quiet time.Duration) job {
 }
 
 // mergeBuffered bounds the segments in memory while Maintain is busy or behind.
-func (s *Shard) mergeBuffered(ctx context.Context) error {
+// Only one small push at a time does it, or on busy cores all would come to be held up by merges of their own.
+func (s *Shard) mergeBuffered(ctx context.Context, lane sched.Lane) error {
+	if lane == sched.Staging {
+		if !s.mergingBuffered.CompareAndSwap(false, true) {
+			return nil
+		}
+		defer s.mergingBuffered.Store(false)
+	}
 	s.write.Lock()
 	var merge job
 	if buffered := s.chooseUnindexed(2 * segment.BufferedText); len(buffered) > 0 {

@@ -90,11 +90,13 @@ type Shard struct {
 	lastSearch time.Time // as of the last look at searched
 	auditDue   bool      // blobs may have lost their last location
 
-	lastSave  *manifestFile // under saving
-	pushed    atomic.Int64  // see Saved.Pushed
-	searched  atomic.Bool
-	reindexed atomic.Uint64 // the bytes done of the outdated segment that is being merged
-	unsettled atomic.Bool   // Stats.Merging, as of the last change or call of Maintain
+	lastSave *manifestFile // under saving
+	pushed   atomic.Int64  // see Saved.Pushed
+	searched atomic.Bool
+	// mergingBuffered says that a small push is in mergeBuffered.
+	mergingBuffered atomic.Bool
+	reindexed       atomic.Uint64 // the bytes done of the outdated segment that is being merged
+	unsettled       atomic.Bool   // Stats.Merging, as of the last change or call of Maintain
 
 	closing context.Context
 	cancel  context.CancelFunc

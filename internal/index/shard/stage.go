@@ -165,7 +165,7 @@ func (s *Shard) stageBatch(ctx context.Context, lane sched.Lane, p *stagedPush, 
 		if err != nil {
 			return err
 		}
-		return s.mergeBuffered(ctx)
+		return s.mergeBuffered(ctx, lane)
 	})
 	if err != nil {
 		return err
