@@ -5,6 +5,7 @@ package faults
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"net/http"
 	"slices"
 	"strings"
@@ -178,32 +179,47 @@ func landsLate(method, path string) bug {
 	}
 }
 
-// pushesLandLate is landsLate for pushes. One whose caller has gone is made after the next push to its
-// repository, however long that takes, since an earlier landing would break no promise.
-func pushesLandLate() bug {
+// landsAfterTheNext is landsLate for writes that break a promise only by landing in a short moment. One whose
+// caller has gone is made just after the next write that it would undo, however long that takes to come.
+// late and next each name what a request is about, or give "" for a request of another kind.
+func landsAfterTheNext(late, next func(exchange) string) bug {
 	const stall = 20 * time.Millisecond
-	var held sync.Map // by repository
+	var held sync.Map // by what they are about
 	return func(e exchange) ([]byte, error) {
-		push, _ := e.push()
-		if push.Repo == "" {
-			return e.forward(e.body)
-		}
-		select {
-		case <-time.After(stall):
-		case <-e.caller.Done():
-			e.caller, e.etag = context.WithoutCancel(e.caller), new(string)
-			held.Store(push.Repo, e)
-			return nil, context.Canceled
+		if subject := late(e); subject != "" {
+			select {
+			case <-time.After(stall):
+			case <-e.caller.Done():
+				e.caller, e.etag = context.WithoutCancel(e.caller), new(string)
+				held.Store(subject, e)
+				return nil, context.Canceled
+			}
 		}
 		answer, err := e.forward(e.body)
 		if err != nil {
 			return answer, err
 		}
-		if value, ok := held.LoadAndDelete(push.Repo); ok {
-			late := value.(exchange)
-			_, _ = late.forward(late.body) // Nobody waits for its answer.
+		if value, ok := held.LoadAndDelete(next(e)); ok {
+			abandoned := value.(exchange)
+			_, _ = abandoned.forward(abandoned.body) // Nobody waits for its answer.
 		}
 		return answer, nil
+	}
+}
+
+func pushedRepo(e exchange) string {
+	push, _ := e.push()
+	return push.Repo
+}
+
+// tokensUser names the user whose token a request makes, or whose tokens it revokes.
+func tokensUser(method string) func(exchange) string {
+	return func(e exchange) string {
+		var request struct{ User string }
+		if e.method != method || e.path != "/api/v1/tokens" || json.Unmarshal(e.body, &request) != nil {
+			return ""
+		}
+		return request.User
 	}
 }
 
@@ -213,8 +229,8 @@ func TestTheCheckerCatchesAbandonedWritesThatLandLate(t *testing.T) {
 		plant("settings", landsLate(http.MethodPatch, "/api/v1/repos/"), checker.RuleAccess),
 		plant("team", landsLate(http.MethodPut, "/api/v1/teams/"), checker.RuleAccess),
 		plant("deletion", landsLate(http.MethodDelete, "/api/v1/repos/"), checker.RuleDurable, checker.RuleComplete),
-		plant("revocation", landsLate(http.MethodDelete, "/api/v1/tokens"), checker.RuleToken),
-		plant("push", pushesLandLate(), checker.RuleDurable))
+		plant("revocation", landsAfterTheNext(tokensUser(http.MethodDelete), tokensUser(http.MethodPost)), checker.RuleToken),
+		plant("push", landsAfterTheNext(pushedRepo, pushedRepo), checker.RuleDurable))
 }
 
 // A paused gateway's kernel takes the request and the close, and the caller goes on through the other.
