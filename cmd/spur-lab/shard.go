@@ -21,7 +21,7 @@ import (
 
 func shardCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "shard", Short: "Measure one full-size replica, as one shard of 2,000"}
-	cmd.AddCommand(shardLoadCommand(), shardRunCommand(), shardEachCommand())
+	cmd.AddCommand(shardLoadCommand(), shardRunCommand(), shardEachCommand(), shardFeaturesCommand())
 	return cmd
 }
 
