@@ -38,6 +38,7 @@ func TestGatewaysAgree(t *testing.T) {
 		want := rankedBlobs(t, cluster.Admin)
 		require.Len(t, want, 60)
 		for _, node := range cluster.Processes("shard") {
+			harness.AwaitReplicated(t, cluster.Admin)
 			node.Pause(t)
 			require.Equal(t, want, rankedBlobs(t, other))
 			node.Resume(t)

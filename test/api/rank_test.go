@@ -105,6 +105,7 @@ func TestOrderHoldsAcrossPagesReplicasAndMerges(t *testing.T) {
 			w.awaitMerges()
 			check("after merges")
 			for _, process := range w.cluster.Processes("shard") {
+				harness.AwaitReplicated(t, w.admin)
 				process.Pause(t)
 				check("without " + process.Name)
 				process.Resume(t)

@@ -153,6 +153,18 @@ func AwaitSettled(t testing.TB, admin *contract.Client) (status *contract.Status
 	return status
 }
 
+// AwaitReplicated waits until every replica serves, so that the cluster can lose any one shard process.
+func AwaitReplicated(t testing.TB, admin *contract.Client) {
+	t.Helper()
+	Eventually(t, "every replica to serve", func(ctx context.Context) error {
+		status, err := admin.Status(ctx)
+		if err == nil && (status.Shards.Total == 0 || status.Shards.Replicated < status.Shards.Total) {
+			return fmt.Errorf("its status is %+v", *status)
+		}
+		return err
+	})
+}
+
 // PushSearchable pushes, and returns once the commit is searchable. The gateway waits a minute for that,
 // in which a busy machine may not index a large push.
 func PushSearchable(t testing.TB, admin *contract.Client, push contract.Push) {

@@ -129,4 +129,5 @@ func awaitEveryReplica(t *testing.T, c *harness.Cluster) {
 		paused.Resume(t)
 	}
 	harness.AwaitSettled(t, c.Admin)
+	harness.AwaitReplicated(t, c.Admin)
 }
