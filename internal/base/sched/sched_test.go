@@ -143,6 +143,7 @@ func TestALongJobOfUpkeepEndsThoughShortOnesFillTheCore(t *testing.T) {
 			time.Sleep(5 * step)
 			jobs.Go(func() { stage(5) })
 		}
+		synctest.Wait() // It is due to end by this very instant.
 		require.True(t, ended.Load())
 	})
 }
