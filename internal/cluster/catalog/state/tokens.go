@@ -66,13 +66,20 @@ func (t *txn) revokeTokens(c *wire.RevokeTokens, askedAt uint64) {
 }
 
 // maxExpired keeps an entry to a few milliseconds when many tokens expire together.
-const maxExpired = 1000
+const (
+	maxExpired          = 100
+	maxExpiredInFormat2 = 1000
+)
 
 func (t *txn) expireTokens() {
 	before := max(0, t.batch.TimeMs-tokenGrace.Milliseconds())
+	limit := maxExpired
+	if !t.since(3) {
+		limit = maxExpiredInFormat2
+	}
 	expired := 0
 	for _, hash := range t.between(in(tableExpiry), in(tableExpiry).epoch(uint64(before))) {
-		if expired == maxExpired && t.since(2) {
+		if expired == limit && t.since(2) {
 			return
 		}
 		expired++
