@@ -25,8 +25,6 @@ const (
 	pushesInGroup = 8
 	// A tree has at most mostRuns, and its first holds most files.
 	mostRuns = 3
-	// pinLife is how long a pin outlasts its last renewal.
-	pinLife = 8 * leader.PinRenewal
 )
 
 // steadyConfig reaches the steady state in a minute.
@@ -137,14 +135,14 @@ func (s *steady) floorTrail() time.Duration {
 }
 
 func TestUpkeepClearsABacklogAtThreeTimesThePeak(t *testing.T) {
-	config := leader.Config{SnapshotAge: time.Second, ObjectAge: time.Second}
-	s := newSteady(t, 1000, 1500, config)
-	s.play(3*time.Second, s.state.Meta().Epoch)
-	s.play(pinLife, 0)
-	require.Greater(t, s.snapshotsKept(), 10*time.Second)
-	s.play(20*time.Second, 0)
-	require.Less(t, s.snapshotsKept(), 2*time.Second)
-	require.Less(t, time.Duration(s.state.Meta().Epoch-s.state.Meta().BundleHorizon)*entryEvery, 2*time.Second)
+	const age = 200 * time.Millisecond
+	s := newSteady(t, 1000, 1500, leader.Config{SnapshotAge: age, ObjectAge: age})
+	s.elect() // A new leader leaves the horizons alone at first.
+	s.play(2*leader.PinRenewal, 0)
+	require.Greater(t, s.snapshotsKept(), 2*leader.PinRenewal)
+	s.play(5*time.Second, 0)
+	require.Less(t, s.snapshotsKept(), 3*age)
+	require.Less(t, time.Duration(s.state.Meta().Epoch-s.state.Meta().BundleHorizon)*entryEvery, 3*age)
 }
 
 // BenchmarkSteady times entries while all horizons move, and while they catch up after a pin: see docs/performance/catalog.md.
