@@ -29,6 +29,7 @@ Each entry is one design decision: the problem, the options and their numbers, a
 | [larger-than-memory](larger-than-memory.md) | How a full-size shard reads little from disk: its cache, mapping, capped segments and cut-offs |
 | [checked-reads](checked-reads.md) | How a shard checks every byte that it uses, and what that costs |
 | [upkeep](upkeep.md) | How uploads, collection and checkpoints follow pushes, and what a simulated year found |
+| [steady-state](steady-state.md) | Short entries in the catalog, a log floor that moves, and fewer objects through many gateways |
 | [pacing-upkeep](pacing-upkeep.md) | How checkpoints and deletes yield to pushes, and why the log has no bound |
 | [shard-merges](shard-merges.md) | When a shard indexes and merges |
 | [small-shards](small-shards.md) | What a search costs in a small shard |

@@ -44,4 +44,4 @@ Ids of repositories (32 bits) and of owners (27) are still never reused.
 ## Horizons
 
 A horizon that an export had held back for an hour did that hour's chores in one entry. It now passes about 8,192 in an entry, which
-is about eight times the rate at which peak traffic makes them. On small machines [that was too much](direct-calls.md#the-collapse-after-five-minutes), and it is now 2,048.
+is about eight times the rate at which peak traffic makes them. On small machines [that was too much](direct-calls.md#the-collapse-after-five-minutes), and [it now follows the traffic](steady-state.md#short-entries).

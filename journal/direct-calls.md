@@ -59,7 +59,7 @@ than that, every entry carried one, and each also carried the pushes that had qu
 
 A step is now 2,048 rows, and the pause runs from its end (f0a1ac4). [The published run](../docs/performance/cluster.md#the-peak) includes a catch-up of a smaller backlog, about 100,000 pushes,
 and none of its leader's entries took over 0.5 s. The old steps weren't run on that same backlog.
-The price is a slower catch-up: on paper under twice the rate at which the peak makes chores, where it was eight times.
+The price is a slower catch-up: on paper under twice the rate at which the peak makes chores, where it was eight times. [Steps have since been spread over all entries](steady-state.md#short-entries).
 
 ## Smaller decisions
 

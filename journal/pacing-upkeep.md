@@ -48,7 +48,8 @@ second. It then hovered just above the store's own delay, and uploads got 2.2 Mi
 Rising only at the least rate left it too close to that delay: the simulated store got a median of 8 MiB/s in 72 runs, and gets 24 (14.5 at worst, in 48) now.
 
 One machine shows the fault too: `spur up --shards 24 --nodes 4 --replicas 1 --checkpoint-every 10s --object-age 15s --snapshot-age 20s` on `.ci/with-garage`, with 7,000 repositories and 60 pushes a second.
-It was too busy for its timings to be kept. **The cost showed there as well:** the log floor, which had followed within a few turns, didn't move in 17. It needs two checkpoints of every shard, and each may wait 12 turns.
+It was too busy for its timings to be kept. **The cost showed there as well:** the log floor, which had followed within a few turns, didn't move in 17. It needs two checkpoints of every shard, and each could wait 12 turns.
+[The steady state](steady-state.md) halved that, put the refused in order, and changed the twin's rule and the groups below.
 
 ## Fewer objects
 

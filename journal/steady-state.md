@@ -1,0 +1,75 @@
+# The steady state of the write side
+
+## The problem
+
+[The run on 190 shard machines](direct-calls.md#on-190-shard-machines) left three things open. An entry that carried a step of the snapshot horizon took 64 to 256 ms to apply, and searches
+waited for it. Acknowledgements took 0.5 s at p99 through 5 gateways, and 1.4 s through 11. And no run had lasted until the log floor moved, so none had trimmed the log or collected for long.
+
+## Short entries
+
+`BenchmarkSteady` (894994a) plays the peak on the real state and leader, with all horizons moving. I expected one hot spot. The profile was flat: about forty reads and writes of Pebble for each
+push, of a few microseconds each, and mostly cache misses in the memtable. So the length of an entry is its number of rows, and the fault was that a quarter of the entries did all the forgetting.
+
+| Option | Outcome |
+|---|---|
+| A fixed step, with a pause after it (f0a1ac4) | The problem above. A smaller fixed step couldn't keep up with three times the peak. |
+| Chores in a goroutine of their own | Not built. They decide which objects may go and which ids are free, so replicas must do them at the same point of the log. |
+| **In every entry, as much as that entry added, and 256 chores more** (eb8b36b) | Chosen. It keeps up at any rate, and its length follows the entry's own. While it is behind, an idle leader goes on writing entries. |
+
+Spreading the work makes the median entry longer, so some of it was removed too:
+
+- An entry's chores share one row. Each had had its own to write and to delete.
+- A push held every run of its tree again, and released the old commit's later. It now holds only its new runs.
+- An entry reads each row once, and writes only its last value, in the order of the keys.
+- A bundle's last release no longer looks for other holds, and a tree run's looks once.
+
+A burst was a second cause of long entries: 1,000 commands and 2,000 pushes to publish were allowed. The limit is now 64 of each. A fixed 64 would carry only 160 pushes a second
+on an etcd that takes 400 ms, so it grows with the time of an append.
+
+[The figures](../docs/performance/catalog.md#the-length-of-an-entry) are in the manual. These turned out not to matter:
+
+- **The collector's pauses** were under 0.4 ms, and Pebble never stalled a write, though the benchmark writes several times faster than the peak.
+- **A memtable of 8 MB,** not 32, was within the noise in two pairs of runs. It has no commit.
+- **A force-push of 2 million files** is one command that names 635 bundles, and takes no longer than 50 ordinary pushes. The catalog never sees files.
+
+Still long: [a team of 100,000](catalog-with-age.md#teams) is one entry, and its history is forgotten in one step, since a step passes whole entries.
+
+With 15,000 pushes pending, the leader had spent 46% of its CPU on decisions. Each went through every shard of every pending push, and a fruitless one was repeated 3 ms later. A decision now judges each shard
+once, and a fruitless one is followed by a rest of nine times its length (5c356b6). That wasn't measured again. A search's report of lag still goes through all pending repositories.
+
+## A floor that moves
+
+The floor is the older checkpoint of the shard that is last. [Pacing](pacing-upkeep.md) had looked at the store's load alone, and held that one shard back in three ways.
+
+**Turns went by chance.** A refused shard came back after 30 s and competed with all others afresh. In `TestNoShardWaitsMuchLongerThanTheOthers`, 2,000 shards want five times what the store takes, for four hours:
+
+| Who begins | Uploads | Mean wait | Longest wait |
+|---|---|---|---|
+| Whoever asks while the store is free | 15,989 | 22 min | **3 h 57 min** |
+| **Only those that have waited three quarters as long as the longest** (077eeb4) | 13,515 | 28 min | 44 min |
+
+The price is 15% fewer uploads, since the store sometimes waits for an old shard to come back. A strict queue would wait for it every time. The leader keeps only the longest wait, so a new leader has nothing to recover.
+
+**A checkpoint that didn't pay** could wait 12 turns, and was looked at only once a turn, which is 30 minutes in a full shard. Two such waits passed the object horizon. It now waits 6 at most, and is looked at
+every 30 s, which also finds the moments before a merge at which it pays. Small shards may upload up to twice as much for it. Full ones never wait, and [their model](../docs/performance/age.md#merges-and-uploads) assumed that.
+
+**A twin that was refused** began its count of turns again, so a busy store could keep it out for ever. It now keeps its place (54dcb07). An uploader that is only waiting has waited longer, and goes first.
+`TestTheLogIsTrimmedWhileAnUploaderCannotReachTheStore` covers the twin on real processes. If no replica can write, [there is still no bound](pacing-upkeep.md#no-bound-on-the-log), and `spur drain` is the cure where the machines are the cause.
+
+## Fewer objects through many gateways
+
+Each gateway wrote a group every 40 to 150 ms however few pushes it had, so the store's work grew with the gateways and not with the pushes. I took Garage to be slow enough to hold the interval at 150 ms, and so
+counted 147 objects a second for 11 gateways. **That was wrong:** `BenchmarkGateways` made 479 on a real Garage, whose writes took under 20 ms. So a gateway backed off only once the store was in trouble.
+
+| Rule | Objects a second: 5 gateways, 11 |
+|---|---|
+| Twice the time of a write | 232, 479 |
+| Twice that again for groups of under 16 (c9bf666) | 196, 324 |
+| **Groups of under 16 are 250 ms apart on average** (c9d88de) | 90, 138 |
+
+On a store that keeps up, this makes acknowledgements [slower](../docs/performance/pushes.md#objects-in-the-store). It is chosen because each object must also be deleted, and the collector begins at 384 a second, with nothing left for checkpoints.
+
+Not built: one gateway that writes for all would make the count constant, for another hop and a single point of failure. Small runs inside the catalog's rows would spare few objects, since most groups have one larger run.
+
+**That the objects caused the 1.4 s is not shown.** That run also began 10 s after every gateway had restarted, so each repository's first push read its tree from the store, and its catalogs had the long entries above.
+`spur_push_stage_seconds` now tells the three apart.
