@@ -14,6 +14,7 @@ import (
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/topology"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -26,6 +27,8 @@ const (
 	electionAfter = 1500 * time.Millisecond
 	// tick is how often the leader looks for decisions that only time has made due.
 	tick = 50 * time.Millisecond
+	// leastPace is that of a small cluster.
+	leastPace = 20 * time.Millisecond
 	// burst lets a lone push through its three entries without pacing.
 	burst = 6
 
@@ -37,11 +40,9 @@ const (
 	nameSeparator = "#"
 )
 
-// pace is the least average time between entries. Every shard process reads each
-// entry and reports back, so a large cluster takes fewer and fuller ones.
-func pace(nodes int) time.Duration {
-	return min(max(time.Duration(nodes)*300*time.Microsecond, 20*time.Millisecond), 100*time.Millisecond)
-}
+// pace is the least average time between entries. The leader has no lease while it appends one, so a search that
+// begins then must ask etcd. Shard processes get the log only once a tick, so more than two entries for each gain little.
+func pace(nodes int) time.Duration { return max(leastPace, topology.Tick(nodes)/2) }
 
 // lead writes the log while this replica leads, and stands for election while it doesn't.
 func (r *replica) lead() {
