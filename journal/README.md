@@ -76,5 +76,6 @@ Each entry is one design decision: the problem, the options and their numbers, a
 | [clients](clients.md) | What the page, the CLI and the MCP server do unasked: suggestions, sign-out, `.gitignore` and CSV |
 | **Testing** | |
 | [checker](checker.md) | How the promises are checked from outside |
+| [flaky-tests](flaky-tests.md) | Why tests failed now and then, and how that was found |
 | [beside-zoekt](beside-zoekt.md) | Where the goals beside Zoekt are missed, and why |
 | [corpus-generator](corpus-generator.md) | How generated code is made to cost what real code does |

@@ -65,7 +65,7 @@ the race really happens.
   it, so a cancelled page must be an error and not a short one.
 - The contract test once found an object in Garage's listing just after its DELETE. Pausing one host during 300 deletes
   brought that on 822 times in 120 listings; none of those objects could be read, and all left the listing by themselves.
-  The test had demanded more than garbage collection needs, and now requires those two things.
+  The test had demanded more than garbage collection needs, and now requires those two things. [A cancelled PUT can outlive its DELETE](flaky-tests.md#the-causes).
 - HTTP can't ask for no bytes. An empty range, or one that starts at the end, is settled with a HEAD. The contract test
   tries every offset and length on a 3-byte object against all stores, Garage included.
 

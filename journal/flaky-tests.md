@@ -1,0 +1,80 @@
+# Tests that fail now and then
+
+## The problem
+
+Run after run of CI failed, each in another rare way. We took the cause to be a busy machine, and that was
+about half right. Several were races that any machine can lose, and two were faults of Spur's own.
+
+## How they were looked for
+
+All on a 32-vCPU AMD EPYC VM that other work shared, at load averages of 25 to 190.
+
+| Runs | What failed |
+|---|---|
+| The whole suite once on 6 cores, with 5 packages and 16 tests of each at once. That is about twice as crowded as CI | 6 tests |
+| The whole suite once on 2 cores, in 52 minutes | 4 tests, 2 of them new |
+| Each test of the concurrent packages under `internal`, alone, for 4 s or 400 times: 469 tests, 77,000 runs | 1 test |
+| The same for all of those packages with `-race -short`, for 5 s: 714 tests, 113,000 runs | None |
+| The same for the packages that had changed meanwhile, for 3 s: 221 tests, 50,000 runs | 1 test, which was five minutes old |
+| Each of 16 fuzz targets, with ten times CI's inputs | None |
+| After the fixes: `web`, `recovery`, `repair`, `supervise`, `damage`, `etcd` and `monitoring` three times on 4 cores; `faults` once on 4; `api` and `cost` once on 2 | None |
+| Reading about half of `test`, and every use of the clock, a port or an unseeded source in any test | 3 hazards |
+
+Repeating one test is by far the cheapest: a race that is lost once in 20 shows in a second. Crowding finds the assumptions about time.
+Three clean runs say little of a test that fails once in 50, so the packages that start processes may well hide more.
+
+## The causes
+
+**Spur was wrong.**
+
+| Test | Cause | Fix |
+|---|---|---|
+| A backup finds checkpoints damaged | A backup gave up on damage only if two passes lacked the same checkpoint. If a pass outlasted the time between checkpoints, as it would on any large cluster, each had another one with the same bad file. It started over for ever, and never told the cluster | Compare the files |
+| A power cut at any step | For the hint about binary files, a `path:` under two `NOT`s was counted only if another qualifier had a list | It is never counted |
+
+The second had fixed seeds, and still asked other queries in each run. The simulated disk drew from the history's source once for each
+unsynced block, in the order of a map. It now takes one number, and two runs of the random histories end in the same states.
+
+**The test asked for what Garage doesn't give.** In the store's contract test, an object was readable after its DELETE. We suspected
+tombstones, clocks or a late DELETE. But only the names that `Put` returned had been read as absent, and the listing also held the copies of
+hedges that were cancelled. Such a PUT may reach one host of three. A listing that asks that host shows it. A DELETE that asks the other two
+finds nothing and, in Garage's source, then writes no marker. `BenchmarkDeletingCutOffPuts` brings it on, here in four runs on 2 cores:
+
+| The PUT was | Listed and deleted | Readable afterwards |
+|---|---|---|
+| answered | 4,124 | 0 |
+| cut off | 940 | 28 |
+
+Nothing names such a copy, and the collector lists the store again and again. The test now does that too, and is as strict as before for answered names.
+
+**The test took time for granted.**
+
+| Test | Cause | Fix |
+|---|---|---|
+| Three that compare answers with a timeout of 1 ms | Shards stop after 200 ms, and say so. One failed in 6 of 10 crowded runs | Ask again only after an answer that was both late and different. It then passed 16 of 16 |
+| A cheap search during a flood | The cluster was told of 8 cores. On 2 it failed 8 times of 8, with searches of 810 ms. Told of 2, the slowest takes 30 ms | Tell it the truth, and run the package alone |
+| A slow gateway refuses nothing | Other packages did overload the cluster | Run the package alone |
+| Large pushes | `wait` gives up after a minute | Go on waiting, if it has really been a minute |
+| A weak regex is too broad | It got a 429 | Ask again, if that took half of the timeout |
+| The checker catches a late revocation | The planted bug waited 100 ms, and broke a promise only if that ended in a short moment. It was caught twice in one run, and never in another | It waits for that moment, and is caught about 50 times |
+| Either twin gives the same order | One twin was paused while the other still counted as down | Wait for both |
+| Starved shards, in later rounds | A fault took the only feeder away, so nothing lagged | Push again |
+
+**The test had a race.**
+
+| Test | Cause |
+|---|---|
+| Old keys serve while renewals fail (6 of 100) | The call that starts a renewal may be signed with either keys |
+| A long job of upkeep ends (9 of 30) | It ends at the very instant of virtual time at which the test looked |
+| The page's clicks and reloads (by reading) | A redraw can fail a click in several ways, or move another element under it |
+| The lead moves to the quick disk (by reading) | It closed six ports of 127.0.0.1, and listened on them later |
+
+A run of the lab that seemed to hang had restarted a folder of four shard processes with `--nodes 1`. The catalog was waiting ten minutes for
+the other three. `spur up` now drains them.
+
+## Not done
+
+- **Retrying failed tests in CI.** It would have hidden both of Spur's faults.
+- **Longer timeouts in the tests of floods.** That a search comes within a second is what they are for.
+- The page shows no totals if a count with 500 ms lacks shards, so a stall that long would fail a test of it. That wasn't seen.
+- A shard process that gets fewer cores than it counts on keeps a heavy caller's cheap searches waiting until their deadline.
