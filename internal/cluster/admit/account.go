@@ -9,8 +9,8 @@ const (
 	// usageMemory is the time over which a caller's usage is averaged. One who has waited in
 	// the queue must still count as having used more than one who seldom searches.
 	usageMemory = 2 * time.Second
-	// burstMemory is how close together requests must come to count as sent at once.
-	burstMemory = 25 * time.Millisecond
+	// pressureMemory is the time over which a caller's open steps are averaged.
+	pressureMemory = time.Second
 )
 
 // fading is a sum in which what is older counts for ever less.
@@ -20,16 +20,15 @@ type fading struct {
 	asOf   time.Time
 }
 
-func (f *fading) at(now time.Time) float64 {
+// at returns the sum. It has grown by perSecond since it was last asked for.
+func (f *fading) at(now time.Time, perSecond float64) float64 {
 	if now.After(f.asOf) {
-		f.sum *= math.Exp(-float64(now.Sub(f.asOf)) / float64(f.memory))
+		steady := perSecond * f.memory.Seconds()
+		f.sum = steady + (f.sum-steady)*math.Exp(-float64(now.Sub(f.asOf))/float64(f.memory))
 		f.asOf = now
 	}
 	return f.sum
 }
-
-// add takes a negative amount too.
-func (f *fading) add(amount float64, now time.Time) { f.sum = max(0, f.at(now)+amount) }
 
 // account is one caller's. The queue's lock guards it.
 type account struct {
@@ -37,36 +36,23 @@ type account struct {
 	left    time.Time
 	held    holdings
 	waiting [kindCount][]*waiter
-	// work is in seconds of one core, and arrivals counts requests.
-	work, arrivals fading
-	// rank orders accounts as their usage does. Unlike that it stays the same as time passes, so comparing thousands is cheap.
-	rank float64
-	// lastInFront is when it last asked for a step and wasn't heavy.
-	lastInFront time.Time
-	// These are as in standing.
-	wasHeavy, heldBack bool
+	// open counts its steps that wait or are in flight, and openTime sums their seconds.
+	open     int
+	openTime fading
+	// work is in seconds of one core.
+	work fading
 	// stranger says that the caller has no token.
 	stranger bool
 }
 
-func newAccount(caller Caller) *account {
-	return &account{work: fading{memory: usageMemory}, arrivals: fading{memory: burstMemory}, rank: math.Inf(-1), stranger: caller.isAddress()}
+func newAccount(caller Caller, now time.Time) *account {
+	openTime := fading{memory: pressureMemory, sum: newcomerPressure * pressureMemory.Seconds(), asOf: now}
+	return &account{work: fading{memory: usageMemory}, openTime: openTime, stranger: caller.isAddress()}
 }
-
-// used returns how many cores the caller has lately kept busy.
-func (a *account) used(now time.Time) float64 { return a.work.at(now) / usageMemory.Seconds() }
 
 // charge takes a negative amount too, to give back what was reserved and not used.
 func (a *account) charge(work time.Duration, now time.Time) {
-	a.work.add(work.Seconds(), now)
-	a.rank = math.Log(a.work.sum) + float64(now.UnixNano())/float64(usageMemory)
-}
-
-// noteWait takes whether a step must wait.
-func (a *account) noteWait(s step, waits bool) {
-	if s.heavy {
-		a.heldBack = waits
-	}
+	a.work.sum = max(0, a.work.at(now, 0)+work.Seconds())
 }
 
 func (a *account) waiters() (count int) {
@@ -76,12 +62,11 @@ func (a *account) waiters() (count int) {
 	return count
 }
 
-// standing doesn't take requests that piled up one by one, as behind a stalled catalog, to have come at once.
-func (a *account) standing(strangers int, now time.Time) standing {
-	s := standing{open: a.tickets, used: a.used(now), wasHeavy: a.wasHeavy, heldBack: a.heldBack}
-	s.atOnce = min(a.tickets, int(a.arrivals.at(now))+a.waiters())
-	if a.stranger {
-		s.strangers = strangers
+func (a *account) standing(now time.Time) standing {
+	return standing{
+		open:        a.open - a.held.steps[long] - a.held.steps[longBehind],
+		usuallyOpen: a.openTime.at(now, float64(a.open)) / pressureMemory.Seconds(),
+		used:        a.work.at(now, 0) / usageMemory.Seconds(),
+		stranger:    a.stranger,
 	}
-	return s
 }

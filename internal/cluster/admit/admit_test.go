@@ -3,6 +3,10 @@ package admit
 import (
 	"context"
 	"fmt"
+	"iter"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,14 +36,14 @@ func withEightCores() *Queue {
 }
 
 // report tells the queue the same thing every 10 ms.
-func report(q *Queue, overloaded bool, lasting time.Duration) {
+func report(q *Queue, wait, lasting time.Duration) {
 	for range lasting / (10 * time.Millisecond) {
 		time.Sleep(10 * time.Millisecond)
-		q.Report(Load{Cores: q.Cores(), FrontWaits: overloaded})
+		q.Report(Load{Cores: q.Cores(), FrontWait: wait, BehindWait: wait})
 	}
 }
 
-func overload(q *Queue) { report(q, true, time.Second) }
+func overload(q *Queue) { report(q, longWait, time.Second) }
 
 // use has a caller keep so many cores busy for a second, as far as the queue lets it, while others do the same with a
 // twentieth of a core each. It returns the cores that the caller got.
@@ -63,10 +67,10 @@ func TestBurstsBetweenSilencesKeepTheLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withEightCores()
 		for range 20 {
-			report(q, true, 100*time.Millisecond)
+			report(q, longWait, 100*time.Millisecond)
 			time.Sleep(300 * time.Millisecond)
+			q.Report(Load{Cores: 8})
 		}
-		require.False(t, q.Overloaded())
 		for range 500 {
 			enter(t, q, "caller", brief)
 		}
@@ -77,8 +81,21 @@ func TestLimitRecoversWithoutReports(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withEightCores()
 		overload(q)
-		require.True(t, q.Overloaded())
 		time.Sleep(time.Second)
+		for range 500 {
+			enter(t, q, "caller", brief)
+		}
+	})
+}
+
+func TestOnlyLastingWaitsInFrontAreOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := withEightCores()
+		report(q, longWait, 100*time.Millisecond)
+		require.False(t, q.Overloaded())
+		overload(q)
+		require.True(t, q.Overloaded())
+		report(q, 0, 300*time.Millisecond)
 		require.False(t, q.Overloaded())
 	})
 }
@@ -146,52 +163,61 @@ func TestAFloodThatArrivesAllAtOnceKeepsToTheWindow(t *testing.T) {
 		q := withEightCores()
 		use(t, q, "busy", 0.1, 2)
 		_, behind := flood(t, q, "heavy")
-		require.LessOrEqual(t, behind, leastWindow/2)
+		require.LessOrEqual(t, behind, firstWindow/2)
 	})
 }
 
-func TestAFloodOfManyCallersSharesOneWindow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		q := withEightCores()
-		crowd := func(i int) Caller { return Caller(fmt.Sprint(i)) }
-		for i := range 2000 {
-			enter(t, q, crowd(i), Need{Work: 30 * time.Millisecond}).Leave()
-		}
-		require.False(t, isBehind(t, q, crowd(0)), "that is far under a share")
-		for i := range minInFlight / 2 {
-			enter(t, q, crowd(1000+i), brief)
-		}
-		overload(q)
-		var places []*Ticket
-		for i := range 100 {
-			require.False(t, isBehind(t, q, Caller(fmt.Sprint("light", i))))
-			ticket, err := try(t, q, crowd(i), brief)
-			if err == nil {
-				require.True(t, ticket.Behind())
-				places = append(places, ticket)
+// askInTurns has a caller search without pause until the test ends. Each step takes so long.
+func askInTurns(t *testing.T, q *Queue, caller Caller, need Need, takes time.Duration, counts *outcomes) {
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() {
+		for t.Context().Err() == nil {
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			ticket, err := q.Enter(ctx, caller, need)
+			cancel()
+			if err != nil {
+				counts.refused.Add(1)
+				continue
 			}
+			if ticket.Behind() {
+				counts.behind.Add(1)
+			} else {
+				counts.inFront.Add(1)
+			}
+			time.Sleep(takes)
+			ticket.Leave()
 		}
-		require.Len(t, places, leastWindow)
-
-		time.Sleep(3 * time.Second)
-		require.False(t, isBehind(t, q, crowd(1999)), "the overload is over, though the window is still full")
-		require.False(t, isBehind(t, q, crowd(99)), "and so it is for one who was held back")
 	})
 }
 
-func TestOnlyACrowdOfUsersMakesABusyUserHeavy(t *testing.T) {
-	for prefix, behind := range map[string]bool{"user:": true, addressPrefix: false} {
+// patience is that of a search with the default timeout.
+const patience = 500 * time.Millisecond
+
+type outcomes struct{ inFront, behind, refused atomic.Int32 }
+
+// searchLightly has a new user search every 10 ms, and the shards report a wait each time. None of them may be heavy.
+func searchLightly(t *testing.T, q *Queue, wait, lasting time.Duration) {
+	for range lasting / (10 * time.Millisecond) {
+		report(q, wait, 10*time.Millisecond)
+		require.False(t, isBehind(t, q, Caller(fmt.Sprint("user:", time.Now()))))
+	}
+}
+
+func TestACrowdGoesBehindAndSharesOneWindow(t *testing.T) {
+	for prefix, callers := range map[string]int{"user:": 200, addressPrefix: 2000} {
 		synctest.Test(t, func(t *testing.T) {
-			q := withEightCores()
-			for i := range 200 {
-				enter(t, q, Caller(fmt.Sprint(prefix, i)), Need{Memory: 1})
+			q, crowd := withEightCores(), new(outcomes)
+			for i := range callers {
+				askInTurns(t, q, Caller(fmt.Sprint(prefix, i)), Need{Work: 10 * time.Millisecond}, 20*time.Millisecond, crowd)
 			}
-			enter(t, q, "busy", Need{Work: 100 * time.Millisecond}).Leave()
-			for range 100 {
-				q.Report(Load{Cores: 8, BehindWaits: true})
-				time.Sleep(10 * time.Millisecond)
-			}
-			require.Equal(t, behind, isBehind(t, q, "busy"), prefix)
+			report(q, longWait, 400*time.Millisecond)
+			searchLightly(t, q, longWait, 100*time.Millisecond)
+			inFront, behind := crowd.inFront.Load(), crowd.behind.Load()
+			require.LessOrEqual(t, inFront, int32(2*leastCrowd))
+			searchLightly(t, q, longWait, time.Second)
+			require.Equal(t, inFront, crowd.inFront.Load(), "being held back makes none of them light")
+			require.InEpsilon(t, leastWindow*50, crowd.behind.Load()-behind, 0.1)
 		})
 	}
 }
@@ -200,9 +226,9 @@ func TestACrowdOfAddressesGoesBehindUsersAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withEightCores()
 		var crowd []*Ticket
-		for i := range manyCallers + 1 {
+		for i := range leastCrowd + 1 {
 			crowd = append(crowd, enter(t, q, Caller(fmt.Sprint(addressPrefix, i)), brief))
-			require.Equal(t, i >= manyCallers, crowd[i].Behind())
+			require.Equal(t, i >= leastCrowd, crowd[i].Behind())
 		}
 		for _, ticket := range crowd[1:] {
 			require.False(t, isBehind(t, q, Caller(fmt.Sprintf("user:%p", ticket))))
@@ -212,15 +238,47 @@ func TestACrowdOfAddressesGoesBehindUsersAtOnce(t *testing.T) {
 	})
 }
 
+// The busiest user of a closed loop comes to hold most of its clients.
+func TestAShortQueueRefusesNobody(t *testing.T) {
+	for work, refuses := range map[time.Duration]bool{2 * time.Millisecond: false, 30 * time.Millisecond: true} {
+		synctest.Test(t, func(t *testing.T) {
+			q, busy := withEightCores(), new(outcomes)
+			for range 110 {
+				askInTurns(t, q, "user:busy", Need{Work: work}, 10*time.Millisecond, busy)
+			}
+			searchLightly(t, q, longWait, 3*time.Second)
+			require.Equal(t, refuses, busy.refused.Load() > 0, "with steps of %v", work)
+		})
+	}
+}
+
+// As behind a slow network, or while a shard is silent. The shards must then be called missing, and not busy.
+func TestTheWindowOpensWhileStepsAreSlowAndCoresAreFree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, all := withEightCores(), new(outcomes)
+		for i := range 400 {
+			askInTurns(t, q, Caller(fmt.Sprint("user:", i%300)), brief, time.Second, all)
+			time.Sleep(time.Second / 400)
+			q.Report(Load{Cores: 8})
+		}
+		report(q, 0, 2*time.Second)
+		require.Zero(t, all.refused.Load())
+		ticket, err := q.Enter(t.Context(), "user:0", brief)
+		require.NoError(t, err)
+		require.True(t, ticket.Behind())
+		require.False(t, ticket.MayWait())
+	})
+}
+
 func TestHeavyCallersWaitHereWhenTheirWorkWaitsInTheShards(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withEightCores()
 		for range 100 {
-			q.Report(Load{Cores: 8, BehindWaits: true})
+			q.Report(Load{Cores: 8, BehindWait: longWait})
 			time.Sleep(10 * time.Millisecond)
 		}
 		_, behind := flood(t, q, "heavy")
-		require.Equal(t, minInFlight/2, behind)
+		require.Equal(t, leastWide/2, behind)
 		require.False(t, q.Overloaded())
 	})
 }
@@ -228,60 +286,63 @@ func TestHeavyCallersWaitHereWhenTheirWorkWaitsInTheShards(t *testing.T) {
 func TestThePolicyAtEverySize(t *testing.T) {
 	// The clusters hold 1 GB, 60 GB and 20 TB. search is what an ordinary one is charged there.
 	for _, c := range []struct {
-		cores  float64
-		search time.Duration
-		share  float64
-		window int
+		cores             float64
+		search            time.Duration
+		share             float64
+		crowd, longWindow int
 	}{
-		{8, 2 * time.Millisecond, 2, 8},
-		{32, 5 * time.Millisecond, 8, 32},
-		{4000, 400 * time.Millisecond, 62.5, 64},
+		{8, 2 * time.Millisecond, 2, 64, 2},
+		{32, 5 * time.Millisecond, 8, 64, 8},
+		{4000, 400 * time.Millisecond, 62.5, 256, 64},
 	} {
-		calm, overloaded := policy{c.cores, 1}, policy{c.cores, newTolerance().least}
+		p := policy{c.cores}
 		perSecond := func(searches float64) float64 { return searches * c.search.Seconds() }
+		tireless := standing{open: 1, usuallyOpen: 1}
 		for name, test := range map[string]struct {
 			standing
-			whenCalm, whenOverloaded bool
+			heavy, crowdedOut bool
 		}{
-			"a person":                {standing{open: 1, atOnce: 1, used: perSecond(1)}, false, false},
-			"an agent":                {standing{open: 8, atOnce: 8, used: perSecond(20)}, false, true},
-			"just within a share":     {standing{open: 1, used: 0.99 * c.share}, false, true},
-			"just over a share":       {standing{open: 1, used: 1.01 * c.share}, true, true},
-			"a flood that begins":     {standing{open: 200, atOnce: 200}, true, true},
-			"a flood that goes on":    {standing{open: 200, wasHeavy: true}, true, true},
-			"a flood that has ended":  {standing{open: 1, wasHeavy: true}, false, false},
-			"a pile behind a stall":   {standing{open: 200, atOnce: 10}, false, false},
-			"one of a crowd of users": {standing{open: 1, wasHeavy: true, heldBack: true}, true, true},
-			"one of 20 strangers":     {standing{open: 1, strangers: 20}, false, false},
-			"one of 2,000 strangers":  {standing{open: 1, strangers: 2000}, true, true},
+			"a person":                    {standing{open: 1, usuallyOpen: 0.05, used: perSecond(1)}, false, false},
+			"a person without a token":    {standing{open: 1, usuallyOpen: 0.05, stranger: true}, false, false},
+			"an agent":                    {standing{open: 8, usuallyOpen: 2, used: perSecond(20)}, false, true},
+			"just within a share":         {standing{open: 1, usuallyOpen: 1, used: 0.99 * c.share}, false, true},
+			"just over a share":           {standing{open: 1, usuallyOpen: 1, used: 1.01 * c.share}, true, true},
+			"a flood that begins":         {standing{open: 200}, true, true},
+			"a flood that has just ended": {standing{open: 1, usuallyOpen: 200}, false, true},
+			"one of the crowd":            {tireless, false, true},
 		} {
-			require.Equal(t, test.whenCalm, calm.isHeavy(test.standing), "%s on %v cores", name, c.cores)
-			require.Equal(t, test.whenOverloaded, overloaded.isHeavy(test.standing), "%s on %v overloaded cores", name, c.cores)
+			among := func(others int) iter.Seq[standing] {
+				return slices.Values(append(slices.Repeat([]standing{tireless}, others), test.standing))
+			}
+			require.Equal(t, test.heavy, p.isHeavy(test.standing), "%s on %v cores", name, c.cores)
+			require.False(t, p.isCrowdedOut(test.standing, among(c.crowd-1)), "%s on %v cores", name, c.cores)
+			require.Equal(t, test.crowdedOut, p.isCrowdedOut(test.standing, among(c.crowd)), "%s in a crowd on %v cores", name, c.cores)
 		}
-		require.Equal(t, c.window, overloaded.window(1000))
-		require.True(t, calm.isLight(perSecond(1)))
-		require.False(t, calm.isLight(c.share/2))
-		require.Equal(t, []int{c.window, c.window - 2, c.window / 4}, []int{calm.window(0), calm.window(2), calm.window(1000)})
+		require.Equal(t, c.longWindow, p.longWindow())
 	}
 }
 
 // As when the catalog stalls for a second, and then answers them all.
-func TestAPileOfOpenRequestsIsNoFlood(t *testing.T) {
+func TestAPileOfOpenRequestsIsForgottenAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withEightCores()
 		var pile []*Ticket
-		for range 400 {
-			pile = append(pile, enter(t, q, "caller", brief))
+		for range 200 {
+			began := time.Now()
+			ticket, err := q.Enter(t.Context(), "caller", brief)
+			require.NoError(t, err)
+			require.Less(t, time.Since(began), patience/10, "the window opens, as no shard says that work waits")
+			pile = append(pile, ticket)
 			enter(t, q, "light", Need{Work: time.Microsecond}).Leave()
-			time.Sleep(time.Second / 400)
+			time.Sleep(time.Second / 200)
 		}
-		report(q, true, 200*time.Millisecond)
+		report(q, longWait, 200*time.Millisecond)
 		for _, ticket := range pile {
 			ticket.Leave()
 		}
 		for range 100 {
 			time.Sleep(time.Second / 400)
-			require.False(t, enter(t, q, "caller", brief).Behind())
+			require.False(t, isBehind(t, q, "caller"))
 		}
 	})
 }
@@ -307,7 +368,7 @@ func TestACostlyRegexHoldsUpOnlyItsCallersOtherCostlyWork(t *testing.T) {
 
 func TestOneCallerCannotHoldAllMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q, need := withEightCores(), Need{Memory: Memory / 8}
+		q, need := withEightCores(), Need{Memory: (Memory - frontMemory) / 8}
 		var last *Ticket
 		for range 4 {
 			last = enter(t, q, "heavy", need)
@@ -320,27 +381,38 @@ func TestOneCallerCannotHoldAllMemory(t *testing.T) {
 	})
 }
 
+func TestExportsLeaveMemoryForSearches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, export := withEightCores(), Need{Memory: 1 << 20}
+		for i := range (Memory - frontMemory) / export.Memory {
+			enter(t, q, Caller(fmt.Sprint(i)), export)
+		}
+		_, err := try(t, q, "another", export)
+		require.Equal(t, ErrOverloaded, err)
+		enter(t, q, "light", Need{Work: time.Millisecond, Memory: export.Memory})
+	})
+}
+
 func TestInOverloadTheLeastServedGoesFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		// So little work leaves every caller in front.
-		q, brief := withEightCores(), Need{Work: time.Microsecond}
-		overload(q)
+		q := withEightCores()
+		enter(t, q, "served", Need{Work: time.Second}).Leave()
 		var last *Ticket
-		for range minInFlight / 2 {
-			last = enter(t, q, "heavy", brief)
+		for i := range mostInFlight {
+			ticket, err := try(t, q, Caller(fmt.Sprint(i)), brief)
+			if err != nil {
+				require.Equal(t, ErrOverloaded, err)
+				break
+			}
+			last = ticket
 		}
-		_, err := try(t, q, "heavy", brief)
-		require.Equal(t, errShareUsed, err)
-		for i := range minInFlight / 2 {
-			enter(t, q, Caller(fmt.Sprint(i)), brief)
-		}
-		_, err = try(t, q, "other", brief)
-		require.Equal(t, ErrOverloaded, err)
+		require.True(t, last.Behind())
 
 		admitted := make(chan Caller, 2)
-		for _, caller := range []Caller{"heavy", "light"} {
+		for _, caller := range []Caller{"served", "new"} {
 			go func() {
-				if ticket, err := q.Enter(t.Context(), caller, brief); err == nil {
+				ticket, err := q.Enter(t.Context(), caller, brief)
+				if err == nil {
 					admitted <- caller
 					ticket.Leave()
 				}
@@ -348,29 +420,28 @@ func TestInOverloadTheLeastServedGoesFirst(t *testing.T) {
 			synctest.Wait()
 		}
 		last.Leave()
-		require.Equal(t, Caller("light"), <-admitted)
+		require.Equal(t, Caller("new"), <-admitted)
 	})
 }
 
-func TestInOverloadBackgroundWorkWaitsForAPlace(t *testing.T) {
+func TestInOverloadLongStepsKeepToTheirWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, round := withEightCores(), Need{Work: time.Millisecond, Background: true}
-		overload(q)
-		var last *Ticket
-		for i := range minInFlight {
-			last = enter(t, q, Caller(fmt.Sprint(i)), brief)
+		for i := range leastCrowd {
+			enter(t, q, Caller(fmt.Sprint(i)), brief)
 		}
-		_, err := try(t, q, "exporter", round)
+		first := enter(t, q, "first", round)
+		enter(t, q, "second", round)
+		_, err := try(t, q, "third", round)
 		require.Equal(t, ErrOverloaded, err)
-		last.Leave()
-		enter(t, q, "exporter", round)
-		enter(t, q, "light", brief)
+		first.Leave()
+		enter(t, q, "third", round)
 	})
 }
 
 func TestOneCallerCannotFillTheQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q, half := withEightCores(), Need{Memory: Memory / 2}
+		q, half := withEightCores(), Need{Memory: (Memory - frontMemory) / 2}
 		enter(t, q, "first", half)
 		enter(t, q, "second", half)
 		join := func(caller Caller) { _, _ = q.Enter(t.Context(), caller, half) } // They wait until the test ends.

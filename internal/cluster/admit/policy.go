@@ -1,73 +1,92 @@
 package admit
 
 import (
-	"math"
+	"iter"
 	"time"
 
 	"github.com/spur-search/spur/internal/base/cost"
 )
 
 const (
-	// manyOpen is more requests than a person or an agent sends at once. They count because a flood has cost nothing yet when it arrives.
+	// manyOpen is more steps than a person or an agent has open at once. They count because a flood has cost nothing yet when it arrives.
 	manyOpen = 16
-	// manyCallers with a request open is more than a gateway has at the peak. Addresses are easy to come by, so as many of those count as one flood.
-	manyCallers = 64
-	// Beside light callers, the window has a step for each of the cluster's cores, within these bounds, less those in front. A step asks many
-	// processes at once, so a few fill the spare cores. Each also takes the gateway's own cores, which know no priority.
-	leastWindow, mostWindow = 8, 64
-	// shortPause is longer than a flood's connection takes to send its next request.
-	shortPause = 250 * time.Millisecond
-	// lightPause is the time between the searches of a caller who is never heavy.
-	lightPause = 500 * time.Millisecond
+	// A crowd is a caller for each of the cluster's cores, within these bounds. Either is several times what a gateway has at once at the peak.
+	leastCrowd, mostCrowd = 64, 256
+	// alike is how many times as hard another caller may press, and still be of the same part of a crowd.
+	alike = 3
+
+	// newStep is the pressure of a step that has just come: that of one that has been open for 10 ms.
+	newStep = 0.01
+	// newcomerPressure is what a caller begins with. It sets a flood of new users apart from those who are known to be light.
+	newcomerPressure = 0.05
+	// strangerPressure sets a flood of addresses apart from new users too, since addresses are easy to come by.
+	strangerPressure = 0.2
+	// pressureCores is the use that a caller who never pauses counts for in the queue, besides its own.
+	pressureCores = 0.1
 )
 
-// policy says who is heavy, and how much heavy callers may have in flight. It is a pure function of its fields.
-type policy struct {
-	// cores is the cluster's.
-	cores float64
-	// tolerance is the part of a share that a caller may use in front. It is 1 unless the cluster has been overloaded.
-	tolerance float64
+// standing is what the queue knows of a caller.
+type standing struct {
+	// open counts its steps that wait, and its brief ones in flight. usuallyOpen is the average of all its steps of late.
+	open        int
+	usuallyOpen float64
+	// used is the cores that it has lately kept busy.
+	used     float64
+	stranger bool
 }
 
-func (p policy) isOverloaded() bool { return p.tolerance <= 0.5 }
+// pressure is near 0 for a person, and 1 for each connection that never pauses. Unlike use, it doesn't fall when the caller is held back.
+func (s standing) pressure() float64 {
+	pressure := s.usuallyOpen + newStep*float64(s.open)
+	if s.stranger {
+		pressure += strangerPressure
+	}
+	return pressure
+}
+
+// rank orders those who wait, the least first. Use alone would favour a crowd that hasn't been served yet.
+func (s standing) rank() float64 { return s.used + pressureCores*min(1, s.pressure()) }
+
+// policy says who is heavy, and what heavy callers get. It is a pure function of the cluster's cores.
+type policy struct{ cores float64 }
 
 // share is in charged cores. An ordinary search is charged about half of what it takes, since work in the index isn't.
 func (p policy) share() float64 { return cost.Share(p.cores) / 2 }
 
-// lightUse is the cores that a light caller is charged, if each search asks a process for each core.
-func (p policy) lightUse() float64 {
-	search := cost.Request.Seconds() + p.cores*2*cost.Call.Seconds()
-	return search / lightPause.Seconds()
+func (p policy) crowd() int { return int(min(mostCrowd, max(leastCrowd, p.cores))) }
+
+// frontPlaces bounds the steps in front, however light their callers are. It is more than a crowd, so that one is seen before it has them all.
+func (p policy) frontPlaces() int { return p.crowd() * 3 / 2 }
+
+// longWindow returns how many long steps all heavy callers together may have in flight while light callers search.
+// A long step asks many processes and spreads over their cores, so a few take all that are spare.
+func (p policy) longWindow() int { return int(max(2, min(mostCrowd, p.cores)/4)) }
+
+// shortQueue returns the work that a share gets through well within a search's patience.
+func (p policy) shortQueue() time.Duration {
+	const within = 350 * time.Millisecond
+	return time.Duration(p.share() * float64(within))
 }
 
-// standing is what the queue knows of a caller.
-type standing struct {
-	// open counts its requests, and atOnce those of them that came together or are waiting.
-	open, atOnce int
-	// used is the cores that it has lately kept busy.
-	used float64
-	// wasHeavy is of its last step. heldBack says that this waited for the window too, and that the caller hasn't paused since.
-	wasHeavy, heldBack bool
-	// strangers counts the addresses that have a request open, if it is one of them.
-	strangers int
+// isHeavy reports whether a caller goes behind the others on its own account.
+func (p policy) isHeavy(caller standing) bool {
+	return caller.open > manyOpen || caller.used > p.share()
 }
 
-// isHeavy reports whether a caller goes behind the others. Being held back lowers its use, so one who presses on stays there.
-func (p policy) isHeavy(s standing) bool {
-	floods := s.atOnce > manyOpen || s.strangers > manyCallers
-	overShare := s.used > max(p.lightUse(), p.tolerance*p.share())
-	pressesOn := s.heldBack || s.wasHeavy && s.open > manyOpen
-	return floods || overShare || pressesOn
-}
-
-// isLight reports whether heavy callers must make room for one who isn't heavy. They don't for another busy one, or cores would lie idle.
-func (p policy) isLight(used float64) bool { return used <= p.share()/8 }
-
-// window returns the steps that all heavy callers together may have in flight while light callers search, and usually have so many in front.
-func (p policy) window(inFront float64) int {
-	whole := min(mostWindow, max(leastWindow, p.cores))
-	if p.isOverloaded() {
-		return int(whole) // Busy honest callers are then heavy too, and need it all.
+// isCrowdedOut reports whether all the callers are a crowd, and this one isn't among the few who press least. It is one of them.
+func (p policy) isCrowdedOut(caller standing, all iter.Seq[standing]) bool {
+	few, bound := p.crowd()/8, alike*caller.pressure()
+	callers, lighterSteps := 0, 0
+	for other := range all {
+		if other.open > 0 {
+			callers++
+		}
+		if other.pressure() <= bound {
+			lighterSteps += other.open
+		}
+		if callers > p.crowd() && lighterSteps > few {
+			return true
+		}
 	}
-	return int(max(whole/4, math.Round(whole-inFront)))
+	return false
 }

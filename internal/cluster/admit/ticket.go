@@ -16,16 +16,19 @@ const (
 	front
 	// behind is a brief step of a heavy caller.
 	behind
-	// long steps have their own places, so that a costly regex doesn't hold up its caller's ordinary searches.
+	// long steps are counted apart, so that a costly regex doesn't hold up its caller's ordinary searches.
 	long
+	// longBehind is a long step of a heavy caller.
+	longBehind
 	kindCount
 )
+
+func (k kind) isHeavy() bool { return k == behind || k == longBehind }
 
 // step is a need, as the queue has judged it on arrival.
 type step struct {
 	Need
-	kind  kind
-	heavy bool
+	kind kind
 }
 
 // holdings is what is in flight, for one caller or for all.
@@ -49,7 +52,7 @@ type Ticket struct {
 // Enter waits until a caller's request may begin. If ctx ends first, the error is a
 // rate_limited for the caller. Otherwise the request must Leave, which ctx has no part in.
 func (q *Queue) Enter(ctx context.Context, caller Caller, need Need) (*Ticket, error) {
-	t := &Ticket{q: q, account: q.open(caller)}
+	t := &Ticket{q: q, account: q.accountOf(caller)}
 	if err := t.Reserve(ctx, need); err != nil {
 		t.Leave()
 		return nil, err
@@ -57,7 +60,7 @@ func (q *Queue) Enter(ctx context.Context, caller Caller, need Need) (*Ticket, e
 	return t, nil
 }
 
-func (q *Queue) open(caller Caller) *account {
+func (q *Queue) accountOf(caller Caller) *account {
 	now := time.Now()
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -68,25 +71,11 @@ func (q *Queue) open(caller Caller) *account {
 	}
 	a := q.accounts[caller]
 	if a == nil {
-		a = newAccount(caller)
+		a = newAccount(caller, now)
 		q.accounts[caller] = a
 	}
-	if a.tickets == 0 {
-		q.countCaller(a, 1)
-		a.heldBack = a.heldBack && now.Sub(a.left) <= shortPause
-	}
 	a.tickets++
-	a.arrivals.add(1, now)
 	return a
-}
-
-// countCaller adds one to the callers who have a request open, or with a sign of -1 takes it out.
-func (q *Queue) countCaller(a *account, sign int) {
-	if a.stranger {
-		q.strangers += sign
-	} else {
-		q.users += sign
-	}
 }
 
 // Reserve waits for more memory, or for the next step's work once the last is settled. It fails as Enter does.
@@ -95,10 +84,14 @@ func (t *Ticket) Reserve(ctx context.Context, need Need) error {
 }
 
 // Behind reports whether the last step is a heavy caller's, which shards do only on spare cores.
-func (t *Ticket) Behind() bool { return t.step.heavy }
+func (t *Ticket) Behind() bool { return t.step.kind.isHeavy() }
 
-// MayWait reports whether the shards make the last step wait for other work.
-func (t *Ticket) MayWait() bool { return t.step.kind != front }
+// MayWait reports whether the shards are likely to have made the last step wait for other work.
+func (t *Ticket) MayWait() bool {
+	t.q.mu.Lock()
+	defer t.q.mu.Unlock()
+	return t.step.Background || t.step.kind == behind && t.q.behindWaits.isUsual()
+}
 
 // take begins a step. The caller holds the lock.
 func (t *Ticket) take(s step, now time.Time) {
@@ -106,7 +99,7 @@ func (t *Ticket) take(s step, now time.Time) {
 	t.holdMemory(s.Memory)
 	if s.Work > 0 {
 		// A long step books no more than the caller's share of the backlog, which leaves room for others.
-		s.Work = min(s.Work, time.Duration(cost.Share(t.q.cores)*float64(backlog)))
+		s.Work = min(s.Work, time.Duration(cost.Share(t.q.policy.cores)*float64(backlog)))
 		t.step = s
 		t.holdStep(1)
 		t.account.charge(s.Work, now)
@@ -123,7 +116,7 @@ func (t *Ticket) holdMemory(bytes int64) {
 func (t *Ticket) holdStep(sign int) {
 	for _, held := range []*holdings{&t.account.held, &t.q.held} {
 		held.steps[t.step.kind] += sign
-		if t.step.kind == long {
+		if t.step.Background {
 			held.longWork += time.Duration(sign) * t.step.Work
 		}
 	}
@@ -143,6 +136,7 @@ func (t *Ticket) Settle(used time.Duration) {
 func (t *Ticket) endStep() {
 	if t.step.Work > 0 {
 		t.holdStep(-1)
+		t.q.countOpen(t.account, -1, time.Now())
 		t.step.Work = 0
 	}
 }
@@ -155,8 +149,7 @@ func (t *Ticket) Leave() {
 	t.holdMemory(-t.memory)
 	t.account.tickets--
 	t.account.left = time.Now()
-	if t.account.tickets == 0 {
-		t.q.countCaller(t.account, -1)
+	if t.begun {
+		t.q.dispatch()
 	}
-	t.q.dispatch()
 }

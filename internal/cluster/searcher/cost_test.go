@@ -64,7 +64,7 @@ func TestAFetchThatTimesOutInOverloadIsNoMissingShard(t *testing.T) {
 		w.beforeFetch = func() {
 			for range 95 {
 				time.Sleep(10 * time.Millisecond)
-				queue.Report(admit.Load{Cores: 8, FrontWaits: true})
+				queue.Report(admit.Load{Cores: 8, FrontWait: time.Second})
 			}
 			w.down[0] = true
 		}

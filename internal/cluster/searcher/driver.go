@@ -2,6 +2,7 @@ package searcher
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -81,8 +82,10 @@ func (d *driver) renew(timeout time.Duration) {
 }
 
 // queueContext bounds a wait in the queue, so that the work has at least as long.
+// The bound varies, or a flood that began together would be refused, and come back, in waves.
 func (d *driver) queueContext() (context.Context, context.CancelFunc) {
-	return context.WithTimeout(d.ctx, time.Until(d.deadline)/2)
+	patience := time.Until(d.deadline) / 2
+	return context.WithTimeout(d.ctx, patience-rand.N(max(1, patience/10)))
 }
 
 // reserve ends the step in progress, and waits for the next.

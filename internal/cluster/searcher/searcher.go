@@ -28,8 +28,6 @@ const (
 	catalogTimeout = 2 * time.Second
 	lookupTimeout  = 3 * time.Second
 	digestTimeout  = 5 * time.Minute
-	// longWait is the wait for a shard's core from which more requests only make all slower. It is a few allowances.
-	longWait = 10 * time.Millisecond
 )
 
 // Catalog is what a search needs of a catalogclient.Client.
@@ -125,27 +123,28 @@ func (j *job) scan(d *driver, in stage, req *wire.SearchRequest) (*fanout.Found,
 	return found, missing, err
 }
 
-// report tells the gateway's queue what the shards said of their cores. A few slow processes aren't an overloaded cluster.
+// report tells the gateway's queue what the shards said of their cores.
 func (j *job) report(found *fanout.Found) {
 	var cores float64
-	var frontWaits, behindWaits int
+	var frontWaits, behindWaits []time.Duration
 	for _, load := range found.Loads {
 		cores += load.GetCores()
-		if load.GetFrontWaitUs() >= uint64(longWait.Microseconds()) {
-			frontWaits++
-		}
-		if load.GetFrontWaitUs()+load.GetBehindWaitUs() >= uint64(longWait.Microseconds()) {
-			behindWaits++
-		}
+		frontWaits = append(frontWaits, time.Duration(load.GetFrontWaitUs())*time.Microsecond)
+		behindWaits = append(behindWaits, time.Duration(load.GetFrontWaitUs()+load.GetBehindWaitUs())*time.Microsecond)
 	}
 	if cores == 0 || len(found.Answered) == 0 {
 		return
 	}
 	cluster := j.begin.Cluster
 	j.Queue.Report(admit.Load{
-		Cores:      cores / float64(len(found.Answered)) * float64(cluster.Shards*cluster.Replicas),
-		FrontWaits: 2*frontWaits >= len(found.Loads), BehindWaits: 2*behindWaits >= len(found.Loads),
+		Cores:     cores / float64(len(found.Answered)) * float64(cluster.Shards*cluster.Replicas),
+		FrontWait: median(frontWaits), BehindWait: median(behindWaits),
 	})
+}
+
+func median(waits []time.Duration) time.Duration {
+	slices.Sort(waits)
+	return waits[len(waits)/2]
 }
 
 func (j *job) want(id []byte) *wire.Want {

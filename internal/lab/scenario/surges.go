@@ -12,14 +12,20 @@ import (
 // recovery is how long after a burst the waits may still be longer.
 const recovery = 5 * time.Second
 
+// onset is the start of a flood, in which its callers look like any others.
+const onset = 2 * time.Second
+
 // Crowd checks that floods from many callers, each of whom is far under a share, don't get light users refused.
 func (s *Stage) Crowd(ctx context.Context, traffic load.Traffic, users, addresses int) error {
 	calm := s.Play(ctx, traffic)
 	wrong := calm.Err()
 	flood := func(name string, who load.Flooders, callers int) {
 		traffic.Flood, traffic.Flooders = callers, who
+		began := time.Now()
 		run := s.Play(ctx, traffic)
 		s.compareSearches(1.5, name, run.Samples, calm.Samples)
+		steady := load.Summarize(load.Between(run.Samples, began.Add(onset), began.Add(traffic.Duration)), load.ClassOrdinary)
+		s.note("after its first %v: p50 %s ms, p99 %s ms", onset, load.Number(steady.MS(0.5)), load.Number(steady.MS(0.99)))
 		s.noteRefusals(run)
 		wrong = errors.Join(wrong, run.Err())
 	}

@@ -1,0 +1,108 @@
+package admit
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// longWait is the wait for a shard's core from which more requests only make all slower. It is a few allowances.
+	longWait = 10 * time.Millisecond
+	// mostInFlight is twice what a gateway would have in flight at peak if every search took its whole timeout.
+	mostInFlight = 2048
+	// Half of leastWide keeps the cores full, and one caller may have half of a limit.
+	leastWide = 32
+	// The window is never under leastWindow, and a new flood finds it at firstWindow.
+	leastWindow, firstWindow = 4, 8
+)
+
+// Load is what shard processes said with an answer.
+type Load struct {
+	// Cores is the cluster's.
+	Cores float64
+	// FrontWait and BehindWait are how long such work waits for a core, in the median process. A few slow ones aren't an overloaded cluster.
+	FrontWait, BehindWait time.Duration
+}
+
+// Report takes a load. A slow round trip lowers no limit, as the fault may be the network's.
+func (q *Queue) Report(load Load) {
+	now := time.Now()
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.policy.cores = load.Cores
+	q.wide.report(load.BehindWait, now)
+	q.window.report(load.BehindWait, now)
+	q.frontWaits.add(load.FrontWait >= longWait)
+	q.behindWaits.add(load.BehindWait >= longWait)
+}
+
+// Overloaded reports whether even light callers' work has lately been waiting for the cluster's cores.
+func (q *Queue) Overloaded() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.frontWaits.isUsual()
+}
+
+// frequency is the part of recent reports in which something held.
+type frequency float64
+
+func (f *frequency) add(holds bool) {
+	const averagedOver = 32
+	*f -= *f / averagedOver
+	if holds {
+		*f += 1.0 / averagedOver
+	}
+}
+
+func (f *frequency) isUsual() bool { return *f > 0.5 }
+
+// limit bounds heavy callers' steps in flight. It falls while work waits for cores, and otherwise rises. It changes with time
+// and not with the number of reports. So a burst of reports lowers it only a little,
+// and it recovers even while a slow network brings no answers.
+type limit struct {
+	least             float64
+	halving, doubling time.Duration
+	// tolerated is the wait for a core from which it falls.
+	tolerated time.Duration
+
+	value        float64
+	asOf         time.Time
+	fallingUntil time.Time
+}
+
+// newWideLimit keeps the cores full, and no more.
+func newWideLimit() limit {
+	return limit{least: leastWide, halving: 100 * time.Millisecond, doubling: 100 * time.Millisecond, tolerated: longWait, value: mostInFlight}
+}
+
+// newWindow stays narrow unless work seldom waits at all, as when steps are slow because of the network or a silent shard.
+func newWindow() limit {
+	return limit{least: leastWindow, halving: 25 * time.Millisecond, doubling: 50 * time.Millisecond, tolerated: time.Millisecond}
+}
+
+func (l *limit) at(now time.Time) float64 {
+	if now.After(l.asOf) {
+		passed := now.Sub(l.asOf)
+		falling := min(passed, max(0, l.fallingUntil.Sub(l.asOf)))
+		l.value = max(l.least, l.value/growth(falling, l.halving))
+		l.value = min(mostInFlight, l.value*growth(passed-falling, l.doubling))
+		l.asOf = now
+	}
+	return l.value
+}
+
+func growth(over, doubling time.Duration) float64 {
+	return math.Exp2(float64(over) / float64(doubling))
+}
+
+// report takes how long work has just waited for a core. If no other report follows, it holds for half of a halving.
+func (l *limit) report(wait time.Duration, now time.Time) {
+	l.at(now)
+	l.fallingUntil = now
+	if wait >= l.tolerated {
+		l.fallingUntil = now.Add(l.halving / 2)
+	}
+}
+
+// lowerTo takes away what is over a bound.
+func (l *limit) lowerTo(most int, now time.Time) { l.value = min(l.at(now), float64(most)) }

@@ -1,0 +1,193 @@
+package admit
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/spur-search/spur/api"
+)
+
+const (
+	// mostWaiting bounds the queue. It is about what arrives at three times a large gateway's capacity, in a search's patience.
+	mostWaiting = 8192
+	// recheck is how often those who wait are looked at, as limits rise by themselves.
+	recheck = 5 * time.Millisecond
+)
+
+// dispatch admits all who fit, in their order.
+func (q *Queue) dispatch() {
+	now := time.Now()
+	for q.waiting > 0 {
+		next := q.next(now)
+		if next == nil {
+			q.dispatchLater()
+			return
+		}
+		q.dequeue(next)
+		next.ticket.take(next.step, now)
+		close(next.admitted)
+	}
+}
+
+// next returns the waiter to admit, or nil. That is the one of the least rank. But while the queue is short,
+// a brief step that is about to give up goes first and past the window, so that fairness alone refuses nobody.
+func (q *Queue) next(now time.Time) (next *waiter) {
+	least := math.Inf(1)
+	for k := range kindCount {
+		accounts := q.lines[k]
+		mayHurry := k == behind && q.waitingBehind <= q.policy.shortQueue()
+		// Thousands may wait for the window. Only one who has itself been the light caller can be spared that.
+		if k.isHeavy() && len(accounts) > len(q.lastLight) && q.held.steps[k] >= q.places(nil, k, mayHurry, now) {
+			continue
+		}
+		for _, a := range accounts {
+			first := a.waiting[k][0]
+			urgent := mayHurry && first.isUrgent(now)
+			if !q.fits(a, first.step, urgent, now) {
+				continue
+			}
+			rank := a.standing(now).rank()
+			if urgent {
+				rank = -now.Sub(first.since).Seconds()
+			}
+			if rank < least {
+				next, least = first, rank
+			}
+		}
+	}
+	return next
+}
+
+func (q *Queue) dispatchLater() {
+	if q.timer != nil {
+		return
+	}
+	due := time.Now().Add(recheck)
+	q.timer = time.AfterFunc(recheck, func() {
+		now := time.Now()
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		// Heavy steps take this process's cores too, which know no priority.
+		late := now.Sub(due)
+		if late >= recheck {
+			q.window.report(late, now)
+		}
+		q.timer = nil
+		q.dispatch()
+	})
+}
+
+// waiter is a step that didn't fit.
+type waiter struct {
+	ticket *Ticket
+	step   step
+	// It has waited since then, and gives up at the deadline, unless that is zero.
+	since, deadline time.Time
+	admitted        chan struct{}
+}
+
+// isUrgent reports whether it has under a fifth of its patience left.
+func (w *waiter) isUrgent(now time.Time) bool {
+	return !w.deadline.IsZero() && w.deadline.Sub(now) < w.deadline.Sub(w.since)/5
+}
+
+// enqueue puts a request that has begun before its caller's new ones, so that its work isn't lost.
+func (q *Queue) enqueue(w *waiter) {
+	a, k := w.ticket.account, w.step.kind
+	line := a.waiting[k]
+	if len(line) == 0 {
+		q.lines[k] = append(q.lines[k], a)
+	}
+	place := len(line)
+	if w.ticket.begun {
+		for place > 0 && !line[place-1].ticket.begun {
+			place--
+		}
+	}
+	a.waiting[k] = slices.Insert(line, place, w)
+	q.waiting++
+	if k == behind {
+		q.waitingBehind += w.step.Work
+	}
+}
+
+// dequeue reports whether w was still waiting.
+func (q *Queue) dequeue(w *waiter) bool {
+	a, k := w.ticket.account, w.step.kind
+	i := slices.Index(a.waiting[k], w)
+	if i < 0 {
+		return false
+	}
+	a.waiting[k] = slices.Delete(a.waiting[k], i, i+1)
+	q.waiting--
+	if k == behind {
+		q.waitingBehind -= w.step.Work
+	}
+	if len(a.waiting[k]) == 0 {
+		q.lines[k] = slices.DeleteFunc(q.lines[k], func(other *account) bool { return other == a })
+	}
+	return true
+}
+
+// wait returns once a ticket has what it needs, or with a refusal when ctx ends.
+func (q *Queue) wait(ctx context.Context, t *Ticket, need Need) error {
+	now := time.Now()
+	q.mu.Lock()
+	if need.Work > 0 {
+		q.countOpen(t.account, 1, now)
+	}
+	s := q.judge(t.account, need, now)
+	// What isn't in use is taken away, but for room to grow: one caller may have half of it.
+	q.window.lowerTo(max(firstWindow, 3*q.held.steps[behind]), now)
+	// A step that fits while others of its kind wait goes through dispatch, which may put those first.
+	fits := q.fits(t.account, s, false, now)
+	if fits && len(q.lines[s.kind]) == 0 {
+		t.take(s, now)
+		q.mu.Unlock()
+		return nil
+	}
+	if !t.begun && t.account.waiters() >= mostWaiting-q.waiting {
+		defer q.mu.Unlock()
+		return q.refuse(t.account, s)
+	}
+	w := &waiter{ticket: t, step: s, since: now, admitted: make(chan struct{})}
+	w.deadline, _ = ctx.Deadline()
+	q.enqueue(w)
+	if fits {
+		q.dispatch()
+	} else {
+		q.dispatchLater()
+	}
+	q.mu.Unlock()
+
+	select {
+	case <-w.admitted:
+		return nil
+	case <-ctx.Done():
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if !q.dequeue(w) {
+		return nil
+	}
+	return q.refuse(t.account, s)
+}
+
+// refuse ends a step that hasn't begun.
+func (q *Queue) refuse(a *account, s step) error {
+	if s.Work > 0 {
+		q.countOpen(a, -1, time.Now())
+	}
+	if a.tickets > 1 {
+		return errShareUsed
+	}
+	return ErrOverloaded
+}
+
+var (
+	errShareUsed = api.Errorf(api.CodeRateLimited, "Send fewer requests at once, or cheaper ones.", "your other requests are using up your share of the cluster")
+	// ErrOverloaded is for a request that the cluster was too busy to serve in time.
+	ErrOverloaded = api.Errorf(api.CodeRateLimited, "Try again in a second.", "the cluster is overloaded")
+)
