@@ -21,7 +21,10 @@ func sharesCommand() *cobra.Command {
 func refusalsCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "refusals", Short: "Count the ordinary queries that are refused or cut short"}
 	count := cmd.Flags().Int("count", 300_000, "how many queries to send")
-	return onStage(cmd, "", func(ctx context.Context, stage *scenario.Stage) error { return stage.Refusals(ctx, *count) })
+	connections := cmd.Flags().Int("connections", 4, "how many are in flight")
+	return onStage(cmd, "", func(ctx context.Context, stage *scenario.Stage) error {
+		return stage.Refusals(ctx, *count, *connections)
+	})
 }
 
 func crowdCommand() *cobra.Command {

@@ -17,7 +17,7 @@ const (
 	// Memory is what the requests of one gateway may hold together. Its heap may be twice that.
 	Memory = 384 << 20
 	// frontMemory is the part that only light callers' searches and views may take, so that no number of exports keeps those out.
-	frontMemory = Memory / 4
+	frontMemory = Memory / 8
 	// backlog is how far ahead the cluster's cores may be booked with long steps.
 	backlog = time.Second
 	// contention is how long after a light caller's request the heavy ones keep to their window.

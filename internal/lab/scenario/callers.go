@@ -116,14 +116,14 @@ func (s *Stage) cpu() (total time.Duration) {
 
 // Refusals counts the ordinary queries that are refused or cut short on a cluster that isn't
 // overloaded. One in 100 spans lines, and one in 100 is a long alternation.
-func (s *Stage) Refusals(ctx context.Context, count int) error {
+func (s *Stage) Refusals(ctx context.Context, count, connections int) error {
 	var sent atomic.Int64
 	ordinary := s.mix(0)
 	token, err := s.Token(ctx, "ordinary")
 	if err != nil {
 		return err
 	}
-	run, err := caller{token, 4, func(random *rand.Rand) (load.Search, bool) {
+	run, err := caller{token, connections, func(random *rand.Rand) (load.Search, bool) {
 		search, _ := ordinary(random)
 		switch random.IntN(100) {
 		case 0:
