@@ -53,7 +53,7 @@ var laneWeights = [laneCount]time.Duration{pastAllowance: 64, Staging: 32, Bulk:
 
 // giveRatios is how much time a lane may lose by stepping aside, for the time that it works. A program that shares
 // the cores keeps one for milliseconds each time, and would otherwise leave a turn a twentieth of it.
-var giveRatios = [laneCount]time.Duration{pastAllowance: 8, Staging: 1, Bulk: 2, behind: 8, Merging: 4, Scrubbing: 8}
+var giveRatios = [laneCount]time.Duration{pastAllowance: 32, Staging: 1, Bulk: 2, behind: 32, Merging: 4, Scrubbing: 8}
 
 // Process is this process's scheduler. There is one, as there is one set of cores.
 var Process = New(runtime.GOMAXPROCS(0))

@@ -1,5 +1,5 @@
 // Package admit is a gateway's queue for searches, counts, exports and file views. Each step of
-// those waits here until there is room for it, and the caller who has used least goes first.
+// those waits here until there is room for it, and the caller who has used and pressed least goes first.
 //
 // A caller may use the whole cluster while nobody else wants it. A heavy caller's steps are marked, so that
 // shards do them on spare cores, and only a few are in flight. Waiting here costs nothing, whereas
@@ -140,28 +140,34 @@ func (q *Queue) countOpen(a *account, sign int, now time.Time) {
 		q.present = append(q.present, a)
 	}
 	a.open += sign
+	if sign > 0 {
+		a.openTime.sum += leastOpen.Seconds()
+	}
 	if a.open == 0 {
 		i := slices.Index(q.present, a)
 		q.present = slices.Delete(q.present, i, i+1)
 	}
 }
 
-// places returns how many of heavy callers' steps of one kind may be in flight, if the next is this caller's.
-func (q *Queue) places(a *account, k kind, urgent bool, now time.Time) int {
-	wide := int(q.wide.at(now))
+// hasPlace reports whether a heavy caller may have another step of some kind in flight.
+func (q *Queue) hasPlace(a *account, k kind, urgent bool, now time.Time) bool {
+	own, all := a.held.steps[k], q.held.steps[k]
 	// The first requests of a caller's own flood looked light.
 	isOther := func(light sighting) bool { return light.account != a && now.Sub(light.at) < contention }
 	switch {
+	case own >= int(q.wide.at(now))-all:
+		return false
 	case urgent || !slices.ContainsFunc(q.lastLight[:], isOther):
-		return wide
+		return true
 	case k == longBehind:
-		return min(wide, q.policy.longWindow())
+		return own < q.policy.longWindow()-all
 	default:
-		return min(wide, int(q.window.at(now)))
+		window := int(q.window.at(now))
+		return all < window && own < window/windowParts
 	}
 }
 
-// fits reports whether a caller's step can begin now. Of memory, long work and places,
+// fits reports whether a caller's step can begin now. Of memory and long work,
 // a caller may hold as much as is left free. So there is always some for the next.
 func (q *Queue) fits(a *account, s step, urgent bool, now time.Time) bool {
 	freeMemory := Memory - q.held.memory
@@ -174,6 +180,6 @@ func (q *Queue) fits(a *account, s step, urgent bool, now time.Time) bool {
 	case s.Background && a.held.longWork > time.Duration(q.policy.cores*float64(backlog))-q.held.longWork:
 		return false
 	default:
-		return !s.kind.isHeavy() || a.held.steps[s.kind] < q.places(a, s.kind, urgent, now)-q.held.steps[s.kind]
+		return !s.kind.isHeavy() || q.hasPlace(a, s.kind, urgent, now)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 )
 
 var brief = Need{Work: time.Millisecond}
@@ -163,7 +164,7 @@ func TestAFloodThatArrivesAllAtOnceKeepsToTheWindow(t *testing.T) {
 		q := withEightCores()
 		use(t, q, "busy", 0.1, 2)
 		_, behind := flood(t, q, "heavy")
-		require.LessOrEqual(t, behind, firstWindow/2)
+		require.LessOrEqual(t, behind, leastWindow/windowParts)
 	})
 }
 
@@ -293,7 +294,7 @@ func TestThePolicyAtEverySize(t *testing.T) {
 	}{
 		{8, 2 * time.Millisecond, 2, 64, 2},
 		{32, 5 * time.Millisecond, 8, 64, 8},
-		{4000, 400 * time.Millisecond, 62.5, 256, 64},
+		{4000, 400 * time.Millisecond, 62.5, 256, 16},
 	} {
 		p := policy{c.cores}
 		perSecond := func(searches float64) float64 { return searches * c.search.Seconds() }
@@ -302,14 +303,15 @@ func TestThePolicyAtEverySize(t *testing.T) {
 			standing
 			heavy, crowdedOut bool
 		}{
-			"a person":                    {standing{open: 1, usuallyOpen: 0.05, used: perSecond(1)}, false, false},
-			"a person without a token":    {standing{open: 1, usuallyOpen: 0.05, stranger: true}, false, false},
-			"an agent":                    {standing{open: 8, usuallyOpen: 2, used: perSecond(20)}, false, true},
-			"just within a share":         {standing{open: 1, usuallyOpen: 1, used: 0.99 * c.share}, false, true},
-			"just over a share":           {standing{open: 1, usuallyOpen: 1, used: 1.01 * c.share}, true, true},
-			"a flood that begins":         {standing{open: 200}, true, true},
-			"a flood that has just ended": {standing{open: 1, usuallyOpen: 200}, false, true},
-			"one of the crowd":            {tireless, false, true},
+			"a person":                       {standing{open: 1, usuallyOpen: 0.05, used: perSecond(1)}, false, false},
+			"a person without a token":       {standing{open: 1, usuallyOpen: 0.05, stranger: true}, false, false},
+			"an agent":                       {standing{open: 8, usuallyOpen: 2, used: perSecond(20)}, false, true},
+			"just within a share":            {standing{open: 1, usuallyOpen: 1, used: 0.99 * c.share}, false, true},
+			"just over a share":              {standing{open: 1, usuallyOpen: 1, used: 1.01 * c.share}, true, true},
+			"a flood that begins":            {standing{open: 200, usuallyOpen: 4}, true, true},
+			"a flood that is served quickly": {standing{open: 8, usuallyOpen: 30}, true, true},
+			"a flood that has just ended":    {standing{open: 1, usuallyOpen: 200}, false, true},
+			"one of the crowd":               {tireless, false, true},
 		} {
 			among := func(others int) iter.Seq[standing] {
 				return slices.Values(append(slices.Repeat([]standing{tireless}, others), test.standing))
@@ -323,23 +325,28 @@ func TestThePolicyAtEverySize(t *testing.T) {
 }
 
 // As when the catalog stalls for a second, and then answers them all.
-func TestAPileOfOpenRequestsIsForgottenAtOnce(t *testing.T) {
+func TestAPileOfOpenRequestsIsServedAndForgotten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withEightCores()
-		var pile []*Ticket
-		for range 200 {
-			began := time.Now()
-			ticket, err := q.Enter(t.Context(), "caller", brief)
-			require.NoError(t, err)
-			require.Less(t, time.Since(began), patience/10, "the window opens, as no shard says that work waits")
-			pile = append(pile, ticket)
+		var pile errgroup.Group
+		stallEnds := time.Now().Add(time.Second)
+		for range 400 {
+			pile.Go(func() error {
+				ctx, cancel := context.WithTimeout(t.Context(), patience)
+				defer cancel()
+				ticket, err := q.Enter(ctx, "caller", brief)
+				if err != nil {
+					return err
+				}
+				time.Sleep(time.Until(stallEnds))
+				ticket.Leave()
+				return nil
+			})
 			enter(t, q, "light", Need{Work: time.Microsecond}).Leave()
-			time.Sleep(time.Second / 200)
+			time.Sleep(time.Second / 400)
 		}
+		require.NoError(t, pile.Wait())
 		report(q, longWait, 200*time.Millisecond)
-		for _, ticket := range pile {
-			ticket.Leave()
-		}
 		for range 100 {
 			time.Sleep(time.Second / 400)
 			require.False(t, isBehind(t, q, "caller"))

@@ -12,8 +12,6 @@ const (
 	mostInFlight = 2048
 	// Half of leastWide keeps the cores full, and one caller may have half of a limit.
 	leastWide = 32
-	// The window is never under leastWindow, and a new flood finds it at firstWindow.
-	leastWindow, firstWindow = 4, 8
 )
 
 // Load is what shard processes said with an answer.
@@ -30,6 +28,7 @@ func (q *Queue) Report(load Load) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.policy.cores = load.Cores
+	q.window.least = float64(q.policy.window())
 	q.wide.report(load.BehindWait, now)
 	q.window.report(load.BehindWait, now)
 	q.frontWaits.add(load.FrontWait >= longWait)

@@ -12,11 +12,13 @@ const (
 	manyOpen = 16
 	// A crowd is a caller for each of the cluster's cores, within these bounds. Either is several times what a gateway has at once at the peak.
 	leastCrowd, mostCrowd = 64, 256
+	// The window has a step for each core, within these bounds. One caller may have one of windowParts.
+	leastWindow, mostWindow, windowParts = 8, 64, 8
 	// alike is how many times as hard another caller may press, and still be of the same part of a crowd.
 	alike = 3
 
-	// newStep is the pressure of a step that has just come: that of one that has been open for 10 ms.
-	newStep = 0.01
+	// leastOpen is added to the time that each step is open. So a flood of quick requests presses too, and any flood does as it arrives.
+	leastOpen = 20 * time.Millisecond
 	// newcomerPressure is what a caller begins with. It sets a flood of new users apart from those who are known to be light.
 	newcomerPressure = 0.05
 	// strangerPressure sets a flood of addresses apart from new users too, since addresses are easy to come by.
@@ -35,13 +37,12 @@ type standing struct {
 	stranger bool
 }
 
-// pressure is near 0 for a person, and 1 for each connection that never pauses. Unlike use, it doesn't fall when the caller is held back.
+// pressure is near 0 for a person, and 1 or more for each connection that never pauses. Unlike use, it doesn't fall when the caller is held back.
 func (s standing) pressure() float64 {
-	pressure := s.usuallyOpen + newStep*float64(s.open)
 	if s.stranger {
-		pressure += strangerPressure
+		return s.usuallyOpen + strangerPressure
 	}
-	return pressure
+	return s.usuallyOpen
 }
 
 // rank orders those who wait, the least first. Use alone would favour a crowd that hasn't been served yet.
@@ -58,9 +59,12 @@ func (p policy) crowd() int { return int(min(mostCrowd, max(leastCrowd, p.cores)
 // frontPlaces bounds the steps in front, however light their callers are. It is more than a crowd, so that one is seen before it has them all.
 func (p policy) frontPlaces() int { return p.crowd() * 3 / 2 }
 
-// longWindow returns how many long steps all heavy callers together may have in flight while light callers search.
-// A long step asks many processes and spreads over their cores, so a few take all that are spare.
-func (p policy) longWindow() int { return int(max(2, min(mostCrowd, p.cores)/4)) }
+// window returns how many brief steps all heavy callers together may have in flight while light callers search, if the cores are busy.
+// It is what keeps them so: a step asks many processes at once.
+func (p policy) window() int { return int(min(mostWindow, max(leastWindow, p.cores))) }
+
+// longWindow is the same for long steps, which also spread over each process's cores.
+func (p policy) longWindow() int { return p.window() / 4 }
 
 // shortQueue returns the work that a share gets through well within a search's patience.
 func (p policy) shortQueue() time.Duration {
@@ -68,9 +72,11 @@ func (p policy) shortQueue() time.Duration {
 	return time.Duration(p.share() * float64(within))
 }
 
-// isHeavy reports whether a caller goes behind the others on its own account.
+// isHeavy reports whether a caller goes behind the others on its own account. Being served in front
+// would keep a flood's open steps down, so one who usually has many is heavy with a few.
 func (p policy) isHeavy(caller standing) bool {
-	return caller.open > manyOpen || caller.used > p.share()
+	floods := caller.open > manyOpen || caller.open > manyOpen/4 && caller.usuallyOpen > manyOpen
+	return floods || caller.used > p.share()
 }
 
 // isCrowdedOut reports whether all the callers are a crowd, and this one isn't among the few who press least. It is one of them.

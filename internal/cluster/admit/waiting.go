@@ -32,14 +32,14 @@ func (q *Queue) dispatch() {
 }
 
 // next returns the waiter to admit, or nil. That is the one of the least rank. But while the queue is short,
-// a brief step that is about to give up goes first and past the window, so that fairness alone refuses nobody.
+// a brief step that has waited long goes first and past the window, so that fairness alone refuses nobody.
 func (q *Queue) next(now time.Time) (next *waiter) {
 	least := math.Inf(1)
 	for k := range kindCount {
 		accounts := q.lines[k]
 		mayHurry := k == behind && q.waitingBehind <= q.policy.shortQueue()
-		// Thousands may wait for the window. Only one who has itself been the light caller can be spared that.
-		if k.isHeavy() && len(accounts) > len(q.lastLight) && q.held.steps[k] >= q.places(nil, k, mayHurry, now) {
+		// Thousands may wait for a place. If a new caller would get none, they needn't be looked at.
+		if k.isHeavy() && len(accounts) > 1 && !mayHurry && !q.hasPlace(new(account), k, false, now) {
 			continue
 		}
 		for _, a := range accounts {
@@ -88,9 +88,9 @@ type waiter struct {
 	admitted        chan struct{}
 }
 
-// isUrgent reports whether it has under a fifth of its patience left.
+// isUrgent reports whether it has used half of its patience.
 func (w *waiter) isUrgent(now time.Time) bool {
-	return !w.deadline.IsZero() && w.deadline.Sub(now) < w.deadline.Sub(w.since)/5
+	return !w.deadline.IsZero() && w.deadline.Sub(now) < now.Sub(w.since)
 }
 
 // enqueue puts a request that has begun before its caller's new ones, so that its work isn't lost.
@@ -139,8 +139,8 @@ func (q *Queue) wait(ctx context.Context, t *Ticket, need Need) error {
 		q.countOpen(t.account, 1, now)
 	}
 	s := q.judge(t.account, need, now)
-	// What isn't in use is taken away, but for room to grow: one caller may have half of it.
-	q.window.lowerTo(max(firstWindow, 3*q.held.steps[behind]), now)
+	// What isn't in use is taken away, but for room to grow, so that a new flood finds the window narrow.
+	q.window.lowerTo(max(q.policy.window(), 3*q.held.steps[behind]), now)
 	// A step that fits while others of its kind wait goes through dispatch, which may put those first.
 	fits := q.fits(t.account, s, false, now)
 	if fits && len(q.lines[s.kind]) == 0 {
