@@ -49,7 +49,7 @@ func (l Lane) isUpkeep() bool { return l >= Staging }
 
 // laneWeights divides the time among the lanes that want it, however many jobs each has.
 // The slowest searches are those past their allowance, so they get three quarters beside a large push and its merges.
-var laneWeights = [laneCount]time.Duration{pastAllowance: 64, Staging: 32, Bulk: 12, behind: 8, Merging: 6, Scrubbing: 1}
+var laneWeights = [laneCount]time.Duration{pastAllowance: 64, Staging: 32, Bulk: 12, behind: 12, Merging: 6, Scrubbing: 1}
 
 // giveRatios is how much time a lane may lose by stepping aside, for the time that it works. A program that shares
 // the cores keeps one for milliseconds each time, and would otherwise leave a turn a twentieth of it.

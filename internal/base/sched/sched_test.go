@@ -74,8 +74,8 @@ func TestHowCoresAreDivided(t *testing.T) {
 	}{
 		"one caller has every core":          {3, []worker{heavy(1), heavy(1), heavy(1)}, []float64{1, 1, 1}},
 		"owners get the same":                {1, []worker{long(1), long(1), long(2)}, []float64{0.25, 0.25, 0.5}},
-		"heavy callers get less":             {1, []worker{long(1), heavy(2), heavy(3)}, []float64{8.0 / 9, 1.0 / 18, 1.0 / 18}},
-		"a flood doesn't slow staging":       {1, []worker{upkeep(Staging), heavy(1), heavy(2), heavy(3), heavy(4)}, []float64{0.8, 0.05, 0.05, 0.05, 0.05}},
+		"heavy callers get less":             {1, []worker{long(1), heavy(2), heavy(3)}, []float64{0.84, 0.08, 0.08}},
+		"a flood doesn't slow staging":       {1, []worker{upkeep(Staging), heavy(1), heavy(2), heavy(3), heavy(4)}, []float64{0.73, 0.068, 0.068, 0.068, 0.068}},
 		"the front takes only its core":      {2, []worker{request(search), heavy(1), heavy(2)}, []float64{1, 0.5, 0.5}},
 		"a large push slows a search little": {1, []worker{long(1), upkeep(Bulk), upkeep(Merging)}, []float64{0.78, 0.146, 0.073}},
 		"a full front starves nothing":       {1, []worker{request(search), upkeep(Staging), upkeep(Merging)}, []float64{1, 0.168, 0.032}},

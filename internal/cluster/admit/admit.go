@@ -47,14 +47,12 @@ type Queue struct {
 	// accounts holds the callers who have something in flight, or did lately. lines is those who are waiting.
 	accounts map[Caller]*account
 	lines    [kindCount][]*account
-	waiting  int
+	waiting  queued
 	swept    time.Time
 	// present holds the accounts that have a step open.
 	present []*account
 	// lastLight holds the last two callers who had a step in front.
 	lastLight [2]sighting
-	// waitingBehind is the work of heavy callers' brief steps that wait.
-	waitingBehind time.Duration
 	// frontWaits and behindWaits say how often such work has lately waited long.
 	frontWaits, behindWaits frequency
 	timer                   *time.Timer
@@ -93,7 +91,7 @@ type State struct {
 func (q *Queue) State() State {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return State{Waiting: q.waiting, Memory: q.held.memory, Charged: q.charged}
+	return State{Waiting: q.waiting.steps, Memory: q.held.memory, Charged: q.charged}
 }
 
 // judge gives a caller's need its kind.
@@ -163,7 +161,7 @@ func (q *Queue) hasPlace(a *account, k kind, urgent bool, now time.Time) bool {
 		return own < q.policy.longWindow()-all
 	default:
 		window := int(q.window.at(now))
-		return all < window && own < window/windowParts
+		return (all < window || q.waiting.isOrdinary()) && own < window/windowParts
 	}
 }
 

@@ -197,10 +197,10 @@ const patience = 500 * time.Millisecond
 
 type outcomes struct{ inFront, behind, refused atomic.Int32 }
 
-// searchLightly has a new user search every 10 ms, and the shards report a wait each time. None of them may be heavy.
-func searchLightly(t *testing.T, q *Queue, wait, lasting time.Duration) {
+// searchLightly has a new user search every 10 ms, and the shards report a long wait each time. None of them may be heavy.
+func searchLightly(t *testing.T, q *Queue, lasting time.Duration) {
 	for range lasting / (10 * time.Millisecond) {
-		report(q, wait, 10*time.Millisecond)
+		report(q, longWait, 10*time.Millisecond)
 		require.False(t, isBehind(t, q, Caller(fmt.Sprint("user:", time.Now()))))
 	}
 }
@@ -213,10 +213,10 @@ func TestACrowdGoesBehindAndSharesOneWindow(t *testing.T) {
 				askInTurns(t, q, Caller(fmt.Sprint(prefix, i)), Need{Work: 10 * time.Millisecond}, 20*time.Millisecond, crowd)
 			}
 			report(q, longWait, 400*time.Millisecond)
-			searchLightly(t, q, longWait, 100*time.Millisecond)
+			searchLightly(t, q, 100*time.Millisecond)
 			inFront, behind := crowd.inFront.Load(), crowd.behind.Load()
 			require.LessOrEqual(t, inFront, int32(2*leastCrowd))
-			searchLightly(t, q, longWait, time.Second)
+			searchLightly(t, q, time.Second)
 			require.Equal(t, inFront, crowd.inFront.Load(), "being held back makes none of them light")
 			require.InEpsilon(t, leastWindow*50, crowd.behind.Load()-behind, 0.1)
 		})
@@ -239,6 +239,19 @@ func TestACrowdOfAddressesGoesBehindUsersAtOnce(t *testing.T) {
 	})
 }
 
+func TestAnOverloadOfOrdinarySearchesIsNotHeldToTheWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, crowd := withEightCores(), new(outcomes)
+		for i := range 1000 {
+			askInTurns(t, q, Caller(fmt.Sprint("user:", i)), Need{Work: 2 * time.Millisecond}, 20*time.Millisecond, crowd)
+		}
+		report(q, longWait, time.Second)
+		before := crowd.behind.Load()
+		searchLightly(t, q, time.Second)
+		require.InEpsilon(t, leastWide*50, crowd.behind.Load()-before, 0.1)
+	})
+}
+
 // The busiest user of a closed loop comes to hold most of its clients.
 func TestAShortQueueRefusesNobody(t *testing.T) {
 	for work, refuses := range map[time.Duration]bool{2 * time.Millisecond: false, 30 * time.Millisecond: true} {
@@ -247,7 +260,7 @@ func TestAShortQueueRefusesNobody(t *testing.T) {
 			for range 110 {
 				askInTurns(t, q, "user:busy", Need{Work: work}, 10*time.Millisecond, busy)
 			}
-			searchLightly(t, q, longWait, 3*time.Second)
+			searchLightly(t, q, 3*time.Second)
 			require.Equal(t, refuses, busy.refused.Load() > 0, "with steps of %v", work)
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/cost"
 )
 
 const (
@@ -16,10 +17,28 @@ const (
 	recheck = 5 * time.Millisecond
 )
 
+// queued is what waits.
+type queued struct {
+	steps int
+	work  time.Duration
+}
+
+// add counts a step, or with a sign of -1 takes it out. No step counts for more than the largest page, so one long step doesn't make a queue long.
+func (w *queued) add(s step, sign int) {
+	const largest = 30 * time.Millisecond
+	w.steps += sign
+	w.work += time.Duration(sign) * min(s.Work, largest)
+}
+
+// isOrdinary reports whether the steps are cheap, on average. That is an overload, which needs every core, and no flood.
+func (w *queued) isOrdinary() bool {
+	return w.steps > 0 && w.work <= time.Duration(w.steps)*cost.Allowance
+}
+
 // dispatch admits all who fit, in their order.
 func (q *Queue) dispatch() {
 	now := time.Now()
-	for q.waiting > 0 {
+	for q.waiting.steps > 0 {
 		next := q.next(now)
 		if next == nil {
 			q.dispatchLater()
@@ -32,12 +51,11 @@ func (q *Queue) dispatch() {
 }
 
 // next returns the waiter to admit, or nil. That is the one of the least rank. But while the queue is short,
-// a brief step that has waited long goes first and past the window, so that fairness alone refuses nobody.
+// a step that has waited long goes first and past the window, so that fairness alone refuses nobody.
 func (q *Queue) next(now time.Time) (next *waiter) {
-	least := math.Inf(1)
+	least, mayHurry := math.Inf(1), q.waiting.work <= q.policy.shortQueue()
 	for k := range kindCount {
 		accounts := q.lines[k]
-		mayHurry := k == behind && q.waitingBehind <= q.policy.shortQueue()
 		// Thousands may wait for a place. If a new caller would get none, they needn't be looked at.
 		if k.isHeavy() && len(accounts) > 1 && !mayHurry && !q.hasPlace(new(account), k, false, now) {
 			continue
@@ -107,10 +125,7 @@ func (q *Queue) enqueue(w *waiter) {
 		}
 	}
 	a.waiting[k] = slices.Insert(line, place, w)
-	q.waiting++
-	if k == behind {
-		q.waitingBehind += w.step.Work
-	}
+	q.waiting.add(w.step, 1)
 }
 
 // dequeue reports whether w was still waiting.
@@ -121,10 +136,7 @@ func (q *Queue) dequeue(w *waiter) bool {
 		return false
 	}
 	a.waiting[k] = slices.Delete(a.waiting[k], i, i+1)
-	q.waiting--
-	if k == behind {
-		q.waitingBehind -= w.step.Work
-	}
+	q.waiting.add(w.step, -1)
 	if len(a.waiting[k]) == 0 {
 		q.lines[k] = slices.DeleteFunc(q.lines[k], func(other *account) bool { return other == a })
 	}
@@ -148,7 +160,7 @@ func (q *Queue) wait(ctx context.Context, t *Ticket, need Need) error {
 		q.mu.Unlock()
 		return nil
 	}
-	if !t.begun && t.account.waiters() >= mostWaiting-q.waiting {
+	if !t.begun && t.account.waiters() >= mostWaiting-q.waiting.steps {
 		defer q.mu.Unlock()
 		return q.refuse(t.account, s)
 	}
