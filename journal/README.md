@@ -23,7 +23,7 @@ Each entry is one design decision: the problem, the options and their numbers, a
 | [locations](locations.md) | How a shard knows where a blob is, and who may read it there |
 | [ranked-scan](ranked-scan.md) | How a page stops early and keeps one order |
 | [ranking](ranking.md) | How the defining file comes first, and what a page pays for that |
-| [what-people-type](what-people-type.md) | Qualified names, words, messages and the best lines, and why a page of several words got dearer |
+| [what-people-type](what-people-type.md) | Qualified names, words, real lines of logs and the best lines, and why a page of several words got dearer |
 | [definitions](definitions.md) | How definitions are found with nothing to install |
 | [lists-in-batches](lists-in-batches.md) | How a request intersects posting lists, and how many it uses |
 | [larger-than-memory](larger-than-memory.md) | How a full-size shard reads little from disk: its cache, mapping, capped segments and cut-offs |

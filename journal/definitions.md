@@ -50,5 +50,32 @@ copying Ctags's mistakes, or by having the judge drop tags inside strings, which
 
 The finder was also suspected for the 24 to 32% that indexing had slowed. It reads 184 MB of the small set's source, which is all but etcd, in 0.3 s, of 15 to 20 s.
 
-**Left out on purpose.** C#'s properties, because `public Logger Logger { get; }` would rank with the class. The methods of a Go
+## Two versions of the judge
+
+A later set seemed to show that only 54% of JavaScript's definitions and 90% of shell's were found. We set out to mend the finder, and found that the run had used Debian's Ctags 5.9.
+On ten repositories:
+
+| Found | Ctags 5.9 | 6.2 | What 5.9 adds |
+|---|---|---|---|
+| JavaScript | 55.6% | 98.3% | Every object literal is a class |
+| Shell | 91.5% | 100.0% | `list=()` is a function |
+
+The judge now allows for both, which brings 5.9 to 74.9% and 100%. It is still no judge of JavaScript.
+
+Ctags 6.2 agreed with only 73% of Spur's TypeScript there, and 76% on the fresh set. So every definition that only Spur had was looked up, by name and line, in the tree that TypeScript 5's
+`createSourceFile` gives. It counted if a declaration has that name, or a function or class is assigned to it.
+
+| Only Spur has | Ten repositories: confirmed | The fresh set |
+|---|---|---|
+| TypeScript | 5,432 of 5,432 | 2,904 of 2,907 |
+| JavaScript | 1,746 of 1,746 | 866 of 866 |
+
+The three are type parameters. The same check confirms only 68 of the 355 that only Ctags has in the fresh set's JavaScript, so it does tell them apart. Agreement with Ctags could be raised only by dropping real definitions.
+
+The misses did hold three faults of ours: methods after a decorator without parentheses (`@action save() {`), names in quotes such as `"Program:exit"`, and JSX text with a fence of
+backquotes, or with both `/*` and a backquote.
+
+## Left out on purpose
+
+C#'s properties, because `public Logger Logger { get; }` would rank with the class. The methods of a Go
 interface, pure virtual functions and Rust's `extern` blocks, which are prototypes. Namespaces and packages, which every file repeats.

@@ -2,7 +2,7 @@
 
 **Problem.** A bare name found its definition. But people type `Cart.total`, `skip list` or a line from a log, and of 71 searches typed that way only 37 had their
 target in the first three. Rewritten by a rule, nearly all did. So the index had what was needed, and what a query matches didn't have to change.
-[The figures](../docs/performance/ranking.md#what-people-type) are from twelve repositories that nothing was tuned on, with one exception below.
+[The figures](../docs/performance/ranking.md#what-people-type) are from fifteen repositories that were brought after the rules were made.
 
 ## Who owns a definition
 
@@ -53,15 +53,64 @@ so the old ones still run. And the best lines can't be known without reading eve
 These are medians of seven alternating runs on 361 MB in one shard, at a load average of 16 to 20. Choosing lines was 47% of a sentence's profile. 8fe1916 then spared files with one path the
 walks through their locations, and stopped scoring a block once no line could win. That left choosing lines at 39%. The machine was too busy afterwards for times worth keeping.
 
-What remains follows from the promise of the lines with the most terms. A word of under three letters rules out no block, and a block of 2 KB often has two common words on different lines.
-Promising only definitions, the phrase and lines with all the terms would let the index rule out most blocks. That wasn't built.
+### Getting some of it back
 
-## What the held-out set showed
+`BenchmarkSeveralWords` made this repeatable, with 200 queries of each kind and a page of 50. It showed more than the first figures had. Counting calls told more than profiles did.
+A sentence's page read 1,265 blocks for 31 hits, and scored 733 of them. A name's page worked out 504 files' bounds for 40 hits, and 30% of its reads were of a block that it had just had.
 
-Its first run found 82.9% of qualified names, and 12% of Ruby's frames. The rule for those wanted a file that ends in `.rb`, and one repository has thousands of methods in `.rbi` files.
-Rakefiles would have failed alike. The rule was mended, so that form's figure is no longer held out. The other 810 queries had 99.6% at the first run.
+| A page against 8a4a678, the median of three runs | Before ed0d0ce | After 710a497 |
+|---|---|---|
+| Names as words | +68% | +12% |
+| Pairs of words | +96% | +41% |
+| Sentences | +129% | +37% |
 
-The remaining 2.5% of messages weren't traced one by one. A likely cause is that definitions go before the phrase, so a file that defines the message's words can show three of those instead.
+| Kept | Why it helps |
+|---|---|
+| A sieve for lines (`match.Sieve`) | Common words are on most lines, and seldom several on one. One vector pass for each term marks its bytes, an addition carries each mark to its newline, and only lines with enough marks are scored |
+| A sentence's plain words are no names | What defines `open` or `file` was never wanted. It cost six passes, and those definitions took the places of the message's own line: on 10.8 GB, 96.5% became 98.8% (by two seeds) |
+| Bounds for a whole file at once, and each chosen line searched alone | They replace binary searches for each block, and walks through the matches between chosen lines |
+| Sixteen blocks stay decoded | Charges still go by reads, so no plan changes them |
+| A later pass skips files that an earlier one has queued | |
+
+These were tried for a few minutes each, and not committed:
+
+| Option | Result |
+|---|---|
+| The phrase's plan also asks for the grams across each space | No change. Its false candidates have those too |
+| A file without the phrase gets its next bounds only when the scan comes to them | Pairs +5%, since most pages do come to them |
+| An audit tries each term on the block that it has already, longest term first | No change |
+| The cover intersects more terms, though more paths must then be tested | +1 to +15% |
+| Many matches by path aren't gathered first | Pairs −9%. But later passes then lose the cover's intersection, which may cost far more on 10 GB, and that wasn't measured |
+
+**The goal is still missed, and follows from two promises.** The lines with the most terms can't be known without reading each block that has enough of the words, which is half of a sentence's
+profile and a fifth of the others'. And the phrase goes before definitions, so a pair of common words reads about 76 blocks to look for it before any later class can begin. Giving up the
+first promise would, by those profiles, meet the goal for names and sentences but not for pairs. Reading the most promising blocks first might save a tenth more. Neither was built.
+
+Alternating runs on a shared machine drifted by 20%. Versions that share one core at the same time agree within 1 or 2%, which is how the options above were compared.
+
+## What the held-out sets showed
+
+The first had twelve repositories. Its first run found 82.9% of qualified names, and 12% of Ruby's frames. The rule for those wanted a file that ends in `.rb`, and one repository has thousands of methods in `.rbi` files.
+That rule was mended, so a second set was brought. It met all four goals at its first run, beside 10 GB of other code. Two more rules came from its misses: `join condition` finds Python's
+`_JoinCondition`, and a C# method that names its interface still belongs to its class.
+
+**The benchmark passed while the page failed.** It asks for three lines, and the server picks the best three. The page asked for ten and showed the first three of those, so a message's own line was
+often hidden. Only a screenshot showed it. The page now asks for three. The price is that more of its "more lines" buttons need a request.
+
+## Real pastes
+
+The benchmark's messages have one value each. Of 55 searches that a model typed as a developer would, on ten real repositories, the worst were real errors, such as
+`Error: No available formula with the name "foo".` They are put together from several strings, so a regex of the whole finds nothing.
+
+| Option | Against it |
+|---|---|
+| Suggest one clause | In `foo_init: cannot allocate %d pages`, the prefix is what tells this message from a hundred others |
+| A choice of clauses in one regex | `no such file or directory` drowns the rest, since rank can't prefer one choice |
+| The suggestion's own empty answer suggests the next | By then the message is a regex, and people's own regexes would be rewritten too |
+| **A fallback in the first answer: the first clause of three words** | One more field, and one more search where the first finds nothing |
+
+Only the last was built. Logs with fields, `file:line` and names in use such as `new Cart()` got sure suggestions too. And the phrase had made `func NewHead` find `func NewHeadReader` first,
+so after a keyword it must end with the name. Still missed: a message whose values a test also spells out, one with `path: ` or `user: ` in it, which is refused with a suggestion, and misspelt names.
 
 ## Blaming binary files
 
