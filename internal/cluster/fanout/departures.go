@@ -6,30 +6,32 @@ import (
 )
 
 const (
-	// A request for at least wideRoutes routes leaves at least gapPerRoute for each after the last
-	// such, and at most longestGap. That is a few times what its packets take a gateway's machine.
+	// A request is wide if it has at least wideRoutes routes. Departures of wide requests are gapPerRoute apart
+	// for each route, up to longestGap. That is a few times as long as a gateway's machine spends on their packets.
 	wideRoutes  = 48
 	gapPerRoute = 150 * time.Microsecond
 	longestGap  = 25 * time.Millisecond
 )
 
-// departures spaces a gateway's wide requests. Those that come meanwhile leave together and for the
-// same twins, so each process gets one packet for them all. A busy gateway's machine spends more on
-// packets than on anything else, and its queue for them is what searches wait in. A lone request leaves at once.
+// departures batches a gateway's wide requests. A lone request leaves at once. Those that come soon after it wait
+// for the next departure, and then go to the same replicas, so that each process gets one packet for them all.
+// A busy gateway's machine spends more on packets than on anything else, and searches wait in its queue of packets.
 type departures struct {
 	mu sync.Mutex
-	// last is a reading of clock, perhaps in the future, and count the departures so far.
-	last  time.Duration
+	// last is the time of the latest departure, as a reading of clock. It may be in the future.
+	last time.Duration
+	// count numbers the departures.
 	count uint64
 }
 
-// next returns how long a request for so many routes is to wait, and the rotation that it shares with its fellows.
+// next returns how long a request for so many routes is to wait, and the rotation that all in its departure share.
 func (d *departures) next(routes int) (wait time.Duration, rotation uint64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := clock()
 	if d.last <= now {
-		d.last = max(now, d.last+min(longestGap, time.Duration(routes)*gapPerRoute))
+		gap := min(longestGap, time.Duration(routes)*gapPerRoute)
+		d.last = max(now, d.last+gap)
 		d.count++
 	}
 	return d.last - now, d.count

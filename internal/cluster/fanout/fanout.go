@@ -24,11 +24,11 @@ type Shards interface {
 	Digest(context.Context, *wire.DigestRequest) *wire.DigestResponse
 }
 
-// Spread is Shards over peers.
+// Spread implements Shards by spreading each request over the peers that hold its shards.
 type Spread struct {
 	// Route returns who can answer for a shard, or nil. Shards with the same peers should share a Route.
 	Route func(shard uint32) *Route
-	// Hedge is how long a call may take before it is late, if no other calls show how long it should take.
+	// Hedge is the delay before a call is hedged, if its request has too few other calls to compare it with.
 	Hedge time.Duration
 
 	departures departures
@@ -40,7 +40,7 @@ const WayBack = 100 * time.Millisecond
 // slowHedge is for work that is expected to take long, and that nobody sits waiting for.
 const slowHedge = time.Second
 
-// shareOf returns the bytes of an answer that part of its shards or files may take. A few usual files always fit.
+// shareOf returns how many of an answer's bytes go to part out of all its shards or files. A few usual files always fit.
 func shareOf(bytes uint32, part, all int) uint32 {
 	const spare = 16 << 10
 	return min(bytes, uint32(int(bytes)*part/max(1, all))+spare)
@@ -58,7 +58,8 @@ func (s *Spread) plan(view *wire.View) plan {
 
 // Fetch implements Shards. A file may come twice.
 func (s *Spread) Fetch(ctx context.Context, req *wire.FetchRequest) *wire.FetchResponse {
-	wants, views := byShard(req.Wants), newViews(req.View)
+	wants := byShard(req.Wants)
+	views := newViews(req.View)
 	parts := scatter(ctx, s, s.plan(req.View), wire.ShardsOf(req.Wants), func(ctx context.Context, peer *Peer, shards []uint32) (*wire.FetchResponse, error) {
 		return withView(views, func(view *wire.View) (*wire.FetchResponse, error) {
 			part := &wire.FetchRequest{View: view, Wants: wants.of(shards), Detail: req.Detail}
@@ -79,13 +80,15 @@ func (s *Spread) Fetch(ctx context.Context, req *wire.FetchRequest) *wire.FetchR
 // NarrowLookup returns a request's part for some of its wants.
 func NarrowLookup(req *wire.LookupRequest, wants []*wire.Want) *wire.LookupRequest {
 	return &wire.LookupRequest{
-		History: req.History, Epoch: req.Epoch, Hash: req.Hash, Wants: wants, Text: req.Text, MaxBytes: req.MaxBytes, User: req.User, Background: req.Background,
+		History: req.History, Epoch: req.Epoch, Hash: req.Hash, Wants: wants,
+		Text: req.Text, MaxBytes: req.MaxBytes, User: req.User, Background: req.Background,
 	}
 }
 
 // Lookup implements Shards. A blob may come twice.
 func (s *Spread) Lookup(ctx context.Context, req *wire.LookupRequest) *wire.LookupResponse {
-	wants, p := byShard(req.Wants), plan{rotation: req.Epoch, hedge: 4 * s.Hedge}
+	wants := byShard(req.Wants)
+	p := plan{rotation: req.Epoch, hedge: 4 * s.Hedge}
 	parts := scatter(ctx, s, p, wire.ShardsOf(req.Wants), func(ctx context.Context, peer *Peer, shards []uint32) (*wire.LookupResponse, error) {
 		return peer.client.Lookup(ctx, NarrowLookup(req, wants.of(shards)))
 	})
@@ -101,9 +104,12 @@ func (s *Spread) Lookup(ctx context.Context, req *wire.LookupRequest) *wire.Look
 // Digest implements Shards.
 func (s *Spread) Digest(ctx context.Context, req *wire.DigestRequest) *wire.DigestResponse {
 	p := plan{rotation: req.Epoch, hedge: slowHedge}
-	return mergeDigests(scatter(ctx, s, p, req.Shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.DigestResponse, error) {
-		return peer.client.Digest(ctx, &wire.DigestRequest{History: req.History, Epoch: req.Epoch, Hash: req.Hash, Shards: shards, First: req.First, Last: req.Last})
-	}))
+	parts := scatter(ctx, s, p, req.Shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.DigestResponse, error) {
+		return peer.client.Digest(ctx, &wire.DigestRequest{
+			History: req.History, Epoch: req.Epoch, Hash: req.Hash, Shards: shards, First: req.First, Last: req.Last,
+		})
+	})
+	return mergeDigests(parts)
 }
 
 func mergeDigests(parts []part[*wire.DigestResponse]) *wire.DigestResponse {

@@ -7,14 +7,15 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// ErrUnknownLists is a peer's request for a Caller.lists or a RepoSet.repos that it was sent only the hash of.
+// ErrUnknownLists is how a peer asks for a set (a Caller.lists or a RepoSet.repos) of which it was sent only the hash.
 var ErrUnknownLists = status.Error(codes.FailedPrecondition, "unknown reader lists")
 
 // views is a view, and the same with its long sets named by their hashes.
 type views struct{ whole, short *wire.View }
 
 func newViews(view *wire.View) views {
-	if len(view.Reader.GetListsHash())+len(view.Ranker.GetListsHash())+len(view.Damaged.GetHash()) == 0 {
+	hasLongSet := len(view.Reader.GetListsHash()) > 0 || len(view.Ranker.GetListsHash()) > 0 || len(view.Damaged.GetHash()) > 0
+	if !hasLongSet {
 		return views{view, view}
 	}
 	damaged := view.Damaged

@@ -19,10 +19,10 @@ const (
 	pingTimeout = 5 * time.Second
 	// suspicion is how long a peer that failed is asked last.
 	suspicion = time.Second
-	// paceMemory is about how many brief calls a peer's pace is the average of.
-	paceMemory = 16
-	// A peer whose pace is over slowerBy times its twin's gets less than its half of the calls. It keeps
-	// leastKept of its half, so that its pace stays known.
+	// A peer's latency is a moving average over about latencyWindow brief calls.
+	latencyWindow = 16
+	// A peer whose latency is over slowerBy times its twin's gets less than its half of the calls. It keeps
+	// at least leastKept of its half, so that its latency stays known.
 	slowerBy, leastKept = 1.25, 1.0 / 8
 )
 
@@ -32,11 +32,12 @@ type Peer struct {
 	client        wire.ShardsClient
 	// Down says that the catalog hasn't heard from it. It is still asked, last and briefly.
 	Down atomic.Bool
-	// These are readings of clock. muteSince is when it was sent a ping that it hasn't answered, or zero.
+	// These are readings of clock. heard is when it last answered, and until suspectUntil it is asked last.
+	// muteSince is when it was sent a ping that it hasn't answered, or zero.
 	heard, suspectUntil, muteSince atomic.Int64
 	pinging                        atomic.Bool
-	// pace is how long its brief calls have lately taken, or zero before the first.
-	pace atomic.Int64
+	// latency is how long its brief calls have lately taken, or zero before the first.
+	latency atomic.Int64
 	// hedges bounds the calls that it gets because its twin is late.
 	hedges hedge.Budget
 	// quietUntil keeps a failing peer to a line of the log now and then.
@@ -63,7 +64,8 @@ func (p *Peer) noteFailure(err error) {
 	const logEvery = 10 * time.Second
 	failures.Inc()
 	now, until := clock(), p.quietUntil.Load()
-	if int64(now) >= until && p.quietUntil.CompareAndSwap(until, int64(now+logEvery)) {
+	mayLog := int64(now) >= until && p.quietUntil.CompareAndSwap(until, int64(now+logEvery))
+	if mayLog {
 		slog.Warn("a call for shards failed", "peer", p.address, "error", err)
 	}
 }
@@ -73,13 +75,13 @@ func (p *Peer) hear() {
 	p.muteSince.Store(0)
 }
 
-// notePace takes the time of a brief call. One of two that race may be lost, which does no harm.
-func (p *Peer) notePace(took time.Duration) {
-	pace := p.pace.Load()
-	if pace == 0 {
-		pace = int64(took)
+// noteLatency adds a brief call's time to the average. Of two that race, one may be lost, which does no harm.
+func (p *Peer) noteLatency(took time.Duration) {
+	latency := p.latency.Load()
+	if latency == 0 {
+		latency = int64(took)
 	}
-	p.pace.Store(pace + (int64(took)-pace)/paceMemory)
+	p.latency.Store(latency + (int64(took)-latency)/latencyWindow)
 }
 
 // ping tells a peer that is gone or stalled from one that is busy with a long query, by asking it for nothing.
@@ -98,6 +100,7 @@ func (p *Peer) ping() {
 	}()
 }
 
+// muteFor returns how long the peer has ignored a ping.
 func (p *Peer) muteFor(now time.Duration) time.Duration {
 	if since := time.Duration(p.muteSince.Load()); since != 0 {
 		return now - since
@@ -125,22 +128,24 @@ type Route struct {
 func (r *Route) order(rotation uint64, now time.Duration) []*Peer {
 	first := int(rotation % uint64(len(r.Peers)))
 	peers := slices.Concat(r.Peers[first:], r.Peers[:first])
-	if len(peers) > 1 && passesOn(peers[0], peers[1], rotation) {
+	if len(peers) > 1 && yieldsToTwin(peers[0], peers[1], rotation) {
 		peers[0], peers[1] = peers[1], peers[0]
 	}
 	slices.SortStableFunc(peers, func(a, b *Peer) int { return a.doubt(now) - b.doubt(now) })
 	return peers
 }
 
-// passesOn reports whether a slow peer leaves its turn to its twin. Machines differ severalfold in
+// yieldsToTwin reports whether a slow peer leaves this request to its twin. Machines differ severalfold in
 // speed, and a search waits for the slowest that it asks. The twin slows as it takes more, until they are level.
-func passesOn(peer, twin *Peer, rotation uint64) bool {
-	own, other := float64(peer.pace.Load()), float64(twin.pace.Load())
+func yieldsToTwin(peer, twin *Peer, rotation uint64) bool {
+	own, other := float64(peer.latency.Load()), float64(twin.latency.Load())
 	if other == 0 || own <= slowerBy*other {
 		return false
 	}
 	ratio := slowerBy * other / own
-	kept := max(leastKept, ratio*ratio*ratio)
+	kept := max(leastKept, ratio*ratio*ratio) // The share of its requests that the peer keeps.
+
 	const goldenRatio = 0x9e3779b97f4a7c15 // Multiplying by it spreads neighbouring numbers evenly.
-	return float64(rotation*goldenRatio)/math.MaxUint64 >= kept
+	draw := float64(rotation*goldenRatio) / math.MaxUint64
+	return draw >= kept
 }

@@ -10,10 +10,10 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// nodeHedge is several times a healthy call.
+// nodeHedge is several times as long as a healthy call.
 const nodeHedge = 20 * time.Millisecond
 
-// Router is Shards over the processes of a map. Until it is given one, it answers for no shard.
+// Router is a Spread over the processes of a map. Until it is given one, it answers for no shard.
 type Router struct {
 	Spread
 	pool   *rpc.Pool
@@ -30,10 +30,11 @@ func NewRouter(pool *rpc.Pool) *Router {
 	r.routes.Store(new([]*Route))
 	r.Hedge = nodeHedge
 	r.Route = func(shard uint32) *Route {
-		if routes := *r.routes.Load(); int(shard) < len(routes) {
-			return routes[shard]
+		routes := *r.routes.Load()
+		if int(shard) >= len(routes) {
+			return nil
 		}
-		return nil
+		return routes[shard]
 	}
 	return r
 }

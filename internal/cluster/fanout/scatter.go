@@ -16,15 +16,16 @@ import (
 )
 
 const (
-	// A brief call is late once it has taken briefFactor times its request's median call, and leastLate.
-	// Longer work varies more, and costs more to do twice.
+	// A brief call is late once it has taken briefFactor times as long as its request's median call, and at
+	// least leastLate. Other calls get longFactor, since longer work varies more and costs more to do twice.
 	briefFactor, longFactor = 2, 3
 	leastLate               = 3 * time.Millisecond
-	// Up to fewCalls, the median says too little to wait for it.
+	// A request of up to fewCalls calls has no useful median, so it hedges after a fixed delay.
 	fewCalls = 3
-	// savedHedges is the capacity of each peer's budget. It is enough for the calls that are in flight when its twin stalls.
+	// savedHedges is the capacity of each peer's budget of hedges. It covers the calls in flight when its twin stalls.
 	savedHedges = 10
-	// A peer that has answered nobody for pingAfter is pinged. If it then stays mute for muteHedge, its calls are hedged whatever the budget.
+	// A peer that has answered no request for pingAfter is pinged. If it ignores the ping
+	// for muteHedge, its calls are hedged whatever the budget.
 	pingAfter, muteHedge = 100 * time.Millisecond, 200 * time.Millisecond
 	// A peer is given up once it has ignored a ping for minGiveUpAfter and for a quarter of the
 	// request's time. A shorter silence may only be a busy machine or a slow network.
@@ -48,6 +49,7 @@ type part[Resp any] struct {
 	took  time.Duration
 }
 
+// plan says which replicas a request asks first, and when it hedges.
 type plan struct {
 	// rotation picks among twins.
 	rotation uint64
@@ -88,7 +90,7 @@ type scatterer[Resp response] struct {
 	// review fires when it is time to look for late calls.
 	review *time.Timer
 
-	flying   map[*call[Resp]]struct{}
+	inFlight map[*call[Resp]]struct{}
 	answered bitset.BitSet
 	parts    []part[Resp]
 	// lateAfter is how long a call may take before it is hedged. It is zero while that isn't known: a
@@ -113,15 +115,21 @@ func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards 
 		g.untried = g.route.order(p.rotation, clock())
 	}
 	s := &scatterer[Resp]{
-		plan: p, ctx: ctx, ask: ask, results: make(chan *call[Resp], len(groups)), review: time.NewTimer(wait + p.hedge),
-		flying: make(map[*call[Resp]]struct{}, len(groups)), parts: make([]part[Resp], 0, len(groups)), muteLimit: pingTimeout,
+		plan:      p,
+		ctx:       ctx,
+		ask:       ask,
+		results:   make(chan *call[Resp], len(groups)),
+		review:    time.NewTimer(wait + p.hedge),
+		inFlight:  make(map[*call[Resp]]struct{}, len(groups)),
+		parts:     make([]part[Resp], 0, len(groups)),
+		muteLimit: pingTimeout,
 	}
 	defer s.review.Stop()
 	if deadline, ok := ctx.Deadline(); ok {
 		s.muteLimit = max(minGiveUpAfter, time.Until(deadline)/4)
 	}
 	s.launch(groups, wait)
-	s.firstCalls = len(s.flying)
+	s.firstCalls = len(s.inFlight)
 	firstCalls.Add(float64(s.firstCalls))
 	if s.firstCalls <= fewCalls {
 		s.lateAfter = s.hedge
@@ -129,7 +137,7 @@ func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards 
 	for ctx.Err() == nil && s.waiting() {
 		select {
 		case c := <-s.results:
-			s.land(c)
+			s.finish(c)
 		case <-s.review.C:
 			s.hedgeLate()
 			s.review.Reset(s.hedge / 2)
@@ -140,7 +148,7 @@ func scatter[Resp response](ctx context.Context, spread *Spread, p plan, shards 
 	return s.parts
 }
 
-// groupByRoute also adds to the budgets of the peers that may be asked.
+// groupByRoute gathers the shards that have the same peers. Each of those peers earns a part of a hedge.
 func groupByRoute(spread *Spread, shards []uint32) (groups []*group) {
 	byRoute := map[*Route]*group{}
 	var last *Route
@@ -150,7 +158,7 @@ func groupByRoute(spread *Spread, shards []uint32) (groups []*group) {
 		if route == nil {
 			continue
 		}
-		if route != last {
+		if route != last { // Neighbouring shards mostly share a route, which saves the lookup.
 			last, g = route, byRoute[route]
 		}
 		if g == nil {
@@ -168,7 +176,8 @@ func groupByRoute(spread *Spread, shards []uint32) (groups []*group) {
 
 // launch asks each group's next peer, with one call for all groups that share it. The calls leave after a wait.
 func (s *scatterer[Resp]) launch(groups []*group, wait time.Duration) {
-	calls, now := make(map[*Peer]*call[Resp], len(groups)), clock()+wait
+	calls := make(map[*Peer]*call[Resp], len(groups))
+	departure := clock() + wait
 	leaving := s.ctx
 	if wait > 0 {
 		leaving = mux.LeavingAt(s.ctx, time.Now().Add(wait))
@@ -181,12 +190,12 @@ func (s *scatterer[Resp]) launch(groups []*group, wait time.Duration) {
 		g.untried = g.untried[1:]
 		g.calls++
 		if calls[peer] == nil {
-			calls[peer] = &call[Resp]{peer: peer, began: now}
+			calls[peer] = &call[Resp]{peer: peer, began: departure}
 		}
 		calls[peer].groups = append(calls[peer].groups, g)
 	}
 	for _, c := range calls {
-		s.flying[c] = struct{}{}
+		s.inFlight[c] = struct{}{}
 		var shards []uint32
 		ctx := leaving
 		for _, g := range c.groups {
@@ -213,7 +222,7 @@ func (s *scatterer[Resp]) send(ctx context.Context, c *call[Resp], shards []uint
 
 // waiting reports whether some call is still worth waiting for.
 func (s *scatterer[Resp]) waiting() bool {
-	for c := range s.flying {
+	for c := range s.inFlight {
 		if c.needed() && !s.givesUp(c, clock()) {
 			return true
 		}
@@ -221,8 +230,12 @@ func (s *scatterer[Resp]) waiting() bool {
 	return false
 }
 
+// givesUp reports whether a call has been hedged, has had its time, and is to a peer that seems to be gone.
 func (s *scatterer[Resp]) givesUp(c *call[Resp], now time.Duration) bool {
-	return c.hedged && now-c.began >= s.hedge && (c.peer.Down.Load() || c.peer.muteFor(now) > s.muteLimit)
+	if !c.hedged || now-c.began < s.hedge {
+		return false
+	}
+	return c.peer.Down.Load() || c.peer.muteFor(now) > s.muteLimit
 }
 
 // needed reports whether some of the call's shards are still unanswered.
@@ -232,25 +245,26 @@ func (c *call[Resp]) needed() bool {
 
 var errSilent = errors.New("no answer in time")
 
-// abandon records what the calls that are left say of their peers, unless the request's caller has gone.
+// abandon counts the calls that are still in flight against their peers, unless the request's caller has gone.
 func (s *scatterer[Resp]) abandon() {
 	if errors.Is(s.ctx.Err(), context.Canceled) {
 		return
 	}
-	for c := range s.flying {
+	for c := range s.inFlight {
 		if c.needed() {
 			c.peer.noteFailure(errSilent)
 		}
 		if c.hedged && s.brief {
-			c.peer.notePace(clock() - c.began)
+			c.peer.noteLatency(clock() - c.began)
 		}
 	}
 }
 
 func (s *scatterer[Resp]) isAnswered(shard uint32) bool { return s.answered.Test(uint(shard)) }
 
-func (s *scatterer[Resp]) land(c *call[Resp]) {
-	delete(s.flying, c)
+// finish handles a call that has returned, and asks other peers for the shards that it left unanswered.
+func (s *scatterer[Resp]) finish(c *call[Resp]) {
+	delete(s.inFlight, c)
 	switch {
 	case c.err == nil:
 		s.take(c)
@@ -265,8 +279,8 @@ func (s *scatterer[Resp]) land(c *call[Resp]) {
 			g.refused = append(g.refused, c.peer)
 			g.untried = append(g.untried, c.peer)
 		}
-		// If the call that failed was itself a hedge, the first is still late.
 		g.calls--
+		// A failure is retried even with a call in flight: if a hedge has failed, the first call is still late.
 		if len(g.shards) > 0 && (g.calls == 0 || c.err != nil) {
 			again = append(again, g)
 		}
@@ -276,7 +290,7 @@ func (s *scatterer[Resp]) land(c *call[Resp]) {
 	}
 }
 
-// take keeps a call's answer. The one that makes half of them sets the time by which the rest are late.
+// take keeps a call's answer, if it is the first for any shard.
 func (s *scatterer[Resp]) take(c *call[Resp]) {
 	answered := c.resp.GetAnswered()
 	fresh := make([]uint32, 0, len(answered))
@@ -289,26 +303,33 @@ func (s *scatterer[Resp]) take(c *call[Resp]) {
 	if len(fresh) == 0 {
 		return
 	}
-	s.parts = append(s.parts, part[Resp]{c.resp, fresh, c.peer, c.took})
+	s.parts = append(s.parts, part[Resp]{resp: c.resp, fresh: fresh, peer: c.peer, took: c.took})
 	if s.brief {
-		c.peer.notePace(c.took)
+		c.peer.noteLatency(c.took)
 	}
-	if s.firstCalls == 1 || len(s.parts) != (s.firstCalls+1)/2 {
-		return
+	isMedian := s.firstCalls != 1 && len(s.parts) == (s.firstCalls+1)/2
+	if isMedian {
+		s.setLateAfter(c.took)
 	}
-	s.lateAfter = max(s.hedge, longFactor*c.took)
+}
+
+// setLateAfter works out from the median call's time when the others are late.
+func (s *scatterer[Resp]) setLateAfter(median time.Duration) {
 	if s.brief {
-		s.lateAfter = max(leastLate, briefFactor*c.took)
+		s.lateAfter = max(leastLate, briefFactor*median)
+	} else {
+		s.lateAfter = max(s.hedge, longFactor*median)
 	}
-	s.review.Reset(min(s.lateAfter-c.took, s.hedge))
+	s.review.Reset(min(s.lateAfter-median, s.hedge))
 }
 
 // hedgeLate asks the twins of late peers, within the twins' budgets, and of mute ones in any case.
 func (s *scatterer[Resp]) hedgeLate() {
 	var late []*group
 	now := clock()
-	for c := range s.flying {
-		took, quiet := now-c.began, now-time.Duration(c.peer.heard.Load())
+	for c := range s.inFlight {
+		took := now - c.began
+		quiet := now - time.Duration(c.peer.heard.Load())
 		if min(took, quiet) >= pingAfter {
 			c.peer.ping()
 		}
@@ -317,7 +338,8 @@ func (s *scatterer[Resp]) hedgeLate() {
 		}
 		mute := c.peer.Down.Load() || c.peer.muteFor(now) > muteHedge
 		overdue := s.lateAfter > 0 && took >= s.lateAfter
-		if !mute && (!overdue || !c.affordsHedge()) {
+		hedges := mute || overdue && c.spendHedge()
+		if !hedges {
 			continue
 		}
 		c.hedged = true
@@ -326,13 +348,14 @@ func (s *scatterer[Resp]) hedgeLate() {
 			c.peer.ping() // Other requests then avoid it until its stall is over.
 		}
 	}
-	before := len(s.flying)
+	before := len(s.inFlight)
 	s.launch(late, 0)
-	hedgedCalls.Add(float64(len(s.flying) - before))
+	hedgedCalls.Add(float64(len(s.inFlight) - before))
 }
 
-// affordsHedge spends a hedge of the budget of the twin that would get most of it. With no twin left, a hedge is only a ping.
-func (c *call[Resp]) affordsHedge() bool {
+// spendHedge charges a hedge to the twin that would get most of the call's shards, and reports whether
+// its budget allowed that. With no twin left to ask, a hedge is only a ping, and is free.
+func (c *call[Resp]) spendHedge() bool {
 	largest := slices.MaxFunc(c.groups, func(a, b *group) int { return len(a.shards) - len(b.shards) })
 	return len(largest.untried) == 0 || largest.untried[0].hedges.Spend(savedHedges)
 }

@@ -38,7 +38,7 @@ type Wait struct {
 	Took, Inside time.Duration
 }
 
-// GetAnswered and GetWork are what Found has in common with the other answers.
+// GetAnswered returns the shards that answered, as the other kinds of answer do.
 func (f *Found) GetAnswered() []uint32 { return f.Answered }
 
 // GetWork returns the work of all the scans.
@@ -46,7 +46,8 @@ func (f *Found) GetWork() *wire.Work { return f.Work }
 
 // Search implements Shards.
 func (s *Spread) Search(ctx context.Context, req *wire.SearchRequest) *Found {
-	p, views := s.plan(req.View), newViews(req.View)
+	views := newViews(req.View)
+	p := s.plan(req.View)
 	p.brief = p.brief && req.FurtherUs == 0
 	parts := scatter(ctx, s, p, req.Shards, func(ctx context.Context, peer *Peer, shards []uint32) (*wire.Scans, error) {
 		return withView(views, func(view *wire.View) (*wire.Scans, error) {
@@ -77,7 +78,7 @@ func (s *Spread) Search(ctx context.Context, req *wire.SearchRequest) *Found {
 }
 
 // Quota returns an upper bound on how many of the first limit hits come from a part of the shards.
-// Blobs are placed by hash, so that number is binomial.
+// Blobs are placed by hash, so that number is binomial. The bound is three standard deviations and three hits above its mean.
 func Quota(limit uint32, part, all int) uint32 {
 	share := float64(part) / float64(all)
 	mean := float64(limit) * share

@@ -6,7 +6,7 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// wants is a request's wants, with their places in it by shard.
+// wants is the files that a request asks for, with their positions in its list by shard.
 type wants struct {
 	list   []*wire.Want
 	places map[uint32][]int
@@ -20,7 +20,7 @@ func byShard(list []*wire.Want) wants {
 	return w
 }
 
-// of keeps the request's order, so that its first want is the first to be given room.
+// of returns the wants of some shards. It keeps the request's order, so that the first is the first to be given room.
 func (w wants) of(shards []uint32) []*wire.Want {
 	var places []int
 	for _, shard := range shards {

@@ -12,7 +12,7 @@ var openStreams = promauto.NewGauge(prometheus.GaugeOpts{
 })
 
 const (
-	// spanGap is how many shards that nobody here follows are read to save a request.
+	// A read of slices passes over up to spanGap shards that nobody here follows, to save a request.
 	spanGap = 16
 	// spanLimit bounds one read of slices, at an eighth of a bundle of 2,000 shards.
 	spanLimit = 256

@@ -25,11 +25,12 @@ import (
 const (
 	// Silence is how long a shard process waits for a sign of life with the log before it changes feeder.
 	Silence = 800 * time.Millisecond
-	// signOfLife is longer than the log's heartbeat, which normally serves as one.
+	// signOfLife is the time after which an idle stream gets an empty tick. The log's own heartbeat normally comes sooner.
 	signOfLife = 300 * time.Millisecond
 	// BriefingSilence and briefingLife are the same for briefings, which matter only while a process follows no log.
 	BriefingSilence, briefingLife = 2500 * time.Millisecond, time.Second
-	// outOfTouch outlasts an election among catalogs, which another feeder couldn't help with.
+	// outOfTouch is how long a feeder goes without the catalogs before it falls silent. It outlasts
+	// an election among them, during which another feeder would do no better.
 	outOfTouch = 2 * time.Second
 )
 
@@ -53,43 +54,44 @@ type Feeder struct {
 	feed    feed
 	reports reports
 	slices  *sliceCache
-	// topology is nil until the first map has come, and fellows until the leader has first answered.
+	// topology is nil until the first map has come.
 	topology atomic.Pointer[topology.Topology]
-	fellows  atomic.Pointer[[]string]
-	// rebriefed fires when either has changed.
-	rebriefed wait.Signal
+	// feeders lists the addresses of all feeders. It is nil until the leader has first answered.
+	feeders atomic.Pointer[[]string]
+	// briefingChanged fires when topology or feeders has changed.
+	briefingChanged wait.Signal
 }
 
 // New returns a feeder, which serves once Run has reached a catalog.
 func New(config Config) *Feeder {
-	r := &Feeder{config: config, slices: newSliceCache()}
-	r.reports.latest = map[string]*wire.NodeReport{}
-	r.demand.followed = map[uint32]int{}
-	return r
+	f := &Feeder{config: config, slices: newSliceCache()}
+	f.reports.latest = map[string]*wire.NodeReport{}
+	f.demand.followed = map[uint32]int{}
+	return f
 }
 
 // Register adds the feeder's service to a server.
-func (r *Feeder) Register(server grpc.ServiceRegistrar) { wire.RegisterFeederServer(server, r) }
+func (f *Feeder) Register(server grpc.ServiceRegistrar) { wire.RegisterFeederServer(server, f) }
 
 // Run follows the catalogs until ctx ends.
-func (r *Feeder) Run(ctx context.Context) error {
+func (f *Feeder) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
-	loops.Go(func() { r.followLog(ctx) })
-	loops.Go(func() { r.followMap(ctx) })
-	loops.Go(func() { r.forwardReports(ctx) })
+	loops.Go(func() { f.followLog(ctx) })
+	loops.Go(func() { f.followMap(ctx) })
+	loops.Go(func() { f.forwardReports(ctx) })
 	loops.Wait()
 	return nil
 }
 
 // tick returns the cluster's topology.Tick.
-func (r *Feeder) tick() time.Duration { return topology.Tick(r.topology.Load().Processes()) }
+func (f *Feeder) tick() time.Duration { return topology.Tick(f.topology.Load().Processes()) }
 
-// touch records when something last worked.
-type touch struct{ at atomic.Pointer[time.Time] }
+// lastTime records when something last happened.
+type lastTime struct{ at atomic.Pointer[time.Time] }
 
-func (t *touch) mark() { t.at.Store(new(time.Now())) }
+func (t *lastTime) mark() { t.at.Store(new(time.Now())) }
 
-func (t *touch) within(d time.Duration) bool {
+func (t *lastTime) within(d time.Duration) bool {
 	at := t.at.Load()
 	return at != nil && time.Since(*at) < d
 }

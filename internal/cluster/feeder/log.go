@@ -14,13 +14,15 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// keptUpdates is about half a minute at peak. A process further behind reads through to a catalog.
+// keptUpdates is about half a minute at peak. A process that is further behind gets its updates from a catalog's stream.
 const keptUpdates = 512
 
 // feed holds the newest updates.
 type feed struct {
-	grew     wait.Signal
-	heard    touch
+	// grew fires with each update, and heard is when the last one came.
+	grew  wait.Signal
+	heard lastTime
+	// mapEpoch is the epoch of the newest map that the log has told of.
 	mapEpoch atomic.Uint64
 	// restarts counts the times that it began anew, perhaps in another history.
 	restarts atomic.Uint64
@@ -51,8 +53,9 @@ func decode(list []*wire.Update) ([]*update, error) {
 func filter(updates []*update, shards *roaring.Bitmap) (filtered []*wire.Update) {
 	for _, u := range updates {
 		own := &wire.Update{
-			History: u.History, Epoch: u.Epoch, Skipped: u.Skipped, Hash: u.Hash, Parent: u.Parent, Visible: u.Visible, SnapshotHorizon: u.SnapshotHorizon,
-			Lists: u.Lists, Access: u.Access, Published: u.Published, Cleared: u.Cleared, Renew: u.Renew, OnlyFor: u.OnlyFor,
+			History: u.History, Epoch: u.Epoch, Skipped: u.Skipped, Hash: u.Hash, Parent: u.Parent,
+			Visible: u.Visible, SnapshotHorizon: u.SnapshotHorizon, Lists: u.Lists, Access: u.Access,
+			Published: u.Published, Cleared: u.Cleared, Renew: u.Renew, OnlyFor: u.OnlyFor,
 		}
 		for i, push := range u.Accepted {
 			if u.shards[i].Intersects(shards) {
@@ -64,18 +67,22 @@ func filter(updates []*update, shards *roaring.Bitmap) (filtered []*wire.Update)
 	return filtered
 }
 
-// followLog follows from the newest entry, and does so again if it ever falls off the log's end.
-func (r *Feeder) followLog(ctx context.Context) {
-	for f := &r.feed; ctx.Err() == nil; wait.Sleep(ctx, signOfLife/10) {
-		begin, err := r.config.Catalog.Begin(ctx, &wire.BeginRequest{})
-		if err != nil {
-			noteFailure(ctx, "follow", err)
-			continue
-		}
-		f.forget()
-		// Any end but ctx's is cured by starting over.
-		noteFailure(ctx, "follow", r.config.Catalog.Follow(ctx, begin.Head-1, f.add))
+// followLog follows the log from its newest entry. After any failure, such as falling too far behind, it starts over.
+func (f *Feeder) followLog(ctx context.Context) {
+	for ctx.Err() == nil {
+		err := f.followFromHead(ctx)
+		noteFailure(ctx, "follow", err)
+		wait.Sleep(ctx, signOfLife/10)
 	}
+}
+
+func (f *Feeder) followFromHead(ctx context.Context) error {
+	begin, err := f.config.Catalog.Begin(ctx, &wire.BeginRequest{})
+	if err != nil {
+		return err
+	}
+	f.feed.forget()
+	return f.config.Catalog.Follow(ctx, begin.Head-1, f.feed.add)
 }
 
 func (f *feed) forget() {
@@ -92,7 +99,8 @@ func (f *feed) add(list []*wire.Update) error {
 		return err
 	}
 	f.mu.Lock()
-	if kept := len(f.updates); kept > 0 && !list[0].Follows(f.updates[kept-1].Update) {
+	kept := len(f.updates)
+	if kept > 0 && !list[0].Follows(f.updates[kept-1].Update) {
 		f.mu.Unlock()
 		return errors.New("the log is of another history now")
 	}

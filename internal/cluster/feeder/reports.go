@@ -32,7 +32,7 @@ const (
 // reports holds each process's newest report until it is forwarded.
 type reports struct {
 	arrived   wait.Signal
-	forwarded touch
+	forwarded lastTime
 
 	mu     sync.Mutex
 	latest map[string]*wire.NodeReport
@@ -52,22 +52,22 @@ func (rs *reports) take() []*wire.NodeReport {
 	return slices.Collect(maps.Values(rs.latest))
 }
 
-// forwardReports passes reports to the leader. It calls with none too, which is how the leader knows the feeders.
-func (r *Feeder) forwardReports(ctx context.Context) {
+// forwardReports passes reports to the leader. It calls even if it has none, which is how the leader learns of the feeders.
+func (f *Feeder) forwardReports(ctx context.Context) {
 	limiter := rate.NewLimiter(rate.Every(leastForward), forwardBurst)
 	listed := map[string]time.Time{}
 	for limiter.Wait(ctx) == nil {
-		arrived := r.reports.arrived.Next()
+		arrived := f.reports.arrived.Next()
 		attempt, cancel := context.WithTimeout(ctx, forwardTimeout)
-		// A lost report is made up for by the next, which says all that it did.
-		feeders, err := r.config.Catalog.Report(attempt, &wire.Reports{List: r.reports.take(), Feeder: r.config.Address})
+		// A report that is lost needn't be sent again, since the next one says all that it did.
+		answer, err := f.config.Catalog.Report(attempt, &wire.Reports{List: f.reports.take(), Feeder: f.config.Address})
 		cancel()
 		noteFailure(ctx, "report", err)
 		if err == nil {
-			r.reports.forwarded.mark()
-			r.noteFellows(listed, feeders.Addresses)
+			f.reports.forwarded.mark()
+			f.noteFeeders(listed, answer.Addresses)
 		}
-		limiter.SetLimit(rate.Every(max(leastForward, r.tick()/forwardsPerTick)))
+		limiter.SetLimit(rate.Every(max(leastForward, f.tick()/forwardsPerTick)))
 		select {
 		case <-arrived:
 		case <-time.After(signOfLife):
@@ -76,53 +76,61 @@ func (r *Feeder) forwardReports(ctx context.Context) {
 	}
 }
 
-// noteFellows keeps the feeders that a leader has lately listed, with the times. A new leader
-// knows only some at first, and processes shouldn't all move because of that.
-func (r *Feeder) noteFellows(listed map[string]time.Time, addresses []string) {
+// noteFeeders updates the list of feeders, and in listed the time at which a leader last named each. One stays
+// for a while after that, since a new leader knows only some at first, and processes shouldn't all move because of it.
+func (f *Feeder) noteFeeders(listed map[string]time.Time, addresses []string) {
 	now := time.Now()
 	for _, address := range addresses {
 		listed[address] = now
 	}
 	maps.DeleteFunc(listed, func(_ string, at time.Time) bool { return now.Sub(at) > 2*outOfTouch })
-	fellows := slices.Sorted(maps.Keys(listed))
-	if known := r.fellows.Load(); known == nil || !slices.Equal(*known, fellows) {
-		r.fellows.Store(&fellows)
-		r.rebriefed.Fire()
+	feeders := slices.Sorted(maps.Keys(listed))
+	known := f.feeders.Load()
+	if known == nil || !slices.Equal(*known, feeders) {
+		f.feeders.Store(&feeders)
+		f.briefingChanged.Fire()
 	}
 }
 
 // briefing returns what to tell a process, or nil if that isn't known yet.
-func (r *Feeder) briefing(name string) *wire.Briefing {
-	shape, fellows := r.topology.Load(), r.fellows.Load()
-	if shape == nil || fellows == nil {
+func (f *Feeder) briefing(name string) *wire.Briefing {
+	layout, feeders := f.topology.Load(), f.feeders.Load()
+	if layout == nil || feeders == nil {
 		return nil
 	}
-	return shape.Briefing(name, *fellows)
+	return layout.Briefing(name, *feeders)
 }
 
-// Brief implements wire.FeederServer.
-func (r *Feeder) Brief(stream grpc.BidiStreamingServer[wire.NodeReport, wire.Briefing]) error {
+// Brief implements wire.FeederServer. It takes a process's reports, and sends its briefing whenever that changes.
+// It fails once reports don't get through, so that the process moves to another feeder.
+func (f *Feeder) Brief(stream grpc.BidiStreamingServer[wire.NodeReport, wire.Briefing]) error {
 	first, err := stream.Recv()
 	if err != nil {
 		return err
 	}
-	var heard touch
+	var heard lastTime
 	heard.mark()
 	go func() {
-		for report, err := first, error(nil); err == nil; report, err = stream.Recv() {
+		f.reports.add(first)
+		for {
+			report, err := stream.Recv()
+			if err != nil {
+				return
+			}
 			heard.mark()
-			r.reports.add(report)
+			f.reports.add(report)
 		}
 	}()
 	var told *wire.Briefing
 	var spoke time.Time
-	for began := time.Now(); r.reports.forwarded.within(outOfTouch) || time.Since(began) < Silence; {
+	began := time.Now()
+	for f.reports.forwarded.within(outOfTouch) || time.Since(began) < Silence {
 		// The link may be cut in one direction only, which the process can't tell.
 		if !heard.within(reportSilence) {
 			return rpc.Unavailable("this gateway no longer hears the process")
 		}
-		changed := r.rebriefed.Next()
-		briefing := r.briefing(first.Node.GetName())
+		changed := f.briefingChanged.Next()
+		briefing := f.briefing(first.Node.GetName())
 		switch {
 		case briefing != nil && !proto.Equal(briefing, told):
 			told, spoke = briefing, time.Now()

@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// cachedSlices covers the seconds by which a range's processes differ in a bulk load.
+	// cachedSlices is the cache's bytes. It covers the seconds by which one feeder's processes are apart in a bulk load.
 	cachedSlices = 128 << 20
-	// holderHedgeDelay is how long a gateway gets before the store is asked as well. Much
+	// holderHedgeDelay is how long the gateway that wrote a bundle gets before the store is asked as well. Much
 	// less, and every feeder turns to the store just when a busy gateway is writing to it most.
 	holderHedgeDelay = time.Second
 	readTimeout      = time.Minute
@@ -26,23 +26,23 @@ const (
 	entryOverhead = 64
 )
 
-type slicesOfRange = map[uint32][]byte
+type slicesByShard = map[uint32][]byte
 
 // sliceCache holds the slices that this feeder's processes need, by bundle and span of shards.
 type sliceCache struct {
-	cache  *lru.Cache[string, slicesOfRange]
+	cache  *lru.Cache[string, slicesByShard]
 	flight singleflight.Group
 }
 
 func newSliceCache() *sliceCache {
-	return &sliceCache{cache: lru.New[string, slicesOfRange](cachedSlices)}
+	return &sliceCache{cache: lru.New[string, slicesByShard](cachedSlices)}
 }
 
 // ReadSlice implements wire.FeederServer.
-func (r *Feeder) ReadSlice(ctx context.Context, req *wire.SliceRequest) (*wire.SliceResponse, error) {
-	span, err := r.readSpan(ctx, req.Bundle, req.Shard)
+func (f *Feeder) ReadSlice(ctx context.Context, req *wire.SliceRequest) (*wire.SliceResponse, error) {
+	span, err := f.readSpan(ctx, req.Bundle, req.Shard)
 	if objstore.IsDamage(err) {
-		span, err = r.readAlone(ctx, req)
+		span, err = f.readAlone(ctx, req)
 	}
 	if objstore.IsDamage(err) {
 		return &wire.SliceResponse{Damaged: true}, nil
@@ -51,68 +51,73 @@ func (r *Feeder) ReadSlice(ctx context.Context, req *wire.SliceRequest) (*wire.S
 }
 
 // readSpan returns a bundle's slices for the followed shards around one shard.
-func (r *Feeder) readSpan(ctx context.Context, ref *wire.BundleRef, shard uint32) (slicesOfRange, error) {
-	first, last := r.demand.span(shard)
-	return r.slices.once(ctx, fmt.Sprint(ref.Object, " ", first, last), func(ctx context.Context) (slicesOfRange, error) {
-		return r.load(ctx, &wire.SlicesRequest{Bundle: ref, First: first, Last: last})
+func (f *Feeder) readSpan(ctx context.Context, ref *wire.BundleRef, shard uint32) (slicesByShard, error) {
+	first, last := f.demand.span(shard)
+	return f.slices.once(ctx, fmt.Sprint(ref.Object, " ", first, last), func(ctx context.Context) (slicesByShard, error) {
+		return f.load(ctx, &wire.SlicesRequest{Bundle: ref, First: first, Last: last})
 	})
 }
 
 // readAlone reads only the slice asked for out of a damaged bundle, since the damage may be to others.
-func (r *Feeder) readAlone(ctx context.Context, req *wire.SliceRequest) (slicesOfRange, error) {
-	// With no size given, a small bundle that was cut short isn't asked for whole.
+func (f *Feeder) readAlone(ctx context.Context, req *wire.SliceRequest) (slicesByShard, error) {
+	// The size is left out. With it, a small bundle would be read whole, which fails if it was cut short.
 	ref := &wire.BundleRef{Object: req.Bundle.Object, HeaderLength: req.Bundle.HeaderLength, Salt: req.Bundle.Salt}
-	return bundle.ReadSlices(ctx, r.config.Store, ref, req.Shard, req.Shard)
+	return bundle.ReadSlices(ctx, f.config.Store, ref, req.Shard, req.Shard)
 }
 
-type source func(context.Context) (slicesOfRange, error)
+type source func(context.Context) (slicesByShard, error)
 
 // once returns what is cached under a key, or reads it for all who are waiting.
-func (c *sliceCache) once(ctx context.Context, key string, read source) (slicesOfRange, error) {
+func (c *sliceCache) once(ctx context.Context, key string, read source) (slicesByShard, error) {
 	if slices, ok := c.cache.Get(key); ok {
 		return slices, nil
 	}
+	filled := c.flight.DoChan(key, func() (any, error) { return c.fill(ctx, key, read) })
 	select {
-	case result := <-c.flight.DoChan(key, func() (any, error) {
-		// Another read may have ended since the cache was asked.
-		if slices, ok := c.cache.Get(key); ok {
-			return slices, nil
-		}
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readTimeout)
-		defer cancel()
-		slices, err := read(ctx)
-		if err == nil {
-			size := entryOverhead
-			for _, slice := range slices {
-				size += entryOverhead + len(slice)
-			}
-			c.cache.Add(key, slices, size)
-		}
-		return slices, err
-	}):
-		return result.Val.(slicesOfRange), result.Err
+	case result := <-filled:
+		return result.Val.(slicesByShard), result.Err
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
 }
 
+// fill reads slices into the cache. It goes on if ctx ends, since others may be waiting for them.
+func (c *sliceCache) fill(ctx context.Context, key string, read source) (slicesByShard, error) {
+	// Another read may have ended since the cache was asked.
+	if slices, ok := c.cache.Get(key); ok {
+		return slices, nil
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readTimeout)
+	defer cancel()
+	slices, err := read(ctx)
+	if err != nil {
+		return slices, err
+	}
+	size := entryOverhead
+	for _, slice := range slices {
+		size += entryOverhead + len(slice)
+	}
+	c.cache.Add(key, slices, size)
+	return slices, nil
+}
+
 // load asks the gateway that wrote a bundle, and the store if that fails or is slow.
-func (r *Feeder) load(ctx context.Context, req *wire.SlicesRequest) (slicesOfRange, error) {
+func (f *Feeder) load(ctx context.Context, req *wire.SlicesRequest) (slicesByShard, error) {
 	var sources []source
 	if holder := req.Bundle.Holder; holder != "" {
-		sources = append(sources, func(ctx context.Context) (slicesOfRange, error) {
-			resp, err := wire.NewBundlesClient(r.config.Pool.Mux(holder)).ReadSlices(ctx, req)
+		sources = append(sources, func(ctx context.Context) (slicesByShard, error) {
+			resp, err := wire.NewBundlesClient(f.config.Pool.Mux(holder)).ReadSlices(ctx, req)
 			return resp.GetSlices(), err
 		})
 	}
-	sources = append(sources, func(ctx context.Context) (slicesOfRange, error) {
-		return bundle.ReadSlices(ctx, r.config.Store, req.Bundle, req.First, req.Last)
+	sources = append(sources, func(ctx context.Context) (slicesByShard, error) {
+		return bundle.ReadSlices(ctx, f.config.Store, req.Bundle, req.First, req.Last)
 	})
 	policy := hedge.Policy{
 		Peers: len(sources), Favourite: new(atomic.Int32), Once: true,
 		Delay: holderHedgeDelay, Limit: readTimeout,
 	}
-	return hedge.Call(ctx, policy, func(ctx context.Context, i int) (slicesOfRange, error) {
+	return hedge.Call(ctx, policy, func(ctx context.Context, i int) (slicesByShard, error) {
 		slices, err := sources[i](ctx)
 		noteFailure(ctx, "slices", err)
 		return slices, err

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// A tick brings the slices of bundles whose largest is under smallSlice, up to tickBytes of them. A process
-	// asks for any other when it has the memory.
+	// A tick carries up to tickBytes of slices, from bundles that have none larger than smallSlice.
+	// A process asks for any other slice itself, when it has the memory.
 	smallSlice, tickBytes = 512 << 10, 2 << 20
 	// slicesWait is how long a tick waits for its slices. A gateway that is slow to give them then delays only its own pushes.
 	slicesWait = 50 * time.Millisecond
@@ -34,18 +34,19 @@ type follower struct {
 }
 
 // Follow implements wire.FeederServer.
-func (r *Feeder) Follow(req *wire.FollowRequest, stream grpc.ServerStreamingServer[wire.Tick]) error {
-	defer r.demand.open(req.Shards)()
-	f := &follower{Feeder: r, stream: stream, shards: roaring.BitmapOf(req.Shards...), after: req.After}
-	ticks := rate.NewLimiter(rate.Every(r.tick()), topology.TickBurst)
+func (f *Feeder) Follow(req *wire.FollowRequest, stream grpc.ServerStreamingServer[wire.Tick]) error {
+	done := f.demand.open(req.Shards)
+	defer done()
+	process := &follower{Feeder: f, stream: stream, shards: roaring.BitmapOf(req.Shards...), after: req.After}
+	ticks := rate.NewLimiter(rate.Every(f.tick()), topology.TickBurst)
 	for {
 		if err := ticks.Wait(stream.Context()); err != nil {
 			return err
 		}
-		if err := f.next(stream.Context()); err != nil {
+		if err := process.next(stream.Context()); err != nil {
 			return err
 		}
-		ticks.SetLimit(rate.Every(r.tick()))
+		ticks.SetLimit(rate.Every(f.tick()))
 	}
 }
 
@@ -100,7 +101,7 @@ func (f *follower) send(updates []*update, slices []*wire.StoredSlice) error {
 	return f.stream.Send(&wire.Tick{Updates: filter(updates, f.shards), Slices: slices})
 }
 
-// gatherSlices returns the small slices that the follower needs for some updates, or those that are soon to be had.
+// gatherSlices returns the small slices that the follower needs for some updates, as far as they can be read within slicesWait.
 func (f *follower) gatherSlices(ctx context.Context, updates []*update) (slices []*wire.StoredSlice) {
 	ctx, cancel := context.WithTimeout(ctx, slicesWait)
 	defer cancel()
@@ -138,7 +139,8 @@ func smallSlicesOf(updates []*update, shards *roaring.Bitmap) (wanted []wantedSl
 			}
 			ref := push.Bundles[0]
 			for shard := range roaring.Values(roaring.And(u.shards[i], shards)) {
-				if key := (wire.SliceKey{Object: ref.Object, Shard: shard}); !listed[key] {
+				key := wire.SliceKey{Object: ref.Object, Shard: shard}
+				if !listed[key] {
 					listed[key] = true
 					wanted = append(wanted, wantedSlice{ref, shard})
 				}

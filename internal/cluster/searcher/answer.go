@@ -36,8 +36,9 @@ func (j *job) describe(ctx context.Context, files []*wire.File) (map[uint32]*wir
 		}
 	}
 	slices.Sort(ids)
+	ids = slices.Compact(ids)
 	view := j.begin.View
-	for batch := range slices.Chunk(slices.Compact(ids), describeBatch) {
+	for batch := range slices.Chunk(ids, describeBatch) {
 		ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 		repos, err := j.Catalog.Describe(ctx, j.begin, batch)
 		cancel()
@@ -69,7 +70,8 @@ func (p *page) answer() (resp *api.SearchResponse, err error) {
 	}
 	more := len(p.hits) > p.given
 	if more {
-		if resp.Cursor, err = p.cursor(p.hits[p.given-1].Key); err != nil {
+		resp.Cursor, err = p.cursor(p.hits[p.given-1].Key)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -79,6 +81,7 @@ func (p *page) answer() (resp *api.SearchResponse, err error) {
 	return resp, nil
 }
 
+// reason is one of the API's partial_reasons, and whether it holds.
 type reason struct {
 	name  string
 	holds bool
@@ -92,11 +95,13 @@ func (j *job) closing(reasons ...reason) *api.ExportDone {
 		Shards:   api.Shards{Total: int(j.begin.Cluster.Shards), Missing: int(j.gaps.missing.GetCardinality())},
 		Lag:      Lag(j.begin.Lag),
 	}
-	for _, r := range append(reasons,
+	reasons = append(reasons,
 		reason{api.ReasonShardsMissing, done.Shards.Missing > 0},
 		reason{api.ReasonBudget, j.gaps.outOfBudget},
 		reason{api.ReasonDamaged, len(done.Damaged) > 0},
-		reason{api.ReasonOversizedFiles, j.gaps.oversized > 0}) {
+		reason{api.ReasonOversizedFiles, j.gaps.oversized > 0},
+	)
+	for _, r := range reasons {
 		if r.holds {
 			done.Partial = true
 			done.PartialReasons = append(done.PartialReasons, r.name)

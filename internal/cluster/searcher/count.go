@@ -20,7 +20,7 @@ const (
 	// A sample that doesn't fit its budget is made smaller by rateStep. At leastRate, it has a few of the largest cluster's locations.
 	rateStep  = 16
 	leastRate = 1.0 / (1 << 32)
-	// A sample that has read under fewestFiles says too little of what the whole would cost. It grows by growthStep.
+	// A trial that has read under fewestFiles says too little of what the whole would cost. It grows by growthStep.
 	fewestFiles, growthStep = 8, 4
 	// exactShare is the part of the timeout that an exact count may be expected to take.
 	exactShare = 0.5
@@ -122,7 +122,7 @@ func (c *count) run() (round, error) {
 			}
 		}
 		better, failure := c.askAll(rate, best.sampleCost(rate), c.timeToWork())
-		// A shard that is too slow for this round hasn't spoiled the last.
+		// If this round fails or lacks a shard, the last one still stands.
 		if failure != nil || better.OutOfBudget || len(better.Answered) < len(best.Answered) {
 			return best, c.ctx.Err()
 		}
@@ -139,7 +139,7 @@ func (c *count) firstRound() (round, error) {
 	}
 	trial, err := c.shrinkToFit(1, func(rate float64) (round, error) { return c.ask(shards, rate, 0, leastCount) })
 	if err == nil {
-		trial, err = c.growUntilTelling(shards, trial)
+		trial, err = c.growTrial(shards, trial)
 	}
 	if err != nil || len(shards) == len(c.shards) {
 		return trial, err
@@ -154,9 +154,9 @@ func (c *count) firstRound() (round, error) {
 	})
 }
 
-// growUntilTelling enlarges a trial that fitted its allowance only by reading next to nothing, as happens where one file
+// growTrial enlarges a trial that fitted its allowance only by reading next to nothing, as happens where one file
 // takes about as much. It would make an exact count look free.
-func (c *count) growUntilTelling(shards []uint32, trial round) (round, error) {
+func (c *count) growTrial(shards []uint32, trial round) (round, error) {
 	for trial.rate < 1 && trial.Work.GetCandidates() < fewestFiles && c.timeToWork() > c.timeout/2 {
 		expected := growthStep * max(cost.Allowance, cost.Charged(trial.Work))
 		if c.reserve(c.needFor(expected)) != nil {
@@ -203,8 +203,8 @@ func (c *count) askAll(rate float64, expected, within time.Duration) (round, err
 func (c *count) ask(shards []uint32, rate float64, budget, within time.Duration) (round, error) {
 	parts := max(1, len(shards))
 	resp, _, err := roundTrip(c.driver, inHits, shards, c.Shards.Count, &wire.CountRequest{
-		View: c.mark(c.begin.View), Shards: shards, By: c.by, Rate: rate, GroupsPerShard: uint32(mostGroups / parts),
-		BudgetUs: uint64(budget.Microseconds()) / uint64(parts), BudgetMs: milliseconds32(within),
+		View: c.stepView(c.begin.View), Shards: shards, By: c.by, Rate: rate, GroupsPerShard: uint32(mostGroups / parts),
+		BudgetUs: uint64(budget.Microseconds()) / uint64(parts), BudgetMs: budgetMS(within),
 	})
 	scale := float64(max(1, len(c.shards))) / float64(max(1, len(resp.Answered)))
 	return round{resp, rate, scale}, err

@@ -85,10 +85,14 @@ func (j *job) resume(cursor *wire.Cursor) error {
 		return errCursor("belongs to another cluster")
 	}
 	missing, err := wire.DecodeBitmap(cursor.Missing)
-	if err != nil || missing.Validate() != nil || !missing.IsEmpty() && missing.Maximum() >= j.begin.Cluster.Shards {
+	if err != nil || missing.Validate() != nil {
 		return errCursor("is malformed")
 	}
-	j.gaps.missing, j.gaps.outOfBudget = roaring.Or(j.gaps.missing, missing), cursor.OutOfBudget
+	if !missing.IsEmpty() && missing.Maximum() >= j.begin.Cluster.Shards {
+		return errCursor("is malformed")
+	}
+	j.gaps.missing = roaring.Or(j.gaps.missing, missing)
+	j.gaps.outOfBudget = cursor.OutOfBudget
 	return nil
 }
 
@@ -106,13 +110,13 @@ func parseExportCursor(req *api.ExportRequest) (*wire.ExportCursor, error) {
 	cursor := &wire.ExportCursor{}
 	if req.Cursor == "" {
 		cursor.Search, cursor.Began = &wire.Cursor{}, time.Now().Unix()
-		for range exportGroups {
+		for range exportRuns {
 			cursor.Places = append(cursor.Places, &wire.ExportPlace{})
 		}
 		return cursor, nil
 	}
 	switch {
-	case !unseal(req.Cursor, cursor), cursor.Search.GetEpoch() == 0, len(cursor.Places) != exportGroups:
+	case !unseal(req.Cursor, cursor), cursor.Search.GetEpoch() == 0, len(cursor.Places) != exportRuns:
 		return nil, errCursor("is malformed")
 	case cursor.Search.QueryHash != xxhash.Sum64String(req.Query):
 		return nil, errCursor("belongs to another query")

@@ -18,11 +18,11 @@ import (
 const (
 	// pieceBytes is the most that one round trip brings of an answer or a text. A usual page is one piece.
 	pieceBytes = 512 << 10
-	// pageMemory holds the pieces of later files, and the one that is being written.
+	// pageMemory holds two pieces: the one that is being written, and the files that wait behind it.
 	pageMemory = 2 * pieceBytes
 	// pieceWork is about what a piece takes, at both ends.
 	pieceWork = pieceBytes * cost.AnswerByte
-	// pieceTimeout is the time for each piece once the answer has begun: a search's longest, in the queue and again at its shard.
+	// pieceTimeout is the time for each piece once the answer has begun: the longest timeout, once for the queue and once for the shard.
 	pieceTimeout = 2 * api.MaxTimeoutMS * time.Millisecond
 	// longestPage ends a page that is read very slowly, well before its snapshot expires.
 	longestPage = 2 * time.Minute
@@ -71,8 +71,7 @@ func (d *delivery) size() int { return d.out.Size() + d.repoBytes }
 // A shard that dies meanwhile takes its hits with it, and others are found in their place.
 func (p *page) deliver() error {
 	for p.given < min(len(p.hits), p.limit) && p.size() < api.MaxPageBytes {
-		// A usual page is fetched whole first, so that one call names all its repositories.
-		if p.hits[p.given].File == nil || !p.fetched && len(p.lacking()) > 0 {
+		if p.mustFetch() {
 			if err := p.fetchHits(); err != nil {
 				return err
 			}
@@ -102,6 +101,15 @@ func (p *page) deliver() error {
 		}
 	}
 	return p.ctx.Err()
+}
+
+// mustFetch reports whether a fetch comes before the next result is written. The first
+// fetch never waits, so that a usual page is whole, and one call names all its repositories.
+func (p *page) mustFetch() bool {
+	if p.hits[p.given].File == nil {
+		return true
+	}
+	return !p.fetched && len(p.lacking()) > 0
 }
 
 // name is describe, timed as a stage of the page.
@@ -154,50 +162,60 @@ func (p *page) fetchHits() error {
 		return err
 	}
 	for _, file := range resp.Files {
-		if hit := lacking[string(file.Blob)]; hit != nil && len(file.Locations) > 0 {
+		hit := lacking[string(file.Blob)]
+		if hit != nil && len(file.Locations) > 0 {
 			hit.File = file
 		}
 	}
-	rest := p.hits[p.given:]
 	if resp.OutOfBudget {
-		rest = slices.DeleteFunc(rest[:min(len(rest), p.limit-p.given)], func(hit *wire.Hit) bool { return hit.File == nil })
-		p.hits = p.hits[:p.given+len(rest)]
+		// There is no time for another fetch, so the page ends with the files that it has.
+		p.hits = p.hits[:min(len(p.hits), p.limit)]
+		p.dropUnwritten(func(hit *wire.Hit) bool { return hit.File == nil })
 		return nil
 	}
-	before := len(rest)
-	rest = slices.DeleteFunc(rest, func(hit *wire.Hit) bool {
+	lost := p.dropUnwritten(func(hit *wire.Hit) bool {
 		return hit.File == nil && p.gaps.missing.Contains(p.want(hit.Blob()).Shard)
 	})
-	p.hits = p.hits[:p.given+len(rest)]
-	// A scan that ran out of time could still find a hit before those that are written.
-	if len(rest) == before || p.gaps.outOfBudget && p.given > 0 {
+	if lost == 0 {
 		return nil
+	}
+	if p.gaps.outOfBudget && p.given > 0 {
+		return nil // A scan that ran out of time could now find a hit that ranks before those already written.
 	}
 	return p.findHits()
 }
 
+// dropUnwritten removes some of the hits that are yet to be written, and returns how many.
+func (p *page) dropUnwritten(drop func(*wire.Hit) bool) int {
+	unwritten := p.hits[p.given:]
+	kept := slices.DeleteFunc(unwritten, drop)
+	p.hits = p.hits[:p.given+len(kept)]
+	return len(unwritten) - len(kept)
+}
+
 // fetch makes one round trip for lines and locations, and notes the gaps that it leaves.
 func (p *page) fetch(wants []*wire.Want, room int) (*wire.FetchResponse, error) {
-	if inTime, err := p.prepareFetch(); err != nil || !inTime {
+	inTime, err := p.prepareFetch()
+	if err != nil || !inTime {
 		p.gaps.outOfBudget = true
 		return &wire.FetchResponse{OutOfBudget: true}, err
 	}
-	req := &wire.FetchRequest{View: p.mark(p.begin.View), Wants: wants, Detail: p.detail, MaxBytes: uint32(room)}
+	req := &wire.FetchRequest{View: p.stepView(p.begin.View), Wants: wants, Detail: p.detail, MaxBytes: uint32(room)}
 	resp, missing, err := roundTrip(p.driver, inLines, wire.ShardsOf(wants), p.Shards.Fetch, req)
 	switch {
 	case errors.Is(err, admit.ErrOverloaded) && p.out.Size() > 0:
-		resp.OutOfBudget = true // It is too late to refuse.
+		resp.OutOfBudget = true // The answer has begun, so it is too late to refuse.
 	case err != nil:
 		return nil, err
 	default:
-		p.loseShards(roaring.Or(missing, withoutTheirFiles(wants, resp)))
+		p.loseShards(roaring.Or(missing, shardsLackingFiles(wants, resp)))
 	}
 	p.gaps.outOfBudget = p.gaps.outOfBudget || resp.OutOfBudget
 	return resp, nil
 }
 
-// prepareFetch reports whether a round of fetching may go ahead. The first is part of the search. Before
-// any other the answer begins, and from then on each round waits its turn, and has a time of its own.
+// prepareFetch reports whether a round of fetching may go ahead. Until the answer has begun, a fetch is part
+// of the search. After that, each sends what has been written, waits its turn in the queue, and gets a timeout of its own.
 func (p *page) prepareFetch() (inTime bool, err error) {
 	if !p.fetched || p.out.Size() == 0 {
 		p.fetched = true
@@ -235,7 +253,8 @@ func (p *page) writeResult(file *wire.File, names map[uint32]*wire.RepoName) (er
 		}
 		file = nil
 		if p.size() < full {
-			if file, names, err = p.fetchRest(rest); err != nil {
+			file, names, err = p.fetchRest(rest)
+			if err != nil {
 				return err
 			}
 		}
@@ -251,7 +270,7 @@ func (p *page) writeResult(file *wire.File, names map[uint32]*wire.RepoName) (er
 	return nil
 }
 
-// writePiece writes until the answer's size is full, and marks in result what it leaves out.
+// writePiece writes a piece of a file until the page's size reaches full, and marks in result what it leaves out.
 func (p *page) writePiece(file *wire.File, names map[uint32]*wire.RepoName, result *api.Result, full int) (err error) {
 	var at api.Location
 	for _, location := range file.Locations {
@@ -263,7 +282,8 @@ func (p *page) writePiece(file *wire.File, names map[uint32]*wire.RepoName, resu
 		p.noteRepo(names[location.Repo])
 		p.out.AddLocation(&at)
 	}
-	if p.lines, err = wire.UnpackLines(file.Lines, p.lines); err != nil {
+	p.lines, err = wire.UnpackLines(file.Lines, p.lines)
+	if err != nil {
 		return err
 	}
 	for i := range p.lines {
@@ -287,8 +307,8 @@ func (p *page) fetchRest(rest *wire.Want) (*wire.File, map[uint32]*wire.RepoName
 	return resp.Files[0], names, err
 }
 
-// withoutTheirFiles returns the shards that answered in time without a file that their twins found. They have failed too.
-func withoutTheirFiles(wants []*wire.Want, resp *wire.FetchResponse) *roaring.Bitmap {
+// shardsLackingFiles returns the shards that left out a wanted file though they had the time. They count as missing.
+func shardsLackingFiles(wants []*wire.Want, resp *wire.FetchResponse) *roaring.Bitmap {
 	failed := roaring.New()
 	if resp.OutOfBudget {
 		return failed

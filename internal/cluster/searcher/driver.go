@@ -29,7 +29,7 @@ type driver struct {
 	ctx    context.Context
 	queue  *admit.Queue
 	ticket *admit.Ticket
-	// deadline is timeout after the request began, or after its last renew.
+	// The deadline is timeout after the request began, or after the last call of renew.
 	deadline time.Time
 	timeout  time.Duration
 
@@ -39,7 +39,7 @@ type driver struct {
 	stages           stages
 }
 
-// newDriver starts a request's clock. The request must leave.
+// newDriver starts a request's clock. Its caller must call leave.
 func (s *Searcher) newDriver(ctx context.Context, timeout time.Duration) *driver {
 	d := &driver{ctx: ctx, queue: s.Queue}
 	d.renew(timeout)
@@ -55,8 +55,8 @@ func (d *driver) enter(who *wire.Credentials, need admit.Need) (err error) {
 	return err
 }
 
-// enterAndStart waits for the request's first step, and reads its snapshot. A request waits first, so that one which is
-// refused has cost nothing. But that read is what names a new token's user, so a token's first request makes it first.
+// enterAndStart waits for the request's first step, and reads its snapshot. It normally waits first, so that a request
+// which is refused has cost nothing. With a token that the queue hasn't seen, it reads first, to learn who the caller is.
 func (s *Searcher) enterAndStart(d *driver, req *wire.BeginRequest, need admit.Need) (*job, error) {
 	if s.Queue.Knows(req.Credentials) {
 		if err := d.enter(req.Credentials, need); err != nil {
@@ -73,8 +73,8 @@ func (s *Searcher) enterAndStart(d *driver, req *wire.BeginRequest, need admit.N
 	return j, d.enter(req.Credentials, need)
 }
 
-// mark returns the view to send in the step in progress.
-func (d *driver) mark(view *wire.View) *wire.View { return view.WithBehind(d.ticket.Behind()) }
+// stepView returns the view to send in the step in progress, which says whether the step runs behind others.
+func (d *driver) stepView(view *wire.View) *wire.View { return view.WithBehind(d.ticket.Behind()) }
 
 // renew gives the request a new deadline, for a step that isn't bound by the first.
 func (d *driver) renew(timeout time.Duration) {
@@ -116,8 +116,8 @@ func (d *driver) timeToWork() time.Duration {
 	return time.Until(d.deadline) - min(wrapUp, d.timeout/3)
 }
 
-// milliseconds32 gives a time to work its form in a request, where zero is no limit.
-func milliseconds32(d time.Duration) uint32 { return uint32(max(1, d.Milliseconds()+1)) }
+// budgetMS converts a time for a request's budget_ms. It is never zero, which would mean no limit.
+func budgetMS(d time.Duration) uint32 { return uint32(max(1, d.Milliseconds()+1)) }
 
 // answer is what the shards' answers have in common.
 type answer interface {
@@ -125,8 +125,9 @@ type answer interface {
 	GetWork() *wire.Work
 }
 
-// roundTrip sends a request to some shards, and charges for their work. It returns those that are missing.
-// If they were waited for to the end during overload, or with work that runs behind, they are only busy, and it returns admit.ErrOverloaded.
+// roundTrip sends a request to some shards, charges for their work, and returns those that are missing.
+// A shard that times out during overload, or in a step that may wait behind others, is busy and not missing.
+// The error is then admit.ErrOverloaded.
 func roundTrip[Req any, A answer](d *driver, in stage, asked []uint32, send func(context.Context, Req) A, req Req) (A, *roaring.Bitmap, error) {
 	defer d.stages.time(in)()
 	ctx, cancel := context.WithTimeout(d.ctx, max(d.timeToWork()+fanout.WayBack, leastRound))
@@ -138,7 +139,8 @@ func roundTrip[Req any, A answer](d *driver, in stage, asked []uint32, send func
 		return resp, nil, err
 	}
 	missing := unheard(asked, resp.GetAnswered())
-	if !missing.IsEmpty() && ctx.Err() != nil && (d.ticket.MayWait() || d.queue.Overloaded()) {
+	timedOut := !missing.IsEmpty() && ctx.Err() != nil
+	if timedOut && (d.ticket.MayWait() || d.queue.Overloaded()) {
 		return resp, nil, admit.ErrOverloaded
 	}
 	return resp, missing, nil

@@ -22,10 +22,11 @@ const (
 	narrowing = "Add a longer literal that every match must contain, or narrow it with repo:, org:, path: or lang:."
 )
 
-// sample returns shards that are spread over the cluster, from a place that varies.
+// sample returns shards that are spread over the cluster, from a starting point that varies between searches.
 func (j *job) sample() []uint32 {
 	view := j.begin.View
-	first := int((view.User + view.ContentEpoch*7919 + uint64(len(view.Query))*104729) % uint64(len(j.shards)))
+	seed := view.User + view.ContentEpoch*7919 + uint64(len(view.Query))*104729 // Any primes would do.
+	first := int(seed % uint64(len(j.shards)))
 	shards := make([]uint32, min(sampleShards, len(j.shards)))
 	for i := range shards {
 		shards[i] = j.shards[(first+i*len(j.shards)/len(shards))%len(j.shards)]
@@ -38,7 +39,8 @@ func (j *job) sample() []uint32 {
 func (p *page) trySample() error {
 	var todo []*shardScan
 	for _, shard := range p.sample() {
-		if s := p.scanOf(shard); !s.done {
+		s := p.scanOf(shard)
+		if !s.done {
 			todo = append(todo, s)
 		}
 	}
@@ -55,15 +57,15 @@ func (p *page) trySample() error {
 		}
 		asked, bound := len(todo), p.bound()
 		todo = slices.DeleteFunc(todo, func(s *shardScan) bool { return !s.stopped || !s.fallsShortOf(bound) })
-		// If only a few have stopped at the allowance, they hold some huge file, and say nothing of the other shards.
-		if !p.pastAllowance() && 2*len(todo) <= asked {
+		// If at most half have stopped at the allowance, those hold some huge file, and the query itself is cheap.
+		if !p.pastAllowance && 2*len(todo) <= asked {
 			return nil
 		}
 		progress := p.progress(found)
 		if len(todo) == 0 || progress.Likely() <= p.affordable() {
-			return p.goOn(progress, len(p.unfinished()))
+			return p.admitNextRound(progress, len(p.unfinished()))
 		}
-		if err := p.goOn(progress, len(todo)); err != nil {
+		if err := p.admitNextRound(progress, len(todo)); err != nil {
 			return err
 		}
 	}
@@ -73,7 +75,7 @@ func (p *page) trySample() error {
 // progress sums up the search after a round.
 func (p *page) progress(found *fanout.Found) cost.Progress {
 	return cost.Progress{
-		Spent: cost.Charged(&p.work), Remaining: time.Duration(found.Work.GetRemainingUs()) * time.Microsecond,
+		Spent: cost.Charged(&p.work), Remaining: microseconds(found.Work.GetRemainingUs()),
 		Asked: p.asked(), Shards: len(p.scans), Hits: len(p.hits), Wanted: p.limit + 1,
 	}
 }
@@ -84,20 +86,23 @@ func (p *page) affordable() time.Duration {
 	return cost.Limit(p.Queue.Cores(), len(p.scans), max(p.timeout, time.Second))
 }
 
-// goOn refuses a search that is past its allowance, or reserves the work of its next round on so many shards.
-func (p *page) goOn(progress cost.Progress, shards int) error {
+// admitNextRound is for a search that is past its allowance. It refuses one that is too
+// broad, and for any other reserves the work of a round on so many shards.
+func (p *page) admitNextRound(progress cost.Progress, shards int) error {
 	budget, tooBroad := progress.Decide(p.affordable())
 	if tooBroad {
 		return errTooBroad(progress, cost.Limit(p.Queue.Cores(), len(p.scans), time.Second))
 	}
-	p.further = max(1, budget/time.Duration(max(1, shards)))
+	p.pastAllowance = true
+	p.shardBudget = max(0, budget/time.Duration(max(1, shards)))
 	if p.late() {
 		return nil
 	}
 	return p.reserve(p.needFor(budget))
 }
 
-// needFor leaves a brief round in the foreground, where it doesn't wait behind its caller's exports and costly regexes.
+// needFor returns what a round reserves in the queue. A brief one stays in the
+// foreground, where it doesn't wait behind its caller's exports and costly regexes.
 func (j *job) needFor(work time.Duration) admit.Need {
 	return admit.Need{Work: work, Background: work > cost.Limit(j.Queue.Cores(), len(j.shards), briefRound)}
 }
@@ -109,7 +114,8 @@ func errTooBroad(progress cost.Progress, sharePerSecond time.Duration) error {
 	}
 	page := atShare(progress.Likely())
 	hint := fmt.Sprintf("Filling a page would take about %v. %s", roughly(page), narrowing)
-	if longest := api.MaxTimeoutMS * time.Millisecond; page <= longest/2 {
+	const longest = api.MaxTimeoutMS * time.Millisecond
+	if page <= longest/2 {
 		hint += fmt.Sprintf(" Or wait for it, with timeout_ms %d.", longest.Milliseconds())
 	}
 	if atShare(progress.ToEnd()) <= limits.ExportAge/2 {

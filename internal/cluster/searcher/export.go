@@ -23,9 +23,9 @@ import (
 )
 
 const (
-	// An export reads exportGroups runs of shards, exportWorkers at a time. A round brings
+	// An export reads exportRuns runs of shards, exportWorkers at a time. A round brings
 	// up to exportHits files, or exportRoundBytes of them.
-	exportGroups     = 32
+	exportRuns       = 32
 	exportWorkers    = 4
 	exportHits       = 2000
 	exportRoundBytes = 384 << 10
@@ -39,7 +39,7 @@ const (
 	exportWait   = 10 * time.Second
 	// exportGrace is how long past the deadline the line that has begun may take.
 	exportGrace = 5 * time.Minute
-	// pinAfter spares a quick export the call. It is far less than any snapshot's life.
+	// An export pins its snapshot after pinAfter, which spares a quick one the call. That is far less than any snapshot's life.
 	pinAfter = 200 * time.Millisecond
 )
 
@@ -63,7 +63,7 @@ type export struct {
 	mu sync.Mutex
 	// Each of state's places belongs to the worker of its run of shards.
 	state *wire.ExportCursor
-	// moved says that this request has got further. Until then it doesn't stop, so that resuming always ends.
+	// moved says that this request has made progress. Until then it ignores its deadline, so that resuming always ends.
 	moved atomic.Bool
 }
 
@@ -76,9 +76,11 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.E
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline.Add(exportGrace))
 	defer cancel()
+	// This driver only holds the export's memory. Each round takes a turn of its own.
 	memory := s.newDriver(ctx, 2*exportWait)
 	defer memory.leave()
-	j, err := s.enterAndStart(memory, &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: state.Search.Epoch}, admit.Need{Memory: exportMemory})
+	begin := &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: state.Search.Epoch}
+	j, err := s.enterAndStart(memory, begin, admit.Need{Memory: exportMemory})
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +92,8 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.E
 	// If the pin fails, the snapshot may expire, and the export then ends with that error.
 	// Only a lingering pin has a greatest age, so a resumed export holds no other kind.
 	pin := &wire.PinRequest{Snapshot: j.begin.View.ContentEpoch, Linger: req.Cursor != ""}
-	defer time.AfterFunc(pinAfter, func() { _ = s.Catalog.HoldPin(ctx, pin) }).Stop()
+	pinning := time.AfterFunc(pinAfter, func() { _ = s.Catalog.HoldPin(ctx, pin) })
+	defer pinning.Stop()
 
 	e := &export{job: j, deadline: deadline, out: out, state: state}
 	if req.Cursor == "" {
@@ -106,9 +109,9 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.E
 
 // drainAll works through the runs of shards. They go by number, so that they are the same for every request.
 func (e *export) drainAll(ctx context.Context) error {
-	var runs [exportGroups][]uint32
+	var runs [exportRuns][]uint32
 	for _, shard := range e.shards {
-		run := shard / (e.begin.Cluster.Shards/exportGroups + 1)
+		run := shard / (e.begin.Cluster.Shards/exportRuns + 1)
 		if !e.gaps.missing.Contains(shard) {
 			runs[run] = append(runs[run], shard)
 		}
@@ -121,10 +124,11 @@ func (e *export) drainAll(ctx context.Context) error {
 			continue
 		}
 		workers.Go(func() error {
-			if err := e.drain(ctx, runs[i], place); !errors.Is(err, errDeadline) {
-				return err
+			err := e.drain(ctx, runs[i], place)
+			if errors.Is(err, errDeadline) {
+				return nil
 			}
-			return nil
+			return err
 		})
 	}
 	return workers.Wait()
@@ -174,6 +178,7 @@ func (e *export) drain(ctx context.Context, shards []uint32, place *wire.ExportP
 	return cmp.Or(writer.Wait(), err)
 }
 
+// rounds asks a run of shards for one round after another, and passes on each answer.
 func (e *export) rounds(ctx context.Context, shards []uint32, after []byte, place *wire.ExportPlace, out chan<- *wire.SearchResponse) error {
 	budget, work, expected := exportRound, exportWork, exportWork
 	for {
@@ -182,7 +187,7 @@ func (e *export) rounds(ctx context.Context, shards []uint32, after []byte, plac
 		}
 		resp, missing, err := e.search(ctx, expected, &wire.SearchRequest{
 			Shards: shards, After: after, Unranked: true, CountOversized: !place.Counted,
-			Limit: exportHits, Inline: exportHits, InlineBytes: exportRoundBytes, Detail: everything,
+			Limit: exportHits, Inline: exportHits, InlineBytes: exportRoundBytes, Detail: allDetail,
 			BudgetMs: uint32(budget.Milliseconds()), BudgetUs: uint64(work.Microseconds()),
 		})
 		if err != nil {
@@ -208,8 +213,8 @@ func (e *export) rounds(ctx context.Context, shards []uint32, after []byte, plac
 	}
 }
 
-// inStep joins a round's scans, down to the key that all have covered. So one key says how far a run of shards has got.
-func inStep(found *fanout.Found) *wire.SearchResponse {
+// joinScans joins a round's scans, down to the key that all have covered. So one key says how far a run of shards has got.
+func joinScans(found *fanout.Found) *wire.SearchResponse {
 	joined := &wire.SearchResponse{Answered: found.Answered, Work: found.Work, Oversized: map[uint32]uint32{}}
 	for _, scan := range found.Scans {
 		joined.Hits = append(joined.Hits, scan.Hits...)

@@ -23,7 +23,7 @@ const writtenByteWork = 4 * cost.TextByte
 // trialHits ends a trial. An export that finds so many at once is worth beginning, however long it is.
 const trialHits = 100
 
-// takeTurn waits in the gateway's queue for one step, which then has so long. No turn is held while the client reads.
+// takeTurn waits in the gateway's queue for one step, which then has timeout to finish. No turn is held while the client reads.
 func (e *export) takeTurn(ctx context.Context, expected, timeout time.Duration) (*driver, error) {
 	const endless = 2 * limits.ExportAge // Only the export's own deadline ends the wait.
 	turn := e.newDriver(ctx, endless)
@@ -32,7 +32,8 @@ func (e *export) takeTurn(ctx context.Context, expected, timeout time.Duration) 
 	return turn, err
 }
 
-// payToWrite takes a turn for each piece's worth of bytes. A shard sends a file's lines once, but they are written for each of its locations.
+// payToWrite charges the caller for writing, with a turn in the queue for each piece's
+// worth of bytes. A shard sends a file's lines once, but they are written for each of its locations.
 func (e *export) payToWrite(ctx context.Context, bytes int) error {
 	const otherFields = 150
 	e.unpaid += bytes + otherFields
@@ -44,7 +45,8 @@ func (e *export) payToWrite(ctx context.Context, bytes int) error {
 	if err != nil {
 		return err
 	}
-	turn.charged, e.unpaid = work, 0
+	turn.charged = work
+	e.unpaid = 0
 	turn.leave()
 	return nil
 }
@@ -58,7 +60,7 @@ func (e *export) search(ctx context.Context, expected time.Duration, req *wire.S
 	defer turn.leave()
 	turn.charged = cost.Request
 	found, missing, err := e.scan(turn, inHits, req)
-	return inStep(found), missing, err
+	return joinScans(found), missing, err
 }
 
 // checkAffordable refuses an export that the caller's share couldn't finish within an export's greatest age.
@@ -76,10 +78,11 @@ func (e *export) checkAffordable(ctx context.Context) error {
 			return err
 		}
 		progress := cost.Progress{
-			Spent: cost.Charged(resp.Work), Remaining: time.Duration(resp.Work.GetRemainingUs()) * time.Microsecond,
+			Spent: cost.Charged(resp.Work), Remaining: microseconds(resp.Work.GetRemainingUs()),
 			Asked: len(resp.Answered), Shards: len(e.shards),
 		}
-		takes = time.Duration(float64(progress.ToEnd()) / cost.Limit(e.Queue.Cores(), len(e.shards), time.Second).Seconds())
+		sharePerSecond := cost.Limit(e.Queue.Cores(), len(e.shards), time.Second)
+		takes = time.Duration(float64(progress.ToEnd()) / sharePerSecond.Seconds())
 		if takes <= limits.ExportAge {
 			return nil
 		}

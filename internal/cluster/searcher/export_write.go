@@ -18,8 +18,8 @@ type ExportOutput interface {
 	EndFile(*api.ExportFile) error
 }
 
-// everything asks for all of a file's lines. Its locations come a thousand at a time.
-var everything = &wire.Detail{MaxLines: 1 << 30, MaxLocations: 1000, Unranked: true}
+// allDetail asks for all of a file's lines. Its locations come a thousand at a time.
+var allDetail = &wire.Detail{MaxLines: 1 << 30, MaxLocations: 1000, Unranked: true}
 
 // writeRound writes a round's files, and moves the run's place past them.
 func (e *export) writeRound(ctx context.Context, resp *wire.SearchResponse, place *wire.ExportPlace) error {
@@ -53,17 +53,21 @@ func (e *export) writeRound(ctx context.Context, resp *wire.SearchResponse, plac
 
 // writeHit writes a line for each of a file's locations that no earlier request gave.
 func (e *export) writeHit(ctx context.Context, hit *wire.Hit, names map[uint32]*wire.RepoName, place *wire.ExportPlace) (err error) {
-	file, want := hit.File, e.want(hit.Blob())
+	file := hit.File
+	want := e.want(hit.Blob())
 	if bytes.Equal(place.Partly.GetBlob(), want.Blob) {
-		file, want.AfterLocation = nil, place.Partly.AfterLocation
+		// An earlier request stopped among this file's locations.
+		file = nil
+		want.AfterLocation = place.Partly.AfterLocation
 	}
-	for ; ; file = nil {
+	for {
 		if file == nil {
 			file, err = e.fetch(ctx, want)
 			if file == nil {
 				return err
 			}
-			if names, err = e.describe(ctx, []*wire.File{file}); err != nil {
+			names, err = e.describe(ctx, []*wire.File{file})
+			if err != nil {
 				return err
 			}
 		}
@@ -84,6 +88,7 @@ func (e *export) writeHit(ctx context.Context, hit *wire.Hit, names map[uint32]*
 		if !file.MoreLocations || len(file.Locations) == 0 {
 			return nil
 		}
+		file = nil // The next locations must be fetched.
 	}
 }
 
@@ -110,7 +115,8 @@ func (e *export) writeLine(ctx context.Context, line *api.ExportFile, piece *wir
 // The other pieces are fetched again for each location, so that no more than one is ever held.
 func (e *export) writePieces(ctx context.Context, piece *wire.File) (whole bool, err error) {
 	for {
-		if e.lines, err = wire.UnpackLines(piece.Lines, e.lines); err != nil {
+		e.lines, err = wire.UnpackLines(piece.Lines, e.lines)
+		if err != nil {
 			return false, err
 		}
 		for i := range e.lines {
@@ -136,7 +142,7 @@ func (e *export) fetch(ctx context.Context, want *wire.Want) (*wire.File, error)
 		return nil, err
 	}
 	defer turn.leave()
-	req := &wire.FetchRequest{View: e.begin.View, Wants: []*wire.Want{want}, Detail: everything, MaxBytes: pieceBytes}
+	req := &wire.FetchRequest{View: e.begin.View, Wants: []*wire.Want{want}, Detail: allDetail, MaxBytes: pieceBytes}
 	resp, _, err := roundTrip(turn, inLines, []uint32{want.Shard}, e.Shards.Fetch, req)
 	if err != nil {
 		return nil, err

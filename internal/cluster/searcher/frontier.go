@@ -22,10 +22,12 @@ type frontier struct {
 	cutOff []byte
 }
 
+// shardScan is how far one shard has been searched.
 type shardScan struct {
 	shard uint32
-	// The page has every hit of the shard up to after, or if done, all that it will get.
-	after       []byte
+	// after is the key up to which the page has every hit of the shard.
+	after []byte
+	// asked says that the shard has answered a round, and done that the page has all that it will get from it.
 	asked, done bool
 	// stopped says that a budget ended its last scan.
 	stopped   bool
@@ -81,14 +83,15 @@ func (f *frontier) unfinished() (todo []*shardScan) {
 // request asks some shards for what the page still lacks.
 func (f *frontier) request(todo []*shardScan) *wire.SearchRequest {
 	req := &wire.SearchRequest{Until: f.bound(), Shards: make([]uint32, len(todo)), Resume: map[uint32][]byte{}}
-	req.After = slices.MinFunc(todo, func(a, b *shardScan) int { return bytes.Compare(a.after, b.after) }).after
+	hindmost := slices.MinFunc(todo, func(a, b *shardScan) int { return bytes.Compare(a.after, b.after) })
+	req.After = hindmost.after
 	for i, s := range todo {
 		req.Shards[i] = s.shard
 		if !bytes.Equal(s.after, req.After) {
 			req.Resume[s.shard] = s.after
 		}
 	}
-	known := 0
+	known := 0 // the hits that rank before anything that this round can find
 	for known < min(len(f.hits), f.limit) && bytes.Compare(f.hits[known].Key, req.After) <= 0 {
 		known++
 	}
@@ -104,10 +107,12 @@ func (f *frontier) take(req *wire.SearchRequest, scans []*wire.SearchResponse) {
 		if len(reached) == 0 && !scan.OutOfBudget {
 			reached = req.Until
 		}
+		reachedEnd := len(reached) == 0 && !scan.OutOfBudget
 		for _, shard := range scan.Answered {
 			s := f.scanOf(shard)
-			s.asked, s.stopped = true, scan.OutOfBudget
-			s.done = s.done || len(reached) == 0 && !scan.OutOfBudget
+			s.asked = true
+			s.stopped = scan.OutOfBudget
+			s.done = s.done || reachedEnd
 			if bytes.Compare(reached, s.after) > 0 {
 				s.after = reached
 			}

@@ -112,7 +112,7 @@ func TestAnExportPassesNoKeyThatAShardHasNotCovered(t *testing.T) {
 		"abc to c": {scanned(0, "ac", "c"), scanned(1, "be", "e"), scanned(2, "d", "")},
 		"a to b":   {outOfBudget(scanned(0, "a", "b")), scanned(1, "cd", "")},
 	} {
-		joined := inStep(&fanout.Found{Scans: scans})
+		joined := joinScans(&fanout.Found{Scans: scans})
 		require.Equal(t, want, keysOf(joined.Hits)+" to "+string(joined.Covered))
 	}
 }

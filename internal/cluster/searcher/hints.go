@@ -13,7 +13,8 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// reposToRecall is one page of the catalog's list. Among many more, a short name is hardly ever the only one.
+// reposToRecall is how many repositories are searched for a name without its owner: one page
+// of the catalog's list. Among many more, such a name is hardly ever unique.
 const reposToRecall = 1000
 
 // advise gives an answer its hint and suggestion. empty means that the whole search,

@@ -26,16 +26,18 @@ type page struct {
 	delivery
 	source string
 	detail *wire.Detail
-	// further is each shard's budget for the next round. It is zero while the search is within its allowance.
-	further time.Duration
+	// pastAllowance says that the search has needed more work than every search gets at once.
+	// Only then does shardBudget count, which is each shard's budget for the next round.
+	pastAllowance bool
+	shardBudget   time.Duration
 	// slowest is the call for hits that took longest.
 	slowest fanout.Wait
 }
 
-// Search answers a request whose defaults are filled in. It gives out the results, and returns the rest of the page.
+// Search answers a request whose defaults are filled in. It writes the results to out, and returns the rest of the page.
 func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.SearchRequest, out PageOutput) (*api.SearchResponse, error) {
 	began := time.Now()
-	// A query is charged by its length, and one that is too long to be read must not be.
+	// The queue charges for a query by its length, so one that is too long is refused before that.
 	if len(req.Query) > query.MaxLength {
 		_, err := query.Parse(req.Query)
 		return nil, err
@@ -49,12 +51,10 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 		delivery: delivery{out: out, began: began, commits: map[string]string{}},
 		detail:   &wire.Detail{MaxLines: uint32(req.MaxLines), MaxLocations: uint32(req.MaxLocations), Context: uint32(req.Context)},
 	}
-	lines := req.Limit * (req.MaxLocations + req.MaxLines*(1+2*req.Context))
-	work := cost.Request + cost.Lookups(len(req.Query), 0) + time.Duration(req.Limit)*workPerFile
-	need := admit.Need{Work: work, Memory: min(pageMemory, int64(lines)*memoryPerLine)}
 	p.driver = s.newDriver(ctx, time.Duration(req.TimeoutMS)*time.Millisecond)
 	defer p.leave()
-	p.job, err = s.enterAndStart(p.driver, &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: cursor.Epoch}, need)
+	begin := &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: cursor.Epoch}
+	p.job, err = s.enterAndStart(p.driver, begin, needOfPage(req))
 	if p.ticket != nil {
 		defer s.observe(p, who)
 	}
@@ -80,6 +80,13 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 		resp.Stats.Work = new(p.workDone())
 	}
 	return resp, nil
+}
+
+// needOfPage returns what a search reserves in the queue for its first step.
+func needOfPage(req *api.SearchRequest) admit.Need {
+	lines := req.Limit * (req.MaxLocations + req.MaxLines*(1+2*req.Context))
+	work := cost.Request + cost.Lookups(len(req.Query), 0) + time.Duration(req.Limit)*workPerFile
+	return admit.Need{Work: work, Memory: min(pageMemory, int64(lines)*memoryPerLine)}
 }
 
 // fill gathers hits, and delivers them.

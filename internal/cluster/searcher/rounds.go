@@ -13,7 +13,7 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// A process sends the lines of its first fewHits with them. Few have more on the page, so few are asked again.
+// A process sends the lines of this many of its best hits at once. Few have more on the page, so that saves most fetches.
 const fewHits = 2
 
 // findHits asks the shards until the page's hits are known, or the time is up.
@@ -26,7 +26,7 @@ func (p *page) findHits() error {
 		}
 		found, err := p.round(inHits, p.nextRequest(todo))
 		if errors.Is(err, admit.ErrOverloaded) && p.out.Size() > 0 {
-			p.gaps.outOfBudget = true // It is too late to refuse.
+			p.gaps.outOfBudget = true // The answer has begun, so it is too late to refuse.
 			return nil
 		}
 		if err != nil {
@@ -34,7 +34,7 @@ func (p *page) findHits() error {
 		}
 		todo = p.unfinished()
 		if slices.ContainsFunc(todo, isStopped) {
-			if err := p.goOn(p.progress(found), len(todo)); err != nil {
+			if err := p.admitNextRound(p.progress(found), len(todo)); err != nil {
 				return err
 			}
 		}
@@ -42,19 +42,19 @@ func (p *page) findHits() error {
 	return nil
 }
 
-// pastAllowance reports whether the search has needed more work than every search gets at once.
-func (p *page) pastAllowance() bool { return p.further > 0 }
-
 // late reports whether the search must stop for lack of time. One within its allowance never does.
-func (p *page) late() bool { return p.pastAllowance() && p.timeToWork() <= 0 }
+func (p *page) late() bool { return p.pastAllowance && p.timeToWork() <= 0 }
 
 // nextRequest gives the frontier's request its budget, and asks for the lines that are likely to be shown.
 func (p *page) nextRequest(todo []*shardScan) *wire.SearchRequest {
 	req := p.request(todo)
-	req.Detail, req.CountOversized = p.detail, true
-	req.Inline, req.InlineBytes = fewHits, uint32(max(1, pieceBytes-p.heldBytes()))
-	if p.pastAllowance() {
-		req.FurtherUs, req.BudgetMs = uint64(p.further.Microseconds())+1, milliseconds32(p.timeToWork())
+	req.Detail = p.detail
+	req.CountOversized = true
+	req.Inline = fewHits
+	req.InlineBytes = uint32(max(1, pieceBytes-p.heldBytes()))
+	if p.pastAllowance {
+		req.FurtherUs = uint64(p.shardBudget.Microseconds()) + 1
+		req.BudgetMs = budgetMS(p.timeToWork())
 		return req
 	}
 	req.BudgetUs = uint64(cost.Allowance.Microseconds())
@@ -82,6 +82,7 @@ func (p *page) round(in stage, req *wire.SearchRequest) (*fanout.Found, error) {
 	return found, nil
 }
 
+// loseShards counts shards as missing, and ends their scans.
 func (p *page) loseShards(missing *roaring.Bitmap) {
 	p.lose(missing)
 	p.giveUp(missing)

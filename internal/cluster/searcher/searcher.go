@@ -3,6 +3,10 @@
 //
 // A shard is missing unless it answered every round. That is worked out from the
 // shards that were heard, never from the failures that happened to be seen.
+//
+// To follow a search, start at Search in page.go. A driver (driver.go) makes each round trip. The frontier
+// (frontier.go) says what to ask next, rounds.go asks it, estimate.go decides whether a costly search may go on,
+// and deliver.go fetches the lines and writes the page. Counts, exports and file views use the same driver.
 package searcher
 
 import (
@@ -59,7 +63,7 @@ func New(config Config) *Searcher {
 	return &Searcher{Config: config, slowLog: rate.NewLimiter(slowLinesPerSecond, slowLinesPerSecond)}
 }
 
-// job is a query at its snapshot, with the gaps that its answer has so far.
+// job is what pages, counts and exports have in common: a query at its snapshot, and the gaps that its answer has so far.
 type job struct {
 	*Searcher
 	caller *wire.Credentials
@@ -78,6 +82,7 @@ type gaps struct {
 	obstacles   query.Obstacles
 }
 
+// start parses the query, and reads its snapshot and its caller's rights from the catalog.
 func (s *Searcher) start(ctx context.Context, req *wire.BeginRequest) (*job, error) {
 	q, err := advice.Parse(req.Query)
 	if err != nil {
@@ -91,7 +96,8 @@ func (s *Searcher) start(ctx context.Context, req *wire.BeginRequest) (*job, err
 	}
 	s.Queue.Learn(req.Credentials, begin.User)
 	begin.View.User = s.Queue.Caller(req.Credentials).ID()
-	j := &job{Searcher: s, caller: req.Credentials, query: q, begin: begin, shards: begin.Shards, gaps: gaps{missing: roaring.New()}}
+	j := &job{Searcher: s, caller: req.Credentials, query: q, begin: begin, shards: begin.Shards}
+	j.gaps.missing = roaring.New()
 	if !begin.Scoped {
 		j.shards = allShards(begin.Cluster)
 	}
@@ -116,7 +122,7 @@ func (j *job) lose(shards *roaring.Bitmap) {
 
 // scan makes a round trip of a search or an export.
 func (j *job) scan(d *driver, in stage, req *wire.SearchRequest) (*fanout.Found, *roaring.Bitmap, error) {
-	req.View = d.mark(j.begin.View)
+	req.View = d.stepView(j.begin.View)
 	found, missing, err := roundTrip(d, in, req.Shards, j.Shards.Search, req)
 	d.charged += time.Duration(found.Processes)*cost.Call + cost.Lookups(len(req.View.Query), len(req.Shards))
 	j.report(found)
@@ -129,18 +135,22 @@ func (j *job) report(found *fanout.Found) {
 	var frontWaits, behindWaits []time.Duration
 	for _, load := range found.Loads {
 		cores += load.GetCores()
-		frontWaits = append(frontWaits, time.Duration(load.GetFrontWaitUs())*time.Microsecond)
-		behindWaits = append(behindWaits, time.Duration(load.GetFrontWaitUs()+load.GetBehindWaitUs())*time.Microsecond)
+		frontWait := microseconds(load.GetFrontWaitUs())
+		frontWaits = append(frontWaits, frontWait)
+		behindWaits = append(behindWaits, frontWait+microseconds(load.GetBehindWaitUs()))
 	}
 	if cores == 0 || len(found.Answered) == 0 {
 		return
 	}
 	cluster := j.begin.Cluster
+	coresPerReplica := cores / float64(len(found.Answered))
 	j.Queue.Report(admit.Load{
-		Cores:     cores / float64(len(found.Answered)) * float64(cluster.Shards*cluster.Replicas),
+		Cores:     coresPerReplica * float64(cluster.Shards*cluster.Replicas),
 		FrontWait: median(frontWaits), BehindWait: median(behindWaits),
 	})
 }
+
+func microseconds(us uint64) time.Duration { return time.Duration(us) * time.Microsecond }
 
 func median(waits []time.Duration) time.Duration {
 	slices.Sort(waits)
@@ -175,5 +185,8 @@ func (s *Searcher) Lookup(ctx context.Context, at wire.Point, ids []blob.ID, tex
 func (s *Searcher) Digest(ctx context.Context, at wire.Point, first, last uint32) (*wire.DigestResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, digestTimeout)
 	defer cancel()
-	return s.Shards.Digest(ctx, &wire.DigestRequest{History: at.Cluster.History(), Epoch: at.Epoch, Hash: at.Hash, Shards: allShards(at.Cluster), First: first, Last: last}), nil
+	req := &wire.DigestRequest{
+		History: at.Cluster.History(), Epoch: at.Epoch, Hash: at.Hash, Shards: allShards(at.Cluster), First: first, Last: last,
+	}
+	return s.Shards.Digest(ctx, req), nil
 }

@@ -17,7 +17,7 @@ const (
 // looksUpLiteral reports whether a query's content terms are a few literals, one of which every hit must hold.
 func looksUpLiteral(q *query.Query) bool { return requiresFew(q, isLiteral) }
 
-// looksSelective is looksUpLiteral, but takes a regex that needs a long string for a literal. Such a query is nearly
+// looksSelective is like looksUpLiteral, but also accepts a regex whose matches must hold a long string. Such a query is nearly
 // always cheap, so it skips the sample's round. It has the same allowance and limit as any other.
 func looksSelective(q *query.Query) bool {
 	return requiresFew(q, func(p *query.Pattern) bool {
@@ -25,6 +25,7 @@ func looksSelective(q *query.Query) bool {
 	})
 }
 
+// requiresFew reports whether a query has few content terms, all of them selective, and every hit must match one.
 func requiresFew(q *query.Query, selective func(*query.Pattern) bool) bool {
 	terms := 0
 	for _, term := range q.Terms {

@@ -25,7 +25,8 @@ func tally(hits uint64, rate float64) api.Tally {
 	if rate == 1 {
 		return api.Tally{Files: int64(hits)}
 	}
-	found, spread := float64(hits), confidence*confidence*(1-rate)
+	found := float64(hits)
+	spread := confidence * confidence * (1 - rate)
 	bound := func(found, sign float64) float64 {
 		return (found + spread/2 + sign*math.Sqrt(spread*found+spread*spread/4)) / rate
 	}
@@ -53,7 +54,8 @@ func (c *count) answer(r round, limit int) (*api.CountResponse, error) {
 		return nil, err
 	}
 	// A sample may have missed a group altogether.
-	closing := c.closing(reason{api.ReasonGroups, c.by != wire.CountRequest_NOTHING && (len(listed) < len(groups) || !resp.Exact)})
+	lacksGroups := c.by != wire.CountRequest_NOTHING && (len(listed) < len(groups) || !resp.Exact)
+	closing := c.closing(reason{api.ReasonGroups, lacksGroups})
 	resp.Partial, resp.PartialReasons, resp.OversizedFiles = closing.Partial, closing.PartialReasons, closing.OversizedFiles
 	resp.Snapshot, resp.Shards, resp.Lag, resp.Damaged = closing.Snapshot, closing.Shards, closing.Lag, closing.Damaged
 	advice := c.advise(c.ctx, resp.Exact && resp.Files == 0)
@@ -80,11 +82,11 @@ func sumGroups(counts []*wire.ShardCount) []*wire.Group {
 
 // nameGroups has the catalog name a repository of each group, which checks access a second time.
 func (c *count) nameGroups(groups []*wire.Group, rate float64) ([]api.Group, error) {
-	witnesses := &wire.File{}
+	examples := &wire.File{}
 	for _, group := range groups {
-		witnesses.Locations = append(witnesses.Locations, &wire.Location{Repo: group.Repo})
+		examples.Locations = append(examples.Locations, &wire.Location{Repo: group.Repo})
 	}
-	repos, err := c.describe(c.ctx, []*wire.File{witnesses})
+	repos, err := c.describe(c.ctx, []*wire.File{examples})
 	if err != nil {
 		return nil, err
 	}

@@ -31,7 +31,7 @@ type Text struct {
 	api.FileRange
 }
 
-// ReadText passes each the text a piece at a time, and at least once. The last piece has More unset.
+// ReadText calls each with one piece of the text after another, and at least once. The last piece has More unset.
 // The caller has checked that who may read it.
 func (s *Searcher) ReadText(ctx context.Context, who *wire.Credentials, text Text, each func(*wire.Found) error) error {
 	d := s.newDriver(ctx, textTimeout)
@@ -45,15 +45,18 @@ func (s *Searcher) ReadText(ctx context.Context, who *wire.Credentials, text Tex
 	if text.FileRange != (api.FileRange{}) {
 		size = firstPieceOfRange
 	}
-	for background := false; ; size, background = pieceBytes, true {
+	background := false
+	for {
 		want := &wire.Want{
 			Shard: text.Blob.Shard(text.Cluster.Shards), Blob: text.Blob[:],
 			AfterLine: uint32(cutter.line - 1), Offset: uint32(cutter.offset), LastLine: uint32(min(text.EndLine, math.MaxInt32)),
 		}
-		resp, _, err := roundTrip(d, inLines, []uint32{want.Shard}, s.Shards.Lookup, &wire.LookupRequest{
+		req := &wire.LookupRequest{
 			History: text.Cluster.History(), Epoch: text.Epoch, Hash: text.Hash,
-			Wants: []*wire.Want{want}, Text: true, MaxBytes: size, User: s.Queue.Caller(who).ID(), Background: background || d.ticket.Behind(),
-		})
+			Wants: []*wire.Want{want}, Text: true, MaxBytes: size,
+			User: s.Queue.Caller(who).ID(), Background: background || d.ticket.Behind(),
+		}
+		resp, _, err := roundTrip(d, inLines, []uint32{want.Shard}, s.Shards.Lookup, req)
 		if err != nil {
 			return err
 		}
@@ -67,6 +70,7 @@ func (s *Searcher) ReadText(ctx context.Context, who *wire.Credentials, text Tex
 		if err := each(piece); err != nil || !piece.More {
 			return err
 		}
+		size, background = pieceBytes, true
 		d.renew(textTimeout)
 		if err := d.reserve(admit.Need{Work: pieceBytes * (cost.TextByte + sentByteWork), Background: true}); err != nil {
 			return err

@@ -20,9 +20,10 @@ const (
 )
 
 // Tick is the least average time between the messages that bring a shard process the log, and between
-// its reports. Each wakes a process that searches wait for, and a search of a larger cluster waits for more of them.
+// its reports. Each message interrupts a process, and a search waits for its slowest. So the more processes, the rarer the ticks.
 func Tick(processes int) time.Duration {
-	return min(max(time.Duration(processes)*2*time.Millisecond, 20*time.Millisecond), 125*time.Millisecond)
+	const perProcess, shortest, longest = 2 * time.Millisecond, 20 * time.Millisecond, 125 * time.Millisecond
+	return min(max(time.Duration(processes)*perProcess, shortest), longest)
 }
 
 // Topology never changes, and is safe for concurrent use.
@@ -48,7 +49,8 @@ func New(m *wire.Map) *Topology {
 	if len(m.Nodes) <= tableGroup {
 		return t
 	}
-	for group := range slices.Chunk(slices.DeleteFunc(slices.Clone(m.Nodes), (*wire.Node).GetDown), tableGroup) {
+	up := slices.DeleteFunc(slices.Clone(m.Nodes), (*wire.Node).GetDown)
+	for group := range slices.Chunk(up, tableGroup) {
 		for _, node := range group[1:] {
 			t.tableSources[node.Name] = group[0].Address
 		}
@@ -82,12 +84,13 @@ func Replicas(m *wire.Map) [][]*wire.Node {
 	}
 	nodes := byName(m.Nodes)
 	replicas := make([][]*wire.Node, m.Cluster.GetShards())
-	var before []*wire.Node
+	var before []*wire.Node // the previous shard's replicas
 	for _, p := range m.Placements {
 		list := make([]*wire.Node, len(p.Nodes))
 		var newcomers []*wire.Node
 		for _, name := range p.Nodes {
-			if index := slices.Index(before, nodes[name]); index >= 0 && index < len(list) {
+			index := slices.Index(before, nodes[name])
+			if index >= 0 && index < len(list) {
 				list[index] = nodes[name]
 			} else {
 				newcomers = append(newcomers, nodes[name])
@@ -96,7 +99,8 @@ func Replicas(m *wire.Map) [][]*wire.Node {
 		for _, node := range newcomers {
 			list[slices.Index(list, nil)] = node
 		}
-		replicas[p.Shard], before = list, list
+		replicas[p.Shard] = list
+		before = list
 	}
 	return replicas
 }
@@ -111,7 +115,8 @@ func (t *Topology) Briefing(name string, feeders []string) *wire.Briefing {
 		return b
 	}
 	b.Assignment = t.assignment(name)
-	if held := b.Assignment.Shards; len(held) > 0 {
+	held := b.Assignment.Shards
+	if len(held) > 0 {
 		b.Feeders = t.feedersOf(held[len(held)/2], int(b.Assignment.ReplicaIndex), feeders)
 	}
 	return b

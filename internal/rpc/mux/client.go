@@ -37,7 +37,7 @@ type Client struct {
 
 	// mu comes before the link's lock.
 	mu sync.Mutex
-	// keeping says that keep runs, and called that there was a call since it last looked.
+	// keeping says that keep is running. called says that there was a call since stopWhenIdle last looked.
 	keeping, called bool
 	// link is nil while there is none. Calls then wait for a dial, unless the last one failed.
 	link    *link
@@ -79,9 +79,15 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 	if err != nil {
 		return err
 	}
-	encoded.bytes[requestPrefix-1] = byte(copy(encoded.bytes[requestPrefix:], method))
-	id, replied := uint32(0), make(chan reply, 1)
-	if ctx.Err() != nil || c.changed.Until(ctx, func() bool { return c.send(ctx, encoded, &id, replied) }) != nil {
+	encoded.bytes[requestPrefix-1] = byte(len(method))
+	copy(encoded.bytes[requestPrefix:], method)
+	var id uint32
+	replied := make(chan reply, 1)
+	err = ctx.Err()
+	if err == nil {
+		err = c.changed.Until(ctx, func() bool { return c.send(ctx, encoded, &id, replied) })
+	}
+	if err != nil {
 		return grpcstatus.FromContextError(ctx.Err()).Err()
 	}
 	select {
@@ -109,7 +115,8 @@ func (c *Client) send(ctx context.Context, request *buffer, id *uint32, replied 
 	switch {
 	case c.link != nil:
 		c.lastID = max(1, c.lastID+1)
-		*id, c.waiting[c.lastID] = c.lastID, replied
+		*id = c.lastID
+		c.waiting[*id] = replied
 		if departure, ok := ctx.Value(departureKey{}).(time.Time); ok {
 			c.link.hold(outgoing{kind: kindHeldRequest, id: *id, buffer: request}, time.Until(departure))
 		} else {
@@ -139,7 +146,8 @@ func (c *Client) abandon(id uint32) {
 		return
 	}
 	delete(c.waiting, id)
-	if queued, begun := c.link.withdraw(id); begun || !queued {
+	queued, begun := c.link.withdraw(id)
+	if begun || !queued { // The peer has some or all of it.
 		c.link.post(outgoing{kind: kindCancel, id: id})
 	}
 }
@@ -167,9 +175,13 @@ func (c *Client) keep() {
 	defer stop()
 	go c.stopWhenIdle(ctx, stop)
 	pauses := backoff.ExponentialBackOff{InitialInterval: firstPause, MaxInterval: longestPause, Multiplier: 1.6, RandomizationFactor: 0.2}
-	for ok := true; ok; ok = c.pause(ctx, pauses.NextBackOff()) {
-		if c.connect(ctx) > longestPause {
+	for {
+		lasted := c.connect(ctx)
+		if lasted > longestPause {
 			pauses.Reset()
+		}
+		if !c.pause(ctx, pauses.NextBackOff()) {
+			break
 		}
 	}
 	c.mu.Lock()
@@ -220,7 +232,8 @@ func (c *Client) connect(ctx context.Context) time.Duration {
 	l, began := newLink(conn), time.Now()
 	defer context.AfterFunc(ctx, func() { l.close(ctx.Err()) })()
 	c.set(l, nil)
-	c.set(nil, l.run(c.receive))
+	cause := l.run(c.receive)
+	c.set(nil, cause)
 	return time.Since(began)
 }
 

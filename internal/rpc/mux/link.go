@@ -113,10 +113,12 @@ func (l *link) hold(m outgoing, wait time.Duration) {
 	}
 }
 
+// release sends the messages that were held.
 func (l *link) release() {
 	l.mu.Lock()
 	flush := !l.flushing && len(l.queue) > 0
-	l.holding, l.flushing = false, l.flushing || flush
+	l.holding = false
+	l.flushing = l.flushing || flush
 	l.mu.Unlock()
 	if flush {
 		l.flush()
@@ -128,7 +130,8 @@ func (l *link) enqueue(m outgoing) (flush bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.queue = append(l.queue, m)
-	flush, l.flushing = !l.flushing, true
+	flush = !l.flushing
+	l.flushing = true
 	return flush
 }
 
@@ -179,7 +182,9 @@ func (l *link) fill(batch *buffer) bool {
 			m.buffer.free()
 		}
 	}
-	batch.bytes, l.queue, l.flushing = b, slices.Delete(l.queue, 0, taken), taken > 0
+	batch.bytes = b
+	l.queue = slices.Delete(l.queue, 0, taken)
+	l.flushing = taken > 0
 	return l.flushing
 }
 
@@ -191,13 +196,16 @@ func (l *link) run(receive func(k kind, id uint32, body []byte)) error {
 }
 
 func (l *link) read(receive func(kind, uint32, []byte)) error {
-	header, unfinished := make([]byte, headerBytes), map[uint32][]byte{}
+	header := make([]byte, headerBytes)
+	unfinished := map[uint32][]byte{} // by call: the messages whose last frame is yet to come
 	for {
 		if _, err := io.ReadFull(l.conn, header); err != nil {
 			return err
 		}
 		l.heard.Store(true)
-		k, id, rest := kind(header[0]), binary.BigEndian.Uint32(header[1:]), int(binary.BigEndian.Uint32(header[5:]))
+		k := kind(header[0])
+		id := binary.BigEndian.Uint32(header[1:])
+		rest := int(binary.BigEndian.Uint32(header[5:]))
 		if k == kindAlive {
 			continue
 		}
@@ -212,7 +220,8 @@ func (l *link) read(receive func(kind, uint32, []byte)) error {
 		case !begun:
 			body = make([]byte, rest)
 		}
-		if _, err := io.ReadFull(l.conn, body[len(body)-rest:][:min(rest, frameBytes)]); err != nil {
+		frame := body[len(body)-rest:][:min(rest, frameBytes)]
+		if _, err := io.ReadFull(l.conn, frame); err != nil {
 			return err
 		}
 		if rest > frameBytes {
@@ -227,14 +236,16 @@ func (l *link) read(receive func(kind, uint32, []byte)) error {
 func (l *link) watch() {
 	ticker := time.NewTicker(beat)
 	defer ticker.Stop()
-	for silent := 0; silent < silentBeats; silent++ {
+	silent := 0
+	for silent < silentBeats {
 		select {
 		case <-l.closed:
 			return
 		case <-ticker.C:
 		}
+		silent++
 		if l.heard.Swap(false) {
-			silent = -1
+			silent = 0
 		}
 		if !l.spoke.Swap(false) {
 			l.post(outgoing{kind: kindAlive})

@@ -161,7 +161,7 @@ func TestAnAnswerWaitsOnlyBrieflyForASlowFellow(t *testing.T) {
 		slow := later(func() error { return p.ping(LeavingAt(within1s(t), departure)) })
 		synctest.Wait()
 		require.NoError(t, p.ping(LeavingAt(t.Context(), departure)))
-		require.Equal(t, partyWait, time.Since(departure))
+		require.Equal(t, groupWait, time.Since(departure))
 		require.NoError(t, <-slow)
 	})
 }

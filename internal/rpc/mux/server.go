@@ -19,8 +19,8 @@ import (
 const (
 	// maxCalls bounds the goroutines of one link. Services shed load, with a better error, before it is reached.
 	maxCalls = 4096
-	// partyWait is how long an answer waits for those of the requests that its own came with. A usual search takes a fifth of it.
-	partyWait = 2 * time.Millisecond
+	// groupWait is how long an answer waits for the others of its group, to share their packet. A usual search takes a fifth of it.
+	groupWait = 2 * time.Millisecond
 )
 
 var served = promauto.NewCounter(prometheus.CounterOpts{Name: "spur_calls_served_total", Help: "Calls from other Spur processes, apart from streams."})
@@ -70,11 +70,12 @@ type caller struct {
 	// mu comes before the link's lock.
 	mu      sync.Mutex
 	running map[uint32]context.CancelFunc
-	// party is the latest held requests that came together.
-	party *party
+	// group is the latest group of held requests.
+	group *group
 }
 
-type party struct {
+// group is requests that arrived together.
+type group struct {
 	arrived time.Time
 	running int
 }
@@ -89,7 +90,7 @@ func (c *caller) receive(k kind, id uint32, body []byte) {
 		} else if _, begun := c.link.withdraw(id); begun {
 			c.link.post(outgoing{kind: kindCancel, id: id})
 		}
-	case k != kindRequest && k != kindHeldRequest || len(body) < requestPrefix || len(body) < requestPrefix+int(body[requestPrefix-1]):
+	case !isRequest(k, body):
 		c.link.close(errors.New("a request is malformed"))
 	case len(c.running) >= maxCalls:
 		c.link.post(failure(id, errBusy))
@@ -97,24 +98,33 @@ func (c *caller) receive(k kind, id uint32, body []byte) {
 		ctx, cancel := within(time.Duration(binary.BigEndian.Uint64(body)))
 		c.running[id] = cancel
 		nameEnd := requestPrefix + int(body[requestPrefix-1])
-		fellows := c.join(k)
+		together := c.join(k)
 		c.link.workers.spawn(func() {
 			defer cancel()
-			c.finish(ctx, c.answer(ctx, id, body[requestPrefix:nameEnd], body[nameEnd:]), fellows)
+			answer := c.answer(ctx, id, body[requestPrefix:nameEnd], body[nameEnd:])
+			c.finish(ctx, answer, together)
 		})
 	}
 }
 
+// isRequest reports whether a message is a request that holds its prefix and its method's name.
+func isRequest(k kind, body []byte) bool {
+	if k != kindRequest && k != kindHeldRequest {
+		return false
+	}
+	return len(body) >= requestPrefix && len(body) >= requestPrefix+int(body[requestPrefix-1])
+}
+
 // join counts a request among those that it came with. The caller holds mu.
-func (c *caller) join(k kind) *party {
+func (c *caller) join(k kind) *group {
 	if k != kindHeldRequest {
-		return &party{running: 1}
+		return &group{running: 1}
 	}
-	if c.party == nil || time.Since(c.party.arrived) > partyWait {
-		c.party = &party{arrived: time.Now()}
+	if c.group == nil || time.Since(c.group.arrived) > groupWait {
+		c.group = &group{arrived: time.Now()}
 	}
-	c.party.running++
-	return c.party
+	c.group.running++
+	return c.group
 }
 
 func within(timeout time.Duration) (context.Context, context.CancelFunc) {
@@ -142,15 +152,15 @@ func (c *caller) answer(ctx context.Context, id uint32, name, request []byte) ou
 }
 
 // finish writes the answer on this goroutine, which has nothing else to do, and so wakes no other.
-func (c *caller) finish(ctx context.Context, answer outgoing, fellows *party) {
+func (c *caller) finish(ctx context.Context, answer outgoing, together *group) {
 	c.mu.Lock()
 	delete(c.running, answer.id)
-	fellows.running--
+	together.running--
 	flush := false
 	switch {
 	case errors.Is(ctx.Err(), context.Canceled):
-	case fellows.running > 0:
-		c.link.hold(answer, partyWait)
+	case together.running > 0:
+		c.link.hold(answer, groupWait)
 	default:
 		flush = c.link.enqueue(answer)
 	}

@@ -4,7 +4,6 @@ package catalogclient
 
 import (
 	"context"
-
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -24,10 +23,12 @@ import (
 )
 
 const (
-	// SearchHedge is for the reads that a search waits for. It is several times a healthy one. Within a
-	// budget of savedHedges, they go to a second replica then, and in any case after readHedge.
-	SearchHedge, savedHedges = 10 * time.Millisecond, 20
-	readHedge                = 60 * time.Millisecond
+	// readHedge is the time after which a read goes to a second replica too.
+	readHedge = 60 * time.Millisecond
+	// SearchHedge is the same for the reads that a search waits for, and is several times as long as a healthy one.
+	// Such early hedges come out of a budget, which holds up to savedHedges.
+	SearchHedge = 10 * time.Millisecond
+	savedHedges = 20
 	// leaderHedge is longer, as a write waits for the log and for shards.
 	leaderHedge = 400 * time.Millisecond
 	// retryPause spaces the attempts on a replica that fails at once.
@@ -45,10 +46,10 @@ const (
 type Client struct {
 	replicas []wire.CatalogClient
 	// The replicas that last served a Begin, any other read, and a call for the leader.
-	beginner, reader, leader atomic.Int32
-	hedges                   hedge.Budget
-	seeks                    *rate.Limiter
-	names                    *names
+	beginReplica, reader, leader atomic.Int32
+	hedges                       hedge.Budget
+	seeks                        *rate.Limiter
+	names                        *names
 	// damaged is the last long set of damaged repositories that a Begin returned.
 	damaged atomic.Pointer[wire.RepoSet]
 }
@@ -65,7 +66,7 @@ func New(pool *rpc.Pool, addrs []string) *Client {
 // NewFromStubs returns a client for these replicas. Its reads begin at replicas[first].
 func NewFromStubs(replicas []wire.CatalogClient, first int) *Client {
 	c := &Client{replicas: replicas, seeks: rate.NewLimiter(rate.Every(SeekEvery), 1), names: newNames()}
-	c.beginner.Store(int32(first))
+	c.beginReplica.Store(int32(first))
 	c.reader.Store(int32(first))
 	return c
 }
@@ -84,7 +85,7 @@ func readForSearch[Req, Resp any](ctx context.Context, c *Client, favourite *ato
 	return try(ctx, c, hedge.Policy{Favourite: favourite, Delay: SearchHedge, MayHedge: mayHedge, Limit: callTimeout}, m, req)
 }
 
-func lead[Req, Resp any](ctx context.Context, c *Client, m method[Req, Resp], req Req) (Resp, error) {
+func askLeader[Req, Resp any](ctx context.Context, c *Client, m method[Req, Resp], req Req) (Resp, error) {
 	return call(ctx, c, &c.leader, leaderHedge, callTimeout, m, req)
 }
 
@@ -102,20 +103,22 @@ func try[Req, Resp any](ctx context.Context, c *Client, policy hedge.Policy, m m
 	return resp, err
 }
 
-// seekLeader moves Begin to the leader, which can answer under its lease without asking etcd. So that it has
-// the CPU for that, other reads move to a follower. It finds the leader with an empty Pin, which only the leader answers. That runs in the background,
-// so that no search waits for a dead leader.
+// seekLeader moves Begin to the leader, which can answer under its lease without asking etcd. Other reads move
+// to a follower, to leave the leader the CPU for that. It finds the leader with an empty Pin, which only
+// the leader answers. That runs in the background, so that no search waits for a dead leader.
 func (c *Client) seekLeader(ctx context.Context) {
 	if len(c.replicas) == 1 || !c.seeks.Allow() {
 		return
 	}
 	go func() {
-		if _, err := call(context.WithoutCancel(ctx), c, &c.leader, readHedge, SeekEvery/4, wire.CatalogClient.Pin, &wire.PinRequest{}); err == nil {
-			leader := c.leader.Load()
-			follower := (int(leader) + 1 + rand.IntN(len(c.replicas)-1)) % len(c.replicas)
-			c.beginner.Store(leader)
-			c.reader.CompareAndSwap(leader, int32(follower))
+		_, err := call(context.WithoutCancel(ctx), c, &c.leader, readHedge, SeekEvery/4, wire.CatalogClient.Pin, &wire.PinRequest{})
+		if err != nil {
+			return
 		}
+		leader := c.leader.Load()
+		follower := (int(leader) + 1 + rand.IntN(len(c.replicas)-1)) % len(c.replicas)
+		c.beginReplica.Store(leader)
+		c.reader.CompareAndSwap(leader, int32(follower))
 	}()
 }
 
@@ -167,30 +170,35 @@ func (c *Client) AwaitPush(ctx context.Context, req *wire.AwaitPushRequest) (*wi
 
 // Status describes the cluster as the leader sees it.
 func (c *Client) Status(ctx context.Context, req *wire.Empty) (*wire.ClusterStatus, error) {
-	return lead(ctx, c, wire.CatalogClient.Status, req)
+	return askLeader(ctx, c, wire.CatalogClient.Status, req)
 }
 
 // Report passes the progress of shard processes to the leader, and returns the feeders that it knows.
 func (c *Client) Report(ctx context.Context, req *wire.Reports) (*wire.Feeders, error) {
-	return lead(ctx, c, wire.CatalogClient.Report, req)
+	return askLeader(ctx, c, wire.CatalogClient.Report, req)
 }
 
 // RepairTree has a repository's tree checked, and rebuilt from the shards if it is bad. It
 // returns the acknowledged commit with its good tree. The repair goes on if ctx ends first.
 func (c *Client) RepairTree(ctx context.Context, req *wire.RepairTreeRequest) (*wire.Commit, error) {
-	return lead(ctx, c, wire.CatalogClient.RepairTree, req)
+	return askLeader(ctx, c, wire.CatalogClient.RepairTree, req)
+}
+
+// Pace is a pacing.Ask.
+func (c *Client) Pace(ctx context.Context, req *wire.PaceRequest) (*wire.PaceResponse, error) {
+	return askLeader(ctx, c, wire.CatalogClient.Pace, req)
 }
 
 // Pin holds the horizons back for a few seconds.
 func (c *Client) Pin(ctx context.Context, req *wire.PinRequest) (*wire.Empty, error) {
-	return lead(ctx, c, wire.CatalogClient.Pin, req)
+	return askLeader(ctx, c, wire.CatalogClient.Pin, req)
 }
 
 // Submit runs a command once, however often it is retried. After an error with
 // the code unavailable it landed whole or not at all; after any other, not at all.
 func (c *Client) Submit(ctx context.Context, cmd *wire.Command) (*wire.Result, error) {
 	cmd.Id = wire.NewCommandID()
-	result, err := lead(ctx, c, wire.CatalogClient.Submit, cmd)
+	result, err := askLeader(ctx, c, wire.CatalogClient.Submit, cmd)
 	if err != nil {
 		return nil, err
 	}

@@ -15,13 +15,13 @@ import (
 // keptNames takes about 25 MB. Ranking favours popular repositories, so they fill most pages.
 const keptNames = 100_000
 
-// names remembers what Describe said. Each Begin lists the repositories that have
-// changed since the last, so every entry holds from its Since through epoch.
+// names caches the answers of Describe. Each Begin lists the repositories that have changed
+// since the last, and those are dropped. So every entry is true from its Since through epoch.
 type names struct {
 	mu sync.Mutex
-	// leader wrote the log up to epoch. Under another the log may be another, so all is forgotten.
+	// leader wrote the log up to epoch. A new leader's log may differ, so a change of leader empties the cache.
 	leader string
-	// hash is that of the entry at epoch. A leader that is rolled back with its memory keeps its name.
+	// hash is that of the entry at epoch. It catches a leader whose whole machine was rolled back, which keeps its name.
 	epoch, hash uint64
 	byID        *simplelru.LRU[uint32, *wire.RepoName]
 }
@@ -61,7 +61,8 @@ func (n *names) recall(begin *wire.BeginResponse, mayRead func(*wire.RepoName) b
 		return nil, ids
 	}
 	for _, id := range ids {
-		if repo, ok := n.byID.Get(id); ok && repo.Since <= begin.View.ContentEpoch && mayRead(repo) {
+		repo, ok := n.byID.Get(id)
+		if ok && repo.Since <= begin.View.ContentEpoch && mayRead(repo) {
 			found = append(found, repo)
 		} else {
 			rest = append(rest, id)
@@ -91,19 +92,20 @@ func (c *Client) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.Begin
 		Credentials: req.Credentials, Query: req.Query, Snapshot: req.Snapshot, KnownDamaged: damaged.GetHash(),
 	}
 	req.Known, req.KnownHash = c.names.known()
-	begin, err := readForSearch(ctx, c, &c.beginner, wire.CatalogClient.Begin, req)
+	begin, err := readForSearch(ctx, c, &c.beginReplica, wire.CatalogClient.Begin, req)
 	if err != nil {
 		return nil, err
 	}
 	c.names.advance(req.Known, begin)
-	switch set := begin.View.GetDamaged(); {
-	case len(set.GetHash()) == 0:
-	case len(set.Repos) == 0:
+	set := begin.View.GetDamaged()
+	switch {
+	case len(set.GetHash()) == 0: // A short set comes whole every time.
+	case len(set.Repos) == 0: // It is the one that this client has.
 		begin.View.Damaged = damaged
 	default:
 		c.damaged.Store(set)
 	}
-	if !begin.FromLeader || c.reader.Load() == c.beginner.Load() {
+	if !begin.FromLeader || c.reader.Load() == c.beginReplica.Load() {
 		c.seekLeader(ctx)
 	}
 	return begin, nil
