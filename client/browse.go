@@ -34,7 +34,8 @@ func (c *Client) ReadablePage(ctx context.Context, owner, cursor string, limit i
 // Readable yields every repository that the caller can read, of one owner unless that is "". It ends after an error.
 func (c *Client) Readable(ctx context.Context, owner string) iter.Seq2[api.Repo, error] {
 	return func(yield func(api.Repo, error) bool) {
-		for cursor := ""; ; {
+		cursor := ""
+		for {
 			page, err := c.ReadablePage(ctx, owner, cursor, 0)
 			if err != nil {
 				yield(api.Repo{}, err)

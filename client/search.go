@@ -48,13 +48,15 @@ func (c *Client) ExportPart(ctx context.Context, req api.ExportRequest, each fun
 		return nil, err
 	}
 	defer body.Close()
-	for lines := jsontext.NewDecoder(body); ; {
+	lines := jsontext.NewDecoder(body)
+	for {
 		var line struct {
 			api.ExportFile
 			api.ExportDone
 			api.ErrorResponse
 		}
-		switch err := json.UnmarshalDecode(lines, &line); {
+		err := json.UnmarshalDecode(lines, &line)
+		switch {
 		case err != nil:
 			return nil, fmt.Errorf("%w: %w", ErrCutOff, err)
 		case line.Error != nil:

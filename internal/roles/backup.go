@@ -38,7 +38,8 @@ func (c *clusterStore) add(flags *pflag.FlagSet, defaultData string) {
 
 // settle takes from the settings in --data whatever no flag set.
 func (c *clusterStore) settle(flags *pflag.FlagSet) (err error) {
-	if c.data, err = filepath.Abs(c.data); err != nil {
+	c.data, err = filepath.Abs(c.data)
+	if err != nil {
 		return err
 	}
 	last, err := loadSettings(c.data)
@@ -113,10 +114,12 @@ func (b *backingUp) run(ctx context.Context, cmd *cobra.Command) (err error) {
 		return err
 	}
 	config := recovery.BackupConfig{Cluster: b.cluster, Work: b.work, Verify: b.verify}
-	if config.From, err = b.store.open(); err != nil {
+	config.From, err = b.store.open()
+	if err != nil {
 		return err
 	}
-	if config.To, err = b.to.openBeside(b.store); err != nil {
+	config.To, err = b.to.openBeside(b.store)
+	if err != nil {
 		return err
 	}
 	if err := b.createTarget(); err != nil {

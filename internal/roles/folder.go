@@ -34,7 +34,8 @@ func lockFolder(ctx context.Context, dir string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	for deadline := time.Now().Add(lockWait); ; time.Sleep(lockPoll) {
+	deadline := time.Now().Add(lockWait)
+	for {
 		err := syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
 		switch {
 		case err == nil:
@@ -50,6 +51,7 @@ func lockFolder(ctx context.Context, dir string) (*os.File, error) {
 			_ = folder.Close()
 			return nil, err
 		}
+		time.Sleep(lockPoll)
 	}
 }
 

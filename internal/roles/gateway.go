@@ -76,14 +76,17 @@ func (f *gatewayFlags) addPublic(cmd *cobra.Command) {
 
 func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err error) {
 	cfg := gateway.Config{Queue: admit.New(), Log: p.Log, Metrics: prometheus.DefaultRegisterer}
-	if cfg.Admin, err = gateway.LoadAdminTokens(f.adminTokenFile); err != nil {
+	cfg.Admin, err = gateway.LoadAdminTokens(f.adminTokenFile)
+	if err != nil {
 		return err
 	}
-	if cfg.TrustedProxies, err = gateway.ParseProxies(f.trustedProxies); err != nil {
+	cfg.TrustedProxies, err = gateway.ParseProxies(f.trustedProxies)
+	if err != nil {
 		return fmt.Errorf("--trusted-proxies: %w", err)
 	}
 	if f.jwt.KeysURL != "" {
-		if cfg.JWT, err = gateway.NewJWTVerifier(ctx, f.jwt, p.Log); err != nil {
+		cfg.JWT, err = gateway.NewJWTVerifier(ctx, f.jwt, p.Log)
+		if err != nil {
 			return err
 		}
 	}
@@ -109,14 +112,17 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	feed.Register(p.Server)
 	recent := bundle.NewRecent(recentBundleBytes)
 	wire.RegisterBundlesServer(p.Server, recent)
-	wire.RegisterTreesServer(p.Server, cfg.Trees.Share(p.Addr, func(peer string) wire.TreesClient { return wire.NewTreesClient(p.Pool.Conn(peer)) }))
-	cfg.Catalog, cfg.Searcher = catalogs, searcher.New(searcher.Config{Catalog: catalogs, Shards: shards, Queue: cfg.Queue})
+	treesOf := func(peer string) wire.TreesClient { return wire.NewTreesClient(p.Pool.Conn(peer)) }
+	wire.RegisterTreesServer(p.Server, cfg.Trees.Share(p.Addr, treesOf))
+	cfg.Catalog = catalogs
+	cfg.Searcher = searcher.New(searcher.Config{Catalog: catalogs, Shards: shards, Queue: cfg.Queue})
 	cfg.Ingester = ingest.New(ingest.Config{Catalog: catalogs, Blobs: cfg.Searcher, Store: store, Trees: cfg.Trees, Recent: recent, Holder: p.Addr})
 	server := gateway.New(cfg)
 	server.Mount("/mcp", mcpserver.Handler(server, version))
 	server.Mount("/", web.Handler())
 
-	return p.serve(ctx, func(context.Context) error { return feed.Run(backend) }, func(ctx context.Context) error {
+	runFeeder := func(context.Context) error { return feed.Run(backend) }
+	return p.serve(ctx, runFeeder, func(ctx context.Context) error {
 		defer stopBackend()
 		go cfg.Admin.Watch(backend, p.Log)
 		return server.Serve(ctx, listener, secure, f.stopNotice)

@@ -110,10 +110,12 @@ func (r role) start(ctx context.Context, f *roleFlags, log *slog.Logger) (err er
 	slog.SetDefault(log)
 	r.tuneRuntime()
 	p := &process{Log: log, Listen: f.listen, Data: f.data, CreateStore: f.store.create}
-	if p.Addr, err = advertised(f.listen, f.advertise); err != nil {
+	p.Addr, err = advertised(f.listen, f.advertise)
+	if err != nil {
 		return err
 	}
-	if p.Trust, err = rpc.LoadTrust(f.secretFile); err != nil {
+	p.Trust, err = rpc.LoadTrust(f.secretFile)
+	if err != nil {
 		return err
 	}
 	if r.data {
@@ -124,7 +126,8 @@ func (r role) start(ctx context.Context, f *roleFlags, log *slog.Logger) (err er
 		defer lock.Close()
 	}
 	if r.store {
-		if p.Store, err = f.store.open(); err != nil {
+		p.Store, err = f.store.open()
+		if err != nil {
 			return err
 		}
 	}

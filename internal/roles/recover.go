@@ -74,14 +74,16 @@ func (r *recovering) run(ctx context.Context) error {
 		return err
 	}
 	config := recovery.Config{Cluster: r.cluster, Work: filepath.Join(r.data, "recovering")}
-	if config.Disks, err = r.findDisks(); err != nil {
+	config.Disks, err = r.findDisks()
+	if err != nil {
 		return err
 	}
 	if err := errors.Join(os.RemoveAll(config.Work), os.Mkdir(config.Work, 0o700)); err != nil {
 		return err
 	}
 	defer os.RemoveAll(config.Work)
-	if config.Store, err = r.store.open(); err != nil {
+	config.Store, err = r.store.open()
+	if err != nil {
 		return err
 	}
 	if r.from.location != "" {

@@ -90,7 +90,8 @@ func (u *up) run(ctx context.Context) error {
 func (u *up) settleFlags() (err error) {
 	u.Store, u.S3Endpoints, u.S3Region, u.S3Role = u.store.location, u.store.endpoints, u.store.region, u.store.role
 	if u.Store != "" && !strings.Contains(u.Store, "://") {
-		if u.Store, err = filepath.Abs(u.Store); err != nil {
+		u.Store, err = filepath.Abs(u.Store)
+		if err != nil {
 			return err
 		}
 	}
@@ -113,7 +114,8 @@ func (u *up) plan(ports *ports) (*family, error) {
 	if err != nil {
 		return nil, err
 	}
-	if u.tokenFile, err = ensureToken(u.data, "admin-token", func() string { return "spur_" + rand.Text() }); err != nil {
+	u.tokenFile, err = ensureToken(u.data, "admin-token", func() string { return "spur_" + rand.Text() })
+	if err != nil {
 		return nil, err
 	}
 	f, err := u.newFamily(u.cmd.Flags(), secretFile)

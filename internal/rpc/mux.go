@@ -68,7 +68,8 @@ func (d diverter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo,
 	if err := raw.SetDeadline(time.Time{}); err != nil {
 		return nil, nil, err
 	}
-	if under.way, err = quietly(raw); err != nil {
+	under.way, err = quietly(raw)
+	if err != nil {
 		return nil, nil, err
 	}
 	go d.server.mux.Serve(d.server.ctx, abrupt{conn, raw})

@@ -71,7 +71,8 @@ func NewTrust(secrets ...string) (*Trust, error) {
 		}
 		t.authorities = append(t.authorities, authority)
 		if i == 0 {
-			if t.identity, err = issue(authority, key); err != nil {
+			t.identity, err = issue(authority, key)
+			if err != nil {
 				return nil, err
 			}
 		}

@@ -31,7 +31,7 @@ const (
 	maxPasses = 4
 )
 
-// errMoveOn means that the source lacks something that a later state may not need.
+// errMoveOn means that the source lacks something, and that the backup should try a later state, which may not need it.
 var errMoveOn = errors.New("some objects can't be had")
 
 // copier copies the objects that a state needs, each only once its checksums have held.
@@ -88,20 +88,22 @@ func (c *copier) targetHas(name string) bool {
 func (c *copier) copyAll(ctx context.Context, h *history) (own *wire.Checkpoint, err error) {
 	for range maxPasses {
 		c.has, c.lacking = map[[16]byte]struct{}{}, map[string]error{}
-		if err := c.To.List(ctx, func(name string) error {
+		err = c.To.List(ctx, func(name string) error {
 			c.has[hashOf(name)] = struct{}{}
 			return nil
-		}); err != nil {
+		})
+		if err != nil {
 			return nil, err
 		}
 		before := c.copied.Load()
-		if err := h.Read(func(v *state.View) (err error) {
+		err = h.Read(func(v *state.View) (err error) {
 			own, err = c.pass(ctx, v)
 			if err != nil {
 				return err
 			}
 			return c.forgiveBundles(ctx, v)
-		}); err != nil {
+		})
+		if err != nil {
 			return nil, err
 		}
 		c.verifying = false
@@ -147,10 +149,11 @@ func (c *copier) note(what string, err error) error {
 	return nil
 }
 
+// pass copies what a state needs and the target lacks. It returns the catalog's own newest checkpoint, if that is whole.
 func (c *copier) pass(ctx context.Context, v *state.View) (own *wire.Checkpoint, err error) {
 	copies, ctx := errgroup.WithContext(ctx)
 	copies.SetLimit(parallelCopies)
-	// It only saves storing the catalog's files anew each time, so the backup can do without it.
+	// The catalog's own checkpoint only saves storing its files anew each time, so the backup can do without it.
 	if kept := v.Checkpoints(nil); len(kept) > 0 {
 		copies.Go(func() error {
 			err := c.copyCheckpoints(ctx, kept[:1])
@@ -171,7 +174,8 @@ func (c *copier) pass(ctx context.Context, v *state.View) (own *wire.Checkpoint,
 		}
 	}
 	pending := pendingRuns(v)
-	for page := v.HeldObjects("", heldPage); len(page) > 0 && ctx.Err() == nil; page = v.HeldObjects(page[len(page)-1], heldPage) {
+	page := v.HeldObjects("", heldPage)
+	for len(page) > 0 && ctx.Err() == nil {
 		for _, name := range page {
 			if c.targetHas(name) && !c.verifying {
 				continue
@@ -180,6 +184,7 @@ func (c *copier) pass(ctx context.Context, v *state.View) (own *wire.Checkpoint,
 				copies.Go(func() error { return c.note(name, c.copyObject(ctx, name, check)) })
 			}
 		}
+		page = v.HeldObjects(page[len(page)-1], heldPage)
 	}
 	err = copies.Wait()
 	return own, err
@@ -333,7 +338,8 @@ func (c *copier) copyCheckpoints(ctx context.Context, kept []*wire.Checkpoint) e
 			}
 			failures = errors.Join(failures, err)
 		}
-		whole, damage = whole || failures == nil, errors.Join(damage, failures)
+		whole = whole || failures == nil
+		damage = errors.Join(damage, failures)
 	}
 	if whole {
 		return nil

@@ -32,7 +32,7 @@ var (
 // listOnceCurrent lists the archive once it holds every write that was answered before the call. It
 // reports false if the archive stands still, with no mark that says that nothing followed.
 func (s *source) listOnceCurrent(ctx context.Context, cluster string) (proved bool, _ error) {
-	var found, reached uint64
+	var found, reached uint64 // the archive's last epoch at the first listing, and at the latest
 	var grew time.Time
 	for {
 		listing, err := archive.List(ctx, s.store)

@@ -61,7 +61,8 @@ func unusable(err error) bool {
 // fold opens the database that fill makes, and replays the archive onto it.
 func (s *source) fold(ctx context.Context, fill func(db string) error) (_ *history, err error) {
 	h := &history{}
-	if h.dir, err = os.MkdirTemp(s.work, "catalog-"); err != nil {
+	h.dir, err = os.MkdirTemp(s.work, "catalog-")
+	if err != nil {
 		return nil, err
 	}
 	db := filepath.Join(h.dir, "db")

@@ -36,7 +36,7 @@ type Config struct {
 	Work string
 }
 
-// Recovery is one that is worked out, and has changed nothing yet.
+// Recovery is a plan to recover a cluster. It changes nothing until Commit.
 type Recovery struct {
 	Cluster *wire.Cluster
 	// Repos counts the repositories that it brings back.
@@ -87,10 +87,12 @@ func Prepare(ctx context.Context, config Config) (*Recovery, error) {
 	if s.listing.Newest().Kind == archive.Backup {
 		disks = nil // One that is further on names objects that the backup lacks.
 	}
-	if disks, err = s.ofNewestHistory(ctx, disks); err != nil {
+	disks, err = s.ofNewestHistory(ctx, disks)
+	if err != nil {
 		return nil, err
 	}
-	if r.history, err = s.longest(ctx, disks); err != nil {
+	r.history, err = s.longest(ctx, disks)
+	if err != nil {
 		return nil, err
 	}
 	if err := r.assess(ctx, s, listing.Of(id)); err != nil {
@@ -100,6 +102,7 @@ func Prepare(ctx context.Context, config Config) (*Recovery, error) {
 	return r, nil
 }
 
+// assess fills in what the recovery would bring back and lose, and fails if it can't go ahead.
 func (r *Recovery) assess(ctx context.Context, s *source, withSeeds archive.Listing) (err error) {
 	if withSeeds.Newest().Kind == archive.Seed {
 		seed, err := archive.ReadNewest(ctx, r.store, withSeeds)
@@ -135,7 +138,9 @@ func pickCluster(asked string, listing archive.Listing, disks []disk) (string, e
 		found[o.Cluster] = true
 	}
 	for _, d := range disks {
-		if id := d.meta.Cluster.Id; asked == "" && found[id] || asked == id || asked == "" && len(listing) == 0 {
+		id := d.meta.Cluster.Id
+		fitsStore := found[id] || len(listing) == 0
+		if asked == id || asked == "" && fitsStore {
 			return id, nil
 		}
 	}
@@ -192,7 +197,8 @@ func (r *Recovery) Commit(ctx context.Context) error {
 	if r.done {
 		return nil
 	}
-	h, name := r.history, "recovery#"+rand.Text()
+	h := r.history
+	name := "recovery#" + rand.Text()
 	recovered := h.Position()
 	skipTo := log.Position{Epoch: r.reached + r.epochsToSkip(), Hash: recovered.Hash}
 	generation := &wire.Generation{Id: mathrand.Uint64(), After: recovered.Epoch, Superseded: r.writerEnds(), EndsTokens: r.Loss != ""}
@@ -217,26 +223,28 @@ func (r *Recovery) Commit(ctx context.Context) error {
 	}
 	seed := archive.NewTail(h.Meta().Cluster, []log.Entry{last})
 	seed.Recovered, seed.TimeMs = recovered.Epoch, time.Now().UnixMilli()
-	if err := h.Read(func(v *state.View) error {
+	err = h.Read(func(v *state.View) error {
 		seed.Anchor = v.Checkpoints(nil)
 		return nil
-	}); err != nil {
+	})
+	if err != nil {
 		return err
 	}
 	return archive.WriteTwice(ctx, r.store, archive.Seed, archive.WriterOf(name), seed)
 }
 
-// publishPending publishes every push that was accepted. The lost entries may have, and searches must
+// publishPending publishes every push that was accepted. The lost entries may have done so, and searches must
 // not go back to a commit that they saw replaced. A shard is missing until it has applied them.
 func (h *history) publishPending(leader string) error {
 	for {
 		var oldest []uint64
-		if err := h.Read(func(v *state.View) error {
+		err := h.Read(func(v *state.View) error {
 			for _, queue := range v.Pending() {
 				oldest = append(oldest, queue[0].Push.Seq)
 			}
 			return nil
-		}); err != nil || len(oldest) == 0 {
+		})
+		if err != nil || len(oldest) == 0 {
 			return err
 		}
 		slices.Sort(oldest)
@@ -250,12 +258,13 @@ func (h *history) publishPending(leader string) error {
 // share no object with each other, or with older ones, whose objects may be what was damaged.
 func (h *history) checkpointTwice(ctx context.Context, store objstore.Store) (commits []*wire.Command, _ error) {
 	var parent string
-	if err := h.Read(func(v *state.View) error {
+	err := h.Read(func(v *state.View) error {
 		if kept := v.Checkpoints(nil); len(kept) > 0 {
 			parent = kept[0].Id
 		}
 		return nil
-	}); err != nil {
+	})
+	if err != nil {
 		return nil, err
 	}
 	for range 2 {
@@ -275,8 +284,8 @@ func (h *history) checkpointTwice(ctx context.Context, store objstore.Store) (co
 // even the end of the lost history is a whole gap behind.
 //
 // It also adds the milliseconds since the last entry, so that two recoveries from one backup never
-// share an epoch. That term grows by 1,000 a second, while the earlier recovery's log grows by 50
-// at most.
+// share an epoch. That term grows by 1,000 a second, which is many times as fast as the earlier
+// recovery's log can.
 func (r *Recovery) epochsToSkip() uint64 {
 	if r.history.asOf.IsZero() {
 		return 2 * wire.GenerationGap
@@ -298,7 +307,10 @@ func (r *Recovery) writerEnds() (ends []*wire.WriterEnd) {
 
 // append applies an entry of the recovery's own.
 func (h *history) append(after log.Position, leader string, batch *wire.Batch) (log.Entry, error) {
-	batch.Format, batch.Leader, batch.TimeMs, batch.Closed = state.Format, leader, time.Now().UnixMilli(), true
+	batch.Format = state.Format
+	batch.Leader = leader
+	batch.TimeMs = time.Now().UnixMilli()
+	batch.Closed = true
 	payload, err := batch.MarshalVT()
 	if err != nil {
 		return log.Entry{}, err

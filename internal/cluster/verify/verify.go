@@ -79,8 +79,10 @@ func Run(ctx context.Context, catalog Catalog, shards Shards, trees *tree.Store)
 	if err := catalog.HoldPin(ctx, &wire.PinRequest{Snapshot: r.at.Epoch, Objects: r.at.Epoch}); err != nil {
 		return nil, err
 	}
-	for after := uint32(0); after < math.MaxUint32 && len(r.report.Mismatches)+len(r.report.BadTrees) < maxMismatches; {
-		if after, err = r.page(ctx, after); err != nil {
+	var after uint32
+	for after < math.MaxUint32 && len(r.report.Mismatches)+len(r.report.BadTrees) < maxMismatches {
+		after, err = r.page(ctx, after)
+		if err != nil {
 			return nil, err
 		}
 	}

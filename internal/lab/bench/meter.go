@@ -30,7 +30,8 @@ func Meter(ctx context.Context, server *Server, list []queries.Query, out io.Wri
 		}
 		var sum workSum
 		before := server.allCPU()
-		for began := time.Now(); time.Since(began) < time.Second; {
+		began := time.Now()
+		for time.Since(began) < time.Second {
 			if err := sum.add(ctx, admin, some); err != nil {
 				return err
 			}

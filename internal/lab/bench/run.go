@@ -131,7 +131,11 @@ func (r *runner) client(ctx context.Context, _ int) error {
 	}
 	defer link.close()
 	var answer bytes.Buffer
-	for q, ok := r.next(); ok; q, ok = r.next() {
+	for {
+		q, ok := r.next()
+		if !ok {
+			return nil
+		}
 		answer.Reset()
 		began := time.Now()
 		err := r.server.Protocol.ask(ctx, link, q, r.Export, &answer)
@@ -155,5 +159,4 @@ func (r *runner) client(ctx context.Context, _ int) error {
 			r.mu.Unlock()
 		}
 	}
-	return nil
 }

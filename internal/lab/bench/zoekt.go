@@ -64,7 +64,8 @@ func (Zoekt) stream(ctx context.Context, conn *grpc.ClientConn, q queries.Query,
 		err = stream.SendMsg(&message)
 	}
 	for err == nil {
-		if err = stream.RecvMsg(&message); err == nil {
+		err = stream.RecvMsg(&message)
+		if err == nil {
 			answer.Write(message.ProtoReflect().GetUnknown())
 		}
 	}

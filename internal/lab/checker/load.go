@@ -91,7 +91,8 @@ func Start(ctx context.Context, config Config) (*Load, error) {
 		return nil, err
 	}
 	var err error
-	if l.recorder, err = newRecorder(config.Record, &l.header); err != nil {
+	l.recorder, err = newRecorder(config.Record, &l.header)
+	if err != nil {
 		return nil, err
 	}
 	l.running, l.stop = context.WithCancel(context.WithoutCancel(ctx))

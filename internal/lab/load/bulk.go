@@ -139,7 +139,8 @@ func (b *Bulk) report(ctx context.Context, h *Host, repos int) (stop func()) {
 	start := time.Now()
 	var printer sync.WaitGroup
 	printer.Go(func() {
-		for running := true; running; {
+		running := true
+		for running {
 			running = wait.Sleep(ctx, progressEvery)
 			seconds := time.Since(start).Seconds()
 			fmt.Fprintf(b.Progress, "%5.0f s  %d of %d repositories (%d were there)  %d files  %.0f MB (%.0f MB sent)  %.0f files/s\n",

@@ -114,7 +114,8 @@ func (h *Host) Import(ctx context.Context, repo *corpus.Repo, wait bool) (Pushed
 		Files:  repo.Files(), Refer: h.duplicates(repo), Wait: wait,
 	}
 	// A fork's origin is nearly always there, so it isn't worth asking first.
-	for ask := !repo.Fork(); ; ask = true {
+	ask := !repo.Fork()
+	for {
 		if ask {
 			if err := h.dropMissing(ctx, push.Refer); err != nil {
 				return Pushed{}, err
@@ -127,6 +128,7 @@ func (h *Host) Import(ctx context.Context, repo *corpus.Repo, wait bool) (Pushed
 		if ask { // Shards have gone silent since they were asked.
 			clear(push.Refer)
 		}
+		ask = true
 	}
 }
 

@@ -110,7 +110,8 @@ func (h *Host) Ask(ctx context.Context, s Search, due time.Time) (Sample, error)
 	sample := Sample{Due: due, Class: s.Class, Wait: time.Since(due), Outcome: outcomeOf(err)}
 	if err == nil {
 		sample.Reasons, sample.Missing = answer.PartialReasons, answer.Shards.Missing
-		if err = Check(h.Corpus, &s, answer); err != nil {
+		err = Check(h.Corpus, &s, answer)
+		if err != nil {
 			sample.Outcome = OutcomeWrong
 		}
 	}

@@ -111,7 +111,8 @@ func NewPlayer(ctx context.Context, host *Host, part Part, seed uint64, progress
 	// What is popular is the same for every part and every run.
 	random, source := rand.New(rand.NewPCG(host.Corpus.Seed, 0)), queries.FromCorpus(host.Corpus)
 	var err error
-	if p.sampler, err = queries.NewSampler(random, source); err != nil {
+	p.sampler, err = queries.NewSampler(random, source)
+	if err != nil {
 		return nil, err
 	}
 	p.popular = p.sampler.Sample(random, source, popularQueries)
@@ -180,14 +181,19 @@ func (p *Player) arrivals(ctx context.Context, random *rand.Rand, start time.Tim
 	defer inFlight.Wait()
 	slots := make(chan struct{}, maxInFlight)
 	end, _ := ctx.Deadline()
-	for due := start; ; {
+	due := start
+	for {
 		perSecond := rate(due.Sub(start)) / float64(p.part.count())
 		if perSecond <= 0 {
 			return
 		}
 		due = due.Add(time.Duration(random.ExpFloat64() / perSecond * float64(time.Second)))
 		// A client that has fallen behind still owes every request that was due before the end.
-		if due.After(end) || !wait.Sleep(ctx, time.Until(due)-leadTime) && errors.Is(ctx.Err(), context.Canceled) {
+		if due.After(end) {
+			return
+		}
+		slept := wait.Sleep(ctx, time.Until(due)-leadTime)
+		if !slept && errors.Is(ctx.Err(), context.Canceled) {
 			return
 		}
 		select {

@@ -1,4 +1,4 @@
-// Package stages says where a running cluster's searches spend their time, and how
+// Package stages says where a running cluster's searches and pushes spend their time, and how
 // busy each process is, from the difference between two readings of every process's metrics.
 package stages
 

@@ -69,11 +69,10 @@ func (s *Supervisor) Run(ctx context.Context) error {
 		return err
 	}
 	var stops []func()
-	for i := 0; i < len(s.Children); {
+	for _, children := range s.byRole() {
 		stop, cancel := context.WithCancel(context.Background())
 		var running sync.WaitGroup
-		for role := s.Children[i].Role; i < len(s.Children) && s.Children[i].Role == role; i++ {
-			child := &s.Children[i]
+		for _, child := range children {
 			running.Go(func() { s.keep(ctx, stop, child) })
 		}
 		stops = append(stops, func() {
@@ -88,11 +87,25 @@ func (s *Supervisor) Run(ctx context.Context) error {
 	return nil
 }
 
+// byRole cuts the children into runs that have the same role, in order.
+func (s *Supervisor) byRole() (runs [][]*Child) {
+	for i := range s.Children {
+		child := &s.Children[i]
+		if i == 0 || child.Role != s.Children[i-1].Role {
+			runs = append(runs, nil)
+		}
+		last := len(runs) - 1
+		runs[last] = append(runs[last], child)
+	}
+	return runs
+}
+
 // keep restarts a child until ctx ends. The last one runs until stop ends.
 func (s *Supervisor) keep(ctx, stop context.Context, child *Child) {
 	output := newOutput(filepath.Join(s.Dir, "logs", child.Name+".log"))
 	defer output.Close()
-	for env := child.Env; ctx.Err() == nil; env = slices.Concat(child.Env, child.RestartEnv) {
+	env := child.Env
+	for ctx.Err() == nil {
 		failed, err := s.runOnce(stop, child, env, output)
 		if ctx.Err() != nil {
 			return
@@ -105,6 +118,7 @@ func (s *Supervisor) keep(ctx, stop context.Context, child *Child) {
 		case <-time.After(s.RestartAfter):
 		case <-ctx.Done():
 		}
+		env = slices.Concat(child.Env, child.RestartEnv)
 	}
 }
 

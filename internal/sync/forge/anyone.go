@@ -56,7 +56,8 @@ func TryAccess(ctx context.Context, gitURL string) (Access, error) {
 		return "", fmt.Errorf("%s: %w", undecided, err)
 	}
 	defer response.Body.Close()
-	switch status := response.StatusCode; {
+	status := response.StatusCode
+	switch {
 	case status >= http.StatusInternalServerError, status == http.StatusTooManyRequests, status == http.StatusRequestTimeout:
 		return "", fmt.Errorf("%s: %s answers %s", undecided, request.URL.Host, response.Status)
 	case status == http.StatusUnauthorized, status == http.StatusForbidden:

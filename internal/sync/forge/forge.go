@@ -141,7 +141,8 @@ func (o *Org) Login() *url.Userinfo {
 // if another is deleted between two pages, so an absence needs a second listing.
 func (o *Org) List(ctx context.Context) ([]Repo, error) {
 	var all []Repo
-	for number := 1; ; {
+	number := 1
+	for {
 		repos, next, err := o.api.page(ctx, o.name, number)
 		if err != nil {
 			return nil, o.failure("list "+o.String(), err)

@@ -190,7 +190,8 @@ func (f *folder) identify(ctx context.Context, entries []entry) error {
 			e.id = old.id
 		default:
 			group.Go(func() (err error) {
-				if err = ctx.Err(); err == nil {
+				err = ctx.Err()
+				if err == nil {
 					_, e.id, err = f.load(e.path)
 				}
 				return err

@@ -49,7 +49,8 @@ func Follow(ctx context.Context, config FollowConfig) error {
 	}
 	f := follower{FollowConfig: config, known: map[string]*followed{}}
 	f.first(ctx, found)
-	for pause := followEvery; wait.Sleep(ctx, pause); {
+	pause := followEvery
+	for wait.Sleep(ctx, pause) {
 		began := time.Now()
 		f.noteDamage(ctx)
 		changed := f.changed(ctx)

@@ -71,7 +71,8 @@ func nameUnder(root, path string) string {
 // NamesOfPath returns every name that the repository at path can have been given, from whichever
 // folder above it.
 func NamesOfPath(path string) (names []string) {
-	for root := filepath.Dir(path); ; {
+	root := filepath.Dir(path)
+	for {
 		root = filepath.Dir(root)
 		name := nameUnder(root, path)
 		names = append(names, name, name+suffix(path))

@@ -62,7 +62,8 @@ type Mirror struct {
 
 // Open reads the sources, and locks their part of the data folder. Work goes on until ctx ends or Close.
 func Open(ctx context.Context, config Config) (_ *Mirror, err error) {
-	if config.Data, err = filepath.Abs(config.Data); err != nil {
+	config.Data, err = filepath.Abs(config.Data)
+	if err != nil {
 		return nil, err
 	}
 	m := &Mirror{config: config, records: ledger{records: map[string]*record{}}, passSoon: make(chan struct{}, 1)}

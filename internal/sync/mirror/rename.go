@@ -11,7 +11,7 @@ import (
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
-// A rename hands a repository's readers to whatever is at the new path, so it needs proof. An id is none:
+// A rename hands a repository's readers to whatever is at the new path, so it needs proof. An id alone is no proof:
 // a host that is restored from its backup gives out again the ids that it has forgotten.
 
 var errIDReused = errors.New("it has the id of another repository, but neither its time of creation nor its commit")
@@ -52,8 +52,8 @@ func (m *Mirror) rename(ctx context.Context, t target) (mayPush bool, err error)
 	return true, t.record.update(func(s *state) { s.Name, s.ListedAs = name, name })
 }
 
-// isProvedToBe takes a repository that has the target's id. Where
-// its time of creation isn't known, the target must hold its commit.
+// isProvedToBe reports whether a repository that has the target's id is the same one. Their times
+// of creation decide that. Where one isn't known, the target must hold the repository's commit.
 func (t target) isProvedToBe(ctx context.Context, repo *api.Repo) (bool, error) {
 	recorded := gitpush.ParseOrigin(repo.Source)
 	switch {
@@ -83,8 +83,8 @@ func (m *Mirror) renameAll() (idReused bool) {
 	return slices.ContainsFunc(targets, func(t target) bool { return t.record.get().IDReused })
 }
 
-// recallFormerNames gives organisations that have no records those of the repositories
-// that the server has from other paths of their host, as when an organisation has been renamed.
+// recallFormerNames follows an organisation that has been renamed, and so has no records. It makes
+// records for those of its repositories that the server has from another path of the same host.
 // They are then renamed like any other. It reads the server's whole list, and so is for the first pass only.
 func (m *Mirror) recallFormerNames(ctx context.Context, newOrgs []*source, listed []target) error {
 	unknown := map[string]target{}

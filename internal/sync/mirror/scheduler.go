@@ -104,8 +104,9 @@ func (s *scheduler) occupy(key *record, follower func()) bool {
 
 // work runs a busy repository's jobs from this one on, until none follows.
 func (s *scheduler) work(key *record, run func()) {
-	for ; run != nil; run = s.next(key) {
+	for run != nil {
 		run()
+		run = s.next(key)
 	}
 }
 

@@ -69,7 +69,7 @@ func (s *step) wasPrivateElsewhere(ctx context.Context, path string) (bool, erro
 }
 
 // followAccess makes a public repository private once its remote can't be fetched with no login. It must
-// come between a fetch and its push, so that it covers the commit that was fetched. That is "" if the fetch failed.
+// come between a fetch and its push, so that it covers the commit that was fetched. If the fetch failed, fetched is "".
 func (m *Mirror) followAccess(ctx context.Context, r *record, id gitpush.Identity, gitURL, fetched string) error {
 	repo, err := gitpush.Lookup(ctx, m.config.Client, id.Name)
 	if err != nil || repo == nil {
@@ -79,7 +79,7 @@ func (m *Mirror) followAccess(ctx context.Context, r *record, id gitpush.Identit
 		return m.endOutage(ctx, r, repo, gitURL, fetched)
 	}
 	known := r.get()
-	// Otherwise it is public by the admin's choice, which holds until the remote next closes.
+	// One that doesn't rely on its host is public by the admin's choice, which holds until the remote next closes.
 	reliesOnHost := !known.Host.Private && (known.Access == forge.Anyone || (known.Access == "" && m.config.Public))
 	now, err := forge.TryAccess(ctx, gitURL)
 	if err != nil && reliesOnHost {

@@ -69,7 +69,8 @@ func (m *Matcher) compile(node Node, flags string, positive bool) (*compiled, er
 		source = globSource(node.Value)
 	}
 	var err error
-	if c.pattern, err = regexp.Compile(flags + source); err != nil {
+	c.pattern, err = regexp.Compile(flags + source)
+	if err != nil {
 		return nil, fmt.Errorf("term %s: %w", node, err)
 	}
 	if positive && (node.Op == OpText || node.Op == OpContent || node.Op == OpSymbol) {
