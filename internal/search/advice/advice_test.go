@@ -156,10 +156,32 @@ func TestAdviceAsksAboutFewNames(t *testing.T) {
 	require.LessOrEqual(t, asked, 3*maxLookups*maxNameParts)
 }
 
+// requireSameScope checks a query that clients run unasked: a file that the typed query's qualifiers rule out can't match it.
+func requireSameScope(t *testing.T, typed, suggested string) {
+	before, after := mustParse(t, typed), mustParse(t, suggested)
+	for _, qualifier := range before.Terms {
+		if qualifier.Kind.ReadsContent() {
+			continue
+		}
+		for _, holds := range []query.Tri{query.No, query.Yes} {
+			rulesOut := func(q *query.Query) bool {
+				return query.No == q.Eval(func(term int) query.Tri {
+					if q.Terms[term].String() == qualifier.String() {
+						return holds
+					}
+					return query.Maybe
+				})
+			}
+			require.True(t, rulesOut(after) || !rulesOut(before), "%q loses %s of %q", suggested, qualifier, typed)
+		}
+	}
+}
+
 func FuzzSuggestionsParse(f *testing.F) {
 	_, lines := transcript(f)
 	for i, line := range lines {
 		f.Add(decoded(line), true)
+		f.Add("repo:acme/api "+decoded(line)+" -is:fork", true)
 		f.Add(decoded(line+" "+lines[i*7%len(lines)]), i%2 == 0)
 	}
 	f.Fuzz(func(t *testing.T, src string, empty bool) {
@@ -173,6 +195,10 @@ func FuzzSuggestionsParse(f *testing.F) {
 		if advice.Fallback != "" {
 			require.True(t, advice.Sure)
 			mustParse(t, advice.Fallback)
+			requireSameScope(t, src, advice.Fallback)
+		}
+		if advice.Sure {
+			requireSameScope(t, src, advice.Suggestion)
 		}
 	})
 }
