@@ -66,7 +66,8 @@ func New(version string, roles ...*cobra.Command) *cobra.Command {
 // Run runs the command, reports its error, and returns the exit status.
 func Run(ctx context.Context, root *cobra.Command) int {
 	err := root.ExecuteContext(ctx)
-	if status, ok := errors.AsType[exitStatus](err); ok {
+	status, ok := errors.AsType[exitStatus](err)
+	if ok {
 		return int(status)
 	}
 	switch {
@@ -93,7 +94,8 @@ func outputError(err error) error {
 
 func report(stderr io.Writer, err error) {
 	notef(stderr, "%v", err)
-	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Hint != "" {
+	refusal, ok := errors.AsType[*api.Error](err)
+	if ok && refusal.Hint != "" {
 		notef(stderr, "%s", refusal.Hint)
 		if refusal.Suggestion != "" {
 			notef(stderr, "%s", suggest(refusal.Suggestion))

@@ -69,11 +69,13 @@ func locate(cmd *cobra.Command, server string) (client.Config, error) {
 
 // givenToken returns the token that the environment names. An empty one may be given, to search as a stranger.
 func givenToken() (token string, given bool, err error) {
-	if _, set := os.LookupEnv("SPUR_TOKEN"); set {
+	_, set := os.LookupEnv("SPUR_TOKEN")
+	if set {
 		token, err = secret.TokenFromEnv("SPUR_TOKEN")
 		return token, true, err
 	}
-	if path := os.Getenv("SPUR_TOKEN_FILE"); path != "" {
+	path := os.Getenv("SPUR_TOKEN_FILE")
+	if path != "" {
 		token, err = secret.Token(path)
 		return token, true, err
 	}

@@ -36,8 +36,10 @@ func (s style) hasContext() bool { return s.before+s.after > 0 }
 type printer struct {
 	*bufio.Writer
 	style
+	// headings is set on a terminal, where names stand above their lines.
 	color, headings bool
-	started         bool
+	// started says that a file has been printed, so the next needs a separator.
+	started bool
 	// lostMatches says that -o met a line that was cut, whose rest may have more.
 	lostMatches bool
 }

@@ -120,7 +120,7 @@ func (s *searchFlags) run(cmd *cobra.Command, c *client.Client, args []string) e
 		return err
 	}
 	s.request.Query = written
-	if err := s.settleContext(cmd.Flags()); err != nil {
+	if err := s.resolveContext(cmd.Flags()); err != nil {
 		return err
 	}
 	out, err := newPrinter(cmd.OutOrStdout(), s.style, s.color)
@@ -134,7 +134,8 @@ func (s *searchFlags) run(cmd *cobra.Command, c *client.Client, args []string) e
 		search = s.export
 	}
 	outcome, err := search(cmd, c, out)
-	if err = errors.Join(err, out.flush()); err != nil {
+	err = errors.Join(err, out.flush())
+	if err != nil {
 		return err
 	}
 	outcome.tell(cmd.ErrOrStderr())
@@ -147,8 +148,8 @@ func (s *searchFlags) run(cmd *cobra.Command, c *client.Client, args []string) e
 	return outcome.status()
 }
 
-// settleContext lets -A and -B override -C, as grep does. The server sends as many lines on both sides.
-func (s *searchFlags) settleContext(flags *pflag.FlagSet) error {
+// resolveContext lets -A and -B override -C, as grep does. The server sends as many lines on both sides.
+func (s *searchFlags) resolveContext(flags *pflag.FlagSet) error {
 	if !flags.Changed("before-context") {
 		s.before = s.context
 	}

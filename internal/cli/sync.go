@@ -133,7 +133,8 @@ func (s *syncFlags) openOrgs() error {
 	var token string
 	if s.hostTokenFile != "" {
 		var err error
-		if token, err = secret.Token(s.hostTokenFile); err != nil {
+		token, err = secret.Token(s.hostTokenFile)
+		if err != nil {
 			return err
 		}
 	}
@@ -144,7 +145,8 @@ func (s *syncFlags) openOrgs() error {
 				return err
 			}
 			s.config.Orgs = append(s.config.Orgs, org)
-			if first := s.config.Orgs[0]; token != "" && org.Site() != first.Site() {
+			first := s.config.Orgs[0]
+			if token != "" && org.Site() != first.Site() {
 				return fmt.Errorf("one token would go to both %s and %s; run a 'spur sync' for each host", first.Site(), org.Site())
 			}
 		}

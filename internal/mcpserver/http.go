@@ -122,7 +122,8 @@ type responsePipe struct {
 func (w *responsePipe) serve(handler http.Handler, r *http.Request) {
 	defer func() {
 		// As net/http does: a handler may panic to abort its answer.
-		if cause := recover(); cause != nil {
+		cause := recover()
+		if cause != nil {
 			w.WriteHeader(http.StatusInternalServerError)
 			w.CloseWithError(fmt.Errorf("the answer was aborted: %v", cause))
 		}

@@ -24,6 +24,7 @@ func (l listing) text(room int) string {
 		room -= len(names(result)) + 1
 	}
 	var files strings.Builder
+	// shortened says that lines were left out for lack of room, and cut that the server truncated a long one.
 	shortened, cut := false, false
 	for _, result := range l.page.Results {
 		if l.namesOnly {

@@ -70,7 +70,8 @@ func answer(text string) (*mcp.CallToolResult, any, error) {
 
 // failure passes a refusal's hint on, so that the agent can mend its call.
 func failure(err error) (*mcp.CallToolResult, any, error) {
-	if refusal, ok := errors.AsType[*api.Error](err); ok {
+	refusal, ok := errors.AsType[*api.Error](err)
+	if ok {
 		err = fmt.Errorf("%s: %w\n%s", refusal.Code, err, terminal.Safe(refusal.Hint))
 		if refusal.Code == api.CodeTooBroad {
 			// The server's hint may offer both.

@@ -45,7 +45,7 @@ func OfExport(done *api.ExportDone) Coverage {
 	}
 }
 
-// Without drops reasons that don't apply to what is shown, as that of lines doesn't to a list of names.
+// Without drops reasons that don't apply to what is shown, such as api.ReasonLines for a list of names.
 func (c Coverage) Without(reasons ...string) Coverage {
 	c.Reasons = slices.DeleteFunc(slices.Clone(c.Reasons), func(reason string) bool { return slices.Contains(reasons, reason) })
 	return c
@@ -59,7 +59,7 @@ func (c Coverage) Gaps() Coverage {
 // HasGap reports whether something in scope wasn't searched.
 func (c Coverage) HasGap() bool { return len(c.Gaps().Reasons) > 0 || c.Shards.Missing > 0 }
 
-// Words are one audience's sentences. They may hold {missing}, {total}, {damaged}, {oversized}, {cursor}, {lag} and {reason}.
+// Words are the sentences in which one client, such as the command line, says what is left out. They may hold {missing}, {total}, {damaged}, {oversized}, {cursor}, {lag} and {reason}.
 type Words struct {
 	Reasons map[string]string
 	// Unknown is for a reason of a later release.

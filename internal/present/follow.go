@@ -22,11 +22,12 @@ func Follow(ctx context.Context, c *client.Client, asked api.SearchRequest, page
 	if !page.SuggestionSure || asked.Cursor != "" {
 		return nil
 	}
+	asked.Limit = min(asked.Limit, followedFiles)
 	for _, query := range []string{page.Suggestion, page.SuggestionFallback} {
 		if query == "" {
 			return nil
 		}
-		asked.Query, asked.Limit = query, min(asked.Limit, followedFiles)
+		asked.Query = query
 		answer, err := c.Search(ctx, asked)
 		if err != nil {
 			return nil

@@ -124,7 +124,8 @@ func runCtags(ctx context.Context, ctags, parent string, files []*File) error {
 		}
 		file := files[reported.File]
 		var source []byte
-		if lines := sources[reported.File]; reported.Line >= 1 && reported.Line <= len(lines) {
+		lines := sources[reported.File]
+		if reported.Line >= 1 && reported.Line <= len(lines) {
 			source = lines[reported.Line-1]
 		}
 		if reported.isArrayOfEnum(source) {

@@ -37,7 +37,7 @@ func (c ctagsLine) tag(parser string, source []byte) (tag Tag, isDefinition bool
 		return tag, false
 	}
 	if parser == "JavaScript" && c.Kind == "class" && !c.makesClass(source) {
-		return tag, true
+		return tag, true // Spur may find it, but needn't.
 	}
 	switch c.Kind {
 	case "function", "func", "method", "singletonMethod", "generator", "getter", "setter", "macro", "define",

@@ -51,7 +51,8 @@ func Names(files []*File) []*Name {
 				names[tag.Name] = &Name{Text: tag.Name}
 			}
 			name := names[tag.Name]
-			if n := len(name.DefinedIn); n == 0 || name.DefinedIn[n-1] != file {
+			n := len(name.DefinedIn)
+			if n == 0 || name.DefinedIn[n-1] != file {
 				name.DefinedIn = append(name.DefinedIn, file)
 			}
 		}

@@ -23,9 +23,10 @@ type typedQuery struct {
 	text string
 	// form names the way in which it was written, such as "Type::method".
 	form string
-	// targets are the files that would do. A message has none, but a line in any file that holds its source.
+	// targets are the files that would do.
 	targets []*File
-	source  string
+	// source is set for a message, in place of targets. Any line that holds it would do.
+	source string
 }
 
 // typedKind is one row of the table.
@@ -53,7 +54,8 @@ type Typed struct {
 
 // Print writes the share of each kind that has its target in the first three results, then the misses.
 func (t Typed) Print(ctx context.Context, out io.Writer, random *rand.Rand) error {
-	byBlob, own := indexByBlob(t.Files), slices.DeleteFunc(slices.Clone(t.Files), func(f *File) bool { return !f.IsOwnSource })
+	byBlob := indexByBlob(t.Files)
+	own := slices.DeleteFunc(slices.Clone(t.Files), func(f *File) bool { return !f.IsOwnSource })
 	var misses []string
 	fmt.Fprintln(out, "| Typed | Queries | Directly | With the suggestion |\n|---|---|---|---|")
 	for _, kind := range typedKinds {
@@ -111,7 +113,8 @@ func (t Typed) try(ctx context.Context, q typedQuery, follows bool, byBlob map[s
 	if err != nil {
 		return outcome, fmt.Errorf("searching for %q: %w", q.text, err)
 	}
-	outcome.foundDirectly, outcome.suggestion = slices.ContainsFunc(page.Results, isTarget), page.Suggestion
+	outcome.suggestion = page.Suggestion
+	outcome.foundDirectly = slices.ContainsFunc(page.Results, isTarget)
 	outcome.found = outcome.foundDirectly
 	if outcome.found || !follows || !page.SuggestionSure {
 		return outcome, nil

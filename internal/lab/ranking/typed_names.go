@@ -42,7 +42,8 @@ func qualifiedNames(files []*File, _ *rand.Rand) []typedQuery {
 	all := queriesByText{}
 	for _, file := range files {
 		var within []string
-		if declared := declaredPackage.FindSubmatch(file.Text); declared != nil {
+		declared := declaredPackage.FindSubmatch(file.Text)
+		if declared != nil {
 			within = scopeMarks.Split(string(declared[1]), -1)
 		}
 		for _, tag := range file.Tags {
@@ -57,7 +58,8 @@ func qualifiedNames(files []*File, _ *rand.Rand) []typedQuery {
 			case slices.Contains(methodKinds, tag.Kind) && slices.Contains(typeKinds, tag.ScopeKind) && isTypeName(file, owner):
 				separator := separatorOf(file.Parser)
 				all.add("`Type"+separator+"method`", owner+separator+tag.Name, file)
-				if frame := frameOf(file, tag, within, scope); frame != "" {
+				frame := frameOf(file, tag, within, scope)
+				if frame != "" {
 					all.add("A frame of "+file.Parser, frame, file)
 				}
 			}

@@ -60,10 +60,10 @@ const (
 	// A likely mistake is pointed out if the answer is empty. It is also pointed out under
 	// NOT or OR, where results are no sign that the term matched anything.
 	likely
-	// A sure mistake is pointed out whatever was found.
+	// An evident mistake is pointed out whatever was found.
+	evident
+	// A sure one has so clear a remedy that clients try it by themselves: see Advice.Sure.
 	sure
-	// A certain one has so clear a remedy that clients try it by themselves.
-	certain
 )
 
 // finding is one mistake, and the edits that mend it.
@@ -71,7 +71,7 @@ type finding struct {
 	confidence
 	hint  string
 	edits []edit
-	// fallback stands in for a pasted text, if what the edit makes of that finds nothing.
+	// fallback is a looser replacement for a pasted text, for when the edit's finds nothing.
 	fallback string
 }
 
@@ -109,36 +109,48 @@ func For(q *query.Query, facts Facts) Advice {
 // rules for single tokens would only take its parts for mistakes. Its scope stays as it is.
 func forPasted(q *query.Query, facts Facts) (Advice, bool) {
 	passage, ok := q.Passage()
-	r := &review{Facts: facts, Query: q}
 	if !ok || len(facts.Absent) > 0 {
 		return Advice{}, false
 	}
+	r := &review{Facts: facts, Query: q}
 	f := r.pasted(passage)
 	if f == nil || r.hasPlainerMistake() {
 		return Advice{}, false
 	}
-	inItsPlace := func(text string) string {
-		whole := apply(q.Source, []edit{{passage.At, passage.End, text}})
-		if _, err := query.Parse(whole); err != nil || text == "" {
-			return ""
-		}
-		return whole
+	advice := Advice{
+		Hint:       f.hint,
+		Suggestion: replacePassage(q, passage, f.edits[0].text),
+		Sure:       f.confidence == sure,
+		Fallback:   replacePassage(q, passage, f.fallback),
 	}
-	advice := Advice{Hint: f.hint, Suggestion: inItsPlace(f.edits[0].text), Sure: f.confidence == certain, Fallback: inItsPlace(f.fallback)}
 	return advice, advice.Suggestion != ""
 }
 
+// replacePassage returns the query with text in place of its passage, or "" if text is empty or the result doesn't parse.
+func replacePassage(q *query.Query, passage query.Passage, text string) string {
+	if text == "" {
+		return ""
+	}
+	replaced := apply(q.Source, []edit{{passage.At, passage.End, text}})
+	if _, err := query.Parse(replaced); err != nil {
+		return ""
+	}
+	return replaced
+}
+
+// pasted tries each kind of pasted text, and returns the first that fits. Its one edit has only a text, which replaces the passage.
 func (r *review) pasted(passage query.Passage) *finding {
-	text, isNowhere := r.Source[passage.At:passage.End], r.Empty || r.LacksPhrase
-	f := pastedName(text, isNowhere)
+	text := r.Source[passage.At:passage.End]
+	notFoundAsTyped := r.Empty || r.LacksPhrase
+	f := pastedName(text, notFoundAsTyped)
 	if f == nil && r.Empty {
 		f = pastedPlace(text)
 	}
-	if f == nil && isNowhere {
+	if f == nil && notFoundAsTyped {
 		f = pastedRecord(text)
 	}
 	if f == nil && len(passage.Words()) > 1 {
-		f = pastedMessage(text, isNowhere)
+		f = pastedMessage(text, notFoundAsTyped)
 	}
 	return f
 }
@@ -148,7 +160,7 @@ func (r *review) hasPlainerMistake() bool {
 	if r.isCommand() || contradiction(r) != nil || r.Empty && len(oddCharacters(r, r.Source)) > 0 {
 		return true
 	}
-	// Whatever was found, these rules say how likely their mistake is as they would of an empty answer.
+	// Some of these rules keep quiet unless the answer is empty, so they are told that it is.
 	ifEmpty := &review{Facts: Facts{Empty: true}, Query: r.Query}
 	for i := range r.Tokens[:len(r.Tokens)-1] {
 		for _, rule := range []func(*review, int) *finding{wrongName, wrongPath, symbolType, foreignQualifier, grepFlag, excludedWord} {
@@ -202,24 +214,28 @@ type review struct {
 	lookups int
 }
 
-// findings returns the mistakes that are worth pointing out. If text doesn't parse, err says why.
+// findings returns the mistakes that are worth pointing out, and guesses only if there is no other. If text doesn't parse, err says why.
 func (r *review) findings(text string, err error, mayGuess bool) []*finding {
-	if odd := oddCharacters(r, text); len(odd) > 0 {
+	odd := oddCharacters(r, text)
+	if len(odd) > 0 {
 		return odd // They hide where terms begin and end.
 	}
-	if groups := groupedValues(r, text); len(groups) > 0 {
+	groups := groupedValues(r, text)
+	if len(groups) > 0 {
 		return groups
 	}
-	if fault, ok := errors.AsType[*query.Fault](err); ok {
+	fault, ok := errors.AsType[*query.Fault](err)
+	if ok {
 		return []*finding{refusal{fault, text}.finding()}
 	}
 	// A parenthesis that is left open shows that the query is code, which is meant as it stands.
 	mayGuess = mayGuess && strings.Count(text, "(") <= strings.Count(text, ")")
 	var kept, guesses []*finding
+	// A term is unproven if the results don't show that it matched anything.
 	keep := func(f *finding, unproven bool) {
 		switch {
 		case f == nil:
-		case f.confidence == sure, f.confidence == likely && unproven:
+		case f.confidence == evident, f.confidence == likely && unproven:
 			kept = append(kept, f)
 		case r.Empty && mayGuess:
 			guesses = append(guesses, f)
@@ -254,7 +270,8 @@ func (r *review) findings(text string, err error, mayGuess bool) []*finding {
 
 func (r *review) firstFinding(i int) *finding {
 	for _, rule := range tokenRules {
-		if f := rule(r, i); f != nil {
+		f := rule(r, i)
+		if f != nil {
 			return f
 		}
 	}
@@ -275,7 +292,8 @@ func (r *review) typedValue(t query.Token) string { return r.Source[t.ValueAt:t.
 // brief shortens a part of a query for use in a hint.
 func brief(text string) string {
 	const longest = 80
-	if short := fmt.Sprintf("%.*s", longest, text); short != text {
+	short := fmt.Sprintf("%.*s", longest, text)
+	if short != text {
 		return short + "…"
 	}
 	return text

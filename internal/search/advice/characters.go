@@ -19,6 +19,7 @@ var singlyQuoted = regexp.MustCompile(`(?:^|[ :])([‘‚])[^‘’]+(’)(?: |$
 // plain characters. It works on the text, since they may keep a query from parsing.
 // r.Query is nil in that case.
 func oddCharacters(r *review, text string) (findings []*finding) {
+	// enclosing has the offsets of the single quotes that stand around a whole term.
 	enclosing := map[int]bool{}
 	if strings.Contains(text, "’") {
 		for _, match := range singlyQuoted.FindAllStringSubmatchIndex(text, -1) {
@@ -47,7 +48,7 @@ func oddCharacters(r *review, text string) (findings []*finding) {
 			plain = `\"`
 		}
 		if byHint[hint] == nil {
-			byHint[hint] = found(sure, hint)
+			byHint[hint] = found(evident, hint)
 			findings = append(findings, byHint[hint])
 		}
 		byHint[hint].edits = append(byHint[hint].edits, edit{at, at + utf8.RuneLen(c), plain})

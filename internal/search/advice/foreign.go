@@ -85,7 +85,8 @@ func translate(name, value, sign string) (advice, with string) {
 	_, isLanguage := query.LookUpLanguage(lower)
 	// not writes a negated literal, which a dash can't.
 	not := strings.ReplaceAll(sign, "-", "NOT ")
-	if own, ok := synonyms[name]; ok {
+	own, ok := synonyms[name]
+	if ok {
 		isDrive := name == "c" && strings.ContainsAny(value[:1], `\/`)
 		if isDrive || own == "lang" && !isLanguage {
 			return "", ""

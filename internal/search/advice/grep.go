@@ -37,7 +37,8 @@ func (r *review) commandLength() int {
 			start++
 		}
 	}
-	if t := r.Tokens[start]; t.IsWord() && slices.Contains(grepCommands, t.Value) && r.Tokens[start+1].IsText() {
+	t := r.Tokens[start]
+	if t.IsWord() && slices.Contains(grepCommands, t.Value) && r.Tokens[start+1].IsText() {
 		return start + 1
 	}
 	return 0
@@ -70,7 +71,8 @@ func grepFlag(r *review, i int) *finding {
 	if !t.IsWord() || len(r.Terms) < 2 {
 		return nil
 	}
-	if f := r.valueFlag(i); f != nil {
+	f := r.valueFlag(i)
+	if f != nil {
 		return f
 	}
 	letters, isLong := longSwitches[t.Value]
@@ -85,7 +87,7 @@ func grepFlag(r *review, i int) *finding {
 	case r.isCommand():
 		certainty = likely
 	case i == 0 && r.Tokens[1].IsText():
-		certainty = sure
+		certainty = evident
 	}
 	flag := r.dropping(i, i)
 	if strings.Contains(letters, "s") {
@@ -100,7 +102,8 @@ func grepFlag(r *review, i int) *finding {
 	if strings.Contains(letters, "v") {
 		edits = append(edits, edit{p.At, p.At, "NOT "})
 	}
-	if word := strings.Trim(p.Value, "'"); strings.Contains(letters, "w") && !strings.ContainsFunc(word, func(c rune) bool { return !query.IsWordRune(c) }) {
+	word := strings.Trim(p.Value, "'")
+	if strings.Contains(letters, "w") && !strings.ContainsFunc(word, func(c rune) bool { return !query.IsWordRune(c) }) {
 		edits = append(edits, edit{p.At, p.End, wholeWord(word)})
 	}
 	return found(certainty, grepHint, edits...)
@@ -109,7 +112,8 @@ func grepFlag(r *review, i int) *finding {
 // valueFlag reviews --include=*.go, -t go and the like.
 func (r *review) valueFlag(i int) *finding {
 	flag, value, last := r.Tokens[i].Value, "", i
-	if match := joinedValue.FindStringSubmatch(flag); match != nil {
+	match := joinedValue.FindStringSubmatch(flag)
+	if match != nil {
 		flag, value = match[1]+match[3]+match[5], match[2]+match[4]+match[6]
 	} else if next := r.Tokens[i+1]; next.IsText() {
 		value, last = next.Value, i+1

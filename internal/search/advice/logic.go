@@ -18,7 +18,8 @@ func contradiction(r *review) *finding { return r.contradictionIn(r.Root) }
 func (r *review) contradictionIn(e *query.Expr) *finding {
 	var leaves []query.Term
 	for _, kid := range e.Kids {
-		if f := r.contradictionIn(kid); f != nil {
+		f := r.contradictionIn(kid)
+		if f != nil {
 			return f
 		}
 		if e.Op == query.And && kid.Op == query.Leaf {
@@ -43,7 +44,7 @@ func (r *review) contradictionIn(e *query.Expr) *finding {
 		if e == r.Root {
 			return found(likely, hint, edits...) // Results would show that one language includes the other.
 		}
-		return found(sure, hint, edits...)
+		return found(evident, hint, edits...)
 	}
 	return nil
 }
@@ -99,6 +100,6 @@ func halfScoped(r *review) *finding {
 		}
 	}
 	start, stop := tokens[first].At, tokens[end-1].End
-	return found(sure, "AND binds tighter than OR, so the qualifiers limit only the term beside them. Put the choices in parentheses.",
+	return found(evident, "AND binds tighter than OR, so the qualifiers limit only the term beside them. Put the choices in parentheses.",
 		edit{start, stop, "(" + r.Source[start:stop] + ")"})
 }

@@ -43,11 +43,12 @@ func wrongName(r *review, i int) *finding {
 	if isPossible(term) && !r.absent[term.String()] {
 		return nil
 	}
-	if names := listedNames(t.Value); len(names) > 1 {
+	names := listedNames(t.Value)
+	if len(names) > 1 {
 		for i, name := range names {
 			names[i] = asValue(name)
 		}
-		return found(sure, t.Qualifier+": takes one name. Join several with OR.", edit{t.At, t.End, anyOf(t.Qualifier, names, t.Negated)})
+		return found(evident, t.Qualifier+": takes one name. Join several with OR.", edit{t.At, t.End, anyOf(t.Qualifier, names, t.Negated)})
 	}
 	hint := nameHint(t, term)
 	readings := r.readings(t)
@@ -56,12 +57,12 @@ func wrongName(r *review, i int) *finding {
 		readings = slices.DeleteFunc(readings, func(reading query.Term) bool { return reading.Kind != term.Kind })
 	}
 	if reading, ok := r.firstReadable(readings); ok {
-		return found(sure, hint, edit{t.At, t.End, t.Sign() + reading.String()})
+		return found(evident, hint, edit{t.At, t.End, t.Sign() + reading.String()})
 	}
 	if t.Qualifier == "user" && len(r.Terms) == 1 {
-		return found(sure, hint+" To search for the text, put it in quotes.", edit{t.At, t.End, query.Quote(r.typed(t))})
+		return found(evident, hint+" To search for the text, put it in quotes.", edit{t.At, t.End, query.Quote(r.typed(t))})
 	}
-	return found(sure, hint, removal(r.Tokens, i))
+	return found(evident, hint, removal(r.Tokens, i))
 }
 
 func (r *review) termOf(t query.Token) int {
@@ -79,7 +80,8 @@ func isPossible(term query.Term) bool {
 // listedNames splits a,b and a|b, and multiplies out owner/{a,b} and owner/(a|b).
 func listedNames(value string) []string {
 	var prefix, suffix string
-	if open, end := strings.IndexAny(value, "({"), strings.LastIndexAny(value, ")}"); 0 <= open && open < end {
+	open, end := strings.IndexAny(value, "({"), strings.LastIndexAny(value, ")}")
+	if 0 <= open && open < end {
 		prefix, suffix, value = value[:open], value[end+1:], value[open+1:end]
 	}
 	names := strings.FieldsFunc(value, func(r rune) bool { return r == ',' || r == '|' })
@@ -119,7 +121,8 @@ func nameHint(t query.Token, term query.Term) string {
 // readings returns what a wrong name may have meant, likeliest first.
 func (r *review) readings(t query.Token) []query.Term {
 	name := regexMarks.Replace(strings.ToLower(t.Value))
-	if host := hostPrefix.FindString(name); host != "" {
+	host := hostPrefix.FindString(name)
+	if host != "" {
 		name, _, _ = strings.Cut(name[len(host):], "?")
 	}
 	name, _, _ = strings.Cut(strings.TrimPrefix(name, "@"), "#")
@@ -195,7 +198,8 @@ func pastedRepo(r *review, i int) *finding {
 	scope := repos[known].String()
 	// The name is in lower case. A path is matched in any case too.
 	_, rest, _ := strings.Cut(strings.ToLower(t.Value), repos[known].Name+"/")
-	if path := strings.TrimLeft(fileInAddress.ReplaceAllString(rest, ""), "/"); path != "" {
+	path := strings.TrimLeft(fileInAddress.ReplaceAllString(rest, ""), "/")
+	if path != "" {
 		scope += " path:" + asValue(path)
 	}
 	return found(guess, "A file's path doesn't hold its repository's name. Use repo: for that.", edit{t.At, t.End, scope})
@@ -210,7 +214,8 @@ func (r *review) firstReadable(readings []query.Term) (query.Term, bool) {
 	if readable == nil {
 		return readings[0], true
 	}
-	if i := slices.Index(readable, true); i >= 0 {
+	i := slices.Index(readable, true)
+	if i >= 0 {
 		return readings[i], true
 	}
 	return query.Term{}, false
@@ -223,7 +228,7 @@ func splitLanguage(r *review, i int) *finding {
 		return nil
 	}
 	if strings.HasSuffix(r.Tokens[i].Value, ",") {
-		return found(sure, "A space ends a list of languages. Leave it out after the comma.", remedy)
+		return found(evident, "A space ends a list of languages. Leave it out after the comma.", remedy)
 	}
 	return found(guess, "A space ends a language's name. Write it with a hyphen, or in quotes.", remedy)
 }

@@ -7,8 +7,10 @@ import (
 )
 
 var obstacleAdvice = []struct {
-	obstacle    query.Obstacles
-	hint, lists string
+	obstacle query.Obstacles
+	hint     string
+	// qualifier selects the files that are such an obstacle.
+	qualifier string
 }{
 	{query.LossyFiles, "Some files in scope aren't UTF-8, so only their ASCII text can be found", "is:lossy"},
 	{query.BinarySources, "Some source files in scope are binary (they hold a NUL, as UTF-16 with no byte-order mark does), so only their paths were searched", "is:binary-source"},
@@ -23,7 +25,7 @@ func obstacleHints(q *query.Query, found query.Obstacles) (hints []string) {
 	}
 	for _, o := range obstacleAdvice {
 		if found&o.obstacle != 0 {
-			hints = append(hints, o.hint+"; "+listing(q, o.lists)+" lists them.")
+			hints = append(hints, o.hint+"; "+listing(q, o.qualifier)+" lists them.")
 		}
 	}
 	return hints

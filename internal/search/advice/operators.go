@@ -22,7 +22,8 @@ func excludedWord(r *review, i int) *finding {
 		return nil
 	}
 	typed := r.typed(t)
-	if word, ok := strings.CutPrefix(typed, "+"); ok && word != "" && query.IsWordRune([]rune(word)[0]) {
+	word, ok := strings.CutPrefix(typed, "+")
+	if ok && word != "" && query.IsWordRune([]rune(word)[0]) {
 		return found(guess, "Every term is required anyway, and a + before one is searched for.", edit{t.At, t.At + 1, ""})
 	}
 	if !dashedWord.MatchString(typed) || !r.Terms[r.termOf(t)].Positive {
@@ -31,7 +32,7 @@ func excludedWord(r *review, i int) *finding {
 	certainty := guess
 	switch {
 	case typed[0] == '-' && slices.Contains(oftenExcluded, strings.ToLower(typed[1:])):
-		certainty = sure
+		certainty = evident
 	case typed[0] == '-' && strings.ContainsAny(typed[1:2], `"/`):
 		certainty = likely
 	}
@@ -55,7 +56,8 @@ func foreignOperator(r *review, i int) *finding {
 	}
 	var operator string
 	certainty := guess
-	switch word := strings.ToLower(t.Value); {
+	word := strings.ToLower(t.Value)
+	switch {
 	case word == "not" && (besideSyntax || strings.EqualFold(before.Value, "and") || texts == 3 && before.IsText()):
 		operator = "NOT"
 	case !before.EndsTerm():
@@ -63,7 +65,7 @@ func foreignOperator(r *review, i int) *finding {
 	case word == "or", word == "|", word == "||":
 		operator = "OR"
 		if word == "or" && texts == 3 && before.IsText() && after.IsText() {
-			certainty = sure // "or" is in nearly every file, so results are those that have both.
+			certainty = evident // "or" is in nearly every file, so results are those that have both.
 		}
 	case word == "and", word == "&&":
 		operator = "AND"
@@ -71,7 +73,7 @@ func foreignOperator(r *review, i int) *finding {
 		return nil
 	}
 	if besideSyntax && before.Qualifier == after.Qualifier && after.Qualifier != "" {
-		certainty = sure
+		certainty = evident
 	}
 	return found(certainty, fmt.Sprintf("%s was searched for as text. The operators are AND, OR and NOT, in capitals.", t.Value), edit{t.At, t.End, operator})
 }
@@ -86,7 +88,7 @@ func pastedOperator(r *review, i int) *finding {
 		return nil
 	}
 	phrase := r.Source[t.At:after.End]
-	return found(sure, fmt.Sprintf("%s is an operator. To search for %s, put it in quotes.", t.Value, brief(phrase)), edit{t.At, after.End, query.Quote(phrase)})
+	return found(evident, fmt.Sprintf("%s is an operator. To search for %s, put it in quotes.", t.Value, brief(phrase)), edit{t.At, after.End, query.Quote(phrase)})
 }
 
 // swallowedOperator finds log(" OR print(", whose two quotation marks make one string of the operator.
@@ -116,7 +118,7 @@ func groupedValues(r *review, text string) (findings []*finding) {
 		}
 		values := strings.Split(strings.ReplaceAll(text[match[8]:match[9]], " or ", " OR "), " OR ")
 		either := anyOf(text[match[6]:match[7]], values, match[4] < match[5])
-		findings = append(findings, found(sure, "A qualifier takes no group. Repeat it before each value.", edit{start, end, either}))
+		findings = append(findings, found(evident, "A qualifier takes no group. Repeat it before each value.", edit{start, end, either}))
 	}
 	return findings
 }

@@ -14,7 +14,7 @@ import (
 
 const (
 	logStamp = `(?:\d+[/:-]\d[\d/:.,TZ+-]{3,}|TRACE|DEBUG|INFO|WARN|WARNING|ERROR|FATAL|(?:\w+\.)+\w+(?:Exception|Error))`
-	// leastFixed letters must remain of a message without its values, or the suggestion would find anything.
+	// leastFixed is how many letters must remain of a message without its values, or the suggestion would find anything.
 	leastFixed = 8
 	// A guess at the value tries at most maxGuesses words, each with the guessContext words on either side.
 	maxGuesses, guessContext = 8, 4
@@ -33,7 +33,7 @@ var (
 	messageField = regexp.MustCompile(`(?:\b(?:msg|message)=|"(?:msg|message)": ?)("(?:[^"\\]|\\.)*")`)
 	lineBreaks   = regexp.MustCompile(`\s*\n\s*`)
 	twoTerms     = regexp.MustCompile(`^\S+ (?:and|or|not|and not) \S+$`)
-	// codeMarks show code, or a message's source. A message may have weakCodeMarks too.
+	// codeMarks are found in code and in format strings, but not in a printed message. weakCodeMarks are found in all three.
 	codeMarks     = regexp.MustCompile(`[;{}]$|:=|&&|\|\||%[sdvqw]\b|\{\w*\}`)
 	weakCodeMarks = regexp.MustCompile(`[=!]=| = |\w\(\w*[,)]`)
 )
@@ -62,10 +62,11 @@ func pastedMessage(text string, lacksPhrase bool) *finding {
 		return nil
 	}
 	if !lacksPhrase {
-		return found(sure, hint, edit{text: suggestion})
+		return found(evident, hint, edit{text: suggestion})
 	}
-	f := found(certain, hint, edit{text: suggestion})
-	if clause := firstClause(message); clause != "" && clause != message {
+	f := found(sure, hint, edit{text: suggestion})
+	clause := firstClause(message)
+	if clause != "" && clause != message {
 		f.fallback = query.Quote(clause)
 	}
 	return f
@@ -81,15 +82,16 @@ func pastedRecord(text string) *finding {
 	if err != nil || countLetters(message) < leastFixed || strings.ContainsFunc(message, unicode.IsControl) {
 		return nil
 	}
-	f := found(certain, "That looks like a line of a log, whose source has only its message.", edit{text: query.Quote(message)})
-	if withValues := pastedMessage(message, true); withValues != nil {
+	f := found(sure, "That looks like a line of a log, whose source has only its message.", edit{text: query.Quote(message)})
+	withValues := pastedMessage(message, true)
+	if withValues != nil {
 		f.fallback = withValues.edits[0].text
 	}
 	return f
 }
 
-// firstClause returns the first words in a row that are enough to search for, or "". A message is often
-// put together from several, each with its own place in the source, and the outermost says most about that.
+// firstClause returns the first words in a row that are enough to search for, or "". An error often wraps
+// others, as in "loading a: open b: no such file", and only the first is likely to be from the caller's own code.
 func firstClause(message string) string {
 	for _, fixed := range plainValue.Split(message, -1) {
 		for _, clause := range clauseBreak.Split(fixed, -1) {
@@ -110,15 +112,22 @@ func readsAsMessage(text string) bool {
 	words := strings.Fields(plainValue.ReplaceAllString(text, ""))
 	plain, isSentence := 0, false
 	for _, word := range words {
-		if core := query.CoreOf(word); core != "" && !strings.ContainsFunc(core, func(r rune) bool { return !unicode.IsLetter(r) && r != '\'' }) {
+		if isPlainWord(word) {
 			plain++
 		}
 		isSentence = isSentence || query.IsSentenceWord(word) || strings.HasSuffix(word, ":")
 	}
 	hasValue := plainValue.MatchString(text)
-	isSentence = isSentence || hasValue && plain > 2 || text != "" && unicode.IsUpper([]rune(text)[0]) && (hasValue || plain >= query.SentenceLength)
+	isCapitalized := text != "" && unicode.IsUpper([]rune(text)[0])
+	isSentence = isSentence || hasValue && plain > 2 || isCapitalized && (hasValue || plain >= query.SentenceLength)
 	isCode := codeMarks.MatchString(text) || plain < query.SentenceLength && weakCodeMarks.MatchString(text)
 	return isSentence && plain >= 2 && 2*plain >= len(words) && !isCode
+}
+
+// isPlainWord reports whether a word has only letters and apostrophes, besides the punctuation around it.
+func isPlainWord(word string) bool {
+	core := query.CoreOf(word)
+	return core != "" && !strings.ContainsFunc(core, func(r rune) bool { return !unicode.IsLetter(r) && r != '\'' })
 }
 
 // withoutValues returns a regex with a gap for each plain value, or "" if there is none, or too little else.
@@ -155,15 +164,16 @@ func withAnyWordAsValue(message string) string {
 	return "/" + strings.Join(choices, "|") + "/"
 }
 
-// withGaps writes the text around a message's values as a regex. Every placeholder begins with a
-// mark, which tells a last one from other words. A first one ends in nothing that they share.
+// withGaps writes the text around a message's values as a regex, with gap for each value inside it. A value at the end
+// becomes \W, since every placeholder (%d, {n}, " + n) begins with punctuation. One at the start becomes \S.
 func withGaps(fixed []string, gap string) string {
 	var parts []string
 	for _, text := range fixed {
 		parts = append(parts, slashEscaper.Replace(regexp.QuoteMeta(text)))
 	}
 	end := ""
-	if last := len(parts) - 1; parts[last] == "" {
+	last := len(parts) - 1
+	if parts[last] == "" {
 		parts = parts[:last]
 		// Of several values, the last may be the source's own text.
 		if last == 1 {

@@ -80,30 +80,32 @@ var (
 	receivers = []string{"this", "self", "cls", "$this", "super"}
 )
 
-// pastedName finds a stack frame, a qualified name or name(). isNowhere says that no result has the text as it stands.
-func pastedName(text string, isNowhere bool) *finding {
+// pastedName finds a stack frame, a qualified name or name(). notFoundAsTyped says that no result has the text as it stands.
+func pastedName(text string, notFoundAsTyped bool) *finding {
 	if !strings.ContainsAny(text, `.:#\(>`) {
 		return nil
 	}
 	if strings.ContainsAny(text, "( ") {
-		if f := pastedFrame(text); f != nil {
+		f := pastedFrame(text)
+		if f != nil {
 			return f
 		}
 	}
 	bare := text
-	if isNowhere {
+	if notFoundAsTyped {
 		bare = callArguments.ReplaceAllString(usePrefix.ReplaceAllString(text, "$1"), "$1()")
 	}
 	match := calledName.FindStringSubmatch(bare)
 	if match == nil || regexEscape.MatchString(bare) {
 		return nil
 	}
-	name, isCall := match[1], match[2] != ""
+	name := match[1]
+	isCall := match[2] != ""
 	qualified := query.SplitName(name)
 	switch {
 	case qualified == nil && !isCall, strings.Contains(name, "/") && !strings.Contains(path.Base(name), "."):
 		return nil
-	case qualified == nil:
+	case qualified == nil: // A call of a bare name stays as it is.
 	case !isCall && isFileName(name, qualified):
 		return nil
 	case isVariable(name, qualified) && isCall:
@@ -132,13 +134,15 @@ func isVariable(name string, q *query.QualifiedName) bool {
 
 func pastedFrame(text string) *finding {
 	const hint = "That looks like a stack frame, whose text is in no source."
-	if match := scriptFrame.FindStringSubmatch(text); match != nil {
+	match := scriptFrame.FindStringSubmatch(text)
+	if match != nil {
 		// The file may have been compiled from one with another extension.
 		file := sourcePath(match[2])
 		return definitionOf(hint, match[1], strings.TrimSuffix(file, path.Ext(file))+".*")
 	}
 	for _, frame := range fileFrames {
-		if match := frame.FindStringSubmatch(text); match != nil {
+		match := frame.FindStringSubmatch(text)
+		if match != nil {
 			return definitionOf(hint, match[2], sourcePath(match[1]))
 		}
 	}
@@ -161,7 +165,8 @@ func pastedFrame(text string) *finding {
 // sourcePath returns as much of an installed file's path as its repository has too.
 func sourcePath(installed string) string {
 	installed = strings.ReplaceAll(installed, `\`, "/")
-	if _, inPackage, ok := strings.Cut(installed, "-packages/"); ok {
+	_, inPackage, ok := strings.Cut(installed, "-packages/")
+	if ok {
 		return inPackage
 	}
 	folder, file := path.Split(installed)
@@ -177,5 +182,5 @@ func definitionOf(cause, name, ending string) *finding {
 	if ending != "" && ending == asValue(ending) {
 		term += " path:**/" + ending
 	}
-	return &finding{confidence: certain, hint: cause + " symbol: finds the definition.", edits: []edit{{text: term}}}
+	return &finding{confidence: sure, hint: cause + " symbol: finds the definition.", edits: []edit{{text: term}}}
 }

@@ -112,7 +112,7 @@ func pastedPath(r *review, i int) *finding {
 
 const printedPathHint = "A file's path has no ./ before it and no line number after it."
 
-// pastedPlace is pastedPath for a query that has nothing else, and a line number.
+// pastedPlace finds a query whose whole text is a path with a line number, as in cart.go:12.
 func pastedPlace(text string) *finding {
 	path := printedPath(text)
 	if path == "" || !lineNumber.MatchString(text) {
@@ -120,14 +120,14 @@ func pastedPlace(text string) *finding {
 	}
 	byName := "path:**/" + sourcePath(path)
 	if strings.HasPrefix(path, "/") || !strings.Contains(path, "/") {
-		return found(certain, printedPathHint, edit{text: byName})
+		return found(sure, printedPathHint, edit{text: byName})
 	}
-	f := found(certain, printedPathHint, edit{text: "path:" + path})
+	f := found(sure, printedPathHint, edit{text: "path:" + path})
 	f.fallback = byName // It may have been printed from outside the repository.
 	return f
 }
 
-// printedPath returns a file's path without what was printed around it, or "" if there was nothing or it is none.
+// printedPath returns a file's path without what was printed around it, or "" if nothing was or the text is no path.
 func printedPath(text string) string {
 	path := relativeStart.ReplaceAllString(lineNumber.ReplaceAllString(text, "$1"), "")
 	// A name with a number after it may as well be a host and a port.

@@ -67,9 +67,9 @@ func (p refusal) finding() *finding {
 		remedy = edit{t.ValueAt, t.End, t.Value} // What is left without the slashes is then reviewed as a name.
 	case query.BadRegex:
 		explained, mended := explainRegex(p.src, p.Fault)
-		return found(sure, explained.Hint, edit{t.ValueAt, t.End, "/" + mended + "/"})
+		return found(evident, explained.Hint, edit{t.ValueAt, t.End, "/" + mended + "/"})
 	}
-	return found(sure, p.Hint, remedy)
+	return found(evident, p.Hint, remedy)
 }
 
 // unclosedQuote closes it before the next qualifier, or else at the end.
@@ -77,7 +77,8 @@ func (p refusal) unclosedQuote(at int) edit {
 	end := at
 	for end < len(p.src) {
 		if strings.IndexByte(spaces, p.src[end]) >= 0 {
-			if name, _ := query.CutQualifier(p.src[end+1:]); name != "" {
+			name, _ := query.CutQualifier(p.src[end+1:])
+			if name != "" {
 				break
 			}
 		}
@@ -109,7 +110,8 @@ func (p refusal) danglingOperator(t query.Token) edit {
 // missingValue closes the gap in "lang: go". Where no value follows, or a sentence comes before, the qualifier is taken for text.
 func (p refusal) missingValue(t query.Token) edit {
 	isInSentence := p.neighbour(t, -1).IsWord() && p.neighbour(t, -2).IsWord() && readsAsMessage(p.src[:t.At])
-	if next := p.neighbour(t, 1); t.Form == query.Bare && next.IsText() && !isInSentence {
+	next := p.neighbour(t, 1)
+	if t.Form == query.Bare && next.IsText() && !isInSentence {
 		return edit{t.End, next.At, ""}
 	}
 	return edit{t.At, t.End, query.Quote(p.src[t.At:t.End])}
@@ -130,7 +132,8 @@ func (p refusal) likelyCase(t query.Token) edit {
 
 // likelyClass mends the spelling of an is: value, or drops one that Spur has nothing like.
 func (p refusal) likelyClass(t query.Token) edit {
-	if class := nearest(strings.ToLower(t.Value), query.ClassNames()); class != "" {
+	class := nearest(strings.ToLower(t.Value), query.ClassNames())
+	if class != "" {
 		return edit{t.ValueAt, t.End, class}
 	}
 	return p.without(t)
@@ -165,7 +168,8 @@ func (p refusal) likelyLanguage(t query.Token) edit {
 	replace := func(with string) edit {
 		return edit{whole.ValueAt, whole.End, strings.Replace(p.src[whole.ValueAt:whole.End], t.Value, with, 1)}
 	}
-	if remedy, ok := joinedLanguage(whole, p.neighbour(t, 1)); ok {
+	remedy, ok := joinedLanguage(whole, p.neighbour(t, 1))
+	if ok {
 		return remedy
 	}
 	_, knownUnquoted := query.LookUpLanguage(name)
@@ -177,7 +181,8 @@ func (p refusal) likelyLanguage(t query.Token) edit {
 	case isOnly && (len(query.LanguagesOfExtension(name)) > 0 || strings.HasPrefix(name, "*.")):
 		return edit{t.At, t.End, t.Sign() + "path:*." + strings.TrimLeft(name, "*.")}
 	}
-	if key := nearest(query.WithoutSeparators(name), languageSpellings()); key != "" {
+	key := nearest(query.WithoutSeparators(name), languageSpellings())
+	if key != "" {
 		return replace(key)
 	}
 	if isOnly {

@@ -15,7 +15,8 @@ func explainRegex(src string, fault *query.Fault) (explained query.Fault, mended
 	explained, mended = *fault, inGoSyntax(t.Value)
 	switch fault.Regex {
 	case syntax.ErrMissingParen, syntax.ErrUnexpectedParen, syntax.ErrMissingBracket, syntax.ErrMissingRepeatArgument, syntax.ErrInvalidRepeatOp:
-		if strays := strayOperators(t.Value); len(strays) > 0 {
+		strays := strayOperators(t.Value)
+		if len(strays) > 0 {
 			mended = escapeAt(t.Value, strays)
 			hint := fmt.Sprintf(`To match %c itself, escape it as \%[1]c, like this: /%s/`, t.Value[strays[0]], mended)
 			explained = *query.Invalid(src, t.ValueAt+1+strays[0], hint, "bad regex: %s", fault.Regex)

@@ -149,7 +149,8 @@ func (r *review) endOfOpenRegex(i int) int {
 		})
 	}
 	for last := i; r.Tokens[last].IsText() || last == i; last++ {
-		if end := r.Tokens[last].End; !isOpen(r.Source[t.ValueAt:end]) {
+		end := r.Tokens[last].End
+		if !isOpen(r.Source[t.ValueAt:end]) {
 			return end
 		}
 	}
@@ -231,11 +232,11 @@ func misleadingRegex(r *review, i int) *finding {
 	}
 	mend := func(source string) edit { return edit{t.ValueAt, t.End, "/" + source + "/"} }
 	if mended := unicodeBoundaries(t.Value); mended != t.Value {
-		return found(sure, `\b knows only ASCII letters, so beside any other it doesn't find the edge of a word.`, mend(mended))
+		return found(evident, `\b knows only ASCII letters, so beside any other it doesn't find the edge of a word.`, mend(mended))
 	}
 	switch {
 	case bareNamedClass.MatchString(t.Value) && !strings.Contains(t.Value, "[[") && !strings.Contains(t.Value, ":]]"):
-		return found(sure, "A named class goes inside another pair of brackets, as in [[:alpha:]].", mend(bareNamedClass.ReplaceAllString(t.Value, "$1[$2]")))
+		return found(evident, "A named class goes inside another pair of brackets, as in [[:alpha:]].", mend(bareNamedClass.ReplaceAllString(t.Value, "$1[$2]")))
 	case openRepeat.MatchString(t.Value):
 		return found(likely, "In Go's syntax, {,n} is text. Write {0,n}.", mend(openRepeat.ReplaceAllString(t.Value, "{0,$1}")))
 	case boundaryBesideMark.MatchString(t.Value):
@@ -265,7 +266,7 @@ func unescapedCode(t query.Token, mend func(string) edit) *finding {
 	case dollarStart.MatchString(t.Value) && !strings.Contains(t.Value, "["):
 		return found(likely, fmt.Sprintf(hint, "$ is the end of a line"), mend(dollarStart.ReplaceAllString(t.Value, `$1\$$$2`)))
 	case emptyCall.MatchString(t.Value):
-		return found(sure, fmt.Sprintf(hint, "a parenthesis makes a group"), mend(emptyCall.ReplaceAllString(t.Value, `$1\(\)`)))
+		return found(evident, fmt.Sprintf(hint, "a parenthesis makes a group"), mend(emptyCall.ReplaceAllString(t.Value, `$1\(\)`)))
 	case plainCode.MatchString(t.Value):
 		return found(likely, "In a regex, parentheses and brackets are syntax. Quotes search for code as it stands.", edit{t.ValueAt, t.End, query.Quote(t.Value)})
 	}
@@ -275,7 +276,8 @@ func unescapedCode(t query.Token, mend func(string) edit) *finding {
 // unicodeBoundaries replaces each \b that stands beside a letter outside ASCII.
 func unicodeBoundaries(source string) string {
 	source = boundaryBeforeLetter.ReplaceAllStringFunc(source, func(match string) string {
-		if rest, ok := strings.CutPrefix(match, `\b`); ok {
+		rest, ok := strings.CutPrefix(match, `\b`)
+		if ok {
 			return `(?:^|[^\pL\d_])` + rest
 		}
 		return match

@@ -29,7 +29,7 @@ func languageWithoutDefinitions(r *review, i int) *finding {
 			files = term.Pattern.String()
 		}
 		hint := fmt.Sprintf("Spur knows no definitions in %s files, so symbol: finds nothing there. The name by itself does.", brief(files))
-		return found(sure, hint, edit{t.At, t.End, plainName(r, t)})
+		return found(evident, hint, edit{t.At, t.End, plainName(r, t)})
 	}
 	return nil
 }
@@ -47,7 +47,8 @@ func languagesOf(term query.Term) []string {
 
 // plainName writes a symbol: term as one that finds its name anywhere.
 func plainName(r *review, t query.Token) string {
-	if qualified := r.Terms[r.termOf(t)].Qualified; qualified != nil {
+	qualified := r.Terms[r.termOf(t)].Qualified
+	if qualified != nil {
 		return asValue(qualified.Owner) + " " + asValue(qualified.Name)
 	}
 	if t.Form == query.Slashed {

@@ -13,11 +13,11 @@ import (
 // Joining strings isn't enough for that, since a token depends on its neighbours:
 // `/proc` followed by `path:pkg/` reads as one regex. So Text reads back what it writes.
 type Draft struct {
-	pieces []piece
+	tokens []writtenToken
 }
 
-// piece is a token as it was written.
-type piece struct {
+// writtenToken is a token with its spelling.
+type writtenToken struct {
 	Token
 	// space is what came before text.
 	space, text string
@@ -25,57 +25,57 @@ type piece struct {
 
 // NewDraft splits a query into tokens. The query need not be valid beyond that.
 func NewDraft(src string) (*Draft, error) {
-	pieces, err := piecesOf(src)
-	return &Draft{pieces}, err
+	tokens, err := writtenTokensOf(src)
+	return &Draft{tokens}, err
 }
 
-func piecesOf(src string) ([]piece, error) {
+func writtenTokensOf(src string) ([]writtenToken, error) {
 	if len(src) > MaxLength {
 		_, err := Parse(src)
 		return nil, err
 	}
-	tokens, err := lex(src)
+	lexed, err := lex(src)
 	if err != nil {
 		return nil, err
 	}
-	var pieces []piece
+	var tokens []writtenToken
 	space := " "
-	for i, t := range tokens[:len(tokens)-1] {
-		pieces = append(pieces, piece{t, space, src[t.At:t.End]})
-		space = src[t.End:tokens[i+1].At]
+	for i, t := range lexed[:len(lexed)-1] {
+		tokens = append(tokens, writtenToken{t, space, src[t.At:t.End]})
+		space = src[t.End:lexed[i+1].At]
 	}
-	return pieces, nil
+	return tokens, nil
 }
 
-func syntaxPiece(kind TokenKind, text string) piece {
-	return piece{Token{Kind: kind}, " ", text}
+func syntaxToken(kind TokenKind, text string) writtenToken {
+	return writtenToken{Token{Kind: kind}, " ", text}
 }
 
-func (p piece) isFilter() bool {
-	return p.Kind == TokenTerm && slices.Contains([]string{"lang", "language", "repo", "org", "user", "path", "is"}, p.Qualifier)
+func (t writtenToken) isFilter() bool {
+	return t.Kind == TokenTerm && slices.Contains([]string{"lang", "language", "repo", "org", "user", "path", "is"}, t.Qualifier)
 }
 
-// clause is pieces[from:to]: a filter, or a group of filters joined by OR, that the whole query requires.
+// clause is tokens[from:to]: a filter, or a group of filters joined by OR, that the whole query requires.
 type clause struct {
 	from, to int
-	// filters index pieces.
+	// filters index tokens.
 	filters []int
 }
 
 // hasOuterOr reports whether a term added at the end would apply to the last alternative only.
 func (d *Draft) hasOuterOr() bool {
-	return slices.ContainsFunc(d.outer(), func(i int) bool { return d.pieces[i].Kind == TokenOr })
+	return slices.ContainsFunc(d.outer(), func(i int) bool { return d.tokens[i].Kind == TokenOr })
 }
 
-// outer lists the pieces that are inside no group. A group's opening parenthesis is one.
+// outer lists the tokens that are inside no group. A group's opening parenthesis is one.
 func (d *Draft) outer() []int {
 	var indexes []int
 	depth := 0
-	for i, p := range d.pieces {
+	for i, t := range d.tokens {
 		if depth == 0 {
 			indexes = append(indexes, i)
 		}
-		switch p.Kind {
+		switch t.Kind {
 		case TokenOpen:
 			depth++
 		case TokenClose:
@@ -85,12 +85,12 @@ func (d *Draft) outer() []int {
 	return indexes
 }
 
-// kindAt is tokenEnd outside the query.
+// kindAt returns the kind of token i, which is TokenEnd outside the query.
 func (d *Draft) kindAt(i int) TokenKind {
-	if i < 0 || i >= len(d.pieces) {
+	if i < 0 || i >= len(d.tokens) {
 		return TokenEnd
 	}
-	return d.pieces[i].Kind
+	return d.tokens[i].Kind
 }
 
 func (d *Draft) clauses() []clause {
@@ -99,7 +99,8 @@ func (d *Draft) clauses() []clause {
 	}
 	var clauses []clause
 	for _, i := range d.outer() {
-		if c, ok := d.clauseAt(i); ok && d.kindAt(i-1) != TokenNot {
+		c, ok := d.clauseAt(i)
+		if ok && d.kindAt(i-1) != TokenNot {
 			clauses = append(clauses, c)
 		}
 	}
@@ -108,10 +109,10 @@ func (d *Draft) clauses() []clause {
 
 func (d *Draft) clauseAt(from int) (clause, bool) {
 	if d.kindAt(from) != TokenOpen {
-		return clause{from, from + 1, []int{from}}, d.pieces[from].isFilter()
+		return clause{from, from + 1, []int{from}}, d.tokens[from].isFilter()
 	}
 	c := clause{from: from}
-	for i := from + 1; i < len(d.pieces) && d.pieces[i].isFilter(); i += 2 {
+	for i := from + 1; i < len(d.tokens) && d.tokens[i].isFilter(); i += 2 {
 		c.filters = append(c.filters, i)
 		c.to = i + 2
 		if d.kindAt(i+1) != TokenOr {
@@ -126,50 +127,50 @@ func (d *Draft) Filters() []string {
 	var filters []string
 	for _, c := range d.clauses() {
 		for _, i := range c.filters {
-			filters = append(filters, d.pieces[i].text)
+			filters = append(filters, d.tokens[i].text)
 		}
 	}
 	return filters
 }
 
-func filterPiece(filter string) (piece, error) {
-	pieces, err := piecesOf(filter)
-	if err != nil || len(pieces) != 1 || !pieces[0].isFilter() {
-		return piece{}, api.Errorf(api.CodeInvalidQuery, "Give one name, folder or glob.", "%.200q isn't a filter", filter)
+func filterToken(filter string) (writtenToken, error) {
+	tokens, err := writtenTokensOf(filter)
+	if err != nil || len(tokens) != 1 || !tokens[0].isFilter() {
+		return writtenToken{}, api.Errorf(api.CodeInvalidQuery, "Give one name, folder or glob.", "%.200q isn't a filter", filter)
 	}
-	return pieces[0], nil
+	return tokens[0], nil
 }
 
 // Require narrows the whole query by a filter, such as lang:go.
 func (d *Draft) Require(filter string) error {
-	added, err := filterPiece(filter)
+	added, err := filterToken(filter)
 	if err != nil {
 		return err
 	}
 	for _, c := range d.clauses() {
-		if len(c.filters) == 1 && d.pieces[c.filters[0]].text == added.text {
+		if len(c.filters) == 1 && d.tokens[c.filters[0]].text == added.text {
 			return nil
 		}
 	}
 	if d.hasOuterOr() {
-		d.pieces = slices.Concat([]piece{syntaxPiece(TokenOpen, "(")}, d.pieces, []piece{syntaxPiece(TokenClose, ")")})
+		d.tokens = slices.Concat([]writtenToken{syntaxToken(TokenOpen, "(")}, d.tokens, []writtenToken{syntaxToken(TokenClose, ")")})
 	}
-	d.pieces = append(d.pieces, added)
+	d.tokens = append(d.tokens, added)
 	return nil
 }
 
 // Allow makes a filter an alternative to those of its kind. If there is none, it is Require.
 func (d *Draft) Allow(filter string) error {
-	added, err := filterPiece(filter)
+	added, err := filterToken(filter)
 	if err != nil {
 		return err
 	}
-	differs := func(i int) bool { return !sameKind(d.pieces[i], added) }
+	differs := func(i int) bool { return !sameKind(d.tokens[i], added) }
 	for _, c := range d.clauses() {
 		if slices.ContainsFunc(c.filters, differs) {
 			continue
 		}
-		if !slices.ContainsFunc(c.filters, func(i int) bool { return d.pieces[i].text == added.text }) {
+		if !slices.ContainsFunc(c.filters, func(i int) bool { return d.tokens[i].text == added.text }) {
 			d.rewrite(c, append(d.filtersOf(c), added))
 		}
 		return nil
@@ -177,8 +178,8 @@ func (d *Draft) Allow(filter string) error {
 	return d.Require(filter)
 }
 
-func sameKind(a, b piece) bool {
-	name := func(p piece) string { return strings.Replace(p.Qualifier, "language", "lang", 1) }
+func sameKind(a, b writtenToken) bool {
+	name := func(t writtenToken) string { return strings.Replace(t.Qualifier, "language", "lang", 1) }
 	return !a.Negated && !b.Negated && name(a) == name(b)
 }
 
@@ -186,34 +187,35 @@ func sameKind(a, b piece) bool {
 func (d *Draft) Remove(filter string) {
 	for _, c := range d.clauses() {
 		filters := d.filtersOf(c)
-		if i := slices.IndexFunc(filters, func(p piece) bool { return p.text == filter }); i >= 0 {
+		i := slices.IndexFunc(filters, func(t writtenToken) bool { return t.text == filter })
+		if i >= 0 {
 			d.rewrite(c, slices.Delete(filters, i, i+1))
 			return
 		}
 	}
 }
 
-func (d *Draft) filtersOf(c clause) []piece {
-	var filters []piece
+func (d *Draft) filtersOf(c clause) []writtenToken {
+	var filters []writtenToken
 	for _, i := range c.filters {
-		filters = append(filters, d.pieces[i])
+		filters = append(filters, d.tokens[i])
 	}
 	return filters
 }
 
 // rewrite replaces a clause with one of these alternatives, or with nothing.
-func (d *Draft) rewrite(c clause, filters []piece) {
-	var written []piece
+func (d *Draft) rewrite(c clause, filters []writtenToken) {
+	var written []writtenToken
 	for i, filter := range filters {
 		if i > 0 {
-			written = append(written, syntaxPiece(TokenOr, "OR"))
+			written = append(written, syntaxToken(TokenOr, "OR"))
 		}
 		filter.space = " "
 		written = append(written, filter)
 	}
 	switch {
 	case len(filters) > 1:
-		written = slices.Concat([]piece{syntaxPiece(TokenOpen, "(")}, written, []piece{syntaxPiece(TokenClose, ")")})
+		written = slices.Concat([]writtenToken{syntaxToken(TokenOpen, "(")}, written, []writtenToken{syntaxToken(TokenClose, ")")})
 	case len(filters) == 0 && d.kindAt(c.from-1) == TokenAnd:
 		c.from--
 	case len(filters) == 0 && d.kindAt(c.to) == TokenAnd:
@@ -222,16 +224,16 @@ func (d *Draft) rewrite(c clause, filters []piece) {
 	d.replace(c.from, c.to, written...)
 }
 
-func (d *Draft) replace(from, to int, with ...piece) {
-	if to < len(d.pieces) && d.pieces[to].space == "" && d.pieces[to].Kind != TokenClose {
-		d.pieces[to].space = " "
+func (d *Draft) replace(from, to int, with ...writtenToken) {
+	if to < len(d.tokens) && d.tokens[to].space == "" && d.tokens[to].Kind != TokenClose {
+		d.tokens[to].space = " "
 	}
-	d.pieces = slices.Replace(d.pieces, from, to, with...)
+	d.tokens = slices.Replace(d.tokens, from, to, with...)
 }
 
 // ExactCase reports whether the query has case:yes.
 func (d *Draft) ExactCase() bool {
-	return slices.ContainsFunc(d.pieces, func(p piece) bool { return p.Kind == TokenCase && p.Value == "yes" })
+	return slices.ContainsFunc(d.tokens, func(t writtenToken) bool { return t.Kind == TokenCase && t.Value == "yes" })
 }
 
 // SetExactCase sets case: for the whole query.
@@ -240,8 +242,8 @@ func (d *Draft) SetExactCase(exact bool) {
 	if exact {
 		value = "yes"
 	}
-	setting := piece{Token{Kind: TokenCase, Qualifier: "case", Form: Bare, Value: value}, " ", "case:" + value}
-	for i := len(d.pieces) - 1; i >= 0; i-- {
+	setting := writtenToken{Token{Kind: TokenCase, Qualifier: "case", Form: Bare, Value: value}, " ", "case:" + value}
+	for i := len(d.tokens) - 1; i >= 0; i-- {
 		switch {
 		case d.kindAt(i) != TokenCase:
 		case !exact && d.isSpare(i):
@@ -251,27 +253,27 @@ func (d *Draft) SetExactCase(exact bool) {
 		}
 	}
 	if exact && !d.ExactCase() {
-		d.pieces = append(d.pieces, setting)
+		d.tokens = append(d.tokens, setting)
 	}
 }
 
-// isSpare reports whether no operator or group would be left without a term if piece i went.
+// isSpare reports whether no operator or group would be left without a term if token i went.
 func (d *Draft) isSpare(i int) bool {
-	followsTerm := i > 0 && d.pieces[i-1].EndsTerm()
-	leadsTerm := i+1 < len(d.pieces) && d.pieces[i+1].StartsTerm()
-	return followsTerm || leadsTerm || len(d.pieces) == 1
+	followsTerm := i > 0 && d.tokens[i-1].EndsTerm()
+	leadsTerm := i+1 < len(d.tokens) && d.tokens[i+1].StartsTerm()
+	return followsTerm || leadsTerm || len(d.tokens) == 1
 }
 
 // Text writes the query. It fails if no spelling reads back as the draft's tokens.
 func (d *Draft) Text() (string, error) {
-	for _, quoting := range []func(piece) bool{
-		func(piece) bool { return false },
-		func(p piece) bool { return strings.HasPrefix(p.Value, "/") },
-		func(p piece) bool { return strings.ContainsAny(p.Value, `/"()`) || p.Value == "AND" },
+	for _, quoting := range []func(writtenToken) bool{
+		func(writtenToken) bool { return false },
+		func(t writtenToken) bool { return strings.HasPrefix(t.Value, "/") },
+		func(t writtenToken) bool { return strings.ContainsAny(t.Value, `/"()`) || t.Value == "AND" },
 	} {
 		text := d.spell(quoting)
-		read, err := piecesOf(text)
-		if err == nil && slices.EqualFunc(read, d.pieces, sameMeaning) {
+		read, err := writtenTokensOf(text)
+		if err == nil && slices.EqualFunc(read, d.tokens, sameMeaning) {
 			return text, nil
 		}
 	}
@@ -279,31 +281,31 @@ func (d *Draft) Text() (string, error) {
 }
 
 // spell puts quotes around the bare literals that quoting picks.
-func (d *Draft) spell(quoting func(piece) bool) string {
+func (d *Draft) spell(quoting func(writtenToken) bool) string {
 	var text strings.Builder
-	for i, p := range d.pieces {
+	for i, t := range d.tokens {
 		if i > 0 {
-			text.WriteString(p.space)
+			text.WriteString(t.space)
 		}
-		if !p.isBareLiteral() || !quoting(p) {
-			text.WriteString(p.text)
+		if !t.isBareLiteral() || !quoting(t) {
+			text.WriteString(t.text)
 			continue
 		}
-		qualifier := p.text[:p.ValueAt-p.At]
-		text.WriteString(qualifier + Quote(p.Value))
+		qualifier := t.text[:t.ValueAt-t.At]
+		text.WriteString(qualifier + Quote(t.Value))
 	}
 	return text.String()
 }
 
-// isBareLiteral reports whether quotes would leave the piece's meaning as it is.
-func (p piece) isBareLiteral() bool {
-	if p.Kind != TokenTerm || p.Form != Bare {
+// isBareLiteral reports whether quotes would leave the token's meaning as it is.
+func (t writtenToken) isBareLiteral() bool {
+	if t.Kind != TokenTerm || t.Form != Bare {
 		return false
 	}
-	return p.Qualifier == "" || p.Qualifier == "content" || p.Qualifier == "path" && !isGlob(p.Value)
+	return t.Qualifier == "" || t.Qualifier == "content" || t.Qualifier == "path" && !isGlob(t.Value)
 }
 
-func sameMeaning(read, wanted piece) bool {
+func sameMeaning(read, wanted writtenToken) bool {
 	if wanted.Kind != TokenTerm && wanted.Kind != TokenCase {
 		return read.Kind == wanted.Kind
 	}

@@ -180,7 +180,7 @@ func checkEdits(t *testing.T, src, filter string) bool {
 	if err != nil {
 		return false
 	}
-	require.Equal(t, there == "yes", (&Draft{mustPieces(t, text)}).ExactCase(), src)
+	require.Equal(t, there == "yes", (&Draft{mustTokens(t, text)}).ExactCase(), src)
 	if text, err = edited(t, text, "case "+back); err != nil {
 		return false
 	}
@@ -188,8 +188,8 @@ func checkEdits(t *testing.T, src, filter string) bool {
 	return true
 }
 
-func mustPieces(t *testing.T, src string) []piece {
-	pieces, err := piecesOf(src)
+func mustTokens(t *testing.T, src string) []writtenToken {
+	tokens, err := writtenTokensOf(src)
 	require.NoError(t, err)
-	return pieces
+	return tokens
 }

@@ -23,7 +23,8 @@ func literalRegexp(literal string, flags syntax.Flags) *syntax.Regexp {
 	done := 0
 	for start := 0; start < len(literal); {
 		end := start + norm.NFC.NextBoundaryInString(literal[start:], true)
-		if forms := unicodeForms(literal[start:end]); len(forms) > 1 {
+		forms := unicodeForms(literal[start:end])
+		if len(forms) > 1 {
 			if done < start {
 				sequence.Sub = append(sequence.Sub, exactly(literal[done:start]))
 			}
@@ -55,7 +56,8 @@ func unicodeForms(character string) []string {
 	}
 	forms := []string{character, norm.NFC.String(character), decomposed}
 	// Vietnamese keyboards compose one of two marks, and leave the other to follow.
-	if parts := strings.Split(decomposed, ""); len(parts) == 3 && parts[0][0] < utf8.RuneSelf {
+	parts := strings.Split(decomposed, "")
+	if len(parts) == 3 && parts[0][0] < utf8.RuneSelf {
 		for _, form := range []string{norm.NFC.String(parts[0]+parts[1]) + parts[2], norm.NFC.String(parts[0]+parts[2]) + parts[1]} {
 			if norm.NFD.String(form) == decomposed {
 				forms = append(forms, form)

@@ -51,7 +51,7 @@ func globPattern(glob string, exactCase bool) (*Pattern, error) {
 	}
 	braces := braceSyntax(rest)
 	for at := 0; at < len(rest); {
-		length, expr := nextGlobPiece(rest, at, braces)
+		length, expr := nextGlobPart(rest, at, braces)
 		b.WriteString(expr)
 		at += length
 	}
@@ -66,8 +66,8 @@ func globPattern(glob string, exactCase bool) (*Pattern, error) {
 	return &Pattern{Regexp: re, Multiline: true, form: globbed, source: glob}, nil
 }
 
-// nextGlobPiece translates the wildcard, brace or run of text at an offset.
-func nextGlobPiece(glob string, at int, braces map[int]bool) (length int, expr string) {
+// nextGlobPart translates the wildcard, brace or run of text at an offset.
+func nextGlobPart(glob string, at int, braces map[int]bool) (length int, expr string) {
 	rest := glob[at:]
 	folderStart := at == 0 || glob[at-1] == '/' || braces[at-1] && glob[at-1] != '}'
 	switch {

@@ -47,7 +47,8 @@ func LookUpLanguage(name string) (language string, ok bool) {
 	if language, ok := languageKeys()[separators.Replace(name)]; ok {
 		return language, true
 	}
-	if languages := LanguagesOfExtension(name); len(languages) == 1 {
+	languages := LanguagesOfExtension(name)
+	if len(languages) == 1 {
 		return languages[0], true
 	}
 	return "", false

@@ -80,7 +80,8 @@ func unclosedInCode(tokens []Token) (offsets []int) {
 func (l *lexer) all() ([]Token, error) {
 	src := l.src
 	tokens := make([]Token, 0, 4)
-	for terms := 0; ; {
+	terms := 0
+	for {
 		t, err := l.next()
 		t.End = l.pos
 		if t.Kind == TokenTerm || t.Kind == TokenCase {
@@ -124,8 +125,10 @@ func (l *lexer) next() (Token, error) {
 		t.Kind = TokenClose
 		return t, nil
 	}
-	word := rest[:len(rest)-len(strings.TrimLeft(rest, "ADNORT"))]
-	if kind, ok := operators[word]; ok && (l.endsTerm(l.pos+len(word)) || rest[len(word)] == '(') {
+	const operatorLetters = "ADNORT"
+	word := rest[:len(rest)-len(strings.TrimLeft(rest, operatorLetters))]
+	kind, ok := operators[word]
+	if ok && (l.endsTerm(l.pos+len(word)) || rest[len(word)] == '(') {
 		l.pos += len(word)
 		t.Kind, t.Value = kind, word
 		return t, nil
@@ -143,7 +146,8 @@ func (l *lexer) closesGroup(rest string) bool {
 // parenthesis inside its first word and goes on, or has nothing in it.
 func opensGroup(s string) bool {
 	inner := strings.TrimLeft(s, "(")
-	if name, _ := CutQualifier(inner); name != "" || strings.HasPrefix(inner, `"`) || strings.HasPrefix(inner, "/") {
+	name, _ := CutQualifier(inner)
+	if name != "" || strings.HasPrefix(inner, `"`) || strings.HasPrefix(inner, "/") {
 		return true
 	}
 	depth := 0
@@ -183,7 +187,8 @@ func (l *lexer) endsTerm(i int) bool {
 
 func (l *lexer) term() (Token, error) {
 	t := Token{Kind: TokenTerm, At: l.pos}
-	if name, length := CutQualifier(l.src[l.pos:]); name != "" {
+	name, length := CutQualifier(l.src[l.pos:])
+	if name != "" {
 		t.Qualifier, t.Negated = name, l.src[l.pos] == '-'
 		l.pos += length
 		l.codeParens = 0
@@ -233,7 +238,8 @@ func closingQuote(s string) int {
 func (l *lexer) closingSlash() int {
 	s := l.src[l.pos:]
 	isURL := false
-	for i, classEnd := 1, 0; i < len(s); i++ {
+	classEnd := 0
+	for i := 1; i < len(s); i++ {
 		switch {
 		case s[i] == '\\':
 			i++
@@ -243,6 +249,7 @@ func (l *lexer) closingSlash() int {
 		case s[i] == '[' && i >= classEnd:
 			classEnd = i + ClassLength(s[i:])
 		case s[i] != '/' || (i < classEnd || isURL) && !l.endsTerm(l.pos+i+1):
+			// Inside a class or a URL, only a slash that ends the term closes the regex.
 		case i == 1 || i > 2 && s[1] == '*' && s[i-1] == '*':
 			return 0
 		default:
@@ -256,7 +263,8 @@ func (l *lexer) closingSlash() int {
 func (l *lexer) word() string {
 	start := l.pos
 	for ; l.pos < len(l.src) && !isSpace(l.src[l.pos]); l.pos++ {
-		switch c := l.src[l.pos]; {
+		c := l.src[l.pos]
+		switch {
 		case isEscape(l.src[l.pos:]):
 			l.pos++
 		case c == '"':
@@ -289,7 +297,8 @@ func (l *lexer) opensQuotedTerm(i int) bool {
 		return false
 	}
 	before := strings.TrimLeft(l.src[l.pos+space+1:i], "(")
-	if _, length := CutQualifier(before); length < len(before) {
+	_, length := CutQualifier(before)
+	if length < len(before) {
 		return false
 	}
 	// Code goes on after a string with punctuation, as in log("a ", "b"), and not with a word.

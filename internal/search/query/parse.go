@@ -50,10 +50,10 @@ type parser struct {
 	all, tokens []Token
 	terms       []Term
 	exactCase   bool
-	depth       int
-	nots        int
-	program     int
-	wide        int
+	// depth counts the groups and NOTs around the current token, and nots the NOTs alone.
+	depth, nots int
+	// instructions and wideClasses are the totals so far, for MaxProgram and MaxWideClasses.
+	instructions, wideClasses int
 }
 
 // readCase runs first, since case: applies to the terms before it too.
@@ -136,7 +136,8 @@ func join(op Op, left, right *Expr) *Expr {
 }
 
 func (p *parser) unary() (*Expr, error) {
-	switch t := p.take(); t.Kind {
+	t := p.take()
+	switch t.Kind {
 	case TokenTerm:
 		return p.leaf(t)
 	case TokenCase:
@@ -249,8 +250,8 @@ func (p *parser) patternTerm(kind Kind, t Token) (Term, error) {
 	var err error
 	switch {
 	case t.Form == Slashed:
-		p.wide += WideClasses(t.Value)
-		if p.wide > MaxWideClasses {
+		p.wideClasses += WideClasses(t.Value)
+		if p.wideClasses > MaxWideClasses {
 			return Term{}, Invalid(p.src, t.At, `Write a class once and repeat it, as in \pL{5}.`, "the query has more than %d Unicode classes", MaxWideClasses)
 		}
 		pattern, err = regexPattern(t.Value, p.exactCase)
@@ -262,8 +263,8 @@ func (p *parser) patternTerm(kind Kind, t Token) (Term, error) {
 	if err != nil {
 		return Term{}, p.badRegex(t, err)
 	}
-	p.program += pattern.size()
-	if p.program > MaxProgram {
+	p.instructions += pattern.size()
+	if p.instructions > MaxProgram {
 		return Term{}, Invalid(p.src, t.At, "Use smaller repeat counts, or + in place of {n,m}.",
 			"the query's patterns compile to more than %d instructions", MaxProgram)
 	}
@@ -284,12 +285,14 @@ func (p *parser) nameTerm(t Token) (Term, error) {
 	case "org", "user":
 		return Term{Kind: Org, Name: name}, nil
 	case "is":
-		if kind := slices.Index(kindNames[:], name); kind >= int(Vendored) {
+		kind := slices.Index(kindNames[:], name)
+		if kind >= int(Vendored) {
 			return Term{Kind: Kind(kind)}, nil
 		}
 		return Term{}, p.fault(UnknownClass, t, "Use is:vendored, is:generated, is:test, is:fork, is:archived, is:binary, is:binary-source, is:lossy or is:cr-only.", "is: doesn't know %q", t.Value)
 	default:
-		if language, ok := LookUpLanguage(name); ok {
+		language, ok := LookUpLanguage(name)
+		if ok {
 			return Term{Kind: Language, Name: language}, nil
 		}
 		return Term{}, p.fault(UnknownLanguage, t,

@@ -70,7 +70,8 @@ func regexPattern(source string, exactCase bool) (*Pattern, error) {
 
 // spansLines reports whether a valid regex holds the escape \n or sets the s flag.
 func spansLines(source string) bool {
-	for i, classEnd := 0, 0; i < len(source); i++ {
+	classEnd := 0
+	for i := 0; i < len(source); i++ {
 		rest := source[i:]
 		switch {
 		case strings.HasPrefix(rest, `\n`):
@@ -85,7 +86,8 @@ func spansLines(source string) bool {
 			classEnd = i + ClassLength(rest)
 		case strings.HasPrefix(rest, "(?"):
 			flags := rest[2:]
-			if set := flags[:len(flags)-len(strings.TrimLeft(flags, "imsU"))]; strings.Contains(set, "s") {
+			set := flags[:len(flags)-len(strings.TrimLeft(flags, "imsU"))]
+			if strings.Contains(set, "s") {
 				return true
 			}
 		}
@@ -105,7 +107,8 @@ func ClassLength(s string) int {
 		case s[i] == '\\':
 			i++
 		case strings.HasPrefix(s[i:], "[:"):
-			if end := strings.Index(s[i+2:min(i+len("[:^xdigit:]"), len(s))], ":]"); end >= 0 {
+			end := strings.Index(s[i+2:min(i+len("[:^xdigit:]"), len(s))], ":]")
+			if end >= 0 {
 				i += end + 3
 			}
 		case s[i] == ']' && i > first:
@@ -147,8 +150,10 @@ func programSize(re *syntax.Regexp) int {
 // WideClasses counts, before parsing, a regex's \p classes and its ranges that end beyond ASCII.
 func WideClasses(source string) int {
 	count := 0
-	for i, classEnd := 0, 0; i+1 < len(source); i++ {
-		switch c, rest := source[i], source[i+1:]; {
+	classEnd := 0
+	for i := 0; i+1 < len(source); i++ {
+		c, rest := source[i], source[i+1:]
+		switch {
 		case c == '\\':
 			i++
 			if rest[0] == 'p' || rest[0] == 'P' {

@@ -7,8 +7,9 @@ import (
 	"strings"
 )
 
-// Passage is the part of a query that is plain text, as when it was pasted: all that the query looks for
-// in files, with no operator or qualifier among it. Every result has each of its terms.
+// Passage is a query's text without the qualifiers around it, such as "no such file" in "lang:go no such file".
+// A query has one only if that is all that it looks for in files, and no operator or qualifier interrupts it.
+// So every result has each of its terms.
 type Passage struct {
 	// It is the bytes of the query from At to End.
 	At, End int
@@ -16,7 +17,7 @@ type Passage struct {
 	Tokens []Token
 }
 
-// Passage returns the query's, if it has one.
+// Passage returns the query's passage, if it has one.
 func (q *Query) Passage() (p Passage, ok bool) {
 	first := slices.IndexFunc(q.Tokens, Token.IsText)
 	if first < 0 {
@@ -28,34 +29,36 @@ func (q *Query) Passage() (p Passage, ok bool) {
 			last = i
 		}
 	}
-	depth, least := 0, 0
+	// lowest is negative if the text closes groups that opened before it.
+	depth, lowest := 0, 0
 	for _, t := range q.Tokens[first : last+1] {
 		switch {
 		case t.Kind == TokenOpen:
 			depth++
 		case t.Kind == TokenClose:
 			depth--
-			least = min(least, depth)
+			lowest = min(lowest, depth)
 		case !t.IsText():
 			return p, false
 		}
 	}
 	// Groups that open before its first term, or close after its last, belong to it too.
-	for ; least < 0; least++ {
-		first, depth = first-1, depth+1
+	for range -lowest {
+		first--
+		depth++
 		if q.Tokens[first].Kind != TokenOpen {
 			return p, false
 		}
 	}
-	for ; depth > 0; depth-- {
+	for range depth {
 		last++
 		if q.Tokens[last].Kind != TokenClose {
 			return p, false
 		}
 	}
 	isText := func(term int) bool { return q.Terms[term].Kind == Text }
-	isForeign := func(t Term) bool { return t.Kind == Content || t.Kind == Symbol || t.Kind == Text && !t.Positive }
-	if slices.ContainsFunc(q.Terms, isForeign) || !q.Requires(isText) {
+	isOutside := func(t Term) bool { return t.Kind == Content || t.Kind == Symbol || t.Kind == Text && !t.Positive }
+	if slices.ContainsFunc(q.Terms, isOutside) || !q.Requires(isText) {
 		return p, false
 	}
 	return Passage{At: q.Tokens[first].At, End: q.Tokens[last].End, Tokens: q.Tokens[first : last+1]}, true

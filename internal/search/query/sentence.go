@@ -12,7 +12,7 @@ var sentenceWords = strings.Fields(`a an the is are was were be been has have ha
 	must should will would to of for in on at by with from into as and or but if when while than that this it too already only
 	error failed failure unable invalid unknown unexpected unsupported missing expected got found exists`)
 
-// IsSentenceWord reports one that makes a sentence of some words, and is never a message's value.
+// IsSentenceWord reports a word, such as "the" or "failed", that marks a sentence and is never a message's value.
 func IsSentenceWord(word string) bool {
 	return slices.Contains(sentenceWords, strings.ToLower(CoreOf(word)))
 }

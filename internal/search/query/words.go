@@ -11,17 +11,17 @@ func WholeWords(src string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	for i, p := range d.pieces {
-		if p.Kind != TokenTerm || p.Qualifier != "" && p.Qualifier != "content" || p.Value == "" {
+	for i, t := range d.tokens {
+		if t.Kind != TokenTerm || t.Qualifier != "" && t.Qualifier != "content" || t.Value == "" {
 			continue
 		}
-		source := `\b(?:` + p.Value + `)\b`
-		if p.Form != Slashed {
-			source = wordRegex(p.Value)
+		source := `\b(?:` + t.Value + `)\b`
+		if t.Form != Slashed {
+			source = wordRegex(t.Value)
 		}
-		qualifier := p.text[:p.ValueAt-p.At]
-		p.Form, p.Value, p.text = Slashed, source, qualifier+"/"+source+"/"
-		d.pieces[i] = p
+		qualifier := t.text[:t.ValueAt-t.At]
+		t.Form, t.Value, t.text = Slashed, source, qualifier+"/"+source+"/"
+		d.tokens[i] = t
 	}
 	return d.Text()
 }

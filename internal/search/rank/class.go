@@ -60,7 +60,7 @@ var traits = [Classes + 1]struct {
 	Word:                {basis: ByWords},
 }
 
-// Basis returns the class's. It is ByNothing for Other and Classes.
+// Basis returns what decides the class. It is ByNothing for Other and Classes.
 func (c Class) Basis() Basis { return traits[c].basis }
 
 // ExactCase reports whether a class asks for the case that was typed.
@@ -69,7 +69,7 @@ func (c Class) ExactCase() bool { return traits[c].exactCase }
 // Major reports whether a class asks for a major definition.
 func (c Class) Major() bool { return traits[c].major }
 
-// AnyCase returns the class that is like c, in any case.
+// AnyCase returns the class that asks for the same as c, but ignores case.
 func (c Class) AnyCase() Class {
 	switch {
 	case !c.ExactCase():

@@ -8,7 +8,7 @@ import (
 	"github.com/spur-search/spur/internal/search/query"
 )
 
-// mostJoined words make a name. More are a sentence.
+// mostJoined is the most words that are joined into a name. More are a sentence.
 const mostJoined = 6
 
 var (
@@ -30,7 +30,8 @@ func (r *Ranking) addPhrase(q *query.Query) {
 		if term.Kind != query.Text {
 			continue
 		}
-		if literal, ok := term.Pattern.Literal(); ok && strings.Contains(text, literal) {
+		literal, ok := term.Pattern.Literal()
+		if ok && strings.Contains(text, literal) {
 			r.InPhrase = append(r.InPhrase, i)
 		}
 	}
@@ -46,9 +47,15 @@ func (r *Ranking) addPhrase(q *query.Query) {
 	if isDeclaration {
 		r.Phrase = phrase.EndingAWord()
 	}
-	defined := []string{joined, strings.Join(words, "_")}
+	snakeCase := strings.Join(words, "_")
 	private := "_" + joined
-	r.Joined = Names{Defined: append(defined, private), Files: append(slices.Clip(defined), strings.Join(words, "-")), isJoined: true, onlyExact: q.ExactCase}
+	hyphenated := strings.Join(words, "-")
+	r.Joined = Names{
+		Defined:   []string{joined, snakeCase, private},
+		Files:     []string{joined, snakeCase, hyphenated},
+		isJoined:  true,
+		onlyExact: q.ExactCase,
+	}
 }
 
 // dropProse leaves a sentence's plain words to count only as whole words. Nobody who pastes "could not open the file" wants what defines open.

@@ -32,7 +32,7 @@ func (s *LineScore) AddTerm(class Class) {
 
 // BestLines keeps the best of a file's lines, and of equal ones the earliest.
 type BestLines struct {
-	room int
+	limit int
 	// kept is a heap once it is full, with the worst on top.
 	kept worstFirst
 }
@@ -56,8 +56,11 @@ func (h *worstFirst) Less(i, j int) bool {
 func (h *worstFirst) Push(any) {}
 func (h *worstFirst) Pop() any { return nil }
 
-// Start begins a file, of which at least one line is wanted.
-func (b *BestLines) Start(room int) { b.room, b.kept = room, b.kept[:0] }
+// Start begins a file, of which to keep limit lines. That is at least one.
+func (b *BestLines) Start(limit int) {
+	b.limit = limit
+	b.kept = b.kept[:0]
+}
 
 // Offer takes the file's lines in order.
 func (b *BestLines) Offer(number uint32, score LineScore) {
@@ -65,7 +68,7 @@ func (b *BestLines) Offer(number uint32, score LineScore) {
 	switch {
 	case !full:
 		b.kept = append(b.kept, scoredLine{number, score})
-		if len(b.kept) == b.room {
+		if len(b.kept) == b.limit {
 			heap.Init(&b.kept)
 		}
 	case slices.Compare(score[:], worst[:]) > 0:
@@ -74,9 +77,9 @@ func (b *BestLines) Offer(number uint32, score LineScore) {
 	}
 }
 
-// Worst returns the score that a later line must beat, if there is no room left.
+// Worst returns the score that a later line must beat, once limit lines are kept.
 func (b *BestLines) Worst() (score LineScore, full bool) {
-	if len(b.kept) < b.room {
+	if len(b.kept) < b.limit {
 		return score, false
 	}
 	return b.kept[0].score, true
@@ -85,7 +88,7 @@ func (b *BestLines) Worst() (score LineScore, full bool) {
 // DropWorst takes one line out of a full set. Only AppendNumbers may follow.
 func (b *BestLines) DropWorst() { b.kept = slices.Delete(b.kept, 0, 1) }
 
-// AppendNumbers appends those of the lines that were kept, in order.
+// AppendNumbers appends the numbers of the lines that were kept, in order.
 func (b *BestLines) AppendNumbers(numbers []uint32) []uint32 {
 	first := len(numbers)
 	for _, line := range b.kept {

@@ -10,12 +10,15 @@ import (
 	"github.com/spur-search/spur/internal/search/query"
 )
 
+// A spelling is a text that a pattern plainly matches, from which its names are read. A literal is its own.
+// /func\s+(Open|Close)/ has two: "func Open" and "func Close".
+
 const (
 	// Each name costs a search a few posting lists, so their number is bounded. Only the maxNames
-	// longest names of a phrase are used. A regex with more than maxPhrases alternatives takes no
+	// longest names of a spelling are used. A regex with more than maxSpellings alternatives takes no
 	// names from them.
-	maxNames, maxPhrases = 4, 16
-	// In a phrase, unknown stands for word characters that a regex leaves open, and gap for anything else.
+	maxNames, maxSpellings = 4, 16
+	// In a spelling, unknown stands for word characters that a regex leaves open, and gap for anything else.
 	unknown, gap = "\x00", " "
 )
 
@@ -34,47 +37,50 @@ func isWordByte(b byte) bool { return syntax.IsWordChar(rune(b)) }
 
 // namesOf returns the names of each term. Only positive terms that read content, and match within a line, have any.
 func namesOf(q *query.Query) []Names {
-	phrases := make([][]string, len(q.Terms))
+	spellings := make([][]string, len(q.Terms))
 	var skipped map[string]bool
 	for i, term := range q.Terms {
 		if term.Positive && term.Kind.ReadsContent() && !term.Pattern.Multiline {
-			phrases[i] = phrasesOf(term.Pattern)
+			spellings[i] = spellingsOf(term.Pattern)
 		}
-		for _, phrase := range phrases[i] {
-			if len(identifiers(phrase, keywords)) > 0 {
+		for _, spelling := range spellings[i] {
+			if len(identifiers(spelling, keywords)) > 0 {
 				skipped = keywords
 			}
 		}
 	}
 	all := make([]Names, len(q.Terms))
 	for i, term := range q.Terms {
-		for _, phrase := range phrases[i] {
-			all[i].add(term, phrase, skipped)
+		for _, spelling := range spellings[i] {
+			all[i].add(term, spelling, skipped)
 			all[i].onlyExact = !term.Pattern.IgnoresCase()
 		}
 	}
 	return all
 }
 
-func (n *Names) add(term query.Term, phrase string, skipped map[string]bool) {
+func (n *Names) add(term query.Term, spelling string, skipped map[string]bool) {
 	_, isLiteral := term.Pattern.Literal()
 	if term.Kind == query.Symbol && isLiteral {
-		n.Defined = []string{phrase}
+		n.Defined = []string{spelling}
 		if term.Qualified != nil {
-			n.Defined, n.hasEarlier = append(n.Defined, term.Qualified.Name), term.Qualified.Earlier != ""
+			n.Defined = append(n.Defined, term.Qualified.Name)
+			n.hasEarlier = term.Qualified.Earlier != ""
 		}
 		return
 	}
-	found := identifiers(phrase, skipped)
+	found := identifiers(spelling, skipped)
 	if len(found) == 0 {
 		return
 	}
-	// A match's end is where it most often stops short of a word's.
-	if last := found[len(found)-1]; term.Kind != query.Symbol && utf8.RuneCountInString(last) == len(last) {
+	// Only the last name must be a whole word, since a match most often runs into a longer word at its end.
+	last := found[len(found)-1]
+	if term.Kind != query.Symbol && utf8.RuneCountInString(last) == len(last) {
 		n.Words = appendNew(n.Words, last)
 	}
 	if term.Kind == query.Text {
-		if base := phrase[strings.LastIndexByte(phrase, '/')+1:]; isLiteral && base != "" && !strings.ContainsAny(base, "()") {
+		base := spelling[strings.LastIndexByte(spelling, '/')+1:]
+		if isLiteral && base != "" && !strings.ContainsAny(base, "()") {
 			n.Files = appendNew(n.Files, base)
 		}
 		if len(found) == 1 {
@@ -83,8 +89,8 @@ func (n *Names) add(term query.Term, phrase string, skipped map[string]bool) {
 	}
 	// Some languages allow these in a name, as in $scope, empty? and git-sync.
 	outsideName := func(r rune) bool { return !inName(r) && !strings.ContainsRune("$?!=-:.", r) }
-	if isLiteral && len(found) <= maxNames && !strings.ContainsFunc(phrase, outsideName) {
-		n.Defined = appendNew(n.Defined, phrase)
+	if isLiteral && len(found) <= maxNames && !strings.ContainsFunc(spelling, outsideName) {
+		n.Defined = appendNew(n.Defined, spelling)
 	}
 	slices.SortStableFunc(found, func(a, b string) int { return len(b) - len(a) })
 	for _, name := range found[:min(len(found), maxNames)] {
@@ -103,15 +109,15 @@ func inName(r rune) bool {
 	return r == '_' || unicode.IsLetter(r) || unicode.IsDigit(r) || unicode.IsMark(r)
 }
 
-// identifiers returns those that a phrase spells out in full.
-func identifiers(phrase string, skipped map[string]bool) []string {
-	found := strings.FieldsFunc(phrase, func(r rune) bool { return !inName(r) && r != rune(unknown[0]) })
+// identifiers returns the names that a spelling spells out in full.
+func identifiers(spelling string, skipped map[string]bool) []string {
+	found := strings.FieldsFunc(spelling, func(r rune) bool { return !inName(r) && r != rune(unknown[0]) })
 	return slices.DeleteFunc(found, func(name string) bool { return skipped[name] || strings.Contains(name, unknown) })
 }
 
-// phrasesOf writes a pattern as the texts that it most plainly matches.
-func phrasesOf(p *query.Pattern) []string {
-	if literal, ok := p.Literal(); ok {
+func spellingsOf(p *query.Pattern) []string {
+	literal, ok := p.Literal()
+	if ok {
 		return []string{literal}
 	}
 	return expand(p.AsTyped())
@@ -136,7 +142,7 @@ func expand(re *syntax.Regexp) []string {
 		for _, sub := range re.Sub {
 			all = append(all, expand(sub)...)
 		}
-		if len(all) > maxPhrases {
+		if len(all) > maxSpellings {
 			return []string{unknown}
 		}
 		return all
@@ -164,7 +170,7 @@ func expandRepeat(re *syntax.Regexp) []string {
 }
 
 func product(heads, tails []string) (all []string) {
-	if len(heads)*len(tails) > maxPhrases {
+	if len(heads)*len(tails) > maxSpellings {
 		tails = []string{unknown}
 	}
 	for _, head := range heads {

@@ -27,12 +27,14 @@ type Ranking struct {
 	InPhrase []int
 	// Joined has the names that those words make.
 	Joined Names
-	// Widest has the last of each run of Classes that go by definitions. Its lists hold the whole run.
+	// Widest has one class for each run of Classes that go by definitions: the last, whose posting lists hold the
+	// files of the whole run. There are at most two runs, one for the joined name and one for the terms' names.
 	Widest []Class
 }
 
 // Names are what one term looks for, as it was typed.
 type Names struct {
+	// Defined are looked for among a file's definitions, and Files in its name.
 	Defined, Files []string
 	// Words are ASCII. One is enough: there are several only where a regex has alternatives.
 	Words []string
@@ -100,7 +102,8 @@ func (r *Ranking) withWords(e *query.Expr) *query.Expr {
 	}
 	var kids []*query.Expr
 	for _, kid := range e.Kids {
-		if kept := r.withWords(kid); kept != nil {
+		kept := r.withWords(kid)
+		if kept != nil {
 			kids = append(kids, kept)
 		}
 	}
@@ -113,7 +116,7 @@ func (r *Ranking) withWords(e *query.Expr) *query.Expr {
 	return &query.Expr{Op: e.Op, Kids: kids}
 }
 
-// classOf returns exact if text is one of names, its like in any case if it is one in another case, and else Other.
+// classOf returns exact if text is one of names, exact.AnyCase() if it is one in another case, and else Other.
 func (n *Names) classOf(text []byte, names []string, exact Class) Class {
 	class := Other
 	for _, name := range names {
@@ -130,7 +133,7 @@ func (n *Names) classOf(text []byte, names []string, exact Class) Class {
 	return class
 }
 
-// mayBeginAlike rules out most texts that aren't a name in any case, without a call.
+// mayBeginAlike compares first bytes in any case. It is inlined, and spares most texts a full comparison.
 func mayBeginAlike(text []byte, name string) bool {
 	const caseBit = 'a' - 'A'
 	return len(text) == 0 || name == "" || text[0]|name[0] >= utf8.RuneSelf || text[0]|caseBit == name[0]|caseBit
@@ -143,7 +146,7 @@ func (n *Names) OfDefinition(name []byte, kind symbols.Kind) Class {
 		class = Meant
 	}
 	if !kind.IsMajor() {
-		class++
+		class++ // Each class of major definitions is followed by that of minor ones.
 	}
 	return n.classOf(name, n.Defined, class)
 }

@@ -190,7 +190,8 @@ func (s *cScope) readParentheses() {
 		return
 	}
 	isPointer := s.peek() == '*'
-	if returner := s.nameThatReturnsPointer(); returner.kind == word && !s.isTypedef {
+	returner := s.nameThatReturnsPointer()
+	if returner.kind == word && !s.isTypedef {
 		s.skipGroup()
 		s.skipArguments()
 		s.words++
@@ -248,7 +249,8 @@ func (s *cScope) functionIsMacroCall() bool {
 
 // readOperator skips an overloaded operator, which has no name to search for.
 func (s *cScope) readOperator() {
-	if c := s.peek(); c == ';' || c == ',' || c == ')' { // In C it is an ordinary name.
+	c := s.peek()
+	if c == ';' || c == ',' || c == ')' { // In C it is an ordinary name.
 		s.noteName()
 		return
 	}

@@ -12,7 +12,8 @@ type heredocs struct {
 func (l *lexer) openHeredoc(i int) int {
 	end := l.wordEnd(i)
 	terminator := l.text[i:end]
-	if quote := l.at(i); quote == '"' || quote == '\'' {
+	quote := l.at(i)
+	if quote == '"' || quote == '\'' {
 		end = l.pastString(i+1, quoting{closer: delimiter(quote), oneLine: true})
 		terminator = bytes.Trim(l.text[i:end], `"'`)
 	}

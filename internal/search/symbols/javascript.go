@@ -153,7 +153,8 @@ func (r *jsReader) readWord() {
 			r.defineFunction(r.token)
 		}
 	case "class":
-		if c := r.peek(); r.classes[c] == letter || c == '{' {
+		c := r.peek()
+		if r.classes[c] == letter || c == '{' {
 			r.readTypeHeader(jsClass)
 		}
 	case "interface":

@@ -29,7 +29,8 @@ func findKotlin(l *lexer) {
 			if l.follows("enum") {
 				entriesDepth = l.depth + 1
 			}
-			if c := l.peek(); l.classes[c] == letter || c == '`' {
+			c := l.peek()
+			if l.classes[c] == letter || c == '`' {
 				l.defineNext(Type)
 			}
 		case "val", "var":
@@ -57,7 +58,8 @@ func kotlinName(l *lexer) (name token) {
 		return token{}
 	}
 	for {
-		switch c := l.peek(); {
+		c := l.peek()
+		switch {
 		case c == '<':
 			l.next()
 			l.skipAngles()

@@ -94,7 +94,8 @@ func (l *lexer) pastInterpolation(i int) int {
 
 // closingBracket returns the partner of an opening bracket. Any other delimiter closes itself.
 func closingBracket(c byte) byte {
-	if n := strings.IndexByte("([{<", c); n >= 0 {
+	n := strings.IndexByte("([{<", c)
+	if n >= 0 {
 		return ")]}>"[n]
 	}
 	return c

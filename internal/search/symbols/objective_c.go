@@ -5,7 +5,8 @@ func (s *cScope) readObjectiveCKeyword() {
 	s.next()
 	if s.is("interface") || s.is("implementation") || s.is("protocol") {
 		s.next()
-		if c := s.peek(); c != ';' && c != ',' && c != '(' { // not a forward declaration or a category
+		c := s.peek()
+		if c != ';' && c != ',' && c != '(' { // not a forward declaration or a category
 			s.define(s.token, Type)
 		}
 	}

@@ -21,10 +21,10 @@ type owner struct {
 	level int
 }
 
-// Include reports whether the definition is directly in a type, a receiver, a namespace or a package for whose name is holds.
-func (o Owners) Include(is func(name []byte) bool) bool {
+// Include reports whether the definition is directly in a type, a receiver, a namespace or a package whose name matches.
+func (o Owners) Include(matches func(name []byte) bool) bool {
 	for _, scope := range slices.Backward(o.scopes) {
-		if is(scope.name) {
+		if matches(scope.name) {
 			return true
 		}
 		if scope.isType {
@@ -35,8 +35,8 @@ func (o Owners) Include(is func(name []byte) bool) bool {
 }
 
 // IncludeAtAnyDepth is Include for every scope around the definition.
-func (o Owners) IncludeAtAnyDepth(is func(name []byte) bool) bool {
-	return slices.ContainsFunc(o.scopes, func(scope owner) bool { return is(scope.name) })
+func (o Owners) IncludeAtAnyDepth(matches func(name []byte) bool) bool {
+	return slices.ContainsFunc(o.scopes, func(scope owner) bool { return matches(scope.name) })
 }
 
 // InModule reports whether no type encloses the definition, so that the module that its file's path names owns it.
@@ -44,9 +44,9 @@ func (o Owners) InModule() bool {
 	return !slices.ContainsFunc(o.scopes, func(scope owner) bool { return scope.isType })
 }
 
-// IsModuleOf reports whether, in a grammar's languages, a file's path gives its module or its package a name for which is holds.
+// IsModuleOf reports whether, in a grammar's languages, a file's path gives its module or its package a name that matches.
 // Packages often export what their modules define, so where folders are packages, each of them counts.
-func IsModuleOf(g Grammar, path []byte, is func(name []byte) bool) bool {
+func IsModuleOf(g Grammar, path []byte, matches func(name []byte) bool) bool {
 	parts := bytes.Split(path, []byte("/"))
 	last := len(parts) - 1
 	parts[last], _, _ = bytes.Cut(parts[last], []byte("."))
@@ -59,7 +59,7 @@ func IsModuleOf(g Grammar, path []byte, is func(name []byte) bool) bool {
 	default:
 		return false
 	}
-	return slices.ContainsFunc(parts, is)
+	return slices.ContainsFunc(parts, matches)
 }
 
 // OwnersOf yields the index of each of the definitions that Find gave for a text, with its owners, which last until the
@@ -87,9 +87,10 @@ type ownerWalk struct {
 	yield func(int, Owners) bool
 
 	scopes []owner
-	// heading has the scopes that the next { will open, if that comes outside any further parentheses.
-	heading                      []owner
-	parentheses, headingBrackets int
+	// pending has the scopes that the next { will open, unless that is inside parentheses that opened after their names.
+	pending []owner
+	// parentheses counts the open ones, and pendingParentheses those that were open at the last pending scope's name.
+	parentheses, pendingParentheses int
 	// receiver is the type that has been named for the next definition, as in "func (c *Cart)".
 	receiver []byte
 	// earlier holds the two tokens before the previous one, the nearer first.
@@ -122,14 +123,14 @@ func (w *ownerWalk) advance() bool {
 	return w.next()
 }
 
-// passDefinitionsBefore yields those that are no token, such as macros.
+// passDefinitionsBefore yields the definitions that the lexer skips, such as macros.
 func (w *ownerWalk) passDefinitionsBefore(offset int) {
 	for w.done < len(w.definitions) && w.definitions[w.done].Start < offset {
-		w.give(w.scopes)
+		w.yieldNext(w.scopes)
 	}
 }
 
-func (w *ownerWalk) give(scopes []owner) {
+func (w *ownerWalk) yieldNext(scopes []owner) {
 	more := w.yield(w.done, Owners{scopes})
 	w.done++
 	if !more {
@@ -168,42 +169,44 @@ func (w *ownerWalk) followBraces() {
 	case ')':
 		w.parentheses--
 	case ';', '}':
-		if w.parentheses <= w.headingBrackets {
-			w.heading = w.heading[:0]
+		if w.parentheses <= w.pendingParentheses {
+			w.pending = w.pending[:0]
 		}
 	case '{':
-		if w.parentheses > w.headingBrackets {
+		if w.parentheses > w.pendingParentheses {
 			return
 		}
-		for _, scope := range w.heading {
+		for _, scope := range w.pending {
 			scope.level = w.depth
 			w.open(scope)
 		}
-		w.heading = w.heading[:0]
+		w.pending = w.pending[:0]
 	}
 }
 
-// head begins a scope that has the current token's name.
-func (w *ownerWalk) head(isType bool) {
+// beginScope begins a scope that has the current token's name.
+func (w *ownerWalk) beginScope(isType bool) {
 	scope := owner{name: w.bytesOf(w.token), isType: isType, level: w.indent}
 	switch {
 	case w.byIndentation():
 		w.open(scope)
-	case len(w.heading) < maxNesting:
-		w.heading, w.headingBrackets = append(w.heading, scope), w.parentheses
+	case len(w.pending) < maxNesting:
+		w.pending = append(w.pending, scope)
+		w.pendingParentheses = w.parentheses
 	}
 }
 
 func (w *ownerWalk) readDefinition() {
 	kind, scopes := w.definitions[w.done].Kind, w.scopes
-	if receiver := w.takeReceiver(); receiver != nil {
+	receiver := w.takeReceiver()
+	if receiver != nil {
 		// In C#, that is an interface which the method implements, and its class still owns it.
 		scopes = append(slices.Clip(scopes), owner{name: receiver, isType: w.grammar != CSharp})
 	}
 	isEnum := w.follows("enum") || w.grammar == C && string(w.bytesOf(w.earlier[0])) == "enum"
-	w.give(scopes)
-	if w.parentheses <= w.headingBrackets {
-		w.heading = w.heading[:0]
+	w.yieldNext(scopes)
+	if w.parentheses <= w.pendingParentheses {
+		w.pending = w.pending[:0]
 	}
 	switch {
 	case kind == Type && string(w.bytesOf(w.earlier[0])) == "@" && w.grammar == C:
@@ -212,7 +215,7 @@ func (w *ownerWalk) readDefinition() {
 		if w.previous.kind == scope && w.grammar == Ruby {
 			w.open(owner{name: w.bytesOf(w.earlier[0]), level: w.indent})
 		}
-		w.head(!isEnum || w.grammar != C) // The members of C's enumerations belong to the scope around them too.
+		w.beginScope(!isEnum || w.grammar != C) // The members of C's enumerations belong to the scope around them too.
 	case w.grammar == JavaScript:
 		w.readObjectName()
 	}
@@ -236,7 +239,8 @@ func (w *ownerWalk) takeReceiver() []byte {
 	case before.kind != word:
 		return nil
 	}
-	switch name := w.bytesOf(before); string(name) {
+	name := w.bytesOf(before)
+	switch string(name) {
 	case "self", "this", "exports":
 		return nil
 	default:

@@ -43,7 +43,7 @@ func (w *ownerWalk) readKeyword() {
 	case "prototype":
 		w.receiver = w.bytesOf(w.earlier[0])
 		if g == JavaScript && w.previous.kind == '.' && w.opensObject() {
-			w.heading, w.headingBrackets = append(w.heading[:0], owner{name: w.receiver, isType: true}), w.parentheses
+			w.pending, w.pendingParentheses = append(w.pending[:0], owner{name: w.receiver, isType: true}), w.parentheses
 		}
 	default:
 		w.readOtherName()
@@ -64,8 +64,8 @@ func (w *ownerWalk) readOtherName() {
 // readObjectName takes the current name for that of a JavaScript object, if one is given to it.
 func (w *ownerWalk) readObjectName() {
 	if w.opensObject() && !w.is("exports") {
-		w.heading = w.heading[:0]
-		w.head(false)
+		w.pending = w.pending[:0]
+		w.beginScope(false)
 	}
 }
 
@@ -76,20 +76,21 @@ func (w *ownerWalk) opensObject() bool {
 
 // readNamespace reads the parts of a dotted name. It lasts for the rest of the file, unless it has braces.
 func (w *ownerWalk) readNamespace(isPackage bool) {
-	w.heading = w.heading[:0]
+	w.pending = w.pending[:0]
 	var parts []owner
 	for w.advance() && w.kind == word {
 		if len(parts) < maxNesting {
 			parts = append(parts, owner{name: w.bytesOf(w.token), level: wholeFile})
 		}
-		if c := w.at(w.end); c != '.' && c != '\\' && c != ':' {
+		c := w.at(w.end)
+		if c != '.' && c != '\\' && c != ':' {
 			break
 		}
 		w.advance()
 	}
 	isDeclaration := w.peek() == ';' && (w.grammar == CSharp || w.grammar == PHP)
 	if !isPackage && !isDeclaration {
-		w.heading, w.headingBrackets = append(w.heading, parts...), w.parentheses
+		w.pending, w.pendingParentheses = append(w.pending, parts...), w.parentheses
 		return
 	}
 	if isDeclaration {
@@ -102,7 +103,7 @@ func (w *ownerWalk) readNamespace(isPackage bool) {
 
 // readHeading reads Swift's "extension Cart: Priced", or Rust's "impl<T> Priced for Cart<T>", where the trait owns the methods too.
 func (w *ownerWalk) readHeading() {
-	w.heading, w.headingBrackets = w.heading[:0], w.parentheses
+	w.pending, w.pendingParentheses = w.pending[:0], w.parentheses
 	var last, trait []byte
 	for !w.isAtEndOfHeading() && w.advance() {
 		switch {
@@ -114,9 +115,9 @@ func (w *ownerWalk) readHeading() {
 			last = w.bytesOf(w.token)
 		}
 	}
-	w.heading = append(w.heading, owner{name: last, isType: true})
+	w.pending = append(w.pending, owner{name: last, isType: true})
 	if trait != nil {
-		w.heading = append(w.heading, owner{name: trait})
+		w.pending = append(w.pending, owner{name: trait})
 	}
 }
 

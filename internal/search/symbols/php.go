@@ -62,7 +62,8 @@ func findPHPDefine(l *lexer) {
 		return
 	}
 	l.next()
-	if c := l.peek(); c != '"' && c != '\'' {
+	c := l.peek()
+	if c != '"' && c != '\'' {
 		return
 	}
 	l.next()

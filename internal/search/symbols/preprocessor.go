@@ -54,7 +54,8 @@ func (l *lexer) directiveAt(hash int) (kind byte, end int) {
 // directiveEnd returns the end of a directive, which backslashes and comments may continue over several lines.
 func (l *lexer) directiveEnd(i int) int {
 	for i < len(l.text) {
-		switch c := l.text[i]; {
+		c := l.text[i]
+		switch {
 		case c == '\n':
 			return i
 		case c == '\\':

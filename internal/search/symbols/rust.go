@@ -60,7 +60,8 @@ func findRustEnum(l *lexer) {
 }
 
 func findRustConstant(l *lexer) {
-	if before := l.previous.kind; before == '*' || before == '<' || before == ',' { // a pointer or a generic parameter
+	before := l.previous.kind
+	if before == '*' || before == '<' || before == ',' { // a pointer or a generic parameter
 		return
 	}
 	kind := Constant

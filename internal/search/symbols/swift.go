@@ -26,7 +26,8 @@ func findSwift(l *lexer) {
 			l.defineNext(Alias)
 		case "class", "struct", "enum", "protocol", "actor":
 			// A lowercase word would be the rest of "class func" or of "actor in".
-			if c := l.peek(); isUpper(c) || c == '_' || c == '`' || c >= 0x80 || isLower(c) && !l.is("class") && !l.is("actor") && !l.is("protocol") {
+			c := l.peek()
+			if isUpper(c) || c == '_' || c == '`' || c >= 0x80 || isLower(c) && !l.is("class") && !l.is("actor") && !l.is("protocol") {
 				enumFollows = l.is("enum")
 				l.defineNext(Type)
 			}

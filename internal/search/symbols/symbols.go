@@ -33,7 +33,7 @@ const (
 	Property Kind = 7 // a function in a JavaScript object or interface, or one of Ruby's attributes
 )
 
-// IsMajor reports the kinds that a search for a name most likely means. The others often only pass one of those on.
+// IsMajor reports the kinds that a search for a name most likely means. The others often only rename one of those, as const A = lib.A does.
 func (k Kind) IsMajor() bool { return k == Function || k == Type || k == Macro }
 
 func (k Kind) String() string {
