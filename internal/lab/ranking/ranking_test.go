@@ -89,3 +89,30 @@ func TestJudgeKeepsOnlyDefinitions(t *testing.T) {
 		t.Error("an array or an object is required:", files[2].Tags, files[3].Tags)
 	}
 }
+
+// Which tags Ctags gives these lines depends on its version, so the test gives them itself.
+func TestTheJudgeStillRequiresJavaScriptsRealDefinitions(t *testing.T) {
+	class := ctagsLine{Name: "Cart", Kind: "class"}
+	for source, want := range map[string]bool{
+		"class Cart {":                      true,
+		"function Cart() {":                 true,
+		"var Cart = {":                      false,
+		"Cart.prototype.add = function() {": false,
+	} {
+		tag, _ := class.tag("JavaScript", []byte(source))
+		if tag.Required != want {
+			t.Errorf("%s: Required is %v", source, tag.Required)
+		}
+	}
+
+	add := Tag{Name: "add", Line: 1, Required: true}
+	file := &File{Parser: "JavaScript", Tags: []Tag{add}}
+	for source, want := range map[string]bool{
+		"cart.add = function add() {}":                       true,
+		"cart.add = function() {}; list.add = function() {}": false,
+	} {
+		if file.isTaggedAgain(add, []byte(source)) != want {
+			t.Errorf("%s: isTaggedAgain isn't %v", source, want)
+		}
+	}
+}
