@@ -147,7 +147,10 @@ func (c *Client) open(ctx context.Context, req request, in any) (io.ReadCloser, 
 		if giveUp.IsZero() {
 			giveUp = time.Now().Add(c.retryFor)
 		}
-		if pause > time.Until(giveUp) || !wait.Sleep(ctx, pause) {
+		if pause > time.Until(giveUp) {
+			return nil, err
+		}
+		if !wait.Sleep(ctx, pause) {
 			return nil, err
 		}
 	}

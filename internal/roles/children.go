@@ -68,8 +68,7 @@ type family struct {
 
 func (f *family) addEtcd(name string, at endpoint, peerListen string, members []string) {
 	args := []string{"--name", name, "--members", strings.Join(members, ","), "--peer-listen", peerListen}
-	// The operator vouched for the disk at this start only, so an automatic restart doesn't repeat the
-	// flag.
+	// The operator vouched for the disk at this start only, so an automatic restart doesn't repeat the flag.
 	checked := []string{variableOf("unchecked") + "=false"}
 	f.add(supervisor.Child{Role: "etcd", Name: name, Dir: filepath.Join(f.dir, name), Durable: true, RestartEnv: checked},
 		at, args, f.pass(passedToEtcd))
@@ -97,7 +96,8 @@ func (f *family) addGateway(name string, at endpoint, http, tokenFile string) {
 }
 
 func (f *family) add(child supervisor.Child, at endpoint, args ...[]string) {
-	child.Addr, child.Metrics, child.Env = at.advertise, at.metrics, append(child.Env, f.environment()...)
+	child.Addr, child.Metrics = at.advertise, at.metrics
+	child.Env = append(child.Env, f.environment()...)
 	child.Args = []string{f.program, child.Role, "--supervised", "--secret-file", f.secretFile,
 		"--listen", at.listen, "--advertise", at.advertise, "--metrics-listen", at.metrics, "--debug-token-file", f.debugTokenFile}
 	if child.Dir != "" {

@@ -36,7 +36,8 @@ func upCommand() *cobra.Command {
 			"on the same --data, the cluster has all that it had, in the same shape.")
 	cmd.Args = cobra.ArbitraryArgs
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
-		u.cmd, u.paths, u.log = cmd, paths, u.logs.logger(cmd.ErrOrStderr())
+		u.cmd, u.paths = cmd, paths
+		u.log = u.logs.logger(cmd.ErrOrStderr())
 		return unlessStopped(cmd.Context(), u.run(cmd.Context()))
 	}
 	cmd.Flags().StringVar(&u.listen, "listen", hostPort(loopback, httpPort), "`address` of the web page and the API")
@@ -78,7 +79,8 @@ func (u *up) run(ctx context.Context) error {
 	}
 	ports.handOver()
 
-	supervisor, start := u.supervisor(family, lock, u.log), newStartup()
+	supervisor := u.supervisor(family, lock, u.log)
+	start := newStartup()
 	supervisor.OnExit = start.noteExit
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return supervisor.Run(ctx) })

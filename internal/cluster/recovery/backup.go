@@ -22,10 +22,8 @@ import (
 // It holds no horizon back. If an object is collected before it is copied, the archive
 // already has a state that doesn't need it, and the backup moves on to that.
 
-const (
-	// backupWriter marks a backup's objects in the archive, as no leader wrote them.
-	backupWriter = 0
-)
+// backupWriter marks a backup's objects in the archive, as no leader wrote them.
+const backupWriter = 0
 
 // BackupConfig describes one run of a backup.
 type BackupConfig struct {
@@ -110,9 +108,11 @@ func claimTarget(ctx context.Context, target objstore.Store, cluster string) (ar
 	if len(marks) > 0 {
 		return marks, nil
 	}
-	if _, err := archive.ForEmptyLog(ctx, target); errors.Is(err, archive.ErrUsed) {
+	_, err = archive.ForEmptyLog(ctx, target)
+	if errors.Is(err, archive.ErrUsed) {
 		return nil, errTaken
-	} else if err != nil {
+	}
+	if err != nil {
 		return nil, err
 	}
 	// This mark names no checkpoint. It tells the next run whose objects these are, if this one is cut short.

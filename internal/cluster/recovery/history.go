@@ -144,7 +144,8 @@ func (s *source) replay(ctx context.Context, h *history) error {
 
 func (h *history) apply(entries []log.Entry) error {
 	for _, entry := range entries {
-		if at := h.Position(); entry.Epoch != at.Epoch+1 || entry.Parent != at.Hash {
+		at := h.Position()
+		if entry.Epoch != at.Epoch+1 || entry.Parent != at.Hash {
 			continue
 		}
 		if _, err := h.Apply(entry, asStamped); err != nil {
@@ -154,6 +155,7 @@ func (h *history) apply(entries []log.Entry) error {
 	return nil
 }
 
+// asStamped takes an entry to have arrived at the time that its leader gave it.
 func asStamped(stamp time.Time) time.Time { return stamp }
 
 // checkpoint uploads the database as it stands. It shares what it can with parent, which may be nil.

@@ -14,10 +14,11 @@ const whatLossMeans = "Any kind of write may be among them: pushes, and revocati
 // describeLoss says which answered writes a history may lack, or "" if the archive proves that it lacks none.
 func (s *source) describeLoss(h *history) (string, error) {
 	var lost archive.Listing
-	if err := h.Read(func(v *state.View) error {
+	err := h.Read(func(v *state.View) error {
 		lost = s.listing.Where(func(o archive.Object) bool { return !v.Owns(o) })
 		return nil
-	}); err != nil {
+	})
+	if err != nil {
 		return "", err
 	}
 	end := s.listing.Newest()

@@ -43,13 +43,14 @@ func (w *repoWriter) regroup(team string) {
 		}
 	}
 	setReaders := func(readers ...string) { w.settle(write{Kind: writePatch, Change: change{Readers: &readers}}) }
-	for _, step := range []func(){
+	steps := []func(){
 		func() { setTeam(leaver) },
 		func() { setReaders("team:" + team) },
 		func() { w.deliver(w.newPush(true)) },
 		func() { setReaders("user:"+leaver, "user:"+joiner) },
 		func() { setTeam(joiner) },
-	} {
+	}
+	for _, step := range steps {
 		if w.frozen {
 			return
 		}
