@@ -26,7 +26,8 @@ Spreading the work makes the median entry longer, so some of it was removed too:
 A burst was a second cause of long entries: 1,000 commands and 2,000 pushes to publish were allowed. The limit is now 64 of each. A fixed 64 would carry only 160 pushes a second
 on an etcd that takes 400 ms, so it grows with the time of an append.
 
-[The figures](../docs/performance/catalog.md#the-length-of-an-entry) are in the manual. These turned out not to matter:
+Before this, one run at the peak had a p50 of 3.0 ms and a p99 of 13, or 21 while catching up. [Today's figures](../docs/performance/catalog.md#the-length-of-an-entry) are about half of those at p99, and the median is level.
+At three times the peak p99 was 44 ms, and **the backlog grew**: a horizon that was 80 s behind was 88 s behind two minutes later. What makes the few entries of 15 to 30 ms is not known. These turned out not to matter:
 
 - **The collector's pauses** were under 0.4 ms, and Pebble never stalled a write, though the benchmark writes several times faster than the peak.
 - **A memtable of 8 MB,** not 32, was within the noise in two pairs of runs. It has no commit.
@@ -59,15 +60,15 @@ every 30 s, which also finds the moments before a merge at which it pays. Small 
 ## Fewer objects through many gateways
 
 Each gateway wrote a group every 40 to 150 ms however few pushes it had, so the store's work grew with the gateways and not with the pushes. I took Garage to be slow enough to hold the interval at 150 ms, and so
-counted 147 objects a second for 11 gateways. **That was wrong:** `BenchmarkGateways` made 479 on a real Garage, whose writes took under 20 ms. So a gateway backed off only once the store was in trouble.
+counted 147 objects a second for 11 gateways. **That was wrong:** `BenchmarkGateways` made up to 479 on a real Garage, which means writes of about 20 ms or less. So a gateway backed off only once the store was in trouble.
 
 | Rule | Objects a second: 5 gateways, 11 |
 |---|---|
-| Twice the time of a write | 232, 479 |
+| Twice the time of a write | 232, 346 to 479 |
 | Twice that again for groups of under 16 (c9bf666) | 196, 324 |
 | **Groups of under 16 are 250 ms apart on average** (c9d88de) | 90, 138 |
 
-On a store that keeps up, this makes acknowledgements [slower](../docs/performance/pushes.md#objects-in-the-store). It is chosen because each object must also be deleted, and the collector begins at 384 a second, with nothing left for checkpoints.
+On a store that keeps up, this makes acknowledgements [slower](../docs/performance/pushes.md#objects-in-the-store): through 11 gateways their p99 had been 157 to 210 ms. It is chosen because each object must also be deleted, and the collector begins at 384 a second, with nothing left for checkpoints.
 
 Not built: one gateway that writes for all would make the count constant, for another hop and a single point of failure. Small runs inside the catalog's rows would spare few objects, since most groups have one larger run.
 
