@@ -45,7 +45,8 @@ func foreignQualifier(r *review, i int) *finding {
 	if match == nil {
 		return nil
 	}
-	sign, typedName, separator, value := strings.ReplaceAll(match[1], "!", "-"), match[2], match[3], match[4]
+	sign := strings.ReplaceAll(match[1], "!", "-")
+	typedName, separator, value := match[2], match[3], match[4]
 	name := strings.ToLower(typedName)
 	if strings.HasSuffix(value, ";") || strings.HasSuffix(value, ",") {
 		return nil // It is a declaration, or a field of an object.
@@ -54,7 +55,9 @@ func foreignQualifier(r *review, i int) *finding {
 	replace := func(certainty confidence, advice, with string) *finding {
 		return found(certainty, preface+advice, edit{t.At, t.End, with})
 	}
-	if own, _ := query.CutQualifier(name + ":x"); own != "" {
+	// The name may be one of Spur's own, in capitals or with = after it.
+	own, _ := query.CutQualifier(name + ":x")
+	if own != "" {
 		if separator == "=" {
 			return replace(guess, "Use "+own+":.", sign+own+":"+value)
 		}
@@ -63,7 +66,8 @@ func foreignQualifier(r *review, i int) *finding {
 	if separator == "=" {
 		return nil
 	}
-	if advice, with := translate(name, value, sign); with != "" {
+	advice, with := translate(name, value, sign)
+	if with != "" {
 		return replace(likely, advice, with)
 	}
 	reason := whyLeaveOut(name, strings.ToLower(value))
@@ -73,8 +77,9 @@ func foreignQualifier(r *review, i int) *finding {
 	if reason != "" {
 		return found(guess, preface+reason)
 	}
-	if own := nearest(name, []string{"content", "symbol", "language", "lang", "path", "repo"}); own != "" && len(name) >= len(own) && len(r.Terms) > 1 {
-		return replace(guess, "Did you mean "+own+":?", sign+own+":"+value)
+	similar := nearest(name, []string{"content", "symbol", "language", "lang", "path", "repo"})
+	if similar != "" && len(name) >= len(similar) && len(r.Terms) > 1 {
+		return replace(guess, "Did you mean "+similar+":?", sign+similar+":"+value)
 	}
 	return nil
 }
@@ -83,7 +88,7 @@ func foreignQualifier(r *review, i int) *finding {
 func translate(name, value, sign string) (advice, with string) {
 	lower := strings.ToLower(value)
 	_, isLanguage := query.LookUpLanguage(lower)
-	// not writes a negated literal, which a dash can't.
+	// A dash negates only a qualifier, so a regex needs NOT.
 	not := strings.ReplaceAll(sign, "-", "NOT ")
 	own, ok := synonyms[name]
 	if ok {

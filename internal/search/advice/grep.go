@@ -20,7 +20,7 @@ var (
 		"--ignore-case": "i", "--smart-case": "i", "--case-sensitive": "s", "--word-regexp": "w", "--invert-match": "v", "--fixed-strings": "F",
 		"--recursive": "r", "--line-number": "n", "--files-with-matches": "l", "--extended-regexp": "E", "--hidden": "u", "--no-ignore": "u",
 	}
-	// valueFlags maps the flags that take a value to what goes before it in a query. That is nothing where the flag can go.
+	// valueFlags maps the flags that take a value to what goes before it in a query. That is empty for a flag that is simply dropped.
 	valueFlags = map[string]string{
 		"--include": "path:", "--glob": "path:", "--iglob": "path:", "-g": "path:", "--exclude": "-path:", "--exclude-dir": "-path:",
 		"--type": "lang:", "-t": "lang:", "--type-not": "-lang:", "-T": "-lang:",
@@ -115,8 +115,8 @@ func (r *review) valueFlag(i int) *finding {
 	match := joinedValue.FindStringSubmatch(flag)
 	if match != nil {
 		flag, value = match[1]+match[3]+match[5], match[2]+match[4]+match[6]
-	} else if next := r.Tokens[i+1]; next.IsText() {
-		value, last = next.Value, i+1
+	} else if r.Tokens[i+1].IsText() {
+		value, last = r.Tokens[i+1].Value, i+1
 	}
 	qualifier, ok := valueFlags[flag]
 	value = strings.ReplaceAll(strings.Trim(value, `'"`), `\*`, "*")
@@ -136,7 +136,8 @@ func (r *review) valueFlag(i int) *finding {
 	if qualifier == "" {
 		return found(certainty, grepHint, r.dropping(i, last))
 	}
-	if excluded, ok := strings.CutPrefix(value, "!"); ok && qualifier == "path:" {
+	excluded, isNegated := strings.CutPrefix(value, "!")
+	if isNegated && qualifier == "path:" {
 		qualifier, value = "-path:", excluded
 	}
 	if flag == "--exclude-dir" {

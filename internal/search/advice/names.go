@@ -56,7 +56,8 @@ func wrongName(r *review, i int) *finding {
 		// Excluding a whole owner in place of one repository would hide matches.
 		readings = slices.DeleteFunc(readings, func(reading query.Term) bool { return reading.Kind != term.Kind })
 	}
-	if reading, ok := r.firstReadable(readings); ok {
+	reading, ok := r.firstReadable(readings)
+	if ok {
 		return found(evident, hint, edit{t.At, t.End, t.Sign() + reading.String()})
 	}
 	if t.Qualifier == "user" && len(r.Terms) == 1 {

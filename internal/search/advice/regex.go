@@ -231,8 +231,9 @@ func misleadingRegex(r *review, i int) *finding {
 		return nil
 	}
 	mend := func(source string) edit { return edit{t.ValueAt, t.End, "/" + source + "/"} }
-	if mended := unicodeBoundaries(t.Value); mended != t.Value {
-		return found(evident, `\b knows only ASCII letters, so beside any other it doesn't find the edge of a word.`, mend(mended))
+	forUnicode := unicodeBoundaries(t.Value)
+	if forUnicode != t.Value {
+		return found(evident, `\b knows only ASCII letters, so beside any other it doesn't find the edge of a word.`, mend(forUnicode))
 	}
 	switch {
 	case bareNamedClass.MatchString(t.Value) && !strings.Contains(t.Value, "[[") && !strings.Contains(t.Value, ":]]"):

@@ -41,10 +41,12 @@ var languageKeys = sync.OnceValue(func() map[string]string {
 
 // LookUpLanguage takes, in lower case, a name or alias in any spelling, or an extension that only one language has.
 func LookUpLanguage(name string) (language string, ok bool) {
-	if language, ok := data.LanguageByAliasMap[strings.ReplaceAll(name, " ", "_")]; ok {
+	language, ok = data.LanguageByAliasMap[strings.ReplaceAll(name, " ", "_")]
+	if ok {
 		return language, true
 	}
-	if language, ok := languageKeys()[separators.Replace(name)]; ok {
+	language, ok = languageKeys()[separators.Replace(name)]
+	if ok {
 		return language, true
 	}
 	languages := LanguagesOfExtension(name)

@@ -2,7 +2,7 @@ package symbols
 
 import "bytes"
 
-// jsBracket says what an open bracket of JavaScript or TypeScript holds.
+// jsBracket says what an open bracket of JavaScript or TypeScript holds. Rules compare these: from jsObject on, they hold members.
 type jsBracket uint8
 
 const (
@@ -41,8 +41,9 @@ func findJavaScript(l *lexer) {
 	r := jsReader{lexer: l}
 	for r.next() {
 		// A rule that stops at a token which it can't use has that token read again.
-		for start := -1; start != r.start; {
-			start = r.start
+		lastRead := -1
+		for lastRead != r.start {
+			lastRead = r.start
 			r.readToken()
 		}
 	}
@@ -92,7 +93,8 @@ func (r *jsReader) readToken() {
 
 func (r *jsReader) braceHolds() jsBracket {
 	top := r.top()
-	if holds := top.nextBrace; holds != jsBlock {
+	if top.nextBrace != jsBlock {
+		holds := top.nextBrace
 		top.nextBrace = jsBlock
 		return holds
 	}
@@ -140,7 +142,7 @@ func (r *jsReader) readWord() {
 		return
 	case r.previous.kind == '.':
 		if r.peekAssignment() && !r.is("exports") {
-			r.readProperty(r.token, r.kindOfAssigned())
+			r.readProperty(r.token, r.kindsOfAssigned())
 		}
 		return
 	}
@@ -149,7 +151,7 @@ func (r *jsReader) readWord() {
 		if r.peek() == '*' {
 			r.next()
 		}
-		if r.classes[r.peek()] == letter && r.next() && (r.peek() == '(' || r.peek() == '<') {
+		if r.takeName() && (r.peek() == '(' || r.peek() == '<') {
 			r.defineFunction(r.token)
 		}
 	case "class":
@@ -162,7 +164,7 @@ func (r *jsReader) readWord() {
 			r.readTypeHeader(jsInterface)
 		}
 	case "enum":
-		if r.classes[r.peek()] == letter && r.next() && r.peek() == '{' {
+		if r.takeName() && r.peek() == '{' {
 			r.define(r.token, Type)
 			r.next()
 			r.findEnumerators()
@@ -190,6 +192,9 @@ func (r *jsReader) readWord() {
 	}
 }
 
+// takeName moves to the next token if that is a name, and reports whether it did.
+func (r *jsReader) takeName() bool { return r.classes[r.peek()] == letter && r.next() }
+
 // defineFunction records a function or a class's method. If the one before it has that name and no
 // body, it was the signature of an overload, and this one takes its place.
 func (r *jsReader) defineFunction(name token) {
@@ -201,7 +206,8 @@ func (r *jsReader) defineFunction(name token) {
 	if top.signature > 0 {
 		earlier := &r.found[top.signature-1]
 		if bytes.Equal(r.text[earlier.Start:earlier.End], r.bytesOf(name)) {
-			*earlier, r.found = r.found[last], r.found[:last]
+			*earlier = r.found[last]
+			r.found = r.found[:last]
 			return
 		}
 	}
@@ -261,7 +267,7 @@ func (r *jsReader) readQuotedMember() {
 	case '(':
 		r.upcoming.method = name
 	case ':':
-		r.readProperty(name, r.kindOfMember())
+		r.readProperty(name, r.kindsOfMember())
 	}
 }
 
@@ -298,7 +304,7 @@ func (r *jsReader) readMember(holds jsBracket) {
 			r.upcoming.method = name
 		}
 	case c == ':' && holds == jsObject:
-		r.readProperty(name, r.kindOfMember())
+		r.readProperty(name, r.kindsOfMember())
 	case holds == jsClass && (c == ':' || c == '='):
 		r.readDeclarator(name, 0)
 	}

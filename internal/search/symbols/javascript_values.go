@@ -8,7 +8,7 @@ import "bytes"
 // and never if it is an import.
 type assignment struct {
 	name token
-	// The name's kind if the value is a function, an arrow function, and anything else. With 0, it defines nothing.
+	// These are the name's kind if the value is a function, if it is an arrow function, and if it is anything else. 0 defines nothing.
 	ifFunction, ifArrow, otherwise Kind
 }
 
@@ -16,15 +16,15 @@ type assignment struct {
 // second is usually a callback that is being passed, such as "onError: (e) => ...". That makes it only a variable.
 type propertyKinds struct{ ifFunction, ifArrow Kind }
 
-func (r *jsReader) kindOfMember() propertyKinds {
+func (r *jsReader) kindsOfMember() propertyKinds {
 	if r.open == 1 {
 		return propertyKinds{Property, Property}
 	}
 	return propertyKinds{Property, Variable}
 }
 
-// kindOfAssigned is for the name after a dot. Older code exports its functions so, and gives its classes their methods.
-func (r *jsReader) kindOfAssigned() propertyKinds {
+// kindsOfAssigned is for the name after a dot. Older code exports its functions so, and gives its classes their methods.
+func (r *jsReader) kindsOfAssigned() propertyKinds {
 	before := r.text[:r.previous.start]
 	switch {
 	case bytes.HasSuffix(before, []byte("exports")), bytes.HasSuffix(before, []byte("prototype")):
@@ -43,7 +43,8 @@ func (r *jsReader) readProperty(name token, kinds propertyKinds) {
 
 // readExportedPattern reads the names of "export const { a, b: c, d = 1 } = x".
 func (r *jsReader) readExportedPattern() {
-	for open := 0; r.next(); {
+	open := 0
+	for r.next() {
 		switch r.kind {
 		case '{', '[':
 			open++

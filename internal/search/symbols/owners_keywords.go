@@ -8,7 +8,8 @@ import "bytes"
 const wholeFile = -1
 
 func (w *ownerWalk) readKeyword() {
-	g, nameFollows := w.grammar, w.classes[w.peek()] == letter
+	g := w.grammar
+	nameFollows := w.classes[w.peek()] == letter
 	switch string(w.bytesOf(w.token)) {
 	case "package":
 		if nameFollows && w.depth == 0 && (g == Go || g == Java || g == Kotlin || g == Scala) {
@@ -25,11 +26,11 @@ func (w *ownerWalk) readKeyword() {
 		}
 	case "extension":
 		if nameFollows && g == Swift {
-			w.readHeading()
+			w.readExtensionHeader()
 		}
 	case "impl":
 		if g == Rust && (w.startsLine || w.follows("unsafe") || w.previous.kind == '}' || w.previous.kind == ';' || w.previous.kind == ']') {
-			w.readHeading()
+			w.readExtensionHeader()
 		}
 	case "func":
 		if g == Go && w.depth == 0 && w.startsLine && w.peek() == '(' {
@@ -43,7 +44,8 @@ func (w *ownerWalk) readKeyword() {
 	case "prototype":
 		w.receiver = w.bytesOf(w.earlier[0])
 		if g == JavaScript && w.previous.kind == '.' && w.opensObject() {
-			w.pending, w.pendingParentheses = append(w.pending[:0], owner{name: w.receiver, isType: true}), w.parentheses
+			w.pending = append(w.pending[:0], owner{name: w.receiver, isType: true})
+			w.pendingParentheses = w.parentheses
 		}
 	default:
 		w.readOtherName()
@@ -90,7 +92,8 @@ func (w *ownerWalk) readNamespace(isPackage bool) {
 	}
 	isDeclaration := w.peek() == ';' && (w.grammar == CSharp || w.grammar == PHP)
 	if !isPackage && !isDeclaration {
-		w.pending, w.pendingParentheses = append(w.pending, parts...), w.parentheses
+		w.pending = append(w.pending, parts...)
+		w.pendingParentheses = w.parentheses
 		return
 	}
 	if isDeclaration {
@@ -101,11 +104,12 @@ func (w *ownerWalk) readNamespace(isPackage bool) {
 	}
 }
 
-// readHeading reads Swift's "extension Cart: Priced", or Rust's "impl<T> Priced for Cart<T>", where the trait owns the methods too.
-func (w *ownerWalk) readHeading() {
-	w.pending, w.pendingParentheses = w.pending[:0], w.parentheses
+// readExtensionHeader reads Swift's "extension Cart: Priced", or Rust's "impl<T> Priced for Cart<T>", where the trait owns the methods too.
+func (w *ownerWalk) readExtensionHeader() {
+	w.pending = w.pending[:0]
+	w.pendingParentheses = w.parentheses
 	var last, trait []byte
-	for !w.isAtEndOfHeading() && w.advance() {
+	for !w.isAtEndOfHeader() && w.advance() {
 		switch {
 		case w.kind == '<':
 			w.skipAngles()
@@ -121,7 +125,7 @@ func (w *ownerWalk) readHeading() {
 	}
 }
 
-func (w *ownerWalk) isAtEndOfHeading() bool {
+func (w *ownerWalk) isAtEndOfHeader() bool {
 	next := w.end
 	for w.classes[w.at(next)] == space && next < len(w.text) || w.at(next) == '\n' {
 		next++

@@ -11,7 +11,7 @@ export const firstLines = 3;
 // The most that a click asks for. Beyond them there are the file view and export.
 const mostLines = 500;
 const mostLocations = 500;
-// Context comes with no mark of a cut. It is cut between characters, at up to 1,024 bytes.
+// The server cuts a line of context at the last whole character within 1,024 bytes, and doesn't say so. One this long is taken to be cut.
 const fullContextBytes = 1021;
 
 /**
@@ -115,8 +115,8 @@ function placeOf({ repo, path, path_base64, commit }, { snapshot }, blob = "") {
  * @param {string} href
  */
 function pathLink({ path }, href) {
-  const name = path.lastIndexOf("/") + 1;
-  return h("a", { class: "path", href }, path.slice(0, name), h("b", {}, path.slice(name)));
+  const nameStart = path.lastIndexOf("/") + 1;
+  return h("a", { class: "path", href }, path.slice(0, nameStart), h("b", {}, path.slice(nameStart)));
 }
 
 /**
@@ -156,7 +156,7 @@ function linesOf(result, origin, shown) {
 const openers = new WeakMap();
 
 /**
- * Opens the results that the reader had opened. One that fails to keeps its button.
+ * Opens the results that the reader had opened. If that fails, the result keeps its button.
  * @param {Element} view
  * @param {import("./position.js").Position} position
  */

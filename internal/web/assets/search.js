@@ -25,9 +25,9 @@ export async function searchView({ params, session, signal, position }) {
 
   const request = { query, limit: 30, max_lines: firstLines, max_locations: 10, context: 1, timeout_ms: timeoutMS };
   const [answer, described] = await Promise.allSettled([firstPage(request, signal), editQuery(query, {}, signal)]);
-  // A search is worth showing without its chips.
+  // The results are worth showing even if the query's filters couldn't be listed.
   const { filters: active = [], facets = {} } = described.status === "fulfilled" ? described.value : {};
-  // A search of one repository asks few shards, and a count of the others asks all. So that is only for a reader who uses the filters.
+  // Counting the other repositories asks every shard, where a search of one asks few. So it waits for a click, unless the reader has used the filters.
   const offersOthers = !!facets.repo?.wider && !history.state?.filtered;
   const filters = filterPanel(query, active, facets, offersOthers && button("Other repositories", "link others", countOthers));
   const exporting = exporter(query, session);
@@ -43,6 +43,7 @@ export async function searchView({ params, session, signal, position }) {
   }
   const { asked, page } = answer.value;
   const suggested = await suggestedResults(asked, page, session, signal);
+  // The suggestion's box shows the hint. It is repeated below only if it also says that the search stopped early.
   const first = suggested ? { ...page, suggestion: undefined, hint: gapsOf(page).includes("budget") ? page.hint : undefined } : page;
   const list = resultList(asked, first, { session, filters, exporting, besideSuggestion: !!suggested });
   const content = layout(suggested, ...list.parts);

@@ -3,7 +3,7 @@ import { call, Refusal } from "./api.js";
 import { count } from "./dom.js";
 import { gapsOf } from "./notices.js";
 
-// Each search of the page pays for its counts, so they settle early for an estimate.
+// Every search brings up to three counts, so each gets little time before it is estimated.
 const timeoutMS = 500;
 // A count that was refused as too much at once is tried again after the server's Retry-After, and given longer.
 const retryAfterMS = 1000;
