@@ -16,8 +16,8 @@ import (
 const (
 	// Memory is what the requests of one gateway may hold together. Its heap may be twice that.
 	Memory = 384 << 20
-	// frontMemory is the part that only light callers' searches and views may take, so that no number of exports keeps those out.
-	frontMemory = Memory / 8
+	// Exports leave searchMemory free, so that no number of them keeps a search out. Heavy callers' steps leave frontMemory.
+	searchMemory, frontMemory = Memory / 8, Memory / 32
 	// backlog is how far ahead the cluster's cores may be booked with long steps.
 	backlog = time.Second
 	// contention is how long after a light caller's request the heavy ones keep to their window.
@@ -108,6 +108,8 @@ func (q *Queue) judge(a *account, need Need, now time.Time) step {
 		s.kind = long
 	case heavy:
 		s.kind = behind
+	case a.standing(now).usuallyOpen > fewOpen:
+		// Heavy callers make no room for another busy one, or it would have the cores to itself.
 	case a == q.lastLight[0].account:
 		q.lastLight[0].at = now
 	default:
@@ -128,7 +130,7 @@ func (q *Queue) isHeavy(a *account, now time.Time) bool {
 			}
 		}
 	}
-	return len(q.present) > q.policy.crowd() && q.policy.isCrowdedOut(caller, all)
+	return len(q.present) > q.policy.crowd() && q.policy.isCrowdedOut(caller, all, q.waiting.isOrdinary())
 }
 
 // countOpen adds one to a caller's open steps, or with a sign of -1 takes it out.
@@ -169,7 +171,9 @@ func (q *Queue) hasPlace(a *account, k kind, urgent bool, now time.Time) bool {
 // a caller may hold as much as is left free. So there is always some for the next.
 func (q *Queue) fits(a *account, s step, urgent bool, now time.Time) bool {
 	freeMemory := Memory - q.held.memory
-	if s.kind != front {
+	if s.kind == memoryOnly {
+		freeMemory -= searchMemory
+	} else if s.kind != front {
 		freeMemory -= frontMemory
 	}
 	switch {

@@ -330,8 +330,8 @@ func TestThePolicyAtEverySize(t *testing.T) {
 				return slices.Values(append(slices.Repeat([]standing{tireless}, others), test.standing))
 			}
 			require.Equal(t, test.heavy, p.isHeavy(test.standing), "%s on %v cores", name, c.cores)
-			require.False(t, p.isCrowdedOut(test.standing, among(c.crowd-1)), "%s on %v cores", name, c.cores)
-			require.Equal(t, test.crowdedOut, p.isCrowdedOut(test.standing, among(c.crowd)), "%s in a crowd on %v cores", name, c.cores)
+			require.False(t, p.isCrowdedOut(test.standing, among(c.crowd-1), false), "%s on %v cores", name, c.cores)
+			require.Equal(t, test.crowdedOut, p.isCrowdedOut(test.standing, among(c.crowd), false), "%s in a crowd on %v cores", name, c.cores)
 		}
 		require.Equal(t, c.longWindow, p.longWindow())
 	}
@@ -388,7 +388,7 @@ func TestACostlyRegexHoldsUpOnlyItsCallersOtherCostlyWork(t *testing.T) {
 
 func TestOneCallerCannotHoldAllMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q, need := withEightCores(), Need{Memory: (Memory - frontMemory) / 8}
+		q, need := withEightCores(), Need{Memory: (Memory - searchMemory) / 8}
 		var last *Ticket
 		for range 4 {
 			last = enter(t, q, "heavy", need)
@@ -404,7 +404,7 @@ func TestOneCallerCannotHoldAllMemory(t *testing.T) {
 func TestExportsLeaveMemoryForSearches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, export := withEightCores(), Need{Memory: 1 << 20}
-		for i := range (Memory - frontMemory) / export.Memory {
+		for i := range (Memory - searchMemory) / export.Memory {
 			enter(t, q, Caller(fmt.Sprint(i)), export)
 		}
 		_, err := try(t, q, "another", export)
@@ -461,7 +461,7 @@ func TestInOverloadLongStepsKeepToTheirWindow(t *testing.T) {
 
 func TestOneCallerCannotFillTheQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q, half := withEightCores(), Need{Memory: (Memory - frontMemory) / 2}
+		q, half := withEightCores(), Need{Memory: (Memory - searchMemory) / 2}
 		enter(t, q, "first", half)
 		enter(t, q, "second", half)
 		join := func(caller Caller) { _, _ = q.Enter(t.Context(), caller, half) } // They wait until the test ends.

@@ -9,7 +9,7 @@ import (
 
 const (
 	// manyOpen is more steps than a person or an agent has open at once. They count because a flood has cost nothing yet when it arrives.
-	manyOpen = 16
+	manyOpen, fewOpen = 16, 4
 	// A crowd is a caller for each of the cluster's cores, within these bounds. Either is several times what a gateway has at once at the peak.
 	leastCrowd, mostCrowd = 64, 256
 	// The window has a step for each core, within these bounds. One caller may have one of windowParts.
@@ -22,7 +22,7 @@ const (
 	// newcomerPressure is what a caller begins with. It sets a flood of new users apart from those who are known to be light.
 	newcomerPressure = 0.05
 	// strangerPressure sets a flood of addresses apart from new users too, since addresses are easy to come by.
-	strangerPressure = 0.2
+	strangerPressure = 0.25
 	// pressureCores is the use that a caller who never pauses counts for in the queue, besides its own.
 	pressureCores = 0.1
 )
@@ -75,13 +75,17 @@ func (p policy) shortQueue() time.Duration {
 // isHeavy reports whether a caller goes behind the others on its own account. Being served in front
 // would keep a flood's open steps down, so one who usually has many is heavy with a few.
 func (p policy) isHeavy(caller standing) bool {
-	floods := caller.open > manyOpen || caller.open > manyOpen/4 && caller.usuallyOpen > manyOpen
+	floods := caller.open > manyOpen || caller.open > fewOpen && caller.usuallyOpen > manyOpen
 	return floods || caller.used > p.share()
 }
 
 // isCrowdedOut reports whether all the callers are a crowd, and this one isn't among the few who press least. It is one of them.
-func (p policy) isCrowdedOut(caller standing, all iter.Seq[standing]) bool {
+// If the crowd's searches are ordinary, enough stay in front to fill the cores.
+func (p policy) isCrowdedOut(caller standing, all iter.Seq[standing], ordinary bool) bool {
 	few, bound := p.crowd()/8, alike*caller.pressure()
+	if ordinary {
+		few = p.crowd() / 2
+	}
 	callers, lighterSteps := 0, 0
 	for other := range all {
 		if other.open > 0 {
