@@ -163,7 +163,7 @@ func (q *Queue) hasPlace(a *account, k kind, urgent bool, now time.Time) bool {
 		return own < q.policy.longWindow()-all
 	default:
 		window := int(q.window.at(now))
-		return (all < window || q.waiting.isOrdinary()) && own < window/windowParts
+		return all < window && own < window/windowParts
 	}
 }
 

@@ -239,17 +239,22 @@ func TestACrowdOfAddressesGoesBehindUsersAtOnce(t *testing.T) {
 	})
 }
 
-func TestAnOverloadOfOrdinarySearchesIsNotHeldToTheWindow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		q, crowd := withEightCores(), new(outcomes)
-		for i := range 1000 {
-			askInTurns(t, q, Caller(fmt.Sprint("user:", i)), Need{Work: 2 * time.Millisecond}, 20*time.Millisecond, crowd)
-		}
-		report(q, longWait, time.Second)
-		before := crowd.behind.Load()
-		searchLightly(t, q, time.Second)
-		require.InEpsilon(t, leastWide*50, crowd.behind.Load()-before, 0.1)
-	})
+func TestAnOverloadOfOrdinarySearchesKeepsMoreInFrontThanAFlood(t *testing.T) {
+	for work, inFront := range map[time.Duration]int{2 * time.Millisecond: leastCrowd / 2, 30 * time.Millisecond: leastCrowd / 8} {
+		synctest.Test(t, func(t *testing.T) {
+			q := withEightCores()
+			for i := range 1000 {
+				askInTurns(t, q, Caller(fmt.Sprint("user:", i)), Need{Work: work}, 20*time.Millisecond, new(outcomes))
+			}
+			report(q, longWait, 2*time.Second)
+			for i := range inFront {
+				require.False(t, enter(t, q, Caller(fmt.Sprint("user:light", i)), brief).Behind())
+			}
+			ticket, err := q.Enter(t.Context(), "user:last", brief)
+			require.NoError(t, err)
+			require.True(t, ticket.Behind())
+		})
+	}
 }
 
 // The busiest user of a closed loop comes to hold most of its clients.
