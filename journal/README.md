@@ -35,6 +35,7 @@ Each entry is one design decision: the problem, the options and their numbers, a
 | [small-shards](small-shards.md) | What a search costs in a small shard |
 | [one-measure-of-cost](one-measure-of-cost.md) | How work is counted, shared among callers and refused |
 | [priority-for-brief-requests](priority-for-brief-requests.md) | How floods, long searches and indexing give way to ordinary searches |
+| [pressure](pressure.md) | How a crowd of flooders is told from light users, and what yielding and very long lines cost |
 | [heavy-pages](heavy-pages.md) | How weak regexes were held back before that, and where it fell short |
 | [quiet-shards](quiet-shards.md) | Upkeep in short steps, and few collections, in a busy shard process |
 | [indexing-behind-searches](indexing-behind-searches.md) | How bulk indexing yields to searches |

@@ -8,7 +8,7 @@ and at 20 TB a page could verify more than an export.
 
 ## The design
 
-[The policy](../docs/architecture.md#costly-searches) is one meter, one queue in each gateway and one scheduler in each shard process.
+[The policy](../docs/limits.md#shares) is one meter, one queue in each gateway and one scheduler in each shard process.
 
 - Work is counted and not timed, so a machine that stalls refuses nothing.
 - Work in the index is never charged, since the index lists private files too. A query pays for its length on each shard instead.

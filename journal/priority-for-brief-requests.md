@@ -13,7 +13,7 @@ In a calm cluster, too, a search shared its core with merges for 20 to 40 ms at 
 
 ## The design
 
-[The policy](../docs/architecture.md#costly-searches) is priority in the shard process, and a mark from the gateway that says who doesn't get it.
+[The policy](../docs/limits.md#shares) is priority in the shard process, and a mark from the gateway that says who doesn't get it.
 
 | Choice | Why |
 |---|---|
@@ -44,6 +44,8 @@ Up to 7 answers of 2,770 were called wrong in these runs, with and without prior
 a repository from a new member of its team, which happens when shards lag this far. No later run had one.
 
 ## Who is heavy
+
+These rules are replaced by [pressure](pressure.md).
 
 Each column is `spur-lab scenario` on 8 cores, set up as in [the manual](../docs/performance/scale-failures.md), with phases of 3 to 5 s. Each has the changes before it, and other work landed between them.
 
@@ -79,9 +81,7 @@ So the poll alone costs 38%. With spare threads, each probably wakes two of them
 
 ## What is still wrong
 
-- We wanted less code. The queue and the scheduler were about 890 lines, and are about 1,290. The policy's five sentences lean on a table of four ways to be heavy.
-- Floods from many callers miss their goals by far. It takes most of a second for the share to shrink to what each of 200 users takes.
-- The gateway has no priority of its own, and a gateway that lacks cores lowers no limit.
+- We wanted less code. The queue and the scheduler were about 890 lines, and this made them about 1,290.
+- The gateway has no priority of its own.
 - A request in front that times out on a process which answers pings counts that shard as missing, unless the cluster is overloaded. Otherwise one process with a stuck disk would get every search refused.
 - A count's trial could shrink until it read no file, which made an exact count look free. It now grows until it has read eight. That is tested on a model of the shards, and wasn't timed on real ones.
-- On 8 cores, a force-push of 2 M files takes 63 s to be searchable, and raises the p99 3.8 times.
