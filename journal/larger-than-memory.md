@@ -61,7 +61,55 @@ With `SPUR_TRY_CAP_MB=1200` the same content lay in 11 segments. Then they were 
 | p50; p99 | 1.9; 48 ms | 3.3; 60 ms |
 
 Every segment has its own copy of each list to fetch, so capped segments alone would use the whole disk. Segments stay uncapped. The price is that a full
-merge leaves a cold cache. A shard [in steady use](upkeep.md) has one large segment and about ten smaller ones, which lies between these and wasn't measured.
+merge leaves a cold cache. A shard [in steady use](upkeep.md) has one large segment and about ten smaller ones.
+
+We later ran all three on 10.8 GB, with the disk capped. The capped run was on an overloaded machine, and before the next section's change.
+
+| 3.5 GB, 150 queries a second | One | Ten, as the policy leaves them | Twenty, none over 1.1 GB |
+|---|---|---|---|
+| Reads a query | 5.3 | 7.3 | 16.8, which is all that the disk can do |
+| Two minutes after a cold start | not run | none timed out | 8% still timed out |
+
+That settles it against caps. But we had published the figures of one segment, which a shard has only just after a full merge, and ten cost 40% more reads.
+
+The policy could leave fewer. In [its model](upkeep.md), a shard has 6.1 segments over 128 MB, and uploads 4.8 times what is pushed. Merging such a segment once the smaller ones reach 3, 2 or 1 times its size,
+and not 7, gives 4.6, 3.8 or 3.1 of them, for uploads of 5.1, 5.3 or 6.0. Those were variables in an uncommitted test. We kept 7, since uploads may be at most 5 and even one segment misses the goal for 2 GB.
+
+## Cached lists first
+
+With several segments, a term is absent from most, and each took two or three reads of its rarest lists to show that. Those are the lists least likely to be cached.
+An intersection is the same in any order, so charges can't tell which was used. Lists on disk now wait for the cached ones, and a cached list
+is decoded first if it has at most 2,000 values more than the rarest (518b5b1).
+
+| Ten segments, 2.2 GB of cache | Reads a query | |
+|---|---|---|
+| Rarest first | 8.4 | |
+| Asking about every list, and then sorting | 6.8 | Asking took a tenth of the CPU, in misses of the processor's cache. Not committed |
+| The same, with 8,000 values | 6.7 | |
+| **Asking only about the list that is next** | 7.0 | That list's page is about to be touched anyway |
+| That, and 2 KB of following text in place of 16 | 7.1 | 18% fewer bytes, which aren't what runs out |
+| That, with 16 KB and a cut-off for literals too | 6.3 | |
+
+Lists are still over half of the reads, and text two fifths.
+
+## A cold start
+
+In ten segments, a replica that starts cold wants several times the disk's reads, and 1,100 queries timed out in 45 s. Searches can fill the cache only 11 KB at a time.
+We had put off reading the hot pages first, since it lengthens the outage of a shard with no twin. But that shard was failing its queries for as long anyway.
+
+So a replica notes its cached pages in a bitmap, and the next process reads them back for up to 30 s before it serves (7665d0e). One note's 2,193 MB came to:
+
+| Pages that a read may pass over | Reads | MB read | Seconds, at 2,500 reads and 100 MiB |
+|---|---|---|---|
+| 0 | 114,000 | 2,193 | 46 |
+| 4 | 56,000 | 2,634 | 26 |
+| **10** | 38,000 | 3,189 | 32 |
+| 20 | 28,000 | 3,847 | 38 |
+
+We chose 10 beforehand, as the gap that takes as long as a read. That supposed that the two limits add up. Here they don't, and 4 would be some seconds quicker; it wasn't run.
+The reads that bring the most pages go first, so the limit of 30 s loses little.
+
+A note names files by digest, so it does nothing for a new replica or for the output of a full merge. Both still start cold. A merge could carry over which lists were hot, but the cache has no room for both copies.
 
 ## A cut-off for literals
 
@@ -84,4 +132,3 @@ A cut-off needs hits, and 55% of queries have none on a shard. The model is caut
 - One export used the whole disk: beside it, a scrub and 350 MB of pushes, the p99 was 170 ms. An export now rests after its reads while searches wait for the disk.
   That made it four times slower there, and the p99 beside it and a scrub 16 ms.
 - A page counted as used again after 16 others had come in. With whole lists, one search did that by itself.
-- A cold start still fails queries for some seconds. Reading the hot pages before serving would mend that, but would lengthen the outage of a shard that has no twin. It wasn't built.

@@ -15,7 +15,7 @@ queries read mostly false blocks. The patterns that hunt for secrets were the wo
 | Option | Outcome |
 |---|---|
 | Give `\r` and `\f` the code of a space | Not built: version 1 segments, which are still searched, would need a second table |
-| Squeeze runs of spaces in the index | Not built: a search for two spaces would lose its plan. Two gaps are planned for each width instead |
+| Squeeze runs of spaces in the index | Not built: a search for two spaces would lose its plan. Gaps are planned for each width instead |
 | Runs marked at powers of two | Built (fbe32e2). `0x[0-9a-f]{9,}` admitted every table of 32-bit numbers |
 | **Runs marked at 18 lengths, and outlines of hex** | 5 MB more in 2,903. Refusals fell only from 12 to 11 of 81, and from 9 to 8 of 60 |
 | A shape for decimal digits beside that for hex | Not built. The hex shape already tells a date from a social security number |
@@ -38,9 +38,23 @@ this change and [the filters](filters-in-lists.md). CPU is the shard process's, 
 A refusal is cheap, so answering a query can raise the mean. The columns with no limit are one run, with a deadline of 1 s, which cut 6 queries
 before and 1 after. The goals were 1 refusal in 50, a tenth of the CPU, and 0.35 ms on 10 GB. All three are missed.
 
-The benchmark refuses more than a cluster would. With no hit early in its one shard, it supposes that 2,000 shards have none.
-
 The new lists take about 8% of a shard's CPU for indexing. A replica of that set stores 0.88 of its content.
+
+## Most refusals were the benchmark's
+
+On 10.8 GB, 21 of the 191 were refused, and we set out to give them better plans. Reading their candidates showed that 20 have matches on that shard:
+`for\s*\(\s*;\s*;\s*\)` has 8,017. With no hit within the allowance, the benchmark supposed that 2,000 shards have none. A gateway goes on with its sample
+for 2.4 s of work before it believes that. Given the same rule, with this shard as the sample, 2 are refused. **That mended the measure, and not the engine,** so `shard each` prints both counts.
+
+One real fault showed. Only a regex's first two gaps were planned, and neither if their cases were too many. Now up to five are, two neighbours at a time, or singly (eb32f5e).
+By the old count that answered only one more.
+
+| Files that are candidates | Before | After |
+|---|---|---|
+| `catch\s*\(\w+ \w+\)\s*\{\s*\}` | 52,476 | 8,544 |
+| `\bint\s+\w+\s*=\s*0x[0-9a-f]{9,}` | 14,231 | 3,390 |
+| A key's name, `\s*[:=]\s*` and a quoted token | 32,305 | 10,229 |
+| `for\s*\(\s*;\s*;\s*\)` | 18,394 | 10,118 |
 
 ## What is left
 
