@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -104,4 +106,25 @@ func TestNoShardIsMissingWithHalfTheProcessesDead(t *testing.T) {
 	for user := range uint64(20) {
 		searchAll(t, gateway, shards, &wire.View{User: user})
 	}
+}
+
+func TestRequestsWaitBrieflyForTheFirstMap(t *testing.T) {
+	trust, err := rpc.NewTrust(rpc.NewSecret())
+	require.NoError(t, err)
+	m := &wire.Map{
+		Cluster:    &wire.Cluster{Shards: 1, Replicas: 1},
+		Nodes:      []*wire.Node{{Name: "only", Address: "127.0.0.1:1"}},
+		Placements: []*wire.Placement{{Nodes: []string{"only"}}},
+	}
+	synctest.Test(t, func(t *testing.T) {
+		pool := trust.NewPool()
+		defer pool.Close()
+		soon, never, began := NewRouter(pool), NewRouter(pool), time.Now()
+		time.AfterFunc(firstMapWait/2, func() { soon.Adopt(m) })
+
+		require.NotNil(t, soon.Route(0))
+		require.Equal(t, firstMapWait/2, time.Since(began))
+		require.Nil(t, never.Route(0))
+		require.Equal(t, firstMapWait, time.Since(began))
+	})
 }
