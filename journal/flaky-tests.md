@@ -3,7 +3,7 @@
 ## The problem
 
 Run after run of CI failed, each in another rare way. We took the cause to be a busy machine, and that was
-about half right. Several were races that any machine can lose, and two were faults of Spur's own.
+about half right. Several were races that any machine can lose, and three were faults of Spur's own.
 
 ## How they were looked for
 
@@ -31,6 +31,7 @@ Three clean runs say little of a test that fails once in 50, so the packages tha
 |---|---|---|
 | A backup finds checkpoints damaged | A backup gave up on damage only if two passes lacked the same checkpoint. If a pass outlasted the time between checkpoints, as it would on any large cluster, each had another one with the same bad file. It started over for ever, and never told the cluster | Compare the files |
 | A power cut at any step | For the hint about binary files, a `path:` under two `NOT`s was counted only if another qualifier had a list | It is never counted |
+| A slow gateway refuses nothing, after admission was rewritten (2 of 14 on idle cores) | The window took 380 ms to open for a burst of 200, whose patience is little more | While no shard reports, it opens three times as fast. The test then passed 16 of 16. The floods weren't timed again |
 
 The second had fixed seeds, and still asked other queries in each run. The simulated disk drew from the history's source once for each
 unsynced block, in the order of a map. It now takes one number, and two runs of the random histories end in the same states.
@@ -74,7 +75,7 @@ the other three. `spur up` now drains them.
 
 ## Not done
 
-- **Retrying failed tests in CI.** It would have hidden both of Spur's faults.
+- **Retrying failed tests in CI.** It would have hidden Spur's own faults.
 - **Longer timeouts in the tests of floods.** That a search comes within a second is what they are for.
 - The page shows no totals if a count with 500 ms lacks shards, so a stall that long would fail a test of it. That wasn't seen.
 - A shard process that gets fewer cores than it counts on keeps a heavy caller's cheap searches waiting until their deadline.

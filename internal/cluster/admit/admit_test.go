@@ -481,3 +481,20 @@ func TestOneCallerCannotFillTheQueue(t *testing.T) {
 		require.Equal(t, mostWaiting/2+1, q.State().Waiting)
 	})
 }
+
+// The first answers over a slow network come all at once, and may narrow the window again. So the burst must be in before them.
+func TestABurstIsLetInQuicklyWhileNoAnswerComes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, began := withEightCores(), time.Now()
+		enter(t, q, "light", brief).Leave()
+		var burst errgroup.Group
+		for range 200 {
+			burst.Go(func() error {
+				_, err := q.Enter(t.Context(), "busy", brief)
+				return err
+			})
+		}
+		require.NoError(t, burst.Wait())
+		require.Less(t, time.Since(began), 200*time.Millisecond)
+	})
+}

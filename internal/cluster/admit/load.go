@@ -12,6 +12,9 @@ const (
 	mostInFlight = 2048
 	// Half of leastWide keeps the cores full, and one caller may have half of a limit.
 	leastWide = 32
+	// Busy cores bring a report every few milliseconds. After a whole doubling with none, a limit rises this many
+	// times as fast, so that a burst behind a slow network is let in well within its patience.
+	silentSpeedUp = 3
 )
 
 // Load is what shard processes said with an answer.
@@ -84,7 +87,9 @@ func (l *limit) at(now time.Time) float64 {
 		passed := now.Sub(l.asOf)
 		falling := min(passed, max(0, l.fallingUntil.Sub(l.asOf)))
 		l.value = max(l.least, l.value/growth(falling, l.halving))
-		l.value = min(mostInFlight, l.value*growth(passed-falling, l.doubling))
+		silent := min(passed, max(0, now.Sub(l.fallingUntil)-l.doubling))
+		rising := passed - falling + (silentSpeedUp-1)*silent
+		l.value = min(mostInFlight, l.value*growth(rising, l.doubling))
 		l.asOf = now
 	}
 	return l.value
