@@ -72,6 +72,7 @@ func TestBurstsBetweenSilencesKeepTheLimit(t *testing.T) {
 			time.Sleep(300 * time.Millisecond)
 			q.Report(Load{Cores: 8})
 		}
+		require.False(t, q.Overloaded())
 		for range 500 {
 			enter(t, q, "caller", brief)
 		}
@@ -82,7 +83,9 @@ func TestLimitRecoversWithoutReports(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withEightCores()
 		overload(q)
+		require.True(t, q.Overloaded())
 		time.Sleep(time.Second)
+		require.False(t, q.Overloaded())
 		for range 500 {
 			enter(t, q, "caller", brief)
 		}
@@ -219,6 +222,21 @@ func TestACrowdGoesBehindAndSharesOneWindow(t *testing.T) {
 			searchLightly(t, q, time.Second)
 			require.Equal(t, inFront, crowd.inFront.Load(), "being held back makes none of them light")
 			require.InEpsilon(t, leastWindow*50, crowd.behind.Load()-behind, 0.1)
+		})
+	}
+}
+
+func TestOnlyACrowdOfUsersPutsABusyUserBehind(t *testing.T) {
+	for prefix, behind := range map[string]bool{"user:": true, addressPrefix: false} {
+		synctest.Test(t, func(t *testing.T) {
+			q, busy := withEightCores(), new(outcomes)
+			for i := range 200 {
+				askInTurns(t, q, Caller(fmt.Sprint(prefix, i)), Need{Work: 10 * time.Millisecond}, 20*time.Millisecond, new(outcomes))
+			}
+			report(q, longWait, 400*time.Millisecond)
+			askInTurns(t, q, "user:busy", brief, 20*time.Millisecond, busy)
+			searchLightly(t, q, 3*time.Second)
+			require.Equal(t, behind, busy.behind.Load() > 0, prefix)
 		})
 	}
 }

@@ -34,29 +34,44 @@ func (q *Queue) Report(load Load) {
 	q.window.least = float64(q.policy.window())
 	q.wide.report(load.BehindWait, now)
 	q.window.report(load.BehindWait, now)
-	q.frontWaits.add(load.FrontWait >= longWait)
-	q.behindWaits.add(load.BehindWait >= longWait)
+	q.frontWaits.add(load.FrontWait >= longWait, now)
+	q.behindWaits.add(load.BehindWait >= longWait, now)
 }
 
 // Overloaded reports whether even light callers' work has lately been waiting for the cluster's cores.
 func (q *Queue) Overloaded() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.frontWaits.isUsual()
+	return q.frontWaits.isUsual(time.Now())
 }
 
-// frequency is the part of recent reports in which something held.
-type frequency float64
+const (
+	// A frequency is averaged over about so many reports.
+	averagedOver = 32
+	// Each silence of calmSilence counts as a report in which nothing held. So shards that fall silent after an overload aren't taken for busy.
+	calmSilence = 30 * time.Millisecond
+)
 
-func (f *frequency) add(holds bool) {
-	const averagedOver = 32
-	*f -= *f / averagedOver
+// frequency is the part of recent reports in which something held.
+type frequency struct {
+	part       float64
+	lastReport time.Time
+}
+
+func (f *frequency) at(now time.Time) float64 {
+	silences := now.Sub(f.lastReport) / calmSilence
+	return f.part * math.Pow(1-1.0/averagedOver, float64(silences))
+}
+
+func (f *frequency) add(holds bool, now time.Time) {
+	f.part = f.at(now) * (1 - 1.0/averagedOver)
+	f.lastReport = now
 	if holds {
-		*f += 1.0 / averagedOver
+		f.part += 1.0 / averagedOver
 	}
 }
 
-func (f *frequency) isUsual() bool { return *f > 0.5 }
+func (f *frequency) isUsual(now time.Time) bool { return f.at(now) > 0.5 }
 
 // limit bounds heavy callers' steps in flight. It falls while work waits for cores, and otherwise rises. It changes with time
 // and not with the number of reports. So a burst of reports lowers it only a little,

@@ -80,7 +80,7 @@ func (p policy) isHeavy(caller standing) bool {
 }
 
 // isCrowdedOut reports whether all the callers are a crowd, and this one isn't among the few who press least. It is one of them.
-// If the crowd's searches are ordinary, enough stay in front to fill the cores.
+// If the crowd's searches are ordinary, enough stay in front to fill the cores. Addresses are easy to come by, so they crowd out no user.
 func (p policy) isCrowdedOut(caller standing, all iter.Seq[standing], ordinary bool) bool {
 	few, bound := p.crowd()/8, alike*caller.pressure()
 	if ordinary {
@@ -88,6 +88,9 @@ func (p policy) isCrowdedOut(caller standing, all iter.Seq[standing], ordinary b
 	}
 	callers, lighterSteps := 0, 0
 	for other := range all {
+		if other.stranger && !caller.stranger {
+			continue
+		}
 		if other.open > 0 {
 			callers++
 		}
