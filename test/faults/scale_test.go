@@ -63,11 +63,14 @@ func TestWeakRegexes(t *testing.T) {
 	})
 
 	greedy := tr.signIn("greedy")
+	tries := 0
 	tr.Await("the cluster to have the time to judge a query", func(ctx context.Context) error {
 		began := time.Now()
 		page, err := greedy.Search(ctx, contract.Search{Query: weak})
 		// A machine that is busy with other tests can use up half of the default timeout, and Spur then says to try again.
-		if contract.StatusOf(err) == http.StatusTooManyRequests && time.Since(began) >= time.Second/2 {
+		stalled := contract.StatusOf(err) == http.StatusTooManyRequests && time.Since(began) >= time.Second/2
+		tries++
+		if stalled && tries < harness.StalledTries {
 			return err
 		}
 		refusal, ok := errors.AsType[*contract.Refusal](err)

@@ -177,6 +177,11 @@ func PushSearchable(t testing.TB, admin *contract.Client, push contract.Push) {
 	if ack.Searchable {
 		return
 	}
+	bytes := 0
+	for _, file := range push.Files {
+		bytes += len(file.Content)
+	}
+	require.True(t, len(push.Files) >= 1000 || bytes >= 1<<20, "a small push wasn't searchable within the gateway's minute")
 	require.Greater(t, time.Since(began), 59*time.Second, "the gateway gave up waiting early")
 	Eventually(t, push.Repo+" to be indexed", func(ctx context.Context) error {
 		repo, err := admin.Repo(ctx, push.Repo, "")

@@ -39,20 +39,23 @@ func Eventually(t testing.TB, what string, try func(ctx context.Context) error) 
 // leastWork is how long shards may work on a request, however short its timeout is.
 const leastWork = 200 * time.Millisecond
 
+// StalledTries bounds how often a test asks for an answer that a stalled machine may have changed. The last one stands.
+const StalledTries = 5
+
 // Unstalled returns an answer that a stalled machine hasn't changed: one that came before the clock could stop a
 // shard, or else the expected one. So it asks again only after an answer that was both late and unexpected.
 // Where nothing is expected yet, expected is nil.
 func Unstalled[Answer any](t testing.TB, expected *Answer, ask func() Answer) (answer Answer) {
 	t.Helper()
-	Eventually(t, "an answer that the clock hasn't cut short", func(context.Context) error {
+	for range StalledTries {
 		began := time.Now()
 		answer = ask()
 		took := time.Since(began)
 		if took < leastWork || reflect.DeepEqual(expected, &answer) {
-			return nil
+			break
 		}
-		return fmt.Errorf("after %v it was %+v", took, answer)
-	})
+		t.Logf("asking again: after %v the answer was %+v", took, answer)
+	}
 	return answer
 }
 
