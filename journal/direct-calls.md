@@ -24,7 +24,7 @@ The log goes in ticks, with its slices inside, and one report answers a tick. A 
 
 ## On 190 shard machines
 
-These are single runs at the peak, on the cluster of [cluster.md](../docs/performance/cluster.md), with 5 gateways unless it says otherwise. A range is of the two clients.
+These are single runs at the peak, on a cluster like that of [cluster.md](../docs/performance/cluster.md), with 5 gateways unless it says otherwise. A range is of the two clients.
 The content grew from 14 GB to nearly 30 as they went, so later rows had more to search. The rows marked * were temporary switches, and have no commit.
 
 | Version | Seconds | p50, ms | p99 | Acknowledged, p99 | A shard process's cores |
@@ -57,24 +57,65 @@ and now had the bulk load and all earlier runs to pass. On one catalog, 165 entr
 A step was bounded at 8,192 rows, "some tens of milliseconds" on a large machine, and the next was due 250 ms after the last had *begun*. So once a step took longer
 than that, every entry carried one, and each also carried the pushes that had queued meanwhile. Searches wait for the entry being applied.
 
-A step is now 2,048 rows, and the pause runs from its end (f0a1ac4). [The published run](../docs/performance/cluster.md#the-peak) includes a catch-up of a smaller backlog, about 100,000 pushes,
+A step is now 2,048 rows, and the pause runs from its end (f0a1ac4). A run of 240 s with 11 gateways (36 ms at p50, and 141 at p99) then included a catch-up of a smaller backlog, about 100,000 pushes,
 and none of its leader's entries took over 0.5 s. The old steps weren't run on that same backlog.
 The price is a slower catch-up: on paper under twice the rate at which the peak makes chores, where it was eight times. [Steps have since been spread over all entries](steady-state.md#short-entries).
+
+## The catalog stays on the path
+
+`begin` was then the largest stage at p99, at 89 ms, and we meant to take the catalog off the path. We worked three ways through on paper, and built none:
+
+| Option | Why not |
+|---|---|
+| Search at the gateway's last known epoch, and check with the catalog meanwhile | At 500 pushes a second the catalog always has a newer epoch, and any push may matter. So pushes would have to wait until all gateways knew of them |
+| Give gateways a copy under a lease | Tokens, teams, names, embargoes and lag would all need invalidating, and a mistake there is a leak. Every change of access would wait for the lease |
+| The leader keeps its lease while it appends | A follower may show the new entry first. So followers would wait for the next entry or for the lease's end, and a dead leader would stall every search for half a second |
+
+We timed `begin`'s two parts instead. The read takes 0.2 ms at p50 and under 3 at p99. The rest is the wait to know that the catalog is current, and for its CPU.
+[Short entries](steady-state.md) brought `begin`'s p99 to about 20 ms, on other machines of the same sizes.
+
+The leader has no lease while it appends, which took 12 ms of every 20 on 68 shard machines. Shard processes get the log only every 125 ms, so it now writes two entries for each tick. These are runs of 40 to 50 s, in this order:
+
+| Entries | The median wait in `begin`, ms | The leader's cores | A search's p50; p99, ms | Searchable, p50 |
+|---|---|---|---|---|
+| 20 ms apart | 2.2 | 0.54 | 18.7; 63 | 0.60 s |
+| **62 ms apart** (f4d185a) | 0.1 | 0.39 | 16.6; 61 | 0.82 s |
+| 20 ms apart | 1.8 | 0.52 | 17.9; 54 | 0.76 s |
+
+So it gains a millisecond or two at p50, and a quarter of the leader's CPU. It does nothing that we could see for p99.
+
+## Staging that never finished
+
+On 26 shard processes whose machines were over 90% busy, some pushes took 45 s and shards went missing, until the load ended. A dump of the goroutines showed over 30 staging jobs
+half way through the same kind of merge, with 400 pushes behind them. The scheduler ran the least-served job first. That suits searches, but jobs of one size then all finish last.
+Twins stalled on different pushes, so neither could answer. With upkeep in order of age (65420df), the same overload delayed all pushes alike, by up to 17 s, and the seconds that we looked at lacked no shard.
+
+## Three times the pushes
+
+This [fails searches](../docs/performance/cluster.md#above-the-peak), and isn't mended. At 1,500 pushes a second:
+
+- The two slowest gateways' machines were 87 and 94% busy, and the median shard process used only 0.34 cores.
+- A shard process's messages for pushes rose from 18 a second to 48, and the calls that a gateway serves from 150 to 1,650. Probably slices miss their tick's wait of 50 ms, and each process then asks for its own. That is overload making more work.
+- A push is delayed in proportion to the backlog. But senders don't wait for each other, so that delay lowers no rate.
+
+Next we would space a gateway's pushes while its own searches are slow, and let a late slice come with the next tick. A limit that follows the shards' backlog would make acknowledgements depend on shards.
 
 ## Smaller decisions
 
 - **Hedges are budgeted for each process.** With one budget for the gateway, a single slow machine could spend it all. Twins get searches in proportion to their pace.
 - **A selective regex skips the sample.** The sample was a whole round trip, to learn a cost that its literals already bound.
 - **Followers answer the catalog's reads,** with a hedge after 10 ms. We considered taking the catalog off the path, by starting the search on a guessed epoch or a leased copy.
-  `begin` also gives each caller's reader lists, so a gateway would need those too, and we didn't build it. `begin` is now the largest stage at p99, so that judgement should be made again.
+  `begin` also gives each caller's reader lists, so a gateway would need those too, and we didn't build it.
 - **Sockets are read and written without waking Go's monitor thread** (73b9c24). With 20 pinned processes on one machine, three runs each, a process's cores went from 0.31, 0.29 and 0.27
   to 0.27, 0.28 and 0.23, and p99 from 27, 20.5 and 16.8 ms to 17.6, 18.4 and 12.9.
 
 ## Wrong guesses
 
 - We took a direct call to be nearly free for a gateway. It is, on one machine. On real ones the packets were the bottleneck, and no profile of Spur shows them.
-- We expected the shards' CPU to decide the tail. It is still a quarter above that of 3d6f28c, at a third of its p99.
+- We expected the shards' CPU to decide the tail. At efca0b8 it was a quarter above that of 3d6f28c, at a third of its p99.
 - A process that was marked down got only 3 ms to answer, even as a shard's last replica.
+- We took the catalog's share of the tail for a fault of the design. It was mostly the length of its entries.
+- We expected a slow gateway to slow every search, through the processes that it feeds. In `test/peak`, a feeder that is slow by 200 ms costs the other gateways' searches little.
 - The first version mishandled a link that was cut in one direction only. The test that starves shards found it.
 - A restarted process looked as if it were serving, from its last life's reports, until it had found a gateway. It now voids them with its first call.
 

@@ -1,7 +1,7 @@
 // Package scan runs queries over shards: it chooses where to look, intersects posting lists,
 // checks access, verifies candidates in rank order, and collects their lines.
 //
-// It owns no data. All that it reads is in immutable snapshots, so it takes no lock, and its
+// It owns no data. All that it reads is in immutable snapshots, so its
 // answer depends only on what they hold at the request's epochs: never on how that is
 // divided into segments and runs.
 package scan
