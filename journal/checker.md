@@ -104,7 +104,7 @@ Its three rehearsals at ec04767 (seeds 1811 to 1813) broke no promise either, an
 - **The manual's `sync` after Garage's layout is needed.** Our set-up had skipped it. When all hosts lost power six minutes later, none could read its layout, and the store was down for 2.5 minutes, until
   we applied the layout again by hand. Nothing was lost. With the `sync`, the same power cut healed by itself.
 
-[The run at f0a1ac4](../docs/performance/faults.md) had 190 shard machines at the peak. Its first partition took every 19th machine by name, to avoid twins, and got five whole pairs:
+A run at f0a1ac4 had 190 shard machines at the peak. Its first partition took every 19th machine by name, to avoid twins, and got five whole pairs:
 a machine's one twin was 95 places on. The answers counted 25 missing shards, and the machines' folders showed just those 25. A second run then cut off ten from one half of the list.
 It still gave 7 partial answers of about 0.9 s each, all begun within 1.5 s of the cut's completion, though every shard had a live replica. Their cause wasn't found.
 
