@@ -79,3 +79,8 @@ the other three. `spur up` now drains them.
 - **Longer timeouts in the tests of floods.** That a search comes within a second is what they are for.
 - The page shows no totals if a count with 500 ms lacks shards, so a stall that long would fail a test of it. That wasn't seen.
 - A shard process that gets fewer cores than it counts on keeps a heavy caller's cheap searches waiting until their deadline.
+
+## A refusal that didn't come
+
+`TestARefusalComesFromASampleOfShards` failed in the second of two whole runs, and Spur was at fault. The sample's first round stops within its first files, and its estimate was then about four times too low.
+Of about 180 such estimates, from 8 ms of work each, 5 were under the limit of 10 s. The search then went to all 2,000 shards and ran until its timeout. The sample now goes on while its estimate is over 256 times its work.

@@ -171,3 +171,35 @@ func TestNewTokensOfOneUserAreOneCallerFromTheirFirstRequests(t *testing.T) {
 		require.Greater(t, w.behind.Load(), int32(80))
 	})
 }
+
+// deceptive is a world whose shards find nothing, and take six times the work that they expect at their allowance.
+type deceptive struct {
+	*world
+	asked map[uint32]bool
+}
+
+func (d *deceptive) Search(_ context.Context, req *wire.SearchRequest) *fanout.Found {
+	const begun, expected, whole = 200 * time.Microsecond, 4 * time.Millisecond, 24 * time.Millisecond
+	for _, shard := range req.Shards {
+		d.asked[shard] = true
+	}
+	shards := uint64(len(req.Shards))
+	scan := &wire.SearchResponse{Answered: req.Shards, OutOfBudget: req.FurtherUs == 0}
+	work := &wire.Work{Candidates: shards * uint64(whole/cost.Candidate)}
+	if scan.OutOfBudget {
+		work = &wire.Work{Candidates: shards * uint64(begun/cost.Candidate), RemainingUs: shards * uint64(expected.Microseconds())}
+	}
+	return &fanout.Found{Answered: req.Shards, Scans: []*wire.SearchResponse{scan}, Work: work}
+}
+
+func TestAnEstimateFromLittleWorkDoesNotSendASearchToAllShards(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// The first estimate is 8.4 s of the 10 that the caller may have, and the truth 48.
+		shards, queue := &deceptive{newWorld(2000, 0), map[uint32]bool{}}, admit.New()
+		queue.Report(admit.Load{Cores: 2})
+		request := &api.SearchRequest{Query: `/\w{9}\d{9}/`, Limit: 50, TimeoutMS: 10_000}
+		_, err := New(Config{Catalog: shards, Shards: shards, Queue: queue}).Search(t.Context(), nil, request, &blobList{})
+		require.True(t, api.HasCode(err, api.CodeTooBroad), "not refused: %v", err)
+		require.Len(t, shards.asked, sampleShards)
+	})
+}

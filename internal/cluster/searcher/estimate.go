@@ -16,6 +16,9 @@ const (
 	// sampleShards is under 2% of 2,000 shards. Up to fewShards, asking all is cheaper than an extra round.
 	sampleShards = 36
 	fewShards    = 64
+	// The sample goes on while its estimate is over mostExtrapolation times its work so far. One that
+	// rests on the beginning of a file or two can be several times too low.
+	mostExtrapolation = 256
 	// briefRound is how long a brief round takes on the caller's share of the cores.
 	briefRound = 25 * time.Millisecond
 
@@ -62,7 +65,8 @@ func (p *page) trySample() error {
 			return nil
 		}
 		progress := p.progress(found)
-		if len(todo) == 0 || progress.Likely() <= p.affordable() {
+		surelyAffordable := progress.Likely() <= min(p.affordable(), mostExtrapolation*progress.Spent)
+		if len(todo) == 0 || surelyAffordable {
 			return p.admitNextRound(progress, len(p.unfinished()))
 		}
 		if err := p.admitNextRound(progress, len(todo)); err != nil {
