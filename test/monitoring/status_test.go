@@ -1,6 +1,9 @@
 package monitoring_test
 
 import (
+	"bytes"
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -41,8 +44,15 @@ func TestASlowSearchIsLoggedWithItsCallerAndWithoutItsQuery(t *testing.T) {
 	shard.Resume(t)
 	require.NoError(t, <-answered)
 
-	log, err := os.ReadFile(filepath.Join(c.Dir, "logs", "gateway-0.log"))
-	require.NoError(t, err)
+	// The line passes through the supervisor, so it may reach the file after the answer has come.
+	var log []byte
+	harness.Eventually(t, "the search to be logged", func(context.Context) error {
+		log, err = os.ReadFile(filepath.Join(c.Dir, "logs", "gateway-0.log"))
+		if err == nil && !bytes.Contains(log, []byte("slow search")) {
+			return errors.New("the log has no such line")
+		}
+		return err
+	})
 	require.Regexp(t, `"slow search" caller=user:ann .*slowest_process=shard-0`, string(log))
 	require.NotContains(t, string(log), "hunter2")
 	require.Regexp(t, `shard-0, .* user:ann +hunter2`, harness.Run(t, c.AdminToken, "status", "--slow", "--server", c.URL).Stdout)

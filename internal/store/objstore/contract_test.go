@@ -33,7 +33,10 @@ func TestContract(t *testing.T) {
 	for name, open := range stores {
 		for rule, test := range rules {
 			t.Run(name+"/"+rule, func(t *testing.T) {
-				t.Parallel()
+				// The listing's thousand synced writes would keep a real server from answering the others in time.
+				if name != "realS3" {
+					t.Parallel()
+				}
 				test(t, open(t), rand.Text()) // A real bucket is shared, so each test has its own cluster id.
 			})
 		}
