@@ -1,0 +1,95 @@
+// Package knownbug marks a test as expected to fail, because it shows a bug that is still open.
+//
+// Such a test runs in a process of its own, so a panic, a hang or a data race in it harms no other.
+// It is then skipped whatever came of it, and says whether the bug still shows. Every bug that has
+// such a test is under "Known issues" in the README.
+package knownbug
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/base/procattr"
+)
+
+const (
+	// strictVariable makes marked tests run, and fail, as any other does.
+	strictVariable = "SPUR_TEST_STRICT"
+	// reportVariable names a file that gets a line for each marked test, since go test hides what skipped tests say.
+	reportVariable = "SPUR_TEST_KNOWN_BUGS"
+
+	// patience is longer than any test waits for anything, so only a real hang reaches it.
+	patience = 5 * time.Minute
+)
+
+// Expect marks the calling test or subtest as expected to fail. It must come first in it, or just
+// after t.Parallel. The bug is said in a few words, as in "a frozen leader answers from its lease".
+func Expect(t *testing.T, bug string) {
+	t.Helper()
+	if os.Getenv(strictVariable) != "" {
+		return
+	}
+	if testing.Short() {
+		t.Skipf("known bug, not run with -short: %s", bug)
+	}
+	output, err := runApart(t)
+	var failed *exec.ExitError
+	verdict := "NO LONGER SHOWS"
+	switch {
+	case errors.As(err, &failed):
+		verdict = "still shows"
+	case err != nil:
+		t.Fatalf("starting the test in a process of its own: %v", err)
+	case strings.Contains(output, "--- SKIP: "+t.Name()+" "):
+		verdict = "can't be tried here"
+	}
+	line := fmt.Sprintf("known bug %s: %s (%s)", verdict, bug, t.Name())
+	report(t, line)
+	t.Skipf("%s\nRun it with %s=1 to see its output.", line, strictVariable)
+}
+
+// runApart runs just this test again, in another process.
+func runApart(t *testing.T) (output string, err error) {
+	binary, err := os.Executable()
+	if err != nil {
+		return "", err
+	}
+	var levels []string
+	for level := range strings.SplitSeq(t.Name(), "/") {
+		levels = append(levels, "^"+regexp.QuoteMeta(level)+"$")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	test := exec.CommandContext(ctx, binary, "-test.v", "-test.run", strings.Join(levels, "/"),
+		"-test.parallel", flag.Lookup("test.parallel").Value.String())
+	test.Env = append(os.Environ(), strictVariable+"=1")
+	test.SysProcAttr = procattr.Child()
+	// A process that the test left behind may hold its output open.
+	test.WaitDelay = time.Second
+	said, err := test.CombinedOutput()
+	if errors.Is(err, exec.ErrWaitDelay) {
+		err = nil
+	}
+	return string(said), err
+}
+
+func report(t *testing.T, line string) {
+	path := os.Getenv(reportVariable)
+	if path == "" {
+		return
+	}
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	require.NoError(t, err)
+	_, err = fmt.Fprintln(file, line)
+	require.NoError(t, errors.Join(err, file.Close()))
+}
