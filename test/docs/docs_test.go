@@ -6,6 +6,7 @@ import (
 	"os"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -44,7 +45,7 @@ func TestLinksLeadSomewhere(t *testing.T) {
 func TestIndexesListEveryPage(t *testing.T) {
 	for index, pages := range map[string][]string{
 		"README.md":         glob(t, "docs/*.md", "docs/*/*.md"),
-		"journal/README.md": glob(t, "journal/[a-z]*.md"),
+		"journal/README.md": slices.DeleteFunc(glob(t, "journal/[a-z]*.md"), isBug),
 	} {
 		listed := map[string]bool{}
 		for _, target := range linksOf(t, index) {
@@ -55,6 +56,9 @@ func TestIndexesListEveryPage(t *testing.T) {
 		}
 	}
 }
+
+// isBug reports whether a page of the journal tells of one bug. Those are found by their names.
+func isBug(page string) bool { return strings.HasPrefix(page, "journal/bug-") }
 
 func TestPrintedPlansAreThePlanners(t *testing.T) {
 	examples := 0
