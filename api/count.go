@@ -25,6 +25,8 @@ const ReasonGroups = "groups"
 // CountRequest is the body of POST /api/v1/count. A zero number means its default.
 type CountRequest struct {
 	Query string `json:"query"`
+	// Snapshot is as in SearchRequest.
+	Snapshot string `json:"snapshot,omitempty"`
 	// By is ByRepo, ByOrg or ByLanguage, or empty for the total alone.
 	By string `json:"by,omitempty"`
 	// Limit is the most groups to list.

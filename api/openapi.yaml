@@ -15,6 +15,7 @@ paths:
       summary: One page of results
       parameters:
         - $ref: "#/components/parameters/q"
+        - $ref: "#/components/parameters/snapshot"
         - {name: limit, in: query, schema: {$ref: "#/components/schemas/Limit"}}
         - {name: max_lines, in: query, schema: {$ref: "#/components/schemas/MaxLines"}}
         - {name: max_locations, in: query, schema: {$ref: "#/components/schemas/MaxLocations"}}
@@ -40,6 +41,7 @@ paths:
       summary: Every match at one snapshot, as a download
       parameters:
         - $ref: "#/components/parameters/q"
+        - $ref: "#/components/parameters/snapshot"
         - $ref: "#/components/parameters/session"
         - {name: cursor, in: query, schema: {type: string}}
         - {name: timeout_ms, in: query, schema: {type: integer}}
@@ -62,6 +64,7 @@ paths:
       summary: How many locations match
       parameters:
         - $ref: "#/components/parameters/q"
+        - $ref: "#/components/parameters/snapshot"
         - $ref: "#/components/parameters/session"
         - {name: by, in: query, schema: {$ref: "#/components/schemas/By"}}
         - {name: limit, in: query, schema: {$ref: "#/components/schemas/GroupLimit"}}
@@ -90,6 +93,7 @@ paths:
         - $ref: "#/components/parameters/path_base64"
         - $ref: "#/components/parameters/snapshot"
         - {name: or_latest, in: query, description: "If the snapshot has expired, send the file as it is now.", schema: {type: boolean}}
+        - {name: blob, in: query, description: Send the file only if it has this content. Otherwise 410., schema: {$ref: "#/components/schemas/BlobID"}}
         - {name: start_line, in: query, description: The first line to send., schema: {type: integer, minimum: 1}}
         - {name: end_line, in: query, description: The last line to send., schema: {type: integer, minimum: 1}}
       responses:
@@ -426,6 +430,7 @@ components:
       type: array
       description: Repositories that have lost data, and are left out until a full push. At most 1,000 are named.
       items: {type: string}
+    Snapshot: {type: string, description: "That of an earlier answer. The default is the newest. It carries no rights."}
     Suggestion: {type: string, description: A whole query that is likely what was meant.}
     Source: {type: string, description: "Where a repository's files come from. It is opaque to Spur."}
     Version: {type: string, description: "For If-Match. The ETag is this, in quotes."}
@@ -453,6 +458,7 @@ components:
       required: [query]
       properties:
         query: {type: string}
+        snapshot: {$ref: "#/components/schemas/Snapshot"}
         limit: {$ref: "#/components/schemas/Limit"}
         max_lines: {$ref: "#/components/schemas/MaxLines"}
         max_locations: {$ref: "#/components/schemas/MaxLocations"}
@@ -563,6 +569,7 @@ components:
       required: [query]
       properties:
         query: {type: string}
+        snapshot: {$ref: "#/components/schemas/Snapshot"}
         cursor: {type: string, description: From the closing line of an export that ended at its deadline.}
         timeout_ms: {type: integer, minimum: 0, maximum: 300000, default: 300000}
     ExportFile:
@@ -603,6 +610,7 @@ components:
       required: [query]
       properties:
         query: {type: string}
+        snapshot: {$ref: "#/components/schemas/Snapshot"}
         by: {$ref: "#/components/schemas/By"}
         limit: {$ref: "#/components/schemas/GroupLimit"}
         timeout_ms: {$ref: "#/components/schemas/Timeout"}

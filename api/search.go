@@ -60,6 +60,8 @@ type SearchRequest struct {
 	TimeoutMS int `json:"timeout_ms,omitzero"`
 	// Cursor continues an earlier answer to the same query.
 	Cursor string `json:"cursor,omitempty"`
+	// Snapshot is that of an earlier answer to any query, or empty for the newest. It carries no rights.
+	Snapshot string `json:"snapshot,omitempty"`
 }
 
 // Normalize fills in the defaults, and returns an *Error if a number is out of range.
@@ -226,6 +228,8 @@ type ExportRequest struct {
 	Query string `json:"query"`
 	// Cursor resumes an export of the same query that ended at its deadline.
 	Cursor string `json:"cursor,omitempty"`
+	// Snapshot is as in SearchRequest.
+	Snapshot string `json:"snapshot,omitempty"`
 	// TimeoutMS shortens the deadline. Zero means MaxExportMS.
 	TimeoutMS int `json:"timeout_ms,omitzero"`
 }

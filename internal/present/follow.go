@@ -16,13 +16,13 @@ type Followed struct {
 	Page  *api.SearchResponse
 }
 
-// Follow runs the sure suggestion of a first page, and its fallback if that finds nothing. It follows no further one.
+// Follow runs the sure suggestion of a first page, and its fallback if that finds nothing, at that page's snapshot. It follows no further one.
 // It returns nil if there is none, or if they find nothing or fail: the page's own hint still offers the suggestion.
 func Follow(ctx context.Context, c *client.Client, asked api.SearchRequest, page *api.SearchResponse) *Followed {
 	if !page.SuggestionSure || asked.Cursor != "" {
 		return nil
 	}
-	asked.Limit = min(asked.Limit, followedFiles)
+	asked.Limit, asked.Snapshot = min(asked.Limit, followedFiles), page.Snapshot
 	for _, query := range []string{page.Suggestion, page.SuggestionFallback} {
 		if query == "" {
 			return nil

@@ -30,6 +30,6 @@ func countRequest(c *call) (*api.CountRequest, error) {
 		return req, req.Normalize()
 	}
 	p := c.params()
-	*req = api.CountRequest{Query: p.query(), By: p.Get("by"), Limit: p.number("limit"), TimeoutMS: p.number("timeout_ms")}
+	*req = api.CountRequest{Query: p.query(), Snapshot: p.Get("snapshot"), By: p.Get("by"), Limit: p.number("limit"), TimeoutMS: p.number("timeout_ms")}
 	return req, cmp.Or(p.err, req.Normalize())
 }

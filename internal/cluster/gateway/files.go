@@ -125,6 +125,9 @@ func (s *Server) locateText(c *call) (v *view, text searcher.Text, err error) {
 		return nil, text, err
 	}
 	text.Blob, err = s.findFile(c.r.Context(), v)
+	if err == nil && p.Has("blob") && !strings.EqualFold(p.Get("blob"), text.Blob.String()) {
+		err = api.Errorf(api.CodeSnapshotExpired, "Open the file again, to read it as it is now.", "%.200q has changed, and is no longer that blob", v.path)
+	}
 	return v, text, err
 }
 

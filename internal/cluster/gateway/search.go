@@ -34,7 +34,7 @@ func searchRequest(c *call) (*api.SearchRequest, error) {
 	}
 	p := c.params()
 	*req = api.SearchRequest{
-		Query: p.query(), Cursor: p.Get("cursor"), Limit: p.number("limit"), MaxLines: p.number("max_lines"),
+		Query: p.query(), Cursor: p.Get("cursor"), Snapshot: p.Get("snapshot"), Limit: p.number("limit"), MaxLines: p.number("max_lines"),
 		MaxLocations: p.number("max_locations"), Context: p.number("context"), TimeoutMS: p.number("timeout_ms"),
 	}
 	return req, cmp.Or(p.err, req.Normalize())
@@ -73,7 +73,7 @@ func exportRequest(c *call) (req *api.ExportRequest, err error) {
 		err = c.decode(req)
 	} else {
 		p := c.params()
-		*req = api.ExportRequest{Query: p.query(), Cursor: p.Get("cursor"), TimeoutMS: p.number("timeout_ms")}
+		*req = api.ExportRequest{Query: p.query(), Cursor: p.Get("cursor"), Snapshot: p.Get("snapshot"), TimeoutMS: p.number("timeout_ms")}
 		err = p.err
 	}
 	if err == nil && (req.TimeoutMS < 0 || req.TimeoutMS > api.MaxExportMS) {

@@ -81,7 +81,7 @@ func (r round) rateFor(hits int, budget time.Duration) float64 {
 func (s *Searcher) Count(ctx context.Context, who *wire.Credentials, req *api.CountRequest) (*api.CountResponse, error) {
 	d := s.newDriver(ctx, time.Duration(req.TimeoutMS)*time.Millisecond)
 	defer d.leave()
-	j, err := s.enterAndStart(d, &wire.BeginRequest{Credentials: who, Query: req.Query}, admit.Need{Work: cost.Request + cost.Allowance})
+	j, err := s.enterAt(d, req.Snapshot, &wire.BeginRequest{Credentials: who, Query: req.Query}, admit.Need{Work: cost.Request + cost.Allowance})
 	if err != nil {
 		return nil, err
 	}

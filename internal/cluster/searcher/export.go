@@ -80,7 +80,7 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.E
 	memory := s.newDriver(ctx, 2*exportWait)
 	defer memory.leave()
 	begin := &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: state.Search.Epoch}
-	j, err := s.enterAndStart(memory, begin, admit.Need{Memory: exportMemory})
+	j, err := s.enterAt(memory, req.Snapshot, begin, admit.Need{Memory: exportMemory})
 	if err != nil {
 		return nil, err
 	}
@@ -90,8 +90,8 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.E
 	j.gaps.oversized = int(state.Oversized)
 	j.begin.View.Background = true
 	// If the pin fails, the snapshot may expire, and the export then ends with that error.
-	// Only a lingering pin has a greatest age, so a resumed export holds no other kind.
-	pin := &wire.PinRequest{Snapshot: j.begin.View.ContentEpoch, Linger: req.Cursor != ""}
+	// Only a lingering pin has a greatest age, so an export that chooses its snapshot holds no other kind.
+	pin := &wire.PinRequest{Snapshot: j.begin.View.ContentEpoch, Linger: req.Cursor != "" || req.Snapshot != ""}
 	pinning := time.AfterFunc(pinAfter, func() { _ = s.Catalog.HoldPin(ctx, pin) })
 	defer pinning.Stop()
 
