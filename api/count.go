@@ -64,7 +64,7 @@ func (t Tally) String() string {
 // CountResponse counts the readable locations that match a query at Snapshot, apart from what PartialReasons names.
 type CountResponse struct {
 	Tally
-	// Exact is false if the numbers are estimates.
+	// Exact is false if the numbers are estimates, or lack the files of missing shards.
 	Exact bool `json:"exact"`
 	// Groups is largest first. An estimate lists only those that its sample can measure.
 	Groups         []Group  `json:"groups"`

@@ -73,7 +73,7 @@ func (f *countFlags) run(cmd *cobra.Command, c *client.Client, args []string) (e
 	}
 	outcome := outcome{int(counted.Files), present.OfCount(counted)}
 	outcome.tell(cmd.ErrOrStderr())
-	if !counted.Exact && counted.Files == 0 {
+	if counted.High != nil && counted.Files == 0 {
 		return errors.New("a sample had no match, and there was no time to look everywhere")
 	}
 	return outcome.status()

@@ -38,7 +38,7 @@ func (w *world) count(count api.CountRequest) *api.CountResponse {
 	counted, err := w.tryCount(count)
 	require.NoError(w, err, count.Query)
 	require.Equal(w, len(counted.PartialReasons) > 0, counted.Partial)
-	require.Equal(w, counted.Exact, counted.Low == nil && counted.High == nil, "bounds go with an estimate")
+	require.Equal(w, counted.Exact, counted.Low == nil && counted.High == nil && counted.Shards.Missing == 0, "it is exact unless it has bounds or lacks shards")
 	return counted
 }
 

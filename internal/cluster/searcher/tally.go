@@ -47,14 +47,14 @@ func (c *count) answer(r round, limit int) (*api.CountResponse, error) {
 	if r.rate < 1 {
 		listed = slices.DeleteFunc(listed, func(g *wire.Group) bool { return g.Files < leastGroupHits })
 	}
-	resp := &api.CountResponse{Tally: tally(r.hits(), r.rate), Exact: r.rate == 1}
+	resp := &api.CountResponse{Tally: tally(r.hits(), r.rate), Exact: r.rate == 1 && c.gaps.missing.IsEmpty()}
 	var err error
 	resp.Groups, err = c.nameGroups(listed, r.rate)
 	if err != nil {
 		return nil, err
 	}
 	// A sample may have missed a group altogether.
-	lacksGroups := c.by != wire.CountRequest_NOTHING && (len(listed) < len(groups) || !resp.Exact)
+	lacksGroups := c.by != wire.CountRequest_NOTHING && (len(listed) < len(groups) || r.rate < 1)
 	closing := c.closing(reason{api.ReasonGroups, lacksGroups})
 	resp.Partial, resp.PartialReasons, resp.OversizedFiles = closing.Partial, closing.PartialReasons, closing.OversizedFiles
 	resp.Snapshot, resp.Shards, resp.Lag, resp.Damaged = closing.Snapshot, closing.Shards, closing.Lag, closing.Damaged

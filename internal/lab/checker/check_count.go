@@ -21,6 +21,10 @@ func (w *walk) count(p page) {
 		visible[repo] = w.visible(w.User, repo, p.Count.Snapshot, w.first)
 	}
 	w.lag(&p.Count.Coverage, visible)
+	estimated := p.Count.High != nil
+	if p.Count.Exact == (estimated || p.Count.Has(contract.ReasonMissing)) {
+		w.broke(RuleCount, "exact is %t, with the reasons %v and bounds: %t", p.Count.Exact, p.Count.Reasons, estimated)
+	}
 	listed, sum := map[*repository]bool{}, 0
 	for _, group := range p.Count.Groups {
 		sum += group.Files
@@ -30,11 +34,11 @@ func (w *walk) count(p page) {
 			listed[repo] = true
 			explained = explained || w.mayCount(repo, p.Count, group.Files)
 		}
-		if p.Count.Exact && len(repos) > 0 && !explained {
+		if !estimated && len(repos) > 0 && !explained {
 			w.broke(RuleCount, "it counts %d files in %s, which fits none of its commits", group.Files, group.Name)
 		}
 	}
-	if !p.Count.Exact || p.Count.Has("groups") {
+	if estimated || p.Count.Has("groups") {
 		return
 	}
 	if sum != p.Count.Files {

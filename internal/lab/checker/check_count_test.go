@@ -20,6 +20,8 @@ func (s *story) counts(user string, files int) *contract.Count {
 	return count
 }
 
+func estimate(count *contract.Count) { count.Exact, count.High = false, new(2*count.Files) }
+
 func TestCountsAreJudged(t *testing.T) {
 	for name, c := range map[string]struct {
 		rules []Rule
@@ -28,11 +30,19 @@ func TestCountsAreJudged(t *testing.T) {
 		"right": {nil, func(s *story) { s.counts("ann", 2); s.counts("bob", 0) }},
 		"short, for a shard": {nil, func(s *story) {
 			count := s.counts("ann", 1)
+			count.Exact, count.Partial, count.Reasons, count.Shards.Missing = false, true, []string{contract.ReasonMissing}, 1
+		}},
+		"long, though a shard is missing": {[]Rule{RuleCount}, func(s *story) {
+			count := s.counts("ann", 3)
+			count.Exact, count.Partial, count.Reasons, count.Shards.Missing = false, true, []string{contract.ReasonMissing}, 1
+		}},
+		"exact without a shard": {[]Rule{RuleCount}, func(s *story) {
+			count := s.counts("ann", 1)
 			count.Partial, count.Reasons, count.Shards.Missing = true, []string{contract.ReasonMissing}, 1
 		}},
 		"an uncounted shard": {[]Rule{RuleForm}, func(s *story) {
 			count := s.counts("ann", 1)
-			count.Partial, count.Reasons = true, []string{contract.ReasonMissing}
+			count.Exact, count.Partial, count.Reasons = false, true, []string{contract.ReasonMissing}
 		}},
 		"unreported lag": {[]Rule{RuleLag}, func(s *story) {
 			s.pushC2()
@@ -40,12 +50,12 @@ func TestCountsAreJudged(t *testing.T) {
 			snapshot := s.counts("ann", 2).Snapshot
 			s.read(read{Snapshot: snapshot, Repo: &contract.Repo{Name: repoName, Acknowledged: "c2", Indexed: "c1"}})
 		}},
-		"an estimate":           {nil, func(s *story) { s.counts("ann", 7).Exact = false }},
+		"an estimate":           {nil, func(s *story) { estimate(s.counts("ann", 7)) }},
 		"short":                 {[]Rule{RuleCount}, func(s *story) { s.counts("ann", 1) }},
 		"long":                  {[]Rule{RuleCount}, func(s *story) { s.counts("ann", 3) }},
 		"a repository left out": {[]Rule{RuleCount}, func(s *story) { s.counts("ann", 0) }},
 		"a leak in the total":   {[]Rule{RuleCount}, func(s *story) { s.counts("bob", 0).Files = 2 }},
-		"a leak in an estimate": {[]Rule{RuleAccess}, func(s *story) { s.counts("bob", 2).Exact = false }},
+		"a leak in an estimate": {[]Rule{RuleAccess}, func(s *story) { estimate(s.counts("bob", 2)) }},
 		"between two commits": {[]Rule{RuleCount}, func(s *story) {
 			s.push("c2", "c1", file("c", "word c"), file("d", "word d"))
 			s.counts("ann", 3)

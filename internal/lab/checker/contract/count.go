@@ -11,6 +11,8 @@ type Count struct {
 	Files  int     `json:"files"`
 	Exact  bool    `json:"exact"`
 	Groups []Group `json:"groups,omitempty"`
+	// High comes with an estimate.
+	High *int `json:"high,omitempty"`
 }
 
 // Group is one repository's part of a Count.
