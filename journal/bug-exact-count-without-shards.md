@@ -1,5 +1,7 @@
 # A count that lacked shards was called exact
 
+**Found by** the review of 688d9fc.
+
 **How it showed.** With a shard down, a count had `shards_missing` and `exact: true`, and a program that read only `exact` took a short number for the true one.
 
 **Cause.** `exact` said only that no sample was drawn.

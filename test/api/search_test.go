@@ -292,6 +292,13 @@ func oversizedFiles(w *world) {
 	w.finds(`word lang:go`, "r/small.go:1")
 	w.finds(`word repo:@/s`, "s/f:1")
 	w.as(w.signIn("stranger")).finds(`word`)
+
+	standIn := w.only(`path:dump`).Blob
+	missing, err := w.admin.MissingBlobs(w.Context(), standIn)
+	require.NoError(w, err)
+	require.Equal(w, []string{standIn}, missing)
+	w.refused(w.tryPush(w.next("t", contract.File{Path: "moved.sql", Blob: standIn})), "missing_blobs")
+
 	w.change("r", contract.File{Path: "dump.sql", Delete: true}, contract.File{Path: "big.py", Content: "word\n"})
 	w.finds(`word`, "r/small.go:1", "r/big.py:1", "s/f:1")
 }

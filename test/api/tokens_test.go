@@ -57,8 +57,8 @@ func pushTokenKeepsToItsOwners(w *world) {
 
 	other := newWorld(w.T, w.cluster)
 	other.pushWord()
-	w.refused(errorOf(pusher.Repo(w.Context(), other.name("r"), "")), "not_found")
 	for _, name := range []string{other.name("r"), other.name("absent"), w.owner + "x/r"} {
+		w.refused(errorOf(pusher.Repo(w.Context(), name, "")), "forbidden", name)
 		w.refused(errorOf(pusher.Push(w.Context(), contract.Push{Repo: name, Commit: "c", Full: true})), "forbidden", name)
 		w.refused(errorOf(pusher.JSON(w.Context(), http.MethodPatch, "/api/v1/repos/"+name, map[string]string{"source": "s"})), "forbidden", name)
 	}
@@ -132,6 +132,8 @@ func pushTokenLeavesNoLinksToAnOldSource(w *world) {
 		{"another source with the same commit", push("4", "c"), false},
 		{"a patch of the source", func() { send(pusher, http.MethodPatch, "repos/@/r", `{"source": "d"}`) }, false},
 		{"the admin's patch of the source", func() { send(w.admin, http.MethodPatch, "repos/@/r", `{"source": "e"}`) }, true},
+		{"clearing the source", func() { send(pusher, http.MethodPatch, "repos/@/r", `{"source": ""}`) }, false},
+		{"clearing it again", func() { send(pusher, http.MethodPatch, "repos/@/r", `{"source": ""}`) }, true},
 	} {
 		send(w.admin, http.MethodPatch, "repos/@/r", `{"web_url": "`+links+`"}`)
 		step.do()

@@ -49,7 +49,10 @@ func (s *Server) getRepo(c *call) error {
 	}
 	// A push needs the repository's commit and source, so a token that can push there reads it as the admin.
 	if len(session.Push) > 0 {
-		c.caller = &wire.Credentials{Admin: ingest.Owners(session.Push).Check(name) == nil}
+		if err := ingest.Owners(session.Push).Check(name); err != nil {
+			return err
+		}
+		c.caller = &wire.Credentials{Admin: true}
 	}
 	found, err := s.readRepo(c, name, c.params())
 	if err != nil {

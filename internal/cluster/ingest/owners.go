@@ -18,7 +18,7 @@ type Sender struct {
 
 // Owners are those that a token can push to, in lower case. Nil is the admin's, who can push anywhere.
 //
-// Such a token can't use content that others pushed, or ask whether it exists. Otherwise it could confirm
+// Such a token can't use stored content, even at the path that holds it, or ask whether it exists. Otherwise it could confirm
 // a guess at a private file, or copy one into a repository that it can read by giving only its id.
 type Owners []string
 

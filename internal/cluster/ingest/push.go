@@ -293,11 +293,7 @@ func (p *push) take(ctx context.Context, work *parsed) error {
 		if f.Deleted {
 			continue
 		}
-		if f.reference && !f.unchanged && !p.repeat {
-			p.references.need(ctx, f.Blob)
-		} else {
-			p.references.have(f.Blob)
-		}
+		p.references.note(ctx, f, p.repeat)
 		if !f.unchanged {
 			p.adds++
 			if p.storing() {
@@ -357,7 +353,9 @@ func (p *push) removeOld(ctx context.Context) ([]byte, error) {
 // checkRepeat lets a push name the last acknowledged commit only if it would leave every file as it is.
 func (p *push) checkRepeat(digest []byte) error {
 	sameLines := bytes.HasSuffix(p.last.Digest, digest[1:])
-	if p.adds+p.removes == 0 && (sameLines || p.header.Full || p.base() == p.header.Commit) {
+	// A token that can only push may compare a whole push, and not a file of its choice. See Owners.
+	comparesSome := p.base() == p.header.Commit && (p.sender.Owners == nil || p.header.Files == 0)
+	if p.adds+p.removes == 0 && (sameLines || p.header.Full || comparesSome) {
 		return nil
 	}
 	return p.errOtherFiles()

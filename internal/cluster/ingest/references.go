@@ -31,6 +31,19 @@ func (in *Ingester) newReferences(owners Owners, at wire.Point) *references {
 	return &references{blobs: in.cfg.Blobs, mayLookUp: owners == nil, at: at, known: map[blob.ID]struct{}{}}
 }
 
+// note takes a file that the push puts in its tree. A repeat stores nothing, so it needs no content.
+//
+// Without mayLookUp, nothing here may depend on what is stored, or a refusal would tell a right guess from a wrong one.
+func (r *references) note(ctx context.Context, f file, repeat bool) {
+	switch {
+	case f.Oversized: // Its id stands for no content, so no other path may name it.
+	case !f.reference, r.mayLookUp && (f.unchanged || repeat):
+		r.have(f.Blob)
+	default:
+		r.need(ctx, f.Blob)
+	}
+}
+
 // have notes a blob whose content is in a bundle, or at a path that this push
 // leaves alone. That location outlives the push's publication, since only a
 // later push can remove it, so the blob can't be collected in between.

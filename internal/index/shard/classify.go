@@ -61,6 +61,9 @@ func (c *classifier) setText(doc segment.Doc) {
 	c.doc = doc
 	text, flags := doc.Text, doc.Flags
 	c.file = linguist.NewFile(text)
+	if isStandIn(doc.Info) {
+		c.content |= locations.Oversized
+	}
 	if flags&segment.Binary != 0 {
 		c.content |= locations.Binary
 	}
@@ -71,6 +74,9 @@ func (c *classifier) setText(doc segment.Doc) {
 		c.content |= locations.CROnly
 	}
 }
+
+// isStandIn reports whether a doc is the empty one that is stored for an oversized file.
+func isStandIn(doc segment.Info) bool { return doc.RawSize == 0 && doc.ID != blob.Empty }
 
 // classify fills in an event's class. It reports false if the blob's content hasn't come,
 // so whatever is classified may be published.
@@ -129,7 +135,7 @@ func (c *classifier) classifyByText(e *locations.Event) bool {
 	}
 	path := string(e.Path)
 	class := e.Attributes.Override(c.file.Classify(path))
-	flags := e.Class.Flags&locations.Oversized | c.content | flagsOf(class)
+	flags := c.content | flagsOf(class)
 	if flags&locations.Binary != 0 && linguist.SuggestsText(path, class.Language) {
 		flags |= locations.BinarySource
 	}

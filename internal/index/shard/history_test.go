@@ -282,7 +282,10 @@ func (h *history) checkDigests() {
 	want, live := map[[2]uint32][2]uint64{}, map[blob.ID]bool{}
 	for _, p := range h.live(epoch) {
 		key := [2]uint32{p.id.Shard(n), p.repo}
-		want[key], live[p.id] = [2]uint64{want[key][0] + 1, want[key][1] + blob.LocationHash(p.id, []byte(p.path))}, true
+		want[key] = [2]uint64{want[key][0] + 1, want[key][1] + blob.LocationHash(p.id, []byte(p.path))}
+		if !p.oversized { // Its id stands for no content.
+			live[p.id] = true
+		}
 	}
 	lookup := &wire.LookupRequest{Epoch: epoch, Text: true}
 	for id := range h.contents {

@@ -37,3 +37,33 @@ func TestReadingATextWaitsForItsTurn(t *testing.T) {
 		require.Positive(t, told)
 	}
 }
+
+func TestALookupFindsNoContentForAnOversizedFile(t *testing.T) {
+	w := newWorld(t, 1)
+	w.push(1, map[string]string{"dump.sql": oversized, "empty": ""})
+	standIn := blob.Oversized([]byte("dump.sql"))
+	req := &wire.LookupRequest{Epoch: w.epoch(), Wants: []*wire.Want{{Blob: standIn[:]}, {Blob: blob.Empty[:]}}}
+	found, err := w.shards[0].Lookup(t.Context(), req, new(scan.TextReader))
+	require.NoError(t, err)
+	require.Len(t, found, 1)
+	require.Equal(t, blob.Empty[:], found[0].Blob)
+}
+
+// Earlier releases accepted such a push, and it may still be waiting in the log.
+func TestAnOversizedFileThatWasMovedByItsIDStaysOversized(t *testing.T) {
+	w := newWorld(t, 1)
+	w.push(1, map[string]string{"dump.sql": oversized})
+	standIn := blob.Oversized([]byte("dump.sql"))
+	moved := w.newPush(1, map[string]string{"dump.sql": deleted})
+	moved.ops = append(moved.ops, &wire.Op{Blob: standIn[:], Path: []byte("old/dump.sql")})
+	unsearched := func(p *testPush) uint32 {
+		w.stage(p, p.ops)
+		w.apply(&wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}})
+		return w.search(&wire.SearchRequest{View: w.now("content:insert"), CountOversized: true}, admin).Oversized[0]
+	}
+	require.EqualValues(t, 1, unsearched(moved))
+
+	removed := w.newPush(1, nil)
+	removed.ops = []*wire.Op{{Blob: standIn[:], Path: []byte("old/dump.sql"), Remove: true}}
+	require.Zero(t, unsearched(removed))
+}

@@ -242,9 +242,6 @@ func (p *stagedPush) event(op *wire.Op) locations.Event {
 	if !op.Remove {
 		e.Word, e.Owner = p.word, p.owner
 	}
-	if op.Oversized {
-		e.Class.Flags = locations.Oversized
-	}
 	return e
 }
 

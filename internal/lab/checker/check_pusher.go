@@ -24,10 +24,9 @@ func (j judge) pushOnly(w *write) {
 				sent[contract.BlobID(file.Content)] = true
 				continue
 			}
-			if !sent[file.Blob] && c.base.tree[file.Path] != file.Blob {
+			if !sent[file.Blob] {
 				j.broke(RuleToken, "a push token put %s at %s without sending it", file.Blob, file.Path)
 			}
-			sent[file.Blob] = true // What a line keeps in its place has come earlier in the push too.
 		}
 	}
 }

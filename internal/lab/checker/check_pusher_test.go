@@ -26,7 +26,12 @@ func TestPushTokensAreJudged(t *testing.T) {
 		"its own owner refuses":    {[]Rule{RuleToken}, func(s *story) { s.pushOnly("ns-a/r", sent).refused(http.StatusForbidden, "forbidden") }},
 		"another owner accepts":    {[]Rule{RuleToken}, func(s *story) { s.pushOnly("ns-b/r", sent) }},
 		"content that it borrowed": {[]Rule{RuleToken}, func(s *story) { s.pushOnly("ns-a/r", named("word a1")) }},
-		"it reads a file":          {[]Rule{RuleToken}, func(s *story) { s.read(read{User: pusher, Path: "a", Text: []byte("word a1")}) }},
+		"what the path holds": {[]Rule{RuleToken}, func(s *story) {
+			s.pushOnly("ns-a/r", sent)
+			w := s.push("p2", "p1", contract.File{Path: "f", Blob: contract.BlobID("sent")})
+			w.Repo, w.Name, w.Push.Repo, w.Ack.Repo, w.PushOnly = 2, "ns-a/r", "ns-a/r", "ns-a/r", true
+		}},
+		"it reads a file": {[]Rule{RuleToken}, func(s *story) { s.read(read{User: pusher, Path: "a", Text: []byte("word a1")}) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStory()

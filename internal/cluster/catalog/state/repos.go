@@ -113,6 +113,10 @@ func (t *txn) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire
 	assign(&repo.Archived, c.Archived)
 	if c.UnlinkOldSource {
 		unlinkOldSource(repo, c.GetSource())
+		// Clearing the source counts too, or the next one would keep the links.
+		if clears := c.Source != nil && *c.Source == "" && repo.Source != ""; clears && t.since(4) {
+			repo.WebUrl = ""
+		}
 	}
 	assign(&repo.Source, c.Source)
 	assign(&repo.WebUrl, c.WebUrl)
