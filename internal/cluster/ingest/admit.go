@@ -24,11 +24,10 @@ const (
 	memoryPerFile = 96
 	// windowBudget is shared by the zstd decoders of bodies over freeWindow: 256 from Spur's own client, or 32 at zstd's usual most.
 	windowBudget = 256 << 20
-	// longLineBudget is shared by the long lines that are being parsed, by their length.
-	// Each takes twice that, and only once all of it has arrived.
-	longLineBudget = 128 << 20
-	// uploadBudget bounds the bundles being compressed and stored, by their size before compression.
-	uploadBudget = 6 * bundleBytes
+	// longLineBudget is shared by the long lines that are being parsed. Each takes its part only once all of it has arrived.
+	longLineBudget = 192 << 20
+	// uploadBudget is shared by the parts that are being compressed and stored: four or five usual bundles.
+	uploadBudget = 7 * bundleBytes
 
 	// slowAfter is how long a client may take over a chunk before its push gives memory back.
 	slowAfter = 100 * time.Millisecond

@@ -49,6 +49,14 @@ func (p *part) size() (bytes int) {
 	return bytes
 }
 
+// memory is what the part takes while it is being stored.
+func (p *part) memory() int {
+	if p.bundle == nil {
+		return p.size()
+	}
+	return p.size() + p.bundle.EncodingMemory()
+}
+
 // output gathers a push's operations and runs. It stores each part that fills
 // up in the background, and the last one with other pushes' if it is small.
 type output struct {
@@ -145,7 +153,7 @@ func (o *output) upload() error {
 	if o.bytes > limits.PushBytes {
 		return api.Errorf(api.CodeTooLarge, splitHint, "a push may bring at most %d GiB of new content", limits.PushBytes>>30)
 	}
-	weight := int64(min(sealed.size(), uploadBudget))
+	weight := int64(min(sealed.memory(), uploadBudget))
 	if o.in.uploads.Acquire(o.ctx, weight) != nil {
 		return context.Cause(o.ctx)
 	}

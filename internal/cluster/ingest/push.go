@@ -255,7 +255,7 @@ func (p *push) readFiles(ctx context.Context, c *chunk, lines *lineReader) (err 
 // takeLong takes a chunk that ends in a long line, after the earlier ones. It
 // holds the line's memory until the content is on its way to the store.
 func (p *push) takeLong(ctx context.Context, c *chunk, takeEarlier func() error) error {
-	weight := int64(min(c.long.size, longLineBudget))
+	weight := int64(min(c.long.memory(), longLineBudget))
 	err := takeEarlier()
 	if err == nil {
 		err = acquire(ctx, p.in.longLines, weight, "large files")

@@ -38,6 +38,9 @@ func (l *spooledLine) write(part []byte) error {
 	return nil
 }
 
+// memory is the most that parse takes: the line, its content, and for an unusual line a copy of that.
+func (l *spooledLine) memory() int { return 3 * l.size }
+
 func (l *spooledLine) parse() (f file, err error) {
 	text := make([]byte, l.size)
 	if _, err := l.file.ReadAt(text, 0); err != nil {

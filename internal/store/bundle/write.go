@@ -69,15 +69,27 @@ func (b *Builder) slice(id blob.ID) *wire.Slice {
 // Size is about the bytes that the bundle takes before compression. It is zero only if it is empty.
 func (b *Builder) Size() int { return b.size }
 
+// EncodingMemory is about what Encode takes besides Size: a copy of the largest slice, and the compressed bundle.
+func (b *Builder) EncodingMemory() int {
+	largest := 0
+	for _, slice := range b.slices {
+		largest = max(largest, slice.SizeVT())
+	}
+	return largest + b.compressedSize()
+}
+
+// compressedSize is a guess. Source code shrinks to about a third.
+func (b *Builder) compressedSize() int { return b.size * 2 / 5 }
+
 // Shards lists, in order, the shards that have a slice.
 func (b *Builder) Shards() []uint32 { return slices.Sorted(maps.Keys(b.slices)) }
 
 // Encode returns the bundle's bytes, and a reference to them that lacks only their name and holder.
 func (b *Builder) Encode() ([]byte, *wire.BundleRef) {
 	header, salt := []byte(magic), frame.NewSalt()
-	// The table is known last, so it is written into room left for it. Source code shrinks to about a third.
+	// The table is known last, so it is written into room left for it.
 	room := len(magic) + 2*binary.MaxVarintLen32*len(b.slices) + crc32.Size
-	body := make([]byte, room, room+b.size*2/5)
+	body := make([]byte, room, room+b.compressedSize())
 	var raw []byte
 	next, largest := uint32(0), 0
 	for _, shard := range b.Shards() {
