@@ -1,5 +1,7 @@
 # How a search begins: a read of etcd, or a lease
 
+The lease that this page chose [was later removed](order-of-writes-and-reads.md).
+
 ## The problem
 
 Begin must see every change of access that was answered, and must never show a repository at an earlier push than any

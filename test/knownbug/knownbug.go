@@ -33,7 +33,7 @@ const (
 )
 
 // Expect marks the calling test or subtest as expected to fail. It must come first in it, or just
-// after t.Parallel. The bug is said in a few words, as in "a frozen leader answers from its lease".
+// after t.Parallel. The bug is said in a few words, as in "a revoked token still reads".
 func Expect(t *testing.T, bug string) {
 	t.Helper()
 	if os.Getenv(strictVariable) != "" {

@@ -13,7 +13,8 @@ import (
 // headTimeout outlasts an election in etcd.
 const headTimeout = 2 * time.Second
 
-// barrier makes reads linearizable without a lease.
+// barrier makes reads linearizable. It relies on no clock, and the leader passes it as any replica does:
+// a follower may have answered an entry that the leader has yet to apply, or may have succeeded it.
 type barrier struct {
 	// head reads the log's true head, and seen the newest entry that any replica has been given.
 	head, seen sharedRead
@@ -56,13 +57,13 @@ func (r *replica) sync(ctx context.Context) error {
 	return nil
 }
 
-// readSeen returns an epoch that covers all that any replica had shown or answered before the call.
-func (r *replica) readSeen(ctx context.Context) (uint64, error) {
+// catchUp returns once the state holds every entry that any replica had shown or answered before the call.
+func (r *replica) catchUp(ctx context.Context) error {
 	read, err := r.share(ctx, &r.barrier.seen, r.Log.Seen)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	return read.head.Epoch, nil
+	return r.reach(ctx, read.head.Epoch)
 }
 
 type readPosition func(context.Context) (log.Position, error)

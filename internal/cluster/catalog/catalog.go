@@ -2,8 +2,8 @@
 // repositories, and writes the log.
 //
 // Each replica folds the log into its own database (package state), and answers
-// a read only once it knows that it has the newest entry: the leader by its lease,
-// any other by asking etcd. Whoever wrote that entry leads: it batches commands with
+// a read only once it knows that it has the newest entry, which it learns by
+// asking etcd. Whoever wrote that entry leads: it batches commands with
 // its decisions (package leader) and appends by compare-and-swap, so a deposed
 // leader can write nothing.
 package catalog
@@ -127,11 +127,10 @@ type replica struct {
 	fail  context.CancelCauseFunc
 
 	barrier barrier
-	lease   atomic.Pointer[lease]
 	queue   queue
 	// How long this replica's last decision and append took. Only lead uses them.
 	lastDecision, lastAppend time.Duration
-	// applied fires after each entry, and each new lease.
+	// applied fires after each entry.
 	applied wait.Signal
 
 	governor   pacing.Governor
@@ -169,7 +168,6 @@ func (s *Server) runReplica(running context.Context) error {
 		Config: s.config, name: s.config.Address + nameSeparator + rand.Text()[:10], state: st, ctx: ctx, fail: fail,
 		leader: leader.New(s.config.Config), last: st.Meta(), lastEntry: time.Now(), queue: newQueue(), founding: founding,
 	}
-	r.lease.Store(&lease{})
 	var loops sync.WaitGroup
 	loops.Go(r.follow)
 	loops.Go(r.checkStoreAtStart)

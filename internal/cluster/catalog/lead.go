@@ -23,8 +23,9 @@ const (
 	heartbeat = leader.Heartbeat
 	// electionAfter is how long the log must be still before another replica
 	// appends. It outlasts an election in etcd. Searches need no leader.
-	// It must be at least takeoverDelay.
 	electionAfter = 1500 * time.Millisecond
+	// takeoverDelay is the same for a replica that has the leader's address. A forerunner that still ran would have written by then.
+	takeoverDelay = 2 * heartbeat
 	// tick is how often the leader looks for decisions that only time has made due.
 	tick = 50 * time.Millisecond
 	// leastPace is that of a small cluster.
@@ -40,8 +41,8 @@ const (
 	nameSeparator = "#"
 )
 
-// pace is the least average time between entries. The leader has no lease while it appends one, so a search that
-// begins then must ask etcd. Shard processes get the log only once a tick, so more than two entries for each gain little.
+// pace is the least average time between entries. A search that begins while one is being applied
+// waits for it. Shard processes get the log only once a tick, so more than two entries for each gain little.
 func pace(nodes int) time.Duration { return max(leastPace, topology.Tick(nodes)/2) }
 
 // lead writes the log while this replica leads, and stands for election while it doesn't.
@@ -172,7 +173,6 @@ func (r *replica) append(after log.Position, batch *wire.Batch, anchor []byte) {
 
 // tryAppend is the point at which commands become durable.
 func (r *replica) tryAppend(ctx context.Context, after log.Position, batch *wire.Batch, anchor []byte) error {
-	r.dropLease()
 	began := time.Now()
 	batch.Format, batch.Leader, batch.TimeMs = state.Format, r.name, began.UnixMilli()
 	payload, err := batch.MarshalVT()
@@ -187,7 +187,5 @@ func (r *replica) tryAppend(ctx context.Context, after log.Position, batch *wire
 	}
 	r.lastAppend = time.Since(began)
 	appendSeconds.Observe(r.lastAppend.Seconds())
-	r.lease.Store(&lease{epoch: entry.Epoch, visible: batch.Visible, from: began})
-	r.applied.Fire()
 	return r.apply(entry)
 }

@@ -53,16 +53,14 @@ func (s *Server) Begin(ctx context.Context, req *wire.BeginRequest) (_ *wire.Beg
 			return nil, err
 		}
 	}
-	var visible uint64
 	var name string
-	resp, err := readAfter(s, func(r *replica) (err error) {
+	resp, err := readAfter(s, func(r *replica) error {
 		defer prometheus.NewTimer(beginWaitSeconds).ObserveDuration()
 		name = r.name
-		visible, err = r.catchUpToBegin(ctx)
-		return err
+		return r.catchUp(ctx)
 	}, func(v *state.View) (*wire.BeginResponse, error) {
 		defer prometheus.NewTimer(beginReadSeconds).ObserveDuration()
-		return v.Showing(visible).Begin(req, q, time.Now())
+		return v.Begin(req, q, time.Now())
 	})
 	if err == nil {
 		resp.FromLeader = resp.Leader == name

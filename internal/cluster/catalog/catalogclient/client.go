@@ -103,7 +103,7 @@ func try[Req, Resp any](ctx context.Context, c *Client, policy hedge.Policy, m m
 	return resp, err
 }
 
-// seekLeader moves Begin to the leader, which can answer under its lease without asking etcd. Other reads move
+// seekLeader moves Begin to the leader, which gets each entry first, and so waits least. Other reads move
 // to a follower, to leave the leader the CPU for that. It finds the leader with an empty Pin, which only
 // the leader answers. That runs in the background, so that no search waits for a dead leader.
 func (c *Client) seekLeader(ctx context.Context) {

@@ -82,41 +82,7 @@ func TestLeaderThatHasNotHeardOfItsOwnEntryDoesNotAnswer(t *testing.T) {
 	})
 }
 
-func TestSearchBeginsWhileTheLeaderAppliesItsEntry(t *testing.T) {
-	run(t, 1, func(t *testing.T, c *cluster) {
-		m := c.members[0]
-		r, head := m.server.Load().live.Load(), c.head()
-		m.toLog.set(true)
-		// As if its next entry had landed, and made all that came before visible.
-		r.lease.Store(&lease{epoch: head + 1, visible: head, from: time.Now()})
-		require.Less(t, r.state.Meta().Visible, head)
-		require.Equal(t, head, c.begin(admin, 0).View.AccessEpoch)
-		require.EqualValues(t, 1, m.checkReads(t.Context()), "other reads wait")
-	})
-}
-
-func TestLeaseEndsBeforeAnyoneMaySucceed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l := lease{from: time.Now()}
-		require.True(t, l.held())
-		time.Sleep(min(takeoverDelay, electionAfter) * 4 / 5)
-		require.False(t, l.held())
-	})
-}
-
-func TestRestartedLeaderWaitsOutItsForerunnersLease(t *testing.T) {
-	run(t, 1, func(t *testing.T, c *cluster) {
-		require.NoError(t, c.members[0].stop())
-		head := c.head()
-		c.members[0].start()
-		time.Sleep(leaseFor)
-		require.Equal(t, head, c.head())
-		time.Sleep(leaseFor)
-		require.Greater(t, c.head(), head)
-	})
-}
-
-func TestSearchesMoveToTheLeaderAndLeaveTheLogAlone(t *testing.T) {
+func TestSearchesMoveToTheLeaderWhichAsksTheLogEachTime(t *testing.T) {
 	run(t, 3, func(t *testing.T, c *cluster) {
 		leads, _ := c.roles()
 		time.Sleep(catalogclient.SeekEvery)
@@ -131,7 +97,7 @@ func TestSearchesMoveToTheLeaderAndLeaveTheLogAlone(t *testing.T) {
 		for range 100 {
 			require.True(t, c.begin(admin, 0).FromLeader)
 		}
-		require.Equal(t, before, leads.heads.Load())
+		require.GreaterOrEqual(t, leads.heads.Load(), before+100)
 	})
 }
 
