@@ -73,6 +73,7 @@ Each file named `bug-…` is one bug: how it showed, its cause, the fix, its tes
 | [sources](sources.md) | How a repository stays with its source, its name and its readers |
 | [organisations](organisations.md) | How a host's listing is followed without leaking or losing a repository |
 | [charges-blind-to-private-code](charges-blind-to-private-code.md) | How every plan comes to the same charge, so that none tells of private code |
+| [sights](sights.md) | How a search's time is kept from telling of private code |
 | [counts](counts.md) | How matches are counted or estimated, and how results link to the code host |
 | [monitoring](monitoring.md) | How the log and the alerts name the cause of a slow search |
 | [web-page](web-page.md) | How the page shows others' code with no build step |

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -202,7 +203,10 @@ func hurriedCountsAreHonest(w *world, whole *api.CountResponse) {
 		}
 		return counted
 	}
-	require.Equal(w, whole, harness.Unstalled(w, &whole, ask))
+	require.Equal(w, whole, harness.Unstalled(w, w.admin, &whole, ask))
+	// Only a search reports its work.
+	w.search("org:@ " + slowRegex)
+	harness.RequireLittleWork(w, w.admin, 5*time.Millisecond)
 }
 
 // Nearly all matches are copies of one file, in one shard. A sample of shards or of blobs would be far out.

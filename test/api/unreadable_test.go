@@ -89,7 +89,7 @@ func (q question) answer(w *world, expected *string) string {
 	if q.endpoint == "export" {
 		return q.ask(w) // It has no timeout.
 	}
-	return harness.Unstalled(w, expected, func() string { return q.ask(w) })
+	return harness.Unstalled(w, w.admin, expected, func() string { return q.ask(w) })
 }
 
 // ask leaves out what is different each time: snapshots, times, an estimate's random sample, and the order of an export.

@@ -92,7 +92,7 @@ func TestAPathRegexIsChargedForItsWork(t *testing.T) {
 }
 
 func TestPrivateCodeChangesNoAnswerOrStats(t *testing.T) {
-	// There are so many private candidates that passing over them outlasts the timeout of 1 ms.
+	// There are so many private candidates that passing over them would outlast the timeout of 1 ms.
 	c, random := up(t, 2, "--shards", "8"), rand.New(rand.NewPCG(7, 8))
 	push(t, c.Admin, "open/repo", true, 60_000, func(i int) contract.File {
 		return contract.File{Path: fmt.Sprint("open/", i), Content: fmt.Sprintln("hello", i)}
@@ -100,7 +100,7 @@ func TestPrivateCodeChangesNoAnswerOrStats(t *testing.T) {
 	awaitIndexed(t, c.Admin)
 	queries := []string{"secretword", `/secret\w+/`, "path:hidden", `path:/hid+en.*go$/`, "NOT hello lang:go", "absentword"}
 	ask := func(query string, expected *map[string]any) map[string]any {
-		return harness.Unstalled(t, expected, func() map[string]any {
+		return harness.Unstalled(t, c.Admin, expected, func() map[string]any {
 			answer := get[map[string]any](t, c.Admin.As(""), "search", url.Values{"q": {query}, "timeout_ms": {"1"}})
 			require.Len(t, answer["stats"], 1, "only took_ms")
 			delete(answer, "stats")
@@ -121,6 +121,7 @@ func TestPrivateCodeChangesNoAnswerOrStats(t *testing.T) {
 			require.Equal(t, expected, ask(query, &expected), query)
 		}
 	}
+	harness.RequireLittleWork(t, c.Admin, 5*time.Millisecond)
 }
 
 func TestASlowGatewayRefusesNothing(t *testing.T) {

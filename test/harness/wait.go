@@ -2,15 +2,20 @@ package harness
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"reflect"
 	"runtime"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/lab/checker/contract"
 )
 
 // Patience bounds every wait for something that must happen in the end. It is far above any time
@@ -44,8 +49,9 @@ const StalledTries = 5
 
 // Unstalled returns an answer that a stalled machine hasn't changed: one that came before the clock could stop a
 // shard, or else the expected one. So it asks again only after an answer that was both late and unexpected.
+// Even then, the work that searches have counted must show that the machine was slow, and not a search.
 // Where nothing is expected yet, expected is nil.
-func Unstalled[Answer any](t testing.TB, expected *Answer, ask func() Answer) (answer Answer) {
+func Unstalled[Answer any](t testing.TB, admin *contract.Client, expected *Answer, ask func() Answer) (answer Answer) {
 	t.Helper()
 	for range StalledTries {
 		began := time.Now()
@@ -55,8 +61,21 @@ func Unstalled[Answer any](t testing.TB, expected *Answer, ask func() Answer) (a
 			break
 		}
 		t.Logf("asking again: after %v the answer was %+v", took, answer)
+		RequireLittleWork(t, admin, leastWork*3/4)
 	}
 	return answer
+}
+
+// RequireLittleWork requires that none of the cluster's slowest searches has counted so much work, uncharged work included.
+func RequireLittleWork(t testing.TB, admin *contract.Client, limit time.Duration) {
+	t.Helper()
+	body, err := admin.Do(t.Context(), http.MethodGet, "/api/v1/status", nil, nil)
+	require.NoError(t, err)
+	var status api.Status
+	require.NoError(t, json.Unmarshal(body, &status))
+	for _, slow := range status.SlowQueries {
+		require.Less(t, slow.Work.TotalMS, 1000*limit.Seconds(), "the milliseconds of work of %s", slow.Query)
+	}
 }
 
 // FreeAddress returns a loopback address that nothing listens on.

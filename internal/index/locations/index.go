@@ -107,14 +107,19 @@ func (b *builder) fillKeys() {
 // They are the run's own memory.
 func (r *Run) Range(kind Kind, first, last uint32) []uint32 {
 	keys := r.keys[:len(r.keys)-1]
-	low := sort.Search(len(keys), func(i int) bool {
-		return keys[i].kind > uint32(kind) || keys[i].kind == uint32(kind) && keys[i].id >= first
-	})
+	low := r.seekKeyRow(kind, first)
 	high := low
 	for high < len(keys) && keys[high].kind == uint32(kind) && keys[high].id <= last {
 		high++
 	}
 	return r.postings[r.keys[low].start:r.keys[high].start]
+}
+
+// seekKeyRow returns the first row of keys at or after an id, which may be the sentinel.
+func (r *Run) seekKeyRow(kind Kind, id uint32) int {
+	return sort.Search(len(r.keys)-1, func(i int) bool {
+		return r.keys[i].kind > uint32(kind) || r.keys[i].kind == uint32(kind) && r.keys[i].id >= id
+	})
 }
 
 // With returns the positions that have one id.
@@ -126,17 +131,6 @@ func (r *Run) WithLanguage(name string) List {
 		return r.With(byLanguage, uint32(id))
 	}
 	return nil
-}
-
-// WithPath returns a superset of the positions whose path satisfies a plan.
-func (r *Run) WithPath(q *segment.Query, scratch *segment.Scratch) segment.Iterator {
-	if r.pathIndex == nil {
-		return r.All()
-	}
-	if docs := r.pathIndex.Using(scratch).Candidates(q); docs.Estimate() > 0 {
-		return &chunkIterator{docs: docs, starts: r.chunks}
-	}
-	return segment.Empty
 }
 
 // All returns every position.

@@ -33,6 +33,9 @@ type Run struct {
 	listsByBlob sync.Map
 	// labelsByKind holds what HasLabel has found.
 	labelsByKind [kinds]atomic.Pointer[labelSet]
+	// publicSight is made by the first call of PublicSight.
+	publicSight     *Sight
+	publicSightMade sync.Once
 
 	data      []byte
 	memory    *disk.Memory    // holds data, if that was read from a file

@@ -99,6 +99,16 @@ func chunks(all iter.Seq[[]byte]) iter.Seq[segment.Doc] {
 	}
 }
 
+// Sift adds paths to a sieve, each as a line of its own. That is far quicker than Build, and is for an index that isn't stored.
+func Sift(sieve *segment.Sieve, all iter.Seq[[]byte]) {
+	var doc segment.Doc
+	for path := range all {
+		doc.Text, doc.Definitions = doc.Text[:0], doc.Definitions[:0]
+		addPath(&doc, path)
+		sieve.Add(doc.Text, doc.Definitions)
+	}
+}
+
 // addPath adds a line. Its stem counts as a definition, so that segment.Defining finds the files of a name.
 func addPath(doc *segment.Doc, path []byte) {
 	start := len(doc.Text)

@@ -15,10 +15,10 @@ import (
 // Damage is a *DamageError.
 func Search[R Replica](ctx context.Context, shards []R, req *wire.SearchRequest, run Run) (*wire.SearchResponse, error) {
 	resp := new(wire.SearchResponse)
+	if req.BudgetMs > 0 {
+		run.Deadline = time.Now().Add(time.Duration(req.BudgetMs) * time.Millisecond)
+	}
 	answered, err := serve(ctx, shards, req.View, run, func(r *request) error {
-		if req.BudgetMs > 0 {
-			r.deadline = r.sliceBegan.Add(time.Duration(req.BudgetMs) * time.Millisecond)
-		}
 		r.room = roomFor(req.InlineBytes)
 		s := search{scan: r.newScan(newWindow(req.After, req.Until, req.Unranked), int(req.Limit)), req: req, resp: resp}
 		s.budget, s.settled = time.Duration(req.BudgetUs)*time.Microsecond, s.from

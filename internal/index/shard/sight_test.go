@@ -1,0 +1,209 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/base/cost"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/scan"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// secret is a repository that the caller can't read.
+type secret struct {
+	// word is in its files' text, definitions and paths.
+	word, extension string
+	repo, list      uint32
+}
+
+// The queries of guesses are right about the first of these, and wrong about the second.
+var (
+	guessed   = secret{word: "qzrwyxtsvuzqwrxyvtusqwzr", extension: "rs", repo: 3, list: 8}
+	unguessed = secret{word: "xqtzsyurwvxtqysuzvwrxsqy", extension: "py", repo: 4, list: 9}
+)
+
+func (s secret) files() map[string]string {
+	return map[string]string{
+		s.word + "/a.go":   fmt.Sprintf("package common\nfunc %[1]s() {}\n// %[1]s 1\n// %[1]s\n", s.word),
+		"b." + s.word:      "common\n",
+		"c." + s.extension: "// common abaa\n",
+	}
+}
+
+// guesses returns queries, by name, that would magnify any work on the guessed secret.
+func guesses() map[string]string {
+	const terms = 150
+	var parts, common []string
+	for size := 5; len(parts) < terms; size++ {
+		for i := range len(guessed.word) - size + 1 {
+			parts = append(parts, guessed.word[i:i+size])
+		}
+	}
+	for i := range terms {
+		common = append(common, fmt.Sprintf("%c%ca", 'a'+i/16, 'a'+i%16))
+	}
+	anyOf := func(form string, values []string) string {
+		var all []string
+		for _, value := range values {
+			all = append(all, fmt.Sprintf(form, value))
+		}
+		return "( " + strings.Join(all, " OR ") + " )"
+	}
+	repeated := func(value any) []string { return slices.Repeat([]string{fmt.Sprint(value)}, terms) }
+	// If the terms have a candidate, the plan may turn to the many files that have the common word.
+	gated := func(terms string) string { return "content:common ( " + terms + " OR path:jjjjqqq )" }
+	return map[string]string{
+		"one word":            guessed.word,
+		"a repeated word":     anyOf("%s", repeated(guessed.word)),
+		"words":               anyOf("content:%s", parts),
+		"regexes":             anyOf(`/%s\s*\d/`, parts),
+		"lines":               anyOf(`/%s\n/`, parts),
+		"one symbol":          "symbol:" + guessed.word,
+		"symbols":             anyOf("symbol:/%s/", parts),
+		"before common words": "content:" + guessed.word + " " + anyOf("content:%s", common),
+		"a negation":          "content:common NOT " + guessed.word + " path:d7/",
+		"words in a scope":    "repo:o/2 " + anyOf("%s", parts),
+		"paths":               gated(anyOf("path:%s", parts)),
+		"an extension":        "path:*." + guessed.word + " " + anyOf("content:%s", common),
+		"a language":          "lang:rust " + anyOf("content:%s", common),
+		"a repository":        gated(anyOf("repo:o/%s", repeated(guessed.repo))),
+		"an owner":            gated(anyOf("org:%s", repeated(ownerOfList(guessed.list)))),
+	}
+}
+
+func babbledFiles(random *rand.Rand, count int) map[string]string {
+	files := map[string]string{}
+	for i := range count {
+		text := []byte("package common\n")
+		for range 300 {
+			text = append(text, "abcdefghijklmnop \n"[random.IntN(18)])
+		}
+		files[fmt.Sprintf("d%d/f%d.go", i%20, i)] = string(text)
+	}
+	return files
+}
+
+// pushReadable adds a public repository, and one that member(1) reads.
+func (w *world) pushReadable() {
+	random := rand.New(rand.NewPCG(1, 1))
+	w.setWord(2, access.Private(1))
+	w.push(2, babbledFiles(random, 1200))
+	w.push(1, babbledFiles(random, 2000))
+}
+
+// totalWork returns all the work of each kind of request, uncharged work too. It asks twice, since the first may fill caches.
+func (w *world) totalWork(view *wire.View, run scan.Run) (work map[string]time.Duration) {
+	for range 2 {
+		found := w.search(&wire.SearchRequest{View: view, Limit: 20, CountOversized: true}, run)
+		exported := w.search(&wire.SearchRequest{View: view, Limit: 20, Unranked: true}, run)
+		counted, err := scan.Count(w.t.Context(), w.shards, &wire.CountRequest{View: view, Rate: 1, GroupsPerShard: 10}, 0, run)
+		require.NoError(w.t, err)
+		work = map[string]time.Duration{"a search": cost.Total(found.Work), "an export": cost.Total(exported.Work), "a count": cost.Total(counted.Work)}
+	}
+	return work
+}
+
+// assertSameWork asks each guess of a world that has the guessed secret, and of one that has the other.
+func assertSameWork(t *testing.T, right, wrong *world, view func(w *world, source string) *wire.View) {
+	// A secret's ids move the caller's own files by a place.
+	const slack = 2 * time.Microsecond
+	for name, source := range guesses() {
+		for who, run := range map[string]scan.Run{"a stranger": {}, "a member": member(1)} {
+			other := wrong.totalWork(view(wrong, source), run)
+			for kind, work := range right.totalWork(view(right, source), run) {
+				assert.LessOrEqual(t, (work - other[kind]).Abs(), slack, "%s of %s by %s: %v against %v", kind, name, who, work, other[kind])
+			}
+		}
+	}
+}
+
+func TestWorkTellsNothingOfAPrivateFile(t *testing.T) {
+	require.NotEqual(t, ownerOfList(guessed.list), ownerOfList(unguessed.list))
+	for _, merged := range []bool{false, true} {
+		t.Run(fmt.Sprint("merged=", merged), func(t *testing.T) {
+			t.Parallel()
+			with := func(s secret) *world {
+				w := newWorld(t, 1)
+				w.setWord(s.repo, access.Private(s.list))
+				w.push(s.repo, s.files())
+				w.pushReadable()
+				if merged {
+					w.settle(w.shards[0])
+				}
+				return w
+			}
+			assertSameWork(t, with(guessed), with(unguessed), (*world).now)
+		})
+	}
+}
+
+// manyOwnFiles returns a merged shard in which member(1) reads thousands of private files, between others' private files and public ones.
+func manyOwnFiles(t *testing.T) *world {
+	w, random := newWorld(t, 1), rand.New(rand.NewPCG(2, 2))
+	w.setWord(2, access.Private(1))
+	w.setWord(3, access.Private(othersList))
+	w.push(1, babbledFiles(random, 500))
+	w.push(2, babbledFiles(random, 5000))
+	w.push(3, babbledFiles(random, 2000))
+	w.settle(w.shards[0])
+	return w
+}
+
+// With so many, what a list has of them is estimated, and read from the list itself.
+func TestAnswersAreRightForACallerWithManyPrivateFiles(t *testing.T) {
+	w := manyOwnFiles(t)
+	for _, source := range []string{"abcd", "abc def", "/ab[c-e]f/ lang:go", "f123", "path:d7/f7", "path:/f4.*7\\.go/ abc", "repo:o/2 ponm", "path:d3/f23 NOT abc"} {
+		req := all(w.now(source))
+		req.Limit, req.Inline = 100, 100
+		w.check(req, member(1))
+	}
+}
+
+func TestASightIsBuiltInShortStepsThatAreKept(t *testing.T) {
+	w := manyOwnFiles(t)
+	req := &wire.SearchRequest{View: w.now("content:absent")}
+	whole := cost.Total(w.search(req, member(1, 20)).Work)
+	require.Greater(t, whole, 20*cost.Total(w.search(req, member(1, 20)).Work), "the second search finds the sight built")
+
+	t.Run("a deadline stops it, and the next request goes on", func(t *testing.T) {
+		late := member(1, 21)
+		late.Deadline = time.Now()
+		tries := 1
+		for resp := w.search(req, late); resp.OutOfBudget; resp = w.search(req, late) {
+			require.Equal(t, []byte{0}, resp.Covered, "a search that couldn't look has covered no key")
+			require.Less(t, tries, 10_000)
+			tries++
+		}
+		require.Greater(t, tries, 1)
+		w.check(all(w.now("abcd")), member(1, 21))
+	})
+	t.Run("a request that is cancelled stops", func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		_, err := scan.Search(ctx, w.shards, req, member(1, 22))
+		require.ErrorIs(t, err, context.Canceled)
+	})
+	t.Run("requests share the work", func(t *testing.T) {
+		work := make([]time.Duration, 8)
+		var requests sync.WaitGroup
+		for i := range work {
+			requests.Go(func() { work[i] = cost.Total(w.search(req, member(1, 23)).Work) })
+		}
+		requests.Wait()
+		var sum time.Duration
+		for _, one := range work {
+			sum += one
+		}
+		require.Less(t, sum, 2*whole)
+	})
+}
