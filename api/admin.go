@@ -144,7 +144,7 @@ type SlowQuery struct {
 	Work   Work   `json:"work"`
 }
 
-// DrainRequest is POST /api/v1/machines/{name}/drain. Shards move off a draining machine.
+// DrainRequest is POST /api/v1/machines/{name}/drain, and its answer. Shards move off a draining machine.
 type DrainRequest struct {
 	Machine  string `json:"-"`
 	Draining bool   `json:"draining"`

@@ -225,8 +225,10 @@ paths:
       summary: Delete a repository
       security: [{admin: []}]
       parameters: *preconditions
-      responses: &done
-        "200": {$ref: "#/components/responses/Done"}
+      responses:
+        "200":
+          description: It holds for every request that begins afterwards.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Deletion"}}}
         default: {$ref: "#/components/responses/Error"}
 
   /api/v1/teams:
@@ -300,7 +302,11 @@ paths:
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/RevokeRequest"}}}
-      responses: *done
+      responses:
+        "200":
+          description: It holds for every request that begins afterwards.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}
+        default: {$ref: "#/components/responses/Error"}
 
   /api/v1/session:
     get:
@@ -346,7 +352,11 @@ paths:
       parameters: [{name: name, in: path, required: true, schema: {type: string}}]
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/DrainRequest"}}}
-      responses: *done
+      responses:
+        "200":
+          description: It holds for every request that begins afterwards.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DrainRequest"}}}
+        default: {$ref: "#/components/responses/Error"}
 
   /api/v1/verify:
     post:
@@ -360,9 +370,9 @@ paths:
         default: {$ref: "#/components/responses/Error"}
 
   /healthz:
-    get: {operationId: healthz, summary: The process is running, security: [], responses: *done}
+    get: {operationId: healthz, summary: The process is running, security: [], responses: &probe {"200": {$ref: "#/components/responses/Done"}, default: {$ref: "#/components/responses/Error"}}}
   /readyz:
-    get: {operationId: readyz, summary: Searches and pushes work, security: [], responses: *done}
+    get: {operationId: readyz, summary: Searches and pushes work, security: [], responses: *probe}
 
 components:
   securitySchemes:
@@ -391,7 +401,7 @@ components:
       headers: {ETag: {required: true, description: "The new version, in quotes.", schema: {type: string}}}
       content: {application/json: {schema: {$ref: "#/components/schemas/Change"}}}
     Done:
-      description: It holds for every request that begins afterwards.
+      description: It does.
       content: {application/json: {schema: {type: object}}}
     Error:
       description: A refusal. 429 and 503 come with Retry-After.
@@ -742,6 +752,10 @@ components:
       properties:
         version: {$ref: "#/components/schemas/Version"}
         pending: {type: boolean, description: The readers who were added still wait for an earlier push to be searchable.}
+    Deletion:
+      type: object
+      required: [deleted]
+      properties: {deleted: {type: string, description: "The name, as the request gave it."}}
     RepoList:
       type: object
       required: [repos, cursor]
@@ -794,6 +808,10 @@ components:
       minProperties: 1
       maxProperties: 1
       properties: {token: {type: string}, id: {type: string}, user: {type: string}}
+    Revocation:
+      type: object
+      required: [ended]
+      properties: {ended: {type: integer, description: "How many tokens worked until now. It is 0 for a repeat, and for a mistyped user or id."}}
     Session:
       type: object
       required: [user, admin]

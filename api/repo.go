@@ -35,6 +35,12 @@ type Change struct {
 	Pending bool `json:"pending,omitzero"`
 }
 
+// Deletion is the answer of DELETE /api/v1/repos/{owner/name}.
+type Deletion struct {
+	// Deleted is the name, as the request gave it.
+	Deleted string `json:"deleted"`
+}
+
 // Repo is the answer of GET /api/v1/repos/{owner/name}. A commit is "" where there is none.
 type Repo struct {
 	Name               string  `json:"name"`

@@ -36,3 +36,9 @@ type RevokeRequest struct {
 	ID    string `json:"id,omitempty"`
 	User  string `json:"user,omitempty"`
 }
+
+// Revocation is the answer of DELETE /api/v1/tokens.
+type Revocation struct {
+	// Ended counts the tokens that worked until now. It is 0 for a repeat, and for a mistyped user or ID.
+	Ended int `json:"ended"`
+}

@@ -48,27 +48,27 @@ func pages[Page, Item any](ctx context.Context, c *Client, path string, query ur
 
 // PutRepo creates a repository, or replaces all its settings.
 func (c *Client) PutRepo(ctx context.Context, name string, settings api.RepoSettings) error {
-	return c.do(ctx, request{method: http.MethodPut, path: "repos/" + name}, settings)
+	return do[api.Change](ctx, c, request{method: http.MethodPut, path: "repos/" + name}, settings)
 }
 
 // PatchRepo changes the settings that the patch names, or renames the repository.
 func (c *Client) PatchRepo(ctx context.Context, name string, patch api.RepoPatch) error {
-	return c.do(ctx, request{method: http.MethodPatch, path: "repos/" + name, once: patch.Name != nil}, patch)
+	return do[api.Change](ctx, c, request{method: http.MethodPatch, path: "repos/" + name, once: patch.Name != nil}, patch)
 }
 
 // DeleteRepo deletes a repository. A later one of that name starts empty.
 func (c *Client) DeleteRepo(ctx context.Context, name string) error {
-	return c.do(ctx, request{method: http.MethodDelete, path: "repos/" + name, once: true}, nil)
+	return do[api.Deletion](ctx, c, request{method: http.MethodDelete, path: "repos/" + name, once: true}, nil)
 }
 
 // PutTeam replaces a team's members.
 func (c *Client) PutTeam(ctx context.Context, name string, members []string) error {
-	return c.do(ctx, request{method: http.MethodPut, path: "teams/" + name}, api.Team{Members: members})
+	return do[api.Change](ctx, c, request{method: http.MethodPut, path: "teams/" + name}, api.Team{Members: members})
 }
 
 // PatchTeam adds and removes members of a team, and creates it if need be.
 func (c *Client) PatchTeam(ctx context.Context, name string, patch api.TeamPatch) error {
-	return c.do(ctx, request{method: http.MethodPatch, path: "teams/" + name}, patch)
+	return do[api.Change](ctx, c, request{method: http.MethodPatch, path: "teams/" + name}, patch)
 }
 
 // Teams yields every team's name. It ends after an error.
@@ -92,7 +92,13 @@ func (c *Client) CreateToken(ctx context.Context, token api.TokenRequest) (*api.
 
 // RevokeTokens ends one token, or all of a user's.
 func (c *Client) RevokeTokens(ctx context.Context, revoke api.RevokeRequest) error {
-	return c.do(ctx, request{method: http.MethodDelete, path: "tokens"}, revoke)
+	_, err := c.Revoke(ctx, revoke)
+	return err
+}
+
+// Revoke is RevokeTokens, and says how many tokens it ended.
+func (c *Client) Revoke(ctx context.Context, revoke api.RevokeRequest) (*api.Revocation, error) {
+	return call[api.Revocation](ctx, c, request{method: http.MethodDelete, path: "tokens"}, revoke)
 }
 
 // Status describes the cluster.
@@ -107,5 +113,5 @@ func (c *Client) Verify(ctx context.Context) (*api.VerifyReport, error) {
 
 // Drain starts or stops moving shards off a machine.
 func (c *Client) Drain(ctx context.Context, drain api.DrainRequest) error {
-	return c.do(ctx, request{method: http.MethodPost, path: "machines/" + drain.Machine + "/drain"}, drain)
+	return do[api.DrainRequest](ctx, c, request{method: http.MethodPost, path: "machines/" + drain.Machine + "/drain"}, drain)
 }

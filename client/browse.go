@@ -21,7 +21,7 @@ func (c *Client) FileLines(ctx context.Context, repo, path, snapshot string, lin
 	query := locate(repo, path, snapshot)
 	query.Set("start_line", strconv.Itoa(lines.StartLine))
 	query.Set("end_line", strconv.Itoa(lines.EndLine))
-	return c.open(ctx, request{method: http.MethodGet, path: "file", query: query}, nil)
+	return c.openFile(ctx, query)
 }
 
 // ReadablePage returns a page of the repositories that the caller can read.

@@ -15,6 +15,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"reflect"
 	"strconv"
 	"strings"
 	"time"
@@ -95,6 +96,8 @@ type request struct {
 	body func() io.Reader
 	// once marks a call that must not be repeated if it may have landed.
 	once bool
+	// proof names a header of Spur's own, for an answer whose body could be anyone's.
+	proof string
 }
 
 // call sends in, unless it is nil, as JSON, and decodes the answer.
@@ -104,22 +107,44 @@ func call[Out any](ctx context.Context, c *Client, req request, in any) (*Out, e
 		return nil, err
 	}
 	defer body.Close()
-	out := new(Out)
-	if err := json.UnmarshalRead(body, out); err != nil {
+	answer, err := io.ReadAll(body)
+	if err != nil {
 		return nil, fmt.Errorf("reading the answer to %s %s: %w", req.method, req.path, err)
+	}
+	out := new(Out)
+	if json.Unmarshal(answer, out) != nil || !isOwnAnswer(answer, out) {
+		return nil, c.errNotSpur("200 OK with something else than the API's answer")
 	}
 	return out, nil
 }
 
-// do is call for an answer that says nothing but its status.
-func (c *Client) do(ctx context.Context, req request, in any) error {
-	body, err := c.open(ctx, req, in)
-	if err != nil {
-		return err
+// isOwnAnswer reports whether an answer has any field of what it was decoded into. A proxy's own
+// JSON has none, and must not pass for a write that has landed, or for a search that found nothing.
+func isOwnAnswer[Out any](answer []byte, out *Out) bool {
+	if !reflect.ValueOf(*out).IsZero() {
+		return true
 	}
-	defer body.Close()
-	_, _ = io.Copy(io.Discard, body) // Only so that the connection is used again.
-	return nil
+	var got, empty map[string]any
+	encoded, err := json.Marshal(out)
+	if errors.Join(err, json.Unmarshal(encoded, &empty), json.Unmarshal(answer, &got)) != nil {
+		return false
+	}
+	for field := range empty {
+		if got[field] != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// do is call for an answer that only has to be the right kind.
+func do[Out any](ctx context.Context, c *Client, req request, in any) error {
+	_, err := call[Out](ctx, c, req, in)
+	return err
+}
+
+func (c *Client) errNotSpur(answer string) error {
+	return fmt.Errorf("%s answered %s; is that a Spur server?", c.Server(), answer)
 }
 
 // open returns the body of a 200 answer, trying again while that is safe.
@@ -178,7 +203,7 @@ func (c *Client) attempt(ctx context.Context, req request) (body io.ReadCloser, 
 	if err != nil {
 		return nil, 0, err
 	}
-	if resp.StatusCode == http.StatusOK {
+	if resp.StatusCode == http.StatusOK && (req.proof == "" || resp.Header.Get(req.proof) != "") {
 		return resp.Body, 0, nil
 	}
 	defer resp.Body.Close()
@@ -195,7 +220,7 @@ func (c *Client) refusal(resp *http.Response) error {
 	if resp.StatusCode >= http.StatusInternalServerError {
 		return api.Errorf(api.CodeUnavailable, "Try again shortly.", "%s answered %s", c.Server(), resp.Status)
 	}
-	return fmt.Errorf("%s answered %s; is that a Spur server?", c.Server(), resp.Status)
+	return c.errNotSpur(resp.Status)
 }
 
 // retryable reports whether a failed call may be sent again. A 429 changed

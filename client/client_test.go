@@ -31,7 +31,8 @@ type reply struct {
 }
 
 var (
-	ok     = reply{status: http.StatusOK, body: "{}"}
+	// ok has a field of each kind of write's answer.
+	ok     = reply{status: http.StatusOK, body: `{"version": "1", "deleted": "o/r", "commit": "c"}`}
 	broken = reply{err: io.ErrUnexpectedEOF}
 )
 
@@ -153,3 +154,26 @@ func TestAnotherServersAnswersAreNotTakenForSpurs(t *testing.T) {
 	_, err := client.New(client.Config{Server: "localhost:7070"})
 	require.ErrorContains(t, err, "not a URL")
 }
+
+func TestAProxysOwnAnswerFailsEveryCall(t *testing.T) {
+	ctx := t.Context()
+	for _, page := range []string{"", "<html>Back soon.</html>", "{}", "null", `{"status": "maintenance"}`} {
+		c, _ := scripted(t, loopback, reply{status: http.StatusOK, body: page})
+		for name, err := range map[string]error{
+			"revoke":   c.RevokeTokens(ctx, api.RevokeRequest{User: "ann"}),
+			"put":      c.PutRepo(ctx, "o/r", api.RepoSettings{}),
+			"patch":    c.PatchRepo(ctx, "o/r", api.RepoPatch{Public: new(false)}),
+			"delete":   c.DeleteRepo(ctx, "o/r"),
+			"set team": c.PutTeam(ctx, "t", nil),
+			"leave":    c.PatchTeam(ctx, "t", api.TeamPatch{Remove: []string{"ann"}}),
+			"drain":    c.Drain(ctx, api.DrainRequest{Machine: "m"}),
+			"push":     errorOf(c.Push(ctx, onePush(nil))),
+			"search":   errorOf(c.Search(ctx, api.SearchRequest{Query: "x"})),
+			"file":     errorOf(c.File(ctx, "o/r", "f", "")),
+		} {
+			require.ErrorContains(t, err, "is that a Spur server?", "%s, answered with %q", name, page)
+		}
+	}
+}
+
+func errorOf[T any](_ T, err error) error { return err }

@@ -73,7 +73,11 @@ func (c *Client) ExportPart(ctx context.Context, req api.ExportRequest, each fun
 // File streams a file's text at a snapshot, or at the newest one if snapshot is "".
 // The caller closes it.
 func (c *Client) File(ctx context.Context, repo, path, snapshot string) (io.ReadCloser, error) {
-	return c.open(ctx, request{method: http.MethodGet, path: "file", query: locate(repo, path, snapshot)}, nil)
+	return c.openFile(ctx, locate(repo, path, snapshot))
+}
+
+func (c *Client) openFile(ctx context.Context, query url.Values) (io.ReadCloser, error) {
+	return c.open(ctx, request{method: http.MethodGet, path: "file", query: query, proof: "Spur-Blob"}, nil)
 }
 
 func locate(repo, path, snapshot string) url.Values {

@@ -28,7 +28,7 @@ func (c *Client) PatchRepoAt(ctx context.Context, name, version string, patch ap
 
 // DeleteRepoAt is DeleteRepo, if the repository's settings are at this version.
 func (c *Client) DeleteRepoAt(ctx context.Context, name, version string) error {
-	return c.do(ctx, request{method: http.MethodDelete, path: "repos/" + name, header: ifMatch(version)}, nil)
+	return do[api.Deletion](ctx, c, request{method: http.MethodDelete, path: "repos/" + name, header: ifMatch(version)}, nil)
 }
 
 // Team returns a team's members and its version.

@@ -62,6 +62,10 @@ func tokenRevokeCommand() *cobra.Command {
 		if (*id == "") == (len(args) == 0) {
 			return errors.New("give either a user or --id")
 		}
-		return c.RevokeTokens(cmd.Context(), api.RevokeRequest{ID: *id, User: trimName(strings.Join(args, ""))})
+		revoked, err := c.Revoke(cmd.Context(), api.RevokeRequest{ID: *id, User: trimName(strings.Join(args, ""))})
+		if err == nil && revoked.Ended == 0 {
+			return errors.New("no such token was in use, so nothing was ended; 'spur token list' shows those that are")
+		}
+		return err
 	})
 }

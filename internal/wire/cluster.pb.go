@@ -971,10 +971,11 @@ func (x *GetRepoResponse) GetNeedsFullPush() bool {
 
 // ListReposRequest pages through all repositories at a snapshot, by id. For the admin.
 type ListReposRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Snapshot      uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	After         uint32                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
-	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If it is 0, the rows are the current ones, with the watermarks of the visible epoch.
+	Snapshot      uint64 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	After         uint32 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1035,7 +1036,9 @@ type ListReposResponse struct {
 	Repos []*Repo                `protobuf:"bytes,1,rep,name=repos,proto3" json:"repos,omitempty"`
 	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The ids of those that are withheld at epoch.
-	Damaged       []uint32 `protobuf:"varint,20,rep,packed,name=damaged,proto3" json:"damaged,omitempty"`
+	Damaged []uint32 `protobuf:"varint,20,rep,packed,name=damaged,proto3" json:"damaged,omitempty"`
+	// By id, for the current rows of those that are behind.
+	LagSeconds    map[uint32]float64 `protobuf:"bytes,21,rep,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1091,14 +1094,23 @@ func (x *ListReposResponse) GetDamaged() []uint32 {
 	return nil
 }
 
+func (x *ListReposResponse) GetLagSeconds() map[uint32]float64 {
+	if x != nil {
+		return x.LagSeconds
+	}
+	return nil
+}
+
 type ListReadableRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Credentials *Credentials           `protobuf:"bytes,1,opt,name=credentials,proto3" json:"credentials,omitempty"`
 	// If it isn't empty, only this owner's are listed.
 	Owner string `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
 	// The last of the page before.
-	After         []byte `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
-	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	After []byte `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The names_at of the page before.
+	NamesAt       uint64 `protobuf:"varint,5,opt,name=names_at,json=namesAt,proto3" json:"names_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1161,13 +1173,24 @@ func (x *ListReadableRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListReadableRequest) GetNamesAt() uint64 {
+	if x != nil {
+		return x.NamesAt
+	}
+	return 0
+}
+
 type ListReadableResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Repos []*Repo                `protobuf:"bytes,1,rep,name=repos,proto3" json:"repos,omitempty"`
 	// The ids of those that are withheld.
 	Damaged []uint32 `protobuf:"varint,2,rep,packed,name=damaged,proto3" json:"damaged,omitempty"`
 	// Empty on the last page.
-	Last          []byte `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
+	Last []byte `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
+	// The epoch whose names order the list.
+	NamesAt uint64 `protobuf:"varint,4,opt,name=names_at,json=namesAt,proto3" json:"names_at,omitempty"`
+	// By id, for those that are behind.
+	LagSeconds    map[uint32]float64 `protobuf:"bytes,5,rep,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1219,6 +1242,20 @@ func (x *ListReadableResponse) GetDamaged() []uint32 {
 func (x *ListReadableResponse) GetLast() []byte {
 	if x != nil {
 		return x.Last
+	}
+	return nil
+}
+
+func (x *ListReadableResponse) GetNamesAt() uint64 {
+	if x != nil {
+		return x.NamesAt
+	}
+	return 0
+}
+
+func (x *ListReadableResponse) GetLagSeconds() map[uint32]float64 {
+	if x != nil {
+		return x.LagSeconds
 	}
 	return nil
 }
@@ -3425,22 +3462,34 @@ const file_cluster_proto_rawDesc = "" +
 	"\x10ListReposRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\rR\x05after\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"e\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xee\x01\n" +
 	"\x11ListReposResponse\x12 \n" +
 	"\x05repos\x18\x01 \x03(\v2\n" +
 	".spur.RepoR\x05repos\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\adamaged\x18\x14 \x03(\rR\adamaged\"\x8c\x01\n" +
+	"\adamaged\x18\x14 \x03(\rR\adamaged\x12H\n" +
+	"\vlag_seconds\x18\x15 \x03(\v2'.spur.ListReposResponse.LagSecondsEntryR\n" +
+	"lagSeconds\x1a=\n" +
+	"\x0fLagSecondsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xa7\x01\n" +
 	"\x13ListReadableRequest\x123\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\fR\x05after\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"f\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x19\n" +
+	"\bnames_at\x18\x05 \x01(\x04R\anamesAt\"\x8d\x02\n" +
 	"\x14ListReadableResponse\x12 \n" +
 	"\x05repos\x18\x01 \x03(\v2\n" +
 	".spur.RepoR\x05repos\x12\x18\n" +
 	"\adamaged\x18\x02 \x03(\rR\adamaged\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\fR\x04last\"$\n" +
+	"\x04last\x18\x03 \x01(\fR\x04last\x12\x19\n" +
+	"\bnames_at\x18\x04 \x01(\x04R\anamesAt\x12K\n" +
+	"\vlag_seconds\x18\x05 \x03(\v2*.spur.ListReadableResponse.LagSecondsEntryR\n" +
+	"lagSeconds\x1a=\n" +
+	"\x0fLagSecondsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"$\n" +
 	"\x0eGetTeamRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"4\n" +
 	"\x0fGetTeamResponse\x12!\n" +
@@ -3658,7 +3707,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_cluster_proto_goTypes = []any{
 	(*RunBytes)(nil),               // 0: spur.RunBytes
 	(*Empty)(nil),                  // 1: spur.Empty
@@ -3708,111 +3757,115 @@ var file_cluster_proto_goTypes = []any{
 	(*CatalogHealth)(nil),          // 45: spur.CatalogHealth
 	(*EtcdMember)(nil),             // 46: spur.EtcdMember
 	(*NodeStatus)(nil),             // 47: spur.NodeStatus
-	nil,                            // 48: spur.SlicesResponse.SlicesEntry
-	(*Cluster)(nil),                // 49: spur.Cluster
-	(*View)(nil),                   // 50: spur.View
-	(*Repo)(nil),                   // 51: spur.Repo
-	(*SetTeam)(nil),                // 52: spur.SetTeam
-	(*AddToken)(nil),               // 53: spur.AddToken
-	(*Node)(nil),                   // 54: spur.Node
-	(*Placement)(nil),              // 55: spur.Placement
-	(*LostPush)(nil),               // 56: spur.LostPush
-	(*Checkpoint)(nil),             // 57: spur.Checkpoint
-	(*Renewal)(nil),                // 58: spur.Renewal
-	(*Update)(nil),                 // 59: spur.Update
-	(*BundleRef)(nil),              // 60: spur.BundleRef
-	(*Command)(nil),                // 61: spur.Command
-	(*Run)(nil),                    // 62: spur.Run
-	(*Result)(nil),                 // 63: spur.Result
-	(*Commit)(nil),                 // 64: spur.Commit
+	nil,                            // 48: spur.ListReposResponse.LagSecondsEntry
+	nil,                            // 49: spur.ListReadableResponse.LagSecondsEntry
+	nil,                            // 50: spur.SlicesResponse.SlicesEntry
+	(*Cluster)(nil),                // 51: spur.Cluster
+	(*View)(nil),                   // 52: spur.View
+	(*Repo)(nil),                   // 53: spur.Repo
+	(*SetTeam)(nil),                // 54: spur.SetTeam
+	(*AddToken)(nil),               // 55: spur.AddToken
+	(*Node)(nil),                   // 56: spur.Node
+	(*Placement)(nil),              // 57: spur.Placement
+	(*LostPush)(nil),               // 58: spur.LostPush
+	(*Checkpoint)(nil),             // 59: spur.Checkpoint
+	(*Renewal)(nil),                // 60: spur.Renewal
+	(*Update)(nil),                 // 61: spur.Update
+	(*BundleRef)(nil),              // 62: spur.BundleRef
+	(*Command)(nil),                // 63: spur.Command
+	(*Run)(nil),                    // 64: spur.Run
+	(*Result)(nil),                 // 65: spur.Result
+	(*Commit)(nil),                 // 66: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
 	2,  // 0: spur.BeginRequest.credentials:type_name -> spur.Credentials
-	49, // 1: spur.BeginResponse.cluster:type_name -> spur.Cluster
-	50, // 2: spur.BeginResponse.view:type_name -> spur.View
+	51, // 1: spur.BeginResponse.cluster:type_name -> spur.Cluster
+	52, // 2: spur.BeginResponse.view:type_name -> spur.View
 	5,  // 3: spur.BeginResponse.lag:type_name -> spur.Lag
 	7,  // 4: spur.BeginResponse.named:type_name -> spur.RepoName
 	6,  // 5: spur.Lag.behind:type_name -> spur.Behind
 	7,  // 6: spur.DescribeResponse.repos:type_name -> spur.RepoName
 	2,  // 7: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
-	49, // 8: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
-	51, // 9: spur.GetRepoResponse.repo:type_name -> spur.Repo
-	51, // 10: spur.ListReposResponse.repos:type_name -> spur.Repo
-	2,  // 11: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
-	51, // 12: spur.ListReadableResponse.repos:type_name -> spur.Repo
-	52, // 13: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	53, // 14: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
-	49, // 15: spur.Map.cluster:type_name -> spur.Cluster
-	54, // 16: spur.Map.nodes:type_name -> spur.Node
-	55, // 17: spur.Map.placements:type_name -> spur.Placement
-	56, // 18: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	57, // 19: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	58, // 20: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
-	32, // 21: spur.AccessPage.history:type_name -> spur.PastWord
-	59, // 22: spur.Updates.list:type_name -> spur.Update
-	37, // 23: spur.Reports.list:type_name -> spur.NodeReport
-	54, // 24: spur.NodeReport.node:type_name -> spur.Node
-	38, // 25: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	56, // 26: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	49, // 27: spur.Assignment.cluster:type_name -> spur.Cluster
-	60, // 28: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	48, // 29: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	49, // 30: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	5,  // 31: spur.ClusterStatus.lag:type_name -> spur.Lag
-	47, // 32: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	46, // 33: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	54, // 34: spur.NodeStatus.node:type_name -> spur.Node
-	3,  // 35: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	8,  // 36: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	10, // 37: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	12, // 38: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	14, // 39: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
-	16, // 40: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	18, // 41: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
-	20, // 42: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
-	22, // 43: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	24, // 44: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	28, // 45: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	30, // 46: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	33, // 47: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	1,  // 48: spur.Catalog.Health:input_type -> spur.Empty
-	61, // 49: spur.Catalog.Submit:input_type -> spur.Command
-	23, // 50: spur.Catalog.Pin:input_type -> spur.PinRequest
-	35, // 51: spur.Catalog.Report:input_type -> spur.Reports
-	1,  // 52: spur.Catalog.Status:input_type -> spur.Empty
-	43, // 53: spur.Catalog.Pace:input_type -> spur.PaceRequest
-	26, // 54: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	27, // 55: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	40, // 56: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	62, // 57: spur.Trees.ReadRun:input_type -> spur.Run
-	4,  // 58: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	9,  // 59: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	11, // 60: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	13, // 61: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	15, // 62: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	17, // 63: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	19, // 64: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	21, // 65: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	1,  // 66: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	25, // 67: spur.Catalog.GetMap:output_type -> spur.Map
-	29, // 68: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	31, // 69: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	34, // 70: spur.Catalog.Follow:output_type -> spur.Updates
-	45, // 71: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	63, // 72: spur.Catalog.Submit:output_type -> spur.Result
-	1,  // 73: spur.Catalog.Pin:output_type -> spur.Empty
-	36, // 74: spur.Catalog.Report:output_type -> spur.Feeders
-	42, // 75: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	44, // 76: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	64, // 77: spur.Catalog.RepairTree:output_type -> spur.Commit
-	27, // 78: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	41, // 79: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	0,  // 80: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	58, // [58:81] is the sub-list for method output_type
-	35, // [35:58] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	51, // 8: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
+	53, // 9: spur.GetRepoResponse.repo:type_name -> spur.Repo
+	53, // 10: spur.ListReposResponse.repos:type_name -> spur.Repo
+	48, // 11: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
+	2,  // 12: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
+	53, // 13: spur.ListReadableResponse.repos:type_name -> spur.Repo
+	49, // 14: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
+	54, // 15: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	55, // 16: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	51, // 17: spur.Map.cluster:type_name -> spur.Cluster
+	56, // 18: spur.Map.nodes:type_name -> spur.Node
+	57, // 19: spur.Map.placements:type_name -> spur.Placement
+	58, // 20: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	59, // 21: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	60, // 22: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	32, // 23: spur.AccessPage.history:type_name -> spur.PastWord
+	61, // 24: spur.Updates.list:type_name -> spur.Update
+	37, // 25: spur.Reports.list:type_name -> spur.NodeReport
+	56, // 26: spur.NodeReport.node:type_name -> spur.Node
+	38, // 27: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	58, // 28: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	51, // 29: spur.Assignment.cluster:type_name -> spur.Cluster
+	62, // 30: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	50, // 31: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	51, // 32: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	5,  // 33: spur.ClusterStatus.lag:type_name -> spur.Lag
+	47, // 34: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	46, // 35: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	56, // 36: spur.NodeStatus.node:type_name -> spur.Node
+	3,  // 37: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	8,  // 38: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	10, // 39: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	12, // 40: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	14, // 41: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
+	16, // 42: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	18, // 43: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	20, // 44: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	22, // 45: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	24, // 46: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	28, // 47: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	30, // 48: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	33, // 49: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	1,  // 50: spur.Catalog.Health:input_type -> spur.Empty
+	63, // 51: spur.Catalog.Submit:input_type -> spur.Command
+	23, // 52: spur.Catalog.Pin:input_type -> spur.PinRequest
+	35, // 53: spur.Catalog.Report:input_type -> spur.Reports
+	1,  // 54: spur.Catalog.Status:input_type -> spur.Empty
+	43, // 55: spur.Catalog.Pace:input_type -> spur.PaceRequest
+	26, // 56: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	27, // 57: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	40, // 58: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	64, // 59: spur.Trees.ReadRun:input_type -> spur.Run
+	4,  // 60: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	9,  // 61: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	11, // 62: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	13, // 63: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	15, // 64: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	17, // 65: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	19, // 66: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	21, // 67: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	1,  // 68: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	25, // 69: spur.Catalog.GetMap:output_type -> spur.Map
+	29, // 70: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	31, // 71: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	34, // 72: spur.Catalog.Follow:output_type -> spur.Updates
+	45, // 73: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	65, // 74: spur.Catalog.Submit:output_type -> spur.Result
+	1,  // 75: spur.Catalog.Pin:output_type -> spur.Empty
+	36, // 76: spur.Catalog.Report:output_type -> spur.Feeders
+	42, // 77: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	44, // 78: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	66, // 79: spur.Catalog.RepairTree:output_type -> spur.Commit
+	27, // 80: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	41, // 81: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	0,  // 82: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	60, // [60:83] is the sub-list for method output_type
+	37, // [37:60] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -3828,7 +3881,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   49,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

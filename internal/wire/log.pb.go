@@ -936,7 +936,9 @@ type Result struct {
 	// It changed nothing, because of Command.unchanged_since.
 	Overtaken bool `protobuf:"varint,5,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
 	// For SetRepo and SetTeam: the new version.
-	Version       uint64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
+	// For RevokeTokens: how many worked until then.
+	TokensEnded   uint32 `protobuf:"varint,20,opt,name=tokens_ended,json=tokensEnded,proto3" json:"tokens_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1009,6 +1011,13 @@ func (x *Result) GetOvertaken() bool {
 func (x *Result) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Result) GetTokensEnded() uint32 {
+	if x != nil {
+		return x.TokensEnded
 	}
 	return 0
 }
@@ -4356,7 +4365,7 @@ const file_log_proto_rawDesc = "" +
 	"\fPrecondition\x12\x16\n" +
 	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x16\n" +
-	"\x06absent\x18\x03 \x01(\bR\x06absent\"\xb4\x01\n" +
+	"\x06absent\x18\x03 \x01(\bR\x06absent\"\xd7\x01\n" +
 	"\x06Result\x12'\n" +
 	"\arefusal\x18\x01 \x01(\v2\r.spur.RefusalR\arefusal\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -4364,7 +4373,8 @@ const file_log_proto_rawDesc = "" +
 	"\vpush_number\x18\x04 \x01(\x04R\n" +
 	"pushNumber\x12\x1c\n" +
 	"\tovertaken\x18\x05 \x01(\bR\tovertaken\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\x04R\aversion\"K\n" +
+	"\aversion\x18\x06 \x01(\x04R\aversion\x12!\n" +
+	"\ftokens_ended\x18\x14 \x01(\rR\vtokensEnded\"K\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +

@@ -82,3 +82,14 @@ func TestRepositoriesAreInOrderAcrossPages(t *testing.T) {
 		require.Equal(t, want, names, limit)
 	}
 }
+
+func TestARevocationThatEndsNothingFails(t *testing.T) {
+	u := newUser(t)
+	token := strings.TrimSpace(u.must("token", "create", "ann"))
+	for user, why := range map[string]string{"anne": "nothing was ended", token: "that is a token"} {
+		out := u.run("token", "revoke", user)
+		require.Equal(t, 2, out.ExitCode)
+		require.Contains(t, out.Stderr, why)
+	}
+	u.must("token", "revoke", "ann")
+}

@@ -31,6 +31,11 @@ func CheckSource(source string) error {
 	return nil
 }
 
+// StaysInURL reports whether clients and servers leave a name as it is when they tidy a URL that ends with it.
+func StaysInURL(name string) bool {
+	return !slices.ContainsFunc(strings.Split(strings.TrimSuffix(name, "/"), "/"), func(part string) bool { return part == "" || isDots(part) })
+}
+
 // isDots reports a segment that a URL can't carry.
 func isDots(segment string) bool { return segment == "." || segment == ".." }
 

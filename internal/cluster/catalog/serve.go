@@ -81,7 +81,7 @@ func (s *Server) GetRepo(ctx context.Context, req *wire.GetRepoRequest) (*wire.G
 
 // ListRepos implements wire.CatalogServer.
 func (s *Server) ListRepos(ctx context.Context, req *wire.ListReposRequest) (*wire.ListReposResponse, error) {
-	return readCurrent(ctx, s, func(v *state.View) (*wire.ListReposResponse, error) { return v.ListRepos(req) })
+	return readCurrent(ctx, s, func(v *state.View) (*wire.ListReposResponse, error) { return v.ListRepos(req, time.Now()) })
 }
 
 // GetTeam implements wire.CatalogServer.

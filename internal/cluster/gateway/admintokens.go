@@ -38,7 +38,7 @@ func (a *AdminTokens) load() error {
 	}
 	var hashes [][sha256.Size]byte
 	for _, token := range tokens {
-		hashes = append(hashes, sha256.Sum256([]byte(token)))
+		hashes = append(hashes, hashToken(token))
 	}
 	a.hashes.Store(&hashes)
 	return nil

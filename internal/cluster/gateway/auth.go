@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"crypto/sha256"
 	"strings"
 
 	"github.com/spur-search/spur/api"
@@ -73,7 +72,7 @@ func (s *Server) identify(c *call) (err error) {
 // identifyToken sets c.caller. It checks the admin token, and a JWT, which it returns. Any other token is the catalog's to check.
 func (s *Server) identifyToken(c *call, token string) (*verifiedJWT, error) {
 	token = strings.TrimSpace(token)
-	c.tokenHash = sha256.Sum256([]byte(token))
+	c.tokenHash = hashToken(token)
 	switch {
 	case s.cfg.Admin.has(c.tokenHash):
 		c.caller = &wire.Credentials{Admin: true}

@@ -117,7 +117,7 @@ func (c *call) decode(v any) error {
 		return nil
 	}
 	// A misspelt field must not pass for a default, least of all in access settings.
-	if err := json.Unmarshal(buf.Bytes(), v, json.RejectUnknownMembers(true)); err != nil {
+	if err := json.Unmarshal(buf.Bytes(), v, json.RejectUnknownMembers(true), nullListsAreEmpty); err != nil {
 		return api.Errorf(api.CodeInvalidRequest, "Send one JSON object, with the fields in docs/api.md.", "the body is wrong: %.300s", err.Error())
 	}
 	return nil

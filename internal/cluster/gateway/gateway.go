@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/netip"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/ingest"
 	"github.com/spur-search/spur/internal/cluster/searcher"
@@ -75,6 +77,7 @@ const catalogTimeout = 15 * time.Second
 type Server struct {
 	cfg     Config
 	mux     *http.ServeMux
+	unclean http.HandlerFunc
 	origins http.CrossOriginProtection
 	ids     requestIDs
 	metrics *metrics
@@ -156,17 +159,30 @@ func New(cfg Config) *Server {
 	s.add(route{"/api/", open, func(_ *Server, c *call) error {
 		return api.Errorf(api.CodeNotFound, "Check the method and the path against docs/api.md.", "there is no %.20s %.200q", c.r.Method, c.r.URL.Path)
 	}})
+	s.unclean = s.handler(route{"/api/", open, func(_ *Server, c *call) error {
+		return api.Errorf(api.CodeInvalidRequest, "Use a name that has no empty, . or .. part.", "the path %.200q is not in its plain form", c.r.URL.Path)
+	}})
 	return s
 }
 
 // Mount serves pattern, which is outside the API, with handler. It must come before the first request.
 func (s *Server) Mount(pattern string, handler http.Handler) { s.mux.Handle(pattern, handler) }
 
-func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
+// ServeHTTP refuses a path of the API that the router would redirect, since a client that followed would write to another name.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	sent := strings.TrimLeft(r.URL.EscapedPath(), "/")
+	if strings.HasPrefix(sent, "api/") && !limits.StaysInURL(sent) {
+		s.unclean(w, r)
+		return
+	}
+	s.mux.ServeHTTP(w, r)
+}
 
-func (s *Server) add(route route) {
+func (s *Server) add(route route) { s.mux.HandleFunc(route.pattern, s.handler(route)) }
+
+func (s *Server) handler(route route) http.HandlerFunc {
 	meter := s.metrics.route(route.pattern)
-	s.mux.HandleFunc(route.pattern, func(w http.ResponseWriter, r *http.Request) {
+	return func(w http.ResponseWriter, r *http.Request) {
 		c := newCall(w, r, s.ids.of(r))
 		err := s.authorize(c, route.who)
 		if err == nil {
@@ -177,8 +193,8 @@ func (s *Server) add(route route) {
 		meter.observe(code, took)
 		s.log(c, route, code, took, err)
 		c.linger()
-	})
+	}
 }
 
-// nothing is the answer to a write that has nothing to tell.
+// nothing is the answer to a probe.
 var nothing struct{}

@@ -3,7 +3,9 @@ package gateway
 import (
 	"cmp"
 	"encoding/base64"
-	"slices"
+	"errors"
+	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/spur-search/spur/api"
@@ -18,7 +20,8 @@ func (s *Server) listReadable(c *call) error {
 	if p.err != nil {
 		return p.err
 	}
-	after, err := base64.RawURLEncoding.DecodeString(p.Get("cursor"))
+	req := &wire.ListReadableRequest{Credentials: c.caller, Owner: owner, Limit: uint32(limit)}
+	err := parsePlace(p.Get("cursor"), req)
 	if err != nil || limit < 0 || limit > limits.RepoPage {
 		return api.Errorf(api.CodeInvalidRequest, "Leave both out for the first page.",
 			"limit must be between 1 and %d, and cursor that of the page before", limits.RepoPage)
@@ -28,15 +31,25 @@ func (s *Server) listReadable(c *call) error {
 	}
 	ctx, cancel := c.briefly()
 	defer cancel()
-	page, err := s.cfg.Catalog.ListReadable(ctx, &wire.ListReadableRequest{Credentials: c.caller, Owner: owner, After: after, Limit: uint32(limit)})
+	page, err := s.cfg.Catalog.ListReadable(ctx, req)
 	if err != nil {
 		return err
 	}
-	list := api.RepoList{Cursor: base64.RawURLEncoding.EncodeToString(page.Last)}
-	for _, row := range page.Repos {
-		repo := describe(row, c.caller)
-		repo.Damaged = slices.Contains(page.Damaged, row.Id)
-		list.Repos = append(list.Repos, repo)
+	return c.answer(api.RepoList{Repos: describeAll(page, c.caller), Cursor: formatPlace(page)})
+}
+
+// formatPlace returns the cursor that follows a page: its last name, and the epoch of that name.
+func formatPlace(page *wire.ListReadableResponse) string {
+	if len(page.Last) == 0 {
+		return ""
 	}
-	return c.answer(list)
+	return fmt.Sprintf("%s.%d", base64.RawURLEncoding.EncodeToString(page.Last), page.NamesAt)
+}
+
+func parsePlace(cursor string, req *wire.ListReadableRequest) error {
+	name, epoch, _ := strings.Cut(cursor, ".")
+	var badName, badEpoch error
+	req.After, badName = base64.RawURLEncoding.DecodeString(name)
+	req.NamesAt, badEpoch = strconv.ParseUint(cmp.Or(epoch, "0"), 10, 64)
+	return errors.Join(badName, badEpoch)
 }

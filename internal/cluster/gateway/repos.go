@@ -80,6 +80,22 @@ func describe(row *wire.Repo, caller *wire.Credentials) api.Repo {
 	return repo
 }
 
+// repoPage is a page of either list of repositories.
+type repoPage interface {
+	GetRepos() []*wire.Repo
+	GetDamaged() []uint32
+	GetLagSeconds() map[uint32]float64
+}
+
+func describeAll(page repoPage, caller *wire.Credentials) (repos []api.Repo) {
+	for _, row := range page.GetRepos() {
+		repo := describe(row, caller)
+		repo.LagSeconds, repo.Damaged = page.GetLagSeconds()[row.Id], slices.Contains(page.GetDamaged(), row.Id)
+		repos = append(repos, repo)
+	}
+	return repos
+}
+
 // listRepos pages by id, so a repository that exists throughout is listed exactly once.
 func (s *Server) listRepos(c *call) error {
 	p := c.params()
@@ -97,12 +113,7 @@ func (s *Server) listRepos(c *call) error {
 	if err != nil {
 		return err
 	}
-	var list api.RepoList
-	for _, row := range page.Repos {
-		repo := describe(row, c.caller)
-		repo.Damaged = slices.Contains(page.Damaged, row.Id)
-		list.Repos = append(list.Repos, repo)
-	}
+	list := api.RepoList{Repos: describeAll(page, c.caller)}
 	if len(page.Repos) == limit {
 		list.Cursor = strconv.FormatUint(uint64(page.Repos[limit-1].Id), 10)
 	}
@@ -186,7 +197,7 @@ func (s *Server) deleteRepo(c *call) error {
 	if err != nil {
 		return err
 	}
-	return s.submit(c, &wire.Command{Kind: &wire.Command_DeleteRepo{DeleteRepo: &wire.DeleteRepo{Name: name}}, Precondition: required}, nothing)
+	return s.submit(c, &wire.Command{Kind: &wire.Command_DeleteRepo{DeleteRepo: &wire.DeleteRepo{Name: name}}, Precondition: required}, api.Deletion{Deleted: name})
 }
 
 // replaceReader translates between the API's name for everyone who is signed in and the catalog's.

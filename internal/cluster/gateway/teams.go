@@ -19,6 +19,14 @@ func (c *call) teamName() (string, error) {
 	return name, limits.CheckName("a team's name", name)
 }
 
+// checkJoinable refuses members to a team whose name some clients would turn into another team's. One that an earlier release made can still be emptied.
+func checkJoinable(name string, joining []string) error {
+	if len(joining) > 0 && !limits.StaysInURL(name) {
+		return api.Errorf(api.CodeInvalidRequest, "Use a name that has no empty, . or .. part.", "%.80q is not a team's name", name)
+	}
+	return nil
+}
+
 func (s *Server) getTeam(c *call) error {
 	name, err := c.teamName()
 	if err != nil {
@@ -60,7 +68,7 @@ func (s *Server) listTeams(c *call) error {
 func (s *Server) putTeam(c *call) error {
 	var team api.Team
 	name, err := c.teamName()
-	if err := cmp.Or(err, c.decode(&team)); err != nil {
+	if err := cmp.Or(err, c.decode(&team), checkJoinable(name, team.Members)); err != nil {
 		return err
 	}
 	members, err := nameSet(team.Members, "members", limits.TeamMembers, checkUser)
@@ -98,7 +106,7 @@ func cutDraft(names []string) (first, rest []string) {
 func (s *Server) patchTeam(c *call) error {
 	var patch api.TeamPatch
 	name, err := c.teamName()
-	if err := cmp.Or(err, c.decode(&patch)); err != nil {
+	if err := cmp.Or(err, c.decode(&patch), checkJoinable(name, patch.Add)); err != nil {
 		return err
 	}
 	change := &wire.ChangeTeam{Name: name}

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
+	"regexp"
 	"strings"
 	"time"
 
@@ -19,6 +20,14 @@ const (
 	// defaultTokenSeconds is short, because a token that is meant to last should say so.
 	defaultTokenSeconds = 3600
 )
+
+// issuedToken matches what createToken makes.
+var issuedToken = regexp.MustCompile(`^` + tokenPrefix + `[A-Z2-7]{26,}$`)
+
+// hashToken names a token wherever one is given. It leaves out the line end that a token from a file has.
+func hashToken(token string) [sha256.Size]byte {
+	return sha256.Sum256([]byte(strings.TrimSpace(token)))
+}
 
 func checkUser(name string) error { return limits.CheckName("a user's name", name) }
 
@@ -53,7 +62,7 @@ func (s *Server) createToken(c *call) error {
 		return err
 	}
 	token := tokenPrefix + rand.Text()
-	hash := sha256.Sum256([]byte(token))
+	hash := hashToken(token)
 	add := &wire.AddToken{Hash: hash[:], User: req.User, ExpiresMs: time.Now().UnixMilli() + 1000*seconds, PushOwners: owners}
 	return s.submit(c, &wire.Command{Kind: &wire.Command_AddToken{AddToken: add}}, api.Token{Token: token})
 }
@@ -69,19 +78,41 @@ func (s *Server) revokeTokens(c *call) error {
 	case api.RevokeRequest{}:
 		err = errRevokeWhich()
 	case api.RevokeRequest{Token: req.Token}:
-		hash := sha256.Sum256([]byte(req.Token))
-		revoke.Hash = hash[:]
+		revoke.Hash, err = s.revocableHash(req.Token)
 	case api.RevokeRequest{ID: req.ID}:
 		revoke.Hash, err = parseTokenID(req.ID)
 	case api.RevokeRequest{User: req.User}:
-		err = checkUser(req.User)
+		err = checkRevokedUser(req.User)
 	default:
 		err = errRevokeWhich()
 	}
 	if err != nil {
 		return err
 	}
-	return s.submit(c, &wire.Command{Kind: &wire.Command_RevokeTokens{RevokeTokens: revoke}}, nothing)
+	result, err := s.write(c, &wire.Command{Kind: &wire.Command_RevokeTokens{RevokeTokens: revoke}})
+	if err != nil {
+		return err
+	}
+	return c.answer(api.Revocation{Ended: int(result.TokensEnded)})
+}
+
+// revocableHash refuses any text that a revocation couldn't end, so that none passes for ended.
+func (s *Server) revocableHash(token string) ([]byte, error) {
+	hash := hashToken(token)
+	if s.cfg.Admin.has(hash) {
+		return nil, api.Errorf(api.CodeInvalidRequest, "Replace it in each gateway's file of admin tokens.", "an admin token can't be revoked")
+	}
+	if !issuedToken.MatchString(strings.TrimSpace(token)) {
+		return nil, api.Errorf(api.CodeInvalidRequest, "Give the whole token and nothing else. A JWT can't be revoked.", "that is not a token that Spur made")
+	}
+	return hash[:], nil
+}
+
+func checkRevokedUser(name string) error {
+	if issuedToken.MatchString(strings.TrimSpace(name)) {
+		return api.Errorf(api.CodeInvalidRequest, `Give the token's user or its id, or send it as {"token": …}.`, "that is a token, and not a user's name")
+	}
+	return checkUser(name)
 }
 
 func errRevokeWhich() error {

@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
@@ -97,7 +99,7 @@ func (w *world) answering(shard uint32, content, access uint64) (replicas []*rep
 // repository at a snapshot, and returns those commits and the number of missing shards.
 func (w *world) search(snapshot uint64) (commits map[string]*wire.Commit, missing int) {
 	list := read(w, func(v *state.View) *wire.ListReposResponse {
-		list, err := v.ListRepos(&wire.ListReposRequest{Snapshot: snapshot, Limit: 100})
+		list, err := v.ListRepos(&wire.ListReposRequest{Snapshot: cmp.Or(snapshot, v.Meta().Visible), Limit: 100}, time.Time{})
 		require.NoError(w.t, err)
 		return list
 	})

@@ -13,35 +13,46 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// ListReadable returns the next repositories that a caller can read, in the order of their names.
+// ListReadable returns the next repositories that a caller can read, as GetRepo gives them.
+//
+// All pages are ordered by the names of the first one's epoch, for as long as that is kept. So
+// a repository that is renamed meanwhile keeps its place, and one that is made meanwhile has none.
 func (v *View) ListReadable(req *wire.ListReadableRequest, at time.Time) (*wire.ListReadableResponse, error) {
 	who, err := v.authenticate(req.Credentials, at)
 	if err != nil {
 		return nil, err
 	}
-	s := v.newScope(who, v.meta.Visible, v.meta.Epoch)
-	if from := v.meta.AudiencesFrom; !who.admin && (from == 0 || s.content < from) {
+	resp := &wire.ListReadableResponse{NamesAt: req.NamesAt}
+	if resp.NamesAt < max(1, v.meta.SnapshotHorizon, v.meta.GenerationStart) || resp.NamesAt > v.meta.Epoch {
+		resp.NamesAt = v.meta.Epoch
+	}
+	if from := v.meta.AudiencesFrom; !who.admin && (from == 0 || resp.NamesAt < from) {
 		return nil, api.Errorf(api.CodeUnavailable, "Try again in a few minutes.", "repositories are still being listed after an upgrade")
 	}
-	resp := &wire.ListReadableResponse{}
+	list := listing{scope: v.newScope(who, resp.NamesAt, v.meta.Epoch), visible: v.newScope(who, v.meta.Visible, v.meta.Epoch)}
 	limit := int(min(req.Limit, maxListed))
-	repos := s.readableAfter(req.Owner, req.After, limit+1)
+	repos := list.readableAfter(req.Owner, req.After, limit+1)
 	if len(repos) > limit && limit > 0 {
 		resp.Last = nameKey(repos[limit-1].Name)
 	}
 	for _, repo := range repos[:min(len(repos), limit)] {
-		id := repo.Id
-		repo.Indexed = nil
-		if !s.withholds(id) {
-			repo.Indexed = v.Repo(id, s.content).GetIndexed()
+		if current := v.Repo(repo.Id, now); current != nil {
+			resp.Repos = append(resp.Repos, current)
 		}
-		if v.Damaged(id, s.content) {
-			resp.Damaged = append(resp.Damaged, id)
-		}
-		resp.Repos = append(resp.Repos, repo)
 	}
+	resp.LagSeconds = list.visible.setWatermarks(resp.Repos, at)
+	resp.Damaged = v.damagedAmong(resp.Repos, v.meta.Visible)
 	return resp, nil
 }
+
+// listing finds a caller's repositories by their rows at the epoch that orders a list.
+type listing struct {
+	*scope
+	// visible is the same caller at the snapshot that a search would get.
+	visible *scope
+}
+
+func (s listing) includes(repo uint32) bool { return s.mayRead(repo) && s.visible.mayKnow(repo) }
 
 // listGrowth is how many times more rows each try of readableAfter may read than the last.
 const listGrowth = 4
@@ -50,7 +61,7 @@ const listGrowth = 4
 //
 // Sorting all of a caller's repositories is cheap if they are few, and walking all names is cheap if most are theirs.
 // It tries both with a growing budget, and so costs a few times the cheaper. Both give the same answer.
-func (s *scope) readableAfter(owner string, after key, wanted int) []*wire.Repo {
+func (s listing) readableAfter(owner string, after key, wanted int) []*wire.Repo {
 	names := in(tableName)
 	if owner != "" {
 		names = names.raw([]byte(strings.ToLower(owner) + "/"))
@@ -73,17 +84,17 @@ func (s *scope) readableAfter(owner string, after key, wanted int) []*wire.Repo 
 }
 
 // walkNames is not ok if it would have to read more than so many rows.
-func (s *scope) walkNames(from, to key, wanted, rows int) (repos []*wire.Repo, ok bool) {
+func (s listing) walkNames(from, to key, wanted, rows int) (repos []*wire.Repo, ok bool) {
 	for k, stamped := range s.between(from, to) {
 		if rows == 0 {
 			return nil, false
 		}
 		rows--
-		id := readID(s.version(k, stamped, now))
-		if id == 0 || !s.mayRead(id) {
+		id := readID(s.version(k, stamped, s.content))
+		if id == 0 || !s.includes(id) {
 			continue
 		}
-		if repo := s.Repo(id, now); repo != nil {
+		if repo := s.Repo(id, s.content); repo != nil {
 			repos = append(repos, repo)
 		}
 		if len(repos) == wanted {
@@ -94,10 +105,10 @@ func (s *scope) walkNames(from, to key, wanted, rows int) (repos []*wire.Repo, o
 }
 
 // sortedBetween returns those of some repositories whose names' keys are in a range, in that order.
-func (s *scope) sortedBetween(ids []uint32, from, to key) []*wire.Repo {
+func (s listing) sortedBetween(ids []uint32, from, to key) []*wire.Repo {
 	byKey := map[string]*wire.Repo{}
 	for _, id := range ids {
-		repo := s.Repo(id, now)
+		repo := s.Repo(id, s.content)
 		if repo == nil {
 			continue
 		}
@@ -115,7 +126,7 @@ func (s *scope) sortedBetween(ids []uint32, from, to key) []*wire.Repo {
 
 // audienceRepos returns all that the caller can read, and touches the rows of no others.
 // It is not ok for the admin, or if it would have to read more than so many rows.
-func (s *scope) audienceRepos(owner string, rows int) (ids []uint32, ok bool) {
+func (s listing) audienceRepos(owner string, rows int) (ids []uint32, ok bool) {
 	if s.reader.Admin {
 		return nil, false
 	}
@@ -126,7 +137,7 @@ func (s *scope) audienceRepos(owner string, rows int) (ids []uint32, ok bool) {
 			}
 			rows--
 			id := readID(k[len(audienceKey(0)):])
-			if len(s.version(k, stamped, s.content)) > 0 && s.mayRead(id) {
+			if len(s.version(k, stamped, s.content)) > 0 && s.includes(id) {
 				ids = append(ids, id)
 			}
 		}
@@ -135,7 +146,7 @@ func (s *scope) audienceRepos(owner string, rows int) (ids []uint32, ok bool) {
 }
 
 // audienceRanges yields the ranges of keys of the caller's reader lists, and then of public repositories. An owner of "" is any.
-func (s *scope) audienceRanges(owner string) iter.Seq2[key, key] {
+func (s listing) audienceRanges(owner string) iter.Seq2[key, key] {
 	return func(yield func(from, to key) bool) {
 		under := func(prefix key) bool { return yield(prefix, prefix.end()) }
 		ownerID := s.ownerID(owner)

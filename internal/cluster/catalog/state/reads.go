@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/spur-search/spur/api"
@@ -32,38 +33,63 @@ func (v *View) GetRepo(req *wire.GetRepoRequest, at time.Time) (*wire.GetRepoRes
 	if repo == nil || !s.mayKnow(repo.Id) {
 		return resp, nil
 	}
-	resp.Repo, repo.Indexed = repo, nil
+	resp.Repo = repo
 	resp.Damaged, resp.NeedsFullPush = v.Damaged(repo.Id, epoch), v.needsFullPush(repo.Id)
-	if !s.withholds(repo.Id) {
-		repo.Indexed = v.Repo(repo.Id, epoch).GetIndexed()
-	}
-	if repo.Indexed.GetNumber() < repo.Acknowledged.GetNumber() {
-		for id, since := range v.waiting(epoch) {
-			if id == repo.Id {
-				resp.LagSeconds = max(resp.LagSeconds, at.Sub(since).Seconds())
-			}
-		}
-	}
+	resp.LagSeconds = s.setWatermarks([]*wire.Repo{repo}, at)[repo.Id]
 	return resp, nil
 }
 
-// ListRepos returns the next repositories by id, at a snapshot.
-func (v *View) ListRepos(req *wire.ListReposRequest) (*wire.ListReposResponse, error) {
+// setWatermarks gives current rows the indexed commits that the caller sees at the snapshot. It returns the lag of those that are behind, by id.
+func (s *scope) setWatermarks(repos []*wire.Repo, at time.Time) map[uint32]float64 {
+	lag := map[uint32]float64{}
+	for _, repo := range repos {
+		repo.Indexed = nil
+		if !s.withholds(repo.Id) {
+			repo.Indexed = s.Repo(repo.Id, s.content).GetIndexed()
+		}
+		if repo.Indexed.GetNumber() < repo.Acknowledged.GetNumber() {
+			lag[repo.Id] = 0
+		}
+	}
+	if len(lag) == 0 {
+		return nil
+	}
+	for id, since := range s.waiting(s.content) {
+		if seconds, behind := lag[id]; behind {
+			lag[id] = max(seconds, at.Sub(since).Seconds())
+		}
+	}
+	return lag
+}
+
+// damagedAmong returns the ids of those that are withheld at an epoch.
+func (v *View) damagedAmong(repos []*wire.Repo, epoch uint64) (ids []uint32) {
+	for _, repo := range repos {
+		if v.Damaged(repo.Id, epoch) {
+			ids = append(ids, repo.Id)
+		}
+	}
+	return ids
+}
+
+// ListRepos returns the next repositories by id: as they were at a snapshot, or without one, as GetRepo gives them to the admin.
+func (v *View) ListRepos(req *wire.ListReposRequest, at time.Time) (*wire.ListReposResponse, error) {
 	epoch, err := v.snapshot(req.Snapshot)
 	if err != nil {
 		return nil, err
 	}
 	resp := &wire.ListReposResponse{Epoch: epoch}
 	for k, stamped := range v.between(repoKey(req.After).end(), in(tableRepo).end()) {
-		if repo := v.decodeRepo(v.version(k, stamped, epoch)); repo != nil {
-			if v.Damaged(repo.Id, epoch) {
-				resp.Damaged = append(resp.Damaged, repo.Id)
-			}
+		if repo := v.decodeRepo(v.version(k, stamped, cmp.Or(req.Snapshot, now))); repo != nil {
 			resp.Repos = append(resp.Repos, repo)
 			if len(resp.Repos) >= int(min(req.Limit, maxListed)) {
 				break
 			}
 		}
+	}
+	resp.Damaged = v.damagedAmong(resp.Repos, epoch)
+	if req.Snapshot == 0 {
+		resp.LagSeconds = v.newScope(caller{admin: true}, epoch, v.meta.Epoch).setWatermarks(resp.Repos, at)
 	}
 	return resp, nil
 }

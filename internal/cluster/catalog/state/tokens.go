@@ -51,16 +51,23 @@ func (t *txn) dropToken(hash []byte) {
 }
 
 // revokeTokens spares a user's tokens that were added after askedAt, unless that is 0.
-func (t *txn) revokeTokens(c *wire.RevokeTokens, askedAt uint64) {
+func (t *txn) revokeTokens(c *wire.RevokeTokens, askedAt uint64, result *wire.Result) {
+	end := func(hash []byte) {
+		token := t.liveToken(hash, time.UnixMilli(t.batch.TimeMs))
+		if token != nil && !isSession(token) && t.since(4) {
+			result.TokensEnded++
+		}
+		t.dropToken(hash)
+	}
 	if len(c.Hash) > 0 {
-		t.dropToken(c.Hash)
+		end(c.Hash)
 		return
 	}
 	for _, hash := range t.under(in(tableUserToken).text(c.User)) {
 		token := &wire.AddToken{}
 		t.get(in(tableToken).raw(hash), token)
 		if askedAt == 0 || token.Epoch <= askedAt {
-			t.dropToken(slices.Clone(hash))
+			end(slices.Clone(hash))
 		}
 	}
 }

@@ -131,7 +131,7 @@ func (t *txn) command(cmd *wire.Command, result *wire.Result) *api.Error {
 	case *wire.Command_AddToken:
 		t.addToken(kind.AddToken)
 	case *wire.Command_RevokeTokens:
-		t.revokeTokens(kind.RevokeTokens, cmd.UnchangedSince)
+		t.revokeTokens(kind.RevokeTokens, cmd.UnchangedSince, result)
 	case *wire.Command_Accept:
 		return t.accept(kind.Accept, result)
 	case *wire.Command_MoveTree:

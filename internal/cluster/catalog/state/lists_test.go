@@ -1,0 +1,80 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/wire"
+)
+
+func (h *history) readablePage(user string, req *wire.ListReadableRequest, at time.Time) (page *wire.ListReadableResponse) {
+	req.Credentials = &wire.Credentials{User: user}
+	require.NoError(h.t, h.Read(func(v *View) (err error) {
+		page, err = v.ListReadable(req, at)
+		return err
+	}))
+	return page
+}
+
+// writeUnseen applies an entry that searches don't see yet, as when shards are paused.
+func (h *history) writeUnseen(id string, command *wire.Command) {
+	command.Id = []byte(id)
+	h.apply(h.Position().Next(encoded(&wire.Batch{Format: Format, TimeMs: dawn.UnixMilli(), Commands: []*wire.Command{command}})))
+}
+
+func TestListsShowWhatARepositorysOwnRowShows(t *testing.T) {
+	h := newHistory(t)
+	h.write(&wire.Batch{}, setReaders("o/late", "user:ann"), setReaders("o/quiet", "user:ann", "user:bob"))
+	h.publish(h.push("o/late", "c1", 0))
+	h.push("o/late", "c2", 0)
+	h.write(&wire.Batch{}, setReaders("o/late", "user:ann", "user:bob"))
+	h.writeUnseen("new", setReaders("o/new", "user:ann", "user:bob"))
+	later := dawn.Add(13 * time.Second)
+
+	type page interface {
+		GetRepos() []*wire.Repo
+		GetLagSeconds() map[uint32]float64
+	}
+	lists := map[*wire.Credentials]page{}
+	for _, user := range []string{"ann", "bob"} {
+		lists[&wire.Credentials{User: user}] = h.readablePage(user, &wire.ListReadableRequest{Limit: 10}, later)
+	}
+	require.NoError(t, h.Read(func(v *View) (err error) {
+		lists[&wire.Credentials{Admin: true}], err = v.ListRepos(&wire.ListReposRequest{Limit: 10}, later)
+		require.NoError(t, err)
+		for who, list := range lists {
+			require.Len(t, list.GetRepos(), 3, who)
+			require.Equal(t, map[uint32]float64{1: 13}, list.GetLagSeconds(), who)
+			for _, listed := range list.GetRepos() {
+				alone, err := v.GetRepo(&wire.GetRepoRequest{Credentials: who, Name: listed.Name}, later)
+				require.NoError(t, err)
+				require.Equal(t, encoded(alone.Repo), encoded(listed), who)
+			}
+		}
+		return nil
+	}))
+}
+
+func TestARenamedRepositoryKeepsItsPlaceInTheReadableList(t *testing.T) {
+	rename := func(from, to string) *wire.Command {
+		return &wire.Command{Kind: &wire.Command_SetRepo{SetRepo: &wire.SetRepo{Name: from, NewName: &to}}}
+	}
+	h := newHistory(t)
+	for _, name := range []string{"o/b", "o/c", "o/d", "o/e", "o/f"} {
+		h.write(&wire.Batch{}, setReaders(name, "user:ann"))
+	}
+	first := h.readablePage("ann", &wire.ListReadableRequest{Limit: 2}, dawn)
+	rest := func() (names []string) {
+		for _, repo := range h.readablePage("ann", &wire.ListReadableRequest{Limit: 10, After: first.Last, NamesAt: first.NamesAt}, dawn).Repos {
+			names = append(names, repo.Name)
+		}
+		return names
+	}
+	h.write(&wire.Batch{}, rename("o/f", "o/a"), rename("o/b", "o/z"), setReaders("o/e", "user:bob"))
+	require.Equal(t, []string{"o/d", "o/a"}, rest())
+
+	h.write(&wire.Batch{SnapshotHorizon: h.Meta().Epoch})
+	require.Equal(t, []string{"o/d", "o/z"}, rest(), "the old names are gone, and the list goes on by the new ones")
+}
