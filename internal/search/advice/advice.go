@@ -131,6 +131,10 @@ func replacePassage(q *query.Query, passage query.Passage, text string) string {
 	if text == "" {
 		return ""
 	}
+	// A passage may touch the next term, where it ends with a group's parenthesis.
+	if rest := q.Source[passage.End:]; rest != "" && !strings.ContainsAny(rest[:1], spaces) {
+		text += " "
+	}
 	replaced := apply(q.Source, []edit{{passage.At, passage.End, text}})
 	if _, err := query.Parse(replaced); err != nil {
 		return ""

@@ -214,3 +214,9 @@ func BenchmarkOrdinaryQueries(b *testing.B) {
 		})
 	}
 }
+
+func TestASuggestionKeepsAScopeThatTouchesThePassage(t *testing.T) {
+	typed, err := query.Parse("at Cart.total (/app/cart.js:12:3)repo:acme/shop")
+	require.NoError(t, err)
+	require.Equal(t, "symbol:Cart.total repo:acme/shop", For(typed, Facts{Empty: true}).Suggestion)
+}

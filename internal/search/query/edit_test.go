@@ -30,7 +30,7 @@ func TestEditsKeepTheSpelling(t *testing.T) {
 	for _, c := range [][3]string{
 		{`("return  0" OR zz) lang:c`, "remove lang:c", `("return  0" OR zz)`},
 		{`("return  0" OR zz)  lang:c`, "case yes", `("return  0" OR zz)  lang:c case:yes`},
-		{`/proc`, "require path:pkg/", `"/proc" path:pkg/`},
+		{`/proc`, "require path:pkg/", `/proc path:pkg/`},
 		{`/proc path:a/b pkg/`, "remove path:a/b", `"/proc" pkg/`},
 		{`a OR f(`, "require lang:go", `( a OR f( ) lang:go`},
 		{`a OR b lang:go`, "remove lang:go", `a OR b lang:go`},

@@ -1,7 +1,9 @@
 package query
 
 import (
+	"maps"
 	"regexp/syntax"
+	"slices"
 	"strings"
 )
 
@@ -42,23 +44,27 @@ func braceSyntax(glob string) map[int]bool {
 
 var braceExprs = map[byte]string{'{': "(?:", ',': "|", '}': ")"}
 
+// maxGlobChoices bounds the globs that one is written out as.
+const maxGlobChoices = 256
+
 // globPattern translates a glob. One with no wildcard is a prefix, and need not reach the end.
 func globPattern(glob string, exactCase bool) (*Pattern, error) {
-	var b strings.Builder
-	rest, anchored := strings.CutPrefix(glob, "/")
-	if anchored {
-		b.WriteString(`\A`)
+	var choices []string
+	for waiting := []string{glob}; len(waiting) > 0; waiting = waiting[1:] {
+		if len(choices)+len(waiting) > maxGlobChoices {
+			return nil, &syntax.Error{Code: syntax.ErrLarge, Expr: glob}
+		}
+		if next := waiting[0]; bracesSplitSyntax(next) {
+			waiting = append(waiting, writeOutFirstChoice(next)...)
+		} else {
+			choices = append(choices, globExpr(next))
+		}
 	}
-	braces := braceSyntax(rest)
-	for at := 0; at < len(rest); {
-		length, expr := nextGlobPart(rest, at, braces)
-		b.WriteString(expr)
-		at += length
-	}
+	expr := "(?:" + strings.Join(choices, "|") + ")"
 	if HasWildcard(glob) {
-		b.WriteString(`\z`)
+		expr += `\z`
 	}
-	re, err := syntax.Parse(b.String(), parseFlags(exactCase)|syntax.DotNL)
+	re, err := syntax.Parse(expr, parseFlags(exactCase)|syntax.DotNL)
 	if err != nil {
 		return nil, err
 	}
@@ -66,10 +72,70 @@ func globPattern(glob string, exactCase bool) (*Pattern, error) {
 	return &Pattern{Regexp: re, Multiline: true, form: globbed, source: glob}, nil
 }
 
+// bracesSplitSyntax reports whether the meaning of a ** or a / may depend on the choice beside it, as in {a/,b}**/c or {/a,b}/*.
+// Other choices become a regex's, which is far smaller than writing them out.
+func bracesSplitSyntax(glob string) bool {
+	for at := range braceSyntax(glob) {
+		before, after := glob[:at], glob[at+1:]
+		startsChoice := glob[at] != '}'
+		switch {
+		case strings.HasPrefix(after, "**"), strings.HasSuffix(before, "**"):
+			return true
+		case glob[0] == '{' && startsChoice && strings.IndexAny(after, "/,}") == 0:
+			return true
+		}
+	}
+	return false
+}
+
+// writeOutFirstChoice returns a glob for each choice of the first braces.
+func writeOutFirstChoice(glob string) (globs []string) {
+	offsets := slices.Sorted(maps.Keys(braceSyntax(glob)))
+	var own []int
+	depth := 0
+	for _, at := range offsets {
+		if glob[at] == '{' {
+			depth++
+		}
+		if depth == 1 {
+			own = append(own, at)
+		}
+		if glob[at] == '}' {
+			depth--
+		}
+		if depth == 0 {
+			break
+		}
+	}
+	before, after := glob[:own[0]], glob[own[len(own)-1]+1:]
+	for i := 1; i < len(own); i++ {
+		globs = append(globs, before+glob[own[i-1]+1:own[i]]+after)
+	}
+	return globs
+}
+
+func globExpr(glob string) string {
+	var b strings.Builder
+	rest, anchored := strings.CutPrefix(glob, "/")
+	if anchored {
+		b.WriteString(`\A`)
+	} else if strings.HasPrefix(rest, "**/") {
+		b.WriteString(`(?:\A|/)`) // Any folders may come first, but no part of a name.
+		rest = rest[len("**/"):]
+	}
+	braces := braceSyntax(rest)
+	for at := 0; at < len(rest); {
+		length, expr := nextGlobPart(rest, at, braces)
+		b.WriteString(expr)
+		at += length
+	}
+	return b.String()
+}
+
 // nextGlobPart translates the wildcard, brace or run of text at an offset.
 func nextGlobPart(glob string, at int, braces map[int]bool) (length int, expr string) {
 	rest := glob[at:]
-	folderStart := at == 0 || glob[at-1] == '/' || braces[at-1] && glob[at-1] != '}'
+	folderStart := at == 0 || glob[at-1] == '/'
 	switch {
 	case braces[at]:
 		return 1, braceExprs[glob[at]]

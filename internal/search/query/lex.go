@@ -24,7 +24,9 @@ type lexer struct {
 	unclosed []int
 }
 
-func isSpace(c byte) bool { return c == ' ' || c == '\t' || c == '\n' || c == '\r' }
+const spaces = " \t\n\r"
+
+func isSpace(c byte) bool { return strings.IndexByte(spaces, c) >= 0 }
 
 // lex takes a parenthesis that is never closed for text, and an AND at the end too: pasted code may stop anywhere.
 func lex(src string) ([]Token, error) {
@@ -233,7 +235,7 @@ func closingQuote(s string) int {
 }
 
 // closingSlash returns how far away the end of the regex at l.pos is, or 0 if this is
-// no regex: it never closes, or is a comment, as in // and /* */.
+// no regex: it never closes, or only at a folder's slash in a later term, or is a comment, as in // and /* */.
 // No path begins with a URL, so a regex that does needs no escapes for its slashes.
 func (l *lexer) closingSlash() int {
 	s := l.src[l.pos:]
@@ -250,13 +252,20 @@ func (l *lexer) closingSlash() int {
 			classEnd = i + ClassLength(s[i:])
 		case s[i] != '/' || (i < classEnd || isURL) && !l.endsTerm(l.pos+i+1):
 			// Inside a class or a URL, only a slash that ends the term closes the regex.
-		case i == 1 || i > 2 && s[1] == '*' && s[i-1] == '*':
+		case i == 1 || i > 2 && s[1] == '*' && s[i-1] == '*', endsInPathTerm(s[:i]):
 			return 0
 		default:
 			return i
 		}
 	}
 	return 0
+}
+
+// endsInPathTerm reports whether the last of several words is a path: term.
+func endsInPathTerm(s string) bool {
+	space := strings.LastIndexAny(s, spaces)
+	name, _ := CutQualifier(strings.TrimLeft(s[space+1:], "("))
+	return space > 0 && s[space-1] != '\\' && name == "path"
 }
 
 // word reads up to a space, or to the parenthesis that closes a group. Neither counts inside a quoted string.

@@ -61,11 +61,33 @@ func literalPattern(literal string, exactCase bool) *Pattern {
 }
 
 func regexPattern(source string, exactCase bool) (*Pattern, error) {
-	re, err := syntax.Parse(source, parseFlags(exactCase))
+	re, err := syntax.Parse(resolveQuotedSlashes(source), parseFlags(exactCase))
 	if err != nil {
 		return nil, err
 	}
 	return &Pattern{Regexp: re, Multiline: spansLines(source), form: Slashed, source: source}, nil
+}
+
+var slashResolver = strings.NewReplacer(`\\`, `\\`, `\/`, `/`)
+
+// resolveQuotedSlashes makes \/ a slash between \Q and \E, where Go's parser would keep the backslash. A bare slash there ends the regex.
+func resolveQuotedSlashes(source string) string {
+	var b strings.Builder
+	for rest := source; rest != ""; {
+		length := 1
+		switch {
+		case strings.HasPrefix(rest, `\Q`):
+			verbatim, _, _ := strings.Cut(rest, `\E`)
+			b.WriteString(slashResolver.Replace(verbatim))
+			rest = rest[len(verbatim):]
+			continue
+		case rest[0] == '\\':
+			length = min(2, len(rest))
+		}
+		b.WriteString(rest[:length])
+		rest = rest[length:]
+	}
+	return b.String()
 }
 
 // spansLines reports whether a valid regex holds the escape \n or sets the s flag.

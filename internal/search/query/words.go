@@ -26,7 +26,7 @@ func WholeWords(src string) (string, error) {
 	return d.Text()
 }
 
-var literalEscaper = strings.NewReplacer("/", `\/`, "\n", `\n`)
+var literalEscaper = strings.NewReplacer("/", `\/`, "\n", `\n`, "path:", `path\:`)
 
 // wordRegex matches a literal that no word runs into. \b knows only ASCII's words, so
 // where a literal ends in another letter, the character beside it is matched as well.
