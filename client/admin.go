@@ -48,12 +48,12 @@ func pages[Page, Item any](ctx context.Context, c *Client, path string, query ur
 
 // PutRepo creates a repository, or replaces all its settings.
 func (c *Client) PutRepo(ctx context.Context, name string, settings api.RepoSettings) error {
-	return do[api.Change](ctx, c, request{method: http.MethodPut, path: "repos/" + name}, settings)
+	return do[api.Change](ctx, c, request{method: http.MethodPut, path: "repos/" + name, once: true}, settings)
 }
 
 // PatchRepo changes the settings that the patch names, or renames the repository.
 func (c *Client) PatchRepo(ctx context.Context, name string, patch api.RepoPatch) error {
-	return do[api.Change](ctx, c, request{method: http.MethodPatch, path: "repos/" + name, once: patch.Name != nil}, patch)
+	return do[api.Change](ctx, c, request{method: http.MethodPatch, path: "repos/" + name, once: true}, patch)
 }
 
 // DeleteRepo deletes a repository. A later one of that name starts empty.
@@ -63,12 +63,12 @@ func (c *Client) DeleteRepo(ctx context.Context, name string) error {
 
 // PutTeam replaces a team's members.
 func (c *Client) PutTeam(ctx context.Context, name string, members []string) error {
-	return do[api.Change](ctx, c, request{method: http.MethodPut, path: "teams/" + name}, api.Team{Members: members})
+	return do[api.Change](ctx, c, request{method: http.MethodPut, path: "teams/" + name, once: true}, api.Team{Members: members})
 }
 
 // PatchTeam adds and removes members of a team, and creates it if need be.
 func (c *Client) PatchTeam(ctx context.Context, name string, patch api.TeamPatch) error {
-	return do[api.Change](ctx, c, request{method: http.MethodPatch, path: "teams/" + name}, patch)
+	return do[api.Change](ctx, c, request{method: http.MethodPatch, path: "teams/" + name, once: true}, patch)
 }
 
 // Teams yields every team's name. It ends after an error.
@@ -98,7 +98,7 @@ func (c *Client) RevokeTokens(ctx context.Context, revoke api.RevokeRequest) err
 
 // Revoke is RevokeTokens, and says how many tokens it ended.
 func (c *Client) Revoke(ctx context.Context, revoke api.RevokeRequest) (*api.Revocation, error) {
-	return call[api.Revocation](ctx, c, request{method: http.MethodDelete, path: "tokens"}, revoke)
+	return call[api.Revocation](ctx, c, request{method: http.MethodDelete, path: "tokens", once: revoke.User != ""}, revoke)
 }
 
 // Status describes the cluster.
@@ -113,5 +113,5 @@ func (c *Client) Verify(ctx context.Context) (*api.VerifyReport, error) {
 
 // Drain starts or stops moving shards off a machine.
 func (c *Client) Drain(ctx context.Context, drain api.DrainRequest) error {
-	return do[api.DrainRequest](ctx, c, request{method: http.MethodPost, path: "machines/" + drain.Machine + "/drain"}, drain)
+	return do[api.DrainRequest](ctx, c, request{method: http.MethodPost, path: "machines/" + drain.Machine + "/drain", once: true}, drain)
 }

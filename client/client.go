@@ -94,7 +94,8 @@ type request struct {
 	header       http.Header
 	// body, if set, starts the body afresh for each attempt.
 	body func() io.Reader
-	// once marks a call that must not be repeated if it may have landed.
+	// once marks a call that must not be repeated if it may have landed. That is
+	// any write without a version, since someone may have seen it and taken it back.
 	once bool
 	// proof names a header of Spur's own, for an answer whose body could be anyone's.
 	proof string

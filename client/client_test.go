@@ -32,7 +32,7 @@ type reply struct {
 
 var (
 	// ok has a field of each kind of write's answer.
-	ok     = reply{status: http.StatusOK, body: `{"version": "1", "deleted": "o/r", "commit": "c"}`}
+	ok     = reply{status: http.StatusOK, body: `{"version": "1", "deleted": "o/r", "commit": "c", "ended": 1, "draining": true}`}
 	broken = reply{err: io.ErrUnexpectedEOF}
 )
 
@@ -92,7 +92,17 @@ func TestRepeatsOnlyWhatIsSafe(t *testing.T) {
 			safe bool
 			do   func(*client.Client) error
 		}{
-			"settings":         {true, func(c *client.Client) error { return c.PatchRepo(ctx, "o/r", api.RepoPatch{Public: new(true)}) }},
+			"at a version": {true, func(c *client.Client) error {
+				return errorOf(c.PatchRepoAt(ctx, "o/r", "1", api.RepoPatch{Public: new(true)}))
+			}},
+			"one token":        {true, func(c *client.Client) error { return c.RevokeTokens(ctx, api.RevokeRequest{ID: "1"}) }},
+			"a user's tokens":  {false, func(c *client.Client) error { return c.RevokeTokens(ctx, api.RevokeRequest{User: "ann"}) }},
+			"create":           {false, func(c *client.Client) error { return errorOf(c.CreateRepo(ctx, "o/r", api.RepoSettings{})) }},
+			"all settings":     {false, func(c *client.Client) error { return c.PutRepo(ctx, "o/r", api.RepoSettings{}) }},
+			"members":          {false, func(c *client.Client) error { return c.PutTeam(ctx, "t", []string{"ann"}) }},
+			"joining":          {false, func(c *client.Client) error { return c.PatchTeam(ctx, "t", api.TeamPatch{Add: []string{"ann"}}) }},
+			"drain":            {false, func(c *client.Client) error { return c.Drain(ctx, api.DrainRequest{Machine: "m"}) }},
+			"settings":         {false, func(c *client.Client) error { return c.PatchRepo(ctx, "o/r", api.RepoPatch{Public: new(true)}) }},
 			"push with a base": {true, func(c *client.Client) error { _, err := c.Push(ctx, onePush(new(""))); return err }},
 			"push without":     {false, func(c *client.Client) error { _, err := c.Push(ctx, onePush(nil)); return err }},
 			"rename":           {false, func(c *client.Client) error { return c.PatchRepo(ctx, "o/r", api.RepoPatch{Name: new("o/s")}) }},

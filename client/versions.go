@@ -18,7 +18,7 @@ func ifMatch(version string) http.Header {
 // CreateRepo creates a repository, if there is none of that name.
 func (c *Client) CreateRepo(ctx context.Context, name string, settings api.RepoSettings) (*api.Change, error) {
 	absent := http.Header{"If-None-Match": {"*"}}
-	return call[api.Change](ctx, c, request{method: http.MethodPut, path: "repos/" + name, header: absent}, settings)
+	return call[api.Change](ctx, c, request{method: http.MethodPut, path: "repos/" + name, header: absent, once: true}, settings)
 }
 
 // PatchRepoAt is PatchRepo, if the repository's settings are at this version.

@@ -96,7 +96,7 @@ func TestWhatIsLeftOutIsSaid(t *testing.T) {
 		answer, says string
 		status       int
 	}{
-		{`"done": true`, "", 1},
+		{`"done": true, "partial": false`, "", 1},
 		{`"done": true, "hint": "Use OR."`, "Use OR.", 1},
 		{one + `"partial_reasons": ["limit"]`, "more files match", 0},
 		{one + `"partial_reasons": ["oversized_files"], "oversized_files": 2`, "2 files are over 100 MiB", 0},
@@ -177,7 +177,7 @@ func TestLocalTokenGoesOnlyToTheLocalCluster(t *testing.T) {
 
 func TestVerifyStatus(t *testing.T) {
 	isolate(t)
-	for answer, want := range map[string]int{`{}`: 0, `{"mismatches": [{"repo": "o/r"}]}`: 1, `{"shards": {"missing": 1}}`: 2} {
+	for answer, want := range map[string]int{`{"repos": 0}`: 0, `{"mismatches": [{"repo": "o/r"}]}`: 1, `{"shards": {"missing": 1}}`: 2} {
 		_, _, status := run(t, "verify", "--server", newStub(t, answer).url)
 		require.Equal(t, want, status, answer)
 	}

@@ -22,6 +22,7 @@ func TestASureSuggestionIsFollowed(t *testing.T) {
 		"A.b":    advice + `, "suggestion_sure": true, ` + use,
 		"A::b":   advice + `, "suggestion_sure": true`,
 		"unsure": advice,
+		"absent": `"results": []`,
 		"wrong":  `"suggestion": "absent", "suggestion_sure": true`,
 		"loose":  `"suggestion": "absent", "suggestion_sure": true, "suggestion_fallback": "symbol:A.b"`,
 		"symbol:A.b": `"partial_reasons": ["shards_missing"], "shards": {"total": 4, "missing": 1},

@@ -59,8 +59,8 @@ repo=o/r path="use"
 
 func TestOnlyAWholeAnswerIsCalledComplete(t *testing.T) {
 	for _, c := range []struct{ page, cursor, state string }{
-		{`{}`, "", "Complete answer"},
-		{`{}`, "C", "Last page"},
+		{`{"results": []}`, "", "Complete answer"},
+		{`{"results": []}`, "C", "Last page"},
 		{`{"lag": {"repos": 1, "behind": [{"repo": "o/r"}]}}`, "", "LAGGING answer"},
 		{`{"suggestion": "y", "suggestion_sure": true}`, "", "Literal matches only"},
 		{`{"partial_reasons": ["a_new_one"]}`, "", "PARTIAL answer"},

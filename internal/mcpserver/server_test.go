@@ -82,6 +82,7 @@ func TestReadFile(t *testing.T) {
 			first := max(1, c.first)
 			assert.Equal(t, fmt.Sprint(first), r.FormValue("start_line"))
 			lines := strings.SplitAfter(c.file, "\n")
+			w.Header().Set("Spur-Blob", "b")
 			fmt.Fprint(w, strings.Join(lines[min(first-1, len(lines)):], ""))
 		}
 		text, failed := call(t, server, "read_file", arguments{"repo": "o/r", "path": "p", "start_line": c.first, "end_line": c.last})
@@ -115,6 +116,7 @@ func TestAPartOfAFileIsAskedForAndReadToItsEnd(t *testing.T) {
 			sent <- fmt.Errorf("it asked for %s", r.URL)
 			return
 		}
+		w.Header().Set("Spur-Blob", "b")
 		_, err := fmt.Fprint(w, "a\n", strings.Repeat("b", 1<<20), "\n")
 		sent <- err
 	}, "read_file", arguments{"repo": "o/r", "path": "p", "end_line": 1})
