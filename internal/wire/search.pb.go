@@ -936,7 +936,7 @@ type Detail struct {
 	MaxLines     uint32                 `protobuf:"varint,1,opt,name=max_lines,json=maxLines,proto3" json:"max_lines,omitempty"`
 	MaxLocations uint32                 `protobuf:"varint,2,opt,name=max_locations,json=maxLocations,proto3" json:"max_locations,omitempty"`
 	Context      uint32                 `protobuf:"varint,3,opt,name=context,proto3" json:"context,omitempty"`
-	// Order locations by path and repository, so that Want can page through them.
+	// Order locations by path and repository, so that Want can page through them. A File then has only locations with the same lines.
 	Unranked      bool `protobuf:"varint,4,opt,name=unranked,proto3" json:"unranked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1075,7 +1075,7 @@ type Want struct {
 	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Blob      []byte                 `protobuf:"bytes,2,opt,name=blob,proto3" json:"blob,omitempty"`
 	AfterLine uint32                 `protobuf:"varint,3,opt,name=after_line,json=afterLine,proto3" json:"after_line,omitempty"`
-	// For unranked locations. Ranked ones go on after locations_given.
+	// For unranked locations, and for their lines, which are those of the next one. Ranked ones go on after locations_given.
 	AfterLocation *Location `protobuf:"bytes,4,opt,name=after_location,json=afterLocation,proto3" json:"after_location,omitempty"`
 	SkipLocations bool      `protobuf:"varint,5,opt,name=skip_locations,json=skipLocations,proto3" json:"skip_locations,omitempty"`
 	// What earlier pieces held. It counts towards the Detail's limits.

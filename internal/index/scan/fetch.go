@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/index/locations"
@@ -83,14 +84,14 @@ func (f *file) describe(want *wire.Want, detail *wire.Detail) *wire.File {
 		return out
 	}
 
-	// Lines are the same for all of a file's locations. Its definitions are those in the language of the best.
+	// A piece has one set of lines. Its definitions are those of its first location.
 	grammar := symbols.None
 	if detail.GetUnranked() {
 		if !want.GetSkipLocations() && !f.addAnyLocations(out, want.GetAfterLocation(), detail) {
 			return nil
 		}
 		if f.hasSymbol {
-			for _, at := range f.best(true, 1) {
+			for _, at := range f.locationsAfter(want.GetAfterLocation(), 1) {
 				grammar = grammarAt(at)
 				f.chooseOwnedLines(at)
 			}
@@ -116,18 +117,42 @@ func (f *file) describe(want *wire.Want, detail *wire.Detail) *wire.File {
 	return out
 }
 
-// addAnyLocations gives a file its locations after one, in no order of rank, and reports whether it is a hit.
-func (f *file) addAnyLocations(out *wire.File, after *wire.Location, detail *wire.Detail) bool {
+// locationsAfter returns the reader's first matching locations after one, which may be nil, in no order of rank.
+func (f *file) locationsAfter(after *wire.Location, limit int) []locations.Ref {
 	f.audience, f.exact = reader, true
-	limit := int(detail.GetMaxLocations())
 	last := locations.Event{Path: after.GetPath(), Attributes: linguist.Attributes(after.GetAttributes()), Repo: after.GetRepo()}
-	found := f.spans.Page(f.view.ContentEpoch, f, last, limit+1, f.refs)
+	return f.spans.Page(f.view.ContentEpoch, f, last, limit, f.refs)
+}
+
+// addAnyLocations gives a file its locations after one, for as long as they have the same lines, and reports whether it is a hit.
+func (f *file) addAnyLocations(out *wire.File, after *wire.Location, detail *wire.Detail) bool {
+	limit := int(detail.GetMaxLocations())
+	found := f.locationsAfter(after, limit+1)
 	if len(found) == 0 {
 		return len(f.best(true, 1)) > 0
 	}
-	out.Locations = copyLocations(f.fit(found[:min(limit, len(found))]))
+	out.Locations = copyLocations(f.fit(f.withSameLines(found[:min(limit, len(found))])))
 	out.MoreLocations = len(out.Locations) < len(found)
 	return true
+}
+
+// withSameLines cuts locations off at the first whose lines may differ. Only a symbol: term's depend on the location.
+func (f *file) withSameLines(found []locations.Ref) []locations.Ref {
+	for i := 1; i < len(found) && f.hasSymbol; i++ {
+		if !f.defineAlike(found[i-1], found[i]) {
+			return found[:i]
+		}
+	}
+	return found
+}
+
+func (f *file) defineAlike(a, b locations.Ref) bool {
+	if grammarAt(a) != grammarAt(b) {
+		return false
+	}
+	return bytes.Equal(a.Path(), b.Path()) || !slices.ContainsFunc(f.qualifiedTerms, func(term int) bool {
+		return !slices.Equal(f.ownedLinesAt(term, a), f.ownedLinesAt(term, b))
+	})
 }
 
 // addBestLocations gives a file those of its locations that earlier pieces didn't.

@@ -81,7 +81,7 @@ func (f *file) packLines(out *wire.File, want *wire.Want, detail *wire.Detail, r
 		return
 	}
 	out.Rest = &wire.Want{
-		Shard: f.reading.Shard, Blob: out.Blob, SkipLocations: true,
+		Shard: f.reading.Shard, Blob: out.Blob, SkipLocations: true, AfterLocation: want.GetAfterLocation(),
 		AfterLine: lines[len(lines)-1].Number, LinesGiven: want.GetLinesGiven() + uint32(len(lines)),
 	}
 	if !whole {

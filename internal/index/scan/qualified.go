@@ -135,11 +135,14 @@ func (f *file) classOfOwned(at locations.Ref) rank.Class {
 // chooseOwnedLines notes the lines on which the qualified terms match at the location whose lines are to be shown.
 func (f *file) chooseOwnedLines(at locations.Ref) {
 	for _, term := range f.qualifiedTerms {
-		f.verifySymbol(term, at)
-		var lines []uint32
-		f.eachOwned(term, at, func(line uint32, _ rank.Class) { lines = append(lines, line) })
-		f.symbols[term].ownedLines = lines
+		f.symbols[term].ownedLines = f.ownedLinesAt(term, at)
 	}
+}
+
+func (f *file) ownedLinesAt(term int, at locations.Ref) (lines []uint32) {
+	f.verifySymbol(term, at)
+	f.eachOwned(term, at, func(line uint32, _ rank.Class) { lines = append(lines, line) })
+	return lines
 }
 
 // wantOwned is classifyBySymbol for a qualified term. It gives no class, which classOfOwned does.

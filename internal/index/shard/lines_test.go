@@ -39,3 +39,17 @@ func TestTheBestLinesOfLongFilesAgreeWithTheModel(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportGivesEachLocationItsOwnDefinitions(t *testing.T) {
+	module := strings.Repeat("def total():\n    pass\ndef price():\n    pass\n", 50)
+	mixed := "function alpha() {}\ndef beta():\n"
+	w := newWorld(t, 1)
+	for repo := range uint32(2) {
+		w.push(1+repo, map[string]string{"cart/util.py": module, "till/util.py": module, "till/more.py": module, "x/a.js": mixed, "x/a.py": mixed, "x/a.txt": mixed})
+	}
+	for _, source := range []string{"symbol:cart.total OR symbol:till.price", "symbol:/^(alpha|beta)$/", "symbol:beta OR function"} {
+		req := all(w.now(source))
+		req.Unranked, req.Detail.Unranked = true, true
+		w.check(req, scan.Run{})
+	}
+}

@@ -215,30 +215,31 @@ func (q *modelQuery) hits(run scan.Run, unranked bool) []modelHit {
 			return cmp.Or(cmp.Compare(a.path, b.path), cmp.Compare(a.attributes, b.attributes), cmp.Compare(a.repo, b.repo))
 		})
 		hit := modelHit{key: append(binary.BigEndian.AppendUint16(nil, uint16(ranks[id])), id[:]...), places: places}
-		best := slices.SortedStableFunc(slices.Values(places), func(a, b *modelPlace) int {
-			if unranked {
-				return cmp.Compare(q.tier(a), q.tier(b))
-			}
-			return cmp.Or(cmp.Compare(q.ownClass(a), q.ownClass(b)), cmp.Compare(q.tier(a), q.tier(b)))
-		})
 		if !unranked {
-			hit.places = best
+			hit.places = slices.SortedStableFunc(slices.Values(places), func(a, b *modelPlace) int {
+				return cmp.Or(cmp.Compare(q.ownClass(a), q.ownClass(b)), cmp.Compare(q.tier(a), q.tier(b)))
+			})
 		}
-		q.addDefinitions(&hit, best[0], unranked)
-		for i, term := range q.Terms {
-			if readsContent(term.Kind) && term.Kind != query.Symbol && term.Positive {
-				hit.lines = append(hit.lines, q.matchingLines(id, i)...)
-			}
-		}
-		slices.Sort(hit.lines)
-		hit.lines = slices.Compact(hit.lines)
-		if !unranked && !q.view.ByTierOnly {
-			hit.best = q.bestFirst(id, hit)
-		}
+		q.addLines(&hit, hit.places[0], unranked)
 		hits = append(hits, hit)
 	}
 	slices.SortFunc(hits, func(a, b modelHit) int { return bytes.Compare(a.key, b.key) })
 	return hits
+}
+
+// addLines gives a hit the lines that match at a location.
+func (q *modelQuery) addLines(hit *modelHit, at *modelPlace, unranked bool) {
+	q.addDefinitions(hit, at, unranked)
+	for i, term := range q.Terms {
+		if readsContent(term.Kind) && term.Kind != query.Symbol && term.Positive {
+			hit.lines = append(hit.lines, q.matchingLines(at.id, i)...)
+		}
+	}
+	slices.Sort(hit.lines)
+	hit.lines = slices.Compact(hit.lines)
+	if !unranked && !q.view.ByTierOnly {
+		hit.best = q.bestFirst(at.id, *hit)
+	}
 }
 
 func (q *modelQuery) oversized(run scan.Run) (count uint32) {

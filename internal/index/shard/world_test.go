@@ -292,7 +292,11 @@ func (w *world) check(req *wire.SearchRequest, run scan.Run) {
 			require.Less(t, got, len(want), "an extra hit %x for %v", hit.Key, req)
 			require.Equal(t, want[got].key, hit.Key, "hit %d of %v", got, req)
 			require.Equal(t, i < int(req.Inline), hit.File != nil)
-			w.checkFile(req, run, hit, want[got])
+			if req.Detail.Unranked && slices.ContainsFunc(q.Terms, func(t query.Term) bool { return t.Kind == query.Symbol }) {
+				w.checkLinesOfEachLocation(req, run, q, hit, want[got])
+			} else {
+				w.checkFile(req, run, hit, want[got])
+			}
 			got++
 		}
 		if len(resp.Covered) == 0 {
@@ -309,19 +313,52 @@ func (w *world) check(req *wire.SearchRequest, run scan.Run) {
 	}
 }
 
-func (w *world) checkFile(req *wire.SearchRequest, run scan.Run, hit *wire.Hit, want modelHit) {
-	t, detail := w.t, req.Detail
-	ask := &wire.Want{Blob: hit.Blob(), Shard: blob.ID(hit.Blob()).Shard(uint32(len(w.shards)))}
-	fetch := func() *wire.File {
-		resp, err := scan.Fetch(t.Context(), w.shards, &wire.FetchRequest{View: req.View, Wants: []*wire.Want{ask}, Detail: detail}, run)
-		require.NoError(t, err)
-		require.Len(t, resp.Files, 1)
-		return resp.Files[0]
+func (w *world) want(hit *wire.Hit) *wire.Want {
+	return &wire.Want{Blob: hit.Blob(), Shard: blob.ID(hit.Blob()).Shard(uint32(len(w.shards)))}
+}
+
+func (w *world) fetch(req *wire.FetchRequest, want *wire.Want, run scan.Run) *wire.File {
+	req.Wants = []*wire.Want{want}
+	resp, err := scan.Fetch(w.t.Context(), w.shards, req, run)
+	require.NoError(w.t, err)
+	require.Len(w.t, resp.Files, 1)
+	return resp.Files[0]
+}
+
+// checkLinesOfEachLocation reads a file as an export does, in small pieces. With symbol:, each location may have other lines.
+func (w *world) checkLinesOfEachLocation(req *wire.SearchRequest, run scan.Run, q *modelQuery, hit *wire.Hit, want modelHit) {
+	ask := w.want(hit)
+	for places := want.places; len(places) > 0; {
+		detail := &wire.Detail{MaxLines: 1 << 30, MaxLocations: max(1, req.Detail.MaxLocations), Unranked: true}
+		fetch := &wire.FetchRequest{View: req.View, Detail: detail, MaxBytes: uint32(200 + len(places)%2*10_000)}
+		file := w.fetch(fetch, ask, run)
+		lines := unpack(w.t, file)
+		for piece := file; piece.Rest != nil; {
+			piece = w.fetch(fetch, piece.Rest, run)
+			lines = append(lines, unpack(w.t, piece)...)
+		}
+		require.NotEmpty(w.t, file.Locations, req)
+		require.Equal(w.t, len(file.Locations) < len(places), file.MoreLocations, req)
+		for _, at := range file.Locations {
+			require.Equal(w.t, []any{places[0].repo, places[0].path}, []any{at.Repo, string(at.Path)}, req)
+			var own modelHit
+			q.addLines(&own, places[0], true)
+			require.Len(w.t, lines, len(own.lines), "lines at %v of %v", at, req)
+			for i, line := range lines {
+				require.EqualValues(w.t, own.lines[i], line.Number, "a line at %v of %v", at, req)
+				require.Equal(w.t, slices.Contains(own.defining, own.lines[i]), line.Definition, "a line at %v of %v", at, req)
+			}
+			places, ask.AfterLocation = places[1:], at
+		}
 	}
+}
+
+func (w *world) checkFile(req *wire.SearchRequest, run scan.Run, hit *wire.Hit, want modelHit) {
+	t, detail, ask := w.t, req.Detail, w.want(hit)
 	lines := strings.Split(strings.TrimSuffix(string(w.contents[blob.ID(ask.Blob)].Bytes), "\n"), "\n")
 	for file := hit.File; ; file = nil {
 		if file == nil {
-			file = fetch()
+			file = w.fetch(&wire.FetchRequest{View: req.View, Detail: detail}, ask, run)
 		}
 		require.Equal(t, w.contents[blob.ID(ask.Blob)].Lossy, file.Lossy)
 		require.Equal(t, len(want.places) > int(detail.MaxLocations), file.MoreLocations, req)
