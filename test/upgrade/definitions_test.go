@@ -28,7 +28,7 @@ func TestEarlierReleasesFilesGainDefinitions(t *testing.T) {
 	}
 }
 
-// Its definitions are searched meanwhile, so symbol: is never refused.
+// Meanwhile symbol: isn't refused, and either has all files or says that shards are missing.
 func TestTheLastReleasesFilesAreIndexedAgain(t *testing.T) {
 	for path, hasGlobal := range map[string]bool{"testdata/v2.zip": false, "testdata/v2-waiting.zip": true} {
 		for name, lost := range map[string][]string{"whole": nil, "only etcd and objects": caches} {
@@ -36,8 +36,9 @@ func TestTheLastReleasesFilesAreIndexedAgain(t *testing.T) {
 				t.Parallel()
 				c := open(t, path, lost)
 				harness.Eventually(t, "the upgrade to end", func(ctx context.Context) error {
-					_, err := c.Admin.Search(ctx, bySymbol)
+					page, err := c.Admin.Search(ctx, contract.Search{Query: "symbol:settings", TimeoutMS: 10_000})
 					require.NoError(t, err)
+					require.True(t, !hasGlobal || len(page.Results) == 1 || page.Has(contract.ReasonMissing), "a whole answer lacks a definition")
 					return upgraded(t, c)
 				})
 				awaitUpgrade(t, c)

@@ -64,9 +64,6 @@ func TestVersion2sFilesAreNoLongerVendoredByName(t *testing.T) {
 
 func TestVersion2sFilesGainDefinitionsAndKinds(t *testing.T) {
 	w := earlierDefinitionsWorld(t)
-	meanwhile := w.now("symbol:Ledger")
-	meanwhile.ByTierOnly = true
-	w.check(all(meanwhile), admin)
 	w.checkThroughUpgrade("ledger", "app")
 	for name, want := range map[string][]string{
 		"load": {"1:store/effects.js"}, "app": {"1:app.py"}, "total": {"1:Cart.vue"}, "Ledger": {"1:lib/books.go", "1:alias.go"},
@@ -94,6 +91,7 @@ func (w *world) checkThroughUpgrade(queries ...string) {
 		resp, err := scan.Search(w.t.Context(), w.shards, all(w.now("alpha")), admin)
 		require.NoError(w.t, err)
 		require.Empty(w.t, resp.Answered, "it must not answer for the new order")
+		w.requireNoAnswerForSymbol()
 
 		worked, err := s.Maintain(w.t.Context())
 		require.NoError(w.t, err)
@@ -101,6 +99,17 @@ func (w *world) checkThroughUpgrade(queries ...string) {
 	}
 	check(true)
 	check(false)
+}
+
+func (w *world) requireNoAnswerForSymbol() {
+	meanwhile := w.now("symbol:app OR alpha")
+	meanwhile.ByTierOnly = true
+	found, err := scan.Search(w.t.Context(), w.shards, all(meanwhile), admin)
+	require.NoError(w.t, err)
+	require.Empty(w.t, found.Answered, "it lacks some definitions")
+	counted, err := scan.Count(w.t.Context(), w.shards, &wire.CountRequest{View: meanwhile, Rate: 1}, 0, admin)
+	require.NoError(w.t, err)
+	require.Empty(w.t, counted.Answered, "it lacks some definitions")
 }
 
 func TestPushesDuringAnUpgradeKeepTheirDefinitions(t *testing.T) {
