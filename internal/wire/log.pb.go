@@ -935,7 +935,7 @@ type Result struct {
 	PushNumber uint64 `protobuf:"varint,4,opt,name=push_number,json=pushNumber,proto3" json:"push_number,omitempty"`
 	// It changed nothing, because of Command.unchanged_since.
 	Overtaken bool `protobuf:"varint,5,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
-	// For SetRepo and SetTeam: the new version.
+	// For SetRepo, SetTeam and a repeat that changes the source: the new version.
 	Version uint64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
 	// For RevokeTokens: how many worked until then.
 	TokensEnded   uint32 `protobuf:"varint,20,opt,name=tokens_ended,json=tokensEnded,proto3" json:"tokens_ended,omitempty"`
@@ -1656,7 +1656,9 @@ type Accept struct {
 	// Its operations add every file, and shards first drop all that they have of the repository.
 	Replaces bool `protobuf:"varint,20,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	// If set: the shards of all the repository's files, before and after this push, as a Roaring bitmap.
-	Occupied      []byte `protobuf:"bytes,40,opt,name=occupied,proto3" json:"occupied,omitempty"`
+	Occupied []byte `protobuf:"bytes,40,opt,name=occupied,proto3" json:"occupied,omitempty"`
+	// It repeats the last acknowledged commit, whose id and digest it has, and stores nothing.
+	Repeat        bool `protobuf:"varint,100,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1773,6 +1775,13 @@ func (x *Accept) GetOccupied() []byte {
 		return x.Occupied
 	}
 	return nil
+}
+
+func (x *Accept) GetRepeat() bool {
+	if x != nil {
+		return x.Repeat
+	}
+	return false
 }
 
 // Commit is a repository's state after one push.
@@ -2984,7 +2993,7 @@ type Repo struct {
 	Source       string `protobuf:"bytes,12,opt,name=source,proto3" json:"source,omitempty"`
 	// The version of its settings: see docs/formats/log.md.
 	Version uint64 `protobuf:"varint,13,opt,name=version,proto3" json:"version,omitempty"`
-	// The epoch that accepted its last push.
+	// The epoch that accepted its last push, or the one after the unchanged_since of a later repeat.
 	Pushed uint64 `protobuf:"varint,14,opt,name=pushed,proto3" json:"pushed,omitempty"`
 	// The pattern of links to its files: see api.WebURL.
 	WebUrl        string `protobuf:"bytes,30,opt,name=web_url,json=webUrl,proto3" json:"web_url,omitempty"`
@@ -4431,7 +4440,7 @@ const file_log_proto_rawDesc = "" +
 	"\x06parent\x18< \x01(\fR\x06parent\"6\n" +
 	"\fRevokeTokens\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04user\x18\x02 \x01(\tR\x04user\"\xde\x02\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\"\xf6\x02\n" +
 	"\x06Accept\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x1f\n" +
@@ -4447,7 +4456,8 @@ const file_log_proto_rawDesc = "" +
 	"\ttake_over\x18\n" +
 	" \x01(\bR\btakeOver\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12\x1a\n" +
-	"\boccupied\x18( \x01(\fR\boccupied\"g\n" +
+	"\boccupied\x18( \x01(\fR\boccupied\x12\x16\n" +
+	"\x06repeat\x18d \x01(\bR\x06repeat\"g\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +

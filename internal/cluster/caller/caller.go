@@ -1,4 +1,4 @@
-// Package caller tells whether the client of a request is still waiting for its answer.
+// Package caller tells whether the client of a request is still waiting for its answer, and writes for it only while it is.
 //
 // A request's context can't: net/http ends it only some time after the connection has
 // closed, and a process that wakes from a pause may have begun a write by then.

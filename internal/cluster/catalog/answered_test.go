@@ -45,6 +45,7 @@ func readers(principals ...string) *wire.Readers { return &wire.Readers{Principa
 func answeredWrites() map[string]*wire.Command {
 	return map[string]*wire.Command{
 		"push":               acceptCommand(&wire.Accept{Name: "o/r", Repo: 1, PushNumber: 1, Commit: &wire.Commit{Id: "c2"}}),
+		"repeat":             acceptCommand(&wire.Accept{Name: "o/r", Repo: 1, PushNumber: 1, Commit: &wire.Commit{Id: "c1"}, Repeat: true}),
 		"push that creates":  acceptCommand(&wire.Accept{Name: "o/new", Commit: &wire.Commit{Id: "c1"}}),
 		"PUT that creates":   setCommand(&wire.SetRepo{Name: "o/new", Create: true, Public: new(true)}),
 		"grant":              setCommand(&wire.SetRepo{Name: "o/r", Readers: readers("team:eng", "user:bob")}),

@@ -101,7 +101,20 @@ func (q *queue) take(limit int) (commands []*wire.Command) {
 		commands = append(commands, t.cmd)
 		q.sent[string(t.cmd.Id)] = append(q.sent[string(t.cmd.Id)], t)
 	}
-	return commands
+	return repeatsLast(commands)
+}
+
+// repeatsLast keeps a stream of repeated pushes from overtaking every other write to their repository.
+func repeatsLast(commands []*wire.Command) []*wire.Command {
+	var others, repeats []*wire.Command
+	for _, cmd := range commands {
+		if cmd.GetAccept().GetRepeat() {
+			repeats = append(repeats, cmd)
+		} else {
+			others = append(others, cmd)
+		}
+	}
+	return append(others, repeats...)
 }
 
 func (q *queue) empty() bool {

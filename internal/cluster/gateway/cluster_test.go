@@ -107,9 +107,11 @@ func startWithoutShards(t *testing.T, changes ...func(*Config)) *cluster {
 		Catalog: catalogs, Searcher: searcher.New(searcher.Config{Catalog: catalogs, Shards: shards, Queue: queue}), Queue: queue, Trees: tree.NewStore(store, 1<<24),
 		Admin: adminTokens(t, root), Log: slog.New(slog.NewTextHandler(&c.logs, nil)), Metrics: c.registry,
 	}
-	c.cfg.Ingester = ingest.New(ingest.Config{Catalog: catalogs, Blobs: c.cfg.Searcher, Store: store, Trees: c.cfg.Trees, Recent: recent, Holder: feederAt.Addr().String()})
 	for _, change := range changes {
 		change(&c.cfg)
+	}
+	if c.cfg.Ingester == nil {
+		c.cfg.Ingester = ingest.New(ingest.Config{Catalog: c.cfg.Catalog, Blobs: c.cfg.Searcher, Store: store, Trees: c.cfg.Trees, Recent: recent, Holder: feederAt.Addr().String()})
 	}
 	public := c.listen()
 	c.server, c.url = New(c.cfg), "http://"+public.Addr().String()

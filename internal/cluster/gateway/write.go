@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"strconv"
 	"strings"
@@ -13,11 +12,6 @@ import (
 )
 
 // write sends one command to the catalog, and returns once it holds for every later request.
-//
-// A client that gives up on a write may go on to make another, which the first must not undo,
-// however long any process is paused. So write reads the newest epoch, and then checks that
-// the client is still there. Whatever the client does after leaving has a later epoch, and
-// the catalog drops a command whose target was written after the epoch that it carries.
 func (s *Server) write(c *call, command *wire.Command) (*wire.Result, error) {
 	if size := command.SizeVT(); size > limits.CommandBytes {
 		return nil, api.Errorf(api.CodeTooLarge, "Use shorter or fewer names, or group them in teams.",
@@ -25,27 +19,13 @@ func (s *Server) write(c *call, command *wire.Command) (*wire.Result, error) {
 	}
 	ctx, cancel := c.briefly()
 	defer cancel()
-	for {
-		begun, err := s.cfg.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: c.caller})
-		if err != nil {
-			return nil, err
-		}
-		if err := cmp.Or(caller.Check(ctx), s.confirmAdmin(c)); err != nil {
-			return nil, err
-		}
-		// Each attempt is a command of its own, as the last may still be on its way to a slow replica.
-		result, err := s.cfg.Catalog.Submit(ctx, &wire.Command{
-			Kind: command.Kind, Precondition: command.Precondition, UnchangedSince: begun.Head, History: begun.Cluster.History(),
-			ByToken: c.caller.GetTokenHash(),
-		})
-		if err != nil {
-			return nil, err
-		}
-		if !result.Overtaken {
-			c.changed = true
-			return result, nil
-		}
+	command.ByToken = c.caller.GetTokenHash()
+	result, err := caller.Write(ctx, s.cfg.Catalog, command, func(context.Context) error { return s.confirmAdmin(c) })
+	if err != nil {
+		return nil, err
 	}
+	c.changed = true
+	return result, nil
 }
 
 // submit is write, with an answer that is known beforehand.

@@ -142,6 +142,9 @@ func (c *cluster) Submit(ctx context.Context, command *wire.Command) (*wire.Resu
 	if repo.last.GetNumber() != accept.PushNumber {
 		return nil, api.Errorf(api.CodeBaseMismatch, "Push again.", "overtaken")
 	}
+	if accept.Repeat {
+		return &wire.Result{Repo: repo.id, PushNumber: accept.PushNumber}, nil
+	}
 	if err := c.apply(ctx, accept, repo); err != nil {
 		c.t.Errorf("%s at %s: %v", accept.Name, accept.Commit.Id, err)
 	}

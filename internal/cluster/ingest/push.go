@@ -104,56 +104,40 @@ func (p *push) run(ctx context.Context, lines *lineReader) (*wire.Result, error)
 	} else if err != nil {
 		return nil, err
 	}
+	accept := &wire.Accept{
+		Name: p.header.Repo, Repo: p.before.Repo.GetId(), PushNumber: p.last.GetNumber(), Source: p.header.Source, TakeOver: p.header.TakeOver,
+	}
 	if p.repeat {
 		if err := p.checkRepeat(commit.Digest); err != nil {
 			return nil, err
 		}
-		return &wire.Result{Repo: p.before.Repo.Id, PushNumber: p.last.Number}, p.recordSource(ctx)
+		// It is logged, so that no write that was abandoned before it can land after it.
+		accept.Repeat, accept.Commit = true, &wire.Commit{Id: p.last.Id, Digest: p.last.Digest}
+		return p.submit(ctx, accept)
 	}
-	accept := &wire.Accept{
-		Name: p.header.Repo, Repo: p.before.Repo.GetId(), PushNumber: p.last.GetNumber(),
-		Commit: commit, Replaces: p.replaces, ReuseEpoch: p.references.reuseEpoch, Source: p.header.Source, TakeOver: p.header.TakeOver,
-	}
+	accept.Commit, accept.Replaces, accept.ReuseEpoch = commit, p.replaces, p.references.reuseEpoch
 	accept.Occupied = p.fewerShards()
 	if err := p.out.finish(accept); err != nil {
 		return nil, err
 	}
 	// Every object is stored. When this succeeds the push is durable, and safe to acknowledge.
-	return p.submit(ctx, &wire.Command{Kind: &wire.Command_Accept{Accept: accept}})
+	return p.submit(ctx, accept)
 }
 
-// submit sends a command unless the client has gone. The repository was read before this
-// check, so the command can't land on top of anything that the client did after leaving.
-func (p *push) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, error) {
+// submit lands the push unless the client has gone. One that another write overtakes needs no new upload.
+func (p *push) submit(ctx context.Context, accept *wire.Accept) (*wire.Result, error) {
 	defer observe(inAccept, time.Now())
-	if err := caller.Check(ctx); err != nil {
-		return nil, err
-	}
-	if p.sender.Confirm != nil {
-		if err := p.sender.Confirm(); err != nil {
-			return nil, err
-		}
-	}
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
+	cmd := &wire.Command{Kind: &wire.Command_Accept{Accept: accept}}
 	cmd.UnchangedSince, cmd.ByToken = p.before.Head, p.sender.TokenHash
 	cmd.History, cmd.MadeAt, cmd.MadeAtHash = p.before.Cluster.History(), p.before.Head, p.before.HeadHash
-	result, err := p.in.cfg.Catalog.Submit(ctx, cmd)
-	if result.GetOvertaken() {
-		return nil, api.Errorf(api.CodeBaseMismatch, "Read the repository again, and push again.", "%s changed while this push was uploading", p.header.Repo)
-	}
-	return result, err
-}
-
-// recordSource gives the repository the source of a push that changes nothing else.
-func (p *push) recordSource(ctx context.Context) error {
-	source := p.header.Source
-	if source == "" || source == p.before.Repo.Source {
-		return nil
-	}
-	set := &wire.SetRepo{Name: p.header.Repo, Source: &source, UnlinkOldSource: true}
-	_, err := p.submit(ctx, &wire.Command{Kind: &wire.Command_SetRepo{SetRepo: set}})
-	return err
+	return caller.Write(ctx, p.in.cfg.Catalog, cmd, func(context.Context) error {
+		if p.sender.Confirm == nil {
+			return nil
+		}
+		return p.sender.Confirm()
+	})
 }
 
 // pin keeps the horizons from passing what a long push has read and stored, until ctx ends.

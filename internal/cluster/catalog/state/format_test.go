@@ -147,3 +147,18 @@ func TestAPowerCutAtAnyEntryOfTheUpgradeLosesNothing(t *testing.T) {
 		require.Equal(t, want, left.dump(), "cut after entry %d", i+1)
 	}
 }
+
+// Release 8a4a678 kept web_url when a push took a repository over.
+func TestATakeOverInFormat2KeepsItsLinks(t *testing.T) {
+	const link = "https://example.com/{path}"
+	for format, want := range map[uint32]string{2: link, 3: ""} {
+		h := openAt(t, t.TempDir())
+		set := &wire.SetRepo{Name: "o/a", Create: true, Source: new("first"), WebUrl: new(link)}
+		accept := &wire.Accept{Name: "o/a", Repo: 1, Commit: &wire.Commit{Id: "1"}, Source: "second", TakeOver: true}
+		h.apply(h.Position().Next(encoded(&wire.Batch{Format: format, Cluster: &wire.Cluster{Id: "example", Shards: 1, Replicas: 1}, Commands: []*wire.Command{
+			{Id: []byte("set"), Kind: &wire.Command_SetRepo{SetRepo: set}},
+			{Id: []byte("push"), Kind: &wire.Command_Accept{Accept: accept}},
+		}})))
+		require.Equal(t, want, h.repo("o/a").WebUrl, "format %d", format)
+	}
+}

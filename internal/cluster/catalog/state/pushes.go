@@ -144,21 +144,23 @@ func pushKey(seq uint64) key { return in(tablePush).epoch(seq) }
 
 // accept is the point at which a push is durable: its objects were stored first,
 // and from here on they are held.
-func (t *txn) accept(c *wire.Accept, result *wire.Result) *api.Error {
+func (t *txn) accept(c *wire.Accept, askedAt uint64, result *wire.Result) *api.Error {
 	repo := t.Repo(c.Repo, now)
 	if c.Repo == 0 {
 		repo = t.repoNamed(c.Name)
 	}
+	// The rename may be one that was abandoned before this push began, and must not take it along.
+	if t.since(4) && t.repoID(c.Name, now) != repo.GetId() {
+		return errChangedMeanwhile(c.Name)
+	}
 	last := repo.GetAcknowledged()
-	if repo.GetId() != c.Repo || last.GetNumber() != c.PushNumber {
-		if last != nil && last.Id == c.Commit.Id && bytes.Equal(last.Digest, c.Commit.Digest) {
-			result.Repo, result.PushNumber = repo.Id, last.Number // A twin of this request got there first.
-			return nil
+	if c.Repeat || repo.GetId() != c.Repo || last.GetNumber() != c.PushNumber {
+		if isAcknowledged(repo, c.Commit) {
+			return t.acceptRepeat(repo, c, askedAt, result) // Or a twin of this request got there first.
 		}
 		// Settings written meanwhile may have created the repository. That is no conflict while it is empty.
-		if c.Repo != 0 || last != nil {
-			return api.Errorf(api.CodeBaseMismatch, "Read the repository's acknowledged_commit, and push again from it.",
-				"%s changed while this push was uploading", c.Name)
+		if c.Repeat || c.Repo != 0 || last != nil {
+			return errChangedMeanwhile(c.Name)
 		}
 	}
 	if err := cmp.Or(CheckSource(repo, c.Source, c.TakeOver), t.checkDependencies(c, last), t.checkRoom()); err != nil {
@@ -174,8 +176,10 @@ func (t *txn) accept(c *wire.Accept, result *wire.Result) *api.Error {
 	}
 	if t.since(2) {
 		repo.Pushed = t.meta.Epoch
-		unlinkOldSource(repo, c.Source)
-		if last == nil && repo.Version == 0 || c.Source != "" && c.Source != repo.Source {
+		if t.since(3) {
+			unlinkOldSource(repo, c.Source)
+		}
+		if last == nil && repo.Version == 0 || changesSource(repo, c.Source) {
 			repo.Source, repo.Version = c.Source, t.version()
 		}
 	}
@@ -200,9 +204,48 @@ func (t *txn) accept(c *wire.Accept, result *wire.Result) *api.Error {
 	return nil
 }
 
+func errChangedMeanwhile(name string) *api.Error {
+	return api.Errorf(api.CodeBaseMismatch, "Read the repository's acknowledged_commit, and push again from it.", "%s changed while this push was uploading", name)
+}
+
+// isAcknowledged reports whether a commit is a repository's last. repo may be nil.
+func isAcknowledged(repo *wire.Repo, commit *wire.Commit) bool {
+	last := repo.GetAcknowledged()
+	return last != nil && last.Id == commit.Id && bytes.Equal(last.Digest, commit.Digest)
+}
+
+// acceptRepeat takes a push of the last acknowledged commit. It may change the source, and nothing else that a caller sees.
+func (t *txn) acceptRepeat(repo *wire.Repo, c *wire.Accept, askedAt uint64, result *wire.Result) *api.Error {
+	if t.since(4) {
+		if err := CheckSource(repo, c.Source, c.TakeOver); err != nil {
+			return err
+		}
+		if changesSource(repo, c.Source) {
+			unlinkOldSource(repo, c.Source)
+			repo.Source, repo.Version = c.Source, t.version()
+			result.Version, t.meta.LastChange = repo.Version, t.meta.Epoch
+		}
+		// Repeats don't conflict, so every entry may have one. This stamp overtakes only the writes whose callers
+		// may have left before the repeat began, and lets through one that has gone round again since.
+		stamp := t.meta.Epoch
+		if askedAt != 0 {
+			stamp = askedAt + 1
+		}
+		repo.Pushed = max(repo.Pushed, stamp)
+		t.putRepo(repo)
+	}
+	result.Repo, result.PushNumber = repo.Id, repo.Acknowledged.Number
+	return nil
+}
+
+// changesSource reports whether a push from a source would give the repository that source.
+func changesSource(repo *wire.Repo, source string) bool {
+	return source != "" && source != repo.GetSource()
+}
+
 // replacesSource reports whether a push from a source would take the repository from another. repo may be nil.
 func replacesSource(repo *wire.Repo, source string) bool {
-	return source != "" && repo.GetSource() != "" && source != repo.Source
+	return changesSource(repo, source) && repo.GetSource() != ""
 }
 
 // unlinkOldSource drops the links of a repository that is about to take another source, since they lead to the old one's files.

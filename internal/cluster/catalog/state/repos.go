@@ -52,10 +52,6 @@ func (t *txn) setRepoRow(id uint32, value []byte) {
 	t.changes = append(t.changes, change{t.meta.Epoch, id})
 }
 
-func errNoRepo(name string) *api.Error {
-	return api.Errorf(api.CodeNotFound, "Check the name, or create the repository first.", "no repository %s", name)
-}
-
 // checkRoom refuses a change that might need an id when there is none left.
 func (t *txn) checkRoom() *api.Error {
 	noList := t.meta.LastList == access.MaxID && t.holdsOnly(in(tableFreeList), in(tableFreeList).end())
@@ -76,7 +72,7 @@ func (t *txn) create(name string) *wire.Repo {
 func (t *txn) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire.Result) *api.Error {
 	repo := t.repoNamed(c.Name)
 	if repo == nil && !c.Create {
-		return errNoRepo(c.Name)
+		return t.refuseAbsent(c.Name)
 	}
 	if err := checkPrecondition(required, c.Name, repo != nil, repo.GetVersion()); err != nil {
 		return err
@@ -135,7 +131,7 @@ func assign[T any](field, value *T) {
 func (t *txn) deleteRepo(name string, required *wire.Precondition) *api.Error {
 	repo := t.repoNamed(name)
 	if repo == nil {
-		return errNoRepo(name)
+		return t.refuseAbsent(name)
 	}
 	if err := checkPrecondition(required, name, true, repo.Version); err != nil {
 		return err

@@ -43,15 +43,10 @@ func (t *txn) overtaken(cmd *wire.Command) bool {
 	switch kind := cmd.Kind.(type) {
 	case *wire.Command_SetRepo:
 		c := kind.SetRepo
-		if t.nameChanged(c.Name, since) || c.NewName != nil && t.nameChanged(*c.NewName, since) {
-			return true
-		}
-		// A later push may hold what the new readers were never meant to see. A removal never waits for pushes.
-		repo := t.repoNamed(c.Name)
-		return epochOf(repo.GetVersion()) > since || repo.GetPushed() > since && addsReaders(repo, c)
+		renamedOnto := c.NewName != nil && t.nameChanged(*c.NewName, since)
+		return renamedOnto || t.writtenAfter(c.Name, since, t.couldUndoPush(c))
 	case *wire.Command_DeleteRepo:
-		repo := t.repoNamed(kind.DeleteRepo.Name)
-		return t.nameChanged(kind.DeleteRepo.Name, since) || max(epochOf(repo.GetVersion()), repo.GetPushed()) > since
+		return t.writtenAfter(kind.DeleteRepo.Name, since, true)
 	case *wire.Command_SetTeam:
 		return epochOf(t.teamRow(kind.SetTeam.Name).GetVersion()) > since
 	case *wire.Command_ChangeTeam:
@@ -59,14 +54,52 @@ func (t *txn) overtaken(cmd *wire.Command) bool {
 	case *wire.Command_Drain:
 		return t.meta.MapEpoch > since
 	case *wire.Command_Accept:
-		// Accept checks a repository that exists. This keeps it from bringing back one that was made and deleted meanwhile.
 		c := kind.Accept
-		return c.Repo == 0 && t.repoID(c.Name, now) == 0 && t.nameChanged(c.Name, since)
+		if !t.since(4) {
+			return c.Repo == 0 && t.repoID(c.Name, now) == 0 && t.nameChanged(c.Name, since)
+		}
+		return t.wouldChange(c) && t.writtenAfter(c.Name, since, true)
 	}
 	return false
 }
 
-// nameChanged reports whether a name may have been given or freed after an epoch.
+// writtenAfter is the one check of order for a repository's name. Every write that is answered
+// with 200 or 404 leaves its stamp on the name, on the settings' version, or on Repo.Pushed.
+func (t *txn) writtenAfter(name string, since uint64, countPushes bool) bool {
+	repo := t.repoNamed(name)
+	return t.nameChanged(name, since) || epochOf(repo.GetVersion()) > since || countPushes && repo.GetPushed() > since
+}
+
+// couldUndoPush reports whether a change could show a later push to readers who were never meant
+// to see it, or move it to another name or source. Any other change, such as a removal, never waits for pushes.
+func (t *txn) couldUndoPush(c *wire.SetRepo) bool {
+	repo := t.repoNamed(c.Name)
+	if repo == nil {
+		return false
+	}
+	moves := c.NewName != nil || c.Source != nil && *c.Source != repo.Source
+	return addsReaders(repo, c) || moves && t.since(4)
+}
+
+// wouldChange is false for a push that can only be refused or taken as a repeat. That needn't go
+// round again, which in a stream of other pushes it might do without end.
+func (t *txn) wouldChange(c *wire.Accept) bool {
+	repo := t.repoNamed(c.Name)
+	if c.Repeat || repo.GetAcknowledged().GetNumber() != c.PushNumber {
+		return isAcknowledged(repo, c.Commit) && changesSource(repo, c.Source)
+	}
+	return true
+}
+
+// refuseAbsent answers a write to a name that no repository has. It stamps the name, so that no earlier write creates it afterwards.
+func (t *txn) refuseAbsent(name string) *api.Error {
+	if t.since(4) {
+		t.setVersion(nameKey(name), nil)
+	}
+	return api.Errorf(api.CodeNotFound, "Check the name, or create the repository first.", "no repository %s", name)
+}
+
+// nameChanged reports whether a name may have been given, freed or found absent after an epoch.
 func (t *txn) nameChanged(name string, since uint64) bool {
 	stamped, ok := t.bytes(nameKey(name))
 	if !ok {
