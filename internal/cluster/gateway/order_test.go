@@ -179,3 +179,19 @@ func TestARepeatChangesNoVersion(t *testing.T) {
 	require.Equal(t, http.StatusOK, c.send("repeat", "o/r").StatusCode)
 	require.Equal(t, before, c.send("read", "o/r").Header.Get("ETag"))
 }
+
+func TestOverlappingPushesOfOneCommitAreJudgedAsIfInTurn(t *testing.T) {
+	c, link := startWithSlowLink(t)
+	overlap := func(name, header, file string) (status int, source string) {
+		c.makeRepo(name)
+		link.holds.Store(name, hold(func(submit func() (*wire.Result, error)) (*wire.Result, error) {
+			assert.Equal(c, http.StatusOK, c.send("push", name).StatusCode)
+			return submit()
+		}))
+		body := `{"repo": "` + name + `", "commit": "c2", "full": true, "files": 1` + header + "}\n" + `{"path": "a", "content": "c2"` + file + "}"
+		return c.call(root, "POST push", body).StatusCode, as[api.Repo](c, c.send("read", name)).Source
+	}
+	require.Equal(t, "200 first\n", fmt.Sprintln(overlap("o/same", "", "")))
+	require.Equal(t, "409 first\n", fmt.Sprintln(overlap("o/attributes", "", `, "attributes": {"vendored": true}`)))
+	require.Equal(t, "200 second\n", fmt.Sprintln(overlap("o/source", `, "source": "second", "take_over": true`, "")))
+}

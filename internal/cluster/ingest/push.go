@@ -1,9 +1,7 @@
 package ingest
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"runtime"
@@ -299,19 +297,15 @@ func (p *push) take(ctx context.Context, work *parsed) error {
 // storing is false for a push that is read to its end only to give the right answer.
 func (p *push) storing() bool { return !p.repeat && len(p.references.missing) == 0 }
 
-// removeOld emits the removes, and returns the push's digest: a byte that says
-// whether it is full, then a hash of its files that doesn't depend on their
-// order or on how their content was given.
+// removeOld emits the removes, and returns the push's digest.
 func (p *push) removeOld(ctx context.Context) ([]byte, error) {
-	hash := sha256.New()
-	var record []byte
+	digest := newDigester()
 	adds := 0
 	err := pair(p.old.sorted(ctx), p.changes.Sorted(ctx), func(old, next tree.Entry) error {
 		p.occupy(old)
 		p.occupy(next)
 		if next.Path != nil {
-			record = append(append(append(record[:0], next.Path...), 0), next.Blob[:]...)
-			hash.Write(record)
+			digest.add(next)
 		}
 		present := next.Path != nil && !next.Deleted
 		if present && old.Path != nil && old.SameFile(next) || next.Path == nil && !p.header.Full {
@@ -331,12 +325,12 @@ func (p *push) removeOld(ctx context.Context) ([]byte, error) {
 		// The seed is random, so a retry succeeds. At 2 M files it happens to one push in millions.
 		err = fmt.Errorf("two files have the same fingerprint: %d adds, not %d", p.adds, adds)
 	}
-	return hash.Sum([]byte{byte(count(p.header.Full))}), err
+	return digest.sum(p.header.Full), err
 }
 
 // checkRepeat lets a push name the last acknowledged commit only if it would leave every file as it is.
 func (p *push) checkRepeat(digest []byte) error {
-	sameLines := bytes.HasSuffix(p.last.Digest, digest[1:])
+	sameLines := sameContents(p.last.Digest, digest)
 	// A token that can only push may compare a whole push, and not a file of its choice. See Owners.
 	comparesSome := p.base() == p.header.Commit && (p.sender.Owners == nil || p.header.Files == 0)
 	if p.adds+p.removes == 0 && (sameLines || p.header.Full || comparesSome) {

@@ -73,7 +73,7 @@ func (p *push) checkSameFiles(ctx context.Context, digest []byte) error {
 		return err
 	}
 	// A digest's first byte says whether its push was full, and so listed every file.
-	if bytes.HasPrefix(p.last.Digest, digest[:1]) && !bytes.Equal(p.last.Digest, digest) {
+	if bytes.HasPrefix(p.last.Digest, digest[:1]) && !sameContents(p.last.Digest, digest) {
 		return p.errOtherFiles()
 	}
 	return nil
