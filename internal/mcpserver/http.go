@@ -1,10 +1,15 @@
 package mcpserver
 
 import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
@@ -13,20 +18,21 @@ import (
 	"github.com/spur-search/spur/client"
 )
 
-// maxRequest is far more than a query and a cursor need.
-const maxRequest = 1 << 20
+const (
+	// maxRequest is far more than a query and a cursor need.
+	maxRequest = 1 << 20
+	// maxBatch bounds the messages of one request, whose answers are all held until the last is made. MCP has since dropped batches.
+	maxBatch = 16
+)
 
 // Handler serves MCP over streamable HTTP. Its tools call spur, the handler of
 // /api/v1/, in this process, with each request's Authorization header and no
 // cookie. It keeps no sessions, so any gateway can take any request.
 func Handler(spur http.Handler, version string) http.Handler {
-	return guard(spur, mcp.NewStreamableHTTPHandler(func(r *http.Request) *mcp.Server {
-		c, err := clientFor(spur, r)
-		if err != nil {
-			return nil
-		}
-		return New(c, version)
-	}, &mcp.StreamableHTTPOptions{
+	c, _ := client.New(client.Config{Server: "http://spur", Transport: inProcess{spur}, RetryFor: -1}) // It fails only for a bad URL.
+	server := New(c, version)
+	server.AddReceivingMiddleware(oneAtATime)
+	return guard(c, mcp.NewStreamableHTTPHandler(func(*http.Request) *mcp.Server { return server }, &mcp.StreamableHTTPOptions{
 		Stateless:                    true,
 		JSONResponse:                 true,
 		MaxRequestBodyBytes:          maxRequest,
@@ -39,7 +45,7 @@ func Handler(spur http.Handler, version string) http.Handler {
 
 // guard refuses a request from another site's page, or with a bad token, as MCP asks: with
 // an HTTP status and before any message is read, so that a client knows to sign in again.
-func guard(spur, next http.Handler) http.Handler {
+func guard(c *client.Client, next http.Handler) http.Handler {
 	var origins http.CrossOriginProtection
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// The check lets every GET pass, and MCP makes no such exception.
@@ -47,7 +53,8 @@ func guard(spur, next http.Handler) http.Handler {
 			refuse(w, api.Errorf(api.CodeForbidden, "Call /mcp from a program, which sends no Origin header.", "the request comes from another site"))
 			return
 		}
-		if err := checkToken(spur, r); err != nil {
+		r = r.WithContext(context.WithValue(r.Context(), senderKey{}, &sender{Request: r}))
+		if err := cmp.Or(checkToken(c, r), checkBatch(r)); err != nil {
 			refuse(w, err)
 			return
 		}
@@ -56,16 +63,48 @@ func guard(spur, next http.Handler) http.Handler {
 }
 
 // checkToken asks the API who the caller is. A request with no token reads public repositories.
-func checkToken(spur http.Handler, r *http.Request) error {
+func checkToken(c *client.Client, r *http.Request) error {
 	if len(r.Header["Authorization"]) == 0 {
 		return nil
 	}
-	c, err := clientFor(spur, r)
-	if err != nil {
-		return err
-	}
-	_, err = c.Session(r.Context())
+	_, err := c.Session(r.Context())
 	return err
+}
+
+// checkBatch refuses a long batch. It leaves r's body to be read again, and what else is wrong with that to the SDK.
+func checkBatch(r *http.Request) error {
+	body, err := io.ReadAll(io.LimitReader(r.Body, maxRequest+1))
+	if err != nil {
+		return api.Errorf(api.CodeInvalidRequest, "Send the whole request again.", "the body can't be read: %v", err)
+	}
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	var batch []struct{}
+	_ = json.Unmarshal(body, &batch)
+	if len(batch) > maxBatch {
+		return api.Errorf(api.CodeTooLarge, "Send each message as a request of its own.", "a batch may hold at most %d messages", maxBatch)
+	}
+	return nil
+}
+
+// sender is the HTTP request that some messages came in. Their contexts hold it.
+type sender struct {
+	*http.Request
+	// working is held while one of the messages is handled.
+	working sync.Mutex
+}
+
+type senderKey struct{}
+
+func senderOf(ctx context.Context) *sender { return ctx.Value(senderKey{}).(*sender) }
+
+// oneAtATime keeps a batch to the memory of one call, which is what the gateway reserves for a request.
+func oneAtATime(next mcp.MethodHandler) mcp.MethodHandler {
+	return func(ctx context.Context, method string, req mcp.Request) (mcp.Result, error) {
+		from := senderOf(ctx)
+		from.working.Lock()
+		defer from.working.Unlock()
+		return next(ctx, method, req)
+	}
 }
 
 func refuse(w http.ResponseWriter, err error) {
@@ -84,22 +123,14 @@ func refuse(w http.ResponseWriter, err error) {
 	_ = api.Encode(w, api.ErrorResponse{Error: refusal}) // It fails only if the caller has gone.
 }
 
-// clientFor returns a client of the API that acts as the sender of r.
-func clientFor(spur http.Handler, r *http.Request) (*client.Client, error) {
-	return client.New(client.Config{Server: "http://spur", Transport: inProcess{spur, r}, RetryFor: -1})
-}
-
-// inProcess carries calls to a handler as if they came from the sender of caller.
-type inProcess struct {
-	api    http.Handler
-	caller *http.Request
-}
+// inProcess carries calls to a handler as if they came from the sender in their context.
+type inProcess struct{ api http.Handler }
 
 func (t inProcess) RoundTrip(out *http.Request) (*http.Response, error) {
-	in := out.Clone(out.Context())
-	in.Host, in.RemoteAddr, in.TLS = t.caller.Host, t.caller.RemoteAddr, t.caller.TLS
-	in.Header["Authorization"] = t.caller.Header["Authorization"]
-	in.Header["X-Forwarded-For"] = t.caller.Header["X-Forwarded-For"]
+	in, from := out.Clone(out.Context()), senderOf(out.Context())
+	in.Host, in.RemoteAddr, in.TLS = from.Host, from.RemoteAddr, from.TLS
+	in.Header["Authorization"] = from.Header["Authorization"]
+	in.Header["X-Forwarded-For"] = from.Header["X-Forwarded-For"]
 	if in.Body == nil {
 		in.Body = http.NoBody
 	}

@@ -118,8 +118,7 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	cfg.Searcher = searcher.New(searcher.Config{Catalog: catalogs, Shards: shards, Queue: cfg.Queue})
 	cfg.Ingester = ingest.New(ingest.Config{Catalog: catalogs, Blobs: cfg.Searcher, Store: store, Trees: cfg.Trees, Recent: recent, Holder: p.Addr})
 	server := gateway.New(cfg)
-	server.Mount("/mcp", mcpserver.Handler(server, version))
-	server.Mount("/", web.Handler())
+	server.Mount(mcpserver.Handler(server, version), web.Handler())
 
 	runFeeder := func(context.Context) error { return feed.Run(backend) }
 	return p.serve(ctx, runFeeder, func(ctx context.Context) error {

@@ -16,6 +16,8 @@ const (
 
 // Requests other than pushes.
 const (
+	// ReadRequestBytes bounds the body of a request that needs no right to write. It is several times the longest query and cursor.
+	ReadRequestBytes = 1 << 20
 	// RequestBytes holds the longest blob list. The next two keep a command within one log entry.
 	RequestBytes = 8 << 20
 	CommandBytes = 500 << 10

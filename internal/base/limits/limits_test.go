@@ -40,7 +40,7 @@ func TestDocsStateTheLimitsOfTheCode(t *testing.T) {
 		limits.RepoNameBytes, limits.NameBytes, limits.SourceBytes, limits.Readers, limits.TeamMembers, limits.CommandBytes,
 		int64(limits.GrantWaitTime), int64(limits.TokenLife), limits.Sessions, limits.RepoPage,
 
-		limits.RequestBytes, limits.HeaderBytes, int64(limits.StallTime),
+		limits.ReadRequestBytes, limits.RequestBytes, limits.HeaderBytes, int64(limits.StallTime),
 	}, stated)
 }
 

@@ -1,4 +1,4 @@
-// Package admit is a gateway's queue for searches, counts, exports and file views. Each step of
+// Package admit is a gateway's queue for searches, counts, exports, file views and all other reads. Each step of
 // those waits here until there is room for it, and the caller who has used and pressed least goes first.
 //
 // A caller may use the whole cluster while nobody else wants it. A heavy caller's steps are marked, so that
@@ -11,6 +11,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/spur-search/spur/internal/base/cost"
 )
 
 const (
@@ -18,6 +20,10 @@ const (
 	Memory = 384 << 20
 	// Exports leave searchMemory free, so that no number of them keeps a search out. Heavy callers' steps leave frontMemory.
 	searchMemory, frontMemory = Memory / 8, Memory / 32
+	// So does a need of largeMemory, which is for an answer that may take long to send.
+	largeMemory = 1 << 20
+	// localBacklog is the local work that may be in flight. A search may find so much ahead of it in the gateway and the catalog.
+	localBacklog = 60 * time.Millisecond
 	// backlog is how far ahead the cluster's cores may be booked with long steps.
 	backlog = time.Second
 	// contention is how long after a light caller's request the heavy ones keep to their window.
@@ -30,6 +36,8 @@ type Need struct {
 	Work time.Duration
 	// Background says that the step is long, and that the shards will do it after ordinary searches.
 	Background bool
+	// Local says that the work is done in the gateway and the catalog. They have no priorities, so little of it may be in flight.
+	Local bool
 	// Memory is in bytes. It is held until Leave.
 	Memory int64
 }
@@ -37,6 +45,8 @@ type Need struct {
 // Queue is safe for concurrent use.
 type Queue struct {
 	names *names
+	// memory is what all tickets may hold together, and what requests for memory alone may hold is less by reserved.
+	memory, reserved int64
 
 	mu sync.Mutex
 	// policy has the cluster's cores, as last reported.
@@ -44,6 +54,8 @@ type Queue struct {
 	// wide bounds heavy callers' steps in flight, and while light callers search, window bounds their brief ones.
 	wide, window limit
 	held         holdings
+	// holders are the tickets that have memory and a client.
+	holders map[*Ticket]struct{}
 	// accounts holds the callers who have something in flight, or did lately. lines is those who are waiting.
 	accounts map[Caller]*account
 	lines    [kindCount][]*account
@@ -69,8 +81,15 @@ type sighting struct {
 func New() *Queue {
 	return &Queue{
 		names: newNames(), policy: policy{float64(runtime.GOMAXPROCS(0))}, accounts: map[Caller]*account{},
-		wide: newWideLimit(), window: newWindow(),
+		wide: newWideLimit(), window: newWindow(), memory: Memory, reserved: searchMemory, holders: map[*Ticket]struct{}{},
 	}
+}
+
+// NewRoom returns a queue for needs of memory alone, which share so many bytes.
+func NewRoom(bytes int64) *Queue {
+	q := New()
+	q.memory, q.reserved = bytes, 0
+	return q
 }
 
 // Cores returns the number of cores that serve the cluster's shards.
@@ -170,18 +189,33 @@ func (q *Queue) hasPlace(a *account, k kind, urgent bool, now time.Time) bool {
 // fits reports whether a caller's step can begin now. Of memory and long work,
 // a caller may hold as much as is left free. So there is always some for the next.
 func (q *Queue) fits(a *account, s step, urgent bool, now time.Time) bool {
-	freeMemory := Memory - q.held.memory
-	if s.kind == memoryOnly {
-		freeMemory -= searchMemory
-	} else if s.kind != front {
-		freeMemory -= frontMemory
-	}
 	switch {
-	case s.Memory > 0 && a.held.memory+s.Memory > freeMemory:
+	case q.lacksMemory(a, s, 0):
+		return false
+	case s.Local && !q.hasLocalPlace(a, s):
 		return false
 	case s.Background && a.held.longWork > time.Duration(q.policy.cores*float64(backlog))-q.held.longWork:
 		return false
 	default:
 		return !s.kind.isHeavy() || q.hasPlace(a, s.kind, urgent, now)
 	}
+}
+
+// lacksMemory reports whether a caller's step must wait for memory, even once some more has been freed.
+func (q *Queue) lacksMemory(a *account, s step, freed int64) bool {
+	free := q.memory - q.held.memory + freed
+	if s.kind == memoryOnly {
+		free -= q.reserved
+	} else if s.kind != front || s.Memory >= largeMemory {
+		free -= frontMemory
+	}
+	return s.Memory > 0 && a.held.memory+s.Memory > free
+}
+
+// hasLocalPlace lets a caller begin local work while it holds less than is left free. One cheap step may always begin.
+func (q *Queue) hasLocalPlace(a *account, s step) bool {
+	if a.held.localWork == 0 && s.Work <= cost.Allowance {
+		return true
+	}
+	return a.held.localWork < localBacklog-q.held.localWork
 }

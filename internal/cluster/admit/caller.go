@@ -10,21 +10,32 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// Caller names whoever work belongs to: "admin", "user:NAME" or "address:IP". It carries no rights.
+// Caller names whoever work belongs to: "admin", "user:NAME", "pusher:NAME" or "address:IP". It carries no rights.
 type Caller string
 
-const addressPrefix = "address:"
+const (
+	admin         = "admin"
+	addressPrefix = "address:"
+	userPrefix    = "user:"
+	pusherPrefix  = "pusher:"
+)
+
+// NewTokensFrom owns the work of checking the tokens that come from an address, and that the queue doesn't know.
+func NewTokensFrom(address string) Caller { return Caller(addressPrefix + address + " (new tokens)") }
+
+// Writes reports whether the caller is the admin, or was last seen with a token that can push.
+func (c Caller) Writes() bool { return c == admin || strings.HasPrefix(string(c), pusherPrefix) }
 
 func (c Caller) isAddress() bool { return strings.HasPrefix(string(c), addressPrefix) }
 
 // ID is the caller as shards know it, in wire.View.User.
 func (c Caller) ID() uint64 { return xxhash.Sum64String(string(c)) }
 
-// names holds the users of recent tokens by the tokens' hashes, so that a request can wait before it has cost the catalog anything.
-type names = lru.Cache[string, string]
+// names holds the callers of recent tokens by the tokens' hashes, so that a request can wait before it has cost the catalog anything.
+type names = lru.Cache[string, Caller]
 
 func newNames() *names {
-	cache, _ := lru.New[string, string](100_000) // It fails only for a size under 1.
+	cache, _ := lru.New[string, Caller](100_000) // It fails only for a size under 1.
 	return cache
 }
 
@@ -32,14 +43,14 @@ func newNames() *names {
 func (q *Queue) Caller(who *wire.Credentials) Caller {
 	switch {
 	case who.GetAdmin():
-		return "admin"
+		return admin
 	case who.GetUser() != "":
-		return Caller("user:" + who.User)
+		return Caller(userPrefix + who.User)
 	case len(who.GetTokenHash()) == 0:
 		return Caller(addressPrefix + who.GetAddress())
 	}
-	if user, ok := q.names.Get(string(who.TokenHash)); ok {
-		return Caller("user:" + user)
+	if known, ok := q.names.Get(string(who.TokenHash)); ok {
+		return known
 	}
 	return Caller("token:" + hex.EncodeToString(who.TokenHash[:min(8, len(who.TokenHash))]))
 }
@@ -49,9 +60,14 @@ func (q *Queue) Knows(who *wire.Credentials) bool {
 	return len(who.GetTokenHash()) == 0 || q.names.Contains(string(who.TokenHash))
 }
 
-// Learn notes the user that the catalog found for a request's token, if it had one.
-func (q *Queue) Learn(who *wire.Credentials, user string) {
-	if hash := who.GetTokenHash(); len(hash) > 0 {
-		q.names.Add(string(hash), user)
+// Learn notes whom the catalog found for a request's token.
+func (q *Queue) Learn(who *wire.Credentials, found *wire.BeginResponse) {
+	prefix := userPrefix
+	if len(found.PushOwners) > 0 {
+		prefix = pusherPrefix
 	}
+	q.names.Add(string(who.TokenHash), Caller(prefix+found.User))
 }
+
+// Forget undoes Learn, for a token that has ended.
+func (q *Queue) Forget(who *wire.Credentials) { q.names.Remove(string(who.GetTokenHash())) }

@@ -33,9 +33,9 @@ type step struct {
 
 // holdings is what is in flight, for one caller or for all.
 type holdings struct {
-	steps    [kindCount]int
-	longWork time.Duration
-	memory   int64
+	steps               [kindCount]int
+	longWork, localWork time.Duration
+	memory              int64
 }
 
 // Ticket is what one request holds. A request that works in steps, as an export does, calls
@@ -43,7 +43,9 @@ type holdings struct {
 type Ticket struct {
 	q       *Queue
 	account *account
-	begun   bool
+	// client is nil if the request has none that could stall.
+	client *Client
+	begun  bool
 	// step is the last that began. Its Work is zero once it has ended.
 	step   step
 	memory int64
@@ -53,6 +55,7 @@ type Ticket struct {
 // rate_limited for the caller. Otherwise the request must Leave, which ctx has no part in.
 func (q *Queue) Enter(ctx context.Context, caller Caller, need Need) (*Ticket, error) {
 	t := &Ticket{q: q, account: q.accountOf(caller)}
+	t.client, _ = ctx.Value(clientKey{}).(*Client)
 	if err := t.Reserve(ctx, need); err != nil {
 		t.Leave()
 		return nil, err
@@ -110,6 +113,11 @@ func (t *Ticket) holdMemory(bytes int64) {
 	t.memory += bytes
 	t.account.held.memory += bytes
 	t.q.held.memory += bytes
+	if t.memory > 0 && t.client != nil {
+		t.q.holders[t] = struct{}{}
+	} else {
+		delete(t.q.holders, t)
+	}
 }
 
 // holdStep adds the ticket's step to what is in flight, or with a sign of -1 takes it out.
@@ -118,6 +126,9 @@ func (t *Ticket) holdStep(sign int) {
 		held.steps[t.step.kind] += sign
 		if t.step.Background {
 			held.longWork += time.Duration(sign) * t.step.Work
+		}
+		if t.step.Local {
+			held.localWork += time.Duration(sign) * t.step.Work
 		}
 	}
 }

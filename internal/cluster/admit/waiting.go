@@ -93,6 +93,7 @@ func (q *Queue) dispatchLater() {
 			q.window.report(late, now)
 		}
 		q.timer = nil
+		q.dropStalls(now)
 		q.dispatch()
 	})
 }

@@ -1,6 +1,7 @@
 // Package caller tells whether the client of a request is still waiting for its answer, and writes for it only while it is.
+// It also breaks a client's connection off.
 //
-// A request's context can't: net/http ends it only some time after the connection has
+// A request's context can't tell that: net/http ends it only some time after the connection has
 // closed, and a process that wakes from a pause may have begun a write by then.
 package caller
 
@@ -40,4 +41,24 @@ func Check(ctx context.Context) error {
 		return context.Canceled
 	}
 	return nil
+}
+
+// Close closes the connection that a request came by, if there is one. Under TLS it sends no notice, so the client sees no regular end.
+func Close(ctx context.Context) {
+	if conn, ok := ctx.Value(connKey{}).(net.Conn); ok {
+		_ = conn.Close() // It fails only if it is closed already.
+	}
+}
+
+// ResetOnClose says whether closing the connection that a request came by resets it, and drops what is still to be sent.
+func ResetOnClose(ctx context.Context, reset bool) {
+	conn, ok := ctx.Value(connKey{}).(interface{ SetLinger(seconds int) error })
+	if !ok {
+		return
+	}
+	seconds := -1
+	if reset {
+		seconds = 0
+	}
+	_ = conn.SetLinger(seconds) // It fails only if it is closed already.
 }

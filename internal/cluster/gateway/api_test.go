@@ -215,9 +215,18 @@ func TestInternalErrorsGoToTheLogOnly(t *testing.T) {
 	require.Contains(t, c.logs.String(), "secret/repo is damaged")
 
 	lines = 3
-	r = c.ok("", "GET export?q=a", "", "X-Request-Id", "not <plain>")
-	require.Regexp(t, `^(\{"repo".*\n){3}\{"error":\{"code":"unavailable".*\n$`, string(r.body))
-	require.Regexp(t, `^\w{8}-\d+$`, r.Header.Get("X-Request-Id"))
+	req, err := http.NewRequestWithContext(t.Context(), http.MethodGet, c.url+"/api/v1/export?q=a", nil)
+	require.NoError(t, err)
+	req.Header.Set("X-Request-Id", "not <plain>")
+	resp, err := http.DefaultClient.Do(req)
+	require.NoError(t, err)
+	defer resp.Body.Close()
+	body, err := io.ReadAll(resp.Body)
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF, "a download of an export that failed must fail too")
+	require.Equal(t, http.StatusOK, resp.StatusCode)
+	require.Regexp(t, `^(\{"repo".*\n){3}\{"error":\{"code":"unavailable".*\n$`, string(body))
+	c.requireDescribed(req, "", reply{resp, body})
+	require.Regexp(t, `^\w{8}-\d+$`, resp.Header.Get("X-Request-Id"))
 }
 
 func TestStopLetsAPushFinish(t *testing.T) {

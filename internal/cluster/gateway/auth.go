@@ -10,13 +10,8 @@ import (
 
 const tokenHint = `Send a current token as "Authorization: Bearer TOKEN", or sign in again.`
 
-// authorize sets c.caller, and refuses one that the route isn't for.
-func (s *Server) authorize(c *call, who audience) (err error) {
-	if who != open {
-		if err := s.identify(c); err != nil {
-			return err
-		}
-	}
+// authorize refuses a caller that the route isn't for.
+func (s *Server) authorize(c *call, who audience) error {
 	// A bearer token is never sent by a browser on its own. All else may be another site's doing.
 	if (who == open || c.byCookie) && s.origins.Check(c.r) != nil {
 		return api.Errorf(api.CodeForbidden, "Call the API from Spur's own page, or with a bearer token.", "the request comes from another site")

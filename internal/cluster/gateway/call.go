@@ -16,7 +16,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/ingest"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -29,8 +29,6 @@ const (
 	lingerTime = 10 * time.Second
 	// smallBody is what net/http itself reads and drops after a refusal.
 	smallBody = 256 << 10
-	// writeBytes is what a client must take within limits.StallTime.
-	writeBytes = 1 << 20
 )
 
 const jsonType = "application/json"
@@ -64,15 +62,34 @@ type call struct {
 	changed bool
 	// read says that the body has ended, and written that the answer has begun.
 	read, written, lingering bool
+	// stalled says that the client fell silent in the middle of the body.
+	stalled bool
+	// endsByClose says that only the connection's close marks the answer's end.
+	endsByClose bool
+	stallTime   time.Duration
+	// outer is set for a request that the handler of another has made, within the process.
+	outer *call
+
+	// The rest is the door's. body is all of the request's, unless its route is streamed.
+	body    []byte
+	client  *admit.Client
+	account admit.Caller
+	room    *admit.Queue
+	held    []*admit.Ticket
+	endTurn func()
 }
 
-func newCall(w http.ResponseWriter, r *http.Request, id string) *call {
+func newCall(w http.ResponseWriter, r *http.Request, id string, stallTime time.Duration) *call {
 	header := w.Header()
 	header["X-Request-Id"] = []string{id}
 	header["X-Content-Type-Options"] = []string{"nosniff"}
 	// No cache may show an answer after the right to it has ended.
 	header["Cache-Control"] = []string{"no-store"}
-	return &call{w: w, r: r, control: http.NewResponseController(w), id: id, began: time.Now(), read: r.ContentLength == 0}
+	c := &call{w: w, control: http.NewResponseController(w), id: id, began: time.Now(), read: r.ContentLength == 0, stallTime: stallTime, endTurn: func() {}}
+	c.outer, _ = r.Context().Value(outerKey{}).(*call)
+	c.client = admit.NewClient(c.breakOff)
+	c.r = r.WithContext(admit.WithClient(r.Context(), c.client))
+	return c
 }
 
 // briefly returns the context for a request that only talks to the catalog.
@@ -80,44 +97,13 @@ func (c *call) briefly() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(c.r.Context(), catalogTimeout)
 }
 
-func (c *call) Read(p []byte) (int, error) {
-	if c.read {
-		return 0, io.EOF // A deadline set now would end the request's context.
-	}
-	_ = c.control.SetReadDeadline(time.Now().Add(limits.StallTime)) // A call from within the process has no connection.
-	n, err := c.r.Body.Read(p)
-	c.read = errors.Is(err, io.EOF)
-	return n, err
-}
-
-func (c *call) Write(p []byte) (written int, err error) {
-	c.written = true
-	for err == nil && written < len(p) {
-		_ = c.control.SetWriteDeadline(time.Now().Add(limits.StallTime))
-		var n int
-		n, err = c.w.Write(p[written:min(written+writeBytes, len(p))])
-		written += n
-	}
-	return written, err
-}
-
 // decode reads the body into v. An empty body leaves v as it is.
 func (c *call) decode(v any) error {
-	buf := buffers.Get().(*bytes.Buffer)
-	defer recycle(buf)
-	if c.r.ContentLength <= limits.RequestBytes {
-		if _, err := buf.ReadFrom(io.LimitReader(c, limits.RequestBytes+1)); err != nil {
-			return api.Errorf(api.CodeInvalidRequest, "Send the whole request again.", "the body can't be read: %v", err)
-		}
-	}
-	if max(c.r.ContentLength, int64(buf.Len())) > limits.RequestBytes {
-		return api.Errorf(api.CodeTooLarge, "Send less in one request.", "the body is over %d MiB", limits.RequestBytes>>20)
-	}
-	if buf.Len() == 0 {
+	if len(c.body) == 0 {
 		return nil
 	}
 	// A misspelt field must not pass for a default, least of all in access settings.
-	if err := json.Unmarshal(buf.Bytes(), v, json.RejectUnknownMembers(true), nullListsAreEmpty); err != nil {
+	if err := json.Unmarshal(c.body, v, json.RejectUnknownMembers(true), nullListsAreEmpty); err != nil {
 		return api.Errorf(api.CodeInvalidRequest, "Send one JSON object, with the fields in docs/api.md.", "the body is wrong: %.300s", err.Error())
 	}
 	return nil
@@ -163,13 +149,18 @@ func (c *call) sendJSON(status int, v any) error {
 	if err := api.Encode(buf, v); err != nil {
 		return err
 	}
+	if status == http.StatusOK {
+		if err := c.holdAnswer(buf.Bytes()); err != nil {
+			return err
+		}
+	}
 	return c.send(status, jsonType, buf.Bytes())
 }
 
 func (c *call) send(status int, contentType string, body []byte) error {
 	c.w.Header()["Content-Type"] = []string{contentType}
 	c.w.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
-	c.w.WriteHeader(status)
+	c.WriteHeader(status)
 	_, err := c.Write(body)
 	return err
 }
@@ -193,13 +184,16 @@ func (c *call) refusalOf(err error) *api.Error {
 		"a part of the cluster isn't answering; the gateway's log has the cause, under request %s", c.id)
 }
 
-// finish answers with err, if there is one and it isn't too late, and returns the request's outcome.
+// finish answers with err, if there is one, and returns the request's outcome. If the answer has begun, it breaks the connection off.
 func (c *call) finish(err error) string {
 	if err == nil {
+		c.endAnswer()
 		return outcomeOK
 	}
 	refusal, left := c.refusalOf(err), c.r.Context().Err() != nil
-	if !c.written {
+	if c.written {
+		c.breakOff()
+	} else {
 		c.refuse(refusal)
 	}
 	if left {
@@ -213,12 +207,16 @@ func (c *call) refuse(refusal *api.Error) {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		c.w.Header().Set("Retry-After", "1")
 	case http.StatusUnauthorized:
-		c.w.Header().Set("WWW-Authenticate", `Bearer realm="spur"`)
+		challenge := `Bearer realm="spur"`
+		if c.r.Header.Get("Authorization") != "" {
+			challenge += `, error="invalid_token"`
+		}
+		c.w.Header().Set("WWW-Authenticate", challenge)
 		if c.byCookie {
 			c.clearCookie()
 		}
 	}
-	if !c.read && (c.r.ContentLength < 0 || c.r.ContentLength > smallBody) {
+	if !c.read && !c.stalled && (c.r.ContentLength < 0 || c.r.ContentLength > smallBody) {
 		c.lingering = c.control.EnableFullDuplex() == nil
 		c.w.Header().Set("Connection", "close")
 	}
@@ -227,7 +225,7 @@ func (c *call) refuse(refusal *api.Error) {
 
 // linger sends a refusal off, then drops what is left of the body.
 func (c *call) linger() {
-	if c.lingering && c.control.Flush() == nil && c.control.SetReadDeadline(time.Now().Add(lingerTime)) == nil {
+	if c.lingering && c.control.Flush() == nil && c.control.SetReadDeadline(time.Now().Add(min(lingerTime, c.stallTime))) == nil {
 		_, _ = io.Copy(io.Discard, c.r.Body)
 	}
 }

@@ -30,11 +30,13 @@ import (
 	"github.com/spur-search/spur/internal/cluster/ingest"
 	"github.com/spur-search/spur/internal/cluster/node"
 	"github.com/spur-search/spur/internal/cluster/searcher"
+	"github.com/spur-search/spur/internal/mcpserver"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/log/memlog"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/store/tree"
+	"github.com/spur-search/spur/internal/web"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -115,6 +117,7 @@ func startWithoutShards(t *testing.T, changes ...func(*Config)) *cluster {
 	}
 	public := c.listen()
 	c.server, c.url = New(c.cfg), "http://"+public.Addr().String()
+	c.server.Mount(mcpserver.Handler(c.server, "test"), web.Handler())
 	c.stopServer = c.run(func(ctx context.Context) error { return c.server.Serve(ctx, public, nil, 0) })
 	t.Cleanup(http.DefaultClient.CloseIdleConnections)
 	return c

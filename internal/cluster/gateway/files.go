@@ -42,16 +42,9 @@ type view struct {
 // admitView waits for the caller's turn to read a tree. The request is charged at once, so that
 // waiting for the catalog or the store holds none of the cores.
 func (s *Server) admitView(c *call) (*admit.Ticket, error) {
-	if !s.cfg.Queue.Knows(c.caller) {
-		session, err := s.whoIs(c, c.caller)
-		if err != nil {
-			return nil, err
-		}
-		s.cfg.Queue.Learn(c.caller, session.User)
-	}
 	queueCtx, cancel := context.WithTimeout(c.r.Context(), viewTimeout)
 	defer cancel()
-	ticket, err := s.cfg.Queue.Enter(queueCtx, s.cfg.Queue.Caller(c.caller), admit.Need{Work: cost.Request, Memory: viewMemory})
+	ticket, err := s.cfg.Queue.Enter(queueCtx, c.account, admit.Need{Work: cost.Request, Memory: viewMemory})
 	if err != nil {
 		return nil, err
 	}
@@ -143,10 +136,7 @@ func (s *Server) file(c *call) error {
 	if errors.Is(err, searcher.ErrShardMissing) {
 		err = api.Errorf(api.CodeUnavailable, "Try again shortly.", "the shard that holds %.200q is missing", v.path)
 	}
-	if err != nil {
-		return c.abort(err)
-	}
-	return nil
+	return err
 }
 
 // nameCommit says where the file is on the code host. A refusal to show it needs that most.

@@ -7,6 +7,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"github.com/spur-search/spur/api"
@@ -66,6 +68,9 @@ type Config struct {
 	// TrustedProxies are believed when they say whom they forward for.
 	TrustedProxies []netip.Prefix
 
+	// StallTime is how long a client may be silent in the middle of a request or an answer. Zero means limits.StallTime.
+	StallTime time.Duration
+
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -81,6 +86,12 @@ type Server struct {
 	origins http.CrossOriginProtection
 	ids     requestIDs
 	metrics *metrics
+	// The rooms hold the memory that the door gives out.
+	readersRoom, writersRoom *admit.Queue
+	// served holds the API's routes and the mounted ones.
+	served []route
+	// readiness lets concurrent checks share one call to the catalog.
+	readiness singleflight.Group
 	// refusalLog picks the 429s that are logged.
 	refusalLog *rate.Limiter
 
@@ -107,69 +118,76 @@ const (
 type route struct {
 	pattern string
 	who     audience
+	load    load
 	handle  func(*Server, *call) error
 }
 
 // routes is the API. A test holds api/openapi.yaml to it.
 var routes = []route{
-	{"GET /api/v1/search", readers, (*Server).search},
-	{"POST /api/v1/search", readers, (*Server).search},
-	{"GET /api/v1/export", readers, (*Server).export},
-	{"POST /api/v1/export", readers, (*Server).export},
-	{"GET /api/v1/count", readers, (*Server).count},
-	{"POST /api/v1/count", readers, (*Server).count},
-	{"GET /api/v1/file", readers, (*Server).file},
-	{"GET /api/v1/tree", readers, (*Server).folder},
+	{"GET /api/v1/search", readers, inSteps, (*Server).search},
+	{"POST /api/v1/search", readers, inSteps, (*Server).search},
+	{"GET /api/v1/export", readers, inSteps, (*Server).export},
+	{"POST /api/v1/export", readers, inSteps, (*Server).export},
+	{"GET /api/v1/count", readers, inSteps, (*Server).count},
+	{"POST /api/v1/count", readers, inSteps, (*Server).count},
+	{"GET /api/v1/file", readers, inSteps, (*Server).file},
+	{"GET /api/v1/tree", readers, inSteps, (*Server).folder},
 
-	{"POST /api/v1/push", pushers, (*Server).push},
-	{"POST /api/v1/blobs/missing", pushers, (*Server).missingBlobs},
+	{"POST /api/v1/push", pushers, streamed, (*Server).push},
+	{"POST /api/v1/blobs/missing", pushers, brief, (*Server).missingBlobs},
 
-	{"GET /api/v1/readable", readers, (*Server).listReadable},
-	{"GET /api/v1/repos", adminReader, (*Server).listRepos},
-	{"GET /api/v1/repos/{name...}", readers, (*Server).getRepo},
-	{"PUT /api/v1/repos/{name...}", pushers, (*Server).putRepo},
-	{"PATCH /api/v1/repos/{name...}", pushers, (*Server).patchRepo},
-	{"DELETE /api/v1/repos/{name...}", adminToken, (*Server).deleteRepo},
-	{"GET /api/v1/teams", adminReader, (*Server).listTeams},
-	{"GET /api/v1/teams/{name...}", adminReader, (*Server).getTeam},
-	{"PUT /api/v1/teams/{name...}", adminToken, (*Server).putTeam},
-	{"PATCH /api/v1/teams/{name...}", adminToken, (*Server).patchTeam},
-	{"GET /api/v1/tokens", adminReader, (*Server).listTokens},
-	{"POST /api/v1/tokens", adminToken, (*Server).createToken},
-	{"DELETE /api/v1/tokens", adminToken, (*Server).revokeTokens},
+	{"GET /api/v1/readable", readers, listing, (*Server).listReadable},
+	{"GET /api/v1/repos", adminReader, listing, (*Server).listRepos},
+	{"GET /api/v1/repos/{name...}", readers, brief, (*Server).getRepo},
+	{"PUT /api/v1/repos/{name...}", pushers, brief, (*Server).putRepo},
+	{"PATCH /api/v1/repos/{name...}", pushers, brief, (*Server).patchRepo},
+	{"DELETE /api/v1/repos/{name...}", adminToken, brief, (*Server).deleteRepo},
+	{"GET /api/v1/teams", adminReader, listing, (*Server).listTeams},
+	{"GET /api/v1/teams/{name...}", adminReader, brief, (*Server).getTeam},
+	{"PUT /api/v1/teams/{name...}", adminToken, brief, (*Server).putTeam},
+	{"PATCH /api/v1/teams/{name...}", adminToken, brief, (*Server).patchTeam},
+	{"GET /api/v1/tokens", adminReader, listing, (*Server).listTokens},
+	{"POST /api/v1/tokens", adminToken, brief, (*Server).createToken},
+	{"DELETE /api/v1/tokens", adminToken, brief, (*Server).revokeTokens},
 
-	{"GET /api/v1/session", readers, (*Server).getSession},
-	{"POST /api/v1/session", open, (*Server).signIn},
-	{"DELETE /api/v1/session", open, (*Server).signOut},
+	{"GET /api/v1/session", readers, brief, (*Server).getSession},
+	{"POST /api/v1/session", open, brief, (*Server).signIn},
+	{"DELETE /api/v1/session", open, brief, (*Server).signOut},
 
-	{"GET /api/v1/status", adminReader, (*Server).status},
-	{"POST /api/v1/machines/{name}/drain", adminToken, (*Server).drainMachine},
-	{"POST /api/v1/verify", adminToken, (*Server).verify},
-	{"GET /healthz", open, (*Server).healthz},
-	{"GET /readyz", open, (*Server).readyz},
+	{"GET /api/v1/status", adminReader, brief, (*Server).status},
+	{"POST /api/v1/machines/{name}/drain", adminToken, brief, (*Server).drainMachine},
+	{"POST /api/v1/verify", adminToken, brief, (*Server).verify},
+	{"GET /healthz", open, probe, (*Server).healthz},
+	{"GET /readyz", open, probe, (*Server).readyz},
 }
 
 // New returns a Server, and registers its metrics.
 func New(cfg Config) *Server {
+	cfg.StallTime = cmp.Or(cfg.StallTime, limits.StallTime)
 	s := &Server{cfg: cfg, mux: http.NewServeMux(), ids: newRequestIDs(), metrics: newMetrics(cfg), started: time.Now()}
+	s.readersRoom, s.writersRoom = admit.NewRoom(roomBytes), admit.NewRoom(roomBytes)
 	s.refusalLog = rate.NewLimiter(rate.Every(time.Second), 1)
 	for _, r := range routes {
 		s.add(r)
 	}
-	s.add(route{"/api/", open, func(_ *Server, c *call) error {
+	s.add(route{"/api/", open, probe, func(_ *Server, c *call) error {
 		return api.Errorf(api.CodeNotFound, "Check the method and the path against docs/api.md.", "there is no %.20s %.200q", c.r.Method, c.r.URL.Path)
 	}})
-	s.unclean = s.handler(route{"/api/", open, func(_ *Server, c *call) error {
+	s.unclean = s.handler(route{"/api/", open, probe, func(_ *Server, c *call) error {
 		return api.Errorf(api.CodeInvalidRequest, "Use a name that has no empty, . or .. part.", "the path %.200q is not in its plain form", c.r.URL.Path)
 	}})
 	return s
 }
 
-// Mount serves pattern, which is outside the API, with handler. It must come before the first request.
-func (s *Server) Mount(pattern string, handler http.Handler) { s.mux.Handle(pattern, handler) }
+// Mount serves what is outside the API: the MCP server and the web page. It must come before the first request.
+func (s *Server) Mount(mcp, page http.Handler) {
+	s.add(route{"/mcp", readers, toolCall, mounted(mcp)})
+	s.add(route{"/", open, webPage, mounted(page)})
+}
 
 // ServeHTTP refuses a path of the API that the router would redirect, since a client that followed would write to another name.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	setDeadlines(w, r, s.cfg.StallTime)
 	sent := strings.TrimLeft(r.URL.EscapedPath(), "/")
 	if strings.HasPrefix(sent, "api/") && !limits.StaysInURL(sent) {
 		s.unclean(w, r)
@@ -178,15 +196,18 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.mux.ServeHTTP(w, r)
 }
 
-func (s *Server) add(route route) { s.mux.HandleFunc(route.pattern, s.handler(route)) }
+func (s *Server) add(route route) {
+	s.served = append(s.served, route)
+	s.mux.HandleFunc(route.pattern, s.handler(route))
+}
 
 func (s *Server) handler(route route) http.HandlerFunc {
 	meter := s.metrics.route(route.pattern)
 	return func(w http.ResponseWriter, r *http.Request) {
-		c := newCall(w, r, s.ids.of(r))
-		err := s.authorize(c, route.who)
-		if err == nil {
-			err = route.handle(s, c)
+		c := newCall(w, r, s.ids.of(r), s.cfg.StallTime)
+		err := s.handle(c, route)
+		if api.HasCode(err, api.CodeUnauthenticated) {
+			s.cfg.Queue.Forget(c.caller)
 		}
 		code := c.finish(err)
 		took := time.Since(c.began)
@@ -194,6 +215,14 @@ func (s *Server) handler(route route) http.HandlerFunc {
 		s.log(c, route, code, took, err)
 		c.linger()
 	}
+}
+
+func (s *Server) handle(c *call, route route) error {
+	defer c.leave()
+	if err := s.admit(c, route); err != nil {
+		return err
+	}
+	return route.handle(s, c)
 }
 
 // nothing is the answer to a probe.

@@ -54,7 +54,7 @@ func (s *Server) log(c *call, route route, outcome string, took time.Duration, e
 	attrs := []slog.Attr{slog.String("request", c.id), slog.String("method", c.r.Method), slog.String("path", c.r.URL.Path),
 		slog.String("outcome", outcome), slog.Float64("ms", milliseconds(took))}
 	if c.caller != nil {
-		attrs = append(attrs, slog.String("caller", string(s.cfg.Queue.Caller(c.caller))))
+		attrs = append(attrs, slog.String("caller", string(c.account)))
 	}
 	if outcome == api.CodeUnavailable {
 		attrs = append(attrs, slog.Any("error", err))

@@ -19,8 +19,9 @@ func TestAFloodIsNamedInTheLogWithoutFillingIt(t *testing.T) {
 	const refusals = 1000
 	var log strings.Builder
 	s := New(Config{Queue: admit.New(), Metrics: prometheus.NewRegistry(), Log: slog.New(slog.NewTextHandler(&log, nil))})
-	c := newCall(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/api/v1/search", nil), "id")
+	c := newCall(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/api/v1/search", nil), "id", patience)
 	c.caller = &wire.Credentials{User: "bot"}
+	c.account = s.cfg.Queue.Caller(c.caller)
 	for range refusals {
 		s.log(c, route{who: readers}, api.CodeRateLimited, 0, nil)
 	}

@@ -17,7 +17,7 @@ func (s *Server) search(c *call) error {
 	defer out.close()
 	page, err := s.cfg.Searcher.Search(c.r.Context(), c.caller, req, out)
 	if err != nil {
-		return c.abort(err)
+		return err
 	}
 	s.metrics.partial(page.PartialReasons)
 	page.Stats.TookMS = milliseconds(time.Since(c.began))
@@ -45,7 +45,7 @@ func (p *params) query() string { return cmp.Or(p.Get("q"), p.Get("query")) }
 func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
 
 // export answers with an error's own status until its first line is out. After
-// that the error is its last line, and the missing closing line says that it failed.
+// that the error is its last line, and the connection is broken off.
 func (s *Server) export(c *call) error {
 	req, err := exportRequest(c)
 	if err != nil {
@@ -63,6 +63,7 @@ func (s *Server) export(c *call) error {
 	}
 	if c.written {
 		_ = out.end(api.ErrorResponse{Error: c.refusalOf(err)})
+		c.Flush()
 	}
 	return err
 }

@@ -88,7 +88,14 @@ func (s *Server) readyz(c *call) error {
 	if s.draining.Load() {
 		return api.Errorf(api.CodeUnavailable, "Use another gateway.", "this gateway is shutting down")
 	}
-	ctx, cancel := context.WithTimeout(c.r.Context(), probeTimeout)
+	if _, err, _ := s.readiness.Do("", func() (any, error) { return nil, s.checkReady() }); err != nil {
+		return err
+	}
+	return c.answer(nothing)
+}
+
+func (s *Server) checkReady() error {
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
 	begun, err := s.cfg.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: &wire.Credentials{Admin: true}})
 	if err != nil {
@@ -102,7 +109,7 @@ func (s *Server) readyz(c *call) error {
 		}
 		s.ready.Store(true)
 	}
-	return c.answer(nothing)
+	return nil
 }
 
 // serving counts the shards that both the leader and this gateway hear from.

@@ -66,12 +66,19 @@ func (s *stream) write() {
 
 func (s *stream) Flush() error {
 	s.write()
-	_ = s.c.control.Flush() // If it fails, so does the next write.
+	s.c.Flush()
 	return s.err
 }
 
 // pageStream is a searcher.PageOutput.
 type pageStream struct{ stream }
+
+func (s *pageStream) Capacity() int {
+	if s.c.outer != nil {
+		return toolPageBytes
+	}
+	return api.MaxPageBytes
+}
 
 func (s *pageStream) BeginResult(r *api.Result) { s.beginResult(r) }
 
@@ -85,6 +92,9 @@ func (s *pageStream) EndResult(r *api.Result) { s.endResult(r) }
 // end writes the rest of the page. A page that was never flushed goes with its length.
 func (s *pageStream) end(page *api.SearchResponse) error {
 	if err := s.endPage(page); err != nil {
+		return err
+	}
+	if err := s.c.holdAnswer(s.b); err != nil {
 		return err
 	}
 	if !s.c.written {
@@ -121,12 +131,4 @@ func (s *exportStream) end(last any) error {
 	s.b = line.Bytes()
 	s.write()
 	return s.err
-}
-
-// abort breaks the connection if the answer has begun, so that the part that was sent can't pass for all. It returns err.
-func (c *call) abort(err error) error {
-	if c.written {
-		_ = c.control.SetWriteDeadline(time.Unix(1, 0))
-	}
-	return err
 }

@@ -142,12 +142,6 @@ type tokens struct {
 	behind atomic.Int32
 }
 
-func (w *tokens) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.BeginResponse, error) {
-	begun, err := w.world.Begin(ctx, req)
-	begun.User = "flooder"
-	return begun, err
-}
-
 func (w *tokens) Search(_ context.Context, req *wire.SearchRequest) *fanout.Found {
 	if req.View.Behind {
 		w.behind.Add(1)
@@ -164,7 +158,9 @@ func TestNewTokensOfOneUserAreOneCallerFromTheirFirstRequests(t *testing.T) {
 		for i := range byte(100) {
 			go func() {
 				request := &api.SearchRequest{Query: "needle", Limit: 20, TimeoutMS: 1000}
-				_, _ = searcher.Search(t.Context(), &wire.Credentials{TokenHash: []byte{i}}, request, &blobList{})
+				who := &wire.Credentials{TokenHash: []byte{i}}
+				searcher.Queue.Learn(who, &wire.BeginResponse{User: "flooder"}) // The gateway does, before any handler.
+				_, _ = searcher.Search(t.Context(), who, request, &blobList{})
 			}()
 			synctest.Wait()
 		}

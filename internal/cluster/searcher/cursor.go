@@ -12,6 +12,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
@@ -47,7 +48,19 @@ func seal(body []byte) []byte {
 func unseal(text string, cursor interface{ UnmarshalVT([]byte) error }) bool {
 	raw, err := base64.RawURLEncoding.DecodeString(text)
 	body := raw[:max(0, len(raw)-crc32.Size)]
-	return err == nil && bytes.Equal(raw, seal(body)) && cursor.UnmarshalVT(body) == nil
+	return err == nil && bytes.Equal(raw, seal(body)) && hasFewFields(body) && cursor.UnmarshalVT(body) == nil
+}
+
+// hasFewFields reports whether a cursor is safe to decode. An export's place may be two bytes long, and takes a hundred once decoded.
+func hasFewFields(body []byte) bool {
+	for range 2 * exportRuns {
+		_, _, size := protowire.ConsumeField(body)
+		if size < 0 {
+			break
+		}
+		body = body[size:]
+	}
+	return len(body) == 0
 }
 
 func formatCursor(cursor interface{ MarshalVT() ([]byte, error) }) (string, error) {

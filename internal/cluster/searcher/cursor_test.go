@@ -38,3 +38,15 @@ func TestACutOrMistypedCursorIsRefused(t *testing.T) {
 		require.True(t, api.HasCode(parse(cursor[:i-1]+other+cursor[i:]), api.CodeInvalidRequest), "changed at %d", i-1)
 	}
 }
+
+func TestACursorOfTooManyPlacesIsRefusedBeforeItIsDecoded(t *testing.T) {
+	places := make([]*wire.ExportPlace, 100_000)
+	for i := range places {
+		places[i] = &wire.ExportPlace{}
+	}
+	cursor, err := formatCursor(&wire.ExportCursor{Places: places})
+	require.NoError(t, err)
+	allocations := testing.AllocsPerRun(1, func() { _, err = parseExportCursor(&api.ExportRequest{Query: "word", Cursor: cursor}) })
+	require.True(t, api.HasCode(err, api.CodeInvalidRequest))
+	require.Less(t, allocations, 1000.0)
+}

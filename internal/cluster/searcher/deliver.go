@@ -46,6 +46,8 @@ type PageOutput interface {
 	EndResult(*api.Result)
 	// Size returns the bytes of answer so far.
 	Size() int
+	// Capacity returns the bytes at which a page is full, and a result is cut. It is at most api.MaxPageBytes.
+	Capacity() int
 }
 
 // delivery is how far a page has been written.
@@ -67,10 +69,10 @@ type delivery struct {
 // size is the bytes of the page so far, with those that its end must have about the repositories.
 func (d *delivery) size() int { return d.out.Size() + d.repoBytes }
 
-// deliver writes the page's hits in order, until there are limit of them or they fill api.MaxPageBytes.
+// deliver writes the page's hits in order, until there are limit of them or they fill the output.
 // A shard that dies meanwhile takes its hits with it, and others are found in their place.
 func (p *page) deliver() error {
-	for p.given < min(len(p.hits), p.limit) && p.size() < api.MaxPageBytes {
+	for p.given < min(len(p.hits), p.limit) && p.size() < p.out.Capacity() {
 		if p.mustFetch() {
 			if err := p.fetchHits(); err != nil {
 				return err
@@ -90,7 +92,7 @@ func (p *page) deliver() error {
 		}
 		p.settle() // A client that reads slowly must not hold a place.
 		for _, file := range files {
-			if p.size() >= api.MaxPageBytes {
+			if p.size() >= p.out.Capacity() {
 				break
 			}
 			p.hits[p.given].File = nil
@@ -233,13 +235,13 @@ func (p *page) prepareFetch() (inTime bool, err error) {
 	return admitted, p.ctx.Err()
 }
 
-// writeResult writes a file from its first piece on. It leaves out what would take the result past api.MaxPageBytes.
+// writeResult writes a file from its first piece on. It leaves out what would take the result past the output's capacity.
 func (p *page) writeResult(file *wire.File, names map[uint32]*wire.RepoName) (err error) {
 	if len(file.Locations) == 0 {
 		return nil
 	}
 	result := api.Result{Blob: hex.EncodeToString(file.Blob), Language: file.Locations[0].Language, Lossy: file.Lossy}
-	full := p.size() + api.MaxPageBytes
+	full := p.size() + p.out.Capacity()
 	p.out.BeginResult(&result)
 	for file != nil {
 		result.MoreLocations = result.MoreLocations || file.MoreLocations

@@ -55,22 +55,34 @@ func (d *driver) enter(who *wire.Credentials, need admit.Need) (err error) {
 	return err
 }
 
-// enterAndStart waits for the request's first step, and reads its snapshot. It normally waits first, so that a request
-// which is refused has cost nothing. With a token that the queue hasn't seen, it reads first, to learn who the caller is.
+// enterAndStart waits for the request's first step, and reads its snapshot. It waits first, so that a request which is refused has cost nothing.
 func (s *Searcher) enterAndStart(d *driver, req *wire.BeginRequest, need admit.Need) (*job, error) {
-	if s.Queue.Knows(req.Credentials) {
-		if err := d.enter(req.Credentials, need); err != nil {
-			return nil, err
-		}
+	if parsing := cost.Parse(req.Query); parsing > cost.Allowance {
+		return s.parseAndEnter(d, req, need, parsing)
+	}
+	if err := d.enter(req.Credentials, need); err != nil {
+		return nil, err
 	}
 	d.charged = cost.Request
+	defer d.stages.time(inBegin)()
+	return s.start(d.ctx, req)
+}
+
+// parseAndEnter is enterAndStart for a query that is costly to parse. That is a step of its own.
+func (s *Searcher) parseAndEnter(d *driver, req *wire.BeginRequest, need admit.Need, parsing time.Duration) (*job, error) {
+	// The gateway and the catalog parse it, and then each shard process.
+	const parses = 4
+	if err := d.enter(req.Credentials, admit.Need{Work: parses * parsing, Local: true}); err != nil {
+		return nil, err
+	}
+	d.charged = cost.Request + parses*parsing
 	stop := d.stages.time(inBegin)
 	j, err := s.start(d.ctx, req)
 	stop()
-	if err != nil || d.ticket != nil {
-		return j, err
+	if err != nil {
+		return nil, err
 	}
-	return j, d.enter(req.Credentials, need)
+	return j, d.reserve(need)
 }
 
 // stepView returns the view to send in the step in progress, which says whether the step runs behind others.

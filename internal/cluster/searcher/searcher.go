@@ -94,7 +94,6 @@ func (s *Searcher) start(ctx context.Context, req *wire.BeginRequest) (*job, err
 	if err != nil {
 		return nil, err
 	}
-	s.Queue.Learn(req.Credentials, begin.User)
 	begin.View.User = s.Queue.Caller(req.Credentials).ID()
 	j := &job{Searcher: s, caller: req.Credentials, query: q, begin: begin, shards: begin.Shards}
 	j.gaps.missing = roaring.New()

@@ -180,6 +180,7 @@ func TestRefusals(t *testing.T) {
 		{strings.Repeat("NOT ", MaxDepth+1) + "a", "nests", "fewer"},
 		{strings.Repeat("/a{1000}/ ", 6), "instructions", "repeat"},
 		{"/" + strings.Repeat(`\pL`, MaxWideClasses+1) + "/", "Unicode classes", "repeat"},
+		{`/\Q[\E[]` + strings.Repeat("A-世", MaxWideClasses+1) + "]/", "Unicode classes", "repeat"},
 		{strings.Repeat(`/[a-\x{FFFF}]/ /[a-世]/ `, MaxWideClasses/2+1), "Unicode classes", "repeat"},
 	} {
 		_, err := Parse(c.src)

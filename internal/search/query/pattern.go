@@ -176,6 +176,9 @@ func WideClasses(source string) int {
 	for i := 0; i+1 < len(source); i++ {
 		c, rest := source[i], source[i+1:]
 		switch {
+		case c == '\\' && rest[0] == 'Q':
+			verbatim, _, _ := strings.Cut(rest, `\E`)
+			i += len(verbatim)
 		case c == '\\':
 			i++
 			if rest[0] == 'p' || rest[0] == 'P' {
