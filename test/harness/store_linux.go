@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
+	"strings"
 	"testing"
 
 	"github.com/johannesboyne/gofakes3"
@@ -52,6 +53,9 @@ func (s *Store) Objects(t testing.TB) map[string][]byte {
 	require.NoError(t, err)
 	objects := map[string][]byte{}
 	for _, entry := range list.Contents {
+		if strings.HasSuffix(entry.Key, ".post") {
+			continue // A delete leaves one by chance, and it holds nothing.
+		}
 		// It may have been deleted since the listing.
 		if object, err := s.backend.GetObject(bucket, entry.Key, nil); err == nil {
 			objects[entry.Key], err = io.ReadAll(object.Contents)

@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/minio/minio-go/v7"
@@ -22,12 +23,8 @@ import (
 	"github.com/spur-search/spur/internal/store/frame"
 )
 
-const (
-	// listPage is S3's largest.
-	listPage = 1000
-	// checksumKey names the metadata that holds the whole object's XXH64.
-	checksumKey = "Xxh64"
-)
+// checksumKey names the metadata that holds the whole object's XXH64.
+const checksumKey = "Xxh64"
 
 // s3Store spreads requests over hosts, and gets past one that is down, silent
 // or has yet to be refilled.
@@ -36,6 +33,8 @@ type s3Store struct {
 	// prefix is empty, or ends with a slash.
 	prefix string
 	hosts  *hosts
+	// deletes counts this process's calls of Delete.
+	deletes atomic.Int64
 }
 
 func formatChecksum(sum uint64) string { return strconv.FormatUint(sum, 16) }
@@ -195,6 +194,10 @@ func (s *s3Store) get(a *attempt, name string, offset, length int64) ([]byte, er
 		return nil, err
 	}
 	defer body.Close()
+	if info.Size < 0 {
+		a.extend(transferTime(MaxObject))
+		return readUnsized(name, body, header, info.UserMetadata[checksumKey], offset, length)
+	}
 	size, err := objectSize(header, offset, info.Size)
 	if err != nil {
 		return nil, err
@@ -212,6 +215,30 @@ func (s *s3Store) get(a *attempt, name string, offset, length int64) ([]byte, er
 	}
 	if want := info.UserMetadata[checksumKey]; length == size && want != "" && want != formatChecksum(xxhash.Sum64(data)) {
 		return nil, fmt.Errorf("%w: the body fails its checksum", frame.ErrDamaged)
+	}
+	return data, nil
+}
+
+// readUnsized reads a body that came with no length, as a proxy may send it. One that was cut off may
+// look the same as a short or a bad object, so it is taken only if its range or its checksum shows it
+// whole, and it never proves damage.
+func readUnsized(name string, body io.Reader, header http.Header, checksum string, offset, length int64) ([]byte, error) {
+	data, err := io.ReadAll(io.LimitReader(body, MaxObject))
+	if err != nil {
+		return nil, fmt.Errorf("the body was cut short: %w", err)
+	}
+	size, err := objectSize(header, offset, int64(len(data)))
+	if err != nil {
+		return nil, err
+	}
+	isRange := header.Get("Content-Range") != ""
+	wanted, err := RangeLength(name, size, offset, length)
+	if err != nil && isRange {
+		return nil, err
+	}
+	isWhole := isRange && wanted < size || checksum == formatChecksum(xxhash.Sum64(data))
+	if err != nil || wanted != int64(len(data)) || !isWhole {
+		return nil, errors.New("the body came with no length, and may not be whole; does a proxy change the store's answers?")
 	}
 	return data, nil
 }
@@ -250,6 +277,11 @@ func (s *s3Store) Delete(ctx context.Context, name string) error {
 	if err := checkName(name); err != nil {
 		return err
 	}
+	s.beforeDelete(ctx, name)
+	return s.remove(ctx, name)
+}
+
+func (s *s3Store) remove(ctx context.Context, name string) error {
 	_, err := try(ctx, s.hosts, usualHedgeDelay, func(a *attempt) (struct{}, error) {
 		return struct{}{}, a.RemoveObject(a.ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{})
 	})
@@ -257,53 +289,6 @@ func (s *s3Store) Delete(ctx context.Context, name string) error {
 		return nil
 	}
 	return describe("delete", name, err)
-}
-
-func (s *s3Store) List(ctx context.Context, each func(name string) error) error {
-	return s.list(ctx, "", each)
-}
-
-func (s *s3Store) ListArchive(ctx context.Context, each func(name string) error) error {
-	return s.list(ctx, Archive+".", each)
-}
-
-// list asks for each page afresh, so it outlives the loss of a host.
-func (s *s3Store) list(ctx context.Context, prefix string, each func(name string) error) error {
-	for after := ""; ; {
-		names, err := try(ctx, s.hosts, listHedgeDelay, func(a *attempt) ([]string, error) { return s.page(a, s.prefix+prefix, after) })
-		if err != nil {
-			return describe("list", s.bucket, err)
-		}
-		for _, key := range names {
-			name := strings.TrimPrefix(key, s.prefix)
-			if name == "" || strings.Contains(name, "/") {
-				continue // It belongs to a store under a longer prefix.
-			}
-			if err := each(name); err != nil {
-				return err
-			}
-		}
-		if len(names) < listPage {
-			return nil
-		}
-		after = names[len(names)-1]
-	}
-}
-
-func (s *s3Store) page(a *attempt, prefix, after string) ([]string, error) {
-	var names []string
-	options := minio.ListObjectsOptions{Prefix: prefix, StartAfter: after, MaxKeys: listPage, Recursive: true}
-	for object := range a.ListObjectsIter(a.ctx, s.bucket, options) {
-		if object.Err != nil {
-			return nil, object.Err
-		}
-		names = append(names, object.Key)
-		if len(names) == listPage {
-			break
-		}
-	}
-	// A cancelled listing just ends, and must not pass for the last page.
-	return names, a.ctx.Err()
 }
 
 func describe(verb, name string, err error) error {

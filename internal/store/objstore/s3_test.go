@@ -36,8 +36,8 @@ type fakeHost struct {
 // fault answers a request, given the healthy answer.
 type fault func(w http.ResponseWriter, r *http.Request, healthy http.HandlerFunc)
 
-func newFakeS3(t *testing.T, hosts int) *fakeS3 {
-	s := &fakeS3{backend: s3mem.New()}
+func newFakeS3(t *testing.T, hosts int, options ...s3mem.Option) *fakeS3 {
+	s := &fakeS3{backend: s3mem.New(options...)}
 	require.NoError(t, s.backend.CreateBucket("bucket"))
 	healthy := gofakes3.New(s.backend).Server().ServeHTTP
 	config := objstore.S3Config{Bucket: "bucket", Region: "us-east-1", AccessKey: "access", SecretKey: "secret"}

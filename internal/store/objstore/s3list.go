@@ -1,0 +1,91 @@
+package objstore
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+)
+
+const (
+	// listPage is S3's largest.
+	listPage = 1000
+	// archivePage is small, since a request for the archive's last names reads as many of the fence's.
+	archivePage = 100
+	// pageShrinks is how much smaller a page is after one that the store failed to give.
+	pageShrinks = 8
+)
+
+func (s *s3Store) List(ctx context.Context, each func(name string) error) error {
+	return s.list(ctx, "", listPage, each)
+}
+
+func (s *s3Store) ListArchive(ctx context.Context, each func(name string) error) error {
+	return s.list(ctx, Archive+".", archivePage, each)
+}
+
+// list asks for each page afresh, so it outlives the loss of a host. Where many objects were
+// deleted it asks for small pages, which the posts fill before the store runs out of time.
+func (s *s3Store) list(ctx context.Context, prefix string, fullPage int, each func(name string) error) error {
+	var posts postsSeen
+	for after, size := "", fullPage; ; {
+		page, err := s.page(ctx, s.prefix+prefix, after, size)
+		if isServerError(err) && size > 1 {
+			if size == fullPage {
+				s.raiseFence(ctx) // Whoever deleted may not have, such as an earlier release.
+			}
+			size = max(1, size/pageShrinks)
+			continue
+		}
+		if err != nil {
+			return describe("list", s.bucket, err)
+		}
+		for _, object := range page {
+			name := strings.TrimPrefix(object.Key, s.prefix)
+			if name == "" || strings.Contains(name, "/") {
+				continue // It belongs to a store under a longer prefix.
+			}
+			posts.note(name, object.LastModified)
+			if isPost(name) {
+				continue
+			}
+			if err := each(name); err != nil {
+				return err
+			}
+		}
+		if len(page) < size {
+			s.removePosts(ctx, posts.outlived())
+			return nil
+		}
+		after = page[len(page)-1].Key
+		if !slices.ContainsFunc(page, func(object minio.ObjectInfo) bool { return isPost(object.Key) }) {
+			size = min(fullPage, 2*size)
+		}
+	}
+}
+
+func (s *s3Store) page(ctx context.Context, prefix, after string, size int) ([]minio.ObjectInfo, error) {
+	options := minio.ListObjectsOptions{Prefix: prefix, StartAfter: after, MaxKeys: size, Recursive: true}
+	return try(ctx, s.hosts, listHedgeDelay, func(a *attempt) (page []minio.ObjectInfo, _ error) {
+		for object := range a.ListObjectsIter(a.ctx, s.bucket, options) {
+			if object.Err != nil {
+				return nil, object.Err
+			}
+			page = append(page, object)
+			if len(page) == size {
+				break
+			}
+		}
+		// A cancelled listing just ends, and must not pass for the last page.
+		return page, a.ctx.Err()
+	})
+}
+
+// isServerError reports whether the store answered that it had failed, as Garage does when a request takes it too long.
+func isServerError(err error) bool {
+	answer, _ := errors.AsType[minio.ErrorResponse](err)
+	return answer.StatusCode >= http.StatusInternalServerError && !isThrottled(err)
+}
