@@ -7,10 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/cluster/recovery"
 	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/log/memlog"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
@@ -179,6 +182,33 @@ func TestAFullStoreIsCollectedButKeepsWhatItsArchiveNeeds(t *testing.T) {
 		c.storeFull.Store(false)
 		time.Sleep(2 * objectAge)
 		require.NotContains(t, c.store.Names(), archived)
+	})
+}
+
+func TestABundleOutlivesCheckpointsThatTheArchiveLacks(t *testing.T) {
+	run(t, 2, func(t *testing.T, c *cluster) {
+		c.report()
+		newest := c.checkpointShard(c.checkpointShard(""))
+		begin, builder := c.begin(admin, 0), bundle.NewBuilder(1)
+		builder.AddOp(&wire.Op{Blob: blob.Empty[:], Path: []byte("a")})
+		data, ref := builder.Encode()
+		var err error
+		ref.Object, err = c.store.Put(t.Context(), begin.Cluster.Id, "bundle", begin.Head, data)
+		require.NoError(t, err)
+		accept := &wire.Accept{Name: "o/a", Commit: &wire.Commit{Id: "1"}, Bundles: []*wire.BundleRef{ref}, Shards: wire.EncodeBitmap(roaring.BitmapOf(0))}
+		pushed := c.submit(&wire.Command{Kind: &wire.Command_Accept{Accept: accept}})
+		_, err = c.AwaitPush(t.Context(), &wire.AwaitPushRequest{Repo: pushed.Repo, PushNumber: pushed.PushNumber})
+		require.NoError(t, err)
+		time.Sleep(3 * archiveEvery)
+
+		c.storeFull.Store(true) // Only for the catalogs: the shard's checkpoints go on.
+		c.checkpointShard(c.checkpointShard(newest))
+		time.Sleep(6 * objectAge)
+		require.Contains(t, c.store.Names(), ref.Object, "a recovery would go back to the checkpoints from before the push")
+
+		c.storeFull.Store(false)
+		time.Sleep(6 * objectAge)
+		require.NotContains(t, c.store.Names(), ref.Object)
 	})
 }
 

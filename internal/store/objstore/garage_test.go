@@ -54,6 +54,32 @@ func BenchmarkPausedHost(b *testing.B) {
 	}))
 }
 
+// BenchmarkListingAfterDeletes puts and deletes b.N objects, and then times a listing of the archive and one of everything.
+//
+//	GARAGE_RPC_TIMEOUT_MS=500 .ci/with-garage go test ./internal/store/objstore -run - -bench AfterDeletes -benchtime 1200000x -timeout 0
+func BenchmarkListingAfterDeletes(b *testing.B) {
+	store := openRealS3(b)
+	var deleted atomic.Int64
+	var workers sync.WaitGroup
+	for range 32 {
+		workers.Go(func() {
+			// A call that fails, as some do on a busy machine, isn't counted.
+			for deleted.Load() < int64(b.N) {
+				name, err := store.Put(b.Context(), "example", "bundle", 1, []byte("x"))
+				if err == nil && store.Delete(b.Context(), name) == nil {
+					deleted.Add(1)
+				}
+			}
+		})
+	}
+	workers.Wait()
+	for unit, list := range map[string]func(context.Context, func(string) error) error{"archive-ms": store.ListArchive, "all-ms": store.List} {
+		began := time.Now()
+		require.NoError(b, list(b.Context(), func(string) error { return nil }))
+		b.ReportMetric(float64(time.Since(began).Milliseconds()), unit)
+	}
+}
+
 func readSteadily(read func(context.Context) error) func(*testing.B) {
 	return func(b *testing.B) {
 		var reads sync.WaitGroup

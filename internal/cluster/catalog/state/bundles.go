@@ -66,7 +66,12 @@ func (t *txn) releaseOrFile(id key, row []byte) {
 		}
 	}
 	for _, bundle := range push.Bundles {
-		t.release(bundleHold(bundle))
+		if t.since(4) {
+			// The checkpoints that make it needless may not be archived yet. The snapshot horizon waits for that.
+			t.later(tableAtHorizon, choreRelease, bundleHold(bundle))
+		} else {
+			t.release(bundleHold(bundle))
+		}
 	}
 }
 

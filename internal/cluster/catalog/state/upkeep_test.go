@@ -99,10 +99,15 @@ func TestAShardWithoutCheckpointsHoldsOnlyItsOwnBundles(t *testing.T) {
 		h.write(&wire.Batch{Publish: []uint64{h.Meta().LastPush + 1}}, &wire.Command{Kind: &wire.Command_Accept{Accept: accept}})
 		return bundle
 	}
+	// The first pass lets the bundles go, and the second finds that archived.
+	release := func() {
+		h.passHorizons()
+		h.passHorizons()
+	}
 	checkpointTwice := func(shard uint32) {
 		h.commit(shard)
 		h.commit(shard)
-		h.passHorizons()
+		release()
 	}
 	others, one, both := push("o/a", 2, 3), push("o/b", 0, 2), push("o/c", 0, 1)
 	checkpointTwice(2)
@@ -113,7 +118,7 @@ func TestAShardWithoutCheckpointsHoldsOnlyItsOwnBundles(t *testing.T) {
 		require.NotZero(t, v.GetCheckpoints(&wire.GetCheckpointsRequest{Shard: 2}).LogFloor)
 	})
 	h.commit(0)
-	h.passHorizons()
+	release()
 	require.False(t, h.collectable(one), "one checkpoint may be damaged")
 	checkpointTwice(0)
 	require.Equal(t, []bool{true, false}, []bool{h.collectable(one), h.collectable(both)})
