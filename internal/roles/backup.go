@@ -31,8 +31,12 @@ type clusterStore struct {
 }
 
 func (c *clusterStore) add(flags *pflag.FlagSet, defaultData string) {
-	flags.StringVar(&c.data, "data", defaultData, "the `folder` of spur up or spur machine, which knows its store")
+	c.addLocation(flags, defaultData)
 	flags.StringVar(&c.cluster, "cluster", "", "the cluster's `id`, if the store holds several")
+}
+
+func (c *clusterStore) addLocation(flags *pflag.FlagSet, defaultData string) {
+	flags.StringVar(&c.data, "data", defaultData, "the `folder` of spur up or spur machine, which knows its store")
 	c.store.add(flags)
 }
 

@@ -106,7 +106,7 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	catalogs := catalogclient.New(p.Pool, f.catalogs)
 	store := pacing.NewTimed(p.Store, catalogs.Pace)
 	go store.Report(backend)
-	cfg.Trees = tree.NewStore(store, treeCacheBytes)
+	cfg.Store, cfg.Trees = store, tree.NewStore(store, treeCacheBytes)
 	shards := fanout.NewRouter(p.Pool)
 	feed := feeder.New(feeder.Config{Address: p.Addr, Catalog: catalogs, Pool: p.Pool, Store: p.Store, Adopt: shards.Adopt})
 	feed.Register(p.Server)

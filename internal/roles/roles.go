@@ -12,6 +12,7 @@ func Commands() []*cobra.Command {
 		machineCommand(),
 		backupCommand(),
 		recoverCommand(),
+		adoptStoreCommand(),
 		etcdCommand(),
 		catalogCommand(),
 		shardCommand(),

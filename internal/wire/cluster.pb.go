@@ -857,7 +857,8 @@ type GetRepoResponse struct {
 	// It has lost data, and is withheld at epoch.
 	Damaged bool `protobuf:"varint,20,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// It has lost data, and no accepted push will make up for that.
-	NeedsFullPush bool `protobuf:"varint,21,opt,name=needs_full_push,json=needsFullPush,proto3" json:"needs_full_push,omitempty"`
+	NeedsFullPush bool         `protobuf:"varint,21,opt,name=needs_full_push,json=needsFullPush,proto3" json:"needs_full_push,omitempty"`
+	StoreMarker   *StoreMarker `protobuf:"bytes,120,opt,name=store_marker,json=storeMarker,proto3" json:"store_marker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -967,6 +968,13 @@ func (x *GetRepoResponse) GetNeedsFullPush() bool {
 		return x.NeedsFullPush
 	}
 	return false
+}
+
+func (x *GetRepoResponse) GetStoreMarker() *StoreMarker {
+	if x != nil {
+		return x.StoreMarker
+	}
+	return nil
 }
 
 // ListReposRequest pages through all repositories at a snapshot, by id. For the admin.
@@ -1955,7 +1963,8 @@ type GetCheckpointsResponse struct {
 	// If with_hashes: those of the entries from the snapshot horizon to head, oldest first.
 	Hashes []uint64 `protobuf:"fixed64,90,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
 	// The Cluster.History of the log.
-	History       uint64 `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
+	History       uint64       `protobuf:"fixed64,70,opt,name=history,proto3" json:"history,omitempty"`
+	StoreMarker   *StoreMarker `protobuf:"bytes,120,opt,name=store_marker,json=storeMarker,proto3" json:"store_marker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2051,6 +2060,13 @@ func (x *GetCheckpointsResponse) GetHistory() uint64 {
 		return x.History
 	}
 	return 0
+}
+
+func (x *GetCheckpointsResponse) GetStoreMarker() *StoreMarker {
+	if x != nil {
+		return x.StoreMarker
+	}
+	return nil
 }
 
 type GetAccessRequest struct {
@@ -3444,7 +3460,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0eGetRepoRequest\x123\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
-	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"\xe2\x02\n" +
+	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\"\x98\x03\n" +
 	"\x0fGetRepoResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04repo\x18\x02 \x01(\v2\n" +
@@ -3458,7 +3474,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\rpending_bytes\x18\x06 \x01(\x04R\fpendingBytes\x12#\n" +
 	"\rpending_repos\x18P \x01(\rR\fpendingRepos\x12\x18\n" +
 	"\adamaged\x18\x14 \x01(\bR\adamaged\x12&\n" +
-	"\x0fneeds_full_push\x18\x15 \x01(\bR\rneedsFullPush\"Z\n" +
+	"\x0fneeds_full_push\x18\x15 \x01(\bR\rneedsFullPush\x124\n" +
+	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\"Z\n" +
 	"\x10ListReposRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\rR\x05after\x12\x14\n" +
@@ -3535,7 +3552,7 @@ const file_cluster_proto_rawDesc = "" +
 	"unreadable\x18\x02 \x03(\v2\x0e.spur.LostPushR\n" +
 	"unreadable\x12\x1f\n" +
 	"\vwith_hashes\x18Z \x01(\bR\n" +
-	"withHashes\"\x9f\x02\n" +
+	"withHashes\"\xd5\x02\n" +
 	"\x16GetCheckpointsResponse\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.spur.CheckpointR\x04list\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x1b\n" +
@@ -3545,7 +3562,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\tlast_loss\x18\x16 \x01(\x04R\blastLoss\x12\x1b\n" +
 	"\thead_hash\x18\x17 \x01(\x06R\bheadHash\x12\x16\n" +
 	"\x06hashes\x18Z \x03(\x06R\x06hashes\x12\x18\n" +
-	"\ahistory\x18F \x01(\x06R\ahistory\"\x12\n" +
+	"\ahistory\x18F \x01(\x06R\ahistory\x124\n" +
+	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\"\x12\n" +
 	"\x10GetAccessRequest\"\xbe\x01\n" +
 	"\n" +
 	"AccessPage\x12\x14\n" +
@@ -3763,19 +3781,20 @@ var file_cluster_proto_goTypes = []any{
 	(*Cluster)(nil),                // 51: spur.Cluster
 	(*View)(nil),                   // 52: spur.View
 	(*Repo)(nil),                   // 53: spur.Repo
-	(*SetTeam)(nil),                // 54: spur.SetTeam
-	(*AddToken)(nil),               // 55: spur.AddToken
-	(*Node)(nil),                   // 56: spur.Node
-	(*Placement)(nil),              // 57: spur.Placement
-	(*LostPush)(nil),               // 58: spur.LostPush
-	(*Checkpoint)(nil),             // 59: spur.Checkpoint
-	(*Renewal)(nil),                // 60: spur.Renewal
-	(*Update)(nil),                 // 61: spur.Update
-	(*BundleRef)(nil),              // 62: spur.BundleRef
-	(*Command)(nil),                // 63: spur.Command
-	(*Run)(nil),                    // 64: spur.Run
-	(*Result)(nil),                 // 65: spur.Result
-	(*Commit)(nil),                 // 66: spur.Commit
+	(*StoreMarker)(nil),            // 54: spur.StoreMarker
+	(*SetTeam)(nil),                // 55: spur.SetTeam
+	(*AddToken)(nil),               // 56: spur.AddToken
+	(*Node)(nil),                   // 57: spur.Node
+	(*Placement)(nil),              // 58: spur.Placement
+	(*LostPush)(nil),               // 59: spur.LostPush
+	(*Checkpoint)(nil),             // 60: spur.Checkpoint
+	(*Renewal)(nil),                // 61: spur.Renewal
+	(*Update)(nil),                 // 62: spur.Update
+	(*BundleRef)(nil),              // 63: spur.BundleRef
+	(*Command)(nil),                // 64: spur.Command
+	(*Run)(nil),                    // 65: spur.Run
+	(*Result)(nil),                 // 66: spur.Result
+	(*Commit)(nil),                 // 67: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
 	2,  // 0: spur.BeginRequest.credentials:type_name -> spur.Credentials
@@ -3788,84 +3807,86 @@ var file_cluster_proto_depIdxs = []int32{
 	2,  // 7: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
 	51, // 8: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
 	53, // 9: spur.GetRepoResponse.repo:type_name -> spur.Repo
-	53, // 10: spur.ListReposResponse.repos:type_name -> spur.Repo
-	48, // 11: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
-	2,  // 12: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
-	53, // 13: spur.ListReadableResponse.repos:type_name -> spur.Repo
-	49, // 14: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
-	54, // 15: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	55, // 16: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
-	51, // 17: spur.Map.cluster:type_name -> spur.Cluster
-	56, // 18: spur.Map.nodes:type_name -> spur.Node
-	57, // 19: spur.Map.placements:type_name -> spur.Placement
-	58, // 20: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	59, // 21: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	60, // 22: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
-	32, // 23: spur.AccessPage.history:type_name -> spur.PastWord
-	61, // 24: spur.Updates.list:type_name -> spur.Update
-	37, // 25: spur.Reports.list:type_name -> spur.NodeReport
-	56, // 26: spur.NodeReport.node:type_name -> spur.Node
-	38, // 27: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	58, // 28: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	51, // 29: spur.Assignment.cluster:type_name -> spur.Cluster
-	62, // 30: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	50, // 31: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	51, // 32: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	5,  // 33: spur.ClusterStatus.lag:type_name -> spur.Lag
-	47, // 34: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	46, // 35: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	56, // 36: spur.NodeStatus.node:type_name -> spur.Node
-	3,  // 37: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	8,  // 38: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	10, // 39: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	12, // 40: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	14, // 41: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
-	16, // 42: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	18, // 43: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
-	20, // 44: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
-	22, // 45: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	24, // 46: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	28, // 47: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	30, // 48: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	33, // 49: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	1,  // 50: spur.Catalog.Health:input_type -> spur.Empty
-	63, // 51: spur.Catalog.Submit:input_type -> spur.Command
-	23, // 52: spur.Catalog.Pin:input_type -> spur.PinRequest
-	35, // 53: spur.Catalog.Report:input_type -> spur.Reports
-	1,  // 54: spur.Catalog.Status:input_type -> spur.Empty
-	43, // 55: spur.Catalog.Pace:input_type -> spur.PaceRequest
-	26, // 56: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	27, // 57: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	40, // 58: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	64, // 59: spur.Trees.ReadRun:input_type -> spur.Run
-	4,  // 60: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	9,  // 61: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	11, // 62: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	13, // 63: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	15, // 64: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	17, // 65: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	19, // 66: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	21, // 67: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	1,  // 68: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	25, // 69: spur.Catalog.GetMap:output_type -> spur.Map
-	29, // 70: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	31, // 71: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	34, // 72: spur.Catalog.Follow:output_type -> spur.Updates
-	45, // 73: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	65, // 74: spur.Catalog.Submit:output_type -> spur.Result
-	1,  // 75: spur.Catalog.Pin:output_type -> spur.Empty
-	36, // 76: spur.Catalog.Report:output_type -> spur.Feeders
-	42, // 77: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	44, // 78: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	66, // 79: spur.Catalog.RepairTree:output_type -> spur.Commit
-	27, // 80: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	41, // 81: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	0,  // 82: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	60, // [60:83] is the sub-list for method output_type
-	37, // [37:60] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	54, // 10: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
+	53, // 11: spur.ListReposResponse.repos:type_name -> spur.Repo
+	48, // 12: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
+	2,  // 13: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
+	53, // 14: spur.ListReadableResponse.repos:type_name -> spur.Repo
+	49, // 15: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
+	55, // 16: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	56, // 17: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	51, // 18: spur.Map.cluster:type_name -> spur.Cluster
+	57, // 19: spur.Map.nodes:type_name -> spur.Node
+	58, // 20: spur.Map.placements:type_name -> spur.Placement
+	59, // 21: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	60, // 22: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	61, // 23: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	54, // 24: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
+	32, // 25: spur.AccessPage.history:type_name -> spur.PastWord
+	62, // 26: spur.Updates.list:type_name -> spur.Update
+	37, // 27: spur.Reports.list:type_name -> spur.NodeReport
+	57, // 28: spur.NodeReport.node:type_name -> spur.Node
+	38, // 29: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	59, // 30: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	51, // 31: spur.Assignment.cluster:type_name -> spur.Cluster
+	63, // 32: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	50, // 33: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	51, // 34: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	5,  // 35: spur.ClusterStatus.lag:type_name -> spur.Lag
+	47, // 36: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	46, // 37: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	57, // 38: spur.NodeStatus.node:type_name -> spur.Node
+	3,  // 39: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	8,  // 40: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	10, // 41: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	12, // 42: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	14, // 43: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
+	16, // 44: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	18, // 45: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	20, // 46: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	22, // 47: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	24, // 48: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	28, // 49: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	30, // 50: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	33, // 51: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	1,  // 52: spur.Catalog.Health:input_type -> spur.Empty
+	64, // 53: spur.Catalog.Submit:input_type -> spur.Command
+	23, // 54: spur.Catalog.Pin:input_type -> spur.PinRequest
+	35, // 55: spur.Catalog.Report:input_type -> spur.Reports
+	1,  // 56: spur.Catalog.Status:input_type -> spur.Empty
+	43, // 57: spur.Catalog.Pace:input_type -> spur.PaceRequest
+	26, // 58: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	27, // 59: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	40, // 60: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	65, // 61: spur.Trees.ReadRun:input_type -> spur.Run
+	4,  // 62: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	9,  // 63: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	11, // 64: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	13, // 65: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	15, // 66: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	17, // 67: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	19, // 68: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	21, // 69: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	1,  // 70: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	25, // 71: spur.Catalog.GetMap:output_type -> spur.Map
+	29, // 72: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	31, // 73: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	34, // 74: spur.Catalog.Follow:output_type -> spur.Updates
+	45, // 75: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	66, // 76: spur.Catalog.Submit:output_type -> spur.Result
+	1,  // 77: spur.Catalog.Pin:output_type -> spur.Empty
+	36, // 78: spur.Catalog.Report:output_type -> spur.Feeders
+	42, // 79: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	44, // 80: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	67, // 81: spur.Catalog.RepairTree:output_type -> spur.Commit
+	27, // 82: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	41, // 83: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	0,  // 84: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	62, // [62:85] is the sub-list for method output_type
+	39, // [39:62] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }

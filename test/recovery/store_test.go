@@ -124,6 +124,8 @@ func TestALostStoreIsWrittenAgainFromTheCaches(t *testing.T) {
 	require.NoError(t, c.Stop(syscall.SIGTERM))
 	require.NoError(t, os.RemoveAll(store))
 	require.NoError(t, os.MkdirAll(filepath.Join(store, "tmp"), 0o700))
+	require.Contains(t, refusal(t, c.Dir, flags...), "spur adopt-store")
+	succeed(t, "adopt-store", "--data", c.Dir)
 
 	c.Start(flags...)
 	backup := filepath.Join(t.TempDir(), "backup")

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/store/log/memlog"
+	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -198,6 +199,7 @@ func TestAThawedLeaderHidesNoWriteThatItsSuccessorAnswered(t *testing.T) {
 				written uint64
 			}
 			frozen, thawed := make(chan []log.Entry), make(chan news)
+			var store *memstore.Store
 			var successor sync.WaitGroup
 			defer successor.Wait()
 			defer close(frozen)
@@ -209,7 +211,7 @@ func TestAThawedLeaderHidesNoWriteThatItsSuccessorAnswered(t *testing.T) {
 					synctest.Test(t, func(t *testing.T) {
 						etcd := memlog.New()
 						appendAll(t, etcd, before)
-						c := newClusterOn(t, 1, etcd)
+						c := newClusterOn(t, 1, etcd, store)
 						c.report()
 						written := c.submit(write).Epoch
 						thawed <- news{entriesAfter(t, etcd, uint64(len(before))), written}
@@ -221,6 +223,7 @@ func TestAThawedLeaderHidesNoWriteThatItsSuccessorAnswered(t *testing.T) {
 				m, snapshot := c.members[0], c.beforeWrites()
 				time.Sleep(heartbeat / 10)
 				m.fromLog.set(true)
+				store = c.copyOfStore()
 				frozen <- entriesAfter(t, c.log, 0)
 				later := <-thawed
 				require.NotEmpty(t, later.entries)

@@ -36,6 +36,8 @@ type archiver struct {
 	// secured is the last epoch that two objects hold.
 	secured atomic.Uint64
 	recent  recentEntries
+	// marked is the last marker that this replica stored.
+	marked atomic.Pointer[termMarker]
 
 	// The fields below are used by one goroutine at a time. They belong to one term as leader, and
 	// term is its first epoch.
@@ -188,22 +190,22 @@ func stampOf(entry log.Entry) int64 {
 	return batch.TimeMs
 }
 
-// resumeArchive finds where to go on from, once in each term. That is the start of the
-// newest object, whose last entries may be in no other.
+// resumeArchive begins each term: it compares the log with the store, which may have changed since this replica
+// started, and marks the store. The archive goes on from the start of its newest object, whose last entries may be in no other.
 func (r *replica) resumeArchive(ctx context.Context) error {
 	a, term := &r.archiver, r.termStart.Load()
 	if a.term == term {
 		return nil
 	}
-	listing, err := archive.List(ctx, r.Store)
-	if err != nil {
+	own, err := r.compareWithStore(ctx)
+	if err != nil && !onlyStopsDeletes(err) {
 		return err
 	}
-	return r.read(func(v *state.View) error {
-		own := listing.Of(v.Meta().Cluster.Id).Where(v.Owns)
-		a.term, a.next, a.once, a.anchorID = term, own.Newest().After+1, nil, ""
-		return nil
-	})
+	if err := r.markStore(ctx, term); err != nil {
+		return err
+	}
+	a.term, a.next, a.once, a.anchorID = term, own.Newest().After+1, nil, ""
+	return nil
 }
 
 // entriesBetween returns consecutive entries in [from, through], of about maxNewBytes

@@ -89,7 +89,7 @@ func (s *Server) Run(ctx context.Context) error {
 			}
 		case errors.Is(err, log.ErrForked), errors.Is(err, log.ErrDamaged):
 			return fmt.Errorf("refusing to answer: %w. If etcd's data is lost or damaged, stop the cluster and run `spur recover`", err)
-		case errors.Is(err, archive.ErrUsed), errors.Is(err, errBehindStore):
+		case errors.Is(err, archive.ErrUsed), errors.Is(err, errBehindStore), errors.Is(err, archive.ErrOtherStore):
 			return fmt.Errorf("refusing to start: %w", err)
 		default:
 			slog.Warn("catalog can't start yet", "error", err)
@@ -142,6 +142,7 @@ type replica struct {
 	termStart atomic.Uint64
 	// storeChecked is set once the store is known not to be ahead of the log.
 	storeChecked atomic.Bool
+	late         lateObjects
 	// founding says that the log and the store were both found empty, so a cluster may be begun.
 	founding bool
 
@@ -172,7 +173,7 @@ func (s *Server) runReplica(running context.Context) error {
 	loops.Go(r.follow)
 	loops.Go(r.checkStoreAtStart)
 	if r.awaitAdmission() {
-		for _, loop := range []func(){r.lead, r.keepArchive, r.keepCheckpoints, r.trimArchive, r.watchBackups, r.repack, r.tendStore} {
+		for _, loop := range []func(){r.lead, r.keepArchive, r.keepMarker, r.keepCheckpoints, r.trimArchive, r.watchBackups, r.repack, r.tendStore} {
 			loops.Go(loop)
 		}
 	}

@@ -92,10 +92,12 @@ func run(t *testing.T, replicas int, test func(*testing.T, *cluster)) {
 	synctest.Test(t, func(t *testing.T) { test(t, newCluster(t, replicas)) })
 }
 
-func newCluster(t *testing.T, replicas int) *cluster { return newClusterOn(t, replicas, memlog.New()) }
+func newCluster(t *testing.T, replicas int) *cluster {
+	return newClusterOn(t, replicas, memlog.New(), memstore.New())
+}
 
-func newClusterOn(t *testing.T, replicas int, etcd log.Log) *cluster {
-	c := &cluster{t: t, log: etcd, store: memstore.New()}
+func newClusterOn(t *testing.T, replicas int, etcd log.Log, store *memstore.Store) *cluster {
+	c := &cluster{t: t, log: etcd, store: store}
 	for i := range replicas {
 		m := &member{cluster: c, address: fmt.Sprint("catalog-", i), dir: t.TempDir()}
 		c.members = append(c.members, m)

@@ -149,7 +149,7 @@ func (r *replica) deleteAll(ctx context.Context, names []string) (deleted []stri
 			return nil, ctx.Err()
 		}
 	}
-	if err := r.checkOwnStore(ctx); err != nil {
+	if _, err := r.compareWithStore(ctx); err != nil {
 		return nil, err
 	}
 	return deleteEach(ctx, r.pacedStore(), names)

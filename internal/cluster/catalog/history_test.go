@@ -4,7 +4,9 @@ import (
 	"context"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -205,5 +207,63 @@ func TestACommandFromBeforeARecoveryIsRefused(t *testing.T) {
 		c.recoverFrom(c.store)
 		_, err := c.Submit(t.Context(), &wire.Command{Kind: set, History: history})
 		require.ErrorContains(t, err, "was recovered")
+	})
+}
+
+// swappedLog is an etcd whose folder can be replaced under a catalog that runs on.
+type swappedLog struct {
+	log.Log
+	swapped *atomic.Pointer[log.Log]
+}
+
+func (l swappedLog) now() log.Log {
+	if swapped := l.swapped.Load(); swapped != nil {
+		return *swapped
+	}
+	return l.Log
+}
+
+func (l swappedLog) Head(ctx context.Context) (log.Position, error) { return l.now().Head(ctx) }
+func (l swappedLog) Seen(ctx context.Context) (log.Position, error) { return l.now().Seen(ctx) }
+
+func (l swappedLog) Read(ctx context.Context, from uint64) ([]log.Entry, error) {
+	return l.now().Read(ctx, from)
+}
+
+func (l swappedLog) Append(ctx context.Context, after log.Position, payload, anchor []byte) (log.Entry, error) {
+	return l.now().Append(ctx, after, payload, anchor)
+}
+
+// Follow gives nothing once the log is swapped. A leader applies its own entries.
+func (l swappedLog) Follow(ctx context.Context, after log.Position, each func(log.Entry) error) error {
+	return l.Log.Follow(ctx, after, func(entry log.Entry) error {
+		if l.swapped.Load() != nil {
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		return each(entry)
+	})
+}
+
+func TestAFollowerThatRunsOnDoesNotLeadAnOldCopyOfTheLog(t *testing.T) {
+	run(t, 2, func(t *testing.T, c *cluster) {
+		leads, follows := c.roles()
+		require.NoError(t, follows.stop())
+		var swapped atomic.Pointer[log.Log]
+		shared := c.log
+		c.log = swappedLog{shared, &swapped}
+		follows.start()
+		c.log = shared
+		time.Sleep(time.Second)
+
+		synctest.Wait()
+		follows.pause(true)
+		swapped.Store(new(c.copyOfLog()))
+		c.create(nil, 8)
+		require.NoError(t, leads.stop())
+
+		follows.pause(false)
+		time.Sleep(10 * time.Second)
+		require.ErrorIs(t, follows.stop(), errBehindStore)
 	})
 }

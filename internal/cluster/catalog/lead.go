@@ -125,7 +125,7 @@ func (r *replica) write() (nodes int, wrote written) {
 		r.leader.MoveHorizons(now, batch)
 		// Objects are released at this horizon, and a recovery may go back to where the archive ends.
 		batch.SnapshotHorizon = min(batch.SnapshotHorizon, r.archiver.secured.Load())
-		batch.Closed = closed
+		batch.Closed, batch.StoreMarker = closed, r.markerToLog(v)
 		if !closed {
 			batch.Commands = r.queue.take(limit)
 		}

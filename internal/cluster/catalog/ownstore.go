@@ -1,10 +1,12 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -17,7 +19,7 @@ import (
 
 // Nothing on an old copy of etcd's folder says that it is old, and it may lack a revocation. Only the
 // store can tell. So a replica neither answers nor writes until it has listed the archive, or has
-// seen an entry of another replica, which therefore has.
+// seen an entry of another replica, which therefore has. It looks again when it begins to lead, and before it deletes.
 
 // storeComplaintEvery spaces the warnings of a replica that waits for the store.
 const storeComplaintEvery = 30 * time.Second
@@ -26,7 +28,13 @@ var (
 	errSharedStore = errors.New("another copy of this cluster has written to the object store, so nothing is deleted from it; see docs/recovery.md")
 	errBehindStore = errors.New("the object store holds later writes of this cluster than etcd does: either etcd's folder is an old copy, " +
 		"or a copy of the cluster uses this store. To go on from the store, stop every copy and run `spur recover`")
+	errLateObjects = errors.New("the object store has new objects of a history that a recovery ended, so nothing is deleted until no more have come for --object-age")
 )
+
+// onlyStopsDeletes reports whether an error of compareWithStore lets the cluster go on.
+func onlyStopsDeletes(err error) bool {
+	return errors.Is(err, errSharedStore) || errors.Is(err, errLateObjects)
+}
 
 // awaitAdmission returns true once the log is known not to be behind the store, and false if the replica ends first.
 func (r *replica) awaitAdmission() bool {
@@ -39,19 +47,15 @@ func (r *replica) awaitAdmission() bool {
 	return r.applied.Until(r.ctx, func() bool { return r.storeChecked.Load() || r.state.Meta().Epoch > found }) == nil
 }
 
-// checkStoreAtStart tries until the store has answered, and stops the replica if that has moved on without its log.
+// checkStoreAtStart tries until the store has answered.
 func (r *replica) checkStoreAtStart() {
 	complaints := rate.Sometimes{Interval: storeComplaintEvery}
 	for {
-		err := r.checkOwnStore(r.ctx)
-		switch {
-		case errors.Is(err, errBehindStore):
-			r.fail(err)
-			return
-		case errors.Is(err, errSharedStore):
+		_, err := r.compareWithStore(r.ctx)
+		if errors.Is(err, errSharedStore) {
 			slog.Error("the object store is shared", "error", err)
-			fallthrough
-		case err == nil:
+		}
+		if err == nil || onlyStopsDeletes(err) {
 			r.storeChecked.Store(true)
 			r.applied.Fire()
 			return
@@ -65,35 +69,71 @@ func (r *replica) checkStoreAtStart() {
 	}
 }
 
-// checkOwnStore returns nil if the store answers, and no other history of this cluster has written to it.
-func (r *replica) checkOwnStore(ctx context.Context) error {
+// compareWithStore returns this history's objects of the archive. Its error is nil if the store is the cluster's, and no
+// other history has written to it. It stops the replica if the store has moved on without the log, or is another.
+func (r *replica) compareWithStore(ctx context.Context) (own archive.Listing, _ error) {
+	own, verdict := r.compareArchive(ctx)
+	if verdict == nil || onlyStopsDeletes(verdict) {
+		verdict = cmp.Or(r.checkMarker(ctx, own), verdict)
+	}
+	// A leader whose store is emptied under it goes on, since searches need no store. Its gateways take no pushes.
+	if errors.Is(verdict, errBehindStore) || errors.Is(verdict, archive.ErrOtherStore) && r.ownMarker() == nil {
+		r.fail(verdict)
+	}
+	return own, verdict
+}
+
+func (r *replica) compareArchive(ctx context.Context) (own archive.Listing, _ error) {
 	listing, err := archive.List(ctx, r.Store)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := r.catchUp(ctx); err != nil {
-		return err
+		return nil, err
 	}
-	var own, foreign archive.Listing
+	var late, foreign archive.Listing
 	var overtaken bool
 	if err := r.read(func(v *state.View) error {
 		listing = listing.Of(v.Meta().Cluster.GetId())
-		own, foreign = listing.Where(v.Owns), listing.Where(func(o archive.Object) bool { return !v.Owns(o) })
+		own, late, foreign = listing.Where(v.Owns), listing.Where(v.CameLate), listing.Where(v.Contradicts)
 		overtaken = foreign.Newest().Last >= v.Meta().Epoch+wire.GenerationGap
 		return nil
 	}); err != nil {
-		return err
+		return nil, err
 	}
+	silence := r.late.silence(late)
 	if len(foreign) == 0 {
 		storeShared.Set(0)
-		return nil
+		if len(late) > 0 && silence < r.ObjectAge {
+			return own, fmt.Errorf("%w (it has %s)", errLateObjects, late.Newest().Name)
+		}
+		return own, nil
 	}
 	storeShared.Set(1)
 	// Two copies that started at the same moment have both answered writes, and both may go on until one is recovered.
 	if own.Newest().Last < foreign[0].Last || overtaken {
-		return fmt.Errorf("%w (it has %s)", errBehindStore, foreign.Newest().Name)
+		return own, fmt.Errorf("%w (it has %s)", errBehindStore, foreign.Newest().Name)
 	}
-	return fmt.Errorf("%w (it has %s)", errSharedStore, foreign.Newest().Name)
+	return own, fmt.Errorf("%w (it has %s)", errSharedStore, foreign.Newest().Name)
+}
+
+// lateObjects watches those of the archive that a recovery didn't see. One may be a write that the crash cut off, which
+// can land at any time. Or the old cluster still runs, and needs its data: that one adds an object each second.
+type lateObjects struct {
+	mu sync.Mutex
+	// newest is the highest last epoch among them, which was first seen at since.
+	newest uint64
+	since  time.Time
+}
+
+// silence returns how long a listing of them has not grown.
+func (l *lateObjects) silence(late archive.Listing) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if last := late.Newest().Last; last > l.newest {
+		l.newest, l.since = last, time.Now()
+	}
+	return time.Since(l.since)
 }
 
 // checkLogReachesStore needs no database. It returns errBehindStore if the archive goes on past etcd's newest entry.

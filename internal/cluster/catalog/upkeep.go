@@ -46,7 +46,11 @@ func (r *replica) pin(ctx context.Context, req *wire.PinRequest) {
 	}()
 }
 
+// command runs one of the leader's own, which names objects that it has stored.
 func (r *replica) command(ctx context.Context, cmd *wire.Command) (*wire.Refusal, error) {
+	if r.ownMarker() == nil {
+		return nil, errUnmarked
+	}
 	cmd.Id = wire.NewCommandID()
 	result, err := r.submit(ctx, cmd)
 	return result.GetRefusal(), err

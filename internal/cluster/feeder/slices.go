@@ -41,13 +41,14 @@ func newSliceCache() *sliceCache {
 // ReadSlice implements wire.FeederServer.
 func (f *Feeder) ReadSlice(ctx context.Context, req *wire.SliceRequest) (*wire.SliceResponse, error) {
 	span, err := f.readSpan(ctx, req.Bundle, req.Shard)
+	data := span[req.Shard]
 	if objstore.IsDamage(err) {
-		span, err = f.readAlone(ctx, req)
+		data, err = bundle.ReadAlone(ctx, f.config.Store, req.Bundle, req.Shard)
 	}
 	if objstore.IsDamage(err) {
 		return &wire.SliceResponse{Damaged: true}, nil
 	}
-	return &wire.SliceResponse{Data: span[req.Shard]}, err
+	return &wire.SliceResponse{Data: data}, err
 }
 
 // readSpan returns a bundle's slices for the followed shards around one shard.
@@ -56,13 +57,6 @@ func (f *Feeder) readSpan(ctx context.Context, ref *wire.BundleRef, shard uint32
 	return f.slices.once(ctx, fmt.Sprint(ref.Object, " ", first, last), func(ctx context.Context) (slicesByShard, error) {
 		return f.load(ctx, &wire.SlicesRequest{Bundle: ref, First: first, Last: last})
 	})
-}
-
-// readAlone reads only the slice asked for out of a damaged bundle, since the damage may be to others.
-func (f *Feeder) readAlone(ctx context.Context, req *wire.SliceRequest) (slicesByShard, error) {
-	// The size is left out. With it, a small bundle would be read whole, which fails if it was cut short.
-	ref := &wire.BundleRef{Object: req.Bundle.Object, HeaderLength: req.Bundle.HeaderLength, Salt: req.Bundle.Salt}
-	return bundle.ReadSlices(ctx, f.config.Store, ref, req.Shard, req.Shard)
 }
 
 type source func(context.Context) (slicesByShard, error)

@@ -106,7 +106,7 @@ func startWithoutShards(t *testing.T, changes ...func(*Config)) *cluster {
 	c.node = node.Config{Dir: t.TempDir(), Pool: pool, Store: store, Catalog: catalogs, CheckpointEvery: time.Hour}
 
 	c.cfg = Config{
-		Catalog: catalogs, Searcher: searcher.New(searcher.Config{Catalog: catalogs, Shards: shards, Queue: queue}), Queue: queue, Trees: tree.NewStore(store, 1<<24),
+		Catalog: catalogs, Searcher: searcher.New(searcher.Config{Catalog: catalogs, Shards: shards, Queue: queue}), Queue: queue, Store: store, Trees: tree.NewStore(store, 1<<24),
 		Admin: adminTokens(t, root), Log: slog.New(slog.NewTextHandler(&c.logs, nil)), Metrics: c.registry,
 	}
 	for _, change := range changes {

@@ -26,6 +26,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/ingest"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/cluster/verify"
+	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -60,6 +61,7 @@ type Config struct {
 	// Queue is shared with the Searcher.
 	Queue    *admit.Queue
 	Ingester *ingest.Ingester
+	Store    objstore.Store
 	Trees    *tree.Store
 
 	Admin *AdminTokens

@@ -11,8 +11,6 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/ingest"
 	"github.com/spur-search/spur/internal/store/bundle"
-	"github.com/spur-search/spur/internal/store/objstore/memstore"
-	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -46,9 +44,8 @@ func TestAWriteIsJudgedByItsTokenWhenItLands(t *testing.T) {
 	act := make(chan func(), 1)
 	c := startWithoutShards(t, func(cfg *Config) {
 		cfg.Catalog = interrupted{cfg.Catalog, act}
-		store := memstore.New()
 		cfg.Ingester = ingest.New(ingest.Config{
-			Catalog: cfg.Catalog, Blobs: cfg.Searcher, Store: store, Trees: tree.NewStore(store, 1<<20), Recent: bundle.NewRecent(1 << 20),
+			Catalog: cfg.Catalog, Blobs: cfg.Searcher, Store: cfg.Store, Trees: cfg.Trees, Recent: bundle.NewRecent(1 << 20),
 		})
 	})
 	c.startNode()

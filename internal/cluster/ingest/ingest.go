@@ -19,6 +19,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/cluster/storeproof"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/tree"
@@ -60,6 +61,7 @@ var admin = &wire.Credentials{Admin: true}
 type Ingester struct {
 	cfg    Config
 	groups grouper
+	prover *storeproof.Prover
 	// The bounds on memory. See admit.go.
 	pushes, windows, longLines, memory, uploads *semaphore.Weighted
 }
@@ -75,6 +77,8 @@ func New(cfg Config) *Ingester {
 		uploads:   semaphore.NewWeighted(uploadBudget),
 	}
 	in.groups.store = in.store
+	in.prover = storeproof.New(cfg.Store)
+	in.cfg.Catalog = provingCatalog{cfg.Catalog, in.prover}
 	return in
 }
 
@@ -123,6 +127,9 @@ func (in *Ingester) land(ctx context.Context, sender Sender, body io.Reader, enc
 	}
 	p, err := in.newPush(sender, header, before)
 	if err != nil {
+		return nil, nil, err
+	}
+	if err := p.proveStore(ctx); err != nil {
 		return nil, nil, err
 	}
 	landed, err := p.run(ctx, lines)

@@ -63,6 +63,9 @@ func (r *replica) checkpoint(why occasion, waited time.Duration) error {
 	if why == inTurn && !r.lastUpload.allowsNext(time.Now(), fresh, saved.Pushed) {
 		return errUnpaid
 	}
+	if err := r.feed.prover.Prove(ctx, kept.StoreMarker); err != nil {
+		return err
+	}
 	store, err := r.storeFor(ctx, why, fresh, waited)
 	if err != nil {
 		return err

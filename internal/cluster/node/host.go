@@ -11,7 +11,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/storeproof"
 	"github.com/spur-search/spur/internal/index/shard"
+	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -117,11 +119,25 @@ func (h *host) checkpoints(ctx context.Context, unreadable ...*wire.LostPush) (*
 	return h.feed.askCatalog(ctx, &wire.GetCheckpointsRequest{Shard: h.number, Unreadable: unreadable})
 }
 
-// submit runs a command, unless the log has become another history's.
+// submit runs a command, unless the log has become another history's, or this process's store isn't the cluster's.
 func (h *host) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, error) {
 	cmd.History = h.feed.history
 	cmd.MadeAt, cmd.MadeAtHash = h.feed.table.Position()
-	return h.feed.Catalog.Submit(ctx, cmd)
+	return h.feed.prover.Submit(ctx, storeproof.Catalog{Marker: h.storeMarker, Submit: h.feed.Catalog.Submit}, cmd)
+}
+
+func (h *host) storeMarker(ctx context.Context) (*wire.StoreMarker, error) {
+	kept, err := h.checkpoints(ctx)
+	return kept.GetStoreMarker(), err
+}
+
+// probeStore returns nil if this process's store is the cluster's, and works. Only then is what it lacks lost.
+func (h *host) probeStore(ctx context.Context) error {
+	marker, err := h.storeMarker(ctx)
+	if err != nil {
+		return err
+	}
+	return archive.Probe(ctx, h.feed.Store, h.cluster, marker)
 }
 
 // askForCheckpoints logs that the shard's checkpoints must be taken anew.

@@ -25,6 +25,7 @@ import (
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
+	"github.com/spur-search/spur/internal/cluster/storeproof"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -63,6 +64,7 @@ type Node struct {
 	wire.UnimplementedTablesServer
 	Config
 	feeders *feeders
+	prover  *storeproof.Prover
 	// delivered holds the slices that came with the log, until they are staged.
 	delivered *lru.Cache[wire.SliceKey, []byte]
 	readers   *readerCache
@@ -94,6 +96,7 @@ func New(config Config) *Node {
 		merges: semaphore.NewWeighted(int64(max(2, cores))), restores: semaphore.NewWeighted(restores), uploading: semaphore.NewWeighted(1),
 	}
 	n.feeders = newFeeders(func(address string) wire.FeederClient { return wire.NewFeederClient(config.Pool.Mux(address)) })
+	n.prover = storeproof.New(config.Store)
 	n.delivered = lru.New[wire.SliceKey, []byte](deliveredBytes)
 	n.hosted.Store(&map[uint32]*host{})
 	return n

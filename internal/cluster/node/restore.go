@@ -13,7 +13,6 @@ import (
 	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/store/aside"
 	"github.com/spur-search/spur/internal/store/checkpoint"
-	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -143,7 +142,7 @@ func (r *restorer) download(list []*wire.Checkpoint) error {
 	if len(bad) == 0 {
 		return err
 	}
-	unreported := objstore.Probe(r.ctx, r.feed.Store, r.cluster)
+	unreported := r.probeStore(r.ctx)
 	if unreported == nil {
 		unreported = r.askForCheckpoints(r.ctx, &wire.RenewCheckpoints{BadFiles: bad, ByAnyReplica: err != nil})
 	}

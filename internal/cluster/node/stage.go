@@ -173,11 +173,12 @@ func (r *replica) fetch(ctx context.Context, ref *wire.BundleRef, attempt int, t
 	defer cancel()
 	feeders := r.feed.feeders
 	resp, err := feeders.dial(feeders.pick(attempt)).ReadSlice(ctx, &wire.SliceRequest{Bundle: ref, Shard: r.number})
+	if err == nil && resp.Damaged {
+		resp.Data, err = r.readOwnStore(ctx, ref)
+	}
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("bundle %s: %w", ref.Object, err)
-	case resp.Damaged:
-		return nil, fmt.Errorf("bundle %s: %w", ref.Object, errUnreadable)
 	case len(resp.Data) == 0:
 		return &wire.Slice{}, nil
 	}

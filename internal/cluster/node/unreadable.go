@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -22,6 +24,16 @@ const (
 
 // errUnreadable means that the store answered, and that a slice is absent or corrupt.
 var errUnreadable = errors.New("no good copy of the slice was found")
+
+// readOwnStore is for a slice that a feeder calls damaged. That feeder's store may be the wrong one,
+// so a replica gives a push up only on the word of the store that it can prove.
+func (r *replica) readOwnStore(ctx context.Context, ref *wire.BundleRef) ([]byte, error) {
+	data, err := bundle.ReadAlone(ctx, r.feed.Store, ref, r.number)
+	if objstore.IsDamage(err) {
+		return nil, errUnreadable
+	}
+	return data, err
+}
 
 // obstacle is something that keeps a replica from taking some pushes. The replica gets
 // past it with a checkpoint of another replica, or when the log gives the pushes up.
@@ -133,7 +145,7 @@ func (r *replica) seekWayPast(obstacles []*obstacle, blocked bool) error {
 
 // confirm becomes sure of the obstacles that have lasted, if the store works. If it doesn't, their time starts again.
 func (r *replica) confirm(obstacles []*obstacle) error {
-	down := objstore.Probe(r.ctx, r.feed.Store, r.cluster)
+	down := r.probeStore(r.ctx)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, o := range obstacles {

@@ -15,7 +15,7 @@ const whatLossMeans = "Any kind of write may be among them: pushes, and revocati
 func (s *source) describeLoss(h *history) (string, error) {
 	var lost archive.Listing
 	err := h.Read(func(v *state.View) error {
-		lost = s.listing.Where(func(o archive.Object) bool { return !v.Owns(o) })
+		lost = s.listing.Where(v.Contradicts)
 		return nil
 	})
 	if err != nil {

@@ -159,17 +159,7 @@ func pickCluster(asked string, listing archive.Listing, disks []disk) (string, e
 
 // checkHolds guards against a wrong store where no archive can: version 1 kept none.
 func checkHolds(ctx context.Context, store objstore.Store, cluster string) error {
-	found := errors.New("found")
-	err := store.List(ctx, func(name string) error {
-		if owner, _, _, _ := objstore.ParseName(name); owner == cluster {
-			return found
-		}
-		return nil
-	})
-	switch {
-	case errors.Is(err, found):
-		return nil
-	case err != nil:
+	if used, err := archive.HasObjectOf(ctx, store, cluster); err != nil || used {
 		return err
 	}
 	return fmt.Errorf("the store has no object of the cluster %s, whose catalog this is; check --store", cluster)
@@ -202,7 +192,11 @@ func (r *Recovery) Commit(ctx context.Context) error {
 	recovered := h.Position()
 	skipTo := log.Position{Epoch: r.reached + r.epochsToSkip(), Hash: recovered.Hash}
 	generation := &wire.Generation{Id: mathrand.Uint64(), After: recovered.Epoch, Superseded: r.writerEnds(), EndsTokens: r.Loss != ""}
-	if _, err := h.append(skipTo, name, &wire.Batch{Generation: generation}); err != nil {
+	marker, err := archive.WriteMarker(ctx, r.store, r.Cluster.Id, skipTo.Epoch)
+	if err != nil {
+		return err
+	}
+	if _, err := h.append(skipTo, name, &wire.Batch{Generation: generation, StoreMarker: marker}); err != nil {
 		return err
 	}
 	if r.Loss != "" {

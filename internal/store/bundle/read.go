@@ -151,3 +151,11 @@ func idsAreWhole(slice *wire.Slice) bool {
 	}
 	return true
 }
+
+// ReadAlone reads only one shard's slice out of a damaged bundle, since the damage may be to others. It is nil if the shard has none.
+func ReadAlone(ctx context.Context, source Source, ref *wire.BundleRef, shard uint32) ([]byte, error) {
+	// The size is left out. With it, a small bundle would be read whole, which fails if it was cut short.
+	sizeless := &wire.BundleRef{Object: ref.Object, HeaderLength: ref.HeaderLength, Salt: ref.Salt}
+	slices, err := ReadSlices(ctx, source, sizeless, shard, shard)
+	return slices[shard], err
+}

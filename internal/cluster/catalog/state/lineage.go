@@ -36,6 +36,14 @@ func (v *View) Owns(o archive.Object) bool {
 	return o.Last <= v.writerEnd(o.Writer)
 }
 
+// CameLate reports whether an object is of a history that a recovery has ended, and that recovery didn't see it.
+func (v *View) CameLate(o archive.Object) bool {
+	return !v.Owns(o) && o.Last < v.meta.GenerationStart
+}
+
+// Contradicts reports whether an object holds entries that this history neither has nor has ended. v is as for Owns.
+func (v *View) Contradicts(o archive.Object) bool { return !v.Owns(o) && !v.CameLate(o) }
+
 // Continues reports whether v's history passed through an older state, or superseded it.
 func (v *View) Continues(older *wire.Meta) bool {
 	if older.Epoch < v.meta.GenerationStart {
@@ -52,7 +60,7 @@ func (v *View) Continues(older *wire.Meta) bool {
 func (v *View) Outgrown(listing archive.Listing, archived uint64) archive.Listing {
 	older := floor(v.Checkpoints(nil))
 	return listing.Of(v.meta.Cluster.GetId()).Where(func(o archive.Object) bool {
-		return v.Owns(o) && older <= archived && o.Last < min(older, v.meta.ObjectHorizon)
+		return !v.Contradicts(o) && older <= archived && o.Last < min(older, v.meta.ObjectHorizon)
 	})
 }
 
@@ -95,16 +103,28 @@ func (t *txn) checkHistory(cmd *wire.Command) *api.Error {
 	sameHistory := cmd.History == 0 || cmd.History == t.meta.Cluster.History()
 	// Nothing can be said of an entry that the log no longer reaches. Each kind of command has its own limit of age.
 	sameChain := cmd.MadeAt == 0 || cmd.MadeAt < t.meta.LogFloor || t.passedThrough(cmd.MadeAt, cmd.MadeAtHash)
-	if sameHistory && sameChain {
-		return nil
+	if !sameHistory || !sameChain {
+		return api.Errorf(api.CodeUnavailable, "Send it again.", "the cluster was recovered while the request was on its way")
 	}
-	return api.Errorf(api.CodeUnavailable, "Send it again.", "the cluster was recovered while the request was on its way")
+	return t.checkStore(cmd)
 }
 
-// recordLineage notes who wrote the entry, and begins a generation if it is a recovery's.
+// checkStore refuses a command whose objects, or whose finding that some are lost, may be another store's.
+func (t *txn) checkStore(cmd *wire.Command) *api.Error {
+	marker := t.meta.StoreMarker
+	if !t.since(4) || cmd.Store == nil || marker != nil && marker.Id == *cmd.Store {
+		return nil
+	}
+	return api.Errorf(wire.CodeOtherStore, "Find the log's marker in the store, and send it again.", "the command wasn't made with the cluster's store")
+}
+
+// recordLineage notes who wrote the entry and with which store, and begins a generation if it is a recovery's.
 func (t *txn) recordLineage() {
 	t.meta.Closed = t.batch.Closed
 	t.setWriterEnd(archive.WriterOf(t.batch.Leader), t.meta.Epoch)
+	if t.since(4) && t.batch.StoreMarker != nil {
+		t.meta.StoreMarker = t.batch.StoreMarker
+	}
 	generation := t.batch.Generation
 	if generation == nil {
 		return

@@ -37,7 +37,7 @@ func (v *View) GetCheckpoints(req *wire.GetCheckpointsRequest) *wire.GetCheckpoi
 	kept := v.Checkpoints(&req.Shard)
 	resp := &wire.GetCheckpointsResponse{
 		List: kept, Renewal: v.Renewal(&req.Shard), LogFloor: v.floorOf(kept), LastLoss: v.meta.LastLoss,
-		Head: v.meta.Epoch, HeadHash: shortHash(v.meta), History: v.meta.Cluster.History(),
+		Head: v.meta.Epoch, HeadHash: shortHash(v.meta), History: v.meta.Cluster.History(), StoreMarker: v.meta.StoreMarker,
 	}
 	if req.WithHashes {
 		resp.Hashes = v.table.Hashes(v.meta.Epoch, maxHashesSent)

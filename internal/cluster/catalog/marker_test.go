@@ -1,0 +1,156 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/storeproof"
+	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/store/objstore/memstore"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+func (c *cluster) marker(ctx context.Context) (*wire.StoreMarker, error) {
+	kept, err := c.GetCheckpoints(ctx, &wire.GetCheckpointsRequest{})
+	return kept.GetStoreMarker(), err
+}
+
+// pushWith lands a repository's first push as a gateway does.
+func (c *cluster) pushWith(prover *storeproof.Prover, name string) error {
+	accept := &wire.Command{Kind: &wire.Command_Accept{Accept: &wire.Accept{Name: name, Commit: &wire.Commit{Id: "1"}}}}
+	_, err := prover.Submit(c.t.Context(), storeproof.Catalog{Marker: c.marker, Submit: c.Submit}, accept)
+	return err
+}
+
+func markersIn(store *memstore.Store) []string {
+	return slices.DeleteFunc(store.Names(), func(name string) bool {
+		_, isLog := archive.Parse(name)
+		return isLog || !objstore.InArchive(name)
+	})
+}
+
+// restart returns why the only member had ended.
+func (c *cluster) restart() error {
+	err := c.members[0].stop()
+	c.members[0].start()
+	time.Sleep(3 * time.Second)
+	return err
+}
+
+func TestAProofOfTheStoreIsRenewedForEachLeader(t *testing.T) {
+	run(t, 2, func(t *testing.T, c *cluster) {
+		onOwn, onCopy := storeproof.New(c.store), storeproof.New(c.copyOfStore())
+		require.NoError(t, c.pushWith(onOwn, "o/a"))
+		require.NoError(t, c.pushWith(onCopy, "o/b"))
+		require.ErrorIs(t, c.pushWith(storeproof.New(memstore.New()), "o/refused"), archive.ErrOtherStore)
+
+		leads, follows := c.roles()
+		require.NoError(t, leads.stop())
+		require.ErrorIs(t, c.pushWith(onCopy, "o/refused"), archive.ErrOtherStore)
+		require.NoError(t, c.pushWith(onOwn, "o/c"))
+		require.Nil(t, follows.repo("o/refused"))
+
+		_, err := c.Submit(t.Context(), &wire.Command{Kind: &wire.Command_ForgetGarbage{ForgetGarbage: &wire.ForgetGarbage{}}, Store: new(uint64(0))})
+		require.True(t, api.HasCode(err, wire.CodeOtherStore), err)
+	})
+}
+
+func TestACatalogTakesAnotherStoreOnlyOnceThatIsAdopted(t *testing.T) {
+	for name, other := range map[string]func(*cluster) *memstore.Store{
+		"an empty one": func(*cluster) *memstore.Store { return memstore.New() },
+		"an old copy":  (*cluster).copyOfStore,
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 1, func(t *testing.T, c *cluster) {
+				c.report()
+				c.push("o/a", "1")
+				wrong := other(c)
+				before := wrong.Names()
+				require.NoError(t, c.restart())
+
+				c.store = wrong
+				require.NoError(t, c.restart())
+				require.Equal(t, before, wrong.Names())
+				require.NoError(t, archive.Adopt(t.Context(), wrong))
+				require.ErrorIs(t, c.restart(), archive.ErrOtherStore)
+
+				require.NoError(t, c.pushWith(storeproof.New(wrong), "o/b"))
+				time.Sleep(4 * objectAge)
+				require.Len(t, markersIn(wrong), 2, "the note and the old markers are deleted")
+			})
+		})
+	}
+}
+
+func TestALostCopyOfTheMarkerIsReplaced(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		c.push("o/a", "1")
+		for range 3 {
+			marker, err := c.marker(t.Context())
+			require.NoError(t, err)
+			require.NoError(t, c.store.Delete(t.Context(), marker.Copies[0]))
+			require.NoError(t, archive.CheckMarker(t.Context(), c.store, marker))
+			time.Sleep(2 * checkpointEvery)
+		}
+		require.NoError(t, c.pushWith(storeproof.New(c.store), "o/b"))
+		backup := memstore.New()
+		_, err := c.backUp(backup)
+		require.NoError(t, err)
+		require.Empty(t, markersIn(backup))
+	})
+}
+
+func TestAStoreThatIsEmptiedUnderTheClusterTakesNoPushUntilItIsAdopted(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		prover := storeproof.New(c.store)
+		require.NoError(t, c.pushWith(prover, "o/a"))
+		for _, name := range c.store.Names() {
+			require.NoError(t, c.store.Delete(t.Context(), name))
+		}
+		time.Sleep(time.Minute)
+		require.ErrorIs(t, c.pushWith(prover, "o/b"), archive.ErrOtherStore)
+		c.begin(admin, 0) // Searches go on.
+
+		require.NoError(t, archive.Adopt(t.Context(), c.store))
+		time.Sleep(2 * checkpointEvery)
+		require.NoError(t, c.pushWith(prover, "o/b"))
+	})
+}
+
+// On Garage a write that a crash cut off may be in one listing and not in another.
+func TestAnObjectThatARecoveryDidNotSeeOnlyPausesDeletes(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		c.create(nil, 10)
+		store := c.copyOfStore()
+		listing, err := archive.List(t.Context(), store)
+		require.NoError(t, err)
+		late := listing.Newest().Name
+		data, err := store.Get(t.Context(), late, 0, -1)
+		require.NoError(t, err)
+		require.NoError(t, store.Delete(t.Context(), late))
+		c.recoverFrom(store)
+		time.Sleep(2 * objectAge)
+
+		store.Plant(late, data)
+		stray, err := store.Put(t.Context(), listing[0].Cluster, "tree", 1, []byte("run"))
+		require.NoError(t, err)
+		require.NoError(t, c.restart())
+		time.Sleep(objectAge / 2)
+		require.Contains(t, store.Names(), stray, "the old cluster may still run")
+		_, err = c.backUp(memstore.New())
+		require.NoError(t, err)
+
+		time.Sleep(3 * objectAge)
+		require.NotContains(t, store.Names(), stray)
+		require.NotContains(t, strings.Join(store.Names(), " "), late)
+	})
+}

@@ -1,0 +1,92 @@
+// Package storeproof keeps a process whose flags name the wrong object store from harming its cluster.
+//
+// A command that names objects, or that calls some lost, carries the id of the marker that its process
+// has found in its own store. The catalog refuses it unless that is the marker which the log names now.
+package storeproof
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// proofLife bounds how long a process goes on after another store has taken the place of its own.
+	proofLife = 10 * time.Second
+	// retryPause spaces a command's attempts while a new leader has yet to log its marker.
+	retryPause = 50 * time.Millisecond
+)
+
+// Prover remembers the marker that a process last found in its store. It is safe for concurrent use.
+type Prover struct {
+	store objstore.Store
+	last  atomic.Pointer[proof]
+}
+
+type proof struct {
+	// id is zero if the log named no marker. The catalog refuses that too.
+	id uint64
+	at time.Time
+}
+
+func (p *proof) fresh() bool { return p != nil && time.Since(p.at) < proofLife }
+
+// New returns a Prover for a process's store.
+func New(store objstore.Store) *Prover { return &Prover{store: store} }
+
+// Prove fails unless the store has a marker that the catalog has just named. It comes before an
+// upload, so that no code goes to the wrong store. It reads the store only once in a while.
+func (p *Prover) Prove(ctx context.Context, marker *wire.StoreMarker) error {
+	if last := p.last.Load(); last.fresh() && last.id == marker.GetId() {
+		return nil
+	}
+	began := time.Now()
+	if marker != nil {
+		if err := archive.CheckMarker(ctx, p.store, marker); err != nil {
+			return err
+		}
+	}
+	p.last.Store(&proof{id: marker.GetId(), at: began})
+	return nil
+}
+
+// Catalog is how a Prover reaches the log.
+type Catalog struct {
+	// Marker returns the marker that the log names now.
+	Marker func(context.Context) (*wire.StoreMarker, error)
+	// Submit gives the command a new id, and runs it.
+	Submit func(context.Context, *wire.Command) (*wire.Result, error)
+}
+
+// Submit runs a command with the proof. If a new leader has changed the marker meanwhile, it looks for that one and goes round again.
+func (p *Prover) Submit(ctx context.Context, catalog Catalog, cmd *wire.Command) (*wire.Result, error) {
+	for refused := false; ; refused = true {
+		if refused || !p.last.Load().fresh() {
+			marker, err := catalog.Marker(ctx)
+			if err != nil {
+				return nil, err
+			}
+			if err := p.Prove(ctx, marker); err != nil {
+				return nil, err
+			}
+		}
+		// An attempt that was hedged may still be on its way, so each has a command of its own.
+		attempt := proto.CloneOf(cmd)
+		attempt.Store = new(p.last.Load().id)
+		result, err := catalog.Submit(ctx, attempt)
+		if !api.HasCode(err, wire.CodeOtherStore) {
+			return result, err
+		}
+		if refused && !wait.Sleep(ctx, retryPause) {
+			return nil, ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,130 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// A store that lacks an object may only be the wrong store: an old one, or one whose name is mistyped.
+// So the log names a marker, which no other store has. Each leader and each recovery stores a new one,
+// and no backup copies it. Its names say all, so its bytes are never checked. List leaves it out.
+
+const (
+	// markerCopies lets a store lose any one object.
+	markerCopies = 2
+	// adoptionLabel names an operator's word that a store without the marker is the cluster's all the same.
+	adoptionLabel = "adopted"
+)
+
+// ErrOtherStore means that a store works, and lacks the marker that the log names.
+var ErrOtherStore = errors.New("this object store isn't the cluster's, or has lost its objects: it lacks the marker that the log names. " +
+	"Give every process the same --store. If the cluster's store is lost, see `spur adopt-store` and `spur recover`")
+
+var errNoMarker = errors.New("no catalog has marked the cluster's store yet")
+
+func markerLabel(cluster string) string { return cluster + "_marker" }
+
+// WriteMarker stores a new marker, which counts once the log names it. begun is the log's newest epoch.
+func WriteMarker(ctx context.Context, store objstore.Store, cluster string, begun uint64) (*wire.StoreMarker, error) {
+	marker := &wire.StoreMarker{Id: rand.Uint64(), Begun: begun}
+	for range markerCopies {
+		name, err := store.Put(ctx, objstore.Archive, markerLabel(cluster), begun, []byte(magic))
+		if err != nil {
+			return nil, err
+		}
+		marker.Copies = append(marker.Copies, name)
+	}
+	return marker, nil
+}
+
+// CheckMarker returns nil if a store has the marker, and ErrOtherStore if it says that it hasn't.
+// No error of its own passes for damage.
+func CheckMarker(ctx context.Context, store objstore.Store, marker *wire.StoreMarker) error {
+	if marker == nil {
+		return errNoMarker
+	}
+	failure := ErrOtherStore
+	for _, name := range marker.Copies {
+		_, err := store.Get(ctx, name, 0, -1)
+		switch {
+		case errors.Is(err, objstore.ErrNotFound):
+		case err == nil, objstore.IsDamage(err):
+			return nil
+		default:
+			failure = err
+		}
+	}
+	return failure
+}
+
+// Probe returns nil if a store is the cluster's, and works. Only then does a failed read say that the cluster has lost an object.
+func Probe(ctx context.Context, store objstore.Store, cluster string, marker *wire.StoreMarker) error {
+	if err := CheckMarker(ctx, store, marker); err != nil {
+		return err
+	}
+	return objstore.Probe(ctx, store, cluster)
+}
+
+// Adopt lets a catalog take a store that lacks its marker for the cluster's.
+func Adopt(ctx context.Context, store objstore.Store) error {
+	_, err := store.Put(ctx, objstore.Archive, adoptionLabel, 0, []byte(magic))
+	return err
+}
+
+// Markers is what a store has of a cluster's markers.
+type Markers struct {
+	// Current holds the copies of the marker that was asked for.
+	Current []string
+	// Others holds those of all other markers, and the notes that Adopt has left.
+	Others  []string
+	Adopted bool
+}
+
+// Whole reports whether no copy of the current marker is missing.
+func (m Markers) Whole() bool { return len(m.Current) == markerCopies }
+
+// Outdated returns the others that were stored before an epoch. A later one may be a new leader's.
+func (m Markers) Outdated(before uint64) []string {
+	return slices.DeleteFunc(slices.Clone(m.Others), func(name string) bool {
+		_, _, begun, _ := objstore.ParseName(name)
+		return begun >= before
+	})
+}
+
+// ListMarkers looks for a cluster's markers. current may be nil.
+func ListMarkers(ctx context.Context, store objstore.Store, cluster string, current *wire.StoreMarker) (found Markers, _ error) {
+	err := store.ListArchive(ctx, func(name string) error {
+		_, label, _, _ := objstore.ParseName(name)
+		switch {
+		case slices.Contains(current.GetCopies(), name):
+			found.Current = append(found.Current, name)
+		case label == adoptionLabel:
+			found.Adopted = true
+			found.Others = append(found.Others, name)
+		case label == markerLabel(cluster):
+			found.Others = append(found.Others, name)
+		}
+		return nil
+	})
+	return found, err
+}
+
+// HasObjectOf reports whether a store has any of a cluster's data. It is for those of version 1, which kept no archive.
+func HasObjectOf(ctx context.Context, store objstore.Store, cluster string) (bool, error) {
+	found := errors.New("found")
+	err := store.List(ctx, func(name string) error {
+		if owner, _, _, _ := objstore.ParseName(name); owner == cluster {
+			return found
+		}
+		return nil
+	})
+	if errors.Is(err, found) {
+		return true, nil
+	}
+	return false, err
+}
