@@ -117,7 +117,7 @@ func (c *change) changeAccess(a *wire.AccessChange, later []*wire.AccessChange) 
 			return
 		}
 		checked = true
-		if at.Word() != word {
+		if at.Word() != word || at.Owner() != owner {
 			e := at.Event()
 			e.Word, e.Owner, e.Epoch = word, owner, c.step.Epoch
 			c.loose = append(c.loose, e)
@@ -163,7 +163,7 @@ func (c *change) publish(seq uint64) error {
 		c.loose = append(c.loose, e)
 	}
 	for _, r := range p.runs {
-		if word != p.word {
+		if word != p.word || owner != p.owner { // A reader list's id may have gone to another owner meanwhile.
 			for e := range r.Events() {
 				add(e)
 			}

@@ -179,3 +179,16 @@ func TestSearchesSeeWholePushesWhileEverythingElseRuns(t *testing.T) {
 		w.check(all(w.now("round")), admin)
 	}
 }
+
+func TestAPushIsFiledUnderTheOwnerThatItsReaderListHasWhenItIsPublished(t *testing.T) {
+	const list, newOwner = 1, 77
+	w := newWorld(t, 1)
+	w.setWord(1, access.Private(list))
+	p := w.newPush(1, numbered(2*maxLooseEvents, "alpha"))
+	w.stage(p, p.ops)
+	w.apply(&wire.Update{Accepted: []*wire.Push{p.Push}})
+	w.apply(&wire.Update{Lists: []*wire.ListOwner{{List: list, Owner: newOwner}}})
+	w.apply(&wire.Update{Published: []uint64{p.Seq}})
+	require.Len(t, w.find(fmt.Sprint("f4000 org:", newOwner), admin), 1)
+	require.Empty(t, w.find(fmt.Sprint("f4000 org:", ownerOfList(list)), admin))
+}
