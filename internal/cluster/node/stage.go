@@ -72,8 +72,7 @@ func (r *replica) stage(pushes []*wire.Push) {
 		for range min(largeWorkers, len(push.Bundles)) {
 			r.tasks.Go(func() {
 				for i := int(next.Add(1)); i <= len(push.Bundles); i = int(next.Add(1)) {
-					part := share{s, push.Bundles[i-1]}
-					r.stageBundle(s.ctx, r.feed.largeLane, part.weight(r.feed.Cores), 4*firstFetch, part)
+					r.stageLarge(share{s, push.Bundles[i-1]})
 				}
 			})
 		}
@@ -81,6 +80,10 @@ func (r *replica) stage(pushes []*wire.Push) {
 	for _, shares := range small {
 		r.tasks.Go(func() { r.stageBundle(r.ctx, r.feed.smallLane, 1, firstFetch, shares...) })
 	}
+}
+
+func (r *replica) stageLarge(part share) {
+	r.stageBundle(part.ctx, r.feed.largeLane, part.weight(r.feed.Cores), 4*firstFetch, part)
 }
 
 // abandon stops staging the pushes of a deleted repository. The caller holds mu.
@@ -123,7 +126,7 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 			timeout = min(2*timeout, time.Minute)
 			return err
 		}
-		return r.stageSlice(slice, shares)
+		return r.stageSlice(slice, shares, lane == r.feed.smallLane)
 	})
 	for _, s := range shares {
 		if s.abandoned.Load() {
@@ -134,12 +137,18 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 	}
 }
 
-func (r *replica) stageSlice(slice *wire.Slice, shares []share) error {
+func (r *replica) stageSlice(slice *wire.Slice, shares []share, inSmallLane bool) error {
 	ops := map[uint32][]*wire.Op{}
 	for _, op := range slice.Ops {
 		ops[op.Tag] = append(ops[op.Tag], op)
 	}
 	for _, s := range shares {
+		if inSmallLane && r.engine.NamedBytes(ops[s.ref.Tag]) >= smallPush {
+			// It only looked small. Reading what it names mustn't hold up those that are.
+			s.left.Add(1)
+			r.tasks.Go(func() { r.stageLarge(s) })
+			continue
+		}
 		if err := r.engine.Stage(s.ctx, s.push, ops[s.ref.Tag], slice.Blobs); err != nil && !s.abandoned.Load() {
 			return err
 		}

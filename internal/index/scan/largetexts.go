@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +16,8 @@ const (
 	largeSize = 512 << 10
 	// largeMemory holds two of the largest files. Decoding one takes as much again for a moment.
 	largeMemory = 224 << 20
+	// Decoding a text of hugeSize takes longer than a collection.
+	hugeSize = 64 << 20
 	// largeLife is how long a text that nobody uses is kept for the next piece of an answer.
 	largeLife = 5 * time.Second
 	// largePoll is how often a request that waits for a text looks again.
@@ -84,7 +87,7 @@ func (c *textCache) publish(t *largeText) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	t.ready = true
-	size := len(t.text) + len(t.definitions)*int(unsafe.Sizeof(segment.Definition{}))
+	size := max(t.size, len(t.text)) + len(t.definitions)*int(unsafe.Sizeof(segment.Definition{}))
 	c.bytes += size - t.size
 	t.size = size
 }
@@ -133,10 +136,10 @@ func largeRead(seg *segment.Segment, doc, block uint32) (key textKey, size int) 
 	}
 	info := seg.Info(doc)
 	if block == wholeText {
-		size = int(info.RawSize)
-		if size < largeSize {
+		if info.RawSize < largeSize {
 			return key, 0
 		}
+		size = seg.TextRoom(doc)
 	}
 	key.blob, key.grammars = info.ID, info.Grammars
 	return key, size
@@ -144,8 +147,11 @@ func largeRead(seg *segment.Segment, doc, block uint32) (key textKey, size int) 
 
 // fill reads a new text.
 func (t *largeText) fill(seg *segment.Segment, doc, block uint32) {
+	if t.size >= hugeSize {
+		debug.FreeOSMemory() // Or the texts that made room for this one would stay beside it.
+	}
 	if block == wholeText {
-		t.text = seg.AppendDefiningText(make([]byte, 0, t.size+largeSize), doc, &t.definitions)
+		t.text = seg.AppendDefiningText(make([]byte, 0, t.size), doc, &t.definitions)
 	} else {
 		t.text = seg.AppendDefining(nil, block, &t.definitions)
 	}

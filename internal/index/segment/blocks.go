@@ -222,6 +222,24 @@ func roomForBody(dst []byte, textSize, bodySize int) (grown, body []byte) {
 	return dst, dst[len(dst):][:room+bodySize][room:]
 }
 
+// TextRoom returns the spare capacity in which AppendText can read a large doc. That is its text, which may be three
+// times its RawSize, and the stored form of one block. The first call for a doc reads the start of each block.
+func (s *Segment) TextRoom(doc uint32) int {
+	if known, ok := s.textRooms.Load(doc); ok {
+		return known.(int)
+	}
+	text, room := 0, 0
+	first, end := s.Blocks(doc)
+	for block := first; block < end; block++ {
+		from, to := s.recordExtent(block)
+		text += s.header(block).size
+		room = max(room, text+int(to-from)+2*codec.Slack)
+	}
+	room = max(room, int(end-first)*blockSize)
+	s.textRooms.Store(doc, room)
+	return room
+}
+
 // AppendText appends a doc's whole text. It may write anywhere in dst's spare capacity.
 func (s *Segment) AppendText(dst []byte, doc uint32) []byte {
 	return s.AppendDefiningText(dst, doc, nil)

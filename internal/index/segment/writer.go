@@ -165,8 +165,12 @@ func (w *Writer) startBlock(filter blockEntry, textSize int) {
 
 // addBlock takes a block that starts at an offset of the text that its definitions refer to. Its slots may be nil.
 func (w *Writer) addBlock(text []byte, firstLine int, definitions []Definition, offset int, slots *grams.Set) {
-	w.folded = planner.Fold(pages.Grow(w.folded[:0], len(text)), text)
 	w.encoded = appendDefinitions(w.encoded[:0], definitions, offset)
+	if len(text) > hugeBlock && w.indexer != nil {
+		w.addHugeBlock(text, firstLine, definitions, offset)
+		return
+	}
+	w.folded = planner.Fold(pages.Grow(w.folded[:0], len(text)), text)
 	buffer := pages.Grow(w.out.buffer, len(text))
 	if len(text) > longBlock {
 		w.startBlock(hasFilter, len(text))
@@ -174,17 +178,7 @@ func (w *Writer) addBlock(text []byte, firstLine int, definitions []Definition, 
 	} else {
 		w.startBlock(0, len(text))
 	}
-	start := len(buffer)
-	buffer = binary.AppendUvarint(le.AppendUint32(buffer, 0), uint64(firstLine))
-	buffer = binary.AppendUvarint(buffer, uint64(len(text)))
-	buffer = append(binary.AppendUvarint(buffer, uint64(len(w.encoded))), w.encoded...)
-	if w.indexer == nil {
-		buffer = append(buffer, text...)
-	} else {
-		buffer = w.indexer.encoder.Append(buffer, text)
-	}
-	le.PutUint32(buffer[start:], disk.Checksum(buffer[start+4:]))
-	w.out.buffer = buffer
+	w.out.buffer = w.appendRecord(buffer, text, firstLine)
 	w.out.spill()
 
 	block := w.blocks - 1
@@ -205,6 +199,21 @@ func (w *Writer) addBlock(text []byte, firstLine int, definitions []Definition, 
 		w.keptSlots = append(w.keptSlots, slots)
 	}
 	w.pacer.Did(time.Duration(len(text)) * perIndexedByte)
+}
+
+// appendRecord appends a block's text, with the definitions that have been encoded.
+func (w *Writer) appendRecord(buffer, text []byte, firstLine int) []byte {
+	start := len(buffer)
+	buffer = binary.AppendUvarint(le.AppendUint32(buffer, 0), uint64(firstLine))
+	buffer = binary.AppendUvarint(buffer, uint64(len(text)))
+	buffer = append(binary.AppendUvarint(buffer, uint64(len(w.encoded))), w.encoded...)
+	if w.indexer == nil {
+		buffer = append(buffer, text...)
+	} else {
+		buffer = w.indexer.encoder.Append(buffer, text)
+	}
+	le.PutUint32(buffer[start:], disk.Checksum(buffer[start+4:]))
+	return buffer
 }
 
 // appendNameSlots appends the slots of a block's words and definitions. Its arguments are as for addBlock.

@@ -61,6 +61,11 @@ func (s *Shard) await(p *stagedPush, unclassified []locations.Event, ops []*wire
 
 // classifyWaiting makes the events that wait for one blob ready to publish, if its content has come.
 func (s *Shard) classifyWaiting(ctx context.Context, p *stagedPush, file *classifier) error {
+	defer file.free()
+	// The text may have to wait for memory, so it isn't read under p's lock.
+	if !p.waitsFor(file.id) || !file.readText() {
+		return nil
+	}
 	for p.classify(file) {
 		if doc, needed := file.newCopy(); needed {
 			if err := s.addContent(ctx, []segment.Doc{doc}); err != nil {
@@ -69,6 +74,12 @@ func (s *Shard) classifyWaiting(ctx context.Context, p *stagedPush, file *classi
 		}
 	}
 	return nil
+}
+
+func (p *stagedPush) waitsFor(id blob.ID) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.unclassified[id]) > 0
 }
 
 // classify reports whether the events still wait for newCopy, whose doc can't be added under p's lock.

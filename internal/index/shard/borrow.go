@@ -67,31 +67,28 @@ func (s *Shard) borrowFrom(ctx context.Context, path disk.Path, wanted map[blob.
 		return nil
 	}
 	defer donor.Release()
-	var docs []segment.Doc
-	size := 0
-	for id, file := range wanted {
+	added := newContent{shard: s}
+	borrow := func(id blob.ID, file *classifier) error {
+		defer file.free()
 		var found bool
 		damage := locations.Guard(func() error {
 			var doc uint32
 			doc, found = donor.Find(id)
 			if found {
-				file.doc = segment.Doc{Info: donor.Info(doc), Text: donor.AppendText(nil, doc)}
+				file.doc = file.read(donor, doc)
 			}
 			return nil
 		})
 		if damage != nil || !found {
-			continue
+			return nil
 		}
 		delete(wanted, id)
-		docs = append(docs, file.indexed(file.grammars))
-		size += len(file.doc.Text)
-		if size < batchBytes {
-			continue
-		}
-		if err := s.addContent(ctx, docs); err != nil {
+		return added.add(ctx, file.indexed(file.grammars), &file.textSpace)
+	}
+	for id, file := range wanted {
+		if err := borrow(id, file); err != nil {
 			return err
 		}
-		docs, size = nil, 0
 	}
-	return s.addContent(ctx, docs)
+	return added.flush(ctx)
 }

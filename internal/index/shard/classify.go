@@ -15,8 +15,9 @@ import (
 )
 
 // classifier gives one blob's class at any path. The class depends on nothing else, so
-// replicas agree whether they compute it or find it in a run.
+// replicas agree whether they compute it or find it in a run. Its user must call free.
 type classifier struct {
+	textSpace
 	v     *version
 	id    blob.ID
 	spans locations.Spans
@@ -46,12 +47,17 @@ func (c *classifier) stored() bool {
 	return ok
 }
 
+// mayRead reports whether classifying a location may take the stored text.
+func (c *classifier) mayRead(path []byte, attributes linguist.Attributes) bool {
+	_, known := c.spans.Class(path, attributes)
+	return !known || c.v.outdated
+}
+
 // readText reports whether the shard has the content.
 func (c *classifier) readText() bool {
 	index, doc, ok := c.v.Find(c.id)
 	if ok {
-		seg := c.v.contents[index]
-		c.setText(segment.Doc{Info: seg.Info(doc), Text: seg.AppendText(nil, doc)})
+		c.setText(c.read(c.v.contents[index].Segment, doc))
 	}
 	return ok
 }

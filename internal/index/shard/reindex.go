@@ -55,7 +55,9 @@ func (x *reindexer) order(ctx context.Context, kept []keptDoc) (order []segment.
 // add takes docs in order of their new keys, and returns where the doc will be.
 func (x *reindexer) add(ctx context.Context, d keptDoc) (segment.Source, error) {
 	from := x.segments[d.input]
-	doc := segment.Doc{Info: from.Info(d.doc), Text: from.AppendText(nil, d.doc)}
+	var space textSpace
+	defer space.free()
+	doc := space.read(from, d.doc)
 	doc.Key, doc.Grammars = d.key, 0
 	doc.Define(d.grammars)
 	source := segment.Source{Segment: len(x.pieces), Doc: uint32(len(x.waiting)), Tier: d.key.Tier}
@@ -64,7 +66,7 @@ func (x *reindexer) add(ctx context.Context, d keptDoc) (segment.Source, error) 
 	}
 	x.waiting = append(x.waiting, doc)
 	x.bytes += cap(doc.Text)
-	if x.bytes >= pieceBytes {
+	if x.bytes >= pieceBytes || space.isLarge() {
 		return source, x.flush(ctx)
 	}
 	return source, sched.Pause(ctx)

@@ -149,6 +149,7 @@ func everyLocation(r *locations.Run) []uint32 { return r.Range(locations.ByRepo,
 // lacksContent reports whether no segment has a blob, or none has the definitions that some grammars find in it.
 func (v *version) lacksContent(id blob.ID, grammars segment.Grammars) bool {
 	file := newClassifier(v, id)
+	defer file.free()
 	file.grammars = grammars
 	_, _, stored := v.Find(id)
 	return !stored || !v.outdated && file.lacksDefinitions()

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"fmt"
+	"iter"
 	"runtime"
 	"slices"
 	"sync"
@@ -17,7 +18,6 @@ import (
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/search/linguist"
-	"github.com/spur-search/spur/internal/search/text"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -64,6 +64,42 @@ type batch struct {
 	bytes   int
 }
 
+// byBlob yields the ops of each blob.
+func (b *batch) byBlob() iter.Seq2[blob.ID, []*wire.Op] {
+	return func(yield func(blob.ID, []*wire.Op) bool) {
+		for rest := b.ops; len(rest) > 0; {
+			id, count := blob.ID(rest[0].Blob), 1
+			for count < len(rest) && blob.ID(rest[count].Blob) == id {
+				count++
+			}
+			if !yield(id, rest[:count]) {
+				return
+			}
+			rest = rest[count:]
+		}
+	}
+}
+
+// NamedBytes returns the size of the stored files that Stage may have to read for some ops, which a push can name by id.
+func (s *Shard) NamedBytes(ops []*wire.Op) (bytes int) {
+	snap, err := s.snapshot()
+	if err != nil {
+		return 0
+	}
+	defer snap.Release()
+	for _, op := range ops {
+		if op.Remove || len(op.Blob) != len(blob.ID{}) {
+			continue
+		}
+		id := blob.ID(op.Blob)
+		index, doc, stored := snap.Find(id)
+		if stored && newClassifier(snap.version, id).mayRead(op.Path, linguist.Attributes(op.Attributes)) {
+			bytes += int(snap.contents[index].Info(doc).RawSize)
+		}
+	}
+	return bytes
+}
+
 // Stage indexes the content of one slice of a push, and keeps its ops for Apply to publish.
 // Calls may come in any order and at once, and one that failed may be repeated. Blobs that
 // no add in ops names are ignored, so a slice that several pushes share can be passed whole.
@@ -77,7 +113,7 @@ func (s *Shard) Stage(ctx context.Context, push *wire.Push, ops []*wire.Op, blob
 		if p == nil {
 			return nil
 		}
-		if len(push.Bundles) <= 1 && len(batches) == 1 && batches[0].bytes <= smallSlice {
+		if len(push.Bundles) <= 1 && len(batches) == 1 && batches[0].bytes <= smallSlice && s.NamedBytes(ops) <= smallSlice {
 			return s.stageBatch(ctx, sched.Staging, p, batches[0])
 		}
 		group, groupCtx := errgroup.WithContext(ctx)
@@ -186,21 +222,21 @@ func (s *Shard) indexBatch(ctx context.Context, p *stagedPush, b *batch) (unclas
 	}
 	defer snap.Release()
 
-	var docs []segment.Doc
 	var events []locations.Event
-	for ops := b.ops; len(ops) > 0; {
-		id := blob.ID(ops[0].Blob)
+	added := newContent{shard: s}
+	index := func(id blob.ID, ops []*wire.Op) error {
 		file := newClassifier(snap.version, id)
+		defer file.free()
 		raw, sent := b.content[id]
 		isNew := sent && !file.stored()
 		if isNew {
-			file.setText(decode(id, raw))
+			file.setText(file.decode(id, raw))
 		}
-		for ; len(ops) > 0 && blob.ID(ops[0].Blob) == id; ops = ops[1:] {
+		for _, op := range ops {
 			if err := sched.Pause(ctx); err != nil {
-				return nil, err
+				return err
 			}
-			e := p.event(ops[0])
+			e := p.event(op)
 			if e.Word != 0 && !file.classify(&e) {
 				unclassified = append(unclassified, e)
 				continue
@@ -208,32 +244,26 @@ func (s *Shard) indexBatch(ctx context.Context, p *stagedPush, b *batch) (unclas
 			events = append(events, e)
 		}
 		if err := sched.Pause(ctx); err != nil {
-			return nil, err
+			return err
 		}
 		if isNew {
-			docs = append(docs, file.indexed(file.grammars))
-		} else if doc, needed := file.newCopy(); needed {
-			docs = append(docs, doc)
+			return added.add(ctx, file.indexed(file.grammars), &file.textSpace)
+		}
+		if doc, needed := file.newCopy(); needed {
+			return added.add(ctx, doc, &file.textSpace)
+		}
+		return nil
+	}
+	for id, ops := range b.byBlob() {
+		if err := index(id, ops); err != nil {
+			return nil, err
 		}
 	}
-	if err := s.addContent(ctx, docs); err != nil {
+	if err := added.flush(ctx); err != nil {
 		return nil, err
 	}
 	p.keep(events, unclassified)
 	return unclassified, nil
-}
-
-func decode(id blob.ID, raw []byte) segment.Doc {
-	decoded := text.Decode(raw)
-	doc := segment.Doc{Text: decoded.Bytes}
-	doc.ID, doc.RawSize = id, uint32(len(raw))
-	if decoded.Binary {
-		doc.Flags |= segment.Binary
-	}
-	if decoded.Lossy {
-		doc.Flags |= segment.Lossy
-	}
-	return doc
 }
 
 // event copies the path, so that a staged push doesn't keep a whole slice in memory.

@@ -34,10 +34,12 @@ func (s *Shard) upgrade() error {
 
 // reclassify replaces a run. Nothing else uses the shard yet.
 func (s *Shard) reclassify(ctx context.Context, old run) error {
-	var file *classifier
+	file := new(classifier)
+	defer func() { file.free() }()
 	at := s.savedPlace(savedPart{Name: randomName(), Made: old.made})
 	rebuilt, err := old.Reclassify(ctx, at.target(""), func(e *locations.Event) {
-		if file == nil || file.id != e.Blob {
+		if file.v == nil || file.id != e.Blob {
+			file.free()
 			file = newClassifier(s.current, e.Blob)
 		}
 		file.classifyByText(e) // A blob with no content keeps its class, and is damage to the search that meets it.

@@ -21,6 +21,8 @@ type Text struct {
 	Lossy bool
 }
 
+var crlf, replacement = []byte("\r\n"), []byte("\uFFFD")
+
 // UTF-32LE's mark begins with UTF-16LE's, so it comes first.
 var marks = []struct {
 	mark     string
@@ -35,40 +37,84 @@ var marks = []struct {
 // Decode reads a file's bytes. It never changes raw, and the result shares raw's
 // memory if that is valid UTF-8 without \r\n.
 func Decode(raw []byte) Text {
-	decoded, lossy := toUTF8(raw)
-	if bytes.IndexByte(decoded, 0) >= 0 {
-		return Text{Binary: true}
-	}
-	if !utf8.Valid(decoded) {
-		decoded, lossy = Repair(decoded), true
-	}
-	if crlf := []byte("\r\n"); bytes.Contains(decoded, crlf) {
-		decoded = bytes.ReplaceAll(decoded, crlf, crlf[1:])
-	}
-	return Text{Bytes: decoded, Lossy: lossy}
+	return DecodeIn(raw, func(size int) []byte { return make([]byte, size) })
 }
 
-// toUTF8 follows the byte-order mark and drops it. It doesn't validate UTF-8.
-func toUTF8(raw []byte) (decoded []byte, lossy bool) {
+// DecodeIn is Decode with memory from allocate, which it calls once at most. A text can be three times as long as its file.
+func DecodeIn(raw []byte, allocate func(size int) []byte) Text {
 	for _, m := range marks {
-		body, ok := bytes.CutPrefix(raw, []byte(m.mark))
-		if !ok {
-			continue
+		if body, ok := bytes.CutPrefix(raw, []byte(m.mark)); ok {
+			return decodeWide(body, m.encoding, allocate)
 		}
-		// These decoders replace what is invalid, and never fail.
-		decoded, _ = m.encoding.NewDecoder().Bytes(body)
-		if bytes.ContainsRune(decoded, utf8.RuneError) {
-			// The file may hold a real U+FFFD. Only then does it encode back to itself.
-			again, _ := m.encoding.NewEncoder().Bytes(decoded)
-			lossy = !bytes.Equal(again, body)
-		}
-		return decoded, lossy
 	}
-	return bytes.TrimPrefix(raw, []byte("\xEF\xBB\xBF")), false
+	raw = bytes.TrimPrefix(raw, []byte("\xEF\xBB\xBF"))
+	switch {
+	case isBinary(raw):
+		return Text{Binary: true}
+	case !utf8.Valid(raw):
+		repaired := appendRepaired(allocate(repairedSize(raw))[:0], raw)
+		return Text{Bytes: appendWithLF(repaired[:0], repaired), Lossy: true}
+	case bytes.Contains(raw, crlf):
+		return Text{Bytes: appendWithLF(allocate(len(raw))[:0], raw)}
+	}
+	return Text{Bytes: raw}
+}
+
+func isBinary(text []byte) bool { return bytes.IndexByte(text, 0) >= 0 }
+
+// decodeWide takes UTF-16 or UTF-32 without its mark.
+func decodeWide(body []byte, from encoding.Encoding, allocate func(size int) []byte) Text {
+	// Two bytes give three at most, and so does an odd one at the end.
+	decoded := allocate(len(body)/2*3 + utf8.UTFMax)
+	size, _, _ := from.NewDecoder().Transform(decoded, body, true) // It replaces what is invalid, and so never fails.
+	decoded = decoded[:size]
+	if isBinary(decoded) {
+		return Text{Binary: true}
+	}
+	// The file may hold a real U+FFFD. Only then does it encode back to itself.
+	lossy := bytes.Contains(decoded, replacement) && !encodesTo(body, decoded, from.NewEncoder())
+	return Text{Bytes: appendWithLF(decoded[:0], decoded), Lossy: lossy}
+}
+
+func encodesTo(body, text []byte, encoder *encoding.Encoder) bool {
+	var piece [4096]byte
+	for len(text) > 0 {
+		written, read, _ := encoder.Transform(piece[:], text, true) // It only ever lacks room.
+		if read == 0 || !bytes.HasPrefix(body, piece[:written]) {
+			return false
+		}
+		body, text = body[written:], text[read:]
+	}
+	return len(body) == 0
+}
+
+// appendWithLF appends a text with \n for each \r\n. dst may be the start of the text.
+func appendWithLF(dst, text []byte) []byte {
+	for {
+		end := bytes.Index(text, crlf)
+		if end < 0 {
+			return append(dst, text...)
+		}
+		dst, text = append(dst, text[:end]...), text[end+1:]
+	}
 }
 
 // Repair copies b with U+FFFD for each invalid byte, which is how Go's regexp reads it.
 // (bytes.ToValidUTF8 gives one for each run, and x/text one for each broken sequence.)
-func Repair(b []byte) []byte {
-	return bytes.Map(func(r rune) rune { return r }, b)
+func Repair(b []byte) []byte { return appendRepaired(make([]byte, 0, repairedSize(b)), b) }
+
+func repairedSize(b []byte) (size int) {
+	for len(b) > 0 {
+		r, width := utf8.DecodeRune(b)
+		size, b = size+utf8.RuneLen(r), b[width:]
+	}
+	return size
+}
+
+func appendRepaired(dst, b []byte) []byte {
+	for len(b) > 0 {
+		r, width := utf8.DecodeRune(b)
+		dst, b = utf8.AppendRune(dst, r), b[width:]
+	}
+	return dst
 }

@@ -2,6 +2,7 @@ package text
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 	"unicode/utf8"
 
@@ -42,6 +43,26 @@ func TestDecode(t *testing.T) {
 func TestPlainTextIsNotCopied(t *testing.T) {
 	raw := []byte("package café\n")
 	require.Same(t, &raw[0], &Decode(raw).Bytes[0])
+}
+
+func TestATextIsDecodedInTheOneBufferThatItAsksFor(t *testing.T) {
+	for raw, want := range map[string]string{
+		strings.Repeat("\xE9\r\n", 5000):                                    strings.Repeat("\uFFFD\n", 5000),
+		strings.Repeat("a\r\n", 5000):                                       strings.Repeat("a\n", 5000),
+		"\xFE\xFF" + strings.Repeat("\x4E\x2D", 5000) + "\x4E":              strings.Repeat("中", 5000) + "\uFFFD",
+		"\xFE\xFF" + strings.Repeat("\xFF\xFD", 5000):                       strings.Repeat("\uFFFD", 5000),
+		"\xFF\xFE\x00\x00" + strings.Repeat("\x00\xF6\x01\x00", 5000) + "a": strings.Repeat("😀", 5000) + "\uFFFD",
+	} {
+		var buffer []byte
+		got := DecodeIn([]byte(raw), func(size int) []byte {
+			require.Nil(t, buffer)
+			buffer = make([]byte, size)
+			return buffer
+		})
+		require.Equal(t, want, string(got.Bytes))
+		require.Same(t, &buffer[0], &got.Bytes[0])
+		require.Equal(t, strings.Contains(want, "\uFFFD") && !strings.Contains(raw, "\xFF\xFD"), got.Lossy)
+	}
 }
 
 func FuzzDecode(f *testing.F) {

@@ -12,8 +12,6 @@ import (
 	"math"
 	"math/bits"
 	"sync"
-
-	"github.com/spur-search/spur/internal/base/pages"
 )
 
 //go:embed dictionary.bin
@@ -28,8 +26,6 @@ const (
 	lastStart, lastLiterals = 12, 5
 	// A match this long is taken without looking one byte further for a better one.
 	goodMatch = 8
-	// An Encoder doesn't keep a window that a huge line has grown past this.
-	maxKeptWindow = 1 << 20
 
 	blockHashBits, dictionaryHashBits = 12, 16
 )
@@ -55,7 +51,8 @@ var indexDictionary = sync.OnceValue(func() *dictionaryIndex {
 
 // Encoder compresses blocks, for one goroutine at a time. Its output depends on the block alone.
 type Encoder struct {
-	window      []byte // the dictionary, then the block
+	// window is own, which has the dictionary and then the block, or else is a long block itself.
+	window, own []byte
 	known       *dictionaryIndex
 	short, long [1 << blockHashBits]uint16 // positions in window, modulo 65,536
 	indexed     int                        // positions before this are in short and long
@@ -69,8 +66,7 @@ type match struct{ distance, length int }
 // Append appends the compressed form of text.
 func (e *Encoder) Append(dst, text []byte) []byte {
 	e.reset(text)
-	window := e.window
-	written := DictionarySize
+	window, written := e.window, e.indexed
 	for at := written; at < len(window)-lastStart; {
 		m := e.find(at)
 		if m.length < minMatch {
@@ -91,21 +87,26 @@ func (e *Encoder) Append(dst, text []byte) []byte {
 		at += m.length
 		written = at
 	}
-	if cap(window) > maxKeptWindow {
-		e.window = nil
-	}
+	e.window = nil
 	return appendLiterals(dst, window[written:], 0)
 }
 
 func (e *Encoder) reset(text []byte) {
-	if e.window == nil {
-		e.window = append(e.window, dictionary...)
-	}
-	e.window = append(pages.Grow(e.window[:DictionarySize], len(text)), text...)
-	e.indexed = DictionarySize
 	clear(e.short[:])
 	clear(e.long[:])
+	if len(text) >= longText { // The dictionary would gain it too little for a copy.
+		e.window, e.indexed = text, 0
+		return
+	}
+	if e.own == nil {
+		e.own = append(e.own, dictionary...)
+	}
+	e.own = append(e.own[:DictionarySize], text...)
+	e.window, e.indexed = e.own, DictionarySize
 }
+
+// MaxSize bounds the compressed form of so much text.
+func MaxSize(text int) int { return text + text/math.MaxUint8 + 16 }
 
 // find returns the longest of four guesses at a match for the bytes at at.
 func (e *Encoder) find(at int) (best match) {

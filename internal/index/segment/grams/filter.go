@@ -22,13 +22,18 @@ func AppendFilter(dst, text []byte) []byte {
 	dst = slices.Grow(dst, size)
 	f := dst[len(dst) : len(dst)+size]
 	clear(f)
+	AddToFilter(f, text)
+	return dst[:len(dst)+size]
+}
+
+// AddToFilter makes a filter, of any size, admit a text too.
+func AddToFilter(f, text []byte) {
 	addToFilter(f, text, &codes)
 	if bytes.IndexByte(text, '\r') >= 0 || bytes.IndexByte(text, '\f') >= 0 {
 		spaced := codes
 		spaced['\r'], spaced['\f'] = codes[' '], codes[' ']
 		addToFilter(f, text, &spaced)
 	}
-	return dst[:len(dst)+size]
 }
 
 func addToFilter(filter, text []byte, codes *[256]uint8) {

@@ -57,7 +57,7 @@ func TestABlockHasTheGramsOfItsSubstrings(t *testing.T) {
 		var signatures Signatures
 		slots := AppendTextSlots(nil, text)
 		signatures.Add(5, slots)
-		require.Equal(t, naiveSlots(text), slices.Sorted(slices.Values(distinct(slices.Clone(slots)))), "seed %d", seed)
+		require.Equal(t, naiveSlots(text), slices.Sorted(slices.Values(Distinct(slices.Clone(slots)))), "seed %d", seed)
 		set := NewSet(slots)
 		for range 20 {
 			piece := text[r.IntN(len(text)+1):]

@@ -31,7 +31,7 @@ func AppendTextSlots(dst []uint32, text []byte) []uint32 {
 // appendSlot drops the repeats from a list that has grown long, since a line of 100 MB has up to 200 million.
 func appendSlot(dst []uint32, slot uint32) []uint32 {
 	if len(dst) >= 2*Slots {
-		dst = distinct(dst)
+		dst = Distinct(dst)
 	}
 	return append(dst, slot)
 }
@@ -41,8 +41,8 @@ type slotBits [Slots/64 + 1]uint64
 
 var spareBits = sync.Pool{New: func() any { return new(slotBits) }}
 
-// distinct drops the repeats from some slots, in place.
-func distinct(slots []uint32) []uint32 {
+// Distinct drops the repeats from some slots, in place.
+func Distinct(slots []uint32) []uint32 {
 	seen := spareBits.Get().(*slotBits)
 	defer spareBits.Put(seen)
 	kept := 0
@@ -62,7 +62,7 @@ type Set []uint32
 
 // NewSet returns the set of some slots, which it overwrites.
 func NewSet(slots []uint32) Set {
-	slots = distinct(slots)
+	slots = Distinct(slots)
 	set := make(Set, len(slots)+len(slots)/3+1)
 	for _, slot := range slots {
 		set[set.place(slot)] = slot + 1
