@@ -224,16 +224,14 @@ func (c *Client) refusal(resp *http.Response) error {
 	return c.errNotSpur(resp.Status)
 }
 
-// retryable reports whether a failed call may be sent again. A 429 changed
-// nothing; after a 503 or a broken connection a write may have landed. A
-// server that can't be dialled is reported at once: mostly it isn't running.
+// retryable reports whether a failed call may be sent again. A 429 changed nothing.
 func retryable(err error, once bool) bool {
-	if api.HasCode(err, api.CodeRateLimited) {
-		return true
-	}
-	if once {
-		return false
-	}
+	return api.HasCode(err, api.CodeRateLimited) || (!once && IsUnanswered(err))
+}
+
+// IsUnanswered reports a 503 or a broken connection, after which a write may have landed. Read again, and decide
+// anew what to write. A server that can't be dialled isn't such a case: it heard nothing, and mostly it isn't running.
+func IsUnanswered(err error) bool {
 	if _, local := errors.AsType[sourceError](err); local {
 		return false
 	}

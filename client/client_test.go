@@ -103,7 +103,7 @@ func TestRepeatsOnlyWhatIsSafe(t *testing.T) {
 			"joining":          {false, func(c *client.Client) error { return c.PatchTeam(ctx, "t", api.TeamPatch{Add: []string{"ann"}}) }},
 			"drain":            {false, func(c *client.Client) error { return c.Drain(ctx, api.DrainRequest{Machine: "m"}) }},
 			"settings":         {false, func(c *client.Client) error { return c.PatchRepo(ctx, "o/r", api.RepoPatch{Public: new(true)}) }},
-			"push with a base": {true, func(c *client.Client) error { _, err := c.Push(ctx, onePush(new(""))); return err }},
+			"push with a base": {false, func(c *client.Client) error { _, err := c.Push(ctx, onePush(new(""))); return err }},
 			"push without":     {false, func(c *client.Client) error { _, err := c.Push(ctx, onePush(nil)); return err }},
 			"rename":           {false, func(c *client.Client) error { return c.PatchRepo(ctx, "o/r", api.RepoPatch{Name: new("o/s")}) }},
 			"delete":           {false, func(c *client.Client) error { return c.DeleteRepo(ctx, "o/r") }},

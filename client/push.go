@@ -23,8 +23,7 @@ const pushBuffer = 256 << 10
 
 // Push is a commit to send.
 type Push struct {
-	// Header.Files must count what Lines yields. A push is retried only if
-	// Header.Base is set, because then a late retry can't undo a newer push.
+	// Header.Files must count what Lines yields.
 	Header api.PushHeader
 	// Lines is ranged over once for each attempt, and never after Client.Push
 	// returns. An error from it abandons the push, which then changes nothing.
@@ -43,7 +42,7 @@ func (c *Client) Push(ctx context.Context, push Push) (*api.PushResponse, error)
 		method: http.MethodPost,
 		path:   "push",
 		header: http.Header{"Content-Type": {"application/jsonl"}},
-		once:   push.Header.Base == nil,
+		once:   true, // Even its base may have come back, if someone has undone it.
 	}
 	if push.Wait {
 		req.query = url.Values{"wait": {"true"}}

@@ -73,6 +73,7 @@ Each file named `bug-…` is one bug: how it showed, its cause, the fix, its tes
 | [pushing-from-git](pushing-from-git.md) | How `spur push` sends only what is needed |
 | [mirroring-deletions](mirroring-deletions.md) | When a mirror deletes a repository |
 | [sources](sources.md) | How a repository stays with its source, its name and its readers |
+| [sync-compares](sync-compares.md) | Why each pass compares the server with the sources, and where the admin's choice is kept |
 | [organisations](organisations.md) | How a host's listing is followed without leaking or losing a repository |
 | [charges-blind-to-private-code](charges-blind-to-private-code.md) | How every plan comes to the same charge, so that none tells of private code |
 | [sights](sights.md) | How a search's time is kept from telling of private code |

@@ -8,6 +8,8 @@
 
 **Fix.** A write is repeated after an unknown outcome only if it names a version, or ends one token. A key that the catalog remembers would keep the retries, but only for as long as it is remembered, and a proxy may hold a request for longer.
 
-**Tests.** `TestRepeatsOnlyWhatIsSafe`.
+A push's base is a commit's id, which comes back when the push is undone, so a push isn't repeated either. `spur push`, `spur sync` and the hook start over from reading the server and their source, for 15 s. `spur push --public` gives up if the settings changed under its write and the repository is private.
+
+**Tests.** `TestRepeatsOnlyWhatIsSafe`, `TestAnUnansweredPushIsNotSentAgainAsItWas`, `TestAnUnansweredOpeningIsNotRepeated`.
 
 **Cost.** A command whose answer is lost now fails, where it used to try again for 15 s. A 429 is still retried.

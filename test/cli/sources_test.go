@@ -242,16 +242,21 @@ func TestRepositoriesKeepToTheirSources(t *testing.T) {
 		s.finds(ann, "wasnewer OR wasbank", "local/web", "old/api")
 		s.finds(admin, "wasbank", "was/bank/old/api")
 	})
-	run("a repository without a source goes to whoever has its commit", func(_ *testing.T, s site) {
+	run("a repository without a source or readers goes to whoever has its commit", func(_ *testing.T, s site) {
 		own, remote := s.repo("deep/down/bare/own", "bareown"), s.repo("far/bare/remote", "bareremote")
 		s.pushWithoutSource("bare/own", own)
 		s.pushWithoutSource("bare/remote", remote)
 		s.refused("push", s.repo("other/bare/own", "bareother").Path)
 		own.Commit(files{"f": "barenewer\n"})
 		remote.Commit(files{"f": "barenewer too\n"})
+		s.refused("push", s.root.Join("deep"))
+		s.refused("sync", "--once", s.host+"/far/bare/remote")
+		s.finds(admin, "barenewer")
+
+		s.must("repo", "set", "bare/own", "bare/remote", "--readers=")
 		s.must("push", s.root.Join("deep"))
 		s.must("sync", "--once", s.host+"/far/bare/remote")
-		s.finds(ann, "barenewer OR bareother", "bare/own", "bare/remote")
+		s.finds(admin, "barenewer OR bareother", "bare/own", "bare/remote")
 	})
 	run("a fork isn't published through a public repository without a source", func(t *testing.T, s site) {
 		original := s.repo("p/open/lib", "libopen")

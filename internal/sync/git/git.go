@@ -43,27 +43,6 @@ type Error struct{ verb, said string }
 
 func (e *Error) Error() string { return fmt.Sprintf("git %s: %.1000s", e.verb, e.said) }
 
-// Find returns the repository at path. It doesn't look in the folders above.
-func Find(path string) (Repo, bool) {
-	if dotGit := filepath.Join(path, ".git"); exists(dotGit) {
-		return Repo{Dir: dotGit}, true
-	}
-	if !IsBare(path) {
-		return Repo{}, false
-	}
-	return Repo{Dir: path}, true
-}
-
-// IsBare reports whether path is itself a git directory.
-func IsBare(path string) bool {
-	return exists(filepath.Join(path, "HEAD")) && exists(filepath.Join(path, "objects")) && exists(filepath.Join(path, "refs"))
-}
-
-func exists(path string) bool {
-	_, err := os.Stat(path)
-	return err == nil
-}
-
 // Command is a git process.
 type Command struct {
 	*exec.Cmd
@@ -156,12 +135,29 @@ func (r Repo) CheckRefs(ctx context.Context) error {
 	if info, err := os.Stat(packed); err == nil && info.Size() == 0 {
 		return &Error{"refs", packed + " is empty, so branches have been lost; restore it, or remove it if there were none"}
 	}
-	return filepath.WalkDir(filepath.Join(common, "refs"), func(_ string, _ fs.DirEntry, err error) error {
+	branches := filepath.Join(common, "refs", "heads") + string(filepath.Separator)
+	return filepath.WalkDir(filepath.Join(common, "refs"), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() && strings.HasPrefix(path, branches) && !strings.HasSuffix(path, ".lock") {
+			err = checkRef(path)
+		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return &Error{"refs", err.Error()}
 		}
 		return nil
 	})
+}
+
+// checkRef reads a branch's own file, which git always replaces whole.
+func checkRef(path string) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	target := strings.TrimSpace(string(content))
+	if strings.HasPrefix(target, "ref:") || (IsID(target) && strings.Trim(target, "0") != "") {
+		return nil
+	}
+	return fmt.Errorf("%s names no commit, so that branch has been lost; restore it, or remove it", path)
 }
 
 // HasCommit reports whether the repository holds a commit. Any string may be asked about.
@@ -171,6 +167,45 @@ func (r Repo) HasCommit(ctx context.Context, commit string) bool {
 	}
 	_, err := r.Run(ctx, "cat-file", "-e", commit+"^{commit}")
 	return err == nil
+}
+
+// IsShallow reports a repository that lacks the start of its history.
+func (r Repo) IsShallow(ctx context.Context) bool {
+	answer, _ := r.Run(ctx, "rev-parse", "--is-shallow-repository") // One that can't be read isn't known to be.
+	return answer == "true"
+}
+
+// SharesHistory reports whether two commits have an ancestor in common, as far as the repository shows.
+func (r Repo) SharesHistory(ctx context.Context, a, b string) bool {
+	if !IsID(a) || !IsID(b) {
+		return false
+	}
+	_, err := r.Run(ctx, "merge-base", a, b)
+	return err == nil
+}
+
+// Oldest returns the furthest of a commit's first parents that the repository has.
+func (r Repo) Oldest(ctx context.Context, commit string) (string, error) {
+	return r.Run(ctx, "rev-list", "--first-parent", "--max-parents=0", commit, "--")
+}
+
+// Ancestors returns those of the commits that are in the history of head. It reads no tree.
+func (r Repo) Ancestors(ctx context.Context, head string, commits []string) ([]string, error) {
+	history, err := r.Run(ctx, "rev-list", head, "--")
+	if err != nil {
+		return nil, err
+	}
+	wanted := map[string]bool{}
+	for _, commit := range commits {
+		wanted[commit] = true
+	}
+	var found []string
+	for commit := range strings.FieldsSeq(history) {
+		if wanted[commit] {
+			found = append(found, commit)
+		}
+	}
+	return found, nil
 }
 
 // ParseRefs reads lines of an object id and a name into a map by name.

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/search/text"
 	"github.com/spur-search/spur/internal/sync/git"
 )
 
@@ -64,7 +63,7 @@ func loadRules(ctx context.Context, source tree, files iter.Seq2[file, error]) (
 		if err != nil {
 			return nil, err
 		}
-		rules[f.path] = bytes.Clone(text.Decode(f.content).Bytes)
+		rules[f.path] = plainRules(f.content)
 		matter = matter || bytes.Contains(rules[f.path], []byte("linguist-"))
 	}
 	if !matter {

@@ -36,7 +36,7 @@ const (
 // errChanged means that a folder changed between being listed and being sent.
 var errChanged = errors.New("it changed while it was being read")
 
-// errIgnored means that a rule above a folder leaves all of it out.
+// errIgnored means that a rule above the folder that the user named leaves all of it out.
 var errIgnored = errors.New("a .gitignore leaves it out")
 
 // folder is a plain folder. Its commit is a hash of its paths and contents, so
@@ -82,33 +82,40 @@ func (f *folder) head(ctx context.Context) (string, error) {
 // list returns the files that no .gitignore leaves out, be it in the folder or above it.
 func (f *folder) list(ctx context.Context) ([]entry, error) {
 	named := cmp.Or(f.foundUnder, f.root)
-	entries, err := f.listBelow(ctx, ruleTop(named))
+	below, _ := filepath.Rel(named, f.root) // Both are absolute.
+	// The work tree that holds it may lie at the far end of a link.
+	if resolved, err := filepath.EvalSymlinks(named); err == nil && ruleTop(resolved) != resolved {
+		named = resolved
+	}
+	root := filepath.Join(named, below)
+	entries, err := f.listBelow(ctx, ruleTop(named), named, root)
 	if errors.Is(err, errIgnored) {
 		// A folder that the user names is wanted, whatever the rules above it say.
-		entries, err = f.listBelow(ctx, named)
-	}
-	if errors.Is(err, errIgnored) {
-		return nil, nil
+		entries, err = f.listBelow(ctx, named, named, root)
 	}
 	return entries, err
 }
 
-// listBelow applies the rules of top and of the folders below it.
-func (f *folder) listBelow(ctx context.Context, top string) (entries []entry, err error) {
+// listBelow lists root, with the rules of top and of the folders below it. It fails with errIgnored if they leave out named.
+func (f *folder) listBelow(ctx context.Context, top, named, root string) (entries []entry, err error) {
 	rules := &ignorer{top: top}
 	defer func() { err = errors.Join(err, rules.close()) }()
-	ignored, err := rules.enterParents(ctx, f.root)
+	ignored, err := rules.enterParents(ctx, top, named)
 	if err != nil {
 		return nil, err
 	}
 	if ignored {
 		return nil, errIgnored
 	}
-	entries, err = f.walk(ctx, rules)
+	ignored, err = rules.enterParents(ctx, named, root)
+	if ignored || err != nil {
+		return nil, err
+	}
+	entries, err = f.walk(ctx, rules, root)
 	if err != nil {
 		return nil, err
 	}
-	return rules.keep(f.root, entries)
+	return rules.keep(root, entries)
 }
 
 // visitFolder skips an ignored folder, and reads the rules of any other.
@@ -124,16 +131,16 @@ func visitFolder(ctx context.Context, rules *ignorer, dir string) error {
 }
 
 // walk returns the files of the folders that aren't ignored.
-func (f *folder) walk(ctx context.Context, rules *ignorer) ([]entry, error) {
+func (f *folder) walk(ctx context.Context, rules *ignorer, root string) ([]entry, error) {
 	var entries []entry
 	began := time.Now()
 	// The trailing separator follows a root that is itself a link.
-	err := filepath.WalkDir(f.root+string(filepath.Separator), func(path string, d fs.DirEntry, err error) error {
+	err := filepath.WalkDir(root+string(filepath.Separator), func(path string, d fs.DirEntry, err error) error {
 		var info fs.FileInfo
 		if err == nil {
 			info, err = d.Info()
 		}
-		relative, _ := filepath.Rel(f.root, path) // The walk stays under the root.
+		relative, _ := filepath.Rel(root, path) // The walk stays under the root.
 		switch {
 		case errors.Is(err, fs.ErrNotExist) && relative != ".":
 			return nil
@@ -142,7 +149,7 @@ func (f *folder) walk(ctx context.Context, rules *ignorer) ([]entry, error) {
 		case d.IsDir() && (d.Name() == ".git" || isSpurData(path) || git.IsBare(path)):
 			return fs.SkipDir
 		case relative == ".":
-			return rules.enter(ctx, f.root)
+			return rules.enter(ctx, root)
 		case d.IsDir():
 			return visitFolder(ctx, rules, path)
 		case d.Name() == ".git" || (!info.Mode().IsRegular() && d.Type() != fs.ModeSymlink):

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/sync/git"
 )
 
 // Witness reports whether a source holds what a repository on the server was last pushed with.
@@ -33,6 +34,8 @@ type Identity struct {
 	Replaces string
 	// Adopt says that the repository is this source's if it has no source.
 	Adopt bool
+	// NoFork says that the user or its host has given it this name, so holding the repository's commit is proof enough.
+	NoFork bool
 }
 
 // introducePeers fills in Peers, for sources that are pushed together.
@@ -65,12 +68,12 @@ func (id *Identity) Locate(ctx context.Context, c *client.Client) (found bool, e
 			continue
 		}
 		repo, err := Lookup(ctx, c, name)
-		if err != nil {
-			return false, err
-		}
 		switch {
+		case api.HasCode(err, api.CodeForbidden): // The token can only push, and not to that owner.
+		case err != nil:
+			return false, err
 		case repo == nil:
-		case ParseOrigin(repo.Source).Place == id.Origin.Place, id.cameFromSamePath(ctx, c, repo):
+		case ParseOrigin(repo.Source).Place == id.Origin.Place, id.cameFromAlikePlace(ctx, c, repo):
 			id.Name, id.Aliases = name, nil
 			return true, nil
 		case repo.Source == "" && slices.Contains(id.ShortNames, name):
@@ -104,10 +107,22 @@ func (id *Identity) aloneHolds(ctx context.Context, c *client.Client, repo *api.
 	return holders == 1
 }
 
-// cameFromSamePath allows for a machine that has a new name, as a container does at each start.
-func (id *Identity) cameFromSamePath(ctx context.Context, c *client.Client, repo *api.Repo) bool {
+// cameFromAlikePlace allows for a machine that has a new name, and for another way to reach a remote.
+func (id *Identity) cameFromAlikePlace(ctx context.Context, c *client.Client, repo *api.Repo) bool {
 	recorded := ParseOrigin(repo.Source)
-	return !recorded.Former && samePath(recorded.Place, id.Origin.Place) && (IsBlank(repo) || id.Holds(ctx, c, repo))
+	isUnused := IsBlank(repo) && recorded.Held == ""
+	return !recorded.Former && areAlike(recorded.Place, id.Origin.Place) && (isUnused || id.Holds(ctx, c, repo))
+}
+
+// LastCommit is the git commit that a repository has, or had before it was emptied. It is "" if there is none.
+func LastCommit(repo *api.Repo) string {
+	switch {
+	case IsBlank(repo):
+		return ParseOrigin(repo.Source).Held
+	case git.IsID(repo.AcknowledgedCommit):
+		return repo.AcknowledgedCommit
+	}
+	return ""
 }
 
 // IsBlank reports a repository that has no files to lose.
@@ -115,8 +130,8 @@ func IsBlank(repo *api.Repo) bool {
 	return repo.AcknowledgedCommit == "" || repo.AcknowledgedCommit == noCommit
 }
 
-// check returns an error unless this source may change the repository.
-func (id *Identity) check(ctx context.Context, c *client.Client, repo *api.Repo) error {
+// Check returns an error unless this source may change the repository.
+func (id *Identity) Check(ctx context.Context, c *client.Client, repo *api.Repo) error {
 	const hint = "To keep both, give this one another name with --repo. To replace that one and take over its readers, give its name with --repo."
 	recorded := ParseOrigin(repo.Source)
 	switch {
@@ -128,51 +143,41 @@ func (id *Identity) check(ctx context.Context, c *client.Client, repo *api.Repo)
 		}
 		return api.Errorf(api.CodeOtherSource, hint, "%s holds a commit that %s doesn't have, so it may be another repository", id.Name, id.Origin.Place)
 	case recorded.Place == id.Origin.Place && (recorded.Former || recorded.HasOtherID(id.Origin)):
-		return api.Errorf(api.CodeOtherSource, "To start afresh, use 'spur repo delete'. To let the new one take over its readers, give its name with --repo.",
-			"%s is now another repository than the one that %s holds", id.Origin.Place, id.Name)
-	case recorded.Place == id.Origin.Place, recorded.Place == id.Replaces, recorded.HasSameID(id.Origin), id.cameFromSamePath(ctx, c, repo):
+		return id.errReplaced()
+	case recorded.IsSame(id.Origin), recorded.Place == id.Replaces, id.cameFromAlikePlace(ctx, c, repo):
 		return nil
 	}
 	return api.Errorf(api.CodeOtherSource, hint, "%s comes from %s, not from %s", id.Name, recorded.Place, id.Origin.Place)
 }
 
-// checkPublicAdoption refuses a public repository that has files but no source, unless the user asked for this
-// source to be public. A private fork holds its commit too, and would be published.
-func (id *Identity) checkPublicAdoption(repo *api.Repo, options Options) error {
-	asked := options.CreatePublic || (options.Public != nil && *options.Public) || id.TakeOver || id.Adopt
-	if asked || !repo.Public || repo.Source != "" || IsBlank(repo) {
-		return nil
-	}
-	return api.Errorf(api.CodeOtherSource, "If this is its source, add --public once, or give its name with --repo. If this is a fork, give it another name with --repo.",
-		"%s is public, and Spur has no record that it came from %s", id.Name, id.Origin.Place)
+func (id *Identity) errReplaced() error {
+	return api.Errorf(api.CodeOtherSource, "To start afresh, use 'spur repo delete'. If its history was rewritten, or to let the new one take over its readers, give its name with --repo.",
+		"%s is now another repository than the one that %s holds", id.Origin.Place, id.Name)
 }
 
 // SetPublic changes that one setting, if the repository is this source's. It
 // reports whether its new readers still wait for a push to be searchable.
 func (id *Identity) SetPublic(ctx context.Context, c *client.Client, public bool) (pending bool, err error) {
+	var conflict error
 	for range maxAttempts {
-		var change *api.Change
-		change, err = id.Patch(ctx, c, api.RepoPatch{Public: &public})
-		if err == nil {
-			return change.Pending, nil
+		repo, err := c.Repo(ctx, id.Name)
+		if err != nil {
+			return false, err
 		}
+		if err := id.Check(ctx, c, repo); err != nil {
+			return false, err
+		}
+		// The last try may have landed unanswered, and have been taken back.
+		if conflict != nil && public && !repo.Public {
+			return false, api.Errorf(api.CodeChanged, "If it should be public, run this again.", "%s stays private, since someone has just changed its settings", id.Name)
+		}
+		change, err := c.PatchRepoAt(ctx, id.Name, repo.Version, api.RepoPatch{Public: &public})
 		if !api.HasCode(err, api.CodeChanged) {
-			break
+			return err == nil && change.Pending, err
 		}
+		conflict = err
 	}
-	return false, err
-}
-
-// Patch changes settings, if the repository is this source's.
-func (id *Identity) Patch(ctx context.Context, c *client.Client, patch api.RepoPatch) (*api.Change, error) {
-	repo, err := c.Repo(ctx, id.Name)
-	if err != nil {
-		return nil, err
-	}
-	if err := id.check(ctx, c, repo); err != nil {
-		return nil, err
-	}
-	return c.PatchRepoAt(ctx, id.Name, repo.Version, patch)
+	return false, conflict
 }
 
 // originAfter returns the origin that the repository should have after this source's push. A sync
@@ -184,11 +189,18 @@ func (id *Identity) originAfter(repo *api.Repo, pushing bool) Origin {
 	if after.HostID == "" && recorded.Place == after.Place && !id.TakeOver {
 		after.HostID, after.Created = recorded.HostID, recorded.Created
 	}
+	if recorded.MayBe(after) && !recorded.Former {
+		after.Notes = recorded.Notes
+	}
+	lacksRunner := recorded.Sync == id.Origin.Sync && recorded.Runner == ""
+	// A sync may have emptied it because it left, and would do so again.
+	refills := pushing && IsBlank(repo) && recorded.Held != ""
 	switch {
-	case id.Origin.Sync != "" && (pushing || id.Adopt):
-		after.Sync = id.Origin.Sync
-	case recorded.Place == after.Place, recorded.Place == id.Replaces, recorded.HasSameID(after), samePath(recorded.Place, after.Place):
-		after.Sync = recorded.Sync
+	case id.Origin.Sync != "" && (pushing || id.Adopt || lacksRunner):
+		after.Sync, after.Runner = id.Origin.Sync, id.Origin.Runner
+	case refills:
+	case recorded.Place == after.Place, recorded.Place == id.Replaces, recorded.MayBe(after):
+		after.Sync, after.Runner = recorded.Sync, recorded.Runner
 	}
 	return after
 }

@@ -86,6 +86,8 @@ func TestLongPathsFitTheServersLimits(t *testing.T) {
 	require.NotEqual(t, gitpush.Name(parts...), gitpush.Name(other...))
 
 	origin := gitpush.Origin{Place: gitpush.LocalPlace("/\xe9 (sync 1)/" + strings.Join(parts, "/")), Sync: "0123456789abcdef", Former: true}
+	require.Equal(t, origin, gitpush.ParseOrigin(origin.String()))
+	origin.Runner, origin.Notes = "89abcdef", gitpush.Notes{Closed: 1, Private: 2, Held: strings.Repeat("a", 64)}
 	require.NoError(t, limits.CheckSource(origin.String()))
 	require.Equal(t, origin, gitpush.ParseOrigin(origin.String()))
 }

@@ -2,7 +2,6 @@ package gitpush
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -14,7 +13,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/spur-search/spur/internal/search/text"
 	"github.com/spur-search/spur/internal/sync/git"
 )
 
@@ -22,7 +20,7 @@ const ignoreFile = ".gitignore"
 
 // ignorer says which paths under a folder its .gitignore files leave out.
 //
-// Git evaluates them, in a scratch repository that holds only folders and those files, as UTF-8.
+// Git evaluates them, in a scratch repository that holds only folders and those files.
 // So no personal rule counts. Git isn't run until there is a rule.
 type ignorer struct {
 	top string
@@ -49,18 +47,16 @@ func (ig *ignorer) enter(ctx context.Context, dir string) error {
 			return fmt.Errorf("reading %s: %w", path, err)
 		}
 	}
-	// Git would take rules that end in a lone CR for one, which leaves out nothing.
-	lines := bytes.ReplaceAll(text.Decode(rules).Bytes, []byte("\r"), []byte("\n"))
-	return writeRules(workTree(ig.scratch), map[string][]byte{ig.name(path): lines})
+	return writeRules(workTree(ig.scratch), map[string][]byte{ig.name(path): plainRules(rules)})
 }
 
-// enterParents reads the rules of the folders from the top down to the one that holds dir. It reports whether they leave dir out.
-func (ig *ignorer) enterParents(ctx context.Context, dir string) (ignored bool, err error) {
-	if dir == ig.top {
+// enterParents reads the rules of the folders from first down to the one that holds dir. It reports whether they leave dir out.
+func (ig *ignorer) enterParents(ctx context.Context, first, dir string) (ignored bool, err error) {
+	if dir == first {
 		return false, nil
 	}
 	parent := filepath.Dir(dir)
-	ignored, err = ig.enterParents(ctx, parent)
+	ignored, err = ig.enterParents(ctx, first, parent)
 	if ignored || err != nil {
 		return ignored, err
 	}

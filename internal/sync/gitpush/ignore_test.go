@@ -3,6 +3,7 @@ package gitpush
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -58,4 +59,34 @@ func TestRulesAboveAFolderCount(t *testing.T) {
 	clone := writeFiles(t, files)
 	require.Equal(t, []string{"main"}, listed(t, filepath.Join(clone, "app")), "a part of a work tree")
 	require.Equal(t, []string{"key"}, listed(t, filepath.Join(clone, "secrets")), "a folder that the user names")
+}
+
+func TestRulesAboveCountBesideARepositoryAndThroughALink(t *testing.T) {
+	top := writeFiles(t, map[string]string{
+		".git/HEAD": "", ".gitignore": ".env\nsecrets/\n",
+		"part/app/main": "", "part/app/.env": "", "part/secrets/key": "", "part/secrets/.env": "",
+	})
+	link := filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink(filepath.Join(top, "part"), link))
+	require.Equal(t, []string{"app/main"}, listed(t, link))
+
+	require.NoError(t, os.MkdirAll(filepath.Join(top, "part/module/.git"), 0o755))
+	require.Equal(t, []string{"main"}, listed(t, filepath.Join(top, "part")))
+	require.Equal(t, []string{"main"}, listed(t, link))
+}
+
+func TestRulesAreReadAsPeopleSaveThem(t *testing.T) {
+	const wide = "d\x00i\x00s\x00t\x00\r\x00\n\x00"
+	for name, rules := range map[string]string{
+		"PowerShell has appended to UTF-8": ".env\n" + wide,
+		"a shell has appended to UTF-16":   "\xff\xfe" + wide + ".env\n",
+		"macOS's template":                 ".env\nIcon\r\r\nIcon[\r]\ndist\n",
+		"a line was added after lone CRs":  ".env\rdist\rother\n",
+	} {
+		root := writeFiles(t, map[string]string{".gitignore": rules, ".env": "", "dist/x": "", "Icon/index.tsx": ""})
+		require.Equal(t, []string{"Icon/index.tsx"}, listed(t, root), name)
+	}
+	if runtime.GOOS == "linux" { // Others refuse such a name.
+		require.Empty(t, listed(t, writeFiles(t, map[string]string{".gitignore": "donn\xe9es/\n", "donn\xe9es/x": ""})))
+	}
 }

@@ -38,6 +38,7 @@ func PushAll(ctx context.Context, c *client.Client, sources []*Source, options O
 		progressbar.OptionSetWriter(screen),
 		progressbar.OptionSetDescription("Indexing "+english.Plural(len(sources), "repository", "repositories")),
 		progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionSetPredictTime(false), progressbar.OptionClearOnFinish())
+	options.places = newPlaces(ctx, c)
 	var reporting sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(Workers())

@@ -20,25 +20,48 @@ const (
 // Origin is what Spur's own clients keep as a repository's source on the server.
 // A source that another program wrote is all Place.
 type Origin struct {
-	// Place is file://MACHINE/PATH, or a remote's HOST/PATH. It never holds a login.
+	// Place is file://MACHINE/PATH, or a remote's HOST/PATH. It holds no login, but for the
+	// ssh account in whose home folder PATH lies: ACCOUNT@HOST/PATH.
 	Place string
 	// HostID is the host's own id for the repository, if its organisation's listing gave one.
 	HostID string
 	// Created is the Unix time at which the host made the repository of that id, or 0 if that isn't known.
 	Created int64
 	// Sync identifies the list, folder or URL from which `spur sync` pushed, and which may therefore delete.
-	Sync string
+	// Runner tells it from a list of the same path on another machine. Earlier releases wrote none.
+	Sync, Runner string
 	// Former says that the place now holds another repository than the one that was pushed.
 	Former bool
+	Notes
 }
 
-var originText = regexp.MustCompile(`(?s)^(formerly )?(.*?)(?: \(id ([0-9]+)(?:, created ([0-9]{1,18}))?\))?(?: \(sync ([0-9a-f]+)\))?$`)
+// Notes are what clients must know of a repository, and can't leave to their caches. They are
+// written together with its settings, so a restore takes both back to the same moment.
+type Notes struct {
+	// Closed is when a sync found that its remote needs a login, and Private when one heard its host call it
+	// private, in Unix milliseconds. The sync left it private, so if it is public all the same, the admin has chosen that.
+	Closed, Private int64
+	// Held is the commit that it had when it was last emptied.
+	Held string
+}
+
+var originText = regexp.MustCompile(`(?s)^(formerly )?(.*?)` +
+	`(?: \(id ([0-9]+)(?:, created ([0-9]{1,18}))?\))?` +
+	`(?: \(closed ([0-9]{1,18})\))?(?: \(private ([0-9]{1,18})\))?(?: \(held ([0-9a-f]+)\))?` +
+	`(?: \(sync ([0-9a-f]{1,16})([0-9a-f]*)\))?$`)
 
 // ParseOrigin undoes String.
 func ParseOrigin(source string) Origin {
 	parts := originText.FindStringSubmatch(source)
-	created, _ := strconv.ParseInt(parts[4], 10, 64) // It is 0 if there is none.
-	return Origin{Former: parts[1] != "", Place: parts[2], HostID: parts[3], Created: created, Sync: parts[5]}
+	number := func(text string) int64 {
+		n, _ := strconv.ParseInt(text, 10, 64) // It is 0 if there is none.
+		return n
+	}
+	return Origin{
+		Former: parts[1] != "", Place: parts[2], HostID: parts[3], Created: number(parts[4]),
+		Notes: Notes{Closed: number(parts[5]), Private: number(parts[6]), Held: parts[7]},
+		Sync:  parts[8], Runner: parts[9],
+	}
 }
 
 func (o Origin) String() string {
@@ -53,11 +76,28 @@ func (o Origin) String() string {
 	default:
 		text += fmt.Sprintf(" (id %s, created %d)", o.HostID, o.Created)
 	}
+	if o.Closed != 0 {
+		text += fmt.Sprintf(" (closed %d)", o.Closed)
+	}
+	if o.Private != 0 {
+		text += fmt.Sprintf(" (private %d)", o.Private)
+	}
+	if o.Held != "" {
+		text += " (held " + o.Held + ")"
+	}
 	if o.Sync != "" {
-		text += " (sync " + o.Sync + ")"
+		text += " (sync " + o.Sync + o.Runner + ")"
 	}
 	return text
 }
+
+// IsSame reports two origins of one repository, as far as their places and ids tell.
+func (o Origin) IsSame(other Origin) bool {
+	return o.HasSameID(other) || (o.Place == other.Place && !o.HasOtherID(other))
+}
+
+// MayBe reports two origins that are the same, or whose places may be two ways to one repository.
+func (o Origin) MayBe(other Origin) bool { return o.IsSame(other) || areAlike(o.Place, other.Place) }
 
 // HasSameID reports two origins that one host knows as one repository, whatever their paths.
 func (o Origin) HasSameID(other Origin) bool {
@@ -99,16 +139,40 @@ func shorten(text string, limit int) string {
 	return text[:limit-len(hash)] + hash
 }
 
-// samePath reports two folders with one path, on whichever machines.
-func samePath(a, b string) bool {
-	return localPath(a) != "" && localPath(a) == localPath(b)
+// areAlike reports two places that may be one, though only their commits can tell: a path on two
+// machines, since a container has a new name at each start, or a remote with and without an ssh account.
+func areAlike(a, b string) bool {
+	if a == b {
+		return false
+	}
+	areTwoAccounts := a != Anywhere(a) && b != Anywhere(b) && FolderOf(a) == ""
+	return Anywhere(a) == Anywhere(b) && !areTwoAccounts
 }
 
-func localPath(place string) string {
+// Anywhere takes the machine off a folder's place, and the ssh account off a remote's.
+func Anywhere(place string) string {
+	if folder := FolderOf(place); folder != "" {
+		return folder
+	}
+	host, _, _ := strings.Cut(place, "/")
+	return place[strings.LastIndex(host, "@")+1:]
+}
+
+// FolderOf returns the path of a place that is a folder, on whichever machine, or else "". A long one has lost its end.
+func FolderOf(place string) string {
 	rest, local := strings.CutPrefix(place, "file://")
 	if !local {
 		return ""
 	}
-	_, path, _ := strings.Cut(rest, "/")
-	return path
+	_, escaped, _ := strings.Cut(rest, "/")
+	path, err := url.PathUnescape(escaped)
+	if err != nil {
+		return "/" + escaped // It was cut within an escape.
+	}
+	return "/" + path
+}
+
+// IsElsewhere reports a place that is a folder on another machine.
+func IsElsewhere(place string) bool {
+	return FolderOf(place) != "" && !strings.HasPrefix(place, LocalPlace("/"))
 }

@@ -3,7 +3,8 @@
 //
 // A push names the commit that it replaces, and reads the local state only
 // after learning that commit. So pushers that race, such as two hooks, can't
-// put an older state over a newer one. A source that can't be read whole
+// put an older state over a newer one. Once a commit has landed, HEAD is read
+// again, in case it was undone meanwhile. A source that can't be read whole
 // changes nothing.
 //
 // The server keeps each repository's Origin. A source changes neither the files
@@ -14,6 +15,7 @@
 package gitpush
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -88,17 +90,32 @@ type Options struct {
 	Public *bool
 	// CreatePublic makes the repository public if this push creates it.
 	CreatePublic bool
+	// Base, if set, is the only commit that may be replaced, or "" for none. It is for a caller that
+	// has checked the source against that commit. If the server has another, the push fails with ErrMoved.
+	// Such a caller has also located the source, and calls Push through Patiently.
+	Base *string
 	// Wait returns only once the commit is searchable.
 	Wait bool
 	// Progress, if set, is told the share of files sent so far, from 0 to 1.
 	Progress func(share float64)
+
+	// places is shared by sources that are pushed together.
+	places places
 }
+
+func (o Options) publishes() bool { return o.Public != nil && *o.Public }
+
+// ErrMoved says that the server no longer has Options.Base.
+var ErrMoved = errors.New("another push came first")
+
+// errSourceMoved says that the repository's source changed during an upload, maybe only in its notes.
+var errSourceMoved = errors.New("its source changed meanwhile")
 
 // Result describes a push that the server has acknowledged.
 type Result struct {
 	Repo   string `json:"repo"`
 	Commit string `json:"commit"`
-	// Origin is the repository's, now.
+	// Origin is the repository's, now. It is zero if the repository is left without a source.
 	Origin Origin `json:"-"`
 	// Changed is false if the server had the commit already.
 	Changed bool `json:"changed"`
@@ -114,26 +131,44 @@ type Result struct {
 	Pending bool `json:"pending,omitzero"`
 }
 
+// IsOf reports whether the server has this HEAD, which is "" if there is no branch.
+func (r Result) IsOf(head string) bool { return cmp.Or(head, noCommit) == cmp.Or(r.Commit, noCommit) }
+
 // Push makes the source's repository hold what the source holds.
-func Push(ctx context.Context, c *client.Client, source *Source, options Options) (Result, error) {
-	if len(source.Aliases) > 0 {
-		if _, err := source.Locate(ctx, c); err != nil {
+func Push(ctx context.Context, c *client.Client, source *Source, options Options) (result Result, err error) {
+	p := pusher{client: c, source: source, options: options}
+	if options.Base != nil {
+		return p.push(ctx)
+	}
+	if options.places == nil {
+		p.options.places = newPlaces(ctx, c)
+	}
+	if !source.TakeOver {
+		if err := p.locate(ctx); err != nil {
 			return Result{}, err
 		}
 	}
-	p := pusher{client: c, source: source, options: options}
+	err = Patiently(ctx, func() (err error) {
+		result, err = p.push(ctx)
+		return err
+	})
+	return result, err
+}
+
+func (p *pusher) push(ctx context.Context) (Result, error) {
+	options := p.options
 	// A repository turns private before new content arrives, and public only after.
 	// The server then hides the replaced commit from the new readers.
 	if options.Public != nil && !*options.Public {
-		if _, err := source.SetPublic(ctx, c, false); err != nil && !api.HasCode(err, api.CodeNotFound) {
+		if _, err := p.source.SetPublic(ctx, p.client, false); err != nil && !api.HasCode(err, api.CodeNotFound) {
 			return Result{}, err
 		}
 	}
-	result, err := p.pushUntilSettled(ctx)
-	if err == nil {
+	result, err := p.pushLatest(ctx)
+	if err == nil && !p.unproved {
 		err = p.recordWebURL(ctx)
 	}
-	if err == nil && options.Public != nil && *options.Public {
+	if err == nil && options.publishes() {
 		result.Pending, err = p.publish(ctx)
 	}
 	if err == nil && options.Wait && (!result.Searchable || result.Pending) {
@@ -151,6 +186,15 @@ type pusher struct {
 	before *api.Repo
 	// uploadAll is set once the server has refused a blob that it said it had.
 	uploadAll bool
+	// unproved says that the repository has no source, and keeps none. This one has its very commit, but may be a fork.
+	unproved bool
+}
+
+func (p *pusher) originAfter(repo *api.Repo, pushing bool) Origin {
+	if p.unproved {
+		return Origin{}
+	}
+	return p.source.originAfter(repo, pushing)
 }
 
 // publish makes the repository public, unless another source has taken it since the push.
@@ -158,6 +202,27 @@ func (p *pusher) publish(ctx context.Context) (pending bool, err error) {
 	own := p.source.Identity
 	own.TakeOver = false
 	return own.SetPublic(ctx, p.client, true)
+}
+
+// pushLatest pushes again if HEAD has moved during the upload. It may have gone back to the
+// server's old commit, and then the push that was made for that move found nothing to do.
+func (p *pusher) pushLatest(ctx context.Context) (Result, error) {
+	result, err := p.pushUntilSettled(ctx)
+	if !p.source.IsGit() || p.options.Base != nil {
+		return result, err
+	}
+	for range maxAttempts {
+		if err != nil || !result.Changed {
+			return result, err
+		}
+		var head string
+		head, err = p.source.tree.head(ctx)
+		if err != nil || result.IsOf(head) {
+			return result, err
+		}
+		result, err = p.pushUntilSettled(ctx)
+	}
+	return result, err // It is busy, and its next commit will be pushed too.
 }
 
 func (p *pusher) pushUntilSettled(ctx context.Context) (result Result, err error) {
@@ -168,7 +233,9 @@ func (p *pusher) pushUntilSettled(ctx context.Context) (result Result, err error
 		case api.HasCode(err, api.CodeMissingBlobs):
 			// Asking again mostly does. If blobs keep going away, stop relying on any.
 			p.uploadAll, refusedBlobs = refusedBlobs, true
-		case !api.HasCode(err, api.CodeBaseMismatch) && !api.HasCode(err, api.CodeChanged) && !errors.Is(err, errChanged):
+		case api.HasCode(err, api.CodeBaseMismatch), api.HasCode(err, api.CodeChanged):
+		case errors.Is(err, errChanged), errors.Is(err, errSourceMoved):
+		default:
 			return result, err
 		}
 	}
@@ -181,6 +248,9 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	p.before = repo
+	if p.options.Base != nil && *p.options.Base != CommitOf(repo) {
+		return Result{}, ErrMoved
+	}
 	commit, err := p.source.tree.head(ctx)
 	if err != nil {
 		return Result{}, err
@@ -188,13 +258,27 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 	if repo == nil {
 		return p.create(ctx, commit)
 	}
-	if err := p.source.check(ctx, p.client, repo); err != nil {
-		return Result{}, err
-	}
-	if err := p.source.checkPublicAdoption(repo, p.options); err != nil {
+	if err := cmp.Or(p.source.Check(ctx, p.client, repo), p.checkKind(repo)); err != nil {
 		return Result{}, err
 	}
 	base := repo.AcknowledgedCommit
+	p.unproved = false
+	isSourceless := repo.Source == "" && !IsBlank(repo)
+	if isSourceless {
+		switch may, err := p.mayAdopt(ctx, repo); {
+		case err != nil:
+			return Result{}, err
+		case !may && (commit != base || repo.Public):
+			return Result{}, p.errNotAdopted(repo)
+		default:
+			p.unproved = !may
+		}
+	}
+	if commit != "" && commit != base {
+		if err := p.checkHistory(ctx, repo); err != nil {
+			return Result{}, err
+		}
+	}
 	switch {
 	case commit == "" && IsBlank(repo):
 		return p.leave(ctx, repo)
@@ -202,7 +286,7 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 		return p.replace(ctx, repo, change{commit: noCommit, full: true, files: each(nil)})
 	case repo.Damaged:
 		return p.replace(ctx, repo, p.source.tree.changes(ctx, "", commit))
-	case repo.Source == "" && !IsBlank(repo):
+	case isSourceless:
 		return p.adopt(ctx, repo, commit)
 	case commit == base:
 		return p.leave(ctx, repo)
@@ -210,15 +294,23 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 	return p.replace(ctx, repo, p.source.tree.changes(ctx, base, commit))
 }
 
+// CommitOf is the commit that a push to a repository replaces. The repository may be nil.
+func CommitOf(repo *api.Repo) string {
+	if repo == nil {
+		return ""
+	}
+	return repo.AcknowledgedCommit
+}
+
 // create makes the repository. A push alone makes a private one.
 func (p *pusher) create(ctx context.Context, commit string) (Result, error) {
 	repo := &api.Repo{Source: p.source.Origin.String()}
 	// A new repository has no earlier commit to hide. Turning it public later would make shards write its locations twice.
-	public := p.options.CreatePublic || (p.options.Public != nil && *p.options.Public)
+	public := p.options.CreatePublic || p.options.publishes()
 	if commit == "" || public {
 		settings := api.RepoSettings{Public: public, Source: &repo.Source}
 		if _, err := p.client.CreateRepo(ctx, p.source.Name, settings); err != nil {
-			return Result{}, err
+			return Result{}, markUnanswered(err)
 		}
 	}
 	if commit == "" {
@@ -230,7 +322,7 @@ func (p *pusher) create(ctx context.Context, commit string) (Result, error) {
 // leave records the source of a repository that has the commit already.
 func (p *pusher) leave(ctx context.Context, repo *api.Repo) (Result, error) {
 	commit := repo.AcknowledgedCommit
-	result := Result{Repo: p.source.Name, Commit: commit, Origin: p.source.originAfter(repo, false), Searchable: repo.IndexedCommit == commit}
+	result := Result{Repo: p.source.Name, Commit: commit, Origin: p.originAfter(repo, false), Searchable: repo.IndexedCommit == commit}
 	return result, p.recordSource(ctx, repo, result.Origin.String())
 }
 
@@ -249,6 +341,9 @@ func (p *pusher) replace(ctx context.Context, repo *api.Repo, change change) (Re
 		return Result{}, err
 	}
 	header := p.header(repo, true)
+	if change.commit == noCommit {
+		header.Source = holding(header.Source, repo)
+	}
 	if repo.Source != "" && !header.TakeOver {
 		// Unlike take_over, this fails if another source has had the repository since it was checked.
 		if err := p.recordSource(ctx, repo, header.Source); err != nil {
@@ -261,7 +356,7 @@ func (p *pusher) replace(ctx context.Context, repo *api.Repo, change change) (Re
 func (p *pusher) header(repo *api.Repo, pushing bool) api.PushHeader {
 	return api.PushHeader{
 		Repo: p.source.Name, Base: &repo.AcknowledgedCommit,
-		Source: p.source.originAfter(repo, pushing).String(), TakeOver: p.source.TakeOver,
+		Source: p.originAfter(repo, pushing).String(), TakeOver: p.source.TakeOver,
 	}
 }
 
@@ -295,12 +390,26 @@ func (p *pusher) adopt(ctx context.Context, repo *api.Repo, commit string) (Resu
 	return result, err
 }
 
+// holding adds to a source the commit of a repository that is about to be emptied. It will tell whether what returns is the same.
+func holding(source string, repo *api.Repo) string {
+	origin := ParseOrigin(source)
+	origin.Held = LastCommit(repo)
+	return origin.String()
+}
+
 // Empty takes all files out of a repository, and leaves its settings.
 func Empty(ctx context.Context, c *client.Client, repo *api.Repo, wait bool) error {
 	if IsBlank(repo) {
 		return nil
 	}
-	header := api.PushHeader{Repo: repo.Name, Commit: noCommit, Base: &repo.AcknowledgedCommit, Full: true, Source: repo.Source}
+	source := repo.Source
+	if source != "" {
+		source = holding(source, repo)
+		if _, err := c.PatchRepoAt(ctx, repo.Name, repo.Version, api.RepoPatch{Source: &source}); err != nil {
+			return err
+		}
+	}
+	header := api.PushHeader{Repo: repo.Name, Commit: noCommit, Base: &repo.AcknowledgedCommit, Full: true, Source: source}
 	_, err := c.Push(ctx, client.Push{Header: header, Wait: wait})
 	return err
 }

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 
@@ -36,7 +35,7 @@ func push(t *testing.T, s *pushtest.Server, name, path string) gitpush.Result {
 	t.Helper()
 	result, err := tryPush(t, s, name, path, gitpush.Options{})
 	require.NoError(t, err)
-	require.Equal(t, gitpush.Origin{Place: gitpush.LocalPlace(path)}, result.Origin)
+	require.Equal(t, gitpush.Origin{Place: gitpush.LocalPlace(path), Notes: gitpush.Notes{Held: result.Origin.Held}}, result.Origin)
 	result.Origin = gitpush.Origin{}
 	return result
 }
@@ -226,21 +225,11 @@ func TestDamagedRepositoryChangesNothing(t *testing.T) {
 	}
 }
 
-// once runs interfere just before the server reads its next push.
-func once(s *pushtest.Server, interfere func()) {
-	var done sync.Mutex
-	s.BeforePush = func() {
-		if done.TryLock() {
-			interfere()
-		}
-	}
-}
-
 func TestOvertakenPushDoesNotUndoTheNewerOne(t *testing.T) {
 	s, repo := pushtest.NewServer(t), pushtest.Init(t, t.TempDir())
 	repo.Commit(files{"a": "old"})
 	var newer string
-	once(s, func() {
+	s.BeforeNextPush(func() {
 		newer = repo.Commit(files{"a": "new"})
 		push(t, s, "o/r", repo.Path)
 	})
@@ -253,7 +242,7 @@ func TestBlobThatGoesAwayIsUploaded(t *testing.T) {
 	s, repo := pushtest.NewServer(t), pushtest.Init(t, t.TempDir())
 	repo.Commit(files{"a": "shared"})
 	push(t, s, "o/other", repo.Path)
-	once(s, func() { require.NoError(t, s.Client.DeleteRepo(t.Context(), "o/other")) })
+	s.BeforeNextPush(func() { require.NoError(t, s.Client.DeleteRepo(t.Context(), "o/other")) })
 	require.Equal(t, 1, push(t, s, "o/r", repo.Path).Uploaded)
 	require.Equal(t, files{"a": "shared"}, s.Files("o/r"))
 }

@@ -3,6 +3,7 @@ package gitpush
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"iter"
 	"unicode/utf8"
 
@@ -44,8 +45,11 @@ func (p *pusher) send(ctx context.Context, header api.PushHeader, change change,
 	}
 	header.Commit, header.Full, header.Files = change.commit, change.full, count
 	answer, err := p.client.Push(ctx, client.Push{Header: header, Lines: lines, Wait: p.options.Wait})
+	if api.HasCode(err, api.CodeOtherSource) {
+		return Result{}, fmt.Errorf("%w: %w", errSourceMoved, err)
+	}
 	if err != nil {
-		return Result{}, err
+		return Result{}, markUnanswered(err)
 	}
 	result.Origin, result.Searchable = ParseOrigin(header.Source), answer.Searchable
 	return result, nil

@@ -59,7 +59,7 @@ func HoldsAt(path string) Witness {
 			return (&folder{root: path}).resembles(ctx, c, pushed)
 		}
 		repo, ok := git.Find(path)
-		return ok && repo.HasCommit(ctx, pushed.AcknowledgedCommit)
+		return ok && repo.HasCommit(ctx, LastCommit(pushed))
 	}
 }
 

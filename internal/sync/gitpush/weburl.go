@@ -107,8 +107,8 @@ func siteOfSSH(host, path string) *url.URL {
 	return &url.URL{Scheme: "https", Host: site, Path: path}
 }
 
-// isGuess reports whether links are exactly what WebURLOf makes of their own address.
-func isGuess(links api.WebURL) bool {
+// IsGuess reports whether links are exactly what WebURLOf makes of their own address.
+func IsGuess(links api.WebURL) bool {
 	for _, form := range []string{GitLabLink, GitHubLink, GiteaLink, bitbucketLink, bitbucketServerLink} {
 		address, found := strings.CutSuffix(string(links), form)
 		if !found {
@@ -140,7 +140,7 @@ func (p *pusher) recordWebURL(ctx context.Context) error {
 		had = p.before.WebURL
 	}
 	links := had
-	if had == "" || p.before.Source != "" && (isGuess(had) || ParseOrigin(p.before.Source).Place != p.source.Origin.Place) {
+	if had == "" || p.before.Source != "" && (IsGuess(had) || ParseOrigin(p.before.Source).Place != p.source.Origin.Place) {
 		links = p.source.webURL(ctx)
 	}
 	// The server drops the links when a push takes the repository over, even if only the source's details have changed.
@@ -158,5 +158,5 @@ func (p *pusher) recordWebURL(ctx context.Context) error {
 	if api.HasCode(err, api.CodeForbidden) {
 		return nil // The token can only push, so links are left to the admin.
 	}
-	return err
+	return markUnanswered(err)
 }

@@ -39,8 +39,16 @@ func (m *Mirror) departures(p *plan) ([]*record, error) {
 }
 
 // isOwn reports an origin that one of this mirror's sources pushed.
-func (m *Mirror) isOwn(origin gitpush.Origin) bool {
-	return slices.ContainsFunc(m.sources, func(s *source) bool { return s.id == origin.Sync })
+func (m *Mirror) isOwn(origin gitpush.Origin) bool { return m.sourceOf(origin) != nil }
+
+// sourceOf returns the source that an origin names, or nil.
+func (m *Mirror) sourceOf(origin gitpush.Origin) *source {
+	for _, s := range m.sources {
+		if s.id == origin.Sync {
+			return s
+		}
+	}
+	return nil
 }
 
 // withdraw takes a repository that has left out of the index, if this mirror pushed it.
@@ -91,7 +99,9 @@ func (m *Mirror) hasOwnSettings(s state, repo *api.Repo) bool {
 	if s.HostID != "" {
 		return len(repo.Readers) > 0 // The rest came from its host.
 	}
-	return len(repo.Readers) > 0 || (m.config.Public && !repo.Public) || repo.Stars > 0 || repo.Fork || repo.Archived
+	isPublicByChoice := repo.Public && (s.isClosed() || s.Host.Private)
+	hasOwnLinks := repo.WebURL != "" && !gitpush.IsGuess(repo.WebURL)
+	return len(repo.Readers) > 0 || repo.Public != m.config.Public || isPublicByChoice || hasOwnLinks || repo.Stars > 0 || repo.Fork || repo.Archived
 }
 
 // delete deletes a repository, unless its settings have changed since they were read.

@@ -208,8 +208,8 @@ func (e event) note(t target, news *hostNews) {
 		news.Replaced = true
 	}
 	if e.private != nil {
+		news.Public = news.Public || e.privatized
 		news.noteVisibility(*e.private)
-		news.MakePrivate = news.MakePrivate || e.privatized
 	}
 	switch {
 	case e.deleted || e.retired:

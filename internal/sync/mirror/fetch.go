@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"time"
 
 	"github.com/spur-search/spur/internal/sync/git"
@@ -14,6 +16,11 @@ import (
 const (
 	// branch is where a clone keeps the remote's default branch, whatever its name there.
 	branch = "refs/heads/main"
+	// depth is how many commits a clone keeps. They show that most new commits continue the last one, with no
+	// further request. Many more would reach far back along every branch that was merged.
+	depth = 10
+	// noTrees asks for commits alone. A host that can't do that sends their files too.
+	noTrees = "--filter=tree:0"
 	// fetchTimeout allows for the first fetch of a very large repository on a slow line.
 	fetchTimeout = time.Hour
 	// listTimeout is for listing refs, which is quick on any remote that is up.
@@ -22,7 +29,7 @@ const (
 	probePrefix = "probe-"
 )
 
-// clone is a cache of one commit of a remote: a bare repository of depth 1.
+// clone is a cache of a remote's last few commits: a shallow, bare repository.
 type clone struct {
 	git.Repo
 	url string
@@ -53,7 +60,7 @@ func (c clone) update(ctx context.Context) error {
 	if local, err := c.Head(ctx); err == nil && local == commit {
 		return nil
 	}
-	if _, ok := git.Find(c.Dir); ok && commit != "" && c.fetch(ctx, ref) == nil {
+	if _, ok := git.Find(c.Dir); ok && commit != "" && c.fetch(ctx, ref, depthOf(depth)) == nil {
 		return nil
 	}
 	if ctx.Err() != nil {
@@ -63,7 +70,7 @@ func (c clone) update(ctx context.Context) error {
 	if err := c.create(ctx, commit); err != nil || commit == "" {
 		return err
 	}
-	return c.fetch(ctx, ref)
+	return c.fetch(ctx, ref, depthOf(depth))
 }
 
 // remoteHead returns the default branch and its commit, or "" if the remote has no branch.
@@ -122,34 +129,61 @@ func (c clone) create(ctx context.Context, commit string) error {
 	return err
 }
 
-func (c clone) fetch(ctx context.Context, ref string) error {
+func depthOf(commits int) string { return "--depth=" + strconv.Itoa(commits) }
+
+func (c clone) fetch(ctx context.Context, ref string, options ...string) error {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	// The old commit must outlive the fetch, as the base of the next push; tidy comes after that.
-	_, err := c.Run(ctx, "fetch", "--quiet", "--depth=1", "--no-tags", "--no-auto-gc", "--no-recurse-submodules", "--", c.url, "+"+ref+":"+branch)
+	fetch := []string{"fetch", "--quiet", "--update-shallow", "--no-tags", "--no-auto-gc", "--no-recurse-submodules"}
+	_, err := c.Run(ctx, slices.Concat(fetch, options, []string{"--", c.url, "+" + ref + ":" + branch})...)
 	return err
 }
 
+// probe asks a question in an empty clone of the same remote, whose ids are like commit.
+func (c clone) probe(ctx context.Context, commit string, ask func(clone) error) (err error) {
+	c.Dir, err = os.MkdirTemp(filepath.Dir(c.Dir), probePrefix)
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(c.Dir)
+	if err := c.create(ctx, commit); err != nil {
+		return err
+	}
+	return ask(c)
+}
+
 // remoteHas reports whether the remote holds a commit. Only a fetch can tell, and only into an empty clone.
-func (c clone) remoteHas(ctx context.Context, commit string) (bool, error) {
+func (c clone) remoteHas(ctx context.Context, commit string) (has bool, err error) {
 	if !git.IsID(commit) {
 		return false, nil
 	}
-	dir, err := os.MkdirTemp(filepath.Dir(c.Dir), probePrefix)
-	if err != nil {
-		return false, err
+	err = c.probe(ctx, commit, func(empty clone) error {
+		has = empty.fetch(ctx, commit, depthOf(1), noTrees) == nil
+		return nil
+	})
+	if has || err != nil {
+		return has, err
 	}
-	defer os.RemoveAll(dir)
-	c.Dir = dir
-	if err := c.create(ctx, commit); err != nil {
-		return false, err
+	// With git's first protocol, as often over ssh, a host gives no commit by its id. This also fails if the remote is down.
+	found, err := c.remoteAncestors(ctx, []string{commit})
+	return len(found) > 0, err
+}
+
+// remoteAncestors returns those of the commits that are in the history of the remote's default branch.
+func (c clone) remoteAncestors(ctx context.Context, commits []string) (found []string, err error) {
+	ref, head, err := c.remoteHead(ctx)
+	if head == "" || err != nil {
+		return nil, err
 	}
-	if c.fetch(ctx, commit) == nil {
-		return true, nil
-	}
-	// A refusal counts only from a remote that answers.
-	_, _, err = c.remoteHead(ctx)
-	return false, err
+	err = c.probe(ctx, head, func(empty clone) error {
+		if err := empty.fetch(ctx, ref, noTrees); err != nil {
+			return err
+		}
+		found, err = empty.Ancestors(ctx, branch, commits)
+		return err
+	})
+	return found, err
 }
 
 // removeProbes clears away what a process that was killed has left in a source's folder.
@@ -161,7 +195,7 @@ func removeProbes(dir string) error {
 	return err
 }
 
-// tidy drops old commits once enough have gathered, so a clone stays near the size of one.
+// tidy drops old commits once enough have gathered, so a clone stays near the size of its depth.
 func (c clone) tidy(ctx context.Context) error {
 	_, err := c.Run(ctx, "gc", "--auto", "--quiet")
 	return err

@@ -1,6 +1,9 @@
 // Package mirror keeps a Spur server in step with git remotes, organisations and
 // folders of bare repositories, by polling and by webhooks.
 //
+// Each pass compares the server with the sources, and puts right what differs. The records under the data
+// folder save work, and keep what webhooks have said; what is known of a repository's access is on the server.
+//
 // A failure is never taken for a deletion. A repository leaves the index only
 // if this mirror pushed it, and then it left its list, folder or organisation, or if its host
 // said in a signed webhook that it was deleted. The mirror makes nothing public that has been
@@ -54,8 +57,10 @@ type Mirror struct {
 	jobs    *scheduler
 	records ledger
 	// plan is the last one that could be made.
-	plan     atomic.Pointer[plan]
-	failures atomic.Int64
+	plan atomic.Pointer[plan]
+	// privateCommits has the names of its private repositories, by their commits, as of the last comparison.
+	privateCommits atomic.Pointer[map[string]string]
+	failures       atomic.Int64
 	// passSoon holds a webhook's request for a pass before the next is due.
 	passSoon chan struct{}
 }
@@ -233,6 +238,16 @@ func (m *Mirror) replan() ([]job, error) {
 	if err := m.adoptPlan(listed); err != nil {
 		return nil, err
 	}
+	mended, err := m.compare(m.jobs.ctx, m.plan.Load())
+	if err != nil && m.jobs.ctx.Err() == nil {
+		m.failures.Add(1)
+		m.config.Log.Error("the server may have repositories that nothing follows", "error", err)
+	}
+	if mended {
+		if err := m.adoptPlan(listed); err != nil {
+			return nil, err
+		}
+	}
 	p := m.plan.Load()
 	if len(p.missing()) > 0 {
 		// A listing can skip a repository when its pages shift, so it must be missing from two.
@@ -250,10 +265,12 @@ func (m *Mirror) replan() ([]job, error) {
 		err = fmt.Errorf("%s lists no repository; check that the token can read them", org.label)
 	}
 	if err != nil {
-		return recordJobs(p.missing(), m.hide), err
+		return recordJobs(slices.DeleteFunc(slices.Clone(p.unlisted), hasLeft), m.hold), err
 	}
 	return recordJobs(gone, m.withdraw), nil
 }
+
+func hasLeft(r *record) bool { return r.get().Left }
 
 func recordJobs(records []*record, do func(context.Context, *record) error) []job {
 	var jobs []job

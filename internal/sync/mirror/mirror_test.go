@@ -34,6 +34,10 @@ type world struct {
 
 func newWorld(t *testing.T) *world {
 	t.Parallel()
+	return newSerialWorld(t)
+}
+
+func newSerialWorld(t *testing.T) *world {
 	w := &world{t: t, spur: pushtest.NewServer(t), host: pushtest.Folder(t, t.TempDir(), nil), home: pushtest.Folder(t, t.TempDir(), nil)}
 	w.backend = pushtest.Backend(t, w.host.Path)
 	w.answerWith(w.backend.ServeHTTP)
@@ -201,7 +205,8 @@ func TestFolderOfBareRepositories(t *testing.T) {
 
 	// Damaged, and then deleted.
 	require.NoError(t, os.Remove(w.host.Join("o/b.git/HEAD")))
-	w.syncsTo("o/b", files{"a": "1"})
+	require.Error(t, w.once())
+	require.Equal(t, files{"a": "1"}, w.spur.Files("o/b"))
 	require.NoError(t, os.RemoveAll(w.host.Join("o/b.git")))
 	w.syncsTo("o/b", nil)
 }

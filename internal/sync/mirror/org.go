@@ -27,7 +27,7 @@ func (l *listing) id() string { return strconv.FormatInt(l.ID, 10) }
 
 // listedOrigin is the origin of a target that its host has listed.
 func (t target) listedOrigin() gitpush.Origin {
-	return gitpush.Origin{Place: t.remote.key(), HostID: t.listed.id(), Created: t.listed.Created, Sync: t.from.id}
+	return gitpush.Origin{Place: t.remote.key(), HostID: t.listed.id(), Created: t.listed.Created}
 }
 
 func newOrgSource(ctx context.Context, org *forge.Org, config Config) *source {
@@ -169,7 +169,6 @@ func (s *step) copyListing(ctx context.Context) error {
 		}
 	}
 	return s.record.update(func(state *state) {
-		state.Host.MakePrivate = state.Host.MakePrivate && repo.Public
 		if state.ListedAs == "" {
 			state.ListedAs = l.name
 		}

@@ -76,6 +76,7 @@ func makePlan(listed []target, records *ledger) (*plan, error) {
 			}
 		}
 	}
+	fresh = p.addByOtherAccount(fresh, records, taken)
 	unlisted := map[string]*record{}
 	for _, r := range records.all() {
 		if !taken[r] {
@@ -126,6 +127,29 @@ func (p *plan) addKnown(t target, candidates []*record, taken map[*record]bool) 
 		taken[r], known = true, true
 	}
 	return known
+}
+
+// addByOtherAccount adds the targets whose records differ only in having an ssh account, or in lacking one, as those
+// of earlier releases do. It returns the rest. The server's repository goes to such a target only if it has the commit.
+func (p *plan) addByOtherAccount(fresh []target, records *ledger, taken map[*record]bool) (rest []target) {
+	byPath := map[string][]*record{}
+	for _, r := range records.all() {
+		if !taken[r] {
+			path := gitpush.Anywhere(r.get().Key)
+			byPath[path] = append(byPath[path], r)
+		}
+	}
+	for _, t := range fresh {
+		isUnlike := func(r *record) bool {
+			key := r.get().Key
+			return key == t.key() || !t.place().MayBe(gitpush.Origin{Place: key})
+		}
+		candidates := slices.DeleteFunc(slices.Clone(byPath[gitpush.Anywhere(t.key())]), isUnlike)
+		if !p.addKnown(t, candidates, taken) {
+			rest = append(rest, t)
+		}
+	}
+	return rest
 }
 
 // repeats reports a target whose repository another line of the list has, under the same name.

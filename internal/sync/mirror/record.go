@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/google/renameio/v2"
 
@@ -24,7 +25,7 @@ import (
 const (
 	recordSuffix = ".json"
 	cloneSuffix  = ".git"
-	recordFormat = 2
+	recordFormat = 3
 )
 
 // state is what the mirror remembers about one repository.
@@ -41,6 +42,8 @@ type state struct {
 	// Place and Commit are what the server had after the last pass.
 	Place  string `json:"place,omitempty"`
 	Commit string `json:"commit,omitempty"`
+	// Ancestor is an early commit in Commit's history. A force-push seldom replaces it.
+	Ancestor string `json:"ancestor,omitempty"`
 	// Pushed says that the server's source names this mirror as its pusher.
 	Pushed bool `json:"pushed,omitzero"`
 	// Adopt says that it was pushed before the server kept sources.
@@ -54,8 +57,11 @@ type state struct {
 	HostCreated int64 `json:"host_created,omitzero"`
 	// IDReused says that the host has given its id to another repository.
 	IDReused bool `json:"id_reused,omitzero"`
-	// Access is who could fetch its remote at the last try.
+	// Access is who could fetch its remote at the last try, and URL is that remote's, without a login.
+	URL    string       `json:"url,omitempty"`
 	Access forge.Access `json:"access,omitempty"`
+	// Closed is about the last time that Access ceased to be anyone.
+	Closed closing `json:"closed,omitzero"`
 	// HiddenVersion is that of its settings when it was made private for what may be an outage.
 	HiddenVersion string `json:"hidden_version,omitempty"`
 	// Left says that it has left its list or folder, and that this has been dealt with.
@@ -74,9 +80,12 @@ func (s state) origin() gitpush.Origin {
 type hostNews struct {
 	// ID is the host's own id, which stays through renames.
 	ID string `json:"id,omitempty"`
-	// Private is the host's last word, and MakePrivate says that the server has yet to hear it.
+	// Private or Public is the host's last word, if it has said any. MakePrivate says that the server has yet to hear of a change to private.
 	Private     bool `json:"private,omitzero"`
+	Public      bool `json:"public,omitzero"`
 	MakePrivate bool `json:"make_private,omitzero"`
+	// Closed is about the last time that the host made it private.
+	Closed closing `json:"closed,omitzero"`
 	// MovedTo is its path since a rename. Its URL redirects only until another repository takes the old path.
 	MovedTo string `json:"moved_to,omitempty"`
 	// Created, Deleted and Replaced have yet to be acted on. Replaced says that its path has come with another id.
@@ -87,16 +96,12 @@ type hostNews struct {
 	Retired bool `json:"retired,omitzero"`
 }
 
-// noteVisibility acts only on a change, so that it doesn't undo an admin's choice to make the repository public after all.
-func (n *hostNews) noteVisibility(private bool) {
-	n.MakePrivate = n.MakePrivate || (private && !n.Private)
-	n.Private = private
-}
-
 // record is a state and its file. It is safe for concurrent use.
 type record struct {
 	// path lacks the suffix.
 	path string
+	// absent says that the server's list had neither its repository nor one that it may have been renamed to.
+	absent atomic.Bool
 
 	mu    sync.Mutex
 	state state
@@ -125,7 +130,9 @@ func loadRecords(dir string) ([]*record, error) {
 			return nil, err
 		}
 		r := &record{path: strings.TrimSuffix(path, recordSuffix)}
-		if json.Unmarshal(text, &r.state) != nil || r.state.Format != recordFormat {
+		err = json.Unmarshal(text, &r.state)
+		r.state.upgrade()
+		if err != nil || r.state.Format != recordFormat {
 			return nil, fmt.Errorf("%s is damaged, or from a newer spur; remove it to go on without it", path)
 		}
 		records = append(records, r)
@@ -215,15 +222,18 @@ func (l *ledger) add(records ...*record) {
 	}
 }
 
-// create adds a record for a target that has none.
+// create adds a record for a target.
 func (l *ledger) create(t target) *record {
+	return l.createIn(t.from, t.id(), state{Key: t.key(), Named: t.named, Path: t.path})
+}
+
+func (l *ledger) createIn(from *source, id string, blank state) *record {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	blank := state{Key: t.key(), Named: t.named, Path: t.path}
-	r := newRecord(t.from.dir, t.id(), blank)
+	r := newRecord(from.dir, id, blank)
 	// A repository that had the same id may still have its record.
 	for l.records[r.path] != nil {
-		r = newRecord(t.from.dir, r.path, blank)
+		r = newRecord(from.dir, r.path, blank)
 	}
 	l.records[r.path] = r
 	return r

@@ -8,7 +8,7 @@ import (
 
 // storedState is what testdata/v2 holds. It sets every field that the format began with, so that none can be renamed unnoticed.
 var storedState = state{
-	Format: 2, Key: "example.com#7", Name: "acme/api", Named: true, Path: "/srv/git/api", Place: "example.com/acme/api", Commit: "c1",
+	Format: recordFormat, Key: "example.com#7", Name: "acme/api", Named: true, Path: "/srv/git/api", Place: "example.com/acme/api", Commit: "c1",
 	Pushed: true, Adopt: true, Replaces: "example.com/acme/old", HostID: "7", ListedAs: "acme/api", Left: true,
 	Host: hostNews{ID: "7", Private: true, MakePrivate: true, MovedTo: "acme/next", Created: true, Deleted: true, Replaced: true, Retired: true},
 }

@@ -21,13 +21,15 @@ type remote struct {
 	host, path string
 	// port is empty if it is the protocol's usual one.
 	port string
+	// account is the ssh account, if the path starts in its home folder. Hosts that share one among all users call it git.
+	account string
 	// folder is where it is, if that is on this machine.
 	folder string
 	login  *url.Userinfo
 }
 
 // scpLike is git's short form for ssh, [user@]host:path.
-var scpLike = regexp.MustCompile(`^(?:[\w.-]+@)?(\w[\w.-]*):([^:@\s]+)$`)
+var scpLike = regexp.MustCompile(`^(?:([\w.-]+)@)?(\w[\w.-]*):([^:@\s]+)$`)
 
 // errNotURL doesn't repeat the text, which may hold a password.
 var errNotURL = errors.New("expected a git URL, such as https://host/owner/name.git, git@host:owner/name.git or /srv/git/name.git; " +
@@ -36,7 +38,8 @@ var errNotURL = errors.New("expected a git URL, such as https://host/owner/name.
 func parseRemote(text string) (remote, error) {
 	r := remote{url: text}
 	if short := scpLike.FindStringSubmatch(text); short != nil && !strings.Contains(text, "://") {
-		r.scheme, r.host, r.path = "ssh", short[1], short[2]
+		r.scheme, r.host, r.path = "ssh", short[2], short[3]
+		r.account = homeAccount(short[1], r.path)
 	} else if strings.HasPrefix(text, "/") {
 		r.path = text
 	} else if err := r.parseURL(text); err != nil {
@@ -51,6 +54,15 @@ func parseRemote(text string) (remote, error) {
 		return remote{}, errNotURL
 	}
 	return r, nil
+}
+
+// homeAccount returns the ssh account if a path means another folder to each. "~ann/" and "/" mean the same to all.
+func homeAccount(account, path string) string {
+	inHome := strings.HasPrefix(path, "~/") || (!strings.HasPrefix(path, "/") && !strings.HasPrefix(path, "~"))
+	if !inHome || account == "git" {
+		return ""
+	}
+	return account
 }
 
 func trimPath(path string) string {
@@ -79,6 +91,9 @@ func (r *remote) parseURL(text string) error {
 		return errNotURL
 	}
 	r.url, r.scheme, r.host, r.path = u.String(), u.Scheme, u.Hostname(), u.Path
+	if r.isSSH() && strings.HasPrefix(u.Path, "/~") {
+		r.account = homeAccount(u.User.Username(), u.Path[1:])
+	}
 	if u.Port() != usualPorts[u.Scheme] {
 		r.port = u.Port()
 	}
@@ -89,12 +104,16 @@ func (r remote) isHTTP() bool { return r.scheme == "http" || r.scheme == "https"
 
 func (r remote) isSSH() bool { return r.scheme == "ssh" }
 
-// key is the same for a repository by any protocol and login.
+// key is the same for a repository by any protocol and login, unless it lies in an account's home folder.
 func (r remote) key() string {
+	host := r.host
 	if r.port != "" {
-		return gitpush.RemotePlace(net.JoinHostPort(r.host, r.port), r.path)
+		host = net.JoinHostPort(r.host, r.port)
 	}
-	return gitpush.RemotePlace(r.host, r.path)
+	if r.account != "" {
+		host = url.PathEscape(r.account) + "@" + host
+	}
+	return gitpush.RemotePlace(host, r.path)
 }
 
 // name is the whole path on its host. A folder on this machine has no such root, and takes its short name.

@@ -24,6 +24,8 @@ type source struct {
 	label string
 	// id stands for it in the origins of the repositories that it has pushed.
 	id string
+	// runner tells it from a source with the same label on another machine. It is the hash of a machine's name.
+	runner atomic.Pointer[string]
 	// dir holds what is kept about its repositories.
 	dir string
 	// list returns all that it holds now.
@@ -35,6 +37,8 @@ type source struct {
 	listsNothing bool
 	// listingError is why an organisation's newest listing failed. list then returns the one before it.
 	listingError error
+	// warnedOfTwin is set once the user has heard of a source with the same label on another machine.
+	warnedOfTwin atomic.Bool
 	// mayTakeOver is set until --repo has had its effect.
 	mayTakeOver atomic.Bool
 }
@@ -75,9 +79,15 @@ func newSource(arg string, config Config) (*source, error) {
 	return s, nil
 }
 
-// locate sets id and dir, which follow from the label.
+// locate sets id and dir, which follow from the label, and the runner that it has until the server knows better.
 func (s *source) locate(config Config) {
 	s.id, s.dir = hash(s.label), filepath.Join(config.Data, hash(config.Client.Server()+"\n"+s.label))
+	s.runner.Store(new(ownRunner()))
+}
+
+func ownRunner() string {
+	machine, _ := os.Hostname() // Without one, all machines count as one.
+	return hash(machine)[:8]
 }
 
 func only(t target) func() ([]target, error) {

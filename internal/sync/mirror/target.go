@@ -77,26 +77,32 @@ func (t target) holds() gitpush.Witness {
 		if t.listed != nil && t.listed.Fork {
 			return false // A fork holds its original's commits, so they prove nothing.
 		}
-		has, _ := t.clone().remoteHas(ctx, repo.AcknowledgedCommit) // A remote that is down proves nothing.
+		has, _ := t.clone().remoteHas(ctx, gitpush.LastCommit(repo)) // A remote that is down proves nothing.
 		return has
 	}
+}
+
+// place is what the server's source has of the target itself.
+func (t target) place() gitpush.Origin {
+	switch {
+	case t.listed != nil:
+		return t.listedOrigin()
+	case t.localPath() != "":
+		return gitpush.Origin{Place: gitpush.LocalPlace(t.localPath())}
+	}
+	return gitpush.Origin{Place: t.remote.key()}
 }
 
 // identity says which repository on the server is the target's.
 func (t target) identity() gitpush.Identity {
 	s := t.record.get()
 	id := gitpush.Identity{
-		Name:   cmp.Or(s.Name, t.name),
-		Origin: gitpush.Origin{Place: t.remote.key(), Sync: t.from.id},
-		Holds:  t.holds(), Peers: t.peers, ShortNames: t.shortNames(),
+		Name: cmp.Or(s.Name, t.name), Origin: t.place(),
+		Holds: t.holds(), Peers: t.peers, ShortNames: t.shortNames(),
 		TakeOver: t.takeOver && t.from.mayTakeOver.Load(), Replaces: s.Replaces, Adopt: s.Adopt,
+		NoFork: t.named || t.listed != nil,
 	}
-	if t.localPath() != "" {
-		id.Origin.Place = gitpush.LocalPlace(t.localPath())
-	}
-	if t.listed != nil {
-		id.Origin = t.listedOrigin()
-	}
+	id.Origin.Sync, id.Origin.Runner = t.from.id, *t.from.runner.Load()
 	switch {
 	case t.named || s.Name != "":
 	case t.localPath() != "":

@@ -8,6 +8,17 @@ import (
 	"strings"
 )
 
+// upgrade turns a record of format 2 into one of format 3. In format 2, a repository that was public
+// though its record called it closed was so by the admin's choice, of which the server had no note.
+func (s *state) upgrade() {
+	if s.Format != 2 {
+		return
+	}
+	s.Format = recordFormat
+	s.Closed.Unnoted = s.isClosed() && s.HiddenVersion == ""
+	s.Host.Closed.Unnoted = s.Host.Private && !s.Host.MakePrivate
+}
+
 // markSuffix ends the files of format 1: OWNER/NAME.pushed, in lower case, beside the clone
 // OWNER/NAME.git. A mark holds the path of a repository in a folder, and nothing for a remote.
 const markSuffix = ".pushed"

@@ -5,163 +5,226 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"time"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/forge"
-	"github.com/spur-search/spur/internal/sync/git"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
-// startsPublic decides for a repository that the server may lack. --public is for code that is new to Spur,
-// and that anyone may fetch. What has been there and comes back, under whichever name, may have been made private meanwhile.
-func (s *step) startsPublic(ctx context.Context, path string) (bool, error) {
-	own := s.record.get()
-	if !s.config.Public || own.Name != "" || own.Host.Private || own.Host.MakePrivate {
-		return false, nil
+// A repository is closed if its remote needs a login, or if its host calls it private. For each of the two,
+// the mirror makes it private and notes that in its source, in one write, and takes the note off when it
+// opens. So a closed repository that is public with a note was opened by the admin since it closed. One
+// without a note wasn't, whatever the records say: they may be new, or the cluster may have been restored.
+
+// closing is what a record knows of the last time that its repository closed.
+type closing struct {
+	// Since is in Unix milliseconds. A note from before then is of an earlier closing, and has come back with a backup.
+	Since int64 `json:"since,omitzero"`
+	// Unnoted says that an earlier release has acted on it, and left no note.
+	Unnoted bool `json:"unnoted,omitzero"`
+}
+
+// next is the closing that has just been seen. It is later than the last, whatever the clock says.
+func (c closing) next() closing { return closing{Since: max(time.Now().UnixMilli(), c.Since+1)} }
+
+// note returns the note that a closed repository should have, and whether it has yet to be made private.
+func (c closing) note(has int64) (note int64, isNews bool) {
+	if has != 0 && has >= c.Since {
+		return has, false
 	}
-	existing, err := gitpush.Lookup(ctx, s.config.Client, s.id.Name)
-	if err != nil {
-		return false, err
+	return max(time.Now().UnixMilli(), c.Since), !c.Unnoted
+}
+
+func (s state) isClosed() bool { return s.Access != "" && s.Access != forge.Anyone }
+
+func (s *state) noteAccess(gitURL string, now forge.Access) {
+	if s.Access == forge.Anyone && now != forge.Anyone {
+		s.Closed = s.Closed.next()
 	}
-	if existing != nil && existing.Source != "" {
-		return false, nil
+	s.URL, s.Access = gitURL, now
+}
+
+func (n *hostNews) noteVisibility(private bool) {
+	if n.Public && private {
+		n.Closed, n.MakePrivate = n.Closed.next(), true
 	}
-	wasPrivate, err := s.wasPrivateElsewhere(ctx, path)
-	if wasPrivate || err != nil {
-		return false, err
-	}
-	now := forge.Anyone
+	n.Private, n.Public = private, !private
+}
+
+// notes returns what the server's notes should become, and whether the repository must be private with them.
+func (s state) notes(has gitpush.Notes) (notes gitpush.Notes, private bool) {
+	notes = has
+	var remoteClosed, hostClosed bool
 	switch {
-	case s.remote.isSSH():
-		now = forge.Login
-	case s.remote.isHTTP():
-		now, err = forge.TryAccess(ctx, s.remote.url)
+	case s.isClosed():
+		notes.Closed, remoteClosed = s.Closed.note(has.Closed)
+	case s.Access == forge.Anyone:
+		notes.Closed = 0
 	}
+	switch {
+	case s.Host.Private:
+		notes.Private, hostClosed = s.Host.Closed.note(has.Private)
+	case s.Host.Public:
+		notes.Private = 0
+	}
+	return notes, remoteClosed || hostClosed || s.Host.MakePrivate
+}
+
+// followVisibility puts the server right by the record's last word from the remote and
+// from the host. It returns the repository as it then is, or nil if there is none.
+func (m *Mirror) followVisibility(ctx context.Context, r *record, id gitpush.Identity) (repo *api.Repo, err error) {
+	for range maxSteps {
+		repo, err = gitpush.Lookup(ctx, m.config.Client, id.Name)
+		if err != nil || repo == nil {
+			return nil, err
+		}
+		err = m.putRight(ctx, r, id, repo)
+		if !api.HasCode(err, api.CodeChanged) {
+			break
+		}
+	}
+	return repo, err
+}
+
+// putRight changes repo, here and on the server.
+func (m *Mirror) putRight(ctx context.Context, r *record, id gitpush.Identity, repo *api.Repo) error {
+	known, origin := r.get(), gitpush.ParseOrigin(repo.Source)
+	if !origin.IsSame(id.Origin) || origin.Former {
+		// The notes are of another source. If the push is going to take the repository, it can only be made private.
+		isClosed := known.isClosed() || known.Host.Private || known.Host.MakePrivate
+		if isClosed && repo.Public && id.Check(ctx, m.config.Client, repo) == nil {
+			return m.change(ctx, repo, false, repo.Source)
+		}
+		return nil
+	}
+	var private bool
+	origin.Notes, private = known.notes(origin.Notes)
+	if repo.Public && !private && origin.String() != repo.Source && (known.Closed.Unnoted || known.Host.Closed.Unnoted) {
+		m.config.Log.Warn("stays public, as an earlier release left it, though it is closed on its host", "repo", repo.Name)
+	}
+	if err := m.change(ctx, repo, repo.Public && !private, origin.String()); err != nil {
+		return err
+	}
+	return r.update(func(s *state) {
+		s.Host.MakePrivate = s.Host.MakePrivate && s.Host.Closed != known.Host.Closed // It may have closed again meanwhile.
+		s.Closed = closing{Since: max(s.Closed.Since, origin.Closed)}
+		s.Host.Closed = closing{Since: max(s.Host.Closed.Since, origin.Private)}
+	})
+}
+
+// change gives repo these settings, unless it has them.
+func (m *Mirror) change(ctx context.Context, repo *api.Repo, public bool, source string) error {
+	if public == repo.Public && source == repo.Source {
+		return nil
+	}
+	change, err := m.config.Client.PatchRepoAt(ctx, repo.Name, repo.Version, api.RepoPatch{Public: &public, Source: &source})
 	if err != nil {
-		return false, err
+		return err
 	}
-	if now != forge.Anyone {
-		s.config.Log.Warn("--public doesn't apply, since it can't be fetched without a login; 'spur repo set --public' opens it all the same", "repo", s.id.Name)
+	if repo.Public && !public {
+		m.config.Log.Warn("private, as it is closed on its host; 'spur repo set --public' opens it all the same", "repo", repo.Name)
 	}
-	return now == forge.Anyone, s.record.update(func(state *state) { state.Access = now })
+	repo.Public, repo.Source, repo.Version = public, source, change.Version
+	return nil
 }
 
-// wasPrivateElsewhere reports whether the repository at path may be one that was private under another record.
-func (s *step) wasPrivateElsewhere(ctx context.Context, path string) (bool, error) {
-	own := s.record.get()
-	local, _ := git.Find(path)
-	for _, r := range s.plan.Load().moved {
-		other := r.get()
-		same := other.Key == own.Key || strings.EqualFold(other.Name, s.id.Name) || strings.EqualFold(other.Host.MovedTo, s.hostPath())
-		if other.Name == "" || (!same && !local.HasCommit(ctx, other.Commit)) {
-			continue
-		}
-		repo, err := gitpush.Lookup(ctx, s.config.Client, other.Name)
-		if err != nil {
-			return false, err
-		}
-		// A record that the ledger has forgotten was of a public repository.
-		if (repo != nil && !repo.Public) || (repo == nil && s.records.has(r)) {
-			return true, nil
+// followAccess tries the remote with no login, and puts the server right. It must come between a fetch and its push,
+// so that it covers the commit that was fetched. If the fetch failed, fetched is "". undecided is why the host gave no verdict.
+func (m *Mirror) followAccess(ctx context.Context, r *record, id gitpush.Identity, gitURL, fetched string) (undecided, err error) {
+	now, undecided := forge.TryAccess(ctx, gitURL)
+	if undecided != nil {
+		return undecided, nil
+	}
+	if err := r.update(func(s *state) { s.noteAccess(gitURL, now) }); err != nil {
+		return nil, err
+	}
+	if now == forge.Absent && fetched == "" {
+		return nil, m.beginOutage(ctx, r, id)
+	}
+	if fetched != "" || now == forge.Login {
+		if err := m.endOutage(ctx, r, id, fetched); err != nil {
+			return nil, err
 		}
 	}
-	return false, nil
+	_, err = m.followVisibility(ctx, r, id)
+	return nil, err
 }
 
-// followAccess makes a public repository private once its remote can't be fetched with no login. It must
-// come between a fetch and its push, so that it covers the commit that was fetched. If the fetch failed, fetched is "".
-func (m *Mirror) followAccess(ctx context.Context, r *record, id gitpush.Identity, gitURL, fetched string) error {
+// beginOutage makes private a repository whose remote may only be away, so that endOutage can undo it.
+func (m *Mirror) beginOutage(ctx context.Context, r *record, id gitpush.Identity) error {
 	repo, err := gitpush.Lookup(ctx, m.config.Client, id.Name)
 	if err != nil || repo == nil {
 		return err
 	}
-	if !repo.Public {
-		return m.endOutage(ctx, r, repo, gitURL, fetched)
-	}
-	known := r.get()
-	// One that doesn't rely on its host is public by the admin's choice, which holds until the remote next closes.
-	reliesOnHost := !known.Host.Private && (known.Access == forge.Anyone || (known.Access == "" && m.config.Public))
-	now, err := forge.TryAccess(ctx, gitURL)
-	if err != nil && reliesOnHost {
+	wasPublic := repo.Public
+	if err := m.putRight(ctx, r, id, repo); err != nil {
+		_, err = m.followVisibility(ctx, r, id) // Someone else has changed it, so it won't be undone.
 		return err
 	}
-	if now == forge.Anyone || !reliesOnHost {
-		return r.update(func(s *state) { s.Access = cmp.Or(now, s.Access) })
+	if !wasPublic || repo.Public {
+		return nil
 	}
-	change, err := id.Patch(ctx, m.config.Client, api.RepoPatch{Public: new(false)})
-	if api.HasCode(err, api.CodeOtherSource) {
-		return nil // It isn't this remote's repository, and the push will be refused.
-	}
-	if err != nil {
-		return err
-	}
-	m.config.Log.Warn("private, as it can't be fetched with no login", "repo", id.Name)
-	return r.update(func(s *state) {
-		s.Access = now
-		if now == forge.Absent && fetched == "" {
-			s.HiddenVersion = change.Version
-		}
-	})
+	return r.update(func(s *state) { s.HiddenVersion = repo.Version })
 }
 
 // endOutage makes a repository public again if its remote was only away: anyone can
 // fetch the very commit that was public, and nobody has changed its settings meanwhile.
-func (m *Mirror) endOutage(ctx context.Context, r *record, repo *api.Repo, gitURL, fetched string) error {
+func (m *Mirror) endOutage(ctx context.Context, r *record, id gitpush.Identity, fetched string) error {
 	known := r.get()
-	if known.HiddenVersion == "" || fetched == "" {
+	if known.HiddenVersion == "" {
 		return nil
 	}
-	now, err := forge.TryAccess(ctx, gitURL)
+	repo, err := gitpush.Lookup(ctx, m.config.Client, id.Name)
 	if err != nil {
 		return err
 	}
-	if now == forge.Anyone && fetched == repo.AcknowledgedCommit && repo.Version == known.HiddenVersion && !known.Host.Private {
-		if _, err := m.config.Client.PatchRepoAt(ctx, repo.Name, repo.Version, api.RepoPatch{Public: new(true)}); err != nil {
+	isOpen := known.Access == forge.Anyone && !known.Host.Private
+	if repo != nil && isOpen && fetched == repo.AcknowledgedCommit && repo.Version == known.HiddenVersion {
+		origin := gitpush.ParseOrigin(repo.Source)
+		origin.Closed = 0
+		if err := m.change(ctx, repo, true, origin.String()); err != nil {
 			return err
 		}
 		m.config.Log.Info("public again, as its remote is back unchanged", "repo", repo.Name)
 	}
-	return r.update(func(s *state) { s.Access, s.HiddenVersion = now, "" })
+	return r.update(func(s *state) { s.HiddenVersion = "" })
 }
 
-// followAccessUnlisted is followAccess for the repositories of organisations, from their records alone. An
-// organisation that has turned private can't be listed with no token, so no pass would ever reach them.
+// followAccessUnlisted is followAccess from the records alone, for a mirror that can't start. A list
+// may have a bad line for long, and an organisation that has turned private can't be listed with no token.
 func (m *Mirror) followAccessUnlisted() error {
 	var jobs []job
 	var failures error
 	for _, from := range m.sources {
-		if from.org == nil {
-			continue
-		}
 		records, err := loadRecords(from.dir)
 		failures = errors.Join(failures, err)
-		jobs = append(jobs, recordJobs(records, func(ctx context.Context, r *record) error {
-			s := r.get()
-			if s.Name == "" {
-				return nil
-			}
-			_, path, _ := strings.Cut(s.Place, "/")
-			return m.followAccess(ctx, r, gitpush.Identity{Name: s.Name, Origin: s.origin()}, from.org.Site()+"/"+path+".git", "")
-		})...)
+		jobs = append(jobs, recordJobs(records, func(ctx context.Context, r *record) error { return m.followAccessOf(ctx, r, from) })...)
 	}
 	m.jobs.finish(jobs)
 	return failures
 }
 
-// makePrivate tells the server what the host has said, if it hasn't heard yet.
-func (m *Mirror) makePrivate(ctx context.Context, r *record, id gitpush.Identity) error {
-	if !r.get().Host.MakePrivate {
+// followAccessOf is followAccess for a record that has no target. from may be nil.
+func (m *Mirror) followAccessOf(ctx context.Context, r *record, from *source) error {
+	s := r.get()
+	gitURL := s.URL
+	if _, path, _ := strings.Cut(s.Place, "/"); gitURL == "" && from != nil && from.org != nil {
+		gitURL = from.org.Site() + "/" + path + ".git" // Earlier releases kept no URL.
+	}
+	if s.Name == "" || s.Place == "" || s.Left || gitURL == "" {
 		return nil
 	}
-	_, err := id.SetPublic(ctx, m.config.Client, false)
-	switch {
-	case api.HasCode(err, api.CodeNotFound), api.HasCode(err, api.CodeOtherSource):
-		return nil // There is nothing of this repository to hide yet, but there may be after this pass.
-	case err != nil:
-		return err
+	undecided, err := m.followAccess(ctx, r, gitpush.Identity{Name: s.Name, Origin: s.origin(), Adopt: true}, gitURL, "")
+	return cmp.Or(err, undecided)
+}
+
+// hold deals with a repository that has left, while none may be deleted. It must not stay public once it has closed.
+func (m *Mirror) hold(ctx context.Context, r *record) error {
+	if r.get().HostID != "" {
+		return m.hide(ctx, r)
 	}
-	m.config.Log.Info("private, as its host says", "repo", id.Name)
-	return r.update(func(s *state) { s.Host.MakePrivate = false })
+	return m.followAccessOf(ctx, r, nil)
 }
 
 // hide makes private a repository that is no longer listed. To a token that can't

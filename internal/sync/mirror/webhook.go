@@ -110,7 +110,7 @@ func (m *Mirror) react(ctx context.Context, e event) (concerned int, err error) 
 		if meant {
 			err = errors.Join(err, t.record.hear(e, t))
 			// The job may have to wait for a long fetch. If this fails, the job tries again, and logs why.
-			_ = m.makePrivate(ctx, t.record, t.identity())
+			_, _ = m.followVisibility(ctx, t.record, t.identity())
 		}
 		if meant || e.mayConcern(t) {
 			concerned++

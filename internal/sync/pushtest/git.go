@@ -3,6 +3,7 @@
 package pushtest
 
 import (
+	"io"
 	"net/http"
 	"net/http/cgi"
 	"os"
@@ -71,10 +72,17 @@ func (d Dir) Commit(files Files) string {
 	return d.Git("rev-parse", "HEAD")
 }
 
+// Prune removes the commits that a force-push has left behind.
+func (d Dir) Prune() {
+	d.t.Helper()
+	d.Git("reflog", "expire", "--expire=now", "--all")
+	d.Git("gc", "--quiet", "--prune=now")
+}
+
 // Backend serves the repositories under root with git's own HTTP server.
 func Backend(t testing.TB, root string) http.Handler {
 	t.Helper()
 	git, err := exec.LookPath("git")
 	require.NoError(t, err)
-	return &cgi.Handler{Path: git, Args: []string{"http-backend"}, Env: []string{"GIT_PROJECT_ROOT=" + root, "GIT_HTTP_EXPORT_ALL=1"}}
+	return &cgi.Handler{Path: git, Stderr: io.Discard, Args: []string{"http-backend"}, Env: []string{"GIT_PROJECT_ROOT=" + root, "GIT_HTTP_EXPORT_ALL=1"}}
 }

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,7 +32,12 @@ type Server struct {
 	Client *client.Client
 	// BeforePush, if set, runs before each push is read.
 	BeforePush func()
+	// Loses, if set, runs once a request has had its effect. If it reports true, the answer is a 503.
+	Loses func(*http.Request) bool
+	// PushOnly has it answer as to a token that can only push.
+	PushOnly bool
 
+	t     testing.TB
 	mu    sync.Mutex
 	repos map[string]*repo
 	// versions counts the changes of settings.
@@ -46,11 +52,16 @@ type repo struct {
 
 // NewServer starts a server that ends with the test.
 func NewServer(t testing.TB) *Server {
-	s := &Server{repos: map[string]*repo{}}
+	s := &Server{t: t, repos: map[string]*repo{}}
 	mux := http.NewServeMux()
 	mux.Handle("/api/v1/repos/{name...}", s.handle(s.settings))
+	mux.Handle("GET /api/v1/repos", s.handle(s.list))
+	mux.Handle("GET /api/v1/session", s.handle(s.session))
 	mux.Handle("POST /api/v1/blobs/missing", s.handle(s.missing))
-	mux.Handle("GET /api/v1/file", s.handle(s.file))
+	mux.HandleFunc("GET /api/v1/file", func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Spur-Blob", "any")
+		s.handle(s.file)(w, r)
+	})
 	mux.HandleFunc("POST /api/v1/push", func(w http.ResponseWriter, r *http.Request) {
 		if s.BeforePush != nil {
 			s.BeforePush()
@@ -75,6 +86,67 @@ func (s *Server) Files(name string) Files {
 	return nil
 }
 
+// Repo returns a repository, which must exist.
+func (s *Server) Repo(name string) api.Repo {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	require.Contains(s.t, s.repos, name)
+	return s.repos[name].Repo
+}
+
+// Patch changes settings, as the admin does.
+func (s *Server) Patch(name string, patch api.RepoPatch) {
+	require.NoError(s.t, s.Client.PatchRepo(s.t.Context(), name, patch))
+}
+
+// Share makes ann a repository's reader.
+func (s *Server) Share(name string) { s.Patch(name, api.RepoPatch{Readers: &[]string{"user:ann"}}) }
+
+// BeforeNextPush calls interfere just before the server reads its next push.
+func (s *Server) BeforeNextPush(interfere func()) {
+	var done atomic.Bool
+	s.BeforePush = func() {
+		if !done.Swap(true) {
+			interfere()
+		}
+	}
+}
+
+// LoseNext loses the answer to the next request of a method and path, such as "POST /api/v1/push", and first calls meanwhile.
+func (s *Server) LoseNext(route string, meanwhile func()) {
+	var done atomic.Bool
+	s.Loses = func(r *http.Request) bool {
+		if r.Method+" "+r.URL.Path != route || done.Swap(true) {
+			return false
+		}
+		meanwhile()
+		return true
+	}
+}
+
+// Backup returns a function that puts every repository back as it is now.
+func (s *Server) Backup() (restore func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	saved := copyRepos(s.repos)
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.repos = copyRepos(saved)
+	}
+}
+
+// copyRepos shares the maps of files, which a push replaces and never changes.
+func copyRepos(repos map[string]*repo) map[string]*repo {
+	copies := map[string]*repo{}
+	for name, r := range repos {
+		copied := *r
+		copied.Readers = slices.Clone(r.Readers)
+		copies[name] = &copied
+	}
+	return copies
+}
+
 // Damage makes a repository lose its files, until a full push.
 func (s *Server) Damage(name string) {
 	s.mu.Lock()
@@ -95,6 +167,9 @@ func (s *Server) handle(serve func(*http.Request, *json.Decoder) (any, *api.Erro
 		answer, refusal := serve(r, json.NewDecoder(r.Body))
 		s.mu.Unlock()
 		_, _ = io.Copy(io.Discard, r.Body)
+		if s.Loses != nil && s.Loses(r) {
+			refusal = &api.Error{Code: api.CodeUnavailable, Message: "lost"}
+		}
 		if refusal != nil {
 			w.WriteHeader(refusal.Status())
 			answer = api.ErrorResponse{Error: refusal}
@@ -125,12 +200,34 @@ func (s *Server) settings(r *http.Request, body *json.Decoder) (any, *api.Error)
 	case r.Method == http.MethodGet:
 	case r.Method == http.MethodDelete:
 		delete(s.repos, name)
+		return api.Deletion{Deleted: name}, nil
 	case body.Decode(&current.Repo) != nil:
 		return nil, errInvalid
 	default:
 		current.Version = s.nextVersion()
+		delete(s.repos, name)
+		s.repos[current.Name] = current
 	}
-	return current.Repo, nil
+	shown := current.Repo
+	if s.PushOnly {
+		shown.Readers = nil
+	}
+	return shown, nil
+}
+
+func (s *Server) session(*http.Request, *json.Decoder) (any, *api.Error) {
+	return api.Session{Admin: !s.PushOnly}, nil
+}
+
+func (s *Server) list(*http.Request, *json.Decoder) (any, *api.Error) {
+	if s.PushOnly {
+		return nil, &api.Error{Code: api.CodeForbidden, Message: "it can only push"}
+	}
+	var list api.RepoList
+	for _, name := range slices.Sorted(maps.Keys(s.repos)) {
+		list.Repos = append(list.Repos, s.repos[name].Repo)
+	}
+	return list, nil
 }
 
 func (s *Server) newRepo(name string) *repo {

@@ -1,0 +1,131 @@
+package gitpush_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/sync/gitpush"
+	"github.com/spur-search/spur/internal/sync/pushtest"
+)
+
+var refused = []string{"refused"}
+
+// pushed returns a work tree that has been pushed as o/r.
+func pushed(t *testing.T) (*pushtest.Server, pushtest.Dir) {
+	s, repo := pushtest.NewServer(t), pushtest.Init(t, filepath.Join(t.TempDir(), "o/r"))
+	repo.Commit(files{"a": "1"})
+	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path))
+	return s, repo
+}
+
+func TestWhatIsLeftOfARepositoryIsNoPlainFolder(t *testing.T) {
+	work := pushtest.Init(t, t.TempDir())
+	work.Commit(files{"a": "1"})
+	for _, lost := range [][]string{{"refs"}, {"HEAD"}, {"objects"}, {"refs", "HEAD"}, {"refs", "HEAD", "objects"}} {
+		s, bare := pushtest.NewServer(t), filepath.Join(t.TempDir(), "r.git")
+		work.Git("clone", "--mirror", work.Path, bare)
+		for _, part := range lost {
+			require.NoError(t, os.RemoveAll(filepath.Join(bare, part)))
+		}
+		_, err := tryPush(t, s, "o/r", bare, gitpush.Options{})
+		require.ErrorContains(t, err, "git", lost)
+		push(t, s, "o/above", filepath.Dir(bare))
+		require.Empty(t, s.Files("o/above"), lost)
+	}
+
+	s := pushtest.NewServer(t)
+	alike := files{"config": "debug = true", "HEAD": "of a page", "objects/pack/a": "1"}
+	push(t, s, "o/r", pushtest.Folder(t, t.TempDir(), alike).Path)
+	require.Equal(t, alike, s.Files("o/r"))
+}
+
+func TestAWorkTreeWithoutItsGitFolderIsRefused(t *testing.T) {
+	s, repo := pushed(t)
+	repo.Write(files{"untracked": "secret"})
+	require.NoError(t, os.RemoveAll(repo.Join(".git")))
+	require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
+	require.Equal(t, files{"a": "1"}, s.Files("o/r"))
+	push(t, s, "o/r", repo.Path)
+	require.Len(t, s.Files("o/r"), 2, "with --repo")
+}
+
+func TestABrokenBranchIsNotPassedOver(t *testing.T) {
+	for _, content := range []string{"", "\x00\x00\x00", "0000000000000000000000000000000000000000\n"} {
+		s, repo := pushed(t)
+		repo.Git("switch", "--create", "embargo")
+		repo.Commit(files{"secret": "2"})
+		repo.Git("symbolic-ref", "HEAD", "refs/heads/unborn")
+		repo.Write(files{".git/refs/heads/main": content})
+		_, err := tryPush(t, s, "o/r", repo.Path, gitpush.Options{})
+		require.ErrorContains(t, err, "refs/heads/main")
+		require.Equal(t, files{"a": "1"}, s.Files("o/r"))
+	}
+}
+
+// audiences are the ways in which others than the admin may read o/r.
+var audiences = map[string]func(*pushtest.Server){
+	"readers": func(s *pushtest.Server) { s.Share("o/r") },
+	"public":  func(s *pushtest.Server) { s.Patch("o/r", api.RepoPatch{Public: new(true)}) },
+	"readers that the token isn't shown": func(s *pushtest.Server) {
+		s.Share("o/r")
+		s.PushOnly = true
+	},
+}
+
+func TestANewRepositoryInAnOldFolderGetsNoReaders(t *testing.T) {
+	replace := func(repo pushtest.Dir) {
+		require.NoError(t, os.RemoveAll(repo.Path))
+		pushtest.Init(t, repo.Path)
+	}
+	for name, open := range audiences {
+		s, repo := pushed(t)
+		open(s)
+		repo.Write(files{"a": "amended"})
+		repo.Git("commit", "--all", "--amend", "--no-edit")
+		require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path), name)
+
+		replace(repo)
+		repo.Commit(files{"secret": "2"})
+		require.Equal(t, refused, pushUnnamed(t, s, repo.Path), name)
+		require.Equal(t, files{"a": "amended"}, s.Files("o/r"), name)
+
+		replace(repo)
+		require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path), name)
+		repo.Commit(files{"secret": "2"})
+		require.Equal(t, refused, pushUnnamed(t, s, repo.Path), "%s, after it was seen empty", name)
+	}
+
+	s, repo := pushed(t)
+	replace(repo)
+	repo.Commit(files{"b": "2"})
+	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path), "no one gains")
+}
+
+func TestAForkGetsNoReadersOfARepositoryWithoutASource(t *testing.T) {
+	for name, open := range audiences {
+		s, original := pushed(t)
+		setSource(t, s, "o/r", "")
+		open(s)
+		fork := pushtest.Folder(t, filepath.Join(t.TempDir(), "o/r"), nil)
+		original.Git("clone", original.Path, fork.Path)
+		pushUnnamed(t, s, fork.Path)
+		require.Empty(t, s.Repo("o/r").Source, name)
+		fork.Commit(files{"secret": "2"})
+		require.Equal(t, refused, pushUnnamed(t, s, fork.Path), name)
+		require.Equal(t, files{"a": "1"}, s.Files("o/r"), name)
+	}
+}
+
+func TestAFolderFindsItsRepositoryUnderAnyName(t *testing.T) {
+	s, repo := pushed(t)
+	s.Patch("o/r", api.RepoPatch{Name: new("p/renamed")})
+	require.Equal(t, []string{"p/renamed"}, pushUnnamed(t, s, repo.Path))
+	require.Nil(t, s.Files("o/r"))
+
+	push(t, s, "p/second", repo.Path)
+	require.Equal(t, refused, pushUnnamed(t, s, repo.Path), "it may be either")
+}

@@ -1,0 +1,146 @@
+package mirror_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/sync/gitpush"
+	"github.com/spur-search/spur/internal/sync/pushtest"
+)
+
+func (w *world) closeHost() { w.answerStrangers(refusals["401"]) }
+
+func (w *world) openHost() { w.answerWith(w.backend.ServeHTTP) }
+
+func (w *world) loseCache() { require.NoError(w.t, os.RemoveAll(w.config.Data)) }
+
+func (w *world) setPublic(name string, public bool) {
+	w.spur.Patch(name, api.RepoPatch{Public: &public})
+}
+
+// pass is a run of `spur sync --once` that must succeed.
+func (w *world) pass() {
+	w.t.Helper()
+	err := w.once()
+	require.NoError(w.t, err, w.log())
+}
+
+// withLogin has listed o/r with a login, and has made a pass.
+func withLogin(t *testing.T, public bool) (*world, pushtest.Dir) {
+	w := newWorld(t)
+	w.config.Public = public
+	repo := w.repo("o/r", files{"a": "1"})
+	w.listWithLogin("o/r")
+	w.pass()
+	return w, repo
+}
+
+// keepsSecret commits, and checks that the next pass doesn't push that to a public repository.
+func (w *world) keepsSecret(repo pushtest.Dir, name string) {
+	w.t.Helper()
+	repo.Commit(files{"a": "secret"})
+	wasPublic := true
+	w.spur.BeforePush = func() { wasPublic = w.isPublic(name) }
+	w.syncsTo(name, files{"a": "secret"})
+	require.False(w.t, wasPublic)
+}
+
+func TestARestoreDoesNotReopenWhatHasClosed(t *testing.T) {
+	w, repo := withLogin(t, true)
+	restore := w.spur.Backup()
+	w.closeHost()
+	w.pass()
+	restore()
+	w.keepsSecret(repo, "o/r")
+}
+
+func TestAChoiceWhileItWasOpenEndsWhenItCloses(t *testing.T) {
+	w, repo := withLogin(t, false)
+	w.setPublic("o/r", true)
+	w.closeHost()
+	w.keepsSecret(repo, "o/r")
+}
+
+func TestAnOldWebhookDoesNotKeepAClosedRemotePublic(t *testing.T) {
+	w, repo := withLogin(t, true)
+	m := w.open()
+	w.closeHost()
+	w.tell(m, `{"repository": {"full_name": "o/r", "private": true}}`)
+	m.Close()
+	w.openHost()
+	w.setPublic("o/r", true)
+	w.pass()
+	require.True(t, w.isPublic("o/r"))
+	w.closeHost()
+	w.keepsSecret(repo, "o/r")
+}
+
+func TestAChoiceSinceItClosedIsKeptOnTheServer(t *testing.T) {
+	w, repo := withLogin(t, true)
+	w.closeHost()
+	w.pass()
+	w.setPublic("o/r", true)
+	restore := w.spur.Backup()
+	w.loseCache()
+	w.pass()
+	require.True(t, w.isPublic("o/r"))
+
+	w.openHost()
+	w.pass()
+	w.closeHost()
+	w.pass()
+	require.False(t, w.isPublic("o/r"), "it has closed again")
+	restore()
+	w.keepsSecret(repo, "o/r")
+}
+
+func TestARestoreDoesNotUndoTheHostsWord(t *testing.T) {
+	w, _, m := publicWorld(t)
+	restore := w.spur.Backup()
+	w.tell(m, `{"repository": {"full_name": "o/r", "private": true}}`)
+	restore()
+	require.NoError(t, m.Once())
+	require.False(t, w.isPublic("o/r"))
+}
+
+func TestAChoiceUnderAnEarlierReleaseHolds(t *testing.T) {
+	w, _ := withLogin(t, true)
+	w.closeHost()
+	w.pass()
+	origin := gitpush.ParseOrigin(w.spur.Repo("o/r").Source)
+	origin.Notes, origin.Runner = gitpush.Notes{}, ""
+	w.spur.Patch("o/r", api.RepoPatch{Public: new(true), Source: new(origin.String())})
+	records, err := filepath.Glob(w.home.Join("data/*/*.json"))
+	require.NoError(t, err)
+	place := strings.TrimPrefix(w.url, "http://") + "/o/r"
+	record := `{"format": 2, "key": "` + place + `", "place": "` + place + `", "name": "o/r", "pushed": true, "access": "login"}`
+	require.NoError(t, os.WriteFile(records[0], []byte(record), 0o600))
+	for range 2 {
+		w.pass()
+		require.True(t, w.isPublic("o/r"))
+		w.loseCache()
+	}
+}
+
+func TestABadLineDoesNotKeepAClosedRemotePublic(t *testing.T) {
+	w, _ := withLogin(t, true)
+	w.list("o/r", "o/s not a name")
+	w.closeHost()
+	require.ErrorContains(t, w.once(), "line 3")
+	require.False(t, w.isPublic("o/r"))
+}
+
+func TestWhatMayNotBeDeletedStillTurnsPrivate(t *testing.T) {
+	w, _ := withLogin(t, true)
+	w.config.MaxDelete = 0
+	w.repo("o/other", files{"b": "2"})
+	w.listWithLogin("o/other")
+	w.closeHost()
+	require.Error(t, w.once())
+	require.False(t, w.isPublic("o/r"))
+}

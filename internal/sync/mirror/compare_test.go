@@ -1,0 +1,199 @@
+package mirror_test
+
+import (
+	"context"
+	"net/http"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/sync/gitpush"
+	"github.com/spur-search/spur/internal/sync/mirror"
+)
+
+// withTwo has mirrored o/stays and o/leaves with --public.
+func withTwo(t *testing.T) *world {
+	w := newWorld(t)
+	w.config.Public = true
+	w.repo("o/stays", files{"a": "1"})
+	w.repo("o/leaves", files{"b": "2"})
+	w.list("o/stays", "o/leaves")
+	w.pass()
+	return w
+}
+
+// setRunner makes it look as if another machine had pushed the repositories.
+func (w *world) setRunner(runner string, names ...string) {
+	for _, name := range names {
+		origin := gitpush.ParseOrigin(w.spur.Repo(name).Source)
+		origin.Runner = runner
+		w.spur.Patch(name, api.RepoPatch{Source: new(origin.String())})
+	}
+}
+
+func TestWhatLeftIsWithdrawnWithoutItsRecord(t *testing.T) {
+	for name, before := range map[string]func(*world){
+		"on this machine":           func(*world) {},
+		"in a container's last run": func(w *world) { w.setRunner("0000aaaa", "o/stays", "o/leaves") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := withTwo(t)
+			before(w)
+			w.loseCache()
+			w.list("o/stays")
+			w.syncsTo("o/leaves", nil)
+		})
+	}
+}
+
+func TestWhatLeftAFolderIsWithdrawnWithoutItsRecord(t *testing.T) {
+	w := newWorld(t)
+	w.repo("o/stays", files{"a": "1"})
+	leaves := w.repo("o/leaves", files{"b": "2"})
+	w.config.Sources = []string{w.host.Path}
+	w.pass()
+	w.loseCache()
+	require.NoError(t, os.RemoveAll(leaves.Path))
+	w.syncsTo("o/leaves", nil)
+}
+
+func TestAListOfTheSamePathOnAnotherMachineIsLeftAlone(t *testing.T) {
+	w := withTwo(t)
+	w.setRunner("0000aaaa", "o/leaves")
+	w.loseCache()
+	w.list("o/stays")
+	w.syncsTo("o/leaves", files{"b": "2"})
+	require.True(t, w.isPublic("o/leaves"))
+	require.Contains(t, w.log(), "from another machine")
+}
+
+func TestWhatAnEarlierReleaseLeftBehindIsOnlyHidden(t *testing.T) {
+	w := withTwo(t)
+	w.setRunner("", "o/stays", "o/leaves")
+	w.loseCache()
+	w.list("o/stays")
+	require.Error(t, w.once())
+	require.Equal(t, files{"b": "2"}, w.spur.Files("o/leaves"))
+	require.False(t, w.isPublic("o/leaves"))
+}
+
+func TestAPassThatIsStoppedAfterItsPushForgetsNothing(t *testing.T) {
+	w := withTwo(t)
+	w.repo("o/oops", files{"c": "3"})
+	w.list("o/stays", "o/leaves", "o/oops")
+	ctx, stop := context.WithCancel(t.Context())
+	m, err := mirror.Open(ctx, w.config)
+	require.NoError(t, err)
+	w.spur.LoseNext("POST /api/v1/push", stop)
+	require.Error(t, m.Once())
+	m.Close()
+	require.NotEmpty(t, w.spur.Files("o/oops"))
+	w.list("o/stays", "o/leaves")
+	w.syncsTo("o/oops", nil)
+}
+
+func TestWhatARestoreBringsBackIsWithdrawnAgain(t *testing.T) {
+	for name, want := range map[string]files{"deleted": nil, "emptied": {}} {
+		t.Run(name, func(t *testing.T) {
+			w := withTwo(t)
+			if want != nil {
+				w.spur.Share("o/leaves")
+			}
+			restore := w.spur.Backup()
+			w.list("o/stays")
+			w.syncsTo("o/leaves", want)
+			restore()
+			w.syncsTo("o/leaves", want)
+		})
+	}
+}
+
+func TestTheAdminsSettingsOutlastAnAbsence(t *testing.T) {
+	for name, patch := range map[string]api.RepoPatch{"public": {Public: new(true)}, "links": {WebURL: new(api.WebURL("https://code.example/{path}"))}} {
+		t.Run(name, func(t *testing.T) {
+			w, _ := withLogin(t, false)
+			w.repo("o/other", files{"b": "2"})
+			w.spur.Patch("o/r", patch)
+			before := w.spur.Repo("o/r")
+			w.list("o/other")
+			w.syncsTo("o/r", files{})
+			w.list("o/other", "o/r")
+			w.syncsTo("o/r", files{"a": "1"})
+			after := w.spur.Repo("o/r")
+			require.Equal(t, []any{before.Public, before.WebURL}, []any{after.Public, after.WebURL})
+		})
+	}
+}
+
+func TestARenamedRepositoryIsFollowed(t *testing.T) {
+	for name, then := range map[string]func(*world){"with its record": func(*world) {}, "without": (*world).loseCache} {
+		t.Run(name, func(t *testing.T) {
+			w, repo := withLogin(t, true)
+			w.spur.Patch("o/r", api.RepoPatch{Name: new("p/renamed")})
+			then(w)
+			w.closeHost()
+			w.keepsSecret(repo, "p/renamed")
+			require.Nil(t, w.spur.Files("o/r"))
+		})
+	}
+	t.Run("by a webhook before the next pass", func(t *testing.T) {
+		w, repo, m := publicWorld(t)
+		w.spur.Patch("o/r", api.RepoPatch{Name: new("p/renamed")})
+		repo.Commit(files{"a": "2"})
+		w.tell(m, `{"repository": {"full_name": "o/r", "private": true}}`)
+		require.Equal(t, files{"a": "2"}, w.spur.Files("p/renamed"))
+		require.False(t, w.isPublic("p/renamed"))
+		require.Nil(t, w.spur.Files("o/r"))
+	})
+}
+
+func TestARepositoryThatTheUserNamedIsNotPublishedAsANewOne(t *testing.T) {
+	w := newWorld(t)
+	w.pushByHand(w.repo("o/r", files{"a": "1"}).Path, "private/name")
+	w.config.Sources, w.config.Public = []string{w.host.Path}, true
+	w.syncsTo("o/r", nil)
+	require.False(t, w.isPublic("private/name"))
+}
+
+// pushByHand is `spur push --repo`.
+func (w *world) pushByHand(path, name string) {
+	source, err := gitpush.Open(path)
+	require.NoError(w.t, err)
+	source.NameAs(name)
+	_, err = gitpush.Push(w.t.Context(), w.spur.Client, source, gitpush.Options{})
+	require.NoError(w.t, err)
+}
+
+func TestASlowPassPutsNoOlderCommitBack(t *testing.T) {
+	w := newWorld(t)
+	repo := w.repo("o/r", files{"a": "1"})
+	w.config.Sources = []string{"file://" + repo.Path}
+	w.pass()
+	repo.Commit(files{"a": "secret"})
+	w.spur.BeforeNextPush(func() {
+		repo.Commit(files{"a": "removed"})
+		w.pushByHand(repo.Path, "o/r")
+	})
+	w.spur.Loses = func(*http.Request) bool {
+		assert.NotEqual(t, files{"a": "secret"}, w.spur.Files("o/r"))
+		return false
+	}
+	w.syncsTo("o/r", files{"a": "removed"})
+}
+
+func TestAPassUndoesWhatWasUndoneDuringItsUpload(t *testing.T) {
+	for _, scheme := range []string{"file://", ""} {
+		t.Run(scheme, func(t *testing.T) {
+			w := newWorld(t)
+			repo := w.repo("o/r", files{"a": "1"})
+			w.config.Sources = []string{scheme + repo.Path}
+			w.pass()
+			repo.Commit(files{"a": "secret"})
+			w.spur.BeforeNextPush(func() { repo.Git("reset", "--hard", "HEAD~") })
+			w.syncsTo("o/r", files{"a": "1"})
+		})
+	}
+}

@@ -1,0 +1,79 @@
+package mirror
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/sync/gitpush"
+)
+
+// startsPublic decides for a repository that the server may lack, or have as existing. --public is for code that is new to
+// Spur, and that anyone may fetch. What has been there and comes back, under whichever name, may have been made private meanwhile.
+func (s *step) startsPublic(ctx context.Context, path string, existing *api.Repo) (bool, error) {
+	own := s.record.get()
+	if !s.config.Public || own.Name != "" || own.Host.Private || own.Host.MakePrivate || (existing != nil && existing.Source != "") {
+		return false, nil
+	}
+	if s.undecided != nil {
+		return false, s.undecided
+	}
+	const advice = "; 'spur repo set --public' opens it all the same"
+	if !s.isOpenToAll() {
+		s.config.Log.Warn("--public doesn't apply, since it can't be fetched without a login"+advice, "repo", s.id.Name)
+		return false, nil
+	}
+	private, err := s.wasPrivateAs(ctx, path)
+	if private != "" {
+		s.config.Log.Warn("--public doesn't apply, since it may be a private repository that has moved"+advice, "repo", s.id.Name, "was", private)
+	}
+	return private == "" && err == nil, err
+}
+
+// wasPrivateAs returns the name of a private repository that the one at path may be, or "".
+func (s *step) wasPrivateAs(ctx context.Context, path string) (string, error) {
+	// names are by the commits that would give each away.
+	names := map[string][]string{}
+	if private := s.privateCommits.Load(); private != nil && s.listed == nil {
+		// One that has moved may still be listed at its old path, which is a link or redirects.
+		for commit, name := range *private {
+			names[commit] = []string{name}
+		}
+	}
+	var suspects []string
+	own := s.record.get()
+	for _, r := range s.plan.Load().moved {
+		other := r.get()
+		// A record that the ledger has forgotten was of a public repository.
+		if other.Name == "" || !s.records.has(r) {
+			continue
+		}
+		if other.Key == own.Key || strings.EqualFold(other.Name, s.id.Name) || strings.EqualFold(other.Host.MovedTo, s.hostPath()) {
+			suspects = append(suspects, other.Name)
+		}
+		for _, commit := range []string{other.Commit, other.Ancestor} {
+			names[commit] = append(names[commit], other.Name)
+		}
+	}
+	if len(names) > 0 {
+		found, err := s.ancestors(ctx, path, slices.Collect(maps.Keys(names)))
+		if err != nil {
+			return "", err
+		}
+		for _, commit := range found {
+			suspects = append(suspects, names[commit]...)
+		}
+	}
+	for _, name := range suspects {
+		repo, err := gitpush.Lookup(ctx, s.config.Client, name)
+		if err != nil {
+			return "", err
+		}
+		if repo == nil || !repo.Public {
+			return name, nil
+		}
+	}
+	return "", nil
+}
