@@ -12,6 +12,7 @@ Each file named `bug-…` is one bug: how it showed, its cause, the fix, its tes
 | [abandoned-writes](abandoned-writes.md) | How a write that was given up on is kept from undoing a later one |
 | [catalog-proves-itself](catalog-proves-itself.md) | How the catalog knows that its database has no hole |
 | [begin-read](begin-read.md) | Whether a search begins with a read of etcd or a lease |
+| [rosters](rosters.md) | How a large team changes at once, in short entries |
 | [order-of-writes-and-reads](order-of-writes-and-reads.md) | Why the lease went again, and how an abandoned write is kept from landing late |
 | [witnesses](witnesses.md) | How a search begins while etcd can neither write nor elect |
 | [etcd-rejoin](etcd-rejoin.md) | How an etcd member returns when its disk can't be trusted |

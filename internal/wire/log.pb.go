@@ -1027,6 +1027,8 @@ type Result struct {
 	Overtaken bool `protobuf:"varint,5,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
 	// For SetRepo, SetTeam and a repeat that changes the source: the new version.
 	Version uint64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
+	// For SetTeam and ChangeTeam: the pushes that new members wait for, in order of repository.
+	Awaited []*AwaitedPush `protobuf:"bytes,110,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	// For RevokeTokens: how many worked until then.
 	TokensEnded   uint32 `protobuf:"varint,20,opt,name=tokens_ended,json=tokensEnded,proto3" json:"tokens_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1105,9 +1107,68 @@ func (x *Result) GetVersion() uint64 {
 	return 0
 }
 
+func (x *Result) GetAwaited() []*AwaitedPush {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
 func (x *Result) GetTokensEnded() uint32 {
 	if x != nil {
 		return x.TokensEnded
+	}
+	return 0
+}
+
+type AwaitedPush struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Repo          uint32                 `protobuf:"varint,1,opt,name=repo,proto3" json:"repo,omitempty"`
+	PushNumber    uint64                 `protobuf:"varint,2,opt,name=push_number,json=pushNumber,proto3" json:"push_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitedPush) Reset() {
+	*x = AwaitedPush{}
+	mi := &file_log_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitedPush) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitedPush) ProtoMessage() {}
+
+func (x *AwaitedPush) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitedPush.ProtoReflect.Descriptor instead.
+func (*AwaitedPush) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AwaitedPush) GetRepo() uint32 {
+	if x != nil {
+		return x.Repo
+	}
+	return 0
+}
+
+func (x *AwaitedPush) GetPushNumber() uint64 {
+	if x != nil {
+		return x.PushNumber
 	}
 	return 0
 }
@@ -1124,7 +1185,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1197,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1210,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{9}
+	return file_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Refusal) GetCode() string {
@@ -1194,7 +1255,7 @@ type SetRepo struct {
 
 func (x *SetRepo) Reset() {
 	*x = SetRepo{}
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1267,7 @@ func (x *SetRepo) String() string {
 func (*SetRepo) ProtoMessage() {}
 
 func (x *SetRepo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1280,7 @@ func (x *SetRepo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRepo.ProtoReflect.Descriptor instead.
 func (*SetRepo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{10}
+	return file_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetRepo) GetName() string {
@@ -1309,7 +1370,7 @@ type Readers struct {
 
 func (x *Readers) Reset() {
 	*x = Readers{}
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1382,7 @@ func (x *Readers) String() string {
 func (*Readers) ProtoMessage() {}
 
 func (x *Readers) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1395,7 @@ func (x *Readers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readers.ProtoReflect.Descriptor instead.
 func (*Readers) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{11}
+	return file_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Readers) GetPrincipals() []string {
@@ -1353,7 +1414,7 @@ type DeleteRepo struct {
 
 func (x *DeleteRepo) Reset() {
 	*x = DeleteRepo{}
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1426,7 @@ func (x *DeleteRepo) String() string {
 func (*DeleteRepo) ProtoMessage() {}
 
 func (x *DeleteRepo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1439,7 @@ func (x *DeleteRepo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRepo.ProtoReflect.Descriptor instead.
 func (*DeleteRepo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{12}
+	return file_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeleteRepo) GetName() string {
@@ -1394,17 +1455,19 @@ type SetTeam struct {
 	Members []string               `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	// In the catalog's row only: the version of its members.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	// The members also include those of these earlier DraftTeam commands.
+	// Before format 4: the members also include those of these earlier DraftTeam commands.
 	Drafts [][]byte `protobuf:"bytes,4,rep,name=drafts,proto3" json:"drafts,omitempty"`
 	// In the catalog's row only: how many members have rows of their own.
-	Size          uint32 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
+	Size uint32 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
+	// If set: the members are those of the draft with this id.
+	Roster        string `protobuf:"bytes,6,opt,name=roster,proto3" json:"roster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetTeam) Reset() {
 	*x = SetTeam{}
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1479,7 @@ func (x *SetTeam) String() string {
 func (*SetTeam) ProtoMessage() {}
 
 func (x *SetTeam) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1492,7 @@ func (x *SetTeam) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTeam.ProtoReflect.Descriptor instead.
 func (*SetTeam) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{13}
+	return file_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetTeam) GetName() string {
@@ -1467,18 +1530,31 @@ func (x *SetTeam) GetSize() uint32 {
 	return 0
 }
 
+func (x *SetTeam) GetRoster() string {
+	if x != nil {
+		return x.Roster
+	}
+	return ""
+}
+
 // DraftTeam carries part of a list of members that is too long for one entry. It changes no team.
 type DraftTeam struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Members       []string               `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From format 4 on, all parts of one list have the same id, which is text.
+	Id []byte `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Users whom the draft lacks, to add, and users whom it has, to take out.
+	Members []string `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	Remove  []string `protobuf:"bytes,3,rep,name=remove,proto3" json:"remove,omitempty"`
+	Team    string   `protobuf:"bytes,4,opt,name=team,proto3" json:"team,omitempty"`
+	// It isn't the first part.
+	Continues     bool `protobuf:"varint,5,opt,name=continues,proto3" json:"continues,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DraftTeam) Reset() {
 	*x = DraftTeam{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1566,7 @@ func (x *DraftTeam) String() string {
 func (*DraftTeam) ProtoMessage() {}
 
 func (x *DraftTeam) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1579,7 @@ func (x *DraftTeam) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DraftTeam.ProtoReflect.Descriptor instead.
 func (*DraftTeam) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
+	return file_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DraftTeam) GetId() []byte {
@@ -1520,6 +1596,169 @@ func (x *DraftTeam) GetMembers() []string {
 	return nil
 }
 
+func (x *DraftTeam) GetRemove() []string {
+	if x != nil {
+		return x.Remove
+	}
+	return nil
+}
+
+func (x *DraftTeam) GetTeam() string {
+	if x != nil {
+		return x.Team
+	}
+	return ""
+}
+
+func (x *DraftTeam) GetContinues() bool {
+	if x != nil {
+		return x.Continues
+	}
+	return false
+}
+
+// Roster is the catalog's row for one list of a team's members.
+type Roster struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Team  string                 `protobuf:"bytes,1,opt,name=team,proto3" json:"team,omitempty"`
+	// It is in force at the epochs in [from, until). until is zero while it still is.
+	From  uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	Until uint64 `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
+	// Set until it comes into force.
+	Draft         *RosterDraft `protobuf:"bytes,4,opt,name=draft,proto3" json:"draft,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Roster) Reset() {
+	*x = Roster{}
+	mi := &file_log_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Roster) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Roster) ProtoMessage() {}
+
+func (x *Roster) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Roster.ProtoReflect.Descriptor instead.
+func (*Roster) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Roster) GetTeam() string {
+	if x != nil {
+		return x.Team
+	}
+	return ""
+}
+
+func (x *Roster) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Roster) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *Roster) GetDraft() *RosterDraft {
+	if x != nil {
+		return x.Draft
+	}
+	return nil
+}
+
+type RosterDraft struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Size  uint32                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	// The epoch of its last part.
+	Written uint64 `protobuf:"varint,2,opt,name=written,proto3" json:"written,omitempty"`
+	// The team's version at its first part.
+	TeamVersion uint64 `protobuf:"varint,3,opt,name=team_version,json=teamVersion,proto3" json:"team_version,omitempty"`
+	// It was given someone who wasn't in the team.
+	HasNewMember  bool `protobuf:"varint,4,opt,name=has_new_member,json=hasNewMember,proto3" json:"has_new_member,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RosterDraft) Reset() {
+	*x = RosterDraft{}
+	mi := &file_log_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RosterDraft) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RosterDraft) ProtoMessage() {}
+
+func (x *RosterDraft) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RosterDraft.ProtoReflect.Descriptor instead.
+func (*RosterDraft) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RosterDraft) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *RosterDraft) GetWritten() uint64 {
+	if x != nil {
+		return x.Written
+	}
+	return 0
+}
+
+func (x *RosterDraft) GetTeamVersion() uint64 {
+	if x != nil {
+		return x.TeamVersion
+	}
+	return 0
+}
+
+func (x *RosterDraft) GetHasNewMember() bool {
+	if x != nil {
+		return x.HasNewMember
+	}
+	return false
+}
+
 // ChangeTeam adds and removes members, and creates the team if need be.
 type ChangeTeam struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1532,7 +1771,7 @@ type ChangeTeam struct {
 
 func (x *ChangeTeam) Reset() {
 	*x = ChangeTeam{}
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1783,7 @@ func (x *ChangeTeam) String() string {
 func (*ChangeTeam) ProtoMessage() {}
 
 func (x *ChangeTeam) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1796,7 @@ func (x *ChangeTeam) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTeam.ProtoReflect.Descriptor instead.
 func (*ChangeTeam) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{15}
+	return file_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChangeTeam) GetName() string {
@@ -1599,7 +1838,7 @@ type AddToken struct {
 
 func (x *AddToken) Reset() {
 	*x = AddToken{}
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1850,7 @@ func (x *AddToken) String() string {
 func (*AddToken) ProtoMessage() {}
 
 func (x *AddToken) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1863,7 @@ func (x *AddToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddToken.ProtoReflect.Descriptor instead.
 func (*AddToken) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16}
+	return file_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AddToken) GetHash() []byte {
@@ -1680,7 +1919,7 @@ type RevokeTokens struct {
 
 func (x *RevokeTokens) Reset() {
 	*x = RevokeTokens{}
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1931,7 @@ func (x *RevokeTokens) String() string {
 func (*RevokeTokens) ProtoMessage() {}
 
 func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1944,7 @@ func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokens.ProtoReflect.Descriptor instead.
 func (*RevokeTokens) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{17}
+	return file_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RevokeTokens) GetHash() []byte {
@@ -1755,7 +1994,7 @@ type Accept struct {
 
 func (x *Accept) Reset() {
 	*x = Accept{}
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +2006,7 @@ func (x *Accept) String() string {
 func (*Accept) ProtoMessage() {}
 
 func (x *Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +2019,7 @@ func (x *Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accept.ProtoReflect.Descriptor instead.
 func (*Accept) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{18}
+	return file_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Accept) GetName() string {
@@ -1890,7 +2129,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +2141,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +2154,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{19}
+	return file_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Commit) GetId() string {
@@ -1967,7 +2206,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2218,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2231,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{20}
+	return file_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Run) GetObject() string {
@@ -2072,7 +2311,7 @@ type BundleRef struct {
 
 func (x *BundleRef) Reset() {
 	*x = BundleRef{}
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2323,7 @@ func (x *BundleRef) String() string {
 func (*BundleRef) ProtoMessage() {}
 
 func (x *BundleRef) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2336,7 @@ func (x *BundleRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundleRef.ProtoReflect.Descriptor instead.
 func (*BundleRef) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{21}
+	return file_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BundleRef) GetObject() string {
@@ -2161,7 +2400,7 @@ type MoveTree struct {
 
 func (x *MoveTree) Reset() {
 	*x = MoveTree{}
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2412,7 @@ func (x *MoveTree) String() string {
 func (*MoveTree) ProtoMessage() {}
 
 func (x *MoveTree) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2425,7 @@ func (x *MoveTree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTree.ProtoReflect.Descriptor instead.
 func (*MoveTree) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{22}
+	return file_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MoveTree) GetRepo() uint32 {
@@ -2226,7 +2465,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2477,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2490,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{23}
+	return file_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Checkpoint) GetId() string {
@@ -2304,7 +2543,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2555,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2329,7 +2568,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{24}
+	return file_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CheckpointFile) GetName() string {
@@ -2379,7 +2618,7 @@ type Checkpoints struct {
 
 func (x *Checkpoints) Reset() {
 	*x = Checkpoints{}
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2630,7 @@ func (x *Checkpoints) String() string {
 func (*Checkpoints) ProtoMessage() {}
 
 func (x *Checkpoints) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2643,7 @@ func (x *Checkpoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoints.ProtoReflect.Descriptor instead.
 func (*Checkpoints) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{25}
+	return file_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Checkpoints) GetList() []*Checkpoint {
@@ -2438,7 +2677,7 @@ type CommitCheckpoint struct {
 
 func (x *CommitCheckpoint) Reset() {
 	*x = CommitCheckpoint{}
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2450,7 +2689,7 @@ func (x *CommitCheckpoint) String() string {
 func (*CommitCheckpoint) ProtoMessage() {}
 
 func (x *CommitCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2463,7 +2702,7 @@ func (x *CommitCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitCheckpoint.ProtoReflect.Descriptor instead.
 func (*CommitCheckpoint) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{26}
+	return file_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CommitCheckpoint) GetShard() uint32 {
@@ -2511,7 +2750,7 @@ type ForgetGarbage struct {
 
 func (x *ForgetGarbage) Reset() {
 	*x = ForgetGarbage{}
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2523,7 +2762,7 @@ func (x *ForgetGarbage) String() string {
 func (*ForgetGarbage) ProtoMessage() {}
 
 func (x *ForgetGarbage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2536,7 +2775,7 @@ func (x *ForgetGarbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetGarbage.ProtoReflect.Descriptor instead.
 func (*ForgetGarbage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{27}
+	return file_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ForgetGarbage) GetObjects() []string {
@@ -2563,7 +2802,7 @@ type RenewCheckpoints struct {
 
 func (x *RenewCheckpoints) Reset() {
 	*x = RenewCheckpoints{}
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +2814,7 @@ func (x *RenewCheckpoints) String() string {
 func (*RenewCheckpoints) ProtoMessage() {}
 
 func (x *RenewCheckpoints) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +2827,7 @@ func (x *RenewCheckpoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCheckpoints.ProtoReflect.Descriptor instead.
 func (*RenewCheckpoints) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{28}
+	return file_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RenewCheckpoints) GetShards() []uint32 {
@@ -2634,7 +2873,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2885,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2898,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{29}
+	return file_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Renewal) GetBadFiles() []string {
@@ -2701,7 +2940,7 @@ type LostPush struct {
 
 func (x *LostPush) Reset() {
 	*x = LostPush{}
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2713,7 +2952,7 @@ func (x *LostPush) String() string {
 func (*LostPush) ProtoMessage() {}
 
 func (x *LostPush) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2726,7 +2965,7 @@ func (x *LostPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPush.ProtoReflect.Descriptor instead.
 func (*LostPush) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{30}
+	return file_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LostPush) GetSeq() uint64 {
@@ -2759,7 +2998,7 @@ type MarkShardRepos struct {
 
 func (x *MarkShardRepos) Reset() {
 	*x = MarkShardRepos{}
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2771,7 +3010,7 @@ func (x *MarkShardRepos) String() string {
 func (*MarkShardRepos) ProtoMessage() {}
 
 func (x *MarkShardRepos) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2784,7 +3023,7 @@ func (x *MarkShardRepos) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkShardRepos.ProtoReflect.Descriptor instead.
 func (*MarkShardRepos) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{31}
+	return file_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *MarkShardRepos) GetShard() uint32 {
@@ -2830,7 +3069,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +3081,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +3094,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{32}
+	return file_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Damage) GetThroughPush() uint64 {
@@ -2889,7 +3128,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2901,7 +3140,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2914,7 +3153,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{33}
+	return file_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Drain) GetMachine() string {
@@ -2946,7 +3185,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +3197,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2971,7 +3210,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{34}
+	return file_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Node) GetName() string {
@@ -3019,7 +3258,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3031,7 +3270,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3044,7 +3283,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{35}
+	return file_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Placement) GetShard() uint32 {
@@ -3093,7 +3332,7 @@ type Repo struct {
 
 func (x *Repo) Reset() {
 	*x = Repo{}
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3105,7 +3344,7 @@ func (x *Repo) String() string {
 func (*Repo) ProtoMessage() {}
 
 func (x *Repo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3118,7 +3357,7 @@ func (x *Repo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repo.ProtoReflect.Descriptor instead.
 func (*Repo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{36}
+	return file_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Repo) GetId() uint32 {
@@ -3233,7 +3472,7 @@ func (x *Repo) GetWebUrl() string {
 	return ""
 }
 
-// Embargo is the catalog's row for a change of settings that may have added
+// Embargo is the catalog's row for a change of settings or of a team that may have added
 // readers while a push was pending. They don't see the repository until that push is published.
 type Embargo struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -3250,7 +3489,7 @@ type Embargo struct {
 
 func (x *Embargo) Reset() {
 	*x = Embargo{}
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3262,7 +3501,7 @@ func (x *Embargo) String() string {
 func (*Embargo) ProtoMessage() {}
 
 func (x *Embargo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3275,7 +3514,7 @@ func (x *Embargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Embargo.ProtoReflect.Descriptor instead.
 func (*Embargo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{37}
+	return file_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Embargo) GetRepo() uint32 {
@@ -3326,7 +3565,7 @@ type ReaderList struct {
 
 func (x *ReaderList) Reset() {
 	*x = ReaderList{}
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3338,7 +3577,7 @@ func (x *ReaderList) String() string {
 func (*ReaderList) ProtoMessage() {}
 
 func (x *ReaderList) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3351,7 +3590,7 @@ func (x *ReaderList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderList.ProtoReflect.Descriptor instead.
 func (*ReaderList) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{38}
+	return file_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReaderList) GetOwner() uint32 {
@@ -3390,7 +3629,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3402,7 +3641,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3415,7 +3654,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{39}
+	return file_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Hold) GetCount() uint64 {
@@ -3461,7 +3700,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3473,7 +3712,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3486,7 +3725,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{40}
+	return file_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Push) GetSeq() uint64 {
@@ -3545,7 +3784,7 @@ type PushRow struct {
 
 func (x *PushRow) Reset() {
 	*x = PushRow{}
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3557,7 +3796,7 @@ func (x *PushRow) String() string {
 func (*PushRow) ProtoMessage() {}
 
 func (x *PushRow) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3570,7 +3809,7 @@ func (x *PushRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRow.ProtoReflect.Descriptor instead.
 func (*PushRow) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{41}
+	return file_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *PushRow) GetPush() *Push {
@@ -3683,7 +3922,7 @@ type Meta struct {
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3695,7 +3934,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3708,7 +3947,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{42}
+	return file_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Meta) GetCluster() *Cluster {
@@ -3946,7 +4185,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3958,7 +4197,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3971,7 +4210,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{43}
+	return file_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Update) GetEpoch() uint64 {
@@ -4090,7 +4329,7 @@ type AccessChange struct {
 
 func (x *AccessChange) Reset() {
 	*x = AccessChange{}
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4102,7 +4341,7 @@ func (x *AccessChange) String() string {
 func (*AccessChange) ProtoMessage() {}
 
 func (x *AccessChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4115,7 +4354,7 @@ func (x *AccessChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
 func (*AccessChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{44}
+	return file_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *AccessChange) GetRepo() uint32 {
@@ -4142,7 +4381,7 @@ type ListOwner struct {
 
 func (x *ListOwner) Reset() {
 	*x = ListOwner{}
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4154,7 +4393,7 @@ func (x *ListOwner) String() string {
 func (*ListOwner) ProtoMessage() {}
 
 func (x *ListOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4167,7 +4406,7 @@ func (x *ListOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwner.ProtoReflect.Descriptor instead.
 func (*ListOwner) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{45}
+	return file_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListOwner) GetList() uint32 {
@@ -4196,7 +4435,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4208,7 +4447,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4221,7 +4460,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{46}
+	return file_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Slice) GetOps() []*Op {
@@ -4256,7 +4495,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4268,7 +4507,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4281,7 +4520,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{47}
+	return file_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Op) GetTag() uint32 {
@@ -4336,7 +4575,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4348,7 +4587,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4361,7 +4600,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{48}
+	return file_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Blob) GetId() []byte {
@@ -4481,7 +4720,7 @@ const file_log_proto_rawDesc = "" +
 	"\fPrecondition\x12\x16\n" +
 	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x16\n" +
-	"\x06absent\x18\x03 \x01(\bR\x06absent\"\xd7\x01\n" +
+	"\x06absent\x18\x03 \x01(\bR\x06absent\"\x84\x02\n" +
 	"\x06Result\x12'\n" +
 	"\arefusal\x18\x01 \x01(\v2\r.spur.RefusalR\arefusal\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -4489,8 +4728,13 @@ const file_log_proto_rawDesc = "" +
 	"\vpush_number\x18\x04 \x01(\x04R\n" +
 	"pushNumber\x12\x1c\n" +
 	"\tovertaken\x18\x05 \x01(\bR\tovertaken\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\x04R\aversion\x12!\n" +
-	"\ftokens_ended\x18\x14 \x01(\rR\vtokensEnded\"K\n" +
+	"\aversion\x18\x06 \x01(\x04R\aversion\x12+\n" +
+	"\aawaited\x18n \x03(\v2\x11.spur.AwaitedPushR\aawaited\x12!\n" +
+	"\ftokens_ended\x18\x14 \x01(\rR\vtokensEnded\"B\n" +
+	"\vAwaitedPush\x12\x12\n" +
+	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x1f\n" +
+	"\vpush_number\x18\x02 \x01(\x04R\n" +
+	"pushNumber\"K\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
@@ -4521,16 +4765,30 @@ const file_log_proto_rawDesc = "" +
 	"principals\" \n" +
 	"\n" +
 	"DeleteRepo\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"}\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x95\x01\n" +
 	"\aSetTeam\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\tR\amembers\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06drafts\x18\x04 \x03(\fR\x06drafts\x12\x12\n" +
-	"\x04size\x18\x05 \x01(\rR\x04size\"5\n" +
+	"\x04size\x18\x05 \x01(\rR\x04size\x12\x16\n" +
+	"\x06roster\x18\x06 \x01(\tR\x06roster\"\x7f\n" +
 	"\tDraftTeam\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
-	"\amembers\x18\x02 \x03(\tR\amembers\"J\n" +
+	"\amembers\x18\x02 \x03(\tR\amembers\x12\x16\n" +
+	"\x06remove\x18\x03 \x03(\tR\x06remove\x12\x12\n" +
+	"\x04team\x18\x04 \x01(\tR\x04team\x12\x1c\n" +
+	"\tcontinues\x18\x05 \x01(\bR\tcontinues\"o\n" +
+	"\x06Roster\x12\x12\n" +
+	"\x04team\x18\x01 \x01(\tR\x04team\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
+	"\x05until\x18\x03 \x01(\x04R\x05until\x12'\n" +
+	"\x05draft\x18\x04 \x01(\v2\x11.spur.RosterDraftR\x05draft\"\x84\x01\n" +
+	"\vRosterDraft\x12\x12\n" +
+	"\x04size\x18\x01 \x01(\rR\x04size\x12\x18\n" +
+	"\awritten\x18\x02 \x01(\x04R\awritten\x12!\n" +
+	"\fteam_version\x18\x03 \x01(\x04R\vteamVersion\x12$\n" +
+	"\x0ehas_new_member\x18\x04 \x01(\bR\fhasNewMember\"J\n" +
 	"\n" +
 	"ChangeTeam\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
@@ -4800,7 +5058,7 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_log_proto_goTypes = []any{
 	(*Batch)(nil),            // 0: spur.Batch
 	(*StoreMarker)(nil),      // 1: spur.StoreMarker
@@ -4811,99 +5069,104 @@ var file_log_proto_goTypes = []any{
 	(*Command)(nil),          // 6: spur.Command
 	(*Precondition)(nil),     // 7: spur.Precondition
 	(*Result)(nil),           // 8: spur.Result
-	(*Refusal)(nil),          // 9: spur.Refusal
-	(*SetRepo)(nil),          // 10: spur.SetRepo
-	(*Readers)(nil),          // 11: spur.Readers
-	(*DeleteRepo)(nil),       // 12: spur.DeleteRepo
-	(*SetTeam)(nil),          // 13: spur.SetTeam
-	(*DraftTeam)(nil),        // 14: spur.DraftTeam
-	(*ChangeTeam)(nil),       // 15: spur.ChangeTeam
-	(*AddToken)(nil),         // 16: spur.AddToken
-	(*RevokeTokens)(nil),     // 17: spur.RevokeTokens
-	(*Accept)(nil),           // 18: spur.Accept
-	(*Commit)(nil),           // 19: spur.Commit
-	(*Run)(nil),              // 20: spur.Run
-	(*BundleRef)(nil),        // 21: spur.BundleRef
-	(*MoveTree)(nil),         // 22: spur.MoveTree
-	(*Checkpoint)(nil),       // 23: spur.Checkpoint
-	(*CheckpointFile)(nil),   // 24: spur.CheckpointFile
-	(*Checkpoints)(nil),      // 25: spur.Checkpoints
-	(*CommitCheckpoint)(nil), // 26: spur.CommitCheckpoint
-	(*ForgetGarbage)(nil),    // 27: spur.ForgetGarbage
-	(*RenewCheckpoints)(nil), // 28: spur.RenewCheckpoints
-	(*Renewal)(nil),          // 29: spur.Renewal
-	(*LostPush)(nil),         // 30: spur.LostPush
-	(*MarkShardRepos)(nil),   // 31: spur.MarkShardRepos
-	(*Damage)(nil),           // 32: spur.Damage
-	(*Drain)(nil),            // 33: spur.Drain
-	(*Node)(nil),             // 34: spur.Node
-	(*Placement)(nil),        // 35: spur.Placement
-	(*Repo)(nil),             // 36: spur.Repo
-	(*Embargo)(nil),          // 37: spur.Embargo
-	(*ReaderList)(nil),       // 38: spur.ReaderList
-	(*Hold)(nil),             // 39: spur.Hold
-	(*Push)(nil),             // 40: spur.Push
-	(*PushRow)(nil),          // 41: spur.PushRow
-	(*Meta)(nil),             // 42: spur.Meta
-	(*Update)(nil),           // 43: spur.Update
-	(*AccessChange)(nil),     // 44: spur.AccessChange
-	(*ListOwner)(nil),        // 45: spur.ListOwner
-	(*Slice)(nil),            // 46: spur.Slice
-	(*Op)(nil),               // 47: spur.Op
-	(*Blob)(nil),             // 48: spur.Blob
+	(*AwaitedPush)(nil),      // 9: spur.AwaitedPush
+	(*Refusal)(nil),          // 10: spur.Refusal
+	(*SetRepo)(nil),          // 11: spur.SetRepo
+	(*Readers)(nil),          // 12: spur.Readers
+	(*DeleteRepo)(nil),       // 13: spur.DeleteRepo
+	(*SetTeam)(nil),          // 14: spur.SetTeam
+	(*DraftTeam)(nil),        // 15: spur.DraftTeam
+	(*Roster)(nil),           // 16: spur.Roster
+	(*RosterDraft)(nil),      // 17: spur.RosterDraft
+	(*ChangeTeam)(nil),       // 18: spur.ChangeTeam
+	(*AddToken)(nil),         // 19: spur.AddToken
+	(*RevokeTokens)(nil),     // 20: spur.RevokeTokens
+	(*Accept)(nil),           // 21: spur.Accept
+	(*Commit)(nil),           // 22: spur.Commit
+	(*Run)(nil),              // 23: spur.Run
+	(*BundleRef)(nil),        // 24: spur.BundleRef
+	(*MoveTree)(nil),         // 25: spur.MoveTree
+	(*Checkpoint)(nil),       // 26: spur.Checkpoint
+	(*CheckpointFile)(nil),   // 27: spur.CheckpointFile
+	(*Checkpoints)(nil),      // 28: spur.Checkpoints
+	(*CommitCheckpoint)(nil), // 29: spur.CommitCheckpoint
+	(*ForgetGarbage)(nil),    // 30: spur.ForgetGarbage
+	(*RenewCheckpoints)(nil), // 31: spur.RenewCheckpoints
+	(*Renewal)(nil),          // 32: spur.Renewal
+	(*LostPush)(nil),         // 33: spur.LostPush
+	(*MarkShardRepos)(nil),   // 34: spur.MarkShardRepos
+	(*Damage)(nil),           // 35: spur.Damage
+	(*Drain)(nil),            // 36: spur.Drain
+	(*Node)(nil),             // 37: spur.Node
+	(*Placement)(nil),        // 38: spur.Placement
+	(*Repo)(nil),             // 39: spur.Repo
+	(*Embargo)(nil),          // 40: spur.Embargo
+	(*ReaderList)(nil),       // 41: spur.ReaderList
+	(*Hold)(nil),             // 42: spur.Hold
+	(*Push)(nil),             // 43: spur.Push
+	(*PushRow)(nil),          // 44: spur.PushRow
+	(*Meta)(nil),             // 45: spur.Meta
+	(*Update)(nil),           // 46: spur.Update
+	(*AccessChange)(nil),     // 47: spur.AccessChange
+	(*ListOwner)(nil),        // 48: spur.ListOwner
+	(*Slice)(nil),            // 49: spur.Slice
+	(*Op)(nil),               // 50: spur.Op
+	(*Blob)(nil),             // 51: spur.Blob
 }
 var file_log_proto_depIdxs = []int32{
 	5,  // 0: spur.Batch.cluster:type_name -> spur.Cluster
 	6,  // 1: spur.Batch.commands:type_name -> spur.Command
-	34, // 2: spur.Batch.nodes:type_name -> spur.Node
-	35, // 3: spur.Batch.placements:type_name -> spur.Placement
+	37, // 2: spur.Batch.nodes:type_name -> spur.Node
+	38, // 3: spur.Batch.placements:type_name -> spur.Placement
 	2,  // 4: spur.Batch.generation:type_name -> spur.Generation
-	30, // 5: spur.Batch.lost_pushes:type_name -> spur.LostPush
+	33, // 5: spur.Batch.lost_pushes:type_name -> spur.LostPush
 	1,  // 6: spur.Batch.store_marker:type_name -> spur.StoreMarker
 	3,  // 7: spur.Generation.superseded:type_name -> spur.WriterEnd
 	5,  // 8: spur.LogTail.cluster:type_name -> spur.Cluster
-	23, // 9: spur.LogTail.anchor:type_name -> spur.Checkpoint
-	10, // 10: spur.Command.set_repo:type_name -> spur.SetRepo
-	12, // 11: spur.Command.delete_repo:type_name -> spur.DeleteRepo
-	13, // 12: spur.Command.set_team:type_name -> spur.SetTeam
-	16, // 13: spur.Command.add_token:type_name -> spur.AddToken
-	17, // 14: spur.Command.revoke_tokens:type_name -> spur.RevokeTokens
-	18, // 15: spur.Command.accept:type_name -> spur.Accept
-	22, // 16: spur.Command.move_tree:type_name -> spur.MoveTree
-	26, // 17: spur.Command.commit_checkpoint:type_name -> spur.CommitCheckpoint
-	33, // 18: spur.Command.drain:type_name -> spur.Drain
-	15, // 19: spur.Command.change_team:type_name -> spur.ChangeTeam
-	14, // 20: spur.Command.draft_team:type_name -> spur.DraftTeam
-	28, // 21: spur.Command.renew_checkpoints:type_name -> spur.RenewCheckpoints
-	31, // 22: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
-	27, // 23: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
+	26, // 9: spur.LogTail.anchor:type_name -> spur.Checkpoint
+	11, // 10: spur.Command.set_repo:type_name -> spur.SetRepo
+	13, // 11: spur.Command.delete_repo:type_name -> spur.DeleteRepo
+	14, // 12: spur.Command.set_team:type_name -> spur.SetTeam
+	19, // 13: spur.Command.add_token:type_name -> spur.AddToken
+	20, // 14: spur.Command.revoke_tokens:type_name -> spur.RevokeTokens
+	21, // 15: spur.Command.accept:type_name -> spur.Accept
+	25, // 16: spur.Command.move_tree:type_name -> spur.MoveTree
+	29, // 17: spur.Command.commit_checkpoint:type_name -> spur.CommitCheckpoint
+	36, // 18: spur.Command.drain:type_name -> spur.Drain
+	18, // 19: spur.Command.change_team:type_name -> spur.ChangeTeam
+	15, // 20: spur.Command.draft_team:type_name -> spur.DraftTeam
+	31, // 21: spur.Command.renew_checkpoints:type_name -> spur.RenewCheckpoints
+	34, // 22: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
+	30, // 23: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
 	7,  // 24: spur.Command.precondition:type_name -> spur.Precondition
-	9,  // 25: spur.Result.refusal:type_name -> spur.Refusal
-	11, // 26: spur.SetRepo.readers:type_name -> spur.Readers
-	19, // 27: spur.Accept.commit:type_name -> spur.Commit
-	21, // 28: spur.Accept.bundles:type_name -> spur.BundleRef
-	20, // 29: spur.Commit.tree:type_name -> spur.Run
-	20, // 30: spur.MoveTree.tree:type_name -> spur.Run
-	24, // 31: spur.Checkpoint.files:type_name -> spur.CheckpointFile
-	23, // 32: spur.Checkpoints.list:type_name -> spur.Checkpoint
-	23, // 33: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
-	19, // 34: spur.Repo.acknowledged:type_name -> spur.Commit
-	19, // 35: spur.Repo.indexed:type_name -> spur.Commit
-	21, // 36: spur.Push.bundles:type_name -> spur.BundleRef
-	40, // 37: spur.PushRow.push:type_name -> spur.Push
-	19, // 38: spur.PushRow.commit:type_name -> spur.Commit
-	5,  // 39: spur.Meta.cluster:type_name -> spur.Cluster
-	1,  // 40: spur.Meta.store_marker:type_name -> spur.StoreMarker
-	45, // 41: spur.Update.lists:type_name -> spur.ListOwner
-	44, // 42: spur.Update.access:type_name -> spur.AccessChange
-	40, // 43: spur.Update.accepted:type_name -> spur.Push
-	47, // 44: spur.Slice.ops:type_name -> spur.Op
-	48, // 45: spur.Slice.blobs:type_name -> spur.Blob
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	10, // 25: spur.Result.refusal:type_name -> spur.Refusal
+	9,  // 26: spur.Result.awaited:type_name -> spur.AwaitedPush
+	12, // 27: spur.SetRepo.readers:type_name -> spur.Readers
+	17, // 28: spur.Roster.draft:type_name -> spur.RosterDraft
+	22, // 29: spur.Accept.commit:type_name -> spur.Commit
+	24, // 30: spur.Accept.bundles:type_name -> spur.BundleRef
+	23, // 31: spur.Commit.tree:type_name -> spur.Run
+	23, // 32: spur.MoveTree.tree:type_name -> spur.Run
+	27, // 33: spur.Checkpoint.files:type_name -> spur.CheckpointFile
+	26, // 34: spur.Checkpoints.list:type_name -> spur.Checkpoint
+	26, // 35: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
+	22, // 36: spur.Repo.acknowledged:type_name -> spur.Commit
+	22, // 37: spur.Repo.indexed:type_name -> spur.Commit
+	24, // 38: spur.Push.bundles:type_name -> spur.BundleRef
+	43, // 39: spur.PushRow.push:type_name -> spur.Push
+	22, // 40: spur.PushRow.commit:type_name -> spur.Commit
+	5,  // 41: spur.Meta.cluster:type_name -> spur.Cluster
+	1,  // 42: spur.Meta.store_marker:type_name -> spur.StoreMarker
+	48, // 43: spur.Update.lists:type_name -> spur.ListOwner
+	47, // 44: spur.Update.access:type_name -> spur.AccessChange
+	43, // 45: spur.Update.accepted:type_name -> spur.Push
+	50, // 46: spur.Slice.ops:type_name -> spur.Op
+	51, // 47: spur.Slice.blobs:type_name -> spur.Blob
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -4928,15 +5191,15 @@ func file_log_proto_init() {
 		(*Command_MarkShardRepos)(nil),
 		(*Command_ForgetGarbage)(nil),
 	}
-	file_log_proto_msgTypes[10].OneofWrappers = []any{}
-	file_log_proto_msgTypes[26].OneofWrappers = []any{}
+	file_log_proto_msgTypes[11].OneofWrappers = []any{}
+	file_log_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   49,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

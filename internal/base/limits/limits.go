@@ -22,7 +22,7 @@ const (
 	RequestBytes = 8 << 20
 	CommandBytes = 500 << 10
 	Readers      = 10_000
-	// TeamMembers keeps the entry that makes a whole team to about a second.
+	// TeamMembers keeps the replacement of a whole team to a few seconds.
 	TeamMembers = 200_000
 	// HeaderBytes holds a GET search with the longest query and cursor.
 	HeaderBytes = 256 << 10

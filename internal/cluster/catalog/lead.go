@@ -127,7 +127,7 @@ func (r *replica) write() (nodes int, wrote written) {
 		batch.SnapshotHorizon = min(batch.SnapshotHorizon, r.archiver.secured.Load())
 		batch.Closed, batch.StoreMarker = closed, r.markerToLog(v)
 		if !closed {
-			batch.Commands = r.queue.take(limit)
+			batch.Commands = r.queue.take(limit, v.MembersMoved)
 		}
 		var err error
 		anchor, err = anchorAfter(v, batch.Commands)

@@ -20,6 +20,8 @@ const (
 	usualCommands  = 64
 	maxCommands    = 1000
 	timePerCommand = 200 * time.Microsecond
+	// membersPerCommand is how many members of teams take as long to fold as one usual command.
+	membersPerCommand = 32
 	// maxQueued is several seconds of writing at full speed.
 	maxQueued = 32 * maxCommands
 )
@@ -85,16 +87,19 @@ func commandLimit(overhead time.Duration) int {
 }
 
 // take returns the commands for the next entry. One whose caller has left is dropped.
-func (q *queue) take(limit int) (commands []*wire.Command) {
+func (q *queue) take(limit int, membersMoved func(*wire.Command) int) (commands []*wire.Command) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	members := 0
 	for size := 0; len(q.waiting) > 0; q.waiting = q.waiting[1:] {
 		t := q.waiting[0]
 		if t.ctx.Err() != nil {
 			continue
 		}
 		size += t.cmd.SizeVT()
-		if size > maxCommandBytes || len(commands) == limit {
+		members += membersMoved(t.cmd)
+		manyMembers := members > limit*membersPerCommand && len(commands) > 0
+		if size > maxCommandBytes || len(commands) == limit || manyMembers {
 			q.poke()
 			break
 		}

@@ -2,17 +2,15 @@ package gateway
 
 import (
 	"cmp"
-	"crypto/rand"
+	"context"
 	"slices"
 	"strings"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/wire"
 )
-
-// draftBytes of names leave room in a command for the team's name and the ids of its drafts.
-const draftBytes = limits.CommandBytes - 4<<10
 
 func (c *call) teamName() (string, error) {
 	name := c.r.PathValue("name")
@@ -64,7 +62,6 @@ func (s *Server) listTeams(c *call) error {
 	return c.answer(list)
 }
 
-// putTeam sends a long list of members ahead in drafts. The team changes only with the last command.
 func (s *Server) putTeam(c *call) error {
 	var team api.Team
 	name, err := c.teamName()
@@ -75,32 +72,14 @@ func (s *Server) putTeam(c *call) error {
 	if err != nil {
 		return err
 	}
-	set := &wire.SetTeam{Name: name}
-	for {
-		set.Members, members = cutDraft(members)
-		if len(members) == 0 {
-			break
-		}
-		draft := &wire.DraftTeam{Id: []byte(rand.Text()), Members: set.Members}
-		if _, err := s.write(c, &wire.Command{Kind: &wire.Command_DraftTeam{DraftTeam: draft}}); err != nil {
-			return err
-		}
-		set.Drafts = append(set.Drafts, draft.Id)
+	if len(members) <= state.MembersAtOnce {
+		return s.change(c, &wire.Command{Kind: &wire.Command_SetTeam{SetTeam: &wire.SetTeam{Name: name, Members: members}}})
 	}
-	return s.change(c, &wire.Command{Kind: &wire.Command_SetTeam{SetTeam: set}})
-}
-
-// cutDraft returns as many of the first names as one command has room for, and the rest.
-func cutDraft(names []string) (first, rest []string) {
-	const framing = 3 // a field's tag and length
-	size := 0
-	for i, name := range names {
-		size += framing + len(name)
-		if size > draftBytes {
-			return names[:i], names[i:]
-		}
+	next := s.newDraft(c, name)
+	if err := next.bringTo(members); err != nil {
+		return err
 	}
-	return names, nil
+	return s.change(c, next.command())
 }
 
 func (s *Server) patchTeam(c *call) error {
@@ -121,5 +100,25 @@ func (s *Server) patchTeam(c *call) error {
 			return api.Errorf(api.CodeInvalidRequest, "Leave the name out of one of the lists.", "%q is both added and removed", user)
 		}
 	}
-	return s.change(c, &wire.Command{Kind: &wire.Command_ChangeTeam{ChangeTeam: change}})
+	command := &wire.Command{Kind: &wire.Command_ChangeTeam{ChangeTeam: change}}
+	if err := checkSize(command); err != nil {
+		return err
+	}
+	if len(change.Add)+len(change.Remove) <= state.MembersAtOnce {
+		return s.change(c, command)
+	}
+	return s.patchByDraft(c, change)
+}
+
+// patchByDraft replaces a team with a changed copy. The copy is brought up to date before each attempt,
+// and an attempt is dropped if the team is written after that. So it undoes no other write.
+func (s *Server) patchByDraft(c *call, change *wire.ChangeTeam) error {
+	next := s.newDraft(c, change.Name)
+	follow := func(ctx context.Context) error { return next.follow(ctx, change) }
+	ctx, cancel := c.briefly()
+	defer cancel()
+	if err := follow(ctx); err != nil {
+		return err
+	}
+	return s.changeAfter(c, next.command(), follow)
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 	"strings"
@@ -13,19 +14,31 @@ import (
 
 // write sends one command to the catalog, and returns once it holds for every later request.
 func (s *Server) write(c *call, command *wire.Command) (*wire.Result, error) {
-	if size := command.SizeVT(); size > limits.CommandBytes {
-		return nil, api.Errorf(api.CodeTooLarge, "Use shorter or fewer names, or group them in teams.",
-			"the names take %d KiB, but may take at most %d KiB", size>>10, limits.CommandBytes>>10)
+	return s.writeAfter(c, command, context.Context.Err)
+}
+
+// writeAfter is write, with a step before each attempt. What that step reads of the command's target still holds when the command lands.
+func (s *Server) writeAfter(c *call, command *wire.Command, prepare func(context.Context) error) (*wire.Result, error) {
+	if err := checkSize(command); err != nil {
+		return nil, err
 	}
 	ctx, cancel := c.briefly()
 	defer cancel()
 	command.ByToken = c.caller.GetTokenHash()
-	result, err := caller.Write(ctx, s.cfg.Catalog, command, func(context.Context) error { return s.confirmAdmin(c) })
+	result, err := caller.Write(ctx, s.cfg.Catalog, command, func(ctx context.Context) error { return cmp.Or(prepare(ctx), s.confirmAdmin(c)) })
 	if err != nil {
 		return nil, err
 	}
 	c.changed = true
 	return result, nil
+}
+
+func checkSize(command *wire.Command) error {
+	if size := command.SizeVT(); size > limits.CommandBytes {
+		return api.Errorf(api.CodeTooLarge, "Use shorter or fewer names, or group them in teams.",
+			"the names take %d KiB, but may take at most %d KiB", size>>10, limits.CommandBytes>>10)
+	}
+	return nil
 }
 
 // submit is write, with an answer that is known beforehand.
@@ -37,24 +50,41 @@ func (s *Server) submit(c *call, command *wire.Command, answer any) error {
 }
 
 // change writes something that has a version, if the request's precondition holds.
-func (s *Server) change(c *call, command *wire.Command) (err error) {
+func (s *Server) change(c *call, command *wire.Command) error {
+	return s.changeAfter(c, command, context.Context.Err)
+}
+
+// changeAfter is to change as writeAfter is to write.
+func (s *Server) changeAfter(c *call, command *wire.Command, prepare func(context.Context) error) (err error) {
 	if command.Precondition, err = c.precondition(); err != nil {
 		return err
 	}
-	result, err := s.write(c, command)
+	result, err := s.writeAfter(c, command, prepare)
 	if err != nil {
 		return err
 	}
-	answer := api.Change{Version: formatVersion(result.Version)}
-	if result.PushNumber != 0 {
-		ctx, cancel := context.WithTimeout(c.r.Context(), limits.GrantWaitTime)
-		defer cancel()
-		// The change has landed, so nothing that goes wrong here may turn the answer into an error.
-		_, err := s.cfg.Catalog.AwaitPush(ctx, &wire.AwaitPushRequest{Repo: result.Repo, PushNumber: result.PushNumber})
-		answer.Pending = err != nil && !api.HasCode(err, api.CodeNotFound)
-	}
+	answer := api.Change{Version: formatVersion(result.Version), Pending: s.newReadersStillWait(c, result)}
 	c.setETag(answer.Version)
 	return c.answer(answer)
+}
+
+// newReadersStillWait gives the pushes that a change's new readers wait for some time to become searchable.
+// The change has landed, so nothing that goes wrong here may turn the answer into an error.
+func (s *Server) newReadersStillWait(c *call, result *wire.Result) (pending bool) {
+	pushes := result.Awaited
+	if result.PushNumber != 0 {
+		pushes = append(pushes, &wire.AwaitedPush{Repo: result.Repo, PushNumber: result.PushNumber})
+	}
+	ctx, cancel := context.WithTimeout(c.r.Context(), limits.GrantWaitTime)
+	defer cancel()
+	for _, push := range pushes {
+		if ctx.Err() != nil {
+			return true
+		}
+		_, err := s.cfg.Catalog.AwaitPush(ctx, &wire.AwaitPushRequest{Repo: push.Repo, PushNumber: push.PushNumber})
+		pending = pending || err != nil && !api.HasCode(err, api.CodeNotFound)
+	}
+	return pending
 }
 
 func formatVersion(version uint64) string { return strconv.FormatUint(version, 10) }

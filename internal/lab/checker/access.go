@@ -99,20 +99,19 @@ func (h *history) canRead(user string, repo *repository, w window) certainty {
 	if user == admin {
 		return exists
 	}
-	return min(exists, h.admitted(user, repo, w, w))
+	return min(exists, h.admitted(user, repo, w))
 }
 
-// admitted says whether the repository's settings during one window let in a user, who is in the
-// teams of another.
-func (h *history) admitted(user string, repo *repository, settings, teams window) certainty {
-	listed := across(repo.readers.during(settings), func(readers []string) certainty {
+// admitted says whether the repository's settings and the teams let in a user.
+func (h *history) admitted(user string, repo *repository, w window) certainty {
+	listed := across(repo.readers.during(w), func(readers []string) certainty {
 		granted := impossible
 		for _, reader := range readers {
-			granted = max(granted, h.covers(reader, user, teams))
+			granted = max(granted, h.covers(reader, user, w))
 		}
 		return granted
 	})
-	return max(across(repo.public.during(settings), sure), listed)
+	return max(across(repo.public.during(w), sure), listed)
 }
 
 // covers says whether an entry of a list of readers stands for the user.

@@ -117,7 +117,14 @@ func TestNewReadersNeverSeeAReplacedCommit(t *testing.T) {
 		}),
 
 		"an old reader":          allowed(func(s *story) { opened(s); s.findsC1("ann") }),
-		"a team's new member":    allowed(func(s *story) { s.pushC2(); s.joinTeam("bob"); s.findsC1("bob") }),
+		"a team's new member":    breaks(RuleReplaced, func(s *story) { s.pushC2(); s.joinTeam("bob").Receipt.Pending = true; s.findsC1("bob") }),
+		"a new member who waits": allowed(func(s *story) { s.pushC2(); s.joinTeam("bob").Receipt.Pending = true; lagging(s.finds("bob"), 1) }),
+		"a new member who waits, after an answer that isn't pending": breaks(RuleMonotonic, func(s *story) {
+			s.pushC2()
+			s.write(write{Kind: writePatch, Change: change{Readers: &[]string{"team:ns/t", "user:cy"}}}).Receipt.Pending = true
+			s.joinTeam("bob")
+			s.read(read{User: "bob", Repo: &contract.Repo{Name: repoName, Acknowledged: "c2", LagSeconds: 1}})
+		}),
 		"a push after the grant": allowed(func(s *story) { s.publish(); s.pushC2(); s.findsC1("bob") }),
 	})
 }
@@ -148,6 +155,17 @@ func TestAnAbandonedWriteNeverLandsOnALaterOne(t *testing.T) {
 			s.push("late", "c1").abandoned()
 			s.pushC2()
 			s.state("late", "c1")
+		}),
+		"a deletion, after a repeat": breaks(RuleComplete, func(s *story) {
+			s.write(write{Kind: writeDelete}).abandoned()
+			s.push("c1", "c1")
+			s.finds("ann")
+		}),
+		"a push, after a grant": breaks(RuleDurable, func(s *story) {
+			s.pushC2().abandoned()
+			s.write(write{Kind: writePatch, Change: change{Readers: &[]string{"user:ann", "user:bob"}}})
+			s.state("c1", "c1")
+			s.state("c2", "c1")
 		}),
 		"another setting, seen by its version": breaks(RuleVersion, func(s *story) {
 			s.publish().abandoned()

@@ -183,7 +183,12 @@ func TestAStoredRecordStillReads(t *testing.T) {
 	for version, want := range map[string][]int{"v1": {169, 15}, "v2": {279, 18}, "v3": {274, 18}} {
 		report, err := Check("testdata/record-" + version + ".jsonl.zst")
 		require.NoError(t, err)
-		require.Empty(t, report.Broken)
+		if version == "v1" {
+			// The cluster that it was taken from showed a replaced commit to someone who had just joined a team.
+			require.Equal(t, map[Rule]int{RuleReplaced: 1}, report.Broken)
+		} else {
+			require.Empty(t, report.Broken)
+		}
 		require.Equal(t, want, []int{report.Checked["location"], report.Checked["push"]})
 	}
 }

@@ -24,6 +24,8 @@ type commit struct {
 	known time.Duration // when an answer first showed that it, or a later push, had landed
 	shown time.Duration // when an answer first showed it, or a later push, as searchable
 
+	// fenced is when the last of its attempts ended, or never if one is stray.
+	fenced time.Duration
 	// lastCurrent is the start of the last request that was given it as the indexed commit.
 	lastCurrent time.Duration
 }

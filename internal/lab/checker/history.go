@@ -58,7 +58,11 @@ func readHistory(path string) (*history, error) {
 			}
 		}
 	}
-	return h, scanRecord(path, h.addEvent, "search", "read")
+	if err := scanRecord(path, h.addEvent, "search", "read"); err != nil {
+		return nil, err
+	}
+	h.fencePushes()
+	return h, nil
 }
 
 func (h *history) addEvent(e *event) error {
@@ -121,7 +125,7 @@ func (r *repository) addChange(w *write) {
 	if w.Kind == writeDelete {
 		w.Change.Name = new("")
 	}
-	if w.void() && !r.confirms(w) {
+	if w.void() && !r.confirms(w) && !r.provesAbsence(w) {
 		return
 	}
 	// A patch that is answered found the repository under this name, and so fences an abandoned deletion.
@@ -143,6 +147,12 @@ func (r *repository) addChange(w *write) {
 func (r *repository) confirms(w *write) bool {
 	return w.is(http.StatusNotFound) && w.Change.Name != nil &&
 		slices.ContainsFunc(r.name, func(a assignment[string]) bool { return a.End == never && a.value == *w.Change.Name })
+}
+
+// provesAbsence reports whether this is a deletion that got 404 after the one write, with no answer, that would create the repository.
+func (r *repository) provesAbsence(w *write) bool {
+	mayHaveCreated := len(r.name) == 1 && r.name[0].value == w.Name && r.name[0].End == never
+	return w.Kind == writeDelete && w.is(http.StatusNotFound) && mayHaveCreated
 }
 
 func (h *history) addPush(w *write, repo *repository) error {
@@ -171,11 +181,14 @@ func (h *history) addPush(w *write, repo *repository) error {
 	if w.void() {
 		return nil
 	}
-	if base == repo.root {
+	// A push that is answered found the repository under this name, and so fences an abandoned deletion or rename.
+	if base == repo.root || w.ok() && len(repo.name) > 0 && repo.name[len(repo.name)-1].End == never {
 		repo.name.assign(w.effect(), &w.Name)
+	}
+	if base == repo.root {
 		repo.versions.assign(w.effect(), &version{w})
 	}
-	c.sent = min(c.sent, w.Start)
+	c.sent, c.fenced = min(c.sent, w.Start), max(c.fenced, w.effect().fenced)
 	if w.Ack != nil {
 		c.markKnown(w.End)
 		if w.Ack.Searchable {
@@ -183,6 +196,20 @@ func (h *history) addPush(w *write, repo *repository) error {
 		}
 	}
 	return nil
+}
+
+// fencePushes dates the pushes that landed unanswered. Each did so before the answer to any change of settings that began after its client had gone.
+func (h *history) fencePushes() {
+	for _, c := range h.commits {
+		if !c.landed() {
+			continue
+		}
+		for _, set := range c.repo.settings {
+			if set.ok() && set.Start > c.fenced {
+				c.markKnown(set.End)
+			}
+		}
+	}
 }
 
 func (h *history) addSearch(s *search) {

@@ -83,12 +83,14 @@ func (c client) fork() client { return client{c.Load, oracle.NewGenerator(c.Uint
 
 // changeMind abandons a write, and makes another that the first would undo by landing late.
 func (w *repoWriter) changeMind() {
-	switch choice := w.IntN(4); {
+	switch choice := w.IntN(5); {
 	case choice == 0:
 		w.spare()
 	// A push without its base could rightly land on an earlier one that is still unanswered.
 	case choice == 1 && len(w.trees) == 1 && w.head != "":
 		w.pushAgain()
+	case choice == 2 && len(w.trees) == 1 && w.head != "":
+		w.stay()
 	default:
 		grant := w.newSettings()
 		grant.Public = new(true)
@@ -113,15 +115,44 @@ func (w *repoWriter) walkAway(request write) {
 	}
 }
 
-// spare abandons a deletion, and goes on with the repository if a patch still finds it.
+// spare abandons a deletion, and goes on with the repository if a patch or a repeated push still finds it.
 func (w *repoWriter) spare() {
 	w.walkAway(write{Kind: writeDelete})
-	if w.frozen || !w.settle(write{Kind: writePatch, Change: change{Stars: new(1)}}).ok() {
+	finds := func() bool { return w.settle(write{Kind: writePatch, Change: change{Stars: new(1)}}).ok() }
+	if w.head != "" && w.OneIn(2) {
+		finds = w.repeatHead
+	}
+	if w.frozen || !finds() {
 		w.frozen, w.steps = true, 0
 	}
 }
 
-// pushAgain abandons a full push that names no base, and pushes something else.
+// repeatHead pushes the last acknowledged commit again, and reports whether that was acknowledged.
+func (w *repoWriter) repeatHead() bool {
+	push := &contract.Push{Repo: w.name, Commit: w.head, Base: new(w.head)}
+	return w.attempt(write{Kind: writePush, Repo: w.id, Name: w.name, Push: push}).ok()
+}
+
+// stay abandons a rename, and pushes to the old name. If that fails, it finishes the rename.
+func (w *repoWriter) stay() {
+	name := w.newRepoName()
+	w.walkAway(write{Kind: writePatch, Change: change{Name: &name}})
+	if w.frozen || !w.repeatHead() {
+		w.rename(name)
+	}
+}
+
+// neverMind abandons the write that would create a repository, and deletes it.
+func (w *repoWriter) neverMind() {
+	w.setName(w.newRepoName())
+	w.walkAway(write{Kind: writePut, Change: change{Public: new(true), Readers: new([]string{})}})
+	w.retire()
+	if w.rest() {
+		w.lookAt(w.name)
+	}
+}
+
+// pushAgain abandons a full push that names no base, and then pushes something else or opens the repository.
 func (w *repoWriter) pushAgain() {
 	request := w.newPush(true)
 	request.Files, request.Baseless, request.Wait = withContents(request.Files), true, false
@@ -131,6 +162,9 @@ func (w *repoWriter) pushAgain() {
 		w.moveTo(request.Push.Commit)
 	case attempt.stray():
 		w.haunted, w.steps = true, 0
+	case w.OneIn(2):
+		w.settle(write{Kind: writePatch, Change: change{Public: new(true)}})
+		w.askForHead()
 	default:
 		w.push()
 	}

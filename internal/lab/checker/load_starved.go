@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/spur-search/spur/internal/lab/checker/oracle"
@@ -33,7 +34,7 @@ func (c client) keepRegrouping(slot int) {
 }
 
 // regroup replaces a commit, names two readers in place of a team, and then moves one of them
-// out of that team and the other into it. Only the first could ever read the replaced commit.
+// out of that team and the other into it. Sometimes only the team changes. Only the first could ever read the replaced commit.
 func (w *repoWriter) regroup(team string) {
 	order := w.Perm(len(w.users))
 	leaver, joiner := w.users[order[0]], w.users[order[1]]
@@ -49,6 +50,9 @@ func (w *repoWriter) regroup(team string) {
 		func() { w.deliver(w.newPush(true)) },
 		func() { setReaders("user:"+leaver, "user:"+joiner) },
 		func() { setTeam(joiner) },
+	}
+	if w.OneIn(3) {
+		steps = slices.Delete(steps, 3, 4)
 	}
 	for _, step := range steps {
 		if w.frozen {

@@ -51,6 +51,9 @@ func (c client) newRepoWriter(slot int) *repoWriter {
 func (c client) keepRepositories(slot int) {
 	name := c.newRepoName()
 	for c.running.Err() == nil {
+		if c.mayAbandon() && c.OneIn(4) {
+			c.newRepoWriter(slot).neverMind()
+		}
 		w := c.newRepoWriter(slot)
 		// Most lives are short, so that even a short run sees deletions.
 		w.steps = 5 + c.IntN(1+c.IntN(1+c.IntN(longestLife)))
@@ -88,10 +91,7 @@ func (w *repoWriter) step() {
 	case choice == 14:
 		w.settle(write{Kind: writePut, Change: settings, IfMatch: w.etags.any(w.client)})
 	case choice == 15:
-		name := w.newRepoName()
-		if last := w.settle(write{Kind: writePatch, Change: change{Name: &name}}); last.ok() || last.is(http.StatusNotFound) {
-			w.setName(name)
-		}
+		w.rename(w.newRepoName())
 	case choice == 16:
 		w.openUp()
 	case choice == 24:
@@ -102,6 +102,12 @@ func (w *repoWriter) step() {
 		w.settle(write{Kind: writePatch, IfMatch: w.etags.any(w.client), Change: oracle.Pick(w.Generator,
 			change{Public: settings.Public}, change{Readers: settings.Readers}, closed(),
 			change{Archived: settings.Archived, Stars: settings.Stars})})
+	}
+}
+
+func (w *repoWriter) rename(name string) {
+	if last := w.settle(write{Kind: writePatch, Change: change{Name: &name}}); last.ok() || last.is(http.StatusNotFound) {
+		w.setName(name)
 	}
 }
 

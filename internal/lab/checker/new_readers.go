@@ -2,6 +2,7 @@ package checker
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -22,49 +23,72 @@ func (h *history) visible(user string, repo *repository, snapshot string, w wind
 	return visible
 }
 
-// replacedBefore reports whether a commit had certainly been replaced before the repository's own
-// settings let the user in. That is so if at some instant between the replacement and w, the settings
-// were shut to the user and to every team that the user was in from then until they were let in.
+// replacedBefore reports whether a commit had certainly been replaced before the user was let in.
+// That is so if the user was shut out at some instant between the replacement and w.
 func (h *history) replacedBefore(user string, c *commit, w window) bool {
 	next := c.next()
 	if user == admin || c.id == "" || next == nil || next.known >= w.Start {
 		return false
 	}
-	// Settings are best known just after an answer.
-	instants := []time.Duration{next.known + 1}
-	for _, set := range c.repo.settings {
-		if set.End >= next.known && set.End < w.Start {
-			instants = append(instants, set.End+1)
+	shutAt := func(at time.Duration) bool { return h.admitted(user, c.repo, window{at, at}) == impossible }
+	// Access is best known just after an answer.
+	return shutAt(next.known+1) || slices.ContainsFunc(h.accessWrites(c.repo, window{next.known, w.Start}), func(set *write) bool {
+		return set.End >= next.known && set.End < w.Start && shutAt(set.End+1)
+	})
+}
+
+// accessWrites returns the writes of a repository's settings, and of the teams that may have read it during a window.
+func (h *history) accessWrites(repo *repository, during window) []*write {
+	writes := slices.Clone(repo.settings)
+	readers := slices.Concat(repo.readers.during(during)...)
+	slices.Sort(readers)
+	for _, reader := range slices.Compact(readers) {
+		if team, isTeam := strings.CutPrefix(reader, "team:"); isTeam {
+			for _, assigned := range h.teamVersions[team] {
+				writes = append(writes, assigned.value.madeBy)
+			}
 		}
 	}
-	for _, shut := range instants {
-		admittedAt := func(at, teamsUntil time.Duration) certainty {
-			return h.admitted(user, c.repo, window{at, at}, window{shut, teamsUntil})
-		}
-		letInBy := func(at time.Duration) bool {
-			return at > shut && admittedAt(shut, at) == impossible && admittedAt(at, at) == certain
-		}
-		if admittedAt(shut, w.End) == impossible || slices.ContainsFunc(instants, letInBy) {
-			return true
-		}
-	}
-	return false
+	return writes
 }
 
 // mayBeHeldBack reports whether the user may have to wait for a push that follows this commit,
-// not having been a reader when the settings changed after that push landed.
+// not having been a reader when the settings or a team changed after that push landed.
 func (h *history) mayBeHeldBack(user string, c *commit, w window) bool {
 	pushed := never
 	for _, push := range c.successors(w.End) {
 		pushed = min(pushed, push.sent)
+	}
+	if pushed == never {
+		return false
 	}
 	// An answer without pending says that the wait is over.
 	mayStillWait := func(set *write) bool {
 		lands := set.effect()
 		return lands.Start <= w.End && lands.End >= pushed && (lands.End >= w.Start || set.Receipt != nil && set.Receipt.Pending)
 	}
-	return pushed != never && slices.ContainsFunc(c.repo.settings, func(set *write) bool {
+	writes := h.accessWrites(c.repo, window{pushed, w.End})
+	return slices.ContainsFunc(writes, func(set *write) bool {
+		if !mayStillWait(set) || set.Kind == writeTeam && !slices.Contains(set.Members, user) {
+			return false
+		}
+		joinedSince := func(join *write) bool {
+			return join.Start > set.effect().fenced && join.End < w.Start && h.letInWithNoWait(user, c.repo, join)
+		}
 		lands := window{set.effect().Start, min(set.effect().End, w.End)}
-		return mayStillWait(set) && h.admitted(user, c.repo, lands, lands) != certain
+		return h.admitted(user, c.repo, lands) != certain && !slices.ContainsFunc(writes, joinedSince)
 	})
+}
+
+// letInWithNoWait reports whether a write certainly put the user in a team that read the repository, and said that nothing was pending.
+func (h *history) letInWithNoWait(user string, repo *repository, join *write) bool {
+	if join.Kind != writeTeam || join.Receipt == nil || join.Receipt.Pending || !slices.Contains(join.Members, user) {
+		return false
+	}
+	team := "team:" + join.Name
+	listed := across(repo.readers.during(join.window), func(readers []string) certainty { return sure(slices.Contains(readers, team)) })
+	wasOutside := !slices.ContainsFunc(h.teamVersions[join.Name], func(other assignment[version]) bool {
+		return other.value.madeBy != join && other.Start <= join.End && other.fenced >= join.Start
+	}) && h.covers(team, user, window{join.Start - 1, join.Start - 1}) == impossible
+	return wasOutside && listed == certain && across(repo.public.during(join.window), sure) == impossible
 }

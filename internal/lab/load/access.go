@@ -17,16 +17,13 @@ import (
 type accessChange struct {
 	// key names what the change writes, or is "" if it doesn't suit the repository.
 	key func(p *Player, repo *corpus.Repo) string
-	// beginsEmbargo says that the grant is in the repository's own settings, so that its answer waits for earlier pushes.
-	beginsEmbargo bool
 	// set grants access to the guest, or with guest "" puts back what the corpus has.
 	set func(ctx context.Context, server *client.Client, repo *corpus.Repo, guest string) error
 }
 
 var accessChanges = []accessChange{
 	{ // A reader is added, or the repository becomes public.
-		beginsEmbargo: true,
-		key:           func(_ *Player, repo *corpus.Repo) string { return "settings " + repo.Name },
+		key: func(_ *Player, repo *corpus.Repo) string { return "settings " + repo.Name },
 		set: func(ctx context.Context, server *client.Client, repo *corpus.Repo, guest string) error {
 			settings := repo.Settings()
 			if guest != "" && flips(repo) {
@@ -96,10 +93,6 @@ func (p *Player) grantAndRevoke(ctx context.Context, random *rand.Rand, due time
 		guest string
 		right Right
 	}{{guest, Granted}, {"", Denied}} {
-		beginsEmbargo := change.beginsEmbargo && step.right == Granted
-		if beginsEmbargo {
-			p.embargoed.Store(repo.Index, true)
-		}
 		attempts, began := 0, time.Now()
 		err := p.Admin(ctx, func(ctx context.Context, server *client.Client) error {
 			attempts++
@@ -107,13 +100,8 @@ func (p *Player) grantAndRevoke(ctx context.Context, random *rand.Rand, due time
 		})
 		p.finish(ClassSettings, due, err)
 		certain = certain && err == nil && attempts == 1
-		if beginsEmbargo && certain && time.Since(began) < limits.GrantWaitTime {
-			p.embargoed.Delete(repo.Index)
-		}
-		// Someone who joins a team during another grant's embargo is held back too.
-		_, embargoed := p.embargoed.Load(repo.Index)
 		right := step.right
-		if right == Granted && embargoed {
+		if right == Granted && time.Since(began) >= limits.GrantWaitTime {
 			right = Pending
 		}
 		if certain {

@@ -78,8 +78,6 @@ type Player struct {
 	tokens   []string // by user
 	// evenUsers is that of the traffic being played.
 	evenUsers bool
-	// embargoed holds the indexes of repositories whose last grant is unanswered, or gave up waiting for earlier pushes.
-	embargoed sync.Map
 
 	mu        sync.Mutex
 	busy      map[string]bool // what is being written

@@ -21,6 +21,7 @@ const (
 	// choreList begins a row of several chores, each after its length. An entry's chores
 	// share a row, since a row for each took as long to write and delete as the chores did.
 	choreList
+	choreGiveUpDraft // sweep a roster away, if it is still a draft and has had no later part
 )
 
 // choreTables are the tables of chores, one for each horizon.
@@ -98,6 +99,8 @@ func (t *txn) doChore(kind byte, target key, horizon uint64) {
 		t.release(target)
 	case choreSet:
 		t.set(target, nil)
+	case choreGiveUpDraft:
+		t.giveUpDraft(string(target), horizon)
 	case choreForgetDamage:
 		t.forgetDamage(target, horizon)
 	}

@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"iter"
+	"maps"
 	"slices"
 	"sort"
 
@@ -11,7 +12,7 @@ import (
 )
 
 // Someone who pushes the removal of a secret and then opens the repository must not
-// publish the secret. But the change of settings holds at once, and the push only when
+// publish the secret. But a change of settings or of a team holds at once, and the push only when
 // it is published. An embargo bridges that gap: until then, the repository is withheld
 // from everyone who couldn't read it before the change.
 //
@@ -79,17 +80,89 @@ func (t *txn) beginEmbargo(repo *wire.Repo) {
 	if last < 2 || last == repo.Indexed.GetNumber() {
 		return
 	}
-	e := &wire.Embargo{Repo: repo.Id, PushNumber: last, Before: repo.Word, Began: t.meta.Epoch}
-	if slices.ContainsFunc(t.embargoes.running, func(other *wire.Embargo) bool {
-		// At another epoch the same list may have stood for other people.
-		sameTeams := other.Began == e.Began || !t.since(3)
-		return other.Repo == e.Repo && other.PushNumber == e.PushNumber && other.Before == e.Before && sameTeams
-	}) {
+	// At another epoch the same list may have stood for other people.
+	sameTeamsFrom := t.meta.Epoch
+	if !t.since(3) {
+		sameTeamsFrom = 0
+	}
+	t.embargoFor([]awaiting{{repo.Id, last, repo.Word}}, sameTeamsFrom)
+}
+
+// awaiting is a repository's last pending push, with its Word before a change.
+type awaiting struct {
+	repo   uint32
+	push   uint64
+	before uint32
+}
+
+// embargoFor begins embargoes. It leaves out any whose like is running, and began at sameTeamsFrom or later.
+func (t *txn) embargoFor(pushes []awaiting, sameTeamsFrom uint64) {
+	covered := map[awaiting]bool{}
+	for _, e := range t.embargoes.running {
+		if e.Began >= sameTeamsFrom {
+			covered[awaiting{e.Repo, e.PushNumber, e.Before}] = true
+		}
+	}
+	t.embargoes.running = slices.Clip(t.embargoes.running)
+	for _, a := range pushes {
+		if covered[a] {
+			continue
+		}
+		e := &wire.Embargo{Repo: a.repo, PushNumber: a.push, Before: a.before, Began: t.meta.Epoch}
+		t.keepList(access.Word(e.Before).List())
+		t.put(embargoKey(e), e)
+		t.embargoes.running = append(t.embargoes.running, e)
+	}
+}
+
+// holdBack is called before users join a team, or are named again. It tells the result what they wait for.
+func (t *txn) holdBack(team string, joining []string, result *wire.Result) {
+	if !t.since(4) {
 		return
 	}
-	t.keepList(access.Word(e.Before).List())
-	t.put(embargoKey(e), e)
-	t.embargoes.running = append(slices.Clip(t.embargoes.running), e)
+	if pushes := t.pendingFor(team); len(pushes) > 0 && len(joining) > 0 {
+		// An embargo that began after their teams last changed holds them back already. So
+		// a stream of new members adds none while shards are behind.
+		var changed uint64
+		for _, user := range joining {
+			_, last := t.teams(user, now)
+			changed = max(changed, last)
+		}
+		t.embargoFor(pushes, min(changed+1, t.meta.Epoch))
+	}
+	result.Awaited = t.awaitedBy(team)
+}
+
+// readBy returns a test of whether a team could read a private repository before this entry. It reads no row for each.
+func (t *txn) readBy(team string) func(repo uint32) bool {
+	lists := t.listsOf("team:" + team)
+	return func(repo uint32) bool { return lists.Contains(t.table.Word(repo, now).List()) }
+}
+
+// pendingFor returns a team's repositories with a pending push that replaces a commit, in order of id.
+func (t *txn) pendingFor(team string) (pushes []awaiting) {
+	reads := t.readBy(team)
+	for repo, queue := range t.pushes.byRepo {
+		if last := queue[len(queue)-1].Commit.Number; last > 1 && reads(repo) {
+			pushes = append(pushes, awaiting{repo, last, uint32(t.table.Word(repo, now))})
+		}
+	}
+	slices.SortFunc(pushes, func(a, b awaiting) int { return cmp.Compare(a.repo, b.repo) })
+	return pushes
+}
+
+// awaitedBy returns the pushes that the last of a team's new members may wait for.
+func (t *txn) awaitedBy(team string) (pushes []*wire.AwaitedPush) {
+	reads, last := t.readBy(team), map[uint32]uint64{}
+	for _, e := range t.embargoes.running {
+		if reads(e.Repo) {
+			last[e.Repo] = max(last[e.Repo], e.PushNumber)
+		}
+	}
+	for _, repo := range slices.Sorted(maps.Keys(last)) {
+		pushes = append(pushes, &wire.AwaitedPush{Repo: repo, PushNumber: last[repo]})
+	}
+	return pushes
 }
 
 // endEmbargoes ends those of a repository that wait for its pushes up to a number.
@@ -114,6 +187,16 @@ func (t *txn) endEmbargoes(repo uint32, through uint64) {
 	t.embargoes.running = slices.DeleteFunc(slices.Clone(t.embargoes.running), over)
 }
 
+// awaitsPushes reports whether the answer to a change waits for the repository's embargoes. One that names the
+// same readers again may be the retry of a grant. A removal never waits.
+func awaitsPushes(repo *wire.Repo, c *wire.SetRepo) bool {
+	if repo.Public {
+		return c.GetPublic()
+	}
+	sameReaders := c.Readers != nil && slices.Equal(repo.Readers, sortedSet(c.Readers.Principals))
+	return addsReaders(repo, c) || sameReaders && len(repo.Readers) > 0
+}
+
 // awaitedPush returns the push that the last of a repository's new readers wait for, or 0.
 func (v *View) awaitedPush(repo uint32) (number uint64) {
 	for _, e := range v.embargoes.running {
@@ -127,6 +210,7 @@ func (v *View) awaitedPush(repo uint32) (number uint64) {
 // embargoed lists, in order, the repositories that are withheld at an epoch from a caller whom their settings admit.
 // has is the caller's rights at that epoch.
 func (v *View) embargoed(who caller, has rights, epoch uint64) (repos []uint32) {
+	earlier := map[uint64]rights{} // by the epoch at which embargoes began
 	for e := range v.embargoes.unendedAt(epoch) {
 		if e.Began > epoch || !has.CanRead(v.table.Word(e.Repo, epoch)) {
 			continue
@@ -134,7 +218,10 @@ func (v *View) embargoed(who caller, has rights, epoch uint64) (repos []uint32) 
 		// Rows are read only for someone whose teams have changed since it began.
 		had := has
 		if has.teamsChanged >= e.Began {
-			had = v.rightsAt(who, e.Began-1)
+			if _, known := earlier[e.Began]; !known {
+				earlier[e.Began] = v.rightsAt(who, e.Began-1)
+			}
+			had = earlier[e.Began]
 		}
 		if !had.CanRead(access.Word(e.Before)) {
 			repos = append(repos, e.Repo)

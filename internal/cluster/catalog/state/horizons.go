@@ -26,6 +26,9 @@ func (t *txn) moveHorizons() {
 	if t.since(3) {
 		t.moveMembershipHorizon()
 	}
+	if t.since(4) {
+		t.sweepRosters()
+	}
 	floor := m.SnapshotHorizon
 	for shard := range m.Cluster.GetShards() {
 		floor = min(floor, t.floors[shard])

@@ -150,7 +150,7 @@ func (t *txn) accept(c *wire.Accept, askedAt uint64, result *wire.Result) *api.E
 		repo = t.repoNamed(c.Name)
 	}
 	// The rename may be one that was abandoned before this push began, and must not take it along.
-	if t.since(4) && t.repoID(c.Name, now) != repo.GetId() {
+	if t.since(4) && t.repoID(c.Name) != repo.GetId() {
 		return errChangedMeanwhile(c.Name)
 	}
 	last := repo.GetAcknowledged()

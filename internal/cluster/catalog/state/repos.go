@@ -37,8 +37,8 @@ func (v *View) decodeRepo(value []byte) *wire.Repo {
 	return repo
 }
 
-func (v *View) repoID(name string, epoch uint64) uint32 { return readID(v.at(nameKey(name), epoch)) }
-func (v *View) repoNamed(name string) *wire.Repo        { return v.Repo(v.repoID(name, now), now) }
+func (v *View) repoID(name string) uint32        { return readID(v.at(nameKey(name), now)) }
+func (v *View) repoNamed(name string) *wire.Repo { return v.Repo(v.repoID(name), now) }
 
 func (v *View) ownerID(owner string) uint32 {
 	value, _ := v.bytes(in(tableOwner).text(strings.ToLower(owner)))
@@ -78,7 +78,7 @@ func (t *txn) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire
 		return err
 	}
 	if c.NewName != nil {
-		if holder := t.repoID(*c.NewName, now); holder != 0 && holder != repo.GetId() {
+		if holder := t.repoID(*c.NewName); holder != 0 && holder != repo.GetId() {
 			return api.Errorf(api.CodeInvalidRequest, "Rename or delete that repository first.", "the name %s is taken", *c.NewName)
 		}
 	}
@@ -93,7 +93,10 @@ func (t *txn) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire
 			t.beginEmbargo(repo)
 		}
 		repo.Version = t.version()
-		result.Version, result.Repo, result.PushNumber = repo.Version, repo.Id, t.awaitedPush(repo.Id)
+		result.Version, result.Repo = repo.Version, repo.Id
+		if awaitsPushes(repo, c) || !t.since(4) {
+			result.PushNumber = t.awaitedPush(repo.Id)
+		}
 	}
 	if c.NewName != nil {
 		t.setVersion(nameKey(repo.Name), nil)

@@ -22,6 +22,8 @@ const (
 	tableMembership = 'M' // versioned
 	tableMember     = 'T'
 	tableDraft      = 'd'
+	tableRoster     = 'g'
+	tableSweep      = 'v'
 	tableFreeList   = 'F'
 	tableEmbargo    = 'e'
 	tableTrail      = 'z'

@@ -44,7 +44,7 @@ func (s *State) begin(entry log.Entry, batch *wire.Batch, at time.Time) *txn {
 	m.meta.ExportPins = batch.ExportPins
 	writes := s.db.NewIndexedBatch()
 	return &txn{
-		View:   View{moment: m, rows: rows{from: writes, known: make(map[string]knownRow, usualRows)}},
+		View:   View{moment: m, rows: rows{from: writes, known: make(map[string]knownRow, usualRows)}, table: s.table, lists: s.lists},
 		queued: map[byte][]byte{},
 		before: before,
 		pushes: &s.pushes, floors: s.floors, writes: writes, batch: batch, when: at, listEdits: map[string][]listEdit{},
@@ -127,7 +127,7 @@ func (t *txn) command(cmd *wire.Command, result *wire.Result) *api.Error {
 	case *wire.Command_ChangeTeam:
 		return t.changeTeam(kind.ChangeTeam, cmd.Precondition, result)
 	case *wire.Command_DraftTeam:
-		t.draftTeam(kind.DraftTeam)
+		return t.draftTeam(kind.DraftTeam)
 	case *wire.Command_AddToken:
 		t.addToken(kind.AddToken)
 	case *wire.Command_RevokeTokens:

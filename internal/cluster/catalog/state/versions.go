@@ -56,7 +56,7 @@ func (t *txn) overtaken(cmd *wire.Command) bool {
 	case *wire.Command_Accept:
 		c := kind.Accept
 		if !t.since(4) {
-			return c.Repo == 0 && t.repoID(c.Name, now) == 0 && t.nameChanged(c.Name, since)
+			return c.Repo == 0 && t.repoID(c.Name) == 0 && t.nameChanged(c.Name, since)
 		}
 		return t.wouldChange(c) && t.writtenAfter(c.Name, since, true)
 	}

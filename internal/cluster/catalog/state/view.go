@@ -80,7 +80,7 @@ func (s *State) acquire() *edition {
 type View struct {
 	moment
 	rows
-	// These two may be ahead of it.
+	// These two may be ahead of it. In a txn they are those of the epoch before.
 	table *access.Table
 	lists *listCache
 	// memo is shared by the readers of an edition. A txn has none.

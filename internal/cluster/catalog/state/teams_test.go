@@ -1,0 +1,225 @@
+package state
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/wire"
+)
+
+func changeTeam(name string, add, remove []string) *wire.Command {
+	return &wire.Command{Kind: &wire.Command_ChangeTeam{ChangeTeam: &wire.ChangeTeam{Name: name, Add: add, Remove: remove}}}
+}
+
+func draftCommand(c *wire.DraftTeam) *wire.Command {
+	return &wire.Command{Kind: &wire.Command_DraftTeam{DraftTeam: c}}
+}
+
+// draft sends members ahead, and returns the command that makes them a team's.
+func (h *history) draft(team string, members ...string) *wire.Command {
+	id, continues := fmt.Sprint("draft", h.Meta().Epoch), false
+	for some := range slices.Chunk(members, MembersAtOnce) {
+		h.write(&wire.Batch{}, draftCommand(&wire.DraftTeam{Id: []byte(id), Team: team, Members: some, Continues: continues}))
+		continues = true
+	}
+	return &wire.Command{Kind: &wire.Command_SetTeam{SetTeam: &wire.SetTeam{Name: team, Roster: id}}}
+}
+
+// resultOf is write, for one command that may be refused.
+func (h *history) resultOf(cmd *wire.Command) *wire.Result {
+	epoch := h.Meta().Epoch + 1
+	cmd.Id = fmt.Append(nil, "alone", epoch)
+	entry := h.Position().Next(encoded(&wire.Batch{Format: Format, TimeMs: dawn.UnixMilli(), Visible: epoch, Commands: []*wire.Command{cmd}}))
+	results, err := h.Apply(entry, func(stamp time.Time) time.Time { return stamp })
+	require.NoError(h.t, err)
+	return results[string(cmd.Id)]
+}
+
+// awaited says which pushes the answer to a command waits for.
+func (h *history) awaited(cmd *wire.Command) (pushes string) {
+	result := h.resultOf(cmd)
+	require.Nil(h.t, result.Refusal)
+	if result.PushNumber != 0 {
+		pushes = fmt.Sprintf("%d#%d ", result.Repo, result.PushNumber)
+	}
+	for _, push := range result.Awaited {
+		pushes += fmt.Sprintf("%d#%d ", push.Repo, push.PushNumber)
+	}
+	return strings.TrimSpace(pushes)
+}
+
+func (h *history) rowsIn(tables ...byte) (rows int) {
+	h.view(func(v *View) {
+		for _, table := range tables {
+			for range v.under(in(table)) {
+				rows++
+			}
+		}
+	})
+	return rows
+}
+
+// forgetThePast writes entries until the horizons have passed all that came before, and nothing is left to sweep.
+func (h *history) forgetThePast() {
+	for first := true; first || h.newest.Load().catchingUp; first = false {
+		h.write(&wire.Batch{SnapshotHorizon: h.Meta().Epoch})
+	}
+}
+
+func TestSomeoneWhoJoinsATeamWaitsForItsPendingPushes(t *testing.T) {
+	crowd := people(0, MembersAtOnce+1)
+	for name, join := range map[string]func(*history) *wire.Command{
+		"added":   func(*history) *wire.Command { return changeTeam("t", []string{"bob"}, nil) },
+		"put":     func(*history) *wire.Command { return setTeam("t", "alice", "bob") },
+		"drafted": func(h *history) *wire.Command { return h.draft("t", "alice", "bob") },
+		"put in place of many": func(h *history) *wire.Command {
+			if !h.canRead("bob", "o/r") {
+				h.write(&wire.Batch{}, changeTeam("t", crowd, nil))
+			}
+			return setTeam("t", "alice", "bob")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			h, seq := pendingRemoval(t, dir, "alice")
+			h.write(&wire.Batch{}, setReaders("o/second", "team:t"), setReaders("o/first", "team:t"), setReaders("o/other", "team:other"))
+			for _, repo := range []string{"o/second", "o/second", "o/second", "o/first", "o/other", "o/other"} {
+				h.push(repo, fmt.Sprint(h.Meta().Epoch), 0)
+			}
+			require.Equal(t, "1#2 2#3", h.awaited(join(h)))
+			require.Equal(t, "c1 wait", h.sees(0, "alice", "bob"))
+			require.Equal(t, "1#2 2#3", h.awaited(join(h)), "a retry")
+
+			h.forgetThePast()
+			require.NoError(t, h.Close())
+			h = openAt(t, dir)
+			require.Equal(t, "c1 wait", h.sees(0, "alice", "bob"))
+			h.publish(seq)
+			require.Equal(t, "c2 c2", h.sees(0, "alice", "bob"))
+		})
+	}
+}
+
+func TestAJoinWaitsForAGrantsEmbargoAndARemovalForNone(t *testing.T) {
+	h, _ := pendingRemoval(t, t.TempDir(), "alice", "ann", "amy", "abe")
+	require.Equal(t, "1#2", h.awaited(setReaders("o/r", "team:t", "user:bob")))
+	require.Equal(t, "1#2", h.awaited(setReaders("o/r", "team:t", "user:bob")), "a retry")
+	require.Equal(t, "1#2", h.awaited(changeTeam("t", []string{"carol"}, nil)))
+	require.Equal(t, "c1 wait wait", h.sees(0, "alice", "bob", "carol"))
+
+	require.Empty(t, h.awaited(changeTeam("t", nil, []string{"ann"})))
+	require.Empty(t, h.awaited(setTeam("t", "abe", "alice", "carol")))
+	require.Empty(t, h.awaited(h.draft("t", "alice", "carol")))
+	require.Empty(t, h.awaited(setReaders("o/r", "team:t")))
+	require.Equal(t, "c1 - - - - wait", h.sees(0, "alice", "ann", "amy", "abe", "bob", "carol"))
+}
+
+func TestNewMembersShareAnEmbargoUnlessTheyHaveLeftSinceItBegan(t *testing.T) {
+	h, _ := pendingRemoval(t, t.TempDir(), "alice")
+	for _, user := range []string{"bob", "cy", "di"} {
+		h.write(&wire.Batch{}, changeTeam("t", []string{user}, nil))
+	}
+	require.Equal(t, 1, h.rowsIn(tableEmbargo))
+	require.Equal(t, "c1 wait wait wait", h.sees(0, "alice", "bob", "cy", "di"))
+
+	h.write(&wire.Batch{}, changeTeam("t", nil, []string{"alice"}))
+	h.write(&wire.Batch{}, changeTeam("t", []string{"alice"}, nil))
+	require.Equal(t, "wait", h.sees(0, "alice"))
+}
+
+func TestTeamsFollowAModelThroughDraftsAndSweeps(t *testing.T) {
+	h, random := newHistory(t), rand.New(rand.NewPCG(1, 0))
+	everyone := sortedSet(people(0, 3*MembersAtOnce))
+	some := func() []string {
+		share := []float64{0.01, 0.2, 0.7}[random.IntN(3)]
+		return slices.DeleteFunc(slices.Clone(everyone), func(string) bool { return random.Float64() > share })
+	}
+	var members []string
+	past := map[uint64][]string{}
+	write := func(cmd *wire.Command, next []string) {
+		past[h.Meta().Epoch] = members
+		h.write(&wire.Batch{}, cmd)
+		members = next
+		past[h.Meta().Epoch] = members
+	}
+	change := func() {
+		add := some()
+		remove := Without(some(), add)
+		write(changeTeam("t", add, remove), sortedSet(slices.Concat(Without(members, remove), add)))
+	}
+	for range 40 {
+		switch next := some(); random.IntN(4) {
+		case 0:
+			write(setTeam("t", next...), next)
+		case 1:
+			replace := h.draft("t", next...)
+			change()
+			write(replace, next)
+		case 2:
+			h.draft("t", next...) // It is abandoned.
+			h.write(&wire.Batch{SnapshotHorizon: h.Meta().Epoch - random.Uint64N(min(h.Meta().Epoch, 10))})
+		case 3:
+			change()
+		}
+		h.view(func(v *View) {
+			require.Equal(t, members, v.Team("t").GetMembers())
+			require.Len(t, members, int(v.Team("t").GetSize()))
+			for epoch, then := range past {
+				for range 10 {
+					user := everyone[random.IntN(len(everyone))]
+					teams, _ := v.teams(user, epoch)
+					if epoch >= v.meta.MembershipHorizon {
+						require.Equal(t, slices.Contains(then, user), slices.Equal(teams, []string{"team:t"}), "%s at %d is in %v", user, epoch, teams)
+					}
+				}
+			}
+		})
+	}
+	h.forgetThePast()
+	require.Equal(t, 2*len(members)+1, h.rowsIn(tableMember, tableMembership, tableRoster, tableSweep, tableHistory))
+}
+
+func TestReplacingALargeTeamTakesOnlyShortEntries(t *testing.T) {
+	const size = 8 * MembersAtOnce
+	h, team := newHistory(t), strings.Repeat("t", 255)
+	h.write(&wire.Batch{}, changeTeam(team, people(0, size), nil))
+	h.forgetThePast()
+	for _, replace := range []func() *wire.Command{
+		func() *wire.Command { return h.draft(team, people(size, 2*size)...) },
+		func() *wire.Command { return setTeam(team, "last") },
+	} {
+		cmd := replace()
+		written := h.db.Metrics().WAL.BytesIn
+		h.write(&wire.Batch{}, cmd)
+		require.Less(t, h.db.Metrics().WAL.BytesIn-written, uint64(10<<10))
+		for h.rowsIn(tableRoster) > 1 {
+			before := h.rowsIn(tableMember)
+			h.write(&wire.Batch{SnapshotHorizon: h.Meta().Epoch})
+			require.LessOrEqual(t, before-h.rowsIn(tableMember), sweptPerEntry)
+		}
+	}
+	require.Equal(t, 2, h.rowsIn(tableMember, tableMembership))
+}
+
+func TestADraftThatWasGivenUpChangesNoTeam(t *testing.T) {
+	h := newHistory(t)
+	h.write(&wire.Batch{}, setTeam("t", "alice"), setReaders("o/r", "team:t"))
+	replace := h.draft("t", append(people(0, 2*MembersAtOnce), "bob")...)
+	require.False(t, h.canRead("bob", "o/r"))
+	for h.rowsIn(tableRoster) > 0 {
+		h.write(&wire.Batch{SnapshotHorizon: h.Meta().Epoch})
+		if h.rowsIn(tableSweep) > 0 || h.rowsIn(tableRoster) == 0 {
+			require.NotNil(t, h.resultOf(replace).Refusal)
+			more := &wire.DraftTeam{Id: []byte(replace.GetSetTeam().Roster), Team: "t", Members: []string{"cy"}, Continues: true}
+			require.NotNil(t, h.resultOf(draftCommand(more)).Refusal)
+		}
+	}
+	require.True(t, h.canRead("alice", "o/r"))
+	require.Equal(t, 2, h.rowsIn(tableMember, tableMembership))
+}

@@ -1,0 +1,68 @@
+package gateway
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// draft is a list of members that is sent ahead in short commands, so that other writes go on between them.
+// The team changes only with the one command that puts it in force.
+type draft struct {
+	server   *Server
+	call     *call
+	id, team string
+	// members are those that the catalog has, in order, once begun is set.
+	members []string
+	begun   bool
+}
+
+func (s *Server) newDraft(c *call, team string) *draft {
+	return &draft{server: s, call: c, id: rand.Text(), team: team}
+}
+
+// bringTo makes the draft hold these sorted members. It sends only the difference.
+func (d *draft) bringTo(members []string) error {
+	var steps []*wire.DraftTeam
+	for some := range slices.Chunk(state.Without(members, d.members), state.MembersAtOnce) {
+		steps = append(steps, &wire.DraftTeam{Members: some})
+	}
+	for some := range slices.Chunk(state.Without(d.members, members), state.MembersAtOnce) {
+		steps = append(steps, &wire.DraftTeam{Remove: some})
+	}
+	if len(steps) == 0 && !d.begun {
+		steps = append(steps, &wire.DraftTeam{})
+	}
+	for _, step := range steps {
+		step.Id, step.Team, step.Continues = []byte(d.id), d.team, d.begun
+		if _, err := d.server.write(d.call, &wire.Command{Kind: &wire.Command_DraftTeam{DraftTeam: step}}); err != nil {
+			return err
+		}
+		d.begun = true
+	}
+	d.members = members
+	return nil
+}
+
+// follow makes the draft hold the team's present members, with a change.
+func (d *draft) follow(ctx context.Context, change *wire.ChangeTeam) error {
+	found, err := d.server.cfg.Catalog.GetTeam(ctx, &wire.GetTeamRequest{Name: d.team})
+	if err != nil {
+		return err
+	}
+	members := slices.Concat(state.Without(found.Team.GetMembers(), change.Remove), change.Add)
+	slices.Sort(members)
+	members = slices.Compact(members)
+	if err := state.CheckTeamSize(len(members)); err != nil {
+		return err
+	}
+	return d.bringTo(members)
+}
+
+// command puts the draft in force.
+func (d *draft) command() *wire.Command {
+	return &wire.Command{Kind: &wire.Command_SetTeam{SetTeam: &wire.SetTeam{Name: d.team, Roster: d.id}}}
+}
