@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -255,4 +256,40 @@ func TestAFolderIsRefusedToAnotherMember(t *testing.T) {
 	output := harness.Run(t, "", append(c.members[0].args, "--name", "b")...)
 	require.NotZero(t, output.ExitCode)
 	require.Contains(t, output.Stderr, "members can't be changed")
+}
+
+func TestADiskFromBeforeARecoveryIsRefilled(t *testing.T) {
+	t.Parallel()
+	for name, allRestart := range map[string]bool{"the others run on": false, "all three restart": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startTrio(t)
+			rolledBack := c.members[0]
+			for _, m := range slices.Concat(c.members, c.members) { // Each restart raises Raft's term.
+				m.Stop()
+				c.start(m)
+				c.write(10)
+			}
+			old := rolledBack.Backup(t)
+			c.crashAll()
+			for _, m := range c.members {
+				require.NoError(t, os.RemoveAll(m.dir))
+			}
+			c.acknowledged, c.log = nil, log.NewEtcd(c.pool, []string{c.members[1].addr, c.members[2].addr})
+			c.start(c.members...)
+			c.write(5)
+
+			restarted := []*member{rolledBack}
+			if allRestart {
+				restarted = c.members
+			}
+			for _, m := range restarted {
+				m.Crash()
+			}
+			rolledBack.setDisk(old)
+			c.start(restarted...)
+			c.write(5)
+			c.requireNothingLost()
+		})
+	}
 }

@@ -128,6 +128,9 @@ type replica struct {
 
 	barrier barrier
 	queue   queue
+	room    room
+	// crowded says that etcd has reached its reserve.
+	crowded atomic.Bool
 	// How long this replica's last decision and append took. Only lead uses them.
 	lastDecision, lastAppend time.Duration
 	// applied fires after each entry.
@@ -173,7 +176,7 @@ func (s *Server) runReplica(running context.Context) error {
 	loops.Go(r.follow)
 	loops.Go(r.checkStoreAtStart)
 	if r.awaitAdmission() {
-		for _, loop := range []func(){r.lead, r.keepArchive, r.keepMarker, r.keepCheckpoints, r.trimArchive, r.watchBackups, r.repack, r.tendStore} {
+		for _, loop := range []func(){r.lead, r.keepArchive, r.keepMarker, r.keepCheckpoints, r.watchRoom, r.trimArchive, r.watchBackups, r.repack, r.tendStore} {
 			loops.Go(loop)
 		}
 	}

@@ -217,6 +217,9 @@ func (r *replica) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, 
 	if !r.leads() {
 		return r.earlierResult(cmd.Id)
 	}
+	if refusal := r.checkRoom(cmd); refusal != nil {
+		return &wire.Result{Refusal: refusal}, nil
+	}
 	return r.queue.submit(ctx, cmd)
 }
 

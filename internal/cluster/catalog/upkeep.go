@@ -58,7 +58,7 @@ func (r *replica) command(ctx context.Context, cmd *wire.Command) (*wire.Refusal
 
 // keepCheckpoints copies the database to the store. It holds the updates that
 // shards may still need, so etcd can be trimmed. It doesn't wait for the
-// next turn while a kept checkpoint is known to be damaged.
+// next turn while a kept checkpoint is known to be damaged, or etcd is nearly full.
 func (r *replica) keepCheckpoints() {
 	uploader := &checkpoint.Uploader{Store: r.pacedStore()}
 	due := time.Now().Add(r.CheckpointEvery)
@@ -70,7 +70,7 @@ func (r *replica) keepCheckpoints() {
 		}); err != nil {
 			return err
 		}
-		if renewal == nil && time.Now().Before(due) {
+		if renewal == nil && !r.crowded.Load() && time.Now().Before(due) {
 			return nil
 		}
 		due = time.Now().Add(r.CheckpointEvery)

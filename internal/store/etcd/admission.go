@@ -39,6 +39,8 @@ type state struct {
 	Leads   bool   `json:"leads"`
 	// Tail can't change while the member waits. Afterwards only its term is kept up.
 	Tail tail `json:"tail"`
+	// Founding names the Raft cluster that its log is of. It is "" until the member has learnt that.
+	Founding string `json:"founding"`
 }
 
 // compare orders logs as Raft does. Names break ties, so all members agree on who waits.
@@ -114,7 +116,12 @@ func (m *member) admit(ctx context.Context) (verdict, error) {
 	if err != nil {
 		return 0, err
 	}
-	how, err := judge(m.state(), others)
+	members, err := discountStrangers(append([]state{m.state()}, others...))
+	if err != nil {
+		return 0, err
+	}
+	self := members[0]
+	how, err := judge(self, members[1:])
 	if how != rejoin {
 		return how, err
 	}
@@ -129,7 +136,8 @@ func (m *member) admit(ctx context.Context) (verdict, error) {
 			return 0, fmt.Errorf("write through the others: %w", err)
 		}
 	}
-	if m.disk.suspect || m.disk.empty() {
+	if m.disk.suspect || self.Tail == (tail{}) {
+		m.founding.Store(new(""))
 		m.Log.Info("fetching all data from the others")
 		return rejoin, m.disk.wipe()
 	}
@@ -155,7 +163,7 @@ func (m *member) askOthers(ctx context.Context) ([]state, error) {
 }
 
 func (m *member) state() state {
-	s := state{Name: m.Name, Waiting: !m.admitted.Load(), Tail: m.disk.tail}
+	s := state{Name: m.Name, Waiting: !m.admitted.Load(), Tail: m.disk.tail, Founding: *m.founding.Load()}
 	if server := m.running.Load(); server != nil {
 		s.Leads = server.Leader() == server.MemberID()
 		s.Tail.Term = max(s.Tail.Term, server.Term())

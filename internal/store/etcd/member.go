@@ -89,6 +89,7 @@ type member struct {
 	// admitted is set once this member has stopped waiting.
 	admitted atomic.Bool
 	running  atomic.Pointer[running]
+	founding atomic.Pointer[string]
 	peers    *http.Client
 }
 
@@ -107,6 +108,11 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	m := &member{Config: config, disk: readDisk(config.Dir, config.Log)}
+	founding, err := m.disk.readFounding()
+	if err != nil {
+		return err
+	}
+	m.founding.Store(&founding)
 	m.peers = &http.Client{Transport: &http.Transport{TLSClientConfig: config.Trust.TLS(), DisableKeepAlives: true}}
 	if len(m.Members) > 1 {
 		stop, err := m.servePeers()
@@ -134,6 +140,7 @@ func Run(ctx context.Context, config Config) error {
 	if len(m.Members) > 1 {
 		watching, stop := context.WithCancel(ctx)
 		defer stop()
+		m.learnFounding(watching, server)
 		go m.watchDisk(watching, m.running.Load())
 	}
 	return m.serveClients(ctx, server)

@@ -23,18 +23,22 @@ import (
 func startEtcd(t testing.TB) (pool *rpc.Pool, addr string) {
 	trust, err := rpc.NewTrust(rpc.NewSecret())
 	require.NoError(t, err)
+	pool = trust.NewPool()
+	t.Cleanup(pool.Close)
+	return pool, runEtcd(t, trust, pool)
+}
+
+func runEtcd(t testing.TB, trust *rpc.Trust, pool *rpc.Pool) (addr string) {
 	config := etcd.Config{QuotaMiB: etcd.DefaultQuotaMiB, Name: "a", Dir: t.TempDir(), Members: map[string]string{"a": "127.0.0.1:1"}, Listen: harness.FreeAddress(t),
 		Trust: trust, ElectionTimeout: etcd.DefaultElectionTimeout, Log: slog.New(slog.DiscardHandler)}
 	stopped := make(chan error)
 	go func() { stopped <- etcd.Run(t.Context(), config) }()
 	t.Cleanup(func() { require.ErrorIs(t, <-stopped, context.Canceled) })
-	pool = trust.NewPool()
-	t.Cleanup(pool.Close)
 	harness.Eventually(t, "etcd", func(ctx context.Context) error {
 		_, err := log.NewEtcd(pool, []string{config.Listen}).Head(ctx)
 		return err
 	})
-	return pool, config.Listen
+	return config.Listen
 }
 
 func TestContract(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -39,46 +40,53 @@ func NewEtcd(pool *rpc.Pool, addrs []string) *Etcd {
 
 // Head returns the newest position.
 func (l *Etcd) Head(ctx context.Context) (Position, error) {
-	response, err := l.get(ctx, headKey)
-	if err != nil {
-		return Position{}, err
+	head, err := ask(ctx, l, readHedge, func(ctx context.Context, member *grpc.ClientConn) (Position, error) {
+		response, err := pb.NewKVClient(member).Range(ctx, &pb.RangeRequest{Key: headKey})
+		if err != nil {
+			return Position{}, err
+		}
+		return decodeHead(response.Kvs)
+	})
+	if err == nil {
+		l.seen.Store(head.Epoch)
 	}
-	head, err := decodeHead(response.Kvs)
-	l.seen.Store(head.Epoch)
 	return head, err
 }
 
-// Anchor returns the newest anchor.
+// Anchor returns the newest anchor. Only its reader can check it, so a majority must give the same.
 func (l *Etcd) Anchor(ctx context.Context) ([]byte, error) {
-	response, err := l.get(ctx, anchorKey)
-	if err != nil || len(response.Kvs) == 0 {
-		return nil, err
-	}
-	return response.Kvs[0].Value, nil
-}
-
-func (l *Etcd) get(ctx context.Context, key []byte) (*pb.RangeResponse, error) {
-	return ask(ctx, l, readHedge, func(ctx context.Context, member *grpc.ClientConn) (*pb.RangeResponse, error) {
-		return pb.NewKVClient(member).Range(ctx, &pb.RangeRequest{Key: key})
+	anchors := newVotes(len(l.members))
+	return ask(ctx, l, readHedge, func(ctx context.Context, member *grpc.ClientConn) (anchor []byte, _ error) {
+		response, err := pb.NewKVClient(member).Range(ctx, &pb.RangeRequest{Key: anchorKey})
+		if err != nil {
+			return nil, err
+		}
+		if len(response.Kvs) > 0 {
+			anchor = response.Kvs[0].Value
+		}
+		if !anchors.add(slices.Index(l.members, member), string(anchor)) {
+			return nil, errors.New("no majority has given the same anchor")
+		}
+		return anchor, nil
 	})
 }
 
 // Read returns a page of entries.
 func (l *Etcd) Read(ctx context.Context, from uint64) ([]Entry, error) {
 	request := &pb.RangeRequest{Key: entryKey(from), RangeEnd: entryKey(math.MaxUint64), Limit: pageEntries}
-	response, err := ask(ctx, l, 2*readHedge, func(ctx context.Context, member *grpc.ClientConn) (*pb.RangeResponse, error) {
-		return pb.NewKVClient(member).Range(ctx, request)
-	})
-	if err != nil {
-		return nil, err
-	}
-	entries := make([]Entry, len(response.Kvs))
-	for i, kv := range response.Kvs {
-		if entries[i], err = decodeEntry(kv); err != nil {
+	return ask(ctx, l, 2*readHedge, func(ctx context.Context, member *grpc.ClientConn) ([]Entry, error) {
+		response, err := pb.NewKVClient(member).Range(ctx, request)
+		if err != nil {
 			return nil, err
 		}
-	}
-	return entries, nil
+		entries := make([]Entry, len(response.Kvs))
+		for i, kv := range response.Kvs {
+			if entries[i], err = decodeEntry(kv); err != nil {
+				return nil, err
+			}
+		}
+		return entries, nil
+	})
 }
 
 // Append adds an entry if the head is still after.

@@ -3,6 +3,7 @@ package log
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"time"
 
@@ -31,12 +32,15 @@ func (l *Etcd) Follow(ctx context.Context, after Position, each func(Entry) erro
 	f := &follower{log: l, at: after, each: each}
 	for ctx.Err() == nil {
 		page, err := f.readPage(ctx)
+		if isFinding(err) {
+			return err
+		}
 		if err != nil {
 			continue // The read has already waited callLimit.
 		}
-		head, err := f.deliverPage(ctx, page)
-		if err == nil && f.at == head {
-			err = f.watch(ctx, page.Header.GetRevision())
+		err = f.deliverAll(ctx, page.entries)
+		if err == nil && f.at == page.head {
+			err = f.watch(ctx, page.revision)
 		}
 		if errors.Is(err, errUnwitnessed) {
 			wait.Sleep(ctx, retryPause)
@@ -55,41 +59,68 @@ type follower struct {
 	witnessed uint64
 }
 
-func (f *follower) readPage(ctx context.Context) (*pb.TxnResponse, error) {
-	next := f.at.Epoch + 1
-	txn := &pb.TxnRequest{Success: []*pb.RequestOp{read(headKey, nil), read(entryKey(next), entryKey(next+pageEntries))}}
-	return ask(ctx, f.log, 2*readHedge, func(ctx context.Context, member *grpc.ClientConn) (*pb.TxnResponse, error) {
-		return pb.NewKVClient(member).Txn(ctx, txn)
+// page is the next entries, with the head and etcd's revision as they were read.
+type page struct {
+	entries  []Entry
+	head     Position
+	revision int64
+}
+
+func (f *follower) readPage(ctx context.Context) (page, error) {
+	after := f.at
+	txn := &pb.TxnRequest{Success: []*pb.RequestOp{read(headKey, nil), read(entryKey(after.Epoch+1), entryKey(after.Epoch+1+pageEntries))}}
+	return ask(ctx, f.log, 2*readHedge, func(ctx context.Context, member *grpc.ClientConn) (page, error) {
+		response, err := pb.NewKVClient(member).Txn(ctx, txn)
+		if err != nil {
+			return page{}, err
+		}
+		return decodePage(response, after)
 	})
 }
 
-// deliverPage passes on a page's entries, and returns the head that was read with them.
-func (f *follower) deliverPage(ctx context.Context, page *pb.TxnResponse) (Position, error) {
-	head, err := decodeHead(page.Responses[0].GetResponseRange().GetKvs())
-	if err != nil {
-		return head, err
+// decodePage keeps the entries that continue after. It fails only if the first doesn't, since another member may have the rest whole.
+func decodePage(response *pb.TxnResponse, after Position) (p page, err error) {
+	p.revision = response.Header.GetRevision()
+	if p.head, err = decodeHead(response.Responses[0].GetResponseRange().GetKvs()); err != nil {
+		return p, err
 	}
-	stored := page.Responses[1].GetResponseRange().GetKvs()
+	stored := response.Responses[1].GetResponseRange().GetKvs()
 	if len(stored) == 0 {
-		return head, CheckNext(f.at, head, nil)
+		return p, CheckNext(after, p.head, nil)
 	}
 	for _, kv := range stored {
-		entry, err := decodeEntry(kv)
+		entry, err := decodeNext(kv, after, p.head)
+		if err != nil && len(p.entries) == 0 {
+			return p, err
+		}
 		if err != nil {
-			return head, err
+			break
 		}
-		next := &entry
-		if entry.Epoch != f.at.Epoch+1 {
-			next = nil
-		}
-		if err := CheckNext(f.at, head, next); err != nil {
-			return head, err
-		}
+		p.entries, after = append(p.entries, entry), entry.Position
+	}
+	return p, nil
+}
+
+func decodeNext(kv *mvccpb.KeyValue, after, head Position) (Entry, error) {
+	entry, err := decodeEntry(kv)
+	switch {
+	case err != nil:
+		return entry, err
+	case head == after:
+		return entry, fmt.Errorf("%w: %s lies past the head", ErrDamaged, kv.Key)
+	case entry.Epoch != after.Epoch+1:
+		return entry, CheckNext(after, head, nil)
+	}
+	return entry, CheckNext(after, head, &entry)
+}
+
+func (f *follower) deliverAll(ctx context.Context, entries []Entry) error {
+	for _, entry := range entries {
 		if err := f.deliver(ctx, entry); err != nil {
-			return head, err
+			return err
 		}
 	}
-	return head, nil
+	return nil
 }
 
 func (f *follower) deliver(ctx context.Context, entry Entry) error {

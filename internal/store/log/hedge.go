@@ -2,7 +2,9 @@ package log
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -23,11 +25,51 @@ const (
 
 // ask returns the first success of attempt on any member. A member may be asked
 // twice, since a request that it passed to a dead leader is never answered.
+//
+// etcd keeps no checksums of values, so one member may hold a bad one. An attempt checks what it
+// has read, and its finding that the log is damaged, forked or trimmed stands only if a majority makes one.
 func ask[T any](ctx context.Context, l *Etcd, delay time.Duration, attempt func(context.Context, *grpc.ClientConn) (T, error)) (T, error) {
-	policy := hedge.Policy{Peers: len(l.members), Favourite: &l.preferred, Delay: delay, Pause: retryPause, Limit: callLimit, Repeat: true}
-	value, err := hedge.Call(ctx, policy, func(ctx context.Context, member int) (T, error) { return attempt(ctx, l.members[member]) })
-	if err != nil {
+	findings := newVotes(len(l.members))
+	policy := hedge.Policy{
+		Peers: len(l.members), Favourite: &l.preferred, Delay: delay, Pause: retryPause, Limit: callLimit, Repeat: true, Final: isFinding,
+	}
+	value, err := hedge.Call(ctx, policy, func(ctx context.Context, member int) (T, error) {
+		value, err := attempt(ctx, l.members[member])
+		if isFinding(err) && !findings.add(member, "") {
+			err = fmt.Errorf("only by %s: %s", l.addrs[member], err.Error())
+		}
+		return value, err
+	})
+	if err != nil && !isFinding(err) {
 		return value, fmt.Errorf("no answer from etcd: %w", err)
 	}
-	return value, nil
+	return value, err
+}
+
+// isFinding reports whether an error says that the log can't be read on.
+func isFinding(err error) bool {
+	return errors.Is(err, ErrDamaged) || errors.Is(err, ErrForked) || errors.Is(err, ErrTrimmed)
+}
+
+// votes holds what each member last said in one call.
+type votes struct {
+	members int
+	mu      sync.Mutex
+	said    map[int]string
+}
+
+func newVotes(members int) *votes { return &votes{members: members, said: map[int]string{}} }
+
+// add reports whether a majority now says the same as this member.
+func (v *votes) add(member int, says string) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.said[member] = says
+	agreeing := 0
+	for _, other := range v.said {
+		if other == says {
+			agreeing++
+		}
+	}
+	return agreeing > v.members/2
 }

@@ -14,6 +14,8 @@ type Member struct {
 	Answers bool
 	// HasLeader says that it is part of a quorum.
 	HasLeader, Leads bool
+	// Used is the bytes of its database that are in use, and Quota those at which it stops all writes. Quota is 0 if it doesn't say.
+	Used, Quota int64
 }
 
 // Members asks each member about itself, which needs no quorum. It waits for a silent one until ctx ends.
@@ -25,7 +27,7 @@ func (l *Etcd) Members(ctx context.Context) []Member {
 			status, err := pb.NewMaintenanceClient(conn).Status(ctx, &pb.StatusRequest{})
 			hasLeader := status.GetLeader() != 0
 			leads := hasLeader && status.Leader == status.Header.GetMemberId()
-			members[i] = Member{Address: l.addrs[i], Answers: err == nil, HasLeader: hasLeader, Leads: leads}
+			members[i] = Member{Address: l.addrs[i], Answers: err == nil, HasLeader: hasLeader, Leads: leads, Used: status.GetDbSizeInUse(), Quota: status.GetDbSizeQuota()}
 		})
 	}
 	calls.Wait()

@@ -154,3 +154,8 @@ func (v *View) ResultOf(id []byte) *wire.Result {
 	}
 	return result
 }
+
+// ShortensReaders reports whether a change leaves a repository fewer readers than it has.
+func (v *View) ShortensReaders(c *wire.SetRepo) bool {
+	return c.Readers != nil && len(c.Readers.Principals) < len(v.repoNamed(c.Name).GetReaders())
+}

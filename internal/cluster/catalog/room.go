@@ -1,0 +1,109 @@
+package catalog
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/store/log"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// The log is trimmed only after a checkpoint is committed in it, so an etcd that reached its quota could never
+// empty itself. The leader keeps the last part of the quota for those commits, and for taking access away.
+const (
+	// reservedPart is 1 GiB of the default quota, which holds the entries of an idle cluster for over a week.
+	reservedPart = 8
+	// roomCheck is how often etcd is asked for its size. That lags by up to 2 s, so the last few periods' commands count as well.
+	roomCheck     = time.Second
+	periodsUnseen = 4
+	// smallCommand is more than any change of settings takes, apart from its lists of names.
+	smallCommand = 4 << 10
+)
+
+// room is how much more the log may take before it reaches the reserve.
+type room struct {
+	mu sync.Mutex
+	// known is false until a member has told its quota.
+	known bool
+	left  int64
+	// taken is the bytes of the commands that were let in, by period, newest first.
+	taken [periodsUnseen]int64
+}
+
+// observe begins a new period, and reports whether the log has reached the reserve.
+func (r *room) observe(members []log.Member) (crowded bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	least := int64(math.MaxInt64)
+	for _, member := range members {
+		if member.Quota > 0 {
+			least = min(least, member.Quota-member.Quota/reservedPart-member.Used)
+		}
+	}
+	if least < math.MaxInt64 {
+		r.known, r.left = true, least
+		copy(r.taken[1:], r.taken[:])
+		r.taken[0] = 0
+	}
+	return r.known && r.left < maxCommandBytes
+}
+
+// take reports whether a command of this size leaves the reserve alone, and if so counts it.
+func (r *room) take(size int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	left := r.left
+	for _, taken := range r.taken {
+		left -= taken
+	}
+	if r.known && int64(size) > left {
+		return false
+	}
+	r.taken[0] += int64(size)
+	return true
+}
+
+func (r *replica) watchRoom() {
+	r.every(roomCheck, "room", func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, roomCheck)
+		defer cancel()
+		crowded := r.room.observe(r.Log.Members(ctx))
+		if !r.crowded.Swap(crowded) && crowded {
+			slog.Warn("etcd's space exceeded what ordinary writes may take, so they are refused until checkpoints let the log be trimmed")
+		}
+		return nil
+	})
+}
+
+// checkRoom refuses a command that would take from the reserve, unless the reserve is kept for it.
+func (r *replica) checkRoom(cmd *wire.Command) *wire.Refusal {
+	if r.room.take(cmd.SizeVT()) || r.mayUseReserve(cmd) {
+		return nil
+	}
+	return &wire.Refusal{
+		Code: api.CodeUnavailable, Message: "the log is nearly full, and takes only removals and small changes of settings until it has been trimmed",
+		Hint: "Try again later. Remove a team's members with PATCH. The catalog's log says why its checkpoints fail.",
+	}
+}
+
+func (r *replica) mayUseReserve(cmd *wire.Command) (may bool) {
+	switch kind := cmd.Kind.(type) {
+	case *wire.Command_Accept, *wire.Command_AddToken, *wire.Command_MoveTree:
+		return false
+	case *wire.Command_CommitCheckpoint:
+		return true
+	case *wire.Command_ChangeTeam:
+		may = len(kind.ChangeTeam.Add) == 0
+	case *wire.Command_SetRepo:
+		_ = r.read(func(v *state.View) error { // If that fails, so would the command.
+			may = v.ShortensReaders(kind.SetRepo)
+			return nil
+		})
+	}
+	return may || cmd.SizeVT() <= smallCommand
+}

@@ -1,0 +1,95 @@
+package etcd
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/store/durable"
+)
+
+// A recovery founds a new Raft cluster among the same members, whose terms and indexes begin at 1 again. A disk from
+// before it would often seem the newest. So each founding gets a random name, which the members agree on through etcd,
+// and which each keeps beside its log.
+
+var foundingKey = []byte("/spur/founding")
+
+func (d disk) foundingFile() string { return filepath.Join(datadir.ToMemberDir(d.dir), "founding") }
+
+// readFounding returns "" for a folder that has yet to record one.
+func (d disk) readFounding() (string, error) {
+	name, err := os.ReadFile(d.foundingFile())
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	}
+	return string(name), err
+}
+
+// learnFounding records the name before the member serves, or else goes on trying beside it: a full etcd can't be given one.
+func (m *member) learnFounding(ctx context.Context, server *etcdserver.EtcdServer) {
+	err := m.recordFounding(ctx, server)
+	if err == nil {
+		return
+	}
+	m.Log.Warn("this etcd cluster's name isn't recorded yet", "error", err)
+	go func() {
+		for err != nil && wait.Sleep(ctx, time.Second) {
+			err = m.recordFounding(ctx, server)
+		}
+	}()
+}
+
+// recordFounding reads the running cluster's name, and gives it one if it has none.
+func (m *member) recordFounding(ctx context.Context, server *etcdserver.EtcdServer) error {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	unnamed := &pb.Compare{Key: foundingKey, Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{}}
+	give := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: foundingKey, Value: []byte(rand.Text())}}}
+	_, giving := server.Txn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{unnamed}, Success: []*pb.RequestOp{give}})
+	// A full etcd refuses that even if it has a name.
+	found, err := server.Range(ctx, &pb.RangeRequest{Key: foundingKey})
+	if err != nil || len(found.Kvs) == 0 {
+		return errors.Join(giving, err)
+	}
+	if err := durable.WriteFile(m.disk.foundingFile(), found.Kvs[0].Value); err != nil {
+		return err
+	}
+	m.founding.Store(new(string(found.Kvs[0].Value)))
+	return nil
+}
+
+// discountStrangers takes a disk for an empty one if both others are of another founding. It fails if it can't tell which is current.
+func discountStrangers(members []state) ([]state, error) {
+	holders := map[string]int{}
+	for _, member := range members {
+		if member.Founding != "" {
+			holders[member.Founding]++
+		}
+	}
+	for founding, count := range holders {
+		if count <= len(members)/2 {
+			continue
+		}
+		var judged []state
+		for _, member := range members {
+			if member.Founding != founding {
+				member.Tail = tail{}
+			}
+			judged = append(judged, member)
+		}
+		return judged, nil
+	}
+	if len(holders) > 1 {
+		return nil, errors.New("the members' disks are from before and after a recovery, and no two agree; run `spur recover` on each machine")
+	}
+	return members, nil
+}

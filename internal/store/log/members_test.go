@@ -1,0 +1,67 @@
+package log_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/spur-search/spur/internal/rpc"
+	"github.com/spur-search/spur/internal/store/log"
+)
+
+// Three servers that were given the same writes stand for the members of one etcd.
+func TestOneMembersBadValueIsPassedOver(t *testing.T) {
+	t.Parallel()
+	const second = "/spur/entries/0000000000000002"
+	flip := func(at int) func([]byte) []byte {
+		return func(value []byte) []byte {
+			value[at] ^= 1
+			return value
+		}
+	}
+	for name, damage := range map[string]struct {
+		key    string
+		change func([]byte) []byte
+	}{
+		"an entry's hash":   {second, flip(20)},
+		"an entry's format": {second, flip(0)},
+		"an entry is gone":  {second, func([]byte) []byte { return nil }},
+		"the head's format": {"/spur/head", flip(0)},
+		"the anchor":        {"/spur/anchor", flip(0)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			trust, err := rpc.NewTrust(rpc.NewSecret())
+			require.NoError(t, err)
+			pool := trust.NewPool()
+			t.Cleanup(pool.Close)
+			members := []string{runEtcd(t, trust, pool), runEtcd(t, trust, pool), runEtcd(t, trust, pool)}
+			var want []log.Entry
+			for _, addr := range members {
+				l, last := log.NewEtcd(pool, []string{addr}), log.Entry{}
+				want = nil
+				for _, payload := range []string{"one", "two", "three"} {
+					last, err = l.Append(t.Context(), last.Position, []byte(payload), []byte("start"))
+					require.NoError(t, err)
+					want = append(want, last)
+				}
+			}
+			kv := pb.NewKVClient(pool.Conn(members[0]))
+			stored, err := kv.Range(t.Context(), &pb.RangeRequest{Key: []byte(damage.key)})
+			require.NoError(t, err)
+			if value := damage.change(stored.Kvs[0].Value); value != nil {
+				_, err = kv.Put(t.Context(), &pb.PutRequest{Key: []byte(damage.key), Value: value})
+			} else {
+				_, err = kv.DeleteRange(t.Context(), &pb.DeleteRangeRequest{Key: []byte(damage.key)})
+			}
+			require.NoError(t, err)
+
+			badFirst := func() *log.Etcd { return log.NewEtcd(pool, members) }
+			followed, err := follow(t.Context(), badFirst(), log.Position{}, len(want))
+			require.NoError(t, err)
+			require.Equal(t, want, followed)
+			requireState(t, badFirst(), want[2].Position, "start")
+		})
+	}
+}

@@ -1,0 +1,13 @@
+# A full etcd stayed full
+
+**Found by** the review of 688d9fc.
+
+**How it showed.** The store took no writes until etcd reached its quota. A minute after the store was back, every write still got 503, so a repository couldn't be made private.
+
+**Cause.** The log is trimmed after a checkpoint is committed, and that commit is a write.
+
+**Fix.** The leader asks etcd for its size each second, and keeps an eighth of the quota for checkpoints, removals and small changes. While it is that full, checkpoints don't wait for their turn. Emptying an etcd that has raised its alarm would need an anchor that isn't in the log.
+
+**Tests.** `TestANearlyFullEtcdTakesRemovalsAndEmptiesItself`.
+
+**Cost.** Ordinary writes stop at 7 GiB and not at 8. An etcd before 3.6 doesn't tell its quota, and fills as before.
