@@ -150,6 +150,16 @@ type DrainRequest struct {
 	Draining bool   `json:"draining"`
 }
 
+// MaxMismatches ends a verification: by then the cause is not one repository's.
+const MaxMismatches = 1000
+
+// VerifyRequest is the optional body of POST /api/v1/verify.
+type VerifyRequest struct {
+	// InParts ends the answer after a few seconds, with a cursor. Each part has its own snapshot.
+	InParts bool   `json:"in_parts,omitzero"`
+	Cursor  string `json:"cursor,omitempty"`
+}
+
 // VerifyReport is the answer of POST /api/v1/verify, which compares every
 // repository's stored tree with what the shards hold.
 type VerifyReport struct {
@@ -162,6 +172,8 @@ type VerifyReport struct {
 	// These repositories weren't compared: Damaged have lost data, and BadTrees have a stored tree that is absent or corrupt.
 	Damaged  []string `json:"damaged,omitempty"`
 	BadTrees []string `json:"bad_trees,omitempty"`
+	// Cursor is set if another part follows.
+	Cursor string `json:"cursor,omitempty"`
 }
 
 // Mismatch is a repository whose files on the shards aren't those of its stored tree.

@@ -363,6 +363,8 @@ paths:
       operationId: verify
       summary: Compare every stored tree with what the shards hold
       security: [{admin: []}]
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/VerifyRequest"}}}
       responses:
         "200":
           description: The comparison, which stops after about 1,000 mismatches.
@@ -892,6 +894,11 @@ components:
     DrainRequest:
       type: object
       properties: {draining: {type: boolean, default: true}}
+    VerifyRequest:
+      type: object
+      properties:
+        in_parts: {type: boolean, description: "End the answer after a few seconds, with a cursor. Each part has its own snapshot."}
+        cursor: {type: string}
     VerifyReport:
       type: object
       required: [snapshot, repos, files, shards, mismatches]
@@ -902,6 +909,7 @@ components:
         shards: {$ref: "#/components/schemas/Shards"}
         damaged: {$ref: "#/components/schemas/Damaged"}
         bad_trees: {type: array, items: {type: string}, description: Repositories whose stored tree is absent or corrupt. Its repair has begun.}
+        cursor: {type: string, description: Set if another part follows.}
         mismatches: {type: array, items: {$ref: "#/components/schemas/Mismatch"}}
     Mismatch:
       type: object

@@ -106,11 +106,6 @@ func (c *Client) Status(ctx context.Context) (*api.Status, error) {
 	return call[api.Status](ctx, c, request{method: http.MethodGet, path: "status"}, nil)
 }
 
-// Verify compares every repository's stored tree with what the shards hold.
-func (c *Client) Verify(ctx context.Context) (*api.VerifyReport, error) {
-	return call[api.VerifyReport](ctx, c, request{method: http.MethodPost, path: "verify"}, nil)
-}
-
 // Drain starts or stops moving shards off a machine.
 func (c *Client) Drain(ctx context.Context, drain api.DrainRequest) error {
 	return do[api.DrainRequest](ctx, c, request{method: http.MethodPost, path: "machines/" + drain.Machine + "/drain", once: true}, drain)

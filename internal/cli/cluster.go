@@ -113,14 +113,17 @@ func verifyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "verify",
 		Short: "Compare every repository's stored tree with what the shards hold",
-		Long: `Compare every repository's stored tree with what the shards hold, at one snapshot.
+		Long: `Compare every repository's stored tree with what the shards hold.
+It shows its progress every few seconds, and waits up to 10 minutes for a store that is down.
 
 The exit status is 0 if they agree, 1 if they differ or something is damaged, and 2 if shards are missing.`,
 		Args: cobra.NoArgs,
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print the API's answer")
 	return calling(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
-		found, err := c.Verify(cmd.Context())
+		found, err := c.VerifyInParts(cmd.Context(), func(soFar *api.VerifyReport) {
+			cmd.PrintErrf("spur: %s repositories are compared so far\n", humanize.Comma(soFar.Repos))
+		})
 		if err == nil && *asJSON {
 			err = printJSON(cmd.OutOrStdout(), found)
 		}

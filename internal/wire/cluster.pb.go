@@ -1046,7 +1046,9 @@ type ListReposResponse struct {
 	// The ids of those that are withheld at epoch.
 	Damaged []uint32 `protobuf:"varint,20,rep,packed,name=damaged,proto3" json:"damaged,omitempty"`
 	// By id, for the current rows of those that are behind.
-	LagSeconds    map[uint32]float64 `protobuf:"bytes,21,rep,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	LagSeconds map[uint32]float64 `protobuf:"bytes,21,rep,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// The page is full, so more may follow.
+	More          bool `protobuf:"varint,22,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1107,6 +1109,13 @@ func (x *ListReposResponse) GetLagSeconds() map[uint32]float64 {
 		return x.LagSeconds
 	}
 	return nil
+}
+
+func (x *ListReposResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
 }
 
 type ListReadableRequest struct {
@@ -3479,14 +3488,15 @@ const file_cluster_proto_rawDesc = "" +
 	"\x10ListReposRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\rR\x05after\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xee\x01\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x82\x02\n" +
 	"\x11ListReposResponse\x12 \n" +
 	"\x05repos\x18\x01 \x03(\v2\n" +
 	".spur.RepoR\x05repos\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\adamaged\x18\x14 \x03(\rR\adamaged\x12H\n" +
 	"\vlag_seconds\x18\x15 \x03(\v2'.spur.ListReposResponse.LagSecondsEntryR\n" +
-	"lagSeconds\x1a=\n" +
+	"lagSeconds\x12\x12\n" +
+	"\x04more\x18\x16 \x01(\bR\x04more\x1a=\n" +
 	"\x0fLagSecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xa7\x01\n" +

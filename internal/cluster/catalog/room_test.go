@@ -72,7 +72,7 @@ func TestANearlyFullEtcdTakesRemovalsAndEmptiesItself(t *testing.T) {
 		c.submit(&wire.Command{Kind: &wire.Command_RevokeTokens{RevokeTokens: &wire.RevokeTokens{User: "ann"}}})
 
 		c.storeFull.Store(false)
-		time.Sleep(3 * checkpointEvery)
+		time.Sleep(time.Minute) // Two checkpoints, at the pace of upkeep.
 		require.NoError(t, setReaders("o/more", 1000))
 	})
 }

@@ -114,8 +114,8 @@ func (s *Server) listRepos(c *call) error {
 		return err
 	}
 	list := api.RepoList{Repos: describeAll(page, c.caller)}
-	if len(page.Repos) == limit {
-		list.Cursor = strconv.FormatUint(uint64(page.Repos[limit-1].Id), 10)
+	if page.More {
+		list.Cursor = strconv.FormatUint(uint64(page.Repos[len(page.Repos)-1].Id), 10)
 	}
 	return c.answer(list)
 }

@@ -72,11 +72,18 @@ func (s *Server) drainMachine(c *call) error {
 }
 
 func (s *Server) verify(c *call) error {
-	report, err := verify.Run(c.r.Context(), s.cfg.Catalog, s.cfg.Searcher, s.cfg.Trees)
+	var req api.VerifyRequest
+	if err := c.decode(&req); err != nil {
+		return err
+	}
+	report, err := verify.Run(c.r.Context(), s.cfg.Catalog, s.cfg.Searcher, s.cfg.Trees, req)
 	if err != nil {
 		return err
 	}
-	s.metrics.mismatches.Set(float64(len(report.Mismatches)))
+	if req.Cursor == "" {
+		s.metrics.mismatches.Set(0)
+	}
+	s.metrics.mismatches.Add(float64(len(report.Mismatches)))
 	return c.answer(report)
 }
 

@@ -4,11 +4,13 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -16,6 +18,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/tree"
@@ -27,10 +30,13 @@ const (
 	pageRepos = 500
 	// treesAtOnce leaves most of a small store's requests to pushes.
 	treesAtOnce = 8
-	// maxMismatches ends the run: by then the cause is not one repository's.
-	maxMismatches = 1000
 	// stepTimeout bounds each call to the catalog or the shards.
 	stepTimeout = time.Minute
+	// partTime is how long a part goes on, and so how often its caller can show progress.
+	partTime = 5 * time.Second
+	// longestOutage is how long one tree may go unread before the run fails, and retryPause spaces out the tries.
+	longestOutage = 10 * time.Minute
+	retryPause    = time.Second
 )
 
 // Catalog is the part of catalogclient.Client that Run uses.
@@ -65,25 +71,33 @@ type run struct {
 	report  api.VerifyReport
 }
 
-// Run compares all repositories. Files on a shard that doesn't answer are left
+// Run compares all repositories, or the next part of them. Files on a shard that doesn't answer are left
 // out on both sides, and the shard is counted as missing. A repository that is damaged
 // or has a bad tree is reported and not compared, and the repair of such a tree is begun.
-func Run(ctx context.Context, catalog Catalog, shards Shards, trees *tree.Store) (*api.VerifyReport, error) {
+func Run(ctx context.Context, catalog Catalog, shards Shards, trees *tree.Store, req api.VerifyRequest) (*api.VerifyReport, error) {
+	cursor, err := strconv.ParseUint(cmp.Or(req.Cursor, "0"), 10, 32)
+	if err != nil {
+		return nil, api.Errorf(api.CodeInvalidRequest, "Leave it out for the first part.", "the cursor is not that of an earlier part")
+	}
 	ctx, cancel := context.WithCancel(ctx) // Ends the pin.
 	defer cancel()
 	begun, err := catalog.Begin(ctx, &wire.BeginRequest{Credentials: &wire.Credentials{Admin: true}})
 	if err != nil {
 		return nil, err
 	}
-	r := &run{catalog: catalog, shards: shards, trees: trees, at: begun.Point()}
+	r := &run{catalog: catalog, shards: shards, trees: trees.Uncached(), at: begun.Point()}
 	if err := catalog.HoldPin(ctx, &wire.PinRequest{Snapshot: r.at.Epoch, Objects: r.at.Epoch}); err != nil {
 		return nil, err
 	}
-	var after uint32
-	for after < math.MaxUint32 && len(r.report.Mismatches)+len(r.report.BadTrees) < maxMismatches {
+	after, began := uint32(cursor), time.Now()
+	for after < math.MaxUint32 && len(r.report.Mismatches)+len(r.report.BadTrees) < api.MaxMismatches {
 		after, err = r.page(ctx, after)
 		if err != nil {
 			return nil, err
+		}
+		if req.InParts && after < math.MaxUint32 && time.Since(began) >= partTime {
+			r.report.Cursor = strconv.FormatUint(uint64(after), 10)
+			break
 		}
 	}
 	r.report.Snapshot = searcher.FormatSnapshot(r.at.Cluster, r.at.Epoch)
@@ -122,23 +136,32 @@ func (r *run) sumTrees(ctx context.Context, repos []*wire.Repo, silent *roaring.
 	scans, ctx := errgroup.WithContext(ctx)
 	scans.SetLimit(treesAtOnce)
 	for i, repo := range repos {
-		scans.Go(func() error {
-			for file, err := range r.trees.Open(repo.Indexed.GetTree()).Scan(ctx) {
-				if objstore.IsDamage(err) {
-					totals[i].bad = true
-					return nil
-				}
-				if err != nil {
-					return api.Errorf(api.CodeUnavailable, "Check the object store, and verify again.", "the tree of %s can't be read: %v", repo.Name, err)
-				}
-				if !silent.Contains(file.Blob.Shard(r.at.Cluster.GetShards())) {
-					totals[i].total = total{totals[i].files + 1, totals[i].sum + blob.LocationHash(file.Blob, file.Path)}
+		scans.Go(func() (err error) {
+			for giveUp := time.Now().Add(longestOutage); ; {
+				totals[i], err = r.sumTree(ctx, repo, silent)
+				if err == nil || time.Now().After(giveUp) || !wait.Sleep(ctx, retryPause) {
+					return err
 				}
 			}
-			return nil
 		})
 	}
 	return totals, scans.Wait()
+}
+
+func (r *run) sumTree(ctx context.Context, repo *wire.Repo, silent *roaring.Bitmap) (sum treeSum, _ error) {
+	for file, err := range r.trees.Open(repo.Indexed.GetTree()).Scan(ctx) {
+		if objstore.IsDamage(err) {
+			return treeSum{bad: true}, nil
+		}
+		if err != nil {
+			return sum, api.Errorf(api.CodeUnavailable, "Check the object store, and verify again.", "the tree of %s can't be read: %v", repo.Name, err)
+		}
+		if !silent.Contains(file.Blob.Shard(r.at.Cluster.GetShards())) {
+			sum.files++
+			sum.sum += blob.LocationHash(file.Blob, file.Path)
+		}
+	}
+	return sum, nil
 }
 
 func (r *run) compare(ctx context.Context, list *wire.ListReposResponse, stored []treeSum, digests []*wire.RepoDigest) {

@@ -2,9 +2,12 @@ package verify
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,6 +23,7 @@ const testShards, testEpoch = 4, 7
 
 // cluster has repositories with the even ids, over several pages, each with two files.
 type cluster struct {
+	objects   *unsteadyStore
 	trees     *tree.Store
 	repos     []*wire.Repo
 	locations []location
@@ -34,7 +38,8 @@ type location struct {
 }
 
 func newCluster(t *testing.T) *cluster {
-	c := &cluster{trees: tree.NewStore(memstore.New(), 1<<20), answering: []uint32{0, 1, 2, 3}}
+	objects := &unsteadyStore{Store: memstore.New()}
+	c := &cluster{objects: objects, trees: tree.NewStore(objects, 1<<20), answering: []uint32{0, 1, 2, 3}}
 	for id := uint32(2); id <= 2*(2*pageRepos+1); id += 2 {
 		var changes tree.Changes
 		for _, path := range []string{"a", "b"} {
@@ -83,14 +88,14 @@ func (c *cluster) Digest(_ context.Context, at wire.Point, first, last uint32) (
 
 func TestFindsEachKindOfDifference(t *testing.T) {
 	c := newCluster(t)
-	report, err := Run(t.Context(), c, c, c.trees)
+	report, err := Run(t.Context(), c, c, c.trees, api.VerifyRequest{})
 	require.NoError(t, err)
 	require.Equal(t, &api.VerifyReport{Snapshot: "c-7", Repos: 1001, Files: 2002, Shards: api.Shards{Total: testShards}}, report)
 
 	stray := tree.Entry{Path: []byte("stray")}
 	c.locations[2000].Path = []byte("moved")
 	c.locations = append(c.locations[1:], location{1000, stray}, location{1001, stray}, location{9999, stray})
-	report, err = Run(t.Context(), c, c, c.trees)
+	report, err = Run(t.Context(), c, c, c.trees, api.VerifyRequest{})
 	require.NoError(t, err)
 	require.ElementsMatch(t, []api.Mismatch{
 		{Repo: "o/2", Commit: "c", StoredFiles: 2, IndexedFiles: 1},
@@ -104,7 +109,7 @@ func TestFindsEachKindOfDifference(t *testing.T) {
 func TestMissingShardIsCountedAndIsNoMismatch(t *testing.T) {
 	c := newCluster(t)
 	c.answering = []uint32{0, 2, 3}
-	report, err := Run(t.Context(), c, c, c.trees)
+	report, err := Run(t.Context(), c, c, c.trees, api.VerifyRequest{})
 	require.NoError(t, err)
 	require.Equal(t, 1, report.Shards.Missing)
 	require.Empty(t, report.Mismatches)
@@ -119,14 +124,60 @@ func (c *cluster) RepairTree(_ context.Context, req *wire.RepairTreeRequest) (*w
 func TestBadTreeIsReportedAndTheRestAreCompared(t *testing.T) {
 	c := newCluster(t)
 	c.repos[3].Indexed.Tree[0].Object = "lost"
-	report, err := Run(t.Context(), c, c, c.trees)
+	report, err := Run(t.Context(), c, c, c.trees, api.VerifyRequest{})
 	require.NoError(t, err)
 	require.Equal(t, &api.VerifyReport{Snapshot: "c-7", Repos: 1000, Files: 2000, Shards: api.Shards{Total: testShards}, BadTrees: []string{"o/8"}}, report)
 	require.Equal(t, []uint32{8}, c.repairs)
 }
 
-func TestUnreachableStoreFailsTheRun(t *testing.T) {
+func TestATreeThatOnlyTheCacheHoldsIsBad(t *testing.T) {
 	c := newCluster(t)
-	_, err := Run(t.Context(), c, c, tree.NewStore(objstore.AttachDir(t.TempDir()), 1<<20))
-	require.ErrorContains(t, err, "can't be read")
+	require.NoError(t, c.objects.Delete(t.Context(), c.repos[3].Indexed.Tree[0].Object))
+	report, err := Run(t.Context(), c, c, c.trees, api.VerifyRequest{})
+	require.NoError(t, err)
+	require.Equal(t, []string{"o/8"}, report.BadTrees)
+}
+
+// unsteadyStore takes a while for each read, and fails them until a time.
+type unsteadyStore struct {
+	objstore.Store
+	delay     time.Duration
+	downUntil time.Time
+}
+
+func (s *unsteadyStore) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	time.Sleep(s.delay)
+	if time.Now().Before(s.downUntil) {
+		return nil, errors.New("the store is down")
+	}
+	return s.Store.Get(ctx, name, offset, length)
+}
+
+func TestARunOutlastsAnOutageOfTheStoreButNotItsLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.objects.downUntil = time.Now().Add(5 * time.Minute)
+		report, err := Run(t.Context(), c, c, c.trees, api.VerifyRequest{})
+		require.NoError(t, err)
+		require.EqualValues(t, 1001, report.Repos)
+
+		c.objects.downUntil = time.Now().Add(time.Hour)
+		_, err = Run(t.Context(), c, c, c.trees, api.VerifyRequest{})
+		require.ErrorContains(t, err, "can't be read")
+	})
+}
+
+func TestPartsCoverEachRepositoryOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.objects.delay = 100 * time.Millisecond
+		var sizes []int64
+		for req := (api.VerifyRequest{InParts: true}); len(sizes) == 0 || req.Cursor != ""; {
+			part, err := Run(t.Context(), c, c, c.trees, req)
+			require.NoError(t, err)
+			require.Empty(t, part.Mismatches)
+			sizes, req.Cursor = append(sizes, part.Repos), part.Cursor
+		}
+		require.Equal(t, []int64{pageRepos, pageRepos, 1}, sizes)
+	})
 }

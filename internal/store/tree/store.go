@@ -55,6 +55,9 @@ func NewStore(objects objstore.Store, cacheBytes int) *Store {
 	return &Store{objects: objects, cache: lru.New[place, *piece](cacheBytes)}
 }
 
+// Uncached returns a Store of the same objects that knows nothing yet, and asks no holder. It shows what is really stored.
+func (s *Store) Uncached() *Store { return NewStore(s.objects, wholeRead) }
+
 // Write stores runs, of one tree or of many, as one object, and returns where
 // each lies. They go into the cache too, since the next push will read them.
 // begun is as for objstore.NewName.

@@ -139,7 +139,7 @@ func (s *scope) damagedName(set *damagedSet, id uint32) string {
 	if name, ok := cache.byID.Load(id); ok {
 		return name.(string)
 	}
-	name := cmp.Or(s.Repo(id, s.access), s.Repo(id, now)).GetName()
+	name := cmp.Or(s.briefRepo(id, s.access), s.briefRepo(id, now)).GetName()
 	cache.byID.Store(id, name)
 	return name
 }

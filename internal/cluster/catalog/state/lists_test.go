@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -50,6 +51,9 @@ func TestListsShowWhatARepositorysOwnRowShows(t *testing.T) {
 			for _, listed := range list.GetRepos() {
 				alone, err := v.GetRepo(&wire.GetRepoRequest{Credentials: who, Name: listed.Name}, later)
 				require.NoError(t, err)
+				if !who.Admin {
+					alone.Repo.Readers = nil
+				}
 				require.Equal(t, encoded(alone.Repo), encoded(listed), who)
 			}
 		}
@@ -77,4 +81,36 @@ func TestARenamedRepositoryKeepsItsPlaceInTheReadableList(t *testing.T) {
 
 	h.write(&wire.Batch{SnapshotHorizon: h.Meta().Epoch})
 	require.Equal(t, []string{"o/d", "o/z"}, rest(), "the old names are gone, and the list goes on by the new ones")
+}
+
+func TestAPageOfRepositoriesIsSmallHoweverManyReadersTheyHave(t *testing.T) {
+	const repos = 40
+	readers := []string{"user:ann"}
+	for i := range 2000 {
+		readers = append(readers, fmt.Sprintf("user:z%0200d", i))
+	}
+	h := newHistory(t)
+	for i := range repos {
+		h.write(&wire.Batch{}, setReaders(fmt.Sprint("o/", i), readers...))
+	}
+	page := h.readablePage("ann", &wire.ListReadableRequest{Limit: maxListed}, dawn)
+	require.Len(t, page.Repos, repos)
+	require.Less(t, page.SizeVT(), 100*repos)
+
+	h.view(func(v *View) {
+		byName, byID := 0, 0
+		for req := (&wire.ListReadableRequest{Credentials: &wire.Credentials{Admin: true}, Limit: maxListed}); byName == 0 || len(req.After) > 0; {
+			page, err := v.ListReadable(req, dawn)
+			require.NoError(t, err)
+			require.Less(t, page.SizeVT(), 2*maxListedBytes)
+			byName, req.After = byName+len(page.Repos), page.Last
+		}
+		for more := true; more; {
+			page, err := v.ListRepos(&wire.ListReposRequest{After: uint32(byID), Limit: maxListed}, dawn)
+			require.NoError(t, err)
+			require.Less(t, page.SizeVT(), 2*maxListedBytes)
+			byID, more = byID+len(page.Repos), page.More
+		}
+		require.Equal(t, []int{repos, repos}, []int{byName, byID})
+	})
 }

@@ -32,12 +32,19 @@ func (v *View) ListReadable(req *wire.ListReadableRequest, at time.Time) (*wire.
 	list := listing{scope: v.newScope(who, resp.NamesAt, v.meta.Epoch), visible: v.newScope(who, v.meta.Visible, v.meta.Epoch)}
 	limit := int(min(req.Limit, maxListed))
 	repos := list.readableAfter(req.Owner, req.After, limit+1)
-	if len(repos) > limit && limit > 0 {
-		resp.Last = nameKey(repos[limit-1].Name)
+	rowOf := v.briefRepo
+	if who.admin {
+		rowOf = v.Repo
 	}
-	for _, repo := range repos[:min(len(repos), limit)] {
-		if current := v.Repo(repo.Id, now); current != nil {
+	size := 0
+	for i, repo := range repos {
+		if i > 0 && (i == limit || size >= maxListedBytes) {
+			resp.Last = nameKey(repos[i-1].Name)
+			break
+		}
+		if current := rowOf(repo.Id, now); current != nil {
 			resp.Repos = append(resp.Repos, current)
+			size += current.SizeVT()
 		}
 	}
 	resp.LagSeconds = list.visible.setWatermarks(resp.Repos, at)
@@ -94,7 +101,7 @@ func (s listing) walkNames(from, to key, wanted, rows int) (repos []*wire.Repo, 
 		if id == 0 || !s.includes(id) {
 			continue
 		}
-		if repo := s.Repo(id, s.content); repo != nil {
+		if repo := s.briefRepo(id, s.content); repo != nil {
 			repos = append(repos, repo)
 		}
 		if len(repos) == wanted {
@@ -108,7 +115,7 @@ func (s listing) walkNames(from, to key, wanted, rows int) (repos []*wire.Repo, 
 func (s listing) sortedBetween(ids []uint32, from, to key) []*wire.Repo {
 	byKey := map[string]*wire.Repo{}
 	for _, id := range ids {
-		repo := s.Repo(id, s.content)
+		repo := s.briefRepo(id, s.content)
 		if repo == nil {
 			continue
 		}

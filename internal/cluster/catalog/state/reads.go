@@ -12,6 +12,8 @@ const (
 	// maxListed and maxUpdateBytes keep one answer to about a megabyte.
 	maxListed      = 1000
 	maxUpdateBytes = 1 << 20
+	// maxListedBytes ends a page of repositories early, if they have many readers.
+	maxListedBytes = 4 << 20
 )
 
 // GetRepo returns a repository's current row, with its watermark at a snapshot.
@@ -45,7 +47,7 @@ func (s *scope) setWatermarks(repos []*wire.Repo, at time.Time) map[uint32]float
 	for _, repo := range repos {
 		repo.Indexed = nil
 		if !s.withholds(repo.Id) {
-			repo.Indexed = s.Repo(repo.Id, s.content).GetIndexed()
+			repo.Indexed = s.briefRepo(repo.Id, s.content).GetIndexed()
 		}
 		if repo.Indexed.GetNumber() < repo.Acknowledged.GetNumber() {
 			lag[repo.Id] = 0
@@ -79,10 +81,13 @@ func (v *View) ListRepos(req *wire.ListReposRequest, at time.Time) (*wire.ListRe
 		return nil, err
 	}
 	resp := &wire.ListReposResponse{Epoch: epoch}
+	size := 0
 	for k, stamped := range v.between(repoKey(req.After).end(), in(tableRepo).end()) {
 		if repo := v.decodeRepo(v.version(k, stamped, cmp.Or(req.Snapshot, now))); repo != nil {
 			resp.Repos = append(resp.Repos, repo)
-			if len(resp.Repos) >= int(min(req.Limit, maxListed)) {
+			size += repo.SizeVT()
+			resp.More = len(resp.Repos) >= int(min(req.Limit, maxListed)) || size >= maxListedBytes
+			if resp.More {
 				break
 			}
 		}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/wire"
@@ -35,6 +37,28 @@ func (v *View) decodeRepo(value []byte) *wire.Repo {
 	repo := &wire.Repo{}
 	v.decode(value, repo)
 	return repo
+}
+
+// briefRepo is Repo without the readers, who may be thousands, and whom only the admin is shown.
+func (v *View) briefRepo(id uint32, epoch uint64) *wire.Repo {
+	return v.decodeBrief(v.at(repoKey(id), epoch))
+}
+
+var readersField = new(wire.Repo).ProtoReflect().Descriptor().Fields().ByName("readers").Number()
+
+func (v *View) decodeBrief(value []byte) *wire.Repo {
+	brief := make([]byte, 0, min(len(value), 512))
+	for rest := value; len(rest) > 0; {
+		number, _, length := protowire.ConsumeField(rest)
+		if length < 0 {
+			return v.decodeRepo(value) // It reports the damage.
+		}
+		if number != readersField {
+			brief = append(brief, rest[:length]...)
+		}
+		rest = rest[length:]
+	}
+	return v.decodeRepo(brief)
 }
 
 func (v *View) repoID(name string) uint32        { return readID(v.at(nameKey(name), now)) }

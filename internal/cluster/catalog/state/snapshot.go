@@ -17,8 +17,23 @@ import (
 
 // Snapshot links a copy of the database into dir, which must not exist. It returns
 // the copy's epoch and files. It checks all of them but the tables: see Verify.
+//
+// Entries go on while Pebble copies its write-ahead log, and a copy that is held up among them may
+// be torn. So the database counts as damaged only if several copies in a row are.
 func (s *State) Snapshot(dir string) (epoch uint64, files []string, err error) {
-	// Pebble's copy is consistent by itself, so the log needn't wait for its syncs.
+	const copies = 4
+	for attempt := 1; ; attempt++ {
+		epoch, files, err = s.copyTo(dir)
+		if !errors.Is(err, ErrDamaged) || attempt == copies {
+			return epoch, files, err
+		}
+		if err := s.fs.RemoveAll(dir); err != nil {
+			return 0, nil, err
+		}
+	}
+}
+
+func (s *State) copyTo(dir string) (epoch uint64, files []string, err error) {
 	if err := s.db.Checkpoint(dir, pebble.WithFlushedWAL()); err != nil {
 		if record.IsInvalidRecord(err) || errors.Is(err, fs.ErrNotExist) {
 			err = fmt.Errorf("%w: %w", ErrDamaged, err)
