@@ -53,7 +53,7 @@ A list is now opened to be counted. That wasn't measured on a shard that outgrow
 
 | What | Gap |
 |---|---|
-| Code that the caller could once read stays in sight until it is merged away | As before |
+| Code that the caller could once read stays in sight [until a sweep](bug-time-tells-of-withdrawn-code.md) | As before |
 | A gram that only private code has costs one look at its list, however often it is repeated. Distinct ones add up, which can confirm a long text that is already known | 0.3 µs a gram, or one read from disk |
 | A private copy of a public file lends it its extension and language | About 0.1 ms, in one shard |
 | How much is stored | |

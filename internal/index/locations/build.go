@@ -129,9 +129,10 @@ func (b *builder) add(e *Event) {
 		b.summary.expire(newer.epoch)
 	}
 	group := &b.groups[len(b.groups)-1]
-	if e.Word == 0 {
+	if e.Word == 0 || e.Withdraws {
 		b.summary.expire(e.Epoch)
-	} else {
+	}
+	if e.Word != 0 {
 		if group.flags == 0 {
 			group.flags, group.language = e.Class.Flags|classified, b.languageID(e.Class.Language)
 		}

@@ -32,6 +32,8 @@ type Event struct {
 	Word  access.Word
 	Owner uint32
 	Epoch uint64
+	// Withdraws says that an earlier run has the location with other readers, so that a sweep is due. Only Build reads it.
+	Withdraws bool
 }
 
 // compareLocations is the order of a run: by blob, path, attributes and repository.

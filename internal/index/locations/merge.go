@@ -37,6 +37,12 @@ func Merge(ctx context.Context, base disk.Path, runs Stack, horizon uint64, olde
 			}
 			m.skipTo(m[0].at.n + 1)
 		}
+		// What an event Withdraws may lie in an older run still, and the event itself doesn't say so.
+		for _, r := range runs {
+			if !oldest && b.summary.expiring == 0 && r.summary.expiring > 0 {
+				b.summary.expire(r.stamped(r.summary.lastExpiry))
+			}
+		}
 		return nil
 	})
 }

@@ -272,7 +272,10 @@ func (r *Run) groupKey(group uint32) groupKey {
 
 // Event returns all of the above.
 func (e Ref) Event() Event {
-	return Event{e.Blob(), e.Path(), e.Attributes(), Class{e.Language(), e.Flags()}, e.Repo(), e.Word(), e.Owner(), e.epoch()}
+	return Event{
+		Blob: e.Blob(), Path: e.Path(), Attributes: e.Attributes(), Class: Class{e.Language(), e.Flags()},
+		Repo: e.Repo(), Word: e.Word(), Owner: e.Owner(), Epoch: e.epoch(),
+	}
 }
 
 // Events yields every event, in order.

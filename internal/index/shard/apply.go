@@ -119,6 +119,7 @@ func (c *change) changeAccess(a *wire.AccessChange, later []*wire.AccessChange) 
 		checked = true
 		if at.Word() != word || at.Owner() != owner {
 			e := at.Event()
+			e.Withdraws = !word.IsPublic() && word.List() != e.Word.List()
 			e.Word, e.Owner, e.Epoch = word, owner, c.step.Epoch
 			c.loose = append(c.loose, e)
 		}
@@ -155,6 +156,7 @@ func (c *change) publish(seq uint64) error {
 		return &NoContentError{seq, scan.NoContent(id)}
 	}
 	word, owner := c.wordAt(p.repo, c.step.Epoch)
+	c.auditDue = c.auditDue || p.word.IsPublic() && !word.IsPublic() // Its content was staged in public partitions.
 	add := func(e locations.Event) {
 		e.Epoch = c.step.Epoch
 		if e.Word != 0 {

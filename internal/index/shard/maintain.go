@@ -213,8 +213,9 @@ func (s *Shard) audit(ctx context.Context) error {
 	defer snap.Release()
 
 	var spans locations.Spans
-	for _, c := range snap.contents {
+	for i, c := range snap.contents {
 		var unplaced []segment.Info
+		withdrawn := false
 		for doc := range c.Len() {
 			if err := sched.Pause(ctx); err != nil {
 				return err
@@ -223,17 +224,23 @@ func (s *Shard) audit(ctx context.Context) error {
 			spans = snap.stack.Find(info.ID, spans)
 			if spans.Tiers() == 0 {
 				unplaced = append(unplaced, info)
+			} else if spans.Tiers()&^locations.Private == 0 {
+				withdrawn = withdrawn || snap.searchable[i].InPublicSight(doc)
 			}
 		}
-		s.countDead(c, unplaced)
+		s.countDead(c, unplaced, withdrawn)
 	}
 	return nil
 }
 
-func (s *Shard) countDead(c content, unplaced []segment.Info) {
+// countDead also calls for a sweep if some doc has been withdrawn from the public, whose searches look at it until then.
+func (s *Shard) countDead(c content, unplaced []segment.Info, withdrawn bool) {
 	s.write.Lock()
 	defer s.write.Unlock()
 	var raw float64 // An empty doc counts as a byte.
+	if withdrawn {
+		raw++
+	}
 	for _, info := range unplaced {
 		if !s.needs(info.ID) {
 			raw += float64(info.RawSize) + 1

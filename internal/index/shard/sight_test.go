@@ -17,6 +17,7 @@ import (
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // secret is a repository that the caller can't read.
@@ -206,4 +207,58 @@ func TestASightIsBuiltInShortStepsThatAreKept(t *testing.T) {
 		}
 		require.Less(t, sum, 2*whole)
 	})
+}
+
+// withdrawals are the ways in which a secret that member(1) could read becomes one that they can't.
+var withdrawals = map[string]func(w *world, s secret){
+	"made private": func(w *world, s secret) {
+		w.pushMerged(s, access.Public(ownerOfList(s.list), 0))
+		w.setWord(s.repo, access.Private(s.list))
+	},
+	"made public and private again": func(w *world, s secret) {
+		w.pushMerged(s, access.Private(s.list))
+		w.setWord(s.repo, access.Public(ownerOfList(s.list), 0))
+		w.setWord(s.repo, access.Private(s.list))
+	},
+	"given other readers": func(w *world, s secret) {
+		w.pushMerged(s, access.Private(1))
+		w.setWord(s.repo, access.Private(s.list))
+	},
+	"deleted": func(w *world, s secret) {
+		w.pushMerged(s, access.Public(ownerOfList(s.list), 0))
+		w.setWord(s.repo, 0)
+	},
+}
+
+func (w *world) pushMerged(s secret, word access.Word) {
+	w.setWord(s.repo, word)
+	w.push(s.repo, s.files())
+	w.pushReadable()
+	w.settle(w.shards[0])
+}
+
+func assertWithdrawalsHide(t *testing.T, afterwards func(*world)) {
+	for _, withdraw := range withdrawals {
+		with := func(s secret) *world {
+			w := newWorld(t, 1)
+			withdraw(w, s)
+			w.push(5, map[string]string{"later.txt": "Its run is merged with the withdrawal's.\n"})
+			afterwards(w)
+			return w
+		}
+		assertSameWork(t, with(guessed), with(unguessed), (*world).now)
+	}
+}
+
+func TestWorkTellsNothingOfWithdrawnFilesAfterTheSweep(t *testing.T) {
+	t.Parallel()
+	assertWithdrawalsHide(t, func(w *world) {
+		w.expire()
+		w.settle(w.shards[0])
+	})
+}
+
+func TestWorkTellsNothingOfWithdrawnFilesAtOnce(t *testing.T) {
+	knownbug.Expect(t, "until a sweep, a search's time tells of code that its caller could once read")
+	assertWithdrawalsHide(t, func(*world) {})
 }
