@@ -59,6 +59,8 @@ type Batch struct {
 	FloorLimit *uint64 `protobuf:"varint,50,opt,name=floor_limit,json=floorLimit,proto3,oneof" json:"floor_limit,omitempty"`
 	// The snapshots whose pins exports have renewed since the last entry, so that a later leader knows of them.
 	ExportPins []uint64 `protobuf:"varint,60,rep,packed,name=export_pins,json=exportPins,proto3" json:"export_pins,omitempty"`
+	// No gateway has reached this leader for seconds. A catalog that they do reach takes over.
+	Deaf bool `protobuf:"varint,129,opt,name=deaf,proto3" json:"deaf,omitempty"`
 	// If set, it takes the place of Meta.store_marker, before the commands.
 	StoreMarker   *StoreMarker `protobuf:"bytes,120,opt,name=store_marker,json=storeMarker,proto3" json:"store_marker,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -233,6 +235,13 @@ func (x *Batch) GetExportPins() []uint64 {
 		return x.ExportPins
 	}
 	return nil
+}
+
+func (x *Batch) GetDeaf() bool {
+	if x != nil {
+		return x.Deaf
+	}
+	return false
 }
 
 func (x *Batch) GetStoreMarker() *StoreMarker {
@@ -3912,6 +3921,8 @@ type Meta struct {
 	MembershipHorizon uint64 `protobuf:"varint,60,opt,name=membership_horizon,json=membershipHorizon,proto3" json:"membership_horizon,omitempty"`
 	// As in the newest Batch.
 	ExportPins []uint64 `protobuf:"varint,61,rep,packed,name=export_pins,json=exportPins,proto3" json:"export_pins,omitempty"`
+	// As in the newest Batch.
+	Deaf bool `protobuf:"varint,129,opt,name=deaf,proto3" json:"deaf,omitempty"`
 	// The tokens that were added before this epoch have ended.
 	TokensFrom uint64 `protobuf:"varint,70,opt,name=tokens_from,json=tokensFrom,proto3" json:"tokens_from,omitempty"`
 	// As in the newest Batch that had one.
@@ -4137,6 +4148,13 @@ func (x *Meta) GetExportPins() []uint64 {
 		return x.ExportPins
 	}
 	return nil
+}
+
+func (x *Meta) GetDeaf() bool {
+	if x != nil {
+		return x.Deaf
+	}
+	return false
 }
 
 func (x *Meta) GetTokensFrom() uint64 {
@@ -4621,7 +4639,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\x04spur\"\x84\x06\n" +
+	"\tlog.proto\x12\x04spur\"\x99\x06\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x17\n" +
@@ -4652,7 +4670,8 @@ const file_log_proto_rawDesc = "" +
 	"\vfloor_limit\x182 \x01(\x04H\x00R\n" +
 	"floorLimit\x88\x01\x01\x12\x1f\n" +
 	"\vexport_pins\x18< \x03(\x04R\n" +
-	"exportPins\x124\n" +
+	"exportPins\x12\x13\n" +
+	"\x04deaf\x18\x81\x01 \x01(\bR\x04deaf\x124\n" +
 	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarkerB\x0e\n" +
 	"\f_floor_limit\"K\n" +
 	"\vStoreMarker\x12\x0e\n" +
@@ -4968,7 +4987,7 @@ const file_log_proto_rawDesc = "" +
 	"acceptedMs\x12'\n" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12!\n" +
-	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\"\xcf\a\n" +
+	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\"\xe4\a\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -5001,7 +5020,8 @@ const file_log_proto_rawDesc = "" +
 	"\x0ebundle_horizon\x182 \x01(\x04R\rbundleHorizon\x12-\n" +
 	"\x12membership_horizon\x18< \x01(\x04R\x11membershipHorizon\x12\x1f\n" +
 	"\vexport_pins\x18= \x03(\x04R\n" +
-	"exportPins\x12\x1f\n" +
+	"exportPins\x12\x13\n" +
+	"\x04deaf\x18\x81\x01 \x01(\bR\x04deaf\x12\x1f\n" +
 	"\vtokens_from\x18F \x01(\x04R\n" +
 	"tokensFrom\x124\n" +
 	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\"\xc4\x03\n" +

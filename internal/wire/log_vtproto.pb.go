@@ -49,6 +49,18 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Deaf {
+		i--
+		if m.Deaf {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.StoreMarker != nil {
 		size, err := m.StoreMarker.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3619,6 +3631,18 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Deaf {
+		i--
+		if m.Deaf {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.StoreMarker != nil {
 		size, err := m.StoreMarker.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4398,6 +4422,9 @@ func (m *Batch) SizeVT() (n int) {
 	if m.StoreMarker != nil {
 		l = m.StoreMarker.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Deaf {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5886,6 +5913,9 @@ func (m *Meta) SizeVT() (n int) {
 		l = m.StoreMarker.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Deaf {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6812,6 +6842,26 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 129:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deaf", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Deaf = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15564,6 +15614,26 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 129:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deaf", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Deaf = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

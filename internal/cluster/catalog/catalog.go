@@ -158,6 +158,8 @@ type replica struct {
 	// last is the newest entry, which this process has had since lastEntry.
 	last      *wire.Meta
 	lastEntry time.Time
+
+	sought sought
 }
 
 func (s *Server) runReplica(running context.Context) error {

@@ -72,7 +72,7 @@ func (r *replica) lead() {
 	}
 }
 
-// campaign appends an entry, and so takes over, if the log is new or its leader seems gone.
+// campaign appends an entry, and so takes over, if the log is new or its leader seems gone, or gateways reach this replica and not the leader.
 func (r *replica) campaign() {
 	r.mu.Lock()
 	meta, still := r.last, time.Since(r.lastEntry)
@@ -80,6 +80,9 @@ func (r *replica) campaign() {
 	due := electionAfter
 	if strings.HasPrefix(meta.Leader, r.Address+nameSeparator) {
 		due = takeoverDelay // It has this address, so it is almost surely dead.
+	}
+	if meta.Deaf && r.sought.lasts(time.Now()) {
+		due = 0
 	}
 	if meta.Epoch > 0 && still < due || meta.Epoch == 0 && !r.founding {
 		return

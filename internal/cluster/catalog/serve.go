@@ -251,16 +251,19 @@ func (s *Server) Report(_ context.Context, req *wire.Reports) (*wire.Feeders, er
 		return nil, err
 	}
 	history := r.state.Meta().Cluster.History()
+	if req.Feeder != "" {
+		r.sought.note(time.Now())
+	}
 	feeders := &wire.Feeders{}
 	_, err = s.tellLeader(func(l *leader.Leader) {
 		now := time.Now()
+		feeders.Addresses = l.Feeders(now, req.Feeder)
 		for _, report := range req.List {
 			if report.History != history {
 				report = &wire.NodeReport{Node: report.Node, Version: report.Version}
 			}
 			l.Report(now, report)
 		}
-		feeders.Addresses = l.Feeders(now, req.Feeder)
 	})
 	return feeders, err
 }

@@ -148,7 +148,26 @@ func TestPeerThatIsDownIsAskedLastAndBriefly(t *testing.T) {
 		require.Equal(t, outcome{all, 0}, search(t, spread))
 		require.Zero(t, down.calls.Load())
 		twin.lacks = []uint32{0}
-		require.Equal(t, outcome{all[1:], delay}, search(t, spread))
+		first := search(t, spread)
+		require.Equal(t, all[1:], first.answered)
+		require.InDelta(t, minGiveUpAfter, first.took, float64(3*delay), "it has a second to answer a ping")
+		for range 4 * pingTimeout / time.Second {
+			require.Equal(t, outcome{all[1:], delay}, search(t, spread))
+			time.Sleep(time.Second / 2)
+		}
+	})
+}
+
+func TestAPeerThatAnswersIsNotGivenUpOnTheCatalogsWord(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		const takes = 500 * time.Millisecond
+		spread, route := over(&fake{takes: takes, stalled: true}, &fake{takes: takes, stalled: true})
+		for _, peer := range route.Peers {
+			peer.Down.Store(true)
+		}
+		for range 10 {
+			require.Equal(t, outcome{all, takes}, search(t, spread))
+		}
 	})
 }
 

@@ -30,7 +30,7 @@ const (
 type Peer struct {
 	name, address string
 	client        wire.ShardsClient
-	// Down says that the catalog hasn't heard from it. It is still asked, last and briefly.
+	// Down says that the catalog hasn't heard from it. It is still asked, last.
 	Down atomic.Bool
 	// These are readings of clock. heard is when it last answered, and until suspectUntil it is asked last.
 	// muteSince is when it was sent a ping that it hasn't answered, or zero.
@@ -89,14 +89,17 @@ func (p *Peer) ping() {
 	if p.pinging.Swap(true) {
 		return
 	}
-	p.muteSince.Store(int64(clock()))
+	p.muteSince.CompareAndSwap(0, int64(clock()))
 	go func() {
 		defer p.pinging.Store(false)
 		ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
 		defer cancel()
-		// A failure or a timeout counts as an answer: by then calls fail fast, or the map says that it is down.
+		// A failure counts as an answer, since calls then fail fast too. So does a timeout, or the peer would never be
+		// asked first again, unless the map says that it is down. The map then also says when it is back.
 		_, _ = p.client.Lookup(ctx, &wire.LookupRequest{})
-		p.hear()
+		if ctx.Err() == nil || !p.Down.Load() {
+			p.hear()
+		}
 	}()
 }
 

@@ -60,7 +60,9 @@ func (r *Router) Adopt(m *wire.Map) {
 		if peer == nil {
 			peer = NewPeer(node.Name, node.Address, wire.NewShardsClient(r.pool.Mux(node.Address)))
 		}
-		peer.Down.Store(node.Down)
+		if wasDown := peer.Down.Swap(node.Down); wasDown && !node.Down {
+			peer.hear()
+		}
 		peers[key] = peer
 	}
 	replicas := topology.Replicas(m)

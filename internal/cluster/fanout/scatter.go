@@ -230,12 +230,16 @@ func (s *scatterer[Resp]) waiting() bool {
 	return false
 }
 
-// givesUp reports whether a call has been hedged, has had its time, and is to a peer that seems to be gone.
+// givesUp reports whether a call has been hedged, has had its time, and is to a peer that ignores this gateway's ping.
+// The catalog's word only shortens that wait: it may be the catalog that is cut off.
 func (s *scatterer[Resp]) givesUp(c *call[Resp], now time.Duration) bool {
 	if !c.hedged || now-c.began < s.hedge {
 		return false
 	}
-	return c.peer.Down.Load() || c.peer.muteFor(now) > s.muteLimit
+	if c.peer.Down.Load() {
+		return c.peer.muteFor(now) > minGiveUpAfter
+	}
+	return c.peer.muteFor(now) > s.muteLimit
 }
 
 // needed reports whether some of the call's shards are still unanswered.

@@ -43,13 +43,15 @@ type Leader struct {
 	synced []inSync
 
 	// These start afresh with each term.
-	since    time.Time
-	roster   roster
-	feeders  map[string]time.Time // by address: when it last called
-	pins     map[pin]time.Time
-	unlogged []uint64             // the snapshots that exports have pinned since the last entry
-	ready    map[uint64]time.Time // by push: when one replica of each shard had staged it
-	lastPlan time.Time
+	since time.Time
+	// A gateway last called at lastFed, and they have done so without a break since listeningSince.
+	lastFed, listeningSince time.Time
+	roster                  roster
+	feeders                 map[string]time.Time // by address: when it last called
+	pins                    map[pin]time.Time
+	unlogged                []uint64             // the snapshots that exports have pinned since the last entry
+	ready                   map[uint64]time.Time // by push: when one replica of each shard had staged it
+	lastPlan                time.Time
 }
 
 // mark records how far the log had come by some time, on this process's
@@ -91,7 +93,7 @@ func (l *Leader) markBefore(now time.Time, age time.Duration) mark {
 // TakeOffice begins a term.
 func (l *Leader) TakeOffice(now time.Time) {
 	l.since, l.roster = now, roster{nodes: map[string]*node{}}
-	l.feeders = map[string]time.Time{}
+	l.feeders, l.lastFed, l.listeningSince = map[string]time.Time{}, now, now
 	l.pins, l.ready = map[pin]time.Time{}, map[uint64]time.Time{}
 	l.unlogged = nil
 	// Any of them may have reached its deadline since, and be waiting to be resumed.
@@ -115,6 +117,7 @@ func (l *Leader) Decide(now time.Time, v *state.View) (batch *wire.Batch, urgent
 		}
 	}
 	batch.LostPushes, batch.LostShards = s.losses(v)
+	batch.Deaf = l.deafFor(now) >= downAfter
 	batch.Reindexed = s.reindexed()
 	batch.HasKinds = batch.Reindexed || meta.Epoch == 0
 	batch.Nodes, batch.Placements = fit(batch.Nodes), fit(batch.Placements)

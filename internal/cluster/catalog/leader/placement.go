@@ -65,7 +65,9 @@ func (s *survey) plan() (placements []*wire.Placement, forget []string) {
 	return p.adjust()
 }
 
-func (s *survey) lost(n *node) bool { return n.logged.Down && s.silence(n) >= s.config.RebuildAfter }
+func (s *survey) lost(n *node) bool {
+	return n.logged.Down && s.silence(n)-n.excused >= s.config.RebuildAfter
+}
 
 // first deals the shards out in runs. A process then holds neighbouring shards and
 // shares them with one twin, so a query needs one request for all of them.

@@ -82,5 +82,10 @@ func (s *survey) visible() uint64 {
 			}
 		}
 	}
-	return max(everyReplica, min(everyShard, s.markBefore(s.now, twinGrace).head), s.markBefore(s.now, applyGrace).head)
+	visible := max(everyReplica, min(everyShard, s.markBefore(s.now, twinGrace).head))
+	// The log reaches shards through gateways too, so only the time in which those were heard counts against a shard.
+	if s.deafFor(s.now) > 0 || s.listened() < applyGrace {
+		return visible
+	}
+	return max(visible, s.markBefore(s.now, applyGrace).head)
 }

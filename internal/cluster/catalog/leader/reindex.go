@@ -12,7 +12,7 @@ func (s *survey) reindexed() bool {
 		shard := uint32(number)
 		served := slices.ContainsFunc(nodes, func(n *node) bool { return s.standing(n, shard) == current })
 		waits := slices.ContainsFunc(nodes, func(n *node) bool {
-			return s.silence(n) < downAfter && (n.replicas[shard] == nil || n.replicas[shard].OutdatedBytes > 0)
+			return (s.silence(n) < downAfter || !s.isDown(n)) && (n.replicas[shard] == nil || n.replicas[shard].OutdatedBytes > 0)
 		})
 		if !served || waits {
 			return false

@@ -32,8 +32,10 @@ type node struct {
 	// logged is its entry in the map, and reported what it last said of itself. Either may be nil.
 	logged, reported *wire.Node
 	heard            time.Time
-	version          string
-	replicas         map[uint32]*wire.ReplicaReport
+	// excused is how much of its silence since then the leader was deaf.
+	excused  time.Duration
+	version  string
+	replicas map[uint32]*wire.ReplicaReport
 	// troubled lists the shards that it can't restore, or of which it can't read a push.
 	troubled []uint32
 }
@@ -69,6 +71,7 @@ func (r *roster) follow(layout *wire.Map) {
 func (l *Leader) Report(now time.Time, report *wire.NodeReport) {
 	n := l.roster.node(report.Node.Name)
 	n.reported, n.heard, n.version = report.Node, now, report.Version
+	n.excused = 0
 	n.replicas = make(map[uint32]*wire.ReplicaReport, len(report.Replicas))
 	n.troubled = slices.Clip(report.Unrestorable)
 	for _, replica := range report.Replicas {
@@ -100,9 +103,9 @@ const (
 func (s *survey) standing(n *node, shard uint32) standing {
 	replica, silence := n.replicas[shard], s.silence(n)
 	switch {
-	case silence >= downAfter:
+	case s.isDown(n):
 		return absent
-	case n.heard.IsZero() && !n.logged.GetDown():
+	case n.heard.IsZero():
 		return unheard
 	case replica == nil || replica.Applied < min(s.stalled, s.meta.Visible):
 		return absent
@@ -143,7 +146,7 @@ func (s *survey) findInSync() {
 // nodeChanges returns the nodes whose entries in the map are out of date.
 func (s *survey) nodeChanges() (changes []*wire.Node) {
 	for name, n := range s.roster.nodes {
-		down := s.silence(n) >= downAfter
+		down := s.isDown(n)
 		switch was, is := n.logged, n.reported; {
 		case was == nil && down:
 			delete(s.roster.nodes, name)

@@ -43,6 +43,8 @@ type world struct {
 
 	objects map[string]any
 	nodes   []*node
+	// gatewaysAway keeps the log from every node, and their reports from the leader.
+	gatewaysAway bool
 	// commits holds the files of each commit ever sent, by its id.
 	commits map[string]files
 }
@@ -148,6 +150,11 @@ func (w *world) run(cmd *wire.Command) string {
 func (w *world) settle(steps int) {
 	for range steps {
 		w.now = w.now.Add(time.Second / 2)
+		if w.gatewaysAway {
+			w.write()
+			continue
+		}
+		w.leader.Feeders(w.now, "gateway")
 		for _, n := range w.nodes {
 			n.work()
 		}

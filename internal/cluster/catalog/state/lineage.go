@@ -121,6 +121,7 @@ func (t *txn) checkStore(cmd *wire.Command) *api.Error {
 // recordLineage notes who wrote the entry and with which store, and begins a generation if it is a recovery's.
 func (t *txn) recordLineage() {
 	t.meta.Closed = t.batch.Closed
+	t.meta.Deaf = t.batch.Deaf && t.since(4)
 	t.setWriterEnd(archive.WriterOf(t.batch.Leader), t.meta.Epoch)
 	if t.since(4) && t.batch.StoreMarker != nil {
 		t.meta.StoreMarker = t.batch.StoreMarker

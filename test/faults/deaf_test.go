@@ -1,0 +1,43 @@
+//go:build linux
+
+package faults
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/test/harness"
+)
+
+func TestALeaderThatNoGatewayReachesGivesWay(t *testing.T) {
+	t.Parallel()
+	fleet := harness.NewFleet(t, harness.Shape{
+		Members: map[string]int{harness.Etcd: 1, harness.Catalog: 2, harness.Gateway: 1, harness.Shard: 2}, Shards: 4, Replicas: 2,
+	})
+	gateway := fleet.Members(harness.Gateway)[0]
+	harness.PushSearchable(t, gateway.Admin, spread("a/r", "before", 40))
+	for _, node := range fleet.Members(harness.Shard) {
+		fleet.Delay(node.Name, 80*time.Millisecond) // It stands for a search that takes a shard this long.
+	}
+	fleet.Cut(gateway.Name, fleet.Leader(harness.Catalog).Name)
+
+	harness.Eventually(t, "a push to land", func(ctx context.Context) error {
+		_, err := gateway.Admin.Push(ctx, spread("b/r", "after", 40))
+		return err
+	})
+	harness.Eventually(t, "the push to be searchable", func(ctx context.Context) error {
+		page, err := gateway.Admin.Search(ctx, contract.Search{Query: "after", TimeoutMS: longestTimeout})
+		if err == nil && (page.Partial || len(page.Results) != 40) {
+			return errors.New("it isn't whole yet")
+		}
+		return err
+	})
+	page, err := gateway.Admin.Search(t.Context(), contract.Search{Query: "before", TimeoutMS: longestTimeout})
+	require.NoError(t, err)
+	require.Len(t, page.Results, 40)
+}
