@@ -152,6 +152,14 @@ func (t *Ticket) endStep() {
 	}
 }
 
+// Release gives back some of the ticket's memory.
+func (t *Ticket) Release(bytes int64) {
+	t.q.mu.Lock()
+	defer t.q.mu.Unlock()
+	t.holdMemory(-bytes)
+	t.q.dispatch()
+}
+
 // Leave ends the request. A step that wasn't settled costs what was reserved. Call it once.
 func (t *Ticket) Leave() {
 	t.q.mu.Lock()

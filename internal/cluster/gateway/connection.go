@@ -36,6 +36,15 @@ func (c *call) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// awaited is a call's body, each read of which counts as a wait for the client.
+type awaited struct{ *call }
+
+func (a awaited) Read(p []byte) (int, error) {
+	a.client.Await()
+	defer a.client.Resume()
+	return a.call.Read(p)
+}
+
 func (c *call) Header() http.Header { return c.w.Header() }
 
 func (c *call) WriteHeader(status int) {

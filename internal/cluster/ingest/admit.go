@@ -10,10 +10,11 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// A small push, which is 99 in 100, waits for nothing but its group. A large
+// A small push, which is 99 in 100, waits for nothing but a core, room for its body and its group. A large
 // one first waits for shards to catch up, then reserves its memory in one step.
 // While it waits for a slow client, it keeps only what that client has sent.
 const (
@@ -22,8 +23,15 @@ const (
 	// A large push holds chunks and an open bundle, and for each file its place in a sorted run and in a set.
 	memoryPerPush = 48 << 20
 	memoryPerFile = 96
-	// windowBudget is shared by the zstd decoders of bodies over freeWindow: 256 from Spur's own client, or 32 at zstd's usual most.
-	windowBudget = 256 << 20
+	// The next three are held while a client sends. So one sender may have only half of each, and loses its part to another if it stalls.
+	//
+	// windowBudget is for the zstd decoders of bodies over freeWindow: a sender's half is 192 from Spur's own client, or 24 at zstd's usual most.
+	windowBudget = 384 << 20
+	// firstChunkBudget is for the first chunk of a body, from freeChunk bytes on. One that is still arriving holds firstChunkMemory.
+	firstChunkBudget, firstChunkMemory, freeChunk = 384 << 20, 3 * chunkBytes, 64 << 10
+	// spoolBudget is for the long lines on disk. One line at a time may go on without it, or lines that had half arrived would block each other.
+	spoolBudget = 1536 << 20
+
 	// longLineBudget is shared by the long lines that are being parsed. Each takes its part only once all of it has arrived.
 	longLineBudget = 192 << 20
 	// uploadBudget is shared by the parts that are being compressed and stored: four or five usual bundles.
@@ -65,6 +73,27 @@ func acquire(ctx context.Context, budget *semaphore.Weighted, n int64, kind stri
 	return nil
 }
 
+// account is a push, as the budgets that are shared between senders know it.
+type account struct {
+	ctx    context.Context
+	sender admit.Caller
+}
+
+func accountOf(ctx context.Context, sender Sender) account {
+	return account{ctx, admit.Caller("token " + string(sender.TokenHash))}
+}
+
+// reserve waits for so many bytes of a budget that other things of this kind are using.
+func (a account) reserve(budget *admit.Queue, bytes int64, kind string) (*admit.Ticket, error) {
+	ctx, cancel := context.WithTimeout(a.ctx, limits.PushQueueTime)
+	defer cancel()
+	ticket, err := budget.Enter(ctx, a.sender, admit.Need{Memory: bytes})
+	if err != nil {
+		return nil, busy("this gateway is busy with other %s", kind)
+	}
+	return ticket, nil
+}
+
 // pace slows a push while shards are behind with earlier ones, so that a burst delays acknowledgements rather than
 // piling up. It refuses nothing, since an acknowledgement needs no shard to be up.
 func (p *push) pace(ctx context.Context) error {
@@ -77,7 +106,11 @@ func (p *push) pace(ctx context.Context) error {
 }
 
 // admit waits until a large push may go on. It must then end with holdOnly(0).
-func (p *push) admit(ctx context.Context) error {
+func (p *push) admit(ctx context.Context, lines *lineReader) error {
+	if err := lines.standAside(); err != nil {
+		return err
+	}
+	defer lines.releaseFirst()
 	ctx, cancel := context.WithTimeout(ctx, limits.PushQueueTime)
 	defer cancel()
 	// Later reads tell only the backlog. The push is still resolved against the first.
@@ -94,22 +127,15 @@ func (p *push) admit(ctx context.Context) error {
 
 // holdAll waits, until ctx ends, for all the memory that the push needs to work.
 func (p *push) holdAll(ctx context.Context) error {
-	need := int64(min(memoryBudget, memoryPerPush+p.header.Files*memoryPerFile+p.old.memory()))
-	if need > p.held {
-		if p.in.memory.Acquire(ctx, need-p.held) != nil {
-			return busy("this gateway is busy with other large pushes")
-		}
-		p.held = need
+	need := memoryPerPush + p.header.Files*memoryPerFile + p.old.memory()
+	if !p.in.memory.holdAll(ctx, &p.memory, int64(need)) {
+		return busy("this gateway is busy with other large pushes")
 	}
 	return nil
 }
 
 // holdOnly gives back all of the push's memory but so many bytes.
-func (p *push) holdOnly(bytes int) {
-	kept := min(p.held, int64(bytes))
-	p.in.memory.Release(p.held - kept)
-	p.held = kept
-}
+func (p *push) holdOnly(bytes int) { p.in.memory.holdOnly(&p.memory, int64(bytes)) }
 
 // nextChunk reads on in a large push. If the client is slow, it calls finishParsing,
 // and gives back the memory that the push isn't using until the chunk has come.

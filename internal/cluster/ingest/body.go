@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/admit"
 )
 
 const (
@@ -27,7 +28,7 @@ const (
 
 var (
 	readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 64<<10) }}
-	chunks  = sync.Pool{New: func() any { return new(chunk) }}
+	chunks  = sync.Pool{New: func() any { return &chunk{pooled: true} }}
 )
 
 var errTooSlow = errors.New("the body is still arriving")
@@ -47,6 +48,13 @@ func (b timedBody) Read(p []byte) (int, error) {
 
 // lineReader cuts a body into its header and chunks of lines, and holds it to the header's count of files.
 type lineReader struct {
+	budgets *Ingester
+	from    account
+	// first holds the memory of the first chunk, if that is over freeChunk, and of its files.
+	first            *admit.Ticket
+	firstMemory      int64
+	pastFirst, aside bool
+
 	in      *bufio.Reader
 	recycle func()
 	// line is the number of the last line read, and files how many the header promised.
@@ -60,17 +68,19 @@ type chunk struct {
 	lines []span
 	// long, if set, is a further line, which is the last.
 	long *spooledLine
+	// pooled is false for a first chunk, which must take no more memory than its own lines need.
+	pooled bool
 }
 
 // span is where a line lies in its chunk.
 type span struct{ number, start, end int }
 
-func (in *Ingester) openBody(ctx context.Context, body io.Reader, encoding string) (*lineReader, error) {
-	plain, release, err := in.decompress(ctx, body, encoding)
+func (in *Ingester) openBody(from account, body io.Reader, encoding string) (*lineReader, error) {
+	plain, release, err := in.decompress(from, body, encoding)
 	if err != nil {
 		return nil, err
 	}
-	r := &lineReader{in: readers.Get().(*bufio.Reader), recycle: release}
+	r := &lineReader{budgets: in, from: from, in: readers.Get().(*bufio.Reader), recycle: release}
 	r.in.Reset(plain)
 	return r, nil
 }
@@ -105,7 +115,10 @@ func (r *lineReader) header() (*api.PushHeader, error) {
 
 // next returns the next chunk, which the caller must release. Once done is set there are no more.
 func (r *lineReader) next() (*chunk, error) {
-	c := chunks.Get().(*chunk)
+	c := new(chunk)
+	if r.pastFirst {
+		c = chunks.Get().(*chunk)
+	}
 	var err error
 	for err == nil && !r.done && c.long == nil && c.text.Len() < chunkBytes && len(c.lines) < chunkLines {
 		err = r.readLine(c)
@@ -117,10 +130,37 @@ func (r *lineReader) next() (*chunk, error) {
 		c.release()
 		return nil, err
 	}
+	if !r.pastFirst && r.first != nil {
+		unused := max(0, r.firstMemory-int64(c.text.Cap()+c.text.Len()))
+		r.first.Release(unused)
+		r.firstMemory -= unused
+	}
+	r.pastFirst = true
 	if r.done {
 		r.close() // A decompressor holds megabytes, and the push has yet to wait for the store and the log.
 	}
 	return c, nil
+}
+
+// standAside moves the first chunk of a large push out of its sender's share, so that no small push waits for a large one's turn.
+func (r *lineReader) standAside() error {
+	if r.first == nil || r.aside {
+		return nil
+	}
+	now, cancel := context.WithCancel(r.from.ctx)
+	cancel()
+	aside, err := account{now, "large pushes"}.reserve(r.budgets.firstChunks, r.firstMemory, "large pushes")
+	r.releaseFirst()
+	r.first, r.aside = aside, true
+	return err
+}
+
+// releaseFirst may be called again.
+func (r *lineReader) releaseFirst() {
+	if r.first != nil {
+		r.first.Leave()
+		r.first = nil
+	}
 }
 
 func (r *lineReader) miscounted() error {
@@ -161,11 +201,20 @@ func (r *lineReader) extend(c *chunk, start int, part []byte) (err error) {
 	if c.long != nil {
 		return c.long.write(part)
 	}
+	if !r.pastFirst && r.first == nil && c.text.Len()+len(part) > freeChunk {
+		if r.first, err = r.from.reserve(r.budgets.firstChunks, firstChunkMemory, "pushes"); err != nil {
+			return err
+		}
+		r.firstMemory = firstChunkMemory
+	}
 	c.text.Write(part)
 	if c.text.Len()-start <= longLine {
 		return nil
 	}
-	if c.long, err = newSpooledLine(r.line); err != nil {
+	if err := r.standAside(); err != nil {
+		return err
+	}
+	if c.long, err = r.budgets.newSpooledLine(r.from, r.line); err != nil {
 		return err
 	}
 	err = c.long.write(c.text.Bytes()[start:])
@@ -176,6 +225,10 @@ func (r *lineReader) extend(c *chunk, start int, part []byte) (err error) {
 func (c *chunk) release() {
 	if c.long != nil {
 		c.long.close()
+	}
+	if !c.pooled {
+		*c = chunk{}
+		return
 	}
 	c.text.Reset()
 	c.lines, c.long = c.lines[:0], nil

@@ -19,6 +19,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/storeproof"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -63,18 +64,29 @@ type Ingester struct {
 	groups grouper
 	prover *storeproof.Prover
 	// The bounds on memory. See admit.go.
-	pushes, windows, longLines, memory, uploads *semaphore.Weighted
+	pushes, longLines, uploads  *semaphore.Weighted
+	windows, firstChunks, spool *admit.Queue
+	// overdraft is held by the one long line that may exceed spoolBudget.
+	overdraft *semaphore.Weighted
+	memory    *memoryPool
+	// working is for parsing and compressing. Decompressing is apart, or a large push would wait behind all that for each piece of its body.
+	working, decompressing cores
 }
 
 // New returns an Ingester.
 func New(cfg Config) *Ingester {
 	in := &Ingester{
-		cfg:       cfg,
-		pushes:    semaphore.NewWeighted(limits.Pushes),
-		windows:   semaphore.NewWeighted(windowBudget),
-		memory:    semaphore.NewWeighted(memoryBudget),
-		longLines: semaphore.NewWeighted(longLineBudget),
-		uploads:   semaphore.NewWeighted(uploadBudget),
+		cfg:           cfg,
+		pushes:        semaphore.NewWeighted(limits.Pushes),
+		windows:       admit.NewRoom(windowBudget),
+		firstChunks:   admit.NewRoom(firstChunkBudget),
+		spool:         admit.NewRoom(spoolBudget),
+		overdraft:     semaphore.NewWeighted(1),
+		working:       newCores(),
+		decompressing: newCores(),
+		memory:        newMemoryPool(memoryBudget),
+		longLines:     semaphore.NewWeighted(longLineBudget),
+		uploads:       semaphore.NewWeighted(uploadBudget),
 	}
 	in.groups.store = in.store
 	in.prover = storeproof.New(cfg.Store)
@@ -109,11 +121,12 @@ func (in *Ingester) land(ctx context.Context, sender Sender, body io.Reader, enc
 		return nil, nil, busy("this gateway has %d pushes in progress", limits.Pushes)
 	}
 	defer in.pushes.Release(1)
-	lines, err := in.openBody(ctx, timedBody{body, time.Now().Add(limits.PushTime)}, encoding)
+	lines, err := in.openBody(accountOf(ctx, sender), timedBody{body, time.Now().Add(limits.PushTime)}, encoding)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer lines.close()
+	defer lines.releaseFirst()
 	header, err := lines.header()
 	if err != nil {
 		return nil, nil, err

@@ -16,6 +16,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/store/frame"
 	"github.com/spur-search/spur/internal/store/objstore"
 )
@@ -159,12 +160,13 @@ func TestLargePushesShareABudgetOfMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		lines := bulk("v", 150, 8000)
-		require.True(t, c.memory.TryAcquire(memoryBudget-memoryPerPush))
+		var others claim
+		require.True(t, c.memory.holdAll(t.Context(), &others, memoryBudget-memoryPerPush))
 		require.Equal(t, api.CodeRateLimited, c.push(full("c1"), lines...))
 		c.must(full("c1"), inline("small", "1"))
-		c.memory.Release(memoryBudget - memoryPerPush)
+		c.memory.holdOnly(&others, 0)
 		c.must(full("c2"), lines...)
-		require.True(t, c.memory.TryAcquire(memoryBudget), "all was given back")
+		require.EqualValues(t, memoryBudget, c.freeMemory(), "all was given back")
 	})
 }
 
@@ -178,13 +180,12 @@ func TestSlowPushesHoldOnlyWhatTheyHaveSent(t *testing.T) {
 			finishes = append(finishes, c.stalled(body(repoNumber(i), lines...), 145))
 		}
 		time.Sleep(time.Second)
-		require.True(t, c.memory.TryAcquire(memoryBudget-slow*2*chunkBytes))
-		c.memory.Release(memoryBudget - slow*2*chunkBytes)
+		require.GreaterOrEqual(t, c.freeMemory(), int64(memoryBudget-slow*2*chunkBytes))
 		c.must(full("c1"), lines...)
 		for _, finish := range finishes {
 			require.Equal(t, "ok", finish())
 		}
-		require.True(t, c.memory.TryAcquire(memoryBudget), "all was given back")
+		require.EqualValues(t, memoryBudget, c.freeMemory(), "all was given back")
 	})
 }
 
@@ -200,12 +201,13 @@ func TestZstdWindowsShareABudget(t *testing.T) {
 			_, err := c.Push(t.Context(), Sender{}, &packed, "zstd", false)
 			return outcome(err)
 		}
-		require.True(t, c.windows.TryAcquire(windowBudget-4<<20))
+		others, err := c.windows.Enter(t.Context(), "others", admit.Need{Memory: windowBudget - 4<<20})
+		require.NoError(t, err)
 		require.Equal(t, "ok", send("small", 5))
 		require.Equal(t, api.CodeRateLimited, send("larger", 50))
-		c.windows.Release(4 << 20)
+		others.Release(4 << 20)
 		require.Equal(t, "ok", send("larger", 50))
-		require.True(t, c.windows.TryAcquire(8<<20), "it was given back")
+		require.EqualValues(t, windowBudget-8<<20, c.windows.State().Memory, "it was given back")
 	})
 }
 

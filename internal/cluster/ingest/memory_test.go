@@ -1,11 +1,22 @@
 package ingest
 
 import (
+	"bytes"
+	"io"
 	"runtime"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/admit"
 )
 
 func allocatedBy(work func()) int {
@@ -25,7 +36,8 @@ func TestALargeFileIsChargedWhatItTakes(t *testing.T) {
 	text := strings.Repeat("abcd", 4<<20)
 	for name, member := range map[string]string{"text": `"content":`, "spaced": `"content" :`, "base64": `"content_base64":`} {
 		t.Run(name, func(t *testing.T) {
-			line, err := newSpooledLine(2)
+			c := newCluster(t)
+			line, err := c.newSpooledLine(accountOf(t.Context(), Sender{}), 2)
 			require.NoError(t, err)
 			defer line.close()
 			require.NoError(t, line.write([]byte(`{"path":"f",`+member+`"`+text+`"}`)))
@@ -34,7 +46,6 @@ func TestALargeFileIsChargedWhatItTakes(t *testing.T) {
 			require.NoError(t, err)
 			require.Less(t, parsing, line.memory()+uncounted)
 
-			c := newCluster(t)
 			before, _ := c.GetRepo(t.Context(), nil)
 			out := c.newOutput(t.Context(), before)
 			require.NoError(t, out.add(f))
@@ -43,4 +54,171 @@ func TestALargeFileIsChargedWhatItTakes(t *testing.T) {
 			require.Less(t, len(f.content)+encoding, sealed.memory()+uncounted)
 		})
 	}
+}
+
+func (c *cluster) freeMemory() int64 {
+	c.memory.mu.Lock()
+	defer c.memory.mu.Unlock()
+	return c.memory.freeAfter(0)
+}
+
+// ask begins a claim's wait, and returns a function that reports whether it has ended.
+func ask(t *testing.T, pool *memoryPool, c *claim, need int64) (granted func() bool) {
+	done := make(chan struct{})
+	go func() {
+		if pool.holdAll(t.Context(), c, need) {
+			close(done)
+		}
+	}()
+	synctest.Wait()
+	return func() bool {
+		synctest.Wait()
+		select {
+		case <-done:
+			return true
+		default:
+			return false
+		}
+	}
+}
+
+func TestAPushThatCannotFitBlocksNoneThatCan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := newMemoryPool(100)
+		var first, second, third claim
+		require.True(t, ask(t, pool, &second, 65)())
+		pool.holdOnly(&second, 1)
+		require.True(t, ask(t, pool, &first, 65)())
+		pool.holdOnly(&first, 50)
+
+		secondGoesOn := ask(t, pool, &second, 65)
+		require.False(t, secondGoesOn())
+		require.True(t, ask(t, pool, &first, 65)())
+		require.True(t, ask(t, pool, &third, 10)())
+		pool.holdOnly(&first, 0)
+		require.True(t, secondGoesOn())
+	})
+}
+
+func TestSmallerPushesCannotKeepALargerOneOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := newMemoryPool(100)
+		var working, larger, passes, waits claim
+		require.True(t, ask(t, pool, &working, 40)())
+		largerBegins := ask(t, pool, &larger, 70)
+		require.True(t, ask(t, pool, &passes, 20)())
+		require.False(t, ask(t, pool, &waits, 20)())
+		pool.holdOnly(&working, 0)
+		require.True(t, largerBegins())
+	})
+}
+
+func zstdFrame(t *testing.T, text []byte, window int) []byte {
+	var packed bytes.Buffer
+	z, err := zstd.NewWriter(&packed, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(window))
+	require.NoError(t, err)
+	_, _ = z.Write(text)
+	require.NoError(t, z.Flush()) // Its length is then unknown, so the frame names its window.
+	require.NoError(t, z.Close())
+	return packed.Bytes()
+}
+
+func TestEachFrameOfAZstdBodyReservesItsWindow(t *testing.T) {
+	skippable := []byte{0x50, 0x2a, 0x4d, 0x18, 2, 0, 0, 0, 'h', 'i'}
+	parts := [][]byte{[]byte("small"), bytes.Repeat([]byte("a"), 1<<20), []byte(strings.Repeat("some words ", 50_000)), []byte("small again")}
+	windows, reserved := []int{64 << 10, 1 << 20, 8 << 20, 64 << 10}, []int64{0, 1 << 20, 8 << 20, 8 << 20}
+	var packed []byte
+	for i, part := range parts {
+		packed = slices.Concat(packed, skippable, zstdFrame(t, part, windows[i]))
+	}
+	c := newCluster(t)
+	open := func(packed []byte) (io.Reader, func()) {
+		plain, release, err := c.decompress(accountOf(t.Context(), Sender{}), bytes.NewReader(packed), "zstd")
+		require.NoError(t, err)
+		return plain, release
+	}
+	plain, release := open(packed)
+	for i, part := range parts {
+		got := make([]byte, len(part))
+		_, err := io.ReadFull(plain, got)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(part, got))
+		require.Equal(t, reserved[i], c.windows.State().Memory)
+	}
+	_, err := plain.Read(make([]byte, 1))
+	require.Equal(t, io.EOF, err)
+	release()
+	require.Zero(t, c.windows.State().Memory)
+
+	for cut := 1; cut < len(zstdFrame(t, parts[3], windows[3])); cut++ {
+		plain, release := open(packed[:len(packed)-cut])
+		_, err := io.Copy(io.Discard, plain)
+		require.Error(t, err, "less its last %d bytes", cut)
+		release()
+	}
+}
+
+func TestLongLinesShareABudgetOfDiskAndAllArrive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.spool = admit.NewRoom(4 * spoolStep)
+		var lines []*spooledLine
+		for range 2 {
+			line, err := c.newSpooledLine(accountOf(t.Context(), Sender{}), 2)
+			require.NoError(t, err)
+			lines = append(lines, line)
+		}
+		require.NoError(t, lines[0].write(make([]byte, 3*spoolStep)), "one line may go past the budget")
+		require.Equal(t, api.CodeRateLimited, outcome(lines[1].write([]byte("x"))))
+		lines[0].close()
+		lines[1].close()
+
+		var pushes sync.WaitGroup
+		for i := range 4 {
+			pushes.Go(func() { assert.Equal(t, "ok", c.push(repoNumber(i), inline("f", strings.Repeat("x", 2*spoolStep)))) })
+		}
+		pushes.Wait()
+		require.Zero(t, c.spool.State().Memory)
+	})
+}
+
+func TestSmallPushesShareABudgetOfWhichASenderHasHalf(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.firstChunks = admit.NewRoom(4 * firstChunkMemory)
+		lines := bulk("v", 20, 8000)
+		var finishes []func() string
+		for i := range 2 {
+			finishes = append(finishes, c.stalled(body(repoNumber(i), lines...), 15))
+		}
+		require.Equal(t, api.CodeRateLimited, c.push(full("c1"), lines...))
+		c.must(full("c1"), inline("tiny", "1"))
+		_, err := c.Push(t.Context(), Sender{TokenHash: []byte("another")}, body(full("c2"), lines...), "", false)
+		require.NoError(t, err)
+		for _, finish := range finishes {
+			require.Equal(t, "ok", finish())
+		}
+		require.Zero(t, c.firstChunks.State().Memory)
+	})
+}
+
+func TestPushesWaitForTheirCoresButHoldNoneForASlowClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		require.Less(t, cap(c.working), max(2, runtime.GOMAXPROCS(0)))
+		for range cap(c.decompressing) {
+			silent, end := io.Pipe()
+			defer end.Close()
+			go func() { _, _ = c.Push(t.Context(), Sender{}, silent, "gzip", false) }()
+			synctest.Wait()
+			require.Empty(t, c.decompressing)
+		}
+		for range cap(c.working) {
+			c.working.take()
+		}
+		time.AfterFunc(time.Second, c.working.release)
+		began := time.Now()
+		c.must(full("c1"), inline("a", "1"))
+		require.Equal(t, time.Second, time.Since(began))
+	})
 }

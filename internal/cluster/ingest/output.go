@@ -251,7 +251,9 @@ func (in *Ingester) storeBundle(ctx context.Context, cluster string, begun uint6
 		}
 		part.bundle = nil
 	}
-	data, ref := shared.Encode()
+	var data []byte
+	var ref *wire.BundleRef
+	in.working.use(func() { data, ref = shared.Encode() })
 	name, err := in.cfg.Store.Put(ctx, cluster, "bundle", begun, data)
 	if err != nil {
 		return err

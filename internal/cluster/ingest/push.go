@@ -49,8 +49,8 @@ type push struct {
 	occupied roaring.Bitmap
 	// adds and removes count operations.
 	adds, removes int
-	// held is its part of memoryBudget.
-	held int64
+	// memory is its part of memoryBudget.
+	memory claim
 }
 
 func (in *Ingester) newPush(sender Sender, header *api.PushHeader, before *wire.GetRepoResponse) (*push, error) {
@@ -157,7 +157,7 @@ func (p *push) resolve(ctx context.Context, lines *lineReader) (*wire.Commit, er
 		return nil, err
 	}
 	if !lines.done || first.long != nil || first.text.Len() > chunkBytes || p.old.large() {
-		if err := p.admit(ctx); err != nil {
+		if err := p.admit(ctx, lines); err != nil {
 			first.release()
 			return nil, err
 		}
@@ -255,7 +255,8 @@ func (p *push) startParsing(ctx context.Context, c *chunk) *parsed {
 	go func() {
 		defer close(work.done)
 		defer c.release()
-		if work.files, work.err = c.parse(); work.err == nil {
+		p.in.working.use(func() { work.files, work.err = c.parse() })
+		if work.err == nil {
 			work.err = p.old.markUnchanged(ctx, work.files)
 		}
 	}()

@@ -98,7 +98,7 @@ func TestCompressedBodies(t *testing.T) {
 		require.Equal(t, api.CodeInvalidRequest, send(packed.Bytes(), "br"))
 		require.Equal(t, "ok", send(packed.Bytes(), encoding))
 		require.Len(t, c.repos["o/r"].files, 50)
-		require.True(t, c.windows.TryAcquire(windowBudget), "all was given back")
+		require.Zero(t, c.windows.State().Memory, "all was given back")
 	}
 	hugeWindow := []byte{0x28, 0xb5, 0x2f, 0xfd, 0, 20 << 3, 1, 0, 0}
 	_, err := newCluster(t).Push(t.Context(), Sender{}, bytes.NewReader(hugeWindow), "zstd", false)

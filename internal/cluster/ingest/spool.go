@@ -1,19 +1,35 @@
 package ingest
 
 import (
+	"context"
 	"os"
+	"time"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/cluster/admit"
 )
 
 // spooledLine is a long line in a temporary file. However slowly it arrives, it holds no memory that another push needs.
 type spooledLine struct {
 	file         *os.File
 	number, size int
+
+	budgets *Ingester
+	from    account
+	// The tickets hold so many bytes of spoolBudget. A line that has the overdraft needs no more.
+	tickets   []*admit.Ticket
+	reserved  int
+	overdrawn bool
 }
 
-func newSpooledLine(number int) (*spooledLine, error) {
+// A line reserves spoolStep bytes at a time. While it lacks them, it tries for the overdraft every overdraftPoll.
+const (
+	spoolStep     = 4 << 20
+	overdraftPoll = 100 * time.Millisecond
+)
+
+func (in *Ingester) newSpooledLine(from account, number int) (*spooledLine, error) {
 	file, err := os.CreateTemp("", "spur-push-")
 	if err != nil {
 		return nil, errSpool(err)
@@ -23,7 +39,7 @@ func newSpooledLine(number int) (*spooledLine, error) {
 		file.Close()
 		return nil, errSpool(err)
 	}
-	return &spooledLine{file: file, number: number}, nil
+	return &spooledLine{file: file, number: number, budgets: in, from: from}, nil
 }
 
 func (l *spooledLine) write(part []byte) error {
@@ -32,10 +48,32 @@ func (l *spooledLine) write(part []byte) error {
 		return api.Errorf(api.CodeTooLarge, `Use "content_base64" for a file with many escapes, and "oversized": true for one over 100 MiB.`,
 			"line %d is over %d MiB", l.number, limits.LineBytes>>20)
 	}
+	for l.size > l.reserved && !l.overdrawn {
+		if err := l.reserve(); err != nil {
+			return err
+		}
+	}
 	if _, err := l.file.Write(part); err != nil {
 		return errSpool(err)
 	}
 	return nil
+}
+
+// reserve waits for another step of the budget, or for the overdraft.
+func (l *spooledLine) reserve() error {
+	for began := time.Now(); time.Since(began) < limits.PushQueueTime && l.from.ctx.Err() == nil; {
+		ctx, cancel := context.WithTimeout(l.from.ctx, overdraftPoll)
+		ticket, err := l.budgets.spool.Enter(ctx, l.from.sender, admit.Need{Memory: spoolStep})
+		cancel()
+		if err == nil {
+			l.tickets, l.reserved = append(l.tickets, ticket), l.reserved+spoolStep
+			return nil
+		}
+		if l.overdrawn = l.budgets.overdraft.TryAcquire(1); l.overdrawn {
+			return nil
+		}
+	}
+	return busy("this gateway is busy with other large files")
 }
 
 // memory is the most that parse takes: the line, its content, and for an unusual line a copy of that.
@@ -52,7 +90,15 @@ func (l *spooledLine) parse() (f file, err error) {
 	return f, nil
 }
 
-func (l *spooledLine) close() { _ = l.file.Close() } // Nothing in it is needed any more.
+func (l *spooledLine) close() {
+	_ = l.file.Close() // Nothing in it is needed any more.
+	for _, ticket := range l.tickets {
+		ticket.Leave()
+	}
+	if l.overdrawn {
+		l.budgets.overdraft.Release(1)
+	}
+}
 
 func errSpool(cause error) error {
 	return api.Errorf(api.CodeUnavailable, "Nothing has changed. Give the gateway a temporary folder ($TMPDIR) with room, and send the push again.",

@@ -1,0 +1,13 @@
+# A burst of pushes took a gateway's cores
+
+**How it showed.** With 900 clients pushing to a gateway of one core, a quarter of a light user's searches lacked shards. 1,024 pushes of 1 MiB took 2.3 GB. The review of 688d9fc found it.
+
+**Cause.** Up to 1,024 small pushes parsed, hashed and compressed at once. Go has no priorities, so a search waited behind them at each step, and its round timed out inside the gateway.
+A push's first chunk was read before any memory was reserved.
+
+**Fix.** Parsing and compressing share three quarters of the cores. Decompressing has as many places of its own, and gives its place up while it waits for the client.
+A first chunk reserves its memory once it passes 64 KiB.
+
+**Test.** `TestPushesWaitForTheirCoresButHoldNoneForASlowClient` and `TestSmallPushesShareABudgetOfWhichASenderHasHalf`.
+
+**Cost.** A gateway that does nothing but import may leave a quarter of its cores idle. Past about 64 large pushes that wait, more get 429 at once.
