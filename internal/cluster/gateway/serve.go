@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/base/limits"
-	"github.com/spur-search/spur/internal/cluster/caller"
 )
 
 const (
@@ -23,7 +22,7 @@ const (
 	answerTime = time.Second
 )
 
-// Serve answers on listener, over TLS unless secure is nil, until ctx ends. It then
+// Serve answers on a TCP listener, over TLS unless secure is nil, until ctx ends. It then
 // fails /readyz for notice, so that a load balancer turns away, and lets requests finish.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, secure *tls.Config, notice time.Duration) error {
 	requests, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
@@ -32,19 +31,19 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, secure *tls.C
 	// In HTTP/2 it would send a frame, which may be read only after that check.
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
-	server := &http.Server{
-		Protocols: &protocols, ConnContext: caller.WithConn,
-		Handler: s, TLSConfig: secure, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: limits.HeaderBytes,
-		BaseContext: func(net.Listener) context.Context { return requests },
-		ErrorLog:    slog.NewLogLogger(s.cfg.Log.Handler(), slog.LevelWarn),
-	}
+	bounded := newBoundedListener(listener, connectionLimit)
+	server := bounded.server(s)
+	server.Protocols, server.TLSConfig = &protocols, secure
+	server.ReadHeaderTimeout, server.IdleTimeout, server.MaxHeaderBytes = headerTimeout, idleTimeout, limits.HeaderBytes
+	server.BaseContext = func(net.Listener) context.Context { return requests }
+	server.ErrorLog = slog.NewLogLogger(s.cfg.Log.Handler(), slog.LevelWarn)
 	defer server.Close()
 	failed := make(chan error, 1)
 	go func() {
 		if secure != nil {
-			failed <- server.ServeTLS(listener, "", "")
+			failed <- server.ServeTLS(bounded, "", "")
 		} else {
-			failed <- server.Serve(listener)
+			failed <- server.Serve(bounded)
 		}
 	}()
 	select {
