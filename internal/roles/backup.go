@@ -138,6 +138,11 @@ func (b *backingUp) run(ctx context.Context, cmd *cobra.Command) (err error) {
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), "The backup has %s as of %s.\nCopied %d objects (%.1f MB), of which %d replace damaged ones. Removed %d.\n",
 		repositories(int(result.Repos)), result.AsOf.UTC().Format(time.DateTime+" MST"), result.Copied, float64(result.CopiedBytes)/1e6, result.Replaced, result.Removed)
+	if result.DamagedRepos > 0 {
+		const shown = 10
+		fmt.Fprintf(cmd.OutOrStdout(), "%s had lost data in the cluster, and will need a full push after a restore too, such as:\n  %s\n",
+			repositories(int(result.DamagedRepos)), strings.Join(result.DamagedNames[:min(shown, len(result.DamagedNames))], "\n  "))
+	}
 	if err != nil {
 		return err
 	}

@@ -158,7 +158,7 @@ func (r *recovering) copyBackup(ctx context.Context, config recovery.Config) err
 	if err := r.store.createAlone(); err != nil {
 		return err
 	}
-	result, err := recovery.Backup(ctx, recovery.BackupConfig{From: backup, To: config.Store, Cluster: r.cluster, Work: config.Work, Salvage: true})
+	result, err := recovery.Backup(ctx, recovery.BackupConfig{From: backup, To: config.Store, Cluster: r.cluster, Work: config.Work, Restore: true})
 	// The loss is accepted, so the source may as well be the store of a cluster that crashed.
 	if err != nil && !errors.Is(err, recovery.ErrUnproved) {
 		return fmt.Errorf("copy the backup to %s: %w", r.store.location, err)

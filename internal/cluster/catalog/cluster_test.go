@@ -113,11 +113,15 @@ func newClusterOn(t *testing.T, replicas int, etcd log.Log, store *memstore.Stor
 }
 
 func (m *member) start() {
-	server := New(Config{
+	m.startWith(Config{
 		Config: leader.Config{MinNodes: 1, SnapshotAge: snapshotAge, ObjectAge: objectAge, RebuildAfter: time.Minute},
 		Dir:    m.dir, Address: m.address, Log: link{m.log, m}, Store: memberStore{m.store, m}, Shards: 4, Replicas: 1, CheckpointEvery: checkpointEvery,
 		dial: m.dial,
 	})
+}
+
+func (m *member) startWith(config Config) {
+	server := New(config)
 	m.server.Store(server)
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error, 1)

@@ -82,7 +82,8 @@ func (s *Server) openDatabase(ctx context.Context) (*state.State, error) {
 		slog.Info("restoring the catalog", "epoch", anchor[0].Epoch)
 		err := s.restore(ctx, anchor)
 		// A cluster's first checkpoint has no other beside it, but until the second the log is whole.
-		if errors.Is(err, checkpoint.ErrDamaged) && s.logIsWhole(ctx) {
+		unusable := errors.Is(err, checkpoint.ErrDamaged) || errors.Is(err, objstore.ErrUnread)
+		if unusable && s.logIsWhole(ctx) {
 			slog.Warn("folding the whole log in place of a damaged checkpoint", "reason", err)
 		} else if err != nil {
 			return nil, err

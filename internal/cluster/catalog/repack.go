@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
@@ -111,8 +112,8 @@ func (r *replica) rewrite(ctx context.Context, p *treePack) error {
 func (r *replica) copyRuns(ctx context.Context, p *treePack) (data []byte, moved []*wire.Run, err error) {
 	checked := map[*wire.Run][]byte{}
 	for object := range p.live {
-		old, err := r.Store.Get(ctx, object, 0, -1)
-		if err != nil && !objstore.IsDamage(err) {
+		old, err := objstore.Read(ctx, r.Store, object, 0, -1)
+		if err != nil && !archive.IsObjectsFault(ctx, r.Store, r.state.Meta().StoreMarker, err) {
 			return nil, nil, err
 		}
 		for id, repo := range p.repos {

@@ -17,7 +17,7 @@ import (
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/searcher"
-	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -81,7 +81,7 @@ func (v *view) lacks(what string) error {
 // readTree runs read on the view's tree. If that is damaged, it has it rebuilt and runs read again.
 func (s *Server) readTree(ctx context.Context, v *view, read func(tree.Tree) error) error {
 	err := read(v.tree)
-	if !objstore.IsDamage(err) {
+	if !archive.IsObjectsFault(ctx, s.cfg.Store, v.StoreMarker, err) {
 		return err
 	}
 	repair, cancel := context.WithTimeout(ctx, maxRepairWait)

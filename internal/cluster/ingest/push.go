@@ -14,7 +14,6 @@ import (
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/caller"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
-	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -97,7 +96,7 @@ func (p *push) run(ctx context.Context, lines *lineReader) (*wire.Result, error)
 	commit, err := p.resolve(ctx, lines)
 	if twice := new(tree.DuplicateError); errors.As(err, &twice) {
 		return nil, api.Errorf(api.CodeInvalidRequest, "Give each path once.", "%v", twice)
-	} else if objstore.IsDamage(err) {
+	} else if p.isTreesFault(ctx, err) {
 		return nil, p.refuseForTree(ctx, err)
 	} else if err != nil {
 		return nil, err

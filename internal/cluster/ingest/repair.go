@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -25,7 +25,7 @@ func (p *push) replaceAll() {
 // shards. If they are down too, only a full push can go on.
 func (p *push) prepareOld(ctx context.Context) error {
 	damage := p.old.prepare(ctx)
-	if !objstore.IsDamage(damage) {
+	if !p.isTreesFault(ctx, damage) {
 		return damage
 	}
 	rebuilt, err := p.repairTree(ctx, &wire.RepairTreeRequest{})
@@ -41,6 +41,11 @@ func (p *push) prepareOld(ctx context.Context) error {
 		return damage
 	}
 	return p.old.prepare(ctx)
+}
+
+// isTreesFault reports whether an error says that the stored tree is damaged, or can't be read from a store that works.
+func (p *push) isTreesFault(ctx context.Context, err error) bool {
+	return archive.IsObjectsFault(ctx, p.in.cfg.Store, p.before.StoreMarker, err)
 }
 
 func (p *push) repairTree(ctx context.Context, req *wire.RepairTreeRequest) (*wire.Commit, error) {
@@ -69,7 +74,7 @@ func (p *push) checkSameFiles(ctx context.Context, digest []byte) error {
 		}
 		return nil
 	})
-	if !objstore.IsDamage(err) {
+	if !p.isTreesFault(ctx, err) {
 		return err
 	}
 	// A digest's first byte says whether its push was full, and so listed every file.

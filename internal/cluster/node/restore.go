@@ -13,6 +13,7 @@ import (
 	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/store/aside"
 	"github.com/spur-search/spur/internal/store/checkpoint"
+	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -104,6 +105,8 @@ func (r *restorer) repair(kept *wire.GetCheckpointsResponse) error {
 	}
 	err := r.download(list)
 	switch {
+	case errors.Is(err, objstore.ErrUnread) && kept.LogFloor == 0 && contents == nil:
+		return os.RemoveAll(r.dir)
 	case !errors.Is(err, checkpoint.ErrDamaged):
 		return err
 	case kept.LogFloor == 0:

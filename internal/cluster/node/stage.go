@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/spur-search/spur/internal/store/bundle"
-	"github.com/spur-search/spur/internal/store/scrub"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -116,11 +114,7 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 		}
 		defer lane.Release(weight)
 		slice, err := r.fetch(ctx, shares[0].ref, failures, timeout)
-		if !errors.Is(err, errUnreadable) {
-			r.forget(unread)
-		} else if r.meet(unread) {
-			scrub.Found(scrub.Bundle, shares[0].ref.Object, err)
-		}
+		r.noteRead(unread, shares[0].ref.Object, err)
 		if err != nil {
 			failures++
 			timeout = min(2*timeout, time.Minute)
@@ -182,14 +176,15 @@ func (r *replica) fetch(ctx context.Context, ref *wire.BundleRef, attempt int, t
 	defer cancel()
 	feeders := r.feed.feeders
 	resp, err := feeders.dial(feeders.pick(attempt)).ReadSlice(ctx, &wire.SliceRequest{Bundle: ref, Shard: r.number})
-	if err == nil && resp.Damaged {
-		resp.Data, err = r.readOwnStore(ctx, ref)
+	data := resp.GetData()
+	if resp.GetDamaged() || err != nil && attempt >= feederAttempts && ctx.Err() == nil {
+		data, err = r.readOwnStore(ctx, ref)
 	}
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("bundle %s: %w", ref.Object, err)
-	case len(resp.Data) == 0:
+	case len(data) == 0:
 		return &wire.Slice{}, nil
 	}
-	return bundle.DecodeSlice(ref, resp.Data)
+	return bundle.DecodeSlice(ref, data)
 }

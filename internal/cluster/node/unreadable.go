@@ -3,14 +3,17 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/store/scrub"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -20,19 +23,42 @@ const (
 	sureAfter = 10 * time.Second
 	// obstacleCheck spaces a blocked replica's questions to the catalog.
 	obstacleCheck = 500 * time.Millisecond
+	// feederAttempts at a slice come before a replica turns to the store. They outlast a gateway's restart.
+	feederAttempts = 8
 )
 
 // errUnreadable means that the store answered, and that a slice is absent or corrupt.
 var errUnreadable = errors.New("no good copy of the slice was found")
 
-// readOwnStore is for a slice that a feeder calls damaged. That feeder's store may be the wrong one,
-// so a replica gives a push up only on the word of the store that it can prove.
+// errOnlyUnread means that a store which works gives no verdict on a slice's bundle. Another replica may have applied it, but it isn't lost.
+var errOnlyUnread = errors.New("the store fails for this bundle alone")
+
+// readOwnStore is for a slice that a feeder calls damaged, or keeps failing to give. That feeder's store may be
+// the wrong one, so a replica gives a push up only on the word of the store that it can prove.
 func (r *replica) readOwnStore(ctx context.Context, ref *wire.BundleRef) ([]byte, error) {
 	data, err := bundle.ReadAlone(ctx, r.feed.Store, ref, r.number)
-	if objstore.IsDamage(err) {
+	switch {
+	case err == nil:
+		return data, nil
+	case objstore.IsDamage(err):
 		return nil, errUnreadable
+	case ctx.Err() == nil && r.probeStore(ctx) == nil:
+		return nil, fmt.Errorf("%w: %w", errOnlyUnread, err)
 	}
-	return data, err
+	return nil, err
+}
+
+// noteRead takes the outcome of an attempt at the slice that an obstacle stands for.
+func (r *replica) noteRead(o *obstacle, bundle string, outcome error) {
+	onlyUnread := errors.Is(outcome, errOnlyUnread)
+	if !onlyUnread && !errors.Is(outcome, errUnreadable) {
+		r.forget(o)
+		return
+	}
+	o.onlyUnread.Store(onlyUnread)
+	if r.meet(o) {
+		scrub.Found(scrub.Bundle, bundle, outcome)
+	}
 }
 
 // obstacle is something that keeps a replica from taking some pushes. The replica gets
@@ -41,6 +67,8 @@ type obstacle struct {
 	pushes []*staging
 	// noContent is set if the push was read, and names content that the replica lacks.
 	noContent error
+	// onlyUnread keeps the replica from ever being sure.
+	onlyUnread atomic.Bool
 
 	// Under replica.mu.
 	since time.Time
@@ -149,7 +177,7 @@ func (r *replica) confirm(obstacles []*obstacle) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, o := range obstacles {
-		if down != nil {
+		if down != nil || o.onlyUnread.Load() {
 			o.since = time.Now()
 		}
 		o.sure = o.noContent != nil || time.Since(o.since) >= sureAfter

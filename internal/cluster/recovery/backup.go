@@ -22,8 +22,12 @@ import (
 // It holds no horizon back. If an object is collected before it is copied, the archive
 // already has a state that doesn't need it, and the backup moves on to that.
 
-// backupWriter marks a backup's objects in the archive, as no leader wrote them.
-const backupWriter = 0
+// These stand for the writer in the names of a target's marks, as no leader wrote them.
+const (
+	backupWriter = 0
+	// restoreWriter tells a restore that was cut short from a backup that someone keeps.
+	restoreWriter = 1
+)
 
 // BackupConfig describes one run of a backup.
 type BackupConfig struct {
@@ -34,8 +38,22 @@ type BackupConfig struct {
 	Work string
 	// Verify reads what To already has, and replaces what is damaged.
 	Verify bool
-	// Salvage goes on past what is damaged in From. It is for restoring, when there is no better copy to wait for.
-	Salvage bool
+	// Restore fills a store for a recovery. It goes on past what is damaged in From, since there is no better copy to wait for.
+	Restore bool
+}
+
+func (c BackupConfig) writer() uint64 {
+	if c.Restore {
+		return restoreWriter
+	}
+	return backupWriter
+}
+
+func (c BackupConfig) errTaken() error {
+	if c.Restore {
+		return errors.New("it holds a cluster or a backup, and is left as it is; give an empty folder or bucket as --store")
+	}
+	return errors.New("the destination is a cluster's own store, or another cluster's backup; give an empty folder or bucket")
 }
 
 // BackupResult describes a backup that is complete.
@@ -45,8 +63,11 @@ type BackupResult struct {
 	// AsOf is the time of its last entry.
 	AsOf  time.Time
 	Repos uint64
-	// Damaged names what Salvage went past.
+	// Damaged names what a restore went past.
 	Damaged []string
+	// DamagedRepos counts the repositories that had lost data in the cluster already, and DamagedNames has the first.
+	DamagedRepos uint64
+	DamagedNames []string
 	// These count what this run did.
 	Copied, CopiedBytes, Replaced, Removed int64
 }
@@ -66,11 +87,14 @@ func Backup(ctx context.Context, config BackupConfig) (*BackupResult, error) {
 	if err != nil {
 		return nil, err
 	}
-	earlier, err := claimTarget(ctx, config.To, id)
+	earlier, err := config.claimTarget(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	c := newCopier(config)
+	c := newCopier(config, id)
+	if err := c.spoilt.load(ctx); err != nil {
+		return nil, err
+	}
 	for {
 		s := &source{store: config.From, work: config.Work}
 		proved, err := s.listOnceCurrent(ctx, id)
@@ -81,6 +105,7 @@ func Backup(ctx context.Context, config BackupConfig) (*BackupResult, error) {
 		if err != nil {
 			return nil, err
 		}
+		c.archive = s.listing
 		err = c.finish(ctx, h, earlier)
 		h.close()
 		if err == nil && !proved {
@@ -93,48 +118,54 @@ func Backup(ctx context.Context, config BackupConfig) (*BackupResult, error) {
 	}
 }
 
-// claimTarget refuses a target that is anything but empty or this cluster's backup, and returns its marks.
-func claimTarget(ctx context.Context, target objstore.Store, cluster string) (archive.Listing, error) {
-	marks, err := archive.List(ctx, target)
+// claimTarget refuses a target that is anything but empty or an earlier run's for this cluster, and returns its marks.
+func (c BackupConfig) claimTarget(ctx context.Context, cluster string) (archive.Listing, error) {
+	marks, err := archive.List(ctx, c.To)
 	if err != nil {
 		return nil, err
 	}
-	errTaken := errors.New("the destination is a cluster's own store, or another cluster's backup; give an empty folder or bucket")
 	for _, o := range marks {
-		if o.Kind != archive.Backup || o.Cluster != cluster {
-			return nil, errTaken
+		if o.Kind != archive.Backup || o.Cluster != cluster || o.Writer != c.writer() {
+			return nil, c.errTaken()
 		}
 	}
 	if len(marks) > 0 {
 		return marks, nil
 	}
-	_, err = archive.ForEmptyLog(ctx, target)
+	_, err = archive.ForEmptyLog(ctx, c.To)
 	if errors.Is(err, archive.ErrUsed) {
-		return nil, errTaken
+		return nil, c.errTaken()
 	}
 	if err != nil {
 		return nil, err
 	}
 	// This mark names no checkpoint. It tells the next run whose objects these are, if this one is cut short.
-	if err := archive.Write(ctx, target, archive.Backup, backupWriter, &wire.LogTail{Cluster: &wire.Cluster{Id: cluster}}); err != nil {
+	if err := archive.Write(ctx, c.To, archive.Backup, c.writer(), &wire.LogTail{Cluster: &wire.Cluster{Id: cluster}}); err != nil {
 		return nil, err
 	}
-	return archive.List(ctx, target)
+	return archive.List(ctx, c.To)
 }
 
 // finish makes the target a backup of h, and removes what only earlier ones needed.
 func (c *copier) finish(ctx context.Context, h *history, earlier archive.Listing) error {
 	meta := h.Meta()
-	if meta.Epoch < earlier.Newest().Last {
-		return errors.New("the destination holds a later backup than this store would give, and is left as it is; give an empty one")
+	if err := c.checkSupersedes(ctx, h, earlier); err != nil {
+		return err
 	}
-	c.cluster, c.asOf, c.repos = meta.Cluster.Id, h.asOf, meta.Repos
-	parent, err := c.copyAll(ctx, h)
+	c.summary = BackupResult{Cluster: c.cluster, AsOf: h.asOf, Repos: meta.Repos}
+	err := h.Read(func(v *state.View) error {
+		c.summary.DamagedRepos, c.summary.DamagedNames = v.DamagedRepos()
+		return nil
+	})
 	if err != nil {
 		return err
 	}
+	parent, err := c.copyAll(ctx, h)
+	if err != nil {
+		return errors.Join(err, c.spoilt.save(ctx))
+	}
 	if meta.Epoch == earlier.Newest().Last && !c.Verify {
-		return nil
+		return c.spoilt.forget(ctx)
 	}
 	uploaded, err := h.checkpoint(ctx, c.To, parent)
 	if err != nil {
@@ -146,10 +177,35 @@ func (c *copier) finish(ctx context.Context, h *history, earlier archive.Listing
 		return err
 	}
 	mark := &wire.LogTail{Cluster: meta.Cluster, After: meta.Epoch, Parent: meta.Hash, Anchor: []*wire.Checkpoint{uploaded, spare}, TimeMs: h.asOf.UnixMilli()}
-	if err := archive.WriteTwice(ctx, c.To, archive.Backup, backupWriter, mark); err != nil {
+	if meta.Format >= 2 { // Format 1 recorded no writers.
+		mark.Leader = meta.Leader
+	}
+	if err := archive.WriteTwice(ctx, c.To, archive.Backup, c.writer(), mark); err != nil {
 		return err
 	}
-	return c.prune(ctx, h, earlier, slices.Collect(spare.Parts()))
+	if err := c.prune(ctx, h, earlier, slices.Collect(spare.Parts())); err != nil {
+		return err
+	}
+	return c.spoilt.forget(ctx)
+}
+
+// checkSupersedes refuses a target whose last backup has writes that h lacks. A higher epoch doesn't show that h has them: a recovery's jump.
+func (c *copier) checkSupersedes(ctx context.Context, h *history, earlier archive.Listing) error {
+	last := earlier.Newest().Last
+	if last == 0 {
+		return nil
+	}
+	mark, err := archive.ReadNewest(ctx, c.To, earlier)
+	if err != nil && !unusable(err) {
+		return err
+	}
+	return h.Read(func(v *state.View) error {
+		if v.HasEntry(last, mark.GetLeader()) {
+			return nil
+		}
+		return errors.New("the destination holds a later backup than this store would give, or one with writes that a recovery has given up. " +
+			"It is left as it is; give an empty one")
+	})
 }
 
 // earlierSpare returns what can be used again of the last run's spare, or nil.
@@ -166,7 +222,7 @@ func (c *copier) earlierSpare(ctx context.Context, earlier archive.Listing) *wir
 // prune deletes by the collector's rule, so no later state of the cluster needs what it takes.
 func (c *copier) prune(ctx context.Context, h *history, earlier archive.Listing, keep []string) error {
 	// If a cluster was recovered into the target meanwhile, it is that cluster's to collect.
-	if _, err := claimTarget(ctx, c.To, h.Meta().Cluster.Id); err != nil {
+	if _, err := c.claimTarget(ctx, c.cluster); err != nil {
 		return err
 	}
 	for _, mark := range earlier {

@@ -10,11 +10,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -37,15 +37,18 @@ var errMoveOn = errors.New("some objects can't be had")
 // copier copies the objects that a state needs, each only once its checksums have held.
 type copier struct {
 	BackupConfig
-	cluster                                string
-	asOf                                   time.Time
-	repos                                  uint64
+	cluster string
+	// archive is the source's, and summary describes the state, that is being copied.
+	archive archive.Listing
+	summary BackupResult
+
 	copied, copiedBytes, replaced, removed atomic.Int64
 
 	// has holds the target's names as last listed, as hashes: there may be 100 million.
 	has map[[16]byte]struct{}
 	// verifying is set for the first pass of a run with Verify.
 	verifying bool
+	spoilt    *spoilt
 	// lacked holds what the source has lacked for any state so far.
 	lacked map[string]error
 	// lackedFiles holds the ids of the checkpoints' files among that.
@@ -56,21 +59,26 @@ type copier struct {
 	mu sync.Mutex
 	// lacking holds what it lacks in this pass, and why.
 	lacking map[string]error
+	// salvaged holds the damaged objects that a restore has copied as they are, in any pass.
+	salvaged map[string]error
 }
 
-func newCopier(config BackupConfig) *copier {
-	return &copier{BackupConfig: config, verifying: config.Verify, lacked: map[string]error{}, lackedFiles: map[string]bool{}, shardOf: map[string]uint32{}}
+func newCopier(config BackupConfig, cluster string) *copier {
+	return &copier{
+		BackupConfig: config, cluster: cluster, verifying: config.Verify, spoilt: &spoilt{target: config.To, cluster: cluster},
+		lacked: map[string]error{}, salvaged: map[string]error{}, lackedFiles: map[string]bool{}, shardOf: map[string]uint32{},
+	}
 }
 
 func (c *copier) result() *BackupResult {
-	var damaged []string
-	if c.Salvage {
-		damaged = slices.Sorted(maps.Keys(c.lacked))
+	result := c.summary
+	if c.Restore {
+		damaged := maps.Clone(c.salvaged)
+		maps.Copy(damaged, c.lacking)
+		result.Damaged = slices.Sorted(maps.Keys(damaged))
 	}
-	return &BackupResult{
-		Cluster: c.cluster, Damaged: damaged, AsOf: c.asOf, Repos: c.repos,
-		Copied: c.copied.Load(), CopiedBytes: c.copiedBytes.Load(), Replaced: c.replaced.Load(), Removed: c.removed.Load(),
-	}
+	result.Copied, result.CopiedBytes, result.Replaced, result.Removed = c.copied.Load(), c.copiedBytes.Load(), c.replaced.Load(), c.removed.Load()
+	return &result
 }
 
 func hashOf(name string) [16]byte {
@@ -82,6 +90,9 @@ func (c *copier) targetHas(name string) bool {
 	_, ok := c.has[hashOf(name)]
 	return ok
 }
+
+// trusts reports whether a copy that the target has needn't be read. It takes an object's name, or a file's id.
+func (c *copier) trusts(name string) bool { return !c.verifying && !c.spoilt.has(name) }
 
 // copyAll makes passes until a fresh listing of the target shows all that h needs. It
 // returns the catalog's own newest checkpoint if the target now has that whole.
@@ -101,16 +112,18 @@ func (c *copier) copyAll(ctx context.Context, h *history) (own *wire.Checkpoint,
 			if err != nil {
 				return err
 			}
-			return c.forgiveBundles(ctx, v)
+			return c.forgive(ctx, v)
 		})
 		if err != nil {
 			return nil, err
 		}
 		c.verifying = false
-		if len(c.lacking) > 0 && !c.Salvage {
+		if len(c.lacking) > 0 && !c.Restore {
 			return nil, c.judgeLacking()
 		}
-		maps.Copy(c.lacked, c.lacking)
+		if err := c.judgeForRestore(ctx); err != nil {
+			return nil, err
+		}
 		if c.copied.Load() == before {
 			return own, nil
 		}
@@ -123,12 +136,20 @@ func (c *copier) copyAll(ctx context.Context, h *history) (own *wire.Checkpoint,
 // in each state, so there it is the files that are compared.
 func (c *copier) judgeLacking() error {
 	for _, what := range slices.Sorted(maps.Keys(c.lacking)) {
-		lackedBefore := slices.ContainsFunc(badFiles(c.lacking[what]), func(id string) bool { return c.lackedFiles[id] })
-		if lackedBefore || c.lacked[what] != nil {
+		if c.lackedBefore(what) {
 			cause := fmt.Errorf("the store lacks %d things that the cluster needs, so the backup stays as it was. One is %w", len(c.lacking), c.lacking[what])
 			return &damageError{error: cause, cluster: c.cluster, suspects: c.suspects()}
 		}
 	}
+	return c.moveOn()
+}
+
+func (c *copier) lackedBefore(what string) bool {
+	return c.lacked[what] != nil || slices.ContainsFunc(badFiles(c.lacking[what]), func(id string) bool { return c.lackedFiles[id] })
+}
+
+// moveOn remembers what this state has lacked.
+func (c *copier) moveOn() error {
 	maps.Copy(c.lacked, c.lacking)
 	for _, err := range c.lacking {
 		for _, id := range badFiles(err) {
@@ -138,9 +159,43 @@ func (c *copier) judgeLacking() error {
 	return errMoveOn
 }
 
-// note turns damage in the source into a record of it, so that the rest is still copied.
-func (c *copier) note(what string, err error) error {
-	if !unusable(err) {
+// judgeForRestore returns nil if a restore may go on without what is lacking. It must not give up what a backup
+// that ran meanwhile has pruned, or what the source's store may yet give. Only a tree can be rebuilt from the rest.
+func (c *copier) judgeForRestore(ctx context.Context) error {
+	newlyLacking := slices.ContainsFunc(slices.Collect(maps.Keys(c.lacking)), func(what string) bool { return !c.lackedBefore(what) })
+	if newlyLacking {
+		now, err := archive.List(ctx, c.From)
+		if err != nil {
+			return err
+		}
+		if now.Of(c.cluster).Newest().Last > c.archive.Newest().Last {
+			return c.moveOn()
+		}
+	}
+	for what, err := range c.lacking {
+		if errors.Is(err, objstore.ErrUnread) && kindOf(what) != tree.Kind {
+			return fmt.Errorf("%w\nNo other object has its data. Run this again once the backup's store is well. "+
+				"If the object is lost for good, delete it from the backup", err)
+		}
+	}
+	return nil
+}
+
+// isObjectsFault reports whether a read of the source failed because of its object, and not because the store is down.
+// The source may be a backup, or closed to writes, so it is the end of its archive that shows it to work.
+func (c *copier) isObjectsFault(ctx context.Context, err error) bool {
+	if !errors.Is(err, objstore.ErrUnread) {
+		return unusable(err)
+	}
+	return slices.ContainsFunc(c.archive[max(0, len(c.archive)-2):], func(o archive.Object) bool {
+		_, err := c.From.Get(ctx, o.Name, 0, -1)
+		return err == nil || objstore.IsDamage(err)
+	})
+}
+
+// note turns a bad object in the source into a record of it, so that the rest is still copied.
+func (c *copier) note(ctx context.Context, what string, err error) error {
+	if !c.isObjectsFault(ctx, err) {
 		return err
 	}
 	c.mu.Lock()
@@ -160,7 +215,7 @@ func (c *copier) pass(ctx context.Context, v *state.View) (own *wire.Checkpoint,
 			if err == nil {
 				own = kept[0]
 			}
-			if unusable(err) {
+			if c.isObjectsFault(ctx, err) {
 				return nil
 			}
 			return err
@@ -170,18 +225,18 @@ func (c *copier) pass(ctx context.Context, v *state.View) (own *wire.Checkpoint,
 		if kept := v.Checkpoints(&shard); len(kept) > 0 {
 			what := fmt.Sprintf("checkpoint %s of shard %d", kept[0].Id, shard)
 			c.shardOf[what] = shard
-			copies.Go(func() error { return c.note(what, c.copyCheckpoints(ctx, kept)) })
+			copies.Go(func() error { return c.note(ctx, what, c.copyCheckpoints(ctx, kept)) })
 		}
 	}
 	pending := pendingRuns(v)
 	page := v.HeldObjects("", heldPage)
 	for len(page) > 0 && ctx.Err() == nil {
 		for _, name := range page {
-			if c.targetHas(name) && !c.verifying {
+			if c.targetHas(name) && c.trusts(name) {
 				continue
 			}
-			if check := checkerOf(v, name, pending[name]); check != nil {
-				copies.Go(func() error { return c.note(name, c.copyObject(ctx, name, check)) })
+			if check := checkerOf(v, name, pending); check != nil {
+				copies.Go(func() error { return c.note(ctx, name, c.copyObject(ctx, name, check)) })
 			}
 		}
 		page = v.HeldObjects(page[len(page)-1], heldPage)
@@ -190,53 +245,53 @@ func (c *copier) pass(ctx context.Context, v *state.View) (own *wire.Checkpoint,
 	return own, err
 }
 
-// forgiveBundles takes off the list of what is lacking each bundle whose bad slices no shard would read. The
-// cluster repairs a bundle by making those slices needless, and holds it for as long as any other is needed.
-func (c *copier) forgiveBundles(ctx context.Context, v *state.View) error {
-	for name := range c.lacking {
-		salt, held := v.BundleSalt(name)
-		if !held || !isBundle(name) {
-			continue
-		}
-		data, err := c.From.Get(ctx, name, 0, -1)
-		if err != nil && !unusable(err) {
-			return err
-		}
-		bad, _ := bundle.Check(data, salt) // With no slice named, any may be bad.
-		if v.NeedsSlices(name, bad) {
-			continue
-		}
-		delete(c.lacking, name)
-		if len(bad) > 0 && !c.targetHas(name) {
-			if err := c.put(ctx, name, data); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func isBundle(name string) bool {
+func kindOf(name string) string {
 	_, kind, _, _ := objstore.ParseName(name)
-	return kind == "bundle"
+	return kind
 }
 
-// pendingRuns returns, by object, the trees of the pushes that are yet to be published.
-func pendingRuns(v *state.View) map[string][]*wire.Run {
-	runs := map[string][]*wire.Run{}
+func isBundle(name string) bool { return kindOf(name) == "bundle" }
+
+// treeRuns holds runs by the object that they lie in, and by repository.
+type treeRuns map[string]map[uint32][]*wire.Run
+
+// pendingRuns returns the trees of the pushes that are yet to be published.
+func pendingRuns(v *state.View) treeRuns {
+	runs := treeRuns{}
 	for _, queue := range v.Pending() {
 		for _, push := range queue {
 			for _, run := range push.Commit.Tree {
-				runs[run.Object] = append(runs[run.Object], run)
+				if runs[run.Object] == nil {
+					runs[run.Object] = map[uint32][]*wire.Run{}
+				}
+				runs[run.Object][push.Push.Repo] = append(runs[run.Object][push.Push.Repo], run)
 			}
 		}
 	}
 	return runs
 }
 
+// neededRuns returns, by repository, the runs of an object that a restored cluster would read.
+func neededRuns(v *state.View, name string, pending treeRuns) map[uint32][]*wire.Run {
+	runs := v.RunsIn(name)
+	for repo, more := range pending[name] {
+		runs[repo] = append(runs[repo], more...)
+	}
+	return runs
+}
+
+func checkRuns(runs []*wire.Run, data []byte) error {
+	for _, run := range runs {
+		if _, err := tree.CheckRun(run, data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // checkerOf returns the check of a held object's bytes, or nil if it isn't copied by itself.
 // A checkpoint's parts go with their file, and a tree that only old snapshots use isn't needed.
-func checkerOf(v *state.View, name string, pending []*wire.Run) func([]byte) error {
+func checkerOf(v *state.View, name string, pending treeRuns) func([]byte) error {
 	if isBundle(name) {
 		salt, _ := v.BundleSalt(name)
 		return func(data []byte) error {
@@ -244,60 +299,70 @@ func checkerOf(v *state.View, name string, pending []*wire.Run) func([]byte) err
 			return err
 		}
 	}
-	runs := slices.Concat(append(slices.Collect(maps.Values(v.RunsIn(name))), pending)...)
+	runs := slices.Concat(slices.Collect(maps.Values(neededRuns(v, name, pending)))...)
 	if len(runs) == 0 {
 		return nil
 	}
-	return func(data []byte) error {
-		for _, run := range runs {
-			if _, err := tree.CheckRun(run, data); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
+	return func(data []byte) error { return checkRuns(runs, data) }
 }
 
 // copyObject replaces a damaged copy in the target only with a good one, as parts of it may be the last that are good.
 func (c *copier) copyObject(ctx context.Context, name string, check func([]byte) error) error {
 	if c.targetHas(name) {
-		data, err := c.To.Get(ctx, name, 0, -1)
+		data, err := objstore.Read(ctx, c.To, name, 0, -1)
 		if err == nil {
 			err = check(data)
 		}
-		if !c.noteReplacing(name, err) {
+		if !c.noteSpoilt(name, err) {
 			return err
 		}
 	}
-	data, err := c.From.Get(ctx, name, 0, -1)
+	data, err := objstore.Read(ctx, c.From, name, 0, -1)
 	if err != nil {
 		return err
 	}
 	damage := check(data)
-	if damage != nil && !c.Salvage {
+	if damage != nil && !c.Restore {
 		return damage
 	}
 	// Each slice and run has its own checksum, so a cluster can use those that are still good.
-	if err := c.put(ctx, name, data); err != nil {
+	if err := c.put(ctx, name, data); err != nil || damage == nil {
 		return err
 	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.salvaged[name] = damage
 	return damage
 }
 
-// noteReplacing takes the outcome of checking the target's copy, and reports whether that is damaged.
-func (c *copier) noteReplacing(name string, outcome error) bool {
-	if !unusable(outcome) {
+// noteSpoilt takes the outcome of checking the target's copy, and reports whether that must be replaced.
+func (c *copier) noteSpoilt(name string, outcome error) bool {
+	if outcome == nil {
+		c.spoilt.remove(name)
+	}
+	if !unusable(outcome) && !errors.Is(outcome, objstore.ErrUnread) {
 		return false
 	}
 	slog.Warn("the backup has a damaged object", "object", name, "reason", outcome)
-	c.replaced.Add(1)
+	c.spoilt.add(name)
 	return true
 }
 
+// noteCopied counts an object, or a checkpoint's file, that the target has taken.
+func (c *copier) noteCopied(name string, objects int, bytes int64) {
+	c.copied.Add(int64(objects))
+	c.copiedBytes.Add(bytes)
+	if c.spoilt.remove(name) {
+		c.replaced.Add(1)
+	}
+}
+
 func (c *copier) put(ctx context.Context, name string, data []byte) error {
-	c.copied.Add(1)
-	c.copiedBytes.Add(int64(len(data)))
-	return c.To.PutAs(ctx, name, data)
+	if err := c.To.PutAs(ctx, name, data); err != nil {
+		return err
+	}
+	c.noteCopied(name, 1, int64(len(data)))
+	return nil
 }
 
 // checkpointDamage says that none of a folder's checkpoints is whole.
@@ -333,7 +398,7 @@ func (c *copier) copyCheckpoints(ctx context.Context, kept []*wire.Checkpoint) e
 				err = c.copyFile(ctx, file)
 				outcomes[file.ID()] = err
 			}
-			if err != nil && !unusable(err) {
+			if err != nil && !c.isObjectsFault(ctx, err) {
 				return err
 			}
 			failures = errors.Join(failures, err)
@@ -359,10 +424,10 @@ func (c *copier) copyFile(ctx context.Context, file *wire.CheckpointFile) error 
 		return checkpoint.EachPart(ctx, store, file, func(int, []byte) error { return nil })
 	}
 	if c.targetHasAll(file) {
-		if !c.verifying {
+		if c.trusts(file.ID()) {
 			return nil
 		}
-		if err := check(c.To); !c.noteReplacing(file.ID(), err) {
+		if err := check(c.To); !c.noteSpoilt(file.ID(), err) {
 			return err
 		}
 	}
@@ -374,8 +439,7 @@ func (c *copier) copyFile(ctx context.Context, file *wire.CheckpointFile) error 
 	}
 	err := checkpoint.EachPart(ctx, c.From, file, func(i int, part []byte) error { return c.To.PutAs(ctx, file.Parts[i], part) })
 	if err == nil {
-		c.copied.Add(int64(len(file.Parts)))
-		c.copiedBytes.Add(int64(file.Size))
+		c.noteCopied(file.ID(), len(file.Parts), int64(file.Size))
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,13 +48,10 @@ func (s *source) listOnceCurrent(ctx context.Context, cluster string) (proved bo
 		if grew.IsZero() || newest.Last > reached {
 			reached, grew = newest.Last, time.Now()
 		}
-		ends := map[uint64]bool{}
-		for _, o := range s.listing {
-			if o.Last > found && o.Writer == newest.Writer && o.Kind == archive.Open {
-				ends[o.Last] = true
-			}
-		}
-		if newest.Kind.Final() || len(ends) >= provingObjects {
+		fresh := s.listing.Where(func(o archive.Object) bool {
+			return o.Last > found && o.Writer == newest.Writer && o.Kind == archive.Open
+		})
+		if newest.Kind.Final() || countSuccessive(fresh) >= provingObjects {
 			return true, nil
 		}
 		if time.Since(grew) > leaderWait {
@@ -65,6 +63,19 @@ func (s *source) listOnceCurrent(ctx context.Context, cluster string) (proved bo
 	}
 }
 
+// countSuccessive counts those of one leader's objects that were each begun after the one before was stored. The
+// attempts at one object, which may all land late, end further and further on. But they begin at the same epoch.
+func countSuccessive(objects archive.Listing) (count int) {
+	var before archive.Object
+	for _, o := range objects {
+		if count == 0 || o.After > before.After && o.Last > before.Last {
+			before = o
+			count++
+		}
+	}
+	return count
+}
+
 // foldForBackup returns the history that the listing holds, if it holds only one and that can be followed to its end.
 func (s *source) foldForBackup(ctx context.Context) (*history, error) {
 	h, err := s.fromStore(ctx)
@@ -72,13 +83,20 @@ func (s *source) foldForBackup(ctx context.Context) (*history, error) {
 		return nil, err
 	}
 	if h == nil {
-		return nil, s.catalogDamage(errors.New("no checkpoint of the catalog in the store is whole"))
+		return nil, s.catalogDamage(errors.Join(errors.New("no checkpoint of the catalog in the store is whole"), s.checkUnread(nil)))
 	}
-	if err := h.Read(s.checkFolded); err != nil {
+	if err := cmp.Or(s.checkUnreadForBackup(h), h.Read(s.checkFolded)); err != nil {
 		h.close()
 		return nil, err
 	}
 	return h, nil
+}
+
+func (s *source) checkUnreadForBackup(h *history) error {
+	if err := s.checkUnread(h); err != nil {
+		return s.catalogDamage(err)
+	}
+	return nil
 }
 
 func (s *source) checkFolded(v *state.View) error {

@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -41,6 +43,31 @@ func readDisks(paths []string) ([]disk, error) {
 	}
 	slices.SortFunc(disks, func(a, b disk) int { return cmp.Compare(b.meta.Epoch, a.meta.Epoch) })
 	return disks, nil
+}
+
+// dropUnusedSeeds takes off the listing's end the recoveries that no cluster has started from. They are made
+// again, in case these disks have more. A disk of a seed's own generation shows that a cluster has.
+func (s *source) dropUnusedSeeds(ctx context.Context, disks []disk) error {
+	for s.listing.Newest().Kind == archive.Seed {
+		seed, err := archive.ReadNewest(ctx, s.store, s.listing)
+		switch {
+		case unusable(err) && !errors.Is(err, objstore.ErrUnread):
+		case err != nil:
+			return err
+		case slices.ContainsFunc(disks, func(d disk) bool { return d.meta.Cluster.History() == seed.Cluster.History() }):
+			return nil
+		case s.unusedSeed == nil:
+			s.unusedSeed = seed
+		}
+		dropped := s.listing.Newest().Last
+		s.listing = s.listing.Where(func(o archive.Object) bool { return o.Last < dropped })
+	}
+	return nil
+}
+
+// isAccountedFor reports whether a history has all that a disk had, or has given the rest up in a recovery that said so.
+func (d disk) isAccountedFor(v *state.View) bool {
+	return v.Contains(d.meta) || d.meta.Epoch < v.Meta().TokensFrom
 }
 
 // ofNewestHistory leaves out the disks of any history but the one that the archive ends in, however

@@ -51,6 +51,43 @@ type source struct {
 	listing archive.Listing
 	// work is a folder for copies of the catalog.
 	work string
+	// unusedSeed is the newest recovery that no cluster is known to have started from, or nil. It isn't in listing.
+	unusedSeed *wire.LogTail
+	// unread holds, by object, what was passed over because the store gave no verdict on it.
+	unread map[string]unreadObject
+}
+
+type unreadObject struct {
+	// last is the newest epoch that it holds.
+	last uint64
+	err  error
+}
+
+// maxUnread takes more objects than bad blocks explain for a store that is down.
+const maxUnread = 10
+
+// passOver returns nil if another object may be tried in place of one that failed.
+func (s *source) passOver(name string, last uint64, failure error) error {
+	if errors.Is(failure, objstore.ErrUnread) && len(s.unread) < maxUnread {
+		if s.unread == nil {
+			s.unread = map[string]unreadObject{}
+		}
+		s.unread[name] = unreadObject{last, failure}
+	} else if !unusable(failure) {
+		return failure
+	}
+	slog.Warn("passing over an object of the log's archive, or a checkpoint of the catalog", "reason", failure)
+	return nil
+}
+
+// checkUnread fails unless other objects held all that the unread ones do. h may be nil.
+func (s *source) checkUnread(h *history) error {
+	for _, o := range s.unread {
+		if h == nil || h.epoch() < o.last {
+			return fmt.Errorf("%w\nNo other object has its writes. Try again once the store is well. If the object is lost for good, delete it from the store", o.err)
+		}
+	}
+	return nil
 }
 
 // unusable reports whether an error is the fault of the bytes, so that other copies are worth trying.
@@ -95,10 +132,12 @@ func (s *source) fromStore(ctx context.Context) (*history, error) {
 			}
 			tried[c.Id] = true
 			h, err := s.fold(ctx, func(db string) error { return checkpoint.Download(ctx, s.store, c, db) })
-			if !unusable(err) {
-				return h, err
+			if err == nil {
+				return h, nil
 			}
-			slog.Warn("passing over a checkpoint of the catalog", "epoch", c.Epoch, "reason", err)
+			if err := s.passOver(c.Id, c.Epoch, err); err != nil {
+				return nil, err
+			}
 		}
 	}
 	h, err := s.fold(ctx, func(string) error { return nil })
@@ -109,14 +148,13 @@ func (s *source) fromStore(ctx context.Context) (*history, error) {
 	return h, err
 }
 
-// read returns nil for an object that is damaged or gone. Its neighbours hold the same entries.
+// read returns nil for an object that is damaged, gone or unread. Its neighbours hold the same entries.
 func (s *source) read(ctx context.Context, o archive.Object) (*wire.LogTail, error) {
 	tail, err := archive.Read(ctx, s.store, o)
-	if unusable(err) {
-		slog.Warn("passing over an object of the log's archive", "reason", err)
-		return nil, nil
+	if err != nil {
+		return nil, s.passOver(o.Name, o.Last, err)
 	}
-	return tail, err
+	return tail, nil
 }
 
 // replay applies the archived entries that continue h's chain of hashes.

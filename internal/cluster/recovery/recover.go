@@ -79,23 +79,22 @@ func Prepare(ctx context.Context, config Config) (*Recovery, error) {
 	if len(disks) > 0 {
 		r.reached = max(r.reached, disks[0].meta.Epoch)
 	}
-	// A seed that no cluster has started from is made again, in case these disks have more.
 	s := &source{store: config.Store, listing: listing.Of(id), work: config.Work}
-	for s.listing.Newest().Kind == archive.Seed {
-		s.listing = s.listing[:len(s.listing)-1]
+	if err := s.dropUnusedSeeds(ctx, disks); err != nil {
+		return nil, err
+	}
+	usable, err := s.ofNewestHistory(ctx, slices.Clone(disks))
+	if err != nil {
+		return nil, err
 	}
 	if s.listing.Newest().Kind == archive.Backup {
-		disks = nil // One that is further on names objects that the backup lacks.
+		usable = nil // One that is further on names objects that the backup lacks.
 	}
-	disks, err = s.ofNewestHistory(ctx, disks)
+	r.history, err = s.longest(ctx, usable)
 	if err != nil {
 		return nil, err
 	}
-	r.history, err = s.longest(ctx, disks)
-	if err != nil {
-		return nil, err
-	}
-	if err := r.assess(ctx, s, listing.Of(id)); err != nil {
+	if err := r.assess(ctx, s, disks); err != nil {
 		r.Close()
 		return nil, err
 	}
@@ -103,16 +102,13 @@ func Prepare(ctx context.Context, config Config) (*Recovery, error) {
 }
 
 // assess fills in what the recovery would bring back and lose, and fails if it can't go ahead.
-func (r *Recovery) assess(ctx context.Context, s *source, withSeeds archive.Listing) (err error) {
-	if withSeeds.Newest().Kind == archive.Seed {
-		seed, err := archive.ReadNewest(ctx, r.store, withSeeds)
-		if err != nil && !unusable(err) {
-			return err
-		}
-		if err == nil && (r.history == nil || r.history.epoch() < seed.Recovered) {
-			r.Cluster, r.done = seed.Cluster, true
-			return nil
-		}
+func (r *Recovery) assess(ctx context.Context, s *source, disks []disk) (err error) {
+	if s.unusedSeed != nil && (r.history == nil || r.history.epoch() < s.unusedSeed.Recovered) {
+		r.Cluster, r.done = s.unusedSeed.Cluster, true
+		return nil
+	}
+	if err := s.checkUnread(r.history); err != nil {
+		return err
 	}
 	if r.history == nil {
 		return errors.New("no checkpoint of the catalog in the store is whole, and no catalog's disk is; recover from a backup that is complete")
@@ -127,7 +123,7 @@ func (r *Recovery) assess(ctx context.Context, s *source, withSeeds archive.List
 	if err := r.checkStopped(ctx); err != nil {
 		return err
 	}
-	r.Loss, err = s.describeLoss(r.history)
+	r.Loss, err = s.describeLoss(r.history, disks)
 	return err
 }
 
@@ -199,10 +195,8 @@ func (r *Recovery) Commit(ctx context.Context) error {
 	if _, err := h.append(skipTo, name, &wire.Batch{Generation: generation, StoreMarker: marker}); err != nil {
 		return err
 	}
-	if r.Loss != "" {
-		if err := h.publishPending(name); err != nil {
-			return err
-		}
+	if err := h.publishPending(name); err != nil {
+		return err
 	}
 	commits, err := h.checkpointTwice(ctx, r.store)
 	if err != nil {
@@ -216,7 +210,7 @@ func (r *Recovery) Commit(ctx context.Context) error {
 		return err
 	}
 	seed := archive.NewTail(h.Meta().Cluster, []log.Entry{last})
-	seed.Recovered, seed.TimeMs = recovered.Epoch, time.Now().UnixMilli()
+	seed.Recovered, seed.TimeMs, seed.AcceptedLoss = recovered.Epoch, time.Now().UnixMilli(), r.Loss != ""
 	err = h.Read(func(v *state.View) error {
 		seed.Anchor = v.Checkpoints(nil)
 		return nil

@@ -157,7 +157,7 @@ func WriteTwice(ctx context.Context, store objstore.Store, kind Kind, writer uin
 
 // Read returns an object's tail, checked.
 func Read(ctx context.Context, store objstore.Store, o Object) (*wire.LogTail, error) {
-	data, err := store.Get(ctx, o.Name, 0, -1)
+	data, err := objstore.Read(ctx, store, o.Name, 0, -1)
 	if err != nil {
 		return nil, err
 	}

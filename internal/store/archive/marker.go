@@ -70,6 +70,12 @@ func Probe(ctx context.Context, store objstore.Store, cluster string, marker *wi
 	return objstore.Probe(ctx, store, cluster)
 }
 
+// IsObjectsFault reports whether a read failed because of its object, and not because the store is down. That is a reason to
+// replace the object from another copy, and none to give it up.
+func IsObjectsFault(ctx context.Context, store objstore.Store, marker *wire.StoreMarker, failure error) bool {
+	return objstore.IsDamage(failure) || errors.Is(failure, objstore.ErrUnread) && CheckMarker(ctx, store, marker) == nil
+}
+
 // Adopt lets a catalog take a store that lacks its marker for the cluster's.
 func Adopt(ctx context.Context, store objstore.Store) error {
 	_, err := store.Put(ctx, objstore.Archive, adoptionLabel, 0, []byte(magic))

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"encoding/json"
+	"errors"
 
 	"github.com/spur-search/spur/internal/store/objstore"
 )
@@ -30,9 +31,8 @@ func WriteSuspects(ctx context.Context, store objstore.Store, cluster string, su
 	return err
 }
 
-// TakeSuspects passes each of a cluster's notes to check, and deletes those that it has dealt with.
-func TakeSuspects(ctx context.Context, store objstore.Store, cluster string, check func(Suspects) error) error {
-	var names []string
+// ListSuspects returns the names of a cluster's notes.
+func ListSuspects(ctx context.Context, store objstore.Store, cluster string) (names []string, _ error) {
 	err := store.ListArchive(ctx, func(name string) error {
 		_, label, _, ok := objstore.ParseName(name)
 		if ok && label == suspectsLabel(cluster) {
@@ -40,24 +40,34 @@ func TakeSuspects(ctx context.Context, store objstore.Store, cluster string, che
 		}
 		return nil
 	})
-	if err != nil {
-		return err
+	return names, err
+}
+
+// ReadSuspects takes a note that is itself damaged for an empty one. Whoever left it finds the damage again.
+func ReadSuspects(ctx context.Context, store objstore.Store, name string) (Suspects, error) {
+	data, err := store.Get(ctx, name, 0, -1)
+	if err != nil && !objstore.IsDamage(err) {
+		return Suspects{}, err
 	}
+	var suspects Suspects
+	if json.Unmarshal(data, &suspects) != nil {
+		return Suspects{}, nil //nolint:nilerr // See above.
+	}
+	return suspects, nil
+}
+
+// TakeSuspects passes each of a cluster's notes to check, and deletes those that it has dealt with. It goes on past the others.
+func TakeSuspects(ctx context.Context, store objstore.Store, cluster string, check func(Suspects) error) error {
+	names, failures := ListSuspects(ctx, store, cluster)
 	for _, name := range names {
-		data, err := store.Get(ctx, name, 0, -1)
-		if err != nil && !objstore.IsDamage(err) {
-			return err
+		suspects, err := ReadSuspects(ctx, store, name)
+		if err == nil {
+			err = check(suspects)
 		}
-		// A note that is itself damaged is dropped. The next backup leaves another.
-		var suspects Suspects
-		if json.Unmarshal(data, &suspects) == nil {
-			if err := check(suspects); err != nil {
-				return err
-			}
+		if err == nil {
+			err = store.Delete(ctx, name)
 		}
-		if err := store.Delete(ctx, name); err != nil {
-			return err
-		}
+		failures = errors.Join(failures, err)
 	}
-	return nil
+	return failures
 }

@@ -47,7 +47,7 @@ type fetcher struct {
 }
 
 // fetchAll makes dir a folder of these files. It goes on past those that are damaged,
-// leaves them out, and returns their ids with ErrDamaged.
+// leaves them out, and returns their ids with ErrDamaged. It stops at one that is unread, and returns its id too.
 func fetchAll(ctx context.Context, store objstore.Store, files []*wire.CheckpointFile, spares []string, dir string) (bad []string, err error) {
 	if err := os.RemoveAll(dir); err != nil {
 		return nil, err
@@ -58,7 +58,7 @@ func fetchAll(ctx context.Context, store objstore.Store, files []*wire.Checkpoin
 	f := fetcher{store, semaphore.NewWeighted(parallelParts), spares}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelParts)
-	damage := make([]error, len(files))
+	damage, unread := make([]error, len(files)), make([]bool, len(files))
 	for i, file := range files {
 		group.Go(func() error {
 			err := f.file(ctx, file, dir)
@@ -66,6 +66,7 @@ func fetchAll(ctx context.Context, store objstore.Store, files []*wire.Checkpoin
 				return nil
 			}
 			err = fmt.Errorf("download %q: %w", file.Name, err)
+			unread[i] = errors.Is(err, objstore.ErrUnread)
 			if !errors.Is(err, ErrDamaged) {
 				return err
 			}
@@ -77,6 +78,8 @@ func fetchAll(ctx context.Context, store objstore.Store, files []*wire.Checkpoin
 	for i, file := range files {
 		if damage[i] != nil {
 			scrub.Found(scrub.Checkpoint, file.ID(), damage[i])
+		}
+		if damage[i] != nil || unread[i] {
 			bad = append(bad, file.ID())
 		}
 	}
@@ -156,7 +159,7 @@ func (f fetcher) fill(ctx context.Context, file *wire.CheckpointFile, target *os
 }
 
 func readPart(ctx context.Context, store objstore.Store, file *wire.CheckpointFile, i int) ([]byte, error) {
-	part, err := store.Get(ctx, file.Parts[i], 0, -1)
+	part, err := objstore.Read(ctx, store, file.Parts[i], 0, -1)
 	if objstore.IsDamage(err) {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}

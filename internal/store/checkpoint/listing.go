@@ -43,7 +43,7 @@ func Brief(c *wire.Checkpoint) *wire.Checkpoint {
 	return &wire.Checkpoint{Id: c.Id, Parent: c.Parent, Epoch: c.Epoch, Files: c.Files[i : i+1]}
 }
 
-// filesOf returns the files that a restore needs. If the listing is damaged, bad holds its id.
+// filesOf returns the files that a restore needs. If the listing is damaged or unread, bad holds its id.
 func filesOf(ctx context.Context, store objstore.Store, c *wire.Checkpoint) (files []*wire.CheckpointFile, bad []string, err error) {
 	files = c.GetFiles()
 	if len(files) != 1 || files[0].Name != listingName {
@@ -54,7 +54,7 @@ func filesOf(ctx context.Context, store objstore.Store, c *wire.Checkpoint) (fil
 		raw = append(raw, part...)
 		return nil
 	})
-	if errors.Is(err, ErrDamaged) {
+	if errors.Is(err, ErrDamaged) || errors.Is(err, objstore.ErrUnread) {
 		return nil, []string{files[0].ID()}, err
 	}
 	if err != nil {

@@ -17,7 +17,7 @@ import (
 // Good files of the folders spares, which may be dir or absent, are used in place of the
 // store's. dir is left as it is unless Replace succeeds.
 //
-// bad holds the ID of each file that was found damaged, also on success. The
+// bad holds the ID of each file that was found damaged or was unread, also on success. The
 // error is ErrDamaged only if every checkpoint is.
 func Replace(ctx context.Context, store objstore.Store, newestFirst []*wire.Checkpoint, spares []string, dir string) (bad []string, err error) {
 	dir = filepath.Clean(dir)
@@ -65,7 +65,7 @@ func Mend(ctx context.Context, store objstore.Store, kept []*wire.Checkpoint, di
 				continue
 			}
 			_, err := fetchAll(ctx, store, []*wire.CheckpointFile{file}, nil, scratch)
-			if errors.Is(err, ErrDamaged) {
+			if errors.Is(err, ErrDamaged) || errors.Is(err, objstore.ErrUnread) {
 				continue
 			}
 			if err == nil {

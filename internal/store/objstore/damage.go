@@ -10,6 +10,21 @@ import (
 	"github.com/spur-search/spur/internal/store/frame"
 )
 
+// A read has three results: good bytes, damage, or ErrUnread. After either failure a reader may use
+// another checked copy at once. Only damage can be a reason to give data up.
+
+// ErrUnread means that the store gave no verdict on an object: it is down, or fails for this one alone, as Garage does for a bad block.
+var ErrUnread = errors.New("the object store didn't give it")
+
+// Read is Get, and marks with ErrUnread each failure that is neither damage nor the end of ctx.
+func Read(ctx context.Context, store Store, name string, offset, length int64) ([]byte, error) {
+	data, err := store.Get(ctx, name, offset, length)
+	if err == nil || IsDamage(err) || ctx.Err() != nil {
+		return data, err
+	}
+	return nil, fmt.Errorf("%s: %w: %w", name, ErrUnread, err)
+}
+
 // IsDamage reports whether a read failed because the store answered that the object
 // is absent or too short, or gave bytes that fail their checksum. A store that can't
 // be reached gives no such error, but one behind a broken proxy may: see Probe.

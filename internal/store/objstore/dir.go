@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -89,7 +90,7 @@ func (s *dirStore) path(name string) string { return filepath.Join(s.folder(fold
 // makeFolder syncs the root even if the folder exists, since the process that
 // made it may not have done so yet. One that it has made before may be gone: a restore replaces the store.
 func (s *dirStore) makeFolder(i uint64) error {
-	err := os.Mkdir(s.folder(i), 0o700)
+	err := s.mkdir(s.folder(i))
 	exists := errors.Is(err, fs.ErrExist)
 	if exists && s.made[i].Load() {
 		return nil
@@ -117,18 +118,57 @@ func (s *dirStore) PutAs(ctx context.Context, name string, data []byte) error {
 	if err := s.checkPresent(); err != nil {
 		return err
 	}
-	if err := os.Mkdir(s.temporary(), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := s.mkdir(s.temporary()); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	if err := s.makeFolder(folderOf(name)); err != nil {
 		return err
 	}
 	path := s.path(name)
-	if err := renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(s.temporary())); err != nil {
+	if err := s.writeFile(path, data); err != nil {
 		return err
 	}
 	// The object is durable once its name is.
 	return durable.Sync(filepath.Dir(path))
+}
+
+func (s *dirStore) writeFile(path string, data []byte) error {
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(s.temporary()), renameio.WithPermissions(0o600))
+	if err != nil {
+		return err
+	}
+	defer file.Cleanup() //nolint:errcheck // removeAbandoned takes what is left.
+	if _, err := file.Write(data); err != nil {
+		return err
+	}
+	if err := s.giveToOwner(file.Chown); err != nil {
+		return err
+	}
+	return file.CloseAtomicallyReplace()
+}
+
+// giveToOwner lets the store's own user read what root has made there, as a backup from cron does.
+func (s *dirStore) giveToOwner(chown func(uid, gid int) error) error {
+	if os.Geteuid() != 0 {
+		return nil
+	}
+	info, err := os.Stat(s.root)
+	if err != nil {
+		return err
+	}
+	owner := info.Sys().(*syscall.Stat_t)
+	if owner.Uid == 0 {
+		return nil
+	}
+	return chown(int(owner.Uid), int(owner.Gid))
+}
+
+// mkdir makes a folder of the store.
+func (s *dirStore) mkdir(path string) error {
+	if err := os.Mkdir(path, 0o700); err != nil {
+		return err
+	}
+	return s.giveToOwner(func(uid, gid int) error { return os.Lchown(path, uid, gid) })
 }
 
 func (s *dirStore) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {

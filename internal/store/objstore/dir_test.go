@@ -3,6 +3,7 @@ package objstore_test
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -69,4 +70,22 @@ func TestAFolderStoreTakesObjectsAfterItWasReplaced(t *testing.T) {
 	_, err = objstore.OpenDir(root)
 	require.NoError(t, err)
 	require.NoError(t, store.PutAs(t.Context(), name, []byte("after")))
+}
+
+func TestWhatRootStoresBelongsToTheStoresOwner(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can give a file away")
+	}
+	const nobody = 65534
+	root := t.TempDir()
+	store, err := objstore.OpenDir(root)
+	require.NoError(t, err)
+	require.NoError(t, os.Chown(root, nobody, nobody))
+	name, err := store.Put(t.Context(), objstore.Archive, "note", 0, []byte("a backup's"))
+	require.NoError(t, err)
+	for _, path := range []string{filepath.Join(root, objstore.Archive), filepath.Join(root, objstore.Archive, name)} {
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		require.EqualValues(t, nobody, info.Sys().(*syscall.Stat_t).Uid, path)
+	}
 }

@@ -158,7 +158,7 @@ func (s *Store) read(ctx context.Context, ref *wire.Run, start, end int) ([]byte
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	storeReads.Inc()
-	data, err := s.objects.Get(ctx, ref.Object, int64(ref.Offset)+int64(start), int64(end-start))
+	data, err := objstore.Read(ctx, s.objects, ref.Object, int64(ref.Offset)+int64(start), int64(end-start))
 	if err == nil && len(data) != end-start {
 		return nil, fmt.Errorf("%w: it is cut off", frame.ErrDamaged)
 	}

@@ -66,31 +66,21 @@ func (v *View) Awaits(bundle string) bool {
 	return false
 }
 
-// NeedsSlices reports whether one of these shards, or with nil any shard, would read a held bundle after
-// restoring a kept checkpoint. It goes through all recent pushes, so it is only for a bundle that is damaged.
-func (v *View) NeedsSlices(bundle string, shards []uint32) bool {
-	if v.Awaits(bundle) {
-		return true
+// NeedlessSlices takes held bundles, each with the shards whose slices are bad, or with nil if any may be. It returns those of which no
+// shard would read a bad slice after restoring a kept checkpoint. It goes through all recent pushes, once for all the bundles.
+func (v *View) NeedlessSlices(bad map[string][]uint32) (needless []string) {
+	if len(bad) == 0 {
+		return nil
 	}
-	found, needed := false, false
+	// A bundle that gets no verdict is needed: the pushes of format 1 have no such rows.
+	needed := map[string]bool{}
 	consider := func(epoch uint64, row []byte) {
 		push := &wire.Push{}
 		v.decode(row, push)
-		if !slices.ContainsFunc(push.Bundles, func(ref *wire.BundleRef) bool { return ref.Object == bundle }) {
-			return
-		}
-		found = true
-		touched, err := wire.DecodeBitmap(push.Shards)
-		if err != nil {
-			v.check(err)
-			return
-		}
-		for _, shard := range touched.ToArray() {
-			if shards != nil && !slices.Contains(shards, shard) {
-				continue
+		for _, ref := range push.Bundles {
+			if shards, ok := bad[ref.Object]; ok {
+				needed[ref.Object] = needed[ref.Object] || v.wouldStage(push, epoch, shards)
 			}
-			kept := v.Checkpoints(&shard)
-			needed = needed || len(kept) == 0 || kept[len(kept)-1].Epoch < epoch
 		}
 	}
 	for id, row := range v.under(in(tableSettled)) {
@@ -100,5 +90,35 @@ func (v *View) NeedsSlices(bundle string, shards []uint32) bool {
 	for id, row := range v.under(in(tableFiled)) {
 		consider(binary.BigEndian.Uint64(id[shardLen:]), row)
 	}
-	return needed || !found // The pushes of format 1 have no such rows.
+	for _, queue := range v.backlog.byRepo {
+		for _, push := range queue {
+			for _, ref := range push.Push.Bundles {
+				delete(needed, ref.Object)
+			}
+		}
+	}
+	for bundle, is := range needed {
+		if !is {
+			needless = append(needless, bundle)
+		}
+	}
+	return needless
+}
+
+// wouldStage reports whether one of these shards, or with nil any, has a kept checkpoint from before a push that was settled at an epoch.
+func (v *View) wouldStage(push *wire.Push, settled uint64, shards []uint32) bool {
+	touched, err := wire.DecodeBitmap(push.Shards)
+	if err != nil {
+		v.check(err)
+		return true
+	}
+	for _, shard := range touched.ToArray() {
+		if shards != nil && !slices.Contains(shards, shard) {
+			continue
+		}
+		if kept := v.Checkpoints(&shard); len(kept) == 0 || kept[len(kept)-1].Epoch < settled {
+			return true
+		}
+	}
+	return false
 }

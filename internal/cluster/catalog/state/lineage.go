@@ -3,6 +3,7 @@ package state
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -46,13 +47,25 @@ func (v *View) Contradicts(o archive.Object) bool { return !v.Owns(o) && !v.Came
 
 // Continues reports whether v's history passed through an older state, or superseded it.
 func (v *View) Continues(older *wire.Meta) bool {
-	if older.Epoch < v.meta.GenerationStart {
-		return true
-	}
+	return older.Epoch < v.meta.GenerationStart || v.Contains(older)
+}
+
+// Contains reports whether a state's last entry is one of this history, or one that a recovery saw in the archive and ended.
+func (v *View) Contains(older *wire.Meta) bool {
 	if older.Format < 2 {
 		return older.Epoch <= v.meta.Epoch // Its writers weren't recorded.
 	}
 	return older.Epoch <= v.writerEnd(archive.WriterOf(older.Leader))
+}
+
+// HasEntry reports whether this history is known to have an epoch's entry, by the leader that wrote it if that is given.
+// No two generations share an epoch. A log that is rolled back gives its epochs anew, but under other leaders.
+func (v *View) HasEntry(epoch uint64, leader string) bool {
+	if leader != "" && epoch > v.writerEnd(archive.WriterOf(leader)) {
+		return false
+	}
+	spans := func(r *wire.EpochRange) bool { return r.First <= epoch && epoch <= r.Last }
+	return spans(&wire.EpochRange{First: v.meta.GenerationStart, Last: v.meta.Epoch}) || slices.ContainsFunc(v.meta.EarlierGenerations, spans)
 }
 
 // Outgrown returns the objects of the archive that are no longer needed to restore from
@@ -132,6 +145,9 @@ func (t *txn) recordLineage() {
 	}
 	for _, end := range generation.Superseded {
 		t.setWriterEnd(end.Writer, max(end.Epoch, t.writerEnd(end.Writer)))
+	}
+	if t.since(4) {
+		t.meta.EarlierGenerations = append(t.meta.EarlierGenerations, &wire.EpochRange{First: t.meta.GenerationStart, Last: generation.After})
 	}
 	t.meta.Cluster.Generation = generation.Id
 	if generation.EndsTokens {

@@ -1,0 +1,287 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/recovery"
+	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/bundle"
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/store/objstore/memstore"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// pushBundle accepts a push of one file to shard 0, and returns the name of its bundle.
+func (c *cluster) pushBundle(repo string) string {
+	begin, builder := c.begin(admin, 0), bundle.NewBuilder(1)
+	builder.AddOp(&wire.Op{Blob: blob.Empty[:], Path: []byte("a")})
+	data, ref := builder.Encode()
+	name, err := c.store.Put(c.t.Context(), begin.Cluster.Id, "bundle", begin.Head, data)
+	require.NoError(c.t, err)
+	c.submit(&wire.Command{Kind: &wire.Command_Accept{Accept: &wire.Accept{
+		Name: repo, Commit: &wire.Commit{Id: "1"}, Bundles: []*wire.BundleRef{{Object: name, Salt: ref.Salt}}, Shards: wire.EncodeBitmap(roaring.BitmapOf(0)),
+	}}})
+	return name
+}
+
+func (c *cluster) verify(backup objstore.Store) (*recovery.BackupResult, error) {
+	return recovery.Backup(c.t.Context(), recovery.BackupConfig{From: c.store, To: backup, Work: c.t.TempDir(), Verify: true})
+}
+
+func restore(t *testing.T, from, to objstore.Store) (*recovery.BackupResult, error) {
+	return recovery.Backup(t.Context(), recovery.BackupConfig{From: from, To: to, Work: t.TempDir(), Restore: true})
+}
+
+// failing is a store that gives no verdict on some objects, as Garage does for a bad block.
+func failing(store objstore.Store, names ...string) objstore.Store {
+	return hookedStore{store, func(name string) error {
+		if slices.Contains(names, name) {
+			return syscall.EIO
+		}
+		return nil
+	}}
+}
+
+// eachKindOfObject runs a test with the name of a bundle that is needed, and with that of a checkpoint's file.
+func eachKindOfObject(t *testing.T, test func(t *testing.T, c *cluster, object string)) {
+	for kind, store := range map[string]func(*cluster) string{
+		"bundle":     func(c *cluster) string { return c.pushBundle("o/a") },
+		"checkpoint": func(c *cluster) string { return c.checkpointShard("") },
+	} {
+		t.Run(kind, func(t *testing.T) {
+			run(t, 1, func(t *testing.T, c *cluster) {
+				c.report()
+				test(t, c, store(c))
+			})
+		})
+	}
+}
+
+func TestABackupThatHasABadObjectFailsUntilThatIsReplaced(t *testing.T) {
+	eachKindOfObject(t, func(t *testing.T, c *cluster, object string) {
+		backup := memstore.New()
+		_, err := c.backUp(backup)
+		require.NoError(t, err)
+		good, err := c.store.Get(t.Context(), object, 0, -1)
+		require.NoError(t, err)
+		c.store.Plant(object, []byte("spoilt"))
+		backup.Plant(object, []byte("spoilt"))
+
+		_, err = c.verify(backup)
+		require.ErrorContains(t, err, "the store lacks")
+		_, err = c.backUp(backup)
+		require.ErrorContains(t, err, "the store lacks", "a plain run knows what the last one found")
+
+		c.store.Plant(object, good)
+		result, err := c.backUp(backup)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, result.Replaced)
+		requireWhole(t, backup)
+		require.Empty(t, markersIn(backup), "the note is gone")
+	})
+}
+
+// queueingStore keeps the archive's writes in a queue while it is stalled, though their callers give up. After that each takes two seconds.
+type queueingStore struct {
+	objstore.Store
+	stalled, slow atomic.Bool
+	mu            sync.Mutex
+	queued        []func()
+}
+
+func (s *queueingStore) Put(ctx context.Context, cluster, kind string, begun uint64, data []byte) (string, error) {
+	if cluster == objstore.Archive && s.stalled.Load() {
+		s.mu.Lock()
+		s.queued = append(s.queued, func() { _, _ = s.Store.Put(context.Background(), cluster, kind, begun, data) })
+		s.mu.Unlock()
+		<-ctx.Done()
+		return "", ctx.Err()
+	}
+	if s.slow.Load() && !wait.Sleep(ctx, 2*time.Second) {
+		return "", ctx.Err()
+	}
+	return s.Store.Put(ctx, cluster, kind, begun, data)
+}
+
+func (s *queueingStore) resume() {
+	s.slow.Store(true)
+	s.stalled.Store(false)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, land := range s.queued {
+		land()
+	}
+}
+
+func TestWritesThatLandLateDoNotProveABackupCurrent(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		m := c.members[0]
+		require.NoError(t, m.stop())
+		config := m.server.Load().config
+		store := &queueingStore{Store: config.Store}
+		config.Store = store
+		m.startWith(config)
+		time.Sleep(3 * time.Second)
+
+		store.stalled.Store(true)
+		time.Sleep(2*archiveTimeout + 5*time.Second) // Two attempts have timed out, and a third waits.
+		c.set(&wire.SetRepo{Name: "o/answered"})
+		time.Sleep(10 * time.Second)
+		time.AfterFunc(time.Second, store.resume)
+		_, err := c.backUp(memstore.New())
+		require.ErrorIs(t, err, recovery.ErrUnproved)
+
+		time.Sleep(archiveTimeout)
+		result, err := c.backUp(memstore.New())
+		require.NoError(t, err)
+		require.EqualValues(t, 1, result.Repos)
+	})
+}
+
+func TestARestoreTakesOnlyAnEmptyStoreOrItsOwnBeginning(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		older, newer, fresh := memstore.New(), memstore.New(), memstore.New()
+		_, err := c.backUp(older)
+		require.NoError(t, err)
+		object := c.pushBundle("o/a")
+		_, err = c.backUp(newer)
+		require.NoError(t, err)
+
+		kept := older.Names()
+		_, err = restore(t, newer, older)
+		require.ErrorContains(t, err, "it holds a cluster or a backup")
+		require.Equal(t, kept, older.Names())
+
+		_, err = restore(t, newer, failing(fresh, object))
+		require.ErrorIs(t, err, syscall.EIO)
+		_, err = c.backUp(fresh)
+		require.ErrorContains(t, err, "give an empty folder")
+		result, err := restore(t, newer, fresh)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, result.Repos)
+	})
+}
+
+func TestABackupNeverReplacesOneWithWritesThatItLacks(t *testing.T) {
+	const refusal = "It is left as it is"
+	t.Run("after a restore", func(t *testing.T) {
+		run(t, 1, func(t *testing.T, c *cluster) {
+			older, newer, restored := memstore.New(), memstore.New(), memstore.New()
+			_, err := c.backUp(older)
+			require.NoError(t, err)
+			c.create(nil, 1)
+			_, err = c.backUp(newer)
+			require.NoError(t, err)
+			_, err = restore(t, older, restored)
+			require.NoError(t, err)
+
+			for range 2 {
+				c.recoverFrom(restored)
+				_, err = c.backUp(newer)
+				require.ErrorContains(t, err, refusal)
+			}
+			require.EqualValues(t, 1, requireWhole(t, newer))
+			_, err = c.backUp(older)
+			require.NoError(t, err)
+		})
+	})
+	t.Run("after a rollback of everything", func(t *testing.T) {
+		run(t, 1, func(t *testing.T, c *cluster) {
+			m, backup := c.members[0], memstore.New()
+			oldLog, oldStore := c.copyOfLog(), c.copyOfStore()
+			c.create(nil, 1)
+			_, err := c.backUp(backup)
+			require.NoError(t, err)
+			require.NoError(t, m.stop())
+			c.log, c.store, m.dir = oldLog, oldStore, t.TempDir()
+			m.start()
+			time.Sleep(time.Minute)
+			_, err = c.backUp(backup)
+			require.ErrorContains(t, err, refusal)
+		})
+	})
+}
+
+func TestARestoreThatABackupOvertakesMovesOn(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		backup, first, last := memstore.New(), c.checkpointShard(""), ""
+		_, err := c.backUp(backup)
+		require.NoError(t, err)
+		slow := hookedStore{backup, func(name string) error {
+			if name != first {
+				return nil
+			}
+			last = c.checkpointShard(c.checkpointShard(first))
+			time.Sleep(4 * objectAge)
+			_, err := c.backUp(backup)
+			return err
+		}}
+		restored := memstore.New()
+		result, err := restore(t, slow, restored)
+		require.NoError(t, err)
+		require.NotContains(t, backup.Names(), first)
+		require.Empty(t, result.Damaged)
+		require.Contains(t, restored.Names(), last)
+	})
+}
+
+func TestAnObjectThatCannotBeReadIsReportedByABackupAndNeverGivenUpByARestore(t *testing.T) {
+	eachKindOfObject(t, func(t *testing.T, c *cluster, object string) {
+		backup := memstore.New()
+		_, err := recovery.Backup(t.Context(), recovery.BackupConfig{From: failing(c.store, object), To: backup, Work: t.TempDir()})
+		require.ErrorContains(t, recovery.ReportDamage(t.Context(), c.store, err), "The cluster has been told")
+
+		_, err = c.backUp(backup)
+		require.NoError(t, err)
+		_, err = restore(t, failing(backup, object), memstore.New())
+		require.ErrorIs(t, err, objstore.ErrUnread)
+
+		require.NoError(t, backup.Delete(t.Context(), object))
+		result, err := restore(t, backup, memstore.New())
+		require.NoError(t, err)
+		require.Len(t, result.Damaged, 1)
+	})
+}
+
+// A first backup that outlasts --object-age finds all the bundles of its state collected.
+func TestABackupJudgesAllBundlesThatItLacksInOnePass(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		const pushes = 600
+		c.report()
+		var bundles []string
+		for i := range pushes {
+			bundles = append(bundles, c.pushBundle(fmt.Sprint("o/r", i)))
+		}
+		require.NoError(t, c.members[0].stop())
+		backUp := func() { _, _ = c.backUp(memstore.New()) }
+		usual := testing.AllocsPerRun(1, backUp)
+		for _, name := range bundles {
+			require.NoError(t, c.store.Delete(t.Context(), name))
+		}
+		require.Less(t, testing.AllocsPerRun(1, backUp), 4*usual)
+	})
+}
+
+func TestANoteThatCannotBeReadHoldsUpNoOther(t *testing.T) {
+	store := memstore.New()
+	for range 2 {
+		require.NoError(t, archive.WriteSuspects(t.Context(), store, "example", archive.Suspects{Catalog: true}))
+	}
+	unread := store.Names()[:1]
+	err := archive.TakeSuspects(t.Context(), failing(store, unread...), "example", func(archive.Suspects) error { return nil })
+	require.ErrorIs(t, err, syscall.EIO)
+	require.Equal(t, unread, store.Names())
+}

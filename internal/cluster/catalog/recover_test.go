@@ -1,0 +1,101 @@
+package catalog
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/cluster/recovery"
+	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/log/memlog"
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// recoverBeside recovers the cluster's store beside the catalogs' folders given, and returns what may be lost.
+func (c *cluster) recoverBeside(dirs ...string) (loss string) {
+	config := recovery.Config{Store: c.store, Work: c.t.TempDir()}
+	for _, dir := range dirs {
+		config.Disks = append(config.Disks, DatabaseDir(dir))
+	}
+	plan, err := recovery.Prepare(c.t.Context(), config)
+	require.NoError(c.t, err)
+	defer plan.Close()
+	require.NoError(c.t, plan.Commit(c.t.Context()))
+	c.log = memlog.New()
+	return plan.Loss
+}
+
+func (m *member) runFor(d time.Duration) {
+	m.start()
+	time.Sleep(d)
+}
+
+func copyOfFolder(t *testing.T, dir string) string {
+	copied := t.TempDir()
+	require.NoError(t, os.CopyFS(copied, os.DirFS(dir)))
+	return copied
+}
+
+func TestAnOldStoreProvesNothingBesideADiskOfALaterGeneration(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		m := c.members[0]
+		c.create(nil, 1)
+		require.NoError(t, m.stop())
+		oldStore, oldDisk := c.copyOfStore(), copyOfFolder(t, m.dir)
+		require.Empty(t, c.recoverBeside(m.dir))
+		m.runFor(3 * time.Second)
+		c.set(&wire.SetRepo{Name: "o/later"})
+		require.NoError(t, m.stop())
+		require.Empty(t, c.recoverBeside(m.dir, oldDisk), "a disk from before a recovery has nothing more")
+
+		c.store = oldStore
+		require.Contains(t, c.recoverBeside(m.dir), "the store is an old copy")
+		require.Contains(t, c.recoverBeside(), "An earlier run", "nor may the next machine's run bring the tokens back")
+	})
+}
+
+// A recovered cluster that can't write to its store takes no writes, so its operator stops it and recovers again.
+func TestAClusterIsRecoveredAgainBeforeItHasReachedItsStore(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		m := c.members[0]
+		time.Sleep(3 * archiveEvery)
+		c.storeFull.Store(true)
+		c.set(&wire.SetRepo{Name: "o/a"})
+		for range 2 {
+			require.NoError(t, m.stop())
+			c.recoverBeside() // This is the run on a machine that has only etcd.
+			c.recoverBeside(m.dir)
+			c.recoverBeside()
+			m.runFor(3 * time.Second)
+			require.NotNil(t, m.repo("o/a"))
+		}
+		c.storeFull.Store(false)
+		c.set(&wire.SetRepo{Name: "o/b"})
+	})
+}
+
+func TestARecoveryPassesAnUnreadObjectOnlyIfOthersHoldItsWrites(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		c.create(nil, 45)
+		require.NoError(t, c.members[0].stop())
+		for _, name := range c.store.Names() {
+			repos, loss := recoverable(t, failing(c.store, name))
+			require.Equal(t, []any{uint64(45), ""}, []any{repos, loss}, name)
+		}
+
+		listing, err := archive.List(t.Context(), c.store)
+		require.NoError(t, err)
+		var closing []string
+		for _, o := range listing.Where(func(o archive.Object) bool { return o.Kind == archive.Closed }) {
+			closing = append(closing, o.Name)
+		}
+		for _, unread := range [][]string{closing, c.store.Names()} {
+			_, err = recovery.Prepare(t.Context(), recovery.Config{Store: failing(c.store, unread...), Work: t.TempDir()})
+			require.ErrorIs(t, err, objstore.ErrUnread)
+		}
+	})
+}

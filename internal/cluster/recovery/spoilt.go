@@ -1,0 +1,86 @@
+package recovery
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/objstore"
+)
+
+// spoilt holds the objects, and the checkpoints' files, that a backup has by name and that were found bad
+// there. They don't count as copies. A run that can't replace them leaves a note in the backup for the next.
+type spoilt struct {
+	target  objstore.Store
+	cluster string
+
+	mu    sync.Mutex
+	names map[string]bool
+	// notes names the earlier runs' notes. changed says that they lack some of names.
+	notes   []string
+	changed bool
+}
+
+func (s *spoilt) has(name string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.names[name]
+}
+
+func (s *spoilt) add(name string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.changed = s.changed || !s.names[name]
+	s.names[name] = true
+}
+
+// remove reports whether it had the name.
+func (s *spoilt) remove(name string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	had := s.names[name]
+	delete(s.names, name)
+	return had
+}
+
+func (s *spoilt) load(ctx context.Context) (err error) {
+	s.names = map[string]bool{}
+	s.notes, err = archive.ListSuspects(ctx, s.target, s.cluster)
+	if err != nil {
+		return err
+	}
+	for _, note := range s.notes {
+		suspects, err := archive.ReadSuspects(ctx, s.target, note)
+		if err != nil {
+			return err
+		}
+		for _, name := range suspects.Objects {
+			s.names[name] = true
+		}
+	}
+	return nil
+}
+
+func (s *spoilt) save(ctx context.Context) (err error) {
+	if !s.changed || len(s.names) == 0 {
+		return nil
+	}
+	if err := archive.WriteSuspects(ctx, s.target, s.cluster, archive.Suspects{Objects: slices.Sorted(maps.Keys(s.names))}); err != nil {
+		return err
+	}
+	s.changed = false
+	s.notes, err = archive.ListSuspects(ctx, s.target, s.cluster)
+	return err
+}
+
+// forget deletes the notes, once the backup needs nothing that is bad.
+func (s *spoilt) forget(ctx context.Context) error {
+	for _, note := range s.notes {
+		if err := s.target.Delete(ctx, note); err != nil {
+			return err
+		}
+	}
+	return nil
+}

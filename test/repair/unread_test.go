@@ -1,0 +1,126 @@
+//go:build linux
+
+package repair
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/test/harness"
+)
+
+// fail makes every read of these objects fail with no verdict, as Garage's do for a bad block. Each becomes a link to itself.
+func (c *cluster) fail(paths ...string) {
+	require.NotEmpty(c.t, paths)
+	for _, path := range paths {
+		c.remove(path)
+		require.NoError(c.t, os.Symlink(path, path))
+	}
+}
+
+func TestWhoeverCannotReadATreeHasItRebuilt(t *testing.T) {
+	c := start(t, 1, 1)
+	w := world{}
+	c.fail(c.made("tree", func() {
+		for _, name := range []string{"viewed", "changed", "replaced"} {
+			w["o/"+name] = files(name, 3)
+			c.pushFull("o/"+name, "1", w["o/"+name])
+		}
+	})...)
+	c.restart(harness.Gateway)
+	c.AwaitHealthy()
+
+	w["o/replaced"] = files("replacement", 3)
+	c.pushFull("o/replaced", "2", w["o/replaced"])
+	removal := contract.File{Path: w["o/changed"][0].Path, Delete: true}
+	w["o/changed"] = w["o/changed"][1:]
+	c.push(contract.Push{Repo: "o/changed", Commit: "2", Base: new("1"), Files: []contract.File{removal}, Wait: true})
+	c.Await("a file to be viewed", func(ctx context.Context) error {
+		_, err := c.admin.File(ctx, "o/viewed", w["o/viewed"][0].Path, "")
+		return err
+	})
+	c.requireAll(w)
+}
+
+func TestWipedReplicaIsRebuiltBesideItsTwinThoughNoCheckpointCanBeRead(t *testing.T) {
+	c := start(t, 1, 2, often)
+	w := c.fill()
+	c.settleCheckpoints()
+	c.fail(c.objects("part1")...)
+	wiped, twin := c.Members(harness.Shard)[0], c.Members(harness.Shard)[1]
+	c.wipe(wiped)
+	c.awaitLog("didn't give it", wiped)
+	c.AwaitHealthy()
+	twin.Kill()
+	c.requireAll(w)
+}
+
+func TestABundleThatCannotBeReadIsPassedBesideATwinAndNeverGivenUp(t *testing.T) {
+	c := start(t, 1, 2)
+	w := c.fill()
+	w["o/missed"] = files("missed", 5)
+	c.Members(harness.Shard)[0].Kill()
+	c.fail(c.made("bundle", func() { c.pushFull("o/missed", "1", w["o/missed"]) })...)
+	c.restart(harness.Gateway)
+	c.StartAll()
+	c.AwaitHealthy()
+	c.requireAll(w)
+
+	w["o/waiting"] = files("waiting", 5)
+	c.kill(harness.Shard)
+	only := c.made("bundle", func() { c.pushFull("o/waiting", "1", w["o/waiting"]) })[0]
+	data, err := os.ReadFile(only)
+	require.NoError(t, err)
+	c.fail(only)
+	c.restart(harness.Gateway)
+	c.StartAll()
+	// The attempts are a second apart by then, so this outlasts the time after which a replica would be sure of damage.
+	for _, m := range c.Members(harness.Shard) {
+		c.awaitLog("attempt=33", m)
+	}
+	mended := filepath.Join(t.TempDir(), "bundle")
+	require.NoError(t, os.WriteFile(mended, data, 0o600))
+	require.NoError(t, os.Rename(mended, only))
+	c.requireAll(w)
+}
+
+func TestARestoreGoesOnPastATreeThatCannotBeRead(t *testing.T) {
+	c := start(t, 1, 1)
+	c.fill()
+	backup := filepath.Join(t.TempDir(), "backup")
+	require.Zero(t, harness.Run(t, "", "backup", "--store", c.store, "--to", backup).ExitCode)
+	trees, err := filepath.Glob(filepath.Join(backup, "??", "*.tree.*"))
+	require.NoError(t, err)
+	c.fail(trees[0])
+	restored := harness.Run(t, "", "recover", "--data", t.TempDir(), "--from", backup, "--accept-loss")
+	require.Zero(t, restored.ExitCode, restored.Stderr)
+	require.Contains(t, restored.Stdout, filepath.Base(trees[0]))
+}
+
+func TestARepositoryThatHasLostItsTreeTooStopsNoBackup(t *testing.T) {
+	c := start(t, 1, 1, often)
+	w := c.fill()
+	w["o/unlucky"] = files("unlucky", 3)
+	c.kill(harness.Shard)
+	c.remove(c.made("tree", func() {
+		c.remove(c.made("bundle", func() { c.pushFull("o/unlucky", "1", w["o/unlucky"]) })...)
+	})...)
+	c.restart(harness.Gateway)
+	c.StartAll()
+	c.requireAll(w, "o/unlucky")
+
+	c.Await("a backup", func(context.Context) error {
+		output := harness.Run(t, "", "backup", "--store", c.store, "--to", filepath.Join(c.Dir(), "backup"))
+		if output.ExitCode != 0 {
+			return errors.New(output.Stderr)
+		}
+		require.Contains(t, output.Stdout, "o/unlucky")
+		return nil
+	})
+}
