@@ -21,7 +21,13 @@ func (c cores) use(work func()) {
 	work()
 }
 
-func (c cores) take()    { c <- struct{}{} }
+// take then lets all other goroutines go first. One that is handed a core runs next, ahead of those whom the
+// network has woken. So a line of pushes would keep searches waiting for as long as it lasts.
+func (c cores) take() {
+	c <- struct{}{}
+	runtime.Gosched()
+}
+
 func (c cores) release() { <-c }
 
 // onCore has a core while it reads.
