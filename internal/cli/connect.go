@@ -61,10 +61,11 @@ func locate(cmd *cobra.Command, server string) (client.Config, error) {
 	if len(running) > 1 {
 		notef(cmd.ErrOrStderr(), "%d clusters are running here; using the newest, %s", len(running), newest.URL)
 	}
-	if !hasToken {
-		token, err = newest.Token()
+	if hasToken {
+		return client.Config{Server: newest.URL, Token: token}, nil
 	}
-	return client.Config{Server: newest.URL, Token: token}, err
+	_, err = newest.Token()
+	return client.Config{Server: newest.URL, Transport: newest.Transport()}, err
 }
 
 // givenToken returns the token that the environment names. An empty one may be given, to search as a stranger.

@@ -57,7 +57,7 @@ func (u *up) welcome(ctx context.Context, start *startup) error {
 	if err != nil {
 		return err
 	}
-	admin, err := client.New(client.Config{Server: cluster.URL, Token: token})
+	admin, err := client.New(client.Config{Server: cluster.URL, Transport: cluster.Transport()})
 	if err != nil {
 		return err
 	}

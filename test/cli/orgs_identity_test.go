@@ -2,8 +2,13 @@ package cli_test
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -119,4 +124,36 @@ func TestGitLabClosesToASyncWithNoToken(t *testing.T) {
 	o.fails("404")
 	o.finds(stranger, "openword")
 	o.finds(o.AdminToken, "openword", "acme/api", "acme/members")
+}
+
+func TestARenameThatLandsUnansweredSplitsNothing(t *testing.T) {
+	host, o := newMockHost(newUser(t).site(t), "github")
+	server, err := url.Parse(o.URL)
+	require.NoError(t, err)
+	forward := httputil.NewSingleHostReverseProxy(server)
+	var renames atomic.Int64
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPatch || r.URL.Path != "/api/v1/repos/acme/old" || host.repos[0].name == "old" {
+			forward.ServeHTTP(w, r)
+			return
+		}
+		// The pass's first try fails, and its second lands. The client doesn't repeat either.
+		if renames.Add(1) == 2 {
+			forward.ServeHTTP(httptest.NewRecorder(), r)
+		}
+		http.Error(w, "lost", http.StatusBadRequest)
+	}))
+	defer proxy.Close()
+	t.Setenv("SPUR_TOKEN", o.AdminToken)
+	o.args = append(o.args, "--server", proxy.URL)
+	host.create("old", "anyword", false)
+	o.once()
+
+	host.rename("old", "new")
+	o.try()
+	require.EqualValues(t, 2, renames.Load())
+	host.setPrivate("new", true)
+	o.once()
+	o.finds(o.AdminToken, "anyword", "acme/new")
+	o.finds(stranger, "anyword")
 }

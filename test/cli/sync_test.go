@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -86,4 +87,20 @@ func TestPostReceiveHook(t *testing.T) {
 	work.Commit(files{"a": "needle 2\n"})
 	work.Git("push", bare.Path, "main")
 	u.awaitLines("needle path:a repo:other/name", "other/name/a:1:needle 2")
+}
+
+func TestUpGoesOnFollowingWithANewAdminToken(t *testing.T) {
+	repo := pushtest.Init(t, filepath.Join(t.TempDir(), "acme/api"))
+	repo.Commit(files{"a": "needle 1\n"})
+	u := newUser(t, repo.Path)
+	u.awaitLines("needle", "acme/api/a:1:needle 1")
+	require.NoError(t, os.WriteFile(filepath.Join(u.Dir, "admin-token"), []byte("spur_"+strings.Repeat("NEW", 9)+"\n"), 0o600))
+	harness.Eventually(t, "the old token to end", func(context.Context) error {
+		if harness.Run(t, u.AdminToken, "status", "--server", u.URL).ExitCode == 0 {
+			return errors.New("it still works")
+		}
+		return nil
+	})
+	repo.Commit(files{"a": "needle 2\n"})
+	u.awaitLines("needle", "acme/api/a:1:needle 2")
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
@@ -45,6 +46,8 @@ type folder struct {
 	root string
 	// foundUnder is the folder that the user named, if this one was found under it.
 	foundUnder string
+	// hasRepos says that the git repositories under it are sources of their own, and no part of it.
+	hasRepos bool
 	// entries is the last listing, in a fixed order. It also saves hashing unchanged files again.
 	entries []entry
 	// changedDuringPush is set once a file has changed under a push. The next push takes
@@ -54,10 +57,24 @@ type folder struct {
 
 type entry struct {
 	file
-	size     int64
-	modified time.Time
-	// settled says that any later write changes the file's time.
+	stamp
+	// settled says that any later write changes the file's stamp.
 	settled bool
+}
+
+// stamp tells whether a file may have changed. An archive sets the time of modification, but nothing can set that of the last change.
+type stamp struct {
+	size              int64
+	inode             uint64
+	modified, changed time.Time
+}
+
+func stampOf(path string) (stamp, error) {
+	var stat unix.Stat_t
+	if err := unix.Lstat(path, &stat); err != nil {
+		return stamp{}, &fs.PathError{Op: "lstat", Path: path, Err: err}
+	}
+	return stamp{size: stat.Size, inode: stat.Ino, modified: time.Unix(stat.Mtim.Unix()), changed: time.Unix(stat.Ctim.Unix())}, nil
 }
 
 func (f *folder) head(ctx context.Context) (string, error) {
@@ -136,9 +153,9 @@ func (f *folder) walk(ctx context.Context, rules *ignorer, root string) ([]entry
 	began := time.Now()
 	// The trailing separator follows a root that is itself a link.
 	err := filepath.WalkDir(root+string(filepath.Separator), func(path string, d fs.DirEntry, err error) error {
-		var info fs.FileInfo
+		var now stamp
 		if err == nil {
-			info, err = d.Info()
+			now, err = stampOf(path)
 		}
 		relative, _ := filepath.Rel(root, path) // The walk stays under the root.
 		switch {
@@ -146,19 +163,16 @@ func (f *folder) walk(ctx context.Context, rules *ignorer, root string) ([]entry
 			return nil
 		case err != nil:
 			return err
-		case d.IsDir() && (d.Name() == ".git" || isSpurData(path) || git.IsBare(path)):
+		case d.IsDir() && (d.Name() == ".git" || isSpurData(path) || git.IsBare(path) || (f.hasRepos && isRepo(path))):
 			return fs.SkipDir
 		case relative == ".":
 			return rules.enter(ctx, root)
 		case d.IsDir():
 			return visitFolder(ctx, rules, path)
-		case d.Name() == ".git" || (!info.Mode().IsRegular() && d.Type() != fs.ModeSymlink):
+		case d.Name() == ".git" || (!d.Type().IsRegular() && d.Type() != fs.ModeSymlink):
 			return nil
 		}
-		e := entry{
-			file: file{path: filepath.ToSlash(relative)},
-			size: info.Size(), modified: info.ModTime(), settled: began.Sub(info.ModTime()) > timestampGrain,
-		}
+		e := entry{file: file{path: filepath.ToSlash(relative)}, stamp: now, settled: began.Sub(now.changed) > timestampGrain}
 		if d.Type() == fs.ModeSymlink {
 			e.kind = symlink
 		} else if e.size > blob.MaxSize {
@@ -193,7 +207,7 @@ func (f *folder) identify(ctx context.Context, entries []entry) error {
 		e := &entries[i]
 		switch old := before[e.path]; {
 		case e.kind != regular, f.changedDuringPush && time.Since(e.modified) < restlessFor:
-		case old != nil && old.settled && old.id != (blob.ID{}) && old.size == e.size && old.modified.Equal(e.modified):
+		case old != nil && old.settled && old.id != (blob.ID{}) && old.stamp == e.stamp:
 			e.id = old.id
 		default:
 			group.Go(func() (err error) {

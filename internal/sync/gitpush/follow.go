@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"slices"
+	"os"
 	"strings"
 	"time"
 
@@ -23,8 +23,8 @@ const (
 	idleShare = 20
 	// retryEvery keeps a source that can't be pushed from being uploaded over and over.
 	retryEvery = 30 * time.Second
-	// damageEvery is how often the server is asked whether a repository needs all its files again.
-	damageEvery = 30 * time.Second
+	// compareEvery is how often the server is asked what it has. It may have lost data, or have had another push.
+	compareEvery = 30 * time.Second
 )
 
 // FollowConfig says what Follow keeps indexed.
@@ -43,23 +43,16 @@ type FollowConfig struct {
 // new repositories under them until ctx ends. It deletes no repository. It
 // fails only if a path can't be opened at the start.
 func Follow(ctx context.Context, config FollowConfig) error {
-	found, err := Discover(config.Paths)
-	if err != nil {
+	f := follower{FollowConfig: config}
+	if err := f.start(ctx); err != nil {
 		return err
 	}
-	f := follower{FollowConfig: config, known: map[string]*followed{}}
-	f.first(ctx, found)
 	pause := followEvery
 	for wait.Sleep(ctx, pause) {
 		began := time.Now()
-		f.noteDamage(ctx)
 		changed := f.changed(ctx)
 		pause = max(followEvery, idleShare*time.Since(began))
-		PushAll(ctx, f.Client, changed, Options{}, io.Discard, func(source *Source, result Result, err error) {
-			if f.record(ctx, source, result, err) && result.Changed {
-				f.Log.Info("pushed", "repo", result.Repo, "commit", result.Commit, "files", result.Files)
-			}
-		})
+		f.push(ctx, changed)
 	}
 	return nil
 }
@@ -68,16 +61,38 @@ type follower struct {
 	FollowConfig
 	// known is by path.
 	known map[string]*followed
-	// askedAt is when the server was last asked about damage.
+	// askedAt is when the server was last asked what it has, and folders are the places that it then had as plain folders.
 	askedAt time.Time
+	folders map[string]bool
 }
 
 type followed struct {
 	source *Source
-	pushed string
+	// pushed is the server's commit, as last known, and damaged says that it needs all its files again.
+	pushed  string
+	damaged bool
 	// failure is the last error logged, and retry the time to try again.
 	failure string
 	retry   time.Time
+}
+
+func (f *follower) start(ctx context.Context) error {
+	found, err := Discover(f.Paths)
+	if err != nil {
+		return err
+	}
+	f.known = map[string]*followed{}
+	f.compare(ctx)
+	f.first(ctx, f.withWholeFolders(found))
+	return nil
+}
+
+func (f *follower) push(ctx context.Context, sources []*Source) {
+	PushAll(ctx, f.Client, sources, Options{}, io.Discard, func(source *Source, result Result, err error) {
+		if f.record(ctx, source, result, err) && result.Changed {
+			f.Log.Info("pushed", "repo", result.Repo, "commit", result.Commit, "files", result.Files)
+		}
+	})
 }
 
 func (f *follower) first(ctx context.Context, found Found) {
@@ -119,30 +134,50 @@ func (f *follower) record(ctx context.Context, source *Source, result Result, er
 	return false
 }
 
-// noteDamage makes the repositories that have lost data due for a push.
-func (f *follower) noteDamage(ctx context.Context) {
-	if time.Since(f.askedAt) < damageEvery {
+// compare replaces what the follower remembers of its pushes with what the server has.
+func (f *follower) compare(ctx context.Context) {
+	if time.Since(f.askedAt) < compareEvery {
 		return
 	}
 	f.askedAt = time.Now()
-	status, err := f.Client.Status(ctx)
-	if err != nil {
-		return // It is asked again later.
+	byName, folders := map[string]api.Repo{}, map[string]bool{}
+	for repo, err := range f.Client.Repos(ctx) {
+		if err != nil {
+			return // It is asked again later.
+		}
+		byName[strings.ToLower(repo.Name)] = repo
+		if strings.HasPrefix(repo.AcknowledgedCommit, folderPrefix) {
+			folders[ParseOrigin(repo.Source).Place] = true
+		}
 	}
+	f.folders = folders
 	for _, state := range f.known {
-		if slices.ContainsFunc(status.Damaged, func(name string) bool { return strings.EqualFold(name, state.source.Name) }) {
-			state.pushed = ""
+		// One that the admin has deleted stays away until it changes. One that is renamed is found by that push.
+		if repo, exists := byName[strings.ToLower(state.source.Name)]; exists {
+			state.pushed, state.damaged = repo.AcknowledgedCommit, repo.Damaged
 		}
 	}
 }
 
-// changed returns the sources that need a push. It doesn't call the server.
+// withWholeFolders goes on following a plain folder under which a repository has appeared, such as a build's dependency.
+func (f *follower) withWholeFolders(found Found) Found {
+	for _, holder := range found.holders {
+		state := f.known[holder.Path]
+		if f.folders[holder.Origin.Place] || (state != nil && !state.source.IsGit()) {
+			found.keepWhole(holder)
+		}
+	}
+	return found
+}
+
+// changed returns the sources that need a push.
 func (f *follower) changed(ctx context.Context) []*Source {
-	found, _ := Discover(existing(f.Paths)) // A path that can't be read now may be back for the next pass.
+	f.compare(ctx)
+	found, _ := Discover(readable(f.Paths)) // A path that can't be read now may be back for the next pass.
 	var changed []*Source
-	for _, source := range found.Sources {
+	for _, source := range f.withWholeFolders(found).Sources {
 		state := f.known[source.Path]
-		if state == nil || state.source.Origin != source.Origin || state.source.IsGit() != source.IsGit() {
+		if state == nil || !state.source.isReadAs(source) {
 			f.known[source.Path] = &followed{source: source}
 			changed = append(changed, source)
 		} else if state.due(ctx) {
@@ -152,17 +187,26 @@ func (f *follower) changed(ctx context.Context) []*Source {
 	return changed
 }
 
+// isReadAs reports whether two sources at one path would give the same files.
+func (s *Source) isReadAs(other *Source) bool {
+	if s.Origin != other.Origin || s.IsGit() != other.IsGit() {
+		return false
+	}
+	return s.IsGit() || s.tree.(*folder).hasRepos == other.tree.(*folder).hasRepos
+}
+
 func (s *followed) due(ctx context.Context) bool {
 	if s.failure != "" {
 		return time.Now().After(s.retry)
 	}
 	commit, err := s.source.tree.head(ctx)
-	return err != nil || (commit != s.pushed && (commit != "" || s.pushed != noCommit))
+	return err != nil || s.damaged || (commit != s.pushed && (commit != "" || s.pushed != noCommit))
 }
 
-func existing(paths []string) (kept []string) {
+// readable keeps one path that can't be listed from hiding the others.
+func readable(paths []string) (kept []string) {
 	for _, path := range paths {
-		if _, err := Open(path); err == nil {
+		if _, err := os.ReadDir(path); err == nil {
 			kept = append(kept, path)
 		}
 	}

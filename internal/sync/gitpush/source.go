@@ -80,6 +80,8 @@ type Found struct {
 	Sources []*Source
 	// Loose lists the files that lie beside repositories, and so belong to none.
 	Loose []string
+	// holders are the folders that would be sources, if no repository lay under them. Each comes before those under it.
+	holders []*Source
 }
 
 // LooseNotice is a line that tells the user what was left out, or "".
@@ -112,17 +114,8 @@ func Discover(paths []string) (Found, error) {
 			continue
 		}
 		found.Loose = append(found.Loose, inside.loose...)
-		for _, path := range inside.paths {
-			source, err := Open(path)
-			if err != nil {
-				continue // It has just gone.
-			}
-			source.Name = nameUnder(root.Path, path)
-			if plain, ok := source.tree.(*folder); ok {
-				plain.foundUnder = root.Path
-			}
-			found.Sources = append(found.Sources, source)
-		}
+		found.Sources = append(found.Sources, openUnder(root.Path, inside.paths)...)
+		found.holders = append(append(found.holders, root), openUnder(root.Path, inside.holders)...)
 	}
 	slices.SortStableFunc(found.Sources, func(a, b *Source) int { return strings.Compare(a.Path, b.Path) })
 	found.Sources = slices.CompactFunc(found.Sources, func(a, b *Source) bool { return a.Path == b.Path })
@@ -131,13 +124,40 @@ func Discover(paths []string) (Found, error) {
 	return found, nil
 }
 
+// openUnder opens what was found under a folder that the user named.
+func openUnder(root string, paths []string) (sources []*Source) {
+	for _, path := range paths {
+		source, err := Open(path)
+		if err != nil {
+			continue // It has just gone.
+		}
+		source.Name = nameUnder(root, path)
+		if plain, ok := source.tree.(*folder); ok {
+			plain.foundUnder = root
+		}
+		sources = append(sources, source)
+	}
+	return sources
+}
+
+// keepWhole makes a holder a source, in place of the plain folders under it.
+func (f *Found) keepWhole(holder *Source) {
+	isInside := func(path string) bool { return strings.HasPrefix(path, holder.Path+string(filepath.Separator)) }
+	f.Sources = slices.DeleteFunc(f.Sources, func(s *Source) bool { return !s.IsGit() && isInside(s.Path) })
+	f.Loose = slices.DeleteFunc(f.Loose, isInside)
+	holder.tree.(*folder).hasRepos = true
+	f.Sources = append(f.Sources, holder)
+}
+
 // contents is what lies under a plain folder.
 type contents struct {
 	// paths are of its git repositories, at any depth, and of the plain folders beside them.
 	paths []string
-	loose []string
-	repos int
-	empty bool
+	// holders are the plain folders that have repositories under them.
+	holders []string
+	loose   []string
+	repos   int
+	empty   bool
 }
 
 func search(dir string) (contents, error) {
@@ -173,6 +193,7 @@ func (c *contents) addFolder(path string) {
 		c.paths = append(c.paths, path)
 	default:
 		c.paths = append(c.paths, inside.paths...)
+		c.holders = append(append(c.holders, path), inside.holders...)
 		c.loose = append(c.loose, inside.loose...)
 		c.repos += inside.repos
 	}

@@ -73,10 +73,9 @@ func (m *Mirror) compare(ctx context.Context, p *plan) (mended bool, err error) 
 func newComparison(m *Mirror, p *plan) *comparison {
 	c := &comparison{
 		Mirror:   m,
-		targetOf: map[*record]target{}, byPlace: map[string][]target{}, byName: map[string][]*record{}, found: map[*record]bool{},
+		targetOf: p.targetOf, byPlace: map[string][]target{}, byName: map[string][]*record{}, found: map[*record]bool{},
 	}
 	for _, t := range p.targets {
-		c.targetOf[t.record] = t
 		for _, key := range placeKeys(t.place()) {
 			c.byPlace[key] = append(c.byPlace[key], t)
 		}

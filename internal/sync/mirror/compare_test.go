@@ -12,6 +12,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/mirror"
+	"github.com/spur-search/spur/internal/sync/pushtest"
 )
 
 // withTwo has mirrored o/stays and o/leaves with --public.
@@ -196,4 +197,17 @@ func TestAPassUndoesWhatWasUndoneDuringItsUpload(t *testing.T) {
 			w.syncsTo("o/r", files{"a": "1"})
 		})
 	}
+}
+
+func TestWhatTheAdminDeletedIsNotNewUnderAnotherArgument(t *testing.T) {
+	w := withTwo(t)
+	require.NoError(t, w.spur.Client.DeleteRepo(t.Context(), "o/leaves"))
+	w.config.Sources = []string{w.url + "/o/leaves"}
+	w.pass()
+	require.False(t, w.isPublic("o/leaves"))
+
+	w.spur = pushtest.NewServer(t)
+	w.config.Client = w.spur.Client
+	w.pass()
+	require.True(t, w.isPublic("o/leaves"), "it is new to another cluster")
 }

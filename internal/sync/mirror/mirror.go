@@ -14,10 +14,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -60,7 +62,10 @@ type Mirror struct {
 	plan atomic.Pointer[plan]
 	// privateCommits has the names of its private repositories, by their commits, as of the last comparison.
 	privateCommits atomic.Pointer[map[string]string]
-	failures       atomic.Int64
+	// cluster is the server's id, once it is known, and neighbours is readNeighbours.
+	cluster    atomic.Pointer[string]
+	neighbours func() map[string]string
+	failures   atomic.Int64
 	// passSoon holds a webhook's request for a pass before the next is due.
 	passSoon chan struct{}
 }
@@ -72,6 +77,7 @@ func Open(ctx context.Context, config Config) (_ *Mirror, err error) {
 		return nil, err
 	}
 	m := &Mirror{config: config, records: ledger{records: map[string]*record{}}, passSoon: make(chan struct{}, 1)}
+	m.neighbours = sync.OnceValue(m.readNeighbours)
 	m.jobs = newScheduler(ctx, gitpush.Workers(), m.failed)
 	for _, arg := range config.Sources {
 		s, err := newSource(arg, config)
@@ -175,7 +181,7 @@ func (m *Mirror) Once() error {
 	return nil
 }
 
-// Run starts a pass at every interval, until the mirror's context ends. A slow remote holds up only itself.
+// Run starts a pass at every interval, until the mirror's context ends. A slow host holds up only itself.
 func (m *Mirror) Run(every time.Duration) {
 	ticks := time.NewTicker(every)
 	defer ticks.Stop()
@@ -202,14 +208,32 @@ func (m *Mirror) listSoon() {
 }
 
 func (m *Mirror) pass() {
+	if err := m.noteCluster(m.jobs.ctx); err != nil {
+		m.config.Log.Debug("can't tell which cluster this is", "error", err)
+	}
 	// Deletions and renames go first, since they free names that new repositories may want.
 	m.withdrawDeparted()
 	idReused := m.renameAll()
 	if idReused {
 		m.withdrawDeparted() // What looked like one repository is one that has left, and a new one.
 	}
+	byHost := map[string][]*record{}
 	for _, t := range m.plan.Load().targets {
-		m.jobs.poll(m.syncJob(t))
+		byHost[t.remote.address()] = append(byHost[t.remote.address()], t.record)
+	}
+	for host, records := range byHost {
+		m.jobs.pollHost(host, m.latestJobs(records))
+	}
+}
+
+// latestJobs yields a job for each record that still has a target when its turn comes. A slow host's turns outlast their pass.
+func (m *Mirror) latestJobs(records []*record) iter.Seq[job] {
+	return func(yield func(job) bool) {
+		for _, r := range records {
+			if t, isListed := m.plan.Load().targetOf[r]; isListed && !yield(m.syncJob(t)) {
+				return
+			}
+		}
 	}
 }
 

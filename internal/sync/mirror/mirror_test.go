@@ -346,3 +346,22 @@ func TestAURLUnderASecondNameDeletesNothing(t *testing.T) {
 	w.syncsTo("second/name", files{"a": "1"})
 	require.NotNil(t, w.spur.Files("o/r"))
 }
+
+func TestAUserWithoutAPasswordGetsItFromGitsHelper(t *testing.T) {
+	w := newSerialWorld(t)
+	w.repo("o/r", files{"a": "1"})
+	w.answerWith(func(rw http.ResponseWriter, r *http.Request) {
+		if user, password, _ := r.BasicAuth(); user+":"+password == "bot:stored" {
+			w.backend.ServeHTTP(rw, r)
+			return
+		}
+		refusals["401"](rw, r)
+	})
+	w.home.Write(files{
+		"urls":      strings.Replace(w.url, "//", "//bot@", 1) + "/o/r",
+		"logins":    strings.Replace(w.url, "//", "//ann:other@", 1) + "\n" + strings.Replace(w.url, "//", "//bot:stored@", 1) + "\n",
+		"gitconfig": "[credential]\nhelper = store --file " + w.home.Join("logins"),
+	})
+	t.Setenv("GIT_CONFIG_GLOBAL", w.home.Join("gitconfig"))
+	w.syncsTo("o/r", files{"a": "1"})
+}

@@ -12,7 +12,8 @@ import (
 // plan is what a pass works from.
 type plan struct {
 	// targets are the repositories to keep in step. Each has a record of its own.
-	targets []target
+	targets  []target
+	targetOf map[*record]target
 	// unlisted are the records that no target has.
 	unlisted []*record
 	// moved are those, and the records of repositories that their host has renamed.
@@ -100,6 +101,10 @@ func makePlan(listed []target, records *ledger) (*plan, error) {
 		}
 	}
 	p.separate()
+	p.targetOf = map[*record]target{}
+	for _, t := range p.targets {
+		p.targetOf[t.record] = t
+	}
 	return p, nil
 }
 

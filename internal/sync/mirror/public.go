@@ -27,7 +27,7 @@ func (s *step) startsPublic(ctx context.Context, path string, existing *api.Repo
 	}
 	private, err := s.wasPrivateAs(ctx, path)
 	if private != "" {
-		s.config.Log.Warn("--public doesn't apply, since it may be a private repository that has moved"+advice, "repo", s.id.Name, "was", private)
+		s.config.Log.Warn("--public doesn't apply, since it may be a repository that was private or deleted"+advice, "repo", s.id.Name, "was", private)
 	}
 	return private == "" && err == nil, err
 }
@@ -44,6 +44,9 @@ func (s *step) wasPrivateAs(ctx context.Context, path string) (string, error) {
 	}
 	var suspects []string
 	own := s.record.get()
+	if name := s.neighbours()[own.Key]; name != "" {
+		suspects = append(suspects, name)
+	}
 	for _, r := range s.plan.Load().moved {
 		other := r.get()
 		// A record that the ledger has forgotten was of a public repository.

@@ -104,12 +104,17 @@ func (r remote) isHTTP() bool { return r.scheme == "http" || r.scheme == "https"
 
 func (r remote) isSSH() bool { return r.scheme == "ssh" }
 
+// address is the host, with its port if that is unusual. It is empty for a folder on this machine.
+func (r remote) address() string {
+	if r.port == "" {
+		return r.host
+	}
+	return net.JoinHostPort(r.host, r.port)
+}
+
 // key is the same for a repository by any protocol and login, unless it lies in an account's home folder.
 func (r remote) key() string {
-	host := r.host
-	if r.port != "" {
-		host = net.JoinHostPort(r.host, r.port)
-	}
+	host := r.address()
 	if r.account != "" {
 		host = url.PathEscape(r.account) + "@" + host
 	}
@@ -150,8 +155,19 @@ func (r remote) credentials() (config, env []string) {
 		return nil, nil
 	}
 	u, _ := url.Parse(r.url) // It has been parsed before.
-	password, _ := r.login.Password()
-	const helper = `!f() { printf 'username=%s\npassword=%s\n' "$SPUR_GIT_USER" "$SPUR_GIT_PASSWORD"; }; f`
+	password, hasPassword := r.login.Password()
+	helper := givenLogin
+	if !hasPassword {
+		helper = usersLogin
+	}
 	return []string{"credential.helper=", "credential." + u.Scheme + "://" + u.Host + ".helper=" + helper},
-		[]string{"SPUR_GIT_USER=" + r.login.Username(), "SPUR_GIT_PASSWORD=" + password}
+		[]string{"SPUR_GIT_URL=" + r.url, "SPUR_GIT_USER=" + r.login.Username(), "SPUR_GIT_PASSWORD=" + password}
 }
+
+// These are credential helpers. usersLogin asks the user's own for a password, and has them store nothing, since the name may be a token.
+const (
+	printLogin = `printf 'username=%s\npassword=%s\n' "$SPUR_GIT_USER" "$SPUR_GIT_PASSWORD"`
+	askHelpers = `printf 'url=%s\nusername=%s\n' "$SPUR_GIT_URL" "$SPUR_GIT_USER" | GIT_CONFIG_PARAMETERS= git credential fill 2>/dev/null`
+	givenLogin = `!f() { ` + printLogin + `; }; f`
+	usersLogin = `!f() { test "$1" != get || ` + askHelpers + ` || ` + printLogin + `; }; f`
+)

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"iter"
 	"sync"
 )
 
@@ -13,26 +14,68 @@ type job struct {
 	do           func(context.Context) error
 }
 
+// hostsAtOnce is how many hosts' worth of polls may run. So many must hang before they hold up another.
+const hostsAtOnce = 4
+
 // scheduler runs one job at a time for each repository, so there is at most a
 // goroutine for each. Polls and webhooks have slots of their own: remotes that
-// hang in a pass can't delay another's webhook.
+// hang in a pass can't delay another's webhook. One host gets only a share of the polls' slots.
 type scheduler struct {
 	ctx                  context.Context
 	stop                 context.CancelFunc
 	pollSlots, hookSlots chan struct{}
+	hostSlots            int
 	failed               func(job, error)
 
 	mu sync.Mutex
 	// busy has the record of each repository with a job, and the job to run after it, if any.
 	busy map[*record]func()
-	idle sync.Cond
+	// hosts has the slots of each host, and feeding those hosts whose jobs of a pass have not all started.
+	hosts   map[string]chan struct{}
+	feeding map[string]bool
+	idle    sync.Cond
 }
 
 func newScheduler(ctx context.Context, slots int, failed func(job, error)) *scheduler {
-	s := &scheduler{pollSlots: make(chan struct{}, slots), hookSlots: make(chan struct{}, slots), failed: failed, busy: map[*record]func(){}}
+	s := &scheduler{
+		pollSlots: make(chan struct{}, hostsAtOnce*slots), hookSlots: make(chan struct{}, slots), hostSlots: slots, failed: failed,
+		busy: map[*record]func(){}, hosts: map[string]chan struct{}{}, feeding: map[string]bool{},
+	}
 	s.ctx, s.stop = context.WithCancel(ctx)
 	s.idle.L = &s.mu
 	return s
+}
+
+// pollHost polls one host's jobs in the background, unless it is still at those of an earlier pass.
+func (s *scheduler) pollHost(host string, jobs iter.Seq[job]) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.feeding[host] {
+		return
+	}
+	s.feeding[host] = true
+	if s.hosts[host] == nil {
+		s.hosts[host] = make(chan struct{}, s.hostSlots)
+	}
+	go s.feed(host, s.hosts[host], jobs)
+}
+
+func (s *scheduler) feed(host string, slots chan struct{}, jobs iter.Seq[job]) {
+	// The slot is taken before the next job is asked for, so that the job is fresh.
+	slots <- struct{}{}
+	for j := range jobs {
+		done := s.poll(j)
+		go func() {
+			<-done
+			<-slots
+		}()
+		slots <- struct{}{}
+	}
+	<-slots
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.feeding, host)
+	s.idle.Broadcast()
 }
 
 // poll starts the job once a slot is free, unless the repository is busy; the next pass will do then.
@@ -127,7 +170,7 @@ func (s *scheduler) next(key *record) func() {
 func (s *scheduler) wait() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for len(s.busy) > 0 {
+	for len(s.busy)+len(s.feeding) > 0 {
 		s.idle.Wait()
 	}
 	return s.ctx.Err()

@@ -2,6 +2,7 @@ package pushtest
 
 import (
 	"cmp"
+	"crypto/rand"
 	"encoding/json"
 	"io"
 	"maps"
@@ -56,6 +57,10 @@ func NewServer(t testing.TB) *Server {
 	mux := http.NewServeMux()
 	mux.Handle("/api/v1/repos/{name...}", s.handle(s.settings))
 	mux.Handle("GET /api/v1/repos", s.handle(s.list))
+	cluster := rand.Text()
+	mux.Handle("POST /api/v1/search", s.handle(func(*http.Request, *json.Decoder) (any, *api.Error) {
+		return api.SearchResponse{Snapshot: cluster + "-1"}, nil
+	}))
 	mux.Handle("GET /api/v1/session", s.handle(s.session))
 	mux.Handle("POST /api/v1/blobs/missing", s.handle(s.missing))
 	mux.HandleFunc("GET /api/v1/file", func(w http.ResponseWriter, r *http.Request) {

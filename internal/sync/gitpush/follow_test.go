@@ -1,0 +1,79 @@
+package gitpush
+
+import (
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/sync/pushtest"
+)
+
+// startFollower makes the first pass of Follow. look makes one more, which asks the server too.
+func startFollower(t *testing.T, s *pushtest.Server, path string) (look func()) {
+	f := &follower{FollowConfig: FollowConfig{Client: s.Client, Paths: []string{path}, Progress: io.Discard, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}}
+	require.NoError(t, f.start(t.Context()))
+	return func() {
+		f.askedAt = time.Time{}
+		f.push(t.Context(), f.changed(t.Context()))
+	}
+}
+
+func TestAFileWithItsOldSizeAndTimeIsReadAgain(t *testing.T) {
+	dir := pushtest.Folder(t, t.TempDir(), nil)
+	f := &folder{root: dir.Path}
+	unpack := func(version string) string {
+		dir.Write(pushtest.Files{"package.json": version})
+		require.NoError(t, os.Chtimes(dir.Join("package.json"), time.Time{}, time.Unix(499162500, 0)))
+		commit, err := f.head(t.Context())
+		require.NoError(t, err)
+		return commit
+	}
+	first := unpack("1.2.3")
+	require.False(t, f.entries[0].settled, "it has just been written")
+	f.entries[0].settled = true
+	f.entries[0].changed = f.entries[0].changed.Add(-time.Minute) // As if a minute had gone by.
+	require.NotEqual(t, first, unpack("1.2.4"))
+}
+
+func TestAPlainFolderIsStillFollowedOnceItHoldsARepository(t *testing.T) {
+	s := pushtest.NewServer(t)
+	want := pushtest.Files{"main.c": "old", "lib/a.c": "1"}
+	app := pushtest.Folder(t, filepath.Join(t.TempDir(), "home/app"), want)
+	look := startFollower(t, s, app.Path)
+	pushtest.Init(t, app.Join("deps/zlib")).Commit(pushtest.Files{"z.c": "its own"})
+	want["main.c"] = "newer"
+	app.Write(want)
+	look()
+	require.Equal(t, want, s.Files("home/app"))
+	require.Equal(t, pushtest.Files{"z.c": "its own"}, s.Files("deps/zlib"))
+
+	want["main.c"] = "after a restart"
+	app.Write(want)
+	startFollower(t, s, app.Path)
+	require.Equal(t, want, s.Files("home/app"))
+	require.Nil(t, s.Files("app/lib"))
+}
+
+func TestAnothersPushIsPutRight(t *testing.T) {
+	s, repo := pushtest.NewServer(t), pushtest.Init(t, filepath.Join(t.TempDir(), "o/r"))
+	repo.Commit(pushtest.Files{"a": "main"})
+	look := startFollower(t, s, repo.Path)
+	repo.Git("switch", "--create", "topic")
+	repo.Commit(pushtest.Files{"a": "topic"})
+	source, err := Open(repo.Path)
+	require.NoError(t, err)
+	_, err = Push(t.Context(), s.Client, source, Options{})
+	require.NoError(t, err)
+	repo.Git("switch", "main")
+	look()
+	require.Equal(t, pushtest.Files{"a": "main"}, s.Files("o/r"))
+
+	s.Damage("o/r")
+	look()
+	require.Equal(t, pushtest.Files{"a": "main"}, s.Files("o/r"))
+}
