@@ -6,8 +6,8 @@
 
 **Cause.** A push that finds nothing to do writes nothing, so the first push's base still held.
 
-**Fix.** Whoever lands a commit reads `HEAD` again, and pushes until they agree. `spur sync` asks its remote again. Having the second hook write was no cure: a push whose caller still waits must be allowed to land.
+**Fix.** Whoever lands a commit reads `HEAD` again, and pushes until they agree. `spur sync` asks its remote again, and a plain folder is pushed again if it has gone back. Having the second hook write was no cure: a push whose caller still waits must be allowed to land.
 
 **Tests.** `TestACommitThatIsUndoneDuringItsUploadDoesNotStay`, `TestAPassUndoesWhatWasUndoneDuringItsUpload`.
 
-**Cost.** One `git rev-parse`, or one `ls-remote`, after each commit. The undone commit is still in the index between the two pushes.
+**Cost.** One reading of `HEAD`, of the remote's branches or of the folder, after each commit. The undone commit is still in the index between the two pushes.

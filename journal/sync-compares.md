@@ -35,3 +35,8 @@ A tag of an earlier release has no machine, so what it leaves behind is made pri
 | The indexed commit, or an early one from the record, is in the whole history | Used last, by a fetch without trees |
 
 None is asked for where no one would gain: with no readers, and private or open to all. These were weighed by reasoning and by the tests, and not timed.
+
+## The random test
+
+`TestAPassPutsEverythingRight` mixes commits, force-pushes, closing and opening, moves, renames by the admin, replaced repositories, racing hooks, killed passes, a cleared cache and restores.
+It uses a list of URLs, a folder and a real Gitea at once. 688d9fc fails it in its first round. Its `-mirror-seed` and `-mirror-rounds` run other histories.

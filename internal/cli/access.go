@@ -117,16 +117,14 @@ func repoCreateCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "create OWNER/NAME", Short: "Create an empty repository", Args: cobra.ExactArgs(1)}
 	settings := settingsFlags(cmd.Flags())
 	return calling(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
-		// The API's PUT would replace the settings of one that exists, readers included.
-		if _, err := c.Repo(cmd.Context(), args[0]); err == nil {
-			return &api.Error{Message: args[0] + " exists already", Hint: "Change its settings with 'spur repo set'."}
-		} else if !api.HasCode(err, api.CodeNotFound) {
-			return err
-		}
 		if err := reviewReaders(cmd, c, settings.Readers); err != nil {
 			return err
 		}
-		return c.PutRepo(cmd.Context(), args[0], *settings)
+		_, err := c.CreateRepo(cmd.Context(), args[0], *settings)
+		if api.HasCode(err, api.CodeChanged) {
+			return &api.Error{Message: args[0] + " exists already", Hint: "Change its settings with 'spur repo set'."}
+		}
+		return err
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cli/local"
+	"github.com/spur-search/spur/internal/sync/pushtest"
 )
 
 // stub gives one answer to every request, and keeps the last request.
@@ -181,4 +182,20 @@ func TestVerifyStatus(t *testing.T) {
 		_, _, status := run(t, "verify", "--server", newStub(t, answer).url)
 		require.Equal(t, want, status, answer)
 	}
+}
+
+func TestRepoCreateReplacesNothingThatWasMadeMeanwhile(t *testing.T) {
+	isolate(t)
+	s := pushtest.NewServer(t)
+	t.Setenv("SPUR_SERVER", s.Client.Server())
+	require.NoError(t, s.Client.PutRepo(t.Context(), "o/r", api.RepoSettings{}))
+	var asked []string
+	s.Loses = func(r *http.Request) bool {
+		asked = append(asked, r.Method+" "+r.Header.Get("If-None-Match"))
+		return false
+	}
+	_, stderr, status := run(t, "repo", "create", "o/r", "--public")
+	require.Equal(t, 2, status)
+	require.Contains(t, stderr, "exists already")
+	require.Equal(t, []string{"PUT *"}, asked, "one request both looks and writes")
 }

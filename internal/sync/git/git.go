@@ -99,7 +99,8 @@ func (r Repo) Run(ctx context.Context, args ...string) (string, error) {
 
 // Head returns the commit of the default branch, or "" if the repository has no branch yet.
 func (r Repo) Head(ctx context.Context) (string, error) {
-	commit, headErr := r.Run(ctx, "rev-parse", "--verify", "HEAD^{commit}")
+	// Unlike rev-parse, this takes no tag named HEAD for it.
+	commit, headErr := r.Run(ctx, "show-ref", "--verify", "--hash", "HEAD")
 	if headErr == nil {
 		return commit, nil
 	}

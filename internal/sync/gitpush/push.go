@@ -204,25 +204,29 @@ func (p *pusher) publish(ctx context.Context) (pending bool, err error) {
 	return own.SetPublic(ctx, p.client, true)
 }
 
-// pushLatest pushes again if HEAD has moved during the upload. It may have gone back to the
-// server's old commit, and then the push that was made for that move found nothing to do.
+// pushLatest pushes again if the source has moved during the upload. It may have gone back to
+// the server's old commit, and then the push that was made for that move found nothing to do.
 func (p *pusher) pushLatest(ctx context.Context) (Result, error) {
 	result, err := p.pushUntilSettled(ctx)
-	if !p.source.IsGit() || p.options.Base != nil {
-		return result, err
-	}
 	for range maxAttempts {
-		if err != nil || !result.Changed {
-			return result, err
-		}
-		var head string
-		head, err = p.source.tree.head(ctx)
-		if err != nil || result.IsOf(head) {
-			return result, err
+		if err != nil || !result.Changed || p.options.Base != nil || !p.hasMoved(ctx, result) {
+			break
 		}
 		result, err = p.pushUntilSettled(ctx)
 	}
-	return result, err // It is busy, and its next commit will be pushed too.
+	return result, err // If it is still busy, its next commit will be pushed too.
+}
+
+// hasMoved counts a plain folder only if it has gone back, since one with a log in it never rests.
+func (p *pusher) hasMoved(ctx context.Context, pushed Result) bool {
+	if !p.source.IsGit() && p.before == nil {
+		return false
+	}
+	head, err := p.source.tree.head(ctx)
+	if p.source.IsGit() {
+		return err != nil || !pushed.IsOf(head) // The next attempt reports the error.
+	}
+	return err == nil && !pushed.IsOf(head) && head == p.before.AcknowledgedCommit
 }
 
 func (p *pusher) pushUntilSettled(ctx context.Context) (result Result, err error) {

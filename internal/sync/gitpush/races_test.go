@@ -1,6 +1,7 @@
 package gitpush_test
 
 import (
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -55,4 +56,18 @@ func TestANoteThatIsWrittenDuringAnUploadStays(t *testing.T) {
 	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path))
 	require.Equal(t, files{"a": "1", "secret": "2"}, s.Files("o/r"))
 	require.Equal(t, noted, s.Repo("o/r").Source)
+}
+
+func TestAFolderThatGoesBackDuringItsUploadIsPushedAgain(t *testing.T) {
+	s, dir := pushtest.NewServer(t), pushtest.Folder(t, t.TempDir(), files{"a": "1"})
+	push(t, s, "o/r", dir.Path)
+	dir.Write(files{"a": "secret"})
+	s.Loses = func(r *http.Request) bool {
+		if r.URL.Path == "/api/v1/push" {
+			dir.Write(files{"a": "1"})
+		}
+		return false
+	}
+	push(t, s, "o/r", dir.Path)
+	require.Equal(t, files{"a": "1"}, s.Files("o/r"))
 }

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spur-search/spur/internal/sync/git"
@@ -85,6 +87,8 @@ func (c clone) remoteHead(ctx context.Context) (ref, commit string, err error) {
 	if commit, ok := refs["HEAD"]; ok {
 		return "HEAD", commit, nil
 	}
+	// The patterns match the end of any name, such as refs/original/refs/heads/main.
+	maps.DeleteFunc(refs, func(name, _ string) bool { return !strings.HasPrefix(name, "refs/heads/") })
 	// Git lists no branch that it has lost, and says nothing. Only on this machine can that be seen.
 	if local, ok := git.Find(c.folder); ok && c.folder != "" {
 		if err := local.CheckRefs(ctx); err != nil {

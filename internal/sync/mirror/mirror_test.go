@@ -365,3 +365,19 @@ func TestAUserWithoutAPasswordGetsItFromGitsHelper(t *testing.T) {
 	t.Setenv("GIT_CONFIG_GLOBAL", w.home.Join("gitconfig"))
 	w.syncsTo("o/r", files{"a": "1"})
 }
+
+func TestOnlyABranchStandsInForAnUnbornHEAD(t *testing.T) {
+	for name, reach := range ways {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			repo := w.repo("o/r", files{"a": "old"})
+			repo.Git("update-ref", "refs/tags/HEAD", "main")
+			repo.Git("update-ref", "refs/original/refs/heads/trunk", "main")
+			repo.Commit(files{"a": "new"})
+			repo.Git("branch", "--move", "main", "trunk")
+			repo.Git("symbolic-ref", "HEAD", "refs/heads/unborn")
+			reach(w, "o/r")
+			w.syncsTo("o/r", files{"a": "new"})
+		})
+	}
+}

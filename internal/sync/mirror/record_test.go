@@ -19,3 +19,13 @@ func TestStoredRecordOpens(t *testing.T) {
 	require.Len(t, records, 1)
 	require.Equal(t, storedState, records[0].get())
 }
+
+func TestStoredRecordOfFormat3Opens(t *testing.T) {
+	records, err := loadRecords("testdata/v3")
+	require.NoError(t, err)
+	require.Len(t, records, 1)
+	require.Equal(t, state{
+		Format: recordFormat, Key: "example.com/acme/api", Name: "acme/api", Ancestor: "c0", URL: "https://example.com/acme/api", Access: "login",
+		Closed: closing{Since: 7, Unnoted: true}, Host: hostNews{Public: true, Closed: closing{Since: 8}},
+	}, records[0].get())
+}
