@@ -126,6 +126,10 @@ func (y *year) append(batch *wire.Batch) time.Duration {
 // write lets time pass, has each machine report, and appends the leader's next entry.
 func (y *year) write(after time.Duration, commands ...*wire.Command) time.Duration {
 	y.now = y.now.Add(after)
+	// A gateway calls all the while. Of a long rest, only the end matters.
+	for ago := min(after, yearConfig.RebuildAfter).Truncate(time.Second); ago >= 0; ago -= time.Second {
+		y.leader.Feeders(y.now.Add(-ago), "gateway")
+	}
 	var batch *wire.Batch
 	y.read(func(v *state.View) {
 		replicas, head := map[string][]*wire.ReplicaReport{}, v.Meta().Epoch
