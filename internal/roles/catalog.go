@@ -14,6 +14,7 @@ func catalogCommand() *cobra.Command {
 	var etcd etcdFlags
 	var timing timingFlags
 	var s shape
+	var existing bool
 	cmd := role{
 		use: "catalog", short: "Run a replica of the catalog",
 		long: "The catalog holds names, access and each repository's indexed commit. One replica leads: it writes\n" +
@@ -30,7 +31,7 @@ func catalogCommand() *cobra.Command {
 			server := catalog.New(catalog.Config{
 				Config: leader.Config{MinNodes: s.Nodes, SnapshotAge: timing.snapshotAge, ObjectAge: timing.objectAge, RebuildAfter: timing.rebuildAfter},
 				Dir:    p.Data, Address: p.Addr, Log: log, Store: p.Store, Shards: uint32(s.Shards), Replicas: uint32(s.Replicas), CheckpointEvery: timing.checkpointEvery,
-				ScrubEvery: timing.scrubEvery, Pool: p.Pool, CreateStore: p.CreateStore,
+				ScrubEvery: timing.scrubEvery, Pool: p.Pool, CreateStore: p.CreateStore, Existing: existing,
 			})
 			server.Register(p.Server)
 			return p.serve(ctx, server.Run)
@@ -42,6 +43,8 @@ func catalogCommand() *cobra.Command {
 	flags.IntVar(&s.Shards, "shards", 0, "`number` of shards of a new cluster, which can't change later")
 	flags.IntVar(&s.Replicas, "replicas", 2, "`number` of replicas of each shard of a new cluster")
 	flags.IntVar(&s.Nodes, "min-nodes", 1, "`number` of shard processes to wait for before shards are first placed")
+	// Off, since a first start must begin a cluster. Give it after a recovery, as up and machine do: see journal/bug-new-cluster-after-a-recovery.md.
+	flags.BoolVar(&existing, "existing-cluster", false, "never begin a new cluster, even if etcd and the store are both empty")
 	markRequired(cmd, "shards")
 	return cmd
 }

@@ -77,6 +77,9 @@ func (f *family) addEtcd(name string, at endpoint, peerListen string, members []
 func (f *family) addCatalog(name string, at endpoint, s shape) {
 	args := []string{"--etcd", f.etcd.String(), "--shards", strconv.Itoa(s.Shards),
 		"--replicas", strconv.Itoa(s.Replicas), "--min-nodes", strconv.Itoa(s.Nodes)}
+	if wasRecovered(f.dir) {
+		args = append(args, "--existing-cluster")
+	}
 	f.add(supervisor.Child{Role: "catalog", Name: name, Dir: filepath.Join(f.dir, name)},
 		at, args, f.store.args(), f.pass(passedToCatalogs))
 }

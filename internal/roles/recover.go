@@ -18,6 +18,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/catalog"
 	"github.com/spur-search/spur/internal/cluster/recovery"
 	"github.com/spur-search/spur/internal/store/aside"
+	"github.com/spur-search/spur/internal/store/durable"
 	"github.com/spur-search/spur/internal/store/etcd"
 	"github.com/spur-search/spur/internal/store/objstore"
 )
@@ -185,8 +186,19 @@ func (r *recovering) noteEtcd() string {
 	return "\netcd still has a folder here. If the cluster starts with it, start it instead: that loses nothing."
 }
 
+// recoveredFile in --data holds the cluster's id. It keeps a start with an empty etcd and an unmounted store from beginning a new cluster.
+const recoveredFile = "recovered"
+
+func wasRecovered(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, recoveredFile))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 // prepareFolder leaves --data ready to start, with an empty etcd.
 func (r *recovering) prepareFolder(plan *recovery.Recovery) error {
+	if err := durable.WriteFile(filepath.Join(r.data, recoveredFile), []byte(plan.Cluster.Id+"\n")); err != nil {
+		return err
+	}
 	members, err := r.children("etcd")
 	if err != nil {
 		return err

@@ -278,6 +278,8 @@ type BeginResponse struct {
 	Lag    *Lag     `protobuf:"bytes,6,opt,name=lag,proto3" json:"lag,omitempty"`
 	// The readable repositories that repo: terms name.
 	Named []*RepoName `protobuf:"bytes,7,rep,name=named,proto3" json:"named,omitempty"`
+	// The hash of the entry at View.content_epoch.
+	ContentHash uint64 `protobuf:"fixed64,120,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
 	// The newest epoch, and its entry's hash.
 	Head     uint64 `protobuf:"varint,8,opt,name=head,proto3" json:"head,omitempty"`
 	HeadHash uint64 `protobuf:"fixed64,90,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"`
@@ -374,6 +376,13 @@ func (x *BeginResponse) GetNamed() []*RepoName {
 		return x.Named
 	}
 	return nil
+}
+
+func (x *BeginResponse) GetContentHash() uint64 {
+	if x != nil {
+		return x.ContentHash
+	}
+	return 0
 }
 
 func (x *BeginResponse) GetHead() uint64 {
@@ -3419,7 +3428,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05query\x18\x02 \x01(\tR\x05query\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x14\n" +
 	"\x05known\x18\x04 \x01(\x04R\x05known\x12#\n" +
-	"\rknown_damaged\x18\x05 \x01(\fR\fknownDamaged\"\xdb\x03\n" +
+	"\rknown_damaged\x18\x05 \x01(\fR\fknownDamaged\"\xfe\x03\n" +
 	"\rBeginResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04view\x18\x02 \x01(\v2\n" +
@@ -3428,7 +3437,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06scoped\x18\x04 \x01(\bR\x06scoped\x12\x16\n" +
 	"\x06shards\x18\x05 \x03(\rR\x06shards\x12\x1b\n" +
 	"\x03lag\x18\x06 \x01(\v2\t.spur.LagR\x03lag\x12$\n" +
-	"\x05named\x18\a \x03(\v2\x0e.spur.RepoNameR\x05named\x12\x12\n" +
+	"\x05named\x18\a \x03(\v2\x0e.spur.RepoNameR\x05named\x12!\n" +
+	"\fcontent_hash\x18x \x01(\x06R\vcontentHash\x12\x12\n" +
 	"\x04head\x18\b \x01(\x04R\x04head\x12\x1b\n" +
 	"\thead_hash\x18Z \x01(\x06R\bheadHash\x12\x16\n" +
 	"\x06leader\x18\t \x01(\tR\x06leader\x12\x1f\n" +

@@ -29,6 +29,11 @@ func (b *BeginResponse) Point() Point {
 	return Point{Cluster: b.Cluster, Epoch: b.View.GetAccessEpoch(), Hash: b.View.GetAccessHash()}
 }
 
+// Snapshot returns the point of the content epoch.
+func (b *BeginResponse) Snapshot() Point {
+	return Point{Cluster: b.Cluster, Epoch: b.View.GetContentEpoch(), Hash: b.ContentHash}
+}
+
 // Point returns the point at which the repository's indexed commit was read.
 func (r *GetRepoResponse) Point() Point {
 	return Point{Cluster: r.Cluster, Epoch: r.Epoch, Hash: r.Hash}

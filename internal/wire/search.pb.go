@@ -2270,7 +2270,9 @@ type Cursor struct {
 	Missing     []byte `protobuf:"bytes,5,opt,name=missing,proto3" json:"missing,omitempty"`
 	OutOfBudget bool   `protobuf:"varint,6,opt,name=out_of_budget,json=outOfBudget,proto3" json:"out_of_budget,omitempty"`
 	// How many classes its release ranked by. A key means nothing among others.
-	Classes       uint32 `protobuf:"varint,90,opt,name=classes,proto3" json:"classes,omitempty"`
+	Classes uint32 `protobuf:"varint,90,opt,name=classes,proto3" json:"classes,omitempty"`
+	// The hash of the log's entry at epoch.
+	Hash          uint64 `protobuf:"fixed64,120,opt,name=hash,proto3" json:"hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2350,6 +2352,13 @@ func (x *Cursor) GetOutOfBudget() bool {
 func (x *Cursor) GetClasses() uint32 {
 	if x != nil {
 		return x.Classes
+	}
+	return 0
+}
+
+func (x *Cursor) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
 	}
 	return 0
 }
@@ -2735,7 +2744,7 @@ const file_search_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x14\n" +
 	"\x05files\x18\x03 \x01(\x04R\x05files\x12\x10\n" +
-	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\xc5\x01\n" +
+	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\xd9\x01\n" +
 	"\x06Cursor\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -2744,7 +2753,8 @@ const file_search_proto_rawDesc = "" +
 	"\x05after\x18\x04 \x01(\fR\x05after\x12\x18\n" +
 	"\amissing\x18\x05 \x01(\fR\amissing\x12\"\n" +
 	"\rout_of_budget\x18\x06 \x01(\bR\voutOfBudget\x12\x18\n" +
-	"\aclasses\x18Z \x01(\rR\aclasses\"\xa9\x01\n" +
+	"\aclasses\x18Z \x01(\rR\aclasses\x12\x12\n" +
+	"\x04hash\x18x \x01(\x06R\x04hash\"\xa9\x01\n" +
 	"\fExportCursor\x12$\n" +
 	"\x06search\x18\x01 \x01(\v2\f.spur.CursorR\x06search\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12)\n" +

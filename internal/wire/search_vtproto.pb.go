@@ -2184,6 +2184,14 @@ func (m *Cursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Hash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Hash))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc1
+	}
 	if m.Classes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Classes))
 		i--
@@ -3234,6 +3242,9 @@ func (m *Cursor) SizeVT() (n int) {
 	}
 	if m.Classes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Classes))
+	}
+	if m.Hash != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9144,6 +9155,16 @@ func (m *Cursor) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 120:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hash", wireType)
+			}
+			m.Hash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Hash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

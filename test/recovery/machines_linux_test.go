@@ -175,3 +175,20 @@ func TestProcessesThatOutliveARecoveryForgetWhatWasLost(t *testing.T) {
 	fleet.AwaitHealthy()
 	verify(t, admin)
 }
+
+func TestARecoveredMachineBeginsNoNewClusterWhileItsStoreIsNotMounted(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.start()
+	push(t, s.admin, "o/a", "one")
+	s.machines[s.hosts[0]].Stop()
+	dir := filepath.Join(s.Dir, s.hosts[0])
+	lose(t, dir, "etcd-*", "catalog")
+	succeed(t, "recover", "--data", dir)
+	require.NoError(t, os.Rename(s.store, s.store+".unmounted"))
+
+	s.spawn(s.hosts...)
+	s.awaitLog(s.hosts[0], "catalog", "lacks what `spur recover` left there")
+	require.NoError(t, os.Rename(s.store+".unmounted", s.store))
+	requireSees(t, s.admin, "o/a@one")
+}

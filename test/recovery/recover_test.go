@@ -2,6 +2,8 @@ package recovery_test
 
 import (
 	"archive/zip"
+	"context"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -18,8 +20,7 @@ import (
 )
 
 func epochOf(t *testing.T, snapshot string) uint64 {
-	_, number, _ := strings.Cut(snapshot, "-")
-	epoch, err := strconv.ParseUint(number, 10, 64)
+	epoch, err := strconv.ParseUint(strings.Split(snapshot, "-")[1], 10, 64)
 	require.NoError(t, err)
 	return epoch
 }
@@ -175,4 +176,34 @@ func TestRecoverLeavesARunningClusterAlone(t *testing.T) {
 	require.Contains(t, fail(t, "recover", "--data", t.TempDir(), "--accept-loss"), "no object store is there")
 	require.Empty(t, glob(t, store, "_log", "*seed*"))
 	require.Contains(t, refusal(t, t.TempDir(), "--store", store), "a new cluster needs an empty store")
+}
+
+// Nothing on the machine can know of the lost writes. But clients hold cursors and snapshots, whose epochs the log gives anew.
+func TestCursorsAndSnapshotsEndWithARollbackOfEverything(t *testing.T) {
+	t.Parallel()
+	c, old := harness.Up(t, small...), filepath.Join(t.TempDir(), "old")
+	push(t, c.Admin, "o/a", "old")
+	require.NoError(t, c.Stop(syscall.SIGTERM))
+	harness.ReplaceDir(t, old, c.Dir)
+	c.Start()
+	push(t, c.Admin, "o/a", "lost")
+	first, err := c.Admin.Search(t.Context(), contract.Search{Query: "needle", Limit: files / 2})
+	require.NoError(t, err)
+	c.Crash()
+
+	harness.ReplaceDir(t, c.Dir, old)
+	c.Start()
+	harness.Eventually(t, "the log to give that epoch anew", func(ctx context.Context) error {
+		page, err := c.Admin.Search(ctx, contract.Search{Query: "needle"})
+		if err == nil && epochOf(t, page.Snapshot) < epochOf(t, first.Snapshot) {
+			err = fmt.Errorf("it is at %s", page.Snapshot)
+		}
+		return err
+	})
+	_, err = c.Admin.Search(t.Context(), contract.Search{Query: "needle", Cursor: first.Cursor})
+	require.Equal(t, http.StatusGone, contract.StatusOf(err), err)
+	_, err = c.Admin.File(t.Context(), "o/a", "f0.txt", first.Snapshot)
+	require.Equal(t, http.StatusGone, contract.StatusOf(err), err)
+	_, err = c.Admin.Do(t.Context(), http.MethodGet, "/api/v1/count?q=needle&snapshot="+first.Snapshot, nil, nil)
+	require.Equal(t, http.StatusGone, contract.StatusOf(err), err)
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -66,23 +67,29 @@ func (s hookedStore) PutAs(ctx context.Context, name string, data []byte) error 
 }
 
 func TestABackupThatTheCollectorOvertakesMovesOn(t *testing.T) {
-	run(t, 1, func(t *testing.T, c *cluster) {
-		c.report()
-		first, last := c.checkpointShard(""), ""
-		slow := hookedStore{c.store, func(name string) error {
-			if name == first {
-				last = c.checkpointShard(c.checkpointShard(first))
-				time.Sleep(4 * objectAge)
-				require.NotContains(t, c.store.Names(), first)
-			}
-			return nil
-		}}
-		backup := memstore.New()
-		_, err := recovery.Backup(t.Context(), recovery.BackupConfig{From: slow, To: backup, Work: t.TempDir()})
-		require.NoError(t, err)
-		require.Contains(t, backup.Names(), last)
-		requireWhole(t, backup)
-	})
+	// While one of its hosts is down, a store can't say that an object is absent.
+	for name, answer := range map[string]error{"absent": objstore.ErrNotFound, "unread": syscall.ECONNREFUSED} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 1, func(t *testing.T, c *cluster) {
+				c.report()
+				first, last := c.checkpointShard(""), ""
+				slow := hookedStore{c.store, func(name string) error {
+					if name == first {
+						last = c.checkpointShard(c.checkpointShard(first))
+						time.Sleep(4 * objectAge)
+						require.NotContains(t, c.store.Names(), first)
+						return answer
+					}
+					return nil
+				}}
+				backup := memstore.New()
+				_, err := recovery.Backup(t.Context(), recovery.BackupConfig{From: slow, To: backup, Work: t.TempDir()})
+				require.NoError(t, err)
+				require.Contains(t, backup.Names(), last)
+				requireWhole(t, backup)
+			})
+		})
+	}
 }
 
 // A busy shard takes checkpoints faster than a large backup makes its passes, and each lists the files that haven't changed.

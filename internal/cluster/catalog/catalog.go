@@ -47,6 +47,8 @@ type Config struct {
 	Store objstore.Store
 	// CreateStore, if set, is called before a new cluster begins.
 	CreateStore func() error
+	// Existing says that an empty log awaits a recovery's seed, so that no new cluster may begin.
+	Existing bool
 	// Shards and Replicas shape a new cluster. An existing one keeps its own.
 	Shards, Replicas uint32
 	CheckpointEvery  time.Duration

@@ -19,6 +19,10 @@ import (
 // the only cost is that a later recovery asks the operator to accept a possible loss.
 const closeTimeout = 5 * time.Second
 
+// closeGrace is how long a follower that is told to stop waits for its leader to close the log. It covers
+// the leader's write to the store, and machines that take different times to stop their other processes.
+const closeGrace = 3 * time.Second
+
 // awaitsArchive reports whether the log is closed, and this term has yet to reach the archive.
 func (r *replica) awaitsArchive() bool {
 	return r.state.Meta().Closed && r.archiver.secured.Load() < r.termStart.Load()
@@ -26,7 +30,11 @@ func (r *replica) awaitsArchive() bool {
 
 // closeLog runs once the replica's loops have ended.
 func (r *replica) closeLog() {
-	if !r.leads() || !r.storeChecked.Load() {
+	if !r.leads() {
+		r.awaitClose()
+		return
+	}
+	if !r.storeChecked.Load() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
@@ -44,6 +52,23 @@ func (r *replica) closeLog() {
 	if err != nil && !errors.Is(err, errNotLeader) {
 		slog.Warn("can't record in the object store that no write is missing from it", "error", err)
 	}
+}
+
+// awaitClose keeps this machine's etcd member, which stops after its catalog, in the quorum of a leader that is stopping too.
+func (r *replica) awaitClose() {
+	if meta := r.state.Meta(); meta.Epoch == 0 || meta.Closed {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), closeGrace)
+	defer cancel()
+	closed := errors.New("the log is closed")
+	_ = r.Log.Follow(ctx, r.state.Position(), func(entry log.Entry) error { // However it ends, the wait is over.
+		batch := &wire.Batch{}
+		if err := batch.UnmarshalVT(entry.Payload); err != nil || !batch.Closed {
+			return err
+		}
+		return closed
+	})
 }
 
 // appendClosed allows for an earlier append that was cut short by the stop, and landed.

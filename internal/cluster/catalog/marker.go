@@ -52,16 +52,21 @@ func (r *replica) markStore(ctx context.Context, term uint64) error {
 	return nil
 }
 
-// checkMarker returns archive.ErrOtherStore unless the store is the cluster's. own is what it has of this history's archive.
-func (r *replica) checkMarker(ctx context.Context, own archive.Listing) error {
+// checkMarker returns archive.ErrOtherStore unless the store is the cluster's. listing is its whole archive.
+func (r *replica) checkMarker(ctx context.Context, listing archive.Listing) error {
 	var meta *wire.Meta
 	var needsObjects bool
 	if err := r.read(func(v *state.View) error {
 		meta = v.Meta()
 		needsObjects = meta.LastPush > 0 || len(v.Checkpoints(nil)) > 0
 		return nil
-	}); err != nil || !needsObjects {
+	}); err != nil || meta.Epoch == 0 {
 		return err
+	}
+	own := listing.Of(meta.Cluster.Id)
+	// A cluster that has stored nothing can lose nothing by a store that is unused.
+	if !needsObjects && (len(listing) == 0 || len(own) > 0) {
+		return nil
 	}
 	found, err := archive.ListMarkers(ctx, r.Store, meta.Cluster.Id, meta.StoreMarker)
 	if err != nil || len(found.Current) > 0 || found.Adopted {

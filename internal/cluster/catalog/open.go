@@ -19,7 +19,10 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-var errOtherHistory = errors.New("the disk belongs to another cluster, or is from before a recovery")
+var (
+	errOtherHistory = errors.New("the disk belongs to another cluster, or is from before a recovery")
+	errNoSeed       = errors.New("etcd has no data, and the object store lacks what `spur recover` left there; check --store")
+)
 
 // open opens this replica's database, restoring the newest checkpoint if it has none.
 // founding says that neither the log nor the store has ever been used.
@@ -53,6 +56,9 @@ func (s *Server) prepareLog(ctx context.Context) (founding bool, err error) {
 	if refusal != nil && !errors.Is(refusal, objstore.ErrNoStore) {
 		return false, refusal
 	}
+	if seed == nil && s.config.Existing {
+		return false, errors.Join(errNoSeed, refusal)
+	}
 	if seed == nil {
 		return true, nil
 	}
@@ -85,6 +91,9 @@ func (s *Server) openDatabase(ctx context.Context) (*state.State, error) {
 		unusable := errors.Is(err, checkpoint.ErrDamaged) || errors.Is(err, objstore.ErrUnread)
 		if unusable && s.logIsWhole(ctx) {
 			slog.Warn("folding the whole log in place of a damaged checkpoint", "reason", err)
+		} else if unusable {
+			// If it is etcd that is out of date, its checkpoints were collected.
+			return nil, cmp.Or(s.checkLogReachesStore(ctx, cluster), err)
 		} else if err != nil {
 			return nil, err
 		}

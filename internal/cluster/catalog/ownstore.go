@@ -72,9 +72,13 @@ func (r *replica) checkStoreAtStart() {
 // compareWithStore returns this history's objects of the archive. Its error is nil if the store is the cluster's, and no
 // other history has written to it. It stops the replica if the store has moved on without the log, or is another.
 func (r *replica) compareWithStore(ctx context.Context) (own archive.Listing, _ error) {
-	own, verdict := r.compareArchive(ctx)
+	listing, err := archive.List(ctx, r.Store)
+	if err != nil {
+		return nil, err
+	}
+	own, verdict := r.compareArchive(ctx, listing)
 	if verdict == nil || onlyStopsDeletes(verdict) {
-		verdict = cmp.Or(r.checkMarker(ctx, own), verdict)
+		verdict = cmp.Or(r.checkMarker(ctx, listing), verdict)
 	}
 	// A leader whose store is emptied under it goes on, since searches need no store. Its gateways take no pushes.
 	if errors.Is(verdict, errBehindStore) || errors.Is(verdict, archive.ErrOtherStore) && r.ownMarker() == nil {
@@ -83,11 +87,7 @@ func (r *replica) compareWithStore(ctx context.Context) (own archive.Listing, _ 
 	return own, verdict
 }
 
-func (r *replica) compareArchive(ctx context.Context) (own archive.Listing, _ error) {
-	listing, err := archive.List(ctx, r.Store)
-	if err != nil {
-		return nil, err
-	}
+func (r *replica) compareArchive(ctx context.Context, listing archive.Listing) (own archive.Listing, _ error) {
 	if err := r.catchUp(ctx); err != nil {
 		return nil, err
 	}

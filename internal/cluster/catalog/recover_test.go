@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"os"
 	"testing"
 	"time"
@@ -97,5 +98,54 @@ func TestARecoveryPassesAnUnreadObjectOnlyIfOthersHoldItsWrites(t *testing.T) {
 			_, err = recovery.Prepare(t.Context(), recovery.Config{Store: failing(c.store, unread...), Work: t.TempDir()})
 			require.ErrorIs(t, err, objstore.ErrUnread)
 		}
+	})
+}
+
+func TestAnOldLogWhoseCheckpointsAreCollectedNamesTheRecovery(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		time.Sleep(4 * checkpointEvery)
+		head, err := c.log.Head(t.Context())
+		require.NoError(t, err)
+		last, err := c.log.Read(t.Context(), head.Epoch)
+		require.NoError(t, err)
+		anchor, err := c.log.Anchor(t.Context())
+		require.NoError(t, err)
+		time.Sleep(8 * objectAge)
+
+		m := c.members[0]
+		require.NoError(t, m.stop())
+		config := m.server.Load().config
+		config.Log, config.Dir = memlog.New(), t.TempDir()
+		require.NoError(t, config.Log.Start(t.Context(), last[0], anchor))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		require.ErrorIs(t, New(config).Run(ctx), errBehindStore)
+	})
+}
+
+func TestANewClusterDoesNotTakeAnotherClustersStore(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.store = newCluster(t, 1).store
+		require.NoError(t, c.restart())
+		require.ErrorIs(t, c.members[0].stop(), archive.ErrOtherStore)
+	})
+}
+
+// A supervisor stops its etcd member once its catalog has ended, and the leader needs a quorum to close the log.
+func TestAFollowerThatIsStoppedWithTheLeaderOutlastsTheClose(t *testing.T) {
+	run(t, 2, func(t *testing.T, c *cluster) {
+		leads, follows := c.roles()
+		leads.toLog.set(true)
+		time.AfterFunc(time.Second, func() { leads.toLog.set(false) })
+		go func() { _ = leads.stop() }() // The cleanup waits for it.
+		require.NoError(t, follows.stop())
+
+		last, err := c.log.Read(t.Context(), c.head())
+		require.NoError(t, err)
+		batch := &wire.Batch{}
+		require.NoError(t, batch.UnmarshalVT(last[0].Payload))
+		require.True(t, batch.Closed)
+		time.Sleep(closeTimeout)
 	})
 }

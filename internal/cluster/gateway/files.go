@@ -157,7 +157,7 @@ func (v *view) sendPiece(c *call, piece *wire.Found) error {
 		header := c.w.Header()
 		header.Set("Content-Type", textType)
 		header.Set("Content-Security-Policy", "default-src 'none'; sandbox")
-		header.Set("Spur-Snapshot", searcher.FormatSnapshot(v.Cluster, v.Epoch))
+		header.Set("Spur-Snapshot", searcher.FormatSnapshot(v.Point()))
 		header.Set("Spur-Blob", blob.ID(piece.Blob).String())
 		if piece.Lossy {
 			header.Set("Spur-Lossy", "true")

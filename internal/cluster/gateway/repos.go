@@ -30,12 +30,14 @@ func (s *Server) readRepo(c *call, name string, p *params) (found *wire.GetRepoR
 	}
 	ctx, cancel := c.briefly()
 	defer cancel()
-	switch found, err = s.cfg.Catalog.GetRepo(ctx, req); {
-	case err != nil:
+	found, err = s.cfg.Catalog.GetRepo(ctx, req)
+	if err == nil && snapshot != "" {
+		err = searcher.CheckSnapshot(snapshot, found.Point())
+	}
+	if err != nil {
 		return nil, err
-	case snapshot != "" && snapshot != searcher.FormatSnapshot(found.Cluster, found.Epoch):
-		return nil, api.Errorf(api.CodeInvalidRequest, "Search again, and pass that answer's snapshot.", "the snapshot is not one of this cluster's")
-	case found.Repo == nil:
+	}
+	if found.Repo == nil {
 		return nil, api.Errorf(api.CodeNotFound, "Check the name, and that your token may read it.", "there is no repository %s", name)
 	}
 	return found, nil

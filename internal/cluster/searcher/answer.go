@@ -91,7 +91,7 @@ type reason struct {
 func (j *job) closing(reasons ...reason) *api.ExportDone {
 	done := &api.ExportDone{
 		Done: true, OversizedFiles: j.gaps.oversized, Damaged: j.begin.Damaged,
-		Snapshot: FormatSnapshot(j.begin.Cluster, j.begin.View.ContentEpoch),
+		Snapshot: FormatSnapshot(j.begin.Snapshot()),
 		Shards:   api.Shards{Total: int(j.begin.Cluster.Shards), Missing: int(j.gaps.missing.GetCardinality())},
 		Lag:      Lag(j.begin.Lag),
 	}

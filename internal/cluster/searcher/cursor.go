@@ -6,8 +6,6 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -19,21 +17,6 @@ import (
 	"github.com/spur-search/spur/internal/search/rank"
 	"github.com/spur-search/spur/internal/wire"
 )
-
-// FormatSnapshot names an epoch for callers.
-func FormatSnapshot(cluster *wire.Cluster, epoch uint64) string {
-	return cluster.Id + "-" + strconv.FormatUint(epoch, 10)
-}
-
-// ParseSnapshot undoes FormatSnapshot.
-func ParseSnapshot(s string) (uint64, error) {
-	_, number, _ := strings.Cut(s, "-")
-	epoch, err := strconv.ParseUint(number, 10, 64)
-	if err != nil || epoch == 0 {
-		return 0, api.Errorf(api.CodeInvalidRequest, "Pass the snapshot of a search's answer unchanged.", "that is not a snapshot")
-	}
-	return epoch, nil
-}
 
 func errCursor(problem string) error {
 	return api.Errorf(api.CodeInvalidRequest, "Pass the cursor of the last answer unchanged, with the same query.", "the cursor %s", problem)
@@ -97,6 +80,9 @@ func (j *job) resume(cursor *wire.Cursor) error {
 	if cursor.Cluster != j.begin.Cluster.Id {
 		return errCursor("belongs to another cluster")
 	}
+	if cursor.Hash != j.begin.ContentHash {
+		return errOtherEntry()
+	}
 	missing, err := wire.DecodeBitmap(cursor.Missing)
 	if err != nil || missing.Validate() != nil {
 		return errCursor("is malformed")
@@ -113,7 +99,7 @@ func (j *job) cursor(after []byte) (string, error) { return formatCursor(j.posit
 
 func (j *job) position(after []byte) *wire.Cursor {
 	return &wire.Cursor{
-		Cluster: j.begin.Cluster.Id, Epoch: j.begin.View.ContentEpoch, QueryHash: xxhash.Sum64String(j.begin.View.Query),
+		Cluster: j.begin.Cluster.Id, Epoch: j.begin.View.ContentEpoch, Hash: j.begin.ContentHash, QueryHash: xxhash.Sum64String(j.begin.View.Query),
 		After: after, Missing: wire.EncodeBitmap(j.gaps.missing), OutOfBudget: j.gaps.outOfBudget, Classes: uint32(rank.Classes),
 	}
 }

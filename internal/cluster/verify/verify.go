@@ -100,7 +100,7 @@ func Run(ctx context.Context, catalog Catalog, shards Shards, trees *tree.Store,
 			break
 		}
 	}
-	r.report.Snapshot = searcher.FormatSnapshot(r.at.Cluster, r.at.Epoch)
+	r.report.Snapshot = searcher.FormatSnapshot(r.at)
 	r.report.Shards = api.Shards{Total: int(r.at.Cluster.GetShards()), Missing: int(r.missing.GetCardinality())}
 	return &r.report, nil
 }

@@ -90,7 +90,7 @@ func TestFindsEachKindOfDifference(t *testing.T) {
 	c := newCluster(t)
 	report, err := Run(t.Context(), c, c, c.trees, api.VerifyRequest{})
 	require.NoError(t, err)
-	require.Equal(t, &api.VerifyReport{Snapshot: "c-7", Repos: 1001, Files: 2002, Shards: api.Shards{Total: testShards}}, report)
+	require.Equal(t, &api.VerifyReport{Snapshot: "c-7-0000000000000000", Repos: 1001, Files: 2002, Shards: api.Shards{Total: testShards}}, report)
 
 	stray := tree.Entry{Path: []byte("stray")}
 	c.locations[2000].Path = []byte("moved")
@@ -126,7 +126,7 @@ func TestBadTreeIsReportedAndTheRestAreCompared(t *testing.T) {
 	c.repos[3].Indexed.Tree[0].Object = "lost"
 	report, err := Run(t.Context(), c, c, c.trees, api.VerifyRequest{})
 	require.NoError(t, err)
-	require.Equal(t, &api.VerifyReport{Snapshot: "c-7", Repos: 1000, Files: 2000, Shards: api.Shards{Total: testShards}, BadTrees: []string{"o/8"}}, report)
+	require.Equal(t, &api.VerifyReport{Snapshot: "c-7-0000000000000000", Repos: 1000, Files: 2000, Shards: api.Shards{Total: testShards}, BadTrees: []string{"o/8"}}, report)
 	require.Equal(t, []uint32{8}, c.repairs)
 }
 
