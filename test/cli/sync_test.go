@@ -84,6 +84,8 @@ func TestPostReceiveHook(t *testing.T) {
 	u.awaitLines("needle", "acme/api/b:1:needle 1")
 
 	bare.Git("config", "spur.repo", "other/name")
+	require.NoError(t, os.Remove(bare.Join("spur-push.log")))
+	require.NoError(t, os.Mkdir(bare.Join("spur-push.log"), 0o755)) // Not even root can write that.
 	work.Commit(files{"a": "needle 2\n"})
 	work.Git("push", bare.Path, "main")
 	u.awaitLines("needle path:a repo:other/name", "other/name/a:1:needle 2")

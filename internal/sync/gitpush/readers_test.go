@@ -10,6 +10,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 var refused = []string{"refused"}
@@ -128,4 +129,12 @@ func TestAFolderFindsItsRepositoryUnderAnyName(t *testing.T) {
 
 	push(t, s, "p/second", repo.Path)
 	require.Equal(t, refused, pushUnnamed(t, s, repo.Path), "it may be either")
+}
+
+func TestAHookFindsItsRepositoryAfterARename(t *testing.T) {
+	knownbug.Expect(t, "a hook with a token that can only push makes a second repository after its own is renamed")
+	s, repo := pushed(t)
+	s.Patch("o/r", api.RepoPatch{Name: new("o/renamed")})
+	s.PushOnly = true
+	require.Equal(t, []string{"o/renamed"}, pushUnnamed(t, s, repo.Path))
 }

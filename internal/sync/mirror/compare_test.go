@@ -211,3 +211,34 @@ func TestWhatTheAdminDeletedIsNotNewUnderAnotherArgument(t *testing.T) {
 	w.pass()
 	require.True(t, w.isPublic("o/leaves"), "it is new to another cluster")
 }
+
+func TestWhatAnotherSourceStillHasIsNotWithdrawn(t *testing.T) {
+	w := newWorld(t)
+	w.config.Public = true
+	repo := w.repo("o/r", files{"a": "1"})
+	other := w.repo("o/other", files{"b": "2"})
+	w.home.Write(files{"urls": repo.Path + "\n" + other.Path})
+	w.pass()
+	w.config.Sources = append(w.config.Sources, w.host.Path)
+	w.pass()
+	w.home.Write(files{"urls": other.Path})
+	w.syncsTo("o/r", files{"a": "1"})
+	require.True(t, w.isPublic("o/r"))
+	require.NotContains(t, w.log(), "deleted")
+}
+
+func TestItsOwnClonesAreNotMirrored(t *testing.T) {
+	w := newWorld(t)
+	w.repo("o/r", files{"a": "1"})
+	pushtest.Init(t, w.home.Join("p/local")).Commit(files{"b": "2"})
+	w.list("o/r")
+	w.config.Sources = append(w.config.Sources, w.home.Path)
+	w.pass()
+	w.pass()
+	var names []string
+	for repo, err := range w.spur.Client.Repos(t.Context()) {
+		require.NoError(t, err)
+		names = append(names, repo.Name)
+	}
+	require.Equal(t, []string{"o/r", "p/local"}, names)
+}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/gitpush"
@@ -18,6 +19,13 @@ import (
 func (m *Mirror) departures(p *plan) ([]*record, error) {
 	var gone []*record
 	var pushed []string
+	wanted := map[string][]gitpush.Origin{}
+	if len(p.unlisted) > 0 {
+		for _, t := range p.targets {
+			name := strings.ToLower(cmp.Or(t.record.get().Name, t.name))
+			wanted[name] = append(wanted[name], t.place())
+		}
+	}
 	for _, r := range p.unlisted {
 		s := r.get()
 		if s.Left || slices.ContainsFunc(m.sources, func(from *source) bool { return from.single && from.dir == filepath.Dir(r.path) }) {
@@ -25,6 +33,10 @@ func (m *Mirror) departures(p *plan) ([]*record, error) {
 		}
 		// A folder that is still there, but doesn't read as a repository, may only be unreadable.
 		if _, err := os.Lstat(s.Path); s.Path != "" && !errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		// Another source may still have it, as an organisation has a URL that was also in a list.
+		if !s.IDReused && slices.ContainsFunc(wanted[strings.ToLower(s.Name)], s.origin().IsSame) {
 			continue
 		}
 		gone = append(gone, r)

@@ -149,7 +149,7 @@ func (m *Mirror) add(s *source) error {
 	if err := os.MkdirAll(s.dir, 0o700); err != nil {
 		return err
 	}
-	lock := flock.New(s.dir + ".lock")
+	lock := flock.New(s.dir + lockSuffix)
 	if locked, err := lock.TryLock(); err != nil {
 		return err
 	} else if !locked {

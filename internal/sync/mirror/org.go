@@ -25,6 +25,14 @@ type listing struct {
 
 func (l *listing) id() string { return strconv.FormatInt(l.ID, 10) }
 
+// created is when the host made a target that it has listed, or 0.
+func (t target) created() int64 {
+	if t.listed == nil {
+		return 0
+	}
+	return t.listed.Created
+}
+
 // listedOrigin is the origin of a target that its host has listed.
 func (t target) listedOrigin() gitpush.Origin {
 	return gitpush.Origin{Place: t.remote.key(), HostID: t.listed.id(), Created: t.listed.Created}

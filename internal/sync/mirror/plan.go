@@ -35,10 +35,12 @@ func listTargets(sources []*source) ([]target, error) {
 			return nil, fmt.Errorf("%s holds no git repositories; to remove the last one from the index, use 'spur repo delete'", s.label)
 		}
 		for _, t := range targets {
-			if seen[t.id()] {
+			// Two hosts under one name, at different paths, give out the same ids.
+			id := fmt.Sprint(t.id(), "\n", t.created())
+			if seen[id] {
 				continue
 			}
-			seen[t.id()] = true
+			seen[id] = true
 			if other, taken := named[strings.ToLower(t.name)]; taken && t.named {
 				return nil, errSameName(other, t)
 			}

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/sync/forge"
 )
 
 func planOf(t *testing.T, list string) (map[string]string, error) {
@@ -56,4 +58,23 @@ func TestBadLineIsNamedButNotRepeated(t *testing.T) {
 func TestTwoRemotesMayNotShareAName(t *testing.T) {
 	_, err := planOf(t, "https://one.example/a/b acme/api\nhttps://two.example/a/b Acme/API")
 	require.ErrorContains(t, err, "would both be")
+}
+
+func TestTwoHostsUnderOneNameMayShareAnID(t *testing.T) {
+	var sources []*source
+	for created, path := range []string{"one/acme/api", "two/corp/web"} {
+		r, err := parseRemote("https://git.example/" + path)
+		require.NoError(t, err)
+		listed := &listing{Repo: forge.Repo{ID: 1, Created: int64(created + 1)}}
+		sources = append(sources, &source{dir: t.TempDir(), list: only(target{name: path, remote: r, listed: listed})})
+	}
+	targets, err := listTargets(sources)
+	require.NoError(t, err)
+	records := &ledger{records: map[string]*record{}}
+	for range 2 {
+		p, err := makePlan(targets, records)
+		require.NoError(t, err)
+		require.Len(t, p.targets, 2)
+		require.Empty(t, p.unlisted)
+	}
 }

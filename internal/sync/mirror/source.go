@@ -15,8 +15,12 @@ import (
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
-// maxList holds a million URLs.
-const maxList = 128 << 20
+const (
+	// maxList holds a million URLs.
+	maxList = 128 << 20
+	// lockSuffix makes the name of a source's lock from that of its folder.
+	lockSuffix = ".lock"
+)
 
 // source is what the user named: a URL, a file of URLs, a folder of repositories, or an organisation.
 type source struct {
@@ -61,7 +65,7 @@ func newSource(arg string, config Config) (*source, error) {
 		s.mayTakeOver.Store(true)
 		s.label, s.single, s.list = r.url, true, only(target{name: config.Repo, named: true, takeOver: true, remote: r})
 	case statErr == nil && info.IsDir():
-		s.list = func() ([]target, error) { return readFolder(path) }
+		s.list = func() ([]target, error) { return readFolder(path, config.Data) }
 	case statErr == nil && info.Mode().IsRegular():
 		s.list = func() ([]target, error) { return readList(path) }
 	case statErr == nil:
@@ -94,15 +98,24 @@ func only(t target) func() ([]target, error) {
 	return func() ([]target, error) { return []target{t}, nil }
 }
 
-func readFolder(path string) ([]target, error) {
+// readFolder leaves out the mirror's own clones, which lie under data.
+func readFolder(path, data string) ([]target, error) {
 	found, err := gitpush.Discover([]string{path})
 	var targets []target
 	for _, repo := range found.Sources {
-		if repo.IsGit() {
+		if repo.IsGit() && !isClone(repo.Path, data) {
 			targets = append(targets, target{name: repo.Name, path: repo.Path})
 		}
 	}
 	return targets, err
+}
+
+// isClone reports a path in the folder of one of data's sources, through whichever links.
+func isClone(path, data string) bool {
+	above, aboveErr := os.Stat(filepath.Dir(filepath.Dir(path)))
+	own, ownErr := os.Stat(data)
+	_, lockErr := os.Stat(filepath.Dir(path) + lockSuffix)
+	return errors.Join(aboveErr, ownErr, lockErr) == nil && os.SameFile(above, own)
 }
 
 func readList(path string) ([]target, error) {
