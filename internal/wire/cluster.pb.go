@@ -1578,9 +1578,11 @@ func (x *ListTokensResponse) GetNext() []byte {
 }
 
 type AwaitPushRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Repo          uint32                 `protobuf:"varint,1,opt,name=repo,proto3" json:"repo,omitempty"`
-	PushNumber    uint64                 `protobuf:"varint,2,opt,name=push_number,json=pushNumber,proto3" json:"push_number,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Repo       uint32                 `protobuf:"varint,1,opt,name=repo,proto3" json:"repo,omitempty"`
+	PushNumber uint64                 `protobuf:"varint,2,opt,name=push_number,json=pushNumber,proto3" json:"push_number,omitempty"`
+	// If set, the push must also reach these shards.
+	Shards        *PushShards `protobuf:"bytes,3,opt,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1629,6 +1631,120 @@ func (x *AwaitPushRequest) GetPushNumber() uint64 {
 	return 0
 }
 
+func (x *AwaitPushRequest) GetShards() *PushShards {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+type PushShards struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those that it touches, as a Roaring bitmap. If that is absent: all that may hold the repository's files.
+	Touched []byte `protobuf:"bytes,1,opt,name=touched,proto3,oneof" json:"touched,omitempty"`
+	// If not zero: an epoch at which the push was visible.
+	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PushShards) Reset() {
+	*x = PushShards{}
+	mi := &file_cluster_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PushShards) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PushShards) ProtoMessage() {}
+
+func (x *PushShards) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PushShards.ProtoReflect.Descriptor instead.
+func (*PushShards) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *PushShards) GetTouched() []byte {
+	if x != nil {
+		return x.Touched
+	}
+	return nil
+}
+
+func (x *PushShards) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+type ShardsHaveResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Have  bool                   `protobuf:"varint,1,opt,name=have,proto3" json:"have,omitempty"`
+	// For the next request's PushShards.
+	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardsHaveResponse) Reset() {
+	*x = ShardsHaveResponse{}
+	mi := &file_cluster_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardsHaveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardsHaveResponse) ProtoMessage() {}
+
+func (x *ShardsHaveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardsHaveResponse.ProtoReflect.Descriptor instead.
+func (*ShardsHaveResponse) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ShardsHaveResponse) GetHave() bool {
+	if x != nil {
+		return x.Have
+	}
+	return false
+}
+
+func (x *ShardsHaveResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // PinRequest keeps the horizons from passing these epochs for a few seconds. Zero pins nothing.
 type PinRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1642,7 +1758,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1770,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1783,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{23}
+	return file_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PinRequest) GetSnapshot() uint64 {
@@ -1701,7 +1817,7 @@ type GetMapRequest struct {
 
 func (x *GetMapRequest) Reset() {
 	*x = GetMapRequest{}
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1829,7 @@ func (x *GetMapRequest) String() string {
 func (*GetMapRequest) ProtoMessage() {}
 
 func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1842,7 @@ func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapRequest.ProtoReflect.Descriptor instead.
 func (*GetMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{24}
+	return file_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetMapRequest) GetAfter() uint64 {
@@ -1750,7 +1866,7 @@ type Map struct {
 
 func (x *Map) Reset() {
 	*x = Map{}
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1878,7 @@ func (x *Map) String() string {
 func (*Map) ProtoMessage() {}
 
 func (x *Map) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1891,7 @@ func (x *Map) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Map.ProtoReflect.Descriptor instead.
 func (*Map) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{25}
+	return file_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Map) GetCluster() *Cluster {
@@ -1817,7 +1933,7 @@ type RepairTreeRequest struct {
 
 func (x *RepairTreeRequest) Reset() {
 	*x = RepairTreeRequest{}
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1945,7 @@ func (x *RepairTreeRequest) String() string {
 func (*RepairTreeRequest) ProtoMessage() {}
 
 func (x *RepairTreeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1958,7 @@ func (x *RepairTreeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairTreeRequest.ProtoReflect.Descriptor instead.
 func (*RepairTreeRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{26}
+	return file_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RepairTreeRequest) GetRepo() uint32 {
@@ -1868,7 +1984,7 @@ type Scrubber struct {
 
 func (x *Scrubber) Reset() {
 	*x = Scrubber{}
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +1996,7 @@ func (x *Scrubber) String() string {
 func (*Scrubber) ProtoMessage() {}
 
 func (x *Scrubber) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +2009,7 @@ func (x *Scrubber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scrubber.ProtoReflect.Descriptor instead.
 func (*Scrubber) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{27}
+	return file_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Scrubber) GetName() string {
@@ -1915,7 +2031,7 @@ type GetCheckpointsRequest struct {
 
 func (x *GetCheckpointsRequest) Reset() {
 	*x = GetCheckpointsRequest{}
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +2043,7 @@ func (x *GetCheckpointsRequest) String() string {
 func (*GetCheckpointsRequest) ProtoMessage() {}
 
 func (x *GetCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2056,7 @@ func (x *GetCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{28}
+	return file_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetCheckpointsRequest) GetShard() uint32 {
@@ -1989,7 +2105,7 @@ type GetCheckpointsResponse struct {
 
 func (x *GetCheckpointsResponse) Reset() {
 	*x = GetCheckpointsResponse{}
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2117,7 @@ func (x *GetCheckpointsResponse) String() string {
 func (*GetCheckpointsResponse) ProtoMessage() {}
 
 func (x *GetCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2130,7 @@ func (x *GetCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{29}
+	return file_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetCheckpointsResponse) GetList() []*Checkpoint {
@@ -2095,7 +2211,7 @@ type GetAccessRequest struct {
 
 func (x *GetAccessRequest) Reset() {
 	*x = GetAccessRequest{}
-	mi := &file_cluster_proto_msgTypes[30]
+	mi := &file_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2223,7 @@ func (x *GetAccessRequest) String() string {
 func (*GetAccessRequest) ProtoMessage() {}
 
 func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[30]
+	mi := &file_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2236,7 @@ func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccessRequest.ProtoReflect.Descriptor instead.
 func (*GetAccessRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{30}
+	return file_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 // AccessPage is part of a copy of an access.Table.
@@ -2142,7 +2258,7 @@ type AccessPage struct {
 
 func (x *AccessPage) Reset() {
 	*x = AccessPage{}
-	mi := &file_cluster_proto_msgTypes[31]
+	mi := &file_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2270,7 @@ func (x *AccessPage) String() string {
 func (*AccessPage) ProtoMessage() {}
 
 func (x *AccessPage) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[31]
+	mi := &file_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2283,7 @@ func (x *AccessPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessPage.ProtoReflect.Descriptor instead.
 func (*AccessPage) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{31}
+	return file_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AccessPage) GetEpoch() uint64 {
@@ -2231,7 +2347,7 @@ type PastWord struct {
 
 func (x *PastWord) Reset() {
 	*x = PastWord{}
-	mi := &file_cluster_proto_msgTypes[32]
+	mi := &file_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2359,7 @@ func (x *PastWord) String() string {
 func (*PastWord) ProtoMessage() {}
 
 func (x *PastWord) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[32]
+	mi := &file_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2372,7 @@ func (x *PastWord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastWord.ProtoReflect.Descriptor instead.
 func (*PastWord) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{32}
+	return file_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PastWord) GetUntil() uint64 {
@@ -2291,7 +2407,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_cluster_proto_msgTypes[33]
+	mi := &file_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2419,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[33]
+	mi := &file_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2432,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{33}
+	return file_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FollowRequest) GetAfter() uint64 {
@@ -2343,7 +2459,7 @@ type Updates struct {
 
 func (x *Updates) Reset() {
 	*x = Updates{}
-	mi := &file_cluster_proto_msgTypes[34]
+	mi := &file_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2471,7 @@ func (x *Updates) String() string {
 func (*Updates) ProtoMessage() {}
 
 func (x *Updates) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[34]
+	mi := &file_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2484,7 @@ func (x *Updates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Updates.ProtoReflect.Descriptor instead.
 func (*Updates) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{34}
+	return file_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Updates) GetList() []*Update {
@@ -2389,7 +2505,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_cluster_proto_msgTypes[35]
+	mi := &file_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2517,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[35]
+	mi := &file_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2530,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{35}
+	return file_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Reports) GetList() []*NodeReport {
@@ -2441,7 +2557,7 @@ type Feeders struct {
 
 func (x *Feeders) Reset() {
 	*x = Feeders{}
-	mi := &file_cluster_proto_msgTypes[36]
+	mi := &file_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2569,7 @@ func (x *Feeders) String() string {
 func (*Feeders) ProtoMessage() {}
 
 func (x *Feeders) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[36]
+	mi := &file_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2582,7 @@ func (x *Feeders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feeders.ProtoReflect.Descriptor instead.
 func (*Feeders) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{36}
+	return file_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Feeders) GetAddresses() []string {
@@ -2491,7 +2607,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_cluster_proto_msgTypes[37]
+	mi := &file_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2619,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[37]
+	mi := &file_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2632,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{37}
+	return file_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NodeReport) GetNode() *Node {
@@ -2576,7 +2692,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_cluster_proto_msgTypes[38]
+	mi := &file_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2704,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[38]
+	mi := &file_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2717,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{38}
+	return file_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReplicaReport) GetShard() uint32 {
@@ -2690,7 +2806,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_cluster_proto_msgTypes[39]
+	mi := &file_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2702,7 +2818,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[39]
+	mi := &file_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2715,7 +2831,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{39}
+	return file_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Assignment) GetCluster() *Cluster {
@@ -2765,7 +2881,7 @@ type SlicesRequest struct {
 
 func (x *SlicesRequest) Reset() {
 	*x = SlicesRequest{}
-	mi := &file_cluster_proto_msgTypes[40]
+	mi := &file_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +2893,7 @@ func (x *SlicesRequest) String() string {
 func (*SlicesRequest) ProtoMessage() {}
 
 func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[40]
+	mi := &file_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +2906,7 @@ func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesRequest.ProtoReflect.Descriptor instead.
 func (*SlicesRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{40}
+	return file_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SlicesRequest) GetBundle() *BundleRef {
@@ -2824,7 +2940,7 @@ type SlicesResponse struct {
 
 func (x *SlicesResponse) Reset() {
 	*x = SlicesResponse{}
-	mi := &file_cluster_proto_msgTypes[41]
+	mi := &file_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +2952,7 @@ func (x *SlicesResponse) String() string {
 func (*SlicesResponse) ProtoMessage() {}
 
 func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[41]
+	mi := &file_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +2965,7 @@ func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesResponse.ProtoReflect.Descriptor instead.
 func (*SlicesResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{41}
+	return file_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SlicesResponse) GetSlices() map[uint32][]byte {
@@ -2893,7 +3009,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cluster_proto_msgTypes[42]
+	mi := &file_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2905,7 +3021,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[42]
+	mi := &file_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2918,7 +3034,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{42}
+	return file_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ClusterStatus) GetCluster() *Cluster {
@@ -3091,7 +3207,7 @@ type PaceRequest struct {
 
 func (x *PaceRequest) Reset() {
 	*x = PaceRequest{}
-	mi := &file_cluster_proto_msgTypes[43]
+	mi := &file_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3219,7 @@ func (x *PaceRequest) String() string {
 func (*PaceRequest) ProtoMessage() {}
 
 func (x *PaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[43]
+	mi := &file_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3232,7 @@ func (x *PaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaceRequest.ProtoReflect.Descriptor instead.
 func (*PaceRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{43}
+	return file_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *PaceRequest) GetWritesMs() []uint32 {
@@ -3158,7 +3274,7 @@ type PaceResponse struct {
 
 func (x *PaceResponse) Reset() {
 	*x = PaceResponse{}
-	mi := &file_cluster_proto_msgTypes[44]
+	mi := &file_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3170,7 +3286,7 @@ func (x *PaceResponse) String() string {
 func (*PaceResponse) ProtoMessage() {}
 
 func (x *PaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[44]
+	mi := &file_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3183,7 +3299,7 @@ func (x *PaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaceResponse.ProtoReflect.Descriptor instead.
 func (*PaceResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{44}
+	return file_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *PaceResponse) GetRefused() bool {
@@ -3211,7 +3327,7 @@ type CatalogHealth struct {
 
 func (x *CatalogHealth) Reset() {
 	*x = CatalogHealth{}
-	mi := &file_cluster_proto_msgTypes[45]
+	mi := &file_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3223,7 +3339,7 @@ func (x *CatalogHealth) String() string {
 func (*CatalogHealth) ProtoMessage() {}
 
 func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[45]
+	mi := &file_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3236,7 +3352,7 @@ func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogHealth.ProtoReflect.Descriptor instead.
 func (*CatalogHealth) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{45}
+	return file_cluster_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CatalogHealth) GetAddress() string {
@@ -3273,7 +3389,7 @@ type EtcdMember struct {
 
 func (x *EtcdMember) Reset() {
 	*x = EtcdMember{}
-	mi := &file_cluster_proto_msgTypes[46]
+	mi := &file_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3285,7 +3401,7 @@ func (x *EtcdMember) String() string {
 func (*EtcdMember) ProtoMessage() {}
 
 func (x *EtcdMember) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[46]
+	mi := &file_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3298,7 +3414,7 @@ func (x *EtcdMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EtcdMember.ProtoReflect.Descriptor instead.
 func (*EtcdMember) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{46}
+	return file_cluster_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *EtcdMember) GetAddress() string {
@@ -3344,7 +3460,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[47]
+	mi := &file_cluster_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3356,7 +3472,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[47]
+	mi := &file_cluster_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3369,7 +3485,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{47}
+	return file_cluster_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -3541,11 +3657,21 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\fR\x05after\"P\n" +
 	"\x12ListTokensResponse\x12&\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x0e.spur.AddTokenR\x06tokens\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\fR\x04next\"G\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\"q\n" +
 	"\x10AwaitPushRequest\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x1f\n" +
 	"\vpush_number\x18\x02 \x01(\x04R\n" +
-	"pushNumber\"Z\n" +
+	"pushNumber\x12(\n" +
+	"\x06shards\x18\x03 \x01(\v2\x10.spur.PushShardsR\x06shards\"M\n" +
+	"\n" +
+	"PushShards\x12\x1d\n" +
+	"\atouched\x18\x01 \x01(\fH\x00R\atouched\x88\x01\x01\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epochB\n" +
+	"\n" +
+	"\b_touched\">\n" +
+	"\x12ShardsHaveResponse\x12\x12\n" +
+	"\x04have\x18\x01 \x01(\bR\x04have\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"Z\n" +
 	"\n" +
 	"PinRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x18\n" +
@@ -3701,7 +3827,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x18\n" +
 	"\aserving\x18\x03 \x01(\rR\aserving\x12#\n" +
 	"\rserving_alone\x18\x04 \x01(\rR\fservingAlone\x12\x18\n" +
-	"\aversion\x18< \x01(\tR\aversion2\xdb\b\n" +
+	"\aversion\x18< \x01(\tR\aversion2\x9b\t\n" +
 	"\aCatalog\x120\n" +
 	"\x05Begin\x12\x12.spur.BeginRequest\x1a\x13.spur.BeginResponse\x129\n" +
 	"\bDescribe\x12\x15.spur.DescribeRequest\x1a\x16.spur.DescribeResponse\x126\n" +
@@ -3718,7 +3844,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\tGetAccess\x12\x16.spur.GetAccessRequest\x1a\x10.spur.AccessPage0\x01\x12.\n" +
 	"\x06Follow\x12\x13.spur.FollowRequest\x1a\r.spur.Updates0\x01\x12*\n" +
 	"\x06Health\x12\v.spur.Empty\x1a\x13.spur.CatalogHealth\x12%\n" +
-	"\x06Submit\x12\r.spur.Command\x1a\f.spur.Result\x12$\n" +
+	"\x06Submit\x12\r.spur.Command\x1a\f.spur.Result\x12>\n" +
+	"\n" +
+	"ShardsHave\x12\x16.spur.AwaitPushRequest\x1a\x18.spur.ShardsHaveResponse\x12$\n" +
 	"\x03Pin\x12\x10.spur.PinRequest\x1a\v.spur.Empty\x12&\n" +
 	"\x06Report\x12\r.spur.Reports\x1a\r.spur.Feeders\x12*\n" +
 	"\x06Status\x12\v.spur.Empty\x1a\x13.spur.ClusterStatus\x12-\n" +
@@ -3745,7 +3873,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_cluster_proto_goTypes = []any{
 	(*RunBytes)(nil),               // 0: spur.RunBytes
 	(*Empty)(nil),                  // 1: spur.Empty
@@ -3770,143 +3898,148 @@ var file_cluster_proto_goTypes = []any{
 	(*ListTokensRequest)(nil),      // 20: spur.ListTokensRequest
 	(*ListTokensResponse)(nil),     // 21: spur.ListTokensResponse
 	(*AwaitPushRequest)(nil),       // 22: spur.AwaitPushRequest
-	(*PinRequest)(nil),             // 23: spur.PinRequest
-	(*GetMapRequest)(nil),          // 24: spur.GetMapRequest
-	(*Map)(nil),                    // 25: spur.Map
-	(*RepairTreeRequest)(nil),      // 26: spur.RepairTreeRequest
-	(*Scrubber)(nil),               // 27: spur.Scrubber
-	(*GetCheckpointsRequest)(nil),  // 28: spur.GetCheckpointsRequest
-	(*GetCheckpointsResponse)(nil), // 29: spur.GetCheckpointsResponse
-	(*GetAccessRequest)(nil),       // 30: spur.GetAccessRequest
-	(*AccessPage)(nil),             // 31: spur.AccessPage
-	(*PastWord)(nil),               // 32: spur.PastWord
-	(*FollowRequest)(nil),          // 33: spur.FollowRequest
-	(*Updates)(nil),                // 34: spur.Updates
-	(*Reports)(nil),                // 35: spur.Reports
-	(*Feeders)(nil),                // 36: spur.Feeders
-	(*NodeReport)(nil),             // 37: spur.NodeReport
-	(*ReplicaReport)(nil),          // 38: spur.ReplicaReport
-	(*Assignment)(nil),             // 39: spur.Assignment
-	(*SlicesRequest)(nil),          // 40: spur.SlicesRequest
-	(*SlicesResponse)(nil),         // 41: spur.SlicesResponse
-	(*ClusterStatus)(nil),          // 42: spur.ClusterStatus
-	(*PaceRequest)(nil),            // 43: spur.PaceRequest
-	(*PaceResponse)(nil),           // 44: spur.PaceResponse
-	(*CatalogHealth)(nil),          // 45: spur.CatalogHealth
-	(*EtcdMember)(nil),             // 46: spur.EtcdMember
-	(*NodeStatus)(nil),             // 47: spur.NodeStatus
-	nil,                            // 48: spur.ListReposResponse.LagSecondsEntry
-	nil,                            // 49: spur.ListReadableResponse.LagSecondsEntry
-	nil,                            // 50: spur.SlicesResponse.SlicesEntry
-	(*Cluster)(nil),                // 51: spur.Cluster
-	(*View)(nil),                   // 52: spur.View
-	(*Repo)(nil),                   // 53: spur.Repo
-	(*StoreMarker)(nil),            // 54: spur.StoreMarker
-	(*SetTeam)(nil),                // 55: spur.SetTeam
-	(*AddToken)(nil),               // 56: spur.AddToken
-	(*Node)(nil),                   // 57: spur.Node
-	(*Placement)(nil),              // 58: spur.Placement
-	(*LostPush)(nil),               // 59: spur.LostPush
-	(*Checkpoint)(nil),             // 60: spur.Checkpoint
-	(*Renewal)(nil),                // 61: spur.Renewal
-	(*Update)(nil),                 // 62: spur.Update
-	(*BundleRef)(nil),              // 63: spur.BundleRef
-	(*Command)(nil),                // 64: spur.Command
-	(*Run)(nil),                    // 65: spur.Run
-	(*Result)(nil),                 // 66: spur.Result
-	(*Commit)(nil),                 // 67: spur.Commit
+	(*PushShards)(nil),             // 23: spur.PushShards
+	(*ShardsHaveResponse)(nil),     // 24: spur.ShardsHaveResponse
+	(*PinRequest)(nil),             // 25: spur.PinRequest
+	(*GetMapRequest)(nil),          // 26: spur.GetMapRequest
+	(*Map)(nil),                    // 27: spur.Map
+	(*RepairTreeRequest)(nil),      // 28: spur.RepairTreeRequest
+	(*Scrubber)(nil),               // 29: spur.Scrubber
+	(*GetCheckpointsRequest)(nil),  // 30: spur.GetCheckpointsRequest
+	(*GetCheckpointsResponse)(nil), // 31: spur.GetCheckpointsResponse
+	(*GetAccessRequest)(nil),       // 32: spur.GetAccessRequest
+	(*AccessPage)(nil),             // 33: spur.AccessPage
+	(*PastWord)(nil),               // 34: spur.PastWord
+	(*FollowRequest)(nil),          // 35: spur.FollowRequest
+	(*Updates)(nil),                // 36: spur.Updates
+	(*Reports)(nil),                // 37: spur.Reports
+	(*Feeders)(nil),                // 38: spur.Feeders
+	(*NodeReport)(nil),             // 39: spur.NodeReport
+	(*ReplicaReport)(nil),          // 40: spur.ReplicaReport
+	(*Assignment)(nil),             // 41: spur.Assignment
+	(*SlicesRequest)(nil),          // 42: spur.SlicesRequest
+	(*SlicesResponse)(nil),         // 43: spur.SlicesResponse
+	(*ClusterStatus)(nil),          // 44: spur.ClusterStatus
+	(*PaceRequest)(nil),            // 45: spur.PaceRequest
+	(*PaceResponse)(nil),           // 46: spur.PaceResponse
+	(*CatalogHealth)(nil),          // 47: spur.CatalogHealth
+	(*EtcdMember)(nil),             // 48: spur.EtcdMember
+	(*NodeStatus)(nil),             // 49: spur.NodeStatus
+	nil,                            // 50: spur.ListReposResponse.LagSecondsEntry
+	nil,                            // 51: spur.ListReadableResponse.LagSecondsEntry
+	nil,                            // 52: spur.SlicesResponse.SlicesEntry
+	(*Cluster)(nil),                // 53: spur.Cluster
+	(*View)(nil),                   // 54: spur.View
+	(*Repo)(nil),                   // 55: spur.Repo
+	(*StoreMarker)(nil),            // 56: spur.StoreMarker
+	(*SetTeam)(nil),                // 57: spur.SetTeam
+	(*AddToken)(nil),               // 58: spur.AddToken
+	(*Node)(nil),                   // 59: spur.Node
+	(*Placement)(nil),              // 60: spur.Placement
+	(*LostPush)(nil),               // 61: spur.LostPush
+	(*Checkpoint)(nil),             // 62: spur.Checkpoint
+	(*Renewal)(nil),                // 63: spur.Renewal
+	(*Update)(nil),                 // 64: spur.Update
+	(*BundleRef)(nil),              // 65: spur.BundleRef
+	(*Command)(nil),                // 66: spur.Command
+	(*Run)(nil),                    // 67: spur.Run
+	(*Result)(nil),                 // 68: spur.Result
+	(*Commit)(nil),                 // 69: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
 	2,  // 0: spur.BeginRequest.credentials:type_name -> spur.Credentials
-	51, // 1: spur.BeginResponse.cluster:type_name -> spur.Cluster
-	52, // 2: spur.BeginResponse.view:type_name -> spur.View
+	53, // 1: spur.BeginResponse.cluster:type_name -> spur.Cluster
+	54, // 2: spur.BeginResponse.view:type_name -> spur.View
 	5,  // 3: spur.BeginResponse.lag:type_name -> spur.Lag
 	7,  // 4: spur.BeginResponse.named:type_name -> spur.RepoName
 	6,  // 5: spur.Lag.behind:type_name -> spur.Behind
 	7,  // 6: spur.DescribeResponse.repos:type_name -> spur.RepoName
 	2,  // 7: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
-	51, // 8: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
-	53, // 9: spur.GetRepoResponse.repo:type_name -> spur.Repo
-	54, // 10: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
-	53, // 11: spur.ListReposResponse.repos:type_name -> spur.Repo
-	48, // 12: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
+	53, // 8: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
+	55, // 9: spur.GetRepoResponse.repo:type_name -> spur.Repo
+	56, // 10: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
+	55, // 11: spur.ListReposResponse.repos:type_name -> spur.Repo
+	50, // 12: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
 	2,  // 13: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
-	53, // 14: spur.ListReadableResponse.repos:type_name -> spur.Repo
-	49, // 15: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
-	55, // 16: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	56, // 17: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
-	51, // 18: spur.Map.cluster:type_name -> spur.Cluster
-	57, // 19: spur.Map.nodes:type_name -> spur.Node
-	58, // 20: spur.Map.placements:type_name -> spur.Placement
-	59, // 21: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	60, // 22: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	61, // 23: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
-	54, // 24: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
-	32, // 25: spur.AccessPage.history:type_name -> spur.PastWord
-	62, // 26: spur.Updates.list:type_name -> spur.Update
-	37, // 27: spur.Reports.list:type_name -> spur.NodeReport
-	57, // 28: spur.NodeReport.node:type_name -> spur.Node
-	38, // 29: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	59, // 30: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	51, // 31: spur.Assignment.cluster:type_name -> spur.Cluster
-	63, // 32: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	50, // 33: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	51, // 34: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	5,  // 35: spur.ClusterStatus.lag:type_name -> spur.Lag
-	47, // 36: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	46, // 37: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	57, // 38: spur.NodeStatus.node:type_name -> spur.Node
-	3,  // 39: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	8,  // 40: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	10, // 41: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	12, // 42: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	14, // 43: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
-	16, // 44: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	18, // 45: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
-	20, // 46: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
-	22, // 47: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	24, // 48: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	28, // 49: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	30, // 50: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	33, // 51: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	1,  // 52: spur.Catalog.Health:input_type -> spur.Empty
-	64, // 53: spur.Catalog.Submit:input_type -> spur.Command
-	23, // 54: spur.Catalog.Pin:input_type -> spur.PinRequest
-	35, // 55: spur.Catalog.Report:input_type -> spur.Reports
-	1,  // 56: spur.Catalog.Status:input_type -> spur.Empty
-	43, // 57: spur.Catalog.Pace:input_type -> spur.PaceRequest
-	26, // 58: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	27, // 59: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	40, // 60: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	65, // 61: spur.Trees.ReadRun:input_type -> spur.Run
-	4,  // 62: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	9,  // 63: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	11, // 64: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	13, // 65: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	15, // 66: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	17, // 67: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	19, // 68: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	21, // 69: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	1,  // 70: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	25, // 71: spur.Catalog.GetMap:output_type -> spur.Map
-	29, // 72: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	31, // 73: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	34, // 74: spur.Catalog.Follow:output_type -> spur.Updates
-	45, // 75: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	66, // 76: spur.Catalog.Submit:output_type -> spur.Result
-	1,  // 77: spur.Catalog.Pin:output_type -> spur.Empty
-	36, // 78: spur.Catalog.Report:output_type -> spur.Feeders
-	42, // 79: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	44, // 80: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	67, // 81: spur.Catalog.RepairTree:output_type -> spur.Commit
-	27, // 82: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	41, // 83: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	0,  // 84: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	62, // [62:85] is the sub-list for method output_type
-	39, // [39:62] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	55, // 14: spur.ListReadableResponse.repos:type_name -> spur.Repo
+	51, // 15: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
+	57, // 16: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	58, // 17: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	23, // 18: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
+	53, // 19: spur.Map.cluster:type_name -> spur.Cluster
+	59, // 20: spur.Map.nodes:type_name -> spur.Node
+	60, // 21: spur.Map.placements:type_name -> spur.Placement
+	61, // 22: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	62, // 23: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	63, // 24: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	56, // 25: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
+	34, // 26: spur.AccessPage.history:type_name -> spur.PastWord
+	64, // 27: spur.Updates.list:type_name -> spur.Update
+	39, // 28: spur.Reports.list:type_name -> spur.NodeReport
+	59, // 29: spur.NodeReport.node:type_name -> spur.Node
+	40, // 30: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	61, // 31: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	53, // 32: spur.Assignment.cluster:type_name -> spur.Cluster
+	65, // 33: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	52, // 34: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	53, // 35: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	5,  // 36: spur.ClusterStatus.lag:type_name -> spur.Lag
+	49, // 37: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	48, // 38: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	59, // 39: spur.NodeStatus.node:type_name -> spur.Node
+	3,  // 40: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	8,  // 41: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	10, // 42: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	12, // 43: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	14, // 44: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
+	16, // 45: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	18, // 46: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	20, // 47: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	22, // 48: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	26, // 49: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	30, // 50: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	32, // 51: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	35, // 52: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	1,  // 53: spur.Catalog.Health:input_type -> spur.Empty
+	66, // 54: spur.Catalog.Submit:input_type -> spur.Command
+	22, // 55: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
+	25, // 56: spur.Catalog.Pin:input_type -> spur.PinRequest
+	37, // 57: spur.Catalog.Report:input_type -> spur.Reports
+	1,  // 58: spur.Catalog.Status:input_type -> spur.Empty
+	45, // 59: spur.Catalog.Pace:input_type -> spur.PaceRequest
+	28, // 60: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	29, // 61: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	42, // 62: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	67, // 63: spur.Trees.ReadRun:input_type -> spur.Run
+	4,  // 64: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	9,  // 65: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	11, // 66: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	13, // 67: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	15, // 68: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	17, // 69: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	19, // 70: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	21, // 71: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	1,  // 72: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	27, // 73: spur.Catalog.GetMap:output_type -> spur.Map
+	31, // 74: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	33, // 75: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	36, // 76: spur.Catalog.Follow:output_type -> spur.Updates
+	47, // 77: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	68, // 78: spur.Catalog.Submit:output_type -> spur.Result
+	24, // 79: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
+	1,  // 80: spur.Catalog.Pin:output_type -> spur.Empty
+	38, // 81: spur.Catalog.Report:output_type -> spur.Feeders
+	44, // 82: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	46, // 83: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	69, // 84: spur.Catalog.RepairTree:output_type -> spur.Commit
+	29, // 85: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	43, // 86: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	0,  // 87: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	64, // [64:88] is the sub-list for method output_type
+	40, // [40:64] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -3916,13 +4049,14 @@ func file_cluster_proto_init() {
 	}
 	file_log_proto_init()
 	file_search_proto_init()
+	file_cluster_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   51,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

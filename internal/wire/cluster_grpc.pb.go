@@ -36,6 +36,7 @@ const (
 	Catalog_Follow_FullMethodName         = "/spur.Catalog/Follow"
 	Catalog_Health_FullMethodName         = "/spur.Catalog/Health"
 	Catalog_Submit_FullMethodName         = "/spur.Catalog/Submit"
+	Catalog_ShardsHave_FullMethodName     = "/spur.Catalog/ShardsHave"
 	Catalog_Pin_FullMethodName            = "/spur.Catalog/Pin"
 	Catalog_Report_FullMethodName         = "/spur.Catalog/Report"
 	Catalog_Status_FullMethodName         = "/spur.Catalog/Status"
@@ -59,7 +60,7 @@ type CatalogClient interface {
 	GetTeam(ctx context.Context, in *GetTeamRequest, opts ...grpc.CallOption) (*GetTeamResponse, error)
 	ListTeams(ctx context.Context, in *ListTeamsRequest, opts ...grpc.CallOption) (*ListTeamsResponse, error)
 	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error)
-	// AwaitPush returns once every later search sees the push.
+	// AwaitPush returns once the push is visible.
 	AwaitPush(ctx context.Context, in *AwaitPushRequest, opts ...grpc.CallOption) (*Empty, error)
 	GetMap(ctx context.Context, in *GetMapRequest, opts ...grpc.CallOption) (*Map, error)
 	GetCheckpoints(ctx context.Context, in *GetCheckpointsRequest, opts ...grpc.CallOption) (*GetCheckpointsResponse, error)
@@ -70,6 +71,8 @@ type CatalogClient interface {
 	// The rest need the leader. Submit returns once the command is durable and,
 	// if it changes access, visible.
 	Submit(ctx context.Context, in *Command, opts ...grpc.CallOption) (*Result, error)
+	// ShardsHave says whether a push is visible, and has reached a replica of each of its shards.
+	ShardsHave(ctx context.Context, in *AwaitPushRequest, opts ...grpc.CallOption) (*ShardsHaveResponse, error)
 	Pin(ctx context.Context, in *PinRequest, opts ...grpc.CallOption) (*Empty, error)
 	Report(ctx context.Context, in *Reports, opts ...grpc.CallOption) (*Feeders, error)
 	Status(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ClusterStatus, error)
@@ -257,6 +260,16 @@ func (c *catalogClient) Submit(ctx context.Context, in *Command, opts ...grpc.Ca
 	return out, nil
 }
 
+func (c *catalogClient) ShardsHave(ctx context.Context, in *AwaitPushRequest, opts ...grpc.CallOption) (*ShardsHaveResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ShardsHaveResponse)
+	err := c.cc.Invoke(ctx, Catalog_ShardsHave_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *catalogClient) Pin(ctx context.Context, in *PinRequest, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
@@ -332,7 +345,7 @@ type CatalogServer interface {
 	GetTeam(context.Context, *GetTeamRequest) (*GetTeamResponse, error)
 	ListTeams(context.Context, *ListTeamsRequest) (*ListTeamsResponse, error)
 	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
-	// AwaitPush returns once every later search sees the push.
+	// AwaitPush returns once the push is visible.
 	AwaitPush(context.Context, *AwaitPushRequest) (*Empty, error)
 	GetMap(context.Context, *GetMapRequest) (*Map, error)
 	GetCheckpoints(context.Context, *GetCheckpointsRequest) (*GetCheckpointsResponse, error)
@@ -343,6 +356,8 @@ type CatalogServer interface {
 	// The rest need the leader. Submit returns once the command is durable and,
 	// if it changes access, visible.
 	Submit(context.Context, *Command) (*Result, error)
+	// ShardsHave says whether a push is visible, and has reached a replica of each of its shards.
+	ShardsHave(context.Context, *AwaitPushRequest) (*ShardsHaveResponse, error)
 	Pin(context.Context, *PinRequest) (*Empty, error)
 	Report(context.Context, *Reports) (*Feeders, error)
 	Status(context.Context, *Empty) (*ClusterStatus, error)
@@ -406,6 +421,9 @@ func (UnimplementedCatalogServer) Health(context.Context, *Empty) (*CatalogHealt
 }
 func (UnimplementedCatalogServer) Submit(context.Context, *Command) (*Result, error) {
 	return nil, status.Error(codes.Unimplemented, "method Submit not implemented")
+}
+func (UnimplementedCatalogServer) ShardsHave(context.Context, *AwaitPushRequest) (*ShardsHaveResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ShardsHave not implemented")
 }
 func (UnimplementedCatalogServer) Pin(context.Context, *PinRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Pin not implemented")
@@ -702,6 +720,24 @@ func _Catalog_Submit_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Catalog_ShardsHave_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AwaitPushRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).ShardsHave(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_ShardsHave_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).ShardsHave(ctx, req.(*AwaitPushRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Catalog_Pin_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(PinRequest)
 	if err := dec(in); err != nil {
@@ -868,6 +904,10 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Submit",
 			Handler:    _Catalog_Submit_Handler,
+		},
+		{
+			MethodName: "ShardsHave",
+			Handler:    _Catalog_ShardsHave_Handler,
 		},
 		{
 			MethodName: "Pin",

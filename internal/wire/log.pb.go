@@ -31,6 +31,8 @@ type Batch struct {
 	// The catalog that appended it. The author of the newest entry leads.
 	Leader string `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
 	TimeMs int64  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// At least this long has passed since the entry before, by the leader's monotonic clock.
+	ElapsedUs uint64 `protobuf:"varint,110,opt,name=elapsed_us,json=elapsedUs,proto3" json:"elapsed_us,omitempty"`
 	// Set in the first entry only.
 	Cluster  *Cluster   `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Commands []*Command `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
@@ -114,6 +116,13 @@ func (x *Batch) GetLeader() string {
 func (x *Batch) GetTimeMs() int64 {
 	if x != nil {
 		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Batch) GetElapsedUs() uint64 {
+	if x != nil {
+		return x.ElapsedUs
 	}
 	return 0
 }
@@ -3842,6 +3851,8 @@ type PushRow struct {
 	ReuseEpoch    uint64 `protobuf:"varint,3,opt,name=reuse_epoch,json=reuseEpoch,proto3" json:"reuse_epoch,omitempty"`
 	AcceptedEpoch uint64 `protobuf:"varint,4,opt,name=accepted_epoch,json=acceptedEpoch,proto3" json:"accepted_epoch,omitempty"`
 	AcceptedMs    int64  `protobuf:"varint,5,opt,name=accepted_ms,json=acceptedMs,proto3" json:"accepted_ms,omitempty"`
+	// Meta.age_us at accepted_epoch.
+	AcceptedAgeUs uint64 `protobuf:"varint,110,opt,name=accepted_age_us,json=acceptedAgeUs,proto3" json:"accepted_age_us,omitempty"`
 	// Zero while it is pending. If its repository was deleted first, the epoch of that.
 	PublishedEpoch uint64 `protobuf:"varint,6,opt,name=published_epoch,json=publishedEpoch,proto3" json:"published_epoch,omitempty"`
 	// As in Accept.
@@ -3917,6 +3928,13 @@ func (x *PushRow) GetAcceptedMs() int64 {
 	return 0
 }
 
+func (x *PushRow) GetAcceptedAgeUs() uint64 {
+	if x != nil {
+		return x.AcceptedAgeUs
+	}
+	return 0
+}
+
 func (x *PushRow) GetPublishedEpoch() uint64 {
 	if x != nil {
 		return x.PublishedEpoch
@@ -3988,6 +4006,10 @@ type Meta struct {
 	TokensFrom uint64 `protobuf:"varint,70,opt,name=tokens_from,json=tokensFrom,proto3" json:"tokens_from,omitempty"`
 	// The epochs that each recovery kept of the generation before it, oldest first. Those before format 4 aren't listed.
 	EarlierGenerations []*EpochRange `protobuf:"bytes,121,rep,name=earlier_generations,json=earlierGenerations,proto3" json:"earlier_generations,omitempty"`
+	// The sum of all Batch.elapsed_us.
+	AgeUs uint64 `protobuf:"varint,110,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
+	// It follows Batch.time_ms, but only forwards, and at a bounded multiple of the rate of age_us.
+	TrustedMs int64 `protobuf:"varint,111,opt,name=trusted_ms,json=trustedMs,proto3" json:"trusted_ms,omitempty"`
 	// As in the newest Batch that had one.
 	StoreMarker   *StoreMarker `protobuf:"bytes,120,opt,name=store_marker,json=storeMarker,proto3" json:"store_marker,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4232,6 +4254,20 @@ func (x *Meta) GetEarlierGenerations() []*EpochRange {
 		return x.EarlierGenerations
 	}
 	return nil
+}
+
+func (x *Meta) GetAgeUs() uint64 {
+	if x != nil {
+		return x.AgeUs
+	}
+	return 0
+}
+
+func (x *Meta) GetTrustedMs() int64 {
+	if x != nil {
+		return x.TrustedMs
+	}
+	return 0
 }
 
 func (x *Meta) GetStoreMarker() *StoreMarker {
@@ -4709,11 +4745,13 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\x04spur\"\x99\x06\n" +
+	"\tlog.proto\x12\x04spur\"\xb8\x06\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x17\n" +
-	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12'\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x1d\n" +
+	"\n" +
+	"elapsed_us\x18n \x01(\x04R\telapsedUs\x12'\n" +
 	"\acluster\x18\x04 \x01(\v2\r.spur.ClusterR\acluster\x12)\n" +
 	"\bcommands\x18\x05 \x03(\v2\r.spur.CommandR\bcommands\x12\x18\n" +
 	"\apublish\x18\x06 \x03(\x04R\apublish\x12\x18\n" +
@@ -5050,7 +5088,7 @@ const file_log_proto_rawDesc = "" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12)\n" +
 	"\abundles\x18\x03 \x03(\v2\x0f.spur.BundleRefR\abundles\x12\x16\n" +
 	"\x06shards\x18\x04 \x01(\fR\x06shards\x12\x14\n" +
-	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\"\xa0\x02\n" +
+	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\"\xc8\x02\n" +
 	"\aPushRow\x12\x1e\n" +
 	"\x04push\x18\x01 \x01(\v2\n" +
 	".spur.PushR\x04push\x12$\n" +
@@ -5059,10 +5097,11 @@ const file_log_proto_rawDesc = "" +
 	"reuseEpoch\x12%\n" +
 	"\x0eaccepted_epoch\x18\x04 \x01(\x04R\racceptedEpoch\x12\x1f\n" +
 	"\vaccepted_ms\x18\x05 \x01(\x03R\n" +
-	"acceptedMs\x12'\n" +
+	"acceptedMs\x12&\n" +
+	"\x0faccepted_age_us\x18n \x01(\x04R\racceptedAgeUs\x12'\n" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12!\n" +
-	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\"\xa7\b\n" +
+	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\"\xdd\b\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -5099,7 +5138,10 @@ const file_log_proto_rawDesc = "" +
 	"\x04deaf\x18\x81\x01 \x01(\bR\x04deaf\x12\x1f\n" +
 	"\vtokens_from\x18F \x01(\x04R\n" +
 	"tokensFrom\x12A\n" +
-	"\x13earlier_generations\x18y \x03(\v2\x10.spur.EpochRangeR\x12earlierGenerations\x124\n" +
+	"\x13earlier_generations\x18y \x03(\v2\x10.spur.EpochRangeR\x12earlierGenerations\x12\x15\n" +
+	"\x06age_us\x18n \x01(\x04R\x05ageUs\x12\x1d\n" +
+	"\n" +
+	"trusted_ms\x18o \x01(\x03R\ttrustedMs\x124\n" +
 	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\"\xc4\x03\n" +
 	"\x06Update\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +

@@ -73,6 +73,13 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.ElapsedUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElapsedUs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.HasKinds {
 		i--
 		if m.HasKinds {
@@ -3584,6 +3591,13 @@ func (m *PushRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptedAgeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcceptedAgeUs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.SharesHolds {
 		i--
 		if m.SharesHolds {
@@ -3718,6 +3732,20 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.TrustedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrustedMs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.AgeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgeUs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.KindsFrom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KindsFrom))
@@ -4482,6 +4510,9 @@ func (m *Batch) SizeVT() (n int) {
 	}
 	if m.HasKinds {
 		n += 3
+	}
+	if m.ElapsedUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ElapsedUs))
 	}
 	if m.StoreMarker != nil {
 		l = m.StoreMarker.SizeVT()
@@ -5892,6 +5923,9 @@ func (m *PushRow) SizeVT() (n int) {
 	if m.SharesHolds {
 		n += 3
 	}
+	if m.AcceptedAgeUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AcceptedAgeUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5992,6 +6026,12 @@ func (m *Meta) SizeVT() (n int) {
 	}
 	if m.KindsFrom != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KindsFrom))
+	}
+	if m.AgeUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AgeUs))
+	}
+	if m.TrustedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrustedMs))
 	}
 	if m.StoreMarker != nil {
 		l = m.StoreMarker.SizeVT()
@@ -6896,6 +6936,25 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasKinds = bool(v != 0)
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedUs", wireType)
+			}
+			m.ElapsedUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ElapsedUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 120:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StoreMarker", wireType)
@@ -15103,6 +15162,25 @@ func (m *PushRow) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SharesHolds = bool(v != 0)
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptedAgeUs", wireType)
+			}
+			m.AcceptedAgeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AcceptedAgeUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15785,6 +15863,44 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KindsFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeUs", wireType)
+			}
+			m.AgeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgeUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrustedMs", wireType)
+			}
+			m.TrustedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrustedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/log"
 )
@@ -140,8 +141,8 @@ func (b *barrier) date(stamp time.Time) time.Time {
 	now := time.Now()
 	written := now.Add(-now.Sub(stamp))
 	switch {
-	case b.current.IsZero() && written.After(now):
-		return now
+	case b.current.IsZero():
+		return state.DateUnobserved(stamp, now)
 	case written.Before(b.current), written.After(now):
 		return b.current
 	}

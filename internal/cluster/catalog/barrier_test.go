@@ -127,7 +127,7 @@ func TestEntriesAreDatedByTheReadersClock(t *testing.T) {
 			"leader an hour behind":       {checked, now.Add(-time.Hour), checked},
 			"leader an hour ahead":        {checked, now.Add(time.Hour), checked},
 			"replaying an old entry":      {time.Time{}, now.Add(-time.Hour), now.Add(-time.Hour)},
-			"replaying, and leader ahead": {time.Time{}, now.Add(time.Hour), now},
+			"replaying, and leader ahead": {time.Time{}, now.Add(time.Hour), now.Add(-10 * time.Second)},
 		} {
 			require.WithinDuration(t, c.want, (&barrier{current: c.current}).date(c.stamp), 0, name)
 		}

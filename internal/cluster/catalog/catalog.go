@@ -135,6 +135,9 @@ type replica struct {
 	crowded atomic.Bool
 	// How long this replica's last decision and append took. Only lead uses them.
 	lastDecision, lastAppend time.Duration
+	// Its last entry, and when that got its stamp. Only tryAppend uses them.
+	appended   log.Position
+	appendedAt time.Time
 	// applied fires after each entry.
 	applied wait.Signal
 

@@ -309,14 +309,19 @@ func (c *cluster) head() uint64 {
 }
 
 // report speaks for one shard process that is never behind, until the test ends.
-func (c *cluster) report() {
+func (c *cluster) report() { c.reportAs(func(*wire.ReplicaReport) bool { return true }) }
+
+// reportAs is report, with a test's edit of each replica's part. An edit that returns false leaves the replica out.
+func (c *cluster) reportAs(edit func(*wire.ReplicaReport) bool) {
 	go func() {
 		for ctx := c.t.Context(); wait.Sleep(ctx, 100*time.Millisecond); {
 			report := &wire.NodeReport{Node: &wire.Node{Name: "node", Machine: "machine"}}
 			status, _ := c.Status(ctx, &wire.Empty{}) // Without a leader the report goes nowhere.
 			report.History = status.GetCluster().History()
 			for shard := range uint32(4) {
-				report.Replicas = append(report.Replicas, &wire.ReplicaReport{Shard: shard, Received: c.head(), Applied: c.head()})
+				if replica := (&wire.ReplicaReport{Shard: shard, Received: c.head(), Applied: c.head()}); edit(replica) {
+					report.Replicas = append(report.Replicas, replica)
+				}
 			}
 			_, _ = c.Report(ctx, &wire.Reports{List: []*wire.NodeReport{report}}) // The next one makes up for it.
 		}

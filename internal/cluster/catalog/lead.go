@@ -178,6 +178,7 @@ func (r *replica) append(after log.Position, batch *wire.Batch, anchor []byte) {
 func (r *replica) tryAppend(ctx context.Context, after log.Position, batch *wire.Batch, anchor []byte) error {
 	began := time.Now()
 	batch.Format, batch.Leader, batch.TimeMs = state.Format, r.name, began.UnixMilli()
+	batch.ElapsedUs = uint64(max(0, began.Sub(r.writtenBy(after)).Microseconds()))
 	payload, err := batch.MarshalVT()
 	if err != nil {
 		return err
@@ -189,6 +190,17 @@ func (r *replica) tryAppend(ctx context.Context, after log.Position, batch *wire
 		return err
 	}
 	r.lastAppend = time.Since(began)
+	r.appended, r.appendedAt = entry.Position, began
 	appendSeconds.Observe(r.lastAppend.Seconds())
 	return r.apply(entry)
+}
+
+// writtenBy returns a time by which an entry that this replica has applied had got its stamp.
+func (r *replica) writtenBy(entry log.Position) time.Time {
+	if entry.Epoch != 0 && entry == r.appended {
+		return r.appendedAt
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.lastEntry
 }

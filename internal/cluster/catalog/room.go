@@ -87,7 +87,7 @@ func (r *replica) checkRoom(cmd *wire.Command) *wire.Refusal {
 	}
 	return &wire.Refusal{
 		Code: api.CodeUnavailable, Message: "the log is nearly full, and takes only removals and small changes of settings until it has been trimmed",
-		Hint: "Try again later. Remove a team's members with PATCH. The catalog's log says why its checkpoints fail.",
+		Hint: "Try again later. Remove a team's members with PATCH, a thousand at a time. The catalog's log says why its checkpoints fail.",
 	}
 }
 

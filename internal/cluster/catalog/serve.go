@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -140,6 +141,30 @@ func (s *Server) AwaitPush(ctx context.Context, req *wire.AwaitPushRequest) (*wi
 			return nil, err
 		}
 	}
+}
+
+// ShardsHave implements wire.CatalogServer.
+func (s *Server) ShardsHave(_ context.Context, req *wire.AwaitPushRequest) (*wire.ShardsHaveResponse, error) {
+	r, err := s.replica()
+	if err != nil {
+		return nil, err
+	}
+	resp := &wire.ShardsHaveResponse{}
+	if refusal := r.asLeader(func(l *leader.Leader) {
+		err = r.read(func(v *state.View) error {
+			if visible, err := v.Searchable(req); !visible {
+				return err
+			}
+			shards, err := v.ShardsOf(req)
+			// The visible epoch runs on, and a shard that is slow might never be seen to have reached it.
+			resp.Epoch = cmp.Or(req.Shards.GetEpoch(), v.Meta().Visible)
+			resp.Have = l.HaveApplied(v.Map(), shards, resp.Epoch)
+			return err
+		})
+	}); refusal != nil {
+		return nil, refusal
+	}
+	return resp, err
 }
 
 // awaitPause is the rest between looks at a push that has waited so long. When shards fall

@@ -110,13 +110,13 @@ func (in *Ingester) Push(ctx context.Context, sender Sender, body io.Reader, enc
 		ctx, cancel := context.WithTimeout(ctx, limits.PushWaitTime)
 		defer cancel()
 		// The push is durable, so nothing that goes wrong here may turn the answer into an error.
-		_, err := in.cfg.Catalog.AwaitPush(ctx, &wire.AwaitPushRequest{Repo: landed.Repo, PushNumber: landed.PushNumber})
+		_, err := in.cfg.Catalog.AwaitPush(ctx, landed)
 		answer.Searchable = err == nil
 	}
 	return answer, nil
 }
 
-func (in *Ingester) land(ctx context.Context, sender Sender, body io.Reader, encoding string) (*api.PushHeader, *wire.Result, error) {
+func (in *Ingester) land(ctx context.Context, sender Sender, body io.Reader, encoding string) (*api.PushHeader, *wire.AwaitPushRequest, error) {
 	if !in.pushes.TryAcquire(1) {
 		return nil, nil, busy("this gateway has %d pushes in progress", limits.Pushes)
 	}

@@ -82,8 +82,8 @@ func (p *push) base() string {
 	return *p.header.Base
 }
 
-// run takes the push from its first file to its acknowledgement.
-func (p *push) run(ctx context.Context, lines *lineReader) (*wire.Result, error) {
+// run takes the push from its first file to its acknowledgement. It returns what must happen for it to be searchable.
+func (p *push) run(ctx context.Context, lines *lineReader) (*wire.AwaitPushRequest, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go p.pin(ctx)
@@ -122,19 +122,21 @@ func (p *push) run(ctx context.Context, lines *lineReader) (*wire.Result, error)
 }
 
 // submit lands the push unless the client has gone. One that another write overtakes needs no new upload.
-func (p *push) submit(ctx context.Context, accept *wire.Accept) (*wire.Result, error) {
+func (p *push) submit(ctx context.Context, accept *wire.Accept) (*wire.AwaitPushRequest, error) {
 	defer observe(inAccept, time.Now())
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	cmd := &wire.Command{Kind: &wire.Command_Accept{Accept: accept}}
 	cmd.UnchangedSince, cmd.ByToken = p.before.Head, p.sender.TokenHash
 	cmd.History, cmd.MadeAt, cmd.MadeAtHash = p.before.Cluster.History(), p.before.Head, p.before.HeadHash
-	return caller.Write(ctx, p.in.cfg.Catalog, cmd, func(context.Context) error {
+	result, err := caller.Write(ctx, p.in.cfg.Catalog, cmd, func(context.Context) error {
 		if p.sender.Confirm == nil {
 			return nil
 		}
 		return p.sender.Confirm()
 	})
+	// A repeat names no shards, and so waits for all of the repository's.
+	return &wire.AwaitPushRequest{Repo: result.GetRepo(), PushNumber: result.GetPushNumber(), Shards: &wire.PushShards{Touched: accept.Shards}}, err
 }
 
 // pin keeps the horizons from passing what a long push has read and stored, until ctx ends.

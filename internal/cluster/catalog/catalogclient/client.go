@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/hedge"
@@ -162,10 +163,26 @@ func (c *Client) GetMap(ctx context.Context, req *wire.GetMapRequest) (*wire.Map
 	return read(ctx, c, wire.CatalogClient.GetMap, req)
 }
 
-// AwaitPush returns once every later search sees the push. It waits until ctx
-// ends, and at most an hour.
+// AwaitPush returns once a push is visible, and has reached any shards that req asks for. It waits until ctx
+// ends, and at most an hour for each answer.
 func (c *Client) AwaitPush(ctx context.Context, req *wire.AwaitPushRequest) (*wire.Empty, error) {
-	return call(ctx, c, &c.reader, leaderHedge, time.Hour, wire.CatalogClient.AwaitPush, req)
+	visible, err := call(ctx, c, &c.reader, leaderHedge, time.Hour, wire.CatalogClient.AwaitPush, req)
+	if err != nil || req.Shards == nil {
+		return visible, err
+	}
+	// A push becomes visible without a shard that is down. Only the leader knows, and it usually says yes at once.
+	const longestPause = time.Second
+	for pause := retryPause; ; pause = min(2*pause, longestPause) {
+		resp, err := call(ctx, c, &c.leader, leaderHedge, time.Hour, wire.CatalogClient.ShardsHave, req)
+		if err != nil || resp.Have {
+			return visible, err
+		}
+		if !wait.Sleep(ctx, pause) {
+			return nil, rpc.Unavailable("the push has yet to reach all of its shards: %v", ctx.Err())
+		}
+		req = proto.CloneOf(req)
+		req.Shards.Epoch = resp.Epoch
+	}
 }
 
 // Status describes the cluster as the leader sees it.

@@ -24,6 +24,8 @@ type published struct {
 	repo  uint32
 	epoch uint64
 	since time.Time
+	// ageUs is the log's age at its acceptance.
+	ageUs uint64
 	// before is the epoch that published the repository's push before it, or 0 if the horizon has passed that.
 	before uint64
 }
@@ -123,12 +125,11 @@ func (s *State) loadPushes(r *rows) {
 	for _, value := range r.under(in(tablePush)) {
 		row := &wire.PushRow{}
 		r.decode(value, row)
-		// If the clocks disagree, it is at least as old as this process.
-		since := opened.Add(-max(0, opened.Sub(time.UnixMilli(row.AcceptedMs))))
+		since := DateUnobserved(time.UnixMilli(row.AcceptedMs), opened)
 		if row.PublishedEpoch == 0 {
 			s.pushes.add(r, row, since)
 		} else {
-			done = append(done, published{repo: row.Push.Repo, epoch: row.PublishedEpoch, since: since})
+			done = append(done, published{repo: row.Push.Repo, epoch: row.PublishedEpoch, since: since, ageUs: row.AcceptedAgeUs})
 		}
 	}
 	slices.SortStableFunc(done, func(a, b published) int { return cmp.Compare(a.epoch, b.epoch) })
@@ -163,7 +164,7 @@ func (t *txn) accept(c *wire.Accept, askedAt uint64, result *wire.Result) *api.E
 			return errChangedMeanwhile(c.Name)
 		}
 	}
-	if err := cmp.Or(CheckSource(repo, c.Source, c.TakeOver), t.checkDependencies(c, last), t.checkRoom()); err != nil {
+	if err := cmp.Or(CheckSource(repo, c.Source, c.TakeOver), t.checkDependencies(c, last), t.checkRoom(repo, &wire.SetRepo{Name: c.Name})); err != nil {
 		return err
 	}
 	touched, err := wire.DecodeBitmap(c.Shards)
@@ -192,7 +193,7 @@ func (t *txn) accept(c *wire.Accept, askedAt uint64, result *wire.Result) *api.E
 	push := &wire.Push{Seq: t.meta.LastPush, Repo: repo.Id, Bundles: c.Bundles, Shards: c.Shards, Bytes: c.Bytes}
 	t.acceptWhileDamaged(push, c.Replaces)
 	row := &wire.PushRow{Push: push, Commit: c.Commit, ReuseEpoch: c.ReuseEpoch, Replaces: c.Replaces, AcceptedEpoch: t.meta.Epoch, AcceptedMs: t.batch.TimeMs}
-	row.SharesHolds = t.since(3)
+	row.SharesHolds, row.AcceptedAgeUs = t.since(3), t.meta.AgeUs
 	t.put(pushKey(push.Seq), row)
 	t.pushes.add(&t.rows, row, t.when)
 	t.holdTree(repo.Id, unshared(row, last.GetTree(), c.Commit.Tree))
@@ -314,9 +315,9 @@ func (t *txn) dropPending(repo *wire.Repo) {
 // keepForLag remembers a settled push for the snapshots before this epoch, which lack it.
 func (t *txn) keepForLag(push *Pending) {
 	k, repo := pushKey(push.Push.Seq), push.Push.Repo
-	t.put(k, &wire.PushRow{Push: &wire.Push{Repo: repo}, AcceptedMs: push.AcceptedMs, PublishedEpoch: t.meta.Epoch})
+	t.put(k, &wire.PushRow{Push: &wire.Push{Repo: repo}, AcceptedMs: push.AcceptedMs, AcceptedAgeUs: push.AcceptedAgeUs, PublishedEpoch: t.meta.Epoch})
 	t.later(tableAtHorizon, choreDelete, k)
-	t.pushes.notePublished(published{repo: repo, epoch: t.meta.Epoch, since: push.Since})
+	t.pushes.notePublished(published{repo: repo, epoch: t.meta.Epoch, since: push.Since, ageUs: push.AcceptedAgeUs})
 }
 
 // settle ends a push's wait.

@@ -36,7 +36,7 @@ func (t *txn) useList(owner uint32, principals []string) uint32 {
 		list = &wire.ReaderList{}
 		t.get(listKey(id), list)
 	} else {
-		id = t.newListID()
+		id = t.newID(tableFreeList, &t.meta.LastList)
 		t.set(byHash, idBytes(id))
 		for _, principal := range principals {
 			t.set(in(tableListsOf).text(principal).id(id), nil)
@@ -47,17 +47,6 @@ func (t *txn) useList(owner uint32, principals []string) uint32 {
 	list.Uses++
 	t.put(listKey(id), list)
 	return id
-}
-
-// newListID takes the lowest free id, which keeps every process's table of lists small.
-func (t *txn) newListID() uint32 {
-	for k := range t.under(in(tableFreeList)) {
-		id := readID(k)
-		t.delete(in(tableFreeList).id(id))
-		return id
-	}
-	t.meta.LastList++
-	return t.meta.LastList
 }
 
 // keepList counts one more use of a list that is in use.

@@ -119,6 +119,18 @@ func (v *View) Searchable(req *wire.AwaitPushRequest) (bool, error) {
 	return false, nil
 }
 
+// ShardsOf returns the shards that a push must reach.
+func (v *View) ShardsOf(req *wire.AwaitPushRequest) ([]uint32, error) {
+	if req.Shards == nil || req.Shards.Touched == nil {
+		return decodeShards(v.Repo(req.Repo, now).GetShards()).ToArray(), nil
+	}
+	touched, err := wire.DecodeBitmap(req.Shards.Touched)
+	if err != nil {
+		return nil, err
+	}
+	return touched.ToArray(), nil
+}
+
 // Updates returns the next updates after an epoch.
 func (v *View) Updates(after uint64) ([]*wire.Update, error) {
 	if after < v.meta.LogFloor {

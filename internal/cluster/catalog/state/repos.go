@@ -76,15 +76,6 @@ func (t *txn) setRepoRow(id uint32, value []byte) {
 	t.changes = append(t.changes, change{t.meta.Epoch, id})
 }
 
-// checkRoom refuses a change that might need an id when there is none left.
-func (t *txn) checkRoom() *api.Error {
-	noList := t.meta.LastList == access.MaxID && t.holdsOnly(in(tableFreeList), in(tableFreeList).end())
-	if t.meta.LastRepo == math.MaxUint32 || t.meta.LastOwner >= access.MaxOwner || noList {
-		return api.Errorf(api.CodeTooLarge, "Push the repositories to a new cluster.", "the cluster has used up its ids")
-	}
-	return nil
-}
-
 // create names a new private repository. The caller saves it.
 func (t *txn) create(name string) *wire.Repo {
 	t.meta.LastRepo++
@@ -106,7 +97,7 @@ func (t *txn) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire
 			return api.Errorf(api.CodeInvalidRequest, "Rename or delete that repository first.", "the name %s is taken", *c.NewName)
 		}
 	}
-	if err := t.checkRoom(); err != nil {
+	if err := t.checkRoom(repo, c); err != nil {
 		return err
 	}
 	if repo == nil {
@@ -178,8 +169,7 @@ func (t *txn) wordOf(repo *wire.Repo) access.Word {
 	ownerName := OwnerOf(repo.Name)
 	owner := t.ownerID(ownerName)
 	if owner == 0 {
-		t.meta.LastOwner++
-		owner = t.meta.LastOwner
+		owner = t.newID(tableFreeOwner, &t.meta.LastOwner)
 		t.set(in(tableOwner).text(ownerName), idBytes(owner))
 	}
 	word := access.Public(owner, repo.Stars)
@@ -200,6 +190,10 @@ func (t *txn) forgetOwner(buried key) {
 	}
 	owner, _, _ := strings.Cut(string(buried[1:]), "/")
 	if names := in(tableName).raw([]byte(owner + "/")); t.holdsOnly(names, names.end()) {
+		if id := t.ownerID(owner); id != 0 && t.since(4) {
+			// A read that began before this entry may still use the id. It fails once the horizon has passed it.
+			t.later(tableAtHorizon, choreSet, in(tableFreeOwner).id(id))
+		}
 		t.delete(in(tableOwner).text(owner))
 	}
 }

@@ -63,6 +63,8 @@ func (t *txn) draftRoster(c *wire.DraftTeam) (refusal *api.Error) {
 		if roster, refusal = t.openDraft(name, c.Team); refusal != nil {
 			return refusal
 		}
+	} else if _, begun := t.bytes(rosterKey(name)); begun {
+		return errStale("change") // It is a copy of the first part, and so late that its result is forgotten.
 	}
 	draft := roster.Draft
 	for _, user := range c.Members {

@@ -25,6 +25,7 @@ const (
 	tableRoster     = 'g'
 	tableSweep      = 'v'
 	tableFreeList   = 'F'
+	tableFreeOwner  = 'O'
 	tableEmbargo    = 'e'
 	tableTrail      = 'z'
 	tableTeam       = 't'

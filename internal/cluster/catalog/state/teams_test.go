@@ -223,3 +223,12 @@ func TestADraftThatWasGivenUpChangesNoTeam(t *testing.T) {
 	require.True(t, h.canRead("alice", "o/r"))
 	require.Equal(t, 2, h.rowsIn(tableMember, tableMembership))
 }
+
+func TestALateCopyOfADraftsFirstPartChangesNoTeam(t *testing.T) {
+	h := newHistory(t)
+	replace := h.draft("t", "alice")
+	h.write(&wire.Batch{}, replace, setReaders("o/r", "team:t"))
+	require.NotNil(t, h.resultOf(draftCommand(&wire.DraftTeam{Id: []byte(replace.GetSetTeam().Roster), Team: "t", Members: []string{"alice"}})).Refusal)
+	h.forgetThePast()
+	require.True(t, h.canRead("alice", "o/r"))
+}

@@ -79,7 +79,7 @@ const (
 )
 
 func (t *txn) expireTokens() {
-	before := max(0, t.batch.TimeMs-tokenGrace.Milliseconds())
+	before := max(0, t.surelyPassed()-tokenGrace.Milliseconds())
 	limit := maxExpired
 	if !t.since(3) {
 		limit = maxExpiredInFormat2

@@ -68,6 +68,9 @@ func (t *txn) run() map[string]*wire.Result {
 		t.listOlderRepos()
 		t.beginClasses()
 	}
+	if t.since(4) {
+		t.advanceClock()
+	}
 	for i, cmd := range t.batch.Commands {
 		t.serial = i
 		results[string(cmd.Id)] = t.once(cmd)

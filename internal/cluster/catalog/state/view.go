@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
@@ -30,6 +31,8 @@ type moment struct {
 	changes      []change
 	changesAfter uint64
 	catchingUp   bool
+	// issued is when readers were first given it.
+	issued time.Time
 }
 
 type change struct {
@@ -54,7 +57,7 @@ func (e *edition) release() {
 
 // issue makes the database as it now stands the one that readers get.
 func (s *State) issue(m moment) {
-	m.backlog = s.pushes.backlog
+	m.backlog, m.issued = s.pushes.backlog, time.Now()
 	m.backlog.byRepo = maps.Clone(m.backlog.byRepo)
 	if extra := len(m.changes) - keptChanges; extra > 0 {
 		m.changes, m.changesAfter = m.changes[extra:], m.changes[extra-1].epoch

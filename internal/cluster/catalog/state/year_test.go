@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -43,6 +44,8 @@ type year struct {
 	random *rand.ChaCha8
 	rng    *rand.Rand
 	serial int
+	// written is the time of the last entry.
+	written time.Time
 
 	machines []string
 	// objects holds the names that were made in the year and not yet deleted.
@@ -108,6 +111,7 @@ func (y *year) read(f func(*state.View)) {
 // append returns how long the entry took to fold.
 func (y *year) append(batch *wire.Batch) time.Duration {
 	batch.Format, batch.Leader, batch.TimeMs = state.Format, y.name, y.now.UnixMilli()
+	batch.ElapsedUs, y.written = uint64(y.now.Sub(cmp.Or(y.written, y.now)).Microseconds()), y.now
 	payload, err := batch.MarshalVT()
 	require.NoError(y.t, err)
 	require.NoError(y.t, log.CheckAppend(payload, nil))

@@ -1,0 +1,68 @@
+package state
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// writeAt is write, by a leader whose wall clock shows stamp, some time after the entry before. It moves the horizon.
+func (h *history) writeAt(stamp time.Time, elapsed time.Duration, commands ...*wire.Command) {
+	last := h.Meta().Epoch
+	for i, cmd := range commands {
+		cmd.Id = fmt.Append(nil, last, "at", i)
+	}
+	h.apply(h.Position().Next(encoded(&wire.Batch{
+		Format: Format, TimeMs: stamp.UnixMilli(), ElapsedUs: uint64(elapsed.Microseconds()), Visible: last + 1, SnapshotHorizon: last, Commands: commands,
+	})))
+}
+
+func TestAWrongClockDeletesNoLiveToken(t *testing.T) {
+	for name, wrong := range map[string]time.Time{"ahead": dawn.AddDate(1, 0, 0), "behind": dawn.AddDate(-20, 0, 0)} {
+		t.Run(name, func(t *testing.T) {
+			h := newHistory(t)
+			h.write(&wire.Batch{}, addToken("hash", "ann"))
+			for range 120 {
+				h.writeAt(wrong, time.Minute)
+			}
+			h.writeAt(dawn, time.Second)
+			_, err := h.search(&wire.Credentials{TokenHash: []byte("hash")}, "needle", dawn)
+			require.NoError(t, err)
+
+			// It is still deleted in the end.
+			for hour := range 28 {
+				h.writeAt(dawn.Add(time.Duration(hour)*time.Hour), time.Hour)
+			}
+			require.Zero(t, h.rowsIn(tableToken))
+		})
+	}
+}
+
+func TestLagOutlivesARestartWhateverTheLeadersClockSaid(t *testing.T) {
+	const waited = 90 * time.Second
+	for name, c := range map[string]struct{ ahead, logged, atLeast time.Duration }{
+		"a little ahead":                   {85 * time.Second, waited, waited},
+		"far ahead":                        {time.Hour, waited, waited},
+		"far ahead, and no entry followed": {time.Hour, 0, lagThreshold},
+		"right, and no entry followed":     {0, 0, waited},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir, accepted := t.TempDir(), time.Now().Add(c.ahead-waited)
+			h := openAt(t, dir)
+			h.write(&wire.Batch{Cluster: &wire.Cluster{Id: "example", Shards: 16, Replicas: 1}})
+			h.writeAt(accepted, time.Hour, &wire.Command{Kind: &wire.Command_Accept{Accept: &wire.Accept{Name: "o/r", Commit: &wire.Commit{Id: "c1"}}}})
+			h.writeAt(accepted.Add(c.logged), c.logged)
+			require.NoError(t, h.Close())
+
+			resp, err := openAt(t, dir).search(&wire.Credentials{Admin: true}, "needle", time.Now().Add(time.Millisecond))
+			require.NoError(t, err)
+			require.Len(t, resp.Lag.Behind, 1)
+			require.GreaterOrEqual(t, resp.Lag.Behind[0].Seconds, c.atLeast.Seconds())
+			require.Less(t, resp.Lag.Behind[0].Seconds, time.Hour.Seconds())
+		})
+	}
+}

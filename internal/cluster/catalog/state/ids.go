@@ -1,0 +1,51 @@
+package state
+
+import (
+	"math"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// checkRoom refuses a change that needs an id when there is none left. repo is nil if the change creates it.
+// A push counts as a change that sets nothing.
+func (t *txn) checkRoom(repo *wire.Repo, c *wire.SetRepo) *api.Error {
+	noRepo := t.meta.LastRepo == math.MaxUint32
+	noOwner := t.meta.LastOwner >= access.MaxOwner && t.noneFree(tableFreeOwner)
+	noList := t.meta.LastList == access.MaxID && t.noneFree(tableFreeList)
+	if !noRepo && !noOwner && !noList {
+		return nil
+	}
+	newOwner, newList := t.needsIDs(repo, c)
+	if t.since(4) && !(noRepo && repo == nil || noOwner && newOwner || noList && newList) {
+		return nil
+	}
+	return api.Errorf(api.CodeTooLarge, "Push the repositories to a new cluster.", "the cluster has used up its ids")
+}
+
+// needsIDs reports whether a change would leave a repository with an owner, and with a reader list, that has no id yet.
+func (t *txn) needsIDs(repo *wire.Repo, c *wire.SetRepo) (newOwner, newList bool) {
+	name, public, readers := c.Name, repo.GetPublic(), repo.GetReaders()
+	assign(&name, c.NewName)
+	assign(&public, c.Public)
+	if c.Readers != nil {
+		readers = sortedSet(c.Readers.Principals)
+	}
+	owner := t.ownerID(OwnerOf(name))
+	_, listed := t.bytes(listHashKey(&wire.ReaderList{Owner: owner, Principals: readers}))
+	return owner == 0, !public && !listed
+}
+
+func (t *txn) noneFree(table byte) bool { return t.holdsOnly(in(table), in(table).end()) }
+
+// newID takes the lowest id in a table of free ones, which keeps every process's tables small, or else the one after last.
+func (t *txn) newID(free byte, last *uint32) uint32 {
+	for k := range t.under(in(free)) {
+		id := readID(k)
+		t.delete(in(free).id(id))
+		return id
+	}
+	*last++
+	return *last
+}
