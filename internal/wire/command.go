@@ -7,3 +7,6 @@ func NewCommandID() []byte { return []byte(rand.Text()) }
 
 // CodeOtherStore refuses a command whose Store isn't the log's marker. No caller of the API sees it.
 const CodeOtherStore = "other_store"
+
+// LeaderSeparator follows the address in the name of a catalog, as in Batch.Leader.
+const LeaderSeparator = "#"

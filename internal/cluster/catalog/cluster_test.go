@@ -99,7 +99,7 @@ func newCluster(t *testing.T, replicas int) *cluster {
 func newClusterOn(t *testing.T, replicas int, etcd log.Log, store *memstore.Store) *cluster {
 	c := &cluster{t: t, log: etcd, store: store}
 	for i := range replicas {
-		m := &member{cluster: c, address: fmt.Sprint("catalog-", i), dir: t.TempDir()}
+		m := &member{cluster: c, address: fmt.Sprint("catalog-", i, ":7071"), dir: t.TempDir()}
 		c.members = append(c.members, m)
 		c.stubs = append(c.stubs, wire.NewCatalogClient(m))
 	}

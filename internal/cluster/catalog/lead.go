@@ -38,7 +38,7 @@ const (
 	restPerDecision = 9
 
 	appendTimeout = 3 * time.Second
-	nameSeparator = "#"
+	nameSeparator = wire.LeaderSeparator
 )
 
 // pace is the least average time between entries. A search that begins while one is being applied

@@ -51,17 +51,15 @@ type Client struct {
 	hedges                       hedge.Budget
 	seeks                        *rate.Limiter
 	names                        *names
+	// unlisted is nil for a client that can dial nobody else.
+	unlisted *unlisted
 	// damaged is the last long set of damaged repositories that a Begin returned.
 	damaged atomic.Pointer[wire.RepoSet]
 }
 
 // New returns a client for the catalogs at addrs, of which there must be some.
 func New(pool *rpc.Pool, addrs []string) *Client {
-	var replicas []wire.CatalogClient
-	for _, addr := range addrs {
-		replicas = append(replicas, wire.NewCatalogClient(pool.Mux(addr)))
-	}
-	return NewFromStubs(replicas, rand.IntN(len(replicas)))
+	return NewDialing(addrs, rand.IntN(len(addrs)), func(address string) wire.CatalogClient { return wire.NewCatalogClient(pool.Mux(address)) })
 }
 
 // NewFromStubs returns a client for these replicas. Its reads begin at replicas[first].
@@ -87,7 +85,7 @@ func readForSearch[Req, Resp any](ctx context.Context, c *Client, favourite *ato
 }
 
 func askLeader[Req, Resp any](ctx context.Context, c *Client, m method[Req, Resp], req Req) (Resp, error) {
-	return call(ctx, c, &c.leader, leaderHedge, callTimeout, m, req)
+	return call(ctx, c, &c.leader, leaderHedge, callTimeout, orUnlisted(c, m), req)
 }
 
 // call asks the favourite replica, then the next whenever one fails or is slow. Every call is idempotent.
@@ -173,7 +171,7 @@ func (c *Client) AwaitPush(ctx context.Context, req *wire.AwaitPushRequest) (*wi
 	// A push becomes visible without a shard that is down. Only the leader knows, and it usually says yes at once.
 	const longestPause = time.Second
 	for pause := retryPause; ; pause = min(2*pause, longestPause) {
-		resp, err := call(ctx, c, &c.leader, leaderHedge, time.Hour, wire.CatalogClient.ShardsHave, req)
+		resp, err := call(ctx, c, &c.leader, leaderHedge, time.Hour, orUnlisted(c, wire.CatalogClient.ShardsHave), req)
 		if err != nil || resp.Have {
 			return visible, err
 		}
