@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -79,9 +80,13 @@ func TestEveryReplicaOfSomeShardsIsDown(t *testing.T) {
 		word := tr.newWord()
 		push := spread("meanwhile/"+word, word, 300)
 		push.Wait = true
-		ack, err := tr.admin.Push(t.Context(), push)
-		require.NoError(t, err)
-		require.True(t, ack.Searchable)
+		acks := make(chan *contract.Ack, 1)
+		go func() {
+			ack, err := tr.admin.Push(t.Context(), push)
+			assert.NoError(t, err)
+			acks <- ack
+		}()
+		harness.AwaitIndexed(t, tr.admin, push)
 		page, err := tr.search(t.Context(), word)
 		require.NoError(t, err)
 		require.NotEmpty(t, page.Results)
@@ -97,7 +102,14 @@ func TestEveryReplicaOfSomeShardsIsDown(t *testing.T) {
 		require.NotZero(t, harness.Run(t, tr.AdminToken, "verify", "--server", tr.admin.URL).ExitCode, "verify can't vouch for missing shards")
 		time.Sleep(snapshotAge)
 		stop()
-		undo()
+		select {
+		case ack := <-acks:
+			require.False(t, ack.Searchable, "some of its shards don't have it")
+			undo()
+		default:
+			undo()
+			<-acks // It is false only if the minute ran out meanwhile.
+		}
 		tr.finds(word, 300)
 	}
 	tr.end()

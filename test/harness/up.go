@@ -183,6 +183,12 @@ func PushSearchable(t testing.TB, admin *contract.Client, push contract.Push) {
 	}
 	require.True(t, len(push.Files) >= 1000 || bytes >= 1<<20, "a small push wasn't searchable within the gateway's minute")
 	require.Greater(t, time.Since(began), 59*time.Second, "the gateway gave up waiting early")
+	AwaitIndexed(t, admin, push)
+}
+
+// AwaitIndexed returns once searches are at a push's commit. That doesn't wait for a shard that is down.
+func AwaitIndexed(t testing.TB, admin *contract.Client, push contract.Push) {
+	t.Helper()
 	Eventually(t, push.Repo+" to be indexed", func(ctx context.Context) error {
 		repo, err := admin.Repo(ctx, push.Repo, "")
 		if err == nil && repo.Indexed != push.Commit {

@@ -184,10 +184,15 @@ func (c *cluster) push(push contract.Push) *contract.Ack {
 	return ack
 }
 
-// pushFull returns once the files are searchable, or their shards are known to be down.
+// pushFull returns once the files are searchable, or with a shard process down, once searches are at their commit.
 func (c *cluster) pushFull(repo, commit string, list []contract.File) {
 	c.t.Helper()
-	require.True(c.t, c.push(contract.Push{Repo: repo, Commit: commit, Full: true, Files: list, Wait: true}).Searchable)
+	allUp := !slices.ContainsFunc(c.Members(harness.Shard), func(m *harness.Member) bool { return !m.Running() })
+	push := contract.Push{Repo: repo, Commit: commit, Full: true, Files: list, Wait: allUp}
+	require.Equal(c.t, allUp, c.push(push).Searchable)
+	if !allUp {
+		harness.AwaitIndexed(c.t, c.admin, push)
+	}
 }
 
 // world is the files of each repository.

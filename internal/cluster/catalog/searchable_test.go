@@ -53,3 +53,35 @@ func TestTheLogAgesAsItsLeadersClocksRun(t *testing.T) {
 		leads.pause(false)
 	})
 }
+
+// A closed log takes no commands, but its leader still publishes.
+func TestARecoveryWithNoLossShowsNoReplacedCommit(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		var busy atomic.Bool
+		c.reportAs(func(replica *wire.ReplicaReport) bool {
+			if busy.Load() {
+				replica.Received = 0
+			}
+			return true
+		})
+		m := c.members[0]
+		c.push("o/r", "with the secret")
+		busy.Store(true)
+		time.Sleep(time.Second)
+		c.submit(acceptCommand(&wire.Accept{Name: "o/r", Repo: 1, PushNumber: 1, Commit: &wire.Commit{Id: "without it"}, Shards: onShard(0)}))
+		require.NoError(t, m.stop())
+
+		c.storeFull.Store(true)
+		busy.Store(false)
+		m.start()
+		time.Sleep(5 * time.Second)
+		require.Equal(t, "without it", m.repo("o/r").Indexed.Id)
+
+		left := c.copyOfStore()
+		busy.Store(true)
+		require.NoError(t, m.stop())
+		c.storeFull.Store(false)
+		c.recoverFrom(left)
+		require.Equal(t, "without it", m.repo("o/r").Indexed.Id)
+	})
+}
