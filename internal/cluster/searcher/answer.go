@@ -39,7 +39,7 @@ func (j *job) describe(ctx context.Context, files []*wire.File) (map[uint32]*wir
 	ids = slices.Compact(ids)
 	view := j.begin.View
 	for batch := range slices.Chunk(ids, describeBatch) {
-		ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+		ctx, cancel := catalogContext(ctx, j.due)
 		repos, err := j.Catalog.Describe(ctx, j.begin, batch)
 		cancel()
 		if err != nil {

@@ -65,7 +65,7 @@ func (s *Searcher) enterAndStart(d *driver, req *wire.BeginRequest, need admit.N
 	}
 	d.charged = cost.Request
 	defer d.stages.time(inBegin)()
-	return s.start(d.ctx, req)
+	return s.start(d, req)
 }
 
 // parseAndEnter is enterAndStart for a query that is costly to parse. That is a step of its own.
@@ -77,7 +77,7 @@ func (s *Searcher) parseAndEnter(d *driver, req *wire.BeginRequest, need admit.N
 	}
 	d.charged = cost.Request + parses*parsing
 	stop := d.stages.time(inBegin)
-	j, err := s.start(d.ctx, req)
+	j, err := s.start(d, req)
 	stop()
 	if err != nil {
 		return nil, err

@@ -89,6 +89,7 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.E
 	}
 	j.gaps.oversized = int(state.Oversized)
 	j.begin.View.Background = true
+	j.due = nil // It finishes its line whatever the time.
 	// If the pin fails, the snapshot may expire, and the export then ends with that error.
 	// Only a lingering pin has a greatest age, so an export that chooses its snapshot holds no other kind.
 	pin := &wire.PinRequest{Snapshot: j.begin.View.ContentEpoch, Linger: req.Cursor != "" || req.Snapshot != ""}

@@ -50,7 +50,7 @@ func (j *job) adviseWith(ctx context.Context, empty, lacksPhrase bool) advice.Ad
 // called returns the repositories whose names have this last part, among the first that
 // the caller can read. Their private ones come first. It returns nil if they can't be listed.
 func (j *job) called(ctx context.Context, name string) (repos []string) {
-	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	ctx, cancel := catalogContext(ctx, j.due)
 	defer cancel()
 	page, err := j.Catalog.ListReadable(ctx, &wire.ListReadableRequest{Credentials: j.caller, Limit: reposToRecall})
 	if err != nil {
@@ -67,7 +67,7 @@ func (j *job) called(ctx context.Context, name string) (repos []string) {
 // readable asks the catalog which of these repo: and org: terms name something that the
 // caller can read, as the caller could by searching for them. It returns nil if that fails.
 func (j *job) readable(ctx context.Context, names []query.Term) []bool {
-	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	ctx, cancel := catalogContext(ctx, j.due)
 	defer cancel()
 	terms := make([]string, len(names))
 	for i, name := range names {

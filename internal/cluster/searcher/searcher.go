@@ -27,11 +27,12 @@ import (
 )
 
 const (
-	// catalogTimeout outlasts an election in etcd. Without the catalog there is
-	// no answer at all, so it gets this long even under a shorter timeout.
-	catalogTimeout = 2 * time.Second
-	lookupTimeout  = 3 * time.Second
-	digestTimeout  = 5 * time.Minute
+	// A call to the catalog gets the time that its request has left, within these bounds. Without the catalog there is no
+	// answer at all, so even the shortest timeout leaves time for a hedge. The longest outlasts an election in etcd.
+	leastCatalogTime = 500 * time.Millisecond
+	mostCatalogTime  = 2 * time.Second
+	lookupTimeout    = 3 * time.Second
+	digestTimeout    = 5 * time.Minute
 )
 
 // Catalog is what a search needs of a catalogclient.Client.
@@ -72,6 +73,8 @@ type job struct {
 	// shards lists those in scope that have answered every round so far.
 	shards []uint32
 	gaps   gaps
+	// due is when the answer is due, or nil if it has no such time.
+	due *time.Time
 }
 
 // gaps is what an answer leaves out, besides later pages.
@@ -83,24 +86,33 @@ type gaps struct {
 }
 
 // start parses the query, and reads its snapshot and its caller's rights from the catalog.
-func (s *Searcher) start(ctx context.Context, req *wire.BeginRequest) (*job, error) {
+func (s *Searcher) start(d *driver, req *wire.BeginRequest) (*job, error) {
 	q, err := advice.Parse(req.Query)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	ctx, cancel := catalogContext(d.ctx, &d.deadline)
 	defer cancel()
 	begin, err := s.Catalog.Begin(ctx, req)
 	if err != nil {
 		return nil, err
 	}
 	begin.View.User = s.Queue.Caller(req.Credentials).ID()
-	j := &job{Searcher: s, caller: req.Credentials, query: q, begin: begin, shards: begin.Shards}
+	j := &job{Searcher: s, caller: req.Credentials, query: q, begin: begin, shards: begin.Shards, due: &d.deadline}
 	j.gaps.missing = roaring.New()
 	if !begin.Scoped {
 		j.shards = allShards(begin.Cluster)
 	}
 	return j, nil
+}
+
+// catalogContext bounds one call to the catalog, for an answer that is due at a time, if at any.
+func catalogContext(ctx context.Context, due *time.Time) (context.Context, context.CancelFunc) {
+	limit := mostCatalogTime
+	if due != nil {
+		limit = min(max(time.Until(*due), leastCatalogTime), mostCatalogTime)
+	}
+	return context.WithTimeout(ctx, limit)
 }
 
 func allShards(cluster *wire.Cluster) []uint32 {
