@@ -221,3 +221,15 @@ func endedContext(t *testing.T) context.Context {
 	cancel()
 	return ctx
 }
+
+func TestAFolderOfVeryLongNamesIsListedOnlyInPart(t *testing.T) {
+	c := start(t)
+	files := map[string]string{}
+	for i := range 1000 {
+		files[fmt.Sprintf("%4000d", i)] = "word"
+	}
+	c.pushPublic(files)
+	listed := c.ok("", "GET tree?repo=o/r", "")
+	require.Less(t, len(listed.body), 2<<20)
+	require.True(t, as[api.Tree](c, listed).Truncated)
+}

@@ -206,8 +206,9 @@ func (s *Server) folder(c *call) error {
 	ctx, cancel := context.WithTimeout(c.r.Context(), viewTimeout)
 	defer cancel()
 	var children []tree.Child
+	var more bool
 	err = s.readTree(ctx, v, func(t tree.Tree) (err error) {
-		children, err = t.List(ctx, []byte(v.path), limits.FolderEntries+1)
+		children, more, err = t.List(ctx, []byte(v.path), limits.FolderEntries)
 		return err
 	})
 	if err != nil {
@@ -217,9 +218,9 @@ func (s *Server) folder(c *call) error {
 	if len(children) == 0 && v.path != "" {
 		return v.lacks("folder")
 	}
-	answer := api.Tree{Repo: v.Repo.Name, Commit: v.Repo.Indexed.GetId(), Truncated: len(children) > limits.FolderEntries}
+	answer := api.Tree{Repo: v.Repo.Name, Commit: v.Repo.Indexed.GetId(), Truncated: more}
 	answer.Path, _ = api.EncodePath(v.path)
-	for _, child := range children[:min(len(children), limits.FolderEntries)] {
+	for _, child := range children {
 		entry := api.TreeEntry{Type: api.EntryFolder}
 		if !child.Folder {
 			entry = api.TreeEntry{Type: api.EntryFile, Blob: child.Blob.String()}

@@ -94,6 +94,14 @@ func (a account) reserve(budget *admit.Queue, bytes int64, kind string) (*admit.
 	return ticket, nil
 }
 
+// takePlace counts a push as in progress. It waits only as long as it takes to drop another sender's stalled one.
+func (a account) takePlace(places *admit.Queue) (*admit.Ticket, error) {
+	const patience = 50 * time.Millisecond
+	ctx, cancel := context.WithTimeout(a.ctx, patience)
+	defer cancel()
+	return account{ctx, a.sender}.reserve(places, 1, "pushes")
+}
+
 // pace slows a push while shards are behind with earlier ones, so that a burst delays acknowledgements rather than
 // piling up. It refuses nothing, since an acknowledgement needs no shard to be up.
 func (p *push) pace(ctx context.Context) error {

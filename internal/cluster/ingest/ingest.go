@@ -64,8 +64,8 @@ type Ingester struct {
 	groups grouper
 	prover *storeproof.Prover
 	// The bounds on memory. See admit.go.
-	pushes, longLines, uploads  *semaphore.Weighted
-	windows, firstChunks, spool *admit.Queue
+	longLines, uploads                  *semaphore.Weighted
+	places, windows, firstChunks, spool *admit.Queue
 	// overdraft is held by the one long line that may exceed spoolBudget.
 	overdraft *semaphore.Weighted
 	memory    *memoryPool
@@ -77,7 +77,7 @@ type Ingester struct {
 func New(cfg Config) *Ingester {
 	in := &Ingester{
 		cfg:           cfg,
-		pushes:        semaphore.NewWeighted(limits.Pushes),
+		places:        admit.NewRoom(2 * limits.Pushes),
 		windows:       admit.NewRoom(windowBudget),
 		firstChunks:   admit.NewRoom(firstChunkBudget),
 		spool:         admit.NewRoom(spoolBudget),
@@ -117,11 +117,13 @@ func (in *Ingester) Push(ctx context.Context, sender Sender, body io.Reader, enc
 }
 
 func (in *Ingester) land(ctx context.Context, sender Sender, body io.Reader, encoding string) (*api.PushHeader, *wire.AwaitPushRequest, error) {
-	if !in.pushes.TryAcquire(1) {
-		return nil, nil, busy("this gateway has %d pushes in progress", limits.Pushes)
+	from := accountOf(ctx, sender)
+	place, err := from.takePlace(in.places)
+	if err != nil {
+		return nil, nil, err
 	}
-	defer in.pushes.Release(1)
-	lines, err := in.openBody(accountOf(ctx, sender), timedBody{body, time.Now().Add(limits.PushTime)}, encoding)
+	defer place.Leave()
+	lines, err := in.openBody(from, timedBody{body, time.Now().Add(limits.PushTime)}, encoding)
 	if err != nil {
 		return nil, nil, err
 	}

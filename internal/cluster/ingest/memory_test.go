@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/admit"
 )
 
@@ -220,5 +221,20 @@ func TestPushesWaitForTheirCoresButHoldNoneForASlowClient(t *testing.T) {
 		began := time.Now()
 		c.must(full("c1"), inline("a", "1"))
 		require.Equal(t, time.Second, time.Since(began))
+	})
+}
+
+func TestOneTokenCannotTakeEveryPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, hook := newCluster(t), Sender{TokenHash: []byte("hook")}
+		silent, end := io.Pipe()
+		for range limits.Pushes {
+			go func() { _, _ = c.Push(t.Context(), hook, silent, "", false) }()
+		}
+		defer end.Close()
+		synctest.Wait()
+		_, err := c.Push(t.Context(), hook, body(full("c1"), inline("a", "1")), "", false)
+		require.Equal(t, api.CodeRateLimited, outcome(err))
+		c.must(full("c1"), inline("a", "1"))
 	})
 }

@@ -6,6 +6,8 @@ import (
 	"context"
 	"encoding/hex"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -142,7 +144,8 @@ func (e *export) fetch(ctx context.Context, want *wire.Want) (*wire.File, error)
 		return nil, err
 	}
 	defer turn.leave()
-	req := &wire.FetchRequest{View: e.begin.View, Wants: []*wire.Want{want}, Detail: allDetail, MaxBytes: pieceBytes}
+	// A hedge that has lost may still be sending its request when the caller changes want.
+	req := &wire.FetchRequest{View: e.begin.View, Wants: []*wire.Want{proto.CloneOf(want)}, Detail: allDetail, MaxBytes: pieceBytes}
 	resp, _, err := roundTrip(turn, inLines, []uint32{want.Shard}, e.Shards.Fetch, req)
 	if err != nil {
 		return nil, err

@@ -1,10 +1,12 @@
 package searcher
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -24,4 +26,25 @@ func TestAFileThatTurnsUpBehindAResumedExportDoesNotLoseItsPlace(t *testing.T) {
 	require.NoError(t, e.writeRound(t.Context(), &wire.SearchResponse{Hits: []*wire.Hit{behind}, Covered: behind.Key}, place))
 	require.Same(t, partly, place.Partly)
 	require.Equal(t, behind.Key, place.After)
+}
+
+// keeping is a world that keeps the last request for a fetch, as a hedge that has lost does.
+type keeping struct {
+	*world
+	last *wire.FetchRequest
+}
+
+func (k *keeping) Fetch(ctx context.Context, req *wire.FetchRequest) *wire.FetchResponse {
+	k.last = req
+	return k.world.Fetch(ctx, req)
+}
+
+func TestAnExportNeverChangesARequestThatItHasSent(t *testing.T) {
+	shards := &keeping{world: newWorld(1, 0)}
+	e := &export{job: &job{Searcher: New(Config{Shards: shards, Queue: admit.New()}), begin: &wire.BeginResponse{}}}
+	want := &wire.Want{}
+	_, err := e.fetch(t.Context(), want)
+	require.NoError(t, err)
+	want.AfterLocation = &wire.Location{Path: []byte("the next")}
+	require.Nil(t, shards.last.Wants[0].AfterLocation)
 }

@@ -88,35 +88,43 @@ type Child struct {
 	Blob blob.ID
 }
 
-// List returns the first limit children of a folder, which is empty for the
-// root. It jumps over what subfolders hold.
-func (t Tree) List(ctx context.Context, folder []byte, limit int) ([]Child, error) {
+// longestName is that of common file systems. Git allows more.
+const longestName = 255
+
+// List returns the first limit children of a folder, which is empty for the root, and whether it has more.
+// It stops sooner once their names take what limit of the longestName would. It jumps over what subfolders hold.
+func (t Tree) List(ctx context.Context, folder []byte, limit int) (children []Child, more bool, err error) {
 	var prefix []byte
 	if len(folder) > 0 {
 		prefix = slices.Concat(folder, []byte("/"))
 	}
 	m := newMerger(t.cursors(false))
 	if err := m.seek(ctx, prefix); err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	var children []Child
-	for len(children) < limit && len(m) > 0 && bytes.HasPrefix(m[0].entries[0].Path, prefix) {
+	room := limit * longestName
+	for len(m) > 0 && bytes.HasPrefix(m[0].entries[0].Path, prefix) {
 		entry, _, err := m.take(ctx)
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		if entry.Deleted {
 			continue
 		}
 		name, _, nested := bytes.Cut(entry.Path[len(prefix):], []byte("/"))
+		if len(children) == limit || room <= 0 {
+			return children, true, nil
+		}
+		room -= len(name)
+		name = bytes.Clone(name) // It shares its memory with a whole block's paths.
 		if !nested {
 			children = append(children, Child{Name: name, Blob: entry.Blob})
 			continue
 		}
-		children = append(children, Child{Name: bytes.Clone(name), Folder: true})
+		children = append(children, Child{Name: name, Folder: true})
 		if err := m.seek(ctx, slices.Concat(prefix, name, []byte{'/' + 1})); err != nil {
-			return nil, err
+			return nil, false, err
 		}
 	}
-	return children, nil
+	return children, false, nil
 }
