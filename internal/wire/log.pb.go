@@ -705,6 +705,7 @@ type Command struct {
 	//	*Command_RenewCheckpoints
 	//	*Command_MarkShardRepos
 	//	*Command_ForgetGarbage
+	//	*Command_ReportLostEntry
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// If set: the command is overtaken if what it writes was written after this
 	// epoch, which was the newest while its caller was still waiting for it.
@@ -894,6 +895,15 @@ func (x *Command) GetForgetGarbage() *ForgetGarbage {
 	return nil
 }
 
+func (x *Command) GetReportLostEntry() *ReportLostEntry {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ReportLostEntry); ok {
+			return x.ReportLostEntry
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetUnchangedSince() uint64 {
 	if x != nil {
 		return x.UnchangedSince
@@ -1003,6 +1013,10 @@ type Command_ForgetGarbage struct {
 	ForgetGarbage *ForgetGarbage `protobuf:"bytes,50,opt,name=forget_garbage,json=forgetGarbage,proto3,oneof"`
 }
 
+type Command_ReportLostEntry struct {
+	ReportLostEntry *ReportLostEntry `protobuf:"bytes,121,opt,name=report_lost_entry,json=reportLostEntry,proto3,oneof"`
+}
+
 func (*Command_SetRepo) isCommand_Kind() {}
 
 func (*Command_DeleteRepo) isCommand_Kind() {}
@@ -1030,6 +1044,8 @@ func (*Command_RenewCheckpoints) isCommand_Kind() {}
 func (*Command_MarkShardRepos) isCommand_Kind() {}
 
 func (*Command_ForgetGarbage) isCommand_Kind() {}
+
+func (*Command_ReportLostEntry) isCommand_Kind() {}
 
 // Precondition is what a command requires of the repository or team that it names.
 type Precondition struct {
@@ -2819,6 +2835,59 @@ func (x *CommitCheckpoint) GetMended() bool {
 	return false
 }
 
+// ReportLostEntry names an entry that a shard process was given, and that the log seems to lack.
+type ReportLostEntry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Hash          uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportLostEntry) Reset() {
+	*x = ReportLostEntry{}
+	mi := &file_log_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportLostEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportLostEntry) ProtoMessage() {}
+
+func (x *ReportLostEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportLostEntry.ProtoReflect.Descriptor instead.
+func (*ReportLostEntry) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ReportLostEntry) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ReportLostEntry) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
 // ForgetGarbage takes objects off the list of garbage: they were deleted, or are held again.
 type ForgetGarbage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2829,7 +2898,7 @@ type ForgetGarbage struct {
 
 func (x *ForgetGarbage) Reset() {
 	*x = ForgetGarbage{}
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2841,7 +2910,7 @@ func (x *ForgetGarbage) String() string {
 func (*ForgetGarbage) ProtoMessage() {}
 
 func (x *ForgetGarbage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2854,7 +2923,7 @@ func (x *ForgetGarbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetGarbage.ProtoReflect.Descriptor instead.
 func (*ForgetGarbage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{31}
+	return file_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ForgetGarbage) GetObjects() []string {
@@ -2881,7 +2950,7 @@ type RenewCheckpoints struct {
 
 func (x *RenewCheckpoints) Reset() {
 	*x = RenewCheckpoints{}
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2893,7 +2962,7 @@ func (x *RenewCheckpoints) String() string {
 func (*RenewCheckpoints) ProtoMessage() {}
 
 func (x *RenewCheckpoints) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2906,7 +2975,7 @@ func (x *RenewCheckpoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCheckpoints.ProtoReflect.Descriptor instead.
 func (*RenewCheckpoints) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{32}
+	return file_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RenewCheckpoints) GetShards() []uint32 {
@@ -2952,7 +3021,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2964,7 +3033,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2977,7 +3046,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{33}
+	return file_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Renewal) GetBadFiles() []string {
@@ -3019,7 +3088,7 @@ type LostPush struct {
 
 func (x *LostPush) Reset() {
 	*x = LostPush{}
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3031,7 +3100,7 @@ func (x *LostPush) String() string {
 func (*LostPush) ProtoMessage() {}
 
 func (x *LostPush) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3044,7 +3113,7 @@ func (x *LostPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPush.ProtoReflect.Descriptor instead.
 func (*LostPush) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{34}
+	return file_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LostPush) GetSeq() uint64 {
@@ -3077,7 +3146,7 @@ type MarkShardRepos struct {
 
 func (x *MarkShardRepos) Reset() {
 	*x = MarkShardRepos{}
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3089,7 +3158,7 @@ func (x *MarkShardRepos) String() string {
 func (*MarkShardRepos) ProtoMessage() {}
 
 func (x *MarkShardRepos) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3102,7 +3171,7 @@ func (x *MarkShardRepos) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkShardRepos.ProtoReflect.Descriptor instead.
 func (*MarkShardRepos) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{35}
+	return file_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *MarkShardRepos) GetShard() uint32 {
@@ -3148,7 +3217,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3160,7 +3229,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3173,7 +3242,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{36}
+	return file_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Damage) GetThroughPush() uint64 {
@@ -3207,7 +3276,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3219,7 +3288,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3232,7 +3301,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{37}
+	return file_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Drain) GetMachine() string {
@@ -3264,7 +3333,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3276,7 +3345,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3289,7 +3358,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{38}
+	return file_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Node) GetName() string {
@@ -3337,7 +3406,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3349,7 +3418,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3362,7 +3431,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{39}
+	return file_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Placement) GetShard() uint32 {
@@ -3411,7 +3480,7 @@ type Repo struct {
 
 func (x *Repo) Reset() {
 	*x = Repo{}
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3423,7 +3492,7 @@ func (x *Repo) String() string {
 func (*Repo) ProtoMessage() {}
 
 func (x *Repo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3436,7 +3505,7 @@ func (x *Repo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repo.ProtoReflect.Descriptor instead.
 func (*Repo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{40}
+	return file_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Repo) GetId() uint32 {
@@ -3568,7 +3637,7 @@ type Embargo struct {
 
 func (x *Embargo) Reset() {
 	*x = Embargo{}
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3580,7 +3649,7 @@ func (x *Embargo) String() string {
 func (*Embargo) ProtoMessage() {}
 
 func (x *Embargo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3593,7 +3662,7 @@ func (x *Embargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Embargo.ProtoReflect.Descriptor instead.
 func (*Embargo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{41}
+	return file_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Embargo) GetRepo() uint32 {
@@ -3644,7 +3713,7 @@ type ReaderList struct {
 
 func (x *ReaderList) Reset() {
 	*x = ReaderList{}
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3656,7 +3725,7 @@ func (x *ReaderList) String() string {
 func (*ReaderList) ProtoMessage() {}
 
 func (x *ReaderList) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3669,7 +3738,7 @@ func (x *ReaderList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderList.ProtoReflect.Descriptor instead.
 func (*ReaderList) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{42}
+	return file_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReaderList) GetOwner() uint32 {
@@ -3708,7 +3777,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3720,7 +3789,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3733,7 +3802,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{43}
+	return file_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Hold) GetCount() uint64 {
@@ -3779,7 +3848,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3791,7 +3860,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3804,7 +3873,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{44}
+	return file_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Push) GetSeq() uint64 {
@@ -3865,7 +3934,7 @@ type PushRow struct {
 
 func (x *PushRow) Reset() {
 	*x = PushRow{}
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3877,7 +3946,7 @@ func (x *PushRow) String() string {
 func (*PushRow) ProtoMessage() {}
 
 func (x *PushRow) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3890,7 +3959,7 @@ func (x *PushRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRow.ProtoReflect.Descriptor instead.
 func (*PushRow) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{45}
+	return file_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *PushRow) GetPush() *Push {
@@ -4004,6 +4073,8 @@ type Meta struct {
 	Deaf bool `protobuf:"varint,129,opt,name=deaf,proto3" json:"deaf,omitempty"`
 	// The tokens that were added before this epoch have ended.
 	TokensFrom uint64 `protobuf:"varint,70,opt,name=tokens_from,json=tokensFrom,proto3" json:"tokens_from,omitempty"`
+	// If not zero: the log was rolled back, and once had another entry at this epoch. No catalog runs until a recovery.
+	LostEntry uint64 `protobuf:"varint,122,opt,name=lost_entry,json=lostEntry,proto3" json:"lost_entry,omitempty"`
 	// The epochs that each recovery kept of the generation before it, oldest first. Those before format 4 aren't listed.
 	EarlierGenerations []*EpochRange `protobuf:"bytes,121,rep,name=earlier_generations,json=earlierGenerations,proto3" json:"earlier_generations,omitempty"`
 	// The sum of all Batch.elapsed_us.
@@ -4018,7 +4089,7 @@ type Meta struct {
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4030,7 +4101,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4043,7 +4114,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{46}
+	return file_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Meta) GetCluster() *Cluster {
@@ -4249,6 +4320,13 @@ func (x *Meta) GetTokensFrom() uint64 {
 	return 0
 }
 
+func (x *Meta) GetLostEntry() uint64 {
+	if x != nil {
+		return x.LostEntry
+	}
+	return 0
+}
+
 func (x *Meta) GetEarlierGenerations() []*EpochRange {
 	if x != nil {
 		return x.EarlierGenerations
@@ -4309,7 +4387,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4321,7 +4399,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4334,7 +4412,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{47}
+	return file_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Update) GetEpoch() uint64 {
@@ -4453,7 +4531,7 @@ type AccessChange struct {
 
 func (x *AccessChange) Reset() {
 	*x = AccessChange{}
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4465,7 +4543,7 @@ func (x *AccessChange) String() string {
 func (*AccessChange) ProtoMessage() {}
 
 func (x *AccessChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4478,7 +4556,7 @@ func (x *AccessChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
 func (*AccessChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{48}
+	return file_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *AccessChange) GetRepo() uint32 {
@@ -4505,7 +4583,7 @@ type ListOwner struct {
 
 func (x *ListOwner) Reset() {
 	*x = ListOwner{}
-	mi := &file_log_proto_msgTypes[49]
+	mi := &file_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4517,7 +4595,7 @@ func (x *ListOwner) String() string {
 func (*ListOwner) ProtoMessage() {}
 
 func (x *ListOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[49]
+	mi := &file_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4530,7 +4608,7 @@ func (x *ListOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwner.ProtoReflect.Descriptor instead.
 func (*ListOwner) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{49}
+	return file_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListOwner) GetList() uint32 {
@@ -4559,7 +4637,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_log_proto_msgTypes[50]
+	mi := &file_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4571,7 +4649,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[50]
+	mi := &file_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4584,7 +4662,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{50}
+	return file_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Slice) GetOps() []*Op {
@@ -4619,7 +4697,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_log_proto_msgTypes[51]
+	mi := &file_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4631,7 +4709,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[51]
+	mi := &file_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4644,7 +4722,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{51}
+	return file_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Op) GetTag() uint32 {
@@ -4699,7 +4777,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_log_proto_msgTypes[52]
+	mi := &file_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4711,7 +4789,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[52]
+	mi := &file_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4724,7 +4802,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{52}
+	return file_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Blob) GetId() []byte {
@@ -4818,7 +4896,7 @@ const file_log_proto_rawDesc = "" +
 	"\breplicas\x18\x03 \x01(\rR\breplicas\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x06R\n" +
-	"generation\"\xff\a\n" +
+	"generation\"\xc4\b\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
 	"\bset_repo\x18\x02 \x01(\v2\r.spur.SetRepoH\x00R\asetRepo\x123\n" +
@@ -4838,7 +4916,8 @@ const file_log_proto_rawDesc = "" +
 	"draft_team\x18\f \x01(\v2\x0f.spur.DraftTeamH\x00R\tdraftTeam\x12E\n" +
 	"\x11renew_checkpoints\x18\x14 \x01(\v2\x16.spur.RenewCheckpointsH\x00R\x10renewCheckpoints\x12@\n" +
 	"\x10mark_shard_repos\x18\x15 \x01(\v2\x14.spur.MarkShardReposH\x00R\x0emarkShardRepos\x12<\n" +
-	"\x0eforget_garbage\x182 \x01(\v2\x13.spur.ForgetGarbageH\x00R\rforgetGarbage\x12'\n" +
+	"\x0eforget_garbage\x182 \x01(\v2\x13.spur.ForgetGarbageH\x00R\rforgetGarbage\x12C\n" +
+	"\x11report_lost_entry\x18y \x01(\v2\x15.spur.ReportLostEntryH\x00R\x0freportLostEntry\x12'\n" +
 	"\x0funchanged_since\x18  \x01(\x04R\x0eunchangedSince\x126\n" +
 	"\fprecondition\x18! \x01(\v2\x12.spur.PreconditionR\fprecondition\x12\x19\n" +
 	"\bby_token\x18< \x01(\fR\abyToken\x12\x18\n" +
@@ -5008,7 +5087,10 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"from_older\x18F \x01(\bR\tfromOlder\x12\x16\n" +
 	"\x06mended\x18G \x01(\bR\x06mendedB\b\n" +
-	"\x06_shard\")\n" +
+	"\x06_shard\";\n" +
+	"\x0fReportLostEntry\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash\")\n" +
 	"\rForgetGarbage\x12\x18\n" +
 	"\aobjects\x18\x01 \x03(\tR\aobjects\"\x87\x01\n" +
 	"\x10RenewCheckpoints\x12\x16\n" +
@@ -5101,7 +5183,7 @@ const file_log_proto_rawDesc = "" +
 	"\x0faccepted_age_us\x18n \x01(\x04R\racceptedAgeUs\x12'\n" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12!\n" +
-	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\"\xdd\b\n" +
+	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\"\xfc\b\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -5137,7 +5219,9 @@ const file_log_proto_rawDesc = "" +
 	"exportPins\x12\x13\n" +
 	"\x04deaf\x18\x81\x01 \x01(\bR\x04deaf\x12\x1f\n" +
 	"\vtokens_from\x18F \x01(\x04R\n" +
-	"tokensFrom\x12A\n" +
+	"tokensFrom\x12\x1d\n" +
+	"\n" +
+	"lost_entry\x18z \x01(\x04R\tlostEntry\x12A\n" +
 	"\x13earlier_generations\x18y \x03(\v2\x10.spur.EpochRangeR\x12earlierGenerations\x12\x15\n" +
 	"\x06age_us\x18n \x01(\x04R\x05ageUs\x12\x1d\n" +
 	"\n" +
@@ -5196,7 +5280,7 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_log_proto_goTypes = []any{
 	(*Batch)(nil),            // 0: spur.Batch
 	(*StoreMarker)(nil),      // 1: spur.StoreMarker
@@ -5229,36 +5313,37 @@ var file_log_proto_goTypes = []any{
 	(*CheckpointFile)(nil),   // 28: spur.CheckpointFile
 	(*Checkpoints)(nil),      // 29: spur.Checkpoints
 	(*CommitCheckpoint)(nil), // 30: spur.CommitCheckpoint
-	(*ForgetGarbage)(nil),    // 31: spur.ForgetGarbage
-	(*RenewCheckpoints)(nil), // 32: spur.RenewCheckpoints
-	(*Renewal)(nil),          // 33: spur.Renewal
-	(*LostPush)(nil),         // 34: spur.LostPush
-	(*MarkShardRepos)(nil),   // 35: spur.MarkShardRepos
-	(*Damage)(nil),           // 36: spur.Damage
-	(*Drain)(nil),            // 37: spur.Drain
-	(*Node)(nil),             // 38: spur.Node
-	(*Placement)(nil),        // 39: spur.Placement
-	(*Repo)(nil),             // 40: spur.Repo
-	(*Embargo)(nil),          // 41: spur.Embargo
-	(*ReaderList)(nil),       // 42: spur.ReaderList
-	(*Hold)(nil),             // 43: spur.Hold
-	(*Push)(nil),             // 44: spur.Push
-	(*PushRow)(nil),          // 45: spur.PushRow
-	(*Meta)(nil),             // 46: spur.Meta
-	(*Update)(nil),           // 47: spur.Update
-	(*AccessChange)(nil),     // 48: spur.AccessChange
-	(*ListOwner)(nil),        // 49: spur.ListOwner
-	(*Slice)(nil),            // 50: spur.Slice
-	(*Op)(nil),               // 51: spur.Op
-	(*Blob)(nil),             // 52: spur.Blob
+	(*ReportLostEntry)(nil),  // 31: spur.ReportLostEntry
+	(*ForgetGarbage)(nil),    // 32: spur.ForgetGarbage
+	(*RenewCheckpoints)(nil), // 33: spur.RenewCheckpoints
+	(*Renewal)(nil),          // 34: spur.Renewal
+	(*LostPush)(nil),         // 35: spur.LostPush
+	(*MarkShardRepos)(nil),   // 36: spur.MarkShardRepos
+	(*Damage)(nil),           // 37: spur.Damage
+	(*Drain)(nil),            // 38: spur.Drain
+	(*Node)(nil),             // 39: spur.Node
+	(*Placement)(nil),        // 40: spur.Placement
+	(*Repo)(nil),             // 41: spur.Repo
+	(*Embargo)(nil),          // 42: spur.Embargo
+	(*ReaderList)(nil),       // 43: spur.ReaderList
+	(*Hold)(nil),             // 44: spur.Hold
+	(*Push)(nil),             // 45: spur.Push
+	(*PushRow)(nil),          // 46: spur.PushRow
+	(*Meta)(nil),             // 47: spur.Meta
+	(*Update)(nil),           // 48: spur.Update
+	(*AccessChange)(nil),     // 49: spur.AccessChange
+	(*ListOwner)(nil),        // 50: spur.ListOwner
+	(*Slice)(nil),            // 51: spur.Slice
+	(*Op)(nil),               // 52: spur.Op
+	(*Blob)(nil),             // 53: spur.Blob
 }
 var file_log_proto_depIdxs = []int32{
 	6,  // 0: spur.Batch.cluster:type_name -> spur.Cluster
 	7,  // 1: spur.Batch.commands:type_name -> spur.Command
-	38, // 2: spur.Batch.nodes:type_name -> spur.Node
-	39, // 3: spur.Batch.placements:type_name -> spur.Placement
+	39, // 2: spur.Batch.nodes:type_name -> spur.Node
+	40, // 3: spur.Batch.placements:type_name -> spur.Placement
 	2,  // 4: spur.Batch.generation:type_name -> spur.Generation
-	34, // 5: spur.Batch.lost_pushes:type_name -> spur.LostPush
+	35, // 5: spur.Batch.lost_pushes:type_name -> spur.LostPush
 	1,  // 6: spur.Batch.store_marker:type_name -> spur.StoreMarker
 	4,  // 7: spur.Generation.superseded:type_name -> spur.WriterEnd
 	6,  // 8: spur.LogTail.cluster:type_name -> spur.Cluster
@@ -5271,42 +5356,43 @@ var file_log_proto_depIdxs = []int32{
 	22, // 15: spur.Command.accept:type_name -> spur.Accept
 	26, // 16: spur.Command.move_tree:type_name -> spur.MoveTree
 	30, // 17: spur.Command.commit_checkpoint:type_name -> spur.CommitCheckpoint
-	37, // 18: spur.Command.drain:type_name -> spur.Drain
+	38, // 18: spur.Command.drain:type_name -> spur.Drain
 	19, // 19: spur.Command.change_team:type_name -> spur.ChangeTeam
 	16, // 20: spur.Command.draft_team:type_name -> spur.DraftTeam
-	32, // 21: spur.Command.renew_checkpoints:type_name -> spur.RenewCheckpoints
-	35, // 22: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
-	31, // 23: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
-	8,  // 24: spur.Command.precondition:type_name -> spur.Precondition
-	11, // 25: spur.Result.refusal:type_name -> spur.Refusal
-	10, // 26: spur.Result.awaited:type_name -> spur.AwaitedPush
-	13, // 27: spur.SetRepo.readers:type_name -> spur.Readers
-	18, // 28: spur.Roster.draft:type_name -> spur.RosterDraft
-	23, // 29: spur.Accept.commit:type_name -> spur.Commit
-	25, // 30: spur.Accept.bundles:type_name -> spur.BundleRef
-	24, // 31: spur.Commit.tree:type_name -> spur.Run
-	24, // 32: spur.MoveTree.tree:type_name -> spur.Run
-	28, // 33: spur.Checkpoint.files:type_name -> spur.CheckpointFile
-	27, // 34: spur.Checkpoints.list:type_name -> spur.Checkpoint
-	27, // 35: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
-	23, // 36: spur.Repo.acknowledged:type_name -> spur.Commit
-	23, // 37: spur.Repo.indexed:type_name -> spur.Commit
-	25, // 38: spur.Push.bundles:type_name -> spur.BundleRef
-	44, // 39: spur.PushRow.push:type_name -> spur.Push
-	23, // 40: spur.PushRow.commit:type_name -> spur.Commit
-	6,  // 41: spur.Meta.cluster:type_name -> spur.Cluster
-	3,  // 42: spur.Meta.earlier_generations:type_name -> spur.EpochRange
-	1,  // 43: spur.Meta.store_marker:type_name -> spur.StoreMarker
-	49, // 44: spur.Update.lists:type_name -> spur.ListOwner
-	48, // 45: spur.Update.access:type_name -> spur.AccessChange
-	44, // 46: spur.Update.accepted:type_name -> spur.Push
-	51, // 47: spur.Slice.ops:type_name -> spur.Op
-	52, // 48: spur.Slice.blobs:type_name -> spur.Blob
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	33, // 21: spur.Command.renew_checkpoints:type_name -> spur.RenewCheckpoints
+	36, // 22: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
+	32, // 23: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
+	31, // 24: spur.Command.report_lost_entry:type_name -> spur.ReportLostEntry
+	8,  // 25: spur.Command.precondition:type_name -> spur.Precondition
+	11, // 26: spur.Result.refusal:type_name -> spur.Refusal
+	10, // 27: spur.Result.awaited:type_name -> spur.AwaitedPush
+	13, // 28: spur.SetRepo.readers:type_name -> spur.Readers
+	18, // 29: spur.Roster.draft:type_name -> spur.RosterDraft
+	23, // 30: spur.Accept.commit:type_name -> spur.Commit
+	25, // 31: spur.Accept.bundles:type_name -> spur.BundleRef
+	24, // 32: spur.Commit.tree:type_name -> spur.Run
+	24, // 33: spur.MoveTree.tree:type_name -> spur.Run
+	28, // 34: spur.Checkpoint.files:type_name -> spur.CheckpointFile
+	27, // 35: spur.Checkpoints.list:type_name -> spur.Checkpoint
+	27, // 36: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
+	23, // 37: spur.Repo.acknowledged:type_name -> spur.Commit
+	23, // 38: spur.Repo.indexed:type_name -> spur.Commit
+	25, // 39: spur.Push.bundles:type_name -> spur.BundleRef
+	45, // 40: spur.PushRow.push:type_name -> spur.Push
+	23, // 41: spur.PushRow.commit:type_name -> spur.Commit
+	6,  // 42: spur.Meta.cluster:type_name -> spur.Cluster
+	3,  // 43: spur.Meta.earlier_generations:type_name -> spur.EpochRange
+	1,  // 44: spur.Meta.store_marker:type_name -> spur.StoreMarker
+	50, // 45: spur.Update.lists:type_name -> spur.ListOwner
+	49, // 46: spur.Update.access:type_name -> spur.AccessChange
+	45, // 47: spur.Update.accepted:type_name -> spur.Push
+	52, // 48: spur.Slice.ops:type_name -> spur.Op
+	53, // 49: spur.Slice.blobs:type_name -> spur.Blob
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -5330,6 +5416,7 @@ func file_log_proto_init() {
 		(*Command_RenewCheckpoints)(nil),
 		(*Command_MarkShardRepos)(nil),
 		(*Command_ForgetGarbage)(nil),
+		(*Command_ReportLostEntry)(nil),
 	}
 	file_log_proto_msgTypes[12].OneofWrappers = []any{}
 	file_log_proto_msgTypes[30].OneofWrappers = []any{}
@@ -5339,7 +5426,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

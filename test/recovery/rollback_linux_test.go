@@ -2,10 +2,13 @@ package recovery_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -66,12 +69,67 @@ func TestProcessesThatOutliveARollbackNeverAnswerFromWhatWasLost(t *testing.T) {
 		return err
 	})
 
+	// Once they hear of it they stop the cluster, which a restart doesn't undo.
 	fleet.Heal()
+	for range 2 {
+		awaitRollbackRefusal(t, catalog)
+		catalog.Start()
+	}
+	wipe(t, fleet, harness.Etcd)
+	catalog.Kill()
+	recoverFlags := []string{"recover", "--data", t.TempDir(), "--store", store, "--catalog-disk", catalog.Dir}
+	require.Contains(t, fail(t, recoverFlags...), "--accept-loss")
+	succeed(t, append(recoverFlags, "--accept-loss")...)
+	fleet.StartAll()
 	requireNeverSees(t, admin, "secret", false)
 	push(t, admin, "o/b", "later")
 	requireSees(t, admin, "o/a@kept", "o/b@later")
 	fleet.AwaitHealthy()
 	verify(t, admin)
+}
+
+// awaitRollbackRefusal waits for a catalog to end because of a rollback, and leaves it ready to start.
+func awaitRollbackRefusal(t *testing.T, catalog *harness.Member) {
+	t.Helper()
+	harness.Eventually(t, "the catalog to refuse", func(context.Context) error {
+		if catalog.Running() {
+			return errors.New("it still runs")
+		}
+		return nil
+	})
+	require.Regexp(t, "a shard process has seen writes .*spur recover.*\n$", catalog.Log())
+	catalog.Kill()
+}
+
+func TestARollbackThatOnlyTheShardsDisksShowIsRefused(t *testing.T) {
+	t.Parallel()
+	for name, recovered := range map[string]bool{"within a history": false, "to before a recovery": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, old := harness.Up(t, small...), filepath.Join(t.TempDir(), "old")
+			push(t, c.Admin, "o/a", "kept")
+			ada := as(t, c.Admin, "ada")
+			require.NoError(t, c.Stop(syscall.SIGTERM))
+			harness.ReplaceDir(t, old, c.Dir)
+			if recovered {
+				succeed(t, "recover", "--data", c.Dir)
+			}
+			c.Start()
+			push(t, c.Admin, "o/a", "lost")
+			require.NoError(t, c.Stop(syscall.SIGTERM))
+			for _, folder := range []string{"etcd-0", "catalog-0", "objects"} {
+				harness.ReplaceDir(t, filepath.Join(c.Dir, folder), filepath.Join(old, folder))
+			}
+
+			require.Contains(t, refusal(t, c.Dir), "spur recover")
+			require.Contains(t, fail(t, "recover", "--data", c.Dir), "may be lost")
+			succeed(t, "recover", "--data", c.Dir, "--accept-loss")
+			c.Start()
+			requireSees(t, c.Admin, "o/a@kept")
+			_, err := ada.Search(t.Context(), contract.Search{Query: "needle"})
+			require.Equal(t, http.StatusUnauthorized, contract.StatusOf(err), "the lost writes may have revoked it")
+		})
+	}
 }
 
 func TestRestartedProcessesAnswerForEpochsFromBeforeTheirStart(t *testing.T) {

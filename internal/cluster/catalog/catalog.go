@@ -91,7 +91,7 @@ func (s *Server) Run(ctx context.Context) error {
 			}
 		case errors.Is(err, log.ErrForked), errors.Is(err, log.ErrDamaged):
 			return fmt.Errorf("refusing to answer: %w. If etcd's data is lost or damaged, stop the cluster and run `spur recover`", err)
-		case errors.Is(err, archive.ErrUsed), errors.Is(err, errBehindStore), errors.Is(err, archive.ErrOtherStore):
+		case errors.Is(err, archive.ErrUsed), errors.Is(err, errBehindStore), errors.Is(err, errRolledBack), errors.Is(err, archive.ErrOtherStore):
 			return fmt.Errorf("refusing to start: %w", err)
 		default:
 			slog.Warn("catalog can't start yet", "error", err)
@@ -173,6 +173,9 @@ func (s *Server) runReplica(running context.Context) error {
 		return err
 	}
 	defer st.Close()
+	if err := checkNotRolledBack(st.Meta()); err != nil {
+		return err
+	}
 	ctx, fail := context.WithCancelCause(running)
 	defer fail(nil)
 	r := &replica{
@@ -224,6 +227,9 @@ func (r *replica) apply(entry log.Entry) error {
 	}
 	began := time.Now()
 	results, err := r.state.Apply(entry, r.barrier.date)
+	if err == nil {
+		err = checkNotRolledBack(r.state.Meta())
+	}
 	if err != nil {
 		r.fail(err)
 		return err

@@ -18,6 +18,7 @@ import (
 //
 // A log that is rolled back with no recovery keeps its name. So a request also has the hash of the entry that
 // it is about, and a command that of the table's last. Each is refused by a chain that lacks that entry.
+// A process that finds such a rollback has the cluster stop: see seen.
 
 const (
 	// doubtAfter is how long the log may stand still before a catalog is asked whether it is still this

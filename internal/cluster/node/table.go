@@ -39,6 +39,9 @@ func (n *Node) loadTable(ctx context.Context) (*feed, error) {
 	if err := n.assigned.Until(ctx, func() bool { return n.assignment.Load() != nil }); err != nil {
 		return nil, err
 	}
+	if err := n.reportRollback(ctx); err != nil {
+		return nil, err
+	}
 	var f *feed
 	cache, err := access.OpenCache(path)
 	if err == nil {
@@ -98,10 +101,10 @@ func (n *Node) GetAccess(_ *wire.GetAccessRequest, stream grpc.ServerStreamingSe
 }
 
 // keepTable saves the table soon, then now and again, and once more when ctx ends.
-func keepTable(ctx context.Context, cache *access.Cache) {
+func (f *feed) keepTable(ctx context.Context) {
 	for pause, running := time.Second, true; running; pause = saveEvery {
 		running = wait.Sleep(ctx, jitter(pause))
-		if err := cache.Save(); err != nil {
+		if err := errors.Join(f.saveSeen(), f.cache.Save()); err != nil {
 			upkeepFailures.WithLabelValues("save").Inc()
 			slog.Warn("can't save the access table", "error", err)
 		}

@@ -34,6 +34,8 @@ func (s *source) describeLoss(h *history, disks []disk) (string, error) {
 			"the cluster have used this store. Writes that were answered after %s may be lost.", h.when())
 	case end.Kind == archive.Backup:
 		loss = fmt.Sprintf("This is a backup. Every write that was answered after %s is lost.", h.when())
+	case h.Meta().LostEntry != 0:
+		loss = "etcd and the store were put back to old copies. Every write that was answered after those were made is lost."
 	case len(ahead) > 0:
 		loss = fmt.Sprintf("%s has entries that this recovery can't use: the store is an old copy, or that disk is damaged or another\n"+
 			"copy's. If you have a newer store, use that. Otherwise writes that were answered after %s may be lost.", ahead[0].path, h.when())

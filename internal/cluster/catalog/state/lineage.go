@@ -131,6 +131,13 @@ func (t *txn) checkStore(cmd *wire.Command) *api.Error {
 	return api.Errorf(wire.CodeOtherStore, "Find the log's marker in the store, and send it again.", "the command wasn't made with the cluster's store")
 }
 
+// reportLostEntry records a rollback that nobody announced. Nothing can be said of an entry that the log no longer reaches.
+func (t *txn) reportLostEntry(c *wire.ReportLostEntry) {
+	if c.Epoch >= max(t.meta.LogFloor, t.meta.GenerationStart, 1) && !t.passedThrough(c.Epoch, c.Hash) {
+		t.meta.LostEntry = c.Epoch
+	}
+}
+
 // recordLineage notes who wrote the entry and with which store, and begins a generation if it is a recovery's.
 func (t *txn) recordLineage() {
 	t.meta.Closed = t.batch.Closed
@@ -149,7 +156,7 @@ func (t *txn) recordLineage() {
 	if t.since(4) {
 		t.meta.EarlierGenerations = append(t.meta.EarlierGenerations, &wire.EpochRange{First: t.meta.GenerationStart, Last: generation.After})
 	}
-	t.meta.Cluster.Generation = generation.Id
+	t.meta.Cluster.Generation, t.meta.LostEntry = generation.Id, 0
 	if generation.EndsTokens {
 		t.meta.TokensFrom = t.meta.Epoch
 	}

@@ -147,6 +147,8 @@ func (t *txn) command(cmd *wire.Command, result *wire.Result) *api.Error {
 		return t.markShardRepos(kind.MarkShardRepos, result)
 	case *wire.Command_ForgetGarbage:
 		t.forgetGarbage(kind.ForgetGarbage)
+	case *wire.Command_ReportLostEntry:
+		t.reportLostEntry(kind.ReportLostEntry)
 	case *wire.Command_Drain:
 		return t.drain(kind.Drain)
 	default:
