@@ -6,6 +6,6 @@
 
 **Fix.** Only a change that needs a new id is refused. An owner's id is free again a horizon after its last name has gone, as a reader list's is. Ids that earlier releases dropped stay unused.
 
-**Test.** `TestOnlyAChangeThatNeedsAnIDIsRefusedWhenThereIsNone` and `TestAnOwnersIDIsReusedOnceNoSnapshotCanMeetIt`.
+**Test.** `TestOnlyAChangeThatNeedsAnIDIsRefusedWhenThereIsNone` and `TestAnOwnersIDIsReusedOnceNoSnapshotCanMeetIt`. `TestAnOwnerThatGetsAnothersIDGetsNoneOfItsFiles` adds a shard, which knows no owner's name: to it, the new owner is the old one with a new repository.
 
 **Cost.** Log format 4.

@@ -85,13 +85,18 @@ func start(t *testing.T, changes ...func(*Config)) *cluster {
 }
 
 func startWithoutShards(t *testing.T, changes ...func(*Config)) *cluster {
+	return startKeeping(t, time.Hour, changes...)
+}
+
+// startKeeping is startWithoutShards, for a cluster that keeps its snapshots for this long.
+func startKeeping(t *testing.T, snapshotAge time.Duration, changes ...func(*Config)) *cluster {
 	trust, err := rpc.NewTrust(rpc.NewSecret())
 	require.NoError(t, err)
 	c := &cluster{T: t, trust: trust, registry: prometheus.NewRegistry()}
 	pool, store, catalogAt, feederAt := trust.NewPool(), memstore.New(), c.listen(), c.listen()
 	t.Cleanup(func() { pool.Close() })
 	catalogServer := catalog.New(catalog.Config{
-		Config: leader.Config{MinNodes: 1, SnapshotAge: time.Hour, ObjectAge: time.Hour, RebuildAfter: time.Hour},
+		Config: leader.Config{MinNodes: 1, SnapshotAge: snapshotAge, ObjectAge: time.Hour, RebuildAfter: time.Hour},
 		Dir:    t.TempDir(), Address: catalogAt.Addr().String(), Log: memlog.New(), Store: store, Shards: 4, Replicas: 1, CheckpointEvery: time.Hour,
 	})
 	c.serve(catalogAt, catalogServer.Run, catalogServer.Register)

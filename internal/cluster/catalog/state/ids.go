@@ -18,7 +18,8 @@ func (t *txn) checkRoom(repo *wire.Repo, c *wire.SetRepo) *api.Error {
 		return nil
 	}
 	newOwner, newList := t.needsIDs(repo, c)
-	if t.since(4) && !(noRepo && repo == nil || noOwner && newOwner || noList && newList) {
+	lacksID := noRepo && repo == nil || noOwner && newOwner || noList && newList
+	if t.since(4) && !lacksID {
 		return nil
 	}
 	return api.Errorf(api.CodeTooLarge, "Push the repositories to a new cluster.", "the cluster has used up its ids")
