@@ -43,6 +43,5 @@ and the page never saw it. The price is that the browser holds the whole file fi
 back-forward cache, though loading `/` had dropped our own cache. A page is now emptied before the browser keeps it, and reloads when
 restored. Scroll padding on the root, meant to keep rows clear of the header, moved the page at each key typed in that header; each target now has a scroll margin.
 
-**Known limits.** "Show more matching lines" and "Show more places" search again, perhaps at a newer snapshot, and use the
-answer only if the file's content is the same. Lag, a spent budget, damage, broken exports and an expired snapshot are tested through a
+**Known limits.** Lag, a spent budget, damage, broken exports and an expired snapshot are tested through a
 proxy that rewrites answers; missing shards are tested by pausing a real process.

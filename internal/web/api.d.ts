@@ -13,6 +13,7 @@ declare namespace API {
     context?: number;
     timeout_ms?: number;
     cursor?: string;
+    snapshot?: string;
   }
 
   interface Error {

@@ -30,6 +30,7 @@ func Handler() http.Handler {
 		mux.HandleFunc("GET "+route, func(w http.ResponseWriter, r *http.Request) { serve(w, r, "index.html") })
 	}
 	mux.HandleFunc("GET /edit-query", serveEdit)
+	mux.HandleFunc("GET /assets/dialects.js", serveDialects)
 	mux.HandleFunc("GET /assets/{name...}", func(w http.ResponseWriter, r *http.Request) { serve(w, r, "assets/"+r.PathValue("name")) })
 	return gzhttp.GzipHandler(mux)
 }

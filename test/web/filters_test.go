@@ -1,6 +1,11 @@
 package web_test
 
-import "github.com/spur-search/spur/test/harness"
+import (
+	"fmt"
+
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/test/harness"
+)
 
 func filtersKeepTheQuery(b *tab, _ *harness.Cluster) {
 	const phrase = `("return  0" OR zz)`
@@ -64,4 +69,24 @@ func otherChoicesStay(b *tab, _ *harness.Cluster) {
 	b.click(`.filters a[title="repo:acme/copy"]`)
 	b.expectTexts(".filters [aria-current] span", "acme/copy")
 	b.expectTexts(`[data-filter="repo"] li span`, "acme/api", "acme/copy")
+}
+
+func filtersFindWhatTheySay(b *tab, c *harness.Cluster) {
+	var files []contract.File
+	for i, path := range []string{
+		"my dir/a.json", "x/my dir/tsconfig.json", "x/\nmy dir/tsconfig.json", "Src/a.ts", "src/b.tsx", "src/c.tsx", "{a,b}/d.ts", "a/e.ts",
+	} {
+		files = append(files, contract.File{Path: path, Content: fmt.Sprintln("sieved", i)})
+	}
+	push(b.t, c, "odd/folders", "c1", public, files...)
+	for facet, numbers := range map[string][]string{"lang": {"5", "3", "2", "2"}, "path": {"2", "2", "1", "1", "1", "1"}} {
+		for i, number := range numbers {
+			b.open(search("sieved"))
+			b.expectTexts(fmt.Sprintf(`[data-filter=%q] small`, facet), numbers...)
+			b.click(fmt.Sprintf(`[data-filter=%q] li:nth-child(%d) a`, facet, i+1))
+			b.expectCount(".chip", 1)
+			b.expect(`document.querySelectorAll(".result").length`, number)
+		}
+	}
+	b.screenshot("folder-filter")
 }

@@ -31,7 +31,6 @@ func push(t *testing.T, c *harness.Cluster, repo, commit string, settings contra
 }
 
 func fill(t *testing.T, c *harness.Cluster) {
-	public := contract.Settings{Public: true}
 	push(t, c, "acme/api", "c1", contract.Settings{Public: true, Stars: 5000},
 		contract.File{Path: "cmd/server.go", Content: server},
 		contract.File{Path: "tools/greet.py", Content: "def greeting():\n    pass\n"},
@@ -107,6 +106,18 @@ func TestPage(t *testing.T) {
 		"names of many parts":                        longNames,
 		"line numbers are legible":                   legibleNumbers,
 		"a phone keeps its bearings":                 phoneBearings,
+
+		"more places are of the same commit":  placesAreOfOneCommit,
+		"numbers are of the list's commit":    numbersAreOfTheList,
+		"a suggestion is of the same commit":  suggestionIsOfOneCommit,
+		"numbers stay with their query":       numbersStayWithTheirQuery,
+		"Raw is the text shown":               rawIsTheTextShown,
+		"more lines of a file of any name":    linesOfAnyName,
+		"filters find what they say":          filtersFindWhatTheySay,
+		"a sign-out ends an export":           signOutEndsExport,
+		"a revocation ends an export":         revocationEndsExport,
+		"a token ends in every tab":           tokenEndsInEveryTab,
+		"Back shows nothing once access ends": backAfterAccessEnds,
 	} {
 		t.Run(name, func(t *testing.T) { test(newTab(t, c.URL), c) })
 	}

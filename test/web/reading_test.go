@@ -55,7 +55,6 @@ func placeIsKept(b *tab, _ *harness.Cluster) {
 	b.expect("q.value", "some typing")
 	b.expect(offset, place)
 
-	// A file isn't kept for Back, but the place in it is.
 	b.open("/file?repo=acme/api&path=long.txt#L10")
 	b.expectTexts(".selected .number", "10")
 	b.eval("scrollTo(0, 9000)")

@@ -2,12 +2,12 @@ package web_test
 
 import (
 	"net/http"
-	"strings"
 	"sync/atomic"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
 )
 
@@ -93,23 +93,19 @@ func nextUserSeesNoName(b *tab, c *harness.Cluster) {
 	b.expect("q.value + location.search", "")
 }
 
+func revoke(b *tab, c *harness.Cluster, token string) {
+	_, err := c.Admin.JSON(b.t.Context(), http.MethodDelete, "/api/v1/tokens", api.Token{Token: token})
+	require.NoError(b.t, err)
+}
+
 func tokenEnds(b *tab, c *harness.Cluster) {
-	revoke := func(token string) {
-		request, err := http.NewRequestWithContext(b.t.Context(), http.MethodDelete, c.URL+"/api/v1/tokens", strings.NewReader(`{"token": "`+token+`"}`))
-		require.NoError(b.t, err)
-		request.Header.Set("Authorization", "Bearer "+c.AdminToken)
-		response, err := http.DefaultClient.Do(request)
-		require.NoError(b.t, err)
-		defer response.Body.Close()
-		require.Equal(b.t, http.StatusOK, response.StatusCode)
-	}
-	revoke(signInAndSearch(b, c))
+	revoke(b, c, signInAndSearch(b, c))
 	b.typeInto("#q", "\r")
 	b.expectSignedOut()
 	b.screenshot("signed-out")
 
 	b.open("/signin")
-	revoke(signInAndSearch(b, c))
+	revoke(b, c, signInAndSearch(b, c))
 	b.reload()
 	b.expectSignedOut()
 }
@@ -177,4 +173,52 @@ func sessionUnknown(b *tab, c *harness.Cluster) {
 	b.click(".notice.error button")
 	b.expectTexts(".user", "ada")
 	b.expectTexts("mark", "classified")
+}
+
+func signOutEndsExport(b *tab, c *harness.Cluster) {
+	_, cancelled := b.holdExports()
+	b.allowDownloads()
+	signInAndSearch(b, c)
+	b.click("button.csv")
+	b.expectSays(".export", "so far")
+	other := b.sibling()
+	other.open("/")
+	other.click("#account button")
+	b.expectCancelled(cancelled)
+	b.expectLeft()
+	require.Empty(b.t, harness.Files(b.downloads))
+}
+
+func revocationEndsExport(b *tab, c *harness.Cluster) {
+	release, _ := b.holdExports()
+	b.allowDownloads()
+	token := signInAndSearch(b, c)
+	b.click("a[download]")
+	b.expectSays(".export", "so far")
+	revoke(b, c, token)
+	release()
+	b.expectSignedOut()
+	require.Empty(b.t, harness.Files(b.downloads))
+}
+
+func tokenEndsInEveryTab(b *tab, c *harness.Cluster) {
+	token := signInAndSearch(b, c)
+	other := b.sibling()
+	other.open(search("classified"))
+	other.expectTexts("mark", "classified")
+	revoke(b, c, token)
+	other.typeInto("#q", "\r")
+	other.expectSignedOut()
+	b.expectSignedOut()
+}
+
+func backAfterAccessEnds(b *tab, c *harness.Cluster) {
+	push(b.t, c, "acme/lent", "c1", contract.Settings{Readers: []string{"user:ada"}}, contract.File{Path: "a.txt", Content: "borrowed\n"})
+	signInAndSearch(b, c)
+	b.open(search("borrowed"))
+	b.click(".result .stop")
+	b.expectCount(".file", 1)
+	require.NoError(b.t, c.Admin.PutRepo(b.t.Context(), "acme/lent", contract.Settings{}))
+	b.eval("history.back()")
+	b.expectTexts(".empty h2", "No matches")
 }

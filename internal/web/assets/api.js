@@ -18,6 +18,22 @@ export class Refusal extends Error {
 /** @type {(message: string, hint: string) => Refusal} */
 export const unavailable = (message, hint) => new Refusal({ code: "unavailable", message, hint });
 
+/**
+ * Makes a request at a snapshot, or at the newest if that one has expired or is "".
+ * @template T
+ * @param {string} snapshot
+ * @param {(snapshot: string) => Promise<T>} ask
+ * @returns {Promise<{answer: T, expired: boolean}>}
+ */
+export async function atOrAfter(snapshot, ask) {
+  try {
+    return { answer: await ask(snapshot), expired: false };
+  } catch (error) {
+    if (!snapshot || !(error instanceof Refusal) || error.code !== "snapshot_expired") throw error;
+    return { answer: await ask(""), expired: true };
+  }
+}
+
 // A search gives up after 3 s, unless it is a broad one, so a request that takes this long deserves a word.
 const slowMS = 5000;
 // Longer than any of the gateway's own timeouts.

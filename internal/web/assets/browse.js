@@ -1,5 +1,5 @@
 // The file view and the folder view.
-import { call, Refusal } from "./api.js";
+import { atOrAfter, call, Refusal } from "./api.js";
 import { count, h, hostLink } from "./dom.js";
 import { chosen, fileLines } from "./lines.js";
 import { fileURL, hostURL, parsePlace, placeQuery, readable, renameView, searchURL, shortBlob, toBytes, treeURL } from "./links.js";
@@ -19,12 +19,8 @@ const apiQuery = (/** @type {Place} */ place) => placeQuery({ ...place, commit: 
  * @returns {Promise<{headers: Headers, body: string, snapshot?: string}>}
  */
 async function read(endpoint, place, signal) {
-  try {
-    return { ...(await call(`${endpoint}?${apiQuery(place)}`, { signal })), snapshot: place.snapshot };
-  } catch (error) {
-    if (!place.snapshot || !(error instanceof Refusal) || error.code !== "snapshot_expired") throw error;
-    return read(endpoint, { ...place, snapshot: "" }, signal);
-  }
+  const { answer, expired } = await atOrAfter(place.snapshot ?? "", (snapshot) => call(`${endpoint}?${apiQuery({ ...place, snapshot })}`, { signal }));
+  return { ...answer, snapshot: expired ? "" : place.snapshot };
 }
 
 const short = (/** @type {string} */ commit) => (/^[0-9a-f]{40,}$/.test(commit) ? commit.slice(0, 8) : commit);
@@ -93,7 +89,8 @@ export async function fileView({ params, signal, position }) {
 
   const lines = answer.body.split("\n");
   if (lines.at(-1) === "") lines.pop();
-  const rawURL = `/api/v1/file?${apiQuery(place)}${snapshot ? "&or_latest=true" : ""}`;
+  // Once the snapshot has expired, the blob id lets only the same text through.
+  const rawURL = `/api/v1/file?${placeQuery({ ...place, commit: "", snapshot: header("Spur-Snapshot"), blob: header("Spur-Blob") })}&or_latest=true`;
   const { from, to } = chosen();
   const linkedLines = from === to ? `line ${from}` : `lines ${from} to ${to}`;
   const asLinked = hostLink(hostURL(pattern, asked, from, to));

@@ -1,10 +1,11 @@
 // Downloads every match of a query. Only an export's last line says whether it is whole,
 // so the page reads all of it before it saves any.
-import { apiURL, open, Refusal, unavailable } from "./api.js";
+import { apiURL, atOrAfter, open, Refusal, unavailable } from "./api.js";
 import { toCSV } from "./csv.js";
-import { button, byId, count, fill, h, size } from "./dom.js";
+import { button, count, fill, h, size } from "./dom.js";
 import { eachFile } from "./jsonl.js";
 import { coverageNotices, gapsOf, notice, refusalNotice } from "./notices.js";
+import { checkSession } from "./session.js";
 
 // Far more than a closing line takes.
 const tailBytes = 1 << 20;
@@ -22,43 +23,63 @@ const countWords = { busy: "Counting lines", wait: "That reads every match. ", c
  */
 
 /**
+ * The exports that are under way.
+ * @type {Set<{format: Format, query: string, report: HTMLElement, stop: AbortController}>}
+ */
+const running = new Set();
+
+/** Ends every export, so that none saves anything. */
+export function cancelExports() {
+  for (const { stop, report } of running) {
+    stop.abort();
+    report.remove();
+  }
+  running.clear();
+}
+
+/** Is called when a view is left. A count is only for its view, and ends. It returns the reports of the downloads, which go on. */
+export function leaveExports() {
+  const jobs = [...running];
+  for (const { stop } of jobs.filter(({ format }) => format === "count")) stop.abort();
+  return jobs.filter(({ format }) => format !== "count")
+    .map(({ query, report }) => h("section", { class: "earlier" }, h("h2", {}, "The export of ", h("code", {}, query)), report));
+}
+
+const expiredNotice = () => notice("warning", "This is of the newest commits", "The results that were shown have expired, so it may differ from them.");
+
+/**
  * @param {string} query
+ * @param {string} snapshot that of the query's results, or "" if it has none
  * @param {import("./session.js").Session} session
  * @returns {Exporter}
  */
-export function exporter(query, session) {
+export function exporter(query, snapshot, session) {
   const url = apiURL(`export?${new URLSearchParams({ q: query })}`);
   const report = h("div", { class: "export", tabindex: "-1" });
-  let running = false;
-
-  /** @param {HTMLElement} outcome */
-  const conclude = (outcome) => {
-    fill(report);
-    // The reader may have gone on to another view.
-    fill(report.isConnected ? report : byId("outcome"), outcome);
-  };
 
   /** @param {Format} format */
   const run = async (format) => {
-    if (running) return;
+    if ([...running].some((job) => job.report === report)) return;
     const retry = () => run(format);
-    running = true;
     const stop = new AbortController();
+    const job = { format, query, report, stop };
+    running.add(job);
     const progress = h("span", { "aria-hidden": "true" });
     const words = format === "count" ? countWords : exportWords;
     fill(report, notice("info", words.busy, words.wait, progress, button("Cancel", "link", () => stop.abort())));
     report.focus();
     try {
-      const { file, closing } = await download(url, stop.signal, (bytes) => fill(progress, `${size(bytes)} so far. `));
+      const { answer: { file, closing }, expired } = await atOrAfter(snapshot, (at) =>
+        download(`${url}&${new URLSearchParams({ snapshot: at })}`, stop.signal, (bytes) => fill(progress, `${size(bytes)} so far. `)));
       const name = gapsOf(closing).length > 0 ? `spur-export-incomplete.${format}` : `spur-export.${format}`;
-      if (format !== "count") save(format === "csv" ? await toCSV(file, stop.signal) : file, name);
+      if (format !== "count") await save(format === "csv" ? await toCSV(file, stop.signal) : file, name, stop.signal);
       const outcome = format === "count" ? await linesNotice(file, closing, stop.signal) : savedNotice(closing, name, session);
-      fill(outcome, ...outcome.children, ...coverageNotices(closing, "export", retry));
-      conclude(outcome);
+      fill(outcome, ...outcome.children, expired && expiredNotice(), ...coverageNotices(closing, "export", retry));
+      fill(report, outcome);
     } catch (error) {
-      conclude(stop.signal.aborted ? notice("info", words.cancelled, "Nothing was saved.") : refusalNotice(error, { retry, title: words.failed }));
+      fill(report, stop.signal.aborted ? notice("info", words.cancelled, "Nothing was saved.") : refusalNotice(error, { retry, title: words.failed }));
     } finally {
-      running = false;
+      running.delete(job);
     }
   };
 
@@ -132,8 +153,12 @@ async function downloadPart(url, signal, bytes, onProgress) {
 /**
  * @param {Blob} file
  * @param {string} name
+ * @param {AbortSignal} signal
  */
-function save(file, name) {
+async function save(file, name, signal) {
+  // The session may have ended with no word to this tab. Finding that out cancels the export.
+  await checkSession();
+  signal.throwIfAborted();
   const href = URL.createObjectURL(file);
   h("a", { href, download: name }).click();
   // The browser doesn't say when it has begun to read the file.

@@ -1,14 +1,15 @@
 // The sidebar: narrows a search by writing qualifiers into its query.
+import { dialects } from "./dialects.js";
 import { count, fill, h } from "./dom.js";
 import { navigate, searchURL } from "./links.js";
-import { qualifier } from "./query.js";
+import { escapeRegex, qualifier } from "./query.js";
 import { tallyText } from "./totals.js";
 
 const maxChoices = 6;
 
 /** @type {{title: string, name: string, example: string, values: (result: API.Result) => string[]}[]} */
 const facets = [
-  { title: "Language", name: "lang", example: "Another language", values: ({ language, locations }) => locations.map(() => language) },
+  { title: "Language", name: "lang", example: "Another language", values: ({ language }) => [language] },
   { title: "Repository", name: "repo", example: "owner/name", values: ({ locations }) => locations.map(({ repo }) => repo) },
   { title: "Path", name: "path", example: "Folder or *.ext", values: ({ locations }) => locations.map(({ path }) => path.slice(0, path.indexOf("/") + 1)) },
 ];
@@ -32,10 +33,10 @@ export function filterPanel(query, active, narrowed, otherRepos) {
   const chips = active.map((filter) => h("a", { class: "chip", href: searchURL(query, { remove: filter }), "aria-label": `Remove ${filter}`, title: `Remove ${filter}` }, filter));
   const choice = (/** @type {string} */ filter, /** @type {string} */ label, number = "") =>
     !active.includes(filter) && h("li", {}, h("a", { href: filterURL(query, filter), title: filter }, h("span", {}, label), h("small", {}, number)));
-  /** @type {(name: string, value: string, number: string) => HTMLElement | false} */
-  const facetChoice = (name, value, number) => {
+  /** @type {(name: string, value: string, number: string, others: string[]) => HTMLElement | false} */
+  const facetChoice = (name, value, number, others) => {
     const chosen = new Map(Object.entries(narrowed[name]?.chosen ?? {})).get(value.toLowerCase());
-    if (!chosen) return choice(name === "path" ? folderFilter(value) : qualifier(name, value), value, number);
+    if (!chosen) return choice(name === "path" ? folderFilter(value, others) : qualifier(name, value), value, number);
     const link = { href: searchURL(query, { remove: chosen }), title: `Remove ${chosen}`, "aria-current": "true" };
     return h("li", {}, h("a", link, h("span", {}, value), h("small", {}, number)));
   };
@@ -61,10 +62,13 @@ export function filterPanel(query, active, narrowed, otherRepos) {
       const counted = { lang: totals.lang, repo: totals.repo ?? totals.all }[name];
       const groups = counted?.groups.filter((group) => group.name);
       // An estimate lists no group where all are too small for its sample.
-      const choices = groups?.length ? groups.slice(0, maxChoices).map((group) => [group.name, tallyText(group)])
-        : tally(results.flatMap(values)).map(([value, n]) => [value, exact ? `${n}` : `${n}+`]);
+      const tallies = groups?.length ? groups : tally(results.flatMap(values));
+      // A result names only the language of its first place.
+      const whole = !!groups?.length || (exact && (name !== "lang" || results.every(({ locations }) => locations.length === 1)));
+      const choices = (name === "lang" ? withDialects(tallies) : tallies).slice(0, maxChoices);
+      const names = tallies.map((group) => group.name);
       const focused = lists[i].querySelector(":focus")?.getAttribute("href");
-      fill(lists[i], ...choices.map(([value, number]) => facetChoice(name, value, number)));
+      fill(lists[i], ...choices.map((group) => facetChoice(name, group.name, tallyText(group) + (whole ? "" : "+"), names)));
       [...lists[i].querySelectorAll("a")].find((link) => link.getAttribute("href") === focused)?.focus({ preventScroll: true });
     });
   };
@@ -74,20 +78,42 @@ export function filterPanel(query, active, narrowed, otherRepos) {
 }
 
 /**
- * A glob anchors the folder at the root, but can't be quoted.
+ * Finds the files of one folder at the root. A glob is easier to read, but can't be quoted, and ignores case.
  * @param {string} folder
+ * @param {string[]} folders all that have matches
  */
-const folderFilter = (folder) => (/^[\w.-]+\/$/.test(folder) ? `path:/${folder}**` : qualifier("path", folder));
+function folderFilter(folder, folders) {
+  const hasTwin = folders.some((other) => other !== folder && other.toUpperCase().toLowerCase() === folder.toLowerCase());
+  return /^[\w.-]+\/$/.test(folder) && !hasTwin ? `path:/${folder}**` : `path:/(?s-i)\\A${escapeRegex(folder)}/`;
+}
+
+/** @typedef {API.Count["groups"]} Groups */
+
+/** @param {Groups} groups */
+const commonestFirst = (groups) => groups.toSorted((a, b) => b.files - a.files);
 
 /**
- * The commonest values, with their counts.
  * @param {string[]} values
+ * @returns {Groups}
  */
 function tally(values) {
   /** @type {Map<string, number>} */
   const counts = new Map();
   for (const value of values) if (value) counts.set(value, (counts.get(value) ?? 0) + 1);
-  return [...counts].sort((a, b) => b[1] - a[1]).slice(0, maxChoices);
+  return commonestFirst([...counts].map(([name, files]) => ({ name, files })));
+}
+
+/**
+ * Counts each language as lang: finds it, with its dialects.
+ * @param {Groups} languages
+ */
+function withDialects(languages) {
+  return commonestFirst(languages.map(({ name }) => {
+    const found = languages.filter((other) => (dialects.get(name) ?? [name]).includes(other.name));
+    const sum = (/** @type {(part: API.Tally) => number} */ of) => found.reduce((total, part) => total + of(part), 0);
+    const isEstimate = found.some(({ high }) => high !== undefined);
+    return { name, files: sum(({ files }) => files), high: isEstimate ? sum(({ files, high }) => high ?? files) : undefined };
+  }));
 }
 
 /**

@@ -3,11 +3,12 @@ import { requests } from "./api.js";
 import { fileView, treeView } from "./browse.js";
 import { queryBox, scopeTo, setQuery, startControls } from "./controls.js";
 import { byId, fill, h } from "./dom.js";
+import { cancelExports, leaveExports } from "./export.js";
 import { refusalNotice, slowNotice } from "./notices.js";
 import { currentPosition, measureBars, restorePosition } from "./position.js";
 import { reposView } from "./repos.js";
 import { searchView } from "./search.js";
-import { checkSession, claimEntry, knownSession, signInFromLink, signInView, watchSession } from "./session.js";
+import { claimEntry, knownSession, signInFromLink, signInView, watchSession } from "./session.js";
 import { statusView } from "./status.js";
 
 /** @typedef {import("./position.js").Position} Position */
@@ -17,22 +18,17 @@ import { statusView } from "./status.js";
  * @property {string} title
  * @property {HTMLElement} content
  * @property {string} [repo] the one in view, for the search box
- * @property {(signal: AbortSignal) => void} [shown] called each time that the content is shown; the signal says when it is left
+ * @property {() => void} [shown] called once the content is shown
  * @property {HTMLElement} [focus]
  * @property {() => void} [followHash] called once the content is shown, and when the URL's fragment changes
- * @property {boolean} [keep] Back returns to this content as it was left, without searching again
+ * @property {string} [snapshot] that of the content, to which Back returns
  * @property {boolean} [failed] it stands in for the view, whose position stays saved
  */
 
-/** @typedef {(request: {params: URLSearchParams, session: import("./session.js").Session, signal: AbortSignal, position?: Position}) => Promise<Page>} View */
+/** @typedef {(request: {params: URLSearchParams, session: import("./session.js").Session, signal: AbortSignal, position?: Position, snapshot?: string}) => Promise<Page>} View */
 
 /** The server's routes, in web.go, are the same. */
 const views = new Map([["/", searchView], ["/file", fileView], ["/tree", treeView], ["/repos", reposView], ["/status", statusView], ["/signin", signInView]]);
-
-// Enough to step back through a few refinements of a search.
-const maxKept = 5;
-/** @type {Map<string, {page: Page, position: Position}>} */
-const kept = new Map();
 
 /** @type {{url: string, page: Page} | undefined} */
 let shown;
@@ -40,12 +36,14 @@ let loading = new AbortController();
 
 const currentURL = () => location.pathname + location.search;
 
-/** @param {boolean} returning by Back or Forward */
+/**
+ * Every view is loaded anew, since the reader may have lost access to what it showed before.
+ * @param {boolean} returning by Back or Forward
+ */
 async function render(returning) {
-  keepShown();
-  const saved = returning ? kept.get(currentURL()) : undefined;
+  const snapshot = returning ? history.state?.snapshot : undefined;
   /** @type {Position | undefined} */
-  const position = saved?.position ?? history.state?.position;
+  const position = history.state?.position;
   loading.abort();
   loading = new AbortController();
   const { signal } = loading;
@@ -53,15 +51,14 @@ async function render(returning) {
   byId("view").ariaBusy = "true";
 
   const load = async () => {
-    // Kept results are shown only to the session that they were found for. If it has changed, this render is aborted.
-    const session = await (saved ? checkSession() : knownSession());
+    const session = await knownSession();
     signal.throwIfAborted();
     const dropped = claimEntry(session);
     const params = new URLSearchParams(location.search);
     if (location.pathname === "/") setQuery(params.get("q") ?? "");
     if (dropped) return searchView({ params, session, signal });
     const view = views.get(location.pathname) ?? searchView;
-    return saved?.page ?? view({ params, session, signal, position });
+    return view({ params, session, signal, position, snapshot });
   };
   const page = await load().catch(failurePage);
   if (signal.aborted) return;
@@ -69,14 +66,7 @@ async function render(returning) {
   scrollTo(0, 0);
   page.followHash?.();
   if (position && !page.failed) restorePosition(position);
-  page.shown?.(signal);
-}
-
-function keepShown() {
-  if (!shown?.page.keep) return;
-  kept.delete(shown.url);
-  kept.set(shown.url, { page: shown.page, position: currentPosition() });
-  for (const url of [...kept.keys()].slice(0, -maxKept)) kept.delete(url);
+  page.shown?.();
 }
 
 function savePosition() {
@@ -95,7 +85,7 @@ function savePositionSoon() {
 /** Drops everything that the server has shown. */
 function forget() {
   loading.abort();
-  kept.clear();
+  cancelExports();
   shown = undefined;
   document.title = "Spur";
   setQuery("");
@@ -115,8 +105,9 @@ function display(page) {
   const home = page.content.matches(".home");
   document.title = page.title ? `${page.title} · Spur` : "Spur";
   document.body.classList.toggle("at-home", home);
+  if (page.snapshot) history.replaceState({ ...history.state, snapshot: page.snapshot }, "");
   fill(byId("view"), page.content);
-  fill(byId("outcome"));
+  fill(byId("outcome"), ...leaveExports());
   byId("view").ariaBusy = null;
   measureBars();
   if (page.repo) scopeTo(page.repo);

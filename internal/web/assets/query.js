@@ -52,3 +52,9 @@ export function editOf(params) {
 export function qualifier(name, value) {
   return /^[\w.+#-][\w./+#-]*$/.test(value) ? `${name}:${value}` : `${name}:"${value.replace(/["\\]/g, "\\$&")}"`;
 }
+
+/**
+ * Writes any text as a part of a /regex/.
+ * @param {string} text
+ */
+export const escapeRegex = (text) => text.replace(/[^\p{L}\w-]/gu, (c) => (/[./]/.test(c) ? `\\${c}` : `\\x{${c.codePointAt(0)?.toString(16)}}`));

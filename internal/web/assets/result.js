@@ -1,10 +1,10 @@
 // One search result: a file's content, and the places that hold it.
-import { search } from "./api.js";
+import { atOrAfter, search } from "./api.js";
 import { codeBlock } from "./code.js";
 import { button, count, h, hostLink } from "./dom.js";
 import { fileURL, hostURL, navigate, retryView, shortBlob, toBytes, treeURL } from "./links.js";
 import { refusalNotice } from "./notices.js";
-import { editQuery, qualifier } from "./query.js";
+import { editQuery, escapeRegex, qualifier } from "./query.js";
 
 // A result starts with this many lines, so that several files fit on a screen. The server chooses the best, so no more are asked for.
 export const firstLines = 3;
@@ -15,7 +15,7 @@ const mostLocations = 500;
 const fullContextBytes = 1021;
 
 /**
- * The search that a result came from.
+ * The search that a result came from. Its request names the snapshot.
  * @typedef {{request: API.SearchRequest, snapshot: string, webURLs?: Record<string, string>, exporting: import("./export.js").Exporter}} Origin
  */
 
@@ -170,16 +170,15 @@ export async function reopen(view, { opened = [], unfolded = [] }) {
 }
 
 /**
- * Searches again, in just this file. It finds nothing if the file has changed since.
+ * Searches again, in just this file. If the snapshot has expired, it finds the file only if that hasn't changed.
  * @param {API.Result} result
  * @param {Origin} origin
  */
-async function withMoreLines(result, { request }) {
+async function withMoreLines(result, { request, snapshot }) {
   const [{ repo, path }] = result.locations;
-  const exactPath = path.replace(/[^\w-]/gu, (c) => `\\x{${c.codePointAt(0)?.toString(16)}}`);
   const inRepo = await editQuery(request.query, { require: qualifier("repo", repo) });
-  const { query } = await editQuery(inRepo.query, { require: `path:/^${exactPath}$/` });
-  const page = await search({ ...request, query, cursor: "", max_lines: mostLines });
+  const { query } = await editQuery(inRepo.query, { require: `path:/(?s-i)\\A${escapeRegex(path)}\\z/` });
+  const { answer: page } = await atOrAfter(snapshot, (at) => search({ ...request, query, cursor: "", snapshot: at, max_lines: mostLines }));
   const found = page.results.find(({ blob }) => blob === result.blob);
   return found && { ...found, locations: result.locations };
 }
@@ -201,6 +200,9 @@ function rowsOf(lines) {
   return [...rows.values()];
 }
 
+/** @type {(a: API.Location, b: API.Location) => boolean} */
+const samePlace = (a, b) => a.repo === b.repo && a.path === b.path;
+
 /**
  * The other places with identical content, folded away.
  * @param {API.Result} result
@@ -220,7 +222,9 @@ function alsoIn({ blob, lines, locations, more_locations: more }, origin) {
     details.append(moreButton("Show more places", async (clicked) => {
       const page = await search({ ...origin.request, max_lines: 1, context: 0, max_locations: mostLocations });
       const found = page.results.find((result) => result.blob === blob);
-      const longer = found && alsoIn({ ...found, lines }, { ...origin, snapshot: page.snapshot, webURLs: page.web_urls });
+      // The card's own place is no longer the first if the reader has lost access to it.
+      const sameCard = found && samePlace(found.locations[0], locations[0]);
+      const longer = sameCard && alsoIn({ ...found, lines }, { ...origin, webURLs: page.web_urls });
       if (longer) details.replaceWith(Object.assign(longer, { open: true }));
       else clicked.replaceWith(changedNote());
     }));

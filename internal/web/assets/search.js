@@ -1,5 +1,5 @@
 // The first page, and the results of a search.
-import { Refusal, search } from "./api.js";
+import { atOrAfter, Refusal, search } from "./api.js";
 import { setQuery } from "./controls.js";
 import { button, byId, count, fill, h, milliseconds } from "./dom.js";
 import { exporter } from "./export.js";
@@ -19,29 +19,32 @@ const timeoutMS = 3000;
 const longestTimeoutMS = 10_000;
 
 /** @type {import("./main.js").View} */
-export async function searchView({ params, session, signal, position }) {
+export async function searchView({ params, session, signal, position, snapshot = "" }) {
   const query = await queryOf(params, signal);
   if (!query) return { title: "", content: h("div", { class: "home" }, ...[...byId("help").children].map((help) => help.cloneNode(true))) };
 
   const request = { query, limit: 30, max_lines: firstLines, max_locations: 10, context: 1, timeout_ms: timeoutMS };
-  const [answer, described] = await Promise.allSettled([firstPage(request, signal), editQuery(query, {}, signal)]);
+  const [found, described] = await Promise.allSettled([atOrAfter(snapshot, (at) => firstPage({ ...request, snapshot: at }, signal)), editQuery(query, {}, signal)]);
   // The results are worth showing even if the query's filters couldn't be listed.
   const { filters: active = [], facets = {} } = described.status === "fulfilled" ? described.value : {};
   // Counting the other repositories asks every shard, where a search of one asks few. So it waits for a click, unless the reader has used the filters.
   const offersOthers = !!facets.repo?.wider && !history.state?.filtered;
   const filters = filterPanel(query, active, facets, offersOthers && button("Other repositories", "link others", countOthers));
-  const exporting = exporter(query, session);
   const from = params.get("from");
   const wayBack = !!from && h("p", { class: "from" }, "Suggested for ", h("a", { href: searchURL(from) }, h("code", {}, from)));
   const layout = (/** @type {import("./dom.js").Child[]} */ ...parts) =>
     h("div", { class: "search" }, filters.element, h("section", { "aria-label": "Results" }, wayBack, ...parts));
 
-  if (answer.status === "rejected") {
-    const refusal = refusalNotice(answer.reason);
-    if (isTooBroad(answer.reason)) refusal.append(exporting.link("Export all", "link"));
+  if (found.status === "rejected") {
+    const exporting = exporter(query, "", session);
+    const refusal = refusalNotice(found.reason);
+    if (isTooBroad(found.reason)) refusal.append(exporting.link("Export all", "link"));
     return { title: "", content: layout(refusal, exporting.report), failed: true };
   }
-  const { asked, page } = answer.value;
+  const { page } = found.value.answer;
+  // All else that the view shows is asked for at the first page's snapshot.
+  const asked = { ...found.value.answer.asked, snapshot: page.snapshot };
+  const exporting = exporter(query, page.snapshot, session);
   const suggested = await suggestedResults(asked, page, session, signal);
   // The suggestion's box shows the hint. It is repeated below only if it also says that the search stopped early.
   const first = suggested ? { ...page, suggestion: undefined, hint: gapsOf(page).includes("budget") ? page.hint : undefined } : page;
@@ -51,16 +54,9 @@ export async function searchView({ params, session, signal, position }) {
     await list.loadAtLeast(position.results, signal);
     await reopen(content, position);
   }
-  /** @type {import("./totals.js").Totals} */
-  let totals = {};
-  // The results don't wait for the totals. If the reader leaves before those come, Back asks again.
-  const shown = async (/** @type {AbortSignal} */ left) => {
-    const counted = await fetchTotals(needsCount(page) ? query : "", offersOthers ? { lang: facets.lang } : facets, totals, left);
-    if (left.aborted) return;
-    totals = counted;
-    list.showTotals(totals);
-  };
-  return { title: query, content, shown, keep: true };
+  // The results don't wait for the totals.
+  const shown = async () => list.showTotals(await fetchTotals(needsCount(page) ? query : "", offersOthers ? { lang: facets.lang } : facets, page.snapshot, signal));
+  return { title: query, content, shown, snapshot: page.snapshot };
 }
 
 function countOthers() {

@@ -54,6 +54,7 @@ export async function checkSession() {
   checkShown = check;
   expectSession(session.id);
   show(session);
+  if (previous || session.ended) otherTabs.postMessage("changed");
   if (previous) onChange();
   return session;
 }

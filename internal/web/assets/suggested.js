@@ -36,7 +36,7 @@ export async function suggestedResults(asked, first, session, signal) {
  */
 function suggestedBox(request, page, hint, session) {
   const suggestion = request.query;
-  const exporting = exporter(suggestion, session);
+  const exporting = exporter(suggestion, page.snapshot, session);
   const origin = { request, snapshot: page.snapshot, webURLs: page.web_urls, exporting };
   const href = suggestionURL(suggestion);
   return h("section", { class: "suggested", "aria-label": "Results of the suggested query" },

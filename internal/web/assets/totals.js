@@ -16,13 +16,12 @@ const retryTimeoutMS = 3000;
 
 /**
  * Resolves to nothing if the count fails or lacks shards. The page then says only what its results show.
- * @param {string} query
- * @param {string} by
+ * @param {{query: string, by: string, snapshot: string}} request
  * @param {AbortSignal} signal
  */
-async function countBy(query, by, signal) {
+async function countBy(request, signal) {
   /** @type {(timeout: number) => Promise<API.Count>} */
-  const ask = async (timeout) => JSON.parse((await call("count", { method: "POST", json: { query, by, timeout_ms: timeout }, signal })).body);
+  const ask = async (timeout) => JSON.parse((await call("count", { method: "POST", json: { ...request, timeout_ms: timeout }, signal })).body);
   /** @param {unknown} error */
   const askAgain = async (error) => {
     if (!(error instanceof Refusal) || error.code !== "rate_limited") throw error;
@@ -35,20 +34,19 @@ async function countBy(query, by, signal) {
 }
 
 /**
- * Makes the counts that `known` lacks.
  * @param {string} query "" if its results are their own count
  * @param {import("./query.js").Facets} facets
- * @param {Totals} known
+ * @param {string} snapshot that of the results
  * @param {AbortSignal} signal
  * @returns {Promise<Totals>}
  */
-export async function fetchTotals(query, facets, known, signal) {
+export async function fetchTotals(query, facets, snapshot, signal) {
   /** @type {(counted: string | undefined, by: string) => Promise<API.Count | undefined> | undefined} */
-  const countIfAny = (counted, by) => (counted ? countBy(counted, by, signal) : undefined);
+  const countIfAny = (counted, by) => (counted ? countBy({ query: counted, by, snapshot }, signal) : undefined);
   const [all, repo, lang] = await Promise.all([
-    known.all ?? countIfAny(query, "repo"),
-    known.repo ?? countIfAny(facets.repo?.wider, "repo"),
-    known.lang ?? countIfAny(facets.lang?.wider || query, "language"),
+    countIfAny(query, "repo"),
+    countIfAny(facets.repo?.wider, "repo"),
+    countIfAny(facets.lang?.wider || query, "language"),
   ]);
   return { all, repo, lang };
 }
