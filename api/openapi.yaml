@@ -6,7 +6,7 @@ info:
     Regex code search for a code host. docs/api.md gives the guarantees, and docs/limits.md the limits.
     A request with an unknown field is refused. Answers may gain fields.
   license: {name: Apache-2.0}
-security: [{}, {token: []}, {session: []}]
+security: [{}, {token: []}, {session: [], sessionID: []}]
 
 paths:
   /api/v1/search:
@@ -42,7 +42,6 @@ paths:
       parameters:
         - $ref: "#/components/parameters/q"
         - $ref: "#/components/parameters/snapshot"
-        - $ref: "#/components/parameters/session"
         - {name: cursor, in: query, schema: {type: string}}
         - {name: timeout_ms, in: query, schema: {type: integer}}
       responses:
@@ -65,7 +64,6 @@ paths:
       parameters:
         - $ref: "#/components/parameters/q"
         - $ref: "#/components/parameters/snapshot"
-        - $ref: "#/components/parameters/session"
         - {name: by, in: query, schema: {$ref: "#/components/schemas/By"}}
         - {name: limit, in: query, schema: {$ref: "#/components/schemas/GroupLimit"}}
         - {name: timeout_ms, in: query, schema: {$ref: "#/components/schemas/Timeout"}}
@@ -177,7 +175,7 @@ paths:
     get:
       operationId: listRepos
       summary: A page of all repositories, oldest first
-      security: [{admin: []}, {session: []}]
+      security: [{admin: []}, {session: [], sessionID: []}]
       parameters:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
         - {name: cursor, in: query, schema: {type: string}}
@@ -235,7 +233,7 @@ paths:
     get:
       operationId: listTeams
       summary: The teams' names, 1,000 to a page
-      security: [{admin: []}, {session: []}]
+      security: [{admin: []}, {session: [], sessionID: []}]
       parameters: [{name: cursor, in: query, schema: {type: string}}]
       responses:
         "200":
@@ -248,7 +246,7 @@ paths:
     get:
       operationId: getTeam
       summary: A team's members
-      security: [{admin: []}, {session: []}]
+      security: [{admin: []}, {session: [], sessionID: []}]
       responses:
         "200":
           description: The team.
@@ -276,7 +274,7 @@ paths:
     get:
       operationId: listTokens
       summary: The tokens that haven't expired
-      security: [{admin: []}, {session: []}]
+      security: [{admin: []}, {session: [], sessionID: []}]
       parameters: [{name: user, in: query, schema: {type: string}}, {name: cursor, in: query, schema: {type: string}}]
       responses:
         "200":
@@ -316,7 +314,7 @@ paths:
         "200":
           description: The caller.
           headers:
-            Spur-Session: {description: "On GET: a name for the request's cookie, or for its having none.", schema: {type: string}}
+            Spur-Session: {description: "On POST: the session's id, which the cookie needs beside it.", schema: {type: string}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Session"}}}
         default: {$ref: "#/components/responses/Error"}
     post:
@@ -337,7 +335,7 @@ paths:
     get:
       operationId: status
       summary: The state of the cluster
-      security: [{admin: []}, {session: []}]
+      security: [{admin: []}, {session: [], sessionID: []}]
       responses:
         "200":
           description: The status.
@@ -381,15 +379,11 @@ components:
     admin: {type: http, scheme: bearer, description: The admin token.}
     push: {type: http, scheme: bearer, description: "A token that can only push, to its owners. Of a repository's settings it can write only the source."}
     token: {type: http, scheme: bearer, description: "A user's token, a JWT from the code host, or the admin token."}
-    session: {type: apiKey, in: cookie, name: spur_session, description: Set by signIn. It can only read.}
+    session: {type: apiKey, in: cookie, name: spur_session, description: "Set by signIn. It can only read, and only together with sessionID."}
+    sessionID: {type: apiKey, in: query, name: session, description: "The Spur-Session header of a sign-in. A read gets 401 unless the cookie is still that one. With none, it reads as no one."}
 
   parameters:
     q: {name: q, in: query, required: true, description: The query., schema: {type: string}}
-    session:
-      name: session
-      in: query
-      description: A Spur-Session header's value. Without a bearer token, any read that has it gets 401 unless the cookie is still that one.
-      schema: {type: string}
     repo: {name: repo, in: query, required: true, schema: {type: string}}
     path: {name: path, in: query, schema: {type: string}}
     path_base64: {name: path_base64, in: query, description: "In place of path, for one that isn't UTF-8.", schema: {type: string, format: byte}}

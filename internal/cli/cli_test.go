@@ -153,7 +153,7 @@ func TestMistakesGetAHintAndStatusTwo(t *testing.T) {
 func TestLocalTokenGoesOnlyToTheLocalCluster(t *testing.T) {
 	isolate(t)
 	own, other := newStub(t, "{}"), newStub(t, "{}")
-	cluster := local.Cluster{URL: own.url, TokenFile: filepath.Join(t.TempDir(), "admin-token")}
+	cluster := local.Cluster{URL: own.url, Address: strings.TrimPrefix(own.url, "http://"), TokenFile: filepath.Join(t.TempDir(), "admin-token")}
 	require.NoError(t, os.WriteFile(cluster.TokenFile, []byte("admin\nretiring\n"), 0o600))
 	dir, err := local.Dir()
 	require.NoError(t, err)

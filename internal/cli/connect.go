@@ -61,11 +61,12 @@ func locate(cmd *cobra.Command, server string) (client.Config, error) {
 	if len(running) > 1 {
 		notef(cmd.ErrOrStderr(), "%d clusters are running here; using the newest, %s", len(running), newest.URL)
 	}
+	transport := newest.WhileRunning(dir)
 	if hasToken {
-		return client.Config{Server: newest.URL, Token: token}, nil
+		return client.Config{Server: newest.URL, Token: token, Transport: transport}, nil
 	}
 	_, err = newest.Token()
-	return client.Config{Server: newest.URL, Transport: newest.Transport()}, err
+	return client.Config{Server: newest.URL, Transport: newest.AsAdmin(transport)}, err
 }
 
 // givenToken returns the token that the environment names. An empty one may be given, to search as a stranger.

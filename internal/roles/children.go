@@ -98,6 +98,12 @@ func (f *family) addGateway(name string, at endpoint, http, tokenFile string) {
 		at, args, f.store.args(), f.pass(passedToGateways))
 }
 
+// passListener has the gateway that was added last serve a socket, in place of listening itself.
+func (f *family) passListener(socket *os.File) {
+	child := &f.children[len(f.children)-1]
+	child.Listener, child.Args = socket, append(child.Args, "--http-inherited")
+}
+
 func (f *family) add(child supervisor.Child, at endpoint, args ...[]string) {
 	child.Addr, child.Metrics = at.advertise, at.metrics
 	child.Env = append(child.Env, f.environment()...)

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"os"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,6 +21,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/pacing"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/mcpserver"
+	"github.com/spur-search/spur/internal/roles/supervisor"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/web"
@@ -40,6 +42,7 @@ type gatewayFlags struct {
 	jwt                  gateway.JWTConfig
 	stopNotice           time.Duration
 	trustedProxies       string
+	inherited            bool
 }
 
 func gatewayCommand() *cobra.Command {
@@ -54,6 +57,8 @@ func gatewayCommand() *cobra.Command {
 	flags.StringVar(&f.http, "http", hostPort(loopback, httpPort), "`address` for the API and the web page")
 	flags.StringVar(&f.adminTokenFile, "admin-token-file", "", "`file` with an admin token on each line; changes apply without a restart")
 	flags.Var(&f.catalogs, "catalogs", "the catalogs, separated by commas")
+	flags.BoolVar(&f.inherited, "http-inherited", false, "serve the supervisor's socket for --http")
+	flags.Lookup("http-inherited").Hidden = true
 	f.addPublic(cmd)
 	markRequired(cmd, "admin-token-file", "catalogs")
 	return cmd
@@ -94,7 +99,7 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", f.http)
+	listener, err := f.listen()
 	if err != nil {
 		return err
 	}
@@ -126,6 +131,15 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 		go cfg.Admin.Watch(backend, p.Log)
 		return server.Serve(ctx, listener, secure, f.stopNotice)
 	})
+}
+
+func (f *gatewayFlags) listen() (net.Listener, error) {
+	if !f.inherited {
+		return net.Listen("tcp", f.http)
+	}
+	socket := os.NewFile(supervisor.ListenerFD, f.http)
+	defer socket.Close()
+	return net.FileListener(socket)
 }
 
 func (f *gatewayFlags) tlsConfig() (*tls.Config, error) {

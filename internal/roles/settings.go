@@ -1,6 +1,7 @@
 package roles
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -34,11 +35,11 @@ type settings struct {
 	S3Region    string         `json:"s3_region"`
 	S3Role      bool           `json:"s3_role,omitempty"`
 	Ports       map[string]int `json:"ports"`
+	// FewestNodes is set until the processes that a higher --nodes has brought back, from this number on, have stopped draining.
+	FewestNodes int `json:"fewest_nodes,omitempty"`
 
 	// resumed says that the folder had settings before this run.
 	resumed bool
-	// lastNodes is that run's Nodes.
-	lastNodes int
 }
 
 func (s *settings) add(flags *pflag.FlagSet) {
@@ -83,7 +84,7 @@ func (s *settings) settle(dir string, flags *pflag.FlagSet) error {
 		s.Replicas = min(s.Replicas, s.Nodes)
 		return s.validate()
 	}
-	s.resumed, s.lastNodes = true, last.Nodes
+	s.resumed = true
 	if err := s.inherit(last, flags); err != nil {
 		return fmt.Errorf("%s holds a cluster with %w; leave that flag out, or give another --data", dir, err)
 	}
@@ -118,6 +119,9 @@ func (s *settings) inherit(last *settings, flags *pflag.FlagSet) error {
 		return fmt.Errorf("--store %q, which can't change", last.Store)
 	}
 	s.Replicas, s.Ports = last.Replicas, last.Ports
+	if fewest := cmp.Or(last.FewestNodes, last.Nodes); fewest < s.Nodes {
+		s.FewestNodes = fewest
+	}
 	return nil
 }
 

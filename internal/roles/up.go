@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -23,6 +24,9 @@ type up struct {
 	settings
 	listen, tokenFile string
 	paths             []string
+	// socket listens at the IP address and port in address, for as long as the cluster is announced.
+	socket  *os.File
+	address string
 
 	cmd *cobra.Command
 	log *slog.Logger
@@ -69,6 +73,10 @@ func (u *up) run(ctx context.Context) error {
 	}
 	ports := &ports{last: u.Ports, taken: map[string]int{}}
 	defer ports.release()
+	if err := u.openSocket(ports); err != nil {
+		return err
+	}
+	defer u.socket.Close()
 	family, err := u.plan(ports)
 	if err != nil {
 		return err
@@ -109,9 +117,6 @@ func (u *up) settleFlags() (err error) {
 
 // plan makes the tokens, picks the ports and lists the children.
 func (u *up) plan(ports *ports) (*family, error) {
-	if err := u.pickListen(ports); err != nil {
-		return nil, err
-	}
 	secretFile, err := ensureToken(u.data, "cluster-secret", rpc.NewSecret)
 	if err != nil {
 		return nil, err
@@ -136,6 +141,7 @@ func (u *up) plan(ports *ports) (*family, error) {
 		f.addShard(name, name, ports.endpoint(name), u.Nodes)
 	}
 	f.addGateway(gateways[0], ports.endpoint(gateways[0]), u.listen, u.tokenFile)
+	f.passListener(u.socket)
 	for _, name := range gateways[1:] {
 		f.addGateway(name, ports.endpoint(name), ports.address(name+"-http"), u.tokenFile)
 	}
@@ -156,6 +162,22 @@ func (u *up) planEtcd(f *family, ports *ports) error {
 		f.addEtcd(name, ports.endpoint(name), ports.address(name+"-peer"), members)
 	}
 	return nil
+}
+
+// openSocket listens at --listen. If only the gateway did, another program could take the port while that is restarted, and be sent the admin token.
+func (u *up) openSocket(ports *ports) error {
+	if err := errors.Join(u.pickListen(ports), ports.err); err != nil {
+		return err
+	}
+	ports.handOver()
+	listener, err := net.Listen("tcp", u.listen)
+	if err != nil {
+		return fmt.Errorf("--listen: %w; give another address", err)
+	}
+	defer listener.Close()
+	u.address = strings.TrimPrefix(urlOf(listener.Addr().String(), false), "http://")
+	u.socket, err = listener.(*net.TCPListener).File()
+	return err
 }
 
 // pickListen checks --listen. It finds a port if asked for 0, or if the default is taken.

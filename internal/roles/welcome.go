@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"net/url"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +13,7 @@ import (
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cli/local"
+	"github.com/spur-search/spur/internal/cluster/gateway"
 	"github.com/spur-search/spur/internal/roles/supervisor"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
@@ -52,26 +53,17 @@ func (s *startup) noteExit(exit supervisor.Exit) {
 // welcome is what the user sees of `spur up`: it waits for the cluster, indexes
 // the paths and prints the link.
 func (u *up) welcome(ctx context.Context, start *startup) error {
-	cluster := local.Cluster{URL: urlOf(u.listen, false), TokenFile: u.tokenFile}
-	token, err := cluster.Token()
-	if err != nil {
-		return err
-	}
-	admin, err := client.New(client.Config{Server: cluster.URL, Transport: cluster.Transport()})
+	cluster := local.Cluster{URL: urlOf(u.listen, false), Address: u.address, TokenFile: u.tokenFile}
+	admin, err := client.New(client.Config{Server: cluster.URL, Transport: cluster.AsAdmin(cluster.Transport())})
 	if err != nil {
 		return err
 	}
 	defer u.announce(cluster)()
-	if u.resumed {
-		go u.followNodes(ctx, admin)
-	}
+	go u.followNodes(ctx, admin)
 	if err := u.awaitReady(ctx, cluster.URL, start); err != nil {
 		return err
 	}
-	printLink := func() {
-		fmt.Fprintf(u.cmd.OutOrStdout(), "Spur is ready. Open this link, or run `spur search QUERY`. Ctrl-C stops it.\n\n    %s/#token=%s\n\n",
-			cluster.URL, url.QueryEscape(token))
-	}
+	printLink := func() { u.printLink(cluster) }
 	if len(u.paths) == 0 {
 		printLink()
 		<-ctx.Done()
@@ -80,18 +72,50 @@ func (u *up) welcome(ctx context.Context, start *startup) error {
 	return gitpush.Follow(ctx, gitpush.FollowConfig{Client: admin, Paths: u.paths, Progress: u.cmd.ErrOrStderr(), Log: u.log, Indexed: printLink})
 }
 
-// followNodes drains the shard processes that a lower --nodes has dropped, and ends the draining of those that a higher
-// one brings back. Otherwise the catalog would wait for the dropped ones until --rebuild-after, with their shards missing.
+func (u *up) printLink(cluster local.Cluster) {
+	link := cluster.URL + "/"
+	if token, err := cluster.Token(); err == nil {
+		link += "#token=" + gateway.LinkCode(token, time.Now())
+	}
+	fmt.Fprintf(u.cmd.OutOrStdout(), "Spur is ready. Open this link, or run `spur search QUERY`. Ctrl-C stops it.\n\n    %s\n\n"+
+		"The link signs in once, within an hour. After that, use the token in %s.\n", link, u.tokenFile)
+}
+
+// followNodes drains the shard processes that the cluster knows and this run lacks, and ends the draining of those that a higher
+// --nodes brings back. Otherwise the catalog would wait for the dropped ones until --rebuild-after, with their shards missing.
 func (u *up) followNodes(ctx context.Context, admin *client.Client) {
-	changed := numbered("shard", max(u.Nodes, u.lastNodes))[min(u.Nodes, u.lastNodes):]
-	for _, name := range changed {
-		for wait.Sleep(ctx, readyPoll) {
-			err := admin.Drain(ctx, api.DrainRequest{Machine: name, Draining: u.Nodes < u.lastNodes})
-			if err == nil || api.HasCode(err, api.CodeNotFound) {
-				break
+	for u.drainNodes(ctx, admin) != nil {
+		if !wait.Sleep(ctx, readyPoll) {
+			return
+		}
+	}
+	if u.FewestNodes == 0 {
+		return
+	}
+	done := u.settings
+	done.FewestNodes = 0
+	if err := done.save(u.data); err != nil {
+		u.log.Warn("the settings weren't saved", "error", err)
+	}
+}
+
+func (u *up) drainNodes(ctx context.Context, admin *client.Client) error {
+	status, err := admin.Status(ctx)
+	if err != nil {
+		return err
+	}
+	names := numbered("shard", u.Nodes)
+	for _, machine := range status.Machines {
+		number := slices.Index(names, machine.Name)
+		dropped := number < 0
+		back := u.FewestNodes > 0 && number >= u.FewestNodes
+		if dropped && !machine.Draining || back {
+			if err := admin.Drain(ctx, api.DrainRequest{Machine: machine.Name, Draining: dropped}); err != nil {
+				return err
 			}
 		}
 	}
+	return nil
 }
 
 // announce lets the command line find the cluster, which runs without that too.

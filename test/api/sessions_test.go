@@ -11,17 +11,23 @@ import (
 	"github.com/spur-search/spur/test/harness"
 )
 
-// askSession calls /api/v1/session with a cookie, which may be nil.
-func askSession(t *testing.T, method, gateway, body string, cookie *http.Cookie) (status int, set []*http.Cookie) {
-	req, err := http.NewRequestWithContext(t.Context(), method, gateway+"/api/v1/session", strings.NewReader(body))
+// session is what a sign-in gives.
+type session struct {
+	id      string
+	cookies []*http.Cookie
+}
+
+// askSession calls /api/v1/session.
+func askSession(t *testing.T, method, gateway, body string, as *session) (status int, set *session) {
+	req, err := http.NewRequestWithContext(t.Context(), method, gateway+"/api/v1/session?session="+as.id, strings.NewReader(body))
 	require.NoError(t, err)
-	if cookie != nil {
+	for _, cookie := range as.cookies {
 		req.AddCookie(cookie)
 	}
 	resp, err := http.DefaultClient.Do(req)
 	require.NoError(t, err)
 	require.NoError(t, resp.Body.Close())
-	return resp.StatusCode, resp.Cookies()
+	return resp.StatusCode, &session{resp.Header.Get("Spur-Session"), resp.Cookies()}
 }
 
 func TestASessionEndsEverywhereAndForGood(t *testing.T) {
@@ -30,12 +36,12 @@ func TestASessionEndsEverywhereAndForGood(t *testing.T) {
 	cluster := harness.Up(t, flags...)
 	token, err := cluster.Admin.NewToken(t.Context(), "ann", 3600)
 	require.NoError(t, err)
-	signIn := func(token string) *http.Cookie {
-		status, set := askSession(t, http.MethodPost, cluster.URL, `{"token": "`+token+`"}`, nil)
+	signIn := func(token string) *session {
+		status, set := askSession(t, http.MethodPost, cluster.URL, `{"token": "`+token+`"}`, &session{})
 		require.Equal(t, http.StatusOK, status)
-		return set[0]
+		return set
 	}
-	want := map[*http.Cookie]int{}
+	want := map[*session]int{}
 	for _, token := range []string{token, cluster.AdminToken} {
 		kept, ended := signIn(token), signIn(token)
 		status, _ := askSession(t, http.MethodDelete, cluster.URL, "", ended)
@@ -45,8 +51,8 @@ func TestASessionEndsEverywhereAndForGood(t *testing.T) {
 	check := func() {
 		for _, gateway := range cluster.Processes("gateway") {
 			harness.Eventually(t, gateway.Name, (&contract.Client{URL: gateway.URL}).Ready)
-			for cookie, wanted := range want {
-				status, _ := askSession(t, http.MethodGet, gateway.URL, "", cookie)
+			for kept, wanted := range want {
+				status, _ := askSession(t, http.MethodGet, gateway.URL, "", kept)
 				require.Equal(t, wanted, status, gateway.Name)
 			}
 		}

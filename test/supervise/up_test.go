@@ -14,6 +14,7 @@ import (
 	"regexp"
 	"runtime"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -57,8 +58,9 @@ func awaitFound(t *testing.T, server, token, text string) {
 	})
 }
 
-var link = regexp.MustCompile(`(http://\S+)/#token=(\S+)`)
+var link = regexp.MustCompile(`(http://\S+)/#token=\S+\s+.* the token in (.+)\.\n`)
 
+// awaitLink returns the admin token too, from the file that is named under the link.
 func awaitLink(t *testing.T, up *harness.Spawned) (server, token string) {
 	var found []string
 	harness.Eventually(t, "the link", func(context.Context) error {
@@ -69,7 +71,11 @@ func awaitLink(t *testing.T, up *harness.Spawned) (server, token string) {
 		}
 		return nil
 	})
-	return found[1], found[2]
+	text, err := os.ReadFile(found[2])
+	require.NoError(t, err)
+	token = strings.TrimSpace(string(text))
+	require.NotContains(t, up.Output(), token)
+	return found[1], token
 }
 
 func TestUpIndexesPathsAndKeepsItsFolderPrivate(t *testing.T) {
@@ -141,6 +147,42 @@ func TestARerunWithFewerOrMoreNodesMovesTheShardsAtOnce(t *testing.T) {
 			return nil
 		})
 	}
+}
+
+func TestAStoppedStartForgetsNoChangeOfNodes(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--shards", "4", "--nodes", "4", "--replicas", "1")
+	push(t, c.URL, c.AdminToken, "needle")
+	require.NoError(t, c.Stop(syscall.SIGTERM))
+	// A start that is stopped at once has only saved its settings.
+	path := filepath.Join(c.Dir, "up.json")
+	saved, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Contains(t, string(saved), `"nodes": 4`)
+	require.NoError(t, os.WriteFile(path, []byte(strings.Replace(string(saved), `"nodes": 4`, `"nodes": 2`, 1)), 0o600))
+
+	c.Start("--rebuild-after", "1h")
+	awaitFound(t, c.URL, c.AdminToken, "needle")
+}
+
+func TestThePortStaysTakenWhileTheGatewayIsDown(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--shards", "1", "--nodes", "1", "--restart-after", "1h")
+	gateway := c.Processes("gateway")[0]
+	require.NoError(t, syscall.Kill(gateway.PID, syscall.SIGKILL))
+	harness.Eventually(t, "the gateway to end", func(context.Context) error {
+		if _, runs := children(t, c.Dir)[gateway.Name]; runs {
+			return errors.New("it runs")
+		}
+		return nil
+	})
+	_, err := net.Listen("tcp", strings.TrimPrefix(c.URL, "http://"))
+	require.ErrorIs(t, err, syscall.EADDRINUSE)
+
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
+	defer cancel()
+	require.Error(t, c.Admin.Ready(ctx))
+	require.NoError(t, ctx.Err(), "a caller is turned away, and doesn't wait")
 }
 
 func TestChildrenEndWithAKilledSupervisor(t *testing.T) {

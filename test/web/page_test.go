@@ -118,6 +118,8 @@ func TestPage(t *testing.T) {
 		"a revocation ends an export":         revocationEndsExport,
 		"a token ends in every tab":           tokenEndsInEveryTab,
 		"Back shows nothing once access ends": backAfterAccessEnds,
+		"another port gets no session":        otherPortGetsNoSession,
+		"a link signs in once":                linkSignsInOnce,
 	} {
 		t.Run(name, func(t *testing.T) { test(newTab(t, c.URL), c) })
 	}
@@ -278,7 +280,8 @@ func signIn(b *tab, c *harness.Cluster) {
 	b.typeInto("#token", token+"\r")
 	b.expectTexts("mark", "classified")
 	b.expectTexts(".user", "ada")
-	b.expect("document.cookie + localStorage.length + sessionStorage.length", "00")
+	b.expect("document.cookie + Object.keys(localStorage) + sessionStorage.length", "session0")
+	require.NotContains(b.t, b.eval("localStorage.session"), token)
 
 	b.click("#account button")
 	b.expectLeft()

@@ -2,11 +2,14 @@ package web_test
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/gateway"
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
 )
@@ -221,4 +224,38 @@ func backAfterAccessEnds(b *tab, c *harness.Cluster) {
 	require.NoError(b.t, c.Admin.PutRepo(b.t.Context(), "acme/lent", contract.Settings{}))
 	b.eval("history.back()")
 	b.expectTexts(".empty h2", "No matches")
+}
+
+func otherPortGetsNoSession(b *tab, c *harness.Cluster) {
+	b.throughProxy(nil) // Both are then on 127.0.0.1.
+	cookies := make(chan string, 1)
+	other := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/api/todos" {
+			cookies <- r.Header.Get("Cookie")
+		}
+	}))
+	defer other.Close()
+	signInAndSearch(b, c)
+	b.click(".result .stop")
+	b.expectCount(".file", 1)
+	require.Equal(b.t, "classified\n", b.eval(`fetch(document.querySelector(".file > header > a").href).then((r) => r.text())`))
+	b.navigate(other.URL)
+	b.eval(`fetch("/api/todos")`)
+	b.expect("localStorage.length", "0")
+	_, err := c.Admin.As("").Do(b.t.Context(), http.MethodGet, "/api/v1/file?repo=acme/secret&path=key.txt", nil, http.Header{"Cookie": {<-cookies}})
+	require.ErrorContains(b.t, err, "a cookie alone")
+}
+
+func linkSignsInOnce(b *tab, c *harness.Cluster) {
+	link := "#token=" + gateway.LinkCode(c.AdminToken, time.Now())
+	b.open("/" + link)
+	b.expectTexts(".user", "admin")
+	b.open(search("classified") + link)
+	b.expectTexts("mark", "classified")
+	b.click("#account button")
+	b.expectLeft()
+	b.open("/repos" + link)
+	b.expectSays(".notice.error", "This link has been used")
+	b.expectTexts("#account a", "Sign in")
+	b.screenshot("used-link")
 }

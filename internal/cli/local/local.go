@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,6 +26,8 @@ import (
 // Cluster is a running `spur up`.
 type Cluster struct {
 	URL string `json:"url"`
+	// Address is the IP address and port at which it listens. A name in URL may stand for others too.
+	Address string `json:"address"`
 	// TokenFile is the absolute path of the admin token.
 	TokenFile string `json:"token_file"`
 }
@@ -106,30 +107,4 @@ func (c Cluster) Token() (string, error) {
 		return "", fmt.Errorf("reading the admin token of %s: %w", c.URL, err)
 	}
 	return token, nil
-}
-
-// Transport sends the admin token with each request. It reads the file every time, since the token may be rotated.
-func (c Cluster) Transport() http.RoundTripper {
-	return asAdmin{cluster: c, next: &http.Transport{MaxIdleConnsPerHost: idleConns, IdleConnTimeout: time.Minute}}
-}
-
-// idleConns keeps a connection for each of a parallel caller's goroutines.
-const idleConns = 64
-
-type asAdmin struct {
-	cluster Cluster
-	next    http.RoundTripper
-}
-
-func (a asAdmin) RoundTrip(request *http.Request) (*http.Response, error) {
-	token, err := a.cluster.Token()
-	if err != nil {
-		if request.Body != nil {
-			_ = request.Body.Close() // A RoundTripper must, and nothing was sent.
-		}
-		return nil, err
-	}
-	request = request.Clone(request.Context())
-	request.Header.Set("Authorization", "Bearer "+token)
-	return a.next.RoundTrip(request)
 }

@@ -71,12 +71,17 @@ func adminSeal(tokenHash [sha256.Size]byte, secret string) string {
 	return hex.EncodeToString(mac.Sum(nil))
 }
 
-// sealed reports whether seal is the adminSeal of a token that is still in the file.
-func (a *AdminTokens) sealed(seal, secret string) bool {
-	for _, hash := range *a.hashes.Load() {
-		if hmac.Equal([]byte(seal), []byte(adminSeal(hash, secret))) {
-			return true
+// sealer returns the hash of the token whose adminSeal that is, if it is still in the file.
+func (a *AdminTokens) sealer(seal, secret string) (hash [sha256.Size]byte, ok bool) {
+	for _, known := range *a.hashes.Load() {
+		if hmac.Equal([]byte(seal), []byte(adminSeal(known, secret))) {
+			return known, true
 		}
 	}
-	return false
+	return hash, false
+}
+
+func (a *AdminTokens) sealed(seal, secret string) bool {
+	_, ok := a.sealer(seal, secret)
+	return ok
 }

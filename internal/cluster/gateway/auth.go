@@ -50,14 +50,14 @@ func (s *Server) identify(c *call) (err error) {
 		_, err = s.identifyToken(c, token)
 		return err
 	}
-	// This comes first, since a refusal by cookie would clear the other session's.
-	if err := c.checkSession(); err != nil {
+	// This refusal isn't by cookie, which would clear the other session's.
+	cookie, err := c.session()
+	if err != nil {
 		return err
 	}
-	cookie, err := c.r.Cookie(cookieName)
-	if err == nil {
+	if cookie != "" {
 		c.byCookie = true
-		c.caller, err = s.sessionCredentials(c, sessionCookie(cookie.Value))
+		c.caller, err = s.sessionCredentials(c, cookie)
 		return err
 	}
 	c.caller = &wire.Credentials{Address: addressOf(c.r, s.cfg.TrustedProxies)}

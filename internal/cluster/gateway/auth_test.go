@@ -21,11 +21,12 @@ import (
 	"github.com/spur-search/spur/api"
 )
 
-// signIn returns the header that a browser would then send.
+// signIn returns what the page would then send, in the form that call takes.
 func (c *cluster) signIn(token string) []string {
-	cookie := c.ok("", "POST session", `{"token": "`+token+`"}`).Cookies()[0]
+	answer := c.ok("", "POST session", `{"token": "`+token+`"}`)
+	cookie := answer.Cookies()[0]
 	require.True(c, cookie.HttpOnly && cookie.SameSite == http.SameSiteStrictMode)
-	return []string{"Cookie", cookie.Name + "=" + cookie.Value}
+	return []string{"Cookie", cookie.Name + "=" + cookie.Value, sessionParameter, answer.Header.Get("Spur-Session")}
 }
 
 func TestEveryRouteChecksItsCaller(t *testing.T) {
@@ -77,7 +78,7 @@ func TestSessions(t *testing.T) {
 	admin := c.signIn(root)
 	require.NotContains(t, admin[1], root)
 	require.Equal(t, api.Session{Admin: true}, as[api.Session](c, c.ok("", "GET session", "", admin...)))
-	c.refused(api.CodeUnauthenticated, "", "GET session", "", "Cookie", strings.Replace(admin[1], "=", "=9", 1))
+	c.refused(api.CodeUnauthenticated, "", "GET session", "", "Cookie", strings.Replace(admin[1], "=", "=9", 1), sessionParameter, admin[3])
 	c.refused(api.CodeUnauthenticated, strings.TrimPrefix(admin[1], cookieName+"="), "GET session", "")
 
 	token := c.token("u1")

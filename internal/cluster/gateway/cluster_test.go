@@ -190,6 +190,9 @@ type reply struct {
 	body []byte
 }
 
+// sessionParameter stands among call's headers for ?session=.
+const sessionParameter = "?session"
+
 // call sends "METHOD /path" with headers as name, value, and checks the answer against the OpenAPI description.
 func (c *cluster) call(token, line, body string, headers ...string) reply {
 	c.Helper()
@@ -203,6 +206,10 @@ func (c *cluster) call(token, line, body string, headers ...string) reply {
 		req.Header.Set("Authorization", "Bearer "+token)
 	}
 	for i := 0; i < len(headers); i += 2 {
+		if headers[i] == sessionParameter {
+			req.URL.RawQuery = strings.TrimPrefix(req.URL.RawQuery+"&session="+headers[i+1], "&")
+			continue
+		}
 		req.Header.Set(headers[i], headers[i+1])
 	}
 	resp, err := http.DefaultClient.Do(req)

@@ -100,6 +100,9 @@ func (c *cluster) requireDescribed(req *http.Request, sent string, r reply) {
 		return
 	}
 	for name := range req.URL.Query() {
+		if name == described(c.T).Components.SecuritySchemes["sessionID"].Value.Name {
+			continue
+		}
 		require.NotNil(c, operation.Parameters.GetByInAndName("query", name), "%s takes %s", pattern, name)
 	}
 	if sent != "" {

@@ -25,7 +25,23 @@ const (
 // a copy is worth nothing once the session has ended. The catalog has a row for the hash of the
 // whole text, and ends that with a token of its own. The last two forms let a gateway end it with
 // the admin token, or with the key that signed a JWT.
+//
+// A browser sends a cookie to every port of a host, so a cookie reads only together with its session's
+// id, which the page keeps where no other origin can see it. SECRET ends with the lock of that id.
 type sessionCookie string
+
+// noSession is the id of a page that isn't signed in.
+const noSession = "none"
+
+func lockOf(id string) string {
+	sum := sha256.Sum256([]byte("spur session id\x00" + id))
+	return "-" + hex.EncodeToString(sum[:16])
+}
+
+func (cookie sessionCookie) opensWith(id string) bool {
+	secret, _, _ := strings.Cut(string(cookie), ".")
+	return strings.HasSuffix(secret, lockOf(id))
+}
 
 const (
 	byAdmin = "admin"
@@ -60,27 +76,26 @@ func (s *Server) getSession(c *call) error {
 	if err != nil {
 		return err
 	}
-	c.w.Header().Set("Spur-Session", c.sessionID())
 	return c.answer(session)
 }
 
-// sessionID names the request's cookie without giving it away. It is "none" if there is no cookie.
-func (c *call) sessionID() string {
-	cookie, err := c.r.Cookie(cookieName)
-	if err != nil {
-		return "none"
+// session returns the cookie of the session that a request names, or "" if it is no one's. A browser's tabs share
+// one cookie, so a request for any other session is refused: a tab that says "ada" could otherwise be answered as no one.
+func (c *call) session() (sessionCookie, error) {
+	id := c.r.URL.Query().Get("session")
+	cookies := c.r.CookiesNamed(cookieName)
+	if id == noSession || id == "" && len(cookies) == 0 {
+		return "", nil
 	}
-	sum := sha256.Sum256([]byte("spur session id\x00" + cookie.Value))
-	return hex.EncodeToString(sum[:8])
-}
-
-// checkSession refuses a request whose session parameter names another session than its cookie.
-// A browser's tabs share one cookie, so a tab that says "ada" could otherwise be answered as no one.
-func (c *call) checkSession() error {
-	if expected := c.r.URL.Query().Get("session"); expected != "" && expected != c.sessionID() {
-		return api.Errorf(api.CodeUnauthenticated, "Load the page again.", "you have signed out, or signed in anew, since the page was loaded")
+	for _, sent := range cookies {
+		if cookie := sessionCookie(sent.Value); cookie.opensWith(id) {
+			return cookie, nil
+		}
 	}
-	return nil
+	if id == "" {
+		return "", api.Errorf(api.CodeUnauthenticated, "Pass the Spur-Session header of the sign-in as ?session=.", "a cookie alone reads nothing")
+	}
+	return "", api.Errorf(api.CodeUnauthenticated, "Load the page again.", "you have signed out, or signed in anew, since the page was loaded")
 }
 
 // signIn checks a token, and begins a session in place of any that the browser had.
@@ -89,7 +104,7 @@ func (s *Server) signIn(c *call) error {
 	if err := c.decode(&req); err != nil {
 		return err
 	}
-	verified, err := s.identifyToken(c, req.Token)
+	link, verified, err := s.identifySigner(c, req.Token)
 	if err != nil {
 		return err
 	}
@@ -103,7 +118,8 @@ func (s *Server) signIn(c *call) error {
 	if err := s.endSession(c); err != nil {
 		return err
 	}
-	secret := rand.Text()
+	id := rand.Text()
+	secret := rand.Text() + lockOf(id)
 	cookie := sessionCookie(secret)
 	row := &wire.AddToken{User: session.User, Parent: c.tokenHash[:], ExpiresMs: c.began.Add(sessionLife).UnixMilli()}
 	switch {
@@ -117,8 +133,24 @@ func (s *Server) signIn(c *call) error {
 	if _, err := s.write(c, &wire.Command{Kind: &wire.Command_AddToken{AddToken: row}}); err != nil {
 		return err
 	}
+	if link != nil {
+		if err := s.useUp(c, link); err != nil {
+			return err
+		}
+	}
+	c.w.Header().Set("Spur-Session", id)
 	c.setCookie(string(cookie), int(sessionLife.Seconds()))
 	return c.answer(session)
+}
+
+// identifySigner is identifyToken for a sign-in, which also takes the code of a link.
+func (s *Server) identifySigner(c *call, token string) (link *signInLink, verified *verifiedJWT, err error) {
+	if strings.HasPrefix(token, linkPrefix) {
+		link, err = s.identifyLink(c, token)
+	} else {
+		verified, err = s.identifyToken(c, token)
+	}
+	return link, verified, err
 }
 
 // signOut keeps the cookie if it fails, so that it can be tried again.

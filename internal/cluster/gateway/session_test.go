@@ -3,6 +3,7 @@ package gateway
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,20 +13,54 @@ import (
 func TestARequestIsAnsweredOnlyForTheSessionThatItNames(t *testing.T) {
 	c := start(t)
 	token := c.token("u1")
-	sessions := [][]string{nil, c.signIn(token), c.signIn(c.token("u2")), c.signIn(root)}
+	sessions := [][]string{c.signIn(token), c.signIn(c.token("u2")), c.signIn(root)}
 	for i, named := range sessions {
-		id := c.ok("", "GET session", "", named...).Header.Get("Spur-Session")
-		require.NotEmpty(t, id)
+		cookie, id := named[:2], named[3]
 		require.NotContains(t, token, id)
+		line := "GET export?q=abc&session=" + id
+		c.refused(api.CodeUnauthenticated, "", line, "")
+		require.Equal(t, api.Session{}, as[api.Session](c, c.ok("", "GET session?session=none", "", cookie...)))
 		for j, sent := range sessions {
-			line := "GET export?q=abc&session=" + id
 			if i == j {
-				c.ok("", line, "", sent...)
+				c.ok("", line, "", sent[:2]...)
 				continue
 			}
-			require.Empty(t, c.refused(api.CodeUnauthenticated, "", line, "", sent...).Cookies(), "the other session stays")
+			require.Empty(t, c.refused(api.CodeUnauthenticated, "", line, "", sent[:2]...).Cookies(), "the other session stays")
 		}
 	}
+}
+
+func TestACookieAloneReadsNothing(t *testing.T) {
+	c := start(t)
+	for _, token := range []string{c.token("u1"), root} {
+		session := c.signIn(token)
+		require.NotContains(t, session[1], session[3])
+		for _, line := range []string{"GET session", "GET search?q=abc", "GET file?repo=o/r&path=a", "GET readable", "GET status"} {
+			refusal := c.refused(api.CodeUnauthenticated, "", line, "", session[:2]...)
+			require.Empty(t, refusal.Header.Get("Spur-Session"))
+		}
+		relocked := strings.Replace(session[1], lockOf(session[3]), lockOf("mine"), 1)
+		c.refused(api.CodeUnauthenticated, "", "GET session?session=mine", "", "Cookie", relocked)
+		c.ok("", "GET search?q=abc", "", session...)
+	}
+}
+
+func TestALinkOnlySignsInAndOnlyOnce(t *testing.T) {
+	c := start(t)
+	code := LinkCode(root, time.Now())
+	require.NotContains(t, code, root)
+	c.refused(api.CodeUnauthenticated, code, "GET search?q=abc", "")
+	session := c.signIn(code)
+	require.Equal(t, api.Session{Admin: true}, as[api.Session](c, c.ok("", "GET session", "", session...)))
+	c.ok("", "DELETE session", "", session...)
+
+	expired := LinkCode(root, time.Now().Add(-linkLife))
+	prolonged := strings.Replace(expired, linkPrefix, linkPrefix+"9", 1)
+	for _, refused := range []string{code, code + ".", expired, prolonged, LinkCode("another", time.Now()), linkPrefix} {
+		c.refused(api.CodeUnauthenticated, "", "POST session", `{"token": "`+refused+`"}`)
+	}
+	c.signIn(LinkCode(root, time.Now()))
+	require.Empty(t, as[api.TokenList](c, c.ok(root, "GET tokens", "")).Tokens)
 }
 
 func TestACopyOfACookieEndsWithItsSession(t *testing.T) {

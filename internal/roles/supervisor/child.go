@@ -31,6 +31,9 @@ func (s *Supervisor) runOnce(stop context.Context, child *Child, env []string, o
 	defer runtime.UnlockOSThread()
 	cmd := exec.CommandContext(stop, child.Args[0], child.Args[1:]...)
 	cmd.Env, cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = env, output, output, []*os.File{s.Lock}
+	if child.Listener != nil {
+		cmd.ExtraFiles = append(cmd.ExtraFiles, child.Listener)
+	}
 	cmd.SysProcAttr = procattr.Child()
 	cmd.Cancel = func() error {
 		// A paused child can't stop.

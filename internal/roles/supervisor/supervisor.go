@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,8 @@ import (
 	"time"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/spur-search/spur/internal/base/wait"
 )
 
 // Child is a process to keep running. The fields with JSON names go in processes.json.
@@ -33,7 +36,12 @@ type Child struct {
 	Env  []string `json:"-"`
 	// RestartEnv is added to Env for every start but the first.
 	RestartEnv []string `json:"-"`
+	// Listener, if set, is a listening socket that the child inherits as ListenerFD. No other program can take its port between two runs.
+	Listener *os.File `json:"-"`
 }
+
+// ListenerFD follows the standard files and the lock.
+const ListenerFD = 4
 
 // Supervisor runs children. Its fields must be set before Run.
 type Supervisor struct {
@@ -114,11 +122,32 @@ func (s *Supervisor) keep(ctx, stop context.Context, child *Child) {
 		if s.OnExit != nil {
 			s.OnExit(Exit{child.Name, failed, output.lastLines()})
 		}
-		select {
-		case <-time.After(s.RestartAfter):
-		case <-ctx.Done():
-		}
+		s.awaitRestart(ctx, child)
 		env = slices.Concat(child.Env, child.RestartEnv)
+	}
+}
+
+// awaitRestart turns away the child's callers meanwhile, so that they don't wait for it.
+func (s *Supervisor) awaitRestart(ctx context.Context, child *Child) {
+	if child.Listener != nil {
+		listener, err := net.FileListener(child.Listener)
+		if err != nil {
+			s.Log.Warn("its callers wait until then", "name", child.Name, "error", err)
+		} else {
+			defer listener.Close()
+			go turnAway(listener)
+		}
+	}
+	wait.Sleep(ctx, s.RestartAfter)
+}
+
+func turnAway(listener net.Listener) {
+	for {
+		conn, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		_ = conn.Close()
 	}
 }
 

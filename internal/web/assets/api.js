@@ -79,7 +79,7 @@ export async function open(url, { method = "GET", json, signal }) {
   }
   if (response.ok) return response;
   const body = await response.json().catch(() => null);
-  if (response.status === 401 && url.includes("session=")) requests.dispatchEvent(new Event("unauthenticated"));
+  if (response.status === 401 && !url.startsWith("/api/v1/session")) requests.dispatchEvent(new Event("unauthenticated"));
   throw body?.error?.code ? new Refusal(body.error, response.headers) : unavailable(`The server answered ${response.status}.`, "Try again in a moment.");
 }
 

@@ -1,5 +1,5 @@
 // The file view and the folder view.
-import { atOrAfter, call, Refusal } from "./api.js";
+import { apiURL, atOrAfter, call, Refusal } from "./api.js";
 import { count, h, hostLink } from "./dom.js";
 import { chosen, fileLines } from "./lines.js";
 import { fileURL, hostURL, parsePlace, placeQuery, readable, renameView, searchURL, shortBlob, toBytes, treeURL } from "./links.js";
@@ -90,7 +90,7 @@ export async function fileView({ params, signal, position }) {
   const lines = answer.body.split("\n");
   if (lines.at(-1) === "") lines.pop();
   // Once the snapshot has expired, the blob id lets only the same text through.
-  const rawURL = `/api/v1/file?${placeQuery({ ...place, commit: "", snapshot: header("Spur-Snapshot"), blob: header("Spur-Blob") })}&or_latest=true`;
+  const rawURL = apiURL(`file?${placeQuery({ ...place, commit: "", snapshot: header("Spur-Snapshot"), blob: header("Spur-Blob") })}&or_latest=true`);
   const { from, to } = chosen();
   const linkedLines = from === to ? `line ${from}` : `lines ${from} to ${to}`;
   const asLinked = hostLink(hostURL(pattern, asked, from, to));

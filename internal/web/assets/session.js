@@ -1,4 +1,5 @@
 // Who the page is signed in as. A token is exchanged for a cookie at once, and is never stored here.
+// The cookie reads only together with the session's id, which is in localStorage: other ports of this host get the first, and not the second.
 // All tabs share the cookie, so it can change or end at any time without this page doing anything.
 import { expectSession, Refusal, request, requests, unavailable } from "./api.js";
 import { button, byId, fill, h } from "./dom.js";
@@ -6,14 +7,15 @@ import { notice, refusalNotice, signInLink } from "./notices.js";
 
 /**
  * @typedef {object} Session
- * @property {string} id the server's name for the cookie
+ * @property {string} id "none" if no one is signed in
  * @property {string} name empty if no one is signed in
  * @property {boolean} admin
  * @property {boolean} ended someone was signed in, and no longer is
  */
 
 const endpoint = "/api/v1/session";
-const otherTabs = new BroadcastChannel("spur-session");
+const idKey = "session";
+const noSession = "none";
 // Under this key, localStorage has the time of the last sign-out. It tells a user who left from a token that ran out.
 const signedOutKey = "signed-out";
 
@@ -33,7 +35,8 @@ export function watchSession(changed) {
   // If the server can't be reached, the next request says so.
   const check = () => checkSession().catch(() => {});
   requests.addEventListener("unauthenticated", check);
-  otherTabs.addEventListener("message", check);
+  // Another tab has signed in or out, or has found that the session has ended.
+  addEventListener("storage", (event) => event.key === signedOutKey || check());
   document.addEventListener("visibilitychange", () => document.hidden || check());
 }
 
@@ -54,22 +57,42 @@ export async function checkSession() {
   checkShown = check;
   expectSession(session.id);
   show(session);
-  if (previous || session.ended) otherTabs.postMessage("changed");
   if (previous) onChange();
   return session;
 }
 
+function storedID() {
+  try {
+    return localStorage.getItem(idKey) ?? noSession;
+  } catch {
+    return noSession; // The browser is set to refuse storage.
+  }
+}
+
+/** @param {string} id */
+function storeID(id) {
+  try {
+    if (id === noSession) localStorage.removeItem(idKey);
+    else localStorage.setItem(idKey, id);
+  } catch {
+    // signIn finds that out, and says so.
+  }
+}
+
 /** @returns {Promise<Session>} */
 async function askSession() {
+  const id = storedID();
   try {
-    const { headers, body } = await request(endpoint);
+    const { body } = await request(`${endpoint}?session=${id}`);
     /** @type {API.Session} */
     const { user, admin } = JSON.parse(body);
-    return { id: headers.get("Spur-Session") ?? "", name: admin ? "admin" : user, admin, ended: false };
+    return { id, name: admin ? "admin" : user, admin, ended: false };
   } catch (error) {
     if (!(error instanceof Refusal) || error.code !== "unauthenticated") throw error;
-    // The token has ended, and that refusal has cleared its cookie.
-    return { id: "none", name: "", admin: false, ended: true };
+    // Unless another tab has just signed in, the session has ended.
+    if (![id, noSession].includes(storedID())) return askSession();
+    storeID(noSession);
+    return { id: noSession, name: "", admin: false, ended: true };
   }
 }
 
@@ -125,7 +148,7 @@ async function signOut() {
     return;
   }
   recordSignOut();
-  otherTabs.postMessage("changed");
+  storeID(noSession);
   // Loading the page again drops every result that it holds, and claimEntry then drops its URL.
   location.reload();
 }
@@ -135,10 +158,10 @@ async function signOut() {
  * @param {string} token
  */
 async function signIn(token) {
-  await request(endpoint, { method: "POST", json: { token } });
-  otherTabs.postMessage("changed");
+  const { headers } = await request(endpoint, { method: "POST", json: { token } });
+  storeID(headers.get("Spur-Session") ?? noSession);
   const { name } = await askSession();
-  if (!name) throw unavailable("The browser didn't keep the sign-in.", "Allow cookies for this site.");
+  if (!name) throw unavailable("The browser didn't keep the sign-in.", "Allow cookies and storage for this site.");
   return name;
 }
 
@@ -147,7 +170,12 @@ export async function signInFromLink() {
   if (!location.hash.startsWith("#token=")) return;
   const token = location.hash.slice("#token=".length);
   history.replaceState(null, "", location.pathname + location.search);
-  await signIn(decodeURIComponent(token));
+  try {
+    await signIn(decodeURIComponent(token));
+  } catch (error) {
+    // The link of spur up works once. Following it again is no mistake while that session lasts.
+    if (!token.startsWith("spurlink_") || !(await askSession()).admin) throw error;
+  }
 }
 
 /** @type {import("./main.js").View} */

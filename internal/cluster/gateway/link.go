@@ -1,0 +1,65 @@
+package gateway
+
+import (
+	"crypto/rand"
+	"crypto/sha512"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	linkPrefix = "spurlink_"
+	// linkLife lets someone come back to a long first indexing.
+	linkLife = time.Hour
+)
+
+// LinkCode returns a code that signs one browser in as the admin, and can do nothing else. A link
+// ends up in logs and in a browser's history, so it must not hold the token. The code is "spurlink_EXPIRY-RANDOM.SEAL".
+func LinkCode(adminToken string, now time.Time) string {
+	terms := fmt.Sprintf("%s%d-%s", linkPrefix, now.Add(linkLife).UnixMilli(), rand.Text())
+	return terms + "." + adminSeal(hashToken(adminToken), terms)
+}
+
+// signInLink is a code that has been checked.
+type signInLink struct {
+	// used names the row that says that the code has been used. No token or cookie has a hash of this kind, so the row lets no one in.
+	used      []byte
+	expiresMs int64
+}
+
+// identifyLink sets c.caller, as the admin token that made the code would.
+func (s *Server) identifyLink(c *call, code string) (*signInLink, error) {
+	refusal := api.Errorf(api.CodeUnauthenticated, "Sign in with the admin token.",
+		"this link has been used or has expired, and the admin token is in the file admin-token of the data folder")
+	terms, seal, _ := strings.Cut(code, ".")
+	expiry, _, _ := strings.Cut(strings.TrimPrefix(terms, linkPrefix), "-")
+	expiresMs, err := strconv.ParseInt(expiry, 10, 64)
+	tokenHash, sealed := s.cfg.Admin.sealer(seal, terms)
+	if err != nil || !sealed || c.began.UnixMilli() >= expiresMs {
+		return nil, refusal
+	}
+	sum := sha512.Sum384([]byte(terms))
+	link := &signInLink{used: sum[:len(tokenHash)], expiresMs: expiresMs}
+	_, err = s.whoIs(c, &wire.Credentials{TokenHash: link.used})
+	if err == nil {
+		return nil, refusal
+	}
+	if !api.HasCode(err, api.CodeUnauthenticated) {
+		return nil, err
+	}
+	c.caller, c.tokenHash = &wire.Credentials{Admin: true}, tokenHash
+	return link, nil
+}
+
+// useUp records that a code has been used. The row is a session of no token, so it isn't listed, and other sessions don't displace it.
+func (s *Server) useUp(c *call, link *signInLink) error {
+	parent := sha512.Sum512_256(link.used)
+	row := &wire.AddToken{Hash: link.used, Parent: parent[:], ExpiresMs: link.expiresMs}
+	_, err := s.write(c, &wire.Command{Kind: &wire.Command_AddToken{AddToken: row}})
+	return err
+}
