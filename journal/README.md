@@ -38,6 +38,7 @@ Each file named `bug-…` is one bug: how it showed, its cause, the fix, its tes
 | [shard-merges](shard-merges.md) | When a shard indexes and merges |
 | [small-shards](small-shards.md) | What a search costs in a small shard |
 | [one-measure-of-cost](one-measure-of-cost.md) | How work is counted, shared among callers and refused |
+| [fair-refusals](fair-refusals.md) | What a search must have done before it is refused |
 | [priority-for-brief-requests](priority-for-brief-requests.md) | How floods, long searches and indexing give way to ordinary searches |
 | [pressure](pressure.md) | How a crowd of flooders is told from light users, and what yielding and very long lines cost |
 | [heavy-pages](heavy-pages.md) | How weak regexes were held back before that, and where it fell short |

@@ -57,5 +57,5 @@ The first estimate kept only the sampled files that lay after the stop. Both go 
 ## What remains
 
 - Uncharged work takes time, so private code could change `took_ms`, and whether a deadline was reached. [Sights](sights.md) came of that.
-- Only the deadline bounds the tests of paths for a bare term, a literal or an extension, a query's `symbol:` terms if it has several, and the test of a phrase.
+- Only the deadline bounds the tests of paths for a bare term, a literal or an extension, and the test of a phrase. [A first round ends early](fair-refusals.md) if those are long.
 - Whether a process has outgrown its cache depends on the total size of what it stores.

@@ -381,7 +381,9 @@ type SearchRequest struct {
 	// It runs behind other searches and on several cores, and only the clock stops it inside a file.
 	FurtherUs uint64 `protobuf:"varint,20,opt,name=further_us,json=furtherUs,proto3" json:"further_us,omitempty"`
 	// The shards that begin after a later key than the others.
-	Resume        map[uint32][]byte `protobuf:"bytes,21,rep,name=resume,proto3" json:"resume,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Resume map[uint32][]byte `protobuf:"bytes,21,rep,name=resume,proto3" json:"resume,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Stop, as the clock would, once the work that isn't charged passes cost.Brief.
+	Brief         bool `protobuf:"varint,22,opt,name=brief,proto3" json:"brief,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -512,6 +514,13 @@ func (x *SearchRequest) GetResume() map[uint32][]byte {
 		return x.Resume
 	}
 	return nil
+}
+
+func (x *SearchRequest) GetBrief() bool {
+	if x != nil {
+		return x.Brief
+	}
+	return false
 }
 
 // Scans is a process's answer to a SearchRequest. No two of its scans have a shard in common.
@@ -740,8 +749,10 @@ type Work struct {
 	MatchSteps  uint64 `protobuf:"varint,8,opt,name=match_steps,json=matchSteps,proto3" json:"match_steps,omitempty"`
 	DiskReads   uint64 `protobuf:"varint,9,opt,name=disk_reads,json=diskReads,proto3" json:"disk_reads,omitempty"`
 	AnswerBytes uint64 `protobuf:"varint,10,opt,name=answer_bytes,json=answerBytes,proto3" json:"answer_bytes,omitempty"`
-	// If a budget stopped the scan: an estimate of what the rest would be charged.
+	// If a budget stopped the scan: an estimate of what the rest would be charged. It is zero if the clock did.
 	RemainingUs uint64 `protobuf:"varint,3,opt,name=remaining_us,json=remainingUs,proto3" json:"remaining_us,omitempty"`
+	// The part of that which may be a cost that ends, or one file that stands for many.
+	DoubtfulUs uint64 `protobuf:"varint,12,opt,name=doubtful_us,json=doubtfulUs,proto3" json:"doubtful_us,omitempty"`
 	// The work in the index, which lists everyone's files. It must never show to a caller, or decide a refusal.
 	IndexNs uint64 `protobuf:"varint,11,opt,name=index_ns,json=indexNs,proto3" json:"index_ns,omitempty"`
 	// The size of the shards asked. It scales the budget, and shows in no answer.
@@ -834,6 +845,13 @@ func (x *Work) GetAnswerBytes() uint64 {
 func (x *Work) GetRemainingUs() uint64 {
 	if x != nil {
 		return x.RemainingUs
+	}
+	return 0
+}
+
+func (x *Work) GetDoubtfulUs() uint64 {
+	if x != nil {
+		return x.DoubtfulUs
 	}
 	return 0
 }
@@ -2548,7 +2566,7 @@ const file_search_proto_rawDesc = "" +
 	"\x05admin\x18\x01 \x01(\bR\x05admin\x12\x14\n" +
 	"\x05lists\x18\x02 \x01(\fR\x05lists\x12\x1d\n" +
 	"\n" +
-	"lists_hash\x18\x03 \x01(\fR\tlistsHash\"\xfc\x03\n" +
+	"lists_hash\x18\x03 \x01(\fR\tlistsHash\"\x92\x04\n" +
 	"\rSearchRequest\x12\x1e\n" +
 	"\x04view\x18\x01 \x01(\v2\n" +
 	".spur.ViewR\x04view\x12\x16\n" +
@@ -2566,7 +2584,8 @@ const file_search_proto_rawDesc = "" +
 	"\x0fcount_oversized\x18\v \x01(\bR\x0ecountOversized\x12\x1d\n" +
 	"\n" +
 	"further_us\x18\x14 \x01(\x04R\tfurtherUs\x127\n" +
-	"\x06resume\x18\x15 \x03(\v2\x1f.spur.SearchRequest.ResumeEntryR\x06resume\x1a9\n" +
+	"\x06resume\x18\x15 \x03(\v2\x1f.spur.SearchRequest.ResumeEntryR\x06resume\x12\x14\n" +
+	"\x05brief\x18\x16 \x01(\bR\x05brief\x1a9\n" +
 	"\vResumeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"m\n" +
@@ -2590,7 +2609,7 @@ const file_search_proto_rawDesc = "" +
 	"\x03Hit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1e\n" +
 	"\x04file\x18\x02 \x01(\v2\n" +
-	".spur.FileR\x04file\"\xe3\x02\n" +
+	".spur.FileR\x04file\"\x84\x03\n" +
 	"\x04Work\x12\x1e\n" +
 	"\n" +
 	"candidates\x18\x01 \x01(\x04R\n" +
@@ -2605,7 +2624,9 @@ const file_search_proto_rawDesc = "" +
 	"disk_reads\x18\t \x01(\x04R\tdiskReads\x12!\n" +
 	"\fanswer_bytes\x18\n" +
 	" \x01(\x04R\vanswerBytes\x12!\n" +
-	"\fremaining_us\x18\x03 \x01(\x04R\vremainingUs\x12\x19\n" +
+	"\fremaining_us\x18\x03 \x01(\x04R\vremainingUs\x12\x1f\n" +
+	"\vdoubtful_us\x18\f \x01(\x04R\n" +
+	"doubtfulUs\x12\x19\n" +
 	"\bindex_ns\x18\v \x01(\x04R\aindexNs\x12#\n" +
 	"\rcontent_bytes\x18\x04 \x01(\x04R\fcontentBytes\x12\x17\n" +
 	"\abusy_us\x18\x05 \x01(\x04R\x06busyUs\"\x85\x01\n" +

@@ -337,6 +337,18 @@ func (m *SearchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.Brief {
+		i--
+		if m.Brief {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.Resume) > 0 {
 		for k := range m.Resume {
 			v := m.Resume[k]
@@ -726,6 +738,11 @@ func (m *Work) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DoubtfulUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DoubtfulUs))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.IndexNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IndexNs))
@@ -2551,6 +2568,9 @@ func (m *SearchRequest) SizeVT() (n int) {
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
+	if m.Brief {
+		n += 3
+	}
 	if m.InlineBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.InlineBytes))
 	}
@@ -2686,6 +2706,9 @@ func (m *Work) SizeVT() (n int) {
 	}
 	if m.IndexNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IndexNs))
+	}
+	if m.DoubtfulUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DoubtfulUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4526,6 +4549,26 @@ func (m *SearchRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Resume[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Brief", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Brief = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field InlineBytes", wireType)
@@ -5488,6 +5531,25 @@ func (m *Work) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.IndexNs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DoubtfulUs", wireType)
+			}
+			m.DoubtfulUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DoubtfulUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -10,6 +10,7 @@ func (w *Work) Add(other *Work) {
 	w.DiskReads += other.GetDiskReads()
 	w.AnswerBytes += other.GetAnswerBytes()
 	w.RemainingUs += other.GetRemainingUs()
+	w.DoubtfulUs += other.GetDoubtfulUs()
 	w.IndexNs += other.GetIndexNs()
 	w.ContentBytes += other.GetContentBytes()
 	w.BusyUs += other.GetBusyUs()

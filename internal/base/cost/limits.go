@@ -1,9 +1,6 @@
 package cost
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 const (
 	// Allowance is the work that a shard process does for any search at full priority.
@@ -28,55 +25,10 @@ func Limit(clusterCores float64, shards int, within time.Duration) time.Duration
 	return scale(within, Share(min(clusterCores, float64(shards))))
 }
 
-// Progress is how far the search for a page has come.
-type Progress struct {
-	// Spent is the work charged so far, and Remaining what the shards that were asked expect the rest of their scans to take.
-	Spent, Remaining time.Duration
-	// Asked counts those shards, of all the Shards in scope. They are a fair sample.
-	Asked, Shards int
-	// Hits have been found, of the Wanted.
-	Hits, Wanted int
-}
-
-// ToEnd estimates the work left if every candidate must be read.
-func (p Progress) ToEnd() time.Duration {
-	return scale(p.Spent+p.Remaining, float64(p.Shards)/float64(max(1, p.Asked))) - p.Spent
-}
-
-// Likely estimates the work left until the page is full, or the candidates end.
-func (p Progress) Likely() time.Duration {
-	if p.Hits == 0 {
-		return p.ToEnd()
-	}
-	return min(p.ToEnd(), p.toFill(float64(p.Hits)))
-}
-
-// toFill is the work left if the work so far yields so many hits on average.
-func (p Progress) toFill(hits float64) time.Duration {
-	return scale(p.Spent, float64(max(0, p.Wanted-p.Hits))/hits)
-}
-
-// optimisticHits is an upper confidence bound on the hits to expect from the work so far, given
-// how many it found. Hits come at random, so a search that has found few may just have been
-// unlucky.
-func (p Progress) optimisticHits() float64 {
-	return float64(p.Hits) + math.Sqrt(float64(p.Hits)) + 2
-}
-
-// leastTrial is the part of the limit that is spent before an estimate is believed.
-const leastTrial = 1.0 / 32
-
-// Decide says whether the page is too costly, and if it isn't yet, how much more to spend before deciding again.
-func (p Progress) Decide(limit time.Duration) (budget time.Duration, tooBroad bool) {
-	if likely := p.Likely(); likely <= limit {
-		// The margin saves most searches another round. Doubling bounds the rounds if the estimate is low.
-		return max(likely*5/4, p.Spent, Allowance), false
-	}
-	proof := scale(limit, max(leastTrial, p.optimisticHits()/float64(p.Wanted-p.Hits)))
-	if p.Spent >= proof {
-		return 0, true
-	}
-	return max(proof-p.Spent, p.Spent/4, Allowance), false
+// Brief returns the work that isn't charged which a first round may take in a process that is asked for so many shards.
+// It is far more than an ordinary search needs. One that needs more goes on behind others, on several cores.
+func Brief(shards int) time.Duration {
+	return 50*time.Millisecond + time.Duration(shards)*500*time.Microsecond
 }
 
 func scale(d time.Duration, by float64) time.Duration {

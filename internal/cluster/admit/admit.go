@@ -139,7 +139,8 @@ func (q *Queue) judge(a *account, need Need, now time.Time) step {
 
 func (q *Queue) isHeavy(a *account, now time.Time) bool {
 	caller := a.standing(now)
-	if q.held.steps[front] >= q.policy.frontPlaces() || q.policy.isHeavy(caller) {
+	fillsTheFront := q.held.steps[front] >= q.policy.frontPlaces() && a.held.steps[front] > 0
+	if fillsTheFront || q.policy.isHeavy(caller) {
 		return true
 	}
 	all := func(yield func(standing) bool) {

@@ -150,6 +150,17 @@ func flood(t *testing.T, q *Queue, caller Caller) (inFront, behind int) {
 	return inFront, behind
 }
 
+func TestAFullFrontPutsOnlyThoseWhoFillItBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := withEightCores()
+		for i := range q.policy.frontPlaces() {
+			require.False(t, enter(t, q, Caller(fmt.Sprint("slow", i/2)), brief).Behind())
+		}
+		require.True(t, isBehind(t, q, "slow0"))
+		require.False(t, isBehind(t, q, "light"))
+	})
+}
+
 func TestAFloodIsHeldBackOnlyWhileALightCallerSearches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withEightCores()

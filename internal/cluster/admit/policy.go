@@ -56,7 +56,7 @@ func (p policy) share() float64 { return cost.Share(p.cores) / 2 }
 
 func (p policy) crowd() int { return int(min(mostCrowd, max(leastCrowd, p.cores))) }
 
-// frontPlaces bounds the steps in front, however light their callers are. It is more than a crowd, so that one is seen before it has them all.
+// Past frontPlaces steps in front, no caller gets a second, however light. It is more than a crowd, so that one is seen before it has them all.
 func (p policy) frontPlaces() int { return p.crowd() * 3 / 2 }
 
 // window returns how many brief steps all heavy callers together may have in flight while light callers search, if the cores are busy.

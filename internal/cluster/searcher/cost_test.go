@@ -1,6 +1,7 @@
 package searcher
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -197,5 +198,101 @@ func TestAnEstimateFromLittleWorkDoesNotSendASearchToAllShards(t *testing.T) {
 		_, err := New(Config{Catalog: shards, Shards: shards, Queue: queue}).Search(t.Context(), nil, request, &blobList{})
 		require.True(t, api.HasCode(err, api.CodeTooBroad), "not refused: %v", err)
 		require.Len(t, shards.asked, sampleShards)
+	})
+}
+
+// fruitless is a world whose shards find nothing, each in so much work. Those that are down keep a round waiting for some time.
+type fruitless struct {
+	*world
+	left    map[uint32]time.Duration
+	silence time.Duration
+	// uncharged is the further work of each round.
+	uncharged time.Duration
+	// slowness is how many times its count the work takes.
+	slowness time.Duration
+	rounds   []*wire.SearchRequest
+}
+
+func newFruitless(shards uint32, each time.Duration, down ...uint32) *fruitless {
+	f := &fruitless{world: newWorld(shards, 0), left: map[uint32]time.Duration{}, slowness: 1}
+	for shard := range shards {
+		f.left[shard] = each
+	}
+	for _, shard := range down {
+		f.down[shard] = true
+	}
+	return f
+}
+
+func (f *fruitless) Search(ctx context.Context, req *wire.SearchRequest) *fanout.Found {
+	f.rounds = append(f.rounds, req)
+	found := &fanout.Found{Work: &wire.Work{}}
+	var took time.Duration
+	for _, shard := range req.Shards {
+		if f.down[shard] {
+			took = max(took, f.silence)
+			continue
+		}
+		done := min(f.left[shard], microseconds(cmp.Or(req.FurtherUs, req.BudgetUs)))
+		work := &wire.Work{RemainingUs: uint64((f.left[shard] - done).Microseconds()), IndexNs: uint64(f.uncharged)}
+		if inTime := time.Duration(req.BudgetMs) * time.Millisecond / f.slowness; req.BudgetMs > 0 && inTime < done {
+			done, work.RemainingUs = inTime, 0
+		}
+		f.left[shard] -= done
+		work.MatchSteps = uint64(done)
+		scan := &wire.SearchResponse{Answered: []uint32{shard}, Work: work, OutOfBudget: f.left[shard] > 0}
+		found.Answered, found.Scans, took = append(found.Answered, shard), append(found.Scans, scan), max(took, done*f.slowness)
+		found.Work.Add(work)
+	}
+	wait.Sleep(ctx, took)
+	return found
+}
+
+// ask has a share of one core, and so a limit of one second.
+func (f *fruitless) ask(t *testing.T) (*api.SearchResponse, error) {
+	queue := admit.New()
+	queue.Report(admit.Load{Cores: 2})
+	return New(Config{Catalog: f, Shards: f, Queue: queue}).Search(t.Context(), nil, &api.SearchRequest{Query: `/\w{9}\d{9}/`, Limit: 50, TimeoutMS: 1000}, &blobList{})
+}
+
+func TestMissingShardsAddNothingToAnEstimate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		resp, err := newFruitless(8, 600*time.Millisecond, 1, 2, 3, 4, 5, 6, 7).ask(t)
+		require.NoError(t, err)
+		require.Equal(t, []string{api.ReasonShardsMissing}, resp.PartialReasons)
+	})
+}
+
+func TestAHopelessSearchIsRefusedBesideASilentShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shards, began := newFruitless(4, 20*time.Second, 2, 3), time.Now()
+		shards.silence = 850 * time.Millisecond
+		_, err := shards.ask(t)
+		require.True(t, api.HasCode(err, api.CodeTooBroad), "not refused: %v", err)
+		require.LessOrEqual(t, time.Since(began), time.Second)
+	})
+}
+
+func TestAHopelessSearchIsRefusedOnAMachineTooBusyToProveIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shards := newFruitless(2, 20*time.Second)
+		shards.slowness = 24
+		_, err := shards.ask(t)
+		require.True(t, api.HasCode(err, api.CodeTooBroad), "not refused: %v", err)
+		require.Less(t, 40*time.Second-shards.left[0]-shards.left[1], time.Second/3)
+	})
+}
+
+func TestASearchWithMuchUnchargedWorkGoesOnBehindOthersInFewRounds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shards := newFruitless(2, 5*time.Millisecond)
+		shards.uncharged = 2 * cost.Brief(1)
+		resp, err := shards.ask(t)
+		require.NoError(t, err)
+		require.False(t, resp.Partial)
+		require.Len(t, shards.rounds, 2)
+		require.True(t, shards.rounds[0].Brief)
+		require.False(t, shards.rounds[1].Brief)
+		require.GreaterOrEqual(t, microseconds(shards.rounds[1].FurtherUs), shards.uncharged)
 	})
 }

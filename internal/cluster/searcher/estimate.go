@@ -1,6 +1,7 @@
 package searcher
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/fanout"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 const (
@@ -21,6 +23,9 @@ const (
 	mostExtrapolation = 256
 	// briefRound is how long a brief round takes on the caller's share of the cores.
 	briefRound = 25 * time.Millisecond
+	// overtime is enough for a trial on the caller's share of the cores. It is for a scan of overtimeFrom times the limit.
+	overtime, overtimeFrom = 90 * time.Millisecond, 8
+	defaultTimeout         = time.Second
 
 	narrowing = "Add a longer literal that every match must contain, or narrow it with repo:, org:, path: or lang:."
 )
@@ -76,33 +81,87 @@ func (p *page) trySample() error {
 	return nil
 }
 
+// judgement is what a page remembers of its rounds, to judge its cost.
+type judgement struct {
+	// marks has one for each round that was judged, and last is the newest in full.
+	marks []cost.Mark
+	last  cost.Progress
+	// uncharged is the work of the last round that wasn't charged, if that was more than a brief round has.
+	uncharged time.Duration
+	// hadOvertime says that the search has been given overtime.
+	hadOvertime bool
+}
+
 // progress sums up the search after a round.
 func (p *page) progress(found *fanout.Found) cost.Progress {
-	return cost.Progress{
-		Spent: cost.Charged(&p.work), Remaining: microseconds(found.Work.GetRemainingUs()),
-		Asked: p.asked(), Shards: len(p.scans), Hits: len(p.hits), Wanted: p.limit + 1,
+	now := cost.Progress{
+		Spent: cost.Charged(&p.work), Remaining: microseconds(found.Work.GetRemainingUs()), Doubtful: microseconds(found.Work.GetDoubtfulUs()),
+		Shards: len(p.scans), Hits: len(p.hits), Wanted: p.limit + 1,
 	}
+	for _, s := range p.scans {
+		if s.asked || s.done { // A shard that is missing will take no work.
+			now.Asked++
+		}
+	}
+	for _, mark := range p.marks {
+		if mark.Spent <= now.Spent/2 {
+			now.Halfway = mark
+		}
+	}
+	// A scan that the clock stops has no time to estimate the rest.
+	lacksEstimate := func(scan *wire.SearchResponse) bool { return scan.OutOfBudget && scan.Work.GetRemainingUs() == 0 }
+	if earlier := p.last.Remaining - (now.Spent - p.last.Spent); earlier > now.Remaining && slices.ContainsFunc(found.Scans, lacksEstimate) {
+		now.Remaining, now.Doubtful = earlier, min(earlier, p.last.Doubtful)
+	}
+	p.marks, p.last = append(p.marks, cost.Mark{Spent: now.Spent, Hits: now.Hits}), now
+	p.uncharged = 0
+	for _, scan := range found.Scans {
+		if spent := time.Duration(scan.Work.GetIndexNs()); spent > cost.Brief(len(scan.Answered)) {
+			p.uncharged += spent
+		}
+	}
+	return now
 }
 
 // affordable returns the most work that the page may take. A timeout under the
 // default doesn't lower it: whoever asks for one wants what there is by then.
 func (p *page) affordable() time.Duration {
-	return cost.Limit(p.Queue.Cores(), len(p.scans), max(p.timeout, time.Second))
+	return cost.Limit(p.Queue.Cores(), len(p.scans), max(p.timeout, defaultTimeout))
 }
 
 // admitNextRound is for a search that is past its allowance. It refuses one that is too
 // broad, and for any other reserves the work of a round on so many shards.
 func (p *page) admitNextRound(progress cost.Progress, shards int) error {
-	budget, tooBroad := progress.Decide(p.affordable())
-	if tooBroad {
-		return errTooBroad(progress, cost.Limit(p.Queue.Cores(), len(p.scans), time.Second))
-	}
+	limit := p.affordable()
 	p.pastAllowance = true
+	budget, tooBroad := progress.Decide(limit)
+	if tooBroad {
+		return p.errTooBroad(progress)
+	}
+	// If a silent shard has taken all the time, the others get a little of what was kept for lines, of which there will be few.
+	needsTrial := progress.SeemsHopeless(overtimeFrom*limit) && !progress.IsHopeless(limit)
+	if p.late() && needsTrial && !p.hadOvertime && !p.gaps.missing.IsEmpty() && p.timeout >= defaultTimeout {
+		p.hadOvertime = true
+		p.deadline = p.deadline.Add(overtime - p.timeToWork())
+	}
+	// Each round may repeat the work that isn't charged, so there must be few.
+	budget = max(budget, p.uncharged)
 	p.shardBudget = max(0, budget/time.Duration(max(1, shards)))
 	if p.late() {
 		return nil
 	}
-	return p.reserve(p.needFor(budget))
+	need := p.needFor(budget)
+	need.Background = need.Background || p.uncharged > 0
+	return p.reserve(need)
+}
+
+// refuseIfHopeless takes the error of the search for hits. If that ran out of time or room, and trying again would be in vain, it says so.
+func (p *page) refuseIfHopeless(err error) error {
+	cutShort := errors.Is(err, admit.ErrOverloaded) || err == nil && p.gaps.outOfBudget
+	if cutShort && p.last.IsHopeless(p.affordable()) {
+		return p.errTooBroad(p.last)
+	}
+	return err
 }
 
 // needFor returns what a round reserves in the queue. A brief one stays in the
@@ -112,11 +171,12 @@ func (j *job) needFor(work time.Duration) admit.Need {
 }
 
 // errTooBroad says how long the page would take, and names only the remedies that would work.
-func errTooBroad(progress cost.Progress, sharePerSecond time.Duration) error {
+func (p *page) errTooBroad(progress cost.Progress) error {
+	sharePerSecond := cost.Limit(p.Queue.Cores(), len(p.scans), time.Second)
 	atShare := func(work time.Duration) time.Duration {
 		return time.Duration(float64(work+progress.Spent) / sharePerSecond.Seconds())
 	}
-	page := atShare(progress.Likely())
+	page := atShare(progress.Longest())
 	hint := fmt.Sprintf("Filling a page would take about %v. %s", roughly(page), narrowing)
 	const longest = api.MaxTimeoutMS * time.Millisecond
 	if page <= longest/2 {

@@ -68,10 +68,11 @@ func (e *export) checkAffordable(ctx context.Context) error {
 	if looksUpLiteral(e.query) || len(e.shards) == 0 {
 		return nil
 	}
-	var takes time.Duration
+	var takes, least time.Duration
 	for _, trial := range exportTrials {
+		sample := e.sample()
 		resp, _, err := e.search(ctx, trial, &wire.SearchRequest{
-			Shards: e.sample(), Unranked: true, Limit: trialHits,
+			Shards: sample, Unranked: true, Limit: trialHits,
 			BudgetUs: uint64(trial.Microseconds()), BudgetMs: uint32(exportRound.Milliseconds()),
 		})
 		if err != nil {
@@ -79,13 +80,17 @@ func (e *export) checkAffordable(ctx context.Context) error {
 		}
 		progress := cost.Progress{
 			Spent: cost.Charged(resp.Work), Remaining: microseconds(resp.Work.GetRemainingUs()),
-			Asked: len(resp.Answered), Shards: len(e.shards),
+			Doubtful: microseconds(resp.Work.GetDoubtfulUs()), Asked: len(sample), Shards: len(e.shards),
 		}
 		sharePerSecond := cost.Limit(e.Queue.Cores(), len(e.shards), time.Second)
 		takes = time.Duration(float64(progress.ToEnd()) / sharePerSecond.Seconds())
+		least = time.Duration(float64(progress.LeastToEnd()) / sharePerSecond.Seconds())
 		if takes <= limits.ExportAge {
 			return nil
 		}
+	}
+	if least <= limits.ExportAge {
+		return nil
 	}
 	hint := fmt.Sprintf("The export would take about %v, and may take %v. %s", roughly(takes), limits.ExportAge, narrowing)
 	return api.Errorf(api.CodeTooBroad, hint, "the index rules out too few files for this query to be exported in time")

@@ -30,6 +30,7 @@ type page struct {
 	// Only then does shardBudget count, which is each shard's budget for the next round.
 	pastAllowance bool
 	shardBudget   time.Duration
+	judgement
 	// slowest is the call for hits that took longest.
 	slowest fanout.Wait
 }
@@ -93,10 +94,10 @@ func needOfPage(req *api.SearchRequest) admit.Need {
 func (p *page) fill() error {
 	if len(p.shards) > fewShards && !looksSelective(p.query) {
 		if err := p.trySample(); err != nil {
-			return err
+			return p.refuseIfHopeless(err)
 		}
 	}
-	if err := p.findHits(); err != nil {
+	if err := p.refuseIfHopeless(p.findHits()); err != nil {
 		return err
 	}
 	return p.deliver()

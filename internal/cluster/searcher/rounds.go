@@ -58,6 +58,7 @@ func (p *page) nextRequest(todo []*shardScan) *wire.SearchRequest {
 		return req
 	}
 	req.BudgetUs = uint64(cost.Allowance.Microseconds())
+	req.Brief = p.timeout >= defaultTimeout // With less, there may be no time for a second round.
 	if len(p.shards) <= fewShards {
 		req.Inline = req.Limit // Most of their hits will be on the page.
 	}

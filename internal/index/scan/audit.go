@@ -25,6 +25,8 @@ import (
 
 const (
 	noLimit = time.Duration(math.MaxInt64)
+	// expectedPerByte is for text that a DFA passes with the states that it has.
+	expectedPerByte = cost.TextByte + cost.MatchStep
 	// blocksPerRead of a file come with one read from disk.
 	blocksPerRead = 8
 	// pathsPerBatch are listed at a time.
@@ -92,15 +94,41 @@ func (f *file) auditSymbols() bool {
 		}
 		at := best[0]
 		dueTier = at.Tier()
-		next := slices.IndexFunc(f.contentTerms, func(term int) bool {
+		isOpen := func(term int) bool {
 			return f.Terms[term].Kind == query.Symbol && f.symbolKnown(term, at) == query.Maybe
-		})
-		if next < 0 {
-			return true
 		}
-		f.auditing = f.chargesSymbol
-		f.verifySymbol(f.contentTerms[next], at)
+		next := slices.IndexFunc(f.contentTerms, isOpen)
+		if next < 0 {
+			return f.err == nil
+		}
+		// A plan may pass over a file for any term's lists, so nothing is charged until all of those admit it.
+		unlisted := slices.IndexFunc(f.contentTerms, func(term int) bool {
+			return isOpen(term) && !f.symbols[term].listed.Covers(segment.GrammarsOf(grammarAt(at)))
+		})
+		if unlisted >= 0 {
+			f.lookUpSymbol(f.contentTerms[unlisted], at)
+		} else {
+			f.auditing = true
+			f.verifySymbol(f.contentTerms[next], at)
+		}
 		f.auditing, f.buffered = false, noText
+	}
+}
+
+// lookUpSymbol settles a symbol: term that is looked up by name. It rules another out if the
+// lists would, had the copy been read by the location's grammar alone.
+func (f *file) lookUpSymbol(term int, at locations.Ref) {
+	if f.patterns[term].byName {
+		f.verifySymbol(term, at)
+		return
+	}
+	grammar := segment.GrammarsOf(grammarAt(at))
+	f.symbols[term].listed |= grammar
+	admitted := f.readBy(grammar) && slices.ContainsFunc(f.termBlocks(term), func(block uint32) bool {
+		return f.cursors.segment.Info(f.doc).Grammars == grammar || !f.readToVerify(block) || f.definesAnyBy(grammarAt(at))
+	})
+	if !admitted && f.err == nil {
+		f.symbols[term].asked |= grammar
 	}
 }
 
@@ -156,5 +184,5 @@ func (f *file) expectedWork() time.Duration {
 	}
 	first, end := f.cursors.segment.Blocks(f.doc)
 	blockSize := f.cursors.segment.Info(f.doc).RawSize / max(1, end-first)
-	return cost.Candidate + time.Duration(blocks)*time.Duration(blockSize)*(cost.TextByte+cost.MatchStep)
+	return cost.Candidate + time.Duration(blocks)*time.Duration(blockSize)*expectedPerByte
 }

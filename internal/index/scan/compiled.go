@@ -45,16 +45,16 @@ type compiled struct {
 	// longestFirst has the lineTerms that have a matcher of lines.
 	longestFirst []int
 	// spansLines means that some term that gives lines is Multiline.
-	spansLines bool
-	hasSymbol  bool
-	// chargesSymbol means that there is one symbol: term, which isn't looked up by name. Every plan reads the same blocks for that.
-	chargesSymbol bool
-	hasWeakPath   bool
+	spansLines  bool
+	hasSymbol   bool
+	hasWeakPath bool
 }
 
 type pattern struct {
 	// unplanned means that the index can rule nothing out.
 	unplanned bool
+	// byName is for a symbol: term that the lists of names find, so that it reads little.
+	byName bool
 	// A path is always indexed as one line.
 	inContent, inPaths *segment.Query
 	// extensions is extensionsOf a path: term.
@@ -95,7 +95,7 @@ func compile(source string) (*compiled, error) {
 		}
 		if term.Kind == query.Symbol {
 			c.patterns[i].inContent = planSymbol(term, c.patterns[i].inContent)
-			c.chargesSymbol = symbolNames(term) == nil && !c.hasSymbol
+			c.patterns[i].byName = symbolNames(term) != nil
 			c.patterns[i].unplanned, c.hasSymbol = false, true
 		}
 		if term.Qualified != nil && term.Positive {

@@ -27,8 +27,10 @@ type bestDefinition struct {
 // For a qualified term, that is only its name. owned and ownedLines have the rest.
 type symbolTruth struct {
 	asked, holds segment.Grammars
-	owned        []ownedDefinition
-	ownedLines   []uint32
+	// listed are those that lookUpSymbol has seen to.
+	listed     segment.Grammars
+	owned      []ownedDefinition
+	ownedLines []uint32
 }
 
 func grammarAt(at locations.Ref) symbols.Grammar { return symbols.GrammarOf(at.Language()) }
@@ -68,7 +70,7 @@ func (f *file) verifySymbol(term int, at locations.Ref) query.Tri {
 // if the grammar finds some definition in it. The index may offer it for those of another, which only a private copy has.
 func (f *file) blockDefines(term int, grammar symbols.Grammar, block uint32) bool {
 	f.read(block)
-	if slices.ContainsFunc(f.definitions, func(d segment.Definition) bool { return d.Grammar == grammar }) {
+	if f.definesAnyBy(grammar) {
 		f.countVerified()
 	} else {
 		f.spend(len(f.text))
@@ -76,6 +78,11 @@ func (f *file) blockDefines(term int, grammar symbols.Grammar, block uint32) boo
 	return f.err != nil || slices.ContainsFunc(f.definitions, func(d segment.Definition) bool {
 		return d.Grammar == grammar && f.symbolMatches(term, d)
 	})
+}
+
+// definesAnyBy is about the text buffer.
+func (f *file) definesAnyBy(grammar symbols.Grammar) bool {
+	return slices.ContainsFunc(f.definitions, func(d segment.Definition) bool { return d.Grammar == grammar })
 }
 
 func (f *file) symbolMatches(term int, d segment.Definition) bool {

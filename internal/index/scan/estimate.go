@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"time"
+
+	"github.com/spur-search/spur/internal/base/cost"
 )
 
 const (
@@ -11,21 +13,65 @@ const (
 	sampledFiles = 256
 	// sampledWork bounds what is charged for the audits of their qualifiers.
 	sampledWork = time.Millisecond
+	// A sample of manySampled files can do without one.
+	manySampled = 32
 )
+
+// audits sums up those of a search, to tell what others would cost.
+type audits struct {
+	// expected is what the index let one expect of all that they have read.
+	expected time.Duration
+	// If the last was stopped, interrupted is what it was charged, and interruptedWhole what the index expected of all of it.
+	interrupted, interruptedWhole time.Duration
+}
 
 // remaining estimates what the rest of a scan would be charged, which its budget stopped at a key. It uses no size of a list
 // or a segment, since those count private files. Ids are hashes, so the first candidates in order of id are a fair sample
 // of all. Each is taken to cost as much, for what the index expects of it, as the audits so far did.
 //
-// The file in which the scan stopped may be huge, so it isn't extrapolated. Only what was spent on
-// it is added, since that must be spent again.
-func (s *search) remaining(reached key) time.Duration {
-	perExpected := 1.0
-	if s.expected > 0 {
-		perExpected = float64(s.charged()-s.interrupted) / float64(s.expected)
+// The file in which the scan stopped may be huge, so it counts only once. least is for a refusal. It takes
+// no DFA's states to be built again, and doesn't let the sample's costliest file stand for others.
+func (s *search) remaining(reached key) (likely, least time.Duration) {
+	oneOff := s.oneOffWork()
+	rate, leastRate := 1.0, 1.0
+	if s.audits.expected > 0 {
+		rate = float64(s.charged()) / float64(s.audits.expected)
+		leastRate = float64(max(0, s.charged()-oneOff)) / float64(s.audits.expected)
 	}
-	var sample float64
-	files, share, limit := 0, 1.0, s.charged()+sampledWork
+	rest := s.sampleRest(reached)
+	sure := max(0, rest.work-float64(s.oneOffWork()-oneOff))
+	once := 0.0
+	if rest.files >= manySampled {
+		once = min(sure, rest.costliest)
+	}
+	whole := float64(s.audits.interruptedWhole)
+	likely = max(s.audits.interrupted, bounded(whole*rate)) + bounded(rest.work/rest.share*rate)
+	return likely, min(likely, bounded((whole+once+(sure-once)/rest.share)*leastRate))
+}
+
+func bounded(ns float64) time.Duration { return time.Duration(min(ns, math.MaxInt64/4)) }
+
+// oneOffWork is the part of the audits' charge that further files may not repeat.
+func (s *search) oneOffWork() (work time.Duration) {
+	for _, m := range s.auditMatchers {
+		if m != nil {
+			work += time.Duration(m.OneOffSteps()) * cost.MatchStep
+		}
+	}
+	return work
+}
+
+// restSample is the candidates in a share of all ids.
+type restSample struct {
+	share float64
+	files int
+	// work is what the index expects of them, as far as the scan has yet to read such files. costliest is one file's part.
+	work, costliest float64
+}
+
+func (s *search) sampleRest(reached key) restSample {
+	sample := restSample{share: 1}
+	matching, limit := 0, s.charged()+sampledWork
 	f := &s.file
 	s.eachByID(s.shards, func() (stop bool) {
 		tier, ok := f.candidateTier()
@@ -39,18 +85,22 @@ func (s *search) remaining(reached key) time.Duration {
 		before := s.charged()
 		mayMatch := f.auditQualifiers(limit)
 		work := s.charged() - before
-		if f.err != nil || mayMatch && files == sampledFiles {
-			share = shareBefore(due, due.rank)
+		if mayMatch && f.err == nil {
+			work += f.expectedWork()
+			matching++
+		}
+		if ahead := float64(work) * (shareBefore(s.to, due.rank) - shareBefore(reached, due.rank)); ahead > 0 {
+			sample.work += ahead
+			sample.costliest = max(sample.costliest, ahead)
+			sample.files++
+		}
+		if f.err != nil || matching == sampledFiles {
+			sample.share = shareBefore(due, due.rank)
 			return true
 		}
-		if mayMatch {
-			work += f.expectedWork()
-			files++
-		}
-		sample += float64(work) * (shareBefore(s.to, due.rank) - shareBefore(reached, due.rank))
 		return false
 	})
-	return s.interrupted + time.Duration(min(sample*perExpected/share, math.MaxInt64/2))
+	return sample
 }
 
 // shareBefore returns the share of a rank's keys that come before a key. In the key's own rank, it is above zero.

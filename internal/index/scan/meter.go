@@ -13,7 +13,7 @@ import (
 //
 //   - Work is charged only if every plan would do it, whatever else the shard holds: see audit.go.
 //     That uses up the budget, and is all that an estimate rests on.
-//   - All other work is spent. It moves the request back in the process's queue, and only the deadline ends it.
+//   - All other work is spent. It moves the request back in the process's queue, and only the deadline or the end of a brief round stops it.
 const (
 	costOfTest = int(cost.Test)
 	costOfSeek = int(cost.Seek)
@@ -37,6 +37,8 @@ type meter struct {
 	chargeLimit time.Duration
 	// deadline is zero for none.
 	deadline time.Time
+	// spendLimit, unless it is zero, is the work that may be spent. Passing it is like passing the deadline.
+	spendLimit time.Duration
 	// unchecked is the work since the last look at the clock.
 	unchecked  int
 	sliceBegan time.Time
@@ -119,6 +121,9 @@ func (r *request) pause() {
 	r.unchecked = 0
 	if time.Since(r.sliceBegan) >= sliceOfWork {
 		r.endSlice()
+	}
+	if r.err == nil && r.spendLimit > 0 && time.Duration(r.work.IndexNs) > r.spendLimit {
+		r.err = errLate
 	}
 }
 

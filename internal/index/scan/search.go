@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/search/rank"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -17,6 +18,9 @@ func Search[R Replica](ctx context.Context, shards []R, req *wire.SearchRequest,
 	resp := new(wire.SearchResponse)
 	if req.BudgetMs > 0 {
 		run.Deadline = time.Now().Add(time.Duration(req.BudgetMs) * time.Millisecond)
+	}
+	if req.Brief {
+		run.spendLimit = cost.Brief(len(shards))
 	}
 	answered, err := serve(ctx, shards, req.View, run, func(r *request) error {
 		r.room = roomFor(req.InlineBytes)
@@ -44,8 +48,7 @@ type search struct {
 	known map[blob.ID]Rank
 	// settled is the key of the readable file being considered, or the one after the last such file.
 	settled key
-	// expected is what the index let one expect of the audits so far, and interrupted what the last was charged if it was stopped.
-	expected, interrupted time.Duration
+	audits  audits
 }
 
 func (s *search) serve() error {
@@ -56,6 +59,7 @@ func (s *search) serve() error {
 		s.work.ContentBytes += shard.ContentBytes
 	}
 	stoppedAt := s.each(s.shards, s.visit)
+	s.spendLimit = 0
 	if s.stoppedEarly() {
 		s.reportStop(stoppedAt)
 	}
@@ -80,16 +84,15 @@ func (s *search) reportStop(at key) {
 	if reached.before(s.settled) {
 		reached = s.settled
 	}
-	remaining := s.charged() // There is no time to find out.
-	if errors.Is(s.err, errBudget) {
+	if errors.Is(s.err, errBudget) { // Otherwise there is no time to find out.
 		s.resume()
-		remaining = s.remaining(reached)
+		likely, least := s.remaining(reached)
+		s.work.RemainingUs, s.work.DoubtfulUs = uint64(max(1, likely.Microseconds())), uint64((likely - least).Microseconds())
 	}
 	if s.stoppedEarly() {
 		s.resume()
 	}
 	s.resp.OutOfBudget, s.resp.Covered = true, lastKeyBefore(reached)
-	s.work.RemainingUs = uint64(remaining.Microseconds())
 }
 
 // visit considers a candidate, and reports whether that filled the page.
@@ -183,16 +186,16 @@ func (s *search) audit() {
 	}
 	f.probe()
 	mayMatch := f.auditQualifiers(limit)
-	expected := s.charged() - before
+	forQualifiers, forText, verified := s.charged()-before, time.Duration(0), s.work.VerifiedBytes
 	if mayMatch {
-		expected += f.expectedWork()
+		forText = f.expectedWork()
 		f.auditText()
 	}
 	if s.err != nil {
-		s.interrupted = s.charged() - before
-	} else {
-		s.expected += expected
+		s.audits.interrupted, s.audits.interruptedWhole = s.charged()-before, forQualifiers+forText
+		forText = min(forText, time.Duration(s.work.VerifiedBytes-verified)*expectedPerByte)
 	}
+	s.audits.expected += forQualifiers + forText
 }
 
 func (s *search) remember(id blob.ID, at, own Rank) {

@@ -100,7 +100,8 @@ func (h *history) readablePart(run scan.Run) *world {
 // probingQuery adds the queries that cost much and find little, and repeats terms, which multiplies any difference.
 func (h *history) probingQuery() string {
 	weak := pick(h.Rand, `/\w+a rare\d\d$/`, `/\balpha\b.*\d7\b/`, `/[a-e].{9}\d\d\d\d /`, `path:/[a-d].\/.*\d/`, "NOT path:a", `path:/src.*a\.\w/`, `symbol:/^[a-d].*a$/`,
-		`/\d{4}\n\w{5}\b/`, `"alpha beta"`, "NOT rare", "/rare1.5/ case:yes", "path:/^.{12}$/")
+		`/\d{4}\n\w{5}\b/`, `"alpha beta"`, "NOT rare", "/rare1.5/ case:yes", "path:/^.{12}$/",
+		`symbol:/^[a-d].*a$/ symbol:/.e.a/`, `( symbol:/^al.*a$/ OR symbol:/^[b-g].*a$/ )`, `symbol:alpha symbol:/^[b-g].*a$/`, `( symbol:beta OR symbol:/.m+a/ ) NOT symbol:/^al/`)
 	source := pick(h.Rand, h.query(1), h.query(2), weak, weak+" "+h.query(0), h.query(1)+" "+weak, "( "+weak+" OR "+h.query(0)+" )")
 	return source + strings.Repeat(" NOT "+pick(h.Rand, vocabulary...), pick(h.Rand, 0, 0, 0, 1, 20))
 }

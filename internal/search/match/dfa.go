@@ -42,6 +42,9 @@ type dfa struct {
 	rows   map[string]uint32
 	starts [contextCount]uint32
 	memory int
+	// building is the steps that its states have taken, and wasFull says that it has had to forget them.
+	building int
+	wasFull  bool
 
 	// Scratch space for one transition. visited[pc] == generation marks an instruction.
 	visited    []uint64
@@ -71,6 +74,12 @@ func (d *dfa) forget() {
 	d.states = append(d.states[:0], "")
 	clear(d.rows)
 	d.starts, d.memory = [contextCount]uint32{}, 0
+}
+
+// seemsFinite reports whether it holds all its states, and has about as many as a long alternation would.
+func (d *dfa) seemsFinite() bool {
+	const statesPerInst = 4
+	return !d.wasFull && len(d.states) <= statesPerInst*len(d.prog.Inst)
 }
 
 // intern returns a state's row.
@@ -111,12 +120,16 @@ func (d *dfa) compute(row, column uint32, work *meter) uint32 {
 	state := d.states[int(row)/len(d.alphabet.examples)]
 	if d.memory > baseMemory+memoryPerInst*len(d.prog.Inst) {
 		d.forget()
+		d.wasFull = true
 		row = d.intern([]byte(state))
 	}
 	r := d.alphabet.examples[column]
 	d.next = append(d.next[:0], byte(d.prog.contextAfter(r)))
 	var entry uint32
-	if matched := d.advance(state, r, work); matched {
+	before := work.spent
+	matched := d.advance(state, r, work)
+	d.building += work.spent - before
+	if matched {
 		entry = entrySpecial | entryMatch
 	} else {
 		d.next[0] |= state[0] & searching

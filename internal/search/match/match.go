@@ -55,6 +55,17 @@ func (m *Matcher) Anew() *Matcher {
 	return &Matcher{pattern: m.pattern, needles: m.needles, literal: m.literal, programs: m.programs}
 }
 
+// OneOffSteps returns the steps so far that further text may not repeat: those that built a DFA whose states will come to an end.
+// The Matcher must not be in use.
+func (m *Matcher) OneOffSteps() (steps int) {
+	for i := range m.forward {
+		if d := m.forward[i].Load(); d != nil && d.seemsFinite() {
+			steps += d.building
+		}
+	}
+	return steps
+}
+
 // Match reports whether the pattern matches a run of whole lines of decoded text, or
 // for a Multiline pattern, the whole text.
 func (m *Matcher) Match(text []byte) bool {

@@ -1,0 +1,36 @@
+# Fair refusals
+
+## The problem
+
+A refusal took the files read so far for a fair sample of the rest. But a scan goes in order of rank, and its first files pay costs that later ones don't.
+So [affordable pages were refused](bug-affordable-queries-were-refused.md), and [hopeless ones weren't](bug-broad-queries-were-never-refused.md).
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Judge the rate of hits from candidates drawn by id, across all tiers | It can't see a small tier that fills the page. With 400 popular files that don't match, 100 that do and a million more, the sample has none of the 100 |
+| Spend the whole limit before refusing | That takes the whole timeout, so the clock always comes first |
+| **Go on in order of rank, as far as a third of the limit reaches** | Chosen. It assumes nothing about where the hits lie |
+
+The first two were reasoned about, and not built.
+
+## The design
+
+- A refusal needs the shards that were asked to have got as far as all shards would with a third of the limit. On a sample of 36 in 2,000, the earlier trial of a 32nd is already deeper than that.
+- Hits count by the latter half of the work too, so early ones that have stopped coming promise nothing. A trial never needs over half of the limit.
+- A shard gives two estimates of the rest. The likely one sizes the next round. The least leaves out the building of a DFA whose states will end, and counts the sample's costliest file once. Only the least refuses, until the limit has really been spent.
+- A DFA's states will end if it has never been full, and has at most four for each instruction. At first we asked only the former. Sixteen exponential DFAs hadn't filled after 4 ms, and so passed for one-off costs.
+- A machine that is busy may not do a third of the limit in time: ours did 0.33 to 0.5 s of counted work in 0.8 s on two cores. When time or room in the queue runs out, the earlier trial is enough, up to an eighth. We first asked for an estimate of eight times the limit too, and a query of 2.4 times then ended with `budget` on a busy machine.
+- A first round stops after 50 ms of work that isn't charged, as it would at the clock. The search then goes on behind others, on several cores.
+
+## What it costs
+
+On a cluster of up to a few hundred shards, a refusal takes up to a third of the caller's share, or half with a very small `limit`, where it took a 25th. With the default timeout it comes after 0.2 to 0.8 s.
+
+## What remains
+
+- A page that takes between a third of the limit and all of it is refused if its hits all come after that third.
+- So is a cheaper one, if the cluster is too busy to reach its hits in time.
+- A sample of shards can miss a page's hits if there are no others.
+- Work that isn't charged is never refused. It ends at the deadline, with `budget`.
