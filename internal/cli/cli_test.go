@@ -199,3 +199,21 @@ func TestRepoCreateReplacesNothingThatWasMadeMeanwhile(t *testing.T) {
 	require.Contains(t, stderr, "exists already")
 	require.Equal(t, []string{"PUT *"}, asked, "one request both looks and writes")
 }
+
+func TestOnlyMatchesAndAllThatIsLeftOut(t *testing.T) {
+	isolate(t)
+	s := newStub(t, `{"suggestion": "symbol:A.b", "suggestion_sure": true, "partial_reasons": ["lines", "locations"], "results": [
+		{"locations": [{"repo": "o/r", "path": "a"}], "lines": [{"number": 1, "text": "x.readAllLines", "ranges": [[2, 14]]}]}]}`)
+	for terms, want := range map[string]string{
+		"readAll AllLines":             "o/r/a:1:readAll\no/r/a:1:AllLines\n",
+		"read readAll /all.*/":         "o/r/a:1:readAll\no/r/a:1:AllLines\n",
+		"All readAllLines":             "o/r/a:1:readAllLines\n",
+		"read All symbol:readAllLines": "o/r/a:1:readAllLines\n",
+	} {
+		stdout, _, _ := run(t, "search", "--server", s.url, "-o", terms)
+		require.Equal(t, want, stdout, terms)
+	}
+	stdout, _, _ := run(t, "search", "--server", s.url, "A.b")
+	require.Contains(t, stdout, "# some files have more matching lines")
+	require.Contains(t, stdout, "# some files have more identical copies")
+}

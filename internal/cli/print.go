@@ -11,6 +11,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/terminal"
 	"github.com/spur-search/spur/internal/present"
+	"github.com/spur-search/spur/internal/search/match"
 )
 
 // The colours are grep's.
@@ -42,6 +43,8 @@ type printer struct {
 	started bool
 	// lostMatches says that -o met a line that was cut, whose rest may have more.
 	lostMatches bool
+	// matchers are those of the query's terms, with which -o tells overlapping matches apart.
+	matchers []*match.Matcher
 }
 
 func newPrinter(w io.Writer, s style, color string) (*printer, error) {
@@ -73,7 +76,10 @@ func (p *printer) withSuggestion(page *api.SearchResponse, followed *present.Fol
 	if err := p.files(followed.Page.Results); err != nil {
 		return err
 	}
-	covered := present.OfPage(followed.Page).Gaps()
+	covered := present.OfPage(followed.Page).Without(api.ReasonLimit)
+	if p.namesOnly {
+		covered = covered.Without(api.ReasonLines)
+	}
 	for _, note := range covered.Notes(words) {
 		p.label(note)
 	}
@@ -178,7 +184,9 @@ func (p *printer) texts(line api.Line) []string {
 	var matches []string
 	for _, r := range line.Ranges {
 		if 0 <= r[0] && r[0] < r[1] && r[1] <= len(line.Text) {
-			matches = append(matches, p.paint(colorMatch, line.Text[r[0]:r[1]]))
+			for _, part := range unmerge(p.matchers, line.Text, r) {
+				matches = append(matches, p.paint(colorMatch, line.Text[part[0]:part[1]]))
+			}
 		}
 	}
 	return matches

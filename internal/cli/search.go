@@ -127,6 +127,9 @@ func (s *searchFlags) run(cmd *cobra.Command, c *client.Client, args []string) e
 	if err != nil {
 		return err
 	}
+	if s.onlyMatching {
+		out.matchers = matchersOf(written)
+	}
 	search := s.page
 	if s.csv {
 		search = s.exportCSV

@@ -232,7 +232,7 @@ func misleadingRegex(r *review, i int) *finding {
 	}
 	mend := func(source string) edit { return edit{t.ValueAt, t.End, "/" + source + "/"} }
 	forUnicode := unicodeBoundaries(t.Value)
-	if forUnicode != t.Value {
+	if forUnicode != t.Value && !strings.Contains(t.Value, query.WordEnd) {
 		return found(evident, `\b knows only ASCII letters, so beside any other it doesn't find the edge of a word.`, mend(forUnicode))
 	}
 	switch {

@@ -72,11 +72,15 @@ func newAlphabet(prog *syntax.Prog, multiline bool) *alphabet {
 func characterSets(prog *syntax.Prog) [][]rune {
 	sets := append(make([][]rune, 0, len(prog.Inst)+1), newlineRanges)
 	seen := map[*rune]bool{} // the copies of a repeat share their ranges
+	hasEdges := false
 	singles := make([]rune, 0, 4*len(prog.Inst))
 	for _, inst := range prog.Inst {
 		switch {
 		case inst.Op == syntax.InstEmptyWidth && syntax.EmptyOp(inst.Arg)&(syntax.EmptyWordBoundary|syntax.EmptyNoWordBoundary) != 0:
 			sets = append(sets, wordRanges)
+		case inst.Op == syntax.InstEmptyWidth && syntax.EmptyOp(inst.Arg)&(noWordBehind|noWordAhead) != 0 && !hasEdges:
+			hasEdges = true
+			sets = append(sets, wideWordRanges())
 		case len(inst.Rune) == 1:
 			r, first := inst.Rune[0], len(singles)
 			singles = append(singles, r, r)

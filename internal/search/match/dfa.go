@@ -150,7 +150,11 @@ func (d *dfa) compute(row, column uint32, work *meter) uint32 {
 // whether a thread matched before r.
 func (d *dfa) advance(state string, r rune, work *meter) (matched bool) {
 	d.generation++
-	holds := syntax.EmptyOpContext(contextExamples[state[0]&^searching], r)
+	behind := contextExamples[state[0]&^searching]
+	holds := syntax.EmptyOpContext(behind, r)
+	if d.prog.hasEdges {
+		holds |= edgesAt(behind, r)
+	}
 	stack := d.stack[:0]
 	if state[0]&searching != 0 {
 		stack = append(stack, uint32(d.prog.Start))

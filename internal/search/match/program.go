@@ -3,6 +3,8 @@ package match
 import (
 	"regexp/syntax"
 	"slices"
+
+	"github.com/spur-search/spur/internal/search/query"
 )
 
 // program is a compiled regex, for reading text in one direction. It is immutable.
@@ -14,16 +16,26 @@ type program struct {
 	// asserts means that the program has ^, $, \b or the like, so its states must
 	// remember the character before.
 	asserts bool
+	// hasEdges means that some of those are edges of words, which know more than ASCII.
+	hasEdges bool
 }
 
 func compileProgram(re *syntax.Regexp, backward bool) *program {
 	if backward {
 		re = reversed(re)
 	}
-	prog, _ := syntax.Compile(re.Simplify()) // its error is always nil
+	var prog *syntax.Prog
+	hasEdges := query.HasWordEdges(re)
+	if hasEdges {
+		prog = compileWithEdges(re)
+	} else {
+		prog, _ = syntax.Compile(re.Simplify()) // its error is always nil
+	}
 	asserts := slices.ContainsFunc(prog.Inst, func(inst syntax.Inst) bool { return inst.Op == syntax.InstEmptyWidth })
-	return &program{Prog: prog, backward: backward, asserts: asserts}
+	return &program{Prog: prog, backward: backward, asserts: asserts, hasEdges: hasEdges}
 }
+
+var oppositeEdges = map[string]string{query.WordStart: query.WordEnd, query.WordEnd: query.WordStart}
 
 // reversed returns a regex that matches re's matches read from right to left.
 func reversed(re *syntax.Regexp) *syntax.Regexp {
@@ -44,6 +56,8 @@ func reversed(re *syntax.Regexp) *syntax.Regexp {
 		out.Op = syntax.OpEndText
 	case syntax.OpEndText:
 		out.Op = syntax.OpBeginText
+	case syntax.OpWordBoundary:
+		out.Name = oppositeEdges[re.Name]
 	}
 	return out
 }
@@ -56,10 +70,12 @@ const (
 	afterWord
 	afterNewline
 	atStart
+	// afterWideWord follows a word's character that isn't ASCII.
+	afterWideWord
 	contextCount
 )
 
-var contextExamples = [contextCount]rune{' ', 'a', '\n', -1}
+var contextExamples = [contextCount]rune{' ', 'a', '\n', -1, 'é'}
 
 func (p *program) contextAfter(r rune) context {
 	switch {
@@ -71,6 +87,8 @@ func (p *program) contextAfter(r rune) context {
 		return afterNewline
 	case syntax.IsWordChar(r):
 		return afterWord
+	case p.hasEdges && inWord(r):
+		return afterWideWord
 	default:
 		return afterOther
 	}

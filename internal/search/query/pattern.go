@@ -1,6 +1,7 @@
 package query
 
 import (
+	"iter"
 	"regexp/syntax"
 	"strings"
 	"unicode/utf8"
@@ -61,7 +62,7 @@ func literalPattern(literal string, exactCase bool) *Pattern {
 }
 
 func regexPattern(source string, exactCase bool) (*Pattern, error) {
-	re, err := syntax.Parse(resolveQuotedSlashes(source), parseFlags(exactCase))
+	re, err := parseRegex(source, parseFlags(exactCase))
 	if err != nil {
 		return nil, err
 	}
@@ -70,24 +71,52 @@ func regexPattern(source string, exactCase bool) (*Pattern, error) {
 
 var slashResolver = strings.NewReplacer(`\\`, `\\`, `\/`, `/`)
 
-// resolveQuotedSlashes makes \/ a slash between \Q and \E, where Go's parser would keep the backslash. A bare slash there ends the regex.
-func resolveQuotedSlashes(source string) string {
+// parseRegex reads Go's syntax with two additions. One is the edges of words. The other is
+// that \/ is a slash between \Q and \E, where Go would keep the backslash: a bare slash there ends the regex.
+func parseRegex(source string, flags syntax.Flags) (*syntax.Regexp, error) {
 	var b strings.Builder
-	for rest := source; rest != ""; {
-		length := 1
+	for part := range regexParts(source) {
 		switch {
-		case strings.HasPrefix(rest, `\Q`):
-			verbatim, _, _ := strings.Cut(rest, `\E`)
-			b.WriteString(slashResolver.Replace(verbatim))
-			rest = rest[len(verbatim):]
-			continue
-		case rest[0] == '\\':
-			length = min(2, len(rest))
+		case strings.HasPrefix(part, `\Q`):
+			part = slashResolver.Replace(part)
+		case part == WordStart, part == WordEnd:
+			part = "(?P<" + edgeGroups[part] + ">)"
 		}
-		b.WriteString(rest[:length])
-		rest = rest[length:]
+		b.WriteString(part)
 	}
-	return b.String()
+	re, err := syntax.Parse(b.String(), flags)
+	if err == nil && strings.Contains(source, "-half}") {
+		markEdges(re)
+	}
+	return re, err
+}
+
+// regexParts cuts a regex into runs from \Q to \E, edges of words, escapes and single bytes.
+func regexParts(source string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for rest := source; rest != ""; {
+			length := partLength(rest)
+			if !yield(rest[:length]) {
+				return
+			}
+			rest = rest[length:]
+		}
+	}
+}
+
+func partLength(s string) int {
+	switch {
+	case s[0] != '\\':
+		return 1
+	case strings.HasPrefix(s, `\Q`):
+		_, after, _ := strings.Cut(s, `\E`)
+		return len(s) - len(after)
+	case strings.HasPrefix(s, WordStart):
+		return len(WordStart)
+	case strings.HasPrefix(s, WordEnd):
+		return len(WordEnd)
+	}
+	return min(2, len(s))
 }
 
 // spansLines reports whether a valid regex holds the escape \n or sets the s flag.

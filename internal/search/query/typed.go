@@ -11,7 +11,7 @@ func (p *Pattern) Literal() (literal string, ok bool) { return p.source, p.form 
 
 // AsTyped returns a regex's tree with its letters in the case that they were typed in, which Regexp forgets.
 func (p *Pattern) AsTyped() *syntax.Regexp {
-	re, err := syntax.Parse(strings.TrimPrefix(p.source, "(?i)"), parseFlags(true))
+	re, err := parseRegex(strings.TrimPrefix(p.source, "(?i)"), parseFlags(true))
 	if err != nil {
 		return p.Regexp
 	}

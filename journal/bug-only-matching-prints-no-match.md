@@ -1,0 +1,11 @@
+# -o printed what was no match
+
+**How it showed.** Found by the review of 688d9fc. `-o readAll AllLines` printed `readAllLines`. And a suggestion's results showed 5 of 8 copies, with no word of the rest.
+
+**Cause.** The API merges ranges that overlap, and they were printed as they came. A suggestion's notes dropped the reasons `lines` and `locations`.
+
+**Fix.** The command matches the line again, and prints the matches that make up a merged range. A `symbol:` match that overlaps another term's stays merged. Those notes are printed as labels.
+
+**Test.** `TestOnlyMatchesAndAllThatIsLeftOut`.
+
+**Cost.** None.
