@@ -106,11 +106,11 @@ func (u *up) drainNodes(ctx context.Context, admin *client.Client) error {
 	}
 	names := numbered("shard", u.Nodes)
 	for _, machine := range status.Machines {
-		number := slices.Index(names, machine.Name)
+		number := slices.Index(names, machine.Machine)
 		dropped := number < 0
 		back := u.FewestNodes > 0 && number >= u.FewestNodes
 		if dropped && !machine.Draining || back {
-			if err := admin.Drain(ctx, api.DrainRequest{Machine: machine.Name, Draining: dropped}); err != nil {
+			if err := admin.Drain(ctx, api.DrainRequest{Machine: machine.Machine, Draining: dropped}); err != nil {
 				return err
 			}
 		}
