@@ -189,7 +189,9 @@ type BeginRequest struct {
 	// The head of an earlier answer, to hear what has changed since.
 	Known uint64 `protobuf:"varint,4,opt,name=known,proto3" json:"known,omitempty"`
 	// The hash of an earlier answer's View.damaged. If that is still the set, only its hash is sent.
-	KnownDamaged  []byte `protobuf:"bytes,5,opt,name=known_damaged,json=knownDamaged,proto3" json:"known_damaged,omitempty"`
+	KnownDamaged []byte `protobuf:"bytes,5,opt,name=known_damaged,json=knownDamaged,proto3" json:"known_damaged,omitempty"`
+	// The query is new, though the snapshot is old. So its names must still mean what they did then.
+	NewQuery      bool `protobuf:"varint,130,opt,name=new_query,json=newQuery,proto3" json:"new_query,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -264,6 +266,13 @@ func (x *BeginRequest) GetKnownDamaged() []byte {
 		return x.KnownDamaged
 	}
 	return nil
+}
+
+func (x *BeginRequest) GetNewQuery() bool {
+	if x != nil {
+		return x.NewQuery
+	}
+	return false
 }
 
 type BeginResponse struct {
@@ -3536,7 +3545,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
 	"token_hash\x18\x03 \x01(\fR\ttokenHash\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddress\"\xcf\x01\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\"\xed\x01\n" +
 	"\fBeginRequest\x12\x1d\n" +
 	"\n" +
 	"known_hash\x18Z \x01(\x06R\tknownHash\x123\n" +
@@ -3544,7 +3553,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05query\x18\x02 \x01(\tR\x05query\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x14\n" +
 	"\x05known\x18\x04 \x01(\x04R\x05known\x12#\n" +
-	"\rknown_damaged\x18\x05 \x01(\fR\fknownDamaged\"\xfe\x03\n" +
+	"\rknown_damaged\x18\x05 \x01(\fR\fknownDamaged\x12\x1c\n" +
+	"\tnew_query\x18\x82\x01 \x01(\bR\bnewQuery\"\xfe\x03\n" +
 	"\rBeginResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04view\x18\x02 \x01(\v2\n" +

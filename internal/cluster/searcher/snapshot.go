@@ -54,7 +54,7 @@ func (s *Searcher) enterAt(d *driver, snapshot string, req *wire.BeginRequest, n
 	if req.Snapshot != 0 && req.Snapshot != epoch {
 		return nil, errCursor("belongs to another snapshot")
 	}
-	req.Snapshot = epoch
+	req.NewQuery, req.Snapshot = req.Snapshot == 0, epoch
 	j, err := s.enterAndStart(d, req, need)
 	if err == nil {
 		err = CheckSnapshot(snapshot, j.begin.Snapshot())

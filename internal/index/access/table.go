@@ -125,6 +125,16 @@ func (t *Table) Owner(w Word) uint32 {
 }
 
 // after returns the changes after an epoch. The caller holds the lock.
+// ChangedAfter returns the repositories whose Words have changed after an epoch, which must not be behind the horizon. It may repeat some.
+func (t *Table) ChangedAfter(epoch uint64) (repos []uint32) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for _, c := range t.after(epoch) {
+		repos = append(repos, c.repo)
+	}
+	return repos
+}
+
 func (t *Table) after(epoch uint64) []change {
 	return t.history[sort.Search(len(t.history), func(i int) bool { return t.history[i].epoch > epoch }):]
 }

@@ -1,0 +1,34 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/spur-search/spur/internal/search/query"
+)
+
+// namesHaveMoved reports whether a repo: or org: term means other readable repositories now than at the snapshot.
+// Shards know the owners of the snapshot, and an answer shows the names of now, so such a query can't be answered there.
+func (s *scope) namesHaveMoved() bool {
+	var owners []uint32
+	for i, term := range s.query.Terms {
+		switch named := s.terms[i].id; term.Kind {
+		case query.Org:
+			owners = append(owners, named)
+		case query.Repo:
+			holder := readID(s.at(nameKey(term.Name), s.access))
+			if holder != named && (s.mayRead(holder) || s.mayRead(named)) {
+				return true
+			}
+		}
+	}
+	if len(owners) == 0 {
+		return false
+	}
+	return slices.ContainsFunc(s.table.ChangedAfter(s.content), func(repo uint32) bool {
+		if !s.mayRead(repo) {
+			return false
+		}
+		before, after := s.table.Owner(s.table.Word(repo, s.content)), s.table.Owner(s.table.Word(repo, s.access))
+		return before != after && (slices.Contains(owners, before) || slices.Contains(owners, after))
+	})
+}
