@@ -33,6 +33,7 @@ The first three were reasoned about, and not built.
   which is a bit signature for each path, in memory.
 - Runs and segments are immutable, so sights are kept by those and by the caller's lists. A push makes only its own run's sight anew.
 - A sight is built in steps of about 0.1 ms. Between steps a request yields, and may stop at its deadline. The builder stays in the cache, and all requests that need it take turns at its steps.
+- A build of under 10 µs isn't kept, and a caller with no docs of their own in a segment shares a stranger's sight of it. At first all were kept. Under pushes that left 1.3 kB behind for each search, until the caches were full of runs that had long gone.
 - The catalog looks each of a query's names up once, and gives an unreadable repository the id of none.
 
 The prototype built a caller's sight in one piece, with a real index of their paths. That took 160 ms for 11,000 private repositories on a shard of 860 MB, couldn't be stopped, and was repeated by each request that came meanwhile.

@@ -83,10 +83,14 @@ func (r *Run) firstListFrom(list uint32) (first uint32, ok bool) {
 }
 
 func (b *SightBuilder) startSight(r *Run) {
+	if b.own.IsEmpty() {
+		b.sight, b.own = r.PublicSight(), nil
+		return
+	}
 	sight := *r.PublicSight()
 	sight.Positions.AddLoose(b.own.ToArray()...)
 	own := sight.Positions.Loose()
-	if len(own) > 0 && r.pathIndex != nil && sight.Positions.Estimate() < int(r.Positions()) {
+	if r.pathIndex != nil && sight.Positions.Estimate() < int(r.Positions()) {
 		sight.own = sievedPaths{sieve: segment.NewSieve(len(own)), firsts: own}
 	}
 	b.sight, b.own = &sight, nil

@@ -7,6 +7,10 @@ import (
 	"github.com/spur-search/spur/internal/base/lru"
 )
 
+// A build of under cheapBuild nanoseconds, for a caller with fewLists, isn't kept. Each push makes a run
+// that lasts for moments, and most callers have nothing in it, so those would soon be all that the cache held.
+const cheapBuild, fewLists = 10_000, 32
+
 // builder makes something in short steps.
 type builder interface {
 	// Bytes is about the memory that it takes so far.
@@ -35,32 +39,39 @@ func newBuilds[B builder](limit int) *builds[B] {
 // finish returns a key's builder once it is done. It is not ok if the request must stop first.
 // A step returns its work in nanoseconds.
 func (all *builds[B]) finish(r *request, key sightKey, start func() B, step func(B) (work int, done bool)) (_ B, ok bool) {
-	b := all.find(key, start)
+	b, isKept := all.kept.Get(key)
+	if !isKept {
+		b = &build[B]{builder: start()}
+		work, done := step(b.builder)
+		r.spend(work)
+		if done && work < cheapBuild && r.run.Ranker.Lists.GetCardinality() <= fewLists {
+			return b.builder, r.err == nil
+		}
+		b.done.Store(done)
+		b = all.share(key, b)
+	}
 	for !b.done.Load() {
 		// The request yields only between steps, or others would wait for its next turn.
-		r.spend(all.takeStep(key, b, step))
 		if r.err == nil {
 			r.pause()
 		}
 		if r.err != nil {
 			return b.builder, false
 		}
+		r.spend(all.takeStep(key, b, step))
 	}
-	return b.builder, true
+	return b.builder, r.err == nil
 }
 
-func (all *builds[B]) find(key sightKey, start func() B) *build[B] {
-	if b, ok := all.kept.Get(key); ok {
-		return b
-	}
+// share keeps a build that has begun, and returns it, or the one that another request has kept meanwhile.
+func (all *builds[B]) share(key sightKey, begun *build[B]) *build[B] {
 	all.adding.Lock()
 	defer all.adding.Unlock()
-	b, ok := all.kept.Get(key)
-	if !ok {
-		b = &build[B]{builder: start()}
-		all.kept.Add(key, b, len(key.lists))
+	if other, ok := all.kept.Get(key); ok {
+		return other
 	}
-	return b
+	all.kept.Add(key, begun, keptSize(begun.builder.Bytes()+len(key.lists), all.limit))
+	return begun
 }
 
 func (all *builds[B]) takeStep(key sightKey, b *build[B], step func(B) (work int, done bool)) (work int) {

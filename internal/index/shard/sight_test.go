@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -261,4 +262,30 @@ func TestWorkTellsNothingOfWithdrawnFilesAfterTheSweep(t *testing.T) {
 func TestWorkTellsNothingOfWithdrawnFilesAtOnce(t *testing.T) {
 	knownbug.Expect(t, "until a sweep, a search's time tells of code that its caller could once read")
 	assertWithdrawalsHide(t, func(*world) {})
+}
+
+// Each push makes new runs and segments, which last for moments. What is kept of them lasts until others push it out.
+func TestCallersWithFewFilesLeaveNothingBehindForEachPush(t *testing.T) {
+	const callers, pushes = 300, 60
+	w := newWorld(t, 1)
+	w.push(1, numbered(100, "alpha"))
+	for list := range uint32(callers) {
+		w.setWord(2+list, access.Private(1+list))
+	}
+	liveHeap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.GC() // Pools last for two.
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	before := liveHeap()
+	for push := range uint32(pushes) {
+		w.push(2+push, map[string]string{"own.go": fmt.Sprintln("beta", push)})
+		for list := range uint32(callers) {
+			resp := w.search(&wire.SearchRequest{View: w.now("beta")}, member(1+list))
+			require.Len(t, resp.Hits, oneIf(list <= push))
+		}
+	}
+	require.Less(t, liveHeap()-before, int64(callers*pushes*200))
 }
