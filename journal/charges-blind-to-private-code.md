@@ -41,7 +41,7 @@ The first three were reasoned about, and not built.
 - **A budget stops a scan only at a readable file.** The clock may stop it anywhere, so the cursor then keeps one byte of the id.
 - **The rest is estimated from the first 256 candidates by id.** A count goes in order of id too.
 - **A hint samples a large scope by id,** and not in the order of the runs.
-- **Disk reads are charged by a rule,** in a process whose files have outgrown its cache.
+- **Disk reads are charged by a rule,** where [the text that the caller can read](bug-private-size-changes-an-answer.md) outgrows a process's memory.
 
 ## How we know
 
@@ -58,4 +58,3 @@ The first estimate kept only the sampled files that lay after the stop. Both go 
 
 - Uncharged work takes time, so private code could change `took_ms`, and whether a deadline was reached. [Sights](sights.md) came of that.
 - Only the deadline bounds the tests of paths for a bare term, a literal or an extension, and the test of a phrase. [A first round ends early](fair-refusals.md) if those are long.
-- Whether a process has outgrown its cache depends on the total size of what it stores.

@@ -1762,7 +1762,7 @@ type Group struct {
 	// A repository or an owner, or else a language.
 	Id       uint32 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Language string `protobuf:"bytes,2,opt,name=language,proto3" json:"language,omitempty"`
-	// A repository with one of the locations. It gives an owner its name.
+	// The first repository with one of the locations. It gives an owner its name, and breaks ties.
 	Repo          uint32 `protobuf:"varint,3,opt,name=repo,proto3" json:"repo,omitempty"`
 	Files         uint64 `protobuf:"varint,4,opt,name=files,proto3" json:"files,omitempty"`
 	unknownFields protoimpl.UnknownFields

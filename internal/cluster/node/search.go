@@ -20,7 +20,7 @@ import (
 // evaluate runs a query's work on the replicas that are ready, in its turn. A
 // damaged one is retired, and the work is done again without it.
 func evaluate[Resp any](ctx context.Context, n *Node, view *wire.View, shards []uint32, job sched.Job, work func([]*shard.Shard, scan.Run) (*Resp, error)) (resp *Resp, err error) {
-	run := scan.Run{Deadline: job.Deadline, FromDisk: disk.Local().Cache.Outgrown()}
+	run := scan.Run{Deadline: job.Deadline, MemoryPerShard: disk.Local().Cache.Capacity() / int64(max(1, len(*n.hosted.Load())))}
 	if run.Reader, err = n.reader(view.Reader); err != nil {
 		return nil, err
 	}

@@ -63,20 +63,22 @@ func (c *count) answer(r round, limit int) (*api.CountResponse, error) {
 	return resp, nil
 }
 
-// sumGroups adds up each group over the shards, and returns them largest first.
+// sumGroups adds up each group over the shards, and returns them largest first. Equal ones go by their
+// first repository that matches, since an owner's id tells when it first had any, private ones too.
 func sumGroups(counts []*wire.ShardCount) []*wire.Group {
 	sums := map[wire.GroupKey]*wire.Group{}
 	for _, shard := range counts {
 		for _, group := range shard.Groups {
 			if sum := sums[group.Key()]; sum != nil {
 				sum.Files += group.Files
+				sum.Repo = min(sum.Repo, group.Repo)
 			} else {
 				sums[group.Key()] = group
 			}
 		}
 	}
 	return slices.SortedFunc(maps.Values(sums), func(a, b *wire.Group) int {
-		return cmp.Or(cmp.Compare(b.Files, a.Files), cmp.Compare(a.Id, b.Id), strings.Compare(a.Language, b.Language))
+		return cmp.Or(cmp.Compare(b.Files, a.Files), strings.Compare(a.Language, b.Language), cmp.Compare(a.Repo, b.Repo))
 	})
 }
 

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/wire"
 )
 
 func TestBoundsHold99TimesIn100(t *testing.T) {
@@ -38,4 +40,14 @@ func TestBoundsNarrowAsHitsGrow(t *testing.T) {
 	require.InEpsilon(t, 920_000, *got.Low, 0.01)
 	require.InEpsilon(t, 1_085_000, *got.High, 0.01)
 	require.Nil(t, tally(12, 1).Low)
+}
+
+func TestTiedOwnersGoByTheirFirstMatchingRepositoryAndNotByTheirIds(t *testing.T) {
+	for _, owners := range [][2]uint32{{1, 2}, {2, 1}} {
+		groups := sumGroups([]*wire.ShardCount{
+			{Groups: []*wire.Group{{Id: owners[0], Repo: 30, Files: 1}, {Id: owners[1], Repo: 20, Files: 2}}},
+			{Groups: []*wire.Group{{Id: owners[0], Repo: 10, Files: 1}}},
+		})
+		require.Equal(t, owners, [2]uint32{groups[0].Id, groups[1].Id})
+	}
 }

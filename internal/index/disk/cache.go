@@ -69,6 +69,9 @@ func NewCache(size int64) *Cache {
 // Outgrown reports whether the files that are open are larger than the cache may be.
 func (c *Cache) Outgrown() bool { return c.shortfall.Load() > 0 }
 
+// Capacity returns the bytes that the cache was made for. Unlike what it may be now, that doesn't depend on what is stored.
+func (c *Cache) Capacity() int64 { return int64(c.most) * PageSize }
+
 // Size returns the bytes that the cache has taken.
 func (c *Cache) Size() int64 {
 	c.mu.Lock()

@@ -166,7 +166,7 @@ func (f *file) auditText() {
 		f.auditing = false
 	}
 	// Which reads the cache serves depends on what else is stored, so they go by a rule.
-	if blocks := f.blocksRead - before; blocks > 0 && f.run.FromDisk {
+	if blocks := f.blocksRead - before; blocks > 0 && f.reading.fromDisk {
 		f.work.DiskReads += uint64(1 + blocks/blocksPerRead)
 	}
 }

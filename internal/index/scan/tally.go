@@ -32,6 +32,7 @@ func (t *tally) add(at locations.Ref) (newGroup bool) {
 	}
 	if group := t.byKey[key]; group != nil {
 		group.Files++
+		group.Repo = min(group.Repo, at.Repo())
 		return false
 	}
 	if t.byKey == nil {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
 	"github.com/spur-search/spur/test/knownbug"
@@ -65,21 +66,22 @@ func guesses() map[string]string {
 	// If the terms have a candidate, the plan may turn to the many files that have the common word.
 	gated := func(terms string) string { return "content:common ( " + terms + " OR path:jjjjqqq )" }
 	return map[string]string{
-		"one word":            guessed.word,
-		"a repeated word":     anyOf("%s", repeated(guessed.word)),
-		"words":               anyOf("content:%s", parts),
-		"regexes":             anyOf(`/%s\s*\d/`, parts),
-		"lines":               anyOf(`/%s\n/`, parts),
-		"one symbol":          "symbol:" + guessed.word,
-		"symbols":             anyOf("symbol:/%s/", parts),
-		"before common words": "content:" + guessed.word + " " + anyOf("content:%s", common),
-		"a negation":          "content:common NOT " + guessed.word + " path:d7/",
-		"words in a scope":    "repo:o/2 " + anyOf("%s", parts),
-		"paths":               gated(anyOf("path:%s", parts)),
-		"an extension":        "path:*." + guessed.word + " " + anyOf("content:%s", common),
-		"a language":          "lang:rust " + anyOf("content:%s", common),
-		"a repository":        gated(anyOf("repo:o/%s", repeated(guessed.repo))),
-		"an owner":            gated(anyOf("org:%s", repeated(ownerOfList(guessed.list)))),
+		"one word":                guessed.word,
+		"a repeated word":         anyOf("%s", repeated(guessed.word)),
+		"words":                   anyOf("content:%s", parts),
+		"regexes":                 anyOf(`/%s\s*\d/`, parts),
+		"lines":                   anyOf(`/%s\n/`, parts),
+		"one symbol":              "symbol:" + guessed.word,
+		"symbols":                 anyOf("symbol:/%s/", parts),
+		"before common words":     "content:" + guessed.word + " " + anyOf("content:%s", common),
+		"a negation":              "content:common NOT " + guessed.word + " path:d7/",
+		"words in a scope":        "repo:o/2 " + anyOf("%s", parts),
+		"paths":                   gated(anyOf("path:%s", parts)),
+		"an extension":            "path:*." + guessed.word + " " + anyOf("content:%s", common),
+		"a language":              "lang:rust " + anyOf("content:%s", common),
+		"a language, after words": anyOf("content:%s", common) + " lang:rust",
+		"a repository":            gated(anyOf("repo:o/%s", repeated(guessed.repo))),
+		"an owner":                gated(anyOf("org:%s", repeated(ownerOfList(guessed.list)))),
 	}
 }
 
@@ -288,4 +290,51 @@ func TestCallersWithFewFilesLeaveNothingBehindForEachPush(t *testing.T) {
 		}
 	}
 	require.Less(t, liveHeap()-before, int64(callers*pushes*200))
+}
+
+func TestReadsFromDiskAreChargedByWhatTheCallerCanRead(t *testing.T) {
+	w := newWorld(t, 1)
+	w.push(1, numbered(100, "alpha"))
+	w.setWord(2, access.Private(1))
+	w.push(2, numbered(2000, "beta"))
+	reads := func(run scan.Run) uint64 {
+		run.MemoryPerShard = 1 << 20
+		return w.search(&wire.SearchRequest{View: w.now("alpha")}, run).Work.DiskReads
+	}
+	for range 2 {
+		require.Zero(t, reads(scan.Run{}))
+		require.Zero(t, reads(member(2)))
+		require.NotZero(t, reads(member(1)))
+		w.settle(w.shards[0])
+	}
+}
+
+func TestWorkTellsNothingOfAPrivateCopysExtension(t *testing.T) {
+	knownbug.Expect(t, "a search's time tells of the extension and language of a private copy of a public file")
+	with := func(s secret) *world {
+		w := newWorld(t, 1)
+		w.pushReadable()
+		w.setWord(s.repo, access.Private(s.list))
+		copied := babbledFiles(rand.New(rand.NewPCG(3, 3)), 1)["d0/f0.go"]
+		w.push(1, map[string]string{"copied.go": copied})
+		w.push(s.repo, map[string]string{"a." + s.word: copied, "a." + s.extension: copied})
+		w.settle(w.shards[0])
+		return w
+	}
+	assertSameWork(t, with(guessed), with(unguessed), (*world).now)
+}
+
+func TestReadsTellNothingOfGramsThatOnlyAPrivateFileHas(t *testing.T) {
+	knownbug.Expect(t, "each gram that only private code has costs a search one look at its list")
+	readsBeside := func(s secret) uint64 {
+		w := newWorld(t, 1)
+		w.setWord(s.repo, access.Private(s.list))
+		w.push(s.repo, s.files())
+		w.pushReadable()
+		w.settle(w.shards[0])
+		run := scan.Run{Disk: new(disk.Meter)}
+		w.search(&wire.SearchRequest{View: w.now(guesses()["words"])}, run)
+		return run.Disk.Hits + run.Disk.Reads
+	}
+	require.Equal(t, readsBeside(unguessed), readsBeside(guessed))
 }
