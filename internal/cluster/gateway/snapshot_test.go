@@ -58,3 +58,14 @@ func TestAFileNamedByItsBlobIsThatTextOrNone(t *testing.T) {
 	c.push("c2", `{"path": "a", "content": "two\n"}`)
 	require.Contains(t, string(c.refused(api.CodeSnapshotExpired, root, read, "").body), "has changed")
 }
+
+func TestARenameEndsASnapshotForTheNamesThatItMoves(t *testing.T) {
+	c := start(t)
+	c.push("c1", `{"path": "a", "content": "needle\n"}`)
+	at := "&snapshot=" + as[api.SearchResponse](c, c.ok(root, "GET search?q=needle", "")).Snapshot
+	c.ok(root, "PATCH repos/o/r", `{"name": "p/s"}`)
+	for _, endpoint := range []string{"search", "count", "export"} {
+		c.ok(root, "GET "+endpoint+"?q=needle"+at, "")
+		c.refused(api.CodeSnapshotExpired, root, "GET "+endpoint+"?q=needle+repo:p/s"+at, "")
+	}
+}
