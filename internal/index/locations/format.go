@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	magic = "SPURLOC\x03" // the last byte is the version
+	magic = "SPURLOC\x04" // the last byte is the version
 	// align suits every row, so that tables are read in place.
 	align       = 8
 	checksumLen = 4
@@ -134,6 +134,8 @@ func parse(data []byte) (*Run, error) {
 		sections = r.readAsV1()
 	case bytes.HasPrefix(data, []byte(magicV2)):
 		r.earlierVersion = 2
+	case bytes.HasPrefix(data, []byte(magicV3)):
+		r.earlierVersion = 3
 	case !bytes.HasPrefix(data, []byte(magic)):
 		return nil, damaged("not a location file of a version that this release reads")
 	}

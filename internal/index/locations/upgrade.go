@@ -8,8 +8,9 @@ import (
 	"github.com/spur-search/spur/internal/search/linguist"
 )
 
-// Version 2 has today's layout. It took some files for vendored by their names alone.
-const magicV1, magicV2 = "SPURLOC\x01", "SPURLOC\x02"
+// Versions 2 and 3 have today's layout. The first took some files for vendored by their names
+// alone, and both showed the statistical classifier the markup within strings and comments.
+const magicV1, magicV2, magicV3 = "SPURLOC\x01", "SPURLOC\x02", "SPURLOC\x03"
 
 // Outdated reports whether the run's classes come from an earlier release's rules.
 // Such a run is only fit for Reclassify.
@@ -22,13 +23,17 @@ func (r *Run) Reclassify(ctx context.Context, base disk.Path, classify func(*Eve
 	return build(ctx, base, room, func(b *builder) error {
 		for e := range r.Events() {
 			isTombstone := e.Word == 0
-			if !isTombstone && (r.earlierVersion == 1 || linguist.VendoredByText(e.Path)) {
+			if !isTombstone && r.mayClassifyOtherwise(&e) {
 				classify(&e)
 			}
 			b.add(&e)
 		}
 		return nil
 	})
+}
+
+func (r *Run) mayClassifyOtherwise(e *Event) bool {
+	return r.earlierVersion == 1 || r.earlierVersion == 2 && linguist.VendoredByText(e.Path) || linguist.MayBeByTokens(e.Path, e.Class.Language)
 }
 
 // readAsV1 returns the sections of version 1, which had fewer tiers, no attributes, and narrower rows.

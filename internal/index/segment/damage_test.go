@@ -181,7 +181,7 @@ func TestAnotherVersionIsNamedAndIsNotDamage(t *testing.T) {
 	data := slices.Clone(build(t, nil).data)
 	le.PutUint32(data[len(data)-footerSize+len(magic):], version+1)
 	_, err := openBytes(reseal(data))
-	require.ErrorContains(t, err, "version 4")
+	require.ErrorContains(t, err, fmt.Sprint("version ", version+1))
 	require.NotErrorIs(t, err, ErrDamaged)
 }
 

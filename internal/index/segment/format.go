@@ -19,11 +19,11 @@ import (
 //	checksums  4 bytes for each page of all the above
 //	footer
 const (
-	version = 3
+	version = 4
 	// The versions from which segments have words and definitions, and from which signatures have 6-grams.
 	hasNames, signsSixgrams = 2, 3
-	// hasKinds is the version from which definitions are today's.
-	hasKinds = 3
+	// hasDefinitions is the version from which definitions are today's.
+	hasDefinitions = 4
 
 	magic      = "spurseg\n"
 	footerSize = 72

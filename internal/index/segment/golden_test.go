@@ -37,7 +37,7 @@ func TestStoredSegmentsStillRead(t *testing.T) {
 	docs := goldenDocs()
 	defineSome(docs)
 	for name, fresh := range map[string]*Segment{"small": build(t, docs), "indexed": write(t, docs)} {
-		path := "testdata/v3-" + name + ".segment"
+		path := "testdata/v4-" + name + ".segment"
 		if *update {
 			require.NoError(t, os.WriteFile(path, bytesOf(t, fresh), 0o644))
 		}
@@ -53,11 +53,11 @@ func TestStoredSegmentsStillRead(t *testing.T) {
 }
 
 // The signatures of version 2 have 5-grams in place of 6-grams.
-func TestSegmentsOfVersion2StillRead(t *testing.T) {
+func TestSegmentsOfVersions2And3StillRead(t *testing.T) {
 	docs := goldenDocs()
 	defineSome(docs)
-	for _, name := range []string{"small", "indexed"} {
-		s, err := Open(disk.Local().Path("testdata/v2-" + name + ".segment"))
+	for _, name := range []string{"v2-small", "v2-indexed", "v3-small", "v3-indexed"} {
+		s, err := Open(disk.Local().Path("testdata/" + name + ".segment"))
 		require.NoError(t, err)
 		require.True(t, s.Outdated() && !s.LacksNames())
 		requireDocs(t, s, docs)

@@ -15,7 +15,7 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-var writeFixture = flag.Bool("write-fixture", false, "store a new testdata/v3, which must not exist")
+var writeFixture = flag.Bool("write-fixture", false, "store a new testdata/v4, which must not exist")
 
 func listDir(t *testing.T, dir string) (names []string) {
 	entries, err := os.ReadDir(dir)
@@ -65,10 +65,16 @@ func TestStoredVersion2Opens(t *testing.T) {
 
 func TestStoredVersion3Opens(t *testing.T) {
 	w := fixtureWorld(t)
-	if *writeFixture {
-		require.NoError(t, os.CopyFS("testdata/v3", os.DirFS(w.checkpoint(w.shards[0]))))
-	}
 	w.openFixture("testdata/v3")
+	w.checkThroughUpgrade(fixtureQueries...)
+}
+
+func TestStoredVersion4Opens(t *testing.T) {
+	w := fixtureWorld(t)
+	if *writeFixture {
+		require.NoError(t, os.CopyFS("testdata/v4", os.DirFS(w.checkpoint(w.shards[0]))))
+	}
+	w.openFixture("testdata/v4")
 	require.Zero(t, w.shards[0].Stats().OutdatedBytes)
 	for _, source := range fixtureQueries {
 		w.check(all(w.now(source)), admin)

@@ -128,6 +128,11 @@ func mainAmong(extension string, candidates []string) []string {
 	return []string{main}
 }
 
+// MayBeByTokens reports whether the statistical classifier may be what gave a file at a path its language.
+func MayBeByTokens(path []byte, language string) bool {
+	return language != "" && mainAmong(kindOf(string(path)).extension, []string{language}) == nil
+}
+
 // moreDialects adds to Linguist's groups, which are made for its statistics: each
 // language is listed under those that a person would look for it by.
 var moreDialects = map[string][]string{

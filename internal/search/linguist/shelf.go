@@ -69,6 +69,7 @@ func unshelve(language string) {
 
 // byTokens ranks candidates by Linguist's statistical classifier.
 func byTokens(text []byte, candidates []string) []string {
+	text = withoutSpans(withoutSpans(text, quotes), comments)
 	for _, candidate := range candidates {
 		if language, ok := enry.GetLanguageByAlias(candidate); ok { // The classifier does the same.
 			candidate = language

@@ -95,6 +95,7 @@ func TestQualifiers(t *testing.T) {
 func TestQualifiedSymbols(t *testing.T) {
 	for src, want := range map[string]*QualifiedName{
 		`symbol:total`: nil, `symbol:.hidden`: nil, `symbol:/a.b/`: nil, `symbol:git-sync`: nil,
+		`symbol:shop/Total`:          {"Total", "shop", ""},
 		`symbol:Cart.total`:          {"total", "Cart", ""},
 		`sym:shop::Cart::~Cart`:      {"Cart", "Cart", "shop"},
 		`symbol:Shop::Cart#empty?`:   {"empty?", "Cart", "Shop"},

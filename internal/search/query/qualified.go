@@ -19,7 +19,7 @@ var nameSeparators = strings.NewReplacer("::", ".", "->", ".", "#", ".", `\`, ".
 
 // SplitName reads a name of several parts. It returns nil for any other.
 func SplitName(text string) *QualifiedName {
-	if !strings.ContainsAny(text, `.:>#\`) {
+	if !strings.ContainsAny(text, `.:>#\/`) {
 		return nil
 	}
 	parts := strings.Split(strings.TrimPrefix(nameSeparators.Replace(text), "."), ".")

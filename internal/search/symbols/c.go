@@ -66,7 +66,7 @@ func (s *cScope) readToken() {
 	case '[':
 		s.skipGroup()
 	case '<':
-		s.skipAngles()
+		s.skipTemplateArguments()
 		if s.kind == '{' {
 			s.readBlock()
 		}
@@ -244,7 +244,9 @@ func (s *cScope) nameThatReturnsPointer() token {
 
 // functionIsMacroCall tells TEST(a, b) from a constructor or from a function with a name in capitals.
 func (s *cScope) functionIsMacroCall() bool {
-	return s.looksLikeMacro(s.function) && s.functionIsBare && !bytes.Equal(s.bytesOf(s.function), s.bytesOf(s.class))
+	name := s.bytesOf(s.function)
+	isConstructor := len(name) <= maxName && bytes.Equal(name, s.bytesOf(s.class))
+	return s.looksLikeMacro(s.function) && s.functionIsBare && !isConstructor
 }
 
 // readOperator skips an overloaded operator, which has no name to search for.

@@ -20,13 +20,16 @@ const maxNesting = 64
 // maxName is the longest name that counts. It bounds the cost of a rule that looks at one name many times.
 const maxName = 255
 
+// mostFound leaves room for the repeats that Find drops.
+const mostFound = 2 * MaxDefinitions
+
 type token struct {
 	start, end int
 	kind       byte
 	startsLine bool
 }
 
-// lexer splits a text into tokens, and collects the definitions. It only moves forward, which keeps time linear.
+// lexer splits a text into tokens, and collects the definitions. It reads no token more than twice, which keeps time linear.
 type lexer struct {
 	token          // the current one
 	previous token // the one before it
@@ -36,8 +39,10 @@ type lexer struct {
 	classes *[256]byteClass
 	text    []byte
 	found   []Definition
-	// mostFound leaves room for the repeats that Find drops.
-	mostFound int
+	// foundEarlier counts those of found that are of other texts.
+	foundEarlier int
+	// rereadTo is the end of the last text that was read a second time. None is read a third.
+	rereadTo int
 
 	nesting      int // how deep the recursion is, through scopes and through code within strings
 	heredocs     heredocs
@@ -232,7 +237,8 @@ func (l *lexer) define(t token, kind Kind) {
 	if l.text[t.start] == '`' {
 		t.start, t.end = t.start+1, t.end-1
 	}
-	if len(l.found) < l.mostFound {
+	isRepeat := len(l.found) > l.foundEarlier && l.found[len(l.found)-1].Start == t.start
+	if !isRepeat && len(l.found) < l.foundEarlier+mostFound {
 		l.found = append(l.found, Definition{t.start, t.end, kind})
 	}
 }

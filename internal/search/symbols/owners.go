@@ -234,7 +234,7 @@ func (w *ownerWalk) takeReceiver() []byte {
 		return named
 	case separator.kind != scope && separator.kind != '.':
 		return nil
-	case before.kind == '>' || before.kind == '?' || string(w.bytesOf(before)) == "prototype":
+	case before.kind == '>' || before.kind == '?' || w.grammar == JavaScript && string(w.bytesOf(before)) == "prototype":
 		return named
 	case before.kind != word:
 		return nil

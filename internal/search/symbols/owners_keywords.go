@@ -42,13 +42,22 @@ func (w *ownerWalk) readKeyword() {
 			w.closeFrom(w.depth)
 		}
 	case "prototype":
-		w.receiver = w.bytesOf(w.earlier[0])
-		if g == JavaScript && w.previous.kind == '.' && w.opensObject() {
-			w.pending = append(w.pending[:0], owner{name: w.receiver, isType: true})
-			w.pendingParentheses = w.parentheses
+		if g == JavaScript {
+			w.readPrototype()
+		} else {
+			w.readOtherName()
 		}
 	default:
 		w.readOtherName()
+	}
+}
+
+// readPrototype reads JavaScript's "Cart.prototype", which a method's name or an object of methods may follow.
+func (w *ownerWalk) readPrototype() {
+	w.receiver = w.bytesOf(w.earlier[0])
+	if w.previous.kind == '.' && w.opensObject() {
+		w.pending = append(w.pending[:0], owner{name: w.receiver, isType: true})
+		w.pendingParentheses = w.parentheses
 	}
 }
 

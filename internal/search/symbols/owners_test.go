@@ -32,6 +32,8 @@ func TestOwners(t *testing.T) {
 		text, want string
 	}{
 		{Go, "package shop\nfunc (c *Cart[T]) Total() {}\nfunc (Till) Open() {}\nfunc New() {}", "Cart.Total Till.Open shop,/.New"},
+		{Go, "package kit\nfunc clone() { use(m.prototype) }\nfunc Reset() {}", "kit,/.clone kit,/.Reset"},
+		{C, "int x = a.prototype;\nvoid prototype::run() {}", "/.x prototype.run"},
 		{
 			Java, "package a.shop;\nclass Cart<T> { int total() { new Task() { public void run() {} }; } enum Kind { BIG } void add() {} }",
 			"shop,a,/.Cart Cart.total Cart.run Cart.Kind Kind.BIG Cart.add",

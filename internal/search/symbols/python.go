@@ -50,19 +50,40 @@ func findPython(l *lexer) {
 		case l.peekAssignment() && l.hasAt(l.pastBlanks(l.pastBlanks(l.end)+1), "lambda") && functionIndent < 0:
 			l.define(l.token, Function)
 		case functionIndent < 0:
-			findPythonTargets(l, classIndent < 0)
+			findPythonAssignment(l, classIndent < 0)
 		}
 	}
 }
 
-// findPythonTargets reads "a = 1", "a: int" and "a, b = 1, 2".
-func findPythonTargets(l *lexer, isGlobal bool) {
+// findPythonAssignment reads "a = 1", "a: int", "a, b = 1, 2" and "a = b = 1".
+func findPythonAssignment(l *lexer, isGlobal bool) {
 	if l.is("else") || l.is("try") || l.is("except") || l.is("finally") || l.is("lambda") {
 		return
 	}
-	before := len(l.found)
+	assigned := len(l.found)
+	findPythonTargets(l, isGlobal)
+	if l.peek() == ':' {
+		return
+	}
+	for l.peekAssignment() {
+		assigned = len(l.found)
+		if !l.passToName('=') {
+			break
+		}
+		findPythonTargets(l, isGlobal)
+	}
+	l.found = l.found[:assigned] // The last names are the value.
+}
+
+// findPythonTargets reads names with commas between them. One with a dot is an attribute, and defines nothing.
+func findPythonTargets(l *lexer, isGlobal bool) {
 	for {
+		isAttribute := false
+		for l.passToName('.') {
+			isAttribute = true
+		}
 		switch {
+		case isAttribute:
 		case l.isAllCaps(l.token):
 			l.define(l.token, Constant)
 		case isGlobal && l.isCapitalized(l.token):
@@ -70,15 +91,19 @@ func findPythonTargets(l *lexer, isGlobal bool) {
 		case isGlobal:
 			l.define(l.token, Variable)
 		}
-		if l.peek() != ',' || l.classes[l.at(l.pastBlanks(l.pastBlanks(l.end)+1))] != letter {
-			break
+		if !l.passToName(',') {
+			return
 		}
-		l.next()
-		l.next()
 	}
-	if !l.peekAssignment() && l.peek() != ':' {
-		l.found = l.found[:before]
+}
+
+// passToName moves past a sign to a name on the same line, and reports whether those come next.
+func (l *lexer) passToName(sign byte) bool {
+	if l.peek() != sign || l.classes[l.at(l.pastBlanks(l.pastBlanks(l.end)+1))] != letter {
+		return false
 	}
+	l.next()
+	return l.next()
 }
 
 // findCythonFunction reads "cdef double name(...)", but not a variable's declaration.

@@ -122,7 +122,7 @@ func Find(g Grammar, text []byte, into []Definition) []Definition {
 	if g == None || g > Component {
 		return into
 	}
-	l := lexer{grammar: g, classes: &byteClasses[g], text: text, found: into, mostFound: len(into) + 2*MaxDefinitions}
+	l := lexer{grammar: g, classes: &byteClasses[g], text: text, found: into, foundEarlier: len(into)}
 	l.begin()
 	switch g {
 	case C:

@@ -113,6 +113,7 @@ var repetitions = []string{
 	"\"${", "`${", "\"#{", "\"\\(", "\"$(", "$\"{", "R\"", "r#\"", "%w(", "<<A ", "<<A\n", "<<<A\n", "?>", "((", "#if 0\n", "#if a\n{", "#else\n",
 	"class A{", "namespace a{", "struct a{", "f(){\nstruct a{", "enum A{", "fun a.", "case A,", "const a:", "int a=b,", "\n", ",\n", "\n ",
 	"<script>", "<script ", ">/*", ">a/*", "{public a(){", "(*a(", "impl ", "namespace a.", "export const {a=",
+	"<<a>b", "< <a>b", "< <a>b;", "a=b,", "a=b.",
 }
 
 // A reader that took quadratic time would need minutes for each piece, and one that recursed without bound would crash.
@@ -125,6 +126,22 @@ func TestRepetitionsNeedLittleStackAndTime(t *testing.T) {
 			}
 			checkInvariants(t, g, []byte("int "+strings.Repeat("A", 500_000)+strings.Repeat("() B", 200_000)))
 		})
+	}
+}
+
+// Comparing the two names once for each macro would take hours.
+func TestLongNamesAreNotComparedAgainAndAgain(t *testing.T) {
+	name := "__" + strings.Repeat("a", 16<<20)
+	text := "class " + name + " { " + name + "()" + strings.Repeat(" B()", 4<<20) + "; };\nint after() {}\n"
+	if found := Find(C, []byte(text), nil); len(found) != 1 {
+		t.Errorf("found %v", found)
+	}
+}
+
+func TestRepeatsOfOneNameCrowdOutNoOther(t *testing.T) {
+	text := "typedef f()" + strings.Repeat(",", mostFound) + ";\nint after() {}\n"
+	if found := Find(C, []byte(text), nil); len(found) != 2 {
+		t.Errorf("found %v", found)
 	}
 }
 

@@ -7,11 +7,16 @@ import (
 )
 
 // Searches know symbol: from Meta.ClassesFrom on, and rank by class from Meta.KindsFrom on. The first needs lists that
-// segments of version 1 lack, and the second those that version 2 lacks too, so the replicas of an older cluster must
+// segments of version 1 lack, and the second definitions that are today's, so the replicas of an older cluster must
 // first build them. One logged epoch makes each change, so that the order is still a function of the snapshot.
 
 // beginClasses sets those epochs, once the leader has seen the replicas ready.
 func (t *txn) beginClasses() {
+	// The first release to write format 4 finds more definitions, so its replicas index their text again.
+	if t.since(4) && t.before.Format < 4 && t.meta.KindsFrom != 0 {
+		t.meta.KindsFrom = 0
+		t.meta.LastChange = t.meta.Epoch
+	}
 	if t.meta.ClassesFrom == 0 && t.refinePopularity() && (t.meta.Epoch == 1 || t.batch.Reindexed) {
 		t.meta.ClassesFrom = t.meta.Epoch
 		t.meta.LastChange = t.meta.Epoch

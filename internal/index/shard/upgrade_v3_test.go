@@ -1,0 +1,36 @@
+package shard
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/index/locations"
+)
+
+// version3World has files in which version 3 missed a definition, and one whose language it took from a string.
+// testdata/v3-definitions is the replica that its release saved after it.
+func version3World(t *testing.T) *world {
+	w := newWorld(t, 1)
+	w.push(1, map[string]string{
+		"bits.cc":  "template <int N> enable_if_t<N >= 64, bool> wide() { return true; }\nint lowest() { return 0; }\n",
+		"units.py": "meter = meters = Unit()\n",
+		"page.inc": strings.Repeat("puts(\"<table width=1><tr><td><a href=x><b>\");\n", 3) + "static int count = sizeof(void *);\n",
+	})
+	return w
+}
+
+func TestVersion3sFilesGainDefinitionsAndAreClassifiedAnew(t *testing.T) {
+	w := version3World(t)
+	dir := t.TempDir()
+	require.NoError(t, os.CopyFS(dir, os.DirFS("testdata/v3-definitions")))
+	w.shards[0] = w.open(dir)
+	require.False(t, slices.ContainsFunc(w.shards[0].current.stack, (*locations.Run).Outdated))
+	w.checkThroughUpgrade("meter", "lang:c++", "lang:html")
+	for name, want := range map[string]string{"lowest": "1:bits.cc", "meters": "1:units.py", "count": "1:page.inc"} {
+		require.Equal(t, []string{want}, w.find("symbol:"+name, admin))
+	}
+}
