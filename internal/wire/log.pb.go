@@ -2217,7 +2217,9 @@ type Commit struct {
 	// The stored tree, oldest run first.
 	Tree []*Run `protobuf:"bytes,3,rep,name=tree,proto3" json:"tree,omitempty"`
 	// Identifies the request, so that a repeat of it can be told from a conflict.
-	Digest        []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The bytes by which its paths go past 256 each. Only gateways read it.
+	Overlength    uint64 `protobuf:"varint,5,opt,name=overlength,proto3" json:"overlength,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2278,6 +2280,13 @@ func (x *Commit) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *Commit) GetOverlength() uint64 {
+	if x != nil {
+		return x.Overlength
+	}
+	return 0
 }
 
 // Run is a byte range that holds one sorted run of a tree. Its bytes don't
@@ -5033,12 +5042,15 @@ const file_log_proto_rawDesc = "" +
 	" \x01(\bR\btakeOver\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12\x1a\n" +
 	"\boccupied\x18( \x01(\fR\boccupied\x12\x16\n" +
-	"\x06repeat\x18d \x01(\bR\x06repeat\"g\n" +
+	"\x06repeat\x18d \x01(\bR\x06repeat\"\x87\x01\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +
 	"\x04tree\x18\x03 \x03(\v2\t.spur.RunR\x04tree\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\fR\x06digest\"\xd7\x01\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x1e\n" +
+	"\n" +
+	"overlength\x18\x05 \x01(\x04R\n" +
+	"overlength\"\xd7\x01\n" +
 	"\x03Run\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +

@@ -45,6 +45,13 @@ const (
 	// PushFiles and PushPathBytes keep what a gateway holds of one push under a gigabyte.
 	PushFiles     = 5_000_000
 	PushPathBytes = 384 << 20
+	// ShardPathBytes bounds the new paths that one push has for one shard, which takes about three times as much to index them.
+	// It is 2 million paths of 100 bytes. A full shard has 6 million, from all repositories together.
+	ShardPathBytes = 192 << 20
+	// RepoOverlengthBytes bounds how far a repository's paths together go past OrdinaryPathBytes each.
+	// Windows ends paths at about that length, so real repositories have few that are longer.
+	RepoOverlengthBytes = 64 << 20
+	OrdinaryPathBytes   = 256
 	// PushBytes is the new content of one push. Its bundles' names must fit in one log entry.
 	PushBytes = 80 << 30
 	// LineBytes holds the largest file even if JSON's escapes triple it.

@@ -34,7 +34,7 @@ func TestDocsStateTheLimitsOfTheCode(t *testing.T) {
 		api.MaxLimit, api.MaxLines, api.MaxLocations, api.MaxContext, api.MaxTimeoutMS,
 		api.MaxPageBytes, api.MaxPageBytes, int64(api.MaxExportMS * time.Millisecond), int64(limits.ExportAge), limits.FolderEntries,
 
-		blob.MaxSize, symbols.MaxDefinitions, tree.MaxPath, limits.LineBytes, limits.PushFiles, limits.PushBytes, limits.PushPathBytes, limits.ZstdWindowBytes, api.MaxBlobList,
+		blob.MaxSize, symbols.MaxDefinitions, tree.MaxPath, limits.LineBytes, limits.PushFiles, limits.PushBytes, limits.PushPathBytes, limits.ShardPathBytes, limits.RepoOverlengthBytes, limits.ZstdWindowBytes, api.MaxBlobList,
 		limits.Pushes, int64(limits.PushTime), int64(limits.PushQueueTime), int64(limits.PushWaitTime),
 
 		limits.RepoNameBytes, limits.NameBytes, limits.SourceBytes, limits.Readers, limits.TeamMembers, limits.CommandBytes,

@@ -21,9 +21,8 @@ const (
 	// holderHedgeDelay is how long the gateway that wrote a bundle gets before the store is asked as well. Much
 	// less, and every feeder turns to the store just when a busy gateway is writing to it most.
 	holderHedgeDelay = time.Second
-	readTimeout      = time.Minute
-	// entryOverhead is about what a cached slice costs besides its bytes.
-	entryOverhead = 64
+	// entryOverhead is about what a cached slice costs besides its bytes, and spanOverhead what a map of them does.
+	entryOverhead, spanOverhead = 64, 400
 )
 
 type slicesByShard = map[uint32][]byte
@@ -81,13 +80,11 @@ func (c *sliceCache) fill(ctx context.Context, key string, read source) (slicesB
 	if slices, ok := c.cache.Get(key); ok {
 		return slices, nil
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readTimeout)
-	defer cancel()
-	slices, err := read(ctx)
+	slices, err := read(context.WithoutCancel(ctx))
 	if err != nil {
 		return slices, err
 	}
-	size := entryOverhead
+	size := spanOverhead + len(key)
 	for _, slice := range slices {
 		size += entryOverhead + len(slice)
 	}
@@ -109,8 +106,10 @@ func (f *Feeder) load(ctx context.Context, req *wire.SlicesRequest) (slicesBySha
 	})
 	policy := hedge.Policy{
 		Peers: len(sources), Favourite: new(atomic.Int32), Once: true,
-		Delay: holderHedgeDelay, Limit: readTimeout,
+		Delay: holderHedgeDelay, Limit: bundle.ReadTime(req.Bundle),
 	}
+	ctx, cancel := context.WithTimeout(ctx, policy.Limit)
+	defer cancel()
 	return hedge.Call(ctx, policy, func(ctx context.Context, i int) (slicesByShard, error) {
 		slices, err := sources[i](ctx)
 		noteFailure(ctx, "slices", err)

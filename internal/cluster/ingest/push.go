@@ -43,6 +43,7 @@ type push struct {
 	old        *oldTree
 	changes    tree.Changes
 	references *references
+	paths      *pathWeight
 	out        *output
 	// occupied holds the shards of the stored files that were read, and of the push's.
 	occupied roaring.Bitmap
@@ -58,6 +59,7 @@ func (in *Ingester) newPush(sender Sender, header *api.PushHeader, before *wire.
 		in: in, sender: sender, header: header, before: before, last: last, repeat: header.Commit == last.GetId(),
 		old:        newOldTree(in.cfg.Trees.Open(last.GetTree()), header.Full, header.Files),
 		references: in.newReferences(sender.Owners, before.Point()),
+		paths:      newPathWeight(before.Cluster.GetShards()),
 	}
 	if err := limits.CheckSource(header.Source); err != nil {
 		return nil, err
@@ -178,6 +180,13 @@ func (p *push) resolve(ctx context.Context, lines *lineReader) (*wire.Commit, er
 	if commit.Digest, err = p.removeOld(ctx); err != nil {
 		return nil, err
 	}
+	var overlengthBefore uint64
+	if !p.header.Full {
+		overlengthBefore = p.last.GetOverlength()
+	}
+	if commit.Overlength, err = p.paths.overlengthAfter(overlengthBefore); err != nil {
+		return nil, err
+	}
 	if p.replaces {
 		commit.Tree = nil
 		if err := p.checkSameFiles(ctx, commit.Digest); err != nil {
@@ -277,6 +286,9 @@ func (p *push) take(ctx context.Context, work *parsed) error {
 		if f.Deleted {
 			continue
 		}
+		if err := p.paths.add(f); err != nil {
+			return err
+		}
 		p.references.note(ctx, f, p.repeat)
 		if !f.unchanged {
 			p.adds++
@@ -308,6 +320,7 @@ func (p *push) removeOld(ctx context.Context) ([]byte, error) {
 		p.occupy(next)
 		if next.Path != nil {
 			digest.add(next)
+			p.paths.replace(old)
 		}
 		present := next.Path != nil && !next.Deleted
 		if present && old.Path != nil && old.SameFile(next) || next.Path == nil && !p.header.Full {

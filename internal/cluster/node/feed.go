@@ -118,8 +118,26 @@ func isExpired(err error) bool { return api.HasCode(err, api.CodeSnapshotExpired
 
 var errNear = errors.New("the replica is near the shared stream")
 
-// serve feeds a replica until ctx ends.
+// serve feeds a replica until ctx ends. The shared stream waits for none, so one that is choked leaves it until it has room.
 func (f *feed) serve(ctx context.Context, r *replica) error {
+	for {
+		if err := f.catchUp(ctx, r); err != nil {
+			return err
+		}
+		f.change(func() { f.members[r] = true })
+		err := r.moved.Until(ctx, r.isChoked)
+		f.change(func() { delete(f.members, r) })
+		if err != nil {
+			return err
+		}
+		if err := r.awaitRoom(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// catchUp feeds a replica from a stream of its own, until it is near the shared one.
+func (f *feed) catchUp(ctx context.Context, r *replica) error {
 	// It stays behind the table, which must have applied whatever a replica does.
 	near := func() bool { return r.received.Load()+nearEnough >= f.table.Epoch() }
 	if !near() {
@@ -137,10 +155,7 @@ func (f *feed) serve(ctx context.Context, r *replica) error {
 			return err
 		}
 	}
-	f.change(func() { f.members[r] = true })
-	defer f.change(func() { delete(f.members, r) })
-	<-ctx.Done()
-	return ctx.Err()
+	return nil
 }
 
 func (f *feed) change(members func()) {

@@ -145,6 +145,11 @@ func (r *replica) awaitRoom(ctx context.Context) error {
 	return r.moved.Until(ctx, func() bool { return r.received.Load()-r.applied.Load() < maxBacklog })
 }
 
+// isChoked reports whether the replica's disk takes nothing, and as much of the log waits as it may hold.
+func (r *replica) isChoked() bool {
+	return r.received.Load()-r.applied.Load() >= maxBacklog && r.engine.IsFull()
+}
+
 func (r *replica) applySteps() {
 	for r.moved.Until(r.ctx, func() bool { return r.received.Load() > r.applied.Load() }) == nil {
 		r.mu.Lock()

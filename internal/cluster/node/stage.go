@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,8 @@ const (
 	// deliveredBytes holds a few of the largest ticks.
 	deliveredBytes = 16 << 20
 )
+
+var errFull = errors.New("earlier pushes have yet to be written to the disk")
 
 // staging is one push on its way into one replica.
 type staging struct {
@@ -113,11 +116,14 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 			return err
 		}
 		defer lane.Release(weight)
+		if r.engine.IsFull() {
+			return errFull
+		}
 		slice, err := r.fetch(ctx, shares[0].ref, failures, timeout)
 		r.noteRead(unread, shares[0].ref.Object, err)
 		if err != nil {
 			failures++
-			timeout = min(2*timeout, time.Minute)
+			timeout = min(2*timeout, bundle.ReadTime(shares[0].ref))
 			return err
 		}
 		return r.stageSlice(slice, shares, lane == r.feed.smallLane)

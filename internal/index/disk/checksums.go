@@ -17,6 +17,9 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // Checksum returns the CRC-32C of data.
 func Checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
 
+// ExtendChecksum returns the Checksum of some bytes and then data, given that of the first.
+func ExtendChecksum(sum uint32, data []byte) uint32 { return crc32.Update(sum, castagnoli, data) }
+
 // PagesIn returns how many pages so many bytes touch.
 func PagesIn(size int64) int64 { return (size + PageSize - 1) / PageSize }
 

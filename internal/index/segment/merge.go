@@ -94,22 +94,11 @@ func (w *Writer) copyDoc(source *listSource, next Source) error {
 			return fmt.Errorf("blob %s is named twice in a merge", info.ID)
 		}
 		source.renumber[block] = w.blocks
-		start, stop := from.extent(block, block+1)
-		recordStart, _ := from.recordExtent(block)
-		stored := from.view(start, stop-start)
-		record := stored[recordStart-start:]
-		if disk.Checksum(record[4:]) != le.Uint32(record) { // Or a bit that flipped in memory would get a good checksum.
-			from.fail("bad checksum for block %d", block)
-		}
-		r := from.parseRecord(block, record)
 		if from.small() && (w.indexer != nil || source.signatures == nil) {
-			source.definitions = source.definitions[:0]
-			from.decodeDefinitions(&definitionDecoder{into: &source.definitions, counts: new(definitionCounts), size: r.size}, r.definitions, 0)
-			w.addBlock(r.body, int(r.firstLine), source.definitions, 0, from.blockSlots[block].Load())
+			w.indexBlock(source, block)
 			continue
 		}
-		w.startBlock(from.blockEntry(block)&hasFilter, r.size)
-		w.write(stored)
+		w.copyBlock(from, block)
 		if from.small() {
 			w.signer.copy(w.blocks-1, source.signatures, block)
 			w.keptSlots = append(w.keptSlots, from.blockSlots[block].Load())
@@ -117,6 +106,47 @@ func (w *Writer) copyDoc(source *listSource, next Source) error {
 		}
 	}
 	return w.check()
+}
+
+// indexBlock adds a block of a small segment as new text.
+func (w *Writer) indexBlock(source *listSource, block uint32) {
+	from := source.from
+	start, stop := from.recordExtent(block)
+	stored := from.view(start, stop-start)
+	from.requireChecksum(block, le.Uint32(stored), disk.Checksum(stored[4:]))
+	r := from.parseRecord(block, stored)
+	source.definitions = source.definitions[:0]
+	from.decodeDefinitions(&definitionDecoder{into: &source.definitions, counts: new(definitionCounts), size: r.size}, r.definitions, 0)
+	w.addBlock(r.body, int(r.firstLine), source.definitions, 0, from.blockSlots[block].Load())
+}
+
+// copyBlock copies a block as it is stored. It goes in pieces, since one line may have hundreds of megabytes.
+func (w *Writer) copyBlock(from *Segment, block uint32) {
+	start, stop := from.extent(block, block+1)
+	recordStart, _ := from.recordExtent(block)
+	w.startBlock(from.blockEntry(block)&hasFilter, from.header(block).size)
+	w.copyRange(from, start, recordStart)
+	stored := from.view(recordStart, 4)
+	want := le.Uint32(stored)
+	w.write(stored)
+	from.requireChecksum(block, want, w.copyRange(from, recordStart+4, stop))
+}
+
+// copyRange returns the checksum of the bytes that it has copied.
+func (w *Writer) copyRange(from *Segment, start, stop uint64) (sum uint32) {
+	for at := start; at < stop; at += flushSize {
+		piece := from.view(at, min(flushSize, stop-at))
+		sum = disk.ExtendChecksum(sum, piece)
+		w.write(piece)
+	}
+	return sum
+}
+
+// requireChecksum keeps a bit that flipped in memory from getting a good checksum in a merge's output.
+func (s *Segment) requireChecksum(block, want, got uint32) {
+	if got != want {
+		s.fail("bad checksum for block %d", block)
+	}
 }
 
 // listSource reads one input's postings in slot order.

@@ -247,6 +247,9 @@ func (s *Shard) countDead(c content, unplaced []segment.Info, withdrawn bool) {
 		}
 	}
 	s.noteDead(c.part, int64(math.Ceil(float64(c.Size())*raw/float64(c.RawBytes()+int64(c.Len())))))
+	// A merge that has ended meanwhile may have copied what is dead, and didn't see this count.
+	isMerged := !slices.ContainsFunc(s.current.contents, func(now content) bool { return now.part == c.part })
+	s.auditDue = s.auditDue || isMerged && raw > 0
 }
 
 // needs reports whether a blob is pinned or has a location at some kept epoch. The caller holds write.

@@ -29,6 +29,8 @@ const (
 	// batchBytes and batchOps split a large slice among cores, in pieces of about half a second.
 	batchBytes = 8 << 20
 	batchOps   = 4096
+	// maxUnwritten is four times what waits in memory while the disk keeps up.
+	maxUnwritten = 8 * segment.BufferedText
 	// maxLooseEvents bounds the time that publishing a push takes, to a few milliseconds.
 	maxLooseEvents = 2048
 )
@@ -41,7 +43,7 @@ var largeBatches = sync.OnceValue(func() *semaphore.Weighted { return semaphore.
 type stagedPush struct {
 	repo uint32
 	// pins are the blobs that it adds, which no merge may drop. Under Shard.write.
-	pins []blob.ID
+	pins map[blob.ID]struct{}
 	// awaited holds each blob that has been in unclassified. Under Shard.write.
 	awaited map[blob.ID]bool
 
@@ -100,6 +102,14 @@ func (s *Shard) NamedBytes(ops []*wire.Op) (bytes int) {
 	return bytes
 }
 
+// IsFull reports whether too much content waits in memory for a disk that is full or stalled.
+// Nothing should be staged until Maintain has written some of it.
+func (s *Shard) IsFull() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.current != nil && s.current.unwritten > maxUnwritten
+}
+
 // Stage indexes the content of one slice of a push, and keeps its ops for Apply to publish.
 // Calls may come in any order and at once, and one that failed may be repeated. Blobs that
 // no add in ops names are ignored, so a slice that several pushes share can be passed whole.
@@ -112,6 +122,10 @@ func (s *Shard) Stage(ctx context.Context, push *wire.Push, ops []*wire.Op, blob
 		p := s.pin(push, ops)
 		if p == nil {
 			return nil
+		}
+		// If an earlier call couldn't write its events, this one adds none until they are written.
+		if err := s.packEvents(ctx, p, true); err != nil {
+			return err
 		}
 		if len(push.Bundles) <= 1 && len(batches) == 1 && batches[0].bytes <= smallSlice && s.NamedBytes(ops) <= smallSlice {
 			return s.stageBatch(ctx, sched.Staging, p, batches[0])
@@ -167,14 +181,15 @@ func (s *Shard) pin(push *wire.Push, ops []*wire.Op) *stagedPush {
 	}
 	p := s.staged[push.Seq]
 	if p == nil {
-		p = &stagedPush{repo: push.Repo, awaited: map[blob.ID]bool{}, unclassified: map[blob.ID][]locations.Event{}}
+		p = &stagedPush{repo: push.Repo, pins: map[blob.ID]struct{}{}, awaited: map[blob.ID]bool{}, unclassified: map[blob.ID][]locations.Event{}}
 		p.word, p.owner = s.wordAt(push.Repo, s.table.Epoch())
 		s.staged[push.Seq] = p
 	}
 	for _, op := range ops {
-		if !op.Remove {
-			p.pins = append(p.pins, blob.ID(op.Blob))
-			s.pins[blob.ID(op.Blob)]++
+		id := blob.ID(op.Blob)
+		if _, pinned := p.pins[id]; !pinned && !op.Remove {
+			p.pins[id] = struct{}{}
+			s.pins[id]++
 		}
 	}
 	return p
@@ -361,7 +376,7 @@ func (s *Shard) unstage(seq uint64) {
 		return
 	}
 	delete(s.staged, seq)
-	for _, id := range p.pins {
+	for id := range p.pins {
 		s.pins[id]--
 		if s.pins[id] == 0 {
 			delete(s.pins, id)

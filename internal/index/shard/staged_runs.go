@@ -46,6 +46,11 @@ func (s *Shard) packEvents(ctx context.Context, p *stagedPush, mergeToo bool) er
 		return nil
 	}
 	return sched.Process.Sliced(ctx, sched.Bulk, func(ctx context.Context) error {
+		if mergeToo { // This finds work only if it failed the last time, and then no further run must be added.
+			if err := s.mergeStagedRuns(ctx, p); err != nil {
+				return err
+			}
+		}
 		built, err := s.buildRun(ctx, events)
 		if err != nil {
 			return err

@@ -143,9 +143,11 @@ type version struct {
 	// searchable has one for each of contents.
 	searchable []scan.Content
 	stats      Stats
-	// outdated means that some segment has no words or definitions.
+	// outdated means that some segment is of an earlier release.
 	outdated bool
-	refs     atomic.Int32
+	// unwritten is the size of the segments that are only in memory.
+	unwritten int64
+	refs      atomic.Int32
 }
 
 func stackOf(runs []run) locations.Stack {
@@ -167,6 +169,9 @@ func newVersion(contents []content, runs []run) *version {
 		v.searchable = append(v.searchable, scan.Content{Segment: c.Segment, Promoted: c.promoted, Labels: c.labels})
 		v.stats.Blobs += uint64(c.Len())
 		v.stats.ContentBytes += uint64(c.RawBytes())
+		if !c.onDisk {
+			v.unwritten += c.Size()
+		}
 		if c.Outdated() {
 			v.outdated = true
 			v.stats.OutdatedBytes += uint64(c.RawBytes())

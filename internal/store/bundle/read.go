@@ -5,9 +5,11 @@
 package bundle
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/store/frame"
@@ -22,6 +24,9 @@ const (
 	maxSlice = 256 << 20
 	// wholeRead is the size up to which one request for a whole bundle beats two for its parts.
 	wholeRead = 256 << 10
+	// One request reads at most pieceBytes, in pieceTime. That allows a quarter of the rate that a write needs, since several feeders read at once.
+	pieceBytes = 16 << 20
+	pieceTime  = time.Minute
 )
 
 // Source is where bundles are read from: an objstore.Store, or a gateway's Recent.
@@ -30,7 +35,7 @@ type Source interface {
 }
 
 // ReadSlices returns the slices of the shards in [first, last] as they are
-// stored, with their checksums verified. It makes at most two requests.
+// stored, with their checksums verified. It makes two requests at most, and one more for each 16 MiB.
 func ReadSlices(ctx context.Context, source Source, ref *wire.BundleRef, first, last uint32) (map[uint32][]byte, error) {
 	slices, err := readSlices(ctx, source, ref, first, last)
 	if err != nil {
@@ -65,7 +70,7 @@ func readSlices(ctx context.Context, source Source, ref *wire.BundleRef, first, 
 	}
 	var body []byte
 	if offset+length <= int64(len(head)) {
-		body = head[offset:]
+		body = bytes.Clone(head[offset:][:length]) // A slice that is cached mustn't keep the whole bundle.
 	} else if length > 0 {
 		if body, err = readExactly(ctx, source, ref, offset, length); err != nil {
 			return nil, err
@@ -74,7 +79,30 @@ func readSlices(ctx context.Context, source Source, ref *wire.BundleRef, first, 
 	return cut(body, wanted, frame.Salt(ref.GetSalt()))
 }
 
+// ReadTime is the longest that reading slices of a bundle may take, if the store never stalls.
+func ReadTime(ref *wire.BundleRef) time.Duration {
+	return pieceTime * time.Duration(1+ref.GetSize()/pieceBytes)
+}
+
+// readExactly goes in pieces, so that a slow store has time for a large slice, and one that has stalled is soon given up.
 func readExactly(ctx context.Context, source Source, ref *wire.BundleRef, offset, length int64) ([]byte, error) {
+	if length <= pieceBytes {
+		return readPiece(ctx, source, ref, offset, length)
+	}
+	data := make([]byte, 0, length)
+	for done := int64(0); done < length; done += pieceBytes {
+		piece, err := readPiece(ctx, source, ref, offset+done, min(pieceBytes, length-done))
+		if err != nil {
+			return nil, err
+		}
+		data = append(data, piece...)
+	}
+	return data, nil
+}
+
+func readPiece(ctx context.Context, source Source, ref *wire.BundleRef, offset, length int64) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, pieceTime)
+	defer cancel()
 	data, err := source.Get(ctx, ref.GetObject(), offset, length)
 	if err == nil && int64(len(data)) != length {
 		return nil, fmt.Errorf("%w: it is cut off", frame.ErrDamaged)

@@ -1,0 +1,45 @@
+package segment
+
+import (
+	"encoding/base64"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/base/blob"
+)
+
+func TestAMergeHoldsNoLongLineWhole(t *testing.T) {
+	const lineBytes = 6 << 20
+	random := rand.NewChaCha8([32]byte{})
+	allocatedToMerge := func(lines, size int) int {
+		var docs []Doc
+		var inputs []*Segment
+		var order []Source
+		for i := range lines {
+			raw := make([]byte, size*3/4)
+			_, _ = random.Read(raw)
+			docs = append(docs, Doc{Info: Info{Key: Key{ID: blob.ID{byte(i)}}}, Text: base64.StdEncoding.AppendEncode(nil, raw)})
+			inputs, order = append(inputs, write(t, docs[i:])), append(order, Source{Segment: i})
+		}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		merged, err := Merge(t.Context(), tempPath(t), inputs, order)
+		runtime.ReadMemStats(&after)
+		require.NoError(t, err)
+		defer merged.Release()
+		for i, doc := range docs {
+			require.Equal(t, blobOf(doc.Text), blobOf(merged.AppendText(nil, uint32(i))))
+		}
+		return int(after.TotalAlloc - before.TotalAlloc)
+	}
+	forShortLines := allocatedToMerge(4, lineBytes/6)
+	require.Less(t, allocatedToMerge(4, lineBytes), forShortLines+lineBytes)
+}
+
+func blobOf(text []byte) blob.ID {
+	id, _ := blob.Hash(text)
+	return id
+}
