@@ -34,6 +34,11 @@ type cluster struct {
 
 func start(t *testing.T, catalogs, replicas int, flags ...string) *cluster {
 	t.Parallel()
+	return launch(t, catalogs, replicas, flags...)
+}
+
+// launch is start for a test that is parallel already.
+func launch(t *testing.T, catalogs, replicas int, flags ...string) *cluster {
 	c := &cluster{t: t, store: filepath.Join(t.TempDir(), "store"), flags: map[string][]string{}}
 	c.setFlags(flags...)
 	c.Fleet = harness.NewFleet(t, harness.Shape{
