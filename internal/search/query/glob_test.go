@@ -3,6 +3,7 @@ package query
 import (
 	"math/rand/v2"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -19,7 +20,7 @@ func randomGlob(r *rand.Rand, depth int) (glob string, plain []string) {
 		if depth < 2 && r.IntN(4) == 0 {
 			left, lefts := randomGlob(r, depth+1)
 			right, rights := randomGlob(r, depth+1)
-			part, ends = "{"+left+","+right+"}", append(lefts, rights...)
+			part, ends = "{"+left+","+right+"}", slices.Concat(lefts, rights)
 		}
 		var longer []string
 		for _, start := range plain {
