@@ -17,5 +17,8 @@ A replica reads the marker again each time that it is about to call something lo
 A marker for each term has a price: a command that was proved under the last leader is refused once. The process then finds the new marker, and sends it again without a new upload.
 After a clean stop no command is taken until the new marker is logged. After a crash, the old one holds until the new leader has stored one, which is a few hundred milliseconds if the store is up.
 
+At first the loss of both copies needed the operator too. But the campaign of damage may remove any two objects, and the rest of that store is plainly the cluster's.
+So an archive that runs from the older checkpoint to past the marker counts as well. An emptied store never grows one, since no checkpoint is committed without the marker.
+
 **What is left.** A proof is trusted for 10 s, so a store that is swapped under a running gateway, with no restart of a catalog, takes pushes for that long.
 A copy that is made within one term has the marker until the next.

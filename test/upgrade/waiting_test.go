@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -122,5 +123,20 @@ func TestCachesWipedJustAfterTheUpgradeAreRebuilt(t *testing.T) {
 				check(t, c)
 			})
 		}
+	}
+}
+
+// Shard processes stop a cluster whose log lacks what they have seen. An earlier release's entries must never look so.
+func TestRestartsJustAfterTheUpgradeAreNotTakenForARollback(t *testing.T) {
+	for _, path := range released {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			c := open(t, path, nil)
+			require.NoError(t, c.Stop(syscall.SIGTERM))
+			require.FileExists(t, filepath.Join(c.Dir, "shard-0", "seen"))
+			c.Start()
+			awaitUpgradeOf(t, c, path)
+			check(t, c)
+		})
 	}
 }

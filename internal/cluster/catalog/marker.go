@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
@@ -52,38 +53,46 @@ func (r *replica) markStore(ctx context.Context, term uint64) error {
 	return nil
 }
 
-// checkMarker returns archive.ErrOtherStore unless the store is the cluster's. listing is its whole archive.
-func (r *replica) checkMarker(ctx context.Context, listing archive.Listing) error {
+// checkMarker returns what the store has of the cluster's markers, and archive.ErrOtherStore unless it is the cluster's. listing is its whole archive.
+func (r *replica) checkMarker(ctx context.Context, listing archive.Listing) (found archive.Markers, _ error) {
 	var meta *wire.Meta
-	var needsObjects bool
+	var kept []*wire.Checkpoint
 	if err := r.read(func(v *state.View) error {
-		meta = v.Meta()
-		needsObjects = meta.LastPush > 0 || len(v.Checkpoints(nil)) > 0
+		meta, kept = v.Meta(), v.Checkpoints(nil)
 		return nil
 	}); err != nil || meta.Epoch == 0 {
-		return err
-	}
-	own := listing.Of(meta.Cluster.Id)
-	// A cluster that has stored nothing can lose nothing by a store that is unused.
-	if !needsObjects && (len(listing) == 0 || len(own) > 0) {
-		return nil
+		return found, err
 	}
 	found, err := archive.ListMarkers(ctx, r.Store, meta.Cluster.Id, meta.StoreMarker)
 	if err != nil || len(found.Current) > 0 || found.Adopted {
-		return err
+		return found, err
 	}
-	if meta.StoreMarker != nil {
-		return archive.ErrOtherStore
+	own := listing.Of(meta.Cluster.Id)
+	var isOwn bool
+	switch {
+	case meta.LastPush == 0 && len(kept) == 0: // It has nothing to lose by a store that is unused.
+		isOwn = len(listing) == 0 || len(own) > 0
+	case meta.StoreMarker != nil:
+		isOwn = lostOnlyMarker(own, meta.StoreMarker, kept)
+	case len(own) > 0: // Earlier releases had no marker, so what they stored has to do.
+		isOwn = true
+	default:
+		isOwn, err = archive.HasObjectOf(ctx, r.Store, meta.Cluster.Id)
 	}
-	// Earlier releases had no marker, so what they stored has to do.
-	if len(own) > 0 {
-		return nil
+	if err == nil && !isOwn {
+		err = archive.ErrOtherStore
 	}
-	used, err := archive.HasObjectOf(ctx, r.Store, meta.Cluster.Id)
-	if err != nil || used {
-		return err
+	return found, err
+}
+
+// lostOnlyMarker reports whether an archive shows that its store once had a marker, and hasn't been emptied since: it goes on
+// past the marker, and reaches back to the catalog's checkpoints. No checkpoint is committed while the marker is missing.
+func lostOnlyMarker(own archive.Listing, marker *wire.StoreMarker, kept []*wire.Checkpoint) bool {
+	var older uint64
+	if len(kept) > 1 {
+		older = kept[1].Epoch
 	}
-	return archive.ErrOtherStore
+	return own.Newest().Last > marker.Begun && slices.ContainsFunc(own, func(o archive.Object) bool { return o.After <= older })
 }
 
 // keepMarker replaces a marker that has lost a copy, and deletes those that no process can still be looking for.
@@ -93,13 +102,15 @@ func (r *replica) keepMarker() {
 		if own == nil || own.Id != meta.StoreMarker.GetId() {
 			return nil
 		}
-		found, err := archive.ListMarkers(ctx, r.Store, meta.Cluster.Id, own)
+		listing, err := archive.List(ctx, r.Store)
+		if err != nil {
+			return err
+		}
+		found, err := r.checkMarker(ctx, listing)
 		switch {
 		case err != nil:
 			return err
-		case len(found.Current) == 0 && !found.Adopted:
-			return archive.ErrOtherStore
-		case !found.Whole():
+		case !archive.HasEveryCopy(ctx, r.Store, own):
 			return r.markStore(ctx, term)
 		case len(found.Others) == 0 || own.Begun >= meta.ObjectHorizon:
 			return nil

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -108,10 +109,46 @@ func TestALostCopyOfTheMarkerIsReplaced(t *testing.T) {
 	})
 }
 
+func TestAStoreThatHasLostOnlyItsMarkerIsMarkedAgain(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		c.push("o/a", "1")
+		for i, goOn := range []func(){func() { require.NoError(t, c.restart()) }, func() { time.Sleep(2 * checkpointEvery) }} {
+			time.Sleep(4 * objectAge)
+			for _, name := range markersIn(c.store) {
+				require.NoError(t, c.store.Delete(t.Context(), name))
+			}
+			goOn()
+			require.NoError(t, c.pushWith(storeproof.New(c.store), fmt.Sprint("o/r", i)))
+		}
+	})
+}
+
+func TestOnlyProofOfARollbackStopsTheCluster(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		report := func(epoch, hash uint64) error {
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			lost := &wire.Command_ReportLostEntry{ReportLostEntry: &wire.ReportLostEntry{Epoch: epoch, Hash: hash}}
+			_, err := c.Submit(ctx, &wire.Command{Kind: lost})
+			return err
+		}
+		seen := c.begin(admin, 0)
+		require.NoError(t, report(seen.Head, seen.HeadHash))
+		require.NoError(t, report(seen.Head, 0))
+		require.NoError(t, report(seen.Head+1000, 0))
+		require.Error(t, report(seen.Head, seen.HeadHash+1))
+		for range 2 {
+			require.ErrorIs(t, c.restart(), errRolledBack)
+		}
+	})
+}
+
 func TestAStoreThatIsEmptiedUnderTheClusterTakesNoPushUntilItIsAdopted(t *testing.T) {
 	run(t, 1, func(t *testing.T, c *cluster) {
 		prover := storeproof.New(c.store)
 		require.NoError(t, c.pushWith(prover, "o/a"))
+		time.Sleep(4 * checkpointEvery)
 		for _, name := range c.store.Names() {
 			require.NoError(t, c.store.Delete(t.Context(), name))
 		}

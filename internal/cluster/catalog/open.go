@@ -87,14 +87,15 @@ func (s *Server) openDatabase(ctx context.Context) (*state.State, error) {
 	if _, err := os.Stat(s.databaseDir()); errors.Is(err, fs.ErrNotExist) && len(anchor) > 0 {
 		slog.Info("restoring the catalog", "epoch", anchor[0].Epoch)
 		err := s.restore(ctx, anchor)
-		// A cluster's first checkpoint has no other beside it, but until the second the log is whole.
 		unusable := errors.Is(err, checkpoint.ErrDamaged) || errors.Is(err, objstore.ErrUnread)
-		if unusable && s.logIsWhole(ctx) {
+		switch {
+		case unusable && s.logIsWhole(ctx):
+			// A cluster's first checkpoint has no other beside it, but until the second the log is whole.
 			slog.Warn("folding the whole log in place of a damaged checkpoint", "reason", err)
-		} else if unusable {
+		case unusable:
 			// If it is etcd that is out of date, its checkpoints were collected.
 			return nil, cmp.Or(s.checkLogReachesStore(ctx, cluster), err)
-		} else if err != nil {
+		case err != nil:
 			return nil, err
 		}
 	}

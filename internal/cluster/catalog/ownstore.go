@@ -78,7 +78,8 @@ func (r *replica) compareWithStore(ctx context.Context) (own archive.Listing, _ 
 	}
 	own, verdict := r.compareArchive(ctx, listing)
 	if verdict == nil || onlyStopsDeletes(verdict) {
-		verdict = cmp.Or(r.checkMarker(ctx, listing), verdict)
+		_, err := r.checkMarker(ctx, listing)
+		verdict = cmp.Or(err, verdict)
 	}
 	// A leader whose store is emptied under it goes on, since searches need no store. Its gateways take no pushes.
 	if errors.Is(verdict, errBehindStore) || errors.Is(verdict, archive.ErrOtherStore) && r.ownMarker() == nil {

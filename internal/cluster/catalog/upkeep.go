@@ -12,6 +12,7 @@ import (
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -118,6 +119,9 @@ func (r *replica) checkpoint(ctx context.Context, uploader *checkpoint.Uploader)
 		return err
 	}
 	if err := checkpoint.AddListing(ctx, r.Store, r.state.Meta().Cluster.Id, epoch, uploaded); err != nil {
+		return err
+	}
+	if err := archive.CheckMarker(ctx, r.Store, r.ownMarker()); err != nil {
 		return err
 	}
 	commit := &wire.CommitCheckpoint{Checkpoint: uploaded.Since(reusable), FromOlder: true}

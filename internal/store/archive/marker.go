@@ -62,6 +62,14 @@ func CheckMarker(ctx context.Context, store objstore.Store, marker *wire.StoreMa
 	return failure
 }
 
+// HasEveryCopy reports whether a store gives each copy of a marker.
+func HasEveryCopy(ctx context.Context, store objstore.Store, marker *wire.StoreMarker) bool {
+	return !slices.ContainsFunc(marker.Copies, func(name string) bool {
+		_, err := store.Get(ctx, name, 0, -1)
+		return err != nil
+	})
+}
+
 // Probe returns nil if a store is the cluster's, and works. Only then does a failed read say that the cluster has lost an object.
 func Probe(ctx context.Context, store objstore.Store, cluster string, marker *wire.StoreMarker) error {
 	if err := CheckMarker(ctx, store, marker); err != nil {
@@ -90,9 +98,6 @@ type Markers struct {
 	Others  []string
 	Adopted bool
 }
-
-// Whole reports whether no copy of the current marker is missing.
-func (m Markers) Whole() bool { return len(m.Current) == markerCopies }
 
 // Outdated returns the others that were stored before an epoch. A later one may be a new leader's.
 func (m Markers) Outdated(before uint64) []string {

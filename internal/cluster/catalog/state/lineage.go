@@ -101,14 +101,21 @@ func (v *View) Hash(epoch uint64) uint64 {
 	return hash
 }
 
-// passedThrough reports whether the log is known to have had an entry before this one. It
-// reads the rows and not the table, since every replica must judge alike.
-func (t *txn) passedThrough(epoch, hash uint64) bool {
+// hashBefore returns the hash of an entry before this one, if the log still reaches it. An early release's may be zero.
+// It reads the rows and not the table, since every replica must judge alike.
+func (t *txn) hashBefore(epoch uint64) (hash uint64, found bool) {
 	if epoch == t.before.Epoch {
-		return hash == t.update.Parent
+		return t.update.Parent, true
 	}
 	next := &wire.Update{}
-	return t.get(in(tableUpdate).epoch(epoch+1), next) && next.Parent == hash
+	found = t.get(in(tableUpdate).epoch(epoch+1), next)
+	return next.Parent, found
+}
+
+// passedThrough reports whether the log is known to have had an entry before this one.
+func (t *txn) passedThrough(epoch, hash uint64) bool {
+	own, found := t.hashBefore(epoch)
+	return found && own == hash
 }
 
 // checkHistory refuses a command whose ids and epochs are another history's, or are of entries that a rollback has lost.
@@ -131,9 +138,14 @@ func (t *txn) checkStore(cmd *wire.Command) *api.Error {
 	return api.Errorf(wire.CodeOtherStore, "Find the log's marker in the store, and send it again.", "the command wasn't made with the cluster's store")
 }
 
-// reportLostEntry records a rollback that nobody announced. Nothing can be said of an entry that the log no longer reaches.
+// reportLostEntry records a rollback that nobody announced. That stops the cluster, so it takes proof:
+// the log has yet to reach the epoch, or is known to have another hash there.
 func (t *txn) reportLostEntry(c *wire.ReportLostEntry) {
-	if c.Epoch >= max(t.meta.LogFloor, t.meta.GenerationStart, 1) && !t.passedThrough(c.Epoch, c.Hash) {
+	if c.Hash == 0 || c.Epoch < t.meta.GenerationStart {
+		return
+	}
+	own, _ := t.hashBefore(c.Epoch)
+	if c.Epoch > t.before.Epoch || own != 0 && own != c.Hash {
 		t.meta.LostEntry = c.Epoch
 	}
 }
