@@ -124,6 +124,8 @@ const (
 	cut      = "cut"
 	remove   = "remove"
 	rollBack = "roll back"
+	// fail is for objects only: no read of one gets a verdict.
+	fail = "fail"
 )
 
 var ways = []string{flip, zero, cut, remove, rollBack}

@@ -24,6 +24,8 @@ import (
 const (
 	// objectsAtOnce is about as many as there are damages to caches in a volley.
 	objectsAtOnce = 16
+	// failingAtOnce of those at most give no verdict when they are read.
+	failingAtOnce = 3
 	// exposure lets searches, merges and scrubs meet damage that nothing has read yet.
 	exposure = 3 * time.Second
 )
@@ -212,6 +214,10 @@ func (c *campaign) damageObjects(objects folder, sleeping []string, down bool) (
 		sleeping = slices.DeleteFunc(sleeping, func(other string) bool { return other == path })
 		delete(left, path)
 		way, detail, err := spoil(c.random, path, objects[path], earlier)
+		// The scrub takes seconds to be sure of such an object, so a volley has few.
+		if err == nil && way != remove && len(damages) < failingAtOnce {
+			way, detail, err = fail, "", harness.MakeUnreadable(path)
+		}
 		if errors.Is(err, fs.ErrNotExist) {
 			continue // It has been collected.
 		}

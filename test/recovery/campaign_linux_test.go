@@ -51,6 +51,8 @@ type campaign struct {
 	random        oracle.Generator
 	admin         *contract.Client
 	store, backup string
+	// flags are given to each role at its next start.
+	flags map[string][]string
 	// mayLoseData lets damage hit what has no other copy. Even seeds do.
 	mayLoseData bool
 	load        *checker.Load
@@ -66,14 +68,15 @@ func beginCampaign(t *testing.T, seed uint64) *campaign {
 		T: t, random: oracle.NewGenerator(seed, 0), mayLoseData: seed%2 == 0, copies: map[*harness.Member][]string{},
 		store: filepath.Join(t.TempDir(), "store"), backup: filepath.Join(t.TempDir(), "backup"),
 	}
+	c.flags = map[string][]string{
+		harness.Catalog: {"--snapshot-age", snapshotAge.String(), "--object-age", objectAge.String(), "--rebuild-after", "1h"},
+		harness.Gateway: {"--log-level", "warn"}, // not a line for each request
+	}
 	c.Fleet = harness.NewFleet(t, harness.Shape{
 		Members: map[string]int{harness.Etcd: 1, harness.Catalog: 1 + c.random.IntN(2), harness.Gateway: 1, harness.Shard: 3},
 		Shards:  4, Replicas: 2, StoreFlags: []string{"--store", c.store},
-		Env: []string{"SPUR_CHECKPOINT_EVERY=2s", "SPUR_SCRUB_EVERY=4s"},
-		Flags: map[string][]string{
-			harness.Catalog: {"--snapshot-age", snapshotAge.String(), "--object-age", objectAge.String(), "--rebuild-after", "1h"},
-			harness.Gateway: {"--log-level", "warn"}, // not a line for each request
-		},
+		Env:   []string{"SPUR_CHECKPOINT_EVERY=2s", "SPUR_SCRUB_EVERY=4s"},
+		Flags: c.flags,
 	})
 	c.admin = c.Members(harness.Gateway)[0].Admin
 	c.record = filepath.Join(c.Dir(), "record.jsonl.zst")
@@ -94,7 +97,10 @@ func beginCampaign(t *testing.T, seed uint64) *campaign {
 }
 
 func (c *campaign) run() {
-	steps := []func(){c.recoverAfterAStop, c.recoverAfterACrash, c.recoverFromTheStore, c.restoreABackup, c.putBackAnOldLog, c.putBackOldCaches}
+	steps := []func(){
+		c.recoverAfterAStop, c.recoverAfterACrash, c.recoverFromTheStore, c.restoreABackup,
+		c.putBackAnOldLog, c.putBackOldCaches, c.putBackAllButTheShards, c.mistypeTheGatewaysStore,
+	}
 	for range *rounds {
 		for _, i := range c.random.Perm(len(steps)) {
 			c.awaitPushes()

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/test/harness"
 )
 
@@ -101,13 +102,17 @@ func (c *campaign) recoverAfterACrash() {
 }
 
 func (c *campaign) recoverFromTheStore() {
-	c.note("a crash, and a recovery from the store alone")
+	c.note("a crash, and a recovery from the store alone, which the archive's last object reaches only afterwards")
 	c.recovering(true, func() {
 		archived(c.T, c.store)
 		archived(c.T, c.store) // Now two objects have each write.
+		archived(c.T, c.store) // And still do without the last.
 		c.stopLog()
+		late := c.TempDir()
+		move(c.T, []string{newestArchived(glob(c.T, c.store, "_log", "*")).Name}, late)
 		c.damage(c.store)
 		c.recover("--accept-loss")
+		move(c.T, glob(c.T, late, "*"), filepath.Join(c.store, "_log"))
 		// The catalogs' disks are found again only now, and are ahead of what was recovered.
 		c.emptyDisks(c.some(harness.Catalog)...)
 	})
@@ -212,7 +217,58 @@ func (c *campaign) putBackOldCaches() {
 	c.StartAll()
 }
 
-// damage flips a bit in one object of a store or a backup, two times in three. Unless data may be lost,
+func (c *campaign) putBackAllButTheShards() {
+	c.note("old copies of etcd, the store and the catalogs' disks, which nobody announces")
+	c.recovering(true, func() {
+		harness.AwaitSettled(c, c.admin)
+		logKeepers := c.Members(harness.Catalog, harness.Etcd)
+		each(logKeepers, (*harness.Member).Kill)
+		old := map[string]string{c.store: c.TempDir()}
+		for _, m := range logKeepers {
+			old[m.Dir] = c.TempDir()
+		}
+		c.whileShardsArePaused(func() {
+			for dir, copied := range old {
+				harness.ReplaceDir(c, copied, dir)
+			}
+		})
+		c.StartAll()
+		c.pushSecret()
+		each(logKeepers, (*harness.Member).Kill)
+		c.whileShardsArePaused(func() {
+			for dir, copied := range old {
+				harness.ReplaceDir(c, dir, copied)
+			}
+		})
+		c.StartAll()
+		for _, m := range c.Members(harness.Catalog) {
+			awaitRollbackRefusal(c.T, m)
+		}
+		c.stopLog()
+		c.recover(append(c.catalogDisks(), "--accept-loss")...)
+	})
+}
+
+// whileShardsArePaused keeps them from writing to the store.
+func (c *campaign) whileShardsArePaused(do func()) {
+	each(c.Members(harness.Shard), (*harness.Member).Pause)
+	defer each(c.Members(harness.Shard), (*harness.Member).Resume)
+	do()
+}
+
+func (c *campaign) mistypeTheGatewaysStore() {
+	c.note("a gateway on another store")
+	gateway, usual := c.Members(harness.Gateway)[0], c.flags[harness.Gateway]
+	gateway.Kill()
+	c.flags[harness.Gateway] = slices.Concat(usual, []string{"--store", emptyStore(c.T)})
+	gateway.Start()
+	requireRefusesPushes(c.T, c.admin)
+	gateway.Kill()
+	c.flags[harness.Gateway] = usual
+	c.StartAll()
+}
+
+// damage flips a bit in one object of a store or a backup, or makes one of the archive unreadable, two times in three. Unless data may be lost,
 // that is one of the archive or of a catalog's checkpoint, each of which has another that stands in for it.
 func (c *campaign) damage(store string) {
 	kind := c.random.IntN(3)
@@ -223,12 +279,33 @@ func (c *campaign) damage(store string) {
 	if kind == 1 {
 		objects = slices.DeleteFunc(glob(c.T, store, "??", "*"), func(path string) bool { return !c.mayLoseData && !isOfTheCatalog(path) })
 	}
+	objects = slices.DeleteFunc(objects, func(path string) bool {
+		_, unreadable := os.Stat(path)
+		return unreadable != nil
+	})
 	if len(objects) == 0 {
 		return
 	}
 	path := objects[int(c.random.Float64()*float64(len(objects)))]
+	// A recovery doesn't pass an unreadable object that may have writes of its own, and the newest may.
+	if o, inLog := archive.Parse(filepath.Base(path)); inLog && o.Kind == archive.Open && o.Last < newestArchived(objects).Last && c.random.OneIn(2) {
+		c.note("  reads of %s fail", filepath.Base(path))
+		require.NoError(c, harness.MakeUnreadable(path))
+		return
+	}
 	c.note("  damaging %s", filepath.Base(path))
 	flip(c.T, path)
+}
+
+// newestArchived returns the archive's last object among these files, with its path as its name.
+func newestArchived(paths []string) (newest archive.Object) {
+	for _, path := range paths {
+		if o, ok := archive.Parse(filepath.Base(path)); ok && o.Last > newest.Last {
+			newest = o
+			newest.Name = path
+		}
+	}
+	return newest
 }
 
 // isOfTheCatalog knows a checkpoint's listing, Pebble's options and its manifest.

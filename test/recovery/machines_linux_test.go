@@ -192,3 +192,15 @@ func TestARecoveredMachineBeginsNoNewClusterWhileItsStoreIsNotMounted(t *testing
 	require.NoError(t, os.Rename(s.store+".unmounted", s.store))
 	requireSees(t, s.admin, "o/a@one")
 }
+
+// The backup's map names processes that the spare machine will never have.
+func TestABackupOfMachinesIsTriedOnASpareOne(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.start()
+	push(t, s.admin, "o/a", "one")
+	backup := filepath.Join(t.TempDir(), "backup")
+	succeed(t, "backup", "--store", s.store, "--to", backup)
+	s.crash()
+	requireSees(t, restore(t, backup).Admin, "o/a@one")
+}

@@ -55,10 +55,10 @@ func emptyStore(t *testing.T) string {
 }
 
 // requireRefusesPushes waits until the gateway says why. It must acknowledge none meanwhile.
-func (f *movable) requireRefusesPushes() {
-	f.Await("the gateway to refuse its store", func(ctx context.Context) error {
-		_, err := f.admin.Push(ctx, commitOf("o/refused", "refused"))
-		require.Error(f.t, err)
+func requireRefusesPushes(t *testing.T, admin *contract.Client) {
+	harness.Eventually(t, "the gateway to refuse its store", func(ctx context.Context) error {
+		_, err := admin.Push(ctx, commitOf("o/refused", "refused"))
+		require.Error(t, err)
 		if contract.StatusOf(err) == http.StatusServiceUnavailable && strings.Contains(err.Error(), otherStore) {
 			return nil
 		}
@@ -112,7 +112,7 @@ func TestAGatewayOnAnotherStoreTakesNoPush(t *testing.T) {
 			f := newMovable(t)
 			push(t, f.admin, "o/a", "before")
 			right := misplace(f)
-			f.requireRefusesPushes()
+			requireRefusesPushes(t, f.admin)
 
 			f.move(right, harness.Gateway)
 			push(t, f.admin, "o/b", "after")

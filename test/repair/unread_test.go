@@ -15,12 +15,10 @@ import (
 	"github.com/spur-search/spur/test/harness"
 )
 
-// fail makes every read of these objects fail with no verdict, as Garage's do for a bad block. Each becomes a link to itself.
 func (c *cluster) fail(paths ...string) {
 	require.NotEmpty(c.t, paths)
 	for _, path := range paths {
-		c.remove(path)
-		require.NoError(c.t, os.Symlink(path, path))
+		require.NoError(c.t, harness.MakeUnreadable(path))
 	}
 }
 
