@@ -52,7 +52,7 @@ func TestEarlierReleasesBucketOpens(t *testing.T) {
 	check(t, c)
 }
 
-// The backup is restored by either release, and opened by today's.
+// The backup has a push that is waiting. It is restored by either release, and opened by today's, which also goes on with it.
 func TestEarlierReleasesBackupIsRestored(t *testing.T) {
 	succeed := func(args ...string) {
 		out := harness.Run(t, "", args...)
@@ -64,22 +64,29 @@ func TestEarlierReleasesBackupIsRestored(t *testing.T) {
 		succeed("recover", "--data", c.Dir, "--from", backup, "--accept-loss")
 		return c
 	}
-	var byEarlier *harness.Cluster
+	var original, byEarlier *harness.Cluster
 	earlier(t, func() {
 		if !strings.Contains(harness.Run(t, "", "--help").Stdout, "backup") {
 			t.Skip("that release makes no backups")
 		}
-		c := harness.Up(t, "--shards", "2", "--nodes", "1")
-		push(t, c, "acme/open", "", "a1", contract.File{Path: "lib/shared.go", Content: shared})
-		require.NoError(t, c.Stop(syscall.SIGTERM))
-		succeed("backup", "--data", c.Dir, "--to", backup)
+		original = harness.Up(t, "--shards", "2", "--nodes", "1")
+		push(t, original, "acme/open", "", "a1", contract.File{Path: "lib/shared.go", Content: shared})
+		original.Processes("shard")[0].Pause(t)
+		_, err := original.Admin.Push(t.Context(), contract.Push{Repo: "acme/late", Commit: "b1", Full: true, Files: []contract.File{{Path: "a.txt", Content: "waiting\n"}}})
+		require.NoError(t, err)
+		succeed("backup", "--data", original.Dir, "--to", backup)
+		original.Crash()
 		byEarlier = restore()
 		byEarlier.Start()
 		require.NoError(t, byEarlier.Stop(syscall.SIGTERM))
 	})
-	for _, c := range []*harness.Cluster{byEarlier, restore()} {
+	byToday := restore()
+	original.Start()
+	succeed("backup", "--data", original.Dir, "--to", backup, "--verify")
+	for _, c := range []*harness.Cluster{byEarlier, byToday, restore()} {
 		c.Start()
 		awaitUpgrade(t, c)
+		require.Equal(t, []string{"acme/late@b1 a.txt:1:waiting"}, find(t, c.Admin, "waiting"))
 		push(t, c, "acme/open", "a1", "a2", contract.File{Path: "new.txt", Content: "needle\n"})
 		want := []string{"acme/open@a2 lib/shared.go:3:func NeedleShared() {}", "acme/open@a2 new.txt:1:needle"}
 		require.Equal(t, want, find(t, c.Admin, "needle"))
@@ -180,7 +187,13 @@ func TestReleasesRefuseEachOther(t *testing.T) {
 		earlier(t, func() {})
 		c := harness.Up(t, "--nodes", "1")
 		var stranger *harness.Spawned
-		earlier(t, func() { stranger = join(t, c, "--relays", c.Processes("gateway")[0].Addr) })
+		earlier(t, func() {
+			var relays []string
+			if strings.Contains(harness.Run(t, "", "shard", "--help").Stdout, "--relays") {
+				relays = []string{"--relays", c.Processes("gateway")[0].Addr}
+			}
+			stranger = join(t, c, relays...)
+		})
 		awaitRefusal(t, c, stranger)
 	})
 	t.Run("today's process in an earlier cluster", func(t *testing.T) {
