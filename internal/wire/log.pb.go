@@ -1555,7 +1555,9 @@ type SetTeam struct {
 	// In the catalog's row only: how many members have rows of their own.
 	Size uint32 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
 	// If set: the members are those of the draft with this id.
-	Roster        string `protobuf:"bytes,6,opt,name=roster,proto3" json:"roster,omitempty"`
+	Roster string `protobuf:"bytes,6,opt,name=roster,proto3" json:"roster,omitempty"`
+	// The draft has only people who were members at unchanged_since, and stands for a removal.
+	OnlyRemoves   bool `protobuf:"varint,7,opt,name=only_removes,json=onlyRemoves,proto3" json:"only_removes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1630,6 +1632,13 @@ func (x *SetTeam) GetRoster() string {
 		return x.Roster
 	}
 	return ""
+}
+
+func (x *SetTeam) GetOnlyRemoves() bool {
+	if x != nil {
+		return x.OnlyRemoves
+	}
+	return false
 }
 
 // DraftTeam carries part of a list of members that is too long for one entry. It changes no team.
@@ -4985,14 +4994,15 @@ const file_log_proto_rawDesc = "" +
 	"principals\" \n" +
 	"\n" +
 	"DeleteRepo\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x95\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xb8\x01\n" +
 	"\aSetTeam\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\tR\amembers\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06drafts\x18\x04 \x03(\fR\x06drafts\x12\x12\n" +
 	"\x04size\x18\x05 \x01(\rR\x04size\x12\x16\n" +
-	"\x06roster\x18\x06 \x01(\tR\x06roster\"\x7f\n" +
+	"\x06roster\x18\x06 \x01(\tR\x06roster\x12!\n" +
+	"\fonly_removes\x18\a \x01(\bR\vonlyRemoves\"\x7f\n" +
 	"\tDraftTeam\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\tR\amembers\x12\x16\n" +

@@ -1575,6 +1575,16 @@ func (m *SetTeam) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OnlyRemoves {
+		i--
+		if m.OnlyRemoves {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Roster) > 0 {
 		i -= len(m.Roster)
 		copy(dAtA[i:], m.Roster)
@@ -5178,6 +5188,9 @@ func (m *SetTeam) SizeVT() (n int) {
 	l = len(m.Roster)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OnlyRemoves {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10166,6 +10179,26 @@ func (m *SetTeam) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Roster = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyRemoves", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyRemoves = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

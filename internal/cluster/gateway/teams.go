@@ -120,5 +120,7 @@ func (s *Server) patchByDraft(c *call, change *wire.ChangeTeam) error {
 	if err := follow(ctx); err != nil {
 		return err
 	}
-	return s.changeAfter(c, next.command(), follow)
+	command := next.command()
+	command.GetSetTeam().OnlyRemoves = len(change.Add) == 0
+	return s.changeAfter(c, command, follow)
 }

@@ -32,6 +32,29 @@ func TestATeamsAnswerSaysThatANewMemberStillWaits(t *testing.T) {
 	require.False(t, pending("leave"))
 }
 
+func TestALargeRemovalFromATeamWaitsForNoPush(t *testing.T) {
+	link := slowLink{holds: &sync.Map{}}
+	c := startWithoutShards(t, func(cfg *Config) {
+		link.Catalog = impatient{cfg.Catalog}
+		cfg.Catalog = link
+	})
+	c.makeRepo("o/r")
+	c.send("push", "o/r")
+	many := `"u0"`
+	for i := range state.MembersAtOnce {
+		many += fmt.Sprintf(`, "u%d"`, i+1)
+	}
+	pending := func(body string) bool { return as[api.Change](c, c.ok(root, "PATCH teams/o/r", body)).Pending }
+	require.True(t, pending(`{"add": ["bob", `+many+`]}`))
+
+	link.holds.Store("o/r", hold(func(submit func() (*wire.Result, error)) (*wire.Result, error) {
+		c.send("leave", "o/r")
+		return submit()
+	}))
+	require.False(t, pending(`{"remove": [`+many+`]}`), "the team was written meanwhile")
+	require.False(t, pending(`{"remove": [`+many+`]}`), "a retry")
+}
+
 // countingMembers is a catalog that notes the most members that one command has named.
 type countingMembers struct {
 	Catalog

@@ -104,10 +104,12 @@ func (t *txn) switchRoster(c *wire.SetTeam, result *wire.Result) *api.Error {
 	row, draft := t.teamRow(c.Name), next.Draft
 	// If the team has changed since the draft began, any member may be new.
 	mayAdmit := draft.HasNewMember || draft.Size > 0 && draft.TeamVersion != row.GetVersion()
-	if mayAdmit {
+	// One that changes nothing may be the retry of one that added members.
+	mayRepeat := draft.Size > 0 && draft.Size == row.GetSize()
+	if mayAdmit && !c.OnlyRemoves {
 		t.embargoFor(t.pendingFor(c.Name), t.meta.Epoch)
 	}
-	if mayAdmit || draft.Size > 0 && draft.Size == row.GetSize() {
+	if (mayAdmit || mayRepeat) && !c.OnlyRemoves {
 		result.Awaited = t.awaitedBy(c.Name)
 	}
 	if len(row.GetMembers()) > 0 {
