@@ -71,6 +71,7 @@ type CountResponse struct {
 	Partial        bool     `json:"partial"`
 	PartialReasons []string `json:"partial_reasons"`
 	Damaged        []string `json:"damaged,omitempty"`
+	DamagedRepos   int      `json:"damaged_repos,omitzero"`
 	OversizedFiles int      `json:"oversized_files,omitzero"`
 	Hint           string   `json:"hint,omitempty"`
 	Suggestion     string   `json:"suggestion,omitempty"`

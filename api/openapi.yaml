@@ -480,6 +480,7 @@ components:
         partial_reasons: {$ref: "#/components/schemas/Reasons"}
         oversized_files: {type: integer}
         damaged: {$ref: "#/components/schemas/Damaged"}
+        damaged_repos: {type: integer, description: "How many are damaged, named or not."}
         hint: {type: string}
         suggestion: {$ref: "#/components/schemas/Suggestion"}
         suggestion_sure: {type: boolean, description: "The suggestion is worth running without asking. Show its results apart from these."}
@@ -601,6 +602,7 @@ components:
         partial_reasons: {$ref: "#/components/schemas/Reasons"}
         oversized_files: {type: integer}
         damaged: {$ref: "#/components/schemas/Damaged"}
+        damaged_repos: {type: integer, description: "How many are damaged, named or not."}
         hint: {type: string}
         suggestion: {$ref: "#/components/schemas/Suggestion"}
         snapshot: {type: string}
@@ -633,6 +635,7 @@ components:
         partial_reasons: {$ref: "#/components/schemas/Reasons"}
         oversized_files: {type: integer}
         damaged: {$ref: "#/components/schemas/Damaged"}
+        damaged_repos: {type: integer, description: "How many are damaged, named or not."}
         hint: {type: string}
         suggestion: {$ref: "#/components/schemas/Suggestion"}
         snapshot: {type: string}

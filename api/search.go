@@ -90,8 +90,9 @@ type SearchResponse struct {
 	Results        []Result `json:"results"`
 	Partial        bool     `json:"partial"`
 	PartialReasons []string `json:"partial_reasons"`
-	// Damaged names the repositories that go with ReasonDamaged.
-	Damaged []string `json:"damaged,omitempty"`
+	// Damaged names the first MaxDamaged repositories that go with ReasonDamaged, and DamagedRepos counts them all.
+	Damaged      []string `json:"damaged,omitempty"`
+	DamagedRepos int      `json:"damaged_repos,omitzero"`
 	// OversizedFiles is the count that goes with ReasonOversizedFiles.
 	OversizedFiles int    `json:"oversized_files,omitzero"`
 	Hint           string `json:"hint,omitempty"`
@@ -255,6 +256,7 @@ type ExportDone struct {
 	Partial        bool     `json:"partial"`
 	PartialReasons []string `json:"partial_reasons"`
 	Damaged        []string `json:"damaged,omitempty"`
+	DamagedRepos   int      `json:"damaged_repos,omitzero"`
 	OversizedFiles int      `json:"oversized_files,omitzero"`
 	Hint           string   `json:"hint,omitempty"`
 	Suggestion     string   `json:"suggestion,omitempty"`

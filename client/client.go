@@ -99,6 +99,8 @@ type request struct {
 	once bool
 	// proof names a header of Spur's own, for an answer whose body could be anyone's.
 	proof string
+	// watchdog, if set, ends a call whose server has fallen silent.
+	watchdog *watchdog
 }
 
 // call sends in, unless it is nil, as JSON, and decodes the answer.
@@ -200,7 +202,9 @@ func (c *Client) attempt(ctx context.Context, req request) (body io.ReadCloser, 
 	if c.token != "" {
 		out.Header.Set("Authorization", "Bearer "+c.token)
 	}
+	req.watchdog.awaitStart()
 	resp, err := c.http.Do(out)
+	req.watchdog.awaitEnd()
 	if err != nil {
 		return nil, 0, err
 	}

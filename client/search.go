@@ -19,7 +19,7 @@ var ErrCutOff = errors.New("the export was cut off")
 
 // Search returns one page of results. Check Partial before taking it as complete.
 func (c *Client) Search(ctx context.Context, search api.SearchRequest) (*api.SearchResponse, error) {
-	return call[api.SearchResponse](ctx, c, request{method: http.MethodPost, path: "search"}, search)
+	return callWithin[api.SearchResponse](ctx, c, "search", search.TimeoutMS, search)
 }
 
 // Export calls each for every location that matches, at one snapshot, and stops

@@ -72,6 +72,9 @@ func visibility(repo api.Repo) string {
 }
 
 func indexing(repo api.Repo) string {
+	if repo.Damaged {
+		return "damaged, and left out of all answers until a full push"
+	}
 	if repo.IndexedCommit == repo.AcknowledgedCommit {
 		return "up to date"
 	}

@@ -217,3 +217,14 @@ func TestOnlyMatchesAndAllThatIsLeftOut(t *testing.T) {
 	require.Contains(t, stdout, "# some files have more matching lines")
 	require.Contains(t, stdout, "# some files have more identical copies")
 }
+
+func TestADamagedRepositoryIsNotUpToDate(t *testing.T) {
+	isolate(t)
+	const repo = `"name": "o/r", "indexed_commit": "c1", "acknowledged_commit": "c1", "damaged": true`
+	s := newStub(t, `{`+repo+`, "repos": [{`+repo+`}]}`)
+	for _, command := range []string{"repo list", "repo show o/r"} {
+		stdout, _, _ := run(t, append(strings.Fields(command), "--server", s.url)...)
+		require.Contains(t, stdout, "damaged", command)
+		require.NotContains(t, stdout, "up to date", command)
+	}
+}

@@ -15,7 +15,7 @@ import (
 // Coverage is what a page, a count and an export all say of how complete they are.
 type Coverage struct {
 	Reasons, Damaged         []string
-	Oversized                int
+	Oversized, DamagedRepos  int
 	Shards                   api.Shards
 	Lag                      api.Lag
 	Hint, Suggestion, Cursor string
@@ -24,7 +24,7 @@ type Coverage struct {
 // OfPage returns a page's Coverage.
 func OfPage(page *api.SearchResponse) Coverage {
 	return Coverage{
-		Reasons: page.PartialReasons, Damaged: page.Damaged, Oversized: page.OversizedFiles,
+		Reasons: page.PartialReasons, Damaged: page.Damaged, DamagedRepos: page.DamagedRepos, Oversized: page.OversizedFiles,
 		Shards: page.Shards, Lag: page.Lag, Hint: page.Hint, Suggestion: page.Suggestion, Cursor: page.Cursor,
 	}
 }
@@ -32,7 +32,7 @@ func OfPage(page *api.SearchResponse) Coverage {
 // OfCount returns a count's Coverage.
 func OfCount(count *api.CountResponse) Coverage {
 	return Coverage{
-		Reasons: count.PartialReasons, Damaged: count.Damaged, Oversized: count.OversizedFiles,
+		Reasons: count.PartialReasons, Damaged: count.Damaged, DamagedRepos: count.DamagedRepos, Oversized: count.OversizedFiles,
 		Shards: count.Shards, Lag: count.Lag, Hint: count.Hint, Suggestion: count.Suggestion,
 	}
 }
@@ -40,7 +40,7 @@ func OfCount(count *api.CountResponse) Coverage {
 // OfExport returns an export's Coverage.
 func OfExport(done *api.ExportDone) Coverage {
 	return Coverage{
-		Reasons: done.PartialReasons, Damaged: done.Damaged, Oversized: done.OversizedFiles,
+		Reasons: done.PartialReasons, Damaged: done.Damaged, DamagedRepos: done.DamagedRepos, Oversized: done.OversizedFiles,
 		Shards: done.Shards, Lag: done.Lag, Hint: done.Hint, Suggestion: done.Suggestion,
 	}
 }
@@ -90,11 +90,18 @@ func (c Coverage) Notes(words Words) []string {
 	return notes
 }
 
+func (c Coverage) describeDamaged() string {
+	if c.DamagedRepos > len(c.Damaged) {
+		return strconv.Itoa(c.DamagedRepos) + " repositories: " + api.DescribeDamaged(c.Damaged)
+	}
+	return api.DescribeDamaged(c.Damaged)
+}
+
 func (c Coverage) fill(sentence, reason string) string {
 	return strings.NewReplacer(
 		"{missing}", strconv.Itoa(c.Shards.Missing),
 		"{total}", strconv.Itoa(c.Shards.Total),
-		"{damaged}", api.DescribeDamaged(c.Damaged),
+		"{damaged}", c.describeDamaged(),
 		"{oversized}", english.Plural(c.Oversized, "file is", "files are"),
 		"{cursor}", c.Cursor,
 		"{lag}", c.Lag.String(),

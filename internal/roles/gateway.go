@@ -119,7 +119,7 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	wire.RegisterBundlesServer(p.Server, recent)
 	treesOf := func(peer string) wire.TreesClient { return wire.NewTreesClient(p.Pool.Conn(peer)) }
 	wire.RegisterTreesServer(p.Server, cfg.Trees.Share(p.Addr, treesOf))
-	cfg.Catalog = catalogs
+	cfg.Catalog, cfg.Survey = catalogs, shards.Survey
 	cfg.Searcher = searcher.New(searcher.Config{Catalog: catalogs, Shards: shards, Queue: cfg.Queue})
 	cfg.Ingester = ingest.New(ingest.Config{Catalog: catalogs, Blobs: cfg.Searcher, Store: store, Trees: cfg.Trees, Recent: recent, Holder: p.Addr})
 	server := gateway.New(cfg)

@@ -28,6 +28,7 @@ declare namespace API {
     partial_reasons: string[];
     oversized_files?: number;
     damaged?: string[];
+    damaged_repos?: number;
     hint?: string;
     suggestion?: string;
     shards: { total: number; missing: number };

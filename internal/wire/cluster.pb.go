@@ -302,6 +302,8 @@ type BeginResponse struct {
 	Absent []uint32 `protobuf:"varint,13,rep,packed,name=absent,proto3" json:"absent,omitempty"`
 	// The names of the first damaged repositories that the caller can read and the query doesn't rule out.
 	Damaged []string `protobuf:"bytes,20,rep,name=damaged,proto3" json:"damaged,omitempty"`
+	// How many such repositories there are.
+	DamagedRepos uint64 `protobuf:"varint,140,opt,name=damaged_repos,json=damagedRepos,proto3" json:"damaged_repos,omitempty"`
 	// Set for a token that can only push. It may begin nothing but an empty query.
 	PushOwners    []string `protobuf:"bytes,30,rep,name=push_owners,json=pushOwners,proto3" json:"push_owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -448,6 +450,13 @@ func (x *BeginResponse) GetDamaged() []string {
 		return x.Damaged
 	}
 	return nil
+}
+
+func (x *BeginResponse) GetDamagedRepos() uint64 {
+	if x != nil {
+		return x.DamagedRepos
+	}
+	return 0
 }
 
 func (x *BeginResponse) GetPushOwners() []string {
@@ -3554,7 +3563,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x14\n" +
 	"\x05known\x18\x04 \x01(\x04R\x05known\x12#\n" +
 	"\rknown_damaged\x18\x05 \x01(\fR\fknownDamaged\x12\x1c\n" +
-	"\tnew_query\x18\x82\x01 \x01(\bR\bnewQuery\"\xfe\x03\n" +
+	"\tnew_query\x18\x82\x01 \x01(\bR\bnewQuery\"\xa4\x04\n" +
 	"\rBeginResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04view\x18\x02 \x01(\v2\n" +
@@ -3574,7 +3583,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\rlists_changes\x18\v \x01(\bR\flistsChanges\x12\x18\n" +
 	"\achanged\x18\f \x03(\rR\achanged\x12\x16\n" +
 	"\x06absent\x18\r \x03(\rR\x06absent\x12\x18\n" +
-	"\adamaged\x18\x14 \x03(\tR\adamaged\x12\x1f\n" +
+	"\adamaged\x18\x14 \x03(\tR\adamaged\x12$\n" +
+	"\rdamaged_repos\x18\x8c\x01 \x01(\x04R\fdamagedRepos\x12\x1f\n" +
 	"\vpush_owners\x18\x1e \x03(\tR\n" +
 	"pushOwners\"A\n" +
 	"\x03Lag\x12\x14\n" +

@@ -274,6 +274,13 @@ func (m *BeginResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DamagedRepos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DamagedRepos))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.ContentHash != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ContentHash))
@@ -3585,6 +3592,9 @@ func (m *BeginResponse) SizeVT() (n int) {
 	if m.ContentHash != 0 {
 		n += 10
 	}
+	if m.DamagedRepos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DamagedRepos))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5860,6 +5870,25 @@ func (m *BeginResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ContentHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DamagedRepos", wireType)
+			}
+			m.DamagedRepos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DamagedRepos |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

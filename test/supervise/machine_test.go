@@ -150,3 +150,18 @@ func TestMachineExplainsMistakes(t *testing.T) {
 		require.Contains(t, output.Stderr, want)
 	}
 }
+
+func TestStatusKnowsAtOnceThatAHostHasStopped(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.write("secret", rpc.NewSecret())
+	s.start(s.hosts...)
+	for _, child := range children(t, filepath.Join(s.Dir, s.hosts[0])) {
+		if child.Role == "shard" {
+			process := harness.Process{PID: child.PID}
+			process.Pause(t)
+			defer process.Resume(t)
+		}
+	}
+	require.Contains(t, s.awaitStatus(s.hosts[1], "restart"), "would be missing")
+}

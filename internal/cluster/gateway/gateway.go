@@ -23,6 +23,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/admit"
+	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/cluster/ingest"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/cluster/verify"
@@ -58,6 +59,8 @@ type Searcher interface {
 type Config struct {
 	Catalog  Catalog
 	Searcher Searcher
+	// Survey is fanout.Router's.
+	Survey func(context.Context, wire.Point) []fanout.Holders
 	// Queue is shared with the Searcher.
 	Queue    *admit.Queue
 	Ingester *ingest.Ingester

@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -92,7 +93,7 @@ func (h health) outage() error {
 }
 
 // neededHosts returns the hosts that the cluster can't do without just now.
-func (h health) neededHosts(nodes []*wire.NodeStatus) []api.NeededHost {
+func (h health) neededHosts(nodes []*wire.NodeStatus, shards []fanout.Holders) []api.NeededHost {
 	reasons := map[string][]string{}
 	voters := h.voters()
 	for host, count := range countByHost(voters) {
@@ -105,13 +106,9 @@ func (h health) neededHosts(nodes []*wire.NodeStatus) []api.NeededHost {
 			reasons[host] = append(reasons[host], "no other host has a catalog")
 		}
 	}
-	alone := map[string]int{}
-	for _, n := range nodes {
-		alone[hostOf(n.Node.GetAddress())] += int(n.ServingAlone)
-	}
-	for host, shards := range alone {
-		if shards > 0 {
-			reasons[host] = append(reasons[host], fmt.Sprintf("%s would be missing", english.Plural(shards, "shard", "")))
+	for host, count := range shardsAtStake(nodes, shards) {
+		if count > 0 {
+			reasons[host] = append(reasons[host], fmt.Sprintf("%s would be missing", english.Plural(count, "shard", "")))
 		}
 	}
 	needed := []api.NeededHost{}
@@ -119,6 +116,31 @@ func (h health) neededHosts(nodes []*wire.NodeStatus) []api.NeededHost {
 		needed = append(needed, api.NeededHost{Host: host, Reason: strings.Join(reasons[host], "; ")})
 	}
 	return needed
+}
+
+// shardsAtStake counts, for each host, the shards that no other host is known to serve. The catalog's reports are up
+// to a second old, and the survey doesn't know which replicas are out of date, so the greater number counts.
+func shardsAtStake(nodes []*wire.NodeStatus, shards []fanout.Holders) map[string]int {
+	reported, surveyed := map[string]int{}, map[string]int{}
+	for _, n := range nodes {
+		reported[hostOf(n.Node.GetAddress())] += int(n.ServingAlone)
+	}
+	for _, holders := range shards {
+		hosts := countByHost(holders.Answering)
+		if len(hosts) > 1 {
+			continue
+		}
+		if len(hosts) == 0 {
+			hosts = countByHost(holders.Silent) // Any of them may be the one that is only slow.
+		}
+		for host := range hosts {
+			surveyed[host]++
+		}
+	}
+	for host, count := range surveyed {
+		reported[host] = max(reported[host], count)
+	}
+	return reported
 }
 
 func countByHost(addresses []string) map[string]int {

@@ -41,6 +41,12 @@ func (s *Server) status(c *call) error {
 	if !found.isQuorum(len(found.voters())) {
 		return found.outage()
 	}
+	// If no search could begin, no replica answers at this point either, and every host with shards is needed.
+	point := wire.Point{Cluster: now.Cluster, Epoch: now.Visible}
+	if begun, err := s.cfg.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: c.caller}); err == nil {
+		point = begun.Point()
+	}
+	shards := s.cfg.Survey(c.r.Context(), point)
 	status := api.Status{
 		Version: release.Version(),
 		Shards:  api.ShardStatus{Total: int(now.Cluster.GetShards()), Serving: int(now.Serving), Replicated: int(now.Replicated), Merging: int(now.Merging)},
@@ -48,7 +54,7 @@ func (s *Server) status(c *call) error {
 		PendingPushes: int64(now.PendingPushes), Lag: searcher.Lag(now.Lag), SlowQueries: s.cfg.Searcher.SlowQueries(),
 		DamagedRepos: int64(now.DamagedRepos), Damaged: now.Damaged, Repairing: int(now.Renewing),
 		Reindexing: now.Reindexing, ReindexBytes: int64(now.OutdatedBytes),
-		Etcd: found.etcd, Catalogs: found.catalogs, NeededHosts: found.neededHosts(now.Nodes),
+		Etcd: found.etcd, Catalogs: found.catalogs, NeededHosts: found.neededHosts(now.Nodes, shards),
 		Log: api.LogStatus{
 			Leader: now.Leader, LeaderVersion: now.LeaderVersion, Head: now.Head, Visible: now.Visible,
 			SnapshotHorizon: now.SnapshotHorizon, ObjectHorizon: now.ObjectHorizon,

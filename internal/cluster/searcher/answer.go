@@ -78,6 +78,7 @@ func (p *page) answer() (resp *api.SearchResponse, err error) {
 	closing := p.closing(reason{api.ReasonLimit, more}, reason{api.ReasonLines, p.cutLines}, reason{api.ReasonLocations, p.cutLocations})
 	resp.Partial, resp.PartialReasons, resp.OversizedFiles = closing.Partial, closing.PartialReasons, closing.OversizedFiles
 	resp.Snapshot, resp.Shards, resp.Lag, resp.Damaged = closing.Snapshot, closing.Shards, closing.Lag, closing.Damaged
+	resp.DamagedRepos = closing.DamagedRepos
 	return resp, nil
 }
 
@@ -90,7 +91,7 @@ type reason struct {
 // closing says what an answer covers and leaves out.
 func (j *job) closing(reasons ...reason) *api.ExportDone {
 	done := &api.ExportDone{
-		Done: true, OversizedFiles: j.gaps.oversized, Damaged: j.begin.Damaged,
+		Done: true, OversizedFiles: j.gaps.oversized, Damaged: j.begin.Damaged, DamagedRepos: int(j.begin.DamagedRepos),
 		Snapshot: FormatSnapshot(j.begin.Snapshot()),
 		Shards:   api.Shards{Total: int(j.begin.Cluster.Shards), Missing: int(j.gaps.missing.GetCardinality())},
 		Lag:      Lag(j.begin.Lag),

@@ -101,32 +101,33 @@ func (v *View) Damaged(repo uint32, epoch uint64) bool {
 // DamagedRepos counts the repositories that are withheld from first pages, and names the first.
 func (v *View) DamagedRepos() (count uint64, names []string) {
 	s := v.newScope(caller{admin: true}, v.meta.Visible, v.meta.Visible)
-	_, names = s.damaged()
-	return v.damage.at(v.meta.Visible).repos.GetCardinality(), names
+	_, names, count = s.damaged()
+	return count, names
 }
 
-// damaged returns the damaged repositories that a search must leave out, and names the first that concern it.
+// damaged returns the damaged repositories that a search must leave out, counts those that concern it, and names the first.
 // Unless the query names a few repositories, the set is that of every search, so that it need travel only once.
-func (s *scope) damaged() (set *wire.RepoSet, names []string) {
+func (s *scope) damaged() (set *wire.RepoSet, names []string, count uint64) {
 	all := s.damage.at(s.content)
 	suspects, set := all.repos, all.encoded
 	if suspects.IsEmpty() {
-		return nil, nil
+		return nil, nil, 0
 	}
 	if named := s.onlyNamed(); named != nil {
 		suspects = roaring.And(suspects, named)
 		set = encodeRepos(suspects)
 	}
 	for id := range roaring.Values(suspects) {
-		if len(names) == api.MaxDamaged {
-			break
+		if !s.concerns(id) {
+			continue
 		}
-		if s.concerns(id) {
+		count++
+		if len(names) < api.MaxDamaged {
 			names = append(names, s.damagedName(all, id))
 		}
 	}
 	slices.Sort(names)
-	return set, names
+	return set, names, count
 }
 
 // damagedName saves each search from reading the same api.MaxDamaged rows.

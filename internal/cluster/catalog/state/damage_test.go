@@ -8,6 +8,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -113,10 +114,7 @@ func TestRenewalLastsUntilNoKeptCheckpointHasTheBadFile(t *testing.T) {
 	require.Nil(t, commit("good"))
 }
 
-// BenchmarkManyDamaged begins searches while 100,000 public repositories are damaged.
-func BenchmarkManyDamaged(b *testing.B) {
-	const repos = 100_000
-	h := newHistory(b)
+func damagePublic(h *history, repos int) {
 	for some := range slices.Chunk(people(0, repos), 1000) {
 		var commands []*wire.Command
 		var lost []*wire.LostPush
@@ -126,6 +124,21 @@ func BenchmarkManyDamaged(b *testing.B) {
 		}
 		h.write(&wire.Batch{LostPushes: lost}, commands...)
 	}
+}
+
+func TestDamagedRepositoriesPastThoseNamedAreCounted(t *testing.T) {
+	h := newHistory(t)
+	damagePublic(h, api.MaxDamaged+100)
+	resp := h.begin("anyone", "word -repo:o/user000007", 0)
+	require.Len(t, resp.Damaged, api.MaxDamaged)
+	require.EqualValues(t, api.MaxDamaged+99, resp.DamagedRepos)
+}
+
+// BenchmarkManyDamaged begins searches while 100,000 public repositories are damaged.
+func BenchmarkManyDamaged(b *testing.B) {
+	const repos = 100_000
+	h := newHistory(b)
+	damagePublic(h, repos)
 	for text, withheld := range map[string]int{"needle": repos, "needle repo:o/user000007": 1, "needle org:other": 0, "needle -org:o": repos} {
 		b.Run(text, func(b *testing.B) {
 			var resp *wire.BeginResponse
