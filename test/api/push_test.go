@@ -154,6 +154,12 @@ func byBlobID(w *world) {
 	w.push("scripts", files{"first": script})
 	w.change("scripts", contract.File{Path: "second", Blob: contract.BlobID(script)})
 	w.finds(`lang:python`, "scripts/first", "scripts/second")
+
+	// A small push that names a large file is staged as a large one.
+	table := w.expand("def table_@():\n") + strings.Repeat("    pass\n", 1<<19)
+	w.push("tables", files{"table.txt": table})
+	w.change("tables", contract.File{Path: "table.py", Blob: contract.BlobID(table)})
+	w.finds(`symbol:/^table_/`, "tables/table.py:1")
 }
 
 func racingPushes(w *world) {
