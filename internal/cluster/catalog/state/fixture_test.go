@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,19 +20,34 @@ var writeFixture = flag.Bool("write-fixture", false, "write the fixture of the n
 
 // useNewestFormat writes entries that use what the newest format has added.
 func useNewestFormat(h *history) {
-	h.write(&wire.Batch{}, setReaders("o/r", "team:t"), setTeam("t", "alice"), addToken("alice's", "alice"))
-	h.publish(h.push("o/r", "c1", 0))
-	h.push("o/r", "c2", 0)
-	h.write(&wire.Batch{}, setReaders("o/r", "user:alice", "user:bob"))
-	h.write(&wire.Batch{}, setTeam("t", "bob"))
+	const marker = 7
+	second := uint64(time.Second.Microseconds())
+	h.write(&wire.Batch{StoreMarker: &wire.StoreMarker{Id: marker, Copies: []string{h.newObject("marker")}}, ElapsedUs: second, Deaf: true})
 
-	session := addToken("session", "alice")
-	session.ByToken, session.GetAddToken().Parent = []byte("alice's"), []byte("alice's")
-	h.write(&wire.Batch{SnapshotHorizon: h.Meta().Epoch}, session)
+	// An owner whose id is freed, and a 404.
+	deletion := func(name string) *wire.Command {
+		return &wire.Command{Kind: &wire.Command_DeleteRepo{DeleteRepo: &wire.DeleteRepo{Name: name}}}
+	}
+	h.write(&wire.Batch{ElapsedUs: second}, setPublic("brief/r"))
+	h.write(&wire.Batch{}, deletion("brief/r"))
+	require.NotNil(h.t, h.resultOf(deletion("never/r")).Refusal)
+	h.forgetThePast()
+	h.forgetThePast()
 
-	h.push("o/deleted", "d1", 0)
-	deletion := &wire.Command{Kind: &wire.Command_DeleteRepo{DeleteRepo: &wire.DeleteRepo{Name: "o/deleted"}}}
-	h.write(&wire.Batch{ExportPins: []uint64{h.Meta().Epoch}}, deletion)
+	// A team with a drafted roster, which someone joins while a push is pending.
+	h.write(&wire.Batch{}, setReaders("four/r", "team:four"), h.draft("four", "gil", "hal"))
+	h.publish(h.push("four/r", "c1", 0))
+	h.push("four/r", "c2", 0)
+	h.write(&wire.Batch{ElapsedUs: second}, changeTeam("four", []string{"ivy"}, []string{"hal"}))
+
+	repo := h.repo("four/r")
+	repeat := &wire.Accept{Name: repo.Name, Repo: repo.Id, PushNumber: repo.Acknowledged.Number, Commit: repo.Acknowledged, Repeat: true, Source: "taken"}
+	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_Accept{Accept: repeat}, Store: new(uint64(marker))}, addToken("gil's", "gil"))
+
+	// A report of an entry that the log does have changes nothing.
+	report := &wire.ReportLostEntry{Epoch: h.Meta().Epoch, Hash: shortHash(h.Meta())}
+	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_ReportLostEntry{ReportLostEntry: report}},
+		&wire.Command{Kind: &wire.Command_RevokeTokens{RevokeTokens: &wire.RevokeTokens{User: "gil"}}})
 }
 
 func TestWriteFixture(t *testing.T) {

@@ -20,7 +20,7 @@ import (
 
 // Each fixture is a log with every kind of command of its format, and a checkpoint of the catalog that read it.
 // A later one goes on from the one before. Never make one anew: add one beside them for a new format.
-var fixtures = []string{"testdata/format1", "testdata/format2", "testdata/format3"}
+var fixtures = []string{"testdata/format1", "testdata/format2", "testdata/format3", "testdata/format4"}
 
 // eachOpening runs a test on a fixture's log and on its checkpoint.
 func eachOpening(t *testing.T, fixture string, test func(*testing.T, *history)) {
@@ -39,10 +39,17 @@ func readPayloads(t *testing.T, fixture string) (payloads [][]byte) {
 	return payloads
 }
 
+// replay applies a stored entry, whose commands may be refused: a 404 leaves a row too.
+func (h *history) replay(payload []byte) {
+	h.payloads = append(h.payloads, payload)
+	_, err := h.Apply(h.Position().Next(payload), func(stamp time.Time) time.Time { return stamp })
+	require.NoError(h.t, err)
+}
+
 func replayFixture(t *testing.T, fixture string) *history {
 	h := openAt(t, t.TempDir())
 	for _, payload := range readPayloads(t, fixture) {
-		h.apply(h.Position().Next(payload))
+		h.replay(payload)
 	}
 	return h
 }
@@ -107,6 +114,16 @@ func TestStoredFormat3Opens(t *testing.T) {
 	})
 }
 
+func TestStoredFormat4Opens(t *testing.T) {
+	eachOpening(t, "testdata/format4", func(t *testing.T, h *history) {
+		commitFor := func(user string) string { return h.begin(user, "repo:four/r", 0).Named[0].Commit }
+		require.Equal(t, []string{"c1", ""}, []string{commitFor("gil"), commitFor("ivy")}, "a new member waits for the pending push")
+		require.False(t, h.canRead("hal", "four/r"))
+		require.Equal(t, "taken", h.repo("four/r").Source)
+		require.Equal(t, []uint64{7, 3e6, 0}, []uint64{h.Meta().StoreMarker.Id, h.Meta().AgeUs, h.Meta().LostEntry})
+	})
+}
+
 func (h *history) dump() (lines []string) {
 	h.view(func(v *View) {
 		for k, value := range v.between(nil, nil) {
@@ -136,13 +153,13 @@ func TestAPowerCutAtAnyEntryOfTheUpgradeLosesNothing(t *testing.T) {
 	fs, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))
 	h := open(fs)
 	for i, payload := range payloads {
-		h.apply(h.Position().Next(payload))
+		h.replay(payload)
 		if i%3 == 0 {
 			require.NoError(t, h.Sync())
 		}
 		left := open(fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}))
 		for _, later := range payloads[left.Meta().Epoch:] {
-			left.apply(left.Position().Next(later))
+			left.replay(later)
 		}
 		require.Equal(t, want, left.dump(), "cut after entry %d", i+1)
 	}

@@ -36,6 +36,7 @@ func (h *history) resultOf(cmd *wire.Command) *wire.Result {
 	epoch := h.Meta().Epoch + 1
 	cmd.Id = fmt.Append(nil, "alone", epoch)
 	entry := h.Position().Next(encoded(&wire.Batch{Format: Format, TimeMs: dawn.UnixMilli(), Visible: epoch, Commands: []*wire.Command{cmd}}))
+	h.payloads = append(h.payloads, entry.Payload)
 	results, err := h.Apply(entry, func(stamp time.Time) time.Time { return stamp })
 	require.NoError(h.t, err)
 	return results[string(cmd.Id)]
