@@ -124,6 +124,17 @@ func call[Out any](ctx context.Context, c *Client, req request, in any) (*Out, e
 // isOwnAnswer reports whether an answer has any field of what it was decoded into. A proxy's own
 // JSON has none, and must not pass for a write that has landed, or for a search that found nothing.
 func isOwnAnswer[Out any](answer []byte, out *Out) bool {
+	// A page of health or maintenance often has a version or a name, so those must be of Spur's form.
+	switch got := any(out).(type) {
+	case *api.Change:
+		return isVersion(got.Version)
+	case *api.TeamState:
+		return isVersion(got.Version) && got.Name != ""
+	case *api.Repo:
+		return strings.Contains(got.Name, "/")
+	case *api.Status:
+		return got.Shards != api.ShardStatus{} || got.Catalogs != nil
+	}
 	if !reflect.ValueOf(*out).IsZero() {
 		return true
 	}
@@ -138,6 +149,11 @@ func isOwnAnswer[Out any](answer []byte, out *Out) bool {
 		}
 	}
 	return false
+}
+
+func isVersion(text string) bool {
+	_, err := strconv.ParseUint(text, 10, 64)
+	return err == nil
 }
 
 // do is call for an answer that only has to be the right kind.

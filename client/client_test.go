@@ -167,7 +167,7 @@ func TestAnotherServersAnswersAreNotTakenForSpurs(t *testing.T) {
 
 func TestAProxysOwnAnswerFailsEveryCall(t *testing.T) {
 	ctx := t.Context()
-	for _, page := range []string{"", "<html>Back soon.</html>", "{}", "null", `{"status": "maintenance"}`} {
+	for _, page := range []string{"", "<html>Back soon.</html>", "{}", "null", `{"status": "maintenance"}`, `{"name": "proxy", "version": "2.4.1", "commit": "9f2c"}`} {
 		c, _ := scripted(t, loopback, reply{status: http.StatusOK, body: page})
 		for name, err := range map[string]error{
 			"revoke":   c.RevokeTokens(ctx, api.RevokeRequest{User: "ann"}),
@@ -177,6 +177,9 @@ func TestAProxysOwnAnswerFailsEveryCall(t *testing.T) {
 			"set team": c.PutTeam(ctx, "t", nil),
 			"leave":    c.PatchTeam(ctx, "t", api.TeamPatch{Remove: []string{"ann"}}),
 			"drain":    c.Drain(ctx, api.DrainRequest{Machine: "m"}),
+			"status":   errorOf(c.Status(ctx)),
+			"repo":     errorOf(c.Repo(ctx, "o/r")),
+			"team":     errorOf(c.Team(ctx, "t")),
 			"push":     errorOf(c.Push(ctx, onePush(nil))),
 			"search":   errorOf(c.Search(ctx, api.SearchRequest{Query: "x"})),
 			"file":     errorOf(c.File(ctx, "o/r", "f", "")),

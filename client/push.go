@@ -63,6 +63,9 @@ func (c *Client) Push(ctx context.Context, push Push) (*api.PushResponse, error)
 	if source, ok := errors.AsType[sourceError](err); ok {
 		return nil, source.error
 	}
+	if err == nil && answer.Commit != push.Header.Commit {
+		return nil, c.errNotSpur("200 OK for another commit")
+	}
 	return answer, err
 }
 
