@@ -1,6 +1,7 @@
 package query
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -264,9 +265,11 @@ func (l *lexer) closingSlash() int {
 // endsInPathTerm reports whether the last of several words is a path: term.
 func endsInPathTerm(s string) bool {
 	space := strings.LastIndexAny(s, spaces)
-	name, _ := CutQualifier(strings.TrimLeft(s[space+1:], "("))
-	return space > 0 && s[space-1] != '\\' && name == "path"
+	return space > 0 && s[space-1] != '\\' && pathTerm.MatchString(s[space+1:])
 }
+
+// pathTerm matches a word that opens any groups, and then names a folder. A parenthesis after that would be a regex's own.
+var pathTerm = regexp.MustCompile(`^(?:NOT\(|-?\()*-?path:[^:()][^()]*$`)
 
 // word reads up to a space, or to the parenthesis that closes a group. Neither counts inside a quoted string.
 func (l *lexer) word() string {

@@ -14,6 +14,8 @@ func TestALaterPathTermClosesNoRegex(t *testing.T) {
 		"/healthz lang:go (path:src/ OR a)": 4,
 		"/healthz path:src/":                2,
 		`/healthz path\:src/`:               1,
+		"path:/src NOT(path:test/ OR a)":    3,
+		`/(url| path:)/`:                    1,
 		`/at user:\d+/`:                     1,
 		`/path:\w+/`:                        1,
 	} {
