@@ -266,7 +266,7 @@ func TestMissingShardsAddNothingToAnEstimate(t *testing.T) {
 func TestAHopelessSearchIsRefusedBesideASilentShard(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		shards, began := newFruitless(4, 20*time.Second, 2, 3), time.Now()
-		shards.silence = 850 * time.Millisecond
+		shards.silence, shards.slowness = 850*time.Millisecond, 8
 		_, err := shards.ask(t)
 		require.True(t, api.HasCode(err, api.CodeTooBroad), "not refused: %v", err)
 		require.LessOrEqual(t, time.Since(began), time.Second)

@@ -158,7 +158,11 @@ func (p *page) admitNextRound(progress cost.Progress, shards int) error {
 // refuseIfHopeless takes the error of the search for hits. If that ran out of time or room, and trying again would be in vain, it says so.
 func (p *page) refuseIfHopeless(err error) error {
 	cutShort := errors.Is(err, admit.ErrOverloaded) || err == nil && p.gaps.outOfBudget
-	if cutShort && p.last.IsHopeless(p.affordable()) {
+	limit := p.affordable()
+	if p.hadOvertime {
+		limit /= 2 // Half a trial with no hit still shows, 19 times in 20, that the page needs over a third of the limit.
+	}
+	if cutShort && p.last.IsHopeless(limit) {
 		return p.errTooBroad(p.last)
 	}
 	return err
