@@ -13,7 +13,7 @@ import (
 
 // A file's first lines are collected as if they were all that it has, which is true of most. If there are more, the
 // index says which later blocks may hold a better line than the worst so far, and only those are read.
-// Where a pattern spans lines, only definitions count.
+// Where a pattern spans lines, only definitions count. If it may match the file, the collector itself keeps room for those.
 
 // lineBuffers are the part of a request's buffers that serves this.
 type lineBuffers struct {
@@ -46,10 +46,10 @@ const siftedPerNanosecond = 8
 
 // keepBestLines replaces the lines that have been collected with the best of the file, if it has over maxLines.
 // resumed says that earlier pieces have given some. Each piece chooses again, and so chooses the same.
-func (f *file) keepBestLines(maxLines int, resumed, whole bool, grammar symbols.Grammar) {
+func (f *file) keepBestLines(maxLines int, resumed bool, grammar symbols.Grammar) {
 	first := f.collector.Finish()
 	isCut := resumed || first.Place != nil
-	if maxLines == 0 || !first.More && !resumed || whole && isCut {
+	if maxLines == 0 || !first.More && !resumed {
 		return
 	}
 	c := lineChoice{file: f, grammar: grammar}
@@ -60,7 +60,7 @@ func (f *file) keepBestLines(maxLines int, resumed, whole bool, grammar symbols.
 	} else {
 		f.bestLines.Start(maxLines + 1) // One more shows that there are too many.
 	}
-	c.offerLater(whole)
+	c.offerLater()
 	if _, tooMany := f.bestLines.Worst(); !tooMany || f.err != nil {
 		return
 	}
@@ -68,7 +68,7 @@ func (f *file) keepBestLines(maxLines int, resumed, whole bool, grammar symbols.
 		f.bestLines.DropWorst()
 	}
 	f.lineNumbers = f.bestLines.AppendNumbers(f.lineNumbers[:0])
-	c.collectChosen(f.collector.Narrow(f.lineNumbers), whole)
+	c.collectChosen(f.collector.Narrow(f.lineNumbers))
 }
 
 // isPartOfLine reports a collected line whose text doesn't tell its score.
@@ -126,11 +126,7 @@ func (c *lineChoice) scoreOfRanges(term int, line wire.Line) (score rank.LineSco
 }
 
 // offerLater scores the lines after c.after, in the blocks that may have a better one.
-func (c *lineChoice) offerLater(whole bool) {
-	if whole {
-		c.offerDefinitions()
-		return
-	}
+func (c *lineChoice) offerLater() {
 	c.startBounds()
 	from, _ := slices.BinarySearch(c.blocks, c.blockAt(c.after+1))
 	if !c.spend(costOfTest * len(c.blocks[from:])) {
@@ -140,14 +136,6 @@ func (c *lineChoice) offerLater(whole bool) {
 		if c.mayImprove(block) && c.readToVerify(block) {
 			c.offerBlock(block)
 		}
-	}
-}
-
-// offerDefinitions offers those in the text buffer. Its other lines are no better than the first.
-func (c *lineChoice) offerDefinitions() {
-	firstLine, at := c.firstLineRead(), lineCounter{text: c.text}
-	for _, name := range c.chunk(firstLine, c.grammar, true).Defined {
-		c.offer(firstLine+uint32(at.lineOf(name.Start)), rank.LineScore{rank.LineDefines: 1})
 	}
 }
 
@@ -277,13 +265,10 @@ func (c *lineChoice) eachMatchByLine(m *match.Matcher, text []byte, visit func(l
 }
 
 // collectChosen collects some lines that come after those which the collector holds.
-func (c *lineChoice) collectChosen(lines []uint32, whole bool) {
+func (c *lineChoice) collectChosen(lines []uint32) {
 	last := uint32(noText)
 	for _, line := range lines {
-		block := uint32(wholeText)
-		if !whole {
-			block = c.blockAt(line)
-		}
+		block := c.blockAt(line)
 		if block == last {
 			continue
 		}

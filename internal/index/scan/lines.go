@@ -30,8 +30,9 @@ func (f *file) addLines(out *wire.File, want *wire.Want, detail *wire.Detail, gr
 		MaxLines: detail.GetMaxLines() - want.GetLinesGiven(), AfterLine: want.GetAfterLine(), MaxBytes: max(1, f.room), Yield: f.inText,
 	}
 	seg, byName := f.cursors.segment, !detail.GetUnranked() && len(f.classes) > 1
+	wantsBest := !detail.GetUnranked() && !f.view.ByTierOnly
 	if whole {
-		options.Place = want.GetMatches()
+		options.Place, options.DefinedFirst = want.GetMatches(), wantsBest
 		f.collector.Start(f.everyMatcher(), options)
 		f.read(wholeText)
 		if f.err == nil {
@@ -50,8 +51,8 @@ func (f *file) addLines(out *wire.File, want *wire.Want, detail *wire.Detail, gr
 			}
 		}
 	}
-	if f.err == nil && !detail.GetUnranked() && !f.view.ByTierOnly {
-		f.keepBestLines(int(detail.GetMaxLines()), want.GetLinesGiven() > 0, whole, grammar)
+	if f.err == nil && wantsBest && !whole {
+		f.keepBestLines(int(detail.GetMaxLines()), want.GetLinesGiven() > 0, grammar)
 	}
 	if f.err == nil {
 		f.packLines(out, want, detail, f.collector.Finish(), whole)

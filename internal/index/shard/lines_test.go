@@ -6,7 +6,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/spur-search/spur/internal/index/scan"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 // Random histories have few files of many blocks, which is where the index and the sieve decide what is scored.
@@ -36,6 +39,30 @@ func TestTheBestLinesOfLongFilesAgreeWithTheModel(t *testing.T) {
 			req := all(w.now(source))
 			req.Detail.MaxLines = maxLines
 			w.check(req, scan.Run{})
+		}
+	}
+}
+
+func TestAPatternThatSpansLinesGivesTheSameLinesInPiecesOfAnySize(t *testing.T) {
+	calls := strings.Repeat("var _ = parse()\n", 20)
+	w := newWorld(t, 1)
+	w.push(1, map[string]string{"a.go": "package a\n" + calls + "func parse() {\n\treturn\n}\n" + calls + "type parse int\n"})
+	req := all(w.now(`parse /\{\n\s*return/`))
+	found, err := scan.Search(t.Context(), w.shards, req, admin)
+	require.NoError(t, err)
+	for maxLines, want := range map[uint32][]int{1: {22}, 2: {22, 45}, 5: {2, 3, 4, 22, 45}} {
+		for room := range uint32(1000) {
+			fetch := &wire.FetchRequest{View: req.View, Detail: &wire.Detail{MaxLines: maxLines, MaxLocations: 1}, MaxBytes: room}
+			var numbers []int
+			piece := &wire.File{Rest: w.want(found.Hits[0])}
+			for piece.Rest != nil {
+				piece = w.fetch(fetch, piece.Rest, admin)
+				for _, line := range unpack(t, piece) {
+					numbers = append(numbers, line.Number)
+				}
+			}
+			require.Equal(t, want, numbers, "in pieces of %d bytes", room)
+			require.True(t, piece.MoreLines)
 		}
 	}
 }

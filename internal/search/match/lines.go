@@ -46,6 +46,8 @@ type Options struct {
 	MaxBytes int
 	// Place is an earlier Result's, for the same matchers and the same chunk. It spares searching what lies before.
 	Place []uint32
+	// DefinedFirst keeps room within MaxLines for the lines with Defined names. The only chunk must be the whole text.
+	DefinedFirst bool
 	// Yield, if set, is called as in MatchYield. Its error ends Add.
 	Yield func() error
 }
@@ -70,6 +72,9 @@ type Collector struct {
 	// isNarrowed says that of the lines to come, only those in only are wanted.
 	isNarrowed bool
 	only       []uint32
+	// reserved counts the lines with Defined names that are still to come, and passedOver says that another gave way to them.
+	reserved   int
+	passedOver bool
 
 	// scans are those that have a match still to report in the current chunk.
 	scans []scan
@@ -89,7 +94,7 @@ type span struct{ start, end int }
 func (c *Collector) Start(matchers []*Matcher, options Options) {
 	c.matchers, c.options, c.result = matchers, options, Result{Lines: c.result.Lines[:0]}
 	c.work, c.weight = meter{yield: options.Yield}, 0
-	c.isNarrowed, c.only = false, nil
+	c.isNarrowed, c.only, c.reserved, c.passedOver = false, nil, 0, false
 	c.text, c.ranges = c.text[:0], c.ranges[:0]
 }
 
@@ -99,7 +104,7 @@ func (c *Collector) Add(chunk Chunk) (full bool, err error) {
 	if c.result.More {
 		return true, nil
 	}
-	if c.isNarrowed && !c.spansLines() {
+	if c.isNarrowed {
 		c.addOnlyLines(chunk)
 	} else {
 		c.addLines(chunk)
@@ -107,8 +112,14 @@ func (c *Collector) Add(chunk Chunk) (full bool, err error) {
 	return c.result.More, c.work.err
 }
 
-func (c *Collector) spansLines() bool {
-	return slices.ContainsFunc(c.matchers, func(m *Matcher) bool { return m.pattern.Multiline })
+// linesWith counts the lines of a text that have some of these names.
+func linesWith(text []byte, names []Name) (count int) {
+	for i, name := range names {
+		if i == 0 || bytes.Contains(text[names[i-1].Start:name.Start], newline) {
+			count++
+		}
+	}
+	return count
 }
 
 // addOnlyLines searches each wanted line alone, and so passes over the matches between them.
@@ -139,6 +150,9 @@ func (c *Collector) addLines(chunk Chunk) {
 	} else {
 		c.beginScans(chunk)
 	}
+	if c.options.DefinedFirst {
+		c.reserved = linesWith(chunk.Text, c.defined)
+	}
 	for len(c.scans)+len(c.defined) > 0 && c.work.err == nil {
 		first := c.firstMatch()
 		var line span
@@ -156,13 +170,21 @@ func (c *Collector) addLines(chunk Chunk) {
 			c.result.More = true
 			break
 		}
-		if wanted && c.options.MaxBytes > 0 && c.weight >= c.options.MaxBytes {
+		definesNothing := len(c.defined) == 0 || c.defined[0].Start >= line.end
+		if wanted && definesNothing && len(c.result.Lines)+c.reserved >= int(c.options.MaxLines) {
+			wanted, c.passedOver = false, true
+		}
+		// A Place wouldn't tell that a line has been passed over.
+		if wanted && c.options.MaxBytes > 0 && c.weight >= c.options.MaxBytes && !c.passedOver {
 			c.result.More, c.result.Place = true, c.place(line.start, number)
 			break
 		}
 		window := windowAround(chunk.Text, line, first)
 		c.takeSpans(line, window)
 		defines := c.takeDefined(line, window)
+		if defines && c.reserved > 0 {
+			c.reserved--
+		}
 		if wanted {
 			c.addLine(chunk.Text[window.start:window.end], number, window.start-line.start, defines)
 			c.result.Lines[len(c.result.Lines)-1].Truncated = window.end < line.end
@@ -177,7 +199,7 @@ func (c *Collector) addLines(chunk Chunk) {
 }
 
 // Narrow keeps only some of the file's matching lines, which are in order and not all of them.
-// It returns those that have yet to be collected, by further calls of Add.
+// It returns those that have yet to be collected, by further calls of Add. No pattern may be Multiline.
 func (c *Collector) Narrow(lines []uint32) (rest []uint32) {
 	if held := c.result.Lines; len(held) > 0 {
 		c.options.AfterLine = held[len(held)-1].Number
@@ -190,9 +212,6 @@ func (c *Collector) Narrow(lines []uint32) (rest []uint32) {
 		return !isKept
 	})}
 	c.options.Place = nil
-	if c.spansLines() {
-		c.options.MaxBytes = 0 // A Place would go on with every line.
-	}
 	first, _ := slices.BinarySearch(lines, c.options.AfterLine+1)
 	c.isNarrowed, c.only = true, lines[first:]
 	return c.only
@@ -345,6 +364,6 @@ func (c *Collector) addLine(text []byte, number uint32, offset int, defines bool
 // Finish returns what has been found in the file.
 func (c *Collector) Finish() Result {
 	result := c.result
-	result.More = result.More || c.isNarrowed
+	result.More = result.More || c.isNarrowed || c.passedOver
 	return result
 }
