@@ -88,6 +88,19 @@ func TestABundleThatCannotBeReadIsPassedBesideATwinAndNeverGivenUp(t *testing.T)
 	c.requireAll(w)
 }
 
+func TestDeletingItsRepositoryGivesUpABundleThatCannotBeRead(t *testing.T) {
+	c := start(t, 1, 2)
+	w := c.fill()
+	c.kill(harness.Shard)
+	only := c.made("bundle", func() { c.pushFull("o/waiting", "1", files("waiting", 5)) })[0]
+	c.fail(only)
+	c.restart(harness.Gateway)
+	c.StartAll()
+	c.awaitLog(filepath.Base(only), c.Members(harness.Shard)...)
+	require.NoError(t, c.admin.DeleteRepo(t.Context(), "o/waiting"))
+	c.requireAll(w)
+}
+
 func TestARestoreGoesOnPastATreeThatCannotBeRead(t *testing.T) {
 	c := start(t, 1, 1)
 	c.fill()

@@ -110,11 +110,15 @@ func (r *replica) listObstacles() []*obstacle {
 	return slices.Collect(maps.Keys(r.obstacles))
 }
 
-// unreadable returns the pushes that the replica is sure that it can't take. The caller holds mu.
+// unreadable returns the pushes that the replica is sure that it can't take, and those of deleted
+// repositories that it hasn't been able to read, since nothing is lost with them. The caller holds mu.
 func (r *replica) unreadable() (pushes []*wire.LostPush) {
 	for o := range r.obstacles {
-		if o.sure {
-			pushes = append(pushes, o.unsettled()...)
+		for _, push := range o.unsettled() {
+			isDeleted := r.feed.table.Word(push.Repo, r.feed.table.Epoch()) == 0
+			if o.sure || isDeleted && o.onlyUnread.Load() {
+				pushes = append(pushes, push)
+			}
 		}
 	}
 	return pushes
