@@ -71,6 +71,7 @@ Each file named `bug-…` is one bug: how it showed, its cause, the fix, its tes
 | [a-cluster-of-220](a-cluster-of-220.md) | How 8a4a678 failed to carry the peak |
 | [slow-disks-and-paused-hosts](slow-disks-and-paused-hosts.md) | How a sick store host or etcd disk is got past, and when it can't be |
 | [repair](repair.md) | How the store is repaired, who decides that data is lost, and how a push heals |
+| [locations-from-trees](locations-from-trees.md) | How a shard that has lost its locations gets them back |
 | **Clients** | |
 | [pushing-from-git](pushing-from-git.md) | How `spur push` sends only what is needed |
 | [mirroring-deletions](mirroring-deletions.md) | When a mirror deletes a repository |

@@ -140,9 +140,8 @@ func TestPartThatIsBadInEveryCopyCostsOnlyTheRepositoriesThatItHeld(t *testing.T
 	t.Parallel()
 	for ending, damaged := range map[string][]string{
 		".seg": {"o/both", "o/first"},
-		".loc": {"o/both", "o/first"},
-		// An index of paths can be made again.
-		".paths": nil,
+		// Locations and their index of paths can be made again.
+		".loc": nil, ".paths": nil,
 		// With no file left, the shard can't even tell where in the log it was.
 		"": {"o/both", "o/first", "o/late"},
 	} {

@@ -25,17 +25,6 @@ func (c *cluster) awaitFiles(w world) {
 	})
 }
 
-func TestLostLocationsAreRebuiltFromTheTrees(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "a lost run of locations damages every repository on its shard, though trees and content are whole")
-	c := launch(t, 1, 2, often)
-	w := c.fill()
-	c.settleCheckpoints()
-	c.flip(c.copies(c.firstShardFiles(".loc")...)...)
-	c.wipe(c.Members(harness.Shard)...)
-	c.awaitFiles(w)
-}
-
 func TestAReplicaThatReturnsHealsWhatWasGivenUp(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "a repository stays damaged though a whole replica has come back")

@@ -38,7 +38,7 @@ func (h *host) salvage(kept *wire.GetCheckpointsResponse) error {
 func (h *host) mendFromSpares(kept *wire.GetCheckpointsResponse) error {
 	return h.commitRemade(kept, &wire.CommitCheckpoint{Mended: true}, func(ctx context.Context, dir string) (*shard.Shard, error) {
 		engine, loss, err := h.openRemains(ctx, kept.List[0], dir)
-		if err == nil && (loss.Everything || len(loss.Repos) > 0) {
+		if err == nil && (loss.Locations || len(loss.Repos) > 0) {
 			return nil, errors.Join(shard.ErrDamaged, engine.Close())
 		}
 		return engine, err
@@ -78,7 +78,7 @@ func (h *host) commitRemade(kept *wire.GetCheckpointsResponse, commit *wire.Comm
 
 // salvageFiles opens what is left of the checkpoint that has lost least. It is shard.ErrDamaged if none has its manifest.
 func (h *host) salvageFiles(ctx context.Context, kept *wire.GetCheckpointsResponse, dir string) (*shard.Shard, error) {
-	// Lost content costs the repositories that had it. Lost locations cost all that were there, so they are the last choice.
+	// Lost content costs the repositories that had it. Lost locations take reading every tree, so they are the last choice.
 	for _, withLocations := range []bool{true, false} {
 		for _, c := range kept.List {
 			engine, loss, err := h.openRemains(ctx, c, dir)
@@ -87,12 +87,13 @@ func (h *host) salvageFiles(ctx context.Context, kept *wire.GetCheckpointsRespon
 				continue
 			case err != nil:
 				return nil, err
-			case loss.Everything && withLocations:
+			case loss.Locations && withLocations:
 				_ = engine.Close() // It has nothing to save.
 				continue
-			case loss.Everything:
-				err = h.markAll(ctx, c.LastRepo)
-			default:
+			case loss.Locations:
+				loss.Repos, err = h.relocate(ctx, engine, c, loss)
+			}
+			if err == nil {
 				err = h.markSome(ctx, loss.Repos)
 			}
 			if err != nil {
@@ -117,11 +118,11 @@ func (h *host) markSome(ctx context.Context, repos []uint32) error {
 	return nil
 }
 
-// markAll marks every repository that may have files on the shard, up to an id unless that is zero.
-func (h *host) markAll(ctx context.Context, through uint32) error {
-	slog.Error("a shard has lost its locations for good", "shard", h.number)
+// markAll marks every repository that may have files on the shard.
+func (h *host) markAll(ctx context.Context) error {
+	slog.Error("a shard has lost everything for good", "shard", h.number)
 	for after := uint32(0); ; {
-		result, err := h.mark(ctx, &wire.MarkShardRepos{After: after, Through: through})
+		result, err := h.mark(ctx, &wire.MarkShardRepos{After: after})
 		if err != nil || result.Repo == 0 {
 			return err
 		}
@@ -131,7 +132,7 @@ func (h *host) markAll(ctx context.Context, through uint32) error {
 
 // beginEmpty starts the shard afresh at the log's head.
 func (h *host) beginEmpty(ctx context.Context, kept *wire.GetCheckpointsResponse, dir string) (*shard.Shard, error) {
-	if err := h.markAll(ctx, 0); err != nil {
+	if err := h.markAll(ctx); err != nil {
 		return nil, err
 	}
 	if err := os.RemoveAll(dir); err != nil {

@@ -53,8 +53,10 @@ func (s *Shard) Apply(step Step) error {
 
 // advance moves progress and pending on. The caller holds write and mu.
 func (s *Shard) advance(step Step) {
+	hadGap := s.progress.hasGap()
 	s.progress.Position = step.Position
 	s.progress.Horizon = max(s.progress.Horizon, step.Horizon)
+	s.auditDue = s.auditDue || hadGap && !s.progress.hasGap()
 	for _, push := range step.Accepted {
 		s.pending[push.Seq] = push
 		s.progress.LastPush = max(s.progress.LastPush, push.Seq)

@@ -252,9 +252,9 @@ func (s *Shard) countDead(c content, unplaced []segment.Info, withdrawn bool) {
 	s.auditDue = s.auditDue || isMerged && raw > 0
 }
 
-// needs reports whether a blob is pinned or has a location at some kept epoch. The caller holds write.
+// needs reports whether a blob is pinned or may have a location at some kept epoch. The caller holds write.
 func (s *Shard) needs(id blob.ID) bool {
-	return s.pins[id] > 0 || s.current.stack.Find(id, nil).Tiers() != 0
+	return s.progress.hasGap() || s.pins[id] > 0 || s.current.stack.Find(id, nil).Tiers() != 0
 }
 
 // keptDoc is a doc of a merge's output.

@@ -167,6 +167,7 @@ func (s *Shard) openParts(m *manifest, into *version, loss *Loss) error {
 		at := s.savedPlace(saved.savedPart)
 		seg, err := segment.Open(at.target(segmentExt))
 		if loss != nil && errors.Is(err, ErrDamaged) {
+			loss.Content = true
 			continue
 		}
 		if err != nil {
@@ -187,7 +188,7 @@ func (s *Shard) openParts(m *manifest, into *version, loss *Loss) error {
 			opened, err = locations.OpenTables(at.base)
 		}
 		if lacksFiles && errors.Is(err, ErrDamaged) {
-			loss.Everything = true
+			loss.Locations = true
 			continue
 		}
 		if err != nil {

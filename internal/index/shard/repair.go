@@ -85,8 +85,10 @@ func newestManifest(dir disk.Path) (*manifest, error) {
 type Loss struct {
 	// Repos had files in a segment that is gone.
 	Repos []uint32
-	// Everything is set instead if a run of locations is gone, since the shard can't tell whose they were.
-	Everything bool
+	// Locations is set instead if a run is gone. The shard then has none, until a Relocator puts them back.
+	Locations bool
+	// Content says that a segment is gone.
+	Content bool
 
 	donors []string
 }
@@ -109,7 +111,7 @@ func (s *Shard) dropWhatIsLost(loss *Loss) error {
 		s.write.Lock()
 		defer s.write.Unlock()
 		var runs []run
-		if !loss.Everything && len(s.current.runs) > 0 {
+		if !loss.Locations && len(s.current.runs) > 0 {
 			loss.Repos = s.reposWithoutContent()
 			c := change{Shard: s, step: Step{Position: s.progress.Position}}
 			defer func() { letGo(c.made) }()

@@ -17,7 +17,7 @@ import (
 
 var writeFixture = flag.Bool("write-fixture", false, "store a new testdata/v4, which must not exist")
 
-func listDir(t *testing.T, dir string) (names []string) {
+func listDir(t testing.TB, dir string) (names []string) {
 	entries, err := os.ReadDir(dir)
 	require.NoError(t, err)
 	for _, entry := range entries {

@@ -60,11 +60,15 @@ type progress struct {
 	// Horizon is the log's: no push depends on what died at or before it.
 	Horizon uint64
 	// Floor is the oldest epoch for which the runs hold exact Words. It passes Horizon when
-	// a replica catches up from behind the access table's horizon.
+	// a replica catches up from behind the access table's horizon, or is salvaged.
 	Floor uint64
 	// LastPush is the newest push accepted. One up to it that isn't pending is over.
 	LastPush uint64
 }
+
+// hasGap reports whether the runs are in doubt for some epochs that the log still keeps. A salvage drops
+// their locations, and a push may yet name content that was live then.
+func (p *progress) hasGap() bool { return p.Horizon < p.Floor }
 
 // Shard is one replica. Its methods are safe for concurrent use, but Apply has one caller.
 type Shard struct {

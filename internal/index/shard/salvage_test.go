@@ -1,0 +1,101 @@
+package shard
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/search/linguist"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// salvageWithout opens what is left of a checkpoint that has lost its files of one kind, other than some.
+func (w *world) salvageWithout(dir, ending string, kept []string) (*Shard, *Loss) {
+	for _, name := range listDir(w.t, dir) {
+		if filepath.Ext(name) == ending && !slices.Contains(kept, name) {
+			require.NoError(w.t, os.Remove(filepath.Join(dir, name)))
+		}
+	}
+	salvaged, loss, err := Salvage(dir, w.table, nil)
+	require.NoError(w.t, err)
+	w.t.Cleanup(func() { require.NoError(w.t, salvaged.Close()) })
+	return salvaged, loss
+}
+
+func TestASalvageKeepsContentThatALaterPushMayName(t *testing.T) {
+	const moved = "alpha\n"
+	w := newWorld(t, 1)
+	w.push(1, map[string]string{"moved.go": moved, "stays.go": "beta\n"})
+	w.setWord(2, public)
+	// Here a fork begins to upload. It finds the blob live, and its pin holds the horizon.
+	w.push(1, map[string]string{"moved.go": deleted})
+	whole := listDir(t, w.checkpoint(w.shards[0]))
+	w.push(3, map[string]string{"other.go": "gamma\n"})
+
+	salvaged, loss := w.salvageWithout(w.checkpoint(w.shards[0]), segmentExt, whole)
+	require.Equal(t, []uint32{3}, loss.Repos)
+	s := w.open(w.checkpoint(salvaged))
+	w.settle(s)
+	w.shards[0] = s
+	fork := w.newPush(2, map[string]string{"moved.go": moved})
+	clear(fork.sent)
+	w.stage(fork, fork.ops)
+	w.apply(&wire.Update{Accepted: []*wire.Push{fork.Push}, Published: []uint64{fork.Seq}})
+	require.Equal(t, []string{"2:moved.go"}, w.find("alpha", admin))
+}
+
+func TestWhatASalvageKeptGoesWithTheHorizon(t *testing.T) {
+	const secret = "a deleted secret\n"
+	w := newWorld(t, 1)
+	w.push(1, map[string]string{"secret.txt": secret, "stays.go": "beta\n"})
+	w.push(1, map[string]string{"secret.txt": deleted})
+	salvaged, _ := w.salvageWithout(w.checkpoint(w.shards[0]), ".nothing", nil)
+	w.shards[0] = w.open(w.checkpoint(salvaged))
+	w.settle(w.shards[0])
+	w.expire()
+	w.settle(w.shards[0])
+	id, _ := blob.Hash([]byte(secret))
+	_, _, stored := w.shards[0].current.Find(id)
+	require.False(t, stored)
+}
+
+// The trees are those of a later epoch than the checkpoint's, and the replica merges before it replays the log.
+func TestLocationsFromLaterTreesAgreeWithTheModelOnceTheLogIsReplayed(t *testing.T) {
+	for seed := range uint64(8) {
+		h := oneShardHistory(t, seed)
+		for range 25 {
+			h.step()
+		}
+		dir := h.checkpoint(h.shards[0])
+		for range h.IntN(25) {
+			h.step()
+		}
+		salvaged, loss := h.salvageWithout(dir, locations.Ext, nil)
+		require.False(t, loss.Content)
+		files, epoch := salvaged.Relocate(), h.epoch()
+		for repo := range h.words {
+			require.NoError(t, h.shards[0].Files(epoch, repo, func(op *wire.Op) error {
+				return files.Add(t.Context(), locations.Event{Blob: blob.ID(op.Blob), Path: op.Path, Attributes: linguist.Attributes(op.Attributes), Repo: repo}, epoch)
+			}))
+		}
+		_, err := files.Finish(t.Context(), epoch)
+		require.NoError(t, err)
+
+		s := h.open(h.checkpoint(salvaged))
+		h.settle(s)
+		h.shards[0] = s
+		h.catchUp(s, 0)
+		h.horizon = epoch
+		h.apply(&wire.Update{})
+		for range 10 {
+			h.checkDigests()
+			h.ask()
+			h.step()
+		}
+	}
+}
