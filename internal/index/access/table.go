@@ -124,7 +124,6 @@ func (t *Table) Owner(w Word) uint32 {
 	return t.owners.get(w.List())
 }
 
-// after returns the changes after an epoch. The caller holds the lock.
 // ChangedAfter returns the repositories whose Words have changed after an epoch, which must not be behind the horizon. It may repeat some.
 func (t *Table) ChangedAfter(epoch uint64) (repos []uint32) {
 	t.mu.RLock()
@@ -135,6 +134,7 @@ func (t *Table) ChangedAfter(epoch uint64) (repos []uint32) {
 	return repos
 }
 
+// after returns the changes after an epoch. The caller holds the lock.
 func (t *Table) after(epoch uint64) []change {
 	return t.history[sort.Search(len(t.history), func(i int) bool { return t.history[i].epoch > epoch }):]
 }

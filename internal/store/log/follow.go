@@ -89,16 +89,17 @@ func decodePage(response *pb.TxnResponse, after Position) (p page, err error) {
 		return p, CheckNext(after, p.head, nil)
 	}
 	for _, kv := range stored {
-		entry, err := decodeNext(kv, after, p.head)
-		if err != nil && len(p.entries) == 0 {
-			return p, err
-		}
+		var entry Entry
+		entry, err = decodeNext(kv, after, p.head)
 		if err != nil {
 			break
 		}
 		p.entries, after = append(p.entries, entry), entry.Position
 	}
-	return p, nil
+	if len(p.entries) > 0 {
+		err = nil
+	}
+	return p, err
 }
 
 func decodeNext(kv *mvccpb.KeyValue, after, head Position) (Entry, error) {
