@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -78,6 +79,8 @@ func TestABackupThatTheCollectorOvertakesMovesOn(t *testing.T) {
 						last = c.checkpointShard(c.checkpointShard(first))
 						time.Sleep(4 * objectAge)
 						require.NotContains(t, c.store.Names(), first)
+					}
+					if !slices.Contains(c.store.Names(), name) {
 						return answer
 					}
 					return nil

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,6 +30,8 @@ const (
 	heldPage = 1000
 	// maxPasses gives up on a destination that keeps losing what it took.
 	maxPasses = 4
+	// probeEvery spaces the checks that the source works. With one of its hosts down, every object that was collected is unread.
+	probeEvery = time.Second
 )
 
 // errMoveOn means that the source lacks something, and that the backup should try a later state, which may not need it.
@@ -43,6 +46,9 @@ type copier struct {
 	summary BackupResult
 
 	copied, copiedBytes, replaced, removed atomic.Int64
+
+	// lastGiven is when the source was last seen to work.
+	lastGiven atomic.Pointer[time.Time]
 
 	// has holds the target's names as last listed, as hashes: there may be 100 million.
 	has map[[16]byte]struct{}
@@ -182,15 +188,23 @@ func (c *copier) judgeForRestore(ctx context.Context) error {
 }
 
 // isObjectsFault reports whether a read of the source failed because of its object, and not because the store is down.
-// The source may be a backup, or closed to writes, so it is the end of its archive that shows it to work.
 func (c *copier) isObjectsFault(ctx context.Context, err error) bool {
 	if !errors.Is(err, objstore.ErrUnread) {
 		return unusable(err)
 	}
-	return slices.ContainsFunc(c.archive[max(0, len(c.archive)-2):], func(o archive.Object) bool {
+	if given := c.lastGiven.Load(); given != nil && time.Since(*given) < probeEvery {
+		return true
+	}
+	// The source may be a backup, or closed to writes, so it is the end of its archive that shows it to work.
+	listing, err := archive.List(ctx, c.From)
+	works := err == nil && slices.ContainsFunc(listing[max(0, len(listing)-2):], func(o archive.Object) bool {
 		_, err := c.From.Get(ctx, o.Name, 0, -1)
 		return err == nil || objstore.IsDamage(err)
 	})
+	if works {
+		c.lastGiven.Store(new(time.Now()))
+	}
+	return works
 }
 
 // note turns a bad object in the source into a record of it, so that the rest is still copied.
